@@ -1,0 +1,69 @@
+package cluster
+
+import "slices"
+
+// Role is what a member holds.
+type Role string
+
+// The roles. A stand-in is a joiner that leaves its gap open for now.
+const (
+	Full    Role = "full"
+	Joiner  Role = "joiner"
+	StandIn Role = "stand-in"
+)
+
+// Member is a peer's place in a chain.
+type Member struct {
+	Peer
+	Role Role `json:"role"`
+}
+
+// Config is all that the membership service has to say about one shard. It
+// states a condition rather than an event, so a node needs only the newest one
+// and may get it many times. Within an epoch Members never changes; Open,
+// Recovery.Assembly and Drop may be filled in later.
+type Config struct {
+	Shard ShardID `json:"shard"`
+	// Epoch is zero until the shard is first placed.
+	Epoch Epoch `json:"epoch"`
+	// Members lists the full members, head first, and then the joiners. It is
+	// empty while the shard is sealed.
+	Members []Member `json:"members,omitempty"`
+	// Open is set once the service has recorded that the epoch may commit.
+	Open bool `json:"open,omitempty"`
+	// Recovery is set when Epoch is a seal.
+	Recovery *Recovery `json:"recovery,omitempty"`
+	// Drop orders these runs to erase their copy, unless they have seen a later epoch.
+	Drop []Peer `json:"drop,omitempty"`
+}
+
+// Recovery is the state of a sealed shard.
+type Recovery struct {
+	// Asked lists the nodes that must report their holdings under this seal.
+	Asked []NodeName `json:"asked"`
+	// Assembly is set once, when enough reports are in.
+	Assembly *Assembly `json:"assembly,omitempty"`
+}
+
+// Assembly orders one peer to gather a gapless copy up to End.
+type Assembly struct {
+	Assembler Peer       `json:"assembler"`
+	Table     EpochTable `json:"table"`
+	End       Position   `json:"end"`
+	// Sources are the reporters, which may hold pieces.
+	Sources []Peer `json:"sources"`
+}
+
+// Index returns p's place in the chain, or -1.
+func (c *Config) Index(p Peer) int {
+	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Peer == p })
+}
+
+// FullMembers returns the full members, from the head to the tail.
+func (c *Config) FullMembers() []Member {
+	n := 0
+	for n < len(c.Members) && c.Members[n].Role == Full {
+		n++
+	}
+	return c.Members[:n]
+}

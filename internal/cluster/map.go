@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// MapPath is where every storage node serves a Delta as JSON. The parameter
+// "since" is the version that the caller has; without it the delta is whole.
+const MapPath = "/v1/map"
+
+// Settings are fixed when a cluster is bootstrapped.
+type Settings struct {
+	Shards    int           `json:"shards"`
+	Replicas  int           `json:"replicas"`
+	MinCopies int           `json:"min_copies"`
+	IDWindow  time.Duration `json:"id_window_ns"`
+}
+
+// MapVersion rises with each change to the map, and means the same on every node.
+type MapVersion uint64
+
+// Map is the published state of a cluster.
+type Map struct {
+	Cluster  ID
+	Version  MapVersion
+	Settings Settings
+	Nodes    map[NodeName]Node
+	// Shards is indexed by ShardID, and holds no nil.
+	Shards []*Config
+}
+
+// Delta holds what changed in a map after some version.
+type Delta struct {
+	Cluster  ID         `json:"cluster"`
+	Version  MapVersion `json:"version"`
+	Settings Settings   `json:"settings"`
+	Nodes    []Node     `json:"nodes,omitempty"`
+	Removed  []NodeName `json:"removed,omitempty"`
+	Shards   []*Config  `json:"shards,omitempty"`
+}
+
+// With returns the map after d, leaving m as it is. A nil m is the empty map.
+// A delta that is no newer than m changes nothing.
+func (m *Map) With(d *Delta) *Map {
+	if m != nil && d.Version <= m.Version {
+		return m
+	}
+	next := &Map{Cluster: d.Cluster, Version: d.Version, Settings: d.Settings, Nodes: map[NodeName]Node{}}
+	if m != nil {
+		maps.Copy(next.Nodes, m.Nodes)
+		next.Shards = slices.Clone(m.Shards)
+	}
+	for len(next.Shards) < d.Settings.Shards {
+		next.Shards = append(next.Shards, &Config{Shard: ShardID(len(next.Shards))})
+	}
+	for _, name := range d.Removed {
+		delete(next.Nodes, name)
+	}
+	for _, n := range d.Nodes {
+		next.Nodes[n.Name] = n
+	}
+	for _, c := range d.Shards {
+		if c != nil && int(c.Shard) < len(next.Shards) {
+			next.Shards[c.Shard] = c
+		}
+	}
+	return next
+}

@@ -1,0 +1,46 @@
+package cluster
+
+import "time"
+
+// Registration is how a run of a node introduces itself to the service.
+type Registration struct {
+	Peer
+	Address string
+	Rack    string
+	Host    string
+	PID     int
+	Dir     string
+	// Runs lists the runs whose writes the folder still has, this one included.
+	Runs []RunID
+}
+
+// Health is what a node's heartbeat says about it.
+type Health struct {
+	// DiskWait is how long the oldest disk operation that holds up the node's
+	// chains has been running. Queueing under load does not count.
+	DiskWait time.Duration
+	// Cut lists the neighbours whose link is broken or has gone silent.
+	Cut []Peer
+	// Leaving asks for the node's roles to be handed over before it stops.
+	Leaving bool
+}
+
+// NodeState is the service's view of a node.
+type NodeState string
+
+// The states of a node.
+const (
+	NodeUp      NodeState = "up"
+	NodeStalled NodeState = "stalled"
+	NodeDown    NodeState = "down"
+)
+
+// Node is a node as the map shows it.
+type Node struct {
+	Name    NodeName  `json:"name"`
+	Run     RunID     `json:"run,string"`
+	Address string    `json:"address"`
+	Rack    string    `json:"rack"`
+	Host    string    `json:"host"`
+	State   NodeState `json:"state"`
+}

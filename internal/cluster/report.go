@@ -1,0 +1,40 @@
+package cluster
+
+// Report is all that one replica has to tell the membership service. Like a
+// Config it states a condition: each report replaces the run's last one for
+// the shard, and all of them are sent again to a new leader.
+type Report struct {
+	Shard ShardID
+	// Epoch is the epoch or seal that the other fields speak of. A replica that
+	// has had no configuration in this run reports zero.
+	Epoch Epoch
+	// WantOpen is the tail's request to record the epoch as open.
+	WantOpen bool
+	// CaughtUp is a joiner's claim to be promoted: it durably has no gap, and
+	// the opening entry is committed.
+	CaughtUp bool
+	// Holdings answers a seal, once the seal is durable.
+	Holdings *Holdings
+	// Assembled says that the assembler has synced a gapless copy.
+	Assembled bool
+	// AssemblyStuck says that no source has a piece that the assembler lacks.
+	AssemblyStuck bool
+	// Damaged says that the database cannot be trusted. The replica serves
+	// nothing until, as a joiner, it has installed a snapshot.
+	Damaged bool
+	// Alarm, if not empty, says why the replica keeps its data and stays out.
+	Alarm string
+	// Erased says that the node no longer has a copy. It is the last report.
+	Erased bool
+}
+
+// Holdings is what a replica durably holds when it is sealed.
+type Holdings struct {
+	Table EpochTable
+	// Database is the last entry that the database has durably absorbed.
+	Database Position
+	// Log lists the logged entries, in order.
+	Log []Span
+	// Last is the highest entry held anywhere.
+	Last Position
+}

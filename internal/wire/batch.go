@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// ClientPath is where a node upgrades a connection to the client protocol.
+// Each frame from the client is a run of calls for one shard, and each frame
+// from the node a run of answers, in any order.
+const ClientPath = "/v1/client"
+
+// Tag pairs an answer with its call. The client chooses it.
+type Tag uint64
+
+// AppendCall adds an encoded Request to a frame. The node drops the call if it
+// is still queued after patience, which has a resolution of a millisecond.
+func AppendCall(b []byte, tag Tag, patience time.Duration, request []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(tag))
+	b = binary.AppendUvarint(b, uint64(max(patience.Milliseconds(), 1)))
+	return AppendBytes(b, request)
+}
+
+// DecodeCall reads what AppendCall wrote. The request is never empty.
+func DecodeCall(d *Decoder) (tag Tag, patience time.Duration, request []byte) {
+	const day = uint64(24 * time.Hour / time.Millisecond)
+	tag, patience, request = Tag(d.Uvarint()), time.Duration(min(d.Uvarint(), day))*time.Millisecond, d.Bytes()
+	if len(request) == 0 {
+		d.Fail()
+	}
+	return tag, patience, request
+}
+
+// AppendAnswer adds a reply, which starts with an Outcome, to a frame.
+func AppendAnswer(b []byte, tag Tag, reply []byte) []byte {
+	return AppendBytes(binary.AppendUvarint(b, uint64(tag)), reply)
+}
+
+// DecodeAnswer reads what AppendAnswer wrote.
+func DecodeAnswer(d *Decoder) (tag Tag, reply []byte) { return Tag(d.Uvarint()), d.Bytes() }

@@ -1,0 +1,127 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// OpCode says what an operation does. The numbers are part of the stored
+// format, since a request's fingerprint covers them.
+type OpCode byte
+
+// Changes, with the fields of Op that each uses beside Key.
+const (
+	OpPut          OpCode = iota + 1 // Value
+	OpSetCounter                     // N
+	OpDelete                         //
+	OpDeletePrefix                   // Key is the prefix, and may be empty
+	OpMove                           // Value is the target key
+	OpAdd                            // N, Min, Max
+)
+
+// Conditions.
+const (
+	OpExists    OpCode = iota + 16 //
+	OpAbsent                       //
+	OpVersionIs                    // N; version zero means absent
+	OpValueIs                      // Value
+	OpAtLeast                      // N
+	OpAtMost                       // N
+	OpRangeIs                      // the range of OpScan, and Digest
+)
+
+// Queries.
+const (
+	OpGet  OpCode = iota + 32 //
+	OpScan                    // from Key up to but not including Value (empty: no end); at most N keys (zero: no limit)
+)
+
+// IsChange reports whether the operation writes.
+func (c OpCode) IsChange() bool { return c >= OpPut && c <= OpAdd }
+
+// IsCondition reports whether the operation only checks.
+func (c OpCode) IsCondition() bool { return c >= OpExists && c <= OpRangeIs }
+
+// IsQuery reports whether the operation returns data.
+func (c OpCode) IsQuery() bool { return c == OpGet || c == OpScan }
+
+// Digest sums up the keys and versions in a range.
+type Digest [16]byte
+
+// The bounds of an add that has none.
+const (
+	NoFloor   = math.MinInt64
+	NoCeiling = math.MaxInt64
+)
+
+// Op is one operation.
+type Op struct {
+	Code     OpCode
+	Key      []byte
+	Value    []byte
+	N        int64
+	Min, Max int64
+	Digest   Digest
+}
+
+const (
+	hasFloor = 1 << iota
+	hasCeiling
+)
+
+// Append encodes o. Equal operations give equal bytes.
+func (o *Op) Append(b []byte) []byte {
+	b = AppendBytes(append(b, byte(o.Code)), o.Key)
+	switch o.Code {
+	case OpPut, OpMove, OpValueIs:
+		return AppendBytes(b, o.Value)
+	case OpSetCounter, OpVersionIs, OpAtLeast, OpAtMost:
+		return binary.AppendVarint(b, o.N)
+	case OpAdd:
+		b = append(binary.AppendVarint(b, o.N), 0)
+		bounds := len(b) - 1
+		if o.Min != NoFloor {
+			b[bounds] |= hasFloor
+			b = binary.AppendVarint(b, o.Min)
+		}
+		if o.Max != NoCeiling {
+			b[bounds] |= hasCeiling
+			b = binary.AppendVarint(b, o.Max)
+		}
+		return b
+	case OpRangeIs:
+		return append(AppendBytes(b, o.Value), o.Digest[:]...)
+	case OpScan:
+		return binary.AppendVarint(AppendBytes(b, o.Value), o.N)
+	default:
+		return b
+	}
+}
+
+// Decode reads the next operation into o. Fields that it does not use keep their old content.
+func (o *Op) Decode(d *Decoder) {
+	o.Code, o.Key = OpCode(d.Byte()), d.Bytes()
+	switch o.Code {
+	case OpPut, OpMove, OpValueIs:
+		o.Value = d.Bytes()
+	case OpSetCounter, OpVersionIs, OpAtLeast, OpAtMost:
+		o.N = d.Varint()
+	case OpAdd:
+		o.N, o.Min, o.Max = d.Varint(), NoFloor, NoCeiling
+		bounds := d.Byte()
+		if bounds&hasFloor != 0 {
+			o.Min = d.Varint()
+		}
+		if bounds&hasCeiling != 0 {
+			o.Max = d.Varint()
+		}
+	case OpRangeIs:
+		o.Value = d.Bytes()
+		copy(o.Digest[:], d.Fixed(uint64(len(o.Digest))))
+	case OpScan:
+		o.Value, o.N = d.Bytes(), d.Varint()
+	case OpDelete, OpDeletePrefix, OpExists, OpAbsent, OpGet:
+	default:
+		d.Fail()
+	}
+}

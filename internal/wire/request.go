@@ -1,0 +1,160 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// The limits of one request or reply.
+const (
+	MaxPartition = 1 << 10
+	MaxKey       = 1 << 10
+	MaxValue     = 4 << 20
+	MaxOps       = 1000
+	MaxMessage   = 8 << 20
+	MaxID        = 128
+)
+
+// Kind is the call that a request makes.
+type Kind byte
+
+// The calls. An update is a commit whose ID matches any other update's,
+// whatever their bodies, because each run of the caller's function may differ.
+const (
+	KindCommit Kind = iota + 1
+	KindUpdate
+	KindResolve
+	KindRead
+)
+
+// UUID is an expiring ID.
+type UUID [16]byte
+
+// Millis is the time in the ID, since the Unix epoch.
+func (u *UUID) Millis() int64 { return int64(binary.BigEndian.Uint64(u[:]) >> 16) }
+
+// Request is one call.
+type Request struct {
+	Kind      Kind
+	Partition []byte
+	// Name is the caller's own ID. A write without one has an expiring ID.
+	Name     []byte
+	Expiring UUID
+	// Guards are encoded conditions that revalidate earlier reads. They are
+	// checked first, and one that fails is a conflict, not a refusal.
+	Guards []byte
+	// Ops are encoded changes and conditions, or for a read, queries.
+	Ops []byte
+}
+
+// Append encodes r.
+func (r *Request) Append(b []byte) []byte {
+	b = AppendBytes(append(b, byte(r.Kind)), r.Partition)
+	if r.Kind != KindRead {
+		if b = AppendBytes(b, r.Name); len(r.Name) == 0 {
+			b = append(b, r.Expiring[:]...)
+		}
+	}
+	return append(AppendBytes(b, r.Guards), r.Ops...)
+}
+
+// Decode reads a request, leaving its operations encoded.
+func (r *Request) Decode(b []byte) error {
+	d := NewDecoder(b)
+	*r = Request{Kind: Kind(d.Byte()), Partition: d.Bytes()}
+	if r.Kind != KindRead {
+		if r.Name = d.Bytes(); len(r.Name) == 0 {
+			copy(r.Expiring[:], d.Fixed(uint64(len(r.Expiring))))
+		}
+	}
+	r.Guards, r.Ops = d.Bytes(), d.Rest()
+	if r.Kind < KindCommit || r.Kind > KindRead {
+		d.Fail()
+	}
+	return d.Err()
+}
+
+// Parse checks the request against every rule that needs no data, and appends
+// its guards and then its operations to ops. It also returns the number of
+// guards. The error is meant for the user.
+func (r *Request) Parse(ops []Op) (_ []Op, guards int, err error) {
+	if err := r.checkHeader(); err != nil {
+		return ops, 0, err
+	}
+	start := len(ops)
+	for part, encoded := range [...][]byte{r.Guards, r.Ops} {
+		first := len(ops)
+		for d := NewDecoder(encoded); d.More(); {
+			if len(ops)-start == MaxOps {
+				return ops[:start], 0, fmt.Errorf("the request has more than %d operations", MaxOps)
+			}
+			ops = append(ops, Op{})
+			op := &ops[len(ops)-1]
+			op.Decode(&d)
+			if err = d.Err(); err == nil {
+				err = op.check(r.Kind, part == 0)
+			}
+			if err != nil {
+				return ops[:start], 0, fmt.Errorf("%s %d: %w", [...]string{"guard", "operation"}[part], len(ops)-1-first, err)
+			}
+		}
+		if part == 0 {
+			guards = len(ops) - start
+		}
+	}
+	return ops, guards, nil
+}
+
+func (r *Request) checkHeader() error {
+	size := len(r.Partition) + len(r.Name) + len(r.Guards) + len(r.Ops)
+	switch {
+	case len(r.Partition) == 0:
+		return errors.New("the partition is empty")
+	case len(r.Partition) > MaxPartition:
+		return tooLong("partition", len(r.Partition), MaxPartition)
+	case len(r.Name) > MaxID:
+		return tooLong("request ID", len(r.Name), MaxID)
+	case size > MaxMessage:
+		return tooLong("request", size, MaxMessage)
+	case r.Kind != KindRead && len(r.Name) == 0 && r.Expiring[6]>>4 != 7:
+		return errors.New("the expiring ID is not a UUID of version 7")
+	case r.Kind == KindResolve && len(r.Guards)+len(r.Ops) > 0:
+		return errors.New("a resolve takes no operations")
+	}
+	return nil
+}
+
+func (o *Op) check(kind Kind, guard bool) error {
+	ranged := o.Code == OpScan || o.Code == OpRangeIs
+	// A range's bound may be the key just after a key of the greatest length.
+	keyLimit := MaxKey
+	if ranged {
+		keyLimit++
+	}
+	switch {
+	case guard && !o.Code.IsCondition():
+		return errors.New("a guard must be a condition")
+	case !guard && kind == KindRead && !o.Code.IsQuery():
+		return errors.New("a read takes only gets and scans")
+	case !guard && kind != KindRead && o.Code.IsQuery():
+		return errors.New("a commit takes no gets or scans")
+	case len(o.Key) > keyLimit:
+		return tooLong("key", len(o.Key), MaxKey)
+	case (ranged || o.Code == OpMove) && len(o.Value) > keyLimit:
+		return tooLong("key", len(o.Value), MaxKey)
+	case len(o.Value) > MaxValue:
+		return tooLong("value", len(o.Value), MaxValue)
+	case len(o.Key) == 0 && !ranged && o.Code != OpDeletePrefix, o.Code == OpMove && len(o.Value) == 0:
+		return errors.New("the key is empty")
+	case o.Code == OpAdd && o.Min > o.Max:
+		return fmt.Errorf("the floor %d is above the ceiling %d", o.Min, o.Max)
+	case o.Code == OpScan && o.N < 0:
+		return fmt.Errorf("the limit %d is negative", o.N)
+	}
+	return nil
+}
+
+func tooLong(what string, size, limit int) error {
+	return fmt.Errorf("the %s has %d bytes, over the limit of %d", what, size, limit)
+}
