@@ -1,0 +1,119 @@
+// Package disk watches a node's file operations, to count what it writes and
+// to tell a stalled disk from a busy one.
+package disk
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Progress counts one kind of operation.
+type Progress struct{ started, finished atomic.Uint64 }
+
+// Counts returns how many operations have started and finished.
+func (p *Progress) Counts() (started, finished uint64) {
+	finished = p.finished.Load()
+	return p.started.Load(), finished
+}
+
+// Stall turns samples of two counters into the time for which work has been
+// waiting with none finishing. A busy disk keeps finishing work, so it scores zero.
+type Stall struct {
+	finished uint64
+	waiting  bool
+	length   time.Duration
+}
+
+// Sample takes the counters, read step after the previous sample.
+func (s *Stall) Sample(started, finished uint64, step time.Duration) time.Duration {
+	if s.waiting && finished == s.finished {
+		s.length += step
+	} else {
+		s.length = 0
+	}
+	s.finished, s.waiting = finished, started > finished
+	return s.length
+}
+
+// Meter is a file system that counts its operations.
+type Meter struct {
+	vfs.FS
+	Reads, Writes Progress
+	written       atomic.Uint64
+}
+
+// Written counts the bytes written.
+func (m *Meter) Written() uint64 { return m.written.Load() }
+
+func (m *Meter) open(p *Progress, open func() (vfs.File, error)) (vfs.File, error) {
+	p.started.Add(1)
+	defer p.finished.Add(1)
+	f, err := open()
+	if err != nil {
+		return nil, err
+	}
+	return &file{f, m}, nil
+}
+
+// Create implements vfs.FS.
+func (m *Meter) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return m.open(&m.Writes, func() (vfs.File, error) { return m.FS.Create(name, c) })
+}
+
+// Open implements vfs.FS.
+func (m *Meter) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	return m.open(&m.Reads, func() (vfs.File, error) { return m.FS.Open(name, opts...) })
+}
+
+// OpenReadWrite implements vfs.FS.
+func (m *Meter) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return m.open(&m.Writes, func() (vfs.File, error) { return m.FS.OpenReadWrite(name, c, opts...) })
+}
+
+// OpenDir implements vfs.FS.
+func (m *Meter) OpenDir(name string) (vfs.File, error) {
+	return m.open(&m.Writes, func() (vfs.File, error) { return m.FS.OpenDir(name) })
+}
+
+// Unwrap implements vfs.FS.
+func (m *Meter) Unwrap() vfs.FS { return m.FS }
+
+type file struct {
+	vfs.File
+	meter *Meter
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	f.meter.Reads.started.Add(1)
+	defer f.meter.Reads.finished.Add(1)
+	return f.File.ReadAt(p, offset)
+}
+
+func (f *file) Write(p []byte) (int, error) {
+	defer f.writing(len(p)).Add(1)
+	return f.File.Write(p)
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	defer f.writing(len(p)).Add(1)
+	return f.File.WriteAt(p, offset)
+}
+
+func (f *file) Sync() error {
+	defer f.writing(0).Add(1)
+	return f.File.Sync()
+}
+
+func (f *file) SyncData() error {
+	defer f.writing(0).Add(1)
+	return f.File.SyncData()
+}
+
+// writing starts a write, and returns the counter that finishes it.
+func (f *file) writing(bytes int) *atomic.Uint64 {
+	f.meter.written.Add(uint64(bytes))
+	f.meter.Writes.started.Add(1)
+	return &f.meter.Writes.finished
+}
