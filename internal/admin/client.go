@@ -1,0 +1,153 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+// The operator's calls. Each is a POST of a Request as JSON, and is answered
+// once its effect is committed. Repeating a call does no harm.
+const (
+	Prefix            = "/admin/"
+	DestroyedPath     = Prefix + "destroyed"
+	AcceptLossPath    = Prefix + "accept-loss"
+	DrainPath         = Prefix + "drain"
+	UndrainPath       = Prefix + "undrain"
+	RemovePath        = Prefix + "remove"
+	ReplaceMemberPath = Prefix + "replace-member"
+)
+
+// Request names what a call acts on.
+type Request struct {
+	Node  cluster.NodeName `json:"node,omitempty"`
+	Shard *cluster.ShardID `json:"shard,omitempty"`
+	// Old and New are addresses of members of the membership service.
+	Old string `json:"old,omitempty"`
+	New string `json:"new,omitempty"`
+}
+
+// How long one address may take before the next is tried.
+const (
+	statusTimeout = 3 * time.Second
+	// CallTimeout covers the election that a call may have to wait for.
+	CallTimeout = 15 * time.Second
+)
+
+// Client makes the operator's calls.
+type Client struct {
+	network   *transport.Network
+	http      *http.Client
+	addresses []string
+}
+
+// NewClient returns a client that tries the addresses, of nodes or of members, in order.
+func NewClient(network *transport.Network, addresses []string) *Client {
+	return &Client{network: network, http: network.HTTPClient(), addresses: addresses}
+}
+
+// Close releases the client's connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Status returns the first current status, or else the newest that any address has.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	var newest *Status
+	failure := errNoAddress
+	for _, address := range c.addresses {
+		status := new(Status)
+		if err := c.do(ctx, statusTimeout, http.MethodGet, c.network.URL(address, StatusPath), nil, status); err != nil {
+			failure = err
+			continue
+		}
+		if status.Current {
+			return status, nil
+		}
+		if newest == nil || status.Version > newest.Version {
+			newest = status
+		}
+	}
+	if newest == nil {
+		return nil, fmt.Errorf("get the cluster's status: %w", failure)
+	}
+	return newest, nil
+}
+
+// DeclareDestroyed tells the service that the data on a node's disk is gone for
+// good, so that sealed shards stop waiting for it.
+func (c *Client) DeclareDestroyed(ctx context.Context, node cluster.NodeName) error {
+	return c.call(ctx, DestroyedPath, Request{Node: node})
+}
+
+// AcceptLoss lets a sealed shard restart from the copies that can be reached,
+// although acknowledged writes may be missing from them.
+func (c *Client) AcceptLoss(ctx context.Context, shard cluster.ShardID) error {
+	return c.call(ctx, AcceptLossPath, Request{Shard: &shard})
+}
+
+// Drain starts moving every replica off a node. Node.Replicas shows the progress.
+func (c *Client) Drain(ctx context.Context, node cluster.NodeName) error {
+	return c.call(ctx, DrainPath, Request{Node: node})
+}
+
+// Undrain lets a drained node take replicas again.
+func (c *Client) Undrain(ctx context.Context, node cluster.NodeName) error {
+	return c.call(ctx, UndrainPath, Request{Node: node})
+}
+
+// Remove forgets a node that no shard needs any more.
+func (c *Client) Remove(ctx context.Context, node cluster.NodeName) error {
+	return c.call(ctx, RemovePath, Request{Node: node})
+}
+
+// ReplaceMember swaps a member of the membership service that is gone for good
+// for a new one, which must already be running with an empty folder.
+func (c *Client) ReplaceMember(ctx context.Context, oldAddress, newAddress string) error {
+	return c.call(ctx, ReplaceMemberPath, Request{Old: oldAddress, New: newAddress})
+}
+
+var errNoAddress = errors.New("no address was given")
+
+// call tries each address until one accepts or refuses the request.
+func (c *Client) call(ctx context.Context, path string, r Request) error {
+	body, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	err = errNoAddress
+	for _, address := range c.addresses {
+		err = c.do(ctx, CallTimeout, http.MethodPost, c.network.URL(address, path), body, nil)
+		if answer, ok := errors.AsType[*transport.StatusError](err); err == nil || ok && answer.Code < http.StatusInternalServerError {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) do(ctx context.Context, timeout time.Duration, method, url string, body []byte, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return transport.ResponseError(resp)
+	}
+	if reply == nil {
+		return nil
+	}
+	return json.NewDecoder(resp.Body).Decode(reply)
+}

@@ -1,0 +1,125 @@
+// Package admin holds the operator's view of a cluster and a client for the
+// operator's calls. Every storage node and every member of the membership
+// service answers all of them. It imports neither Raft nor a database.
+package admin
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/catena/internal/cluster"
+)
+
+// StatusPath is where a Status is served as JSON.
+const StatusPath = "/v1/status"
+
+// Status describes a cluster.
+type Status struct {
+	Cluster  cluster.ID         `json:"cluster"`
+	Version  cluster.MapVersion `json:"version"`
+	Settings cluster.Settings   `json:"settings"`
+	// Current is set when the membership leader answered. Otherwise this is the
+	// last state that the answering process knew, and Problem says so.
+	Current bool `json:"current"`
+	// Ready says that the status is current and every shard is open.
+	Ready bool `json:"ready"`
+	// Whole says that the status is current and every shard is whole.
+	Whole bool `json:"whole"`
+	// Problem says in plain words what is wrong with the cluster, if anything.
+	Problem    string          `json:"problem,omitempty"`
+	Membership []ServiceMember `json:"membership"`
+	Nodes      []Node          `json:"nodes"`
+	Shards     []Shard         `json:"shards"`
+}
+
+// ServiceMember is one process of the membership service.
+type ServiceMember struct {
+	Name    string       `json:"name"`
+	Address string       `json:"address"`
+	PID     int          `json:"pid"`
+	Dir     string       `json:"dir"`
+	Leader  bool         `json:"leader"`
+	State   ServiceState `json:"state"`
+	Problem string       `json:"problem,omitempty"`
+}
+
+// ServiceState is the condition of a ServiceMember.
+type ServiceState string
+
+// A waiting member has just started, and must hear from the others before it takes part.
+const (
+	ServiceUp      ServiceState = "up"
+	ServiceWaiting ServiceState = "waiting"
+	ServiceDown    ServiceState = "down"
+)
+
+// Node is one storage node.
+type Node struct {
+	Name     cluster.NodeName  `json:"name"`
+	Address  string            `json:"address"`
+	Rack     string            `json:"rack"`
+	Host     string            `json:"host"`
+	PID      int               `json:"pid"`
+	Dir      string            `json:"dir"`
+	State    cluster.NodeState `json:"state"`
+	Draining bool              `json:"draining"`
+	// Replicas counts the chains that the node is a member of.
+	Replicas int `json:"replicas"`
+}
+
+// Shard is one chain.
+type Shard struct {
+	ID    cluster.ShardID `json:"id"`
+	Epoch cluster.Epoch   `json:"epoch"`
+	// Members lists the chain, head first. It is empty while the shard is sealed.
+	Members []Member `json:"members"`
+	// Open says that the epoch may commit.
+	Open bool `json:"open"`
+	// Whole says that it is open with all its full members and no joiner.
+	Whole  bool `json:"whole"`
+	Sealed bool `json:"sealed"`
+	// Problem says in plain words what the shard waits for, if anything.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Member is a node's place in a chain.
+type Member struct {
+	Node cluster.NodeName `json:"node"`
+	// State is cluster.Full or cluster.Joiner.
+	State   cluster.Role `json:"state"`
+	StandIn bool         `json:"stand_in"`
+}
+
+// Describe returns all of a Status that a map alone can tell. A nil map is empty.
+func Describe(m *cluster.Map) *Status {
+	s := &Status{Membership: []ServiceMember{}, Nodes: []Node{}, Shards: []Shard{}}
+	if m == nil {
+		return s
+	}
+	s.Cluster, s.Version, s.Settings = m.Cluster, m.Version, m.Settings
+	replicas := map[cluster.NodeName]int{}
+	for _, c := range m.Shards {
+		s.Shards = append(s.Shards, describeShard(c, m.Settings.Replicas))
+		for _, member := range c.Members {
+			replicas[member.Node]++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.Nodes)) {
+		n := m.Nodes[name]
+		s.Nodes = append(s.Nodes, Node{Name: name, Address: n.Address, Rack: n.Rack, Host: n.Host, State: n.State, Replicas: replicas[name]})
+	}
+	return s
+}
+
+func describeShard(c *cluster.Config, replicas int) Shard {
+	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Sealed: c.Recovery != nil}
+	s.Whole = c.Open && len(c.Members) >= replicas && len(c.FullMembers()) == len(c.Members)
+	for _, m := range c.Members {
+		member := Member{Node: m.Node, State: m.Role}
+		if m.Role == cluster.StandIn {
+			member.State, member.StandIn = cluster.Joiner, true
+		}
+		s.Members = append(s.Members, member)
+	}
+	return s
+}
