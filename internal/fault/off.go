@@ -1,7 +1,5 @@
 //go:build !faults
 
-// Package fault lets tests disturb a process's network. Without the build tag
-// "faults" it does nothing, so a release has no fault switches.
 package fault
 
 import "net"

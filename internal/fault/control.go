@@ -1,0 +1,63 @@
+//go:build faults
+
+package fault
+
+import (
+	"encoding/json"
+	"log"
+	"os"
+	"os/signal"
+	"sync/atomic"
+)
+
+// State is one reading of the control file.
+type State struct {
+	Switches
+	// Changed is closed when a newer reading replaces this one.
+	Changed chan struct{}
+}
+
+var current atomic.Pointer[State]
+
+// Current returns the switches in force, or nil if the process has no control file.
+func Current() *State { return current.Load() }
+
+// Set puts s in force.
+func Set(s Switches) {
+	old := current.Swap(&State{s, make(chan struct{})})
+	if old == nil {
+		return
+	}
+	close(old.Changed)
+	if s.Resets > old.Resets {
+		resetConns(s.ResetPeers)
+	}
+}
+
+func init() {
+	path := os.Getenv(Variable)
+	if path == "" {
+		return
+	}
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, Signal)
+	load(path)
+	go func() {
+		for range signals {
+			load(path)
+		}
+	}()
+}
+
+// load ends the process on an error, since a test must not pass for want of its fault.
+func load(path string) {
+	var s Switches
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &s)
+	}
+	if err != nil {
+		log.Fatalf("read the fault switches: %v", err)
+	}
+	Set(s)
+}

@@ -1,0 +1,68 @@
+package fault
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"time"
+)
+
+// Variable is the environment variable that names a process's control file.
+const Variable = "CATENA_FAULTS"
+
+// Peers names the far ends of connections by the addresses that they listen on.
+type Peers []string
+
+// Two names in Peers stand for groups.
+const (
+	Everyone = "*"
+	// Clients are the callers that have no control file.
+	Clients = "clients"
+)
+
+// Has reports whether the list covers peer.
+func (p Peers) Has(peer string) bool {
+	return slices.Contains(p, peer) || slices.Contains(p, Everyone)
+}
+
+// Switches is the content of a control file.
+type Switches struct {
+	// Self is the address by which other processes know this one.
+	Self string
+
+	// CutIn and CutOut silence one direction of the connections with these
+	// peers. As with TCP, the bytes arrive in order once the cut ends.
+	CutIn, CutOut Peers
+	// NetDelay is added to everything that the process sends.
+	NetDelay time.Duration
+	// Each rise of Resets resets the connections with ResetPeers.
+	Resets     int
+	ResetPeers Peers
+
+	// SyncDelay is added before each sync.
+	SyncDelay time.Duration
+	// StallDatabase blocks writes to the databases, and StallDisk all file operations.
+	StallDatabase, StallDisk bool
+	// DiskFull fails whatever needs new space, and DiskBroken every write and sync.
+	DiskFull, DiskBroken bool
+
+	// Volatile makes a process keep what it needs to undo unsynced writes,
+	// which slows them. It is read only when the process starts.
+	Volatile bool
+	// PowerOff makes a volatile process undo its unsynced writes and kill itself.
+	PowerOff bool
+	// TearSeed, if not zero, picks parts of the unsynced writes that survive.
+	TearSeed uint64
+}
+
+// Write replaces the control file at path in one step.
+func (s *Switches) Write(path string) error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
