@@ -107,6 +107,15 @@ func (o *Outcome) Decode(d *Decoder) {
 	}
 }
 
+// Peek returns the status of an encoded outcome, and its reason if it has one.
+func Peek(reply []byte) (Status, Reason) {
+	d := NewDecoder(reply)
+	if status := Status(d.Byte() &^ ReplayBit); status != Applied {
+		return status, Reason(d.Byte())
+	}
+	return Applied, ReasonNone
+}
+
 // ValueKind is what a key holds.
 type ValueKind byte
 

@@ -106,6 +106,13 @@ func (r *Request) Parse(ops []Op) (_ []Op, guards int, err error) {
 	return ops, guards, nil
 }
 
+// Check returns the error that Parse would.
+func (r *Request) Check() error {
+	var few [8]Op
+	_, _, err := r.Parse(few[:0])
+	return err
+}
+
 func (r *Request) checkHeader() error {
 	size := len(r.Partition) + len(r.Name) + len(r.Guards) + len(r.Ops)
 	switch {

@@ -1,0 +1,131 @@
+package catena
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/transport"
+)
+
+// DefaultTimeout bounds a call whose context has no deadline.
+const DefaultTimeout = 10 * time.Second
+
+// ErrClosed is the cause of the errors of a closed Client.
+var ErrClosed = errors.New("the client is closed")
+
+// Options adjust a Client. The zero value of each field is its default.
+type Options struct {
+	// Timeout replaces DefaultTimeout.
+	Timeout time.Duration
+	// SpreadReads sends reads to all full members of a chain instead of its
+	// tail. They are linearizable either way.
+	SpreadReads bool
+	// Network replaces plain TCP.
+	Network Network
+}
+
+// Network is how a Client reaches the nodes.
+type Network interface {
+	// Dial opens a stream by an HTTP upgrade of path.
+	Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error)
+	// HTTPClient returns a client for the addresses that URL returns.
+	HTTPClient() *http.Client
+	URL(address, path string) string
+}
+
+// Client talks to one cluster. It is safe for concurrent use, and a process
+// needs only one.
+type Client struct {
+	options Options
+	started time.Time
+	// life ends at Close. Every goroutine stops then, and is counted in running.
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	watcher watcher
+	poller  poller
+
+	// routes is nil until the first map arrives. Calls wait in unrouted until then.
+	routes   atomic.Pointer[routes]
+	unrouted *lane
+	// mu orders changes of routes. Locks are taken in the order client, lane, and then link or watcher.
+	mu sync.Mutex
+}
+
+// NewClient returns a client of the cluster that has a node at any of the
+// addresses, which are HOST:PORT with commas between them. It does not touch
+// the network until the first call. The options may be nil.
+func NewClient(addresses string, options *Options) (*Client, error) {
+	seeds := strings.Split(addresses, ",")
+	for i := range seeds {
+		seeds[i] = strings.TrimSpace(seeds[i])
+		if _, port, err := net.SplitHostPort(seeds[i]); err != nil || port == "" || strings.Contains(seeds[i], "/") {
+			return nil, fmt.Errorf("the cluster address %q is not HOST:PORT", seeds[i])
+		}
+	}
+	c := &Client{started: time.Now(), options: *cmp.Or(options, &Options{})}
+	if c.options.Timeout < 0 {
+		return nil, fmt.Errorf("the timeout %v is negative", c.options.Timeout)
+	}
+	c.options.Timeout = cmp.Or(c.options.Timeout, DefaultTimeout)
+	if c.options.Network == nil {
+		c.options.Network = &transport.Network{}
+	}
+	c.life, c.end = context.WithCancel(context.Background())
+	c.unrouted = &lane{client: c, flow: newFlow(unroutedBudget)}
+	c.poller = poller{client: c, seeds: seeds, http: c.options.Network.HTTPClient(), asking: map[string]bool{}}
+	c.watcher = watcher{client: c, wake: make(chan struct{}, 1)}
+	c.running.Go(c.watcher.run)
+	return c, nil
+}
+
+// Close ends the calls in progress, as unknown or retryable, and returns after
+// their callbacks. A callback must not call it.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.end()
+	lanes := []*lane{c.unrouted}
+	if r := c.routes.Load(); r != nil {
+		lanes = append(lanes, r.lanes...)
+	}
+	c.mu.Unlock()
+	for _, l := range lanes {
+		for _, k := range l.close() {
+			k.giveUp(ErrClosed, "")
+		}
+	}
+	c.running.Wait()
+	c.poller.http.CloseIdleConnections()
+}
+
+// instant is a time since the client started, on the monotonic clock.
+type instant = time.Duration
+
+func (c *Client) now() instant { return time.Since(c.started) }
+
+// signal wakes the goroutine that waits on a channel of capacity one.
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for d, and reports whether ctx lasted that long.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

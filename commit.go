@@ -1,0 +1,77 @@
+package catena
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/catena/internal/wire"
+)
+
+// Commit runs t and returns its result if it was applied, or else an *Error.
+// It retries until the context's deadline, or for the client's timeout if the
+// context has none.
+func (c *Client) Commit(ctx context.Context, t *Txn) (Result, error) {
+	result, err := c.write(ctx, t, t.kind())
+	if errors.Is(err, ErrUnknown) {
+		t.inDoubt = true
+	}
+	return result, err
+}
+
+// CommitAsync starts a Commit and returns at once; t may then be reused.
+//
+// If it returns nil, done is called exactly once, on one of the client's
+// goroutines. It must not block, but may start asynchronous calls. The
+// Result's Counters are valid only until it returns.
+//
+// If it returns an error, such as ErrRetryable for a full queue, nothing was
+// sent and done is not called. Calls in progress together run in any order.
+func (c *Client) CommitAsync(ctx context.Context, t *Txn, done func(Result, error)) error {
+	k := newCall()
+	k.onResult = done
+	return c.startWrite(ctx, k, t, t.kind())
+}
+
+// Resolve settles an ID whose outcome is unknown. It returns what Commit
+// returned or would have, or else cancels the ID for good and returns
+// ErrRefused with ReasonCancelled. After ErrUnknown, call it again.
+func (c *Client) Resolve(ctx context.Context, partition string, id ID) (Result, error) {
+	if id.IsZero() {
+		return Result{}, invalid(id, "there is no ID to resolve")
+	}
+	// Failing to ask must not read as "the write did not happen".
+	return c.write(ctx, &Txn{body: body{partition: partition}, id: id, inDoubt: true}, wire.KindResolve)
+}
+
+func (t *Txn) kind() wire.Kind {
+	if t.isRun {
+		return wire.KindUpdate
+	}
+	return wire.KindCommit
+}
+
+func (c *Client) write(ctx context.Context, t *Txn, kind wire.Kind) (Result, error) {
+	k := newCall()
+	if err := c.startWrite(ctx, k, t, kind); err != nil {
+		return Result{}, err
+	}
+	<-k.finished
+	defer k.release()
+	return k.result(nil)
+}
+
+func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind) error {
+	now := time.Now()
+	if t.id.IsZero() {
+		t.id = expiringIDAt(now)
+	}
+	switch {
+	case t.flaw != "":
+		return invalid(t.id, t.flaw)
+	case t.id == NamedID(""):
+		return invalid(t.id, "the request ID is empty")
+	}
+	k.kind, k.id, k.inDoubt = kind, t.id, t.inDoubt
+	return c.start(ctx, k, &t.body, now)
+}

@@ -1,0 +1,75 @@
+package catena
+
+import "time"
+
+// flow decides how much a lane may hold and send. All sizes are sums of call costs.
+type flow struct {
+	// held counts every call in the lane, and inFlight those that were sent.
+	held, inFlight int
+
+	// window bounds inFlight. It halves when the node says that it is full.
+	window int
+	// resumeAt ends a back-off, and backOff is the length of the last one.
+	resumeAt instant
+	backOff  time.Duration
+
+	// budget bounds held, for asynchronous calls. It is about what the shard
+	// has lately answered in a second: enough to ride out a failover at the
+	// present rate, and little enough to drain soon after an overload.
+	budget, minBudget int
+	answered          int
+	measuredAt        instant
+}
+
+const (
+	minWindow = 16 << 10
+	maxWindow = 2 << 20
+
+	minBackOff = 2 * time.Millisecond
+	maxBackOff = 64 * time.Millisecond
+
+	maxBudget      = 64 << 20
+	unroutedBudget = 16 << 20
+	measurePeriod  = 250 * time.Millisecond
+)
+
+func newFlow(minBudget int) flow {
+	return flow{window: maxWindow, budget: minBudget, minBudget: minBudget}
+}
+
+// A call of any size passes while there is any room, so none can starve.
+func (f *flow) mayHold() bool            { return f.held < f.budget }
+func (f *flow) maySend(now instant) bool { return f.inFlight < f.window && now >= f.resumeAt }
+
+// served notes a final answer.
+func (f *flow) served(cost int) {
+	f.held -= cost
+	f.answered += cost
+	f.window = min(f.window+cost/8, maxWindow)
+	f.backOff = 0
+}
+
+// turnedAway notes an answer that asks for another attempt. All that arrive
+// during one back-off count as one.
+func (f *flow) turnedAway(now instant, overloaded bool) {
+	if now < f.resumeAt {
+		return
+	}
+	if overloaded {
+		f.window = max(f.window/2, minWindow)
+	}
+	f.backOff = min(max(2*f.backOff, minBackOff), maxBackOff)
+	f.resumeAt = now + f.backOff
+}
+
+// restart forgets what the lane's last node said.
+func (f *flow) restart() { f.window, f.resumeAt, f.backOff = maxWindow, 0, 0 }
+
+// measure updates the budget. It falls slowly, so that a stall does not take it away.
+func (f *flow) measure(now instant) {
+	if elapsed := now - f.measuredAt; elapsed >= measurePeriod {
+		perSecond := int(float64(f.answered) / elapsed.Seconds())
+		f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
+		f.answered, f.measuredAt = 0, now
+	}
+}

@@ -1,0 +1,75 @@
+package catena
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"example.com/catena/internal/wire"
+)
+
+// ID makes a write take effect once, however often and from wherever it is
+// sent. IDs are unique within a partition. The zero ID is no ID.
+type ID struct {
+	kind idKind
+	name string
+	uuid wire.UUID
+}
+
+type idKind byte
+
+const (
+	noID idKind = iota
+	namedID
+	expiringID
+)
+
+// NamedID returns an ID of the caller's choice, such as "order-8812", of 1 to
+// 128 bytes. The cluster remembers it for good.
+func NamedID(name string) ID { return ID{kind: namedID, name: name} }
+
+// ExpiringID returns the ID for a UUID of version 7. The cluster remembers it
+// for its id-window, counted from the time in the UUID.
+func ExpiringID(uuid [16]byte) ID { return ID{kind: expiringID, uuid: uuid} }
+
+// NewExpiringID draws an expiring ID for the present time.
+func NewExpiringID() ID { return expiringIDAt(time.Now()) }
+
+// The 74 random bits come from the runtime's ChaCha8 generator, which the
+// operating system seeds, and which needs neither a lock nor a system call.
+func expiringIDAt(now time.Time) ID {
+	id := ID{kind: expiringID}
+	binary.BigEndian.PutUint64(id.uuid[:], uint64(now.UnixMilli())<<16|0x7000|rand.Uint64()>>52)
+	binary.BigEndian.PutUint64(id.uuid[8:], 1<<63|rand.Uint64()>>2)
+	return id
+}
+
+// ParseExpiringID reads a UUID of version 7, in the form that String writes.
+func ParseExpiringID(text string) (ID, error) {
+	raw, err := hex.DecodeString(strings.ReplaceAll(text, "-", ""))
+	if err != nil || len(raw) != len(wire.UUID{}) {
+		return ID{}, fmt.Errorf("the expiring ID %.64q is not a UUID", text)
+	}
+	if version := raw[6] >> 4; version != 7 {
+		return ID{}, fmt.Errorf("the expiring ID %.64q is a UUID of version %d, not 7", text, version)
+	}
+	return ExpiringID([16]byte(raw)), nil
+}
+
+// IsZero reports whether id is no ID.
+func (id ID) IsZero() bool { return id.kind == noID }
+
+// IsExpiring reports whether id is an expiring ID.
+func (id ID) IsExpiring() bool { return id.kind == expiringID }
+
+// String returns the name, or the UUID in its usual form.
+func (id ID) String() string {
+	if id.kind != expiringID {
+		return id.name
+	}
+	u := id.uuid
+	return fmt.Sprintf("%x-%x-%x-%x-%x", u[:4], u[4:6], u[6:8], u[8:10], u[10:])
+}

@@ -1,0 +1,294 @@
+package catena
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wire"
+)
+
+// lane holds one class of one shard's calls, which all go to one node. The
+// node's link pulls them when it can write, so a call counts as sent only if
+// it was handed to an open connection.
+type lane struct {
+	client *Client
+	shard  cluster.ShardID
+	// An attempt's tag is its number times stride, plus index. No tag is used
+	// twice, so the answer to an abandoned attempt matches nothing.
+	index, stride uint64
+
+	mu      sync.Mutex
+	link    *link // nil while the shard has no member
+	waiting queue
+	// sent has the attempts from number firstSent on, with nil for those that are over.
+	sent      queue
+	firstSent uint64
+	flow      flow
+
+	// quietSince is when the lane began to wait for its next final answer. It is
+	// zero once every call has had one, but not when calls have merely expired.
+	quietSince instant
+	// misrouted says that the map may be out of date.
+	misrouted bool
+	sweepAt   instant
+
+	scheduled bool // the link will pull
+	watched   bool // the watcher will tick
+	closed    bool
+}
+
+const (
+	// frameTarget is the size at which a frame is cut.
+	frameTarget = 256 << 10
+	// A lane with many calls in flight gathers a fraction of that number before
+	// it wakes its link, or waits for the next answer. That adds about the same
+	// fraction to a call's time, adds nothing when idle, and needs no timer.
+	gatherFraction = 16
+)
+
+// add accepts a call, or returns why not.
+func (l *lane) add(k *call, now instant) *Error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.closed:
+		return k.unanswered(ReasonDeadline, ErrClosed, "")
+	case !l.flow.mayHold() && !k.blocking():
+		return k.unanswered(ReasonOverloaded, nil, "the client's queue for this shard is full")
+	}
+	l.hold(k, now)
+	return nil
+}
+
+// adopt takes over a call that the client has accepted already.
+func (l *lane) adopt(k *call, now instant) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hold(k, now)
+}
+
+func (l *lane) hold(k *call, now instant) {
+	l.waiting.pushBack(k)
+	l.flow.held += k.cost()
+	if l.quietSince == 0 {
+		l.quietSince = now
+	}
+	if !l.watched {
+		l.watched = true
+		l.client.watcher.add(l)
+	}
+	if l.waiting.len*gatherFraction >= l.sent.len {
+		l.schedule(now)
+	}
+}
+
+func (l *lane) schedule(now instant) {
+	if !l.scheduled && l.link != nil && l.waiting.len > 0 && l.flow.maySend(now) {
+		l.scheduled = true
+		l.link.add(l)
+	}
+}
+
+// pull appends a frame of waiting calls to b, and counts them as sent.
+func (l *lane) pull(b []byte, by *link, now instant) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.link != by {
+		return b
+	}
+	l.scheduled = false
+	start := len(b)
+	for l.waiting.len > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
+		k := *l.waiting.at(0)
+		if k.overdue(now) != nil {
+			l.sweepAt = 0 // the next tick clears the way
+			break
+		}
+		if len(b) == start {
+			b = transport.BeginFrame(b, l.shard)
+		}
+		tag := wire.Tag((l.firstSent+uint64(l.sent.len))*l.stride + l.index)
+		b = wire.AppendCall(b, tag, k.deadline-now, k.request)
+		l.sent.pushBack(l.waiting.popFront())
+		l.flow.inFlight += k.cost()
+	}
+	if len(b) > start {
+		transport.EndFrame(b[start:])
+		l.schedule(now)
+	}
+	return b
+}
+
+// answer is a reply to the attempt with that number.
+type answer struct {
+	number uint64
+	reply  []byte
+}
+
+// settle takes answers, and appends the calls that they finish to done.
+func (l *lane) settle(answers []answer, done []*call, now instant) []*call {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := len(done)
+	for _, a := range answers {
+		i := a.number - l.firstSent
+		if i >= uint64(l.sent.len) || *l.sent.at(int(i)) == nil {
+			continue
+		}
+		k := l.land(int(i))
+		if status, reason := wire.Peek(a.reply); status == wire.Retryable || status == wire.Unknown {
+			k.inDoubt = k.inDoubt || status == wire.Unknown
+			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
+			l.flow.turnedAway(now, reason == wire.ReasonOverloaded)
+			l.waiting.pushFront(k)
+		} else {
+			k.reply, done = a.reply, append(done, k)
+			l.flow.served(k.cost())
+		}
+	}
+	l.trimSent()
+	if len(done) > before {
+		if l.quietSince, l.misrouted = now, false; l.flow.held == 0 {
+			l.quietSince = 0
+		}
+	}
+	l.schedule(now)
+	return done
+}
+
+// land ends the attempt at position i of sent, and returns its call.
+func (l *lane) land(i int) *call {
+	k := *l.sent.at(i)
+	*l.sent.at(i) = nil
+	l.flow.inFlight -= k.cost()
+	return k
+}
+
+func (l *lane) trimSent() {
+	for l.sent.len > 0 && *l.sent.at(0) == nil {
+		l.sent.popFront()
+		l.firstSent++
+	}
+}
+
+// recall abandons the attempts in flight, and makes their calls wait again, in order.
+func (l *lane) recall() {
+	for i := l.sent.len - 1; i >= 0; i-- {
+		if *l.sent.at(i) != nil {
+			k := l.land(i)
+			k.inDoubt = true
+			l.waiting.pushFront(k)
+		}
+	}
+	l.trimSent()
+	l.scheduled = false
+}
+
+// retarget sends the lane's calls to another link from now on.
+func (l *lane) retarget(to *link, now instant) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.link != to {
+		l.recall()
+		l.link, l.misrouted = to, false
+		l.flow.restart()
+	}
+	// A new map may also mean that the same node is ready now.
+	l.flow.resumeAt = 0
+	l.schedule(now)
+}
+
+// disconnected tells the lane that a link has lost its connection, or failed to make one.
+func (l *lane) disconnected(from *link) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.link == from {
+		l.recall()
+		l.misrouted = true
+	}
+}
+
+// close refuses further calls, and returns those that the lane had.
+func (l *lane) close() (left []*call) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.recall()
+	for l.waiting.len > 0 {
+		left = append(left, l.waiting.popFront())
+	}
+	l.closed, l.flow.held = true, 0
+	return left
+}
+
+// laneReport is what the watcher learns at a tick.
+type laneReport struct {
+	dropped bool
+	link    *link
+	// quiet is how long calls have waited with no final answer to any of them.
+	quiet     time.Duration
+	misrouted bool
+	overdue   []*call
+}
+
+// tick does all that depends on time. A lane that reports dropped gets no more ticks until its next call.
+func (l *lane) tick(now instant, mayDrop bool) laneReport {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.flow.measure(now)
+	if l.flow.held == 0 {
+		l.watched = !mayDrop
+		return laneReport{dropped: mayDrop}
+	}
+	report := laneReport{link: l.link, quiet: now - l.quietSince, misrouted: l.misrouted || l.link == nil}
+	if now >= l.sweepAt {
+		report.overdue = l.sweep(now)
+		// Long queues are swept less often, which bounds the share of time that sweeps take.
+		l.sweepAt = now + time.Duration(l.sent.len+l.waiting.len)*2*time.Microsecond
+	}
+	l.schedule(now)
+	return report
+}
+
+func (l *lane) sweep(now instant) (overdue []*call) {
+	for i := range l.sent.len {
+		if k := *l.sent.at(i); k != nil && k.overdue(now) != nil {
+			l.land(i).inDoubt = true
+			overdue = append(overdue, k)
+		}
+	}
+	l.trimSent()
+	for range l.waiting.len {
+		if k := l.waiting.popFront(); k.overdue(now) != nil {
+			overdue = append(overdue, k)
+		} else {
+			l.waiting.pushBack(k)
+		}
+	}
+	for _, k := range overdue {
+		l.flow.held -= k.cost()
+	}
+	return overdue
+}
+
+// explain says what the lane's calls were waiting for, given its link.
+func (l *lane) explain(to *link) string {
+	switch {
+	case l == l.client.unrouted:
+		return "no node gave the cluster's map" + because(l.client.poller.lastError.Load())
+	case to == nil:
+		return fmt.Sprintf("shard %d has no serving member", l.shard)
+	default:
+		return fmt.Sprintf("shard %d did not finish the call on node %s at %s%s",
+			l.shard, to.peer.Node, to.address, because(to.lastError.Load()))
+	}
+}
+
+func because(err *error) string {
+	if err == nil {
+		return ""
+	}
+	return ": " + (*err).Error()
+}

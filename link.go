@@ -1,0 +1,238 @@
+package catena
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wire"
+)
+
+// class splits a node's traffic over connections, so that a large value,
+// written or read, never holds up a small write.
+type class int
+
+const (
+	smallWrites class = iota
+	largeWrites
+	reads
+)
+
+// endpoint names a link. A node's next run gets a new one, since a connection
+// to a machine that lost power may never say so.
+type endpoint struct {
+	peer    cluster.Peer
+	address string
+	class   class
+}
+
+// link carries the calls of many lanes to one node. It connects when a lane
+// first has calls, and after a failure only while one still does.
+type link struct {
+	endpoint
+	client *Client
+	life   context.Context
+	end    context.CancelFunc
+	wake   chan struct{}
+
+	mu      sync.Mutex
+	ready   []*lane
+	started bool
+	conn    net.Conn
+
+	// heardAt is when bytes last arrived, and unheard how many were written since.
+	heardAt, unheard atomic.Int64
+	lastError        atomic.Pointer[error]
+}
+
+const (
+	dialTimeout = 2 * time.Second
+	minRedial   = 5 * time.Millisecond
+	maxRedial   = 200 * time.Millisecond
+
+	// A connection that stays silent for silenceLimit, plus the time that its
+	// requests take at a megabyte a second, is replaced.
+	silenceLimit   = 2 * time.Second
+	silencePerByte = time.Microsecond
+)
+
+func newLink(c *Client, to endpoint) *link {
+	n := &link{endpoint: to, client: c, wake: make(chan struct{}, 1)}
+	n.life, n.end = context.WithCancel(c.life)
+	return n
+}
+
+// add asks the link to pull from l.
+func (n *link) add(l *lane) {
+	n.mu.Lock()
+	n.ready = append(n.ready, l)
+	first := len(n.ready) == 1
+	if !n.started {
+		n.started = true
+		n.client.running.Go(n.run)
+	}
+	n.mu.Unlock()
+	if first {
+		signal(n.wake)
+	}
+}
+
+// takeReady swaps the list of ready lanes for the space of an old one.
+func (n *link) takeReady(old []*lane) []*lane {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	ready := n.ready
+	n.ready = old[:0]
+	return ready
+}
+
+func (n *link) run() {
+	for redial := minRedial; ; redial = min(2*redial, maxRedial) {
+		select {
+		case <-n.wake:
+		case <-n.life.Done():
+			return
+		}
+		began := n.client.now()
+		err := n.session()
+		n.lastError.Store(&err)
+		n.takeReady(nil)
+		for _, l := range n.client.routes.Load().lanes {
+			l.disconnected(n)
+		}
+		if instant(n.heardAt.Load())-began > maxRedial {
+			redial = minRedial
+		}
+		if !sleep(n.life, redial) {
+			return
+		}
+	}
+}
+
+// session connects, and returns when the connection has failed and its last answer is settled.
+func (n *link) session() error {
+	routes := n.client.routes.Load()
+	dialing, cancel := context.WithTimeout(n.life, dialTimeout)
+	header := http.Header{transport.ClusterHeader: {string(routes.chart.Cluster)}}
+	conn, err := n.client.options.Network.Dial(dialing, n.address, wire.ClientPath, header)
+	cancel()
+	if err != nil {
+		return err
+	}
+	n.lastError.Store(nil)
+	n.heard()
+	n.setConn(conn)
+	defer n.setConn(nil)
+
+	ctx, fail := context.WithCancelCause(n.life)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	var reader sync.WaitGroup
+	reader.Go(func() { fail(n.read(conn, routes.lanes)) })
+	fail(n.write(ctx, conn))
+	reader.Wait()
+	return context.Cause(ctx)
+}
+
+func (n *link) setConn(conn net.Conn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.conn = conn
+}
+
+// write sends whatever the lanes gathered during the last write.
+func (n *link) write(ctx context.Context, conn net.Conn) error {
+	var lanes []*lane
+	var b []byte
+	for {
+		lanes = n.takeReady(lanes)
+		now := n.client.now()
+		for i, l := range lanes {
+			if b = l.pull(b, n, now); len(b) >= frameTarget || len(b) > 0 && i == len(lanes)-1 {
+				n.unheard.Add(int64(len(b)))
+				if _, err := conn.Write(b); err != nil {
+					return err
+				}
+				b, now = b[:0], n.client.now()
+			}
+		}
+		select {
+		case <-n.wake:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// read settles answers, taking a lane's lock once for each run of its answers.
+func (n *link) read(conn net.Conn, lanes []*lane) error {
+	frames := transport.NewFrameReader(hearing{conn, n})
+	var run []answer
+	var done []*call
+	for {
+		_, body, err := frames.Next()
+		if err != nil {
+			return err
+		}
+		now, stride := instant(n.heardAt.Load()), uint64(len(lanes))
+		var current *lane
+		d := wire.NewDecoder(body)
+		for d.More() {
+			tag, reply := wire.DecodeAnswer(&d)
+			if d.Err() != nil {
+				break
+			}
+			l := lanes[uint64(tag)%stride]
+			if l != current && len(run) > 0 {
+				done, run = current.settle(run, done, now), run[:0]
+			}
+			current, run = l, append(run, answer{uint64(tag) / stride, reply})
+		}
+		if len(run) > 0 {
+			done, run = current.settle(run, done, now), run[:0]
+		}
+		for _, k := range done {
+			k.finish()
+		}
+		if done = done[:0]; d.Err() != nil {
+			return errors.New("the node sent a malformed frame")
+		}
+	}
+}
+
+// hearing notes each arrival of bytes, since one large frame may take long.
+type hearing struct {
+	conn net.Conn
+	link *link
+}
+
+func (h hearing) Read(p []byte) (int, error) {
+	n, err := h.conn.Read(p)
+	if n > 0 {
+		h.link.heard()
+	}
+	return n, err
+}
+
+func (n *link) heard() {
+	n.heardAt.Store(int64(n.client.now()))
+	n.unheard.Store(0)
+}
+
+// dropIfSilent closes a connection that seems dead to a lane that has waited for quiet.
+func (n *link) dropIfSilent(quiet time.Duration, now instant) {
+	silence := min(quiet, now-instant(n.heardAt.Load()))
+	if silence < silenceLimit+time.Duration(n.unheard.Load())*silencePerByte {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.conn != nil {
+		_ = n.conn.SetDeadline(time.Unix(1, 0))
+	}
+}

@@ -1,0 +1,178 @@
+package catena
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"example.com/catena/internal/wire"
+)
+
+// Outcome is how a call ended.
+type Outcome byte
+
+// The outcomes. Each but Applied has an error below.
+const (
+	Applied   = Outcome(wire.Applied)
+	Refused   = Outcome(wire.Refused)
+	Conflict  = Outcome(wire.Conflict)
+	Invalid   = Outcome(wire.Invalid)
+	Retryable = Outcome(wire.Retryable)
+	Unknown   = Outcome(wire.Unknown)
+	TooOld    = Outcome(wire.TooOld)
+)
+
+// Every *Error matches exactly one of these with errors.Is.
+var (
+	// ErrRefused is final: nothing changed, and the same ID is always refused.
+	ErrRefused = errors.New("refused")
+	// ErrConflict says that a guard failed. Nothing changed, and the ID is not used up.
+	ErrConflict = errors.New("conflict")
+	// ErrInvalid says that the request breaks a rule or a limit. Nothing changed.
+	ErrInvalid = errors.New("invalid")
+	// ErrRetryable says that this call had no effect, and never will.
+	ErrRetryable = errors.New("retryable, nothing happened")
+	// ErrUnknown says that the write may have been applied, or may be yet.
+	// Send the same ID again, or Resolve it.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrTooOld says that the expiring ID is older than the cluster remembers.
+	// It may have been applied before, and will not be from now on.
+	ErrTooOld = errors.New("too old to tell")
+)
+
+var outcomeErrors = map[Outcome]error{
+	Refused: ErrRefused, Conflict: ErrConflict, Invalid: ErrInvalid,
+	Retryable: ErrRetryable, Unknown: ErrUnknown, TooOld: ErrTooOld,
+}
+
+var outcomeNames = map[Outcome]string{
+	Applied: "applied", Refused: "refused", Conflict: "conflict", Invalid: "invalid",
+	Retryable: "retryable", Unknown: "unknown", TooOld: "too old",
+}
+
+func (o Outcome) String() string { return nameOf(outcomeNames, o) }
+
+// OutcomeOf returns the outcome of a call that returned err. An error that is
+// not from this package, as an Update function may return, counts as Refused.
+func OutcomeOf(err error) Outcome {
+	if err == nil {
+		return Applied
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Outcome
+	}
+	return Refused
+}
+
+// Reason refines an outcome.
+type Reason byte
+
+// Why an operation was refused, or a guard failed.
+const (
+	ReasonNone           = Reason(wire.ReasonNone)
+	ReasonMissing        = Reason(wire.ReasonMissing)
+	ReasonExists         = Reason(wire.ReasonExists)
+	ReasonVersionDiffers = Reason(wire.ReasonVersionDiffers)
+	ReasonValueDiffers   = Reason(wire.ReasonValueDiffers)
+	ReasonBelowFloor     = Reason(wire.ReasonBelowFloor)
+	ReasonAboveCeiling   = Reason(wire.ReasonAboveCeiling)
+	ReasonOverflow       = Reason(wire.ReasonOverflow)
+	ReasonWrongKind      = Reason(wire.ReasonWrongKind)
+	ReasonRangeChanged   = Reason(wire.ReasonRangeChanged)
+	ReasonCancelled      = Reason(wire.ReasonCancelled) // by Resolve
+)
+
+// Why a request was invalid.
+const (
+	ReasonBadRequest = Reason(wire.ReasonBadRequest)
+	ReasonIDReused   = Reason(wire.ReasonIDReused)   // the ID is known, with another body
+	ReasonClockAhead = Reason(wire.ReasonClockAhead) // the expiring ID is from the future
+)
+
+// Why a call gave up.
+const (
+	ReasonOverloaded = Reason(wire.ReasonOverloaded) // the shard's queue is full
+	ReasonDeadline   = Reason(wire.ReasonDeadline)   // the time ran out, or the context or the client ended
+)
+
+var reasonNames = map[Reason]string{
+	ReasonNone: "none", ReasonMissing: "missing", ReasonExists: "exists",
+	ReasonVersionDiffers: "version differs", ReasonValueDiffers: "value differs",
+	ReasonBelowFloor: "below floor", ReasonAboveCeiling: "above ceiling", ReasonOverflow: "overflow",
+	ReasonWrongKind: "wrong kind", ReasonRangeChanged: "range changed", ReasonCancelled: "cancelled",
+	ReasonBadRequest: "bad request", ReasonIDReused: "ID reused", ReasonClockAhead: "clock ahead",
+	ReasonOverloaded: "overloaded", ReasonDeadline: "deadline",
+}
+
+func (r Reason) String() string { return nameOf(reasonNames, r) }
+
+func nameOf[T ~byte](names map[T]string, code T) string {
+	if name, ok := names[code]; ok {
+		return name
+	}
+	return fmt.Sprintf("code %d", byte(code))
+}
+
+// Version is a commit's number within its shard, and the version of each key
+// that it wrote. A key's version never repeats. A missing key has version zero.
+type Version uint64
+
+// Result describes a write that was applied.
+type Result struct {
+	ID      ID
+	Version Version
+	// Counters has the new value for each add and SetCounter, in order.
+	Counters []int64
+	// Replay is set if an earlier attempt, from this client or another, did the work.
+	Replay bool
+}
+
+// Error is every outcome but Applied.
+type Error struct {
+	Outcome Outcome
+	Reason  Reason
+	// Op is the index of the refused operation or of the guard in conflict, or else -1.
+	Op int
+	// Key is that operation's key, if this call had the operation.
+	Key string
+	// Replay is set if an earlier attempt recorded the outcome.
+	Replay bool
+	// ID is the write's ID.
+	ID ID
+	// Message has details for people.
+	Message string
+
+	cause error
+	// conflicted marks an unknown outcome whose last attempt met a conflict.
+	conflicted bool
+}
+
+func (e *Error) Error() string {
+	parts := []string{fmt.Sprint(outcomeErrors[e.Outcome])}
+	if e.Op >= 0 {
+		what := "operation"
+		if e.Outcome == Conflict {
+			what = "guard"
+		}
+		if what = fmt.Sprintf("%s %d", what, e.Op); e.Key != "" {
+			what += fmt.Sprintf(" on %q", e.Key)
+		}
+		parts = append(parts, what)
+	}
+	if e.Message != "" {
+		parts = append(parts, e.Message)
+	} else if e.Reason != ReasonNone {
+		parts = append(parts, e.Reason.String())
+	}
+	return strings.Join(parts, ": ")
+}
+
+// Is matches the error of e's outcome, such as ErrRefused.
+func (e *Error) Is(target error) bool { return target == outcomeErrors[e.Outcome] }
+
+// Unwrap returns the context's error or ErrClosed, if that ended the call.
+func (e *Error) Unwrap() error { return e.cause }
+
+func invalid(id ID, message string) *Error {
+	return &Error{Outcome: Invalid, Reason: ReasonBadRequest, Op: -1, ID: id, Message: message}
+}

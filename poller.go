@@ -1,0 +1,149 @@
+package catena
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+// poller fetches the map. Each poll runs on its own and asks a node that has
+// no poll outstanding, so a silent node delays nothing.
+type poller struct {
+	client    *Client
+	seeds     []string
+	http      *http.Client
+	lastError atomic.Pointer[error]
+
+	mu       sync.Mutex
+	asking   map[string]bool
+	polledAt instant
+	polls    int
+}
+
+const (
+	// Polls are urgentPeriod apart while a failover may be under way, and
+	// patientPeriod apart once the trouble is older than urgentFor.
+	urgentPeriod  = 20 * time.Millisecond
+	urgentFor     = 3 * time.Second
+	patientPeriod = 100 * time.Millisecond
+	// refreshPeriod applies to a client that is busy and has no trouble.
+	refreshPeriod = time.Minute
+
+	pollTimeout = 2 * time.Second
+	maxPolls    = 16
+	maxMapSize  = 256 << 20
+)
+
+// worry sums up the lanes that wait too long. The zero value is no trouble.
+type worry struct {
+	suspects map[string]bool
+	urgent   bool
+}
+
+func (w *worry) add(to *link, quiet time.Duration) {
+	if w.suspects == nil {
+		w.suspects = map[string]bool{}
+	}
+	if to != nil {
+		w.suspects[to.address] = true
+	}
+	w.urgent = w.urgent || quiet < urgentFor
+}
+
+// consider starts a poll if one is due.
+func (p *poller) consider(w *worry, now instant) {
+	period := refreshPeriod
+	if w.urgent {
+		period = urgentPeriod
+	} else if w.suspects != nil {
+		period = patientPeriod
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.polls > 0 && now-p.polledAt < period || len(p.asking) >= maxPolls {
+		return
+	}
+	address, ok := p.choose(w.suspects)
+	if !ok {
+		return
+	}
+	p.asking[address], p.polledAt = true, now
+	p.polls++
+	p.client.running.Go(func() {
+		if err := p.poll(address); err != nil {
+			err = fmt.Errorf("%s: %w", address, err)
+			p.lastError.Store(&err)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.asking, address)
+	})
+}
+
+// choose prefers a node that is up and holds up no call. Every fourth poll may
+// go anywhere, since the map that says who is up may be long out of date.
+func (p *poller) choose(suspects map[string]bool) (string, bool) {
+	var healthy, all []string
+	if r := p.client.routes.Load(); r != nil {
+		for _, node := range r.chart.Nodes {
+			if p.asking[node.Address] {
+				continue
+			}
+			all = append(all, node.Address)
+			if node.State == cluster.NodeUp && !suspects[node.Address] {
+				healthy = append(healthy, node.Address)
+			}
+		}
+	}
+	if len(healthy) > 0 && p.polls%4 != 0 {
+		return healthy[rand.IntN(len(healthy))], true
+	}
+	for _, seed := range p.seeds {
+		if !p.asking[seed] {
+			all = append(all, seed)
+		}
+	}
+	if len(all) == 0 {
+		return "", false
+	}
+	return all[rand.IntN(len(all))], true
+}
+
+func (p *poller) poll(address string) error {
+	ctx, cancel := context.WithTimeout(p.client.life, pollTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.client.options.Network.URL(address, cluster.MapPath), nil)
+	if err != nil {
+		return err
+	}
+	if r := p.client.routes.Load(); r != nil {
+		req.URL.RawQuery = fmt.Sprint("since=", r.chart.Version)
+		req.Header.Set(transport.ClusterHeader, string(r.chart.Cluster))
+	}
+	resp, err := p.http.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return transport.ResponseError(resp)
+	}
+	body, err := io.ReadAll(io.LimitReader(resp.Body, maxMapSize))
+	if err != nil {
+		return err
+	}
+	var delta cluster.Delta
+	if err := json.Unmarshal(body, &delta); err != nil {
+		return fmt.Errorf("the answer is not a Catena map: %w", err)
+	}
+	return p.client.learn(&delta)
+}

@@ -1,0 +1,142 @@
+package catena
+
+import (
+	"example.com/catena/internal/wire"
+)
+
+// Query is a list of gets and scans on one partition, which Read answers from
+// one snapshot. Its methods return the Query. It may be read any number of times.
+type Query struct{ body }
+
+// NewQuery starts a query on a partition.
+func NewQuery(partition string) *Query { return &Query{body{partition: partition}} }
+
+// Reset empties q and keeps its buffers. It also readies a zero Query.
+func (q *Query) Reset(partition string) *Query {
+	q.body = q.emptied(partition)
+	return q
+}
+
+// Get asks for one Value for each key.
+func (q *Query) Get(keys ...string) *Query {
+	for _, key := range keys {
+		q.ops = (&wire.Op{Code: wire.OpGet, Key: view(key)}).Append(q.ops)
+	}
+	return q
+}
+
+// Scan asks for one Page of at most limit keys. With a limit of zero the page
+// holds as many as fit the reply.
+func (q *Query) Scan(r Range, limit int) *Query {
+	q.ops = (&wire.Op{Code: wire.OpScan, Key: view(r.Start), Value: view(r.End), N: int64(limit)}).Append(q.ops)
+	return q
+}
+
+// Guard adds conditions that revalidate earlier reads on the same snapshot.
+// One that fails is a conflict.
+func (q *Query) Guard(conditions ...Condition) *Query {
+	q.guards = appendConditions(q.guards, conditions)
+	return q
+}
+
+// Range is the keys from Start up to but not including End, in byte order. An
+// empty End is no end, so the zero Range is the whole partition.
+type Range struct{ Start, End string }
+
+// Prefix returns the range of the keys that start with prefix.
+func Prefix(prefix string) Range {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			return Range{prefix, prefix[:i] + string([]byte{prefix[i] + 1})}
+		}
+	}
+	return Range{Start: prefix}
+}
+
+// Contains reports whether key is in the range.
+func (r Range) Contains(key string) bool { return key >= r.Start && (r.End == "" || key < r.End) }
+
+// Kind is what a key holds.
+type Kind byte
+
+// The kinds of value.
+const (
+	Missing = Kind(wire.Missing)
+	Bytes   = Kind(wire.Bytes)
+	Counter = Kind(wire.Counter)
+)
+
+// Value is a key's content. The zero Value is a missing key.
+type Value struct {
+	Kind    Kind
+	Version Version
+	Bytes   []byte
+	Counter int64
+}
+
+// Exists reports whether the key has a value.
+func (v Value) Exists() bool { return v.Kind != Missing }
+
+// Item is a key that a scan found.
+type Item struct {
+	Key string
+	Value
+}
+
+// Digest sums up the keys and versions in a range.
+type Digest [16]byte
+
+// Page is the result of one scan.
+type Page struct {
+	Items []Item
+	// Next is where the next page starts, or empty if there is none.
+	Next string
+	// Covered is the part of the scan's range that Items and Digest describe.
+	Covered Range
+	Digest  Digest
+}
+
+// Unchanged returns the condition that the page is still true.
+func (p *Page) Unchanged() Condition { return RangeUnchanged(p.Covered, p.Digest) }
+
+// Snapshot is the answer to a Query.
+type Snapshot struct {
+	// Version is the shard's newest commit in the snapshot.
+	Version Version
+	// Values has the result of each get, in order.
+	Values []Value
+	// Pages has the result of each scan, in order.
+	Pages []Page
+}
+
+// decode reads one result for each of the encoded queries, reusing the space of s.
+func (s *Snapshot) decode(queries []byte, reply *wire.Decoder) {
+	s.Values, s.Pages = s.Values[:0], s.Pages[:0]
+	var op wire.Op
+	for d := wire.NewDecoder(queries); d.More(); {
+		if op.Decode(&d); op.Code == wire.OpGet {
+			s.Values = append(s.Values, decodeValue(reply))
+		} else {
+			s.Pages = append(s.Pages, decodePage(Range{string(op.Key), string(op.Value)}, reply))
+		}
+	}
+}
+
+func decodeValue(d *wire.Decoder) Value {
+	var v wire.Value
+	v.Decode(d)
+	return Value{Kind(v.Kind), Version(v.Version), v.Bytes, v.Counter}
+}
+
+func decodePage(asked Range, d *wire.Decoder) Page {
+	page := Page{Covered: asked}
+	for key := d.Bytes(); len(key) > 0; key = d.Bytes() {
+		page.Items = append(page.Items, Item{string(key), decodeValue(d)})
+	}
+	var end wire.PageEnd
+	end.Decode(d)
+	if page.Next, page.Digest = string(end.Next), Digest(end.Digest); page.Next != "" {
+		page.Covered.End = page.Next
+	}
+	return page
+}

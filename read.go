@@ -1,0 +1,83 @@
+package catena
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"time"
+
+	"example.com/catena/internal/wire"
+)
+
+// Read answers q from one linearizable snapshot. It retries as Commit does.
+func (c *Client) Read(ctx context.Context, q *Query) (Snapshot, error) {
+	k := newCall()
+	if err := c.startRead(ctx, k, q); err != nil {
+		return Snapshot{}, err
+	}
+	<-k.finished
+	defer k.release()
+	// A value that the caller keeps must not pin the connection's whole buffer.
+	k.reply = bytes.Clone(k.reply)
+	var s Snapshot
+	err := k.snapshot(&s)
+	return s, err
+}
+
+// ReadAsync starts a Read, under the rules of CommitAsync. The slices in the
+// Snapshot are valid only until done returns.
+func (c *Client) ReadAsync(ctx context.Context, q *Query, done func(Snapshot, error)) error {
+	k := newCall()
+	k.onSnapshot = done
+	return c.startRead(ctx, k, q)
+}
+
+func (c *Client) startRead(ctx context.Context, k *call, q *Query) error {
+	k.kind = wire.KindRead
+	return c.start(ctx, k, &q.body, time.Now())
+}
+
+// Get reads one key. A missing key is no error; see Value.Exists.
+func (c *Client) Get(ctx context.Context, partition, key string) (Value, error) {
+	s, err := c.Read(ctx, NewQuery(partition).Get(key))
+	if err != nil {
+		return Value{}, err
+	}
+	return s.Values[0], nil
+}
+
+// scanPage is how many keys Scan asks for at a time.
+const scanPage = 1000
+
+// Scan yields the keys of a range of any size, in order, and stops after an
+// error. Each page comes from a snapshot of its own, so a transaction that
+// commits meanwhile may show in part. ScanAll rules that out.
+func (c *Client) Scan(ctx context.Context, partition string, r Range) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for rest := r; ; {
+			s, err := c.Read(ctx, NewQuery(partition).Scan(rest, scanPage))
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			for _, item := range s.Pages[0].Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if rest.Start = s.Pages[0].Next; rest.Start == "" {
+				return
+			}
+		}
+	}
+}
+
+// ScanAll returns a range as it was at one moment, however many pages that
+// takes. It starts again when a page that it has read changes.
+func (c *Client) ScanAll(ctx context.Context, partition string, r Range) (items []Item, err error) {
+	_, err = c.Update(ctx, partition, func(run *Run) (err error) {
+		items, err = run.Scan(r, 0)
+		return err
+	})
+	return items, err
+}

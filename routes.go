@@ -1,0 +1,132 @@
+package catena
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"example.com/catena/internal/cluster"
+)
+
+// routes is one version of the cluster's map, with the links that it needs.
+// All versions share the lanes. Each shard has perShard of them in a row: one
+// for each class of write, and then one for each member that may be read.
+type routes struct {
+	chart    *cluster.Map
+	links    map[endpoint]*link
+	lanes    []*lane
+	perShard int
+}
+
+const (
+	// largeRequest is the size from which a write is in the class largeWrites.
+	largeRequest = 32 << 10
+	// maxShards and maxReaders bound what a bad map can make the client allocate.
+	maxShards  = 1 << 16
+	maxReaders = 8
+)
+
+// enqueue gives a call to its lane.
+func (c *Client) enqueue(partition string, k *call, now instant) *Error {
+	r := c.routes.Load()
+	if r == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if r = c.routes.Load(); r == nil {
+			return c.unrouted.add(k, now)
+		}
+	}
+	return r.laneOf(partition, k).add(k, now)
+}
+
+func (r *routes) laneOf(partition string, k *call) *lane {
+	place := int(smallWrites)
+	switch readers := r.perShard - int(reads); {
+	case k.isRead() && readers > 1:
+		place = int(reads) + rand.IntN(readers)
+	case k.isRead():
+		place = int(reads)
+	case len(k.request) >= largeRequest:
+		place = int(largeWrites)
+	}
+	return r.lanes[int(cluster.ShardOf(partition, len(r.chart.Shards)))*r.perShard+place]
+}
+
+// learn applies a delta of the map, and redirects the calls whose node has changed.
+func (c *Client) learn(d *cluster.Delta) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := c.routes.Load()
+	first := old == nil
+	switch {
+	case c.life.Err() != nil:
+		return ErrClosed
+	case d.Cluster == "" || d.Settings.Shards < 1 || d.Settings.Shards > maxShards:
+		return fmt.Errorf("the map of cluster %q, with %d shards, is not valid", d.Cluster, d.Settings.Shards)
+	case first:
+		old = c.newRoutes(d.Settings)
+	case d.Cluster != old.chart.Cluster || d.Settings.Shards != len(old.chart.Shards):
+		return fmt.Errorf("the node belongs to cluster %q, not %q", d.Cluster, old.chart.Cluster)
+	case d.Version <= old.chart.Version:
+		return nil
+	}
+	r := &routes{chart: old.chart.With(d), links: map[endpoint]*link{}, lanes: old.lanes, perShard: old.perShard}
+	targets := make([]*link, len(r.lanes))
+	for i := range r.lanes {
+		if to, ok := r.endpointOf(i); ok {
+			if r.links[to] == nil {
+				if r.links[to] = old.links[to]; r.links[to] == nil {
+					r.links[to] = newLink(c, to)
+				}
+			}
+			targets[i] = r.links[to]
+		}
+	}
+	c.routes.Store(r)
+	now := c.now()
+	for i, l := range r.lanes {
+		l.retarget(targets[i], now)
+	}
+	for to, n := range old.links {
+		if r.links[to] == nil {
+			n.end()
+		}
+	}
+	if first {
+		for _, k := range c.unrouted.close() {
+			r.laneOf(string(k.decoded().Partition), k).adopt(k, now)
+		}
+	}
+	return nil
+}
+
+func (c *Client) newRoutes(settings cluster.Settings) *routes {
+	r := &routes{perShard: int(reads) + 1}
+	if c.options.SpreadReads {
+		r.perShard = int(reads) + min(max(settings.Replicas, 1), maxReaders)
+	}
+	// The least budgets of one class add up to about maxBudget.
+	least := min(max(maxBudget/settings.Shards, 256<<10), maxWindow)
+	r.lanes = make([]*lane, settings.Shards*r.perShard)
+	for i := range r.lanes {
+		l := &lane{client: c, shard: cluster.ShardID(i / r.perShard), index: uint64(i), stride: uint64(len(r.lanes))}
+		if l.flow = newFlow(least); i%r.perShard == int(largeWrites) {
+			l.flow = newFlow(8 * least)
+		}
+		r.lanes[i] = l
+	}
+	return r
+}
+
+// endpointOf returns where the lane at an index sends: writes to the head, and reads from the tail backwards.
+func (r *routes) endpointOf(index int) (endpoint, bool) {
+	full := r.chart.Shards[index/r.perShard].FullMembers()
+	if len(full) == 0 {
+		return endpoint{}, false
+	}
+	place, member := index%r.perShard, full[0]
+	if place >= int(reads) {
+		member = full[len(full)-1-(place-int(reads))%len(full)]
+	}
+	node, ok := r.chart.Nodes[member.Node]
+	return endpoint{member.Peer, node.Address, min(class(place), reads)}, ok
+}

@@ -1,0 +1,230 @@
+package catena
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/catena/internal/wire"
+)
+
+// Run is one run of an Update function. Its reads see one consistent state,
+// with the run's own changes on top; a value that the run wrote has version
+// zero. Its changes are those of Txn, and are sent when the function returns nil.
+//
+// After a read fails the run cannot commit, and the function should return the
+// error. Each key and each page that is read counts as one operation.
+type Run struct {
+	ctx    context.Context
+	client *Client
+	// txn has a guard for each read so far, and the changes.
+	txn Txn
+	// stored has the values read. Any other key in covered is missing.
+	stored  map[string]Value
+	covered []Range
+	version Version
+	failure *Error
+}
+
+func newRun(ctx context.Context, c *Client, partition string) *Run {
+	return &Run{ctx: ctx, client: c, txn: *NewTxn(partition), stored: map[string]Value{}}
+}
+
+// Put is Txn.Put.
+func (r *Run) Put(key string, value []byte) { r.txn.Put(key, value) }
+
+// SetCounter is Txn.SetCounter.
+func (r *Run) SetCounter(key string, n int64) { r.txn.SetCounter(key, n) }
+
+// Delete is Txn.Delete.
+func (r *Run) Delete(key string) { r.txn.Delete(key) }
+
+// DeletePrefix is Txn.DeletePrefix.
+func (r *Run) DeletePrefix(prefix string) { r.txn.DeletePrefix(prefix) }
+
+// Move is Txn.Move.
+func (r *Run) Move(from, to string) { r.txn.Move(from, to) }
+
+// Add is Txn.Add. It does not read the counter, and so causes no conflict.
+func (r *Run) Add(key string, n int64) { r.txn.Add(key, n) }
+
+// AddWithin is Txn.AddWithin.
+func (r *Run) AddWithin(key string, n, floor, ceiling int64) { r.txn.AddWithin(key, n, floor, ceiling) }
+
+// Spend is Txn.Spend.
+func (r *Run) Spend(key string, n int64) { r.txn.Spend(key, n) }
+
+// Require is Txn.Require.
+func (r *Run) Require(conditions ...Condition) { r.txn.Require(conditions...) }
+
+// Get reads one key.
+func (r *Run) Get(key string) (Value, error) {
+	values, err := r.GetMany(key)
+	if err != nil {
+		return Value{}, err
+	}
+	return values[0], nil
+}
+
+// GetMany reads several keys in one round trip.
+func (r *Run) GetMany(keys ...string) ([]Value, error) {
+	changes := r.changes()
+	origins := make([]origin, len(keys))
+	var wanted []string
+	for i, key := range keys {
+		if origins[i] = trace(changes, key); origins[i].stored && !r.knows(origins[i].key) {
+			wanted = append(wanted, origins[i].key)
+		}
+	}
+	slices.Sort(wanted)
+	if wanted = slices.Compact(wanted); len(wanted) > 0 {
+		s, err := r.read(NewQuery(r.txn.partition).Get(wanted...))
+		if err != nil {
+			return nil, err
+		}
+		for i, key := range wanted {
+			r.stored[key] = s.Values[i]
+			r.txn.Guard(VersionIs(key, s.Values[i].Version))
+		}
+	}
+	values := make([]Value, len(keys))
+	for i, o := range origins {
+		values[i] = o.value(r.stored)
+	}
+	return values, nil
+}
+
+// Scan reads the first limit keys of a range, or all of them if limit is zero.
+// The run conflicts if a key is added, changed or removed in the part it read.
+func (r *Run) Scan(rest Range, limit int) ([]Item, error) {
+	var items []Item
+	for {
+		want := limit
+		if limit > 0 {
+			want -= len(items)
+		}
+		s, err := r.read(NewQuery(r.txn.partition).Scan(rest, want))
+		if err != nil {
+			return nil, err
+		}
+		page := &s.Pages[0]
+		if items, err = r.appendPage(items, page); err != nil {
+			return nil, err
+		}
+		if limit > 0 && len(items) >= limit {
+			return items[:limit], nil
+		}
+		if rest.Start = page.Next; rest.Start == "" {
+			return items, nil
+		}
+	}
+}
+
+// appendPage records a page as read, and appends its range as the run's changes leave it.
+func (r *Run) appendPage(items []Item, page *Page) ([]Item, error) {
+	r.txn.Guard(page.Unchanged())
+	r.covered = append(r.covered, page.Covered)
+	candidates := map[string]bool{}
+	for _, item := range page.Items {
+		r.stored[item.Key], candidates[item.Key] = item.Value, true
+	}
+	for _, op := range r.changes() {
+		key := string(op.Key)
+		if op.Code == wire.OpMove {
+			key = string(op.Value)
+		}
+		if op.Code != wire.OpDeletePrefix && page.Covered.Contains(key) {
+			candidates[key] = true
+		}
+	}
+	keys := slices.Sorted(maps.Keys(candidates))
+	values, err := r.GetMany(keys...)
+	for i, v := range values {
+		if v.Exists() {
+			items = append(items, Item{keys[i], v})
+		}
+	}
+	return items, err
+}
+
+func (r *Run) knows(key string) bool {
+	_, ok := r.stored[key]
+	return ok || slices.ContainsFunc(r.covered, func(c Range) bool { return c.Contains(key) })
+}
+
+// read runs q on a snapshot in which all earlier reads still hold.
+func (r *Run) read(q *Query) (Snapshot, error) {
+	if r.failure != nil {
+		return Snapshot{}, r.failure
+	}
+	q.guards = r.txn.guards
+	s, err := r.client.Read(r.ctx, q)
+	r.version = s.Version
+	r.failure, _ = errors.AsType[*Error](err)
+	return s, err
+}
+
+func (r *Run) changes() (changes []wire.Op) {
+	for d := wire.NewDecoder(r.txn.ops); d.More(); {
+		var op wire.Op
+		if op.Decode(&d); op.Code.IsChange() {
+			changes = append(changes, op)
+		}
+	}
+	return changes
+}
+
+// origin says how a run's changes produce a key's value: from the stored value
+// of key or from written, and then by adding sum. It takes each change to
+// succeed, since the commit is refused otherwise.
+type origin struct {
+	stored  bool
+	key     string
+	written Value
+	moved   bool
+	added   bool
+	sum     int64
+}
+
+// trace follows a key back through the changes.
+func trace(changes []wire.Op, key string) origin {
+	o := origin{key: key}
+	for i := len(changes) - 1; i >= 0; i-- {
+		switch op := &changes[i]; {
+		case op.Code == wire.OpMove && string(op.Value) == o.key:
+			o.key, o.moved = string(op.Key), true
+		case op.Code == wire.OpDeletePrefix && strings.HasPrefix(o.key, string(op.Key)):
+			return o
+		case string(op.Key) != o.key:
+		case op.Code == wire.OpAdd:
+			o.added, o.sum = true, o.sum+op.N
+		case op.Code == wire.OpPut:
+			o.written = Value{Kind: Bytes, Bytes: op.Value}
+			return o
+		case op.Code == wire.OpSetCounter:
+			o.written = Value{Kind: Counter, Counter: op.N}
+			return o
+		default: // deleted, or moved away
+			return o
+		}
+	}
+	o.stored = true
+	return o
+}
+
+// value returns a copy, which the function may change without harm to the run.
+func (o *origin) value(stored map[string]Value) Value {
+	v := o.written
+	if o.stored {
+		v = stored[o.key]
+	}
+	if o.added && v.Kind != Bytes {
+		v = Value{Kind: Counter, Counter: v.Counter + o.sum}
+	}
+	if v.Bytes = slices.Clone(v.Bytes); o.moved {
+		v.Version = 0
+	}
+	return v
+}

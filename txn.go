@@ -1,0 +1,181 @@
+package catena
+
+import (
+	"fmt"
+	"unsafe"
+
+	"example.com/catena/internal/wire"
+)
+
+// The limits of a request. Guards count as operations.
+const (
+	MaxKeySize     = wire.MaxKey
+	MaxValueSize   = wire.MaxValue
+	MaxOperations  = wire.MaxOps
+	MaxRequestSize = wire.MaxMessage
+	MaxIDSize      = wire.MaxID
+)
+
+// The bounds to give AddWithin for a side that has none.
+const (
+	NoFloor   = wire.NoFloor
+	NoCeiling = wire.NoCeiling
+)
+
+// Txn is a list of operations on one partition, which Commit runs in order,
+// all or none. Its methods copy their arguments and return the Txn.
+//
+// A Txn is one request with one ID, so committing it again replays the first
+// outcome. Reset makes it a new request and keeps its buffers. It is not safe
+// for concurrent use.
+type Txn struct {
+	body
+	id ID
+	// isRun says that the ID is shared with other bodies.
+	isRun bool
+	// inDoubt says that an earlier Commit of this ID ended unknown.
+	inDoubt bool
+	// flaw says why the request is invalid, where its encoding does not show it.
+	flaw string
+}
+
+// body is what a Txn and a Query have in common. The operations are kept encoded.
+type body struct {
+	partition   string
+	guards, ops []byte
+}
+
+func (b *body) emptied(partition string) body { return body{partition, b.guards[:0], b.ops[:0]} }
+
+// NewTxn starts a transaction on a partition.
+func NewTxn(partition string) *Txn { return &Txn{body: body{partition: partition}} }
+
+// Reset empties t and forgets its ID. It also readies a zero Txn.
+func (t *Txn) Reset(partition string) *Txn {
+	*t = Txn{body: t.emptied(partition)}
+	return t
+}
+
+// WithID sets the request ID. Without one, t gets an expiring ID.
+func (t *Txn) WithID(id ID) *Txn {
+	t.id, t.inDoubt = id, t.inDoubt && id == t.id
+	return t
+}
+
+// ID returns the request ID, and first draws an expiring one if t has none.
+func (t *Txn) ID() ID {
+	if t.id.IsZero() {
+		t.id = NewExpiringID()
+	}
+	return t.id
+}
+
+// AsRun makes t one run of a hand-written Update loop: other runs may use its
+// ID with other operations, and at most one of them commits.
+func (t *Txn) AsRun() *Txn {
+	t.isRun = true
+	return t
+}
+
+// Put stores bytes under key.
+func (t *Txn) Put(key string, value []byte) *Txn {
+	return t.add(&wire.Op{Code: wire.OpPut, Key: view(key), Value: value})
+}
+
+// SetCounter stores a counter under key.
+func (t *Txn) SetCounter(key string, n int64) *Txn {
+	return t.add(&wire.Op{Code: wire.OpSetCounter, Key: view(key), N: n})
+}
+
+// Delete removes key, if it exists.
+func (t *Txn) Delete(key string) *Txn { return t.add(&wire.Op{Code: wire.OpDelete, Key: view(key)}) }
+
+// DeletePrefix removes every key that starts with prefix. The empty prefix is the whole partition.
+func (t *Txn) DeletePrefix(prefix string) *Txn {
+	return t.add(&wire.Op{Code: wire.OpDeletePrefix, Key: view(prefix)})
+}
+
+// Move renames a key. It is refused if from is missing or to exists.
+func (t *Txn) Move(from, to string) *Txn {
+	return t.add(&wire.Op{Code: wire.OpMove, Key: view(from), Value: view(to)})
+}
+
+// Add adds n to a counter. A missing counter is 0.
+func (t *Txn) Add(key string, n int64) *Txn { return t.AddWithin(key, n, NoFloor, NoCeiling) }
+
+// AddWithin is an Add that is refused unless floor <= result <= ceiling.
+func (t *Txn) AddWithin(key string, n, floor, ceiling int64) *Txn {
+	return t.add(&wire.Op{Code: wire.OpAdd, Key: view(key), N: n, Min: floor, Max: ceiling})
+}
+
+// Spend takes n from a counter, and is refused if that would leave less than
+// zero. A negative n makes the request invalid, so a bad price cannot make gold.
+func (t *Txn) Spend(key string, n int64) *Txn {
+	if n < 0 {
+		t.flaw = fmt.Sprintf("the amount to spend, %d, is negative", n)
+	}
+	return t.AddWithin(key, -n, 0, NoCeiling)
+}
+
+// Require adds conditions, which see the operations before them. One that
+// fails refuses the transaction for good.
+func (t *Txn) Require(conditions ...Condition) *Txn {
+	t.ops = appendConditions(t.ops, conditions)
+	return t
+}
+
+// Guard adds conditions that revalidate earlier reads, before any operation
+// runs. One that fails is a conflict, which does not use the ID up.
+func (t *Txn) Guard(conditions ...Condition) *Txn {
+	t.guards = appendConditions(t.guards, conditions)
+	return t
+}
+
+func (t *Txn) add(op *wire.Op) *Txn {
+	t.ops = op.Append(t.ops)
+	return t
+}
+
+// Condition is a test of the data, for Require or Guard.
+type Condition struct{ op wire.Op }
+
+// Exists holds if the key has a value.
+func Exists(key string) Condition { return Condition{wire.Op{Code: wire.OpExists, Key: view(key)}} }
+
+// Absent holds if the key has no value.
+func Absent(key string) Condition { return Condition{wire.Op{Code: wire.OpAbsent, Key: view(key)}} }
+
+// VersionIs holds if the key has this version. Version zero means absent.
+func VersionIs(key string, v Version) Condition {
+	return Condition{wire.Op{Code: wire.OpVersionIs, Key: view(key), N: int64(v)}}
+}
+
+// ValueIs holds if the key has these bytes. The condition refers to value, and does not copy it.
+func ValueIs(key string, value []byte) Condition {
+	return Condition{wire.Op{Code: wire.OpValueIs, Key: view(key), Value: value}}
+}
+
+// AtLeast holds if the counter is n or more. A missing counter is 0.
+func AtLeast(key string, n int64) Condition {
+	return Condition{wire.Op{Code: wire.OpAtLeast, Key: view(key), N: n}}
+}
+
+// AtMost holds if the counter is n or less. A missing counter is 0.
+func AtMost(key string, n int64) Condition {
+	return Condition{wire.Op{Code: wire.OpAtMost, Key: view(key), N: n}}
+}
+
+// RangeUnchanged holds if the range has the keys and versions that gave a Page its digest.
+func RangeUnchanged(r Range, d Digest) Condition {
+	return Condition{wire.Op{Code: wire.OpRangeIs, Key: view(r.Start), Value: view(r.End), Digest: wire.Digest(d)}}
+}
+
+func appendConditions(b []byte, conditions []Condition) []byte {
+	for i := range conditions {
+		b = conditions[i].op.Append(b)
+	}
+	return b
+}
+
+// view returns the bytes of s without a copy. Nothing may write to them.
+func view(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }

@@ -1,0 +1,117 @@
+package catena
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+)
+
+// Update runs fn as a serializable transaction on a partition, and runs it
+// again after each conflict, until the deadline. At most one run commits.
+//
+// If fn returns an error, its changes are dropped and Update returns that
+// error. Update reports a failure only when no run can commit any more, and
+// otherwise ErrUnknown with the ID to Resolve.
+//
+// The function should have no effects beyond its Run. If Result.Replay is set,
+// the run that committed may not have been the last one.
+func (c *Client) Update(ctx context.Context, partition string, fn func(*Run) error) (Result, error) {
+	u := update{client: c, partition: partition, id: NewExpiringID()}
+	return u.loop(ctx, fn)
+}
+
+// UpdateWithID is Update under the caller's ID, so that it can be repeated
+// from any process. If the ID has an outcome already, that is returned,
+// whatever fn does now. Otherwise an error from fn cancels the ID for good.
+func (c *Client) UpdateWithID(ctx context.Context, partition string, id ID, fn func(*Run) error) (Result, error) {
+	if id.IsZero() {
+		return c.Update(ctx, partition, fn)
+	}
+	u := update{client: c, partition: partition, id: id, shared: true}
+	return u.loop(ctx, fn)
+}
+
+// update is what the runs of one Update have in common.
+type update struct {
+	client    *Client
+	partition string
+	id        ID
+	// shared says that other calls may have sent runs under the ID.
+	shared bool
+	// inDoubt says that one of this call's runs may still commit.
+	inDoubt bool
+}
+
+// The wait before a rerun is random, below a bound that doubles from the time that a run takes.
+const maxRerunWait = 250 * time.Millisecond
+
+func (u *update) loop(ctx context.Context, fn func(*Run) error) (Result, error) {
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, u.client.options.Timeout)
+		defer cancel()
+	}
+	for bound := time.Duration(0); ; {
+		began := time.Now()
+		result, conflict, err := u.once(ctx, fn)
+		if !conflict {
+			return result, err
+		}
+		bound = min(max(2*bound, time.Since(began), time.Microsecond), maxRerunWait)
+		if !sleep(ctx, rand.N(bound)) {
+			if u.inDoubt {
+				return u.settle(ctx, err)
+			}
+			return Result{}, err
+		}
+	}
+}
+
+// once makes one run, and says whether it met a conflict.
+func (u *update) once(ctx context.Context, fn func(*Run) error) (_ Result, conflict bool, err error) {
+	run := newRun(ctx, u.client, u.partition)
+	err = fn(run)
+	switch {
+	case run.failure != nil && run.failure.Outcome == Conflict:
+		return Result{}, true, run.failure
+	case run.failure != nil && !u.inDoubt:
+		// The function did not get to decide, so the ID stays free for another try.
+		return Result{}, false, run.failure
+	case run.failure != nil:
+		err = run.failure
+	case err == nil && len(run.txn.ops) == 0 && run.txn.flaw == "" && !u.inDoubt && !u.shared:
+		// The last read revalidated all the others, so it is the transaction's place in the order.
+		return Result{Version: run.version}, false, nil
+	case err == nil:
+		return u.commit(ctx, run)
+	case !u.inDoubt && !u.shared:
+		return Result{}, false, err
+	}
+	result, err := u.settle(ctx, err)
+	return result, false, err
+}
+
+func (u *update) commit(ctx context.Context, run *Run) (_ Result, conflict bool, err error) {
+	run.txn.WithID(u.id).AsRun().inDoubt = u.inDoubt
+	result, err := u.client.Commit(ctx, &run.txn)
+	e, failed := errors.AsType[*Error](err)
+	switch {
+	case !failed:
+	case e.Outcome == Conflict || e.conflicted:
+		u.inDoubt = e.conflicted
+		return Result{}, true, err
+	case u.inDoubt && e.Outcome == Invalid && e.Reason != ReasonIDReused:
+		result, err = u.settle(ctx, err)
+	}
+	return result, false, err
+}
+
+// settle returns failure once it is sure that no run commits, or else what it found out.
+func (u *update) settle(ctx context.Context, failure error) (Result, error) {
+	result, err := u.client.Resolve(ctx, u.partition, u.id)
+	if e, ok := errors.AsType[*Error](err); ok && e.Reason == ReasonCancelled {
+		return Result{}, failure
+	}
+	return result, err
+}

@@ -1,0 +1,83 @@
+package catena
+
+import (
+	"sync"
+	"time"
+)
+
+// watcher is the client's only clock: while any lane has calls it ticks them,
+// which ends back-offs and overdue calls, and it asks for the map when they
+// wait too long. It sleeps while the client is idle.
+type watcher struct {
+	client *Client
+	wake   chan struct{}
+
+	mu    sync.Mutex
+	added []*lane
+}
+
+const (
+	tickPeriod = 5 * time.Millisecond
+	// worryAfter is how long a lane may go without a final answer before the map is in doubt.
+	worryAfter = 50 * time.Millisecond
+)
+
+func (w *watcher) add(l *lane) {
+	w.mu.Lock()
+	w.added = append(w.added, l)
+	w.mu.Unlock()
+	signal(w.wake)
+}
+
+func (w *watcher) run() {
+	var lanes []*lane
+	ticker := time.NewTicker(tickPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-w.wake:
+		case <-w.client.life.Done():
+			return
+		}
+		for lanes = w.tick(lanes); len(lanes) > 0; lanes = w.tick(lanes) {
+			select {
+			case <-ticker.C:
+			case <-w.client.life.Done():
+				return
+			}
+		}
+	}
+}
+
+// tick visits the lanes and those that were added, and returns the ones to visit again.
+// One that is idle at its first visit stays for a second, so quick calls cannot wake the watcher each time.
+func (w *watcher) tick(lanes []*lane) []*lane {
+	w.mu.Lock()
+	known := len(lanes)
+	lanes, w.added = append(lanes, w.added...), w.added[:0]
+	w.mu.Unlock()
+
+	now, busy := w.client.now(), lanes[:0]
+	var trouble worry
+	for i, l := range lanes {
+		report := l.tick(now, i < known)
+		if report.dropped {
+			continue
+		}
+		busy = append(busy, l)
+		if report.misrouted || report.quiet >= worryAfter {
+			trouble.add(report.link, report.quiet)
+		}
+		if report.link != nil {
+			report.link.dropIfSilent(report.quiet, now)
+		}
+		if len(report.overdue) > 0 {
+			detail := l.explain(report.link)
+			for _, k := range report.overdue {
+				k.giveUp(k.overdue(now), detail)
+			}
+		}
+	}
+	w.client.poller.consider(&trouble, now)
+	return busy
+}
