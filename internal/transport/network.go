@@ -37,7 +37,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 
 // Server returns a server of HTTP/1.1 and HTTP/2 for a listener from Listen.
 func (n *Network) Server(h http.Handler) *http.Server {
-	s := &http.Server{Handler: h, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute, Protocols: new(http.Protocols)}
+	s := &http.Server{Handler: n.refuseWebPages(h), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute, Protocols: new(http.Protocols)}
 	s.Protocols.SetHTTP1(true)
 	s.Protocols.SetUnencryptedHTTP2(true)
 	return s

@@ -1,0 +1,95 @@
+package mesh
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"testing"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+type testNode struct {
+	*Mesh
+	stop       func()
+	delivered  chan string
+	cutChanged chan struct{}
+}
+
+// pair starts two meshes that are each other's neighbours.
+func pair(t *testing.T) (a, b *testNode) {
+	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{}}
+	start := func(self cluster.Peer) *testNode {
+		network := new(transport.Network)
+		l, err := network.Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.Nodes[self.Node] = cluster.Node{Address: l.Addr().String()}
+		ctx, cancel := context.WithCancel(t.Context())
+		n := &testNode{delivered: make(chan string, 10), cutChanged: make(chan struct{}, 100)}
+		n.Mesh = New(ctx, Options{
+			Network: network, Self: self, Map: func() *cluster.Map { return m }, QueueLimit: 1 << 20,
+			Deliver: func(from cluster.Peer, _ cluster.ShardID, message []byte) {
+				n.delivered <- from.String() + string(message)
+			},
+			Reset:      func(cluster.Peer) {},
+			CutChanged: func() { n.cutChanged <- struct{}{} },
+			Logger:     slog.New(slog.DiscardHandler),
+		})
+		server := network.Server(http.Handler(n.Mesh))
+		go func() { _ = server.Serve(l) }()
+		n.stop = func() { _ = server.Close(); cancel() }
+		t.Cleanup(n.stop)
+		return n
+	}
+	a, b = start(cluster.Peer{Node: "a", Run: 1}), start(cluster.Peer{Node: "b", Run: 2})
+	a.SetNeighbours(map[cluster.Peer]bool{b.Self: true})
+	b.SetNeighbours(map[cluster.Peer]bool{a.Self: true})
+	return a, b
+}
+
+func say(from, to *testNode, text string) string {
+	from.Send(to.Self, 7, func(b []byte) []byte { return append(b, text...) })
+	return <-to.delivered
+}
+
+func TestSilentNeighbourIsCutUntilHeard(t *testing.T) {
+	a, b := pair(t)
+	for range newcomerTicks + silentTicks {
+		if len(a.Cut()) > 0 {
+			t.Fatal("cut too early")
+		}
+		a.Tick()
+	}
+	if !slices.Equal(a.Cut(), []cluster.Peer{b.Self}) {
+		t.Fatalf("cut %v, want b", a.Cut())
+	}
+	if got := say(b, a, " hello"); got != "b/2 hello" {
+		t.Fatalf("delivered %q", got)
+	}
+	if a.Tick(); len(a.Cut()) > 0 {
+		t.Fatal("b is still cut after it was heard")
+	}
+}
+
+func TestDeadNeighbourIsCutWithoutTicks(t *testing.T) {
+	a, b := pair(t)
+	say(a, b, "hello")
+	b.stop()
+	for len(a.Cut()) == 0 {
+		<-a.cutChanged
+	}
+}
+
+func TestEndedRunIsCut(t *testing.T) {
+	a, b := pair(t)
+	old := cluster.Peer{Node: b.Self.Node, Run: 99}
+	a.SetNeighbours(map[cluster.Peer]bool{old: true, b.Self: true})
+	<-a.cutChanged
+	if !slices.Equal(a.Cut(), []cluster.Peer{old}) {
+		t.Fatalf("cut %v, want only the old run", a.Cut())
+	}
+}

@@ -1,0 +1,42 @@
+package transport
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// Number reads a number from the request's query. If it cannot, it answers the
+// request and returns false.
+func Number[N ~uint32 | ~uint64](w http.ResponseWriter, r *http.Request, name string, n *N) bool {
+	value, err := strconv.ParseUint(r.URL.Query().Get(name), 10, 64)
+	if *n = N(value); err != nil || uint64(*n) != value {
+		http.Error(w, fmt.Sprintf("the parameter %q is not a number in range", name), http.StatusBadRequest)
+		return false
+	}
+	return true
+}
+
+// WriteJSON answers a request with v.
+func WriteJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(v)
+}
+
+// refuseWebPages keeps a page in the operator's browser away from the port. A
+// page of another site is stopped by its origin. One whose own name was made to
+// resolve to loopback is stopped by that name.
+func (n *Network) refuseWebPages(h http.Handler) http.Handler {
+	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		host := (&url.URL{Host: r.Host}).Hostname()
+		if _, err := netip.ParseAddr(host); err != nil && !n.Insecure && !strings.EqualFold(host, "localhost") {
+			http.Error(w, fmt.Sprintf("the host name %q is refused on loopback; use localhost or an IP address", host), http.StatusForbidden)
+			return
+		}
+		h.ServeHTTP(w, r)
+	}))
+}
