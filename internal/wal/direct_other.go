@@ -1,0 +1,8 @@
+//go:build !linux
+
+package wal
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// bypassCache does nothing: direct I/O is used only on Linux.
+func bypassCache(vfs.File) {}

@@ -1,0 +1,157 @@
+package wal
+
+import "slices"
+
+func (l *Log) callKeeperLocked() {
+	l.hasChores = true
+	l.chores.Signal()
+}
+
+// runKeeper does the disk work that no round should wait for. Like the
+// functions that it calls, it releases the lock only to wait or to use the disk.
+func (l *Log) runKeeper() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.err == nil {
+		if !l.hasChores {
+			l.chores.Wait()
+			continue
+		}
+		l.hasChores = false
+		if err := l.tidyLocked(); err != nil {
+			l.failLocked(err)
+		}
+	}
+}
+
+// unlocked runs f without the lock that the caller holds.
+func (l *Log) unlocked(f func() error) error {
+	l.mu.Unlock()
+	defer l.mu.Lock()
+	return f()
+}
+
+func (l *Log) tidyLocked() error {
+	dead, needsSpare := l.takeDeadLocked(), l.spare == nil
+	// This covers the records that made the files dead, and the checkpoint
+	// of the segment that the spare will follow.
+	if err := l.awaitLocked(l.ticket); err != nil {
+		return err
+	}
+	if !needsSpare {
+		return l.unlocked(func() error { return l.removeFiles(dead) })
+	}
+	number, size := l.filling.file.number+1, l.nextSegmentSizeLocked()
+	var old, spare *file
+	fits := func(f *file) bool {
+		return !f.spill && f.valid == f.used && f.size >= size && f.size <= 2*size
+	}
+	if i := slices.IndexFunc(dead, fits); i >= 0 {
+		old = dead[i]
+		dead = slices.Delete(dead, i, i+1)
+	}
+	err := l.unlocked(func() (err error) {
+		spare, err = l.prepareSegment(number, size, old)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	l.offerSpareLocked(spare)
+	if err := l.unlocked(func() error { return l.removeFiles(dead) }); err != nil {
+		return err
+	}
+	return l.evictLocked()
+}
+
+func (l *Log) offerSpareLocked(f *file) {
+	l.spare = f
+	l.noteLocked(kindSuccessor, 0, appendFile(nil, f))
+	l.work.Signal()
+}
+
+// nextSegmentSizeLocked doubles the log with each segment, up to the full segment size.
+func (l *Log) nextSegmentSizeLocked() uint32 {
+	logged := roundUp(int(l.end.Load()), blockSize)
+	return uint32(min(max(logged, firstSegmentSize), int(l.segmentSize)))
+}
+
+func (l *Log) neededSpillsLocked() []*file {
+	var spills []*file
+	seen := map[*file]bool{}
+	for _, s := range l.shards {
+		for _, r := range s.index {
+			if r.file.spill && !seen[r.file] {
+				seen[r.file] = true
+				spills = append(spills, r.file)
+			}
+		}
+	}
+	return spills
+}
+
+// takeDeadLocked retires the files that nothing needs once all tickets are synced.
+func (l *Log) takeDeadLocked() []*file {
+	needed := map[*file]bool{}
+	for _, f := range slices.Concat(l.neededSpillsLocked(), l.pinned) {
+		needed[f] = true
+	}
+	var dead []*file
+	l.others = slices.DeleteFunc(l.others, func(f *file) bool {
+		if !needed[f] {
+			f.retired = true
+			dead = append(dead, f)
+		}
+		return f.retired
+	})
+	return dead
+}
+
+// evictLocked makes room under the size cap for the segment after the spare.
+// An evicted segment is pinned, and can be recycled after the next checkpoint.
+func (l *Log) evictLocked() error {
+	for l.err == nil && len(l.segments) > 2 {
+		total := 2 * int64(l.segmentSize)
+		for _, f := range l.segments {
+			total += int64(f.size)
+		}
+		if total <= l.sizeCap {
+			break
+		}
+		oldest := l.segments[0]
+		if s, runs := l.findUnabsorbedLocked(oldest); s != nil {
+			if err := l.spillLocked(s, runs, oldest); err != nil {
+				return err
+			}
+			continue
+		}
+		for _, s := range l.shards {
+			s.index = slices.DeleteFunc(s.index, func(r run) bool {
+				l.pinSpillLocked(r, oldest)
+				return r.needs(oldest)
+			})
+		}
+		l.segments = slices.Delete(l.segments, 0, 1)
+		l.others, l.pinned = append(l.others, oldest), append(l.pinned, oldest)
+	}
+	return nil
+}
+
+// pinSpillLocked covers a salvaged spill, whose table is in a segment: the
+// segment's eviction takes the run out of the spill without a record.
+func (l *Log) pinSpillLocked(r run, segment *file) {
+	if r.file.spill && r.table == segment {
+		l.pinned = append(l.pinned, r.file)
+	}
+}
+
+// findUnabsorbedLocked returns some shard's unabsorbed runs that need f.
+func (l *Log) findUnabsorbedLocked(f *file) (*Shard, index) {
+	for _, s := range l.shards {
+		runs := slices.DeleteFunc(s.unabsorbedLocked(), func(r run) bool { return !r.needs(f) })
+		if len(runs) > 0 {
+			return s, runs
+		}
+	}
+	return nil, nil
+}

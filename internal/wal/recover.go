@@ -1,0 +1,149 @@
+package wal
+
+import (
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// verifyBudget bounds the bytes of older files that Open checks, spills
+	// first and then from the newest segment back. Read checks the rest.
+	verifyBudget  = 1 << 30
+	verifyWorkers = 4
+)
+
+// recoverIntact loads the newest checkpoint and replays its segment, up to a
+// torn end. It returns the state and the next segment's number, or ErrDamaged.
+// found is in order of number.
+func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
+	sizes := map[fileID]uint32{}
+	for _, f := range found {
+		sizes[f.fileID] = f.size
+	}
+	var data []byte
+	for _, f := range slices.Backward(found) {
+		// By invariant 3, only files with the highest number may lack a checkpoint.
+		newest := found[len(found)-1]
+		if f.spill {
+			continue
+		}
+		if f.number+1 < newest.number {
+			break
+		}
+		var err error
+		if data, err = l.load(f, f.size, data); err != nil {
+			return nil, 0, err
+		}
+		state, err := replaySegment(f, data, sizes)
+		if err != nil {
+			return nil, 0, err
+		}
+		if state != nil {
+			if err := l.verify(state, sizes); err != nil {
+				return nil, 0, err
+			}
+			return state, f.number + 1, l.syncFile(f)
+		}
+	}
+	if slices.ContainsFunc(found, func(f *file) bool { return f.spill || f.number != 1 }) {
+		return nil, 0, ErrDamaged
+	}
+	return emptyState(), 1, nil
+}
+
+// replaySegment returns nil if f's first round was never written, or is torn.
+func replaySegment(f *file, data []byte, sizes map[fileID]uint32) (state *checkpoint, err error) {
+	var own *file
+	var end uint32
+	for r := range records(data, f.salt) {
+		if r.synced > end {
+			return nil, ErrDamaged
+		}
+		if r.offset != end {
+			continue
+		}
+		end = r.end()
+		switch {
+		case r.kind == kindCheckpoint && state == nil:
+			if state, err = decodeCheckpoint(r.Payload); err == nil {
+				own = state.files[len(state.files)-1]
+			}
+		case r.kind == kindSuccessor:
+			d := newDecoder(r.Payload)
+			if next := d.file(); sizes[next.fileID] < next.size {
+				return nil, ErrDamaged
+			}
+			err = d.finish()
+		case state != nil:
+			err = state.replay(own, r)
+		}
+		if err != nil {
+			return nil, damage(f, err.Error())
+		}
+	}
+	if state == nil {
+		return nil, nil
+	}
+	if state.damaged || own.fileID != f.fileID {
+		return nil, ErrDamaged
+	}
+	own.used, own.valid, own.size = end, end, max(own.size, end)
+	return state, nil
+}
+
+// verify checks that the files which state needs are there, and checks their
+// records as far as the budget goes.
+func (l *Log) verify(state *checkpoint, sizes map[fileID]uint32) error {
+	needed := map[*file]bool{}
+	for _, h := range state.shards {
+		for _, r := range h.index {
+			needed[r.file] = true
+		}
+	}
+	var spills, segments []*file
+	for _, f := range slices.Backward(state.files) {
+		if f.spill && !needed[f] {
+			continue
+		}
+		if size, ok := sizes[f.fileID]; !ok || size < f.size {
+			return ErrDamaged
+		}
+		if f.spill {
+			spills = append(spills, f)
+		} else {
+			segments = append(segments, f)
+		}
+	}
+	queue := make(chan *file, len(state.files))
+	budget := int64(verifyBudget)
+	for _, f := range slices.Concat(spills, segments) {
+		if budget -= int64(f.used); budget >= 0 {
+			queue <- f
+		}
+	}
+	close(queue)
+	var group errgroup.Group
+	for range min(verifyWorkers, runtime.GOMAXPROCS(0)) {
+		group.Go(func() error { return l.verifyFiles(queue) })
+	}
+	return group.Wait()
+}
+
+func (l *Log) verifyFiles(queue <-chan *file) (err error) {
+	var data []byte
+	for f := range queue {
+		if data, err = l.load(f, f.used, data); err != nil {
+			return err
+		}
+		valid := 0
+		for r := range records(data, f.salt) {
+			valid += r.size()
+		}
+		if valid != int(f.valid) {
+			return ErrDamaged
+		}
+	}
+	return nil
+}

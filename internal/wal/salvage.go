@@ -1,0 +1,61 @@
+package wal
+
+// salvage rebuilds a damaged log from every valid record in every file, and
+// relies on no table. It returns the state and the next segment's number.
+// found is in order of number, with each spill after the segment it came from.
+//
+// A position names one entry for good, so an intact entry is never wrong. But
+// the History that dropped it, or that covered it, may be lost. So a shard
+// keeps the entries that are on its newest intact History.
+func (l *Log) salvage(found []*file) (*checkpoint, uint64, error) {
+	state := emptyState()
+	var data []byte
+	for _, f := range found {
+		var err error
+		if data, err = l.load(f, f.size, data); err != nil {
+			return nil, 0, err
+		}
+		for r := range records(data, f.salt) {
+			if r.kind == kindCheckpoint {
+				err = state.narrow(r.Payload)
+			} else {
+				err = state.replay(f, r)
+			}
+			if err != nil {
+				return nil, 0, damage(f, err.Error())
+			}
+			f.used, f.valid = r.end(), f.valid+uint32(r.size())
+		}
+		if f.used == 0 {
+			continue
+		}
+		if err := l.syncFile(f); err != nil {
+			return nil, 0, err
+		}
+		state.files = append(state.files, f)
+	}
+	for _, h := range state.shards {
+		h.index = h.index.onTable(h.history.Table)
+	}
+	state.damaged = true
+	// Skipping a number keeps the damage visible, should the node crash before
+	// the new segment has its checkpoint.
+	return state, found[len(found)-1].number + 2, nil
+}
+
+// narrow takes the histories of a checkpoint, and drops the entries that it does not list.
+func (c *checkpoint) narrow(payload []byte) error {
+	next, err := decodeCheckpoint(payload)
+	if err != nil {
+		return err
+	}
+	for id, h := range next.shards {
+		var intact index
+		if old := c.shards[id]; old != nil {
+			intact = old.index
+		}
+		h.index = intact.common(h.index)
+	}
+	c.shards = next.shards
+	return nil
+}

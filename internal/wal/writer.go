@@ -1,0 +1,231 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/chain"
+	"example.com/catena/internal/cluster"
+)
+
+const (
+	// confirmAfter is how long the log may be idle before it proves, with one
+	// more round, that the last round was synced.
+	confirmAfter = 50 * time.Millisecond
+	// A buffer above this size is kept only while the rounds need it.
+	keptBufferSize = 4 << 20
+	// overrunSegments is how many segments' worth one segment may take while
+	// the next is not ready. Then the writer waits for the keeper.
+	overrunSegments = 4
+)
+
+// round is the records that one write and one sync make durable.
+type round struct {
+	file *file
+	// buf holds the file's bytes from base, the last block boundary at or
+	// before start. The bytes before start are written again, unchanged.
+	buf         []byte
+	base, start uint32
+	// The round has the tickets above after, up to last.
+	after, last chain.Ticket
+	// shards lists those that wait for one of the tickets.
+	shards []*Shard
+	// matters says that the round has more than marks.
+	matters bool
+}
+
+func (r *round) end() uint32 { return r.base + uint32(len(r.buf)) }
+
+// grow adds n bytes to the buffer, and returns them.
+func (r *round) grow(n int) []byte {
+	size := len(r.buf) + n
+	if size > cap(r.buf) {
+		r.buf = append(alignedBuffer(max(size, 2*cap(r.buf))), r.buf...)
+	}
+	r.buf = r.buf[:size]
+	return r.buf[size-n:]
+}
+
+// reset empties the round and places it at an offset of f.
+func (r *round) reset(f *file, offset uint32, after chain.Ticket) {
+	buf := r.buf[:0]
+	if cap(buf) > max(keptBufferSize, 4*len(r.buf)) {
+		buf = nil
+	}
+	*r = round{file: f, buf: buf, base: offset &^ (blockSize - 1), start: offset, after: after, shards: r.shards[:0]}
+}
+
+// addLocked puts r in the filling round and sets its offset. If the log has
+// stopped, it only returns a ticket, which will never be synced.
+func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
+	l.ticket++
+	fill := l.filling
+	if len(fill.buf)+r.size() > maxBacklog {
+		l.failLocked(errors.New("more than 1 GiB is waiting for the disk"))
+	}
+	if l.err != nil {
+		return l.ticket
+	}
+	r.offset, r.synced = fill.end(), fill.start
+	r.encode(fill.grow(r.size()), fill.file.salt, sum)
+	fill.matters = fill.matters || r.kind != kindMark
+	if r.offset == fill.start {
+		l.work.Signal()
+	}
+	return l.ticket
+}
+
+func (l *Log) noteLocked(k kind, shard cluster.ShardID, payload []byte) chain.Ticket {
+	return l.addLocked(&record{kind: k, shard: shard, Entry: cluster.Entry{Payload: payload}}, payloadSum(payload))
+}
+
+func (l *Log) runWriter() {
+	next := new(round)
+	var wake []func()
+	for l.awaitWork() {
+		done, err := l.writeRound(next)
+		l.mu.Lock()
+		if err != nil {
+			l.failLocked(err)
+		}
+		if l.err == nil {
+			wake = l.finishLocked(done, wake[:0])
+			l.scheduleConfirmationLocked()
+		} else {
+			wake = nil
+		}
+		l.mu.Unlock()
+		for _, f := range wake {
+			f()
+		}
+		next = done
+	}
+}
+
+// awaitWork waits until there is a round to write, or the log has stopped.
+func (l *Log) awaitWork() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.err == nil && l.ticket == l.filling.after {
+		l.work.Wait()
+	}
+	l.busySince.Store(int64(time.Since(l.opened)) + 1)
+	// The keeper may itself be waiting for a ticket before it makes the spare.
+	for l.err == nil && l.spare == nil && l.awaited <= l.Synced() &&
+		l.filling.start > overrunSegments*l.segmentSize {
+		l.work.Wait()
+	}
+	return l.err == nil
+}
+
+// writeRound makes the filling round durable and returns it. next takes its place.
+func (l *Log) writeRound(next *round) (*round, error) {
+	l.mu.Lock()
+	r := l.swapLocked(next)
+	l.mu.Unlock()
+	blocks := r.buf[:roundUp(len(r.buf), blockSize)]
+	clear(blocks[len(r.buf):])
+	if err := l.writeAt(r.file.handle, blocks, r.base); err != nil {
+		return r, err
+	}
+	if err := r.file.handle.SyncData(); err != nil || next.file == r.file {
+		return r, err
+	}
+	handle := r.file.handle
+	r.file.handle = nil
+	return r, handle.Close()
+}
+
+func (l *Log) swapLocked(next *round) *round {
+	r, f := l.filling, l.filling.file
+	r.last = l.ticket
+	l.writing, l.filling = r, next
+	f.used, f.valid = r.end(), r.end()
+	// Leave early enough that the next round is unlikely to grow the file.
+	full := f.used+max(f.used-r.start, f.size/32) > f.size
+	f.size = max(f.size, f.used)
+	if full && l.spare != nil && len(r.shards) > 0 {
+		spare := l.spare
+		l.spare = nil
+		l.beginSegmentLocked(spare)
+		l.callKeeperLocked()
+		return r
+	}
+	next.reset(f, r.end(), l.ticket)
+	copy(next.grow(int(next.start-next.base)), r.buf[next.base-r.base:])
+	return r
+}
+
+// beginSegmentLocked points the filling round at f, and logs the slots that
+// are still in memory and then a checkpoint.
+func (l *Log) beginSegmentLocked(f *file) {
+	if n := len(l.segments); n > 0 {
+		f.base = l.segments[n-1].base + int64(l.segments[n-1].used)
+	}
+	l.segments = append(l.segments, f)
+	l.filling.reset(f, 0, l.ticket)
+	c := checkpoint{damaged: l.damaged, shards: map[cluster.ShardID]*holdings{}}
+	for id, s := range l.shards {
+		if s.empty() {
+			continue
+		}
+		c.shards[id] = &s.holdings
+		for _, r := range s.index {
+			if r.table == nil {
+				r.table, r.tableAt = f, l.filling.end()+headerSize
+				l.noteLocked(kindTable, id, r.slots)
+				r.slots = nil
+			}
+		}
+	}
+	c.files = slices.Concat(l.neededSpillsLocked(), l.segments)
+	l.pinned = nil
+	l.noteLocked(kindCheckpoint, 0, c.encode())
+}
+
+// finishLocked publishes a synced round, and appends the calls that announce it to wake.
+func (l *Log) finishLocked(r *round, wake []func()) []func() {
+	l.writing, l.unconfirmed = nil, r.matters
+	l.busySince.Store(0)
+	if l.awaited > l.Synced() {
+		l.progress.Broadcast()
+	}
+	l.synced.Store(uint64(r.last))
+	end := r.file.base + int64(r.end())
+	if before := l.end.Swap(end); end > l.flushDue {
+		l.flushDue = never
+		for _, s := range l.shards {
+			if due := s.flushDue.Load(); due >= end {
+				l.flushDue = min(l.flushDue, due)
+			} else if due >= before {
+				r.shards = append(r.shards, s)
+			}
+		}
+	}
+	for _, s := range r.shards {
+		if s.wake != nil {
+			wake = append(wake, s.wake)
+		}
+	}
+	return wake
+}
+
+// scheduleConfirmationLocked logs a mark if no round follows the last one for
+// a while. Without it, damage to that round would look like a torn end.
+func (l *Log) scheduleConfirmationLocked() {
+	if !l.unconfirmed || l.confirmer != nil || l.err != nil {
+		return
+	}
+	ticket := l.Synced()
+	l.confirmer = time.AfterFunc(confirmAfter, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.confirmer = nil
+		if l.ticket == ticket {
+			l.noteLocked(kindMark, 0, nil)
+		} else if l.ticket == l.Synced() {
+			l.scheduleConfirmationLocked()
+		}
+	})
+}
