@@ -13,6 +13,8 @@ import (
 type call struct {
 	ctx      context.Context
 	deadline instant
+	// halfTime is halfway from the start of the call to its deadline.
+	halfTime instant
 	kind     wire.Kind
 	// inDoubt says that an attempt may have arrived whose outcome is not known.
 	inDoubt bool
@@ -75,7 +77,8 @@ func (c *Client) start(ctx context.Context, k *call, b *body, now time.Time) err
 	if deadline, ok := ctx.Deadline(); ok {
 		wait = deadline.Sub(now)
 	}
-	k.ctx, k.deadline, k.request = ctx, at+min(wait, maxWait), request.Append(k.request)
+	wait = min(wait, maxWait)
+	k.ctx, k.deadline, k.halfTime, k.request = ctx, at+wait, at+wait/2, request.Append(k.request)
 	if err := c.enqueue(b.partition, k, at); err != nil {
 		k.release()
 		return err
@@ -105,8 +108,13 @@ func (k *call) unanswered(reason Reason, cause error, detail string) *Error {
 	return e
 }
 
+// giveUp finishes a call for a cause, or without one because it was shed.
 func (k *call) giveUp(cause error, detail string) {
-	k.failure = k.unanswered(ReasonDeadline, cause, detail)
+	if cause == nil {
+		k.failure = k.unanswered(ReasonOverloaded, nil, "the call spent half of its time in the client's queue")
+	} else {
+		k.failure = k.unanswered(ReasonDeadline, cause, detail)
+	}
 	k.finish()
 }
 

@@ -26,7 +26,9 @@ type lane struct {
 	// sent has the attempts from number firstSent on, with nil for those that are over.
 	sent      queue
 	firstSent uint64
-	flow      flow
+	// shed has the calls that the next tick ends.
+	shed []*call
+	flow flow
 
 	// quietSince is when the lane began to wait for its next final answer. It is
 	// zero once every call has had one, but not when calls have merely expired.
@@ -102,17 +104,17 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	l.scheduled = false
 	start := len(b)
 	for l.waiting.len > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
-		k := *l.waiting.at(0)
-		if k.overdue(now) != nil {
-			l.sweepAt = 0 // the next tick clears the way
-			break
+		k := l.waiting.popFront()
+		if l.hopeless(k, now) {
+			l.shed = append(l.shed, k)
+			continue
 		}
 		if len(b) == start {
 			b = transport.BeginFrame(b, l.shard)
 		}
 		tag := wire.Tag((l.firstSent+uint64(l.sent.len))*l.stride + l.index)
 		b = wire.AppendCall(b, tag, k.deadline-now, k.request)
-		l.sent.pushBack(l.waiting.popFront())
+		l.sent.pushBack(k)
 		l.flow.inFlight += k.cost()
 	}
 	if len(b) > start {
@@ -120,6 +122,14 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		l.schedule(now)
 	}
 	return b
+}
+
+// hopeless reports whether a call is not worth sending. In a standing queue
+// every call would otherwise be sent just before its deadline, and the node
+// would work only for callers who have gone.
+func (l *lane) hopeless(k *call, now instant) bool {
+	standing := l.flow.held > 2*l.flow.window
+	return k.overdue(now) != nil || standing && now > k.halfTime && !k.blocking() && !k.inDoubt
 }
 
 // answer is a reply to the attempt with that number.
@@ -216,6 +226,7 @@ func (l *lane) close() (left []*call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.recall()
+	left, l.shed = l.shed, nil
 	for l.waiting.len > 0 {
 		left = append(left, l.waiting.popFront())
 	}
@@ -244,33 +255,33 @@ func (l *lane) tick(now instant, mayDrop bool) laneReport {
 	}
 	report := laneReport{link: l.link, quiet: now - l.quietSince, misrouted: l.misrouted || l.link == nil}
 	if now >= l.sweepAt {
-		report.overdue = l.sweep(now)
+		l.sweep(now)
 		// Long queues are swept less often, which bounds the share of time that sweeps take.
 		l.sweepAt = now + time.Duration(l.sent.len+l.waiting.len)*2*time.Microsecond
+	}
+	report.overdue, l.shed = l.shed, nil
+	for _, k := range report.overdue {
+		l.flow.held -= k.cost()
 	}
 	l.schedule(now)
 	return report
 }
 
-func (l *lane) sweep(now instant) (overdue []*call) {
+func (l *lane) sweep(now instant) {
 	for i := range l.sent.len {
 		if k := *l.sent.at(i); k != nil && k.overdue(now) != nil {
 			l.land(i).inDoubt = true
-			overdue = append(overdue, k)
+			l.shed = append(l.shed, k)
 		}
 	}
 	l.trimSent()
 	for range l.waiting.len {
 		if k := l.waiting.popFront(); k.overdue(now) != nil {
-			overdue = append(overdue, k)
+			l.shed = append(l.shed, k)
 		} else {
 			l.waiting.pushBack(k)
 		}
 	}
-	for _, k := range overdue {
-		l.flow.held -= k.cost()
-	}
-	return overdue
 }
 
 // explain says what the lane's calls were waiting for, given its link.

@@ -1,0 +1,100 @@
+// Package gateway serves the calls of the schema in proto/ as gRPC and as JSON
+// over HTTP, by making them through the Go client.
+//
+// A request that can be decoded always gets a response with a typed outcome.
+// Only one that cannot gets a protocol error, and then nothing has happened.
+// No content type is accepted that a web page can send without a preflight.
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"example.com/catena"
+	"example.com/catena/api"
+)
+
+// maxBody leaves room for the greatest request in base64.
+const maxBody = 2 * catena.MaxRequestSize
+
+// Routes serves each call under its gRPC name, and under a short one such as /v1/commit.
+func Routes(mux *http.ServeMux, c *catena.Client) {
+	s := service{c}
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxBody),
+		// Compressing a small response costs more than the call.
+		connect.WithCompressMinBytes(64<<10),
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+	)
+	route := func(short, procedure string, h http.Handler) {
+		mux.Handle(short, explainMisuse(h))
+		mux.Handle(procedure, explainMisuse(h))
+	}
+	route("/v1/commit", api.CatenaCommitProcedure, connect.NewUnaryHandlerSimple(api.CatenaCommitProcedure, s.Commit, options))
+	route("/v1/read", api.CatenaReadProcedure, connect.NewUnaryHandlerSimple(api.CatenaReadProcedure, s.Read, options))
+	route("/v1/resolve", api.CatenaResolveProcedure, connect.NewUnaryHandlerSimple(api.CatenaResolveProcedure, s.Resolve, options))
+}
+
+// explainMisuse answers the usual mistakes with curl, which connect refuses without a word.
+func explainMisuse(next http.Handler) http.Handler {
+	const advice = "send a POST with the header Content-Type: application/json, as curl --json does, or use gRPC"
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch kind := strings.ToLower(r.Header.Get("Content-Type")); {
+		case r.Method != http.MethodPost:
+			w.Header().Set("Allow", http.MethodPost)
+			http.Error(w, advice, http.StatusMethodNotAllowed)
+		case !strings.HasPrefix(kind, "application/") || strings.HasPrefix(kind, "application/x-www-form-urlencoded"):
+			http.Error(w, advice, http.StatusUnsupportedMediaType)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// service uses the client's asynchronous calls because their queues are
+// bounded for each shard, however many requests the HTTP server lets in.
+type service struct{ client *catena.Client }
+
+var _ api.CatenaHandler = service{}
+
+func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {
+	txn, err := Txn(req)
+	if err == nil && req.GetRequestId() == nil {
+		err = errNoID
+	}
+	done := make(chan *api.CommitResponse, 1)
+	if err == nil {
+		err = s.client.CommitAsync(ctx, txn, func(r catena.Result, err error) { done <- CommitResponse(r, err) })
+	}
+	if err != nil {
+		return CommitResponse(catena.Result{}, err), nil
+	}
+	return <-done, nil
+}
+
+func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
+	q, err := query(req)
+	done := make(chan *api.ReadResponse, 1)
+	if err == nil {
+		err = s.client.ReadAsync(ctx, q, func(s catena.Snapshot, err error) { done <- readResponse(req, s, err) })
+	}
+	if err != nil {
+		return readResponse(req, catena.Snapshot{}, err), nil
+	}
+	return <-done, nil
+}
+
+func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.CommitResponse, error) {
+	id, err := requestID(req, req.GetRequestId() != nil)
+	if err == nil && id.IsZero() {
+		err = errNoID
+	}
+	if err != nil {
+		return CommitResponse(catena.Result{}, err), nil
+	}
+	return CommitResponse(s.client.Resolve(ctx, req.GetPartition(), id)), nil
+}

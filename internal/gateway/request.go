@@ -1,0 +1,223 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/catena"
+	"example.com/catena/api"
+)
+
+var errNoID = invalid(errors.New("a write needs an id or an expiring_id"))
+
+// Txn converts a request. If that has no ID, neither has the Txn yet. The error is a *catena.Error.
+func Txn(req *api.CommitRequest) (*catena.Txn, error) {
+	id, err := requestID(req, req.GetRequestId() != nil)
+	if err != nil {
+		return nil, err
+	}
+	conditions, err := guards(req.GetGuards())
+	if err != nil {
+		return nil, err
+	}
+	txn := catena.NewTxn(req.GetPartition()).WithID(id).Guard(conditions...)
+	if req.GetUpdate() {
+		txn.AsRun()
+	}
+	for i, op := range req.GetOps() {
+		if err := addOperation(txn, op); err != nil {
+			return nil, invalid(fmt.Errorf("operation %d: %w", i, err))
+		}
+	}
+	return txn, nil
+}
+
+func query(req *api.ReadRequest) (*catena.Query, error) {
+	if err := known(req); err != nil {
+		return nil, invalid(err)
+	}
+	conditions, err := guards(req.GetGuards())
+	if err != nil {
+		return nil, err
+	}
+	q := catena.NewQuery(req.GetPartition()).Guard(conditions...).Get(keysOf(req)...)
+	for i, scan := range req.GetScan() {
+		if err := known(scan); err != nil {
+			return nil, invalid(fmt.Errorf("scan %d: %w", i, err))
+		}
+		r, bounds := catena.Prefix(either(scan.GetPrefix(), scan.GetPrefixBytes())), rangeOf(scan)
+		if r.Start = max(r.Start, bounds.Start); bounds.End != "" && (r.End == "" || bounds.End < r.End) {
+			r.End = bounds.End
+		}
+		q.Scan(r, int(scan.GetLimit()))
+	}
+	return q, nil
+}
+
+func keysOf(req *api.ReadRequest) []string {
+	keys := append([]string(nil), req.GetGet()...)
+	for _, key := range req.GetGetBytes() {
+		keys = append(keys, string(key))
+	}
+	return keys
+}
+
+type identified interface {
+	proto.Message
+	GetId() string
+	GetExpiringId() string
+}
+
+func requestID(req identified, given bool) (catena.ID, error) {
+	if err := known(req); err != nil {
+		return catena.ID{}, invalid(err)
+	}
+	switch {
+	case !given:
+		return catena.ID{}, nil
+	case req.GetExpiringId() == "":
+		return catena.NamedID(req.GetId()), nil
+	}
+	id, err := catena.ParseExpiringID(req.GetExpiringId())
+	if err != nil {
+		return id, invalid(err)
+	}
+	return id, nil
+}
+
+func guards(ops []*api.Operation) ([]catena.Condition, error) {
+	var conditions []catena.Condition
+	for i, op := range ops {
+		err := checkShape(op)
+		c, ok := condition(op)
+		if err == nil && !ok {
+			err = errors.New("a guard must be a condition")
+		}
+		if err != nil {
+			return nil, invalid(fmt.Errorf("guard %d: %w", i, err))
+		}
+		conditions = append(conditions, c)
+	}
+	return conditions, nil
+}
+
+// checkShape refuses the mixtures of fields that the schema cannot rule out.
+func checkShape(op *api.Operation) error {
+	if err := known(op); err != nil {
+		return err
+	}
+	_, add := op.GetAction().(*api.Operation_Add)
+	if !add && (op.Floor != nil || op.Ceiling != nil) {
+		return errors.New("only an add takes a floor or a ceiling")
+	}
+	switch action := op.GetAction().(type) {
+	case nil:
+		return errors.New("there is no action, such as put or add")
+	case *api.Operation_Delete:
+		if !action.Delete {
+			return errors.New("delete must be true")
+		}
+	case *api.Operation_DeletePrefix, *api.Operation_DeletePrefixBytes:
+		if op.GetSubject() != nil {
+			return errors.New("delete_prefix takes no key")
+		}
+	case *api.Operation_RangeIs:
+		if op.GetSubject() != nil {
+			return errors.New("range_is takes no key")
+		}
+		if size := len(action.RangeIs.GetDigest()); size != len(catena.Digest{}) {
+			return fmt.Errorf("the digest has %d bytes, not %d", size, len(catena.Digest{}))
+		}
+	}
+	return nil
+}
+
+func addOperation(txn *catena.Txn, op *api.Operation) error {
+	if err := checkShape(op); err != nil {
+		return err
+	}
+	key := either(op.GetKey(), op.GetKeyBytes())
+	switch action := op.GetAction().(type) {
+	case *api.Operation_Put:
+		txn.Put(key, []byte(action.Put))
+	case *api.Operation_PutBytes:
+		txn.Put(key, action.PutBytes)
+	case *api.Operation_SetCounter:
+		txn.SetCounter(key, action.SetCounter)
+	case *api.Operation_Add:
+		txn.AddWithin(key, action.Add, valueOr(op.Floor, catena.NoFloor), valueOr(op.Ceiling, catena.NoCeiling))
+	case *api.Operation_Delete:
+		txn.Delete(key)
+	case *api.Operation_DeletePrefix, *api.Operation_DeletePrefixBytes:
+		txn.DeletePrefix(either(op.GetDeletePrefix(), op.GetDeletePrefixBytes()))
+	case *api.Operation_MoveTo, *api.Operation_MoveToBytes:
+		txn.Move(key, either(op.GetMoveTo(), op.GetMoveToBytes()))
+	default:
+		c, _ := condition(op)
+		txn.Require(c)
+	}
+	return nil
+}
+
+// condition returns false if op is not a condition.
+func condition(op *api.Operation) (catena.Condition, bool) {
+	key := either(op.GetKey(), op.GetKeyBytes())
+	switch action := op.GetAction().(type) {
+	case *api.Operation_Exists:
+		if action.Exists {
+			return catena.Exists(key), true
+		}
+		return catena.Absent(key), true
+	case *api.Operation_VersionIs:
+		return catena.VersionIs(key, catena.Version(action.VersionIs)), true
+	case *api.Operation_ValueIs:
+		return catena.ValueIs(key, []byte(action.ValueIs)), true
+	case *api.Operation_ValueIsBytes:
+		return catena.ValueIs(key, action.ValueIsBytes), true
+	case *api.Operation_AtLeast:
+		return catena.AtLeast(key, action.AtLeast), true
+	case *api.Operation_AtMost:
+		return catena.AtMost(key, action.AtMost), true
+	case *api.Operation_RangeIs:
+		var digest catena.Digest
+		copy(digest[:], action.RangeIs.GetDigest())
+		return catena.RangeUnchanged(rangeOf(action.RangeIs), digest), true
+	default:
+		return catena.Condition{}, false
+	}
+}
+
+type bounded interface {
+	GetStart() string
+	GetStartBytes() []byte
+	GetEnd() string
+	GetEndBytes() []byte
+}
+
+func rangeOf(b bounded) catena.Range {
+	return catena.Range{Start: either(b.GetStart(), b.GetStartBytes()), End: either(b.GetEnd(), b.GetEndBytes())}
+}
+
+// either joins the two fields of a pair, of which at most one is set.
+func either(text string, binary []byte) string { return text + string(binary) }
+
+func valueOr(given *int64, otherwise int64) int64 {
+	if given == nil {
+		return otherwise
+	}
+	return *given
+}
+
+// known refuses a binary message from a newer schema, whose extra field may be a safeguard.
+func known(m proto.Message) error {
+	if len(m.ProtoReflect().GetUnknown()) > 0 {
+		return fmt.Errorf("the %s has a field that this node does not know", m.ProtoReflect().Descriptor().Name())
+	}
+	return nil
+}
+
+func invalid(err error) error {
+	return &catena.Error{Outcome: catena.Invalid, Reason: catena.ReasonBadRequest, Op: -1, Message: err.Error()}
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"example.com/catena"
+	"example.com/catena/api"
+)
+
+// CommitResponse converts what the client's Commit or Resolve returned. The
+// schema's outcomes and reasons have the client's numbers.
+func CommitResponse(r catena.Result, err error) *api.CommitResponse {
+	if err == nil {
+		return &api.CommitResponse{
+			Outcome: api.Outcome_APPLIED, Replay: r.Replay, Version: uint64(r.Version), Counters: slices.Clone(r.Counters),
+		}
+	}
+	resp := &api.CommitResponse{Outcome: api.Outcome_UNKNOWN, Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
+	if e, ok := errors.AsType[*catena.Error](err); ok {
+		resp.Outcome, resp.Reason, resp.Replay = api.Outcome(e.Outcome), api.Reason(e.Reason), e.Replay
+		if e.Op >= 0 {
+			resp.Op = new(uint32(e.Op))
+		}
+	}
+	return resp
+}
+
+// readResponse copies all that it needs out of s.
+func readResponse(req *api.ReadRequest, s catena.Snapshot, err error) *api.ReadResponse {
+	if err != nil {
+		failed := CommitResponse(catena.Result{}, err)
+		return &api.ReadResponse{Outcome: failed.Outcome, Reason: failed.Reason, Op: failed.Op, Message: failed.Message}
+	}
+	f := form{binary: req.GetBinary()}
+	resp := &api.ReadResponse{Outcome: api.Outcome_APPLIED, Version: uint64(s.Version)}
+	for i, key := range keysOf(req) {
+		resp.Items = append(resp.Items, f.item(key, s.Values[i]))
+	}
+	for i := range s.Pages {
+		resp.Pages = append(resp.Pages, f.page(&s.Pages[i]))
+	}
+	return resp
+}
+
+// form chooses between the two fields of each pair.
+type form struct{ binary bool }
+
+func (f form) isText(s string) bool { return !f.binary && utf8.ValidString(s) }
+
+func (f form) item(key string, v catena.Value) *api.Item {
+	item := &api.Item{Version: new(uint64(v.Version))}
+	if f.isText(key) {
+		item.Subject = &api.Item_Key{Key: key}
+	} else {
+		item.Subject = &api.Item_KeyBytes{KeyBytes: []byte(key)}
+	}
+	switch {
+	case v.Kind == catena.Missing:
+		item.Content = &api.Item_Missing{Missing: true}
+	case v.Kind == catena.Counter:
+		item.Content = &api.Item_Counter{Counter: v.Counter}
+	case !f.binary && utf8.Valid(v.Bytes):
+		item.Content = &api.Item_Value{Value: string(v.Bytes)}
+	default:
+		item.Content = &api.Item_ValueBytes{ValueBytes: bytes.Clone(v.Bytes)}
+	}
+	return item
+}
+
+func (f form) page(p *catena.Page) *api.Page {
+	digest := &api.RangeDigest{Digest: bytes.Clone(p.Digest[:])}
+	if f.isText(p.Covered.Start) {
+		digest.From = &api.RangeDigest_Start{Start: p.Covered.Start}
+	} else {
+		digest.From = &api.RangeDigest_StartBytes{StartBytes: []byte(p.Covered.Start)}
+	}
+	if f.isText(p.Covered.End) {
+		digest.To = &api.RangeDigest_End{End: p.Covered.End}
+	} else {
+		digest.To = &api.RangeDigest_EndBytes{EndBytes: []byte(p.Covered.End)}
+	}
+	page := &api.Page{Guard: &api.Operation{Action: &api.Operation_RangeIs{RangeIs: digest}}}
+	switch {
+	case p.Next == "":
+	case f.isText(p.Next):
+		page.More = &api.Page_Next{Next: p.Next}
+	default:
+		page.More = &api.Page_NextBytes{NextBytes: []byte(p.Next)}
+	}
+	for _, item := range p.Items {
+		page.Items = append(page.Items, f.item(item.Key, item.Value))
+	}
+	return page
+}
