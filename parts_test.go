@@ -1,0 +1,133 @@
+package catena
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/wire"
+)
+
+func TestQueueMatchesASlice(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var q queue
+	var plain []*call
+	for range 5000 {
+		switch k := new(call); random.IntN(5) {
+		case 0:
+			q.pushFront(k)
+			plain = slices.Insert(plain, 0, k)
+		case 1, 2:
+			q.pushBack(k)
+			plain = append(plain, k)
+		default:
+			if len(plain) > 0 {
+				if q.popFront() != plain[0] {
+					t.Fatal("the wrong call left")
+				}
+				plain = plain[1:]
+			}
+		}
+		if i := random.IntN(len(plain) + 1); q.len != len(plain) || i < q.len && *q.at(i) != plain[i] {
+			t.Fatalf("length %d, want %d, or a wrong call at %d", q.len, len(plain), i)
+		}
+	}
+}
+
+func TestFlowBacksOffOncePerBurst(t *testing.T) {
+	f := newFlow(1 << 20)
+	for range 100 {
+		f.turnedAway(time.Second, true)
+	}
+	if f.window != maxWindow/2 || f.maySend(time.Second) || !f.maySend(time.Second+minBackOff) {
+		t.Fatalf("after one burst: %+v", f)
+	}
+	for range 100 {
+		f.turnedAway(f.resumeAt, true)
+	}
+	if f.window != minWindow || f.backOff != maxBackOff {
+		t.Fatalf("after many: %+v", f)
+	}
+}
+
+func TestBudgetFollowsTheRateAndOutlastsAStall(t *testing.T) {
+	f := newFlow(1 << 20)
+	f.served(10 << 20)
+	if f.measure(time.Second); f.budget != 10<<20 {
+		t.Fatalf("the budget is %d", f.budget)
+	}
+	f.measure(time.Second + measurePeriod)
+	if f.measure(time.Second + 2*measurePeriod); f.budget < 8<<20 {
+		t.Fatalf("after a stall the budget is %d", f.budget)
+	}
+}
+
+func TestExpiringIDs(t *testing.T) {
+	now := time.UnixMilli(1_700_000_000_123)
+	id := expiringIDAt(now)
+	if id.uuid.Millis() != now.UnixMilli() || id.uuid[8]>>6 != 2 || id == expiringIDAt(now) {
+		t.Fatalf("got %v", id)
+	}
+	if parsed, err := ParseExpiringID(strings.ToUpper(id.String())); err != nil || parsed != id {
+		t.Fatalf("%v came back as %v, %v", id, parsed, err)
+	}
+	for _, bad := range []string{"", "order-1", "f47ac10b-58cc-4372-a567-0e02b2c3d479"} {
+		if _, err := ParseExpiringID(bad); err == nil {
+			t.Errorf("%q was accepted", bad)
+		}
+	}
+}
+
+func TestPrefix(t *testing.T) {
+	for prefix, end := range map[string]string{"": "", "a/": "a0", "a\xff": "b", "\xff\xff": "", "\x7f": "\x80"} {
+		if got := Prefix(prefix); got != (Range{prefix, end}) {
+			t.Errorf("Prefix(%q) = %q", prefix, got)
+		}
+	}
+}
+
+func TestBadInputIsRefusedWithoutTheNetwork(t *testing.T) {
+	for _, addresses := range []string{"", "localhost", "http://a:1", "a:1,", "a:"} {
+		if _, err := NewClient(addresses, nil); err == nil {
+			t.Errorf("the address %q was accepted", addresses)
+		}
+	}
+	f := newFakeCluster(t, 1, 1)
+	c := f.client(nil)
+	for want, txn := range map[string]*Txn{
+		"partition is empty": put(""),
+		"ID is empty":        put("p").WithID(NamedID("")),
+		"version 7":          put("p").WithID(ExpiringID([16]byte{})),
+		"negative":           NewTxn("p").Spend("gold", -5),
+		"operation 1":        put("p").Delete(""),
+	} {
+		if _, err := c.Commit(t.Context(), txn); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	if f.polls.Load() > 0 {
+		t.Error("the client used the network")
+	}
+}
+
+func FuzzReply(f *testing.F) {
+	value := wire.Value{Kind: wire.Bytes, Version: 1, Bytes: []byte("v")}
+	f.Add((&wire.PageEnd{}).Append(value.Append(wire.AppendBytes(value.Append(applied.Append(nil)), "k"))))
+	f.Add(conflict.Append(nil))
+	q := NewQuery("p").Guard(Exists("k")).Get("k").Scan(Range{}, 0)
+	request := (&wire.Request{Kind: wire.KindRead, Partition: []byte("p"), Guards: q.guards, Ops: q.ops}).Append(nil)
+	f.Fuzz(func(t *testing.T, reply []byte) {
+		var s Snapshot
+		err := (&call{kind: wire.KindRead, request: request, reply: reply}).snapshot(&s)
+		if err == nil && (len(s.Values) != 1 || len(s.Pages) != 1) || err != nil && err.Error() == "" {
+			t.Fatalf("got %+v, %v", s, err)
+		}
+		_, err = (&call{kind: wire.KindCommit, request: request, reply: reply, inDoubt: true}).result(nil)
+		if errors.Is(err, ErrConflict) {
+			t.Fatalf("a call in doubt reported %v", err)
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package catena
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"example.com/catena/internal/wire"
+)
+
+var errTooPoor = errors.New("too poor")
+
+// buy reads gold, and spends it if there is any.
+func buy(run *Run) error {
+	gold, err := run.Get("gold")
+	if err != nil {
+		return err
+	}
+	if gold.Counter == 0 {
+		return errTooPoor
+	}
+	run.SetCounter("gold", gold.Counter-1)
+	return nil
+}
+
+func counter(n int64) wire.Value { return wire.Value{Kind: wire.Counter, Version: 3, Counter: n} }
+
+func beginUpdate(t *testing.T, id ID, fn func(*Run) error) (*pending, *fakeNode) {
+	f := newFakeCluster(t, 1, 1)
+	c := f.client(nil)
+	return begin(t, func(ctx context.Context) (Result, error) { return c.UpdateWithID(ctx, "p", id, fn) }), f.nodes[0]
+}
+
+func TestRunsShareOneID(t *testing.T) {
+	p, node := beginUpdate(t, ID{}, buy)
+	node.next().answer(applied, counter(2))
+	first := node.next()
+	first.answer(conflict)
+	node.next().answer(applied, counter(1))
+	second := node.next()
+	second.answer(applied)
+	if p.expect(Applied); first.Expiring != second.Expiring || second.Kind != wire.KindUpdate || keyOf(second.Guards, 0) != "gold" {
+		t.Fatalf("the runs were %+v and %+v", first.Request, second.Request)
+	}
+}
+
+func TestAFailureAfterALostRunIsResolvedFirst(t *testing.T) {
+	for _, verdict := range []wire.Outcome{cancelled, replayed} {
+		p, node := beginUpdate(t, ID{}, buy)
+		node.next().answer(applied, counter(1))
+		lost := node.next()
+		_ = lost.conn.Close()
+		node.next().answer(conflict)
+		node.next().answer(applied, counter(0))
+		resolve := node.next()
+		if resolve.Kind != wire.KindResolve || resolve.Expiring != lost.Expiring {
+			t.Fatalf("got %+v", resolve.Request)
+		}
+		resolve.answer(verdict)
+		if p.expect(Outcome(verdict.Status)); errors.Is(p.err, errTooPoor) != (verdict.Status == wire.Refused) {
+			t.Fatalf("after %+v got %v", verdict, p.err)
+		}
+	}
+}
+
+func TestAnUpdateThatEndsAfterALostRunIsUnknown(t *testing.T) {
+	p, node := beginUpdate(t, ID{}, buy)
+	node.next().answer(applied, counter(1))
+	lost := node.next()
+	_ = lost.conn.Close()
+	node.next().answer(conflict)
+	node.next()
+	p.cancel()
+	if e, _ := errors.AsType[*Error](p.expect(Unknown).err); e.ID != ExpiringID(lost.Expiring) {
+		t.Fatalf("the error has the ID %v", e.ID)
+	}
+}
+
+func TestARepeatedUpdateFindsItsOwnEarlierCommit(t *testing.T) {
+	p, node := beginUpdate(t, NamedID("order-1"), buy)
+	node.next().answer(applied, counter(0))
+	node.next().answer(replayed)
+	if !p.expect(Applied).result.Replay {
+		t.Fatal("not a replay")
+	}
+}
+
+func TestAFailedFunctionSendsNothing(t *testing.T) {
+	p, node := beginUpdate(t, ID{}, buy)
+	node.next().answer(applied, counter(0))
+	if p.expect(Refused); !errors.Is(p.err, errTooPoor) || len(node.arrivals) > 0 {
+		t.Fatalf("error %v, and %d more calls", p.err, len(node.arrivals))
+	}
+}
+
+func TestASwallowedConflictStillReruns(t *testing.T) {
+	p, node := beginUpdate(t, ID{}, func(run *Run) error {
+		_, _ = run.Get("a")
+		_, _ = run.Get("b")
+		run.Delete("a")
+		return nil
+	})
+	for _, second := range []wire.Outcome{conflict, applied} {
+		if a := node.next(); a.Kind != wire.KindRead || len(a.Guards) > 0 {
+			t.Fatalf("a run began with %+v", a.Request)
+		} else {
+			a.answer(applied, counter(1))
+		}
+		b := node.next()
+		if b.answer(second, counter(1)); keyOf(b.Guards, 0) != "a" {
+			t.Fatal("the second read does not revalidate the first")
+		}
+	}
+	node.next().answer(applied)
+	p.expect(Applied)
+}
