@@ -1,0 +1,173 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxTurns bounds the chains that are reordered at once, since each holds its
+// requests up for a moment.
+const maxTurns = 256
+
+// balance changes homes towards an even and well spread placement, as far as
+// the throttle allows, and reports whether it changed any. Every step lowers the
+// conflicts or evens a load without raising them, so the steps come to an end.
+func (p *Planner) balance() bool {
+	nodes := p.welcomeNodes()
+	moved := p.spread(nodes)
+	moved = p.level(nodes) || moved
+	return p.turn() || moved
+}
+
+// settled reports whether s is at home and healthy, so that its home may change.
+func (p *Planner) settled(s *shard) bool {
+	config := &s.record.Config
+	if config.Epoch == 0 {
+		return len(s.home) > 0
+	}
+	if s.changed || s.faulty != 0 || !config.Open || len(config.FullMembers()) != len(s.members) || !slices.Equal(s.members, s.home) {
+		return false
+	}
+	return !slices.ContainsFunc(s.members, func(n *node) bool { return !n.usable() })
+}
+
+// moveHome changes s's home, and starts the change in the chain so that the
+// throttle counts it.
+func (p *Planner) moveHome(s *shard, home []*node) {
+	p.setHome(s, home)
+	if s.record.Config.Epoch > 0 {
+		p.decide(s)
+	}
+}
+
+func (p *Planner) move(s *shard, from, to *node) {
+	home := slices.Clone(s.home)
+	home[slices.Index(home, from)] = to
+	p.moveHome(s, home)
+}
+
+// spread moves shards off draining nodes, and out of shared racks and hosts.
+func (p *Planner) spread(nodes []*node) (moved bool) {
+	racks, hosts := map[string]bool{}, map[string]bool{}
+	for _, n := range nodes {
+		racks[n.Rack], hosts[n.Host] = true, true
+	}
+	for _, s := range p.shards {
+		crowded := distinct(s.home, func(n *node) string { return n.Rack }) < min(len(s.home), len(racks)) ||
+			distinct(s.home, func(n *node) string { return n.Host }) < min(len(s.home), len(hosts))
+		for _, from := range s.home {
+			if !from.record.Draining && !crowded || !p.settled(s) {
+				continue
+			}
+			others := without(s.home, from)
+			to := p.pickHome(s, others)
+			if to != nil && p.hasRoom(s, to) && (from.record.Draining || conflict(to, others) < conflict(from, others)) {
+				p.move(s, from, to)
+				moved = true
+				break
+			}
+		}
+	}
+	return moved
+}
+
+func distinct(nodes []*node, place func(*node) string) int {
+	count := 0
+	for i, n := range nodes {
+		if !slices.ContainsFunc(nodes[:i], func(o *node) bool { return place(o) == place(n) }) {
+			count++
+		}
+	}
+	return count
+}
+
+// level moves shards from the fullest nodes to the emptiest.
+func (p *Planner) level(nodes []*node) (moved bool) {
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.load.homes, b.load.homes) })
+	homes := make([]int, len(nodes))
+	for i, n := range nodes {
+		homes[i] = n.load.homes
+	}
+	// Where racks differ in size, most pairs can never trade. Noting which racks
+	// a node has nothing for keeps that from being found out anew for each pair.
+	barred := make([][]string, len(nodes))
+	for _, to := range nodes {
+		for i := len(nodes) - 1; i >= 0 && homes[i] >= to.load.homes+2 && to.load.copying < p.options.Rebuilds; i-- {
+			from := nodes[i]
+			if from.load.homes < to.load.homes+2 || slices.Contains(barred[i], to.Rack) {
+				continue
+			}
+			if s := p.gift(from, to); s != nil {
+				p.move(s, from, to)
+				moved = true
+			} else if from.Rack != to.Rack {
+				barred[i] = append(barred[i], to.Rack)
+			}
+		}
+	}
+	return moved
+}
+
+// gift picks the shard of from's that gives to the fewest new neighbours.
+func (p *Planner) gift(from, to *node) *shard {
+	p.markNeighbours([]*node{to})
+	var best *shard
+	most := -1
+	for _, id := range from.shards {
+		s := p.shards[id]
+		if !slices.Contains(s.home, from) || !p.settled(s) || !p.hasRoom(s, to) {
+			continue
+		}
+		others := without(s.home, from)
+		if !p.suits(s, to, others) || conflict(to, others) > conflict(from, others) {
+			continue
+		}
+		if known := len(slices.DeleteFunc(others, func(n *node) bool { return n.mark != p.mark })); known > most {
+			best, most = s, known
+		}
+	}
+	return best
+}
+
+// turn reorders homes to even out the heads and the tails.
+func (p *Planner) turn() bool {
+	turns := 0
+	for _, s := range p.shards {
+		head, tail := s.bestEnds()
+		if head == nil || !p.settled(s) || slices.ContainsFunc(s.home, func(n *node) bool { return n.load.copying > 0 }) {
+			continue
+		}
+		p.moveHome(s, slices.Concat([]*node{head}, without(without(s.home, head), tail), []*node{tail}))
+		if turns++; turns >= maxTurns && s.record.Config.Epoch > 0 {
+			break
+		}
+	}
+	return turns > 0
+}
+
+// bestEnds returns a head and tail with less to do than the present ones, or nil.
+func (s *shard) bestEnds() (head, tail *node) {
+	last := len(s.home) - 1
+	if last < 1 {
+		return nil, nil
+	}
+	load := func(h, t int) int {
+		sum := s.home[h].load.homeHeads + s.home[t].load.homeTails
+		if h != 0 {
+			sum++
+		}
+		if t != last {
+			sum++
+		}
+		return sum
+	}
+	lowest := load(0, last)
+	for h := range s.home {
+		for t := range s.home {
+			if h != t && load(h, t) < lowest {
+				head, tail, lowest = s.home[h], s.home[t], load(h, t)
+			}
+		}
+	}
+	return head, tail
+}

@@ -1,0 +1,104 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/catena/internal/cluster"
+)
+
+// DeclareDestroyed records an operator's word that a node's disk is gone for
+// good. Its shards are rebuilt without a grace period, and no recovery waits for it.
+func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*Change, error) {
+	return p.editNode(name, func(n *node, r *NodeRecord) error {
+		if !n.status.down {
+			return fmt.Errorf("node %q is not down: stop it, and wait until the status shows that", name)
+		}
+		r.Destroyed = true
+		return nil
+	})
+}
+
+// Drain moves all of a node's shards elsewhere, and gives it no new ones.
+func (p *Planner) Drain(name cluster.NodeName) (*Change, error) {
+	return p.editNode(name, func(n *node, r *NodeRecord) error {
+		left := 0
+		for _, o := range p.ring {
+			if o != n && o.Run != 0 && !o.record.Draining && !o.gone() {
+				left++
+			}
+		}
+		if left < p.settings.Replicas {
+			return fmt.Errorf("draining node %q would leave %d nodes for chains of %d: add a node first", name, left, p.settings.Replicas)
+		}
+		r.Draining = true
+		return nil
+	})
+}
+
+// Undrain lets a node have its share again.
+func (p *Planner) Undrain(name cluster.NodeName) (*Change, error) {
+	return p.editNode(name, func(_ *node, r *NodeRecord) error {
+		r.Draining = false
+		return nil
+	})
+}
+
+// Remove retires a node that no shard needs any more.
+func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
+	return p.editNode(name, func(n *node, r *NodeRecord) error {
+		needs := 0
+		for _, id := range n.shards {
+			s := p.shards[id].record
+			if indexOf(s.Config.Members, name) >= 0 || s.alarmed(name) || !s.whole(p.settings.Replicas) && slices.Contains(s.holders(), name) {
+				needs++
+			}
+		}
+		switch {
+		case n.gone():
+		case needs > 0 && r.Draining:
+			return fmt.Errorf("%d shards still need the copies on node %q: wait until it is drained", needs, name)
+		case needs > 0:
+			return fmt.Errorf("%d shards still need the copies on node %q: drain it, or declare its disk destroyed", needs, name)
+		case !r.Draining && !n.status.down:
+			return fmt.Errorf("node %q is in service: drain it first", name)
+		}
+		*r = NodeRecord{Node: cluster.Node{Name: name, Run: n.Run, State: cluster.NodeDown}, Removed: true}
+		return nil
+	})
+}
+
+func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *NodeRecord) error) (*Change, error) {
+	p.sync()
+	n := p.nodes[name]
+	if n == nil || n.record.Name == "" || n.record.Removed {
+		return nil, fmt.Errorf("there is no node named %q", name)
+	}
+	record, _ := n.wantedRecord()
+	if err := edit(n, &record); err != nil {
+		return nil, err
+	}
+	return &Change{Format: Format, Base: p.synced, Nodes: []*NodeRecord{&record}}, nil
+}
+
+// AcceptLoss lets a shard that cannot be recovered in full carry on from what
+// the reachable nodes hold. Acknowledged writes may be lost.
+func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
+	p.sync()
+	if int(id) >= len(p.shards) {
+		return nil, fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", id, len(p.shards)-1)
+	}
+	s := p.shards[id]
+	if s.record.lastOpen() == nil {
+		return nil, fmt.Errorf("shard %d has never taken a write, so it has nothing to lose", id)
+	}
+	for i, m := range s.record.Config.FullMembers() {
+		n := s.members[i]
+		if c := p.condition(s, n, m); c != lost && c != damaged && !n.status.down {
+			return nil, fmt.Errorf("shard %d has lost nothing: node %q has a full copy", id, m.Node)
+		}
+	}
+	p.edit(s, func(r *ShardRecord) { r.AcceptLoss = true })
+	p.seal(s)
+	return p.change(), nil
+}

@@ -1,0 +1,241 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/catena/internal/cluster"
+)
+
+// draft is the member list of an epoch in the making.
+type draft struct {
+	p       *Planner
+	s       *shard
+	members []cluster.Member
+	// founding is set for a shard that has never been open. It is empty, so
+	// every member is full from the start.
+	founding bool
+}
+
+// compose returns the members that s should have next, which may be those it has.
+func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
+	d := draft{p: p, s: s}
+	config := &s.record.Config
+	for i, m := range config.Members {
+		switch claim := s.claim(s.members[i], m.Peer); {
+		case t.of[i] == damaged:
+			d.add(m.Peer, cluster.Joiner)
+		case t.of[i] != sound:
+		case config.Open && claim.CaughtUp && !claim.Damaged:
+			d.add(m.Peer, cluster.Full)
+		default:
+			d.add(m.Peer, m.Role)
+		}
+	}
+	if countFull(d.members) == 0 {
+		for i, m := range config.FullMembers() {
+			if t.of[i].ailing() {
+				d.add(m.Peer, m.Role)
+			}
+		}
+	}
+	d.fill()
+	// With nobody to take its place, a slow member is better than a short chain.
+	// So is a cut one, for as long as the cut may be mere slowness.
+	for i, m := range config.Members {
+		if !t.of[i].ailing() || d.has(m.Node) || len(d.members) >= p.settings.Replicas {
+			continue
+		}
+		p.retry(s, p.heartbeat())
+		if t.of[i] == stalled || t.of[i] == severed && p.until(s, s.faultAt+p.options.Patience) {
+			d.add(m.Peer, m.Role)
+		}
+	}
+	return d.finish()
+}
+
+// found gives a shard that has never been open a fresh chain.
+func (p *Planner) found(s *shard) {
+	d := draft{p: p, s: s, founding: true}
+	d.fill()
+	p.publish(s, d.finish())
+}
+
+// around returns the chain to build on one full member.
+func (p *Planner) around(s *shard, full cluster.Peer) []cluster.Member {
+	d := draft{p: p, s: s}
+	d.add(full, cluster.Full)
+	d.fill()
+	return d.finish()
+}
+
+func (d *draft) add(peer cluster.Peer, role cluster.Role) {
+	d.members = append(d.members, cluster.Member{Peer: peer, Role: role})
+}
+
+func (d *draft) has(name cluster.NodeName) bool { return indexOf(d.members, name) >= 0 }
+
+// urgent reports whether the chain is down to one full copy or none. Then it
+// waits for no grace period, back-off or throttle.
+func (d *draft) urgent() bool { return countFull(d.members) < min(2, d.p.settings.Replicas) }
+
+// fill admits the home nodes, lets the surplus go, and adds stand-ins.
+func (d *draft) fill() {
+	for _, n := range d.s.home {
+		if !d.has(n.Node) && d.admits(n) {
+			d.add(n.Peer, cluster.Joiner)
+		}
+	}
+	// A stand-in leaves in the epoch that brings the home node back: nothing
+	// commits in that epoch until the home node has logged it.
+	replicas := d.p.settings.Replicas
+	for _, m := range slices.Backward(slices.Clone(d.members)) {
+		surplus := len(d.members) > replicas && (m.Role == cluster.StandIn || !d.urgent())
+		if m.Role == cluster.Full {
+			surplus = countFull(d.members) > replicas
+		}
+		if surplus && !d.s.record.isHome(m.Node) {
+			d.members = slices.DeleteFunc(d.members, func(o cluster.Member) bool { return o == m })
+		}
+	}
+	for len(d.members) < replicas {
+		n := d.spare()
+		if n == nil {
+			return
+		}
+		d.add(n.Peer, cluster.StandIn)
+	}
+}
+
+// eligible reports whether n could work in the chain beside others.
+func (d *draft) eligible(n *node, others []*node) bool {
+	if !n.usable() || slices.Contains(others, n) || d.s.record.alarmed(n.Node) {
+		return false
+	}
+	return (!d.founding || !d.s.damaged(n)) && !d.p.cutFrom(n, others)
+}
+
+// admits reports whether a home node joins now.
+func (d *draft) admits(n *node) bool {
+	if !n.usable() || n.record.Draining || n.status.held && !d.urgent() {
+		return false
+	}
+	if d.eligible(n, d.p.nodesOf(d.members)) && d.s.answered(n) {
+		return d.mayCopy(n)
+	}
+	d.p.retry(d.s, d.p.options.Patience/4)
+	return false
+}
+
+// mayCopy reports whether n may fill its gap now. A node that was full and has
+// its disk needs only some log, so it does not queue.
+func (d *draft) mayCopy(n *node) bool {
+	r := d.s.record
+	wasFull := func(m cluster.Member) bool { return m.Node == n.Node && m.Role == cluster.Full && n.hasDisk(m.Run) }
+	if d.urgent() || slices.ContainsFunc(r.Former, wasFull) || slices.ContainsFunc(r.Config.Members, wasFull) || d.p.hasRoom(d.s, n) {
+		return true
+	}
+	d.p.retry(d.s, d.p.options.Patience/4)
+	return false
+}
+
+// hasRoom reports whether the throttle lets n start a copy of s. Any full member
+// may be the source, so each counts for its share of one.
+func (p *Planner) hasRoom(s *shard, n *node) bool {
+	busy := func(source *node) bool { return source.load.feeding >= p.options.Rebuilds*p.settings.Replicas }
+	return n.load.copying < p.options.Rebuilds && !slices.ContainsFunc(s.members, busy)
+}
+
+// spare picks a stand-in. A doubtful node is taken only to avoid a short chain.
+func (d *draft) spare() *node {
+	p, s := d.p, d.s
+	others := p.nodesOf(d.members)
+	return p.pick(others, s.named, func(n *node) (cost, bool) {
+		if !d.eligible(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
+			return cost{}, false
+		}
+		c := cost{conflict: conflict(n, others), load: 2 * n.load.members}
+		switch {
+		case !s.answered(n):
+			c.doubt = 2
+		case !n.welcome() || n.health.DiskWait >= p.options.Stall/2 || p.partedFrom(n, others):
+			c.doubt = 1
+		}
+		// An earlier stand-in has pieces of the gap, and a neighbour has the links.
+		if !slices.Contains(s.named, n) {
+			c.stranger = 1
+		}
+		if n.mark == p.mark {
+			c.load -= 3
+		}
+		return c, true
+	})
+}
+
+// finish settles the joiners' roles and the order.
+func (d *draft) finish() []cluster.Member {
+	urgent := d.urgent()
+	for i := range d.members {
+		switch m := &d.members[i]; {
+		case d.founding || m.Role == cluster.Full:
+			m.Role = cluster.Full
+		case urgent:
+			m.Role = cluster.Joiner
+		case !d.s.record.isHome(m.Node):
+			m.Role = cluster.StandIn
+		case m.Role == cluster.StandIn && d.mayCopy(d.p.node(m.Node)):
+			m.Role = cluster.Joiner
+		}
+	}
+	slices.SortStableFunc(d.members, func(a, b cluster.Member) int {
+		return cmp.Or(cmp.Compare(d.rank(a), d.rank(b)), cmp.Compare(d.seniority(a), d.seniority(b)))
+	})
+	if full := d.members[:countFull(d.members)]; len(full) > 0 && full[0].Node != d.s.record.Home[0] {
+		i := d.actingHead(full)
+		head := full[i]
+		copy(full[1:i+1], full[:i])
+		full[0] = head
+	}
+	return d.members
+}
+
+// rank puts full members in home order, with others in the middle, and joiners last.
+func (d *draft) rank(m cluster.Member) int {
+	home := d.s.record.Home
+	if m.Role != cluster.Full {
+		return 2 * len(home)
+	}
+	if i := slices.Index(home, m.Node); i >= 0 {
+		return 2 * i
+	}
+	return 1
+}
+
+// seniority is m's place in the current chain. Newcomers sort last.
+func (d *draft) seniority(m cluster.Member) uint { return uint(d.s.record.Config.Index(m.Peer)) }
+
+// actingHead picks the head while the home head is away. A head that is still
+// there stays, since a change of head leaves requests in doubt.
+func (d *draft) actingHead(full []cluster.Member) int {
+	old := d.s.record.Config.FullMembers()
+	if len(old) > 0 && slices.Contains(full, old[0]) {
+		return slices.Index(full, old[0])
+	}
+	nodes := d.p.nodesOf(full)
+	best, lowest := 0, 0
+	for i, head := range nodes {
+		rest := without(nodes, head)
+		if len(rest) == 0 {
+			break
+		}
+		tail := rest[len(rest)-1]
+		load := head.load.heads + tail.load.tails
+		if len(old) > 0 && old[len(old)-1].Node == tail.Node {
+			load--
+		}
+		if i == 0 || load < lowest {
+			best, lowest = i, load
+		}
+	}
+	return best
+}

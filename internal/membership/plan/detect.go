@@ -1,0 +1,223 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+// status is what shards need to know of a node. When it changes, all the node's
+// shards are decided again.
+type status struct {
+	// contact is set while the node's session is open and its heartbeats come.
+	contact bool
+	// failed is set when contact is lost and a neighbour has lost it too. The
+	// leader's word alone is not enough: its own network may be what failed.
+	failed bool
+	// absent is set when contact has been lost for Options.Patience.
+	absent bool
+	// down is what the map shows: failed, or absent with nobody to vouch for it.
+	down    bool
+	stalled bool
+	leaving bool
+	// held is set while a flapping node is given no new place.
+	held bool
+}
+
+// suspicion is the evidence against a node.
+type suspicion struct {
+	failed bool
+	// cuts lists the neighbours that this node cannot reach.
+	cuts []cut
+	// accused is set while a steady neighbour cannot reach this node.
+	accused bool
+	// quarrels counts the cuts, either way, between this node and live ones.
+	quarrels int
+	// parted lists the nodes from which a cut has separated this one lately.
+	parted []cut
+
+	strikes        int
+	struckAt       time.Duration
+	hold, heldTill time.Duration
+}
+
+type cut struct {
+	to    *node
+	run   cluster.RunID
+	since time.Duration
+}
+
+// proof is how long a cut or a witness must last before it is believed.
+func (p *Planner) proof() time.Duration { return 2 * p.options.Heartbeat }
+
+func (p *Planner) hear(n *node) {
+	if n.closed || !n.status.contact {
+		n.steadyAt = p.now
+	}
+	n.heardAt, n.closed, n.failed = p.now, false, false
+}
+
+func (p *Planner) noteCuts(n *node, peers []cluster.Peer) {
+	var cuts []cut
+	news := false
+	for _, peer := range peers {
+		to := p.nodes[peer.Node]
+		if to == nil || to == n || to.Run != peer.Run {
+			continue
+		}
+		c, known := n.cutTo(to)
+		if !known {
+			c, news = cut{to: to, run: peer.Run, since: p.now}, true
+		}
+		cuts = append(cuts, c)
+	}
+	if news || len(cuts) != len(n.cuts) {
+		p.touchNode(n)
+	}
+	n.cuts = cuts
+}
+
+func (n *node) cutTo(to *node) (cut, bool) {
+	for _, c := range n.cuts {
+		if c.to == to && c.run == to.Run {
+			return c, true
+		}
+	}
+	return cut{}, false
+}
+
+// sweep weighs the neighbours' reports and the passing of time.
+func (p *Planner) sweep() {
+	for _, n := range p.ring {
+		n.accused, n.quarrels = false, 0
+	}
+	for _, n := range p.ring {
+		// A node that has just come back still lists the neighbours it lost.
+		if len(n.cuts) == 0 || !n.status.contact || n.heardAt-n.steadyAt < p.proof() {
+			continue
+		}
+		for _, c := range n.cuts {
+			if c.run != c.to.Run {
+				continue
+			}
+			c.to.accused = true
+			if c.to.status.contact {
+				n.quarrels++
+				c.to.quarrels++
+			}
+		}
+	}
+	for _, n := range p.ring {
+		// A healthy node that was heard lately has nothing to run out.
+		if n.status != (status{contact: true}) || p.now-n.heardAt >= p.options.Silence {
+			p.judge(n)
+		}
+	}
+}
+
+// judge works out n's status.
+func (p *Planner) judge(n *node) {
+	quiet := p.now - n.heardAt
+	lost := n.closed || quiet >= p.silence()
+	next := status{contact: n.session > 0 && !lost}
+	if next.contact {
+		next.stalled, next.leaving = n.health.DiskWait >= p.options.Stall, n.health.Leaving
+	}
+	if lost && n.accused && !n.failed {
+		n.failed = true
+		if !n.health.Leaving && !n.status.stalled {
+			p.strike(n, 0)
+		}
+	}
+	if next.stalled && !n.status.stalled {
+		p.strike(n, 0)
+	}
+	if n.failed || next.stalled {
+		n.heldTill = p.now + n.hold
+	}
+	next.failed = n.failed
+	next.absent = !next.contact && quiet >= p.options.Patience
+	next.down = next.failed || next.absent && (n.status.down || !p.vouched(n))
+	next.held = p.now < n.heldTill
+	if next != n.status {
+		n.status = next
+		p.save(n)
+		p.touchNode(n)
+	}
+}
+
+// vouched reports whether a neighbour is in contact, and so could have accused n.
+func (p *Planner) vouched(n *node) bool {
+	return slices.ContainsFunc(n.shards, func(id cluster.ShardID) bool {
+		s := p.shards[id]
+		return s.record.Config.Index(n.Peer) >= 0 &&
+			slices.ContainsFunc(s.members, func(m *node) bool { return m != n && m.status.contact })
+	})
+}
+
+// strike counts a failure. The first in a while costs only floor, so that a
+// restarted node rejoins at once.
+func (p *Planner) strike(n *node, floor time.Duration) {
+	if p.now-max(n.struckAt, n.heldTill) > 4*p.options.MaxBackoff {
+		n.strikes = 0
+	}
+	n.strikes++
+	n.struckAt = p.now
+	if n.strikes == 1 {
+		n.hold = floor
+	} else {
+		n.hold = min(max(2*n.hold, p.options.Backoff, floor), p.options.MaxBackoff)
+	}
+	n.heldTill = p.now + n.hold
+}
+
+// severed reports whether a cannot reach b although both are alive.
+func (p *Planner) severed(s *shard, a, b *node) bool {
+	c, listed := a.cutTo(b)
+	if !listed {
+		return false
+	}
+	since := max(c.since, a.steadyAt, b.steadyAt, s.epochAt)
+	if a.heardAt >= since+p.proof() && b.heardAt > since {
+		return true
+	}
+	p.retry(s, p.heartbeat()/5)
+	return false
+}
+
+// guilt ranks the two ends of a cut. Either report may be wrong, but a node
+// with a bad network, or one that complains wrongly, has trouble with others too.
+func (p *Planner) guilt(n *node) int {
+	n.parted = slices.DeleteFunc(n.parted, func(c cut) bool { return !p.remembered(c) })
+	return n.quarrels + len(n.parted)
+}
+
+func (p *Planner) remembered(c cut) bool { return p.now-c.since < p.options.StandInGrace }
+
+// part records that n was taken out of a chain for its cut from other. They may
+// then stop being neighbours, and nobody would report the cut any more.
+func (p *Planner) part(n, other *node) {
+	for _, pair := range [][2]*node{{n, other}, {other, n}} {
+		a, b := pair[0], pair[1]
+		a.parted = append(slices.DeleteFunc(a.parted, func(c cut) bool { return c.to == b }), cut{to: b, since: p.now})
+	}
+	if p.now >= n.heldTill {
+		p.strike(n, p.options.Patience)
+		p.judge(n)
+	}
+}
+
+// partedFrom reports whether a cut has lately separated n from one of others.
+func (p *Planner) partedFrom(n *node, others []*node) bool {
+	return slices.ContainsFunc(n.parted, func(c cut) bool { return p.remembered(c) && slices.Contains(others, c.to) })
+}
+
+// cutFrom reports whether n is believed not to reach one of others right now.
+func (p *Planner) cutFrom(n *node, others []*node) bool {
+	return n.status.held && p.partedFrom(n, others) || slices.ContainsFunc(others, func(o *node) bool {
+		_, out := n.cutTo(o)
+		_, in := o.cutTo(n)
+		return out || in
+	})
+}

@@ -1,0 +1,20 @@
+// Package plan makes every decision of the membership service: who has failed,
+// which nodes hold a shard, when an epoch opens, and how a shard that lost all
+// its full members is recovered. It is pure and deterministic: it has no
+// goroutine, clock or I/O, and no result depends on the order of a map. Nothing
+// in it is safe for concurrent use.
+//
+// State is what Raft replicates. A Planner is one leader's view of the nodes;
+// it turns events into Changes, and learns their fate by reading the State.
+//
+// Invariants:
+//   - A Change applies only to the version of the State that it was made from.
+//   - A full member was full in the epoch before, or claimed under that epoch
+//     and its run ID to have caught up, or assembled the shard under a seal, or
+//     belongs to a shard that has never been open.
+//   - An epoch has at least MinCopies members, and opens only while it is current.
+//   - A copy is dropped only while its chain is whole.
+//   - History is cut short only after Planner.AcceptLoss.
+//
+// Time-outs decide when to act. Only Options.RecoveryGrace bears on safety.
+package plan

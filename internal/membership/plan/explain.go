@@ -1,0 +1,208 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+// Explanation says how a shard is doing.
+type Explanation struct {
+	// Available is set if the shard takes writes, as far as the service knows.
+	Available bool `json:"available"`
+	// Whole is set if it also has all its full members and no joiner.
+	Whole bool `json:"whole"`
+	// Problem is empty if there is nothing to say.
+	Problem  string             `json:"problem,omitempty"`
+	WaitsFor []cluster.NodeName `json:"waits_for,omitempty"`
+}
+
+// NodeInfo says how a node is doing.
+type NodeInfo struct {
+	NodeRecord
+	// Replicas counts the chains that the node is in.
+	Replicas int `json:"replicas"`
+	// Why says what keeps the node out of chains, if anything does.
+	Why string `json:"why,omitempty"`
+}
+
+// Nodes describes the nodes in the map, sorted by name.
+func (p *Planner) Nodes() []NodeInfo {
+	var infos []NodeInfo
+	for _, v := range p.state.nodes.after(0) {
+		if n := p.nodes[v.Record.Name]; n != nil && !v.Record.Removed {
+			infos = append(infos, NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n)})
+		}
+	}
+	slices.SortFunc(infos, func(a, b NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
+	return infos
+}
+
+func (p *Planner) why(n *node) string {
+	switch {
+	case n.gone():
+		return "its disk was declared destroyed"
+	case n.status.failed:
+		return "neither the service nor its neighbours can reach it"
+	case !n.status.contact:
+		return "it is not in contact with the service"
+	case n.status.stalled:
+		return fmt.Sprintf("its disk has not answered for %v", n.health.DiskWait.Round(10*time.Millisecond))
+	case n.status.leaving:
+		return "it is shutting down"
+	case n.record.Draining && n.load.members > 0:
+		return "it is being drained"
+	case n.record.Draining:
+		return "it is drained, and can be removed"
+	case n.status.held:
+		return fmt.Sprintf("it has failed lately, and joins no chain for %v", (n.heldTill - p.now).Round(100*time.Millisecond))
+	}
+	return ""
+}
+
+// Explain says in plain words what is wrong with a shard, and which nodes it
+// waits for. It describes the Change in flight as if it had been applied.
+func (p *Planner) Explain(id cluster.ShardID) Explanation {
+	if int(id) >= len(p.shards) {
+		return Explanation{Problem: "there is no such shard"}
+	}
+	s := p.shards[id]
+	var e Explanation
+	switch config := &s.record.Config; {
+	case config.Epoch == 0:
+		wanted := max(cmp.Or(p.options.FirstNodes, p.settings.Replicas), p.settings.MinCopies)
+		e.note("not placed yet: %d nodes are up, and %d are expected", len(p.welcomeNodes()), wanted)
+	case config.Recovery != nil:
+		p.explainRecovery(s, &e)
+	default:
+		p.explainChain(s, &e)
+	}
+	for _, a := range s.record.Alarms {
+		e.note("%s keeps its copy and stays out until its folder is emptied: %q", a.Node, a.Reason)
+	}
+	return e
+}
+
+func (e *Explanation) note(format string, args ...any) {
+	if e.Problem != "" {
+		e.Problem += "; "
+	}
+	e.Problem += fmt.Sprintf(format, args...)
+}
+
+// waitFor adds nodes to WaitsFor, and returns their names as a phrase.
+func (e *Explanation) waitFor(nodes ...*node) string {
+	var names []string
+	for _, n := range nodes {
+		if names = append(names, string(n.Node)); !slices.Contains(e.WaitsFor, n.Node) {
+			e.WaitsFor = append(e.WaitsFor, n.Node)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+var faultWords = [...]string{
+	stalled: "has a stalled disk",
+	leaving: "is shutting down",
+	severed: "is cut off from another member",
+	damaged: "has a damaged database",
+	failed:  "is down",
+	lost:    "has restarted or lost its copy",
+}
+
+func (p *Planner) explainChain(s *shard, e *Explanation) {
+	r, t := s.record, p.triage(s)
+	e.Available = r.Config.Open
+	for i, m := range r.Config.Members {
+		switch n, c := s.members[i], t.of[i]; {
+		case c == unheard && n.status.down:
+			e.Available = false
+			e.note("%s %s", e.waitFor(n), faultWords[failed])
+		case c == unheard:
+			e.note("%s is not in contact with the service", n.Node)
+		case c.fault():
+			e.Available = e.Available && c == leaving
+			e.note("%s %s", e.waitFor(n), faultWords[c])
+		case m.Role == cluster.Joiner:
+			e.note("%s is catching up", e.waitFor(n))
+		case m.Role == cluster.StandIn && r.isHome(m.Node):
+			e.note("%s logs new writes, and waits for its turn to copy the rest", n.Node)
+		case m.Role == cluster.StandIn:
+			e.note("%s stands in", n.Node)
+		}
+	}
+	e.Whole = e.Available && r.whole(p.settings.Replicas)
+	if !r.Config.Open {
+		e.note("epoch %d is not open yet", r.Config.Epoch)
+	}
+	if len(s.members) < p.settings.Replicas {
+		e.note("the chain has %d of %d members, and no other node can join", len(s.members), p.settings.Replicas)
+	}
+	if up := s.faulty != 0 && t.hasFull(s); up && p.usableNodes() < p.settings.MinCopies {
+		e.note("fewer than the %d nodes of min-copies are up", p.settings.MinCopies)
+	}
+	for _, n := range s.home {
+		if since, away := s.awayAt[n.Node]; away && !e.Whole && !slices.Contains(s.members, n) && !n.gone() {
+			left := max(0, since+p.options.StandInGrace-p.now).Round(time.Second)
+			e.note("waiting for %s, whose copy is rebuilt elsewhere after %v", e.waitFor(n), left)
+		}
+	}
+}
+
+// usableNodes counts the usable nodes, up to MinCopies.
+func (p *Planner) usableNodes() int {
+	count := 0
+	for _, n := range p.ring {
+		if n.usable() && count < p.settings.MinCopies {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *Planner) explainRecovery(s *shard, e *Explanation) {
+	e.note("no full member stayed up")
+	if a := s.record.Config.Recovery.Assembly; a != nil {
+		if n := p.node(a.Assembler.Node); s.claim(n, a.Assembler).Assembled {
+			e.note("%s has a full copy again, and waits for the %d nodes of min-copies", n.Node, p.settings.MinCopies)
+		} else {
+			e.note("%s is assembling a copy up to entry %v", e.waitFor(n), a.End)
+		}
+		return
+	}
+	t := p.tally(s)
+	_, obstacle := p.assemble(s, t)
+	absent := slices.Clone(t.unreported)
+	for _, c := range t.pieces {
+		if !c.from.usable() {
+			absent = append(absent, c.from)
+		}
+	}
+	switch obstacle {
+	case noObstacle:
+		e.note("collecting the last reports")
+		return
+	case tooFewReports:
+		e.note("the newest writes may be only on %s: start each again, or declare its disk destroyed", e.waitFor(t.silent...))
+		if len(t.disks) >= 2 {
+			e.note("recovery goes on without them in %v", (s.sealedAt + p.options.RecoveryGrace - p.now).Round(time.Second))
+		}
+		return
+	case noDisk:
+		e.note("every member of the last open epoch has lost its disk")
+	case rolledBack:
+		e.note("the members' disks are older than writes that were committed")
+	case gap:
+		e.note("the nodes that are up lack some older writes")
+	case noAssembler:
+		e.note("no node that is up can assemble a copy")
+	}
+	if len(absent) > 0 {
+		e.note("%s may have what is missing", e.waitFor(absent...))
+	}
+	e.note("bring back a disk that has the data, or accept the loss")
+}

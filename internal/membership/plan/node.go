@@ -1,0 +1,214 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+// node is the leader's view of one node name.
+type node struct {
+	// Registration comes from the record until the node registers with this leader.
+	cluster.Registration
+	// record is the committed one, or zero.
+	record  NodeRecord
+	unsaved bool
+	// session counts the registrations with this leader.
+	session   int
+	sessionAt time.Duration
+
+	health  cluster.Health
+	heardAt time.Duration
+	// steadyAt is when the present unbroken run of heartbeats began.
+	steadyAt time.Duration
+	closed   bool
+	status   status
+	suspicion
+
+	// shards lists, sorted, the shards whose records name the node.
+	shards []cluster.ShardID
+	load   load
+	mark   int
+}
+
+// load counts a node's places, in homes and in chains.
+type load struct {
+	homes, homeHeads, homeTails int
+	members, heads, tails       int
+	// copying counts the chains in which the node fills a gap, and feeding those
+	// in which another member does so from it.
+	copying, feeding int
+}
+
+func (p *Planner) node(name cluster.NodeName) *node {
+	n := p.nodes[name]
+	if n == nil {
+		n = &node{}
+		n.Node = name
+		p.nodes[name] = n
+		p.ring = slices.Insert(p.ring, p.random.IntN(len(p.ring)+1), n)
+	}
+	return n
+}
+
+// adopt takes in a committed record.
+func (p *Planner) adopt(r *NodeRecord) {
+	n := p.node(r.Name)
+	ordered := r.Draining != n.record.Draining || r.Destroyed != n.record.Destroyed || r.Removed != n.record.Removed
+	n.record = *r
+	if r.Removed && r.Run == n.Run {
+		n.session = 0
+	}
+	if n.session == 0 {
+		n.Registration = cluster.Registration{
+			Peer: cluster.Peer{Node: r.Name, Run: r.Run}, Address: r.Address, Rack: r.Rack, Host: r.Host, PID: r.PID, Dir: r.Dir,
+		}
+	}
+	if ordered {
+		p.judge(n)
+		p.touchNode(n)
+	}
+	p.save(n)
+}
+
+// save has n's record checked against the view at the next Plan.
+func (p *Planner) save(n *node) {
+	if !n.unsaved {
+		n.unsaved = true
+		p.unsaved = append(p.unsaved, n)
+	}
+}
+
+func (p *Planner) touchNode(n *node) {
+	p.unbalanced = true
+	for _, id := range n.shards {
+		p.touch(p.shards[id])
+	}
+}
+
+// wantedRecord returns what the state should say of n, and whether that is news.
+func (n *node) wantedRecord() (NodeRecord, bool) {
+	r := n.record
+	if n.status.contact || n.session > 0 && n.Run != r.Run {
+		r.Node = cluster.Node{Name: n.Node, Run: n.Run, Address: n.Address, Rack: n.Rack, Host: n.Host, State: cluster.NodeUp}
+		r.PID, r.Dir, r.Destroyed, r.Removed = n.PID, n.Dir, false, false
+	}
+	switch {
+	case r.Name == "" || r.Removed:
+	case n.status.down:
+		r.State = cluster.NodeDown
+	case n.status.stalled:
+		r.State = cluster.NodeStalled
+	}
+	return r, r != n.record
+}
+
+// gone reports whether the node is known to have nothing left.
+func (n *node) gone() bool {
+	return (n.record.Destroyed || n.record.Removed) && n.Run == n.record.Run && !n.status.contact
+}
+
+// usable reports whether the node can carry a chain right now.
+func (n *node) usable() bool { return n.status.contact && !n.status.stalled && !n.status.leaving }
+
+// welcome reports whether the node may be given shards to keep.
+func (n *node) welcome() bool { return n.usable() && !n.status.held && !n.record.Draining }
+
+// hasDisk reports whether the node's folder still has what that run wrote.
+func (n *node) hasDisk(run cluster.RunID) bool { return slices.Contains(n.Runs, run) }
+
+// Register starts a session. After it the node must send all its reports again.
+// After a refusal it may try again.
+func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
+	p.advance(now)
+	if r.Node == "" || r.Run == 0 {
+		return errors.New("a node must register with a name and a run ID")
+	}
+	n := p.node(r.Node)
+	if err := p.checkClaim(n, r); err != nil {
+		return err
+	}
+	if r.Run != n.Run {
+		if n.session > 0 && !n.failed && !n.health.Leaving {
+			p.strike(n, 0)
+		}
+		n.health, n.cuts, n.closed = cluster.Health{}, nil, true
+	}
+	if n.Run == 0 {
+		p.arrivalAt = p.now
+	}
+	p.hear(n)
+	n.Registration, n.sessionAt = r, p.now
+	n.session++
+	p.judge(n)
+	p.save(n)
+	p.touchNode(n)
+	return nil
+}
+
+// checkClaim keeps two processes from taking a name from each other in turn. A
+// run on the holder's own folder succeeds it at once, and the old run can never
+// return. Any other must wait until the holder has gone.
+func (p *Planner) checkClaim(n *node, r cluster.Registration) error {
+	successor := slices.Contains(r.Runs, n.Run)
+	switch {
+	case n.record.Removed && slices.Contains(r.Runs, n.record.Run):
+		return fmt.Errorf("node %q was removed from the cluster: it can join again only with an empty folder", r.Node)
+	case n.Run == 0 || r.Run == n.Run || successor:
+		return nil
+	case n.hasDisk(r.Run):
+		return fmt.Errorf("node %q has been started again since this run, at %q", r.Node, n.Address)
+	case n.failed || n.gone() || p.now-n.heardAt >= p.options.Patience:
+		return nil
+	}
+	return fmt.Errorf("the name %q is in use by process %d at %q, with another folder", r.Node, n.PID, n.Address)
+}
+
+// registered returns peer's node, or nil if peer is not its registered run.
+func (p *Planner) registered(peer cluster.Peer) *node {
+	if n := p.nodes[peer.Node]; n != nil && n.session > 0 && n.Run == peer.Run {
+		return n
+	}
+	return nil
+}
+
+// Heartbeat takes a node's health. An error means that the run has been
+// replaced or removed, and its session should end.
+func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Health) error {
+	p.advance(now)
+	n := p.registered(peer)
+	if n == nil {
+		return fmt.Errorf("run %q is not registered", peer)
+	}
+	p.hear(n)
+	p.noteCuts(n, h.Cut)
+	n.health = cluster.Health{DiskWait: h.DiskWait, Leaving: h.Leaving}
+	p.judge(n)
+	return nil
+}
+
+// Disconnected says that a session's connection has closed. With a neighbour's
+// word that is enough to declare the node failed, with no wait for silence.
+func (p *Planner) Disconnected(now time.Duration, peer cluster.Peer) {
+	p.advance(now)
+	if n := p.registered(peer); n != nil {
+		n.closed = true
+		p.judge(n)
+	}
+}
+
+// Report takes a replica's report. One from a run that is not registered is ignored.
+func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report) {
+	p.advance(now)
+	n := p.registered(peer)
+	if n == nil || int(r.Shard) >= len(p.shards) {
+		return
+	}
+	s := p.shards[r.Shard]
+	s.reports = slices.DeleteFunc(s.reports, func(old report) bool { return old.from == n || old.stale() })
+	s.reports = append(s.reports, report{Report: r, from: n, session: n.session})
+	p.touch(s)
+}

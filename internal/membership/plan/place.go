@@ -1,0 +1,209 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+const (
+	// sampleSize is how many nodes a pick weighs beside the obvious ones. Up to
+	// that many it is exact, and beyond it the cost stays flat.
+	sampleSize = 128
+	// copysetsPerNode is about how many groups the first placement puts a node
+	// in. Fewer make batches larger and a loss of all copies rarer; more spread
+	// a failed node's work wider.
+	copysetsPerNode = 5
+)
+
+// cost ranks the candidates for a place. Earlier fields weigh more.
+type cost struct{ doubt, conflict, stranger, load int }
+
+func (c cost) less(o cost) bool {
+	return cmp.Or(c.doubt-o.doubt, c.conflict-o.conflict, c.stranger-o.stranger, c.load-o.load) < 0
+}
+
+// conflict measures how likely n is to fail together with others.
+func conflict(n *node, others []*node) int {
+	total := 0
+	for _, o := range others {
+		if o != n && o.Host == n.Host {
+			total += len(others) + 1
+		}
+		if o != n && o.Rack == n.Rack {
+			total++
+		}
+	}
+	return total
+}
+
+// markNeighbours marks and returns the nodes that share a chain with these.
+func (p *Planner) markNeighbours(nodes []*node) []*node {
+	p.mark++
+	var marked []*node
+	for _, n := range nodes {
+		for _, id := range n.shards[:min(len(n.shards), sampleSize)] {
+			for _, o := range p.shards[id].members {
+				if o.mark != p.mark {
+					o.mark = p.mark
+					marked = append(marked, o)
+				}
+			}
+		}
+	}
+	return marked
+}
+
+// pick returns the cheapest node that rate accepts, or nil if there is none. It
+// weighs known, the neighbours of beside, which rate sees marked, and a sample.
+func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *node {
+	var best *node
+	var lowest cost
+	weigh := func(n *node) bool {
+		c, ok := rate(n)
+		if ok && (best == nil || c.less(lowest)) {
+			best, lowest = n, c
+		}
+		return ok
+	}
+	for _, n := range slices.Concat(known, p.markNeighbours(beside)) {
+		weigh(n)
+	}
+	start := p.random.IntN(max(1, len(p.ring)))
+	for i, weighed := 0, 0; i < len(p.ring) && weighed < sampleSize; i++ {
+		if weigh(p.ring[(start+i)%len(p.ring)]) {
+			weighed++
+		}
+	}
+	return best
+}
+
+// suits reports whether n may become a home of s beside others.
+func (p *Planner) suits(s *shard, n *node, others []*node) bool {
+	return n.welcome() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !p.partedFrom(n, others)
+}
+
+// pickHome returns the best further home of s beside others.
+func (p *Planner) pickHome(s *shard, others []*node) *node {
+	return p.pick(others, nil, func(n *node) (cost, bool) {
+		c := cost{conflict: conflict(n, others), load: 2 * n.load.homes}
+		if n.mark != p.mark {
+			c.load++
+		}
+		return c, p.suits(s, n, others)
+	})
+}
+
+func (p *Planner) setHome(s *shard, home []*node) {
+	p.edit(s, func(r *ShardRecord) { r.Home = namesOf(home) })
+}
+
+func (p *Planner) welcomeNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return !n.welcome() })
+}
+
+// placeFirst gives every shard its home, once enough nodes have come.
+func (p *Planner) placeFirst() {
+	if len(p.shards[0].home) > 0 {
+		return
+	}
+	nodes := len(p.welcomeNodes())
+	if nodes < p.settings.MinCopies || p.now-p.arrivalAt < p.quietBeforePlacing(nodes) {
+		return
+	}
+	width := min(nodes, p.settings.Replicas)
+	share := len(p.shards) * width / nodes
+	batch := width * max(1, (share+width*copysetsPerNode-1)/(width*copysetsPerNode))
+	for rest := p.shards; len(rest) > 0; {
+		var set []*node
+		room := min(batch, len(rest))
+		for range width {
+			n := p.pickHome(rest[0], set)
+			set, room = append(set, n), min(room, share-n.load.homes)
+		}
+		// Each full turn of the order gives every node one head and one tail.
+		count := max(1, room-room%width)
+		for i, s := range rest[:count] {
+			p.setHome(s, slices.Concat(set[i%width:], set[:i%width]))
+			p.touch(s)
+		}
+		rest = rest[count:]
+	}
+	for p.balance() {
+	}
+}
+
+// quietBeforePlacing returns how long no node must have come. Shards placed on
+// too few nodes would all have to move.
+func (p *Planner) quietBeforePlacing(nodes int) time.Duration {
+	switch expected := p.options.FirstNodes; {
+	case expected > 0 && nodes >= expected:
+		return 0
+	case expected == 0 && nodes >= p.settings.Replicas:
+		return p.options.Patience
+	}
+	return 10 * p.options.Patience
+}
+
+// rehome replaces the home nodes that are not coming back, and fills a short home.
+func (p *Planner) rehome(s *shard) {
+	home := s.home
+	for i := range max(len(home), p.settings.Replicas) {
+		others := home
+		if i < len(home) {
+			if !p.abandoned(s, home[i]) {
+				continue
+			}
+			others = without(home, home[i])
+		}
+		heir := p.heir(s, others)
+		if heir == nil || slices.Contains(home, heir) {
+			p.retry(s, p.options.Patience/4)
+			continue
+		}
+		if i < len(home) {
+			delete(s.awayAt, home[i].Node)
+		}
+		home = slices.Insert(slices.Clone(others), min(i, len(others)), heir)
+	}
+	if !slices.Equal(home, s.home) {
+		p.setHome(s, home)
+	}
+}
+
+// heir prefers a node that is in the chain already, and so has some or all of the data.
+func (p *Planner) heir(s *shard, others []*node) *node {
+	for _, n := range s.members {
+		if p.suits(s, n, others) {
+			return n
+		}
+	}
+	return p.pickHome(s, others)
+}
+
+// abandoned reports whether s should stop waiting for its home node n.
+func (p *Planner) abandoned(s *shard, n *node) bool {
+	members := s.record.Config.Members
+	if isFull(members, n.Node) {
+		delete(s.awayAt, n.Node)
+		return false
+	}
+	if n.gone() || n.record.Draining || s.record.alarmed(n.Node) {
+		return true
+	}
+	if len(members) == 0 {
+		return false
+	}
+	if _, known := s.awayAt[n.Node]; !known {
+		if s.awayAt == nil {
+			s.awayAt = map[cluster.NodeName]time.Duration{}
+		}
+		s.awayAt[n.Node] = p.now
+	}
+	if p.until(s, s.awayAt[n.Node]+p.options.StandInGrace) || slices.Contains(s.members, n) {
+		return false
+	}
+	return !n.welcome() || p.cutFrom(n, s.members)
+}

@@ -1,0 +1,191 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+// Planner is one leader's view of the cluster. Each leadership needs a new one.
+//
+// It reads the State that it was made with, and never writes it. The caller
+// commits a Change, or gives up on it, before it calls Plan or a command again;
+// events may be delivered at any time. A lost Change is planned again.
+type Planner struct {
+	state    *State
+	settings cluster.Settings
+	options  Options
+	// synced is the version of the state that the views below reflect.
+	synced cluster.MapVersion
+
+	// now starts at zero and leaves out the time for which the leader was paused.
+	now      time.Duration
+	callerAt time.Duration
+
+	nodes map[cluster.NodeName]*node
+	// ring holds the same nodes in shuffled order, so any stretch is a fair sample.
+	ring   []*node
+	random *rand.Rand
+	shards []*shard
+	// mark tells the current pick's marked nodes from those of earlier ones.
+	mark int
+
+	// dirty shards are decided at the next Plan, and sleeping ones when due.
+	dirty, sleeping []*shard
+	// changed shards and unsaved nodes may differ from the state.
+	changed []*shard
+	unsaved []*node
+
+	sweepAt, balanceAt time.Duration
+	arrivalAt          time.Duration
+	unbalanced         bool
+}
+
+// NewPlanner starts a leadership. Times are read from any monotonic clock.
+func NewPlanner(state *State, options Options, now time.Duration) *Planner {
+	p := &Planner{
+		state:    state,
+		settings: state.settings,
+		options:  options.WithDefaults(),
+		callerAt: now,
+		nodes:    map[cluster.NodeName]*node{},
+		random:   rand.New(rand.NewPCG(uint64(state.version), 0)),
+	}
+	for i := range p.settings.Shards {
+		p.shards = append(p.shards, &shard{id: cluster.ShardID(i), record: &ShardRecord{}})
+	}
+	p.sync()
+	return p
+}
+
+// Plan returns the next decisions, or nil if there are none. Call it after
+// events, and several times in each Options.Heartbeat.
+func (p *Planner) Plan(now time.Duration) *Change {
+	p.advance(now)
+	p.sync()
+	if p.now >= p.sweepAt {
+		p.sweepAt = p.now + p.options.Heartbeat/10
+		p.sweep()
+		p.wake()
+		p.placeFirst()
+	}
+	batch := p.dirty
+	p.dirty = nil
+	slices.SortFunc(batch, func(a, b *shard) int { return int(a.id) - int(b.id) })
+	for _, s := range batch {
+		s.dirty = false
+		p.decide(s)
+	}
+	if p.unbalanced && p.now >= p.balanceAt {
+		p.unbalanced, p.balanceAt = false, p.now+p.options.Patience/4
+		p.balance()
+	}
+	return p.change()
+}
+
+// advance moves the planner's clock. A long gap between calls means that the
+// leader itself was not listening, so it must not count as anyone's silence.
+func (p *Planner) advance(now time.Duration) {
+	if now > p.callerAt {
+		p.now += min(now-p.callerAt, 2*p.options.Heartbeat)
+		p.callerAt = now
+	}
+}
+
+// sync brings the views in line with the state, whether the last Change was
+// applied or lost.
+func (p *Planner) sync() {
+	if p.synced != p.state.version {
+		for _, v := range p.state.nodes.after(p.synced) {
+			p.adopt(v.Record)
+		}
+		for _, v := range p.state.shards.after(p.synced) {
+			p.set(p.shards[v.Record.Config.Shard], v.Record)
+		}
+		p.synced = p.state.version
+	}
+	for _, s := range p.changed {
+		p.set(s, p.state.Shard(s.id))
+		s.changed = false
+		p.touch(s)
+	}
+	p.changed = p.changed[:0]
+}
+
+// change collects what differs from the state. Nodes go in the same Change as
+// the epochs that name their runs, so a map always has its members' addresses.
+func (p *Planner) change() *Change {
+	var nodes []*NodeRecord
+	p.unsaved = slices.DeleteFunc(p.unsaved, func(n *node) bool {
+		record, differs := n.wantedRecord()
+		if n.unsaved = differs; differs {
+			nodes = append(nodes, &record)
+		}
+		return !differs
+	})
+	if len(nodes) == 0 && len(p.changed) == 0 {
+		return nil
+	}
+	c := &Change{Format: Format, Base: p.synced, Nodes: nodes}
+	for _, s := range p.changed {
+		c.Shards = append(c.Shards, s.record)
+	}
+	return c
+}
+
+func (p *Planner) decide(s *shard) {
+	s.dueAt = never
+	if len(s.home) == 0 {
+		return
+	}
+	p.noteAlarms(s)
+	if s.record.Config.Recovery != nil {
+		p.recover(s)
+		return
+	}
+	p.rehome(s)
+	p.repair(s)
+}
+
+// touch has s decided at the next Plan.
+func (p *Planner) touch(s *shard) {
+	if !s.dirty {
+		s.dirty = true
+		p.dirty = append(p.dirty, s)
+	}
+}
+
+// until reports whether at is still to come, and if so has s decided again then.
+func (p *Planner) until(s *shard, at time.Duration) bool {
+	if p.now >= at {
+		return false
+	}
+	s.dueAt = min(s.dueAt, at)
+	if !s.sleeping {
+		s.sleeping = true
+		p.sleeping = append(p.sleeping, s)
+	}
+	return true
+}
+
+// retry has s decided again after d.
+func (p *Planner) retry(s *shard, d time.Duration) { p.until(s, p.now+d) }
+
+func (p *Planner) wake() {
+	p.sleeping = slices.DeleteFunc(p.sleeping, func(s *shard) bool {
+		if s.dueAt <= p.now {
+			p.touch(s)
+		}
+		s.sleeping = p.now < s.dueAt && s.dueAt != never
+		return !s.sleeping
+	})
+}
+
+func (p *Planner) heartbeat() time.Duration { return p.options.HeartbeatEvery(len(p.ring)) }
+
+// silence allows for the slower heartbeats of a large cluster.
+func (p *Planner) silence() time.Duration {
+	return p.options.Silence + p.heartbeat() - p.options.Heartbeat
+}

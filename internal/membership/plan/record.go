@@ -1,0 +1,124 @@
+package plan
+
+import (
+	"slices"
+
+	"example.com/catena/internal/cluster"
+)
+
+// NodeRecord is what the service remembers of a node. It is never changed once
+// it is part of a Change.
+type NodeRecord struct {
+	cluster.Node
+	PID      int    `json:"pid"`
+	Dir      string `json:"dir"`
+	Draining bool   `json:"draining,omitempty"`
+	// Destroyed is an operator's word that the disk is gone. It lasts until the
+	// node registers, and so can speak for itself.
+	Destroyed bool `json:"destroyed,omitempty"`
+	// Removed marks the remains of a retired node, which tell old maps to forget
+	// it and keep its folder from joining again.
+	Removed bool `json:"removed,omitempty"`
+}
+
+// ShardRecord is what the service remembers of a shard. It is never changed
+// once it is part of a Change.
+type ShardRecord struct {
+	Config cluster.Config `json:"config"`
+	// Home lists the nodes that should hold the shard, head first. The members
+	// converge on it, so a move or a rebuild is a change of Home.
+	Home []cluster.NodeName `json:"home,omitempty"`
+	// LastOpen lists the members of the last open epoch, while Config is not open.
+	LastOpen []cluster.Member `json:"last_open,omitempty"`
+	// Former lists the peers that left and may still hold a copy, with the role
+	// that they had. It covers everyone since the chain was last whole.
+	Former []cluster.Member `json:"former,omitempty"`
+	Alarms []Alarm          `json:"alarms,omitempty"`
+	// AcceptLoss lets a recovery settle for what is left, until an epoch opens.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
+}
+
+// Alarm is a replica's refusal to give up data. It keeps the node out of the
+// chain, and its copy safe, for as long as the node has that run's disk.
+type Alarm struct {
+	cluster.Peer
+	Reason string `json:"reason"`
+}
+
+// lastOpen returns the members of the last open epoch, or nil if there was none.
+func (r *ShardRecord) lastOpen() []cluster.Member {
+	if r.Config.Open {
+		return r.Config.Members
+	}
+	return r.LastOpen
+}
+
+func (r *ShardRecord) whole(replicas int) bool {
+	c := &r.Config
+	return c.Open && len(c.Members) >= replicas && len(c.FullMembers()) == len(c.Members)
+}
+
+func (r *ShardRecord) isHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
+
+func (r *ShardRecord) alarmed(name cluster.NodeName) bool {
+	return slices.ContainsFunc(r.Alarms, func(a Alarm) bool { return a.Node == name })
+}
+
+// holders returns, sorted, the nodes that may hold a piece of the shard.
+func (r *ShardRecord) holders() []cluster.NodeName {
+	var names []cluster.NodeName
+	for _, m := range slices.Concat(r.Config.Members, r.LastOpen, r.Former) {
+		names = append(names, m.Node)
+	}
+	for _, p := range r.Config.Drop {
+		names = append(names, p.Node)
+	}
+	if r.Config.Recovery != nil {
+		names = append(names, r.Config.Recovery.Asked...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// next returns the record of the following epoch. With no members it is a seal.
+func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
+	next := *r
+	next.Config = cluster.Config{Shard: r.Config.Shard, Epoch: r.Config.Epoch + 1, Members: members}
+	next.LastOpen = r.lastOpen()
+	next.Former = slices.Clone(r.Former)
+	left := slices.Clone(r.Config.Members)
+	for _, p := range r.Config.Drop {
+		left = append(left, cluster.Member{Peer: p, Role: cluster.Joiner})
+	}
+	for _, m := range left {
+		i := indexOf(next.Former, m.Node)
+		switch {
+		case slices.Contains(members, m):
+		case i < 0:
+			next.Former = append(next.Former, m)
+		case m.Role == cluster.Full:
+			next.Former[i] = m
+		}
+	}
+	next.Former = slices.DeleteFunc(next.Former, func(m cluster.Member) bool { return isFull(members, m.Node) })
+	return &next
+}
+
+func indexOf(members []cluster.Member, name cluster.NodeName) int {
+	return slices.IndexFunc(members, func(m cluster.Member) bool { return m.Node == name })
+}
+
+func isFull(members []cluster.Member, name cluster.NodeName) bool {
+	i := indexOf(members, name)
+	return i >= 0 && members[i].Role == cluster.Full
+}
+
+func countFull(members []cluster.Member) int {
+	n := 0
+	for _, m := range members {
+		if m.Role == cluster.Full {
+			n++
+		}
+	}
+	return n
+}

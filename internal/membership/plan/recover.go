@@ -1,0 +1,237 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/catena/internal/cluster"
+)
+
+// seal fences the shard under a new number, and asks everyone who may hold a piece.
+func (p *Planner) seal(s *shard) {
+	next := s.record.next(nil)
+	asked := next.holders()
+	if n := p.blank(s); n != nil && next.AcceptLoss {
+		asked = append(asked, n.Node)
+	}
+	next.Config.Recovery = &cluster.Recovery{Asked: asked}
+	p.set(s, next)
+}
+
+// blank returns a node with no copy, on which a shard with nothing left can start empty.
+func (p *Planner) blank(s *shard) *node {
+	holders := p.lookUp(s.record.holders())
+	return p.pick(nil, s.home, func(n *node) (cost, bool) {
+		return cost{load: n.load.members}, n.usable() && !slices.Contains(holders, n) && !s.record.alarmed(n.Node)
+	})
+}
+
+// recover takes the next step for a sealed shard.
+func (p *Planner) recover(s *shard) {
+	recovery := s.record.Config.Recovery
+	if recovery.Assembly != nil {
+		p.watchAssembly(s, recovery.Assembly)
+		return
+	}
+	t := p.tally(s)
+	// A report that is on its way may name a better assembler.
+	if len(t.expected) > 0 && p.until(s, s.epochAt+p.options.Patience) {
+		return
+	}
+	assembly, _ := p.assemble(s, t)
+	if assembly == nil && s.record.AcceptLoss && len(t.expected) == 0 && !p.until(s, s.epochAt+p.options.Patience) {
+		if assembly = p.salvage(s, t); assembly == nil && p.blank(s) != nil {
+			p.seal(s)
+			return
+		}
+	}
+	if assembly == nil {
+		p.retry(s, p.options.Patience/4)
+		return
+	}
+	p.edit(s, func(r *ShardRecord) { r.Config.Recovery = &cluster.Recovery{Asked: recovery.Asked, Assembly: assembly} })
+}
+
+func (p *Planner) watchAssembly(s *shard, a *cluster.Assembly) {
+	n := p.node(a.Assembler.Node)
+	claim := s.claim(n, a.Assembler)
+	if claim.Assembled && n.status.contact && !claim.Damaged && !s.record.alarmed(n.Node) {
+		p.publish(s, p.around(s, a.Assembler))
+		return
+	}
+	missing := func(peer cluster.Peer) bool {
+		source := p.node(peer.Node)
+		return source.Peer != peer || source.status.failed || source.status.absent || source.status.stalled ||
+			s.damaged(source) || source == n && s.record.alarmed(n.Node)
+	}
+	stalled := claim.AssemblyStuck || slices.ContainsFunc(a.Sources, missing)
+	if stalled && (n.Peer != a.Assembler || !p.until(s, s.stepAt+p.options.Patience)) {
+		p.seal(s)
+	}
+}
+
+// piece is what one node reported under the current seal.
+type piece struct {
+	from *node
+	*cluster.Holdings
+}
+
+// tally sorts the answers to a seal.
+type tally struct {
+	// pieces are the reports of undamaged replicas.
+	pieces []piece
+	// disks are those from members of the last open epoch that have their disks.
+	disks []piece
+	// survivor is set if one of those has not restarted since.
+	survivor bool
+	// silent lists the members of that epoch that are not accounted for.
+	silent []*node
+	// unreported lists all that were asked and have not answered, and expected
+	// those among them that are in a state to.
+	unreported, expected []*node
+}
+
+func (p *Planner) tally(s *shard) *tally {
+	t := &tally{}
+	lastOpen := s.record.LastOpen
+	for _, n := range p.lookUp(s.record.Config.Recovery.Asked) {
+		holdings := s.claim(n, n.Peer).Holdings
+		i := indexOf(lastOpen, n.Node)
+		switch {
+		case n.gone() || s.damaged(n):
+		case holdings == nil:
+			t.unreported = append(t.unreported, n)
+			if n.usable() && !s.record.alarmed(n.Node) {
+				t.expected = append(t.expected, n)
+			}
+			if i >= 0 {
+				t.silent = append(t.silent, n)
+			}
+		default:
+			t.pieces = append(t.pieces, piece{n, holdings})
+			if i >= 0 && n.hasDisk(lastOpen[i].Run) {
+				t.disks = append(t.disks, piece{n, holdings})
+				t.survivor = t.survivor || n.Peer == lastOpen[i].Peer
+			}
+		}
+	}
+	return t
+}
+
+// obstacle is why a shard cannot be assembled without a risk of loss.
+type obstacle int
+
+const (
+	noObstacle obstacle = iota
+	tooFewReports
+	noDisk
+	// rolledBack is proof that the highest report falls short of what was committed.
+	rolledBack
+	gap
+	noAssembler
+)
+
+// assemble returns the order to assemble all of the shard's history.
+func (p *Planner) assemble(s *shard, t *tally) (*cluster.Assembly, obstacle) {
+	// A restarted member's disk may be an old copy from the very run that it
+	// lists, so one such report alone proves nothing while others are silent.
+	graceOver := p.now >= s.sealedAt+p.options.RecoveryGrace
+	switch {
+	case len(t.silent) > 0 && !t.survivor && (len(t.disks) < 2 || !graceOver):
+		return nil, tooFewReports
+	case len(t.disks) == 0:
+		return nil, noDisk
+	}
+	best := highest(t.disks)
+	if slices.ContainsFunc(t.pieces, func(c piece) bool { return c.Database.Compare(best.Last) > 0 }) {
+		return nil, rolledBack
+	}
+	sources := reachable(t.pieces)
+	if reach(sources, best.Table, best.Last.Seq).Seq < best.Last.Seq {
+		return nil, gap
+	}
+	if a := order(s, sources, best.Table, best.Last); a != nil {
+		return a, noObstacle
+	}
+	return nil, noAssembler
+}
+
+// salvage returns the order to assemble as much as can be had without a gap.
+func (p *Planner) salvage(s *shard, t *tally) *cluster.Assembly {
+	sources := reachable(t.pieces)
+	if len(sources) == 0 {
+		return nil
+	}
+	best := highest(sources)
+	end := reach(sources, best.Table, best.Last.Seq)
+	table := slices.DeleteFunc(slices.Clone(best.Table), func(opening cluster.Position) bool { return opening.Seq > end.Seq })
+	return order(s, sources, table, end)
+}
+
+// order picks the assembler that has the least to fetch.
+func order(s *shard, sources []piece, table cluster.EpochTable, end cluster.Position) *cluster.Assembly {
+	a := &cluster.Assembly{Table: table, End: end}
+	var best []uint64
+	for _, c := range sources {
+		a.Sources = append(a.Sources, c.from.Peer)
+		if !c.databaseOn(table, end.Seq) || s.record.alarmed(c.from.Node) {
+			continue
+		}
+		lacks := end.Seq - reach([]piece{c}, table, end.Seq).Seq
+		rank := []uint64{uint64(lacks), uint64(slices.Index(s.home, c.from))}
+		if best == nil || slices.Compare(rank, best) < 0 {
+			best, a.Assembler = rank, c.from.Peer
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return a
+}
+
+func highest(pieces []piece) piece {
+	return slices.MaxFunc(pieces, func(a, b piece) int { return a.Last.Compare(b.Last) })
+}
+
+func reachable(pieces []piece) []piece {
+	return slices.DeleteFunc(slices.Clone(pieces), func(c piece) bool { return !c.from.usable() })
+}
+
+// reach returns how far, up to limit, the pieces cover table's history without a gap.
+func reach(pieces []piece, table cluster.EpochTable, limit cluster.Seq) cluster.Position {
+	var end cluster.Position
+	var spans []cluster.Span
+	for _, c := range pieces {
+		if c.databaseOn(table, limit) && c.Database.Seq > end.Seq {
+			end = c.Database
+		}
+		shared := c.sharedWith(table, limit)
+		for _, span := range c.Log {
+			spans = append(spans, cluster.Span{First: span.First, Last: min(span.Last, shared)})
+		}
+	}
+	slices.SortFunc(spans, func(a, b cluster.Span) int { return cmp.Compare(a.First, b.First) })
+	for _, span := range spans {
+		if span.First <= end.Seq+1 && span.Last > end.Seq {
+			end = cluster.Position{Epoch: table.Owner(span.Last), Seq: span.Last}
+		}
+	}
+	return end
+}
+
+// databaseOn reports whether the piece's database is a prefix of table's history.
+func (c piece) databaseOn(table cluster.EpochTable, limit cluster.Seq) bool {
+	return c.Database.Seq <= limit && (table.Owner(c.Database.Seq) == 0 || table.Has(c.Database))
+}
+
+// sharedWith returns the last number, up to limit, before the piece's history
+// and table's part ways.
+func (c piece) sharedWith(table cluster.EpochTable, limit cluster.Seq) cluster.Seq {
+	for _, opening := range slices.Concat(c.Table, table) {
+		own, other := c.Table.Owner(opening.Seq), table.Owner(opening.Seq)
+		if own != other && own != 0 && other != 0 {
+			limit = min(limit, opening.Seq-1)
+		}
+	}
+	return limit
+}

@@ -1,0 +1,185 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// shard is the leader's view of one shard.
+type shard struct {
+	id     cluster.ShardID
+	record *ShardRecord
+	// home and members follow the record's lists. named is every node it names.
+	home, members, named []*node
+	reports              []report
+
+	dirty, sleeping, changed bool
+	dueAt                    time.Duration
+
+	// epochAt is when this leader first saw the epoch, and stepAt the latest step
+	// in it that the members must hear of.
+	epochAt, stepAt time.Duration
+	// sealedAt is when this leader first saw a seal since the last open epoch.
+	sealedAt time.Duration
+	sealed   bool
+	dropAt   time.Duration
+	// faulty has a bit for each member that must go, and faultAt is when the
+	// latest of them was declared.
+	faulty  uint64
+	faultAt time.Duration
+	// awayAt says since when each home node has not been a full member. Only a
+	// promotion clears it, so flapping does not restart the grace period.
+	awayAt map[cluster.NodeName]time.Duration
+}
+
+type report struct {
+	cluster.Report
+	from    *node
+	session int
+}
+
+// stale reports whether the sender has registered again since. A claim never
+// outlives its session, so it cannot be credited to a later run or disk.
+func (r report) stale() bool { return r.session != r.from.session }
+
+// report returns n's last report, and whether there is one.
+func (s *shard) report(n *node) (cluster.Report, bool) {
+	for _, r := range s.reports {
+		if r.from == n && !r.stale() {
+			return r.Report, true
+		}
+	}
+	return cluster.Report{}, false
+}
+
+// claim returns what peer has reported under the current epoch, if anything.
+func (s *shard) claim(n *node, peer cluster.Peer) cluster.Report {
+	if r, _ := s.report(n); n.Peer == peer && r.Epoch == s.record.Config.Epoch {
+		return r
+	}
+	return cluster.Report{}
+}
+
+func (s *shard) damaged(n *node) bool {
+	r, _ := s.report(n)
+	return r.Damaged && !r.Erased
+}
+
+func (s *shard) forgetErased() {
+	s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.Erased || r.stale() })
+}
+
+// edit replaces s's record with a copy that f has changed. f must not write
+// through the copy's slices, which the old record shares.
+func (p *Planner) edit(s *shard, f func(*ShardRecord)) {
+	r := *s.record
+	f(&r)
+	p.set(s, &r)
+}
+
+// set gives s a record, and keeps the nodes' loads and lists in step with it.
+func (p *Planner) set(s *shard, r *ShardRecord) {
+	if r == s.record {
+		return
+	}
+	p.noteStep(s, r)
+	s.count(-1)
+	s.record, s.home, s.members = r, p.lookUp(r.Home), p.nodesOf(r.Config.Members)
+	s.count(+1)
+
+	names := append(r.holders(), r.Home...)
+	for _, a := range r.Alarms {
+		names = append(names, a.Node)
+	}
+	named := p.lookUp(names)
+	for _, n := range s.named {
+		if i, ok := slices.BinarySearch(n.shards, s.id); ok && !slices.Contains(named, n) {
+			n.shards = slices.Delete(n.shards, i, i+1)
+		}
+	}
+	for _, n := range named {
+		if i, ok := slices.BinarySearch(n.shards, s.id); !ok {
+			n.shards = slices.Insert(n.shards, i, s.id)
+		}
+	}
+	s.named = named
+
+	p.unbalanced = true
+	if !s.changed {
+		s.changed = true
+		p.changed = append(p.changed, s)
+	}
+}
+
+// noteStep starts the timers that a new record calls for.
+func (p *Planner) noteStep(s *shard, r *ShardRecord) {
+	old, next := &s.record.Config, &r.Config
+	if next.Epoch != old.Epoch {
+		s.epochAt, s.faulty = p.now, 0
+		s.forgetErased()
+	}
+	if next.Epoch != old.Epoch || next.Open != old.Open || next.Recovery != old.Recovery {
+		s.stepAt = p.now
+	}
+	if next.Recovery != nil && !s.sealed {
+		s.sealedAt = p.now
+	}
+	s.sealed = next.Recovery != nil || s.sealed && !next.Open
+}
+
+func (s *shard) count(d int) {
+	for _, n := range s.home {
+		n.load.homes += d
+	}
+	if len(s.home) > 0 {
+		s.home[0].load.homeHeads += d
+		s.home[len(s.home)-1].load.homeTails += d
+	}
+	full := len(s.record.Config.FullMembers())
+	for i, m := range s.record.Config.Members {
+		s.members[i].load.members += d
+		if m.Role == cluster.Joiner {
+			s.members[i].load.copying += d
+			for _, source := range s.members[:full] {
+				source.load.feeding += d
+			}
+		}
+	}
+	if full > 0 {
+		s.members[0].load.heads += d
+		s.members[full-1].load.tails += d
+	}
+}
+
+func (p *Planner) lookUp(names []cluster.NodeName) []*node {
+	nodes := make([]*node, len(names))
+	for i, name := range names {
+		nodes[i] = p.node(name)
+	}
+	return nodes
+}
+
+func (p *Planner) nodesOf(members []cluster.Member) []*node {
+	nodes := make([]*node, len(members))
+	for i, m := range members {
+		nodes[i] = p.node(m.Node)
+	}
+	return nodes
+}
+
+func namesOf(nodes []*node) []cluster.NodeName {
+	names := make([]cluster.NodeName, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Node
+	}
+	return names
+}
+
+func without(nodes []*node, n *node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(o *node) bool { return o == n })
+}

@@ -1,0 +1,220 @@
+package plan
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"example.com/catena/internal/cluster"
+)
+
+// Format is the version of the JSON forms of State and Change.
+const Format = 1
+
+// ErrOutdated is Apply's answer to a Change that was made from another version.
+var ErrOutdated = errors.New("the change was made from another version of the state")
+
+// Change is everything that was decided in one step.
+type Change struct {
+	Format int `json:"format"`
+	// Base is the version that the decisions were made from.
+	Base   cluster.MapVersion `json:"base"`
+	Nodes  []*NodeRecord      `json:"nodes,omitempty"`
+	Shards []*ShardRecord     `json:"shards,omitempty"`
+}
+
+// State is the replicated state of the membership service. Its JSON form is
+// the snapshot format.
+type State struct {
+	id       cluster.ID
+	settings cluster.Settings
+	version  cluster.MapVersion
+	nodes    history[cluster.NodeName, *NodeRecord]
+	shards   history[cluster.ShardID, *ShardRecord]
+}
+
+// CheckSettings says why a cluster cannot be bootstrapped with s.
+func CheckSettings(s cluster.Settings) error {
+	switch {
+	case s.Shards < 1:
+		return fmt.Errorf("a cluster needs at least 1 shard, not %d", s.Shards)
+	case s.Replicas < 1:
+		return fmt.Errorf("a chain needs at least 1 replica, not %d", s.Replicas)
+	case s.MinCopies < 1 || s.MinCopies > s.Replicas:
+		return fmt.Errorf("min-copies must be from 1 to the %d replicas, not %d", s.Replicas, s.MinCopies)
+	}
+	return nil
+}
+
+// NewState returns version 1 of a cluster with no nodes. The settings must
+// pass CheckSettings.
+func NewState(id cluster.ID, settings cluster.Settings) *State {
+	s := &State{id: id, settings: settings, version: 1}
+	for i := range settings.Shards {
+		shard := cluster.ShardID(i)
+		s.shards.put(shard, &ShardRecord{Config: cluster.Config{Shard: shard}}, s.version)
+	}
+	return s
+}
+
+// Cluster returns the cluster's ID.
+func (s *State) Cluster() cluster.ID { return s.id }
+
+// Settings returns the cluster's settings.
+func (s *State) Settings() cluster.Settings { return s.settings }
+
+// Version returns the version of the map, which each Apply raises by one.
+func (s *State) Version() cluster.MapVersion { return s.version }
+
+// Shard returns a shard's record, or nil if there is no such shard.
+func (s *State) Shard(id cluster.ShardID) *ShardRecord { return s.shards.get(id) }
+
+// Apply makes the change, or returns an error and changes nothing.
+func (s *State) Apply(c *Change) error {
+	if err := checkFormat("change", c.Format); err != nil {
+		return err
+	}
+	if c.Base != s.version {
+		return fmt.Errorf("%w: %d, not %d", ErrOutdated, c.Base, s.version)
+	}
+	if slices.Contains(c.Nodes, nil) || slices.Contains(c.Shards, nil) {
+		return errors.New("the change holds an empty record")
+	}
+	for _, r := range c.Shards {
+		if old := s.Shard(r.Config.Shard); old == nil || r.Config.Epoch < old.Config.Epoch {
+			return fmt.Errorf("shard %d cannot go to epoch %d", r.Config.Shard, r.Config.Epoch)
+		}
+	}
+	s.version++
+	for _, n := range c.Nodes {
+		s.nodes.put(n.Name, n, s.version)
+	}
+	for _, r := range c.Shards {
+		s.shards.put(r.Config.Shard, r, s.version)
+	}
+	return nil
+}
+
+// Delta returns what changed after since, at a cost in step with its size. The
+// result is never changed later, so it may be handed to other goroutines.
+func (s *State) Delta(since cluster.MapVersion) *cluster.Delta {
+	d := &cluster.Delta{Cluster: s.id, Version: s.version, Settings: s.settings}
+	for _, n := range s.nodes.after(since) {
+		if n.Record.Removed {
+			d.Removed = append(d.Removed, n.Record.Name)
+		} else {
+			d.Nodes = append(d.Nodes, n.Record.Node)
+		}
+	}
+	for _, r := range s.shards.after(since) {
+		d.Shards = append(d.Shards, &r.Record.Config)
+	}
+	return d
+}
+
+type snapshot struct {
+	Format   int                       `json:"format"`
+	Cluster  cluster.ID                `json:"cluster"`
+	Settings cluster.Settings          `json:"settings"`
+	Version  cluster.MapVersion        `json:"version"`
+	Nodes    []versioned[*NodeRecord]  `json:"nodes"`
+	Shards   []versioned[*ShardRecord] `json:"shards"`
+}
+
+// MarshalJSON encodes a snapshot. Equal states give equal bytes.
+func (s *State) MarshalJSON() ([]byte, error) {
+	return json.Marshal(snapshot{Format, s.id, s.settings, s.version, s.nodes.after(0), s.shards.after(0)})
+}
+
+// UnmarshalJSON replaces s with a snapshot. A Planner of s must be made anew.
+func (s *State) UnmarshalJSON(data []byte) error {
+	var snap snapshot
+	err := json.Unmarshal(data, &snap)
+	// Another format may fail to decode, and then its number is the better message.
+	if err := cmp.Or(checkFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
+		return err
+	}
+	next := State{id: snap.Cluster, settings: snap.Settings, version: snap.Version}
+	for _, n := range snap.Nodes {
+		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
+			return errors.New("the membership snapshot holds a damaged node record")
+		}
+		next.nodes.put(n.Record.Name, n.Record, n.Version)
+	}
+	for _, r := range snap.Shards {
+		if r.Record == nil || int(r.Record.Config.Shard) >= snap.Settings.Shards || !next.shards.accepts(r.Version, snap.Version) {
+			return errors.New("the membership snapshot holds a damaged shard record")
+		}
+		next.shards.put(r.Record.Config.Shard, r.Record, r.Version)
+	}
+	if n := len(next.shards.latest); n != snap.Settings.Shards {
+		return fmt.Errorf("the membership snapshot holds %d of %d shards", n, snap.Settings.Shards)
+	}
+	*s = next
+	return nil
+}
+
+func checkFormat(what string, format int) error {
+	if format != Format {
+		return fmt.Errorf("membership %s format %d is unknown: this version reads format %d", what, format, Format)
+	}
+	return nil
+}
+
+type versioned[R any] struct {
+	Version cluster.MapVersion `json:"version"`
+	Record  R                  `json:"record"`
+}
+
+// history holds the newest record of each key, in the order of their versions.
+type history[K, R comparable] struct {
+	// log holds a zero record where a later one has replaced it.
+	log    []versioned[R]
+	keys   []K
+	latest map[K]int
+}
+
+func (h *history[K, R]) get(key K) (record R) {
+	if i, ok := h.latest[key]; ok {
+		record = h.log[i].Record
+	}
+	return record
+}
+
+// accepts reports whether a record of version v may be put next.
+func (h *history[K, R]) accepts(v, newest cluster.MapVersion) bool {
+	return 0 < v && v <= newest && (len(h.log) == 0 || h.log[len(h.log)-1].Version <= v)
+}
+
+func (h *history[K, R]) put(key K, record R, v cluster.MapVersion) {
+	var replaced R
+	if h.latest == nil {
+		h.latest = map[K]int{}
+	}
+	if i, ok := h.latest[key]; ok {
+		h.log[i].Record = replaced
+	}
+	h.latest[key] = len(h.log)
+	h.log, h.keys = append(h.log, versioned[R]{v, record}), append(h.keys, key)
+	if len(h.log) <= 2*len(h.latest) {
+		return
+	}
+	n := 0
+	for i, e := range h.log {
+		if e.Record != replaced {
+			h.log[n], h.keys[n], h.latest[h.keys[i]] = e, h.keys[i], n
+			n++
+		}
+	}
+	clear(h.log[n:])
+	h.log, h.keys = h.log[:n], h.keys[:n]
+}
+
+func (h *history[K, R]) after(since cluster.MapVersion) []versioned[R] {
+	var replaced R
+	first := sort.Search(len(h.log), func(i int) bool { return h.log[i].Version > since })
+	return slices.DeleteFunc(slices.Clone(h.log[first:]), func(e versioned[R]) bool { return e.Record == replaced })
+}
