@@ -1,0 +1,46 @@
+package sim
+
+// Counter is a kind of step that a run counts, to show which paths it reached.
+type Counter int
+
+// The counters.
+const (
+	Events Counter = iota
+	Messages
+	Faults
+	LostDisks
+	DamagedDatabases
+	Epochs
+	Seals
+	Assemblies
+	Commits
+	WritesAnswered
+	ReplaysAnswered
+	ReadsAnswered
+	DroppedEntries
+	TrimmedTables
+	OwnLogReads
+	OtherLogReads
+	Receipts
+	Snapshots
+	Erasures
+	counters
+)
+
+var counterNames = [counters]string{
+	"events", "chain messages", "faults", "lost or old disks", "damaged databases", "epochs", "seals", "assemblies",
+	"committed entries", "writes answered", "retries answered", "reads answered", "uncommitted entries dropped",
+	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
+}
+
+func (c Counter) String() string { return counterNames[c] }
+
+// Counts has a total for each Counter.
+type Counts [counters]uint64
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	for i, n := range other {
+		c[i] += n
+	}
+}
