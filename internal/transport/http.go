@@ -33,7 +33,7 @@ func WriteJSON(w http.ResponseWriter, v any) {
 func (n *Network) refuseWebPages(h http.Handler) http.Handler {
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		host := (&url.URL{Host: r.Host}).Hostname()
-		if _, err := netip.ParseAddr(host); err != nil && !n.Insecure && !strings.EqualFold(host, "localhost") {
+		if _, err := netip.ParseAddr(host); err != nil && !n.Insecure && !n.Secure() && !strings.EqualFold(host, "localhost") {
 			http.Error(w, fmt.Sprintf("the host name %q is refused on loopback; use localhost or an IP address", host), http.StatusForbidden)
 			return
 		}

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -112,6 +113,14 @@ func ResponseError(resp *http.Response) error {
 type bufferedConn struct {
 	net.Conn
 	handshake *bufio.Reader
+}
+
+// Close does not say goodbye in TLS, which could wait for seconds on a peer that reads nothing.
+func (c *bufferedConn) Close() error {
+	if secured, ok := c.Conn.(*tls.Conn); ok {
+		return secured.NetConn().Close()
+	}
+	return c.Conn.Close()
 }
 
 func (c *bufferedConn) Read(p []byte) (int, error) {
