@@ -22,18 +22,24 @@ func SyncDir(fsys vfs.FS, dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-// MakeDir creates dir and its missing parents.
+// MakeDir creates dir and its missing parents. It also syncs the deepest one
+// that exists, which an interrupted call may have created.
 func MakeDir(fsys vfs.FS, dir string) error {
 	parent := fsys.PathDir(fsys.PathJoin(dir))
-	if _, err := fsys.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != dir {
-		if err := MakeDir(fsys, parent); err != nil {
-			return err
+	_, err := fsys.Stat(dir)
+	if errors.Is(err, fs.ErrNotExist) && parent != dir {
+		if err = MakeDir(fsys, parent); err == nil {
+			err = fsys.MkdirAll(dir, 0o750)
 		}
 	}
-	if err := fsys.MkdirAll(dir, 0o750); err != nil {
+	if err != nil {
 		return err
 	}
-	return SyncDir(fsys, parent)
+	// A parent that this user may not read was not made here.
+	if err := SyncDir(fsys, parent); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
 }
 
 // ReadFile returns a file's content.

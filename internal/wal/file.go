@@ -90,12 +90,6 @@ func alignedBuffer(capacity int) []byte {
 
 func (l *Log) path(f *file) string { return l.fs.PathJoin(l.dir, f.name()) }
 
-func (l *Log) writeAt(h vfs.File, b []byte, offset uint32) error {
-	n, err := h.WriteAt(b, int64(offset))
-	l.written.Add(uint64(n))
-	return err
-}
-
 // prepareSegment returns a segment that durably exists and whose blocks have
 // all been written before, so that syncing a round changes no metadata. It
 // recycles old unless that is nil.
@@ -112,7 +106,7 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 	}
 	bypassCache(f.handle)
 	if old == nil {
-		f.size, err = size, l.writeZeros(f.handle, size)
+		f.size, err = size, writeZeros(f.handle, size)
 	}
 	if err == nil {
 		err = durable.SyncDir(l.fs, l.dir)
@@ -123,10 +117,10 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 	return f, nil
 }
 
-func (l *Log) writeZeros(h vfs.File, size uint32) error {
+func writeZeros(h vfs.File, size uint32) error {
 	zeros := alignedBuffer(int(min(size, chunkSize)))
 	for at := uint32(0); at < size; at += chunkSize {
-		if err := l.writeAt(h, zeros[:min(size-at, chunkSize)], at); err != nil {
+		if _, err := h.WriteAt(zeros[:min(size-at, chunkSize)], int64(at)); err != nil {
 			return err
 		}
 	}

@@ -68,6 +68,7 @@ func (l *Log) offerSpareLocked(f *file) {
 	l.spare = f
 	l.noteLocked(kindSuccessor, 0, appendFile(nil, f))
 	l.work.Signal()
+	l.progress.Broadcast()
 }
 
 // nextSegmentSizeLocked doubles the log with each segment, up to the full segment size.

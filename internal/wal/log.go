@@ -72,19 +72,14 @@ type Log struct {
 	flushAfter  int64
 	segmentSize uint32
 	fatal       func(error)
-	opened      time.Time
 	workers     sync.WaitGroup
 
 	synced atomic.Uint64
 	// end is the number of bytes logged and synced.
-	end     atomic.Int64
-	written atomic.Uint64
-	// busySince is when the writer began to wait for the disk, as time since
-	// opened. It is zero while the writer is idle.
-	busySince atomic.Int64
+	end atomic.Int64
 
 	mu sync.Mutex
-	// work wakes the writer, chores the keeper, and progress those who wait for a ticket.
+	// work wakes the writer, chores the keeper, and progress those who wait for either.
 	work, chores, progress sync.Cond
 	// err is why the log takes no more records.
 	err     error
@@ -123,7 +118,6 @@ func Open(o Options) (*Log, error) {
 	l := &Log{
 		fs: o.FS, dir: o.Dir, sizeCap: o.SizeCap, flushAfter: o.FlushAfter, fatal: o.Fatal,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
-		opened:      time.Now(),
 		shards:      map[cluster.ShardID]*Shard{},
 	}
 	l.work.L, l.chores.L, l.progress.L = &l.mu, &l.mu, &l.mu
@@ -194,18 +188,6 @@ func (l *Log) shardLocked(id cluster.ShardID) *Shard {
 // Synced returns the highest ticket that is durable. Tickets restart at each Open.
 func (l *Log) Synced() chain.Ticket { return chain.Ticket(l.synced.Load()) }
 
-// Written returns the number of bytes written to files since Open.
-func (l *Log) Written() uint64 { return l.written.Load() }
-
-// DiskWait returns how long the current round has been waiting for the disk.
-func (l *Log) DiskWait() time.Duration {
-	since := l.busySince.Load()
-	if since == 0 {
-		return 0
-	}
-	return time.Since(l.opened) - time.Duration(since)
-}
-
 // Backlog returns the number of bytes that are logged but not yet synced.
 // The log fails if that nears 1 GiB.
 func (l *Log) Backlog() int64 {
@@ -255,6 +237,10 @@ func (l *Log) Close() error {
 	}
 	l.closing = true
 	err := l.awaitLocked(l.ticket)
+	// The spare and the mark let Open tell any damage from a torn end.
+	for l.spare == nil && l.err == nil {
+		l.progress.Wait()
+	}
 	if err == nil {
 		err = l.awaitLocked(l.noteLocked(kindMark, 0, nil))
 	}

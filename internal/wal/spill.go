@@ -100,7 +100,7 @@ func (w *spillWriter) add(k kind, e cluster.Entry) *record {
 }
 
 func (w *spillWriter) flush() error {
-	err := w.log.writeAt(w.handle, w.buf, w.file.used)
+	_, err := w.handle.WriteAt(w.buf, int64(w.file.used))
 	w.file.used += uint32(len(w.buf))
 	w.buf = w.buf[:0]
 	return err

@@ -110,7 +110,6 @@ func (l *Log) awaitWork() bool {
 	for l.err == nil && l.ticket == l.filling.after {
 		l.work.Wait()
 	}
-	l.busySince.Store(int64(time.Since(l.opened)) + 1)
 	// The keeper may itself be waiting for a ticket before it makes the spare.
 	for l.err == nil && l.spare == nil && l.awaited <= l.Synced() &&
 		l.filling.start > overrunSegments*l.segmentSize {
@@ -126,7 +125,7 @@ func (l *Log) writeRound(next *round) (*round, error) {
 	l.mu.Unlock()
 	blocks := r.buf[:roundUp(len(r.buf), blockSize)]
 	clear(blocks[len(r.buf):])
-	if err := l.writeAt(r.file.handle, blocks, r.base); err != nil {
+	if _, err := r.file.handle.WriteAt(blocks, int64(r.base)); err != nil {
 		return r, err
 	}
 	if err := r.file.handle.SyncData(); err != nil || next.file == r.file {
@@ -187,7 +186,6 @@ func (l *Log) beginSegmentLocked(f *file) {
 // finishLocked publishes a synced round, and appends the calls that announce it to wake.
 func (l *Log) finishLocked(r *round, wake []func()) []func() {
 	l.writing, l.unconfirmed = nil, r.matters
-	l.busySince.Store(0)
 	if l.awaited > l.Synced() {
 		l.progress.Broadcast()
 	}
