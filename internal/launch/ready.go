@@ -1,0 +1,124 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/catena"
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+const pollEvery = 50 * time.Millisecond
+
+// Await polls the status at the addresses until check returns nil. If ctx ends
+// first, the error says what was still missing.
+func Await(ctx context.Context, addresses []string, check func(*admin.Status) error) (*admin.Status, error) {
+	operator := admin.NewClient(new(transport.Network), addresses)
+	defer operator.Close()
+	var missing error
+	for {
+		status, err := operator.Status(ctx)
+		if err == nil {
+			if err = check(status); err == nil {
+				return status, nil
+			}
+		}
+		if missing == nil || ctx.Err() == nil {
+			missing = err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, missing
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+// Ready returns nil if every shard is open, and the status knows the present
+// run of each of the nodes that is alive. Without that, it could still describe
+// the cluster as it was before a restart.
+func Ready(s *admin.Status, nodes []*Process) error {
+	if !s.Ready {
+		return problem(s)
+	}
+	for _, p := range nodes {
+		known := func(n admin.Node) bool {
+			return string(n.Name) == p.Name && n.PID == p.PID() && n.State == cluster.NodeUp
+		}
+		if p.State() == nil && !slices.ContainsFunc(s.Nodes, known) {
+			return fmt.Errorf("%s is not up yet", p.Name)
+		}
+	}
+	return nil
+}
+
+// Whole is Ready, with all of every shard's replicas caught up.
+func Whole(s *admin.Status, nodes []*Process) error {
+	if !s.Whole {
+		return problem(s)
+	}
+	return Ready(s, nodes)
+}
+
+func problem(s *admin.Status) error {
+	for _, shard := range s.Shards {
+		if !shard.Whole && shard.Problem != "" {
+			return fmt.Errorf("shard %d: %s", shard.ID, shard.Problem)
+		}
+	}
+	if s.Problem == "" {
+		return errors.New("the shards are not placed yet")
+	}
+	return errors.New(s.Problem)
+}
+
+// PartitionsByShard returns one partition of each shard, all starting with prefix.
+func PartitionsByShard(prefix string, shards int) []string {
+	partitions := make([]string, shards)
+	for n, found := 0, 0; found < shards; n++ {
+		name := prefix + strconv.Itoa(n)
+		if shard := cluster.ShardOf(name, shards); partitions[shard] == "" {
+			partitions[shard] = name
+			found++
+		}
+	}
+	return partitions
+}
+
+// writeToEveryShard cancels a fresh expiring ID on each shard. That takes the
+// whole path of a write, and leaves nothing that lasts.
+func writeToEveryShard(ctx context.Context, addresses []string, shards int) error {
+	client, err := catena.NewClient(strings.Join(addresses, ","), nil)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	var probes errgroup.Group
+	for shard, partition := range PartitionsByShard("catena-up-", shards) {
+		probes.Go(func() error {
+			if _, err := client.Resolve(ctx, partition, catena.NewExpiringID()); !errors.Is(err, catena.ErrRefused) {
+				return fmt.Errorf("shard %d takes no writes: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
+}
+
+// Addresses lists where the processes listen.
+func Addresses(processes []*Process) []string {
+	addresses := make([]string, len(processes))
+	for i, p := range processes {
+		addresses[i] = p.Address
+	}
+	return addresses
+}
