@@ -81,9 +81,26 @@ func distinct(nodes []*node, place func(*node) string) int {
 	return count
 }
 
-// level moves shards from the fullest nodes to the emptiest.
-func (p *Planner) level(nodes []*node) (moved bool) {
+// level moves shards from the fullest nodes to the emptiest. Moves across the
+// mean come first: any other may have to be undone by a later one.
+func (p *Planner) level(nodes []*node) bool {
+	if len(nodes) == 0 {
+		return false
+	}
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.load.homes, b.load.homes) })
+	total := 0
+	for _, n := range nodes {
+		total += n.load.homes
+	}
+	if p.pour(nodes, total/len(nodes), (total+len(nodes)-1)/len(nodes)) {
+		return true
+	}
+	return !slices.ContainsFunc(nodes, func(n *node) bool { return n.load.copying > 0 }) && p.pour(nodes, 0, total)
+}
+
+// pour moves shards from nodes with more than floor to much emptier nodes with
+// fewer than ceiling. The nodes are sorted, emptiest first.
+func (p *Planner) pour(nodes []*node, floor, ceiling int) (moved bool) {
 	homes := make([]int, len(nodes))
 	for i, n := range nodes {
 		homes[i] = n.load.homes
@@ -92,9 +109,12 @@ func (p *Planner) level(nodes []*node) (moved bool) {
 	// a node has nothing for keeps that from being found out anew for each pair.
 	barred := make([][]string, len(nodes))
 	for _, to := range nodes {
-		for i := len(nodes) - 1; i >= 0 && homes[i] >= to.load.homes+2 && to.load.copying < p.options.Rebuilds; i-- {
-			from := nodes[i]
-			if from.load.homes < to.load.homes+2 || slices.Contains(barred[i], to.Rack) {
+		for i := len(nodes) - 1; i >= 0 && to.load.homes < ceiling && to.load.copying < p.options.Rebuilds; i-- {
+			from, keeps := nodes[i], max(floor, to.load.homes+1)
+			if homes[i] <= keeps {
+				break
+			}
+			if from.load.homes <= keeps || slices.Contains(barred[i], to.Rack) {
 				continue
 			}
 			if s := p.gift(from, to); s != nil {

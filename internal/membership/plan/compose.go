@@ -58,6 +58,13 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 func (p *Planner) found(s *shard) {
 	d := draft{p: p, s: s, founding: true}
 	d.fill()
+	if len(d.finish()) == 0 {
+		p.retry(s, p.heartbeat())
+		return
+	}
+	// A damaged replica cannot be a founder, but it can copy from one.
+	d.founding = false
+	d.fill()
 	p.publish(s, d.finish())
 }
 
@@ -158,7 +165,7 @@ func (d *draft) spare() *node {
 		switch {
 		case !s.answered(n):
 			c.doubt = 2
-		case !n.welcome() || n.health.DiskWait >= p.options.Stall/2 || p.partedFrom(n, others):
+		case !n.welcome() || s.damaged(n) || n.health.DiskWait >= p.options.Stall/2 || p.partedFrom(n, others):
 			c.doubt = 1
 		}
 		// An earlier stand-in has pieces of the gap, and a neighbour has the links.
@@ -179,7 +186,7 @@ func (d *draft) finish() []cluster.Member {
 		switch m := &d.members[i]; {
 		case d.founding || m.Role == cluster.Full:
 			m.Role = cluster.Full
-		case urgent:
+		case urgent || d.s.damaged(d.p.node(m.Node)):
 			m.Role = cluster.Joiner
 		case !d.s.record.isHome(m.Node):
 			m.Role = cluster.StandIn

@@ -1,0 +1,49 @@
+package plan
+
+import (
+	"go/ast"
+	"go/build"
+	"go/parser"
+	"go/token"
+	"slices"
+	"testing"
+)
+
+// TestPackageIsPure keeps out goroutines, clocks, I/O and unseeded randomness.
+// TestSameEventsGiveSameChanges covers the order of maps.
+func TestPackageIsPure(t *testing.T) {
+	imports := []string{
+		"cmp", "encoding/json", "errors", "fmt", "math", "math/rand/v2", "slices", "sort", "strings", "time",
+		"example.com/catena/internal/cluster",
+	}
+	only := map[string][]string{
+		"time": {"Duration", "Millisecond", "Second", "Minute"},
+		"rand": {"Rand", "New", "NewPCG"},
+		"fmt":  {"Errorf", "Sprintf"},
+	}
+	pkg, err := build.ImportDir(".", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range pkg.Imports {
+		if !slices.Contains(imports, path) {
+			t.Errorf("the package imports %s", path)
+		}
+	}
+	for _, name := range pkg.GoFiles {
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for node := range ast.Preorder(file) {
+			switch node := node.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%s starts a goroutine", name)
+			case *ast.SelectorExpr:
+				if x, ok := node.X.(*ast.Ident); ok && only[x.Name] != nil && !slices.Contains(only[x.Name], node.Sel.Name) {
+					t.Errorf("%s uses %s.%s", name, x.Name, node.Sel.Name)
+				}
+			}
+		}
+	}
+}

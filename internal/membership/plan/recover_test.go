@@ -1,0 +1,278 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+func (w *world) wantWaiting(d time.Duration, words string, nodes ...*machine) {
+	w.t.Helper()
+	w.run(d)
+	e := w.planner.Explain(0)
+	w.want(!e.Available && w.commitAt[0] < w.now && strings.Contains(e.Problem, words), "explained as %+v", e)
+	for _, m := range nodes {
+		w.want(slices.Contains(e.WaitsFor, m.Node), "%s is missing from %+v", m.Node, e)
+	}
+}
+
+func (w *world) awaitWrites(limit time.Duration) time.Duration {
+	w.t.Helper()
+	return w.await(limit, "writes resume", func() bool { return !slices.ContainsFunc(w.commitAt, func(t time.Duration) bool { return t < w.now }) })
+}
+
+func TestWholeClusterRestart(t *testing.T) {
+	w := newWorld(t, 120, 4, 600, Options{})
+	w.kill(w.machines...)
+	w.elect()
+	for _, m := range w.machines {
+		w.start(m)
+		w.run(20 * ms)
+	}
+	t.Logf("whole %v after the last start", w.settle(3*time.Second))
+	w.want(w.snapshots == 0, "%d snapshots", w.snapshots)
+	w.wantEven()
+}
+
+func TestMembersFailOneByOneAndTheLastLosesItsDisk(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		for _, rollBack := range []bool{false, true} {
+			w := newWorld(t, 3, 3, 1, Options{})
+			chain := w.chain(0)
+			for _, m := range chain {
+				w.kill(m)
+				w.run(time.Second)
+			}
+			if last := chain[2]; rollBack {
+				last.copies[0].prefix /= 2
+			} else {
+				last.wipe()
+			}
+			for _, i := range order {
+				w.start(chain[i])
+				w.run(time.Minute)
+			}
+			w.settle(time.Second)
+		}
+	}
+}
+
+func TestRecoveryWithTwoBadDisks(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	chain := w.chain(0)
+	w.kill(w.machines...)
+	w.elect()
+	chain[0].wipe()
+	chain[1].copies[0].prefix /= 2
+	for _, m := range w.machines {
+		if m != chain[2] {
+			w.start(m)
+		}
+	}
+	w.wantWaiting(2*time.Minute, "declare its disk destroyed", chain[2])
+	w.start(chain[2])
+	w.settle(2 * time.Second)
+}
+
+func TestTwoDisksAreEnoughOnlyAfterTheGrace(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	chain := w.chain(0)
+	w.kill(chain...)
+	w.start(chain[0])
+	w.start(chain[1])
+	w.wantWaiting(29*time.Second, "goes on without them", chain[2])
+	w.settle(6 * time.Minute)
+}
+
+func TestOneDiskIsEnoughOnlyAfterTheDeclarations(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	chain := w.chain(0)
+	_, err := w.planner.DeclareDestroyed(chain[1].Node)
+	w.want(err != nil, "a running node was declared destroyed")
+	w.kill(chain...)
+	w.start(chain[0])
+	w.wantWaiting(time.Minute, "declare its disk destroyed", chain[1], chain[2])
+	w.commit(w.planner.DeclareDestroyed(chain[1].Node))
+	w.wantWaiting(time.Minute, "declare its disk destroyed", chain[2])
+	w.commit(w.planner.DeclareDestroyed(chain[2].Node))
+	w.settle(2 * time.Second)
+	w.commit(w.planner.Remove(chain[2].Node))
+}
+
+func TestStandInThatStayedUpCompletesAnOldCopy(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	chain := w.chain(0)
+	w.kill(chain[0])
+	w.run(time.Second)
+	w.kill(chain[1:]...)
+	w.wantWaiting(time.Minute, "lack some older writes", chain...)
+	w.start(chain[0])
+	w.awaitWrites(time.Second)
+}
+
+func TestLossNeedsTheOperator(t *testing.T) {
+	for _, oldCopy := range []bool{false, true} {
+		w := newWorld(t, 5, 5, 1, Options{})
+		_, err := w.planner.AcceptLoss(0)
+		w.want(err != nil, "loss was accepted for a healthy shard")
+		first := w.chain(0)[0]
+		w.kill(first)
+		w.run(time.Second)
+		kept := first.copies[0].prefix
+		chain := w.chain(0)
+		if !oldCopy {
+			chain, kept = append(chain, first), 0
+		}
+		w.kill(chain...)
+		for _, m := range chain {
+			m.wipe()
+			w.start(m)
+		}
+		w.start(first)
+		w.wantWaiting(10*time.Minute, "accept the loss")
+		w.commit(w.planner.AcceptLoss(0))
+		w.awaitWrites(2 * time.Second)
+		w.want(w.committed[0] == kept+1 && !w.state.Shard(0).AcceptLoss, "history resumed at %d, not after %d", w.committed[0], kept)
+		w.settle(2 * time.Second)
+	}
+}
+
+func TestLossWithEveryHolderGone(t *testing.T) {
+	w := newWorld(t, 6, 6, 1, Options{})
+	chain := w.chain(0)
+	w.kill(chain...)
+	w.wantWaiting(time.Minute, "is down", chain...)
+	w.commit(w.planner.AcceptLoss(0))
+	w.awaitWrites(2 * time.Second)
+}
+
+func TestAssemblerThatDiesIsReplaced(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	w.kill(w.machines...)
+	for _, m := range w.machines {
+		w.start(m)
+	}
+	w.await(time.Second, "an assembly", func() bool { r := w.config(0).Recovery; return r != nil && r.Assembly != nil })
+	assembler := w.byName[w.config(0).Recovery.Assembly.Assembler.Node]
+	w.kill(assembler)
+	assembler.wipe()
+	w.start(assembler)
+	w.settle(3 * time.Second)
+}
+
+func TestLateClaimsAreIgnored(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	w.copyTime = time.Hour
+	m := w.chain(0)[2]
+	replace := func() {
+		w.kill(m)
+		m.wipe()
+		w.start(m)
+		w.run(3 * time.Second)
+	}
+	replace()
+	old, epoch := m.Peer, w.config(0).Epoch
+	// The claim arrives, and so does the next run, before the leader plans again.
+	w.planner.Report(w.now, old, cluster.Report{Epoch: epoch, CaughtUp: true})
+	m.Runs = append(m.Runs, old.Run)
+	w.start(m)
+	w.run(3 * time.Second)
+	replace()
+	w.planner.Report(w.now, old, cluster.Report{Epoch: w.config(0).Epoch, CaughtUp: true})
+	w.planner.Report(w.now, m.Peer, cluster.Report{Epoch: epoch, CaughtUp: true})
+	w.run(time.Second)
+	w.want(w.config(0).Members[2] == cluster.Member{Peer: m.Peer, Role: cluster.Joiner}, "chain is %v", w.config(0).Members)
+}
+
+func TestOnlyTheCurrentTailOpensAnEpoch(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	w.kill(w.chain(0)[0])
+	w.await(time.Second, "a new epoch", func() bool { return !w.config(0).Open })
+	chain, epoch := w.chain(0), w.config(0).Epoch
+	w.planner.Report(w.now, chain[0].Peer, cluster.Report{Epoch: epoch, WantOpen: true})
+	w.planner.Report(w.now, chain[1].Peer, cluster.Report{Epoch: epoch - 1, WantOpen: true})
+	w.planner.Report(w.now, chain[2].Peer, cluster.Report{Epoch: epoch, WantOpen: true})
+	w.commit(w.planner.Plan(w.now), nil)
+	w.want(!w.config(0).Open, "the epoch opened")
+}
+
+func TestDamagedMemberIsRebuiltInPlace(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	chain := w.chain(0)
+	chain[0].copies[0].damaged = true
+	w.settle(time.Second)
+	w.want(slices.Equal(w.chain(0), chain) && w.snapshots == 1, "chain is %v after %d snapshots", w.config(0).Members, w.snapshots)
+}
+
+func TestDamagedReplicaHasNoDiskInARecovery(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	chain := w.chain(0)
+	w.kill(chain[1:]...)
+	*chain[0].copies[0] = replica{damaged: true}
+	w.wantWaiting(time.Minute, "declare its disk destroyed", chain[1:]...)
+	w.start(chain[1])
+	w.wantWaiting(time.Minute, "declare its disk destroyed", chain[2])
+	w.start(chain[2])
+	w.settle(2 * time.Second)
+}
+
+func TestAlarmKeepsAReplicaOutAndItsDataSafe(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	m := w.chain(0)[1]
+	m.copies[0].alarm = "told to drop a committed entry"
+	w.settle(time.Second)
+	w.kill(m)
+	m.copies[0].alarm = ""
+	w.elect()
+	w.start(m)
+	w.run(10 * time.Second)
+	e := w.planner.Explain(0)
+	w.want(w.places(m) == 0 && m.copies[0] != nil && strings.Contains(e.Problem, "told to drop"), "explained as %+v", e)
+	w.kill(m)
+	m.wipe()
+	w.start(m)
+	w.run(2 * time.Second)
+	w.want(w.planner.Explain(0).Problem == "", "explained as %+v", w.planner.Explain(0))
+}
+
+func TestCopiesAreDroppedOnlyOnceTheChainIsWhole(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{StandInGrace: 2 * time.Second})
+	w.copyTime = 10 * time.Second
+	m := w.chain(0)[1]
+	w.kill(m)
+	w.run(3 * time.Second)
+	w.start(m)
+	w.run(5 * time.Second)
+	w.want(m.copies[0] != nil, "the copy went during the rebuild")
+	w.settle(10 * time.Second)
+	w.run(100 * ms)
+	record := w.state.Shard(0)
+	w.want(m.copies[0] == nil && record.Config.Drop == nil && record.Former == nil, "record is %+v", record)
+
+	w.kill(m)
+	m.copyOf(0).prefix = 3
+	w.start(m)
+	w.await(time.Second, "a forgotten copy is dropped", func() bool { return m.copies[0] == nil && w.config(0).Drop == nil })
+}
+
+func TestReachIgnoresEntriesOfAnotherHistory(t *testing.T) {
+	position := func(epoch cluster.Epoch, seq cluster.Seq) cluster.Position {
+		return cluster.Position{Epoch: epoch, Seq: seq}
+	}
+	table := cluster.EpochTable{position(1, 1), position(3, 10)}
+	oldHead := piece{Holdings: &cluster.Holdings{
+		Table: cluster.EpochTable{position(1, 1), position(2, 12)}, Database: position(1, 4), Log: []cluster.Span{{First: 3, Last: 15}},
+	}}
+	standIn := func(first cluster.Seq) piece {
+		return piece{Holdings: &cluster.Holdings{Table: table, Log: []cluster.Span{{First: first, Last: 20}}}}
+	}
+	if got := reach([]piece{standIn(11), oldHead}, table, 20); got != position(1, 9) {
+		t.Errorf("across a gap: %v", got)
+	}
+	if got := reach([]piece{standIn(10), oldHead}, table, 20); got != position(3, 20) {
+		t.Errorf("without a gap: %v", got)
+	}
+}

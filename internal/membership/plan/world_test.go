@@ -1,0 +1,464 @@
+package plan
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+const (
+	ms   = time.Millisecond
+	tick = 10 * ms
+)
+
+// machine is a node of the model. It acts as the planner expects real ones to.
+type machine struct {
+	cluster.Registration
+	running bool
+	// isolated cuts the machine off from everyone, and offline from the leader only.
+	isolated, offline bool
+	// goneAt is when its neighbours notice that it has stopped or is isolated.
+	goneAt     time.Duration
+	stalledAt  time.Duration
+	leaving    bool
+	cannotSee  []*machine
+	registered bool
+	copies     map[cluster.ShardID]*replica
+}
+
+// replica models a copy in a history that never forks: a prefix and later spans.
+type replica struct {
+	prefix     cluster.Seq
+	log        []cluster.Span
+	damaged    bool
+	alarm      string
+	everFull   bool
+	copyTicks  int
+	lastReport *cluster.Report
+}
+
+func (r *replica) last() cluster.Seq {
+	if len(r.log) > 0 {
+		return max(r.prefix, r.log[len(r.log)-1].Last)
+	}
+	return r.prefix
+}
+
+func (r *replica) append(seq cluster.Seq) {
+	switch n := len(r.log); {
+	case r.prefix+1 == seq:
+		r.prefix = seq
+	case n > 0 && r.log[n-1].Last+1 == seq:
+		r.log[n-1].Last = seq
+	default:
+		r.log = append(r.log, cluster.Span{First: seq, Last: seq})
+	}
+}
+
+// world runs a planner against model nodes, and checks each change it makes.
+type world struct {
+	t        testing.TB
+	now      time.Duration
+	options  Options
+	state    *State
+	planner  *Planner
+	machines []*machine
+	byName   map[cluster.NodeName]*machine
+	lastRun  cluster.RunID
+	// copyTime is how long a joiner needs for a snapshot.
+	copyTime time.Duration
+	// loseChange, if set, says whether Raft loses the next change.
+	loseChange func() bool
+	// timePlan, if set, is told how long each call of Plan took.
+	timePlan func(time.Duration)
+
+	committed []cluster.Seq
+	commitAt  []time.Duration
+	longest   time.Duration
+	snapshots int
+	changes   []*Change
+}
+
+func emptyWorld(t testing.TB, shards int, options Options) *world {
+	w := &world{
+		t: t, options: options, byName: map[cluster.NodeName]*machine{}, copyTime: 300 * ms,
+		state:     NewState("test", cluster.Settings{Shards: shards, Replicas: 3, MinCopies: 2}),
+		committed: make([]cluster.Seq, shards), commitAt: make([]time.Duration, shards),
+	}
+	w.elect()
+	return w
+}
+
+// newWorld returns a cluster that has been taking writes for a second.
+func newWorld(t testing.TB, nodes, racks, shards int, options Options) *world {
+	options.FirstNodes = nodes
+	w := emptyWorld(t, shards, options)
+	for i := range nodes {
+		w.add(fmt.Sprint("rack", i%racks))
+	}
+	w.settle(5 * time.Second)
+	w.run(time.Second)
+	w.longest, w.changes = 0, nil
+	return w
+}
+
+func (w *world) add(rack string) *machine {
+	name := fmt.Sprintf("n%04d", len(w.machines))
+	m := &machine{copies: map[cluster.ShardID]*replica{}}
+	m.Node, m.Address, m.Host, m.Rack = cluster.NodeName(name), name+":1", name, rack
+	w.machines, w.byName[m.Node] = append(w.machines, m), m
+	w.start(m)
+	return m
+}
+
+func (w *world) start(m *machine) {
+	w.lastRun++
+	m.Run, m.Runs = w.lastRun, append(slices.Clone(m.Runs), w.lastRun)
+	m.running, m.registered, m.leaving, m.stalledAt = true, false, false, 0
+}
+
+func (w *world) kill(machines ...*machine) {
+	for _, m := range machines {
+		if m.registered && !m.isolated {
+			w.planner.Disconnected(w.now, m.Peer)
+		}
+		m.running, m.goneAt = false, w.now
+	}
+}
+
+func (w *world) isolate(machines ...*machine) {
+	for _, m := range machines {
+		m.isolated, m.goneAt = true, w.now+200*ms
+	}
+}
+
+func (m *machine) wipe() { m.Runs, m.copies = nil, map[cluster.ShardID]*replica{} }
+
+// elect starts a new leader from a snapshot of the state.
+func (w *world) elect() {
+	data, err := json.Marshal(w.state)
+	if w.state = new(State); err != nil || json.Unmarshal(data, w.state) != nil {
+		w.t.Fatalf("the snapshot does not survive encoding: %v", err)
+	}
+	w.planner = NewPlanner(w.state, w.options, w.now)
+	for _, m := range w.machines {
+		m.registered = false
+	}
+}
+
+func (w *world) config(id cluster.ShardID) *cluster.Config { return &w.state.Shard(id).Config }
+
+// chain returns the machines of a shard's members.
+func (w *world) chain(id cluster.ShardID) []*machine {
+	var chain []*machine
+	for _, m := range w.config(id).Members {
+		chain = append(chain, w.byName[m.Node])
+	}
+	return chain
+}
+
+func (m *machine) up() bool { return m.running && !m.isolated }
+
+func (m *machine) informed() bool { return m.up() && !m.offline && m.registered }
+
+func (m *machine) copyOf(id cluster.ShardID) *replica {
+	if m.copies[id] == nil {
+		m.copies[id] = &replica{}
+	}
+	return m.copies[id]
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now + d; w.now < end; {
+		w.step()
+	}
+}
+
+// await runs until done holds, and returns how long that took.
+func (w *world) await(limit time.Duration, what string, done func() bool) time.Duration {
+	w.t.Helper()
+	start := w.now
+	for w.step(); !done(); w.step() {
+		if w.now-start > limit {
+			for id := range w.committed {
+				if e := w.planner.Explain(cluster.ShardID(id)); e.Problem != "" || id == 0 {
+					w.t.Logf("shard %d: %s: %+v", id, e.Problem, w.state.Shard(cluster.ShardID(id)))
+				}
+			}
+			w.t.Fatalf("not within %v: %s", limit, what)
+		}
+	}
+	return w.now - start
+}
+
+// settle waits until every chain is whole, at home, and taking writes.
+func (w *world) settle(limit time.Duration) time.Duration {
+	w.t.Helper()
+	return w.await(limit, "every chain is whole", func() bool {
+		for i, s := range w.planner.shards {
+			if w.commitAt[i] != w.now || !s.record.whole(w.state.settings.Replicas) || !slices.Equal(s.members, s.home) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// rest waits until the planner has had nothing to change for a while.
+func (w *world) rest(limit time.Duration) {
+	w.t.Helper()
+	version, since := w.state.version, w.now
+	w.await(limit, "the changes end", func() bool {
+		if w.state.version != version {
+			version, since = w.state.version, w.now
+		}
+		return w.now-since > w.copyTime+time.Second
+	})
+}
+
+func (w *world) step() {
+	w.now += tick
+	for i, m := range w.machines {
+		if !m.up() || m.offline {
+			continue
+		}
+		if !m.registered && w.planner.Register(w.now, m.Registration) == nil {
+			m.registered = true
+			for id := range w.committed {
+				if r := m.copies[cluster.ShardID(id)]; r != nil {
+					r.lastReport = nil
+					w.report(m, cluster.Report{Shard: cluster.ShardID(id)})
+				}
+			}
+		}
+		if m.registered && (int(w.now/tick)+i)%5 == 0 {
+			m.registered = w.planner.Heartbeat(w.now, m.Peer, w.health(m)) == nil
+		}
+	}
+	for id := range w.committed {
+		w.stepShard(w.config(cluster.ShardID(id)))
+	}
+	start := time.Now()
+	change := w.planner.Plan(w.now)
+	if w.timePlan != nil {
+		w.timePlan(time.Since(start))
+	}
+	w.commit(change, nil)
+}
+
+func (w *world) health(m *machine) cluster.Health {
+	h := cluster.Health{Leaving: m.leaving}
+	if m.stalledAt > 0 {
+		h.DiskWait = w.now - m.stalledAt
+	}
+	for _, id := range w.planner.nodes[m.Node].shards {
+		config := w.config(id)
+		if config.Index(m.Peer) < 0 {
+			continue
+		}
+		for _, member := range config.Members {
+			o := w.byName[member.Node]
+			cut := o.Peer != member.Peer || !o.up() && w.now >= o.goneAt || slices.Contains(m.cannotSee, o)
+			if cut && !slices.Contains(h.Cut, member.Peer) {
+				h.Cut = append(h.Cut, member.Peer)
+			}
+		}
+	}
+	return h
+}
+
+func (w *world) report(m *machine, report cluster.Report) {
+	r := m.copyOf(report.Shard)
+	report.Damaged, report.Alarm = r.damaged, r.alarm
+	if m.informed() && (r.lastReport == nil || *r.lastReport != report) {
+		r.lastReport = &report
+		w.planner.Report(w.now, m.Peer, report)
+	}
+}
+
+func (w *world) stepShard(c *cluster.Config) {
+	for _, peer := range c.Drop {
+		if m := w.byName[peer.Node]; m.Peer == peer && m.informed() && m.copies[c.Shard] != nil {
+			delete(m.copies, c.Shard)
+			w.planner.Report(w.now, peer, cluster.Report{Shard: c.Shard, Epoch: c.Epoch, Erased: true})
+		}
+	}
+	if c.Recovery != nil {
+		w.stepRecovery(c)
+		return
+	}
+	chain := w.chain(c.Shard)
+	works := len(chain) > 0
+	for i, m := range chain {
+		r := m.copyOf(c.Shard)
+		works = works && m.Peer == c.Members[i].Peer && m.up() && m.stalledAt == 0 && r.alarm == "" &&
+			(c.Open || m.informed()) && !(r.damaged && c.Members[i].Role == cluster.Full) &&
+			!slices.ContainsFunc(chain, func(o *machine) bool { return slices.Contains(m.cannotSee, o) })
+	}
+	if works && c.Open {
+		w.committed[c.Shard]++
+		w.longest, w.commitAt[c.Shard] = max(w.longest, w.now-w.commitAt[c.Shard]), w.now
+	}
+	for i, m := range chain {
+		r, role := m.copyOf(c.Shard), c.Members[i].Role
+		report := cluster.Report{Shard: c.Shard, Epoch: c.Epoch, WantOpen: works && i == len(c.FullMembers())-1}
+		if works && c.Open {
+			r.append(w.committed[c.Shard])
+			if role == cluster.Joiner {
+				w.catchUp(r, c.Shard)
+			}
+			r.everFull = r.everFull || role == cluster.Full
+			report.CaughtUp = role != cluster.Full && r.prefix == w.committed[c.Shard] && !r.damaged
+		}
+		if m.Peer == c.Members[i].Peer {
+			w.report(m, report)
+		}
+	}
+}
+
+func (w *world) catchUp(r *replica, id cluster.ShardID) {
+	if (!r.everFull || r.damaged) && (r.prefix < w.committed[id] || r.damaged) {
+		if r.copyTicks++; r.copyTicks == 1 {
+			w.snapshots++
+		}
+		if time.Duration(r.copyTicks)*tick < w.copyTime {
+			return
+		}
+	}
+	r.prefix, r.log, r.damaged, r.everFull, r.copyTicks = w.committed[id], nil, false, true, 0
+}
+
+func at(seq cluster.Seq) cluster.Position {
+	return cluster.Position{Epoch: cluster.Epoch(min(seq, 1)), Seq: seq}
+}
+
+func (w *world) stepRecovery(c *cluster.Config) {
+	for _, name := range c.Recovery.Asked {
+		m := w.byName[name]
+		if !m.informed() || m.stalledAt > 0 {
+			continue
+		}
+		r := m.copyOf(c.Shard)
+		report := cluster.Report{Shard: c.Shard, Epoch: c.Epoch, Holdings: &cluster.Holdings{
+			Table: cluster.EpochTable{at(1)}, Database: at(r.prefix), Log: slices.Clone(r.log), Last: at(r.last()),
+		}}
+		if last := r.lastReport; last != nil && last.Epoch == c.Epoch && last.Holdings != nil {
+			report.Holdings = last.Holdings
+		}
+		if a := c.Recovery.Assembly; a != nil && a.Assembler == m.Peer {
+			w.gather(r, c.Shard, a)
+			report.Assembled, report.AssemblyStuck = r.prefix >= a.End.Seq, r.prefix < a.End.Seq
+		}
+		w.report(m, report)
+	}
+}
+
+func (w *world) gather(r *replica, id cluster.ShardID, a *cluster.Assembly) {
+	for before := cluster.Seq(1 << 60); before != r.prefix; {
+		before = r.prefix
+		for _, peer := range a.Sources {
+			if m := w.byName[peer.Node]; m.up() && m.copies[id] != nil {
+				r.prefix = max(r.prefix, m.copies[id].prefix)
+				for _, span := range m.copies[id].log {
+					if span.First <= r.prefix+1 {
+						r.prefix = max(r.prefix, span.Last)
+					}
+				}
+			}
+		}
+	}
+}
+
+// commit applies the result of Plan or of a command.
+func (w *world) commit(c *Change, err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if c == nil || w.loseChange != nil && w.loseChange() {
+		return
+	}
+	for _, r := range c.Shards {
+		if err := w.check(w.state.Shard(r.Config.Shard), r); err != nil {
+			w.t.Fatalf("at %v: %v\nfrom %+v\nto   %+v", w.now, err, w.state.Shard(r.Config.Shard), r)
+		}
+	}
+	if err := w.state.Apply(c); err != nil {
+		w.t.Fatal(err)
+	}
+	w.changes = append(w.changes, c)
+}
+
+// check holds one shard's step against the safety rules.
+func (w *world) check(old, next *ShardRecord) error {
+	from, to, id := &old.Config, &next.Config, next.Config.Shard
+	if len(to.Drop) > 0 && (!next.whole(w.state.settings.Replicas) || slices.ContainsFunc(to.Drop, func(p cluster.Peer) bool { return indexOf(to.Members, p.Node) >= 0 })) {
+		return fmt.Errorf("a drop order for a member, or before the chain is whole")
+	}
+	if to.Recovery != nil && to.Recovery.Assembly != nil {
+		if end := to.Recovery.Assembly.End.Seq; next.AcceptLoss {
+			w.committed[id] = end
+		} else if end < w.committed[id] {
+			return fmt.Errorf("history ends at %d, but %d was committed", end, w.committed[id])
+		}
+	}
+	switch {
+	case to.Epoch == from.Epoch && (!slices.Equal(from.Members, to.Members) || from.Open && !to.Open):
+		return fmt.Errorf("an epoch changed")
+	case to.Epoch == from.Epoch || to.Recovery != nil:
+		return nil
+	case to.Epoch != from.Epoch+1 || to.Open:
+		return fmt.Errorf("a step was skipped")
+	case len(to.FullMembers()) == 0 || len(to.FullMembers()) != countFull(to.Members) || len(to.Members) < w.state.settings.MinCopies:
+		return fmt.Errorf("a malformed chain")
+	}
+	for i, member := range to.Members {
+		m := w.byName[member.Node]
+		if indexOf(to.Members, member.Node) != i {
+			return fmt.Errorf("%v is in the chain twice", member.Peer)
+		}
+		if member.Role == cluster.Full && m.Peer == member.Peer && m.running && m.copyOf(id).prefix < w.committed[id] {
+			return fmt.Errorf("%v is full without all the entries", member.Peer)
+		}
+	}
+	return nil
+}
+
+// epochs counts the epochs and seals since the start-up.
+func (w *world) epochs() int {
+	count := 0
+	for _, c := range w.changes {
+		for _, r := range c.Shards {
+			if !r.Config.Open && (r.Config.Recovery == nil || r.Config.Recovery.Assembly == nil) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// places counts the chains that m is in.
+func (w *world) places(m *machine) int {
+	count := 0
+	for id := range w.committed {
+		if indexOf(w.config(cluster.ShardID(id)).Members, m.Node) >= 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *world) rack(name string) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.Rack != name })
+}
+
+func (w *world) want(ok bool, format string, args ...any) {
+	w.t.Helper()
+	if !ok {
+		w.t.Fatalf(format, args...)
+	}
+}
