@@ -1,0 +1,204 @@
+package arena
+
+import "unsafe"
+
+// A slot holds the top bits of a hash above a Ref divided by eight. Zero is an empty slot.
+const (
+	refBits = 34
+	refMask = 1<<refBits - 1
+
+	segmentSlots = ChunkSize / 8
+	segmentFull  = segmentSlots * 11 / 16
+)
+
+// Index maps hashes to Refs; the caller compares keys. It is an extendible
+// hash table: the top bits of a hash choose a segment of one chunk, which is
+// probed linearly. It grows by splitting one segment, so no insert pauses for long.
+type Index struct {
+	pool *Pool
+	// directory has 1<<depth elements, or none while the index has no memory.
+	directory []*segment
+	depth     uint8
+	segments  int
+	count     int
+}
+
+type segment struct {
+	slots *[segmentSlots]uint64
+	chunk Ref
+	count int32
+	// depth is how many top bits its hashes share.
+	depth uint8
+}
+
+// NewIndex returns an empty index, which holds no memory.
+func NewIndex(p *Pool) Index { return Index{pool: p} }
+
+// Size returns the bytes of the index's chunks.
+func (x *Index) Size() int64 { return int64(x.segments) * ChunkSize }
+
+func home(hash uint64) uint64                { return hash >> refBits % segmentSlots }
+func slotOf(hash uint64, r Ref) uint64       { return hash&^refMask | uint64(r)>>3 }
+func (x *Index) holder(hash uint64) *segment { return x.directory[hash>>(64-x.depth)] }
+
+// Probe walks the Refs that may have been inserted under one hash. It is valid until the index changes.
+type Probe struct {
+	slots *[segmentSlots]uint64
+	hash  uint64
+	at    uint64
+}
+
+var noSlots [segmentSlots]uint64
+
+// Probe starts a search.
+func (x *Index) Probe(hash uint64) Probe {
+	if x.count == 0 {
+		return Probe{slots: &noSlots}
+	}
+	return Probe{x.holder(hash).slots, hash, home(hash)}
+}
+
+// Next returns the next candidate, or zero.
+func (p *Probe) Next() Ref {
+	for {
+		slot := p.slots[p.at%segmentSlots]
+		p.at++
+		if slot == 0 || (slot^p.hash)>>refBits == 0 {
+			return Ref(slot & refMask << 3)
+		}
+	}
+}
+
+// Replace puts r in the place of the candidate that Next last returned.
+func (p *Probe) Replace(r Ref) { p.slots[(p.at-1)%segmentSlots] = slotOf(p.hash, r) }
+
+// Touch loads the hashes' slots into the processor's cache. The loads do not
+// depend on each other, so their misses overlap. The result means nothing; it
+// keeps the compiler from dropping them.
+//
+//go:noinline
+func (x *Index) Touch(hashes []uint64) (sink uint64) {
+	if x.count == 0 {
+		return 0
+	}
+	for _, hash := range hashes {
+		sink += x.holder(hash).slots[home(hash)]
+	}
+	return sink
+}
+
+// Insert adds r under hash.
+func (x *Index) Insert(hash uint64, r Ref) {
+	if x.directory == nil {
+		x.directory = []*segment{x.newSegment(0)}
+	}
+	for x.holder(hash).count >= segmentFull {
+		x.split(hash)
+	}
+	x.holder(hash).insert(slotOf(hash, r))
+	x.count++
+}
+
+func (s *segment) insert(slot uint64) {
+	at := home(slot)
+	for s.slots[at] != 0 {
+		at = (at + 1) % segmentSlots
+	}
+	s.slots[at] = slot
+	s.count++
+}
+
+func (x *Index) newSegment(depth uint8) *segment {
+	chunk := x.pool.Take()
+	s := &segment{slots: (*[segmentSlots]uint64)(unsafe.Pointer(x.pool.At(chunk))), chunk: chunk, depth: depth}
+	clear(s.slots[:])
+	x.segments++
+	return s
+}
+
+func (x *Index) split(hash uint64) {
+	old := x.holder(hash)
+	if old.depth == x.depth {
+		doubled := make([]*segment, 2*len(x.directory))
+		for i := range doubled {
+			doubled[i] = x.directory[i/2]
+		}
+		x.directory = doubled
+		x.depth++
+	}
+	halves := [2]*segment{x.newSegment(old.depth + 1), x.newSegment(old.depth + 1)}
+	for _, slot := range old.slots {
+		if slot != 0 {
+			halves[slot>>(63-old.depth)&1].insert(slot)
+		}
+	}
+	width := 1 << (x.depth - old.depth)
+	first := int(hash>>(64-x.depth)) &^ (width - 1)
+	for i := range width {
+		x.directory[first+i] = halves[2*i/width]
+	}
+	x.pool.Free(old.chunk)
+	x.segments--
+}
+
+// find returns the place of r, which must have been inserted under hash.
+func (s *segment) find(hash uint64, r Ref) uint64 {
+	at := home(hash)
+	for s.slots[at] != slotOf(hash, r) {
+		if s.slots[at] == 0 {
+			panic("arena: the index lacks a record")
+		}
+		at = (at + 1) % segmentSlots
+	}
+	return at
+}
+
+// Move replaces from, which must have been inserted under hash.
+func (x *Index) Move(hash uint64, from, to Ref) {
+	s := x.holder(hash)
+	s.slots[s.find(hash, from)] = slotOf(hash, to)
+}
+
+// Delete removes r, which must have been inserted under hash.
+func (x *Index) Delete(hash uint64, r Ref) {
+	s := x.holder(hash)
+	hole := s.find(hash, r)
+	// Later slots of the run move back, so that no search stops early at the hole.
+	for at := (hole + 1) % segmentSlots; s.slots[at] != 0; at = (at + 1) % segmentSlots {
+		if (at-home(s.slots[at]))%segmentSlots >= (at-hole)%segmentSlots {
+			s.slots[hole], hole = s.slots[at], at
+		}
+	}
+	s.slots[hole] = 0
+	s.count--
+	x.count--
+}
+
+// Shrink rebuilds an index that has become mostly empty.
+func (x *Index) Shrink() {
+	if x.count > 0 && (x.segments == 1 || x.count > x.segments*segmentSlots/8) {
+		return
+	}
+	small := NewIndex(x.pool)
+	x.eachSegment(func(s *segment) {
+		for _, slot := range s.slots {
+			if slot != 0 {
+				small.Insert(slot, Ref(slot&refMask<<3))
+			}
+		}
+	})
+	x.Free()
+	*x = small
+}
+
+// Free empties the index.
+func (x *Index) Free() {
+	x.eachSegment(func(s *segment) { x.pool.Free(s.chunk) })
+	*x = NewIndex(x.pool)
+}
+
+func (x *Index) eachSegment(visit func(*segment)) {
+	for i := 0; i < len(x.directory); i += 1 << (x.depth - x.directory[i].depth) {
+		visit(x.directory[i])
+	}
+}

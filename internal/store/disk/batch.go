@@ -1,0 +1,91 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// yieldEvery is how many bytes a batch writes before it lets other goroutines
+// run. The scheduler would leave them waiting for 10 ms.
+const yieldEvery = 32 << 10
+
+// Batch is an atomic change. It is a series of files whose ranges do not
+// overlap. In a file, points come in rising order, and so do deleted ranges,
+// which affect only what earlier batches wrote.
+type Batch struct {
+	db      *DB
+	paths   []string
+	file    *sstable.Writer
+	written int
+}
+
+// Write makes the change that build describes, durably, unless either fails.
+func (d *DB) Write(build func(*Batch) error) error {
+	b := &Batch{db: d}
+	err := build(b)
+	if err = cmp.Or(err, b.EndFile()); err != nil {
+		return err
+	}
+	return d.db.Ingest(context.Background(), b.paths)
+}
+
+// EndFile makes what follows go to another file.
+func (b *Batch) EndFile() error {
+	if b.file == nil {
+		return nil
+	}
+	file := b.file
+	b.file = nil
+	return file.Close()
+}
+
+func (b *Batch) needFile() error {
+	if b.file != nil {
+		return nil
+	}
+	o := b.db.options
+	path := o.FS.PathJoin(b.db.dir, fmt.Sprintf("batch-%d", len(b.paths)))
+	// A crash may have left this name linked to a live table. Create replaces the link, not the content.
+	f, err := o.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: SyncEvery})
+	b.paths = append(b.paths, path)
+	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), o.MakeWriterOptions(0, b.db.db.TableFormat()))
+	return nil
+}
+
+// Set writes a key.
+func (b *Batch) Set(key, value []byte) error {
+	if b.written += len(key) + len(value); b.written > yieldEvery {
+		b.written = 0
+		runtime.Gosched()
+	}
+	if err := b.needFile(); err != nil {
+		return err
+	}
+	return b.file.Set(key, value)
+}
+
+// Delete deletes a key.
+func (b *Batch) Delete(key []byte) error {
+	if err := b.needFile(); err != nil {
+		return err
+	}
+	return b.file.Delete(key)
+}
+
+// DeleteRange deletes the keys from start up to end. It keeps both slices.
+func (b *Batch) DeleteRange(start, end []byte) error {
+	if err := b.needFile(); err != nil {
+		return err
+	}
+	return b.file.DeleteRange(start, end)
+}

@@ -1,0 +1,184 @@
+// Package disk is the only user of Pebble. A database changes only by ingesting
+// sorted files, so Pebble's log and memtable stay empty, each change is atomic
+// and durable when it returns, and a checkpoint is complete.
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrCorrupt marks an error as damage to a database's content, rather than a failing disk.
+var ErrCorrupt = pebble.ErrCorruption
+
+// IsCorrupt reports whether err shows that a database's content is lost or wrong.
+func IsCorrupt(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)
+}
+
+// SyncEvery is how much a file may grow before its writing starts, so that no sync has much left to do.
+const SyncEvery = 1 << 20
+
+const (
+	openFiles = 4096
+	// retryPause slows the loop in which Pebble retries a failed compaction.
+	retryPause = 20 * time.Millisecond
+)
+
+// Shared is what the databases of one node have in common.
+type Shared struct {
+	fs     vfs.FS
+	logger *slog.Logger
+	fatal  func(error)
+	blocks *pebble.Cache
+	files  *pebble.FileCache
+}
+
+// NewShared makes the caches. fatal is told when Pebble cannot go on.
+func NewShared(fs vfs.FS, cacheSize int64, logger *slog.Logger, fatal func(error)) *Shared {
+	return &Shared{fs, logger, fatal, pebble.NewCache(cacheSize), pebble.NewFileCache(4, openFiles)}
+}
+
+// Close frees the caches, once every database is closed.
+func (s *Shared) Close() {
+	s.files.Unref()
+	s.blocks.Unref()
+}
+
+// Mode says how a database is opened.
+type Mode int
+
+// The modes. Inspect changes no file and bypasses the shared block cache.
+const (
+	Create Mode = iota
+	Existing
+	Inspect
+)
+
+// DB is one database. It is safe for concurrent use, with one Batch at a time.
+type DB struct {
+	db      *pebble.DB
+	options *pebble.Options
+	dir     string
+	// compacted is signalled at the end of each compaction.
+	compacted chan struct{}
+}
+
+// Open opens the database in dir. failed is told of errors in background work.
+func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
+	d := &DB{dir: dir, compacted: make(chan struct{}, 1)}
+	d.options = s.options(mode)
+	var once sync.Once
+	d.options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) {
+			once.Do(func() { failed(err) })
+			time.Sleep(retryPause)
+		},
+		// The operation that met the corruption returns it too.
+		DataCorruption: func(pebble.DataCorruptionInfo) {},
+		CompactionEnd: func(pebble.CompactionInfo) {
+			select {
+			case d.compacted <- struct{}{}:
+			default:
+			}
+		},
+	}
+	d.options.EnsureDefaults()
+	var err error
+	if d.db, err = pebble.Open(dir, d.options); err != nil {
+		// Pebble does not mark all that it cannot parse, so what the system did not report is damage.
+		if errno := syscall.Errno(0); !errors.As(err, &errno) {
+			err = errors.Join(err, ErrCorrupt)
+		}
+		return nil, fmt.Errorf("open the database in %s: %w", dir, err)
+	}
+	return d, nil
+}
+
+// Level 0 is merged once it is compactAt files deep, and takes no more at stallAt.
+const (
+	compactAt = 6
+	stallAt   = 20
+)
+
+func (s *Shared) options(mode Mode) *pebble.Options {
+	o := &pebble.Options{
+		FS:                    s.fs,
+		Cache:                 s.blocks,
+		FileCache:             s.files,
+		Logger:                logger{s},
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		DisableWAL:            true,
+		ErrorIfNotExists:      mode != Create,
+		ReadOnly:              mode == Inspect,
+		MemTableSize:          16 << 10,
+		BytesPerSync:          SyncEvery,
+		MaxManifestFileSize:   4 << 20,
+		L0CompactionThreshold: 2 * compactAt, // Pebble counts each layer twice
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         256 << 20,
+	}
+	if mode == Inspect {
+		o.Cache, o.CacheSize, o.DisableTableStats = nil, 256<<10, true
+	}
+	o.TargetFileSizes[0] = 16 << 20
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	o.Experimental.ReadSamplingMultiplier = -1
+	o.Levels[0] = pebble.LevelOptions{
+		BlockSize:      4 << 10,
+		IndexBlockSize: 32 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	return o
+}
+
+// Close waits for compactions under way. Nothing else may be using the database.
+func (d *DB) Close() error { return d.db.Close() }
+
+// Checkpoint makes a copy of the database in a new folder, mostly of hard links.
+func (d *DB) Checkpoint(dir string) error { return d.db.Checkpoint(dir) }
+
+// WaitForRoom returns once compactions have caught up enough for another Batch.
+// Pebble itself does not hold back ingestion.
+func (d *DB) WaitForRoom(ctx context.Context) error {
+	for d.db.Metrics().Levels[0].Sublevels >= stallAt {
+		select {
+		case <-d.compacted:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+type logger struct{ *Shared }
+
+func (l logger) Infof(format string, args ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.logger.Warn("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return, since Pebble would carry on with a broken invariant.
+func (l logger) Fatalf(format string, args ...any) {
+	l.fatal(fmt.Errorf("pebble: "+format, args...))
+	select {}
+}
+
+// HoldsData reports whether a file in a database's folder has keys in it.
+func HoldsData(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// maxGeneration bounds one flush, and so the time that it takes and the log that a restart replays.
+const maxGeneration = 96 << 20
+
+// evictStep bounds the chunks that one call evicts, to about half a millisecond of work.
+const evictStep = 32
+
+// sizes is bytes of table memory by what it takes to free them.
+type sizes struct {
+	// active takes a flush, frozen the end of a flush, and cache only an eviction.
+	active, frozen, cache atomic.Int64
+}
+
+func (z *sizes) dirty() int64 { return z.active.Load() + z.frozen.Load() }
+
+// usage is one shard's part of the budget, and what the others ask of it.
+type usage struct {
+	sizes
+	// flushWanted asks for a flush as soon as none is running.
+	flushWanted atomic.Bool
+	// nudged says that a request to evict is on its way.
+	nudged  atomic.Bool
+	starved bool
+}
+
+// memory shares the tables' budget. No shard has a fixed part: each takes what
+// it needs, and when the whole runs short, those that have the most give way.
+// Only an owner can free its shard's memory, so the others wake it.
+type memory struct {
+	limit int64
+	sizes
+	starved, count atomic.Int64
+
+	mu     sync.Mutex
+	shards []*Shard
+}
+
+func (m *memory) join(s *Shard) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shards = append(m.shards, s)
+	m.count.Store(int64(len(m.shards)))
+}
+
+func (m *memory) leave(s *Shard) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shards = slices.DeleteFunc(m.shards, func(o *Shard) bool { return o == s })
+	m.count.Store(int64(len(m.shards)))
+}
+
+// record notes a shard's sizes, and returns by how much their sum has grown.
+func (m *memory) record(s *Shard, active, frozen, cache int64) int64 {
+	set := func(total, own *atomic.Int64, n int64) int64 {
+		change := n - own.Load()
+		if change != 0 {
+			own.Store(n)
+			total.Add(change)
+		}
+		return change
+	}
+	return set(&m.active, &s.use.active, active) + set(&m.frozen, &s.use.frozen, frozen) + set(&m.cache, &s.use.cache, cache)
+}
+
+func (m *memory) setStarved(s *Shard, starved bool) {
+	if starved == s.use.starved {
+		return
+	}
+	if s.use.starved = starved; starved {
+		m.starved.Add(1)
+	} else {
+		m.starved.Add(-1)
+	}
+}
+
+// hasRoom reports whether s may take another entry. Any shard may fill three
+// fifths of the budget with changes. The rest is divided evenly, so that shards
+// whose flushes are stuck do not stop the others.
+func (m *memory) hasRoom(s *Shard) bool {
+	return m.dirty() <= m.limit/5*3 || s.use.dirty()*m.count.Load() <= m.limit/5*2
+}
+
+func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.limit }
+
+// mustEvict reports whether the budget is used up and s has at least an average cache.
+func (m *memory) mustEvict(s *Shard) bool {
+	return m.full() && s.use.cache.Load()*m.count.Load() >= m.cache.Load()
+}
+
+// press asks other shards for what the budget needs. Flushes start early, at a
+// third of it, to leave room for the changes that come during a stall.
+func (m *memory) press() {
+	flush := m.active.Load() > m.limit/3
+	if (!flush && !m.full()) || !m.mu.TryLock() {
+		return
+	}
+	defer m.mu.Unlock()
+	var largest *Shard
+	for _, s := range m.shards {
+		if m.mustEvict(s) && !s.use.nudged.Swap(true) {
+			s.wake()
+		}
+		if !s.Damaged() && (largest == nil || s.use.active.Load() > largest.use.active.Load()) {
+			largest = s
+		}
+	}
+	if flush && largest != nil && !largest.use.flushWanted.Swap(true) {
+		largest.wake()
+	}
+}
+
+// measure publishes the shard's sizes, and returns by how much their sum has grown.
+func (s *Shard) measure() int64 {
+	active, frozen, cache := s.rows.Sizes()
+	activeIDs, frozenIDs, keptIDs := s.ids.Sizes()
+	return s.env.memory.record(s, active+activeIDs, frozen+frozenIDs, cache+keptIDs)
+}
+
+// settle follows each change to the tables. It starts flushes and evicts as the budget demands.
+func (s *Shard) settle() {
+	m := &s.env.memory
+	s.ids.Expire(s.clock)
+	grown := s.measure()
+	if s.use.active.Load() > maxGeneration {
+		s.Flush()
+	}
+	// A shard must be able to evict faster than it grows.
+	steps := evictStep + max(grown, 0)>>12
+	for ; steps > 0 && (s.rows.Wasteful() || m.mustEvict(s)) && s.evict(); steps-- {
+		s.measure()
+	}
+	if steps == 0 {
+		s.wake()
+	}
+	if grown > 0 {
+		m.press()
+	}
+}
+
+// evict frees some cache, and reports whether there was any. IDs may have a quarter of it.
+func (s *Shard) evict() bool {
+	if s.rows.Wasteful() {
+		return s.rows.Evict()
+	}
+	if _, _, keptIDs := s.ids.Sizes(); 4*keptIDs > s.use.cache.Load() {
+		return s.ids.Evict()
+	}
+	return s.rows.Evict() || s.ids.Evict()
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/catena/internal/store/ids"
+	"example.com/catena/internal/store/rows"
+	"example.com/catena/internal/txn"
+	"example.com/catena/internal/wire"
+)
+
+// overlay is what the head has executed and not yet applied. It points into
+// those entries' payloads. Nothing is removed key by key: new entries go to the
+// newer of two layers, and a layer is emptied once all its entries are applied.
+// Until then an applied value in it is merely a duplicate of the table's.
+type overlay struct {
+	older, newer layer
+	// version and horizon are as of the last entry executed.
+	version wire.Version
+	horizon ids.Horizon
+	ticker  ids.Ticker
+}
+
+// layer is a small hash table with linear probing.
+type layer struct {
+	// entries counts those that are not yet applied.
+	entries int
+	changes []change
+	// A slot has the top half of a hash above one more than a place in changes.
+	slots []uint64
+	cuts  rows.Cuts
+}
+
+const (
+	slotHash = ^uint64(1<<32 - 1)
+	// A layer keeps up to keptSlots when it is emptied.
+	minSlots, keptSlots = 64, 8192
+)
+
+// DropUncommitted forgets all that Execute did and Apply has not seen.
+func (s *Shard) DropUncommitted() { s.overlay = overlay{} }
+
+// begin prepares for an entry.
+func (o *overlay) begin(applied *meta) {
+	if o.older.entries > 0 {
+		return
+	}
+	if o.newer.entries == 0 {
+		o.version, o.horizon = applied.version, applied.horizon
+		return
+	}
+	o.older, o.newer = o.newer, o.older
+}
+
+// retire notes that the oldest entry, if there is any, has been applied.
+func (o *overlay) retire() {
+	l := &o.older
+	if l.entries == 0 {
+		l = &o.newer
+	}
+	if l.entries > 0 {
+		if l.entries--; l.entries == 0 {
+			l.reset()
+		}
+	}
+}
+
+func (l *layer) reset() {
+	if len(l.slots) > keptSlots {
+		*l = layer{}
+		return
+	}
+	// A table that was mostly empty starts smaller, so that clearing it stays cheap.
+	clear(l.slots)
+	if len(l.slots) > minSlots && len(l.changes) < len(l.slots)/32 {
+		l.slots = l.slots[:len(l.slots)/2]
+	}
+	clear(l.changes)
+	l.changes, l.cuts = l.changes[:0], rows.Cuts{}
+}
+
+// slot returns the key's slot, which is zero if the layer lacks it.
+func (l *layer) slot(k *rows.Key) *uint64 {
+	mask := uint64(len(l.slots) - 1)
+	for at := k.Hash; ; at++ {
+		slot := &l.slots[at&mask]
+		if *slot == 0 || (*slot&slotHash == k.Hash&slotHash && l.changes[uint32(*slot)-1].key.Equal(k)) {
+			return slot
+		}
+	}
+}
+
+// add takes in an encoded transaction, which must not change afterwards.
+func (l *layer) add(transaction []byte) {
+	first := len(l.changes)
+	d := wire.NewDecoder(transaction)
+	l.changes, _ = decodeTransaction(&d, l.changes)
+	for i := first; i < len(l.changes); i++ {
+		if c := &l.changes[i]; c.value.Kind == deletedPrefix {
+			l.cuts.Add(c.key.Partition, c.key.Name, c.value.Version)
+		}
+	}
+	if size := max(len(l.slots), minSlots); size != len(l.slots) || 3*len(l.changes) > size {
+		for 3*len(l.changes) > size {
+			size *= 2
+		}
+		l.slots, first = slices.Grow(l.slots[:0], size)[:size], 0
+		clear(l.slots)
+	}
+	for i := first; i < len(l.changes); i++ {
+		if c := &l.changes[i]; c.value.Kind != deletedPrefix {
+			*l.slot(&c.key) = c.key.Hash&slotHash | uint64(i+1)
+		}
+	}
+}
+
+func (l *layer) get(k *rows.Key) *wire.Value {
+	if len(l.changes) == 0 {
+		return nil
+	}
+	if slot := *l.slot(k); slot != 0 {
+		return &l.changes[uint32(slot)-1].value
+	}
+	return nil
+}
+
+// get returns the newest value written to a key, or nil. Cuts are not considered.
+func (o *overlay) get(k *rows.Key) *wire.Value {
+	if v := o.newer.get(k); v != nil {
+		return v
+	}
+	return o.older.get(k)
+}
+
+// hiding returns a deleted prefix that hides a row of this version.
+func (o *overlay) hiding(partition, name []byte, version wire.Version) ([]byte, bool) {
+	if prefix, hidden := o.newer.cuts.Hiding(partition, name, version); hidden {
+		return prefix, true
+	}
+	return o.older.cuts.Hiding(partition, name, version)
+}
+
+// changed returns in order the names of the data rows written in a range.
+func (o *overlay) changed(partition, start, end []byte) (names [][]byte) {
+	for _, l := range [...]*layer{&o.older, &o.newer} {
+		for i := range l.changes {
+			c := &l.changes[i]
+			if c.key.Space == rows.Data && c.value.Kind != deletedPrefix && bytes.Equal(c.key.Partition, partition) &&
+				bytes.Compare(c.key.Name, start) >= 0 && txn.Before(c.key.Name, end) {
+				names = append(names, c.key.Name)
+			}
+		}
+	}
+	slices.SortFunc(names, bytes.Compare)
+	return slices.CompactFunc(names, bytes.Equal)
+}

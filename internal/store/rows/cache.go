@@ -1,0 +1,101 @@
+package rows
+
+import (
+	"example.com/catena/internal/store/arena"
+)
+
+// cached is an element of the cache's queue: a chunk of records, or the cuts of
+// a released generation, which stand behind every record that they hide.
+type cached struct {
+	span     arena.Span
+	cuts     *Cuts
+	cutsSize int64
+}
+
+// Release turns the oldest generation into cache. It must be on disk.
+func (t *Table) Release() {
+	g := t.generations[0]
+	t.generations[0] = nil
+	t.generations = t.generations[1:]
+	for _, span := range g.log.Spans {
+		t.queue = append(t.queue, cached{span: span})
+	}
+	t.cacheSize += g.log.Size() + g.spillSize
+	if !g.cuts.Empty() {
+		t.enqueueFilled(0)
+		t.queue = append(t.queue, cached{cuts: &Cuts{g.cuts.partitions}, cutsSize: g.cutsSize})
+		t.cacheSize += g.cutsSize
+	}
+}
+
+// enqueueFilled moves all but keep of filling's chunks to the queue.
+func (t *Table) enqueueFilled(keep int) {
+	for spans := &t.filling.Spans; len(*spans) > keep; *spans = append((*spans)[:0], (*spans)[1:]...) {
+		t.queue = append(t.queue, cached{span: (*spans)[0]})
+		t.cacheSize += arena.ChunkSize
+	}
+}
+
+// Wasteful reports whether so much of the cache is dead that Evict would lose no row.
+func (t *Table) Wasteful() bool { return t.cacheSize > 2*t.liveSize+4*arena.ChunkSize }
+
+// Evict frees the cache's oldest chunk, and reports whether there was one. Rows
+// that have been read lately move to the young end; while the cache is wasteful, all do.
+func (t *Table) Evict() bool {
+	if len(t.queue) == 0 {
+		t.enqueueFilled(0)
+	}
+	if len(t.queue) == 0 {
+		return false
+	}
+	spareAll, oldest := t.Wasteful(), t.queue[0]
+	t.queue[0] = cached{}
+	t.queue = t.queue[1:]
+	if oldest.cuts != nil {
+		t.cuts.forget(oldest.cuts)
+		t.cacheSize -= oldest.cutsSize
+		return true
+	}
+	var buffer [256]uint64
+	hashes := buffer[:0]
+	eachRecord(t.pool, oldest.span, func(_ arena.Ref, r *record) {
+		if r.marks&markReplaced == 0 {
+			space, name, key := split(r.key())
+			partition := NewPartition(name)
+			hashes = append(hashes, partition.Hash(space, key))
+		}
+	})
+	t.index.Touch(hashes)
+	eachRecord(t.pool, oldest.span, func(ref arena.Ref, r *record) {
+		if r.marks&markReplaced == 0 {
+			hash := hashes[0]
+			hashes = hashes[1:]
+			if t.spareOrUnlink(hash, ref, r, spareAll) {
+				return
+			}
+		}
+		t.cacheSize -= r.spillSize()
+		r.freeSpill(t.pool)
+	})
+	t.pool.Free(oldest.span.Start)
+	t.cacheSize -= arena.ChunkSize
+	t.enqueueFilled(1)
+	t.index.Shrink()
+	return true
+}
+
+// spareOrUnlink reports whether the record was copied. The copy takes over its spill.
+func (t *Table) spareOrUnlink(hash uint64, ref arena.Ref, r *record, spareAll bool) bool {
+	var k Key
+	k.Space, k.Partition, k.Name = split(r.key())
+	if (!spareAll && r.marks&markUsed == 0) || t.hides(&k, r.version) {
+		t.index.Delete(hash, ref)
+		t.liveSize -= r.footprint()
+		return false
+	}
+	r.marks = 0
+	to := t.filling.Append(t.pool, int(r.size))
+	copy(t.pool.Bytes(to, int(r.size)), r.bytes())
+	t.index.Move(hash, ref, to)
+	return true
+}

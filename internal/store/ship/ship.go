@@ -1,0 +1,144 @@
+// Package ship copies a flat folder through a stream. The stream is a line that
+// names its format; each file as a name behind its length in one byte, a size in
+// eight bytes and the content; a zero byte; and a hash of all that.
+package ship
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	magic = "catena snapshot 1\n"
+	// step is how much is copied at a time, and how much a file may grow before
+	// its writing starts, so that its sync has little left to do.
+	step = 1 << 20
+)
+
+var plainName = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]*$`)
+
+// Send writes the files of dir to w. The stream is complete only if stillValid, called last, returns nil.
+func Send(ctx context.Context, fs vfs.FS, dir string, w io.Writer, stillValid func() error) error {
+	names, err := fs.List(dir)
+	if err != nil {
+		return err
+	}
+	hash := xxh3.New()
+	out, buffer := io.MultiWriter(w, hash), make([]byte, step)
+	if _, err := io.WriteString(out, magic); err != nil {
+		return err
+	}
+	for _, name := range names {
+		f, err := fs.Open(fs.PathJoin(dir, name), vfs.SequentialReadsOption)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(sendFile(ctx, out, name, f, buffer), f.Close()); err != nil {
+			return err
+		}
+	}
+	if err := stillValid(); err != nil {
+		return err
+	}
+	if _, err := out.Write([]byte{0}); err != nil {
+		return err
+	}
+	_, err = w.Write(hash.Sum(nil))
+	return err
+}
+
+func sendFile(ctx context.Context, w io.Writer, name string, f vfs.File, buffer []byte) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	header := append([]byte{byte(len(name))}, name...)
+	if _, err := w.Write(binary.BigEndian.AppendUint64(header, uint64(info.Size()))); err != nil {
+		return err
+	}
+	return copyExactly(ctx, w, f, uint64(info.Size()), buffer)
+}
+
+func copyExactly(ctx context.Context, w io.Writer, r io.Reader, size uint64, buffer []byte) error {
+	for size > 0 {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		part := buffer[:min(size, uint64(len(buffer)))]
+		if err := fill(r, part); err != nil {
+			return err
+		}
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+		size -= uint64(len(part))
+	}
+	return nil
+}
+
+func fill(r io.Reader, b []byte) error {
+	_, err := io.ReadFull(r, b)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// Receive creates and syncs the files of a stream in dir, which it does not sync. After an error they are of no use.
+func Receive(ctx context.Context, fs vfs.FS, dir string, r io.Reader) error {
+	hash := xxh3.New()
+	in, buffer := io.TeeReader(r, hash), make([]byte, step)
+	if err := fill(in, buffer[:len(magic)]); err != nil {
+		return err
+	}
+	if start := buffer[:len(magic)]; string(start) != magic {
+		return fmt.Errorf("the stream starts with %q, and this version knows only %q", start, magic)
+	}
+	for {
+		if err := fill(in, buffer[:1]); err != nil {
+			return err
+		}
+		n := int(buffer[0])
+		if n == 0 {
+			break
+		}
+		if err := fill(in, buffer[:n+8]); err != nil {
+			return err
+		}
+		name, size := string(buffer[:n]), binary.BigEndian.Uint64(buffer[n:])
+		if !plainName.MatchString(name) {
+			return fmt.Errorf("the stream has a file named %q", name)
+		}
+		if err := receiveFile(ctx, fs, fs.PathJoin(dir, name), in, size, buffer); err != nil {
+			return err
+		}
+	}
+	sum := buffer[:hash.Size()]
+	if err := fill(r, sum); err != nil {
+		return err
+	}
+	if !bytes.Equal(sum, hash.Sum(nil)) {
+		return errors.New("the stream's checksum is wrong")
+	}
+	return nil
+}
+
+func receiveFile(ctx context.Context, fs vfs.FS, path string, r io.Reader, size uint64, buffer []byte) error {
+	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: step})
+	if err = copyExactly(ctx, f, r, size, buffer); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
