@@ -121,11 +121,7 @@ func (k *call) giveUp(cause error, detail string) {
 func (k *call) finish() {
 	switch {
 	case k.onResult != nil:
-		result, err := k.result(k.counters)
-		if result.Counters != nil {
-			k.counters = result.Counters
-		}
-		k.onResult(result, err)
+		k.onResult(k.result())
 	case k.onSnapshot != nil:
 		s := Snapshot{Values: k.values}
 		err := k.snapshot(&s)
@@ -138,10 +134,11 @@ func (k *call) finish() {
 	k.release()
 }
 
-// result decodes a finished write, into the space of counters.
-func (k *call) result(counters []int64) (Result, error) {
-	d, o := wire.NewDecoder(k.reply), wire.Outcome{Counters: counters}
+// result decodes a finished write, into the call's own space.
+func (k *call) result() (Result, error) {
+	d, o := wire.NewDecoder(k.reply), wire.Outcome{Counters: k.counters}
 	o.Decode(&d)
+	k.counters = o.Counters
 	if err := k.judge(&o, &d); err != nil {
 		return Result{}, err
 	}

@@ -58,7 +58,9 @@ func (c *Client) write(ctx context.Context, t *Txn, kind wire.Kind) (Result, err
 	}
 	<-k.finished
 	defer k.release()
-	return k.result(nil)
+	result, err := k.result()
+	result.Counters = append([]int64(nil), result.Counters...)
+	return result, err
 }
 
 func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind) error {

@@ -27,6 +27,8 @@ const (
 
 	minBackOff = 2 * time.Millisecond
 	maxBackOff = 64 * time.Millisecond
+	// Any back-off in a failover adds to the longest wait that a player sees.
+	maxFailoverBackOff = 16 * time.Millisecond
 
 	maxBudget      = 64 << 20
 	unroutedBudget = 16 << 20
@@ -55,15 +57,16 @@ func (f *flow) turnedAway(now instant, overloaded bool) {
 	if now < f.resumeAt {
 		return
 	}
+	longest := maxFailoverBackOff
 	if overloaded {
-		f.window = max(f.window/2, minWindow)
+		f.window, longest = max(f.window/2, minWindow), maxBackOff
 	}
-	f.backOff = min(max(2*f.backOff, minBackOff), maxBackOff)
+	f.backOff = min(max(2*f.backOff, minBackOff), longest)
 	f.resumeAt = now + f.backOff
 }
 
-// restart forgets what the lane's last node said.
-func (f *flow) restart() { f.window, f.resumeAt, f.backOff = maxWindow, 0, 0 }
+// resume ends a back-off.
+func (f *flow) resume() { f.resumeAt, f.backOff = 0, 0 }
 
 // measure updates the budget. It falls slowly, so that a stall does not take it away.
 func (f *flow) measure(now instant) {

@@ -204,10 +204,10 @@ func (l *lane) retarget(to *link, now instant) {
 	if l.link != to {
 		l.recall()
 		l.link, l.misrouted = to, false
-		l.flow.restart()
+		l.flow.window = maxWindow
 	}
 	// A new map may also mean that the same node is ready now.
-	l.flow.resumeAt = 0
+	l.flow.resume()
 	l.schedule(now)
 }
 
@@ -241,6 +241,7 @@ type laneReport struct {
 	// quiet is how long calls have waited with no final answer to any of them.
 	quiet     time.Duration
 	misrouted bool
+	inFlight  bool
 	overdue   []*call
 }
 
@@ -254,7 +255,7 @@ func (l *lane) tick(now instant, mayDrop bool) laneReport {
 		return laneReport{dropped: mayDrop}
 	}
 	report := laneReport{link: l.link, quiet: now - l.quietSince, misrouted: l.misrouted || l.link == nil}
-	if now >= l.sweepAt {
+	if report.inFlight = l.sent.len > 0; now >= l.sweepAt {
 		l.sweep(now)
 		// Long queues are swept less often, which bounds the share of time that sweeps take.
 		l.sweepAt = now + time.Duration(l.sent.len+l.waiting.len)*2*time.Microsecond

@@ -48,7 +48,9 @@ type link struct {
 
 	// heardAt is when bytes last arrived, and unheard how many were written since.
 	heardAt, unheard atomic.Int64
-	lastError        atomic.Pointer[error]
+	// owedSince, which only the watcher uses, is when it first saw the present silence.
+	owedSince instant
+	lastError atomic.Pointer[error]
 }
 
 const (
@@ -224,10 +226,17 @@ func (n *link) heard() {
 	n.unheard.Store(0)
 }
 
-// dropIfSilent closes a connection that seems dead to a lane that has waited for quiet.
-func (n *link) dropIfSilent(quiet time.Duration, now instant) {
-	silence := min(quiet, now-instant(n.heardAt.Load()))
-	if silence < silenceLimit+time.Duration(n.unheard.Load())*silencePerByte {
+// dropIfSilent closes a connection that has owed answers for too long. The
+// watcher calls it for each lane that has calls, and says if any were sent.
+func (n *link) dropIfSilent(inFlight bool, now instant) {
+	unheard := n.unheard.Load()
+	if !inFlight && unheard == 0 {
+		return
+	}
+	if n.owedSince <= instant(n.heardAt.Load()) {
+		n.owedSince = now
+	}
+	if now-n.owedSince < silenceLimit+time.Duration(unheard)*silencePerByte {
 		return
 	}
 	n.mu.Lock()

@@ -125,7 +125,7 @@ func FuzzReply(f *testing.F) {
 		if err == nil && (len(s.Values) != 1 || len(s.Pages) != 1) || err != nil && err.Error() == "" {
 			t.Fatalf("got %+v, %v", s, err)
 		}
-		_, err = (&call{kind: wire.KindCommit, request: request, reply: reply, inDoubt: true}).result(nil)
+		_, err = (&call{kind: wire.KindCommit, request: request, reply: reply, inDoubt: true}).result()
 		if errors.Is(err, ErrConflict) {
 			t.Fatalf("a call in doubt reported %v", err)
 		}

@@ -101,7 +101,6 @@ func TestDoubtOutlastsTheAttempts(t *testing.T) {
 		a := f.nodes[0].next()
 		l := c.routes.Load().lanes[smallWrites]
 		l.mu.Lock()
-		l.flow.window = 0
 		l.flow.resumeAt = maxWait
 		l.mu.Unlock()
 		a.answer(first)
@@ -221,6 +220,27 @@ func TestAStalledShardIsBoundedAndBlocksNoOther(t *testing.T) {
 	c.Close()
 	if ended := y.outcomes[Unknown].Load() + y.outcomes[Retryable].Load(); ended != int64(accepted) {
 		t.Fatalf("%d of %d calls had ended when Close returned", ended, accepted)
+	}
+}
+
+func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
+	async := func(Result, error) {}
+	for name, c := range map[string]struct {
+		call call
+		held int
+		want bool
+	}{
+		"late":       {call{onResult: async}, 3 * maxWindow, true},
+		"fresh":      {call{onResult: async, halfTime: time.Minute}, 3 * maxWindow, false},
+		"no backlog": {call{onResult: async}, maxWindow, false},
+		"blocking":   {call{}, 3 * maxWindow, false},
+		"in doubt":   {call{onResult: async, inDoubt: true}, 3 * maxWindow, false},
+	} {
+		l := lane{flow: newFlow(maxWindow)}
+		l.flow.held, c.call.ctx, c.call.deadline = c.held, t.Context(), time.Hour
+		if l.hopeless(&c.call, time.Second) != c.want {
+			t.Errorf("%s: want %v", name, c.want)
+		}
 	}
 }
 

@@ -69,7 +69,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 			trouble.add(report.link, report.quiet)
 		}
 		if report.link != nil {
-			report.link.dropIfSilent(report.quiet, now)
+			report.link.dropIfSilent(report.inFlight, now)
 		}
 		if len(report.overdue) > 0 {
 			detail := l.explain(report.link)

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"example.com/catena"
+	"example.com/catena/api"
+)
+
+// The client is closed, so a request that passes every check ends as retryable.
+// What needs a cluster is tested in internal/contract.
+func TestRequestsAreCheckedBeforeTheyAreSent(t *testing.T) {
+	c, err := catena.NewClient("127.0.0.1:1", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Close()
+	mux := http.NewServeMux()
+	Routes(mux, c)
+	const json = "application/json"
+	commit := func(op string) string { return `{"partition":"p","id":"i","ops":[` + op + `]}` }
+	for _, c := range []struct {
+		path, kind, body string
+		status           int
+		want             string
+	}{
+		{"/v1/commit", json, commit(""), 200, `"RETRYABLE"`},
+		{api.CatenaCommitProcedure, json + "; charset=UTF-8", "\uFEFF\r\n" + commit("") + "\r\n\r\n", 200, `"RETRYABLE"`},
+		{"/v1/resolve", json, `{"partition":"p","id":"i"}`, 200, `"UNKNOWN"`},
+		{"/v1/commit", "", commit(""), 415, "application/json"},
+		{"/v1/commit", "text/plain", commit(""), 415, "application/json"},
+		{"/v1/commit", "multipart/form-data", commit(""), 415, "application/json"},
+		{"/v1/commit", "application/x-www-form-urlencoded", commit(""), 415, "application/json"},
+		{"/v1/commit", json, "", 400, "empty"},
+		{"/v1/commit", json, "{", 400, "invalid_argument"},
+		{"/v1/commit", json, commit(`{"key":"k","add":1,"flor":0}`), 400, `unknown field \"flor\"`},
+		{"/v1/commit", json + "; charset=utf-8", commit(`{"key":"k","add":1,"flor":0}`), 400, "flor"},
+		{"/v1/commit", json, commit(`{"key":"k","add":1,"put":"v"}`), 400, "put"},
+		{"/v1/commit", json, commit(`{"key":"k","add":1.5}`), 400, "add"},
+		{"/v1/commit", json, commit(`{"key":"k","put":"` + strings.Repeat("v", maxBody) + `"}`), 429, "larger than"},
+		{"/v1/commit", json, `{"partition":"p"}`, 200, "needs an id or an expiring_id"},
+		{"/v1/resolve", json, `{"partition":"p"}`, 200, "needs an id or an expiring_id"},
+		{"/v1/commit", json, `{"partition":"p","id":""}`, 200, "ID is empty"},
+		{"/v1/commit", json, `{"partition":"p","expiring_id":""}`, 200, "ID is empty"},
+		{"/v1/commit", json, `{"partition":"p","expiring_id":"order-1"}`, 200, "not a UUID"},
+		{"/v1/commit", json, `{"partition":"p","id":"a","expiring_id":"b"}`, 400, "expiring_id"},
+		{"/v1/commit", json, `{"id":"i"}`, 200, "partition is empty"},
+		{"/v1/commit", json, commit(`{"key":"k"}`), 200, "operation 0: there is no action"},
+		{"/v1/commit", json, commit(`{"put":"v"}`), 200, "key is empty"},
+		{"/v1/commit", json, commit(`{"key":"k","delete":false}`), 200, "must be true"},
+		{"/v1/commit", json, commit(`{"key":"k","set_counter":1,"floor":0}`), 200, "only an add"},
+		{"/v1/commit", json, commit(`{"key":"k","delete_prefix":""}`), 200, "takes no key"},
+		{"/v1/commit", json, commit(`{"range_is":{}}`), 200, "digest has 0 bytes"},
+		{"/v1/read", json, `{"partition":"p","guards":[{"key":"k","add":1}]}`, 200, "guard 0: a guard must be a condition"},
+	} {
+		req := httptest.NewRequestWithContext(t.Context(), http.MethodPost, c.path, strings.NewReader(c.body))
+		req.Header.Set("Content-Type", c.kind)
+		w := httptest.NewRecorder()
+		if mux.ServeHTTP(w, req); w.Code != c.status || !strings.Contains(w.Body.String(), c.want) {
+			t.Errorf("%s %.100s: got %d %s, want %d with %s", c.kind, c.body, w.Code, w.Body, c.status, c.want)
+		}
+	}
+}
+
+func TestAFieldFromANewerSchemaIsRefused(t *testing.T) {
+	op := &api.Operation{Action: &api.Operation_DeletePrefix{}}
+	op.ProtoReflect().SetUnknown([]byte{0xf8, 0x07, 1})
+	if _, err := Txn(&api.CommitRequest{Ops: []*api.Operation{op}}); !errors.Is(err, catena.ErrInvalid) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestTheSchemaHasTheClientsNumbers(t *testing.T) {
+	same := func(client, schema string) {
+		client = strings.ToUpper(strings.ReplaceAll(client, " ", "_"))
+		if !strings.HasSuffix(schema, client) && (!strings.HasPrefix(client, "CODE") || schema != "") {
+			t.Errorf("the client's %q is the schema's %q", client, schema)
+		}
+	}
+	for n := int32(1); n < 256; n++ {
+		same(catena.Outcome(n).String(), api.Outcome_name[n])
+		same(catena.Reason(n).String(), api.Reason_name[n])
+	}
+}
+
+func FuzzDocument(f *testing.F) {
+	f.Add(`{"partition":"p","id":"i","ops":[{"key":"k","add":1,"floor":0}],"guards":[{"range_is":{"digest":"AAAA"}}]}`)
+	f.Add(`{"partition":"p","get":["k"],"scan":[{"prefix":"a","end_bytes":"/w=="}]}`)
+	f.Fuzz(func(t *testing.T, document string) {
+		var commit api.CommitRequest
+		var read api.ReadRequest
+		var err error
+		if Unmarshal([]byte(document), &commit) == nil {
+			_, err = Txn(&commit)
+		} else if Unmarshal([]byte(document), &read) == nil {
+			_, err = query(&read)
+		}
+		if err != nil && !errors.Is(err, catena.ErrInvalid) {
+			t.Fatal(err)
+		}
+		if _, err := Marshal(CommitResponse(catena.Result{}, err)); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
