@@ -32,7 +32,13 @@ func (r *Replica) advanceMark() bool {
 		return false
 	}
 	durable := min(r.up.mark.durable, r.log.durable.runEnd(r.commit))
-	if r.Serving() && r.behind() {
+	switch {
+	case r.role != cluster.Full:
+	case r.damaged && !r.isOpen():
+		// The service has not heard of the damage, and may be counting on this
+		// copy alone. While the epoch is not open, it can still go back on that.
+		durable = 0
+	case !r.damaged && r.behind():
 		// This slows the head to the database's pace, but never delays an opening.
 		durable = min(durable, r.opening)
 	}

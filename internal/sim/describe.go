@@ -30,6 +30,13 @@ func describeMessage(m *chain.Message) string {
 	}
 }
 
+func describeReport(report cluster.Report) string {
+	holdings := report.Holdings
+	// A nested pointer would print as an address, which differs from run to run.
+	report.Holdings = nil
+	return fmt.Sprintf("%+v %+v", report, holdings)
+}
+
 func describeConfig(c *cluster.Config) string {
 	text := fmt.Sprintf("shard %d epoch %d open %v", c.Shard, c.Epoch, c.Open)
 	for _, m := range c.Members {

@@ -56,7 +56,7 @@ func (w *world) injectFaults() {
 			w.after(w.upTo(2*gap), loop)
 		}
 	}
-	w.after(w.upTo(2*w.faultGap), loop)
+	w.after(pick(w.random, 0, 2*tick, 2*tick)+w.upTo(2*w.faultGap), loop)
 	w.runFor(w.faultTime)
 }
 
@@ -210,9 +210,12 @@ func (w *world) destroy(n *node, length time.Duration) {
 		return
 	}
 	n.destroyed = true
-	w.after(length, func() {
-		w.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(n.name) })
-	})
+	// A late heartbeat of the dead run undoes the declaration, so it is made twice.
+	for _, delay := range [...]time.Duration{length, max(n.mute.remaining(w.now), w.faultTime) + 2*w.faultLength} {
+		w.after(delay, func() {
+			w.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(n.name) })
+		})
+	}
 	w.after(w.upTo(2*length), func() { w.start(w.addNode()) })
 }
 

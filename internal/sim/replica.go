@@ -223,7 +223,7 @@ func (r *replica) Erase() {
 // Report implements chain.Host.
 func (r *replica) Report(report cluster.Report) {
 	if r.trace != nil {
-		r.logf("reports %+v %+v", report, report.Holdings)
+		r.logf("reports %s", describeReport(report))
 	}
 	r.checkReport(report)
 	r.report = &report

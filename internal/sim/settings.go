@@ -61,8 +61,8 @@ func drawSettings(r *rand.Rand, o Options) settings {
 		copy: pick(r, 5*ms, 50*ms, 400*ms), raft: pick(r, ms, 10*ms), notice: pick(r, 50*ms, 200*ms),
 		room: pick[cluster.Seq](r, 2, 20, 1000), batching: pick(r, 0, 0.2, 0.8), forgetting: pick(r, 0, 0.2, 1),
 		loss: pick(r, 0, 0, 0.01, 0.1), lateness: pick(r, 0, 0, 0.01, 0.1), doubling: pick(r, 0, 0, 0.02, 0.2),
-		hiccups: pick(r, 0, 0.01, 0.1), callGap: pick(r, 15*ms, 40*ms, 100*ms), window: pick(r, 1, 4, 16),
-		faultTime: pick(r, 2000*ms, 3000*ms, 5000*ms), faultGap: pick(r, 100*ms, 300*ms, 800*ms),
+		hiccups: pick(r, 0, 0.01, 0.1), callGap: pick(r, 5*ms, 15*ms, 60*ms), window: pick(r, 1, 4, 16),
+		faultTime: pick(r, 3000*ms, 5000*ms, 8000*ms), faultGap: pick(r, 100*ms, 300*ms, 800*ms),
 		faultLength: pick(r, 100*ms, 500*ms, 1500*ms), ambush: pick(r, 0, 0.1, 0.4),
 	}
 	replicas = min(replicas, s.nodeCount)
@@ -72,7 +72,7 @@ func drawSettings(r *rand.Rand, o Options) settings {
 	s.planner = plan.Options{
 		Silence: pick(r, 120*ms, 250*ms), Stall: pick(r, 100*ms, 250*ms), Patience: pick(r, 200*ms, 500*ms),
 		StandInGrace: pick(r, 100*ms, 700*ms, 3000*ms), RecoveryGrace: pick(r, 300*ms, forever),
-		Backoff: pick(r, 20*ms, 200*ms), MaxBackoff: 800 * ms, FirstNodes: pick(r, 0, s.nodeCount, s.nodeCount),
+		Backoff: pick(r, 20*ms, 200*ms), MaxBackoff: 800 * ms, FirstNodes: pick(r, 0, s.nodeCount, s.nodeCount, s.nodeCount),
 		Rebuilds: pick(r, 1, 2),
 	}
 	for len(s.faultKinds) == 0 {
