@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -27,7 +29,7 @@ func Start(c Command) (*Process, error) {
 	defer log.Close()
 	p := &Process{Command: c, cmd: exec.Command(c.Args[0], c.Args[1:]...), done: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
-	p.cmd.Env = append(os.Environ(), c.Env...)
+	p.cmd.Env = append(slices.DeleteFunc(os.Environ(), isForAnotherCluster), c.Env...)
 	p.cmd.SysProcAttr = childAttributes()
 	started := make(chan error)
 	go func() {
@@ -44,6 +46,12 @@ func Start(c Command) (*Process, error) {
 		return nil, fmt.Errorf("start %s: %w", c.Name, err)
 	}
 	return p, nil
+}
+
+// isForAnotherCluster picks out the variables that would make a child
+// unreachable. All other flags may reach the children through the environment.
+func isForAnotherCluster(variable string) bool {
+	return strings.HasPrefix(variable, "CATENA_TLS_") || strings.HasPrefix(variable, "CATENA_ADVERTISE=")
 }
 
 // PID returns the process's ID.

@@ -26,9 +26,8 @@ type Options struct {
 }
 
 const (
-	// How long the members, and then the nodes, may take to stop.
-	memberGrace = 2 * time.Second
-	nodeGrace   = 5 * time.Second
+	// stopGrace is how long the children may take to stop before they are killed.
+	stopGrace = 6 * time.Second
 	// wholeGrace is how long "ready" waits for replicas that are catching up.
 	wholeGrace = 3 * time.Second
 	// reportEvery is how often a slow start says what it waits for.
@@ -117,12 +116,7 @@ func (l *launcher) start(commands []Command) (started []*Process, _ error) {
 	return started, nil
 }
 
-// stop ends the membership service first. It would otherwise take the nodes'
-// leaving for failures, and start repairs that cannot finish.
-func (l *launcher) stop() {
-	Stop(memberGrace, l.members...)
-	Stop(nodeGrace, l.nodes...)
-}
+func (l *launcher) stop() { Stop(stopGrace, slices.Concat(l.members, l.nodes)...) }
 
 func (l *launcher) supervise(ctx context.Context, isNew bool) error {
 	ctx, cancel := context.WithCancel(ctx)

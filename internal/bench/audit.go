@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/catena"
+)
+
+// Audit settles the trades whose outcome is unknown, sends some applied ones
+// again, and then reads every key. It returns nil only if no call got a wrong
+// answer, gold and items are conserved, and each balance equals the ledger's.
+func (b *Bench) Audit(ctx context.Context) error {
+	began := time.Now()
+	b.say("auditing")
+	if err := b.settleDoubts(ctx); err != nil {
+		return errors.Join(b.flaw, err)
+	}
+	err := errors.Join(b.flaw,
+		b.inParallel(ctx, "", len(b.samples), b.resend),
+		b.inParallel(ctx, "auditing", b.config.Realms, func(ctx context.Context, realm int) error {
+			return persist(ctx, func() error { return b.auditRealm(ctx, realm) })
+		}))
+	if err == nil {
+		b.say("audited in %.1f s", time.Since(began).Seconds())
+	}
+	return err
+}
+
+func (b *Bench) resend(ctx context.Context, sample int) error {
+	c, applied := caller{Bench: b, number: sample}, b.samples[sample]
+	var result catena.Result
+	err := persist(ctx, func() (err error) {
+		result, err = c.commit(ctx, &applied.trade)
+		return err
+	})
+	if isIndefinite(err) {
+		return fmt.Errorf("send the trade %v again: %w", applied.id, err)
+	}
+	return applied.checkReplay(result, err)
+}
+
+func (b *Bench) auditRealm(ctx context.Context, realm int) error {
+	count := stocktaking{world: b.world, ledger: b.ledger, realm: realm}
+	for item, err := range b.client(realm).Scan(ctx, b.Partition(realm), catena.Prefix(playerPrefix)) {
+		if err != nil {
+			return fmt.Errorf("read %s: %w", b.Partition(realm), err)
+		}
+		count.add(&item)
+	}
+	if err := count.verdict(); err != nil {
+		return fmt.Errorf("in %s, %w", b.Partition(realm), err)
+	}
+	return nil
+}
+
+// stocktaking compares the keys of one realm, in order, with the ledger.
+type stocktaking struct {
+	world  *world
+	ledger *ledger
+	realm  int
+
+	keys    int
+	lastKey string
+	totals  [counters]int64
+	// wrong counts the keys that are not as they should be, and firstWrong describes one.
+	wrong      int
+	firstWrong error
+}
+
+func (s *stocktaking) add(item *catena.Item) {
+	if err := s.check(item); err != nil {
+		if s.wrong++; s.wrong == 1 {
+			s.firstWrong = err
+		}
+	}
+	s.keys, s.lastKey = s.keys+1, item.Key
+}
+
+func (s *stocktaking) check(item *catena.Item) error {
+	player, field, ok := s.world.parse(item.Key)
+	switch {
+	case !ok:
+		return fmt.Errorf("the key %q was never written", item.Key)
+	case item.Key <= s.lastKey:
+		return fmt.Errorf("the scan gave %s after %s", item.Key, s.lastKey)
+	case field == receiptField && len(item.Bytes) != receiptSize:
+		return fmt.Errorf("%s is not a receipt", item.Key)
+	case field == receiptField:
+		return nil
+	case item.Kind != catena.Counter:
+		return fmt.Errorf("%s is not a counter", item.Key)
+	}
+	s.totals[field] += item.Counter
+	if want := s.ledger.balance(s.realm, player, field); item.Counter != want {
+		return fmt.Errorf("%s is %d, but the acknowledged trades leave %d", item.Key, item.Counter, want)
+	}
+	if item.Counter < 0 {
+		return fmt.Errorf("%s is %d, below its floor", item.Key, item.Counter)
+	}
+	return nil
+}
+
+func (s *stocktaking) verdict() error {
+	players := len(s.world.keys)
+	var faults []error
+	if s.keys != players*fields {
+		faults = append(faults, fmt.Errorf("there are %d keys instead of %d", s.keys, players*fields))
+	}
+	for field, total := range s.totals {
+		if want := startValue(field) * int64(players); total != want {
+			faults = append(faults, fmt.Errorf("%s is not conserved: there is %d instead of %d", fieldNames[field], total, want))
+		}
+	}
+	if s.wrong > 0 {
+		faults = append(faults, fmt.Errorf("%d of the keys are wrong; the first: %w", s.wrong, s.firstWrong))
+	}
+	return errors.Join(faults...)
+}

@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"example.com/catena"
+)
+
+// The sizes of saved games are spread evenly on a logarithmic scale.
+const (
+	smallestSave = 1 << 10
+	largestSave  = 1 << 20
+)
+
+// slot holds one call at a time. It belongs to its worker, except from the
+// moment that the call is sent until it is handed back.
+type slot struct {
+	worker *worker
+	kind   kind
+	// trade is the call itself. Of the other kinds it holds only the realm, and the player as buyer.
+	trade trade
+	// previous is the last trade that was applied from this slot.
+	previous appliedTrade
+
+	// The times are since the phase started.
+	intended, ended time.Duration
+	result          catena.Result
+	err             error
+
+	// The callbacks are bound once, so that a call allocates nothing.
+	onResult   func(catena.Result, error)
+	onSnapshot func(catena.Snapshot, error)
+}
+
+func newSlot(w *worker) *slot {
+	s := &slot{worker: w}
+	s.onResult, s.onSnapshot = s.committed, s.read
+	return s
+}
+
+// draw chooses the slot's next call.
+func (s *slot) draw(intended time.Duration) {
+	w := s.worker
+	s.intended, s.kind = intended, kind(w.phase.kinds.draw(w.random.Uint64()))
+	realm := w.picker.realm(w.random, intended)
+	switch {
+	case s.kind == kindRetry && s.previous.version != 0:
+		s.trade = s.previous.trade
+	case s.kind == kindRetry, s.kind == kindTrade:
+		s.kind, s.trade = kindTrade, w.picker.trade(w.random, realm)
+	default:
+		s.trade = trade{realm: realm, buyer: w.picker.player(w.random)}
+	}
+}
+
+// send starts the call. If it returns an error, nothing was sent. Otherwise the
+// slot is handed back when the call ends, which a blocking one has already.
+func (s *slot) send() error {
+	w, t := s.worker, &s.trade
+	switch s.kind {
+	case kindRead:
+		w.query.Reset(w.Partition(t.realm))
+		for i := range w.config.Gets {
+			w.query.Get(w.world.keys[(t.buyer+i)%w.config.Players][goldField])
+		}
+		return s.sendQuery(&w.query)
+	case kindScan:
+		return s.sendQuery(w.query.Reset(w.Partition(t.realm)).Scan(w.world.inventory(t.buyer), 0))
+	case kindSave:
+		size := int(smallestSave * math.Pow(largestSave/smallestSave, w.random.Float64()))
+		start := w.random.IntN(len(w.blob) - size + 1)
+		return s.sendTxn(w.txn.Reset(w.Partition(t.realm)).Put(saveKey(t.buyer), w.blob[start:start+size]))
+	case kindDelete:
+		return s.sendTxn(w.txn.Reset(w.Partition(t.realm)).Delete(saveKey(t.buyer)))
+	}
+	if w.config.Via != ViaAsync {
+		s.committed(w.commit(w.phase.calls, t))
+		return nil
+	}
+	err := s.sendTxn(w.build(t))
+	t.id = w.txn.ID()
+	return err
+}
+
+func saveKey(player int) string { return "save/" + strconv.Itoa(player) }
+
+func (s *slot) sendTxn(t *catena.Txn) error {
+	w := s.worker
+	if w.config.Via == ViaAsync {
+		return w.client.CommitAsync(w.phase.calls, t, s.onResult)
+	}
+	s.committed(w.client.Commit(w.phase.calls, t))
+	return nil
+}
+
+func (s *slot) sendQuery(q *catena.Query) error {
+	w := s.worker
+	if w.config.Via == ViaAsync {
+		return w.client.ReadAsync(w.phase.calls, q, s.onSnapshot)
+	}
+	s.read(w.client.Read(w.phase.calls, q))
+	return nil
+}
+
+func (s *slot) committed(result catena.Result, err error) {
+	s.result.Version, s.result.Replay, s.err = result.Version, result.Replay, err
+	s.worker.handBack(s)
+}
+
+func (s *slot) read(snapshot catena.Snapshot, err error) {
+	if s.err = err; err == nil {
+		if wrong := s.checkSnapshot(&snapshot); wrong != nil {
+			s.worker.noteFlaw(fmt.Errorf("in %s, %w", s.worker.Partition(s.trade.realm), wrong))
+		}
+	}
+	s.worker.handBack(s)
+}
+
+// checkSnapshot knows the exact balances only in a phase without trades.
+func (s *slot) checkSnapshot(snapshot *catena.Snapshot) error {
+	w := s.worker
+	if s.kind == kindScan {
+		if found := len(snapshot.Pages[0].Items); found != fields {
+			return fmt.Errorf("a scan of player %d found %d keys instead of %d", s.trade.buyer, found, fields)
+		}
+		return nil
+	}
+	for i := range snapshot.Values {
+		v, player := &snapshot.Values[i], (s.trade.buyer+i)%w.config.Players
+		if v.Kind != catena.Counter || v.Counter < 0 {
+			return fmt.Errorf("a get of %s found no balance: %+v", w.world.keys[player][goldField], *v)
+		}
+		if w.phase.trading {
+			continue
+		}
+		if want := w.ledger.balance(s.trade.realm, player, goldField); v.Counter != want {
+			return fmt.Errorf("a get of %s found %d, but the acknowledged trades leave %d", w.world.keys[player][goldField], v.Counter, want)
+		}
+	}
+	return nil
+}
+
+// settle draws the consequences of a call that has ended, and returns its outcome.
+func (s *slot) settle() catena.Outcome {
+	w, outcome := s.worker, catena.OutcomeOf(s.err)
+	switch {
+	case s.kind == kindRetry:
+		if err := s.previous.checkReplay(s.result, s.err); err != nil {
+			w.noteFlaw(err)
+		}
+	case s.kind != kindTrade:
+	case outcome == catena.Applied:
+		w.ledger.enter(&s.trade)
+		s.previous = appliedTrade{s.trade, s.result.Version}
+	case outcome == catena.Unknown, outcome == catena.TooOld:
+		w.doubts.add(s.trade)
+	case outcome == catena.Refused && !isShortage(s.err):
+		w.noteFlaw(fmt.Errorf("the trade %v had no cause to be refused: %w", s.trade.id, s.err))
+	}
+	return outcome
+}
+
+func isShortage(err error) bool {
+	if e, ok := errors.AsType[*catena.Error](err); ok {
+		return e.Reason == catena.ReasonBelowFloor
+	}
+	return errors.Is(err, errCannotTrade)
+}

@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"example.com/catena"
+)
+
+// ledger sums the trades that are known to be applied. Sums do not depend on
+// the order of the answers, so any goroutine may enter a trade at any time.
+type ledger struct {
+	players int
+	changes []holdings
+}
+
+// holdings are a player's changes since the load.
+type holdings struct {
+	gold  atomic.Int64
+	stock [items]atomic.Int32
+}
+
+func newLedger(realms, players int) *ledger {
+	return &ledger{players, make([]holdings, realms*players)}
+}
+
+func (l *ledger) enter(t *trade) {
+	buyer, seller := &l.changes[t.realm*l.players+t.buyer], &l.changes[t.realm*l.players+t.seller]
+	buyer.gold.Add(-t.price)
+	seller.gold.Add(t.price)
+	buyer.stock[t.item-firstItem].Add(1)
+	seller.stock[t.item-firstItem].Add(-1)
+}
+
+// balance is what one of a player's counters should hold.
+func (l *ledger) balance(realm, player, field int) int64 {
+	h := &l.changes[realm*l.players+player]
+	if field == goldField {
+		return startGold + h.gold.Load()
+	}
+	return startStock + int64(h.stock[field-firstItem].Load())
+}
+
+// doubts are the trades whose outcome is unknown. They are not in the ledger.
+type doubts struct {
+	mutex  sync.Mutex
+	trades []trade
+}
+
+func (d *doubts) add(t trade) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.trades = append(d.trades, t)
+}
+
+func (d *doubts) take() []trade {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	taken := d.trades
+	d.trades = nil
+	return taken
+}
+
+// settleDoubts resolves the unknown trades. Those that it cannot settle stay in doubt.
+func (b *Bench) settleDoubts(ctx context.Context) error {
+	trades := b.doubts.take()
+	settled := make([]bool, len(trades))
+	err := b.inParallel(ctx, "", len(trades), func(ctx context.Context, i int) error {
+		t := &trades[i]
+		err := persist(ctx, func() error {
+			_, err := b.client(i).Resolve(ctx, b.Partition(t.realm), t.id)
+			return err
+		})
+		if err == nil {
+			b.ledger.enter(t)
+		} else if !errors.Is(err, catena.ErrRefused) {
+			return fmt.Errorf("the trade %v in %s could not be settled: %w", t.id, b.Partition(t.realm), err)
+		}
+		settled[i] = true
+		return nil
+	})
+	for i, t := range trades {
+		if !settled[i] {
+			b.doubts.add(t)
+		}
+	}
+	return err
+}

@@ -1,0 +1,170 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"text/tabwriter"
+)
+
+// AuditOK is a Report's Audit if it passed.
+const AuditOK = "ok"
+
+// Report is the result of a benchmark.
+type Report struct {
+	Summary
+	// Audit is AuditOK, or says what is wrong.
+	Audit string `json:"audit"`
+	// Search is set if the rate was searched for.
+	Search      *Search      `json:"search,omitempty"`
+	Measurement *Measurement `json:"measurement"`
+}
+
+// Summary holds the figures of a Measurement.
+type Summary struct {
+	// Figures are those of the trades, or of the reads if there are no trades.
+	Figures
+	// Errors counts the calls of all kinds that were neither applied nor refused.
+	Errors int64 `json:"errors"`
+	// OfferedPerS is zero for a closed loop.
+	OfferedPerS float64 `json:"offered_per_s"`
+	GetsPerS    float64 `json:"gets_per_s,omitempty"`
+	DurationS   float64 `json:"duration_s"`
+
+	// Each cost is all that was used, over the calls that Figures describes.
+	ServerCPUMicros float64 `json:"server_cpu_us_per_trade"`
+	ClientCPUMicros float64 `json:"client_cpu_us_per_trade"`
+	DiskBytes       float64 `json:"disk_bytes_per_trade"`
+	PeerWrites      float64 `json:"peer_writes_per_trade"`
+	ServerCores     float64 `json:"server_cores"`
+	ClientCores     float64 `json:"client_cores"`
+	NodesMissing    int     `json:"nodes_missing"`
+
+	// Calls has the figures of each kind of call.
+	Calls map[string]Figures `json:"calls"`
+}
+
+// Figures describe one kind of call.
+type Figures struct {
+	AppliedPerS    float64 `json:"applied_per_s"`
+	RefusedPerS    float64 `json:"refused_per_s"`
+	P50            float64 `json:"p50_ms"`
+	P99            float64 `json:"p99_ms"`
+	P999           float64 `json:"p999_ms"`
+	Max            float64 `json:"max_ms"`
+	WorstWindowP99 float64 `json:"worst_window_p99_ms"`
+	Shed           int64   `json:"shed"`
+	Unknown        int64   `json:"unknown"`
+	Failed         int64   `json:"failed"`
+}
+
+func round(x float64) float64 { return math.Round(x*1000) / 1000 }
+
+func (t *tally) figures(seconds float64) Figures {
+	all := t.whole()
+	f := Figures{
+		AppliedPerS: round(float64(t.Applied) / seconds), RefusedPerS: round(float64(t.Refused) / seconds),
+		P50: round(t.millis(all, 0.5)), P99: round(t.millis(all, 0.99)), P999: round(t.millis(all, 0.999)),
+		Max: round(t.Longest.Seconds() * 1000), Shed: t.Shed, Unknown: t.Unknown, Failed: t.Failed,
+	}
+	for i := range t.Windows {
+		f.WorstWindowP99 = max(f.WorstWindowP99, round(t.millis(&t.Windows[i], 0.99)))
+	}
+	return f
+}
+
+// Summary works the figures out.
+func (m *Measurement) Summary() Summary {
+	seconds, total := m.Duration.Seconds(), m.total()
+	_, main := m.main()
+	each := func(used float64) float64 { return round(used / float64(max(main.answered(), 1))) }
+	s := Summary{
+		Figures: main.figures(seconds), Errors: total.errors(), OfferedPerS: m.Rate, DurationS: round(seconds),
+		ServerCPUMicros: each(m.Cost.ServerCPUSeconds * 1e6), ClientCPUMicros: each(m.Cost.ClientCPUSeconds * 1e6),
+		DiskBytes: each(m.Cost.DiskBytes), PeerWrites: each(m.Cost.PeerWrites), NodesMissing: m.Cost.NodesMissing,
+		ServerCores: round(m.Cost.ServerCPUSeconds / seconds), ClientCores: round(m.Cost.ClientCPUSeconds / seconds),
+		Calls: map[string]Figures{},
+	}
+	for name, t := range m.Tallies {
+		s.Calls[name] = t.figures(seconds)
+	}
+	s.GetsPerS = round(s.Calls[kindNames[kindRead]].AppliedPerS * float64(m.Gets))
+	return s
+}
+
+// Err returns why the benchmark has no result, if that is so. It does not look at the audit.
+func (r *Report) Err() error {
+	_, main := r.Measurement.main()
+	switch {
+	case r.Search != nil && !r.Search.Held:
+		return fmt.Errorf("no rate that was tried held a p99 of %v ms", r.Search.LimitMillis)
+	case main.answered() == 0 && main.errors() > 0:
+		return errors.New("no call was answered: " + main.FirstError)
+	}
+	return nil
+}
+
+// WriteText writes the report for people.
+func (r *Report) WriteText(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "CALL\tAPPLIED/S\tREFUSED/S\tP50 MS\tP99 MS\tMAX MS\tWORST 10 S P99\tERRORS")
+	for _, name := range kindNames {
+		if f, ok := r.Calls[name]; ok {
+			fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\n", name, f.AppliedPerS, f.RefusedPerS, f.P50, f.P99, f.Max, f.WorstWindowP99, f.Shed+f.Unknown+f.Failed)
+		}
+	}
+	fmt.Fprintln(w)
+	if r.OfferedPerS > 0 {
+		fmt.Fprintf(w, "offered:\t%.0f calls/s for %g s\n", r.OfferedPerS, r.DurationS)
+	}
+	if r.Measurement.Gets > 1 {
+		fmt.Fprintf(w, "gets:\t%.0f/s\n", r.GetsPerS)
+	}
+	main, _ := r.Measurement.main()
+	fmt.Fprintf(w, "servers:\t%.1f cores; for each %s %.1f µs of CPU, %.0f bytes to disk and %.3f writes to peers\n",
+		r.ServerCores, kindNames[main], r.ServerCPUMicros, r.DiskBytes, r.PeerWrites)
+	if r.NodesMissing > 0 {
+		fmt.Fprintf(w, "\tnot counting %d of the nodes, which were away or restarted\n", r.NodesMissing)
+	}
+	fmt.Fprintf(w, "load:\t%.1f cores\n", r.ClientCores)
+	for _, name := range kindNames {
+		if t := r.Measurement.Tallies[name]; t != nil && t.errors() > 0 {
+			fmt.Fprintf(w, "%s errors:\t%d shed, %d unknown, %d failed, such as: %s\n", name, t.Shed, t.Unknown, t.Failed, t.FirstError)
+		}
+	}
+	fmt.Fprintf(w, "audit:\t%s\n", r.Audit)
+	return w.Flush()
+}
+
+// ParseReport reads the JSON of a Report.
+func ParseReport(text []byte) (*Report, error) {
+	r := new(Report)
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), r); err != nil {
+		return nil, err
+	}
+	if err := r.Measurement.check(); err != nil {
+		return nil, err
+	}
+	if r.Audit == "" {
+		return nil, errors.New(`it has no "audit"`)
+	}
+	r.Summary = r.Measurement.Summary()
+	return r, nil
+}
+
+// Merge adds the report of a run that took place beside r. The audit passes only if both did.
+func (r *Report) Merge(other *Report) error {
+	if r.Search != nil || other.Search != nil {
+		return errors.New("a search with --p99 cannot be merged; use --rate")
+	}
+	if err := r.Measurement.merge(other.Measurement); err != nil {
+		return err
+	}
+	if r.Summary = r.Measurement.Summary(); r.Audit == AuditOK {
+		r.Audit = other.Audit
+	}
+	return nil
+}

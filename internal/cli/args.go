@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+)
+
+var negativeNumber = regexp.MustCompile(`^-[0-9]`)
+
+// allowNegativeNumbers lets `add p gold -5 --min 0` work, where the parser would
+// take -5 for a flag. It puts "--" before the number, and later flags before that.
+func allowNegativeNumbers(app *kong.Application, args []string) []string {
+	takesValue := map[string]bool{}
+	_ = kong.Visit(app, func(node kong.Visitable, next kong.Next) error {
+		if flag, ok := node.(*kong.Flag); ok && !flag.IsBool() {
+			takesValue["--"+flag.Name] = true
+		}
+		return next(nil)
+	})
+	var front, back []string
+	for i := 0; i < len(args); i++ {
+		switch arg := args[i]; {
+		case arg == "--":
+			back, i = append(back, args[i+1:]...), len(args)
+		case takesValue[arg] && i+1 < len(args):
+			front, i = append(front, arg, args[i+1]), i+1
+		case negativeNumber.MatchString(arg), back != nil && (arg == "-" || !strings.HasPrefix(arg, "-")):
+			back = append(back, arg)
+		default:
+			front = append(front, arg)
+		}
+	}
+	if back == nil {
+		return front
+	}
+	return slices.Concat(front, []string{"--"}, back)
+}
+
+// decodeExactString keeps the bytes that are not UTF-8, which kong's own decoder replaces.
+func decodeExactString(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("string")
+	if err != nil {
+		return err
+	}
+	if token.IsEOL() {
+		return errors.New("expected a value")
+	}
+	target.SetString(token.String())
+	return nil
+}
+
+// amount is a counter's value. It is always decimal, where kong would read 010 as eight.
+type amount int64
+
+func (a *amount) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil {
+		return fmt.Errorf("%q is not a whole number of 64 bits", text)
+	}
+	*a = amount(n)
+	return nil
+}
+
+// readInput reads a file, or standard input for "-".
+func (c *Console) readInput(ctx context.Context, path string, limit int64) ([]byte, error) {
+	type input struct {
+		content []byte
+		err     error
+	}
+	// A read from a terminal cannot be interrupted, so Ctrl-C leaves it behind.
+	read := make(chan input, 1)
+	go func() {
+		content, err := c.readAll(path, limit)
+		read <- input{content, err}
+	}()
+	select {
+	case in := <-read:
+		return in.content, in.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (c *Console) readAll(path string, limit int64) ([]byte, error) {
+	in := c.In
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		in = file
+	}
+	content, err := io.ReadAll(io.LimitReader(in, limit+1))
+	if err == nil && int64(len(content)) > limit {
+		err = invalid(fmt.Errorf("%s has more than the limit of %d bytes", inputName(path), limit))
+	}
+	return content, err
+}
+
+func inputName(path string) string {
+	if path == "-" {
+		return "standard input"
+	}
+	return path
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/catena"
+	"example.com/catena/internal/bench"
+)
+
+type benchCommand struct {
+	Trade benchTradeCommand `cmd:"" help:"Load players, run trades and audit the result."`
+	Read  benchReadCommand  `cmd:"" help:"Load players, and run gets whose answers are checked."`
+	Mix   benchMixCommand   `cmd:"" help:"Run a game's mix of trades, gets, scans, saves and deletes."`
+	Merge benchMergeCommand `cmd:"" help:"Join the JSON of benchmarks that ran side by side."`
+}
+
+type benchTradeCommand struct {
+	benchFlags   `embed:""`
+	bench.Trades `embed:""`
+}
+
+func (c *benchTradeCommand) Run(ctx context.Context, console *Console) error {
+	return c.run(ctx, console, bench.Workload{Trades: c.Trades}, catena.Options{})
+}
+
+type readFlags struct {
+	Gets   int  `default:"1" help:"Keys in each read."`
+	Spread bool `help:"Read from all of a chain's members instead of its tail."`
+}
+
+type benchReadCommand struct {
+	benchFlags `embed:""`
+	readFlags  `embed:""`
+}
+
+func (c *benchReadCommand) Run(ctx context.Context, console *Console) error {
+	return c.run(ctx, console, bench.Workload{Mix: bench.Mix{Reads: 1}, Gets: c.Gets}, catena.Options{SpreadReads: c.Spread})
+}
+
+type benchMixCommand struct {
+	benchFlags   `embed:""`
+	bench.Mix    `embed:""`
+	bench.Trades `embed:""`
+	readFlags    `embed:""`
+}
+
+func (c *benchMixCommand) Run(ctx context.Context, console *Console) error {
+	return c.run(ctx, console, bench.Workload{Trades: c.Trades, Mix: c.Mix, Gets: c.Gets}, catena.Options{SpreadReads: c.Spread})
+}
+
+type benchFlags struct {
+	bench.Schedule   `embed:""`
+	bench.Population `embed:""`
+	Clients          int  `default:"1" help:"Number of clients, each with its own connections to the nodes."`
+	JSON             bool `env:"-" name:"json" help:"Print JSON."`
+
+	clusterFlags `embed:""`
+}
+
+const mostClients = 10_000
+
+func (f *benchFlags) run(ctx context.Context, console *Console, workload bench.Workload, options catena.Options) error {
+	workload.Population = f.Population
+	if err := errors.Join(f.Schedule.Check(), workload.Check()); err != nil {
+		return usage(err)
+	}
+	if f.Clients < 1 || f.Clients > mostClients {
+		return usage(fmt.Errorf("--clients is %d; it must be from 1 to %d", f.Clients, mostClients))
+	}
+	status, err := f.status(ctx)
+	if err != nil {
+		return err
+	}
+	config := bench.Config{Workload: workload, Servers: bench.NewServers(&f.Network, status), Progress: console.Err}
+	defer config.Servers.Close()
+	// Closing the clients also ends the calls in flight after a signal.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for range f.Clients {
+		client, err := f.connect(options)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, client.Close)
+		config.Clients = append(config.Clients, client)
+	}
+	b, err := bench.New(config)
+	if err != nil {
+		return err
+	}
+	report, err := b.Execute(ctx, f.Schedule)
+	if err != nil {
+		return codedError{err, exitFailure}
+	}
+	return console.printReport(report, f.JSON)
+}
+
+func (c *Console) printReport(report *bench.Report, asJSON bool) (err error) {
+	if asJSON {
+		err = c.printJSON(report)
+	} else {
+		err = report.WriteText(c.Out)
+	}
+	if report.Audit != bench.AuditOK {
+		return codedError{errors.New("the audit " + report.Audit), exitMismatch}
+	}
+	return errors.Join(report.Err(), err)
+}
+
+type benchMergeCommand struct {
+	Files []string `arg:"" help:"Files with the output of --json."`
+	JSON  bool     `env:"-" name:"json" help:"Print JSON."`
+}
+
+const largestReport = 256 << 20
+
+func (c *benchMergeCommand) Run(ctx context.Context, console *Console) error {
+	var merged *bench.Report
+	for _, path := range c.Files {
+		text, err := console.readInput(ctx, path, largestReport)
+		if err != nil {
+			return err
+		}
+		report, err := bench.ParseReport(text)
+		if merged == nil {
+			merged = report
+		} else if err == nil {
+			err = merged.Merge(report)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", inputName(path), err)
+		}
+	}
+	return console.printReport(merged, c.JSON)
+}

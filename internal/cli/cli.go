@@ -1,0 +1,87 @@
+// Package cli is the command line of the catena program.
+//
+// A command is a field of commands, with a Run method that may take a
+// context.Context and a *Console. Results go to standard output, and all else
+// to standard error. The exit code follows from the error that Run returns.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"reflect"
+
+	"github.com/alecthomas/kong"
+)
+
+type commands struct {
+	Up         upCommand         `cmd:"" group:"Servers" help:"Run a whole cluster on this machine."`
+	Node       nodeCommand       `cmd:"" group:"Servers" help:"Run a storage node."`
+	Membership membershipCommand `cmd:"" group:"Servers" help:"Run a member of the membership service."`
+
+	Put     putCommand     `cmd:"" group:"Data" help:"Store a value."`
+	Get     getCommand     `cmd:"" group:"Data" help:"Print a value."`
+	Add     addCommand     `cmd:"" group:"Data" help:"Add to a counter, and print its new value."`
+	Delete  deleteCommand  `cmd:"" group:"Data" help:"Delete a key, or all keys with a prefix."`
+	Scan    scanCommand    `cmd:"" group:"Data" help:"Print keys and their values, in order."`
+	Txn     txnCommand     `cmd:"" group:"Data" help:"Commit a transaction that is given as JSON."`
+	Resolve resolveCommand `cmd:"" group:"Data" help:"Print the outcome of a request ID, or cancel the ID for good."`
+
+	Status        statusCommand        `cmd:"" group:"Operations" help:"Show the nodes and the shards."`
+	Verify        verifyCommand        `cmd:"" group:"Operations" help:"Compare the replicas of each shard by checksum."`
+	Drain         drainCommand         `cmd:"" group:"Operations" help:"Move every replica off a node."`
+	Undrain       undrainCommand       `cmd:"" group:"Operations" help:"Let a drained node take replicas again."`
+	Remove        removeCommand        `cmd:"" group:"Operations" help:"Forget a node that holds no replica."`
+	Destroyed     destroyedCommand     `cmd:"" group:"Operations" help:"Declare that a node's disk is gone for good, so that shards stop waiting for it."`
+	AcceptLoss    acceptLossCommand    `cmd:"" group:"Operations" help:"Restart an unavailable shard from the copies that are left, which may lose writes."`
+	ReplaceMember replaceMemberCommand `cmd:"" group:"Operations" help:"Swap a lost member of the membership service for a new one."`
+
+	Bench benchCommand `cmd:"" group:"Benchmarks" help:"Measure a cluster."`
+
+	Version versionCommand `cmd:"" help:"Print the program's version."`
+}
+
+// Console is a command's standard input, output and error.
+type Console struct {
+	In       io.Reader
+	Out, Err io.Writer
+}
+
+// note tells the person at the console something that is not the command's result.
+func (c *Console) note(format string, args ...any) { fmt.Fprintf(c.Err, format+"\n", args...) }
+
+func (c *Console) printJSON(value any) error {
+	encoder := json.NewEncoder(c.Out)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// Main runs the command in args, and returns the exit code.
+func Main(ctx context.Context, args []string, console *Console) int {
+	parser := kong.Must(new(commands),
+		kong.Name("catena"),
+		kong.Description("Catena is a chain-replicated transactional key-value store. Start with `catena up`."),
+		kong.DefaultEnvars("CATENA"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.WithHyphenPrefixedParameters(true),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeExactString)),
+		kong.Writers(console.Out, console.Err),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(console),
+	)
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(allowNegativeNumbers(parser.Model, args))
+	if err != nil {
+		console.note("catena: %v\nAdd --help to see the usage.", err)
+		return exitUsage
+	}
+	if err := command.Run(); err != nil {
+		console.note("catena: %v", err)
+		return exitCode(err)
+	}
+	return 0
+}

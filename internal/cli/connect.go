@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/catena"
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/transport"
+)
+
+// clusterFlags are embedded in each command that talks to a cluster.
+type clusterFlags struct {
+	Cluster string        `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address of any node, or several with commas."`
+	Timeout time.Duration `default:"10s" help:"How long a call keeps trying."`
+
+	transport.Network `embed:""`
+}
+
+// connect returns a client, which the caller closes.
+func (f *clusterFlags) connect(options catena.Options) (*catena.Client, error) {
+	if err := f.Check(); err != nil {
+		return nil, err
+	}
+	options.Timeout, options.Network = f.Timeout, &f.Network
+	client, err := catena.NewClient(f.Cluster, &options)
+	if err != nil {
+		return nil, usage(err)
+	}
+	return client, nil
+}
+
+// withClient runs use with a client.
+func (f *clusterFlags) withClient(use func(*catena.Client) error) error {
+	client, err := f.connect(catena.Options{})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return use(client)
+}
+
+// withAdmin runs use with an operator's client.
+func (f *clusterFlags) withAdmin(use func(*admin.Client) error) error {
+	// A client does no I/O until it is called, and checks the addresses and the TLS files.
+	return f.withClient(func(*catena.Client) error {
+		operator := admin.NewClient(&f.Network, strings.Split(strings.ReplaceAll(f.Cluster, " ", ""), ","))
+		defer operator.Close()
+		return use(operator)
+	})
+}
+
+func (f *clusterFlags) status(ctx context.Context) (status *admin.Status, err error) {
+	err = f.withAdmin(func(operator *admin.Client) error {
+		status, err = operator.Status(ctx)
+		return err
+	})
+	return status, err
+}
+
+// idFlags choose a write's request ID. They never come from the environment,
+// where one ID would turn every later write into a replay or an error.
+type idFlags struct {
+	ID         *string `env:"-" xor:"id" help:"Request ID: any string, remembered for good (default: a new expiring ID)."`
+	ExpiringID *string `env:"-" xor:"id" name:"expiring-id" placeholder:"UUID" help:"Expiring request ID, as printed after an unknown outcome."`
+}
+
+// id returns the zero ID if neither flag was given.
+func (f *idFlags) id() (catena.ID, error) {
+	switch {
+	case f.ID != nil:
+		return catena.NamedID(*f.ID), nil
+	case f.ExpiringID != nil:
+		id, err := catena.ParseExpiringID(*f.ExpiringID)
+		if err != nil {
+			return id, usage(err)
+		}
+		return id, nil
+	}
+	return catena.ID{}, nil
+}
+
+// writeFlags are embedded in each command that commits.
+type writeFlags struct {
+	idFlags      `embed:""`
+	clusterFlags `embed:""`
+}
+
+func (f *writeFlags) commit(ctx context.Context, t *catena.Txn) (result catena.Result, err error) {
+	id, err := f.id()
+	if err != nil {
+		return result, err
+	}
+	if !id.IsZero() {
+		t.WithID(id)
+	}
+	err = f.withClient(func(client *catena.Client) error {
+		result, err = client.Commit(ctx, t)
+		return err
+	})
+	if errors.Is(err, catena.ErrUnknown) {
+		flag := fmt.Sprintf("--id %q", t.ID())
+		if t.ID().IsExpiring() {
+			flag = "--expiring-id " + t.ID().String()
+		}
+		err = fmt.Errorf("%w\nTo find out, repeat the command or run `catena resolve`, with %s", err, flag)
+	}
+	return result, err
+}

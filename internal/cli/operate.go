@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+)
+
+// nodeArgs name a node of a cluster.
+type nodeArgs struct {
+	Node cluster.NodeName `arg:"" help:"The node's name."`
+
+	clusterFlags `embed:""`
+}
+
+type drainCommand struct {
+	nodeArgs `embed:""`
+	NoWait   bool `help:"Return at once, instead of when the node is empty."`
+}
+
+func (c *drainCommand) Run(ctx context.Context, console *Console) error {
+	return c.withAdmin(func(operator *admin.Client) error {
+		if err := operator.Drain(ctx, c.Node); err != nil || c.NoWait {
+			return err
+		}
+		for shown := ""; ; {
+			progress, done, err := c.progress(ctx, operator)
+			if done {
+				return err
+			}
+			if progress != shown {
+				shown = progress
+				console.note("%s", progress)
+			}
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("stopped waiting; %s keeps draining", c.Node)
+			case <-time.After(250 * time.Millisecond):
+			}
+		}
+	})
+}
+
+func (c *drainCommand) progress(ctx context.Context, operator *admin.Client) (progress string, done bool, _ error) {
+	s, err := operator.Status(ctx)
+	if err != nil {
+		return err.Error(), false, nil
+	}
+	i := slices.IndexFunc(s.Nodes, func(n admin.Node) bool { return n.Name == c.Node })
+	switch {
+	case !s.Current:
+		return s.Problem, false, nil
+	case i < 0 || s.Nodes[i].Replicas == 0:
+		return "", true, nil
+	case !s.Nodes[i].Draining:
+		return "", true, fmt.Errorf("%s was undrained meanwhile", c.Node)
+	}
+	return fmt.Sprintf("replicas left on %s: %d", c.Node, s.Nodes[i].Replicas), false, nil
+}
+
+type undrainCommand struct {
+	nodeArgs `embed:""`
+}
+
+func (c *undrainCommand) Run(ctx context.Context) error {
+	return c.withAdmin(func(operator *admin.Client) error { return operator.Undrain(ctx, c.Node) })
+}
+
+type removeCommand struct {
+	nodeArgs `embed:""`
+}
+
+func (c *removeCommand) Run(ctx context.Context) error {
+	return c.withAdmin(func(operator *admin.Client) error { return operator.Remove(ctx, c.Node) })
+}
+
+type destroyedCommand struct {
+	nodeArgs `embed:""`
+}
+
+func (c *destroyedCommand) Run(ctx context.Context) error {
+	return c.withAdmin(func(operator *admin.Client) error { return operator.DeclareDestroyed(ctx, c.Node) })
+}
+
+type acceptLossCommand struct {
+	Shard cluster.ShardID `arg:"" help:"The shard's number."`
+
+	clusterFlags `embed:""`
+}
+
+func (c *acceptLossCommand) Run(ctx context.Context) error {
+	return c.withAdmin(func(operator *admin.Client) error { return operator.AcceptLoss(ctx, c.Shard) })
+}
+
+type replaceMemberCommand struct {
+	Old string `arg:"" help:"Address of the member that is gone for good."`
+	New string `arg:"" help:"Address of the new member, already running with an empty folder."`
+
+	clusterFlags `embed:""`
+}
+
+func (c *replaceMemberCommand) Run(ctx context.Context) error {
+	return c.withAdmin(func(operator *admin.Client) error { return operator.ReplaceMember(ctx, c.Old, c.New) })
+}

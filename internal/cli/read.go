@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"example.com/catena"
+)
+
+type getCommand struct {
+	keyArgs `embed:""`
+	Raw     bool `env:"-" help:"Print exactly the value's bytes, with no newline after them."`
+
+	clusterFlags `embed:""`
+}
+
+func (c *getCommand) Run(ctx context.Context, console *Console) error {
+	return c.withClient(func(client *catena.Client) error {
+		value, err := client.Get(ctx, c.Partition, c.Key)
+		if err != nil {
+			return err
+		}
+		if !value.Exists() {
+			return codedError{fmt.Errorf("the partition %q has no key %q", c.Partition, c.Key), exitMissing}
+		}
+		text := bare(value)
+		if !c.Raw {
+			text += "\n"
+		}
+		_, err = fmt.Fprint(console.Out, text)
+		return err
+	})
+}
+
+func bare(v catena.Value) string {
+	if v.Kind == catena.Counter {
+		return strconv.FormatInt(v.Counter, 10)
+	}
+	return string(v.Bytes)
+}
+
+type scanCommand struct {
+	Partition  string `arg:"" help:"The partition."`
+	Prefix     string `arg:"" optional:"" help:"Only keys that start with this."`
+	Start      string `env:"-" placeholder:"KEY" help:"Only keys from this one on."`
+	End        string `env:"-" placeholder:"KEY" help:"Only keys before this one."`
+	Limit      uint   `env:"-" placeholder:"N" help:"At most this many keys (default: all)."`
+	Consistent bool   `help:"Show the keys as they were at one moment, however many there are. Without it, each 1,000 keys are."`
+
+	clusterFlags `embed:""`
+}
+
+func (c *scanCommand) Run(ctx context.Context, console *Console) error {
+	out := bufio.NewWriter(console.Out)
+	var printed uint
+	// show returns errEnough after the last key that is wanted.
+	errEnough := errors.New("enough")
+	show := func(item catena.Item) error {
+		if err := c.print(out, item); err != nil {
+			return err
+		}
+		if printed++; printed == c.Limit {
+			return errEnough
+		}
+		return nil
+	}
+	err := c.withClient(func(client *catena.Client) error { return c.scan(ctx, client, show) })
+	if err == errEnough {
+		err = nil
+	}
+	return errors.Join(err, out.Flush())
+}
+
+func (c *scanCommand) scan(ctx context.Context, client *catena.Client, show func(catena.Item) error) error {
+	keys := catena.Prefix(c.Prefix)
+	if keys.Start = max(keys.Start, c.Start); c.End != "" && (keys.End == "" || c.End < keys.End) {
+		keys.End = c.End
+	}
+	if !c.Consistent {
+		for item, err := range client.Scan(ctx, c.Partition, keys) {
+			if err == nil {
+				err = show(item)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	items, err := client.ScanAll(ctx, c.Partition, keys)
+	for i := 0; i < len(items) && err == nil; i++ {
+		err = show(items[i])
+	}
+	return err
+}
+
+func (c *scanCommand) print(out *bufio.Writer, item catena.Item) error {
+	_, err := fmt.Fprintf(out, "%s\t%s\n", printable(item.Key), printable(bare(item.Value)))
+	return err
+}
+
+// printable quotes text that could break a line or a column, or control a terminal.
+func printable(text string) string {
+	if !utf8.ValidString(text) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}

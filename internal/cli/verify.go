@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+	"example.com/catena/internal/verify"
+)
+
+type verifyCommand struct {
+	Shard *cluster.ShardID `env:"-" placeholder:"N" help:"Only this shard."`
+	JSON  bool             `env:"-" name:"json" help:"Print JSON."`
+
+	clusterFlags `embed:""`
+}
+
+// verdict is a shard's comparison, or why there was none.
+type verdict struct {
+	verify.Result
+	Error string `json:"error,omitempty"`
+}
+
+const (
+	shardsAtOnce   = 4
+	verifyAttempts = 5
+)
+
+func (c *verifyCommand) Run(ctx context.Context, console *Console) error {
+	status, err := c.status(ctx)
+	if err != nil {
+		return err
+	}
+	shards := status.Shards
+	switch {
+	case len(shards) == 0:
+		return errors.New("the cluster has no shards yet")
+	case c.Shard != nil && int(*c.Shard) >= len(shards):
+		return usage(fmt.Errorf("--shard is %d, but the shards are 0 to %d", *c.Shard, len(shards)-1))
+	case c.Shard != nil:
+		shards = shards[*c.Shard:][:1]
+	}
+	client := c.HTTPClient()
+	defer client.CloseIdleConnections()
+	verdicts := make([]verdict, len(shards))
+	for first := 0; first < len(shards); first += shardsAtOnce {
+		var group errgroup.Group
+		batch := verdicts[first:min(first+shardsAtOnce, len(shards))]
+		for i := range batch {
+			group.Go(func() error {
+				batch[i] = c.compare(ctx, client, status, shards[first+i].ID)
+				return ctx.Err()
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for i := 0; i < len(batch) && !c.JSON; i++ {
+			fmt.Fprintln(console.Out, batch[i].String())
+		}
+	}
+	if c.JSON {
+		err = console.printJSON(verdicts)
+	}
+	return errors.Join(judge(verdicts), err)
+}
+
+func (v *verdict) String() string {
+	if v.Error != "" {
+		return fmt.Sprintf("shard %d: not compared: %s", v.Shard, v.Error)
+	}
+	return v.Result.String()
+}
+
+func judge(verdicts []verdict) error {
+	var differing, uncompared int
+	for _, v := range verdicts {
+		if v.Error != "" {
+			uncompared++
+		} else if !v.Equal {
+			differing++
+		}
+	}
+	switch {
+	case differing > 0:
+		return codedError{fmt.Errorf("the replicas differ in %d of %d shards", differing, len(verdicts)), exitMismatch}
+	case uncompared > 0:
+		return fmt.Errorf("%d of %d shards could not be compared", uncompared, len(verdicts))
+	}
+	return nil
+}
+
+// compare tries again, with a new status, while the chain is changing.
+func (c *verifyCommand) compare(ctx context.Context, client *http.Client, status *admin.Status, shard cluster.ShardID) verdict {
+	for attempt := 1; ; attempt++ {
+		result, err := c.askHead(ctx, client, status, shard)
+		if err == nil {
+			return verdict{Result: result}
+		}
+		answer, answered := errors.AsType[*transport.StatusError](err)
+		if attempt == verifyAttempts || ctx.Err() != nil || answered && answer.Code != http.StatusServiceUnavailable {
+			return verdict{verify.Result{Shard: shard}, err.Error()}
+		}
+		time.Sleep(time.Duration(attempt) * 200 * time.Millisecond)
+		if fresh, err := c.status(ctx); err == nil && int(shard) < len(fresh.Shards) {
+			status = fresh
+		}
+	}
+}
+
+func (c *verifyCommand) askHead(ctx context.Context, client *http.Client, status *admin.Status, shard cluster.ShardID) (result verify.Result, _ error) {
+	members := status.Shards[shard].Members
+	head := slices.IndexFunc(status.Nodes, func(n admin.Node) bool { return len(members) > 0 && n.Name == members[0].Node })
+	if head < 0 {
+		return result, errors.New("it has no head")
+	}
+	url := c.URL(status.Nodes[head].Address, fmt.Sprintf("%s?shard=%d", verify.Path, shard))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
+	if err != nil {
+		return result, err
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return result, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return result, transport.ResponseError(resp)
+	}
+	err = json.NewDecoder(resp.Body).Decode(&result)
+	return result, err
+}

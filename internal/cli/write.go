@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/catena"
+	"example.com/catena/api"
+	"example.com/catena/internal/gateway"
+)
+
+// keyArgs name one key.
+type keyArgs struct {
+	Partition string `arg:"" help:"The partition, such as a realm."`
+	Key       string `arg:"" help:"The key."`
+}
+
+type putCommand struct {
+	keyArgs `embed:""`
+	Value   *string `arg:"" optional:"" help:"The value."`
+	File    string  `env:"-" placeholder:"FILE" help:"Take the value from a file, or from standard input for -."`
+
+	writeFlags `embed:""`
+}
+
+func (c *putCommand) Run(ctx context.Context, console *Console) (err error) {
+	var value []byte
+	switch {
+	case (c.Value == nil) == (c.File == ""):
+		return usage(errors.New("give either a value or --file"))
+	case c.Value != nil:
+		value = []byte(*c.Value)
+	default:
+		if value, err = console.readInput(ctx, c.File, catena.MaxValueSize); err != nil {
+			return err
+		}
+	}
+	_, err = c.commit(ctx, catena.NewTxn(c.Partition).Put(c.Key, value))
+	return err
+}
+
+type addCommand struct {
+	keyArgs `embed:""`
+	N       amount  `arg:"" help:"The amount, which may be negative."`
+	Min     *amount `env:"-" placeholder:"M" help:"Refuse if the result would be less than this."`
+	Max     *amount `env:"-" placeholder:"M" help:"Refuse if the result would be more than this."`
+
+	writeFlags `embed:""`
+}
+
+func (c *addCommand) Run(ctx context.Context, console *Console) error {
+	floor, ceiling := int64(catena.NoFloor), int64(catena.NoCeiling)
+	if c.Min != nil {
+		floor = int64(*c.Min)
+	}
+	if c.Max != nil {
+		ceiling = int64(*c.Max)
+	}
+	result, err := c.commit(ctx, catena.NewTxn(c.Partition).AddWithin(c.Key, int64(c.N), floor, ceiling))
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(console.Out, result.Counters[0])
+	return err
+}
+
+type deleteCommand struct {
+	keyArgs `embed:""`
+	Prefix  bool `env:"-" help:"Delete every key that starts with <key>."`
+
+	writeFlags `embed:""`
+}
+
+func (c *deleteCommand) Run(ctx context.Context) error {
+	t := catena.NewTxn(c.Partition)
+	if c.Prefix {
+		t.DeletePrefix(c.Key)
+	} else {
+		t.Delete(c.Key)
+	}
+	_, err := c.commit(ctx, t)
+	return err
+}
+
+type txnCommand struct {
+	File string `arg:"" optional:"" default:"-" help:"A file with the JSON of POST /v1/commit (default: standard input)."`
+
+	writeFlags `embed:""`
+}
+
+// largestDocument leaves room for the greatest request, in base64 or with escapes.
+const largestDocument = 4 * catena.MaxRequestSize
+
+func (c *txnCommand) Run(ctx context.Context, console *Console) error {
+	document, err := console.readInput(ctx, c.File, largestDocument)
+	if err != nil {
+		return err
+	}
+	var request api.CommitRequest
+	if err := gateway.Unmarshal(document, &request); err != nil {
+		return invalid(fmt.Errorf("%s: %w", inputName(c.File), err))
+	}
+	t, err := gateway.Txn(&request)
+	if err != nil {
+		return console.printOutcome(catena.Result{}, err)
+	}
+	if id, _ := c.id(); !id.IsZero() && request.GetRequestId() != nil && id != t.ID() {
+		return usage(fmt.Errorf("the flag gives the ID %q, and %s gives %q", id, inputName(c.File), t.ID()))
+	}
+	return console.printOutcome(c.commit(ctx, t))
+}
+
+type resolveCommand struct {
+	Partition string  `arg:"" help:"The partition of the write."`
+	Name      *string `arg:"" optional:"" name:"id" help:"The ID that was given to the write as --id."`
+
+	writeFlags `embed:""`
+}
+
+func (c *resolveCommand) Run(ctx context.Context, console *Console) error {
+	id, err := c.id()
+	switch {
+	case err != nil:
+		return err
+	case id.IsZero() == (c.Name == nil):
+		return usage(errors.New("give exactly one of <id>, --id and --expiring-id"))
+	case c.Name != nil:
+		// Cancelling the wrong kind of ID would report an applied write as never made.
+		if _, err := catena.ParseExpiringID(*c.Name); err == nil {
+			return usage(fmt.Errorf("%s could be either kind of ID; pass it as --expiring-id, or as --id if the write did", *c.Name))
+		}
+		id = catena.NamedID(*c.Name)
+	}
+	return c.withClient(func(client *catena.Client) error {
+		return console.printOutcome(client.Resolve(ctx, c.Partition, id))
+	})
+}
+
+// printOutcome prints a write's outcome as POST /v1/commit would, and returns its error.
+func (c *Console) printOutcome(result catena.Result, failure error) error {
+	if _, isOutcome := errors.AsType[*catena.Error](failure); failure != nil && !isOutcome {
+		return failure
+	}
+	line, err := gateway.Marshal(gateway.CommitResponse(result, failure))
+	if err == nil {
+		_, err = c.Out.Write(line)
+	}
+	return errors.Join(failure, err)
+}
