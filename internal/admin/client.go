@@ -34,11 +34,21 @@ type Request struct {
 	New string `json:"new,omitempty"`
 }
 
+func (r Request) String() string {
+	switch {
+	case r.Shard != nil:
+		return fmt.Sprintf("shard %d", *r.Shard)
+	case r.Old != "":
+		return fmt.Sprintf("member %s, by %s", r.Old, r.New)
+	}
+	return fmt.Sprintf("node %s", r.Node)
+}
+
 // How long one address may take before the next is tried.
 const (
 	statusTimeout = 3 * time.Second
-	// CallTimeout covers the election that a call may have to wait for.
-	CallTimeout = 15 * time.Second
+	// callTimeout covers the election that a call may have to wait for.
+	callTimeout = 20 * time.Second
 )
 
 // Client makes the operator's calls.
@@ -82,48 +92,48 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 // DeclareDestroyed tells the service that the data on a node's disk is gone for
 // good, so that sealed shards stop waiting for it.
 func (c *Client) DeclareDestroyed(ctx context.Context, node cluster.NodeName) error {
-	return c.call(ctx, DestroyedPath, Request{Node: node})
+	return c.Call(ctx, DestroyedPath, Request{Node: node})
 }
 
 // AcceptLoss lets a sealed shard restart from the copies that can be reached,
 // although acknowledged writes may be missing from them.
 func (c *Client) AcceptLoss(ctx context.Context, shard cluster.ShardID) error {
-	return c.call(ctx, AcceptLossPath, Request{Shard: &shard})
+	return c.Call(ctx, AcceptLossPath, Request{Shard: &shard})
 }
 
 // Drain starts moving every replica off a node. Node.Replicas shows the progress.
 func (c *Client) Drain(ctx context.Context, node cluster.NodeName) error {
-	return c.call(ctx, DrainPath, Request{Node: node})
+	return c.Call(ctx, DrainPath, Request{Node: node})
 }
 
 // Undrain lets a drained node take replicas again.
 func (c *Client) Undrain(ctx context.Context, node cluster.NodeName) error {
-	return c.call(ctx, UndrainPath, Request{Node: node})
+	return c.Call(ctx, UndrainPath, Request{Node: node})
 }
 
 // Remove forgets a node that no shard needs any more.
 func (c *Client) Remove(ctx context.Context, node cluster.NodeName) error {
-	return c.call(ctx, RemovePath, Request{Node: node})
+	return c.Call(ctx, RemovePath, Request{Node: node})
 }
 
 // ReplaceMember swaps a member of the membership service that is gone for good
 // for a new one, which must already be running with an empty folder.
 func (c *Client) ReplaceMember(ctx context.Context, oldAddress, newAddress string) error {
-	return c.call(ctx, ReplaceMemberPath, Request{Old: oldAddress, New: newAddress})
+	return c.Call(ctx, ReplaceMemberPath, Request{Old: oldAddress, New: newAddress})
 }
 
 var errNoAddress = errors.New("no address was given")
 
-// call tries each address until one accepts or refuses the request.
-func (c *Client) call(ctx context.Context, path string, r Request) error {
+// Call makes the call at path. It tries each address until one accepts or refuses it.
+func (c *Client) Call(ctx context.Context, path string, r Request) error {
 	body, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
 	err = errNoAddress
 	for _, address := range c.addresses {
-		err = c.do(ctx, CallTimeout, http.MethodPost, c.network.URL(address, path), body, nil)
-		if answer, ok := errors.AsType[*transport.StatusError](err); err == nil || ok && answer.Code < http.StatusInternalServerError {
+		err = c.do(ctx, callTimeout, http.MethodPost, c.network.URL(address, path), body, nil)
+		if err == nil || Refused(err) {
 			break
 		}
 	}

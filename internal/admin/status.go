@@ -13,6 +13,9 @@ import (
 // StatusPath is where a Status is served as JSON.
 const StatusPath = "/v1/status"
 
+// Unreachable is the problem of a status that is not current.
+const Unreachable = "the membership service is unreachable or has no quorum, so this is the last known state; healthy chains carry on, but none can be repaired"
+
 // Status describes a cluster.
 type Status struct {
 	Cluster  cluster.ID         `json:"cluster"`
@@ -21,7 +24,7 @@ type Status struct {
 	// Current is set when the membership leader answered. Otherwise this is the
 	// last state that the answering process knew, and Problem says so.
 	Current bool `json:"current"`
-	// Ready says that the status is current and every shard is open.
+	// Ready says that the status is current and every shard is available.
 	Ready bool `json:"ready"`
 	// Whole says that the status is current and every shard is whole.
 	Whole bool `json:"whole"`
@@ -65,6 +68,8 @@ type Node struct {
 	Draining bool              `json:"draining"`
 	// Replicas counts the chains that the node is a member of.
 	Replicas int `json:"replicas"`
+	// Problem says in plain words why the node is not up or not used.
+	Problem string `json:"problem,omitempty"`
 }
 
 // Shard is one chain.
@@ -75,11 +80,14 @@ type Shard struct {
 	Members []Member `json:"members"`
 	// Open says that the epoch may commit.
 	Open bool `json:"open"`
+	// Available says that it is open and none of its members is known to have failed.
+	Available bool `json:"available"`
 	// Whole says that it is open with all its full members and no joiner.
 	Whole  bool `json:"whole"`
 	Sealed bool `json:"sealed"`
 	// Problem says in plain words what the shard waits for, if anything.
-	Problem string `json:"problem,omitempty"`
+	Problem  string             `json:"problem,omitempty"`
+	WaitsFor []cluster.NodeName `json:"waits_for,omitempty"`
 }
 
 // Member is a node's place in a chain.
@@ -112,7 +120,7 @@ func Describe(m *cluster.Map) *Status {
 }
 
 func describeShard(c *cluster.Config, replicas int) Shard {
-	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Sealed: c.Recovery != nil}
+	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil}
 	s.Whole = c.Open && len(c.Members) >= replicas && len(c.FullMembers()) == len(c.Members)
 	for _, m := range c.Members {
 		member := Member{Node: m.Node, State: m.Role}

@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"example.com/catena/internal/transport"
+)
+
+const maxRequest = 16 << 10
+
+// Backend answers the operator, by itself or by asking another process.
+type Backend interface {
+	Status(ctx context.Context) *Status
+	// Call is given a request that has the fields that its path needs.
+	Call(ctx context.Context, path string, r Request) error
+}
+
+// Refuse marks err as final: any other process would answer the same.
+func Refuse(err error) error {
+	return &transport.StatusError{Code: http.StatusConflict, Message: err.Error()}
+}
+
+// Refused reports whether err is final. After any other error the call may or
+// may not have taken effect, and can be made again.
+func Refused(err error) bool {
+	answer, ok := errors.AsType[*transport.StatusError](err)
+	return ok && answer.Code < http.StatusInternalServerError
+}
+
+// Routes serves the status and the operator's calls.
+func Routes(mux *http.ServeMux, b Backend) {
+	mux.HandleFunc("GET "+StatusPath, func(w http.ResponseWriter, r *http.Request) {
+		transport.WriteJSON(w, b.Status(r.Context()))
+	})
+	for _, path := range []string{DestroyedPath, AcceptLossPath, DrainPath, UndrainPath, RemovePath, ReplaceMemberPath} {
+		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) { serveCall(w, r, path, b) })
+	}
+}
+
+func serveCall(w http.ResponseWriter, r *http.Request, path string, b Backend) {
+	request, err := decodeRequest(path, http.MaxBytesReader(w, r.Body, maxRequest))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	err = b.Call(r.Context(), path, request)
+	if answer, ok := errors.AsType[*transport.StatusError](err); ok {
+		http.Error(w, answer.Message, answer.Code)
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func decodeRequest(path string, body io.Reader) (r Request, err error) {
+	decoder := json.NewDecoder(body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&r); err != nil {
+		return r, err
+	}
+	switch path {
+	case AcceptLossPath:
+		if r.Shard == nil {
+			err = errors.New(`the request needs a "shard"`)
+		}
+	case ReplaceMemberPath:
+		if r.Old == "" || r.New == "" {
+			err = errors.New(`the request needs the addresses "old" and "new"`)
+		}
+	default:
+		if r.Node == "" {
+			err = errors.New(`the request needs a "node"`)
+		}
+	}
+	return r, err
+}

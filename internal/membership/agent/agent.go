@@ -1,0 +1,242 @@
+// Package agent is a storage node's side of the membership service. It
+// registers the node with the leader, sends its heartbeats and reports, and
+// keeps a mirror of the map. The mirror holds only committed state of one
+// cluster, and its version never goes down.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/transport"
+)
+
+// Options describe the node to an Agent.
+type Options struct {
+	Network *transport.Network
+	// Addresses are members of the service. One that runs is enough to find the others.
+	Addresses []string
+	// Cluster is empty if the node's folder has none yet.
+	Cluster cluster.ID
+	// Adopt is called once, before registering, when Cluster was empty.
+	Adopt        func(cluster.ID) error
+	Registration cluster.Registration
+	// Health is called for every heartbeat, and must not block.
+	Health func() cluster.Health
+	// OnMap is called from one goroutine, in version order. Versions that arrive
+	// while it runs are merged into the next call.
+	OnMap  func(m *cluster.Map, changed []*cluster.Config)
+	Logger *slog.Logger
+}
+
+// Agent is safe for concurrent use.
+type Agent struct {
+	options Options
+	mirror  mirror
+	newMap  wake.Flag
+	workers sync.WaitGroup
+	fail    context.CancelCauseFunc
+
+	// adoption is held while Adopt runs, and guards options.Cluster.
+	adoption      sync.Mutex
+	adoptionError error
+
+	mu            sync.Mutex
+	links         map[string]*link
+	rosterVersion uint64
+	// leader is the link that claims the highest term, or nil.
+	leader    *link
+	heartbeat time.Duration
+	reports   map[cluster.ShardID]cluster.Report
+	unsent    map[cluster.ShardID]struct{}
+}
+
+// firstHeartbeat is the interval until a leader has named one.
+const firstHeartbeat = 100 * time.Millisecond
+
+// New returns an agent that does nothing until Run is called.
+func New(o Options) *Agent {
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	return &Agent{
+		options: o, newMap: wake.New(), links: map[string]*link{}, heartbeat: firstHeartbeat,
+		reports: map[cluster.ShardID]cluster.Report{}, unsent: map[cluster.ShardID]struct{}{},
+	}
+}
+
+// Run returns nil when ctx ends. It returns an error if the service belongs to
+// another cluster or Adopt fails; it outlasts every other failure.
+func (a *Agent) Run(ctx context.Context) error {
+	if len(a.options.Addresses) == 0 {
+		return errors.New("no address of the membership service was given")
+	}
+	running, fail := context.WithCancelCause(ctx)
+	a.fail = fail
+	a.mu.Lock()
+	a.linkToLocked(running, a.options.Addresses)
+	a.mu.Unlock()
+	a.deliverMaps(running)
+	a.workers.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+func (a *Agent) deliverMaps(ctx context.Context) {
+	var delivered cluster.MapVersion
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.newMap:
+		}
+		if m, d := a.mirror.since(delivered); m.Version > delivered {
+			delivered = m.Version
+			a.options.OnMap(m, d.Shards)
+		}
+	}
+}
+
+// Map returns the newest map, or nil before the first.
+func (a *Agent) Map() *cluster.Map { return a.mirror.current.Load() }
+
+// Report replaces the shard's last report, and sends it at once. It never blocks.
+func (a *Agent) Report(r cluster.Report) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.reports[r.Shard], a.unsent[r.Shard] = r, struct{}{}
+	a.nudgeLocked()
+}
+
+// Nudge sends a heartbeat now. It never blocks.
+func (a *Agent) Nudge() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.nudgeLocked()
+}
+
+func (a *Agent) nudgeLocked() {
+	if a.leader != nil {
+		a.leader.wake.Raise()
+	}
+}
+
+// linkToLocked keeps a link to exactly these addresses.
+func (a *Agent) linkToLocked(ctx context.Context, addresses []string) {
+	for address, l := range a.links {
+		if !slices.Contains(addresses, address) {
+			l.stop()
+			delete(a.links, address)
+		}
+	}
+	for _, address := range addresses {
+		if a.links[address] == nil {
+			l := &link{agent: a, address: address, wake: wake.New()}
+			a.links[address] = l
+			linked, stop := context.WithCancel(ctx)
+			l.stop = stop
+			a.workers.Go(func() { l.run(ctx, linked) })
+		}
+	}
+}
+
+// chooseLeaderLocked follows the highest term, since a leader that is paused or
+// cut off does not say that it has stopped.
+func (a *Agent) chooseLeaderLocked() {
+	a.leader = nil
+	for _, l := range a.links {
+		if l.leading > 0 && (a.leader == nil || l.leading > a.leader.leading) {
+			a.leader = l
+		}
+	}
+	a.nudgeLocked()
+}
+
+// clusterID returns the node's cluster, and adopts heard if it has none.
+func (a *Agent) clusterID(heard cluster.ID) (cluster.ID, error) {
+	a.adoption.Lock()
+	defer a.adoption.Unlock()
+	if a.options.Cluster == "" {
+		a.options.Cluster = heard
+		if err := a.options.Adopt(heard); err != nil {
+			a.adoptionError = fmt.Errorf("join cluster %q: %w", heard, err)
+			a.fail(a.adoptionError)
+		}
+	}
+	return a.options.Cluster, a.adoptionError
+}
+
+func (a *Agent) noticed(ctx context.Context, l *link, n *feed.Notice) error {
+	id, err := a.clusterID(n.Cluster)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if l.stranger = n.Cluster != id; l.stranger {
+		err := fmt.Errorf("this node's folder belongs to cluster %q, but the membership service at %s belongs to cluster %q", id, l.address, n.Cluster)
+		// One stray process at a member's address must not stop every node.
+		strangers := slices.DeleteFunc(slices.Collect(maps.Values(a.links)), func(l *link) bool { return !l.stranger })
+		if 2*len(strangers) > len(a.links) {
+			a.fail(err)
+		}
+		return err
+	}
+	if n.RosterVersion > a.rosterVersion && len(n.Members) > 0 {
+		a.rosterVersion = n.RosterVersion
+		a.linkToLocked(ctx, n.Members)
+	}
+	l.cluster, l.leading = id, n.Leading
+	a.chooseLeaderLocked()
+	return nil
+}
+
+func (a *Agent) updated(u *feed.Update) error {
+	if err := a.mirror.apply(u.Since, &u.Delta); err != nil {
+		return err
+	}
+	a.newMap.Raise()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.heartbeat = max(u.Heartbeat, time.Millisecond)
+	return nil
+}
+
+// nextMessage returns what l is to send now, and when it is to ask again. It
+// returns nil unless l leads to the leader.
+func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.leader != l {
+		l.session = 0
+		return nil, 0
+	}
+	up := new(feed.Up)
+	if l.session != l.leading {
+		if wait := time.Until(l.quietUntil); wait > 0 {
+			return nil, wait
+		}
+		l.session = l.leading
+		up.Hello = &feed.Hello{Cluster: l.cluster, Term: l.session, Registration: a.options.Registration}
+		if m := a.Map(); m != nil {
+			up.Hello.Since = m.Version
+		}
+		up.Reports = slices.Collect(maps.Values(a.reports))
+	} else {
+		for shard := range a.unsent {
+			up.Reports = append(up.Reports, a.reports[shard])
+		}
+	}
+	clear(a.unsent)
+	return up, a.heartbeat
+}

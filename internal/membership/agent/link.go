@@ -1,0 +1,164 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/transport"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// silenceLimit replaces a stream that may have died without a word. A change
+	// of leader does not wait for it.
+	silenceLimit = 3 * feed.PingEvery
+	// A member that comes back may be elected at once, and nodes must find it
+	// before it gives up on them.
+	minRedial = 20 * time.Millisecond
+	maxRedial = 400 * time.Millisecond
+	// refusalPause comes before the next hello after a refusal.
+	refusalPause = 200 * time.Millisecond
+	// complainEvery is how often a lasting failure is logged.
+	complainEvery = 30 * time.Second
+)
+
+// link keeps a stream to one member.
+type link struct {
+	agent   *Agent
+	address string
+	stop    context.CancelFunc
+	wake    wake.Flag
+	// complained is when a failure was last logged. Only the reader uses it.
+	complained time.Time
+
+	// The agent's mutex guards the rest.
+	connected bool
+	cluster   cluster.ID
+	stranger  bool
+	// leading is the term that the member claims, and session the one that it was greeted in.
+	leading    uint64
+	session    uint64
+	quietUntil time.Time
+}
+
+// run ends with linked. Links that it leads to live as long as running.
+func (l *link) run(running, linked context.Context) {
+	a := l.agent
+	for delay := minRedial; ; delay = min(2*delay, maxRedial) {
+		began := time.Now()
+		err := l.stream(running, linked)
+		a.mu.Lock()
+		l.connected, l.leading, l.session = false, 0, 0
+		a.chooseLeaderLocked()
+		a.mu.Unlock()
+		if time.Since(began) > silenceLimit {
+			delay = minRedial
+		}
+		if wake.After(linked, delay/2+rand.N(delay/2)) != nil {
+			return
+		}
+		if delay == maxRedial {
+			l.complain("cannot reach a member of the membership service", err.Error())
+		}
+	}
+}
+
+func (l *link) complain(message, reason string) {
+	if time.Since(l.complained) > complainEvery {
+		l.complained = time.Now()
+		l.agent.options.Logger.Warn(message, "member", l.address, "reason", reason)
+	}
+}
+
+// stream returns why it ended.
+func (l *link) stream(running, linked context.Context) error {
+	dialing, cancel := context.WithTimeout(linked, dialTimeout)
+	conn, err := l.agent.options.Network.Dial(dialing, l.address, feed.Path, nil)
+	cancel()
+	if err != nil {
+		return err
+	}
+	l.agent.mu.Lock()
+	l.connected = true
+	l.agent.mu.Unlock()
+	open, hangUp := context.WithCancel(linked)
+	context.AfterFunc(open, func() { _ = conn.Close() })
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		defer hangUp()
+		l.write(open, conn)
+	})
+	defer writer.Wait()
+	defer hangUp()
+	return l.read(running, conn)
+}
+
+func (l *link) read(running context.Context, conn net.Conn) error {
+	frames := transport.NewFrameReader(watchful{conn})
+	for known := false; ; {
+		down, err := feed.Read[feed.Down](frames)
+		switch {
+		case err != nil:
+		case down.Notice != nil:
+			known, err = true, l.agent.noticed(running, l, down.Notice)
+		case down.Update != nil && !known:
+			err = errors.New("a map came before the cluster's ID")
+		case down.Update != nil:
+			err = l.agent.updated(down.Update)
+		case down.Refusal != "":
+			l.refused(down.Refusal)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) refused(reason string) {
+	l.complain("the membership service turned this node away, which will try again", reason)
+	l.agent.mu.Lock()
+	defer l.agent.mu.Unlock()
+	l.session, l.quietUntil = 0, time.Now().Add(refusalPause)
+	l.wake.Raise()
+}
+
+func (l *link) write(ctx context.Context, conn net.Conn) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		case <-timer.C:
+		}
+		up, again := l.agent.nextMessage(l)
+		if again > 0 {
+			timer.Reset(again)
+		}
+		if up == nil {
+			continue
+		}
+		up.Health = l.agent.options.Health()
+		if _, err := conn.Write(feed.Encode(up)); err != nil {
+			return
+		}
+	}
+}
+
+// watchful fails a read when nothing arrives for silenceLimit.
+type watchful struct{ net.Conn }
+
+func (w watchful) Read(p []byte) (int, error) {
+	if err := w.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+		return 0, err
+	}
+	return w.Conn.Read(p)
+}

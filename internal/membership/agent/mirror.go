@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/feed"
+)
+
+// mirror is the node's copy of the map. It notes the version of the delta that
+// last brought each part. That may be later than the change itself, so a delta
+// from the mirror may repeat something, but never misses anything.
+type mirror struct {
+	current atomic.Pointer[cluster.Map]
+
+	mu sync.Mutex
+	// nodes also lists the nodes that were removed.
+	nodes  map[cluster.NodeName]cluster.MapVersion
+	shards []cluster.MapVersion
+}
+
+// apply takes in what changed after since.
+func (r *mirror) apply(since cluster.MapVersion, d *cluster.Delta) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.current.Load()
+	switch {
+	case m == nil && (since != 0 || d.Settings.Shards < 1 || d.Settings.Shards > feed.MaxShards):
+		return fmt.Errorf("the first map, of %d shards since version %d, is not a whole one", d.Settings.Shards, since)
+	case m == nil:
+		r.nodes, r.shards = map[cluster.NodeName]cluster.MapVersion{}, make([]cluster.MapVersion, d.Settings.Shards)
+	case since > m.Version || d.Cluster != m.Cluster || d.Settings != m.Settings:
+		return fmt.Errorf("the changes to cluster %q since version %d do not fit version %d of cluster %q", d.Cluster, since, m.Version, m.Cluster)
+	case d.Version <= m.Version:
+		return nil
+	}
+	for _, name := range d.Removed {
+		r.nodes[name] = d.Version
+	}
+	for _, n := range d.Nodes {
+		r.nodes[n.Name] = d.Version
+	}
+	for _, c := range d.Shards {
+		if c != nil && int(c.Shard) < len(r.shards) {
+			r.shards[c.Shard] = d.Version
+		}
+	}
+	r.current.Store(m.With(d))
+	return nil
+}
+
+// since returns the map and what changed in it after version. Both are nil before the first map.
+func (r *mirror) since(version cluster.MapVersion) (*cluster.Map, *cluster.Delta) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.current.Load()
+	if m == nil {
+		return nil, nil
+	}
+	d := &cluster.Delta{Cluster: m.Cluster, Version: m.Version, Settings: m.Settings}
+	if version >= m.Version {
+		return m, d
+	}
+	var names []cluster.NodeName
+	for name, changed := range r.nodes {
+		if changed > version {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if n, ok := m.Nodes[name]; ok {
+			d.Nodes = append(d.Nodes, n)
+		} else {
+			d.Removed = append(d.Removed, name)
+		}
+	}
+	for id, changed := range r.shards {
+		if changed > version {
+			d.Shards = append(d.Shards, m.Shards[id])
+		}
+	}
+	return m, d
+}

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+// statusTimeout leaves time to answer from the mirror before the caller gives up.
+const statusTimeout = 2 * time.Second
+
+// Routes serves the map from the mirror, and passes the status and the
+// operator's calls on to the service, so that any node's address will do.
+func (a *Agent) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+cluster.MapPath, a.serveMap)
+	admin.Routes(mux, relay{a})
+}
+
+func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {
+	var since cluster.MapVersion
+	if r.URL.Query().Has("since") && !transport.Number(w, r, "since", &since) {
+		return
+	}
+	m, delta := a.mirror.since(since)
+	if m == nil {
+		http.Error(w, "this node has not heard from the membership service yet", http.StatusServiceUnavailable)
+		return
+	}
+	if transport.SameCluster(w, r, m.Cluster) {
+		transport.WriteJSON(w, delta)
+	}
+}
+
+// relay answers the operator by asking the service.
+type relay struct{ *Agent }
+
+// members returns the addresses that the node has a stream to, the leader's first, and all that it knows.
+func (r relay) members() (reached, all []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all = slices.Sorted(maps.Keys(r.links))
+	for _, address := range all {
+		if l := r.links[address]; l == r.leader {
+			reached = slices.Insert(reached, 0, address)
+		} else if l.connected && !l.stranger {
+			reached = append(reached, address)
+		}
+	}
+	return reached, all
+}
+
+func (r relay) Status(ctx context.Context) *admin.Status {
+	reached, all := r.members()
+	client := admin.NewClient(r.options.Network, reached)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	theirs, err := client.Status(ctx)
+	ours := admin.Describe(r.Map())
+	if err == nil && (theirs.Current || theirs.Version >= ours.Version) {
+		return theirs
+	}
+	if err == nil {
+		ours.Membership, ours.Problem = theirs.Membership, theirs.Problem
+		return ours
+	}
+	for _, address := range all {
+		ours.Membership = append(ours.Membership, admin.ServiceMember{Name: address, Address: address, State: admin.ServiceDown})
+	}
+	ours.Problem = admin.Unreachable
+	return ours
+}
+
+func (r relay) Call(ctx context.Context, path string, request admin.Request) error {
+	reached, _ := r.members()
+	if len(reached) == 0 {
+		return errors.New("the membership service is unreachable from this node")
+	}
+	client := admin.NewClient(r.options.Network, reached)
+	defer client.Close()
+	return client.Call(ctx, path, request)
+}

@@ -1,0 +1,131 @@
+// Package feed is the format of the stream between a node and a member of the
+// membership service.
+//
+// A node keeps a stream to every member, and each sends it a Notice whenever it
+// starts or stops leading. So a new leader is known at once, however the old one
+// ended. A session is the part of a stream that follows a Hello to the leader,
+// and it ends with that leader's term. Outside a session only pings pass.
+package feed
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+// Path is where a member accepts streams.
+const Path = "/internal/membership/feed"
+
+// MaxShards keeps a whole map well inside one frame.
+const MaxShards = 1 << 14
+
+// PingEvery is the longest that a member leaves a stream silent.
+const PingEvery = time.Second
+
+// Up is a message from a node. Its parts apply in the order of the fields.
+type Up struct {
+	Hello   *Hello           `json:"hello,omitempty"`
+	Reports []cluster.Report `json:"reports,omitempty"`
+	// Health makes every message a heartbeat.
+	Health cluster.Health `json:"health,omitzero"`
+}
+
+// Hello starts a session. The node's reports follow, all of them.
+type Hello struct {
+	Cluster      cluster.ID           `json:"cluster"`
+	Term         uint64               `json:"term"`
+	Since        cluster.MapVersion   `json:"since"`
+	Registration cluster.Registration `json:"registration"`
+}
+
+// Down is a message from a member. An empty one is a ping.
+type Down struct {
+	Notice *Notice `json:"notice,omitempty"`
+	Update *Update `json:"update,omitempty"`
+	// Refusal ends the session. The node may say hello again.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Notice is what a member says about itself.
+type Notice struct {
+	Cluster cluster.ID `json:"cluster"`
+	// Leading is the term in which it leads, or zero.
+	Leading       uint64   `json:"leading"`
+	RosterVersion uint64   `json:"roster_version"`
+	Members       []string `json:"members"`
+}
+
+// Update carries committed changes to the map. One follows every accepted Hello.
+type Update struct {
+	Since     cluster.MapVersion `json:"since"`
+	Delta     cluster.Delta      `json:"delta"`
+	Heartbeat time.Duration      `json:"heartbeat_ns"`
+}
+
+// A frame's body is one of these bytes, and then a message as JSON.
+const (
+	plain      = 1
+	compressed = 2
+
+	compressFrom = 512
+	maxMessage   = 128 << 20
+)
+
+// Neither constructor fails with fixed, valid options.
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
+		return e
+	})
+	expander = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxMessage))
+		return d
+	})
+)
+
+// Encode returns a whole frame.
+func Encode[M Up | Down](m *M) []byte {
+	text, err := json.Marshal(m)
+	if err != nil {
+		panic(err) // the messages hold nothing that JSON refuses
+	}
+	frame := transport.BeginFrame(nil, 0)
+	if len(text) < compressFrom {
+		frame = append(append(frame, plain), text...)
+	} else {
+		frame = compressor().EncodeAll(text, append(frame, compressed))
+	}
+	transport.EndFrame(frame)
+	return frame
+}
+
+// Read returns the next message of a stream.
+func Read[M Up | Down](frames *transport.FrameReader) (*M, error) {
+	_, body, err := frames.Next()
+	if err != nil {
+		return nil, err
+	}
+	return Decode[M](body)
+}
+
+// Decode reads a frame's body.
+func Decode[M Up | Down](body []byte) (*M, error) {
+	if len(body) == 0 || body[0] != plain && body[0] != compressed {
+		return nil, fmt.Errorf("the membership feed format %.1x is unknown", body)
+	}
+	text := body[1:]
+	if body[0] == compressed {
+		var err error
+		if text, err = expander().DecodeAll(text, nil); err != nil {
+			return nil, err
+		}
+	}
+	m := new(M)
+	return m, json.Unmarshal(text, m)
+}

@@ -1,0 +1,195 @@
+package group
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+const (
+	// wireFormat versions answers and batches of messages.
+	wireFormat = 1
+
+	askPath      = "/internal/raft/ask"
+	freshPath    = "/internal/raft/fresh"
+	excusePath   = "/internal/raft/excuse"
+	messagesPath = "/internal/raft/messages"
+
+	askTimeout    = 2 * time.Second
+	surveyTimeout = 400 * time.Millisecond
+	maxAnswer     = 64 << 10
+)
+
+// Answer is what a member says about itself. It answers from the moment that
+// it listens, also while it is still waiting for the others.
+type Answer struct {
+	Format  int    `json:"format"`
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	PID     int    `json:"pid"`
+	Dir     string `json:"dir"`
+	// Peers and Settings repeat its flags.
+	Peers    []string         `json:"peers"`
+	Settings cluster.Settings `json:"settings"`
+	standing
+	Leading bool `json:"leading"`
+	// Waiting, if not empty, says why it has not started Raft.
+	Waiting string `json:"waiting,omitempty"`
+	// Fresh says that an entry proposed after the question arrived is committed.
+	Fresh bool `json:"fresh,omitempty"`
+}
+
+// Routes serves the calls that members make to each other.
+func (g *Group) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("POST "+messagesPath, g.serveMessages)
+	mux.HandleFunc("POST "+askPath, func(w http.ResponseWriter, _ *http.Request) {
+		transport.WriteJSON(w, g.answer())
+	})
+	mux.HandleFunc("POST "+freshPath, func(w http.ResponseWriter, r *http.Request) {
+		if err := g.commitFreshEntry(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		a := g.answer()
+		a.Fresh = true
+		transport.WriteJSON(w, a)
+	})
+	mux.HandleFunc("POST "+excusePath, func(w http.ResponseWriter, r *http.Request) {
+		g.excuse(r.URL.Query().Get("address"))
+		transport.WriteJSON(w, g.answer())
+	})
+}
+
+func (g *Group) answer() *Answer {
+	o := &g.options
+	a := &Answer{Format: wireFormat, Name: o.Name, Address: o.Address, PID: os.Getpid(), Dir: o.Dir, Peers: o.Peers, Settings: o.Settings}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a.standing = g.disk.standing()
+	if g.node == nil {
+		a.Waiting = g.waitingFor
+	} else {
+		a.Leading = g.node.BasicStatus().RaftState == raft.StateLeader
+	}
+	return a
+}
+
+func (g *Group) ask(ctx context.Context, address, path string, timeout time.Duration) (*Answer, error) {
+	body, err := g.post(ctx, address, path, nil, timeout)
+	if err != nil {
+		return nil, err
+	}
+	a, err := decodeAnswer(body)
+	if err == nil && a.Address != address {
+		err = fmt.Errorf("the member reached at %s advertises %s", address, a.Address)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err != nil {
+		if g.lastComplaint != err.Error() {
+			g.lastComplaint = err.Error()
+			g.options.Logger.Error("cannot use a member's answer", "member", address, "error", err)
+		}
+		return nil, err
+	}
+	g.lastHeard[address] = a
+	return a, nil
+}
+
+func decodeAnswer(body []byte) (*Answer, error) {
+	a := new(Answer)
+	if err := json.Unmarshal(body, a); err != nil {
+		return nil, err
+	}
+	return a, checkFormat(a.Format)
+}
+
+func checkFormat(format int) error {
+	if format != wireFormat {
+		return fmt.Errorf("the membership wire format %d is unknown; this program speaks %d", format, wireFormat)
+	}
+	return nil
+}
+
+// askAll returns an element for each address, which is nil for a member that did not answer.
+func (g *Group) askAll(ctx context.Context, addresses []string, timeout time.Duration) map[string]*Answer {
+	got := make([]*Answer, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		asking.Go(func() { got[i], _ = g.ask(ctx, address, askPath, timeout) })
+	}
+	asking.Wait()
+	answers := map[string]*Answer{}
+	for i, address := range addresses {
+		answers[address] = got[i]
+	}
+	return answers
+}
+
+// Sighting is one member as a survey finds it.
+type Sighting struct {
+	// Answer is the last that the member gave. It has only the address if there was none.
+	Answer
+	Reached bool
+}
+
+// Survey asks every member how it is. At most one is shown as leading: the one
+// whose term no running member has passed.
+func (g *Group) Survey(ctx context.Context) []Sighting {
+	self := g.answer()
+	addresses := self.Committed.Addresses()
+	if self.Charter == nil {
+		addresses = self.Peers
+	}
+	answers := g.askAll(ctx, addresses, surveyTimeout)
+	sightings := make([]Sighting, len(addresses))
+	var term uint64
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i, address := range addresses {
+		s := &sightings[i]
+		s.Address = address
+		if a := g.lastHeard[address]; a != nil {
+			s.Answer = *a
+		}
+		stranger := self.Charter != nil && s.Charter != nil && s.Charter.Cluster != self.Charter.Cluster
+		if s.Reached = answers[address] != nil && !stranger; s.Reached {
+			term = max(term, s.Term)
+		}
+	}
+	for i := range sightings {
+		s := &sightings[i]
+		s.Leading = s.Leading && s.Reached && s.Term == term
+	}
+	return sightings
+}
+
+func (g *Group) post(ctx context.Context, address, path string, body io.Reader, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.options.Network.URL(address, path), body)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set(transport.ClusterHeader, string(g.Cluster()))
+	req.Header.Set(senderHeader, g.options.Address)
+	resp, err := g.client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, transport.ResponseError(resp)
+	}
+	return io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+}

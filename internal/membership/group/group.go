@@ -1,0 +1,366 @@
+// Package group keeps the membership service's log on Raft. It knows nothing
+// of what the entries mean.
+//
+// Raft assumes that a disk never forgets, and a member cannot tell whether its
+// own has. So at every start:
+//
+//  1. Before it runs Raft, it asks all other members for their term and last
+//     position. An entry that the leader commits meanwhile serves as well.
+//  2. It stores a term one above the highest, with its vote spent. The highest
+//     position is its floor.
+//  3. Until its log reaches the floor it does not campaign, and votes only for
+//     candidates at or past the floor. If nobody wins, it asks again.
+//
+// An empty folder is just the oldest disk. A cluster is founded only when every
+// peer says that its folder is empty too.
+package group
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/transport"
+)
+
+const (
+	// A leader sends a heartbeat each tick, and is challenged after one to two times electionTicks.
+	tick          = 40 * time.Millisecond
+	electionTicks = 10
+	// slowestTick is as far as a slow disk stretches the ticks. Its heartbeats
+	// still come in time for members whose disks are quick.
+	slowestTick = 200 * time.Millisecond
+
+	// An entry's first byte is its kind.
+	kindData  = 0
+	kindFresh = 1
+
+	// entryOverhead makes many small entries call for a snapshot too.
+	entryOverhead = 1 << 10
+)
+
+// ErrNotLeader reports that a call needs the leader, and this member is not it.
+var ErrNotLeader = errors.New("this member is not the leader")
+
+// Options describe one member.
+type Options struct {
+	Name    string
+	Dir     string
+	Address string
+	// Peers is sorted and includes Address. After the founding it is only where
+	// the member starts to look for the others.
+	Peers    []string
+	Settings cluster.Settings
+	// SnapshotAfter is how many bytes of entries call for a snapshot.
+	SnapshotAfter int
+	FS            vfs.FS
+	Network       *transport.Network
+	Logger        *slog.Logger
+}
+
+// Update is one step of the committed log. Its parts apply in the order of the fields.
+type Update struct {
+	// Restore replaces the state with Snapshot, which is empty for a new cluster.
+	// The first update has it.
+	Restore  bool
+	Snapshot []byte
+	Entries  [][]byte
+	Roster   Roster
+	// Leading is the term in which this member leads, once it has been given
+	// every entry of earlier terms. Otherwise it is zero.
+	Leading uint64
+	// Compact, if not nil, wants the state as it is after this update.
+	Compact func(state []byte)
+}
+
+// Group is one member's part in the Raft group.
+type Group struct {
+	options Options
+	disk    *disk
+	client  *http.Client
+	updates chan Update
+	wake    wake.Flag
+	workers sync.WaitGroup
+
+	// These belong to the goroutine of Run.
+	applied       position
+	members       raftpb.ConfState
+	leading       uint64
+	sinceSnapshot int
+	tick          time.Duration
+
+	mu sync.Mutex
+	// node is nil until the start rule has been met.
+	node          *raft.RawNode
+	id            uint64
+	floor         position
+	roster        Roster
+	addresses     map[uint64]string
+	outboxes      map[uint64]*outbox
+	compaction    func() error
+	freshEntries  map[string]wake.Flag
+	waitingFor    string
+	excused       map[string]bool
+	lastHeard     map[string]*Answer
+	lastComplaint string
+}
+
+// Open locks and reads the member's folder.
+func Open(o Options) (*Group, error) {
+	d, err := openDisk(o.FS, o.Dir, o.Logger)
+	if err != nil {
+		return nil, err
+	}
+	return &Group{
+		options: o, disk: d, client: o.Network.HTTPClient(), tick: tick, waitingFor: "starting",
+		updates: make(chan Update, 16), wake: wake.New(),
+		addresses: map[uint64]string{}, outboxes: map[uint64]*outbox{}, freshEntries: map[string]wake.Flag{},
+		excused: map[string]bool{}, lastHeard: map[string]*Answer{},
+	}, nil
+}
+
+// Close releases the folder, after Run has returned.
+func (g *Group) Close() {
+	g.client.CloseIdleConnections()
+	g.disk.close()
+}
+
+// Cluster returns the cluster's ID, which is empty until the folder has one.
+func (g *Group) Cluster() cluster.ID {
+	if charter := g.disk.standing().Charter; charter != nil {
+		return charter.Cluster
+	}
+	return ""
+}
+
+// Updates must be read promptly, since Raft waits while it is full.
+func (g *Group) Updates() <-chan Update { return g.updates }
+
+// Propose appends an entry if this member still leads in term. The entry comes
+// back in an update, in order, unless the lead is lost first.
+func (g *Group) Propose(term uint64, data []byte) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.node == nil || g.node.BasicStatus().Term != term {
+		return ErrNotLeader
+	}
+	return g.proposeLocked(kindData, data)
+}
+
+func (g *Group) proposeLocked(kind byte, data []byte) error {
+	// With forwarding off and no limit on uncommitted entries, Raft refuses for no other reason.
+	if g.node == nil || g.node.Propose(append([]byte{kind}, data...)) != nil {
+		return ErrNotLeader
+	}
+	g.wake.Raise()
+	return nil
+}
+
+func (g *Group) commitFreshEntry(ctx context.Context) error {
+	nonce, committed := strconv.FormatUint(rand.Uint64(), 36), wake.New()
+	g.mu.Lock()
+	g.freshEntries[nonce] = committed
+	err := g.proposeLocked(kindFresh, []byte(nonce))
+	g.mu.Unlock()
+	if err == nil {
+		select {
+		case <-committed:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.freshEntries, nonce)
+	return err
+}
+
+// Run takes part in the group until ctx ends or the disk fails.
+func (g *Group) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer g.workers.Wait()
+	defer cancel()
+	v, err := g.begin(ctx)
+	if err != nil {
+		return err
+	}
+	if err := g.startRaft(ctx, v); err != nil {
+		return err
+	}
+	g.workers.Go(func() { g.reviewFloor(ctx) })
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			g.mu.Lock()
+			g.node.Tick()
+			g.mu.Unlock()
+			timer.Reset(g.tick)
+		case <-g.wake:
+		}
+		if err := g.turn(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (g *Group) startRaft(ctx context.Context, v verdict) error {
+	id := v.roster.id(g.options.Address)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: id, Storage: g.disk.memory, Logger: raftLogger{g.options.Logger},
+		HeartbeatTick: 1, ElectionTick: electionTicks, CheckQuorum: true, PreVote: true,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 64, MaxInflightBytes: 16 << 20,
+		DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	if err != nil {
+		return err
+	}
+	// The new term unseats any leader, so there is no point in waiting to hear from one.
+	for range electionTicks - 1 {
+		node.Tick()
+	}
+	snapshot, err := g.disk.memory.Snapshot()
+	if err != nil {
+		return err
+	}
+	var first Update
+	g.mu.Lock()
+	g.node, g.id, g.floor = node, id, v.floor
+	g.learnLocked(v.roster)
+	err = g.restoreLocked(snapshot, &first)
+	first.Roster = g.roster
+	g.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return g.emit(ctx, first)
+}
+
+// turn does one round of what Raft has ready: store, then send, then apply.
+func (g *Group) turn(ctx context.Context) error {
+	g.mu.Lock()
+	compact := g.compaction
+	g.compaction = nil
+	g.mu.Unlock()
+	if compact != nil {
+		if err := compact(); err != nil {
+			return err
+		}
+	}
+	g.mu.Lock()
+	if !g.node.HasReady() {
+		g.mu.Unlock()
+		return nil
+	}
+	ready := g.node.Ready()
+	g.mu.Unlock()
+
+	began := time.Now()
+	if err := g.disk.save(ready.HardState, ready.Entries, ready.Snapshot); err != nil {
+		return err
+	}
+	if ready.MustSync {
+		// An election takes a few syncs, and must fit in its own time-out.
+		g.tick = min(max(time.Since(began)/3, tick), slowestTick)
+	}
+
+	wasLeading := g.leading
+	g.mu.Lock()
+	u, err := g.advanceLocked(ctx, ready)
+	g.mu.Unlock()
+	g.wake.Raise()
+	if err != nil || !u.Restore && len(ready.CommittedEntries) == 0 && u.Leading == wasLeading {
+		return err
+	}
+	return g.emit(ctx, u)
+}
+
+func (g *Group) advanceLocked(ctx context.Context, ready raft.Ready) (u Update, err error) {
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		if err := g.restoreLocked(ready.Snapshot, &u); err != nil {
+			return u, err
+		}
+	}
+	for _, e := range ready.CommittedEntries {
+		if err := g.applyLocked(e, &u); err != nil {
+			return u, err
+		}
+	}
+	for i := range ready.Messages {
+		g.sendLocked(ctx, &ready.Messages[i])
+	}
+	g.node.Advance(ready)
+
+	g.leading = 0
+	if s := g.node.BasicStatus(); s.RaftState == raft.StateLeader && s.Term == g.applied.Term {
+		g.leading = s.Term
+	}
+	u.Leading, u.Roster = g.leading, g.roster
+	if g.sinceSnapshot > g.options.SnapshotAfter {
+		g.sinceSnapshot = 0
+		index, members, roster := g.applied.Index, g.members, g.roster
+		u.Compact = func(state []byte) {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.compaction = func() error { return g.disk.compact(index, members, encodeSnapshot(roster, state)) }
+		}
+	}
+	return u, nil
+}
+
+func (g *Group) restoreLocked(s raftpb.Snapshot, u *Update) (err error) {
+	g.applied, g.members, g.sinceSnapshot = position{s.Metadata.Term, s.Metadata.Index}, s.Metadata.ConfState, 0
+	u.Restore = true
+	g.roster, u.Snapshot, err = decodeSnapshot(s.Data)
+	g.learnLocked(g.roster)
+	return err
+}
+
+func (g *Group) applyLocked(e raftpb.Entry, u *Update) error {
+	g.applied = position{e.Term, e.Index}
+	g.sinceSnapshot += len(e.Data) + entryOverhead
+	switch {
+	case e.Type == raftpb.EntryConfChangeV2:
+		change, roster, err := decodeChange(e, g.roster)
+		if err != nil {
+			return err
+		}
+		g.roster, g.members = roster, *g.node.ApplyConfChange(change)
+		g.learnLocked(roster)
+	case len(e.Data) == 0:
+	case e.Data[0] == kindFresh:
+		g.freshEntries[string(e.Data[1:])].Raise()
+	default:
+		u.Entries = append(u.Entries, e.Data[1:])
+	}
+	return nil
+}
+
+func (g *Group) learnLocked(r Roster) {
+	for _, seat := range r.Seats {
+		g.addresses[seat.ID] = seat.Address
+	}
+}
+
+func (g *Group) emit(ctx context.Context, u Update) error {
+	select {
+	case g.updates <- u:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

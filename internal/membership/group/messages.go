@@ -1,0 +1,147 @@
+package group
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wire"
+)
+
+// Raft's messages travel in batches, as one POST at a time to each member. A
+// request has a deadline, so a connection that has died in silence is replaced
+// without any keep-alive of its own. A batch is a format byte and then messages.
+const (
+	// senderHeader lets a member with an old roster answer one that it does not know yet.
+	senderHeader = "Catena-Sender"
+	// maxBatch bounds a member's queue, and so also a snapshot.
+	maxBatch = 64 << 20
+	// A batch may take sendTimeout, and a second more for each slowestLink bytes.
+	sendTimeout = time.Second
+	slowestLink = 1 << 20
+)
+
+// outbox holds the messages that wait for one member. The group's mutex guards it.
+type outbox struct {
+	address     string
+	batch       []byte
+	hasSnapshot bool
+	wake        wake.Flag
+}
+
+// sendLocked queues m, or drops it if the queue is full: Raft sends again.
+func (g *Group) sendLocked(ctx context.Context, m *raftpb.Message) {
+	box := g.outboxes[m.To]
+	if box == nil && g.addresses[m.To] != "" {
+		box = &outbox{address: g.addresses[m.To], wake: wake.New()}
+		g.outboxes[m.To] = box
+		id := m.To
+		g.workers.Go(func() { g.deliver(ctx, id, box) })
+	}
+	if box == nil || len(box.batch)+m.Size()+16 > maxBatch {
+		g.reportLocked(m.To, m.Type == raftpb.MsgSnap, false)
+		return
+	}
+	if len(box.batch) == 0 {
+		box.batch = []byte{wireFormat}
+	}
+	box.batch = wire.AppendBytes(box.batch, mustMarshal(m))
+	box.hasSnapshot = box.hasSnapshot || m.Type == raftpb.MsgSnap
+	box.wake.Raise()
+}
+
+func (g *Group) deliver(ctx context.Context, id uint64, box *outbox) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-box.wake:
+		}
+		g.mu.Lock()
+		batch, hasSnapshot := box.batch, box.hasSnapshot
+		box.batch, box.hasSnapshot = nil, false
+		g.mu.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		timeout := sendTimeout + time.Duration(len(batch)/slowestLink)*time.Second
+		_, err := g.post(ctx, box.address, messagesPath, bytes.NewReader(batch), timeout)
+		g.mu.Lock()
+		g.reportLocked(id, hasSnapshot, err == nil)
+		g.mu.Unlock()
+	}
+}
+
+func (g *Group) reportLocked(id uint64, snapshot, delivered bool) {
+	status := raft.SnapshotFinish
+	if !delivered {
+		g.node.ReportUnreachable(id)
+		status = raft.SnapshotFailure
+	}
+	if snapshot {
+		g.node.ReportSnapshot(id, status)
+	}
+}
+
+func (g *Group) serveMessages(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBatch))
+	var messages []raftpb.Message
+	if err == nil {
+		messages, err = decodeBatch(body)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if !transport.SameCluster(w, r, g.Cluster()) {
+		return
+	}
+	if !g.step(messages, r.Header.Get(senderHeader)) {
+		http.Error(w, "this member has not started Raft yet", http.StatusServiceUnavailable)
+	}
+}
+
+func (g *Group) step(messages []raftpb.Message, sender string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.node == nil {
+		return false
+	}
+	for i := range messages {
+		if m := &messages[i]; m.To == g.id && g.heedsLocked(m) {
+			if g.addresses[m.From] == "" {
+				g.addresses[m.From] = sender
+			}
+			// Step refuses only messages from strangers, which are to be ignored.
+			_ = g.node.Step(*m)
+		}
+	}
+	g.wake.Raise()
+	return true
+}
+
+func decodeBatch(batch []byte) ([]raftpb.Message, error) {
+	d := wire.NewDecoder(batch)
+	if err := checkFormat(int(d.Byte())); err != nil {
+		return nil, err
+	}
+	var messages []raftpb.Message
+	for d.More() {
+		var m raftpb.Message
+		if err := m.Unmarshal(d.Bytes()); err != nil {
+			return nil, err
+		}
+		if m.To == raft.None || m.From == raft.None {
+			return nil, wire.ErrMalformed
+		}
+		messages = append(messages, m)
+	}
+	return messages, d.Err()
+}

@@ -1,0 +1,90 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/catena/internal/membership/wake"
+)
+
+// PrepareReplacement checks that one member can take another's place, and tells
+// every member that is waiting at its start not to wait for the old one. It
+// needs no leader, since there may be none until they stop waiting.
+func (g *Group) PrepareReplacement(ctx context.Context, oldAddress, newAddress string) error {
+	if oldAddress == newAddress {
+		return errors.New("a member that keeps its address needs no replacement: start it with an empty folder")
+	}
+	q := g.inquire(ctx)
+	roster, needed := q.roster()
+	if replaced(roster, oldAddress, newAddress) {
+		return nil
+	}
+	if roster.id(oldAddress) == 0 {
+		return fmt.Errorf("%q is not a member; the members are %s", oldAddress, list(roster.Addresses()))
+	}
+	if roster.id(newAddress) != 0 {
+		return fmt.Errorf("%s is a member already", newAddress)
+	}
+	if slices.ContainsFunc(q.known(), func(a *Answer) bool { return a.Address == oldAddress }) {
+		return fmt.Errorf("the member at %s is still running; stop it first", oldAddress)
+	}
+	comer, err := g.ask(ctx, newAddress, askPath, askTimeout)
+	if err != nil {
+		return fmt.Errorf("start the new member at %s first, with an empty folder: %w", newAddress, err)
+	}
+	if comer.Charter != nil {
+		return fmt.Errorf("the folder of the new member at %s is not empty", newAddress)
+	}
+	for _, address := range needed {
+		if address != oldAddress {
+			// A member that misses this keeps waiting, which is safe.
+			_, _ = g.ask(ctx, address, excusePath+"?address="+url.QueryEscape(oldAddress), askTimeout)
+		}
+	}
+	return nil
+}
+
+func (g *Group) excuse(address string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.node == nil || g.belowFloorLocked() {
+		g.excused[address] = true
+	}
+}
+
+func replaced(r Roster, oldAddress, newAddress string) bool {
+	return r.id(oldAddress) == 0 && r.id(newAddress) != 0
+}
+
+// Replace commits a replacement that PrepareReplacement has allowed.
+func (g *Group) Replace(ctx context.Context, oldAddress, newAddress string) error {
+	for {
+		if done, err := g.proposeReplacement(oldAddress, newAddress); done || err != nil {
+			return err
+		}
+		if err := wake.After(ctx, askPause); err != nil {
+			return err
+		}
+	}
+}
+
+// proposeReplacement may be repeated: Raft ignores a change while another is under way.
+func (g *Group) proposeReplacement(oldAddress, newAddress string) (done bool, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case replaced(g.roster, oldAddress, newAddress):
+		return true, nil
+	case g.node == nil || g.node.BasicStatus().RaftState != raft.StateLeader:
+		return false, ErrNotLeader
+	case g.roster.id(oldAddress) == 0 || g.roster.id(newAddress) != 0:
+		return false, fmt.Errorf("the members have changed meanwhile, to %s", list(g.roster.Addresses()))
+	}
+	defer g.wake.Raise()
+	return false, g.node.ProposeConfChange(g.roster.replacement(oldAddress, newAddress))
+}

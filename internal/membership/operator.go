@@ -1,0 +1,99 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/membership/group"
+	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/wake"
+)
+
+const (
+	// leaderWait is how long an operator's call may wait for an election and a commit.
+	leaderWait  = 8 * time.Second
+	leaderRetry = 100 * time.Millisecond
+)
+
+// Call makes an operator's call here, or passes it to the leader.
+func (s *service) Call(ctx context.Context, path string, r admin.Request) error {
+	if path == admin.ReplaceMemberPath {
+		if err := s.group.PrepareReplacement(ctx, r.Old, r.New); err != nil {
+			return admin.Refuse(err)
+		}
+	}
+	waiting, cancel := context.WithTimeout(ctx, leaderWait)
+	defer cancel()
+	for {
+		err := s.execute(waiting, path, r)
+		if errors.Is(err, group.ErrNotLeader) {
+			if leader := s.otherLeader(s.group.Survey(waiting)); leader != nil {
+				err = leader.Call(ctx, path, r)
+				leader.Close()
+			}
+		}
+		if err == nil || admin.Refused(err) {
+			return err
+		}
+		if wake.After(waiting, leaderRetry) != nil {
+			return errors.New("the membership service has no quorum; the call may yet take effect, and is safe to repeat")
+		}
+	}
+}
+
+// otherLeader returns a client of the leader, or nil if there is none or it is this member.
+func (s *service) otherLeader(members []group.Sighting) *admin.Client {
+	i := slices.IndexFunc(members, func(m group.Sighting) bool { return m.Leading })
+	if i < 0 || members[i].Address == s.options.Advertise {
+		return nil
+	}
+	return admin.NewClient(&s.options.Network, []string{members[i].Address})
+}
+
+func (s *service) execute(ctx context.Context, path string, r admin.Request) (err error) {
+	if path == admin.ReplaceMemberPath {
+		err = s.group.Replace(ctx, r.Old, r.New)
+	} else {
+		err = s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) { return decideCall(p, path, r) })
+	}
+	if err == nil {
+		s.logger.Info("carried out an operator's call", "call", path, "on", r.String())
+	}
+	return err
+}
+
+func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, error) {
+	switch path {
+	case admin.DestroyedPath:
+		return p.DeclareDestroyed(r.Node)
+	case admin.AcceptLossPath:
+		return p.AcceptLoss(*r.Shard)
+	case admin.DrainPath:
+		return p.Drain(r.Node)
+	case admin.UndrainPath:
+		return p.Undrain(r.Node)
+	case admin.RemovePath:
+		return p.Remove(r.Node)
+	}
+	return nil, fmt.Errorf("there is no call %s", path)
+}
+
+// commit returns once the change that decide makes is applied.
+func (s *service) commit(ctx context.Context, decide func(*plan.Planner) (*plan.Change, error)) error {
+	outcome := make(chan error, 1)
+	select {
+	case s.commands <- command{decide, outcome}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

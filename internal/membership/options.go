@@ -1,0 +1,81 @@
+package membership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/transport"
+)
+
+// Options are the flags of one member. The same ones serve for the first start
+// and for every later one.
+type Options struct {
+	Name      string   `help:"A label for this member in status and logs (default: its address)."`
+	Dir       string   `help:"The folder for this member's data." required:"" type:"path"`
+	Listen    string   `help:"The address to listen on." required:"" placeholder:"HOST:PORT"`
+	Advertise string   `help:"The address that others reach this member at (default: --listen)." placeholder:"HOST:PORT"`
+	Peers     []string `help:"The addresses of all members, this one included. A new cluster starts only when all of them are running with empty folders." required:"" placeholder:"HOST:PORT"`
+
+	Shards    int           `help:"The number of shards. Fixed at the first start." default:"16"`
+	Replicas  int           `help:"The number of copies of each shard. Fixed at the first start." default:"3"`
+	MinCopies int           `help:"The fewest copies with which a shard takes writes. Fixed at the first start." default:"2"`
+	IDWindow  time.Duration `help:"How long an expiring request ID is remembered. Fixed at the first start." default:"1h" name:"id-window"`
+
+	Nodes          int           `help:"Wait for this many nodes before the first placement (default: until nodes stop arriving)."`
+	StandInGrace   time.Duration `help:"How long a failed node may stay away before its copies are rebuilt elsewhere." default:"5m"`
+	RecoveryGrace  time.Duration `help:"How long a shard with no full member waits for all its nodes before two with their disks will do." default:"30s"`
+	FailureTimeout time.Duration `help:"How long a node may be silent before it can be declared failed (default: 250ms, and more in a large cluster)."`
+
+	transport.Network `embed:""`
+
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger `kong:"-"`
+}
+
+func (o *Options) settings() cluster.Settings {
+	return cluster.Settings{Shards: o.Shards, Replicas: o.Replicas, MinCopies: o.MinCopies, IDWindow: o.IDWindow}
+}
+
+func (o *Options) planning() plan.Options {
+	return plan.Options{FirstNodes: o.Nodes, StandInGrace: o.StandInGrace, RecoveryGrace: o.RecoveryGrace, Silence: o.FailureTimeout}
+}
+
+// complete fills in the defaults that depend on other flags, and checks the result.
+func (o *Options) complete() error {
+	o.Advertise = cmp.Or(o.Advertise, o.Listen)
+	o.Name = cmp.Or(o.Name, o.Advertise)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.Peers = slices.Sorted(slices.Values(o.Peers))
+	for _, peer := range o.Peers {
+		if _, _, err := net.SplitHostPort(peer); err != nil {
+			return fmt.Errorf("--peers: %w", err)
+		}
+	}
+	switch {
+	case o.Dir == "":
+		return errors.New("--dir is empty")
+	case !slices.Contains(o.Peers, o.Advertise):
+		return fmt.Errorf("--peers must list this member's own address, %s; set --advertise if others know it by another", o.Advertise)
+	case len(slices.Compact(slices.Clone(o.Peers))) != len(o.Peers):
+		return errors.New("--peers lists an address twice")
+	case len(o.Peers)%2 == 0:
+		return fmt.Errorf("--peers lists %d members; use 3 or 5, or 1 for a test", len(o.Peers))
+	case o.Shards > feed.MaxShards:
+		return fmt.Errorf("--shards is %d; the limit is %d", o.Shards, feed.MaxShards)
+	case o.IDWindow <= 0:
+		return fmt.Errorf("--id-window is %s; it must be positive", o.IDWindow)
+	case o.Nodes < 0:
+		return fmt.Errorf("--nodes is %d; it must not be negative", o.Nodes)
+	case min(o.StandInGrace, o.RecoveryGrace, o.FailureTimeout) < 0:
+		return errors.New("--stand-in-grace, --recovery-grace and --failure-timeout must not be negative")
+	}
+	return plan.CheckSettings(o.settings())
+}

@@ -1,0 +1,70 @@
+// Package membership is the process that decides and publishes each chain's
+// configuration. It joins four parts: group keeps a log on Raft, plan makes the
+// decisions, feed carries them to the nodes, and agent is the nodes' end.
+//
+// Invariants:
+//   - Nodes are sent only state that Raft has committed.
+//   - A planner lives for one term of leadership, and starts only when every
+//     entry of earlier terms is applied.
+//   - At most one change is in flight.
+package membership
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/fault/faultfs"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/group"
+)
+
+// snapshotAfter bounds the log that a restart replays.
+const snapshotAfter = 8 << 20
+
+// Run is one member of the service. It returns nil when ctx ends.
+func Run(ctx context.Context, o Options) error {
+	if err := o.complete(); err != nil {
+		return err
+	}
+	listener, err := o.Network.Listen(o.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	return serve(ctx, &o, listener)
+}
+
+func serve(ctx context.Context, o *Options, listener net.Listener) error {
+	logger := o.Logger.With("member", o.Name)
+	g, err := group.Open(group.Options{
+		Name: o.Name, Dir: o.Dir, Address: o.Advertise, Peers: o.Peers, Settings: o.settings(),
+		SnapshotAfter: snapshotAfter, FS: faultfs.Wrap(vfs.Default, o.Dir), Network: &o.Network, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer g.Close()
+
+	parts, running := errgroup.WithContext(ctx)
+	s := newService(o, g, logger)
+	mux := http.NewServeMux()
+	g.Routes(mux)
+	admin.Routes(mux, s)
+	mux.HandleFunc("GET "+feed.Path, s.serveStream)
+	server := o.Network.Server(mux)
+	context.AfterFunc(running, func() { _ = server.Close() })
+
+	logger.Info("membership service listening", "address", o.Advertise)
+	parts.Go(func() error { return server.Serve(listener) })
+	parts.Go(func() error { return g.Run(running) })
+	parts.Go(func() error { return s.run(running) })
+	if err := parts.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

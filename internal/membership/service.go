@@ -1,0 +1,265 @@
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/group"
+	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/wake"
+)
+
+const (
+	// planEvery is how often the planner looks at the clock when nothing happens.
+	planEvery = 10 * time.Millisecond
+	// gapPerSession spaces changes out by about twice what it costs to send one
+	// to every node, so a busy planner makes larger changes and not more of them.
+	gapPerSession = 30 * time.Microsecond
+)
+
+// service applies the committed log, and runs the planner while it leads.
+type service struct {
+	options  *Options
+	group    *group.Group
+	logger   *slog.Logger
+	began    time.Time
+	news     wake.Flag
+	commands chan command
+
+	// These belong to the goroutine of run.
+	inFlight bool
+	// outcome, if not nil, is owed the fate of the change in flight.
+	outcome    chan<- error
+	nextChange time.Time
+
+	mu sync.Mutex
+	// state is nil until Raft has started.
+	state  *plan.State
+	roster group.Roster
+	// heartbeat is the interval for a cluster of the state's size.
+	heartbeat time.Duration
+	// planner is nil, and term zero, unless this member leads.
+	planner *plan.Planner
+	term    uint64
+	// notice is the frame that every stream is to have been sent.
+	notice   *[]byte
+	streams  map[*stream]struct{}
+	sessions map[cluster.NodeName]*stream
+	// updates holds frames that lead to the state's version, by the version that they start from.
+	updates map[cluster.MapVersion]func() []byte
+	stopped bool
+}
+
+// command is an operator's call that waits for its turn between two changes.
+type command struct {
+	decide  func(*plan.Planner) (*plan.Change, error)
+	outcome chan<- error
+}
+
+func newService(o *Options, g *group.Group, logger *slog.Logger) *service {
+	return &service{
+		options: o, group: g, logger: logger, began: time.Now(), news: wake.New(), commands: make(chan command),
+		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]func() []byte{},
+	}
+}
+
+// now is the planner's clock. Read it under the mutex, so that it never runs backwards.
+func (s *service) now() time.Duration { return time.Since(s.began) }
+
+func (s *service) run(ctx context.Context) error {
+	defer s.stop()
+	timer := time.NewTimer(planEvery)
+	defer timer.Stop()
+	for {
+		commands, news := s.commands, s.news
+		if s.inFlight {
+			commands = nil
+		}
+		if s.inFlight || time.Now().Before(s.nextChange) {
+			news = nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case u := <-s.group.Updates():
+			if err := s.apply(&u); err != nil {
+				return err
+			}
+		case c := <-commands:
+			s.decide(c)
+		case <-news:
+		case <-timer.C:
+		}
+		if s.term == 0 || s.inFlight {
+			continue
+		}
+		if gap := time.Until(s.nextChange); gap > 0 {
+			timer.Reset(gap)
+			continue
+		}
+		s.decide(command{decide: func(p *plan.Planner) (*plan.Change, error) { return p.Plan(s.now()), nil }})
+		timer.Reset(planEvery)
+	}
+}
+
+// decide proposes the change that c comes up with, if any.
+func (s *service) decide(c command) {
+	s.outcome = c.outcome
+	if s.term == 0 {
+		s.settle(group.ErrNotLeader)
+		return
+	}
+	began := time.Now()
+	s.mu.Lock()
+	change, err := c.decide(s.planner)
+	sessions := len(s.sessions)
+	s.mu.Unlock()
+	// A slow planner must leave the mutex to the heartbeats for as long as it took.
+	s.nextChange = time.Now().Add(time.Since(began))
+	if err != nil {
+		s.settle(admin.Refuse(err))
+		return
+	}
+	if change == nil {
+		s.settle(nil)
+		return
+	}
+	s.nextChange = s.nextChange.Add(time.Duration(sessions) * gapPerSession)
+	data, err := json.Marshal(change)
+	if err == nil {
+		err = s.group.Propose(s.term, data)
+	}
+	if s.inFlight = true; err != nil {
+		s.settle(err)
+	}
+}
+
+// settle ends the change in flight.
+func (s *service) settle(err error) {
+	if s.outcome != nil {
+		s.outcome <- err
+	}
+	s.inFlight, s.outcome = false, nil
+}
+
+func (s *service) apply(u *group.Update) error {
+	state, changes, err := s.decode(u)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.state = state
+	var refusal error
+	for _, c := range changes {
+		// Every member refuses the same changes, so they stay equal.
+		if refusal = state.Apply(c); refusal != nil {
+			s.logger.Error("a committed change does not apply", "base", c.Base, "error", refusal)
+		}
+	}
+	if u.Restore || len(changes) > 0 {
+		clear(s.updates)
+	}
+	if u.Restore || slices.ContainsFunc(changes, func(c *plan.Change) bool { return len(c.Nodes) > 0 }) {
+		s.heartbeat = s.options.planning().HeartbeatEvery(len(state.Delta(0).Nodes))
+	}
+	sameTerm := u.Leading == s.term
+	if !sameTerm {
+		s.leadLocked(u.Leading)
+	}
+	if !sameTerm || u.Roster.Version != s.roster.Version {
+		s.roster = u.Roster
+		s.announceLocked()
+	}
+	if len(changes) > 0 {
+		for _, session := range s.sessions {
+			session.wake.Raise()
+		}
+	}
+	s.mu.Unlock()
+
+	if !sameTerm {
+		s.settle(group.ErrNotLeader)
+	} else if len(changes) > 0 {
+		s.settle(refusal)
+	}
+	if u.Compact != nil {
+		// Only this goroutine changes the state, so it reads it without the mutex.
+		snapshot, err := json.Marshal(state)
+		if err != nil {
+			return err
+		}
+		u.Compact(snapshot)
+	}
+	return nil
+}
+
+// decode returns the state that the update's changes apply to, and those changes.
+func (s *service) decode(u *group.Update) (*plan.State, []*plan.Change, error) {
+	state := s.state
+	if u.Restore {
+		state = plan.NewState(s.group.Cluster(), s.options.settings())
+		if len(u.Snapshot) > 0 {
+			if err := json.Unmarshal(u.Snapshot, state); err != nil {
+				return nil, nil, fmt.Errorf("read a snapshot: %w", err)
+			}
+		}
+	}
+	changes := make([]*plan.Change, len(u.Entries))
+	for i, data := range u.Entries {
+		changes[i] = new(plan.Change)
+		if err := json.Unmarshal(data, changes[i]); err != nil {
+			return nil, nil, fmt.Errorf("read a committed change: %w", err)
+		}
+		if format := changes[i].Format; format != plan.Format {
+			return nil, nil, fmt.Errorf("the change format %d is unknown; this program reads %d", format, plan.Format)
+		}
+	}
+	return state, changes, nil
+}
+
+// leadLocked ends the current term's sessions, and starts planning if term is not zero.
+func (s *service) leadLocked(term uint64) {
+	for _, session := range s.sessions {
+		session.peer = cluster.Peer{}
+	}
+	clear(s.sessions)
+	s.term, s.planner = term, nil
+	if term == 0 {
+		s.logger.Info("no longer leading")
+		return
+	}
+	s.planner = plan.NewPlanner(s.state, s.options.planning(), s.now())
+	s.logger.Info("leading", "term", term, "cluster", s.state.Cluster(), "version", s.state.Version())
+}
+
+func (s *service) announceLocked() {
+	frame := feed.Encode(&feed.Down{Notice: &feed.Notice{
+		Cluster: s.state.Cluster(), Leading: s.term, RosterVersion: s.roster.Version, Members: s.roster.Addresses(),
+	}})
+	s.notice = &frame
+	for c := range s.streams {
+		c.wake.Raise()
+	}
+}
+
+// stop gives up planning before it closes the streams, so that it takes none of them for a failed node.
+func (s *service) stop() {
+	s.settle(group.ErrNotLeader)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.term != 0 {
+		s.leadLocked(0)
+	}
+	s.stopped = true
+	for c := range s.streams {
+		_ = c.conn.Close()
+	}
+}

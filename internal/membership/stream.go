@@ -1,0 +1,202 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/group"
+	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/transport"
+)
+
+// writeTimeout ends the stream of a node that has stopped reading.
+const writeTimeout = 30 * time.Second
+
+var ping = feed.Encode(new(feed.Down))
+
+// stream leads to one node. It has no queue: it notes what the node was last
+// sent, and its writer sends one update from there to the newest version. So a
+// slow node holds one frame, which it shares with others that are equally far.
+type stream struct {
+	conn net.Conn
+	wake wake.Flag
+
+	// The service's mutex guards the rest.
+	notice *[]byte
+	// peer is zero outside a session.
+	peer    cluster.Peer
+	version cluster.MapVersion
+	// greeted says that a hello still has to be answered.
+	greeted bool
+	refusal error
+}
+
+func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
+	conn, err := transport.Accept(w, r)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	c := &stream{conn: conn, wake: wake.New()}
+	if !s.add(c) {
+		return
+	}
+	defer s.remove(c)
+	closed := make(chan struct{})
+	defer close(closed)
+	go s.write(c, closed)
+	for frames := transport.NewFrameReader(conn); ; {
+		up, err := feed.Read[feed.Up](frames)
+		if err != nil {
+			s.logger.Debug("a node's stream ended", "from", conn.RemoteAddr(), "error", err)
+			return
+		}
+		s.receive(c, up)
+	}
+}
+
+func (s *service) add(c *stream) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.streams[c] = struct{}{}
+	return !s.stopped
+}
+
+func (s *service) remove(c *stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.streams, c)
+	if c.inSession() {
+		s.planner.Disconnected(s.now(), c.peer)
+		s.news.Raise()
+		s.endSessionLocked(c, nil)
+	}
+}
+
+func (c *stream) inSession() bool { return c.peer != cluster.Peer{} }
+
+// endSessionLocked tells the node why, unless reason is nil.
+func (s *service) endSessionLocked(c *stream, reason error) {
+	if c.inSession() {
+		delete(s.sessions, c.peer.Node)
+	}
+	c.peer, c.refusal = cluster.Peer{}, reason
+	c.wake.Raise()
+}
+
+func (s *service) receive(c *stream, up *feed.Up) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.now()
+	if up.Hello != nil {
+		s.endSessionLocked(c, nil)
+		c.refusal = s.beginSessionLocked(now, c, up.Hello)
+	}
+	if !c.inSession() {
+		return
+	}
+	if err := s.planner.Heartbeat(now, c.peer, up.Health); err != nil {
+		s.endSessionLocked(c, err)
+		return
+	}
+	for _, r := range up.Reports {
+		s.planner.Report(now, c.peer, r)
+	}
+	if up.Hello != nil || len(up.Reports) > 0 || len(up.Health.Cut) > 0 || up.Health.Leaving {
+		s.news.Raise()
+	}
+}
+
+func (s *service) beginSessionLocked(now time.Duration, c *stream, h *feed.Hello) error {
+	peer := h.Registration.Peer
+	switch {
+	case s.term == 0 || h.Term != s.term:
+		return group.ErrNotLeader
+	case h.Cluster != s.state.Cluster():
+		return fmt.Errorf("this is cluster %q, not %q", s.state.Cluster(), h.Cluster)
+	case peer.Node == "" || peer.Run == 0:
+		return errors.New("a node needs a name and a run ID")
+	case h.Since > s.state.Version():
+		return fmt.Errorf("the node has version %d of the map, and this leader only %d: it has been deposed, or most members have lost their disks", h.Since, s.state.Version())
+	}
+	if err := s.planner.Register(now, h.Registration); err != nil {
+		return err
+	}
+	// What is still under way on the older stream must not overwrite newer reports.
+	if older := s.sessions[peer.Node]; older != nil {
+		s.endSessionLocked(older, fmt.Errorf("node %s has registered again, from %s", peer.Node, h.Registration.Address))
+	}
+	s.sessions[peer.Node] = c
+	c.peer, c.version, c.greeted = peer, h.Since, true
+	return nil
+}
+
+func (s *service) write(c *stream, closed <-chan struct{}) {
+	defer c.conn.Close()
+	idle := time.NewTimer(feed.PingEvery)
+	defer idle.Stop()
+	for {
+		frame := s.nextFrame(c)
+		if frame == nil {
+			select {
+			case <-closed:
+				return
+			case <-c.wake:
+				continue
+			case <-idle.C:
+				frame = ping
+			}
+		}
+		if c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) != nil {
+			return
+		}
+		if _, err := c.conn.Write(frame); err != nil {
+			return
+		}
+		idle.Reset(feed.PingEvery)
+	}
+}
+
+// nextFrame returns nil if the node is up to date. It encodes outside the mutex.
+func (s *service) nextFrame(c *stream) []byte {
+	s.mu.Lock()
+	encode := s.nextFrameLocked(c)
+	s.mu.Unlock()
+	if encode == nil {
+		return nil
+	}
+	return encode()
+}
+
+func (s *service) nextFrameLocked(c *stream) func() []byte {
+	switch {
+	case c.notice != s.notice:
+		notice := s.notice
+		c.notice = notice
+		return func() []byte { return *notice }
+	case c.refusal != nil:
+		down := &feed.Down{Refusal: c.refusal.Error()}
+		c.refusal = nil
+		return func() []byte { return feed.Encode(down) }
+	case c.inSession() && (c.greeted || c.version < s.state.Version()):
+		update := s.updateLocked(c.version)
+		c.version, c.greeted = s.state.Version(), false
+		return update
+	}
+	return nil
+}
+
+// updateLocked returns the frame from since to the newest version, which is encoded once for all.
+func (s *service) updateLocked(since cluster.MapVersion) func() []byte {
+	if s.updates[since] == nil {
+		u := &feed.Update{Since: since, Delta: *s.state.Delta(since), Heartbeat: s.heartbeat}
+		s.updates[since] = sync.OnceValue(func() []byte { return feed.Encode(&feed.Down{Update: u}) })
+	}
+	return s.updates[since]
+}
