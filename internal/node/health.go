@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/disk"
+	"example.com/catena/internal/mesh"
+)
+
+// A node that cannot hand over its roles in this time stops anyway, which the
+// cluster takes as a crash.
+const handOverTimeout = 2 * time.Second
+
+// health is what the node knows of its own place and condition.
+type health struct {
+	newest   atomic.Pointer[cluster.Map]
+	member   atomic.Bool // of any chain
+	leaving  atomic.Bool
+	diskWait atomic.Int64
+
+	// chains are the configurations that name this run. Only onMap uses it.
+	chains map[cluster.ShardID]*cluster.Config
+}
+
+func (n *node) newestMap() *cluster.Map { return n.health.newest.Load() }
+
+func (n *node) onMap(m *cluster.Map, changed []*cluster.Config) {
+	h := &n.health
+	h.newest.Store(m)
+	n.replicas.Configure(m.Settings, changed)
+	if h.chains == nil {
+		h.chains = map[cluster.ShardID]*cluster.Config{}
+	}
+	for _, c := range changed {
+		if delete(h.chains, c.Shard); c.Index(n.self) >= 0 {
+			h.chains[c.Shard] = c
+		}
+	}
+	neighbours := map[cluster.Peer]bool{}
+	for _, c := range h.chains {
+		for _, member := range c.Members {
+			neighbours[member.Peer] = true
+		}
+	}
+	delete(neighbours, n.self)
+	n.mesh.SetNeighbours(neighbours)
+	h.member.Store(len(h.chains) > 0)
+}
+
+func (n *node) currentHealth() cluster.Health {
+	return cluster.Health{DiskWait: time.Duration(n.health.diskWait.Load()), Cut: n.mesh.Cut(), Leaving: n.health.leaving.Load()}
+}
+
+// watch drives the time-outs and samples the disk. It counts ticks, not time,
+// so a pause of the whole process does not look like a stall.
+func (n *node) watch(ctx context.Context) {
+	ticker := time.NewTicker(mesh.TickEvery)
+	defer ticker.Stop()
+	var log, reads, writes disk.Stall
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		n.mesh.Tick()
+		n.replicas.Tick()
+
+		wait := log.Sample(uint64(n.replicas.LastTicket()), uint64(n.log.Synced()), mesh.TickEvery)
+		started, finished := n.storeFS.Reads.Counts()
+		wait = max(wait, reads.Sample(started, finished, mesh.TickEvery))
+		// Database writes hold nothing up until the tables are full.
+		started, finished = n.storeFS.Writes.Counts()
+		if stalled := writes.Sample(started, finished, mesh.TickEvery); n.stores.Starved() {
+			wait = max(wait, stalled)
+		}
+		if was := n.health.diskWait.Swap(int64(wait)); was > 0 || wait > mesh.TickEvery {
+			n.agent.Nudge()
+		}
+	}
+}
+
+// handOver asks the service to take the node out of its chains, and waits for that.
+func (n *node) handOver(ctx context.Context) {
+	n.health.leaving.Store(true)
+	n.agent.Nudge()
+	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
+	// The pause after the last chain lets the replicas turn their clients away.
+	for member := true; member && ctx.Err() == nil; time.Sleep(mesh.TickEvery) {
+		member = n.health.member.Load()
+	}
+}

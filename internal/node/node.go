@@ -1,0 +1,170 @@
+// Package node is the storage node's process: it opens the data folder, and
+// connects the log, the replicas, the links and the membership agent.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/bulk"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/disk"
+	"example.com/catena/internal/fault/faultfs"
+	"example.com/catena/internal/folder"
+	"example.com/catena/internal/membership/agent"
+	"example.com/catena/internal/mesh"
+	"example.com/catena/internal/replica"
+	"example.com/catena/internal/store"
+	"example.com/catena/internal/wal"
+)
+
+const (
+	// logBatch is how much is read from the log at once for a replica that catches up.
+	logBatch = 1 << 20
+	// closeTimeout bounds a clean stop. Nothing depends on one, so a stalled disk need not be waited for.
+	closeTimeout = 2 * time.Second
+)
+
+type node struct {
+	Options
+	logger *slog.Logger
+	budget budget
+	self   cluster.Peer
+	fatal  func(error)
+
+	logFS, storeFS *disk.Meter
+	folder         *folder.Folder
+	log            *wal.Log
+	stores         *store.Env
+	replicas       *replica.Set
+	copier         *bulk.Client
+	mesh           *mesh.Mesh
+	agent          *agent.Agent
+	health         health
+}
+
+// Run serves until ctx ends or the disk fails. After an error the caller must
+// end the process: a node never carries on past a failed write.
+func Run(ctx context.Context, o Options) error {
+	if err := o.complete(); err != nil {
+		return err
+	}
+	listener, err := o.Network.Listen(o.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	// The node outlives ctx by the time it takes to hand its roles over.
+	alive, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	n := &node{Options: o, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop}
+	if err := n.start(alive); err != nil {
+		return err
+	}
+	handler, err := n.routes(alive)
+	if err != nil {
+		return err
+	}
+	server := o.Network.Server(handler)
+	defer server.Close()
+	go func() { stop(server.Serve(listener)) }()
+	go func() { stop(n.agent.Run(alive)) }()
+	go n.watch(alive)
+	n.logger.Info("node started", "run", n.self, "address", o.Advertise, "memory", o.Memory)
+
+	select {
+	case <-alive.Done():
+	case <-ctx.Done():
+		n.handOver(alive)
+	}
+	if alive.Err() != nil {
+		return context.Cause(alive)
+	}
+	stop(nil)
+	return n.close()
+}
+
+func (n *node) start(ctx context.Context) error {
+	runs, err := n.openDisk()
+	if err != nil {
+		return err
+	}
+	n.stores, err = store.NewEnv(store.Options{FS: n.storeFS, Memory: n.budget.stores, Fatal: n.fatal, Logger: n.logger})
+	if err != nil {
+		return err
+	}
+	n.budget.limitHeap(n.stores.OffHeap())
+	n.agent = agent.New(agent.Options{
+		Network: &n.Network, Addresses: n.Membership, Cluster: n.folder.Cluster(), Adopt: n.folder.SetCluster,
+		Registration: cluster.Registration{
+			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Runs: runs,
+		},
+		Health: n.currentHealth, OnMap: n.onMap, Logger: n.logger,
+	})
+	n.mesh = mesh.New(ctx, mesh.Options{
+		Network: &n.Network, Self: n.self, Map: n.newestMap, QueueLimit: n.budget.link,
+		Deliver: func(from cluster.Peer, shard cluster.ShardID, message []byte) {
+			n.replicas.Deliver(from, shard, message)
+		},
+		Reset: func(p cluster.Peer) { n.replicas.LinkReset(p) }, CutChanged: n.agent.Nudge, Logger: n.logger,
+	})
+	n.copier = bulk.NewClient(n.self.Node, n.readLog, &n.Network, n.newestMap)
+	n.replicas, err = replica.Start(ctx, replica.Options{
+		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
+		QueueMemory: n.budget.queue, Send: n.mesh.Send, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
+	})
+	return err
+}
+
+// openDisk recovers the log and begins a run. It returns the runs whose writes the folder has.
+func (n *node) openDisk() (runs []cluster.RunID, err error) {
+	fs := faultfs.Wrap(vfs.Default, n.Dir)
+	n.logFS, n.storeFS = &disk.Meter{FS: fs}, &disk.Meter{FS: fs}
+	n.self.Node = cluster.NodeName(n.Name)
+	if n.folder, err = folder.Open(fs, n.Dir, n.self.Node); err != nil {
+		return nil, err
+	}
+	n.log, err = wal.Open(wal.Options{
+		FS: n.logFS, Dir: n.folder.LogDir(), SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, Fatal: n.fatal,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	if n.log.Damaged() {
+		n.logger.Error("the log is damaged; this node no longer vouches for its earlier runs")
+	}
+	if n.self.Run, runs, err = n.folder.BeginRun(!n.log.Damaged()); err != nil {
+		return nil, err
+	}
+	return runs, n.log.ForgetDamage()
+}
+
+func (n *node) readLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
+	entries, err := n.log.Read(shard, span, logBatch)
+	if errors.Is(err, wal.ErrDamaged) {
+		n.fatal(errors.Join(err, n.folder.ForgetRuns()))
+	}
+	return entries, err
+}
+
+func (n *node) close() error {
+	closed := make(chan error, 1)
+	go func() {
+		n.replicas.Wait()
+		closed <- errors.Join(n.stores.Close(), n.log.Close(), n.folder.Close())
+	}()
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(closeTimeout):
+		n.logger.Warn("stopping without waiting for the disk")
+		return nil
+	}
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/pbnjay/memory"
+
+	"example.com/catena/internal/bytesize"
+	"example.com/catena/internal/transport"
+)
+
+// Options are the flags of `catena node`.
+type Options struct {
+	Name        string        `required:"" help:"Name of the node, the same at every start."`
+	Dir         string        `required:"" type:"path" help:"Data folder."`
+	Listen      string        `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address to listen on."`
+	Advertise   string        `placeholder:"HOST:PORT" help:"Address at which others reach this node (default: --listen)."`
+	Membership  []string      `required:"" placeholder:"HOST:PORT" help:"Addresses of the membership service."`
+	Rack        string        `help:"Rack of this machine. A chain's members go to different racks."`
+	Host        string        `help:"Name of this machine (default: its host name). A chain's members go to different hosts."`
+	Memory      bytesize.Size `placeholder:"SIZE" help:"Memory budget of the node (default: half of the machine's memory)."`
+	CopyRate    bytesize.Size `default:"200MiB" placeholder:"SIZE" help:"Bytes a second that this node sends to replicas that are catching up."`
+	VerifyEvery time.Duration `default:"24h" help:"How often each shard's replicas compare checksums in the background."`
+
+	transport.Network `embed:""`
+}
+
+// MinMemory is the smallest budget that a node can keep to.
+const MinMemory = 128 * bytesize.MiB
+
+// DefaultMemory is half of the machine's memory. The rest is for the page
+// cache, which serves the databases' cold reads.
+func DefaultMemory() bytesize.Size {
+	return max(bytesize.Size(memory.TotalMemory()/2)/bytesize.MiB*bytesize.MiB, MinMemory)
+}
+
+// complete fills in the defaults that depend on the machine, and checks the rest.
+func (o *Options) complete() (err error) {
+	if o.Memory == 0 {
+		o.Memory = DefaultMemory()
+	}
+	if o.Host == "" {
+		if o.Host, err = os.Hostname(); err != nil {
+			return fmt.Errorf("pass --host, since the host name is unknown: %w", err)
+		}
+	}
+	if o.Advertise == "" {
+		o.Advertise = o.Listen
+	}
+	host, _, err := net.SplitHostPort(o.Advertise)
+	switch {
+	case err != nil:
+		return fmt.Errorf("the node's address: %w", err)
+	case host == "" || net.ParseIP(host).IsUnspecified():
+		return fmt.Errorf("others cannot connect to %q; pass --advertise with this machine's address", o.Advertise)
+	case o.Name == "":
+		return errors.New("--name is empty")
+	case o.Memory < MinMemory:
+		return fmt.Errorf("--memory is %v; a node needs at least %v", o.Memory, MinMemory)
+	case o.CopyRate < bytesize.MiB:
+		return fmt.Errorf("--copy-rate is %v; it must be at least %v", o.CopyRate, bytesize.MiB)
+	case o.VerifyEvery <= 0:
+		return fmt.Errorf("--verify-every is %v; it must be positive", o.VerifyEvery)
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"syscall"
+	"time"
+
+	"example.com/catena"
+	"example.com/catena/internal/bulk"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/gateway"
+	"example.com/catena/internal/mesh"
+	"example.com/catena/internal/transport"
+	"example.com/catena/internal/verify"
+	"example.com/catena/internal/wire"
+)
+
+func (n *node) routes(ctx context.Context) (http.Handler, error) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+wire.ClientPath, n.replicas.ServeClient)
+	mux.HandleFunc("GET "+cluster.StatsPath, n.serveStats)
+	mux.Handle("GET "+mesh.Path, n.mesh)
+	bulk.NewServer(n.readLog, n.replicas.Store, int64(n.CopyRate)).Routes(mux)
+	n.agent.Routes(mux)
+
+	verifier := &verify.Verifier{Self: n.self, Replicas: n.replicas, Map: n.newestMap, Call: n.copier.Request, Logger: n.logger}
+	verifier.Routes(mux)
+	go verifier.Run(ctx, n.VerifyEvery)
+
+	client, err := catena.NewClient(n.Advertise, &catena.Options{Network: &n.Network})
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { client.Close() })
+	gateway.Routes(mux, client)
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch m := n.newestMap(); {
+		case m == nil && r.Header.Get(transport.ClusterHeader) != "":
+			http.Error(w, "this node has not joined a cluster yet", http.StatusServiceUnavailable)
+		case m == nil || transport.SameCluster(w, r, m.Cluster):
+			mux.ServeHTTP(w, r)
+		}
+	}), nil
+}
+
+func (n *node) serveStats(w http.ResponseWriter, _ *http.Request) {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	transport.WriteJSON(w, cluster.Stats{
+		CPUSeconds:   time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		DiskBytes:    n.logFS.Written() + n.storeFS.Written(),
+		PeerWrites:   n.mesh.Writes(),
+		MemoryBudget: uint64(n.Memory),
+	})
+}

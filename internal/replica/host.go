@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/catena/internal/chain"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/store"
+)
+
+// host carries out the chain's effects on the real log, store and network.
+type host struct{ *replica }
+
+func (h host) Send(to cluster.Peer, m *chain.Message) { h.set.Send(to, h.shard, m.Append) }
+
+func (h host) Report(report cluster.Report) {
+	if report.Alarm != "" {
+		h.logger.Error("replica stays out", "alarm", report.Alarm)
+	}
+	h.set.Report(report)
+}
+
+func (h host) Append(e cluster.Entry) chain.Ticket { return h.issued(h.log.Append(e)) }
+
+func (h host) SaveHistory(history cluster.History) chain.Ticket {
+	return h.issued(h.log.SaveHistory(history))
+}
+
+func (h host) issued(t chain.Ticket) chain.Ticket {
+	h.lastTicket.Store(max(h.lastTicket.Load(), uint64(t)))
+	return t
+}
+
+func (h host) Apply(e cluster.Entry) bool {
+	if !h.store.Apply(e) {
+		return false
+	}
+	h.committed(e.Position)
+	return true
+}
+
+func (h host) Erase() { h.erase = true }
+
+// finish runs event on the replica's goroutine, unless the copy that asked for
+// the work has been erased by then: its successor counts its jobs afresh.
+func (h host) finish(asker *chain.Replica, event func()) {
+	h.withChain(func(c *chain.Replica) {
+		if c == asker {
+			event()
+		}
+	})
+}
+
+func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
+	asker := h.chain
+	go func() {
+		entries, err := h.set.Copier.Entries(h.set.ctx, source, h.shard, span)
+		h.finish(asker, func() { asker.Fetched(job, entries, err) })
+	}()
+}
+
+// snapshotCopy is a snapshot that is on its way, or staged.
+type snapshotCopy struct {
+	cancel context.CancelFunc
+	staged *store.Snapshot
+	// done is closed when the newest copy has stopped using the staging folder.
+	done chan struct{}
+}
+
+func (s *snapshotCopy) discard() {
+	if s.cancel != nil {
+		s.cancel()
+	}
+	s.cancel, s.staged = nil, nil
+}
+
+func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
+	h.snapshot.discard()
+	ctx, cancel := context.WithCancel(h.set.ctx)
+	asker, previous, done := h.chain, h.snapshot.done, make(chan struct{})
+	h.snapshot = snapshotCopy{cancel: cancel, done: done}
+	h.logger.Info("copying a snapshot", "source", source)
+	h.set.running.Go(func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		staged, err := h.receiveSnapshot(ctx, source)
+		h.finish(asker, func() {
+			switch {
+			case ctx.Err() != nil:
+			case err != nil:
+				h.logger.Warn("snapshot copy failed", "source", source, "error", err)
+				asker.SnapshotFetched(job, cluster.Position{}, err)
+			default:
+				h.snapshot.staged = staged
+				asker.SnapshotFetched(job, staged.Position, nil)
+			}
+		})
+		if err == nil {
+			<-ctx.Done()
+			staged.Discard()
+		}
+	})
+}
+
+func (h host) receiveSnapshot(ctx context.Context, source cluster.Peer) (*store.Snapshot, error) {
+	stream, err := h.set.Copier.Snapshot(ctx, source, h.shard)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	return h.set.Stores.ReceiveSnapshot(ctx, h.dir, stream)
+}
+
+func (h host) InstallSnapshot() {
+	asker, staged := h.chain, h.snapshot.staged
+	h.finish(asker, func() {
+		if err := h.store.Install(staged); err != nil {
+			h.set.Fatal(fmt.Errorf("install a snapshot of shard %d: %w", h.shard, err))
+			return
+		}
+		h.snapshot.discard()
+		h.damaged = false
+		h.logger.Info("snapshot installed", "position", staged.Position)
+		asker.SnapshotInstalled()
+	})
+}
+
+func (h host) DiscardSnapshot() { h.snapshot.discard() }

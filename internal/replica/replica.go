@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strconv"
+	"sync/atomic"
+
+	"example.com/catena/internal/chain"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/store"
+	"example.com/catena/internal/wal"
+)
+
+// replica is one shard on this node. Other goroutines use only the inbox, the
+// two queues and the atomic fields.
+type replica struct {
+	set    *Set
+	shard  cluster.ShardID
+	dir    string
+	logger *slog.Logger
+
+	inbox      inbox
+	shared     atomic.Pointer[store.Shard]
+	lastTicket atomic.Uint64
+
+	writes    writes
+	reads     reads
+	immediate answers // sent at the end of the step
+	frames    []frame // scratch
+
+	holding
+}
+
+// holding is a replica's copy of the shard. It is zero while there is none.
+type holding struct {
+	chain *chain.Replica
+	store *store.Shard
+	log   *wal.Shard
+
+	// What the chain has been told.
+	synced   chain.Ticket
+	absorbed cluster.Position
+	damaged  bool
+
+	flushTarget cluster.Seq // of the last flush that the log asked for
+	snapshot    snapshotCopy
+	erase       bool // the chain has ordered it
+}
+
+func newReplica(s *Set, shard cluster.ShardID) *replica {
+	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
+	r.dir = s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10))
+	r.inbox.woken = make(chan struct{}, 1)
+	return r
+}
+
+func (r *replica) run() {
+	var batch events
+	var m chain.Message
+	for {
+		select {
+		case <-r.inbox.woken:
+		case <-r.set.ctx.Done():
+			r.close()
+			return
+		}
+		batch = r.inbox.take(batch)
+		for _, task := range batch.tasks {
+			task()
+		}
+		if r.chain != nil && !r.erase {
+			r.receive(batch.messages, &m)
+			if batch.tick {
+				r.tick()
+			}
+			r.step()
+		}
+		r.settle()
+	}
+}
+
+// withChain runs an event on the replica's goroutine, if it then has a copy.
+func (r *replica) withChain(event func(*chain.Replica)) {
+	r.inbox.do(func() {
+		if r.chain != nil && !r.erase {
+			event(r.chain)
+		}
+	})
+}
+
+// open loads the replica's copy, or starts an empty one.
+func (r *replica) open() {
+	if r.erase {
+		r.settle()
+	}
+	if r.chain != nil {
+		return
+	}
+	log := r.set.Log.Shard(r.shard)
+	log.Notify(r.inbox.wake)
+	history, spans := log.Held()
+	_, err := r.set.FS.Stat(r.dir)
+	vanished := errors.Is(err, fs.ErrNotExist) && history.Promised > 0
+	db, err := r.set.Stores.Open(r.dir, r.shard, r.inbox.wake)
+	if err != nil {
+		r.set.Fatal(fmt.Errorf("open shard %d: %w", r.shard, err))
+		return
+	}
+	if vanished {
+		db.Condemn()
+	}
+	disk := chain.Disk{History: history, Database: db.Durable(), Log: spans, Damaged: db.Damaged()}
+	if disk.Damaged {
+		r.logger.Error("the database is damaged; the replica will be rebuilt")
+	}
+	log.Absorbed(disk.Database.Seq)
+	r.holding = holding{store: db, log: log, absorbed: disk.Database, damaged: disk.Damaged}
+	r.chain = chain.New(r.shard, r.set.Self, disk, host{r})
+	r.shared.Store(db)
+	r.set.open.Add(1)
+}
+
+func (r *replica) configure(c *cluster.Config) {
+	if r.chain == nil || r.erase {
+		return
+	}
+	r.chain.Configure(c)
+	// The next configuration in this batch could make it the head again.
+	if !r.chain.IsHead() {
+		r.stepDown()
+	}
+}
+
+func (r *replica) receive(messages []message, m *chain.Message) {
+	for _, in := range messages {
+		if err := m.Decode(in.body); err != nil {
+			r.logger.Warn("message dropped", "from", in.from, "error", err)
+			continue
+		}
+		r.chain.Receive(in.from, m)
+	}
+}
+
+func (r *replica) tick() {
+	r.chain.Tick()
+	stale := r.set.now() - 2*maxQueueDelay
+	r.refuseQueued(&r.writes.queue, stale, overloaded)
+	r.refuseQueued(&r.reads.queue, stale, overloaded)
+}
+
+// step moves everything on as far as it can go.
+func (r *replica) step() {
+	if synced := r.set.Log.Synced(); synced > r.synced && r.synced < chain.Ticket(r.lastTicket.Load()) {
+		r.synced = synced
+		r.chain.Synced(synced)
+	}
+	r.pollStore()
+	r.chain.Flush()
+	if r.erase || !r.chain.Serving() {
+		return
+	}
+	r.serveReads()
+	r.propose()
+	r.chain.Flush()
+}
+
+func (r *replica) pollStore() {
+	r.store.Poll()
+	if r.store.Damaged() && !r.damaged {
+		r.damaged = true
+		r.logger.Error("the database is damaged; the replica will be rebuilt")
+		r.chain.Damaged()
+	}
+	if durable := r.store.Durable(); durable != r.absorbed {
+		r.absorbed = durable
+		r.log.Absorbed(durable.Seq)
+		r.chain.Absorbed(durable)
+	}
+	if r.absorbed.Seq >= r.flushTarget && r.log.WantsFlush() {
+		r.flushTarget = r.store.Applied().Seq
+		r.store.Flush()
+	}
+	for _, call := range r.store.Warmed() {
+		if isRead(call.Request) {
+			r.reads.warmed = append(r.reads.warmed, call)
+		} else {
+			r.writes.ready = append(r.writes.ready, call)
+		}
+	}
+}
+
+// settle turns away the calls that the replica's role does not allow, and
+// carries out an order to erase.
+func (r *replica) settle() {
+	gone := r.chain == nil || r.erase
+	if gone || !r.chain.IsHead() {
+		r.stepDown()
+	}
+	if gone || !r.chain.Serving() {
+		r.refuseReads()
+	}
+	r.immediate.send(r.shard)
+	if !r.erase {
+		return
+	}
+	r.shared.Store(nil)
+	r.set.open.Add(-1)
+	r.snapshot.discard()
+	// The database goes first: if a crash leaves only the log, the copy counts
+	// as damaged rather than as empty.
+	if err := r.store.Erase(); err != nil {
+		r.set.Fatal(fmt.Errorf("erase shard %d: %w", r.shard, err))
+	}
+	r.lastTicket.Store(uint64(r.log.Erase()))
+	r.holding = holding{}
+	r.set.Report(cluster.Report{Shard: r.shard, Erased: true})
+	r.logger.Info("copy erased")
+}
+
+func (r *replica) close() {
+	if r.store == nil {
+		return
+	}
+	r.snapshot.discard()
+	if err := r.store.Close(); err != nil {
+		r.logger.Error("close the database", "error", err)
+	}
+}
