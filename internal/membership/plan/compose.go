@@ -119,7 +119,7 @@ func (d *draft) eligible(n *node, others []*node) bool {
 	if !n.usable() || slices.Contains(others, n) || d.s.record.alarmed(n.Node) {
 		return false
 	}
-	return (!d.founding || !d.s.damaged(n)) && !d.p.cutFrom(n, others)
+	return (!d.founding || !d.s.damaged(n)) && !n.cutFrom(others)
 }
 
 // admits reports whether a home node joins now.
@@ -165,7 +165,7 @@ func (d *draft) spare() *node {
 		switch {
 		case !s.answered(n):
 			c.doubt = 2
-		case !n.welcome() || s.damaged(n) || n.health.DiskWait >= p.options.Stall/2 || p.partedFrom(n, others):
+		case !n.welcome() || s.damaged(n) || n.health.DiskWait >= p.options.Stall/2 || n.partedFrom(others):
 			c.doubt = 1
 		}
 		// An earlier stand-in has pieces of the gap, and a neighbour has the links.

@@ -34,7 +34,7 @@ type suspicion struct {
 	accused bool
 	// quarrels counts the cuts, either way, between this node and live ones.
 	quarrels int
-	// parted lists the nodes from which a cut has separated this one lately.
+	// parted lists the nodes from which a cut has separated this one lately, oldest first.
 	parted []cut
 
 	strikes        int
@@ -91,6 +91,10 @@ func (n *node) cutTo(to *node) (cut, bool) {
 func (p *Planner) sweep() {
 	for _, n := range p.ring {
 		n.accused, n.quarrels = false, 0
+		if len(n.parted) > 0 && p.now-n.parted[0].since >= p.options.StandInGrace {
+			n.parted = n.parted[1:]
+			p.touchNode(n)
+		}
 	}
 	for _, n := range p.ring {
 		// A node that has just come back still lists the neighbours it lost.
@@ -188,12 +192,7 @@ func (p *Planner) severed(s *shard, a, b *node) bool {
 
 // guilt ranks the two ends of a cut. Either report may be wrong, but a node
 // with a bad network, or one that complains wrongly, has trouble with others too.
-func (p *Planner) guilt(n *node) int {
-	n.parted = slices.DeleteFunc(n.parted, func(c cut) bool { return !p.remembered(c) })
-	return n.quarrels + len(n.parted)
-}
-
-func (p *Planner) remembered(c cut) bool { return p.now-c.since < p.options.StandInGrace }
+func (n *node) guilt() int { return n.quarrels + len(n.parted) }
 
 // part records that n was taken out of a chain for its cut from other. They may
 // then stop being neighbours, and nobody would report the cut any more.
@@ -209,13 +208,13 @@ func (p *Planner) part(n, other *node) {
 }
 
 // partedFrom reports whether a cut has lately separated n from one of others.
-func (p *Planner) partedFrom(n *node, others []*node) bool {
-	return slices.ContainsFunc(n.parted, func(c cut) bool { return p.remembered(c) && slices.Contains(others, c.to) })
+func (n *node) partedFrom(others []*node) bool {
+	return slices.ContainsFunc(n.parted, func(c cut) bool { return slices.Contains(others, c.to) })
 }
 
 // cutFrom reports whether n is believed not to reach one of others right now.
-func (p *Planner) cutFrom(n *node, others []*node) bool {
-	return n.status.held && p.partedFrom(n, others) || slices.ContainsFunc(others, func(o *node) bool {
+func (n *node) cutFrom(others []*node) bool {
+	return n.status.held && n.partedFrom(others) || slices.ContainsFunc(others, func(o *node) bool {
 		_, out := n.cutTo(o)
 		_, in := o.cutTo(n)
 		return out || in

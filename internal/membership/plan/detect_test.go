@@ -198,10 +198,10 @@ func TestFlappingNodeIsHeldBackAndDoesNotRestartTheGrace(t *testing.T) {
 func TestRackFlap(t *testing.T) {
 	w := newWorld(t, 120, 4, 600, Options{StandInGrace: time.Minute})
 	rack := w.rack("rack1")
-	for i, away := range []time.Duration{2, 20, 3, 2, 5} {
+	for i, away := range []int{2, 20, 3, 2, 5} {
 		w.changes = nil
 		w.isolate(rack...)
-		w.run(away * time.Second)
+		w.run(time.Duration(away) * time.Second)
 		w.want(len(w.changes) <= 25, "%d changes for one rack failure", len(w.changes))
 		if i == 0 {
 			spread := w.spreads()

@@ -1,51 +1,36 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/catena/internal/cluster"
 )
 
 // dropCopies orders the nodes outside a whole and healthy chain to erase their
-// copies, and forgets those that have.
+// copies. A node reports every copy that it has, so one in contact is judged by
+// its report, and only one out of contact by the record.
 func (p *Planner) dropCopies(s *shard) {
 	r := s.record
 	keeps := func(n *node) bool { return slices.Contains(s.members, n) || r.isHome(n.Node) || r.alarmed(n.Node) }
-	var former []cluster.Member
-	var drop []cluster.Peer
-	order := func(n *node) {
-		if report, _ := s.report(n); !report.Erased && !slices.Contains(drop, n.Peer) {
+	former := slices.DeleteFunc(slices.Clone(r.Former), func(m cluster.Member) bool {
+		n := p.node(m.Node)
+		return n.gone() || slices.Contains(s.members, n) || n.status.contact && !keeps(n)
+	})
+	drop := slices.DeleteFunc(slices.Clone(r.Config.Drop), func(peer cluster.Peer) bool {
+		n := p.node(peer.Node)
+		return n.gone() || n.status.contact || keeps(n)
+	})
+	s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.Erased || r.stale() })
+	for _, report := range s.reports {
+		if n := report.from; n.status.contact && !keeps(n) {
 			drop = append(drop, n.Peer)
 		}
 	}
-	for _, peer := range r.Config.Drop {
-		// A node that has no copy has nothing to report, not even that it erased it.
-		n := p.node(peer.Node)
-		_, hasCopy := s.report(n)
-		if !keeps(n) && !n.gone() && (hasCopy || !n.status.contact || p.until(s, max(s.dropAt, n.sessionAt)+5*p.options.Patience)) {
-			order(n)
-		}
+	slices.SortFunc(drop, func(a, b cluster.Peer) int { return cmp.Compare(a.Node, b.Node) })
+	if !slices.Equal(drop, r.Config.Drop) || !slices.Equal(former, r.Former) {
+		p.edit(s, func(r *ShardRecord) { r.Config.Drop, r.Former = drop, former })
 	}
-	for _, m := range r.Former {
-		switch n := p.node(m.Node); {
-		case n.gone() || slices.Contains(s.members, n):
-		case keeps(n) || !n.status.contact:
-			former = append(former, m)
-		default:
-			order(n)
-		}
-	}
-	for _, report := range s.reports {
-		if n := report.from; !report.stale() && n.status.contact && !keeps(n) {
-			order(n)
-		}
-	}
-	if slices.Equal(drop, r.Config.Drop) && slices.Equal(former, r.Former) {
-		s.forgetErased()
-		return
-	}
-	s.dropAt = p.now
-	p.edit(s, func(r *ShardRecord) { r.Config.Drop, r.Former = drop, former })
 }
 
 // noteAlarms records alarms, so that they outlast a restart of the node or of

@@ -17,8 +17,7 @@ type node struct {
 	record  NodeRecord
 	unsaved bool
 	// session counts the registrations with this leader.
-	session   int
-	sessionAt time.Duration
+	session int
 
 	health  cluster.Health
 	heardAt time.Duration
@@ -141,7 +140,7 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 		p.arrivalAt = p.now
 	}
 	p.hear(n)
-	n.Registration, n.sessionAt = r, p.now
+	n.Registration = r
 	n.session++
 	p.judge(n)
 	p.save(n)

@@ -82,7 +82,7 @@ func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *no
 
 // suits reports whether n may become a home of s beside others.
 func (p *Planner) suits(s *shard, n *node, others []*node) bool {
-	return n.welcome() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !p.partedFrom(n, others)
+	return n.welcome() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !n.partedFrom(others)
 }
 
 // pickHome returns the best further home of s beside others.
@@ -205,5 +205,5 @@ func (p *Planner) abandoned(s *shard, n *node) bool {
 	if p.until(s, s.awayAt[n.Node]+p.options.StandInGrace) || slices.Contains(s.members, n) {
 		return false
 	}
-	return !n.welcome() || p.cutFrom(n, s.members)
+	return !n.welcome() || n.cutFrom(s.members)
 }

@@ -250,12 +250,12 @@ func TestCopiesAreDroppedOnlyOnceTheChainIsWhole(t *testing.T) {
 	w.settle(10 * time.Second)
 	w.run(100 * ms)
 	record := w.state.Shard(0)
-	w.want(m.copies[0] == nil && record.Config.Drop == nil && record.Former == nil, "record is %+v", record)
+	w.want(m.copies[0] == nil && len(record.Config.Drop)+len(record.Former) == 0, "record is %+v", record)
 
 	w.kill(m)
 	m.copyOf(0).prefix = 3
 	w.start(m)
-	w.await(time.Second, "a forgotten copy is dropped", func() bool { return m.copies[0] == nil && w.config(0).Drop == nil })
+	w.await(time.Second, "a forgotten copy is dropped", func() bool { return m.copies[0] == nil && len(w.config(0).Drop) == 0 })
 }
 
 func TestReachIgnoresEntriesOfAnotherHistory(t *testing.T) {

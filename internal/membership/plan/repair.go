@@ -86,7 +86,7 @@ func (p *Planner) severOne(s *shard, t *triage) bool {
 			continue
 		}
 		// Among equals the later member goes: a joiner before a full one, and the head last.
-		if rank := []int{len(others), p.guilt(n), i}; slices.Compare(rank, worst) > 0 {
+		if rank := []int{len(others), n.guilt(), i}; slices.Compare(rank, worst) > 0 {
 			worst, parting = rank, [2]*node{n, others[0]}
 		}
 	}

@@ -27,7 +27,6 @@ type shard struct {
 	// sealedAt is when this leader first saw a seal since the last open epoch.
 	sealedAt time.Duration
 	sealed   bool
-	dropAt   time.Duration
 	// faulty has a bit for each member that must go, and faultAt is when the
 	// latest of them was declared.
 	faulty  uint64
@@ -68,10 +67,6 @@ func (s *shard) claim(n *node, peer cluster.Peer) cluster.Report {
 func (s *shard) damaged(n *node) bool {
 	r, _ := s.report(n)
 	return r.Damaged && !r.Erased
-}
-
-func (s *shard) forgetErased() {
-	s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.Erased || r.stale() })
 }
 
 // edit replaces s's record with a copy that f has changed. f must not write
@@ -121,7 +116,6 @@ func (p *Planner) noteStep(s *shard, r *ShardRecord) {
 	old, next := &s.record.Config, &r.Config
 	if next.Epoch != old.Epoch {
 		s.epochAt, s.faulty = p.now, 0
-		s.forgetErased()
 	}
 	if next.Epoch != old.Epoch || next.Open != old.Open || next.Recovery != old.Recovery {
 		s.stepAt = p.now

@@ -3,6 +3,7 @@ package plan
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -28,6 +29,8 @@ type machine struct {
 	cannotSee  []*machine
 	registered bool
 	copies     map[cluster.ShardID]*replica
+	// fresh lists the copies that the leader may not have been told of.
+	fresh []cluster.ShardID
 }
 
 // replica models a copy in a history that never forks: a prefix and later spans.
@@ -167,7 +170,7 @@ func (m *machine) informed() bool { return m.up() && !m.offline && m.registered 
 
 func (m *machine) copyOf(id cluster.ShardID) *replica {
 	if m.copies[id] == nil {
-		m.copies[id] = &replica{}
+		m.copies[id], m.fresh = &replica{}, append(m.fresh, id)
 	}
 	return m.copies[id]
 }
@@ -228,11 +231,14 @@ func (w *world) step() {
 		}
 		if !m.registered && w.planner.Register(w.now, m.Registration) == nil {
 			m.registered = true
-			for id := range w.committed {
-				if r := m.copies[cluster.ShardID(id)]; r != nil {
-					r.lastReport = nil
-					w.report(m, cluster.Report{Shard: cluster.ShardID(id)})
-				}
+			m.fresh = slices.Sorted(maps.Keys(m.copies))
+			for _, r := range m.copies {
+				r.lastReport = nil
+			}
+		}
+		for ; m.registered && len(m.fresh) > 0; m.fresh = m.fresh[1:] {
+			if r := m.copies[m.fresh[0]]; r != nil && r.lastReport == nil {
+				w.report(m, cluster.Report{Shard: m.fresh[0]})
 			}
 		}
 		if m.registered && (int(w.now/tick)+i)%5 == 0 {
@@ -296,7 +302,7 @@ func (w *world) stepShard(c *cluster.Config) {
 	for i, m := range chain {
 		r := m.copyOf(c.Shard)
 		works = works && m.Peer == c.Members[i].Peer && m.up() && m.stalledAt == 0 && r.alarm == "" &&
-			(c.Open || m.informed()) && !(r.damaged && c.Members[i].Role == cluster.Full) &&
+			(c.Open || m.informed()) && (!r.damaged || c.Members[i].Role != cluster.Full) &&
 			!slices.ContainsFunc(chain, func(o *machine) bool { return slices.Contains(m.cannotSee, o) })
 	}
 	if works && c.Open {
@@ -306,8 +312,11 @@ func (w *world) stepShard(c *cluster.Config) {
 	for i, m := range chain {
 		r, role := m.copyOf(c.Shard), c.Members[i].Role
 		report := cluster.Report{Shard: c.Shard, Epoch: c.Epoch, WantOpen: works && i == len(c.FullMembers())-1}
-		if works && c.Open {
+		// Before an epoch opens, the newest entry plays the part of its opening entry.
+		if works && r.last() < w.committed[c.Shard] {
 			r.append(w.committed[c.Shard])
+		}
+		if works && c.Open {
 			if role == cluster.Joiner {
 				w.catchUp(r, c.Shard)
 			}
