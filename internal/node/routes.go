@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"net/http/pprof"
 	"syscall"
 	"time"
 
@@ -20,6 +21,9 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+wire.ClientPath, n.replicas.ServeClient)
 	mux.HandleFunc("GET "+cluster.StatsPath, n.serveStats)
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	mux.Handle("GET "+mesh.Path, n.mesh)
 	bulk.NewServer(n.readLog, n.replicas.Store, int64(n.CopyRate)).Routes(mux)
 	n.agent.Routes(mux)
