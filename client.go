@@ -28,7 +28,7 @@ type Options struct {
 	// SpreadReads sends reads to all full members of a chain instead of its
 	// tail. They are linearizable either way.
 	SpreadReads bool
-	// Network replaces plain TCP.
+	// Network replaces plain TCP. See TLS.
 	Network Network
 }
 
@@ -39,6 +39,19 @@ type Network interface {
 	// HTTPClient returns a client for the addresses that URL returns.
 	HTTPClient() *http.Client
 	URL(address, path string) string
+}
+
+// TLS returns the Network for a cluster with mutual TLS, from three PEM files.
+// A new connection reads them again, so a renewed certificate needs no restart.
+func TLS(caFile, certFile, keyFile string) (Network, error) {
+	n := &transport.Network{CA: caFile, Cert: certFile, Key: keyFile}
+	if !n.Secure() {
+		return nil, errors.New("TLS needs the files of a CA, a certificate and a key")
+	}
+	if err := n.Check(); err != nil {
+		return nil, err
+	}
+	return n, nil
 }
 
 // Client talks to one cluster. It is safe for concurrent use, and a process

@@ -95,6 +95,11 @@ func TestBadInputIsRefusedWithoutTheNetwork(t *testing.T) {
 			t.Errorf("the address %q was accepted", addresses)
 		}
 	}
+	for _, file := range []string{"", "no-such-file"} {
+		if _, err := TLS(file, file, file); err == nil {
+			t.Errorf("the TLS file %q was accepted", file)
+		}
+	}
 	f := newFakeCluster(t, 1, 1)
 	c := f.client(nil)
 	for want, txn := range map[string]*Txn{

@@ -1,8 +1,8 @@
 // Package gateway serves the calls of the schema in proto/ as gRPC and as JSON
 // over HTTP, by making them through the Go client.
 //
-// A request that can be decoded always gets a response with a typed outcome.
-// Only one that cannot gets a protocol error, and then nothing has happened.
+// A request that can be decoded and is permitted always gets a response with a
+// typed outcome. Any other gets a protocol error, and then nothing has happened.
 // No content type is accepted that a web page can send without a preflight.
 package gateway
 
@@ -15,6 +15,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/transport"
 )
 
 // maxBody leaves room for the greatest request in base64.
@@ -61,7 +62,18 @@ type service struct{ client *catena.Client }
 
 var _ api.CatenaHandler = service{}
 
+// mayWrite checks the caller's role, since the node's client has a higher one.
+func mayWrite(ctx context.Context) error {
+	if err := transport.Require(ctx, transport.Writer); err != nil {
+		return connect.NewError(connect.CodePermissionDenied, err)
+	}
+	return nil
+}
+
 func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {
+	if err := mayWrite(ctx); err != nil {
+		return nil, err
+	}
 	txn, err := Txn(req)
 	if err == nil && req.GetRequestId() == nil {
 		err = errNoID
@@ -89,6 +101,9 @@ func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespo
 }
 
 func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.CommitResponse, error) {
+	if err := mayWrite(ctx); err != nil {
+		return nil, err
+	}
 	id, err := requestID(req, req.GetRequestId() != nil)
 	if err == nil && id.IsZero() {
 		err = errNoID

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -9,11 +12,12 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/transport"
 )
 
-// The client is closed, so a request that passes every check ends as retryable.
+// closedGateway has a closed client, so a request that passes every check ends as retryable.
 // What needs a cluster is tested in internal/contract.
-func TestRequestsAreCheckedBeforeTheyAreSent(t *testing.T) {
+func closedGateway(t *testing.T) http.Handler {
 	c, err := catena.NewClient("127.0.0.1:1", nil)
 	if err != nil {
 		t.Fatal(err)
@@ -21,6 +25,11 @@ func TestRequestsAreCheckedBeforeTheyAreSent(t *testing.T) {
 	c.Close()
 	mux := http.NewServeMux()
 	Routes(mux, c)
+	return mux
+}
+
+func TestRequestsAreCheckedBeforeTheyAreSent(t *testing.T) {
+	mux := closedGateway(t)
 	const json = "application/json"
 	commit := func(op string) string { return `{"partition":"p","id":"i","ops":[` + op + `]}` }
 	for _, c := range []struct {
@@ -62,6 +71,24 @@ func TestRequestsAreCheckedBeforeTheyAreSent(t *testing.T) {
 		w := httptest.NewRecorder()
 		if mux.ServeHTTP(w, req); w.Code != c.status || !strings.Contains(w.Body.String(), c.want) {
 			t.Errorf("%s %.100s: got %d %s, want %d with %s", c.kind, c.body, w.Code, w.Body, c.status, c.want)
+		}
+	}
+}
+
+func TestOnlyAWriterWrites(t *testing.T) {
+	port := (&transport.Network{CA: "unread"}).Server(closedGateway(t)).Handler
+	for _, role := range []transport.Role{transport.Reader, transport.Writer} {
+		for _, path := range []string{"/v1/read", "/v1/commit", "/v1/resolve", api.CatenaCommitProcedure, api.CatenaResolveProcedure} {
+			req := httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, strings.NewReader("{}"))
+			req.Header.Set("Content-Type", "application/json")
+			req.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{Subject: pkix.Name{OrganizationalUnit: []string{role.Unit()}}}}}
+			w, want := httptest.NewRecorder(), http.StatusOK
+			if role == transport.Reader && path != "/v1/read" {
+				want = http.StatusForbidden
+			}
+			if port.ServeHTTP(w, req); w.Code != want {
+				t.Errorf("a %v at %s got %d %s", role, path, w.Code, w.Body)
+			}
 		}
 	}
 }

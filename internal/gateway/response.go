@@ -46,6 +46,9 @@ func readResponse(req *api.ReadRequest, s catena.Snapshot, err error) *api.ReadR
 	return resp
 }
 
+// Item converts a key that a scan found, with text wherever it is UTF-8.
+func Item(item catena.Item) *api.Item { return form{}.item(item.Key, item.Value) }
+
 // form chooses between the two fields of each pair.
 type form struct{ binary bool }
 
