@@ -13,6 +13,7 @@ const (
 	Epochs
 	Seals
 	Assemblies
+	AssembledEntries
 	Commits
 	WritesAnswered
 	ReplaysAnswered
@@ -29,6 +30,7 @@ const (
 
 var counterNames = [counters]string{
 	"events", "chain messages", "faults", "lost or old disks", "damaged databases", "epochs", "seals", "assemblies",
+	"entries fetched by assemblers",
 	"committed entries", "writes answered", "retries answered", "reads answered", "uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
 }

@@ -110,6 +110,7 @@ func (r *replica) SaveHistory(h cluster.History) chain.Ticket {
 	if h.Table.Start() > 1 {
 		r.counts[TrimmedTables]++
 	}
+	r.table = h.Table
 	return r.write(logWrite{to: r.stored, history: &h})
 }
 

@@ -24,6 +24,8 @@ func init() {
 		{"power cut", 3, func(w *world, n *node, length time.Duration) { w.outage(n, true, length) }},
 		{"power cut everywhere", 1, (*world).blackout},
 		{"rack failure", 1, (*world).failRack},
+		{"power cut of the full members", 2, (*world).failFullMembers},
+		{"stranded head", 3, (*world).strandHead},
 		{"graceful stop", 1, (*world).leave},
 		{"pause", 3, func(w *world, n *node, length time.Duration) { n.latest.pause = n.latest.pause.extended(w.now, length) }},
 		{"clock jump", 1, (*world).jumpClocks},
@@ -127,6 +129,27 @@ func (w *world) failRack(n *node, length time.Duration) {
 			w.isolate(other, length)
 		}
 	}
+}
+
+// failFullMembers leaves a chain with its joiners, so that a recovery needs pieces of several logs.
+func (w *world) failFullMembers(_ *node, length time.Duration) {
+	for _, m := range pick(w.random, w.shards...).config.FullMembers() {
+		w.outage(w.byName[m.Node], true, w.upTo(2*length))
+	}
+}
+
+// strandHead has a head log writes that nobody else gets, so that histories fork.
+func (w *world) strandHead(_ *node, length time.Duration) {
+	s := pick(w.random, w.shards...)
+	if len(s.config.Members) == 0 {
+		return
+	}
+	head := w.byName[s.config.Members[0].Node]
+	w.isolate(head, length+w.faultLength)
+	for range w.window {
+		w.sendWrite(s, head, s.newRequest())
+	}
+	w.after(w.upTo(length), func() { head.image = head.disk.clone() })
 }
 
 func (w *world) leave(n *node, length time.Duration) {

@@ -19,6 +19,8 @@ type replica struct {
 	chain  *chain.Replica
 	config *cluster.Config
 	report *cluster.Report
+	// table is the last one saved in this run, synced or not.
+	table cluster.EpochTable
 
 	isTouched, erased bool
 

@@ -48,6 +48,12 @@ func (r *replica) record(e cluster.Entry) {
 
 // checkAppend sees a lost commit at once: a later epoch gives its number to another entry.
 func (r *replica) checkAppend(e cluster.Entry) {
+	if !r.table.Has(e.Position) {
+		r.failf("%v logs %v of shard %d, which is not on its table %v", r.peer, e.Position, r.shard.id, r.table)
+	}
+	if r.config.Recovery != nil {
+		r.counts[AssembledEntries]++
+	}
 	if e.Seq > r.shard.committed() {
 		return
 	}
@@ -84,6 +90,8 @@ func (r *replica) checkInstall() {
 	switch {
 	case r.staged == nil || r.installing:
 		r.failf("%v installs a snapshot of shard %d that is not staged", r.peer, r.shard.id)
+	case r.staged.Seq > 0 && !r.stored.history.Table.Has(*r.staged):
+		r.failf("%v installs a snapshot of shard %d at %v, which is not on its durable table", r.peer, r.shard.id, *r.staged)
 	case r.staged.Seq < r.applied.Seq:
 		r.failf("%v installs a snapshot of shard %d at %v over its state at %v", r.peer, r.shard.id, *r.staged, r.applied)
 	}
