@@ -63,8 +63,8 @@ func (f *feeder) append() chain.Ticket {
 }
 
 func (f *feeder) fill(b *testing.B, bytes int) {
-	for range bytes / (256 << 10) {
-		for range (256 << 10) / (len(f.payload) + headerSize) {
+	for range bytes / (1 << 20) {
+		for range (1 << 20) / (len(f.payload) + headerSize) {
 			f.append()
 		}
 		must(b, syncAll(f.log))
@@ -123,20 +123,29 @@ func BenchmarkRound(b *testing.B) {
 }
 
 // BenchmarkAppend offers a fixed load for three seconds. A full log recycles
-// its segments, and a fresh one creates them.
+// its segments, a fresh one creates them, and in a spilling one five of the
+// sixteen shards absorb nothing.
 func BenchmarkAppend(b *testing.B) {
 	for _, load := range []struct {
 		logs, rate, size int
-		fresh            bool
-	}{{1, 1000, 250, false}, {1, 30000, 250, false}, {1, 30000, 6600, false}, {5, 10000, 7500, false}, {5, 10000, 7500, true}} {
+		state            string
+	}{
+		{1, 1000, 250, "full"}, {1, 30000, 250, "full"}, {1, 30000, 6600, "full"}, {1, 30000, 6600, "spilling"},
+		{5, 10000, 7500, "full"}, {5, 10000, 7500, "fresh"},
+	} {
 		for _, mode := range modes {
-			b.Run(fmt.Sprintf("%dx%dx%dB/fresh=%v/%s", load.logs, load.rate, load.size, load.fresh, mode.name), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%dx%dx%dB/%s/%s", load.logs, load.rate, load.size, load.state, mode.name), func(b *testing.B) {
 				feeders := make([]*feeder, load.logs)
 				for i := range feeders {
 					l := mustOpen(b, Options{FS: mode.fs, Dir: b.TempDir(), SizeCap: 256 << 20, FlushAfter: 128 << 20})
 					b.Cleanup(func() { must(b, l.Close()) })
-					if feeders[i] = newFeeder(l, 16, load.size); !load.fresh {
+					if feeders[i] = newFeeder(l, 16, load.size); load.state != "fresh" {
 						feeders[i].fill(b, 320<<20)
+					}
+					for _, s := range feeders[i].shards[:5] {
+						if load.state == "spilling" {
+							s.Absorbed(0)
+						}
 					}
 				}
 				waits := make([][]time.Duration, load.logs)

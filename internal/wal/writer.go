@@ -83,7 +83,9 @@ func (l *Log) noteLocked(k kind, shard cluster.ShardID, payload []byte) chain.Ti
 func (l *Log) runWriter() {
 	next := new(round)
 	var wake []func()
+	var pace pacer
 	for l.awaitWork() {
+		start := time.Now()
 		done, err := l.writeRound(next)
 		l.mu.Lock()
 		if err != nil {
@@ -99,6 +101,7 @@ func (l *Log) runWriter() {
 		for _, f := range wake {
 			f()
 		}
+		time.Sleep(time.Until(pace.next(start, int(done.last-done.after))))
 		next = done
 	}
 }
