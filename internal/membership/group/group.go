@@ -341,6 +341,8 @@ func (g *Group) applyLocked(e raftpb.Entry, u *Update) error {
 		}
 		g.roster, g.members = roster, *g.node.ApplyConfChange(change)
 		g.learnLocked(roster)
+		// A new member refuses a snapshot from before it joined.
+		g.sinceSnapshot += g.options.SnapshotAfter
 	case len(e.Data) == 0:
 	case e.Data[0] == kindFresh:
 		g.freshEntries[string(e.Data[1:])].Raise()
