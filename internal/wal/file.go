@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 	"regexp"
@@ -17,7 +18,7 @@ import (
 
 const (
 	formatVersion = "1"
-	// blockSize aligns the place, length and memory of every write to a segment.
+	// blockSize aligns the place, length and memory of direct reads and writes.
 	blockSize = 4096
 	// chunkSize bounds one background write, which a round may have to wait behind.
 	chunkSize = 256 << 10
@@ -42,7 +43,7 @@ type file struct {
 	used, valid uint32
 	// base is the number of bytes logged before this segment.
 	base int64
-	// handle is open from a segment's preparation to its last round.
+	// handle is open until the file's last round, and belongs to its writer.
 	handle vfs.File
 	// retired is set before the file is removed or recycled.
 	retired bool
@@ -50,6 +51,12 @@ type file struct {
 
 func newFile(number uint64, spill bool) *file {
 	return &file{fileID: fileID{number: number, salt: rand.Uint64(), spill: spill}}
+}
+
+func (f *file) close() error {
+	handle := f.handle
+	f.handle = nil
+	return handle.Close()
 }
 
 func (id fileID) name() string {
@@ -112,7 +119,7 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 		err = durable.SyncDir(l.fs, l.dir)
 	}
 	if err != nil {
-		return nil, errors.Join(err, f.handle.Close())
+		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
 }
@@ -127,20 +134,27 @@ func writeZeros(h vfs.File, size uint32) error {
 	return h.Sync()
 }
 
-// load returns the first n bytes of f, or as many as it has, in buf if they fit.
+// load returns the first n bytes of f, or as many as it has. buf is nil or an
+// earlier result, which it may reuse.
 func (l *Log) load(f *file, n uint32, buf []byte) ([]byte, error) {
 	h, err := l.fs.Open(l.path(f))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, damage(f, "the file is missing")
+	}
 	if err != nil {
 		return nil, err
 	}
-	if cap(buf) < int(n) {
-		buf = make([]byte, n)
+	bypassCache(h)
+	blocks := roundUp(int(n), blockSize)
+	if cap(buf) < blocks {
+		buf = alignedBuffer(blocks)
 	}
-	got, err := h.ReadAt(buf[:n], 0)
-	if errors.Is(err, io.EOF) {
+	got, err := h.ReadAt(buf[:blocks], 0)
+	// Direct I/O may refuse to look past an end that is inside a block.
+	if errors.Is(err, io.EOF) || got%blockSize != 0 {
 		err = nil
 	}
-	return buf[:got], errors.Join(err, h.Close())
+	return buf[:min(got, int(n))], errors.Join(err, h.Close())
 }
 
 // listFiles returns the log's files, with their sizes.

@@ -12,13 +12,14 @@ func (l *Log) callKeeperLocked() {
 func (l *Log) runKeeper() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	p := &spiller{log: l}
 	for l.err == nil {
 		if !l.hasChores {
 			l.chores.Wait()
 			continue
 		}
 		l.hasChores = false
-		if err := l.tidyLocked(); err != nil {
+		if err := l.tidyLocked(p); err != nil {
 			l.failLocked(err)
 		}
 	}
@@ -31,10 +32,11 @@ func (l *Log) unlocked(f func() error) error {
 	return f()
 }
 
-func (l *Log) tidyLocked() error {
+func (l *Log) tidyLocked(p *spiller) error {
 	dead, needsSpare := l.takeDeadLocked(), l.spare == nil
 	// This covers the records that made the files dead, and the checkpoint
 	// of the segment that the spare will follow.
+	l.keeperAwaits = l.ticket
 	if err := l.awaitLocked(l.ticket); err != nil {
 		return err
 	}
@@ -61,7 +63,7 @@ func (l *Log) tidyLocked() error {
 	if err := l.unlocked(func() error { return l.removeFiles(dead) }); err != nil {
 		return err
 	}
-	return l.evictLocked()
+	return l.evictLocked(p)
 }
 
 func (l *Log) offerSpareLocked(f *file) {
@@ -110,7 +112,7 @@ func (l *Log) takeDeadLocked() []*file {
 
 // evictLocked makes room under the size cap for the segment after the spare.
 // An evicted segment is pinned, and can be recycled after the next checkpoint.
-func (l *Log) evictLocked() error {
+func (l *Log) evictLocked(p *spiller) error {
 	for l.err == nil && len(l.segments) > 2 {
 		total := 2 * int64(l.segmentSize)
 		for _, f := range l.segments {
@@ -121,10 +123,14 @@ func (l *Log) evictLocked() error {
 		}
 		oldest := l.segments[0]
 		if s, runs := l.findUnabsorbedLocked(oldest); s != nil {
-			if err := l.spillLocked(s, runs, oldest); err != nil {
+			if err := p.spillLocked(s, runs, oldest); err != nil {
 				return err
 			}
 			continue
+		}
+		if p.segment != oldest {
+			// Nothing had to be spilled, so the buffers can go.
+			*p = spiller{log: l}
 		}
 		for _, s := range l.shards {
 			s.index = slices.DeleteFunc(s.index, func(r run) bool {

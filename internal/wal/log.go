@@ -85,8 +85,9 @@ type Log struct {
 	err     error
 	closing bool
 	shards  map[cluster.ShardID]*Shard
-	// ticket is the last one issued, and awaited the highest that anyone blocks on.
-	ticket, awaited chain.Ticket
+	// ticket is the last one issued. awaited is the highest that anyone blocks
+	// on, and keeperAwaits the highest that the keeper does.
+	ticket, awaited, keeperAwaits chain.Ticket
 	// filling takes new records. writing is nil while the writer is idle.
 	filling, writing *round
 	// unconfirmed says that the last round matters and that none follows it.
@@ -104,8 +105,8 @@ type Log struct {
 	pinned    []*file
 	hasChores bool
 	// damaged is the verdict that checkpoints carry.
-	damaged                       bool
-	damagedAtOpen, damagedOnARead bool
+	damaged                         bool
+	damagedAtOpen, damagedSinceOpen bool
 }
 
 // Open recovers the log in o.Dir, or creates one. All that the log holds is
@@ -139,18 +140,16 @@ func (l *Log) Damaged() bool { return l.damagedAtOpen }
 func (l *Log) ForgetDamage() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.damaged || l.damagedOnARead {
+	if !l.damaged || l.damagedSinceOpen {
 		return nil
 	}
 	l.damaged = false
 	return l.awaitLocked(l.noteLocked(kindDamageForgotten, 0, nil))
 }
 
-// recordDamage durably makes the next Open check every file and report damage.
-func (l *Log) recordDamage() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.damaged, l.damagedOnARead = true, true
+// recordDamageLocked durably makes the next Open check every file and report damage.
+func (l *Log) recordDamageLocked() error {
+	l.damaged, l.damagedSinceOpen = true, true
 	return l.awaitLocked(l.noteLocked(kindDamageFound, 0, nil))
 }
 
@@ -257,7 +256,7 @@ func (l *Log) closeSegments() error {
 	var err error
 	for _, f := range slices.Concat(l.segments, l.others, []*file{l.spare}) {
 		if f != nil && f.handle != nil {
-			err = errors.Join(err, f.handle.Close())
+			err = errors.Join(err, f.close())
 		}
 	}
 	return err

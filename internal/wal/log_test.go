@@ -71,6 +71,30 @@ func TestRealDiskFromEmptyToHugePayloads(t *testing.T) {
 	must(t, l.Close())
 }
 
+func TestRealDiskSpillsAndSalvages(t *testing.T) {
+	o := Options{FS: vfs.Default, Dir: t.TempDir(), SizeCap: testCap, FlushAfter: testCap}
+	l := mustOpen(t, o)
+	s := l.Shard(0)
+	s.SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}})
+	var want []cluster.Entry
+	for seq := range cluster.Seq(60) {
+		want = append(want, sized(seq+1, 3001))
+		s.Append(want[seq])
+		must(t, syncAll(l))
+	}
+	must(t, l.Close())
+	if _, spills := diskUse(t, l); spills == 0 {
+		t.Fatal("nothing was spilled")
+	}
+	// The cut leaves a length that is no whole number of blocks.
+	rewrite(t, o.FS, l.path(l.filling.file), func(b []byte) []byte { return b[:blockSize-1] })
+	l = mustOpen(t, o)
+	if requireEntries(t, l, 0, want); !l.Damaged() {
+		t.Error("a segment was cut short, but the log reports no damage")
+	}
+	must(t, l.Close())
+}
+
 func TestStalledDiskBlocksNeitherAppendsNorTheirReads(t *testing.T) {
 	var disk sync.Mutex
 	l := mustOpen(t, testOptions(hooked(vfs.NewMem(), func(errorfs.Op) error {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -9,27 +10,44 @@ import (
 	"example.com/catena/internal/durable"
 )
 
+// spiller copies unabsorbed entries out of the segments that are evicted. It
+// reads a segment once for all shards, and past the page cache.
+type spiller struct {
+	log *Log
+	// content is that of segment.
+	segment *file
+	content []byte
+	round   round
+}
+
 // spillLocked copies runs of s, which need segment, to a file of their own,
 // and points those that are still held at the copy.
-func (l *Log) spillLocked(s *Shard, runs index, segment *file) error {
-	w := spillWriter{log: l, shard: s.id, file: newFile(segment.number, true)}
-	sources := runs.frozen()
-	err := l.unlocked(func() error {
-		err := w.write(sources)
-		if errors.Is(err, ErrDamaged) {
-			return errors.Join(err, l.recordDamage())
+func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
+	l, spill, sources := p.log, newFile(segment.number, true), runs.frozen()
+	var tracks []*track
+	err := l.unlocked(func() (err error) {
+		if p.segment != segment {
+			p.segment = segment
+			if p.content, err = l.load(segment, segment.used, p.content); err != nil {
+				return err
+			}
 		}
+		tracks, err = p.write(spill, s.id, sources)
 		return err
 	})
+	if errors.Is(err, ErrDamaged) {
+		l.keeperAwaits = math.MaxUint64
+		return errors.Join(err, l.recordDamageLocked())
+	}
 	if err != nil {
 		return err
 	}
-	l.others = append(l.others, w.file)
+	l.others = append(l.others, spill)
 	for i, source := range runs {
 		for _, r := range s.index.within(source.Span) {
 			if r.track == source.track {
 				l.pinSpillLocked(r, segment)
-				r.track = w.tracks[i]
+				r.track = tracks[i]
 				s.index.put(r)
 			}
 		}
@@ -41,67 +59,60 @@ func (l *Log) spillLocked(s *Shard, runs index, segment *file) error {
 	return nil
 }
 
-// spillWriter writes one spill: for each run, its entries and then their table.
-type spillWriter struct {
-	log    *Log
-	shard  cluster.ShardID
-	file   *file
-	handle vfs.File
-	buf    []byte
-	// tracks has one element for each run written.
-	tracks []*track
-}
-
-func (w *spillWriter) write(runs index) (err error) {
-	l := w.log
-	if w.handle, err = l.fs.Create(l.path(w.file), vfs.WriteCategoryUnspecified); err != nil {
-		return err
+// write makes the spill durable, and returns a track in it for each run.
+func (p *spiller) write(spill *file, id cluster.ShardID, runs index) (tracks []*track, err error) {
+	l := p.log
+	if spill.handle, err = l.fs.Create(l.path(spill), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
 	}
+	bypassCache(spill.handle)
+	p.round.reset(spill, 0)
+	tracks = make([]*track, len(runs))
 	for i := 0; i < len(runs) && err == nil; i++ {
-		err = w.copyRun(runs[i])
+		tracks[i], err = p.copyRun(id, runs[i])
 	}
 	if err == nil {
-		err = w.handle.Sync()
+		err = p.round.write()
 	}
-	if err := errors.Join(err, w.handle.Close()); err != nil {
-		return err
+	if err == nil {
+		err = spill.handle.Sync()
 	}
-	w.file.size, w.file.valid = w.file.used, w.file.used
-	return durable.SyncDir(l.fs, l.dir)
+	if err := errors.Join(err, spill.close()); err != nil {
+		return nil, err
+	}
+	spill.size, spill.used, spill.valid = p.round.end(), p.round.end(), p.round.end()
+	return tracks, durable.SyncDir(l.fs, l.dir)
 }
 
-func (w *spillWriter) copyRun(r run) error {
-	t := &track{file: w.file, table: w.file, first: r.First}
+// copyRun adds a run's entries to the spill, and then their table.
+func (p *spiller) copyRun(id cluster.ShardID, r run) (*track, error) {
+	t := &track{file: p.round.file, table: p.round.file, first: r.First}
+	add := func(k kind, e cluster.Entry) *record {
+		rec := &record{kind: k, shard: id, Entry: e}
+		p.round.add(rec, payloadSum(e.Payload))
+		return rec
+	}
 	var slots []byte
 	for r.First <= r.Last {
-		entries, _, err := w.log.readRun(w.shard, r, chunkSize, nil)
-		if err != nil {
-			return err
+		source := p.log.newReader(r.file)
+		if r.file == p.segment {
+			source.handle = vfs.NewMemFile(p.content)
+		}
+		entries, _, err := source.readRun(id, r, chunkSize, nil)
+		if err := errors.Join(err, source.close()); err != nil {
+			return nil, err
 		}
 		for _, e := range entries {
-			slots = appendSlot(slots, w.add(kindEntry, e))
-		}
-		if err := w.flush(); err != nil {
-			return err
+			slots = appendSlot(slots, add(kindEntry, e))
 		}
 		r.First += cluster.Seq(len(entries))
+		if len(p.round.buf) >= chunkSize {
+			if err := p.round.write(); err != nil {
+				return nil, err
+			}
+			p.round.follow(&p.round)
+		}
 	}
-	t.tableAt = w.add(kindTable, cluster.Entry{Payload: slots}).offset + headerSize
-	w.tracks = append(w.tracks, t)
-	return w.flush()
-}
-
-func (w *spillWriter) add(k kind, e cluster.Entry) *record {
-	at := len(w.buf)
-	r := &record{kind: k, shard: w.shard, Entry: e, offset: w.file.used + uint32(at)}
-	w.buf = append(w.buf, make([]byte, r.size())...)
-	r.encode(w.buf[at:], w.file.salt, payloadSum(e.Payload))
-	return r
-}
-
-func (w *spillWriter) flush() error {
-	_, err := w.handle.WriteAt(w.buf, int64(w.file.used))
-	w.file.used += uint32(len(w.buf))
-	w.buf = w.buf[:0]
-	return err
+	t.tableAt = add(kindTable, cluster.Entry{Payload: slots}).offset + headerSize
+	return t, nil
 }

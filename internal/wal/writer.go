@@ -13,48 +13,10 @@ const (
 	// confirmAfter is how long the log may be idle before it proves, with one
 	// more round, that the last round was synced.
 	confirmAfter = 50 * time.Millisecond
-	// A buffer above this size is kept only while the rounds need it.
-	keptBufferSize = 4 << 20
 	// overrunSegments is how many segments' worth one segment may take while
 	// the next is not ready. Then the writer waits for the keeper.
-	overrunSegments = 4
+	overrunSegments = 2
 )
-
-// round is the records that one write and one sync make durable.
-type round struct {
-	file *file
-	// buf holds the file's bytes from base, the last block boundary at or
-	// before start. The bytes before start are written again, unchanged.
-	buf         []byte
-	base, start uint32
-	// The round has the tickets above after, up to last.
-	after, last chain.Ticket
-	// shards lists those that wait for one of the tickets.
-	shards []*Shard
-	// matters says that the round has more than marks.
-	matters bool
-}
-
-func (r *round) end() uint32 { return r.base + uint32(len(r.buf)) }
-
-// grow adds n bytes to the buffer, and returns them.
-func (r *round) grow(n int) []byte {
-	size := len(r.buf) + n
-	if size > cap(r.buf) {
-		r.buf = append(alignedBuffer(max(size, 2*cap(r.buf))), r.buf...)
-	}
-	r.buf = r.buf[:size]
-	return r.buf[size-n:]
-}
-
-// reset empties the round and places it at an offset of f.
-func (r *round) reset(f *file, offset uint32, after chain.Ticket) {
-	buf := r.buf[:0]
-	if cap(buf) > max(keptBufferSize, 4*len(r.buf)) {
-		buf = nil
-	}
-	*r = round{file: f, buf: buf, base: offset &^ (blockSize - 1), start: offset, after: after, shards: r.shards[:0]}
-}
 
 // addLocked puts r in the filling round and sets its offset. If the log has
 // stopped, it only returns a ticket, which will never be synced.
@@ -67,9 +29,8 @@ func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
 	if l.err != nil {
 		return l.ticket
 	}
-	r.offset, r.synced = fill.end(), fill.start
-	r.encode(fill.grow(r.size()), fill.file.salt, sum)
-	fill.matters = fill.matters || r.kind != kindMark
+	r.synced = fill.start
+	fill.add(r, sum)
 	if r.offset == fill.start {
 		l.work.Signal()
 	}
@@ -114,7 +75,7 @@ func (l *Log) awaitWork() bool {
 		l.work.Wait()
 	}
 	// The keeper may itself be waiting for a ticket before it makes the spare.
-	for l.err == nil && l.spare == nil && l.awaited <= l.Synced() &&
+	for l.err == nil && l.spare == nil && l.keeperAwaits <= l.Synced() &&
 		l.filling.start > overrunSegments*l.segmentSize {
 		l.work.Wait()
 	}
@@ -126,17 +87,13 @@ func (l *Log) writeRound(next *round) (*round, error) {
 	l.mu.Lock()
 	r := l.swapLocked(next)
 	l.mu.Unlock()
-	blocks := r.buf[:roundUp(len(r.buf), blockSize)]
-	clear(blocks[len(r.buf):])
-	if _, err := r.file.handle.WriteAt(blocks, int64(r.base)); err != nil {
+	if err := r.write(); err != nil {
 		return r, err
 	}
 	if err := r.file.handle.SyncData(); err != nil || next.file == r.file {
 		return r, err
 	}
-	handle := r.file.handle
-	r.file.handle = nil
-	return r, handle.Close()
+	return r, r.file.close()
 }
 
 func (l *Log) swapLocked(next *round) *round {
@@ -154,8 +111,7 @@ func (l *Log) swapLocked(next *round) *round {
 		l.callKeeperLocked()
 		return r
 	}
-	next.reset(f, r.end(), l.ticket)
-	copy(next.grow(int(next.start-next.base)), r.buf[next.base-r.base:])
+	next.follow(r)
 	return r
 }
 
@@ -166,7 +122,7 @@ func (l *Log) beginSegmentLocked(f *file) {
 		f.base = l.segments[n-1].base + int64(l.segments[n-1].used)
 	}
 	l.segments = append(l.segments, f)
-	l.filling.reset(f, 0, l.ticket)
+	l.filling.reset(f, l.ticket)
 	c := checkpoint{damaged: l.damaged, shards: map[cluster.ShardID]*holdings{}}
 	for id, s := range l.shards {
 		if s.empty() {
