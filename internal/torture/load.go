@@ -55,6 +55,7 @@ func (r *rig) startLoad(client *catena.Client) {
 		l.peak = l.Run(r.ctx, phase).Summary().AppliedPerS
 		r.say("peak: %.0f trades/s", l.peak)
 		r.awaitWhole()
+		r.rest()
 	}
 	rate = cmp.Or(rate, max(1, l.peak/2))
 	r.say("offering %.0f trades/s to %d realms of %d players", rate, r.realms, r.players)

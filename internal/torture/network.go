@@ -128,6 +128,9 @@ func (r *rig) counterOf(o *order) catena.Value {
 
 // commitUnseen gets the orders committed without their callers hearing of it.
 func (r *rig) commitUnseen(head *process, orders []*order) {
+	// A connection could not be opened without replies.
+	_, err := r.client.Commit(r.ctx, catena.NewTxn(orderPartition))
+	r.must(err)
 	r.set(func(s *fault.Switches) { s.CutOut = clients }, head)
 	r.sleep(100 * time.Millisecond)
 	for _, o := range orders {

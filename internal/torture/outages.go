@@ -36,7 +36,7 @@ func (r *rig) comeBack(processes ...*process) timeline.Window {
 }
 
 // rest lets the load settle between two faults.
-func (r *rig) rest() { r.sleep(sized(r.options, 3*time.Second, 100*time.Millisecond)) }
+func (r *rig) rest() { r.sleep(sized(r.options, 3*time.Second, 2*timeline.Tick)) }
 
 func crash(o *Options) []trial {
 	return []trial{{script: func(r *rig) {
@@ -74,6 +74,7 @@ func rackFlap(o *Options) []trial {
 		flaps.To = r.line.Now()
 		r.longestWait("all flaps and returns", flaps, time.Second)
 		r.none("snapshot copied for a flap", len(r.logged(snapshotBegun, nodes...)))
+		r.rest()
 
 		r.set(func(s *fault.Switches) { s.NetDelay = 100 * time.Millisecond }, r.cluster.Members()...)
 		r.note("a flap with a slow membership service", r.outage("rack unplugged, slow membership", 0, r.unplug, rack...))

@@ -150,6 +150,7 @@ func (r *rig) live() {
 	r.calm.From = r.line.Now()
 	r.sleep(sized(r.options, 5*time.Second, 300*time.Millisecond))
 	r.calm.To = r.line.Now()
+	r.sleep(2 * timeline.Tick)
 	// Even after a script gives up, the history so far is worth checking.
 	r.attempt(func() { r.script(r) })
 	recovered := r.attempt(func() {
