@@ -86,8 +86,8 @@ func TestRealDiskSpillsAndSalvages(t *testing.T) {
 	if _, spills := diskUse(t, l); spills == 0 {
 		t.Fatal("nothing was spilled")
 	}
-	// The cut leaves a length that is no whole number of blocks.
-	rewrite(t, o.FS, l.path(l.filling.file), func(b []byte) []byte { return b[:blockSize-1] })
+	// The cut costs no entry, and leaves a length that is no whole number of blocks.
+	rewrite(t, o.FS, l.path(l.spare), func(b []byte) []byte { return b[:blockSize-1] })
 	l = mustOpen(t, o)
 	if requireEntries(t, l, 0, want); !l.Damaged() {
 		t.Error("a segment was cut short, but the log reports no damage")
