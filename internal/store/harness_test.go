@@ -53,8 +53,11 @@ type replica struct {
 	dir   string
 	woken chan struct{}
 	clock Clock
-	// log has the entries that commit made.
-	log []cluster.Entry
+	// log has the entries that commitPayload made, unless the replica is forgetful.
+	log       []cluster.Entry
+	forgetful bool
+	// neighbours share the budget, and have the same owner.
+	neighbours []*replica
 }
 
 func openReplica(t testing.TB, e *Env, dir string) *replica {
@@ -84,8 +87,8 @@ func (r *replica) reopen() {
 
 // until polls after each wake, until done.
 func (r *replica) until(done func() bool) {
-	r.t.Helper()
 	for !done() {
+		r.pollNeighbours()
 		select {
 		case <-r.woken:
 			r.Poll()
@@ -95,8 +98,16 @@ func (r *replica) until(done func() bool) {
 	}
 }
 
+func (r *replica) pollNeighbours() {
+	for _, other := range r.neighbours {
+		if other != r && len(other.woken) > 0 {
+			<-other.woken
+			other.Poll()
+		}
+	}
+}
+
 func (r *replica) apply(e cluster.Entry) {
-	r.t.Helper()
 	r.until(func() bool { return r.Apply(e) || r.Damaged() })
 }
 
@@ -121,7 +132,9 @@ func (r *replica) chill() {
 
 func (r *replica) commitPayload(payload []byte) {
 	e := cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: r.Applied().Seq + 1}, Payload: payload}
-	r.log = append(r.log, e)
+	if !r.forgetful {
+		r.log = append(r.log, e)
+	}
 	r.apply(e)
 }
 
@@ -130,19 +143,31 @@ func (r *replica) awaitWarmed() (calls []Call) {
 	return calls
 }
 
-// call runs one request to its end, and returns the reply.
-func (r *replica) call(request *wire.Request) (reply []byte) {
-	keep := func(_ *Call, b []byte) { reply = bytes.Clone(b) }
-	for calls := []Call{{Request: request.Append(nil)}}; ; calls = r.awaitWarmed() {
-		if request.Kind == wire.KindRead {
-			r.Read(calls, keep)
-		} else if payload, _ := r.Execute(calls, r.clock, keep); payload != nil {
-			r.commitPayload(payload)
+// executeAll runs calls, all reads or all writes, to their ends, and commits each entry at once.
+func (r *replica) executeAll(calls []Call, reply func(*Call, []byte)) {
+	for {
+		used := len(calls)
+		if wire.Kind(calls[0].Request[0]) == wire.KindRead {
+			r.Read(calls, reply)
+		} else {
+			var payload []byte
+			if payload, used = r.Execute(calls, r.clock, reply); payload != nil {
+				r.commitPayload(payload)
+			}
 		}
-		if reply != nil {
-			return reply
+		if calls = calls[used:]; len(calls) > 0 {
+			continue
 		}
+		if parked, _ := r.Parked(); parked == 0 {
+			return
+		}
+		calls = r.awaitWarmed()
 	}
+}
+
+func (r *replica) call(request *wire.Request) (reply []byte) {
+	r.executeAll([]Call{{Request: request.Append(nil)}}, func(_ *Call, b []byte) { reply = bytes.Clone(b) })
+	return reply
 }
 
 func (r *replica) outcome(request *wire.Request) (o wire.Outcome) {
