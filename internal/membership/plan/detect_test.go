@@ -196,7 +196,8 @@ func TestFlappingNodeIsHeldBackAndDoesNotRestartTheGrace(t *testing.T) {
 }
 
 func TestRackFlap(t *testing.T) {
-	w := newWorld(t, 120, 4, 600, Options{StandInGrace: time.Minute})
+	t.Parallel()
+	w := newWorld(t, 120, 4, 600, Options{StandInGrace: 25 * time.Second})
 	rack := w.rack("rack1")
 	for i, away := range []int{2, 20, 3, 2, 5} {
 		w.changes = nil
@@ -206,7 +207,7 @@ func TestRackFlap(t *testing.T) {
 		if i == 0 {
 			spread := w.spreads()
 			t.Logf("%d changes; while the rack is away: %+v", len(w.changes), spread)
-			w.want(spread.heads <= 4 && spread.members <= 6 && spread.sharedRacks == 0, "while the rack is away: %+v", spread)
+			w.want(spread.heads <= 4 && spread.tails <= 4 && spread.members <= 6 && spread.sharedRacks == 0, "while the rack is away: %+v", spread)
 		}
 		for _, m := range rack {
 			if m.isolated = false; i%2 == 1 {

@@ -142,7 +142,7 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 	if len(s.members) < p.settings.Replicas {
 		e.note("the chain has %d of %d members, and no other node can join", len(s.members), p.settings.Replicas)
 	}
-	if up := s.faulty != 0 && t.hasFull(s); up && p.usableNodes() < p.settings.MinCopies {
+	if s.faulty != 0 && t.hasFull(s) && p.usableNodes() < p.settings.MinCopies {
 		e.note("fewer than the %d nodes of min-copies are up", p.settings.MinCopies)
 	}
 	for _, n := range s.home {

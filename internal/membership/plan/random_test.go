@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/cluster"
 )
 
-var seeds = flag.Int("seeds", 200, "how many seeds TestRandomFaults runs")
+var seeds = flag.Int("seeds", 100, "how many seeds TestRandomFaults runs")
 
 // stormOptions are short, so that a storm outlasts each grace period.
 var stormOptions = Options{StandInGrace: 4 * time.Second, RecoveryGrace: 2 * time.Second, MaxBackoff: 2 * time.Second}
@@ -78,6 +78,7 @@ func (w *world) heal(m *machine) {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

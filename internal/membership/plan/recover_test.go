@@ -177,11 +177,11 @@ func TestLateClaimsAreIgnored(t *testing.T) {
 	old, epoch := m.Peer, w.config(0).Epoch
 	// The claim arrives, and so does the next run, before the leader plans again.
 	w.planner.Report(w.now, old, cluster.Report{Epoch: epoch, CaughtUp: true})
-	m.Runs = append(m.Runs, old.Run)
 	w.start(m)
 	w.run(3 * time.Second)
 	replace()
 	w.planner.Report(w.now, old, cluster.Report{Epoch: w.config(0).Epoch, CaughtUp: true})
+	w.run(time.Second)
 	w.planner.Report(w.now, m.Peer, cluster.Report{Epoch: epoch, CaughtUp: true})
 	w.run(time.Second)
 	w.want(w.config(0).Members[2] == cluster.Member{Peer: m.Peer, Role: cluster.Joiner}, "chain is %v", w.config(0).Members)

@@ -114,7 +114,7 @@ func (p *Planner) repair(s *shard) {
 	var faulty uint64
 	for i, c := range t.of {
 		if c.fault() {
-			faulty |= 1 << (i % 64)
+			faulty |= 1 << i
 		}
 	}
 	if faulty&^s.faulty != 0 {

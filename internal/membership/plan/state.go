@@ -36,13 +36,16 @@ type State struct {
 	shards   history[cluster.ShardID, *ShardRecord]
 }
 
+// maxReplicas keeps a chain, joiners included, within the bits of shard.faulty.
+const maxReplicas = 15
+
 // CheckSettings says why a cluster cannot be bootstrapped with s.
 func CheckSettings(s cluster.Settings) error {
 	switch {
 	case s.Shards < 1:
 		return fmt.Errorf("a cluster needs at least 1 shard, not %d", s.Shards)
-	case s.Replicas < 1:
-		return fmt.Errorf("a chain needs at least 1 replica, not %d", s.Replicas)
+	case s.Replicas < 1 || s.Replicas > maxReplicas:
+		return fmt.Errorf("a chain has from 1 to %d replicas, not %d", maxReplicas, s.Replicas)
 	case s.MinCopies < 1 || s.MinCopies > s.Replicas:
 		return fmt.Errorf("min-copies must be from 1 to the %d replicas, not %d", s.Replicas, s.MinCopies)
 	}
