@@ -119,7 +119,9 @@ func (h *testHost) SaveHistory(cluster.History) Ticket {
 func (h *testHost) Fetch(job JobID, source cluster.Peer, span cluster.Span) {
 	var entries []cluster.Entry
 	for seq := span.First; seq <= min(span.Last, span.First+7); seq++ {
-		entries = append(entries, h.chain.hosts[source.Run-1].entries[seq])
+		if e, found := h.chain.hosts[source.Run-1].entries[seq]; found {
+			entries = append(entries, e)
+		}
 	}
 	h.jobs = append(h.jobs, func() { h.Fetched(job, entries, nil) })
 }

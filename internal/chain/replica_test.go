@@ -159,3 +159,36 @@ func TestTableIsTrimmedOnlyBelowEveryDatabase(t *testing.T) {
 		t.Errorf("the table has %d epochs after every member has absorbed them", size)
 	}
 }
+
+func TestReplicaWithAHoleStopsServing(t *testing.T) {
+	for name, disk := range map[string]Disk{
+		"a full member with a gap": {},
+		"a log that lacks what it listed": {
+			History: cluster.History{Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}}, Log: []cluster.Span{{First: 1, Last: 4}},
+		},
+	} {
+		c := newTestChain(full)
+		c.offer(t, 3)
+		holed := c.add(disk)
+		c.configure(full, full)
+		if holed.Serving() || !holed.latest.Damaged || holed.applied.Seq != 0 {
+			t.Errorf("%s goes on, at %+v with %+v", name, holed.Progress(), holed.latest)
+		}
+	}
+}
+
+func TestNothingIsAppliedBeforeItsTableIsDurable(t *testing.T) {
+	c := new(testChain)
+	head, late := c.add(Disk{}), c.add(Disk{})
+	late.Configure(&cluster.Config{Epoch: 2, Members: []cluster.Member{{Peer: head.self, Role: full}, {Peer: late.self, Role: joiner}}})
+	table := cluster.EpochTable{{Epoch: 1, Seq: 1}, {Epoch: 2, Seq: 3}}
+	late.Receive(head.self, &Message{Kind: KindEntries, Epoch: 2, Table: table, First: 1, Payloads: make([][]byte, 2)})
+	late.Receive(head.self, &Message{Kind: KindEntries, Epoch: 2, First: 3, Commit: 2})
+	if late.Flush(); late.applied.Seq != 0 {
+		t.Fatalf("%v is applied before any sync", late.applied)
+	}
+	late.Synced(late.ticket)
+	if late.Flush(); late.applied.Seq != 2 {
+		t.Fatalf("only %v is applied after the sync", late.applied)
+	}
+}
