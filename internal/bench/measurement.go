@@ -67,10 +67,10 @@ func (m *Measurement) total() (all counts) {
 	return all
 }
 
-// holds reports whether 99% of the main calls were answered within the limit.
-func (m *Measurement) holds(limit time.Duration) bool {
+// holds reports whether that share of the main calls was answered within the limit.
+func (m *Measurement) holds(share float64, limit time.Duration) bool {
 	_, t := m.main()
-	return t.answered() > 0 && t.whole().quantile(0.99) <= limit
+	return t.answered() > 0 && t.whole().quantile(share) <= limit
 }
 
 func (m *Measurement) check() error {

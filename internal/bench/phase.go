@@ -109,11 +109,12 @@ func (b *Bench) newWorkers(p *phase) []*worker {
 		if i < cores {
 			p.recorders = append(p.recorders, new(recorder))
 		}
-		workers[i] = &worker{
+		w := &worker{
 			caller: caller{Bench: b, number: i}, phase: p, client: b.client(i), recorder: p.recorders[i%cores],
-			random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-			limit:  (inFlight + i) / len(workers), wake: make(chan struct{}, 1),
+			limit: (inFlight + i) / len(workers), wake: make(chan struct{}, 1),
 		}
+		w.source.Seed(rand.Uint64(), rand.Uint64())
+		w.random, workers[i] = rand.New(&w.source), w
 	}
 	return workers
 }

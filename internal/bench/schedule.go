@@ -11,7 +11,7 @@ import (
 // Schedule says how hard and how long a whole benchmark runs.
 type Schedule struct {
 	Rate     float64       `xor:"pace" placeholder:"R" help:"Offer this many calls a second, in an open loop (default: find the peak)."`
-	P99      time.Duration `xor:"pace" name:"p99" placeholder:"10ms" help:"Find the highest rate at which 99% are answered within this time."`
+	P99      time.Duration `xor:"pace" name:"p99" env:"CATENA_P99" placeholder:"10ms" help:"Find the highest rate at which 99% are answered within this time."`
 	Duration time.Duration `default:"10s" help:"How long to measure."`
 	WarmUp   time.Duration `default:"2s" help:"How long to run before measuring."`
 	StartAt  time.Time     `placeholder:"TIME" help:"After loading, wait until this time (RFC 3339), so that several machines start together."`

@@ -45,13 +45,19 @@ type searcher struct {
 func (s *searcher) find(ctx context.Context, full Phase) *Measurement {
 	s.LimitMillis = s.limit.Seconds() * 1000
 	trial := Phase{WarmUp: min(full.WarmUp, trialWarmUp), Duration: min(full.Duration, trialDuration)}
-	peak := s.step(Phase{WarmUp: full.WarmUp, Duration: trial.Duration}).total()
-	good, bad := 0.0, closeEnough*float64(peak.answered())/trial.Duration.Seconds()
+	calls := s.step(Phase{WarmUp: full.WarmUp, Duration: trial.Duration}).total()
+	peak := float64(calls.answered()) / trial.Duration.Seconds()
+	good, bad := 0.0, closeEnough*peak
 	for bad > closeEnough*good && bad > 2*lowestRate && ctx.Err() == nil {
-		if trial.Rate = math.Round((good + bad) / 2); good == 0 && len(s.Steps) > 3 {
+		// Far below the peak, halving would take too many steps.
+		if trial.Rate = math.Round((good + bad) / 2); good == 0 && bad < peak/4 {
 			trial.Rate = math.Round(max(bad/8, lowestRate))
 		}
-		if s.step(trial); s.Held {
+		// One hiccup can spoil so short a step, and would cap the whole search.
+		if m := s.step(trial); !s.Held && m.holds(0.5, s.limit) {
+			s.step(trial)
+		}
+		if s.Held {
 			good = trial.Rate
 		} else {
 			bad = trial.Rate
@@ -69,7 +75,7 @@ func (s *searcher) find(ctx context.Context, full Phase) *Measurement {
 func (s *searcher) step(p Phase) *Measurement {
 	m := s.run(p)
 	summary := m.Summary()
-	s.Held = p.Rate > 0 && m.holds(s.limit)
+	s.Held = p.Rate > 0 && m.holds(0.99, s.limit)
 	s.Steps = append(s.Steps, Step{p.Rate, summary.DurationS, s.Held, summary.Figures})
 	if p.Rate == 0 {
 		s.say("peak: %.0f/s applied", summary.AppliedPerS)

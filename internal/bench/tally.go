@@ -90,13 +90,13 @@ func (t *tally) millis(w *waits, quantile float64) float64 {
 
 // waits holds how long calls took.
 type waits struct {
-	// Micros has the calls that were answered. It is nil if there are none.
-	Micros *histogram `json:"hdr_us,omitempty"`
+	// Micros has the calls that were answered.
+	Micros histogram `json:"hdr_us,omitzero"`
 	// Misses are the others, which rank as slower than any answer.
 	Misses int64 `json:"misses"`
 }
 
-// histogram keeps microseconds to within 1%.
+// histogram keeps microseconds to within 1%. The zero value is empty.
 type histogram struct{ *hdrhistogram.Histogram }
 
 const longestRecorded = time.Hour
@@ -108,11 +108,11 @@ func (h *histogram) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-func (w *waits) answers() *histogram {
-	if w.Micros == nil {
-		w.Micros = &histogram{hdrhistogram.New(1, longestRecorded.Microseconds(), 2)}
+func (w *waits) answers() *hdrhistogram.Histogram {
+	if w.Micros.Histogram == nil {
+		w.Micros.Histogram = hdrhistogram.New(1, longestRecorded.Microseconds(), 2)
 	}
-	return w.Micros
+	return w.Micros.Histogram
 }
 
 func (w *waits) record(wait time.Duration) {
@@ -120,7 +120,7 @@ func (w *waits) record(wait time.Duration) {
 }
 
 func (w *waits) merge(other *waits) {
-	if w.Misses += other.Misses; other.Micros != nil {
+	if w.Misses += other.Misses; other.Micros.Histogram != nil {
 		w.Misses += w.answers().Merge(other.Micros.Histogram)
 	}
 }

@@ -26,6 +26,8 @@ type worker struct {
 	client   *catena.Client
 	random   *rand.Rand
 	recorder *recorder
+	// source feeds random. Allocated apart, it would share a cache line with other workers'.
+	source rand.PCG
 
 	// There are at most limit slots, of which inFlight are not in free.
 	free            []*slot
@@ -64,7 +66,7 @@ func (w *worker) openLoop(first, gap float64) {
 			now = w.phase.now()
 		}
 		for range min(burst, w.limit-w.inFlight) {
-			if due(next) > min(now, w.phase.end()) {
+			if due(next) > now || due(next) >= w.phase.end() {
 				break
 			}
 			s := w.take(due(next))

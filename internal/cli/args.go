@@ -59,6 +59,17 @@ func decodeExactString(ctx *kong.DecodeContext, target reflect.Value) error {
 	return nil
 }
 
+// refuseZero returns an error if one of the flags was given as zero, which
+// would pass for leaving it out.
+func refuseZero(command *kong.Context, names ...string) error {
+	for _, flag := range command.Flags() {
+		if flag.Set && flag.Target.IsZero() && slices.Contains(names, flag.Name) {
+			return fmt.Errorf("--%s must be more than zero", flag.Name)
+		}
+	}
+	return nil
+}
+
 // amount is a counter's value. It is always decimal, where kong would read 010 as eight.
 type amount int64
 

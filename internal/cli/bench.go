@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/alecthomas/kong"
+
 	"example.com/catena"
 	"example.com/catena/internal/bench"
 )
@@ -14,6 +16,10 @@ type benchCommand struct {
 	Read  benchReadCommand  `cmd:"" help:"Load players, and run gets whose answers are checked."`
 	Mix   benchMixCommand   `cmd:"" help:"Run a game's mix of trades, gets, scans, saves and deletes."`
 	Merge benchMergeCommand `cmd:"" help:"Join the JSON of benchmarks that ran side by side."`
+}
+
+func (c *benchCommand) Validate(command *kong.Context) error {
+	return refuseZero(command, "rate", "p99", "in-flight", "timeout")
 }
 
 type benchTradeCommand struct {

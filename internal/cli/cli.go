@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 
 	"github.com/alecthomas/kong"
 )
@@ -58,6 +59,19 @@ func (c *Console) printJSON(value any) error {
 	return encoder.Encode(value)
 }
 
+// hideServerFlags keeps --insecure, which comes with the TLS flags, out of the
+// help of the commands that listen on nothing.
+func hideServerFlags(k *kong.Kong) error {
+	return kong.Visit(k.Model, func(node kong.Visitable, next kong.Next) error {
+		if command, ok := node.(*kong.Node); ok && slices.ContainsFunc(command.Flags, func(f *kong.Flag) bool { return f.Name == "cluster" }) {
+			for _, flag := range command.Flags {
+				flag.Hidden = flag.Hidden || flag.Name == "insecure"
+			}
+		}
+		return next(nil)
+	})
+}
+
 // Main runs the command in args, and returns the exit code.
 func Main(ctx context.Context, args []string, console *Console) int {
 	parser := kong.Must(new(commands),
@@ -67,6 +81,7 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.WithHyphenPrefixedParameters(true),
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeExactString)),
+		kong.PostBuild(hideServerFlags),
 		kong.Writers(console.Out, console.Err),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(console),

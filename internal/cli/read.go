@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/catena"
+	"example.com/catena/internal/gateway"
 )
 
 type getCommand struct {
@@ -52,15 +53,17 @@ type scanCommand struct {
 	End        string `env:"-" placeholder:"KEY" help:"Only keys before this one."`
 	Limit      uint   `env:"-" placeholder:"N" help:"At most this many keys (default: all)."`
 	Consistent bool   `help:"Show the keys as they were at one moment, however many there are. Without it, each 1,000 keys are."`
+	JSON       bool   `env:"-" name:"json" help:"Print one JSON object for each key."`
 
 	clusterFlags `embed:""`
 }
 
+// errEnough ends a scan after the last key that is wanted.
+var errEnough = errors.New("enough")
+
 func (c *scanCommand) Run(ctx context.Context, console *Console) error {
 	out := bufio.NewWriter(console.Out)
 	var printed uint
-	// show returns errEnough after the last key that is wanted.
-	errEnough := errors.New("enough")
 	show := func(item catena.Item) error {
 		if err := c.print(out, item); err != nil {
 			return err
@@ -101,7 +104,14 @@ func (c *scanCommand) scan(ctx context.Context, client *catena.Client, show func
 }
 
 func (c *scanCommand) print(out *bufio.Writer, item catena.Item) error {
-	_, err := fmt.Fprintf(out, "%s\t%s\n", printable(item.Key), printable(bare(item.Value)))
+	if !c.JSON {
+		_, err := fmt.Fprintf(out, "%s\t%s\n", printable(item.Key), printable(bare(item.Value)))
+		return err
+	}
+	line, err := gateway.Marshal(gateway.Item(item))
+	if err == nil {
+		_, err = out.Write(line)
+	}
 	return err
 }
 

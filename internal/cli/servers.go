@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 
+	"github.com/alecthomas/kong"
+
 	"example.com/catena/internal/launch"
 	"example.com/catena/internal/membership"
 	"example.com/catena/internal/node"
@@ -10,6 +12,10 @@ import (
 
 type upCommand struct {
 	launch.Options `embed:""`
+}
+
+func (c *upCommand) Validate(command *kong.Context) error {
+	return refuseZero(command, "nodes", "shards", "replicas", "min-copies", "racks", "id-window", "port")
 }
 
 func (c *upCommand) Run(ctx context.Context, console *Console) error {

@@ -41,11 +41,11 @@ func writeStatus(out io.Writer, s *admin.Status, allShards bool) error {
 		}
 		fmt.Fprintln(w, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
 	}
-	var open, whole int
+	var available, whole int
 	var listed []admin.Shard
 	for _, shard := range s.Shards {
-		if shard.Open {
-			open++
+		if shard.Available {
+			available++
 		}
 		if shard.Whole {
 			whole++
@@ -54,7 +54,7 @@ func writeStatus(out io.Writer, s *admin.Status, allShards bool) error {
 			listed = append(listed, shard)
 		}
 	}
-	row(fmt.Sprintf("Of %d shards, %d take writes and %d are whole, with %d replicas.", len(s.Shards), open, whole, s.Settings.Replicas))
+	row(fmt.Sprintf("Of %d shards, %d take writes and %d are whole, with %d replicas.", len(s.Shards), available, whole, s.Settings.Replicas))
 	if s.Problem != "" {
 		row("Problem: " + s.Problem)
 	}
@@ -67,7 +67,7 @@ func writeStatus(out io.Writer, s *admin.Status, allShards bool) error {
 	row()
 	row("NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "STATE")
 	for _, n := range s.Nodes {
-		row(n.Name, n.Address, n.Rack, n.PID, n.Replicas, remark(n.State, n.Draining, "draining"))
+		row(n.Name, n.Address, n.Rack, n.PID, n.Replicas, remark(n.State, n.Draining, "draining"), n.Problem)
 	}
 	if len(listed) > 0 {
 		row()

@@ -14,7 +14,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/durable"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/plan"
 )
 
 // Settings are the flags that a folder keeps for good. Zero stands for the
@@ -68,12 +71,14 @@ func (s Settings) Check() error {
 		return fmt.Errorf("%d replicas need %[1]d nodes, and there are %d; lower --replicas or raise --nodes", s.Replicas, s.Nodes)
 	case s.MinCopies > s.Replicas:
 		return fmt.Errorf("--min-copies is %d; it must be at most --replicas, which is %d", s.MinCopies, s.Replicas)
+	case s.Shards > feed.MaxShards:
+		return fmt.Errorf("--shards is %d; the limit is %d", s.Shards, feed.MaxShards)
 	case s.Racks > s.Nodes:
 		return fmt.Errorf("--racks is %d; it must be at most --nodes, which is %d", s.Racks, s.Nodes)
 	case s.Nodes > math.MaxUint16 || s.Port > math.MaxUint16-s.Nodes-Members+1:
 		return fmt.Errorf("--port is %d, which leaves too few ports for %d nodes and %d members", s.Port, s.Nodes, Members)
 	}
-	return nil
+	return plan.CheckSettings(cluster.Settings{Shards: s.Shards, Replicas: s.Replicas, MinCopies: s.MinCopies, IDWindow: s.IDWindow})
 }
 
 // agreeWith names each flag that was given with another value than kept.
