@@ -87,50 +87,57 @@ func powerLoss(mem *vfs.MemFS, rng *rand.Rand) *vfs.MemFS {
 	return mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50, 100}[rng.IntN(3)], RNG: rng})
 }
 
-// The power fails at every file operation, on a copy. The original goes on,
-// and is now and then killed, so that a recovery meets unsynced data.
+// crashEverywhere runs a workload, and cuts the power at every file operation
+// on a copy. The original goes on, and is now and then killed, so that a
+// recovery meets unsynced data. It returns the spills removed and the segments recycled.
+func crashEverywhere(t *testing.T, mem *vfs.MemFS, r *rig, starts int) (spills, recycled int) {
+	rng, life := rand.New(rand.NewPCG(r.rng.Uint64(), 0)), 0
+	hook := func(op errorfs.Op) error {
+		r.mu.Lock()
+		if op.Kind == errorfs.OpRename {
+			recycled++
+		} else if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ".spill") {
+			spills++
+		}
+		life--
+		possible, crashed, killed := r.possibleLocked(), powerLoss(mem, rng), life < 0
+		r.mu.Unlock()
+		got, damaged, err := inspect(crashed)
+		if err = errors.Join(err, oneOf(possible, got)); err != nil || damaged {
+			t.Errorf("crash before %+v: damaged %v: %v", op, damaged, err)
+			killed = true
+		}
+		if killed {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}
+	for range starts {
+		life = r.rng.IntN([]int{25, 300}[r.rng.IntN(2)])
+		err := r.open(hooked(mem, hook), func(error) {})
+		if err == nil {
+			err = errors.Join(r.steps(400), r.log.Close())
+		}
+		if t.Failed() || err != nil && !errors.Is(err, errorfs.ErrInjected) {
+			t.Fatal(err)
+		}
+		if r.rng.IntN(2) == 0 {
+			mem = powerLoss(mem, r.rng)
+		}
+	}
+	return spills, recycled
+}
+
 func TestPowerLossAtEveryFileOperation(t *testing.T) {
-	var spills, recycled atomic.Int64
+	var both atomic.Bool
 	t.Cleanup(func() {
-		if spills.Load() == 0 || recycled.Load() == 0 {
-			t.Errorf("the workload removed %d spills and recycled %d segments", spills.Load(), recycled.Load())
+		if !both.Load() {
+			t.Error("no seed both removed a spill and recycled a segment")
 		}
 	})
 	seeds(t, 6, func(t *testing.T, seed uint64) {
-		mem, r, rng := vfs.NewCrashableMem(), newRig(seed), rand.New(rand.NewPCG(seed, 1))
-		var life atomic.Int64
-		hook := func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpRename {
-				recycled.Add(1)
-			} else if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ".spill") {
-				spills.Add(1)
-			}
-			r.mu.Lock()
-			possible := r.possibleLocked()
-			crashed := powerLoss(mem, rng)
-			r.mu.Unlock()
-			got, damaged, err := inspect(crashed)
-			if err = errors.Join(err, oneOf(possible, got)); err != nil || damaged {
-				t.Errorf("crash before %+v: damaged %v: %v", op, damaged, err)
-				return errorfs.ErrInjected
-			}
-			if life.Add(-1) < 0 {
-				return errorfs.ErrInjected
-			}
-			return nil
-		}
-		for range 10 {
-			life.Store(r.rng.Int64N([]int64{25, 300}[r.rng.IntN(2)]))
-			err := r.open(hooked(mem, hook), func(error) {})
-			if err == nil {
-				err = errors.Join(r.steps(400), r.log.Close())
-			}
-			if t.Failed() || err != nil && !errors.Is(err, errorfs.ErrInjected) {
-				t.Fatal(err)
-			}
-			if r.rng.IntN(2) == 0 {
-				mem = powerLoss(mem, r.rng)
-			}
+		if spills, recycled := crashEverywhere(t, vfs.NewCrashableMem(), newRig(seed), 10); spills > 0 && recycled > 0 {
+			both.Store(true)
 		}
 	})
 }

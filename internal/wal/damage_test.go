@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -90,13 +91,21 @@ func TestFlippedBitInAnyRecord(t *testing.T) {
 				continue
 			}
 			// All else costs at most the one entry that was hit.
-			for id, s := range r.now {
-				for seq, e := range s.entries {
-					hit := x.kind == kindEntry && int(x.shard) == id && x.Seq == seq
-					if kept := got[id].entries[seq]; !hit && (kept == nil || kept.epoch != e.epoch) {
-						t.Fatalf("damage to kind %d in %s cost shard %d entry %d", x.kind, x.path, id, seq)
-					}
+			want := r.now.clone()
+			if e := want[x.shard].entries[x.Seq]; x.kind == kindEntry && e != nil {
+				want[x.shard].entries[x.Seq] = &modelEntry{epoch: e.epoch}
+				want[x.shard].entries[x.Seq].absorbed.Store(true)
+			}
+			if x.kind == kindCheckpoint {
+				// Absorbed entries that only this checkpoint had dropped may come back.
+				for id := range got {
+					maps.DeleteFunc(got[id].entries, func(seq cluster.Seq, _ *modelEntry) bool {
+						return want[id].entries[seq] == nil
+					})
 				}
+			}
+			if err := want.allows(got); err != nil {
+				t.Fatalf("after damage to kind %d in %s: %v", x.kind, x.path, err)
 			}
 		}
 	})
@@ -150,17 +159,7 @@ func TestVerdictLastsUntilForgotten(t *testing.T) {
 		must(t, errors.Join(err, l.Close()))
 		// The scarred files go on to be evicted like any others.
 		r.log, r.versions = nil, []version{{model: kept}}
-		for range 3 {
-			must(t, r.open(mem, func(err error) { t.Error(err) }))
-			must(t, r.steps(300))
-			r.mu.Lock()
-			possible := r.possibleLocked()
-			r.mu.Unlock()
-			got, damaged, err := inspect(powerLoss(mem, r.rng))
-			if err = errors.Join(err, oneOf(possible, got), r.log.Close()); err != nil || damaged {
-				t.Fatalf("damaged %v: %v", damaged, err)
-			}
-		}
+		crashEverywhere(t, mem, r, 4)
 	})
 }
 
@@ -228,5 +227,28 @@ func TestIdleLogConfirmsItsLastRound(t *testing.T) {
 	must(t, err)
 	scribble(t, l)
 	salvaged(t, mem.CrashClone(vfs.CrashCloneCfg{}), "the last entry")
+	must(t, l.Close())
+}
+
+// The record that dropped the first entry is recycled, but its bytes stay in a spill.
+func TestSalvageRevivesNothingThatACheckpointOmits(t *testing.T) {
+	mem := vfs.NewMem()
+	l := mustOpen(t, testOptions(mem, nil))
+	s, busy := l.Shard(0), l.Shard(1)
+	s.SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}})
+	s.Append(sized(1, 10))
+	s.Append(sized(3, 10))
+	busy.Absorbed(1000)
+	for seq := cluster.Seq(1); seq <= 400; seq++ {
+		if busy.Append(sized(seq, 1000)); seq == 200 {
+			s.Absorbed(1)
+		}
+		must(t, syncAll(l))
+	}
+	must(t, errors.Join(l.Close(), mem.Remove(l.path(l.spare))))
+	l = mustOpen(t, testOptions(mem, nil))
+	if _, spans := l.Shard(0).Held(); !l.Damaged() || !slices.Equal(spans, []cluster.Span{{First: 3, Last: 3}}) {
+		t.Errorf("damaged %v, held %v", l.Damaged(), spans)
+	}
 	must(t, l.Close())
 }

@@ -187,14 +187,6 @@ func (l *Log) shardLocked(id cluster.ShardID) *Shard {
 // Synced returns the highest ticket that is durable. Tickets restart at each Open.
 func (l *Log) Synced() chain.Ticket { return chain.Ticket(l.synced.Load()) }
 
-// Backlog returns the number of bytes that are logged but not yet synced.
-// The log fails if that nears 1 GiB.
-func (l *Log) Backlog() int64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.filling.file.base + int64(l.filling.end()) - l.end.Load()
-}
-
 // awaitLocked waits until t is synced.
 func (l *Log) awaitLocked(t chain.Ticket) error {
 	l.awaited = max(l.awaited, t)

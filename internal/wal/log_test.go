@@ -116,9 +116,6 @@ func TestStalledDiskBlocksNeitherAppendsNorTheirReads(t *testing.T) {
 	if got, _ := l.Read(0, cluster.Span{First: 3, Last: 9}, 2500); !slices.EqualFunc(got, want[2:4], sameEntry) {
 		t.Errorf("a read of 2500 bytes returned %d entries", len(got))
 	}
-	if backlog := l.Backlog(); backlog < 20000 {
-		t.Errorf("backlog %d", backlog)
-	}
 	disk.Unlock()
 	for _, e := range want[:2] {
 		for again := s.Append(e); l.Synced() < again; {

@@ -38,9 +38,7 @@ func (l *Log) salvage(found []*file) (*checkpoint, uint64, error) {
 		h.index = h.index.onTable(h.history.Table)
 	}
 	state.damaged = true
-	// Skipping a number keeps the damage visible, should the node crash before
-	// the new segment has its checkpoint.
-	return state, found[len(found)-1].number + 2, nil
+	return state, found[len(found)-1].number + 1, nil
 }
 
 // narrow takes the histories of a checkpoint, and drops the entries that it does not list.
