@@ -56,7 +56,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	g.Routes(mux)
 	admin.Routes(mux, s)
 	mux.HandleFunc("GET "+feed.Path, s.serveStream)
-	server := o.Network.Server(mux)
+	server := o.Server(mux)
 	context.AfterFunc(running, func() { _ = server.Close() })
 
 	logger.Info("membership service listening", "address", o.Advertise)

@@ -102,14 +102,16 @@ type Group struct {
 
 	mu sync.Mutex
 	// node is nil until the start rule has been met.
-	node          *raft.RawNode
-	id            uint64
-	floor         position
-	roster        Roster
-	addresses     map[uint64]string
-	outboxes      map[uint64]*outbox
-	compaction    func() error
-	freshEntries  map[string]wake.Flag
+	node         *raft.RawNode
+	id           uint64
+	floor        position
+	roster       Roster
+	addresses    map[uint64]string
+	outboxes     map[uint64]*outbox
+	compaction   func() error
+	freshEntries map[string]wake.Flag
+	// caller is the last member that sent messages.
+	caller        string
 	waitingFor    string
 	excused       map[string]bool
 	lastHeard     map[string]*Answer

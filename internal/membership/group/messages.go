@@ -100,20 +100,21 @@ func (g *Group) serveMessages(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if !transport.SameCluster(w, r, g.Cluster()) {
-		return
-	}
-	if !g.step(messages, r.Header.Get(senderHeader)) {
+	sender := r.Header.Get(senderHeader)
+	g.mu.Lock()
+	started := g.node != nil
+	g.caller = sender
+	g.mu.Unlock()
+	if !started {
 		http.Error(w, "this member has not started Raft yet", http.StatusServiceUnavailable)
+	} else if transport.SameCluster(w, r, g.Cluster()) {
+		g.step(messages, sender)
 	}
 }
 
-func (g *Group) step(messages []raftpb.Message, sender string) bool {
+func (g *Group) step(messages []raftpb.Message, sender string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.node == nil {
-		return false
-	}
 	for i := range messages {
 		if m := &messages[i]; m.To == g.id && g.heedsLocked(m) {
 			if g.addresses[m.From] == "" {
@@ -124,7 +125,6 @@ func (g *Group) step(messages []raftpb.Message, sender string) bool {
 		}
 	}
 	g.wake.Raise()
-	return true
 }
 
 func decodeBatch(batch []byte) ([]raftpb.Message, error) {

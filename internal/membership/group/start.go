@@ -174,8 +174,15 @@ func list(addresses []string) string { return strings.Join(addresses, ", ") }
 // inquire asks the peers, and then every member that their answers bring to light.
 func (g *Group) inquire(ctx context.Context) *inquiry {
 	q := &inquiry{self: g.answer(), answers: map[string]*Answer{}}
+	g.mu.Lock()
+	caller := g.caller
+	g.mu.Unlock()
 	for {
 		_, needed := q.roster()
+		// If all that this member knew of have been replaced, only a call can lead it to the others.
+		if caller != "" && len(q.answers) > 0 && len(q.known()) == 1 {
+			needed = append(needed, caller)
+		}
 		next := slices.DeleteFunc(append(needed, g.options.Peers...), func(address string) bool {
 			_, asked := q.answers[address]
 			return asked || address == g.options.Address

@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+type backend struct {
+	status Status
+	err    error
+	calls  atomic.Int32
+}
+
+func (b *backend) Status(context.Context) *Status { return &b.status }
+
+func (b *backend) Call(context.Context, string, Request) error {
+	b.calls.Add(1)
+	return b.err
+}
+
+func clientOf(t *testing.T, backends ...*backend) *Client {
+	var addresses []string
+	for _, b := range backends {
+		mux := http.NewServeMux()
+		Routes(mux, b)
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		addresses = append(addresses, server.Listener.Addr().String())
+	}
+	c := NewClient(new(transport.Network), addresses)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestCallMovesOnAfterAFailureButNotAfterARefusal(t *testing.T) {
+	last := new(backend)
+	err := clientOf(t, &backend{err: errors.New("no quorum")}, &backend{err: Refuse(errors.New("no such node"))}, last).Drain(t.Context(), "n")
+	if !Refused(err) || !strings.Contains(err.Error(), "no such node") || last.calls.Load() != 0 {
+		t.Errorf("got %v, after %d calls too many", err, last.calls.Load())
+	}
+}
+
+func TestStatusPrefersCurrentThenNewest(t *testing.T) {
+	old, newer, current := &backend{status: Status{Version: 1}}, &backend{status: Status{Version: 2}}, &backend{status: Status{Version: 3, Current: true}}
+	for want, c := range map[cluster.MapVersion]*Client{2: clientOf(t, old, newer, old), 3: clientOf(t, old, current, newer)} {
+		if s, err := c.Status(t.Context()); err != nil || s.Version != want {
+			t.Errorf("got %+v, %v, want version %d", s, err, want)
+		}
+	}
+}
+
+// Scripts rely on these names.
+func TestMembersAsJSON(t *testing.T) {
+	c := &cluster.Config{Open: true, Members: []cluster.Member{{Peer: cluster.Peer{Node: "a"}, Role: cluster.Full}, {Peer: cluster.Peer{Node: "b"}, Role: cluster.StandIn}}}
+	shard := Describe(&cluster.Map{Settings: cluster.Settings{Replicas: 2}, Shards: []*cluster.Config{c}}).Shards[0]
+	got, err := json.Marshal(shard.Members)
+	if want := `[{"node":"a","state":"full","stand_in":false},{"node":"b","state":"joiner","stand_in":true}]`; err != nil || string(got) != want || shard.Whole {
+		t.Errorf("got %s, %v, whole %v", got, err, shard.Whole)
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	f.Add([]byte("{\"shard\":0}\r\n"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if r, err := decodeRequest(AcceptLossPath, bytes.NewReader(body)); err == nil && r.Shard == nil {
+			t.Error("accepted a loss that names no shard")
+		}
+	})
+}
