@@ -31,12 +31,15 @@ var scenarios = []scenario{
 	// The reference trade: 10 million keys, which fit in memory.
 	{"warm", 16, 62, 1000, true, 4 << 30},
 	{"tight", 16, 62, 1000, true, 1 << 30},
-	// About 1.3 GB on disk, ten times the budget, and no player is favoured.
-	{"cold", 4, 1000, 1000, false, 128 << 20},
+	// About 1.3 GB on disk, ten times the budget. In the last, no player is favoured.
+	{"cold", 4, 1000, 1000, true, 128 << 20},
+	{"uniform", 4, 1000, 1000, false, 128 << 20},
 }
 
 const (
 	tradesPerEntry = 64
+	// logEntries is about what a log of 1 GiB holds, before it asks for flushes.
+	logEntries = 1 << 30 / 245 / tradesPerEntry
 	// tradesPerMillisecond is how fast the clock in the IDs runs.
 	tradesPerMillisecond = 900
 )
@@ -116,6 +119,9 @@ func (n *benchNode) measure(b *testing.B, unit string, draw func(*replica, []Cal
 		draw(r, calls)
 		n.excluded += time.Since(start)
 		run(r, calls)
+		if r.Applied().Seq-r.frozenAt.Seq >= cluster.Seq(logEntries/len(n.replicas)) {
+			r.Flush()
+		}
 		r.pollNeighbours()
 	}
 	n.settle()

@@ -19,6 +19,7 @@ import (
 
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/durable"
+	"example.com/catena/internal/store/disk"
 	"example.com/catena/internal/wire"
 )
 
@@ -232,6 +233,42 @@ func TestColdReadOfCorruptBlockDamagesShard(t *testing.T) {
 	r.install(bytes.NewReader(good))
 	if r.reopen(); r.Damaged() || len(r.get("a").Bytes) != 20000 {
 		t.Fatal("the snapshot did not repair the shard")
+	}
+}
+
+// The files are harmed while the shard is open. A snapshot must be refused or right, and the node must go on.
+func TestSnapshotSpreadsNoDamage(t *testing.T) {
+	h, random, refused := newHistory(t), rand.New(rand.NewPCG(3, 3)), 0
+	for try := range 40 {
+		fs := vfs.NewMem()
+		withReplica(t, fs, "s", func(r *replica) {
+			r.catchUp(h.log)
+			r.flush()
+			names := slices.DeleteFunc(must(fs.List("s/db-1")), func(name string) bool {
+				return !disk.HoldsData(name) && !strings.HasPrefix(name, "MANIFEST")
+			})
+			slices.Sort(names)
+			path := "s/db-1/" + names[try%len(names)]
+			data, f := must(durable.ReadFile(fs, path)), must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+			at := random.IntN(len(data))
+			must(f.WriteAt([]byte{data[at] ^ 1}, int64(at)))
+			check(t, f.Close())
+			stream, err := r.trySnapshot()
+			if (err != nil) != r.Damaged() {
+				t.Fatalf("harm to %s: the error is %v, and damaged is %v", path, err, r.Damaged())
+			} else if err != nil {
+				refused++
+				return
+			}
+			withReplica(t, fs, "t", func(joiner *replica) {
+				if joiner.install(bytes.NewReader(stream)); joiner.checksum() != h.sum(r.Applied().Seq) {
+					t.Fatalf("harm to %s was copied", path)
+				}
+			})
+		})
+	}
+	if refused == 0 {
+		t.Fatal("no harm was found")
 	}
 }
 

@@ -211,8 +211,9 @@ func (r *replica) awaitChecksum(position cluster.Position) (sum [16]byte) {
 	return sum
 }
 
-// snapshot returns the replica's snapshot stream.
-func (r *replica) snapshot() []byte {
+func (r *replica) snapshot() []byte { return must(r.trySnapshot()) }
+
+func (r *replica) trySnapshot() ([]byte, error) {
 	var stream bytes.Buffer
 	written := make(chan error)
 	go func() { written <- r.WriteSnapshot(context.Background(), &stream) }()
@@ -221,9 +222,8 @@ func (r *replica) snapshot() []byte {
 		case <-r.woken:
 			r.Poll()
 		case err := <-written:
-			check(r.t, err)
 			r.wake() // in case a wake for Warmed was used up here
-			return stream.Bytes()
+			return stream.Bytes(), err
 		}
 	}
 }

@@ -16,7 +16,7 @@ var errGone = errors.New("the shard's database was closed, replaced or found dam
 
 // WriteSnapshot writes a copy of the shard to w, with at least all that was
 // applied when it was called. It may be called from any goroutine but the
-// owner, whose next Poll it waits for.
+// owner, whose next Poll it waits for. If a file is corrupt it fails, and the shard is damaged.
 func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) (err error) {
 	e, d, flushed := s.env, s.db.Load(), make(chan struct{})
 	d.mu.Lock()
@@ -30,26 +30,39 @@ func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) (err error) {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if !d.enter() {
-		return errGone
-	}
 	dir := e.scratchDir(s.dir)
-	err = d.disk.Checkpoint(dir)
-	if err != nil {
-		d.fail(err)
-	}
-	d.leave()
+	names, err := d.checkpoint(dir)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, e.fs.RemoveAll(dir)) }()
-	// Erase may remove the files while they are listed. Then the copy must not look whole.
-	return ship.Send(ctx, e.fs, dir, w, func() error {
-		if d.ctx.Err() != nil {
+	// Damage must not spread to the replica that gets the copy.
+	return ship.Send(ctx, e.fs, dir, names, w, func(path string) error {
+		if !d.enter() {
 			return errGone
 		}
-		return nil
+		defer d.leave()
+		err := e.disk.Verify(path)
+		if err != nil {
+			d.fail(err)
+		}
+		return err
 	})
+}
+
+// checkpoint makes a copy in dir and lists it, before Erase can remove any of it.
+func (d *database) checkpoint(dir string) (names []string, err error) {
+	if !d.enter() {
+		return nil, errGone
+	}
+	defer d.leave()
+	if err = d.disk.Checkpoint(dir); err == nil {
+		names, err = d.shard.env.fs.List(dir)
+	}
+	if err != nil {
+		d.fail(err)
+	}
+	return names, err
 }
 
 // Snapshot is a complete copy of a shard, staged on disk.

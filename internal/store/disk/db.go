@@ -28,8 +28,17 @@ func IsCorrupt(err error) bool {
 	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)
 }
 
-// SyncEvery is how much a file may grow before its writing starts, so that no sync has much left to do.
-const SyncEvery = 1 << 20
+// blameContent marks an error as corruption unless the system reported it.
+// Pebble does not mark all that it cannot parse.
+func blameContent(err error) error {
+	if errno := syscall.Errno(0); err != nil && !errors.As(err, &errno) {
+		return errors.Join(err, ErrCorrupt)
+	}
+	return err
+}
+
+// syncEvery is how much a file may grow before its writing starts, so that no sync has much left to do.
+const syncEvery = 1 << 20
 
 const (
 	openFiles = 4096
@@ -98,11 +107,7 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	d.options.EnsureDefaults()
 	var err error
 	if d.db, err = pebble.Open(dir, d.options); err != nil {
-		// Pebble does not mark all that it cannot parse, so what the system did not report is damage.
-		if errno := syscall.Errno(0); !errors.As(err, &errno) {
-			err = errors.Join(err, ErrCorrupt)
-		}
-		return nil, fmt.Errorf("open the database in %s: %w", dir, err)
+		return nil, fmt.Errorf("open the database in %s: %w", dir, blameContent(err))
 	}
 	return d, nil
 }
@@ -124,7 +129,7 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 		ErrorIfNotExists:      mode != Create,
 		ReadOnly:              mode == Inspect,
 		MemTableSize:          16 << 10,
-		BytesPerSync:          SyncEvery,
+		BytesPerSync:          syncEvery,
 		MaxManifestFileSize:   4 << 20,
 		L0CompactionThreshold: 2 * compactAt, // Pebble counts each layer twice
 		L0StopWritesThreshold: 1000,
@@ -149,7 +154,29 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 func (d *DB) Close() error { return d.db.Close() }
 
 // Checkpoint makes a copy of the database in a new folder, mostly of hard links.
-func (d *DB) Checkpoint(dir string) error { return d.db.Checkpoint(dir) }
+func (d *DB) Checkpoint(dir string) error { return blameContent(d.db.Checkpoint(dir)) }
+
+// Verify checks every checksum in one file of a checkpoint.
+func (s *Shared) Verify(path string) error {
+	if !HoldsData(path) {
+		return nil
+	}
+	f, err := s.fs.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	o := s.options(Inspect)
+	o.EnsureDefaults()
+	r, err := sstable.NewReader(context.Background(), readable, o.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(blameContent(err), readable.Close())
+	}
+	return errors.Join(blameContent(r.ValidateBlockChecksums()), r.Close())
+}
 
 // WaitForRoom returns once compactions have caught up enough for another Batch.
 // Pebble itself does not hold back ingestion.

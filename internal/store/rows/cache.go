@@ -21,6 +21,7 @@ func (t *Table) Release() {
 		t.queue = append(t.queue, cached{span: span})
 	}
 	t.cacheSize += g.log.Size() + g.spillSize
+	t.deadSize += g.deadSize + g.cutsSize
 	if !g.cuts.Empty() {
 		t.enqueueFilled(0)
 		t.queue = append(t.queue, cached{cuts: &Cuts{g.cuts.partitions}, cutsSize: g.cutsSize})
@@ -36,11 +37,12 @@ func (t *Table) enqueueFilled(keep int) {
 	}
 }
 
-// Wasteful reports whether so much of the cache is dead that Evict would lose no row.
-func (t *Table) Wasteful() bool { return t.cacheSize > 2*t.liveSize+4*arena.ChunkSize }
+// Wasteful reports whether most of the cache is dead, so that it should be evicted though memory is not short.
+func (t *Table) Wasteful() bool { return 2*t.deadSize > t.cacheSize+4*arena.ChunkSize }
 
 // Evict frees the cache's oldest chunk, and reports whether there was one. Rows
-// that have been read lately move to the young end; while the cache is wasteful, all do.
+// that have been read lately move to the young end. While an eighth of the cache is
+// dead all do, since copying eight rows costs far less than reading one again.
 func (t *Table) Evict() bool {
 	if len(t.queue) == 0 {
 		t.enqueueFilled(0)
@@ -48,12 +50,13 @@ func (t *Table) Evict() bool {
 	if len(t.queue) == 0 {
 		return false
 	}
-	spareAll, oldest := t.Wasteful(), t.queue[0]
+	spareAll, oldest := 8*t.deadSize > t.cacheSize, t.queue[0]
 	t.queue[0] = cached{}
 	t.queue = t.queue[1:]
 	if oldest.cuts != nil {
 		t.cuts.forget(oldest.cuts)
 		t.cacheSize -= oldest.cutsSize
+		t.deadSize -= oldest.cutsSize
 		return true
 	}
 	var buffer [256]uint64
@@ -73,6 +76,8 @@ func (t *Table) Evict() bool {
 			if t.spareOrUnlink(hash, ref, r, spareAll) {
 				return
 			}
+		} else {
+			t.deadSize -= r.footprint()
 		}
 		t.cacheSize -= r.spillSize()
 		r.freeSpill(t.pool)
@@ -90,7 +95,6 @@ func (t *Table) spareOrUnlink(hash uint64, ref arena.Ref, r *record, spareAll bo
 	k.Space, k.Partition, k.Name = split(r.key())
 	if (!spareAll && r.marks&markUsed == 0) || t.hides(&k, r.version) {
 		t.index.Delete(hash, ref)
-		t.liveSize -= r.footprint()
 		return false
 	}
 	r.marks = 0

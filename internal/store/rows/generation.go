@@ -15,13 +15,17 @@ import (
 // Generation is the changes between two flushes.
 type Generation struct {
 	pool *arena.Pool
-	log  arena.Log
-	cuts Cuts
+	// after is below its own versions, and at or above all earlier ones.
+	after wire.Version
+	log   arena.Log
+	cuts  Cuts
 	// groups is keyed by the stored form of a space and a partition.
 	groups map[string]*group
 	last   *group
 
 	spillSize, cutsSize, groupsSize int64
+	// deadSize counts its replaced records. Only the owner uses it.
+	deadSize int64
 }
 
 // group lists the records of one space and partition. A key whose value outgrew its record has several.

@@ -30,22 +30,20 @@ type Table struct {
 
 	// generations lists those not yet released, oldest first. The last is active.
 	generations []*Generation
-	// frozenVersion is at or above every version outside the active generation.
-	frozenVersion wire.Version
 
 	// filling takes rows that were read from disk or spared by Evict.
 	filling arena.Log
 	queue   []cached
 	// cacheSize counts the queue, and the spills of filling.
 	cacheSize int64
-	// liveSize counts the records that the index points to.
-	liveSize int64
+	// deadSize is the part of cacheSize that has been replaced, or is cuts.
+	deadSize int64
 	touched  []arena.Ref
 }
 
 // NewTable returns an empty table for a database whose newest commit is version.
 func NewTable(p *arena.Pool, version wire.Version) *Table {
-	return &Table{pool: p, index: arena.NewIndex(p), generations: []*Generation{{pool: p}}, frozenVersion: version}
+	return &Table{pool: p, index: arena.NewIndex(p), generations: []*Generation{{pool: p, after: version}}}
 }
 
 func (t *Table) active() *Generation { return t.generations[len(t.generations)-1] }
@@ -96,20 +94,29 @@ func (t *Table) Cuts() *Cuts { return &t.cuts }
 func (t *Table) Put(k *Key, v *wire.Value) {
 	var probe arena.Probe
 	old := t.find(k, &probe)
-	if old != nil && old.version > t.frozenVersion && old.fits(v) {
+	if old != nil && old.version > t.active().after && old.fits(v) {
 		old.store(t.pool, v)
 		return
 	}
 	ref, r := t.active().add(k, v)
-	t.liveSize += r.footprint()
 	if old == nil {
 		t.index.Insert(k.Hash, ref)
 		return
 	}
 	r.marks = old.marks
 	old.marks |= markReplaced
-	t.liveSize -= old.footprint()
+	*t.deadCount(old.version) += old.footprint()
 	probe.Replace(ref)
+}
+
+// deadCount returns where to count a replaced record of this version.
+func (t *Table) deadCount(version wire.Version) *int64 {
+	for i := len(t.generations) - 1; i >= 0; i-- {
+		if g := t.generations[i]; version > g.after {
+			return &g.deadSize
+		}
+	}
+	return &t.deadSize
 }
 
 // DeletePrefix deletes the data rows under a prefix that have a lower version.
@@ -130,7 +137,6 @@ func (t *Table) Fill(k *Key, v *wire.Value) {
 	}
 	ref, r := appendRecord(t.pool, &t.filling, k, v)
 	t.index.Insert(k.Hash, ref)
-	t.liveSize += r.footprint()
 	t.cacheSize += r.spillSize()
 	t.enqueueFilled(1)
 }
@@ -158,8 +164,7 @@ func (t *Table) Touch(hashes []uint64) (sink uint64) {
 // Freeze ends the active generation, none of whose versions is above version.
 func (t *Table) Freeze(version wire.Version) *Generation {
 	g := t.active()
-	t.generations = append(t.generations, &Generation{pool: t.pool})
-	t.frozenVersion = version
+	t.generations = append(t.generations, &Generation{pool: t.pool, after: version})
 	return g
 }
 

@@ -45,7 +45,7 @@ func TestTableAgainstMaps(t *testing.T) {
 		}
 		for c.table.Evict() {
 		}
-		if _, _, cache = c.table.Sizes(); cache != 0 || pool.Used() != 0 || !c.table.cuts.Empty() {
+		if _, _, cache = c.table.Sizes(); cache != 0 || c.table.deadSize != 0 || pool.Used() != 0 || !c.table.cuts.Empty() {
 			t.Fatalf("after evicting all, the cache has %d bytes and the pool %d", cache, pool.Used())
 		}
 	}

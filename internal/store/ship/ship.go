@@ -25,19 +25,19 @@ const (
 
 var plainName = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]*$`)
 
-// Send writes the files of dir to w. The stream is complete only if stillValid, called last, returns nil.
-func Send(ctx context.Context, fs vfs.FS, dir string, w io.Writer, stillValid func() error) error {
-	names, err := fs.List(dir)
-	if err != nil {
-		return err
-	}
+// Send writes the named files of dir to w, each once verify has accepted its path.
+func Send(ctx context.Context, fs vfs.FS, dir string, names []string, w io.Writer, verify func(string) error) error {
 	hash := xxh3.New()
 	out, buffer := io.MultiWriter(w, hash), make([]byte, step)
 	if _, err := io.WriteString(out, magic); err != nil {
 		return err
 	}
 	for _, name := range names {
-		f, err := fs.Open(fs.PathJoin(dir, name), vfs.SequentialReadsOption)
+		path := fs.PathJoin(dir, name)
+		if err := verify(path); err != nil {
+			return err
+		}
+		f, err := fs.Open(path, vfs.SequentialReadsOption)
 		if err != nil {
 			return err
 		}
@@ -45,13 +45,10 @@ func Send(ctx context.Context, fs vfs.FS, dir string, w io.Writer, stillValid fu
 			return err
 		}
 	}
-	if err := stillValid(); err != nil {
-		return err
-	}
 	if _, err := out.Write([]byte{0}); err != nil {
 		return err
 	}
-	_, err = w.Write(hash.Sum(nil))
+	_, err := w.Write(hash.Sum(nil))
 	return err
 }
 
