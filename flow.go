@@ -24,6 +24,8 @@ type flow struct {
 const (
 	minWindow = 16 << 10
 	maxWindow = 2 << 20
+	// leastLimit lets a lane that has no rate yet reach one.
+	leastLimit = 256 << 10
 
 	minBackOff = 2 * time.Millisecond
 	maxBackOff = 64 * time.Millisecond
@@ -41,7 +43,11 @@ func newFlow(minBudget int) flow {
 
 // A call of any size passes while there is any room, so none can starve.
 func (f *flow) mayHold() bool            { return f.held < f.budget }
-func (f *flow) maySend(now instant) bool { return f.inFlight < f.window && now >= f.resumeAt }
+func (f *flow) maySend(now instant) bool { return f.inFlight < f.limit() && now >= f.resumeAt }
+
+// limit keeps at most about an eighth of a second's work at the node. The rest
+// waits here, where a call that runs out of time is retryable, not unknown.
+func (f *flow) limit() int { return min(f.window, max(f.budget/8, leastLimit)) }
 
 // served notes a final answer.
 func (f *flow) served(cost int) {
@@ -59,7 +65,7 @@ func (f *flow) turnedAway(now instant, overloaded bool) {
 	}
 	longest := maxFailoverBackOff
 	if overloaded {
-		f.window, longest = max(f.window/2, minWindow), maxBackOff
+		f.window, longest = max(f.limit()/2, minWindow), maxBackOff
 	}
 	f.backOff = min(max(2*f.backOff, minBackOff), longest)
 	f.resumeAt = now + f.backOff

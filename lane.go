@@ -35,7 +35,6 @@ type lane struct {
 	quietSince instant
 	// misrouted says that the map may be out of date.
 	misrouted bool
-	sweepAt   instant
 
 	scheduled bool // the link will pull
 	watched   bool // the watcher will tick
@@ -128,7 +127,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 // every call would otherwise be sent just before its deadline, and the node
 // would work only for callers who have gone.
 func (l *lane) hopeless(k *call, now instant) bool {
-	standing := l.flow.held > 2*l.flow.window
+	standing := l.flow.held > 2*l.flow.limit()
 	return k.overdue(now) != nil || standing && now > k.halfTime && !k.blocking() && !k.inDoubt
 }
 
@@ -242,11 +241,12 @@ type laneReport struct {
 	quiet     time.Duration
 	misrouted bool
 	inFlight  bool
+	calls     int
 	overdue   []*call
 }
 
 // tick does all that depends on time. A lane that reports dropped gets no more ticks until its next call.
-func (l *lane) tick(now instant, mayDrop bool) laneReport {
+func (l *lane) tick(now instant, mayDrop, thorough bool) laneReport {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.flow.measure(now)
@@ -255,11 +255,8 @@ func (l *lane) tick(now instant, mayDrop bool) laneReport {
 		return laneReport{dropped: mayDrop}
 	}
 	report := laneReport{link: l.link, quiet: now - l.quietSince, misrouted: l.misrouted || l.link == nil}
-	if report.inFlight = l.sent.len > 0; now >= l.sweepAt {
-		l.sweep(now)
-		// Long queues are swept less often, which bounds the share of time that sweeps take.
-		l.sweepAt = now + time.Duration(l.sent.len+l.waiting.len)*2*time.Microsecond
-	}
+	report.inFlight, report.calls = l.sent.len > 0, l.sent.len+l.waiting.len
+	l.sweep(now, thorough)
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {
 		l.flow.held -= k.cost()
@@ -268,19 +265,26 @@ func (l *lane) tick(now instant, mayDrop bool) laneReport {
 	return report
 }
 
-func (l *lane) sweep(now instant) {
+// sweep sheds overdue calls. Unless thorough it looks only at the front of each
+// queue, which is where they are when all calls have the same timeout.
+func (l *lane) sweep(now instant, thorough bool) {
 	for i := range l.sent.len {
 		if k := *l.sent.at(i); k != nil && k.overdue(now) != nil {
 			l.land(i).inDoubt = true
 			l.shed = append(l.shed, k)
+		} else if k != nil && !thorough {
+			break
 		}
 	}
 	l.trimSent()
 	for range l.waiting.len {
-		if k := l.waiting.popFront(); k.overdue(now) != nil {
-			l.shed = append(l.shed, k)
-		} else {
-			l.waiting.pushBack(k)
+		switch k := *l.waiting.at(0); {
+		case k.overdue(now) != nil:
+			l.shed = append(l.shed, l.waiting.popFront())
+		case thorough:
+			l.waiting.pushBack(l.waiting.popFront())
+		default:
+			return
 		}
 	}
 }

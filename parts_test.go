@@ -38,7 +38,7 @@ func TestQueueMatchesASlice(t *testing.T) {
 }
 
 func TestFlowBacksOffOncePerBurst(t *testing.T) {
-	f := newFlow(1 << 20)
+	f := newFlow(maxBudget)
 	for range 100 {
 		f.turnedAway(time.Second, true)
 	}
@@ -56,7 +56,7 @@ func TestFlowBacksOffOncePerBurst(t *testing.T) {
 func TestBudgetFollowsTheRateAndOutlastsAStall(t *testing.T) {
 	f := newFlow(1 << 20)
 	f.served(10 << 20)
-	if f.measure(time.Second); f.budget != 10<<20 {
+	if f.measure(time.Second); f.budget != 10<<20 || f.limit() != 10<<20/8 {
 		t.Fatalf("the budget is %d", f.budget)
 	}
 	f.measure(time.Second + measurePeriod)

@@ -144,6 +144,19 @@ func TestAnAnswerToAnAbandonedAttemptIsIgnored(t *testing.T) {
 	second.expect(Applied)
 }
 
+func TestACallBehindAPatientOneStillEnds(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c := f.client(nil)
+	patient := beginCommit(t, c, put("p"))
+	a := f.nodes[0].next()
+	hasty := beginCommit(t, c, put("p"))
+	f.nodes[0].next()
+	hasty.cancel()
+	hasty.expect(Unknown)
+	a.answer(applied)
+	patient.expect(Applied)
+}
+
 func TestASilentConnectionIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t, 1, 1)
@@ -232,7 +245,7 @@ func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
 	}{
 		"late":       {call{onResult: async}, 3 * maxWindow, true},
 		"fresh":      {call{onResult: async, halfTime: time.Minute}, 3 * maxWindow, false},
-		"no backlog": {call{onResult: async}, maxWindow, false},
+		"no backlog": {call{onResult: async}, leastLimit, false},
 		"blocking":   {call{}, 3 * maxWindow, false},
 		"in doubt":   {call{onResult: async, inDoubt: true}, 3 * maxWindow, false},
 	} {

@@ -11,6 +11,8 @@ import (
 type watcher struct {
 	client *Client
 	wake   chan struct{}
+	// sweepAt is when the lanes next look at every call.
+	sweepAt instant
 
 	mu    sync.Mutex
 	added []*lane
@@ -20,6 +22,9 @@ const (
 	tickPeriod = 5 * time.Millisecond
 	// worryAfter is how long a lane may go without a final answer before the map is in doubt.
 	worryAfter = 50 * time.Millisecond
+	// Thorough sweeps are this far apart for each call in progress, which
+	// bounds the share of a core that they take however long the queues are.
+	sweepGapPerCall = 4 * time.Microsecond
 )
 
 func (w *watcher) add(l *lane) {
@@ -58,13 +63,19 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 	w.mu.Unlock()
 
 	now, busy := w.client.now(), lanes[:0]
+	thorough := now >= w.sweepAt
+	if thorough {
+		w.sweepAt = now
+	}
 	var trouble worry
 	for i, l := range lanes {
-		report := l.tick(now, i < known)
+		report := l.tick(now, i < known, thorough)
 		if report.dropped {
 			continue
 		}
-		busy = append(busy, l)
+		if busy = append(busy, l); thorough {
+			w.sweepAt += time.Duration(report.calls) * sweepGapPerCall
+		}
 		if report.misrouted || report.quiet >= worryAfter {
 			trouble.add(report.link, report.quiet)
 		}

@@ -1,0 +1,44 @@
+# The client and the gateway
+
+Every number here is from a 32-core machine that ran other work at the same time (load 35 to 80, except for the fake-node benchmarks), in runs of a few seconds. They show directions, not records.
+
+## Knowing what may have arrived
+
+A call may be reported as retryable only if no attempt can ever commit. If callers pushed calls into a connection's buffer, every call behind a dead node would be in doubt. So calls wait in a *lane* (one shard, one class of traffic), and the connection's writer pulls them. A call is in doubt only once an open connection has taken it and it was then abandoned, or answered *unknown*. Lanes also give each shard its own bound, and make a failover one step: move what was sent back to the front of the queue.
+
+Three consequences were not obvious at first:
+
+- **A conflict does not settle an earlier attempt.** It is not recorded under the ID, and the lost attempt may still run when its guard holds again. `Commit` reports unknown. `Update` reruns, and resolves its ID before it reports any failure.
+- **A repeated `UpdateWithID` can see its own earlier commit** and fail for lack of gold. So an error from the function always resolves a caller's ID.
+- **A Resolve that gets no answer is unknown,** because "nothing happened" would be read as a statement about the write.
+
+Five planted faults, each removing one place that records or respects doubt, were each caught by `retry_test.go` or `update_test.go`.
+
+## Batching without a timer
+
+The writer sends whatever gathered during its last write. On top of that, a lane with n calls in flight waits for n/16 more, or for any answer, before it wakes the writer. Client CPU in µs a call, two runs each, against a real cluster on 8 cores (`gatherFraction` set to 2^20 turns it off):
+
+| Load | Off | 1/16 |
+|---|---|---|
+| 200,000 trades/s, open loop | 7.1, 7.5 | 6.6, 7.2 |
+| Peak trades (about 650,000/s either way) | 3.7, 4.1 | 3.4, 3.7 |
+| Peak gets (1.6 to 1.9 million/s) | 2.1, 2.4 | 2.1, 1.6 |
+| 2,048 blocking callers | 11.8, 11.4 | 8.5, 7.6 |
+
+I expected most from the open loop and got little, probably because its pacer sends in bursts already. It stays for the blocking callers. 1/4 was no better in the open loop (7.3, 6.9).
+
+Against fake nodes in the same process, on 4 cores in all (`go test -bench . -cpu 4 .`): 1.6 to 1.9 million asynchronous trades/s and 3.5 million gets/s with no allocation, and 800,000 trades/s from 4,096 blocking callers. Checking each request locally with the server's own parser takes 7% of that profile. It stays: a bad request gets a clear error even when the cluster is down, and never becomes "unknown" after a lost attempt.
+
+## Overload
+
+Five nodes shared one core, which a closed loop took to 135,000 reference trades/s. An open loop then offered a simpler trade as fast as it could, about 0.4 to 1.5 million a second.
+
+- **A fixed window of 2 MiB a shard collapsed with a 300 ms timeout** (commit 09bfb3a). A full window was about one timeout's work, so calls expired at the node: 59 to 83,000 applied in each 1.3 s, and 200,000 to 350,000 unknown. The window now holds about an eighth of a second of the shard's recent rate, and a call that has spent half its time in a standing queue is shed. That gave 130,000 to 250,000 applied in each 1.2 to 1.3 s, and 15,000 to 106,000 unknown.
+- **Sweeping every call for deadlines took 26% of the client's CPU,** under the lanes' locks. I had spaced each lane's sweeps by its own length, forgetting that lanes add up. Each tick now looks only at the front of a queue, and thorough sweeps are spaced by the total. That takes 2.4%.
+- **The queue's bound follows the rate.** A fixed size is either too small to ride out a failover at 60,000 trades/s a shard, or takes many seconds to drain on a slow node. With a bound of one second's work and a 10 s timeout, about 220,000 trades/s were applied, and a probe took 3 ms again 2 s after the overload ended.
+
+## JSON
+
+Standard protobuf JSON writes `bytes` as base64, which nobody can read. A codec that took plain strings for them would silently store the base64 text that standard Connect clients send. So each key and value is a pair of fields, text and `_bytes`, and the JSON stays standard. An operation is flat (`{"key": "gold", "add": -5, "floor": 0}`), so the key's pair exists once. Unknown fields are refused, because a misspelt `floor` would make gold.
+
+Either door carried about 22,000 trades/s from 256 callers, at about 250 µs of server CPU each. In a profile of JSON the handler was 16% of a node's time and decoding 6%; most of the rest was system calls and scheduling for unbatched requests, so I did not tune the codec.
