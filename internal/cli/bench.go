@@ -57,10 +57,10 @@ func (c *benchMixCommand) Run(ctx context.Context, console *Console) error {
 }
 
 type benchFlags struct {
-	bench.Schedule   `embed:""`
-	bench.Population `embed:""`
-	Clients          int  `default:"1" help:"Number of clients, each with its own connections to the nodes."`
-	JSON             bool `env:"-" name:"json" help:"Print JSON."`
+	Schedule   bench.Schedule   `embed:""`
+	Population bench.Population `embed:""`
+	Clients    int              `default:"1" help:"Number of clients, each with its own connections to the nodes."`
+	JSON       bool             `env:"-" name:"json" help:"Print JSON."`
 
 	clusterFlags `embed:""`
 }
