@@ -14,7 +14,7 @@ import (
 
 // clusterFlags are embedded in each command that talks to a cluster.
 type clusterFlags struct {
-	Cluster string        `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address of any node, or several with commas."`
+	Cluster string        `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address of any node, or several with commas (default: ${default})."`
 	Timeout time.Duration `default:"10s" help:"How long a call keeps trying."`
 
 	transport.Network `embed:""`
