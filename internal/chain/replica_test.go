@@ -192,3 +192,16 @@ func TestNothingIsAppliedBeforeItsTableIsDurable(t *testing.T) {
 		t.Fatalf("only %v is applied after the sync", late.applied)
 	}
 }
+
+func TestDamagedFullMemberOpensNoEpochButStallsNoOpenOne(t *testing.T) {
+	c := newTestChain(full, full)
+	tail := c.hosts[1]
+	tail.Damaged()
+	if taken := c.offer(t, 40); taken != 40 || tail.Serving() || tail.applied.Seq != 1 {
+		t.Fatalf("the chain took %d entries, and the damaged tail is at %+v", taken, tail.Progress())
+	}
+	c.configure(full, full)
+	if tail.latest.WantOpen || !tail.latest.Damaged || c.hosts[0].Leading() {
+		t.Fatalf("the epoch opens on a damaged member: %+v", tail.latest)
+	}
+}

@@ -13,7 +13,7 @@ type draft struct {
 	s       *shard
 	members []cluster.Member
 	// founding is set for a shard that has never been open. It is empty, so
-	// every member is full from the start.
+	// every member with a sound database is full from the start.
 	founding bool
 }
 
@@ -57,13 +57,6 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 // found gives a shard that has never been open a fresh chain.
 func (p *Planner) found(s *shard) {
 	d := draft{p: p, s: s, founding: true}
-	d.fill()
-	if len(d.finish()) == 0 {
-		p.retry(s, p.heartbeat())
-		return
-	}
-	// A damaged replica cannot be a founder, but it can copy from one.
-	d.founding = false
 	d.fill()
 	p.publish(s, d.finish())
 }
@@ -119,7 +112,8 @@ func (d *draft) eligible(n *node, others []*node) bool {
 	if !n.usable() || slices.Contains(others, n) || d.s.record.alarmed(n.Node) {
 		return false
 	}
-	return (!d.founding || !d.s.damaged(n)) && !n.cutFrom(others)
+	// A damaged replica cannot be a founder, but it can copy from one.
+	return (!d.founding || !d.s.damaged(n) || len(others) > 0) && !n.cutFrom(others)
 }
 
 // admits reports whether a home node joins now.
@@ -184,7 +178,7 @@ func (d *draft) finish() []cluster.Member {
 	urgent := d.urgent()
 	for i := range d.members {
 		switch m := &d.members[i]; {
-		case d.founding || m.Role == cluster.Full:
+		case m.Role == cluster.Full || d.founding && !d.s.damaged(d.p.node(m.Node)):
 			m.Role = cluster.Full
 		case urgent || d.s.damaged(d.p.node(m.Node)):
 			m.Role = cluster.Joiner
