@@ -76,7 +76,8 @@ type Update struct {
 	Restore  bool
 	Snapshot []byte
 	Entries  [][]byte
-	Roster   Roster
+	// Roster is the newest that is known to be committed, which may be ahead of the entries.
+	Roster Roster
 	// Leading is the term in which this member leads, once it has been given
 	// every entry of earlier terms. Otherwise it is zero.
 	Leading uint64
@@ -102,14 +103,15 @@ type Group struct {
 
 	mu sync.Mutex
 	// node is nil until the start rule has been met.
-	node         *raft.RawNode
-	id           uint64
-	floor        position
-	roster       Roster
-	addresses    map[uint64]string
-	outboxes     map[uint64]*outbox
-	compaction   func() error
-	freshEntries map[string]wake.Flag
+	node  *raft.RawNode
+	id    uint64
+	floor position
+	// roster is the one at the applied entry, and newest the latest heard of.
+	roster, newest Roster
+	addresses      map[uint64]string
+	outboxes       map[uint64]*outbox
+	compaction     func() error
+	freshEntries   map[string]wake.Flag
 	// caller is the last member that sent messages.
 	caller        string
 	waitingFor    string
@@ -244,7 +246,7 @@ func (g *Group) startRaft(ctx context.Context, v verdict) error {
 	g.node, g.id, g.floor = node, id, v.floor
 	g.learnLocked(v.roster)
 	err = g.restoreLocked(snapshot, &first)
-	first.Roster = g.roster
+	first.Roster = g.newest
 	g.mu.Unlock()
 	if err != nil {
 		return err
@@ -311,7 +313,7 @@ func (g *Group) advanceLocked(ctx context.Context, ready raft.Ready) (u Update, 
 	if s := g.node.BasicStatus(); s.RaftState == raft.StateLeader && s.Term == g.applied.Term {
 		g.leading = s.Term
 	}
-	u.Leading, u.Roster = g.leading, g.roster
+	u.Leading, u.Roster = g.leading, g.newest
 	if g.sinceSnapshot > g.options.SnapshotAfter {
 		g.sinceSnapshot = 0
 		index, members, roster := g.applied.Index, g.members, g.roster
@@ -355,6 +357,9 @@ func (g *Group) applyLocked(e raftpb.Entry, u *Update) error {
 }
 
 func (g *Group) learnLocked(r Roster) {
+	if r.Version > g.newest.Version {
+		g.newest = r
+	}
 	for _, seat := range r.Seats {
 		g.addresses[seat.ID] = seat.Address
 	}

@@ -191,6 +191,9 @@ func (m *member) running() *Group {
 func (m *member) apply(u Update) {
 	w := m.world
 	w.mu.Lock()
+	if u.Roster.id(m.address) == 0 {
+		w.Errorf("%s would send nodes to %v, which it is not one of", m.address, u.Roster)
+	}
 	if u.Restore {
 		m.applied = strings.Fields(string(u.Snapshot))
 	}
