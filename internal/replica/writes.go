@@ -29,6 +29,8 @@ type writes struct {
 	spare    []answers
 	// executing says that the store may hold uncommitted changes.
 	executing bool
+	// pauses counts the backups and restores that keep calls in the queue.
+	pauses int
 }
 
 // proposal is an entry's answers. Even a replay or a conflict waits here,
@@ -36,12 +38,14 @@ type writes struct {
 type proposal struct {
 	at      cluster.Position
 	answers answers
+	// then is set by proposeThen.
+	then func(error)
 }
 
 // propose turns waiting calls into one entry, if the chain can take it.
 func (r *replica) propose() {
 	w := &r.writes
-	if !r.chain.Leading() {
+	if !r.chain.Leading() || w.pauses > 0 {
 		return
 	}
 	entries, bytes := r.chain.Uncommitted()
@@ -88,8 +92,12 @@ func (r *replica) committed(at cluster.Position) {
 	if len(w.proposed) == 0 || w.proposed[0].at != at {
 		return
 	}
-	w.proposed[0].answers.send(r.shard)
-	w.spare = append(w.spare, w.proposed[0].answers)
+	if then := w.proposed[0].then; then != nil {
+		then(nil)
+	} else {
+		w.proposed[0].answers.send(r.shard)
+		w.spare = append(w.spare, w.proposed[0].answers)
+	}
 	w.proposed = slices.Delete(w.proposed, 0, 1)
 }
 
@@ -102,6 +110,9 @@ func (r *replica) stepDown() {
 		r.store.DropUncommitted()
 	}
 	for i := range w.proposed {
+		if then := w.proposed[i].then; then != nil {
+			then(errDeposed)
+		}
 		w.proposed[i].answers.sendInstead(r.shard, unknown)
 	}
 	w.proposed = nil

@@ -49,8 +49,12 @@ func (s *Shard) applyPayload(payload []byte) (entryKind, error) {
 	if header.kind == entryHorizon {
 		s.applied.horizon = header.horizon
 	}
-	if header.kind != entryChecksum {
+	if header.kind == entryRestore {
 		s.clock = header.clock
+		return header.kind, s.applyRestore(&d)
+	}
+	if header.kind != entryChecksum {
+		s.clock, s.applied.origin.Stage = header.clock, max(s.applied.origin.Stage, Used)
 	}
 	w := takeScratch()
 	defer w.release()

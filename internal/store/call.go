@@ -77,7 +77,7 @@ var (
 func (s *Shard) prepare(w *scratch, calls []Call, reads bool) {
 	w.requests, w.ops, w.hashes, w.idHashes = w.requests[:0], w.ops[:0], w.hashes[:0], w.idHashes[:0]
 	shards := int(s.env.shards.Load())
-	if !s.usable() {
+	if !s.usable() || s.applied.origin.Stage == Restoring {
 		shards = 0
 	}
 	for i := 0; i < len(calls) && i+len(w.hashes) < touchAhead; i++ {

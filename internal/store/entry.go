@@ -22,6 +22,7 @@ const (
 	entryTransactions entryKind = iota + 1
 	entryHorizon                // transactions behind a new horizon
 	entryChecksum
+	entryRestore // a RestoreStep
 )
 
 // ChecksumPayload returns the payload of an entry that makes each replica
@@ -52,7 +53,7 @@ func (h *entryHeader) decode(d *wire.Decoder) error {
 	switch h.kind {
 	case entryHorizon:
 		h.horizon.Decode(d)
-	case entryTransactions, entryChecksum:
+	case entryTransactions, entryChecksum, entryRestore:
 	default:
 		d.Fail()
 	}

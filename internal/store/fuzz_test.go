@@ -1,6 +1,7 @@
 package store
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,7 +78,7 @@ func FuzzStored(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var m, again meta
 		if m.decode(b) == nil {
-			if check(t, again.decode(m.append(nil))); m != again {
+			if check(t, again.decode(m.append(nil))); !reflect.DeepEqual(m, again) {
 				t.Fatalf("%+v became %+v", m, again)
 			}
 		}

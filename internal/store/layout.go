@@ -48,13 +48,14 @@ type meta struct {
 	// version is the number of the last commit.
 	version wire.Version
 	horizon ids.Horizon
+	origin  Origin
 }
 
 func (m *meta) append(b []byte) []byte {
 	for _, n := range [...]uint64{uint64(m.shard), uint64(m.position.Epoch), uint64(m.position.Seq), uint64(m.version)} {
 		b = binary.AppendUvarint(b, n)
 	}
-	return m.horizon.Append(b)
+	return m.origin.append(m.horizon.Append(b))
 }
 
 func (m *meta) decode(b []byte) error {
@@ -62,7 +63,8 @@ func (m *meta) decode(b []byte) error {
 	m.shard = cluster.ShardID(d.Uvarint())
 	m.position = cluster.Position{Epoch: cluster.Epoch(d.Uvarint()), Seq: cluster.Seq(d.Uvarint())}
 	m.version = wire.Version(d.Uvarint())
-	if m.horizon.Decode(&d); d.Err() != nil || d.More() {
+	m.horizon.Decode(&d)
+	if m.origin.decode(&d); d.Err() != nil {
 		return corrupt("the database's position")
 	}
 	return nil
