@@ -23,17 +23,18 @@ import (
 type scenario struct {
 	name                    string
 	shards, realms, players int
-	zipf                    bool
+	zipf, named             bool
 	memory                  int64
 }
 
 var scenarios = []scenario{
 	// The reference trade: 10 million keys, which fit in memory.
-	{"warm", 16, 62, 1000, true, 4 << 30},
-	{"tight", 16, 62, 1000, true, 1 << 30},
+	{"warm", 16, 62, 1000, true, false, 4 << 30},
+	{"named", 16, 62, 1000, true, true, 4 << 30},
+	{"tight", 16, 62, 1000, true, false, 1 << 30},
 	// About 1.3 GB on disk, ten times the budget. In the last, no player is favoured.
-	{"cold", 4, 1000, 1000, true, 128 << 20},
-	{"uniform", 4, 1000, 1000, false, 128 << 20},
+	{"cold", 4, 1000, 1000, true, false, 128 << 20},
+	{"uniform", 4, 1000, 1000, false, false, 128 << 20},
 }
 
 const (
@@ -85,6 +86,7 @@ func newBenchNode(b *testing.B, s scenario) *benchNode {
 		r.flush()
 	}
 	n.settle()
+	n.market.named = s.named
 	return n
 }
 

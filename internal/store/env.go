@@ -47,8 +47,9 @@ type Env struct {
 	checksumRate *rate.Limiter
 }
 
-// NewEnv divides the budget. Three quarters go to the tables and an eighth to
-// the block cache. The rest is for the buffers of flushes, compactions and reads.
+// NewEnv divides the budget. Five eighths go to the tables, and a quarter to the
+// block cache, which must hold the indexes and filters of far more data. The
+// rest is for the buffers of flushes, compactions and reads.
 func NewEnv(o Options) (*Env, error) {
 	if o.Memory < MinMemory {
 		return nil, fmt.Errorf("the store has %d bytes of memory, and needs at least %d", o.Memory, MinMemory)
@@ -62,8 +63,8 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	e := &Env{fs: o.FS, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 8}
-	e.memory.limit = min(o.Memory/4*3, arena.MaxBytes)
+	e := &Env{fs: o.FS, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 4}
+	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
 	var err error
 	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
 		return nil, err

@@ -35,6 +35,7 @@ type execution struct {
 	// oldest is the least time that an unseen ID may have.
 	oldest  ids.Millis
 	payload []byte
+	layer   *layer
 	// expected is a guess at the size of the payload.
 	expected, replied int
 }
@@ -67,16 +68,13 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 		return len(x.payload) > fullEntry || x.replied > fullEntry
 	}
 	used = s.serve(x.scratch, calls, false, x.run, enough, reply)
-	if len(x.payload) > 0 {
-		o.newer.entries++
-	}
 	return x.payload, used
 }
 
 // start begins the payload, which stays empty if nothing is recorded.
 func (x *execution) start() {
 	if x.payload == nil {
-		x.payload = x.header.append(make([]byte, 0, x.expected))
+		x.payload, x.layer = x.header.append(make([]byte, 0, x.expected)), x.overlay.open()
 	}
 }
 
@@ -132,7 +130,7 @@ func (x *execution) record(r *request, result *txn.Result) {
 	x.reply = append(x.reply[:0], x.reply[fingerprintSize:]...)
 
 	o := &x.overlay
-	o.newer.add(x.payload[first:])
+	x.layer.add(x.payload[first:])
 	o.version = max(o.version, result.Outcome.Version)
 	if !record.Named {
 		o.ticker.Accept(ids.TimeOf(id))

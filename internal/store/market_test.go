@@ -22,6 +22,8 @@ type market struct {
 	weights []float64
 	ops     []byte
 	receipt [128]byte
+	// named gives trades IDs that are kept for good, as keys.
+	named bool
 }
 
 const goldKey, receiptKey = 8, 9
@@ -58,6 +60,9 @@ func (m *market) newReceipt() []byte {
 
 func (m *market) encode(b []byte, realm []byte, now time.Time, ops []byte) []byte {
 	r := wire.Request{Kind: wire.KindCommit, Partition: realm, Expiring: uuidAt(now, m.Uint64()), Ops: ops}
+	if m.named {
+		r.Name = r.Expiring[:]
+	}
 	return r.Append(b[:0])
 }
 
@@ -132,7 +137,7 @@ func (m *market) entry(b []byte, version wire.Version, now time.Time) []byte {
 		result := txn.Result{Outcome: wire.Outcome{Status: wire.Applied, Version: version, Counters: counters[:]}, Writes: writes[:]}
 		id := uuidAt(now, m.Uint64())
 		m.ops = appendVerdict(m.ops[:0], fingerprint(m.Uint64()), &result.Outcome)
-		b = appendTransaction(b, &ids.Record{Partition: m.realm(), ID: id[:], Verdict: m.ops}, &result)
+		b = appendTransaction(b, &ids.Record{Partition: m.realm(), ID: id[:], Named: m.named, Verdict: m.ops}, &result)
 	}
 	return b
 }

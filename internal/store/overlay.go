@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"example.com/catena/internal/store/ids"
 	"example.com/catena/internal/store/rows"
@@ -12,10 +13,11 @@ import (
 
 // overlay is what the head has executed and not yet applied. It points into
 // those entries' payloads. Nothing is removed key by key: new entries go to the
-// newer of two layers, and a layer is emptied once all its entries are applied.
+// newer of two layers, and a layer is dropped once all its entries are applied.
 // Until then an applied value in it is merely a duplicate of the table's.
 type overlay struct {
-	older, newer layer
+	// A layer is nil unless it has an entry that is not applied, or being made.
+	older, newer *layer
 	// version and horizon are as of the last entry executed.
 	version wire.Version
 	horizon ids.Horizon
@@ -34,48 +36,54 @@ type layer struct {
 
 const (
 	slotHash = ^uint64(1<<32 - 1)
-	// A layer keeps up to keptSlots when it is emptied.
-	minSlots, keptSlots = 64, 8192
+	minSlots = 64
 )
+
+// layerPool leaves an idle shard with no layer, and gives a busy one a layer that the processor has cached.
+var layerPool = sync.Pool{New: func() any { return new(layer) }}
 
 // DropUncommitted forgets all that Execute did and Apply has not seen.
 func (s *Shard) DropUncommitted() { s.overlay = overlay{} }
 
 // begin prepares for an entry.
 func (o *overlay) begin(applied *meta) {
-	if o.older.entries > 0 {
-		return
+	if o.older == nil {
+		o.older, o.newer = o.newer, nil
 	}
-	if o.newer.entries == 0 {
+	if o.older == nil {
 		o.version, o.horizon = applied.version, applied.horizon
-		return
 	}
-	o.older, o.newer = o.newer, o.older
+}
+
+// open counts the entry being made, and returns the layer for its transactions.
+func (o *overlay) open() *layer {
+	if o.newer == nil {
+		o.newer = layerPool.Get().(*layer)
+	}
+	o.newer.entries++
+	return o.newer
 }
 
 // retire notes that the oldest entry, if there is any, has been applied.
 func (o *overlay) retire() {
-	l := &o.older
-	if l.entries == 0 {
-		l = &o.newer
+	if o.older == nil {
+		o.older, o.newer = o.newer, nil
 	}
-	if l.entries > 0 {
+	if l := o.older; l != nil {
 		if l.entries--; l.entries == 0 {
+			o.older = nil
 			l.reset()
+			layerPool.Put(l)
 		}
 	}
 }
 
+// reset leaves about as many slots as the layer needed, so that clearing them stays cheap.
 func (l *layer) reset() {
-	if len(l.slots) > keptSlots {
-		*l = layer{}
-		return
-	}
-	// A table that was mostly empty starts smaller, so that clearing it stays cheap.
-	clear(l.slots)
-	if len(l.slots) > minSlots && len(l.changes) < len(l.slots)/32 {
+	for len(l.slots) > minSlots && len(l.changes) < len(l.slots)/16 {
 		l.slots = l.slots[:len(l.slots)/2]
 	}
+	clear(l.slots)
 	clear(l.changes)
 	l.changes, l.cuts = l.changes[:0], rows.Cuts{}
 }
@@ -116,7 +124,7 @@ func (l *layer) add(transaction []byte) {
 }
 
 func (l *layer) get(k *rows.Key) *wire.Value {
-	if len(l.changes) == 0 {
+	if l == nil || len(l.changes) == 0 {
 		return nil
 	}
 	if slot := *l.slot(k); slot != 0 {
@@ -135,16 +143,20 @@ func (o *overlay) get(k *rows.Key) *wire.Value {
 
 // hiding returns a deleted prefix that hides a row of this version.
 func (o *overlay) hiding(partition, name []byte, version wire.Version) ([]byte, bool) {
-	if prefix, hidden := o.newer.cuts.Hiding(partition, name, version); hidden {
-		return prefix, true
+	for _, l := range [...]*layer{o.older, o.newer} {
+		if l != nil && !l.cuts.Empty() {
+			if prefix, hidden := l.cuts.Hiding(partition, name, version); hidden {
+				return prefix, true
+			}
+		}
 	}
-	return o.older.cuts.Hiding(partition, name, version)
+	return nil, false
 }
 
 // changed returns in order the names of the data rows written in a range.
 func (o *overlay) changed(partition, start, end []byte) (names [][]byte) {
-	for _, l := range [...]*layer{&o.older, &o.newer} {
-		for i := range l.changes {
+	for _, l := range [...]*layer{o.older, o.newer} {
+		for i := 0; l != nil && i < len(l.changes); i++ {
 			c := &l.changes[i]
 			if c.key.Space == rows.Data && c.value.Kind != deletedPrefix && bytes.Equal(c.key.Partition, partition) &&
 				bytes.Compare(c.key.Name, start) >= 0 && txn.Before(c.key.Name, end) {

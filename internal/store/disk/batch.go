@@ -4,25 +4,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// yieldEvery is how many bytes a batch writes before it lets other goroutines
-// run. The scheduler would leave them waiting for 10 ms.
-const yieldEvery = 32 << 10
-
 // Batch is an atomic change. It is a series of files whose ranges do not
 // overlap. In a file, points come in rising order, and so do deleted ranges,
 // which affect only what earlier batches wrote.
 type Batch struct {
-	db      *DB
-	paths   []string
-	file    *sstable.Writer
-	written int
+	db    *DB
+	paths []string
+	file  *sstable.Writer
 }
 
 // Write makes the change that build describes, durably, unless either fails.
@@ -56,7 +50,7 @@ func (b *Batch) needFile() error {
 	if err != nil {
 		return err
 	}
-	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncEvery})
+	f = vfs.NewSyncingFile(newTableFile(f), vfs.SyncingFileOptions{BytesPerSync: syncEvery})
 	b.paths = append(b.paths, path)
 	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), o.MakeWriterOptions(0, b.db.db.TableFormat()))
 	return nil
@@ -64,10 +58,6 @@ func (b *Batch) needFile() error {
 
 // Set writes a key.
 func (b *Batch) Set(key, value []byte) error {
-	if b.written += len(key) + len(value); b.written > yieldEvery {
-		b.written = 0
-		runtime.Gosched()
-	}
 	if err := b.needFile(); err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ type Shared struct {
 
 // NewShared makes the caches. fatal is told when Pebble cannot go on.
 func NewShared(fs vfs.FS, cacheSize int64, logger *slog.Logger, fatal func(error)) *Shared {
-	return &Shared{fs, logger, fatal, pebble.NewCache(cacheSize), pebble.NewFileCache(4, openFiles)}
+	return &Shared{tableFS{fs}, logger, fatal, pebble.NewCache(cacheSize), pebble.NewFileCache(4, openFiles)}
 }
 
 // Close frees the caches, once every database is closed.

@@ -1,0 +1,69 @@
+package disk
+
+import (
+	"bufio"
+	"errors"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// tableBuffer saves system calls: Pebble writes a table 4 KiB at a time.
+	tableBuffer = 128 << 10
+	// yieldEvery is how many bytes a flush or compaction writes before it lets
+	// other goroutines run. The scheduler would leave them waiting for 10 ms.
+	yieldEvery = 16 << 10
+)
+
+// tableFS paces and buffers the writing of tables, which are written from start to end and then synced.
+type tableFS struct{ vfs.FS }
+
+func (t tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := t.FS.Create(name, category)
+	if err != nil || !HoldsData(name) {
+		return f, err
+	}
+	return newTableFile(f), nil
+}
+
+type tableFile struct {
+	vfs.File
+	buffer    *bufio.Writer
+	unyielded int
+}
+
+func newTableFile(f vfs.File) vfs.File {
+	return &tableFile{File: f, buffer: bufio.NewWriterSize(f, tableBuffer)}
+}
+
+func (f *tableFile) Write(b []byte) (int, error) {
+	if f.unyielded += len(b); f.unyielded >= yieldEvery {
+		f.unyielded = 0
+		runtime.Gosched()
+	}
+	return f.buffer.Write(b)
+}
+
+func (f *tableFile) Sync() error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *tableFile) SyncData() error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return f.File.SyncData()
+}
+
+func (f *tableFile) SyncTo(length int64) (bool, error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
