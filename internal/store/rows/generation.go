@@ -17,8 +17,10 @@ type Generation struct {
 	pool *arena.Pool
 	// after is below its own versions, and at or above all earlier ones.
 	after wire.Version
-	log   arena.Log
-	cuts  Cuts
+	// hasOldVersions says that some of its data rows break that rule, as restored ones do.
+	hasOldVersions bool
+	log            arena.Log
+	cuts           Cuts
 	// groups is keyed by the stored form of a space and a partition.
 	groups map[string]*group
 	last   *group
@@ -61,6 +63,7 @@ func (g *Generation) add(k *Key, v *wire.Value) (arena.Ref, *record) {
 	g.last.refs = append(g.last.refs, ref)
 	g.groupsSize += refOverhead
 	g.spillSize += r.spillSize()
+	g.hasOldVersions = g.hasOldVersions || (v.Version <= g.after && k.Space == Data)
 	return ref, r
 }
 

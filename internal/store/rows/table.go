@@ -90,7 +90,7 @@ func (t *Table) hides(k *Key, version wire.Version) bool {
 func (t *Table) Cuts() *Cuts { return &t.cuts }
 
 // Put changes a row. A delete has the kind Missing. The version must be above
-// every frozen one; only a row that is written once for all may have none.
+// every frozen one, unless this is the first write to the key.
 func (t *Table) Put(k *Key, v *wire.Value) {
 	var probe arena.Probe
 	old := t.find(k, &probe)
@@ -109,10 +109,11 @@ func (t *Table) Put(k *Key, v *wire.Value) {
 	probe.Replace(ref)
 }
 
-// deadCount returns where to count a replaced record of this version.
+// deadCount returns where to count a replaced record of this version. It must
+// not reach the table's count before Evict can free it.
 func (t *Table) deadCount(version wire.Version) *int64 {
 	for i := len(t.generations) - 1; i >= 0; i-- {
-		if g := t.generations[i]; version > g.after {
+		if g := t.generations[i]; version > g.after || g.hasOldVersions {
 			return &g.deadSize
 		}
 	}

@@ -124,3 +124,26 @@ func (c *tableTest) flush() {
 		c.Fatalf("the flush wrote something else: %v", err)
 	}
 }
+
+// Otherwise the owner would evict for ever, in search of garbage that it cannot free yet.
+func TestReplacedOldVersionsAreNotWasteBeforeTheirRelease(t *testing.T) {
+	pool, err := arena.NewPool(1 << 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	table, partition := NewTable(pool, 100), NewPartition([]byte("p"))
+	for _, v := range []wire.Value{{Kind: wire.Bytes, Version: 1, Bytes: make([]byte, 1000)}, {Version: 101}} {
+		for i := range 1000 {
+			k := partition.Key(Data, fmt.Append(nil, i))
+			table.Put(&k, &v)
+		}
+	}
+	before := table.Wasteful()
+	table.Freeze(101)
+	if table.Release(); before || !table.Wasteful() {
+		t.Fatalf("wasteful is %v before the release and %v after", before, table.Wasteful())
+	}
+	if err := pool.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
