@@ -1,0 +1,232 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// A nemesis injects one episode of faults after another. Each ends with all processes running.
+// No episode damages more than f disks, and those that damage any start and end with whole chains.
+type nemesis struct {
+	*cluster
+	ctx    context.Context
+	load   *workload
+	random *rand.Rand
+}
+
+// run deals the episodes like a deck of cards, until the time is up.
+func (n *nemesis) run(until time.Time) error {
+	episodes := []func() error{
+		n.crash, n.crash, n.terminate, n.pause, n.pause, n.flap, n.longAbsence, n.crashMost,
+		n.loseLeader, n.loseQuorum, n.damageMember, n.damageNodes, n.damageNodes,
+		n.blackout, n.blackoutWithDamage, n.blackoutWithDamage, n.drain,
+	}
+	for {
+		for _, i := range n.random.Perm(len(episodes)) {
+			if time.Now().After(until) || n.ctx.Err() != nil {
+				return n.ctx.Err()
+			}
+			n.sleep(1500)
+			if err := episodes[i](); err != nil {
+				return err
+			}
+			select {
+			case err := <-n.deaths:
+				return err
+			default:
+			}
+		}
+	}
+}
+
+// sleep waits for a random time of up to so many milliseconds.
+func (n *nemesis) sleep(most int) { time.Sleep(time.Duration(n.random.IntN(most)) * time.Millisecond) }
+
+func (n *nemesis) choose(from []*process, count int) []*process {
+	chosen := slices.Clone(from)
+	n.random.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
+	return chosen[:count]
+}
+
+// victims draws between one and f nodes.
+func (n *nemesis) victims() []*process {
+	chosen := n.choose(n.nodes, 1+n.random.IntN(tolerated))
+	n.load.suspect.Store(&chosen[0].address)
+	return chosen
+}
+
+// A step is part of an episode.
+type step = func() error
+
+func steps(all ...step) error {
+	for _, s := range all {
+		if err := s(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *nemesis) healed() error { return n.awaitWhole(n.ctx) }
+
+func (n *nemesis) wait(most int) step { return func() error { n.sleep(most); return nil } }
+
+func (n *nemesis) send(signal syscall.Signal, to ...*process) step {
+	return func() error {
+		n.load.logf("%v: %v", signal, to)
+		if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
+			return stop(signal, to...)
+		}
+		signalAll(signal, to...)
+		return nil
+	}
+}
+
+// restart starts the processes in any order, with gaps of up to so many milliseconds.
+func (n *nemesis) restart(gap int, processes ...*process) step {
+	return func() error {
+		for _, p := range n.choose(processes, len(processes)) {
+			if err := n.start(p); err != nil {
+				return err
+			}
+			n.sleep(gap)
+		}
+		n.load.logf("started: %v", processes)
+		return nil
+	}
+}
+
+// serving demands that every shard works in the present situation.
+func (n *nemesis) serving(situation string) step {
+	return func() error {
+		if err := n.load.probe(); err != nil {
+			text, _ := n.tool("status") // an error's text is as good
+			return fmt.Errorf("a shard stayed unavailable %s: %w\n%s", situation, err, text)
+		}
+		return nil
+	}
+}
+
+func (n *nemesis) outage(signal syscall.Signal, down ...*process) error {
+	return steps(n.send(signal, down...), n.wait(2000), n.restart(300, down...))
+}
+
+func (n *nemesis) crash() error     { return n.outage(syscall.SIGKILL, n.victims()...) }
+func (n *nemesis) terminate() error { return n.outage(syscall.SIGTERM, n.victims()...) }
+func (n *nemesis) blackout() error  { return n.outage(syscall.SIGKILL, n.everyone()...) }
+
+// crashMost stops more than f nodes, but keeps their disks.
+func (n *nemesis) crashMost() error {
+	return n.outage(syscall.SIGKILL, n.choose(n.nodes, tolerated+1+n.random.IntN(2))...)
+}
+
+func (n *nemesis) pause() error {
+	frozen := n.victims()
+	return steps(n.send(syscall.SIGSTOP, frozen...), n.wait(2500), n.send(syscall.SIGCONT, frozen...))
+}
+
+// flap crashes nodes in the middle of the repairs that the last crash began.
+func (n *nemesis) flap() error {
+	for range 6 {
+		down := n.victims()
+		if err := steps(n.send(syscall.SIGKILL, down...), n.wait(400), n.restart(1, down...), n.wait(400)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// longAbsence keeps f nodes away for longer than the stand-ins' grace.
+func (n *nemesis) longAbsence() error {
+	down := n.choose(n.nodes, tolerated)
+	return steps(n.healed, n.send(syscall.SIGKILL, down...), n.serving("with f nodes down"),
+		func() error { time.Sleep(4 * time.Second); return nil }, n.restart(300, down...))
+}
+
+// loseLeader takes the membership leader away just as it has a repair to make.
+func (n *nemesis) loseLeader() error {
+	leader := n.members[0]
+	if s, err := n.status(); err == nil {
+		for _, p := range n.members {
+			if slices.ContainsFunc(s.Membership, func(m processStatus) bool { return m.Leader && m.Name == p.name }) {
+				leader = p
+			}
+		}
+	}
+	away, back := n.send(syscall.SIGKILL, leader), n.restart(1, leader)
+	if n.random.IntN(2) == 0 {
+		away, back = n.send(syscall.SIGSTOP, leader), n.send(syscall.SIGCONT, leader)
+	}
+	down := n.victims()
+	return steps(n.send(syscall.SIGKILL, down...), n.wait(400), away, n.wait(2500), n.restart(300, down...), back)
+}
+
+func (n *nemesis) loseQuorum() error {
+	down := n.choose(n.members, 2+n.random.IntN(2))
+	return steps(n.healed, n.send(syscall.SIGKILL, down...), n.wait(3000), n.serving("without a membership quorum"),
+		n.crash, n.wait(1000), n.restart(300, down...))
+}
+
+func (n *nemesis) drain() error {
+	name := n.choose(n.nodes, 1)[0].name
+	command := func(verb string) step {
+		return func() error {
+			n.load.logf("%s: %s", verb, name)
+			_, err := n.tool(verb, name)
+			return err
+		}
+	}
+	return steps(n.healed, command("drain"), n.wait(1500), n.crash, n.healed, command("undrain"))
+}
+
+func (n *nemesis) damageNodes() error { return n.damage(n.victims(), nil) }
+
+func (n *nemesis) damageMember() error { return n.damage(n.choose(n.members, 1), n.victims()) }
+
+func (n *nemesis) blackoutWithDamage() error {
+	hurt := n.victims()
+	return n.damage(hurt, slices.DeleteFunc(n.everyone(), func(p *process) bool { return slices.Contains(hurt, p) }))
+}
+
+// damage kills the hurt and the others together, and restarts the hurt on empty or old folders.
+func (n *nemesis) damage(hurt, others []*process) error {
+	down := slices.Concat(hurt, others)
+	rollBack := func() error {
+		for _, p := range hurt {
+			if err := errors.Join(os.RemoveAll(p.dir), os.Rename(p.dir+".old", p.dir)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return steps(n.healed, func() error { return n.keepOldFolders(hurt) }, n.wait(2500), n.healed,
+		n.send(syscall.SIGKILL, down...), rollBack, n.wait(1000), n.restart(400, down...), n.healed)
+}
+
+// keepOldFolders makes the folder that each process will go back to. It is empty, or a copy
+// taken while the process is frozen, as a disk's snapshot would be.
+func (n *nemesis) keepOldFolders(processes []*process) error {
+	for _, p := range processes {
+		var err error
+		if n.random.IntN(3) == 0 {
+			n.load.logf("will be wiped: %v", p)
+			err = os.Mkdir(p.dir+".old", 0o755)
+		} else {
+			n.load.logf("will be rolled back to now: %v", p)
+			signalAll(syscall.SIGSTOP, p)
+			time.Sleep(30 * time.Millisecond) // for system calls in progress
+			err = os.CopyFS(p.dir+".old", os.DirFS(p.dir))
+			signalAll(syscall.SIGCONT, p)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
