@@ -85,9 +85,7 @@ func rackFlap(o *Options) []trial {
 		r.longestWait("the rack goes for good", r.outage("rack gone for good", r.standInGrace*9/10, r.freeze, rack...), time.Second)
 		r.note("the end of the grace period, and the rebuild", r.during("rebuild", r.awaitWhole))
 		r.kill(rack...)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.none("copy missing from an open chain", r.Replicas-r.fewestCopies)
+		r.chainsKeptTheirLength()
 	}
 	return []trial{t}
 }

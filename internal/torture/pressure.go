@@ -46,7 +46,23 @@ func diskStall(o *Options) []trial {
 	return []trial{
 		{name: "cached", Settings: settings, players: sized(o, 100, 10), script: script},
 		{name: "cold", Settings: settings, players: sized(o, 4000, 500), memory: sized(o, 256*bytesize.MiB, 128*bytesize.MiB), script: script},
+		{name: "no-spare", Settings: launch.Settings{Nodes: 3, Shards: 40}, players: sized(o, 100, 10), memory: 256 * bytesize.MiB, script: rideOutStalls},
 	}
+}
+
+// rideOutStalls stalls a node that cannot be replaced, so that only flow control bounds the memory.
+func rideOutStalls(r *rig) {
+	victim := r.cluster.Nodes()[0]
+	for _, whole := range []bool{false, true} {
+		label := map[bool]string{false: "the database stalls", true: "the disk stalls"}[whole]
+		r.note(label, r.during(label, func() {
+			r.set(func(s *fault.Switches) { s.StallDatabase, s.StallDisk = true, whole }, victim)
+			r.sleep(sized(r.options, 40*time.Second, time.Second))
+			r.comeBack(victim)
+		}))
+		r.rest()
+	}
+	r.chainsKeptTheirLength()
 }
 
 // pastTheLog is more than the log of a node with 256 MiB keeps, so a new replica needs a snapshot.

@@ -86,6 +86,14 @@ func (r *rig) countCopies(ctx context.Context) {
 	}
 }
 
+// chainsKeptTheirLength is for a script in which f+1 nodes were alive all along.
+func (r *rig) chainsKeptTheirLength() {
+	r.mu.Lock()
+	fewest := r.fewestCopies
+	r.mu.Unlock()
+	r.none("copy missing from an open chain", r.Replicas-fewest)
+}
+
 // What nodes log when they copy a database.
 const (
 	snapshotBegun     = "copying a snapshot"

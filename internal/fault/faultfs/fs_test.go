@@ -125,8 +125,8 @@ func TestDatabaseStallSparesTheLog(t *testing.T) {
 	go func() { done <- f.put("shards/table", 0, "x", true) }()
 	f.must(f.put("log", 0, "x", true))
 	select {
-	case <-done:
-		t.Fatal("the database write did not stall")
+	case err := <-done:
+		t.Fatalf("the database write did not stall: %v", err)
 	case <-time.After(50 * time.Millisecond):
 	}
 	fault.Set(fault.Switches{})
