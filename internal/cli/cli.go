@@ -38,6 +38,11 @@ type commands struct {
 	AcceptLoss    acceptLossCommand    `cmd:"" group:"Operations" help:"Restart an unavailable shard from the copies that are left, which may lose writes."`
 	ReplaceMember replaceMemberCommand `cmd:"" group:"Operations" help:"Swap a lost member of the membership service for a new one."`
 
+	Backup  backupCommand  `cmd:"" group:"Backups" help:"Copy the running cluster, as of one instant, into a folder."`
+	Restore restoreCommand `cmd:"" group:"Backups" help:"Fill a new cluster from a backup."`
+	Export  exportCommand  `cmd:"" group:"Backups" help:"Write keys and values as JSON Lines."`
+	Import  importCommand  `cmd:"" group:"Backups" help:"Store the keys and values in a file of JSON Lines."`
+
 	Bench benchCommand `cmd:"" group:"Benchmarks" help:"Measure a cluster."`
 
 	Version versionCommand `cmd:"" help:"Print the program's version."`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/bulk"
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/gateway"
@@ -31,6 +32,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	verifier := &verify.Verifier{Self: n.self, Replicas: n.replicas, Map: n.newestMap, Call: n.copier.Request, Logger: n.logger}
 	verifier.Routes(mux)
 	go verifier.Run(ctx, n.VerifyEvery)
+	backup.Routes(mux, n.replicas, n.newestMap, n.logger)
 
 	client, err := catena.NewClient(n.Advertise, &catena.Options{Network: &n.Network})
 	if err != nil {

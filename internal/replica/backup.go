@@ -129,3 +129,8 @@ func (s *Set) Restore(shard cluster.ShardID, payload []byte) (store.Origin, erro
 	}
 	return origin, nil
 }
+
+// CheckHead returns an error unless this node leads the shard.
+func (s *Set) CheckHead(shard cluster.ShardID) error {
+	return s.asHead(shard, func(_ *replica, done func(error)) { done(nil) })
+}

@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+const (
+	// callTimeout is how long a head may take over one entry before another is looked for.
+	callTimeout = 10 * time.Second
+	// statusLife is how long a status serves those who ask for a new one.
+	statusLife = 50 * time.Millisecond
+)
+
+// Cluster is a command's way to the heads of one cluster. It is safe for concurrent use.
+type Cluster struct {
+	ID       cluster.ID
+	Settings cluster.Settings
+
+	network  *transport.Network
+	operator *admin.Client
+	patience time.Duration
+
+	mu      sync.Mutex
+	status  *admin.Status
+	fetched time.Time
+}
+
+// Connect asks for the cluster's status. patience is how long any step keeps trying after it first fails.
+func Connect(ctx context.Context, network *transport.Network, operator *admin.Client, patience time.Duration) (*Cluster, error) {
+	status, err := operator.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Shards) == 0 {
+		return nil, errors.New("the cluster has no shards yet")
+	}
+	return &Cluster{ID: status.Cluster, Settings: status.Settings, network: network, operator: operator, patience: patience, status: status}, nil
+}
+
+func (c *Cluster) header() http.Header { return http.Header{transport.ClusterHeader: {string(c.ID)}} }
+
+// head returns the address of a shard's head, as last known.
+func (c *Cluster) head(shard cluster.ShardID) (string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := &c.status.Shards[shard]
+	i := slices.IndexFunc(c.status.Nodes, func(n admin.Node) bool { return len(s.Members) > 0 && n.Name == s.Members[0].Node })
+	if i < 0 {
+		return "", fmt.Errorf("it has no head: %s", s.Problem)
+	}
+	return c.status.Nodes[i].Address, nil
+}
+
+// refresh keeps the old status if it gets no new one, and so the next attempt reports the trouble.
+func (c *Cluster) refresh(ctx context.Context) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.fetched) < statusLife {
+		return
+	}
+	if status, err := c.operator.Status(ctx); err == nil && status.Cluster == c.ID && len(status.Shards) == c.Settings.Shards {
+		c.status = status
+	}
+	c.fetched = time.Now()
+}
+
+// persist repeats attempt until it succeeds, a node refuses it for good, or patience runs out.
+func (c *Cluster) persist(ctx context.Context, attempt func() error) error {
+	var deadline time.Time
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		err := attempt()
+		if deadline.IsZero() {
+			deadline = time.Now().Add(c.patience)
+		}
+		answer, answered := errors.AsType[*transport.StatusError](err)
+		if err == nil || answered && answer.Code != http.StatusServiceUnavailable || time.Now().After(deadline) {
+			return err
+		}
+		// The random part keeps two backups from spoiling each other's cuts again and again.
+		select {
+		case <-time.After(pause + rand.N(pause)):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		c.refresh(ctx)
+	}
+}
+
+// AllShards lists the cluster's shards.
+func (c *Cluster) AllShards() []cluster.ShardID {
+	shards := make([]cluster.ShardID, c.Settings.Shards)
+	for i := range shards {
+		shards[i] = cluster.ShardID(i)
+	}
+	return shards
+}

@@ -1,0 +1,149 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/replica"
+	"example.com/catena/internal/store"
+)
+
+const (
+	// firstHold is how long a head waits for the others in the first attempt at
+	// a cut. It doubles after each attempt that got as far as a pause.
+	firstHold = 50 * time.Millisecond
+	// scanTimeout is how long a head may send nothing. It may first have to finish a flush.
+	scanTimeout = time.Minute
+)
+
+// Cut is some shards' state at one instant, which their heads keep until Close.
+type Cut struct {
+	Parts []*Part
+	// Pause is at least the time for which any shard held its writes back.
+	Pause time.Duration
+}
+
+// Part is one shard of a cut.
+type Part struct {
+	Shard cluster.ShardID
+	store.Summary
+	stream *stream
+}
+
+// lostError says that a head failed to hand its part over. Only a new cut can make up for that.
+type lostError struct{ error }
+
+// Cut takes a cut of the shards.
+func (c *Cluster) Cut(ctx context.Context, shards []cluster.ShardID) (cut *Cut, _ error) {
+	hold := firstHold
+	err := c.persist(ctx, func() error {
+		cut = &Cut{Parts: make([]*Part, len(shards))}
+		err := c.dial(ctx, cut, shards, hold)
+		if err == nil {
+			err, hold = cut.take(ctx), min(2*hold, replica.MaxHold)
+		}
+		if err != nil {
+			cut.Close()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("no cut could be taken: %w", err)
+	}
+	return cut, nil
+}
+
+func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, hold time.Duration) error {
+	const dialsAtOnce = 64
+	return inParallel(ctx, len(shards), dialsAtOnce, func(ctx context.Context, i int) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		address, err := c.head(shards[i])
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shards[i], err)
+		}
+		conn, err := c.network.Dial(ctx, address, fmt.Sprintf("%s?shard=%d&hold_ms=%d", cutPath, shards[i], hold.Milliseconds()), c.header())
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shards[i], err)
+		}
+		cut.Parts[i] = &Part{Shard: shards[i], stream: newStream(conn, shards[i])}
+		return nil
+	})
+}
+
+// take must hear every answer to kindHold before it sends the first kindCut: the cut's instant lies between them.
+func (c *Cut) take(ctx context.Context) error {
+	defer context.AfterFunc(ctx, c.Close)()
+	began := time.Now()
+	if err := c.askAll(ctx, kindHold, 2*replica.MaxHold, func(*Part, []byte) error { return nil }); err != nil {
+		return err
+	}
+	err := c.askAll(ctx, kindCut, callTimeout, func(p *Part, answer []byte) error { return json.Unmarshal(answer, &p.Summary) })
+	c.Pause = time.Since(began)
+	return err
+}
+
+func (c *Cut) askAll(ctx context.Context, k kind, patience time.Duration, take func(*Part, []byte) error) error {
+	return inParallel(ctx, len(c.Parts), len(c.Parts), func(_ context.Context, i int) error {
+		p := c.Parts[i]
+		answer, err := p.stream.ask(k, patience)
+		if err == nil {
+			err = take(p, answer)
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", p.Shard, err)
+		}
+		return nil
+	})
+}
+
+// Close lets the heads delete what they kept.
+func (c *Cut) Close() {
+	for _, p := range c.Parts {
+		if p != nil {
+			_ = p.stream.Close()
+		}
+	}
+}
+
+// Scan hands the wanted records to take, in encoded blocks that it may keep. A part can be scanned once.
+func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block []byte) error) error {
+	st := p.stream
+	defer st.Close()
+	defer context.AfterFunc(ctx, func() { _ = st.Close() })()
+	lost := func(err error) error {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return lostError{fmt.Errorf("the copy of shard %d from %v failed: %w", p.Shard, st.RemoteAddr(), err)}
+	}
+	request, _ := json.Marshal(wanted) // it holds only a flag and bytes
+	if err := errors.Join(st.SetDeadline(time.Now().Add(scanTimeout)), st.send(kindScan, request)); err != nil {
+		return lost(err)
+	}
+	for hash := xxh3.New(); ; {
+		if err := st.SetDeadline(time.Now().Add(scanTimeout)); err != nil {
+			return lost(err)
+		}
+		switch k, body, err := st.receive(); {
+		case err != nil:
+			return lost(err)
+		case k == kindBlock:
+			_, _ = hash.Write(body)
+			if err := take(body); err != nil {
+				return err
+			}
+		case k == kindScan && bytes.Equal(body, hash.Sum(nil)):
+			return nil
+		default:
+			return lost(errors.New("it was damaged on the way"))
+		}
+	}
+}

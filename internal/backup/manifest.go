@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/durable"
+	"example.com/catena/internal/store"
+)
+
+// format numbers the layout of the manifest and of the shards' files. See docs/backup.md.
+const (
+	format       = 1
+	manifestFile = "manifest.json"
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	Format  int        `json:"format"`
+	Cluster cluster.ID `json:"cluster"`
+	// Taken is for people, and decides nothing.
+	Taken time.Time `json:"taken"`
+	// Shards is indexed by the shards of the cluster that was copied.
+	Shards []ShardFile `json:"shards"`
+	// Checksum covers all the other fields. It is also the backup's name in a restore.
+	Checksum string `json:"checksum,omitempty"`
+}
+
+// ShardFile describes one shard's file.
+type ShardFile struct {
+	store.Summary
+	Counts
+	Size   int64  `json:"size"`
+	SHA256 string `json:"sha256"`
+}
+
+// Counts are numbers of records.
+type Counts struct {
+	Keys int64 `json:"keys"`
+	IDs  int64 `json:"request_ids"`
+}
+
+// Total sums up the files.
+func (m *Manifest) Total() (counts Counts, size int64) {
+	for _, f := range m.Shards {
+		counts.Keys, counts.IDs, size = counts.Keys+f.Keys, counts.IDs+f.IDs, size+f.Size
+	}
+	return counts, size
+}
+
+func (m Manifest) sum() string {
+	m.Checksum = ""
+	encoded, _ := json.Marshal(m) // a time that was read from JSON can be written as JSON
+	sum := sha256.Sum256(encoded)
+	return hex.EncodeToString(sum[:])
+}
+
+func (m *Manifest) write(dir string) error {
+	m.Checksum = m.sum()
+	encoded, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	// The shards' files must be in the folder before anything says that they are.
+	if err := durable.SyncDir(vfs.Default, dir); err != nil {
+		return err
+	}
+	return durable.ReplaceFile(vfs.Default, filepath.Join(dir, manifestFile), append(encoded, '\n'))
+}
+
+// ReadManifest reads and checks the manifest of the backup in dir.
+func ReadManifest(dir string) (*Manifest, error) {
+	if _, err := os.Stat(dir); err != nil {
+		return nil, fmt.Errorf("there is no backup: %w", err)
+	}
+	path := filepath.Join(dir, manifestFile)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s, so it is not a backup, or one that was never finished", dir, manifestFile)
+	} else if err != nil {
+		return nil, err
+	}
+	m, err := decodeManifest(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s %w", path, err)
+	}
+	return m, nil
+}
+
+func decodeManifest(encoded []byte) (*Manifest, error) {
+	m := new(Manifest)
+	// Another format may have other types in its fields, which stops none of the rest from being read.
+	err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\uFEFF")), m)
+	switch {
+	case m.Format != format && m.Format != 0:
+		return nil, fmt.Errorf("has format %d, and this version knows only format %d", m.Format, format)
+	case err != nil:
+		return nil, fmt.Errorf("is damaged: %w", err)
+	case m.Checksum != m.sum() || m.Format != format || len(m.Shards) == 0:
+		return nil, errors.New("is damaged: its checksum does not match")
+	}
+	return m, nil
+}

@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/transport"
+)
+
+// Both paths take the parameter "shard", and are served by that shard's head.
+const (
+	// cutPath is a stream of messages. It also takes "hold_ms".
+	cutPath = "/admin/v1/cut"
+	// restorePath takes a POST of an entry's payload, which may be empty, and answers with a store.Origin.
+	restorePath = "/admin/v1/restore"
+)
+
+// kind is the first byte of a message.
+type kind byte
+
+// The command sends these three in order, and the node answers each with one of the same kind.
+const (
+	kindHold kind = iota + 1
+	kindCut       // the answer is a store.Summary as JSON
+	// kindScan carries a store.Selection as JSON. Any number of kindBlock come
+	// before the answer, which is a hash of them.
+	kindScan
+	kindBlock // encoded records
+	kindError // a text that replaces any answer
+)
+
+// blockSize is the size past which a block takes no further record.
+const blockSize = 256 << 10
+
+// stream is either end of a connection to cutPath.
+type stream struct {
+	net.Conn
+	shard  cluster.ShardID
+	frames *transport.FrameReader
+	out    []byte
+}
+
+func newStream(conn net.Conn, shard cluster.ShardID) *stream {
+	return &stream{Conn: conn, shard: shard, frames: transport.NewFrameReader(conn)}
+}
+
+func (s *stream) send(k kind, body []byte) error {
+	s.out = append(append(transport.BeginFrame(s.out[:0], s.shard), byte(k)), body...)
+	transport.EndFrame(s.out)
+	_, err := s.Write(s.out)
+	return err
+}
+
+func (s *stream) receive() (kind, []byte, error) {
+	_, frame, err := s.frames.Next()
+	switch {
+	case err == io.EOF:
+		return 0, nil, errors.New("the connection was closed")
+	case err != nil:
+		return 0, nil, err
+	case len(frame) == 0:
+		return 0, nil, errors.New("a message is empty")
+	case kind(frame[0]) == kindError:
+		return 0, nil, errors.New(string(frame[1:]))
+	}
+	return kind(frame[0]), frame[1:], nil
+}
+
+func (s *stream) expect(want kind) ([]byte, error) {
+	k, body, err := s.receive()
+	if err == nil && k != want {
+		err = fmt.Errorf("a message of kind %d came instead of kind %d", k, want)
+	}
+	return body, err
+}
+
+// ask sends an empty message, and waits for its answer.
+func (s *stream) ask(k kind, patience time.Duration) ([]byte, error) {
+	if err := errors.Join(s.SetDeadline(time.Now().Add(patience)), s.send(k, nil)); err != nil {
+		return nil, err
+	}
+	return s.expect(k)
+}

@@ -1,0 +1,189 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/progress"
+	"example.com/catena/internal/store"
+	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wire"
+)
+
+// Check reads all of a backup, and returns its manifest if nothing is missing or damaged.
+func Check(ctx context.Context, o Options) (*Manifest, error) {
+	m, err := ReadManifest(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	return m, m.check(ctx, o)
+}
+
+func (m *Manifest) check(ctx context.Context, o Options) error {
+	return m.readAll(ctx, o, "checked", func(context.Context, cluster.ShardID, io.Reader) error { return nil })
+}
+
+// readAll lets use read each shard's file, and checks each afterwards.
+func (m *Manifest) readAll(ctx context.Context, o Options, verb string, use func(context.Context, cluster.ShardID, io.Reader) error) error {
+	var read atomic.Int64
+	_, size := m.Total()
+	defer progress.Show(o.Progress, func() string {
+		return fmt.Sprintf("%s %d%% of %s", verb, 100*read.Load()/max(size, 1), humanize.IBytes(uint64(size)))
+	})()
+	return inParallel(ctx, len(m.Shards), o.Parallel, func(ctx context.Context, i int) error {
+		shard := cluster.ShardID(i)
+		return m.Shards[i].readFile(ctx, shardPath(o.Dir, shard), &read, func(file io.Reader) error { return use(ctx, shard, file) })
+	})
+}
+
+// restore is one run of a restore.
+type restore struct {
+	*Cluster
+	Options
+	manifest *Manifest
+	http     *http.Client
+	// origins has each shard's, as of the last step that all took.
+	origins []store.Origin
+}
+
+// Restore fills an empty cluster from a backup, or carries on where a restore of the same backup stopped.
+func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
+	m, err := ReadManifest(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	r := &restore{Cluster: c, Options: o, manifest: m, http: c.network.HTTPClient(), origins: make([]store.Origin, c.Settings.Shards)}
+	defer r.http.CloseIdleConnections()
+	begin, err := m.firstStep()
+	if err != nil {
+		return nil, err
+	}
+	if err := r.everywhere(ctx, nil); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Stage != store.Restored }) {
+		return nil, errors.New("the cluster is not empty: the restore of this backup into it has finished")
+	}
+	if err := m.check(ctx, o); err != nil {
+		return nil, err
+	}
+	err = r.fill(ctx, begin)
+	if _, taken := errors.AsType[takenError](err); err != nil && !taken {
+		err = fmt.Errorf("%w\nThe restore is not finished. Run the same command again, and it carries on from here", err)
+	}
+	return m, err
+}
+
+func (r *restore) fill(ctx context.Context, begin *store.RestoreStep) error {
+	if r.any(store.Restoring) {
+		fmt.Fprintln(r.Progress, "carrying on with an unfinished restore of this backup")
+	}
+	if err := r.everywhere(ctx, begin); err != nil {
+		return err
+	}
+	// No shard finishes before all are loaded.
+	if !r.any(store.Restored) {
+		if err := r.manifest.readAll(ctx, r.Options, "restored", r.load); err != nil {
+			return err
+		}
+	}
+	return r.everywhere(ctx, &store.RestoreStep{Kind: store.FinishRestore, Backup: r.manifest.Checksum})
+}
+
+func (r *restore) any(stage store.Stage) bool {
+	return slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Stage == stage })
+}
+
+// A restored cluster's versions start at least versionGap above the backup's,
+// which at a million commits a second on one shard the old cluster reaches after
+// eight years. A random jump, over a versionShare-th of the numbers that are
+// left, keeps two restores of one backup apart. Neither needs a clock.
+const (
+	versionGap   = 1 << 48
+	versionShare = 32
+)
+
+func (m *Manifest) firstStep() (*store.RestoreStep, error) {
+	step := &store.RestoreStep{Kind: store.BeginRestore, Backup: m.Checksum}
+	for _, f := range m.Shards {
+		// A shard may inherit from several. Below the edge of any of them, an unknown ID may have run.
+		step.Version, step.Edge = max(step.Version, f.Version), max(step.Edge, f.Edge)
+	}
+	if step.Version > math.MaxInt64-versionGap*versionShare {
+		return nil, fmt.Errorf("the backup's versions reach %d, which leaves no room for another restore; use export and import", step.Version)
+	}
+	step.Version += versionGap + rand.N((wire.Version(math.MaxInt64)-step.Version)/versionShare)
+	return step, nil
+}
+
+// everywhere has each shard take a step, or none if it is nil, and notes their origins.
+func (r *restore) everywhere(ctx context.Context, step *store.RestoreStep) error {
+	const shardsAtOnce = 32
+	return inParallel(ctx, len(r.origins), shardsAtOnce, func(ctx context.Context, i int) (err error) {
+		r.origins[i], err = r.take(ctx, cluster.ShardID(i), step)
+		return err
+	})
+}
+
+// takenError says that the cluster holds something other than this backup.
+type takenError struct{ error }
+
+// take commits a step on a shard, and returns the shard's origin after it.
+func (r *restore) take(ctx context.Context, shard cluster.ShardID, step *store.RestoreStep) (origin store.Origin, _ error) {
+	var payload []byte
+	if step != nil {
+		payload = step.Payload(time.Now())
+	}
+	if err := r.persist(ctx, func() error { return r.post(ctx, shard, payload, &origin) }); err != nil {
+		return origin, fmt.Errorf("shard %d: %w", shard, err)
+	}
+	if origin.Stage == store.Empty || origin.Backup == r.manifest.Checksum {
+		return origin, nil
+	}
+	holds := "has been written to"
+	if origin.Stage == store.Restoring {
+		holds = "holds an unfinished restore of another backup"
+	}
+	return origin, takenError{fmt.Errorf("the cluster is not empty: shard %d %s; a restore needs a new cluster that no client has written to", shard, holds)}
+}
+
+func (r *restore) post(ctx context.Context, shard cluster.ShardID, payload []byte, origin *store.Origin) error {
+	address, err := r.head(shard)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	url := r.network.URL(address, fmt.Sprintf("%s?shard=%d", restorePath, shard))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(payload))
+	if err != nil {
+		return err
+	}
+	req.Header = r.header()
+	resp, err := r.http.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return transport.ResponseError(resp)
+	}
+	answer, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(answer, origin)
+}

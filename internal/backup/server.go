@@ -1,0 +1,168 @@
+package backup
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/replica"
+	"example.com/catena/internal/store"
+	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wire"
+)
+
+const (
+	// A node has at most maxSteps steps of a restore in memory, of at most maxStep bytes each.
+	maxSteps = 8
+	maxStep  = wire.MaxMessage
+)
+
+type server struct {
+	replicas *replica.Set
+	newest   func() *cluster.Map
+	logger   *slog.Logger
+	steps    chan struct{}
+}
+
+// Routes adds a node's part in backups and restores to mux. newest returns the node's map, or nil.
+func Routes(mux *http.ServeMux, replicas *replica.Set, newest func() *cluster.Map, logger *slog.Logger) {
+	s := &server{replicas, newest, logger, make(chan struct{}, maxSteps)}
+	mux.HandleFunc("GET "+cutPath, s.serveCut)
+	mux.HandleFunc("POST "+restorePath, s.serveRestore)
+}
+
+func (s *server) serveCut(w http.ResponseWriter, r *http.Request) {
+	var shard cluster.ShardID
+	var holdMillis uint32
+	if !transport.Number(w, r, "shard", &shard) || !transport.Number(w, r, "hold_ms", &holdMillis) {
+		return
+	}
+	// A command that reaches the wrong node learns it before any shard is paused.
+	if err := s.replicas.CheckHead(shard); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	conn, err := transport.Accept(w, r)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	st := newStream(conn, shard)
+	if err := s.cut(st, time.Duration(holdMillis)*time.Millisecond); err != nil {
+		s.logger.Info("cut abandoned", "shard", shard, "cause", err)
+		_ = st.send(kindError, []byte(err.Error()))
+	}
+}
+
+func (s *server) cut(st *stream, limit time.Duration) error {
+	if _, err := st.expect(kindHold); err != nil {
+		return err
+	}
+	hold, err := s.replicas.Hold(st.shard, limit)
+	if err != nil {
+		return err
+	}
+	defer hold.Release()
+	if err := st.send(kindHold, nil); err != nil {
+		return err
+	}
+	if _, err := st.expect(kindCut); err != nil {
+		return err
+	}
+	capture, err := hold.Cut()
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err := capture.Discard(); err != nil {
+			s.logger.Warn("a cut's files stay until the next start", "shard", st.shard, "error", err)
+		}
+	}()
+	summary, _ := json.Marshal(capture.Summary) // it holds only numbers
+	if err := st.send(kindCut, summary); err != nil {
+		return err
+	}
+	return sendRecords(st, capture)
+}
+
+func sendRecords(st *stream, capture *store.Capture) error {
+	var wanted store.Selection
+	request, err := st.expect(kindScan)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(request, &wanted); err != nil {
+		return err
+	}
+	if len(wanted.Partition) > wire.MaxPartition {
+		return fmt.Errorf("the partition has %d bytes, over the limit of %d", len(wanted.Partition), wire.MaxPartition)
+	}
+	var block []byte
+	hash := xxh3.New()
+	flush := func() error {
+		_, _ = hash.Write(block)
+		err := st.send(kindBlock, block)
+		block = block[:0]
+		return err
+	}
+	err = capture.Scan(wanted, func(r *store.Record) error {
+		if block = r.Append(block); len(block) < blockSize {
+			return nil
+		}
+		return flush()
+	}, func() { _ = st.Close() })
+	if err == nil && len(block) > 0 {
+		err = flush()
+	}
+	if err != nil {
+		return err
+	}
+	return st.send(kindScan, hash.Sum(nil))
+}
+
+func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
+	var shard cluster.ShardID
+	if !transport.Number(w, r, "shard", &shard) {
+		return
+	}
+	m := s.newest()
+	if m == nil {
+		http.Error(w, "this node has not joined a cluster yet", http.StatusServiceUnavailable)
+		return
+	}
+	if r.ContentLength < 0 || r.ContentLength > maxStep {
+		http.Error(w, fmt.Sprintf("a step of a restore needs a stated length of at most %d bytes", maxStep), http.StatusBadRequest)
+		return
+	}
+	select {
+	case s.steps <- struct{}{}:
+		defer func() { <-s.steps }()
+	case <-r.Context().Done():
+		return
+	}
+	// A sender that falls silent must not keep its place.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(callTimeout))
+	payload := make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, payload); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	if len(payload) > 0 {
+		if err := store.CheckRestore(payload, shard, m.Settings.Shards); err != nil {
+			http.Error(w, "the step of the restore is refused: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+	}
+	origin, err := s.replicas.Restore(shard, payload)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	transport.WriteJSON(w, origin)
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/backup"
+	"example.com/catena/internal/bytesize"
+)
+
+// folderFlags are embedded in backup and restore.
+type folderFlags struct {
+	Folder   string `arg:"" help:"The backup's folder."`
+	Parallel int    `default:"8" placeholder:"N" help:"How many of the backup's shards to work on at once."`
+
+	clusterFlags `embed:""`
+}
+
+// run reports on the backup that work returns.
+func (f *folderFlags) run(console *Console, verb string, work func(backup.Options) (*backup.Manifest, error)) error {
+	if f.Parallel < 1 {
+		return usage(fmt.Errorf("--parallel is %d; it must be at least 1", f.Parallel))
+	}
+	began := time.Now()
+	m, err := work(backup.Options{Dir: f.Folder, Parallel: f.Parallel, Progress: console.Err})
+	if err != nil {
+		return err
+	}
+	counts, size := m.Total()
+	_, err = fmt.Fprintf(console.Out, "%s %d keys and %d request IDs as of %s (%s) in %v\n", verb, counts.Keys, counts.IDs,
+		m.Taken.Format(time.RFC3339), humanize.IBytes(uint64(size)), time.Since(began).Round(time.Millisecond))
+	return err
+}
+
+// withHeads runs use with a way to the cluster's heads.
+func (f *clusterFlags) withHeads(ctx context.Context, use func(*backup.Cluster) error) error {
+	return f.withAdmin(func(operator *admin.Client) error {
+		heads, err := backup.Connect(ctx, &f.Network, operator, f.Timeout)
+		if err != nil {
+			return err
+		}
+		return use(heads)
+	})
+}
+
+type backupCommand struct {
+	Rate bytesize.Size `env:"-" placeholder:"SIZE" help:"Read at most this much from the cluster each second, such as 200MiB (default: no limit)."`
+
+	folderFlags `embed:""`
+}
+
+func (c *backupCommand) Run(ctx context.Context, console *Console) error {
+	return c.run(console, "backed up", func(o backup.Options) (m *backup.Manifest, err error) {
+		err = c.withHeads(ctx, func(heads *backup.Cluster) error {
+			m, err = heads.Backup(ctx, o, int64(c.Rate))
+			return err
+		})
+		return m, err
+	})
+}
+
+type restoreCommand struct {
+	CheckOnly bool `env:"-" help:"Only check that the backup is complete and undamaged. This needs no cluster."`
+
+	folderFlags `embed:""`
+}
+
+func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
+	if c.CheckOnly {
+		return c.run(console, "checked", func(o backup.Options) (*backup.Manifest, error) { return backup.Check(ctx, o) })
+	}
+	return c.run(console, "restored", func(o backup.Options) (m *backup.Manifest, err error) {
+		err = c.withHeads(ctx, func(heads *backup.Cluster) error {
+			m, err = heads.Restore(ctx, o)
+			return err
+		})
+		return m, err
+	})
+}

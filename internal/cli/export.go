@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"example.com/catena"
+	"example.com/catena/internal/backup"
+	"example.com/catena/internal/jsonl"
+)
+
+// onePartition refuses a --partition that is empty, as from an unset variable, rather than take it for all.
+func onePartition(flag *string) (string, error) {
+	switch {
+	case flag == nil:
+		return "", nil
+	case *flag == "":
+		return "", usage(errors.New("--partition is empty"))
+	}
+	return *flag, nil
+}
+
+type exportCommand struct {
+	File      string  `arg:"" optional:"" default:"-" help:"A new file, which appears only when it is complete (default: standard output)."`
+	Partition *string `env:"-" placeholder:"NAME" help:"Only this partition."`
+
+	clusterFlags `embed:""`
+}
+
+func (c *exportCommand) Run(ctx context.Context, console *Console) error {
+	partition, err := onePartition(c.Partition)
+	if err != nil {
+		return err
+	}
+	var keys int64
+	export := func(out io.Writer) error {
+		return c.withHeads(ctx, func(heads *backup.Cluster) (err error) {
+			keys, err = jsonl.Export(ctx, heads, partition, out, console.Err)
+			return err
+		})
+	}
+	if c.File == "-" {
+		err = export(console.Out)
+	} else {
+		err = writeWhole(c.File, export)
+	}
+	if err == nil {
+		console.note("exported %d keys", keys)
+	}
+	return err
+}
+
+// writeWhole makes a new file, which has its name only once write has succeeded.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists already", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
+
+type importCommand struct {
+	File      string  `arg:"" optional:"" default:"-" help:"The file (default: standard input)."`
+	Partition *string `env:"-" placeholder:"NAME" help:"Store the keys in this partition, instead of the one that the lines name."`
+
+	clusterFlags `embed:""`
+}
+
+func (c *importCommand) Run(ctx context.Context, console *Console) error {
+	into, err := onePartition(c.Partition)
+	if err != nil {
+		return err
+	}
+	return c.withClient(func(client *catena.Client) error {
+		in, err := openRereadable(c.File, console.In)
+		if err != nil {
+			return err
+		}
+		defer in.Close()
+		keys, err := jsonl.Import(ctx, client, in, into, console.Err)
+		if _, bad := errors.AsType[*jsonl.LineError](err); bad {
+			return invalid(err)
+		} else if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(console.Out, "imported %d keys\n", keys)
+		return err
+	})
+}
+
+// openRereadable opens a file. Standard input or a pipe is first copied to a temporary one, which has no name.
+func openRereadable(path string, in io.Reader) (*os.File, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := file.Seek(0, io.SeekStart); err == nil {
+			return file, nil
+		}
+		defer file.Close()
+		in = file
+	}
+	spool, err := os.CreateTemp("", "catena-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(spool.Name()); err == nil {
+		_, err = io.Copy(spool, in)
+	}
+	if err == nil {
+		_, err = spool.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return spool, nil
+}

@@ -1,0 +1,51 @@
+package jsonl
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"example.com/catena/internal/backup"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/progress"
+	"example.com/catena/internal/store"
+)
+
+// Export writes a partition's keys, or all if partition is empty, as they were
+// at one instant. It returns how many. status takes lines for people.
+func Export(ctx context.Context, c *backup.Cluster, partition string, out, status io.Writer) (int64, error) {
+	shards := c.AllShards()
+	if partition != "" {
+		shards = []cluster.ShardID{cluster.ShardOf(partition, len(shards))}
+	}
+	cut, err := c.Cut(ctx, shards)
+	if err != nil {
+		return 0, err
+	}
+	defer cut.Close()
+	var keys, finished atomic.Int64
+	defer progress.Show(status, func() string {
+		return fmt.Sprintf("exported %d keys, %d of %d shards", keys.Load(), finished.Load(), len(shards))
+	})()
+	var lines []byte
+	for _, part := range cut.Parts {
+		err := part.Scan(ctx, store.Selection{KeysOnly: true, Partition: []byte(partition)}, func(block []byte) error {
+			lines = lines[:0]
+			err := backup.Records(block, func(r *store.Record, _ []byte) error {
+				lines = appendLine(lines, r)
+				keys.Add(1)
+				return nil
+			})
+			if err == nil {
+				_, err = out.Write(lines)
+			}
+			return err
+		})
+		if err != nil {
+			return 0, fmt.Errorf("the export is incomplete: %w", err)
+		}
+		finished.Add(1)
+	}
+	return keys.Load(), nil
+}
