@@ -1,0 +1,140 @@
+// Package trade buys an item from a player in another partition, by escrow.
+//
+// A transaction cannot span partitions, so a trade is three:
+//
+//  1. Open, with the buyer: take the price, and record the trade as pending.
+//  2. Decide, with the seller: give up the item for the price, or refuse.
+//  3. Settle, with the buyer: replace the record by the item, or by the price.
+//
+// The outcome of step 2's request ID is the decision. The cluster keeps it for
+// good and replays it to whoever asks, so the coordinator needs no state. It
+// may die at any point, and any number of others may finish its trades at once.
+package trade
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+
+	"example.com/catena"
+)
+
+// Store is the part of a *catena.Client that trades use.
+type Store interface {
+	Commit(context.Context, *catena.Txn) (catena.Result, error)
+	Resolve(ctx context.Context, partition string, id catena.ID) (catena.Result, error)
+	Scan(ctx context.Context, partition string, r catena.Range) iter.Seq2[catena.Item, error]
+}
+
+// Player is a name in a realm, which is a partition.
+type Player struct {
+	Realm string `json:"realm"`
+	Name  string `json:"name"`
+}
+
+// Gold is the key of the player's gold.
+func (p Player) Gold() string { return p.Name + "/gold" }
+
+// Stock is the key that counts the player's items of one kind.
+func (p Player) Stock(item string) string { return p.Name + "/items/" + item }
+
+// Trade is the purchase of one item.
+type Trade struct {
+	// ID is unique in the buyer's realm.
+	ID     string `json:"id"`
+	Buyer  Player `json:"buyer"`
+	Seller Player `json:"seller"`
+	Item   string `json:"item"`
+	Price  int64  `json:"price"`
+}
+
+// Pending is the prefix of the trades in a buyer's realm that are open and not settled.
+const Pending = "escrow/"
+
+// The seller's realm hears from buyers of many realms, so the ID names the buyer's.
+func (t *Trade) step(name string) catena.ID {
+	return catena.NamedID(fmt.Sprintf("trade %q %q %s", t.Buyer.Realm, t.ID, name))
+}
+
+// Run carries a trade out, and reports whether the item was sold. After an
+// error, run it again or leave it to Recover.
+func Run(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
+	if t.Price < 0 {
+		return false, fmt.Errorf("the price %d is negative", t.Price)
+	}
+	// Step 2's ID is the longest. If it were over the limit, the price would be stuck in escrow.
+	if id := t.step("decide").String(); len(id) > 128 {
+		return false, fmt.Errorf("the request ID %s is over the limit of 128 bytes", id)
+	}
+	record, err := json.Marshal(t)
+	if err != nil {
+		return false, err
+	}
+	open := catena.NewTxn(t.Buyer.Realm).WithID(t.step("open")).Spend(t.Buyer.Gold(), t.Price).Put(Pending+t.ID, record)
+	if opened, err := applied(s.Commit(ctx, open)); !opened {
+		return false, err
+	}
+	return finish(ctx, s, t)
+}
+
+func finish(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
+	decide := catena.NewTxn(t.Seller.Realm).WithID(t.step("decide")).Spend(t.Seller.Stock(t.Item), 1).Add(t.Seller.Gold(), t.Price)
+	sold, err := applied(s.Commit(ctx, decide))
+	if err != nil {
+		return false, err
+	}
+	return sold, settle(ctx, s, t, sold)
+}
+
+// Cancel settles an open trade without asking the seller. If the seller has
+// sold already, that stands. If not, Resolve sees to it that they never will.
+func Cancel(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
+	sold, err := applied(s.Resolve(ctx, t.Seller.Realm, t.step("decide")))
+	if err != nil {
+		return false, err
+	}
+	return sold, settle(ctx, s, t, sold)
+}
+
+// settle needs no named ID: the record exists once, so only one attempt can find it.
+func settle(ctx context.Context, s Store, t *Trade, sold bool) error {
+	txn := catena.NewTxn(t.Buyer.Realm).Require(catena.Exists(Pending + t.ID)).Delete(Pending + t.ID)
+	if sold {
+		txn.Add(t.Buyer.Stock(t.Item), 1)
+	} else {
+		txn.Add(t.Buyer.Gold(), t.Price)
+	}
+	_, err := s.Commit(ctx, txn)
+	if e, ok := errors.AsType[*catena.Error](err); ok && e.Reason == catena.ReasonMissing {
+		return nil
+	}
+	return err
+}
+
+// Recover finishes the pending trades of a realm's buyers, and returns how many there were.
+func Recover(ctx context.Context, s Store, realm string) (finished int, _ error) {
+	for item, err := range s.Scan(ctx, realm, catena.Prefix(Pending)) {
+		var t Trade
+		if err == nil {
+			err = json.Unmarshal(item.Bytes, &t)
+		}
+		if err == nil {
+			_, err = finish(ctx, s, &t)
+		}
+		if err != nil {
+			return finished, err
+		}
+		finished++
+	}
+	return finished, nil
+}
+
+// applied turns the two final outcomes into an answer. Any other decides nothing, and stays an error.
+func applied(_ catena.Result, err error) (bool, error) {
+	if errors.Is(err, catena.ErrRefused) {
+		return false, nil
+	}
+	return err == nil, err
+}
