@@ -57,7 +57,7 @@ func newCluster(o *options, dir string) *cluster {
 	for i := range memberCount {
 		c.members = append(c.members, add("membership", i+1, o.Port+nodeCount+i, "--peers", peers,
 			"--nodes", fmt.Sprint(nodeCount), "--shards", fmt.Sprint(shards),
-			"--id-window", idWindow.String(), "--stand-in-grace", "3s"))
+			"--id-window", idWindow.String(), "--stand-in-grace", "3s", "--recovery-grace", "10s"))
 	}
 	for i := range nodeCount {
 		c.nodes = append(c.nodes, add("node", i+1, o.Port+i, "--membership", peers,

@@ -26,6 +26,7 @@ func (n *nemesis) run(until time.Time) error {
 		n.crash, n.crash, n.terminate, n.pause, n.pause, n.flap, n.longAbsence, n.crashMost,
 		n.loseLeader, n.loseQuorum, n.damageMember, n.damageNodes, n.damageNodes,
 		n.blackout, n.blackoutWithDamage, n.blackoutWithDamage, n.drain,
+		n.damageInTurn, n.blackoutTwice, n.blackoutWithAbsence, n.leaveOne,
 	}
 	for {
 		for _, i := range n.random.Perm(len(episodes)) {
@@ -197,7 +198,60 @@ func (n *nemesis) blackoutWithDamage() error {
 // damage kills the hurt and the others together, and restarts the hurt on empty or old folders.
 func (n *nemesis) damage(hurt, others []*process) error {
 	down := slices.Concat(hurt, others)
-	rollBack := func() error {
+	return steps(n.prepare(hurt...), n.send(syscall.SIGKILL, down...), rollBack(hurt...),
+		n.wait(1000), n.restart(400, down...), n.healed)
+}
+
+// damageInTurn takes a second disk while the first is away or being rebuilt.
+func (n *nemesis) damageInTurn() error {
+	hurt := n.choose(n.nodes, tolerated)
+	all := []step{n.prepare(hurt...)}
+	for _, p := range hurt {
+		all = append(all, n.send(syscall.SIGKILL, p), rollBack(p), n.wait(800), n.restart(400, p))
+	}
+	return steps(append(all, n.healed)...)
+}
+
+// blackoutTwice interrupts the recovery from a blackout that cost a disk.
+func (n *nemesis) blackoutTwice() error {
+	hurt, all := n.choose(n.nodes, 1), n.everyone()
+	return steps(n.prepare(hurt...), n.send(syscall.SIGKILL, all...), rollBack(hurt...), n.restart(1, all...), n.wait(1800),
+		n.send(syscall.SIGKILL, all...), n.restart(100, all...), n.healed)
+}
+
+// blackoutWithAbsence demands a recovery although one node does not come back.
+func (n *nemesis) blackoutWithAbsence() error {
+	nodes := n.choose(n.nodes, nodeCount)
+	return steps(n.healed, n.send(syscall.SIGKILL, n.everyone()...), n.restart(100, slices.Concat(n.members, nodes[1:])...),
+		n.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), n.healed)
+}
+
+// leaveOne demands that nothing is acknowledged with fewer than --min-copies nodes.
+func (n *nemesis) leaveOne() error {
+	down := n.choose(n.nodes, nodeCount-1)
+	noWrites := func() error {
+		since := n.load.now()
+		time.Sleep(3 * time.Second)
+		for _, c := range n.load.all() {
+			if c.Start > since && c.Kind != readCall && c.final() && !c.Reply.Replay {
+				return fmt.Errorf("a write was acknowledged with one node alive: %v", c)
+			}
+		}
+		return nil
+	}
+	return steps(n.send(syscall.SIGKILL, down[:2]...), n.wait(1000), n.send(syscall.SIGKILL, down[2:]...),
+		noWrites, n.restart(300, down...))
+}
+
+// prepare lets the processes' folders move on from old ones, and ends with whole chains.
+func (n *nemesis) prepare(hurt ...*process) step {
+	return func() error {
+		return steps(n.healed, func() error { return n.keepOldFolders(hurt) }, n.wait(2500), n.healed)
+	}
+}
+
+func rollBack(hurt ...*process) step {
+	return func() error {
 		for _, p := range hurt {
 			if err := errors.Join(os.RemoveAll(p.dir), os.Rename(p.dir+".old", p.dir)); err != nil {
 				return err
@@ -205,8 +259,6 @@ func (n *nemesis) damage(hurt, others []*process) error {
 		}
 		return nil
 	}
-	return steps(n.healed, func() error { return n.keepOldFolders(hurt) }, n.wait(2500), n.healed,
-		n.send(syscall.SIGKILL, down...), rollBack, n.wait(1000), n.restart(400, down...), n.healed)
 }
 
 // keepOldFolders makes the folder that each process will go back to. It is empty, or a copy
