@@ -67,6 +67,9 @@ func (c *Cluster) copyCut(ctx context.Context, o Options, limiter *rate.Limiter)
 		return nil, err
 	}
 	defer cut.Close()
+	if err := cut.CheckWhole(); err != nil {
+		return nil, err
+	}
 	m := &Manifest{Format: format, Cluster: c.ID, Taken: time.Now().UTC(), Shards: make([]ShardFile, len(cut.Parts))}
 	fmt.Fprintf(o.Progress, "cut %d shards; writes were paused for at most %v\n", len(cut.Parts), cut.Pause.Round(100*time.Microsecond))
 

@@ -32,9 +32,10 @@ type Cut struct {
 
 // Part is one shard of a cut.
 type Part struct {
-	Shard cluster.ShardID
+	Shard cluster.ShardID `json:"-"`
 	store.Summary
-	stream *stream
+	Restoring bool `json:"restoring"`
+	stream    *stream
 }
 
 // lostError says that a head failed to hand its part over. Only a new cut can make up for that.
@@ -85,7 +86,7 @@ func (c *Cut) take(ctx context.Context) error {
 	if err := c.askAll(ctx, kindHold, 2*replica.MaxHold, func(*Part, []byte) error { return nil }); err != nil {
 		return err
 	}
-	err := c.askAll(ctx, kindCut, callTimeout, func(p *Part, answer []byte) error { return json.Unmarshal(answer, &p.Summary) })
+	err := c.askAll(ctx, kindCut, callTimeout, func(p *Part, answer []byte) error { return json.Unmarshal(answer, p) })
 	c.Pause = time.Since(began)
 	return err
 }
@@ -102,6 +103,16 @@ func (c *Cut) askAll(ctx context.Context, k kind, patience time.Duration, take f
 		}
 		return nil
 	})
+}
+
+// CheckWhole returns an error if the cut has only part of what a restore is loading.
+func (c *Cut) CheckWhole() error {
+	for _, p := range c.Parts {
+		if p.Restoring {
+			return fmt.Errorf("shard %d is in the middle of a restore, which must be finished first", p.Shard)
+		}
+	}
+	return nil
 }
 
 // Close lets the heads delete what they kept.

@@ -25,7 +25,7 @@ type kind byte
 // The command sends these three in order, and the node answers each with one of the same kind.
 const (
 	kindHold kind = iota + 1
-	kindCut       // the answer is a store.Summary as JSON
+	kindCut       // the answer is a Part as JSON
 	// kindScan carries a store.Selection as JSON. Any number of kindBlock come
 	// before the answer, which is a hash of them.
 	kindScan

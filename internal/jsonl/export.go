@@ -24,6 +24,9 @@ func Export(ctx context.Context, c *backup.Cluster, partition string, out, statu
 		return 0, err
 	}
 	defer cut.Close()
+	if err := cut.CheckWhole(); err != nil {
+		return 0, err
+	}
 	var keys, finished atomic.Int64
 	defer progress.Show(status, func() string {
 		return fmt.Sprintf("exported %d keys, %d of %d shards", keys.Load(), finished.Load(), len(shards))

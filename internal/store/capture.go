@@ -25,6 +25,9 @@ type Summary struct {
 // may be used from any goroutine but the shard's owner.
 type Capture struct {
 	Summary
+	// Restoring says that the shard has only part of a backup.
+	Restoring bool
+
 	db    *database
 	dir   string
 	taken chan struct{}
@@ -35,8 +38,9 @@ type Capture struct {
 func (s *Shard) Capture() *Capture {
 	d := s.db.Load()
 	c := &Capture{
-		Summary: Summary{s.applied.position, s.applied.version, s.applied.horizon.Edge},
-		db:      d, dir: s.env.scratchDir(s.dir), taken: make(chan struct{}),
+		Summary:   Summary{s.applied.position, s.applied.version, s.applied.horizon.Edge},
+		Restoring: s.applied.origin.Stage == Restoring,
+		db:        d, dir: s.env.scratchDir(s.dir), taken: make(chan struct{}),
 	}
 	s.freeze()
 	d.enqueue(func() error {

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"example.com/catena/internal/store"
+	"example.com/catena/internal/wire"
+)
+
+func FuzzManifest(f *testing.F) {
+	dir := f.TempDir()
+	if err := (&Manifest{Format: format, Shards: make([]ShardFile, 1)}).write(dir); err != nil {
+		f.Fatal(err)
+	}
+	seed, _ := os.ReadFile(filepath.Join(dir, manifestFile))
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if m, err := decodeManifest(b); err == nil && (len(m.Shards) != 1 || m.Shards[0] != ShardFile{}) {
+			t.Fatalf("a changed manifest was accepted: %+v", m)
+		}
+	})
+}
+
+// FuzzShardFile checks that no block comes out of a file unless it went in.
+func FuzzShardFile(f *testing.F) {
+	record := store.Record{Kind: store.KeyRecord, Partition: []byte("p"), Name: []byte("k"), Value: wire.Value{Kind: wire.Counter, Version: 1}}
+	block, path := record.Append(nil), filepath.Join(f.TempDir(), "shard")
+	if _, err := writeFile(path, new(atomic.Int64), func(take func([]byte) error) error { return take(block) }); err != nil {
+		f.Fatal(err)
+	}
+	seed, _ := os.ReadFile(path)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		_ = readBlocks(bytes.NewReader(b), func(got []byte) error {
+			if !bytes.Equal(got, block) {
+				t.Fatalf("the block is %x", got)
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,61 @@
+package backup_test
+
+import (
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/catena"
+	"example.com/catena/internal/launch"
+)
+
+func TestExportAndImport(t *testing.T) {
+	old := start(t, launch.Settings{Nodes: 3, Shards: 4})
+	old.commit(catena.NewTxn("forms").SetCounter("least", math.MinInt64).Put("empty", nil).
+		Put("text", []byte("é <\"\n\x00")).Put("\xff", []byte{0xfe, 1}))
+	old.commit(catena.NewTxn("forms2").Put("largest", make([]byte, 4<<20)))
+	old.commit(catena.NewTxn("\xff").SetCounter("k", 0))
+	const forms = `{"partition":"forms","key":"empty","value":""}
+{"partition":"forms","key":"least","counter":"-9223372036854775808"}
+{"partition":"forms","key":"text","value":"é <\"\n\u0000"}
+{"partition":"forms","key_bytes":"/w==","value_bytes":"/gE="}
+`
+	if got := old.run("export", "--partition", "forms"); got != forms {
+		t.Errorf("got\n%swant\n%s", got, forms)
+	}
+	fill(old, 20)
+	stop := market(t, old)
+	file := filepath.Join(t.TempDir(), "busy.jsonl")
+	old.run("export", file)
+	stop()
+	old.refuses("exists already", "export", file)
+	old.KillAll()
+
+	s := start(t, launch.Settings{Nodes: 3, Shards: 3})
+	var notes strings.Builder
+	if _, code := s.command(forms+"\n"+`{"partition":"p","key":"k"}`, &notes, "import"); code != 8 || !strings.Contains(notes.String(), "line 6: ") {
+		t.Errorf("exit code %d: %s", code, &notes)
+	}
+	if got := s.run("export"); got != "" {
+		t.Errorf("a file with a bad line left %s", got)
+	}
+	s.run("import", file)
+	sorted := func(text string) []string { return slices.Sorted(strings.Lines(text)) }
+	if got, want := sorted(s.run("export")), sorted(string(must(os.ReadFile(file)))); !slices.Equal(got, want) {
+		t.Errorf("the %d lines differ from the %d that were imported", len(got), len(want))
+	}
+
+	// Of many lines for one key, in several transactions, the last counts.
+	lines := forms + strings.Repeat(`{"key":"k","counter":1}`+"\n", 2500) + `{"key":"k","counter":2}`
+	if _, code := s.command(lines, io.Discard, "import", "--partition", "copy"); code != 0 {
+		t.Fatalf("exit code %d", code)
+	}
+	want := strings.ReplaceAll(forms, "forms", "copy") + `{"partition":"copy","key":"k","counter":"2"}` + "\n"
+	if got := s.run("export", "--partition", "copy"); !slices.Equal(sorted(got), sorted(want)) {
+		t.Errorf("got\n%swant\n%s", got, want)
+	}
+}

@@ -1,0 +1,160 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/catena"
+	"example.com/catena/internal/backup"
+	"example.com/catena/internal/cli"
+	"example.com/catena/internal/launch"
+	"example.com/catena/internal/store"
+	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/transport"
+)
+
+// patience is how long a test waits before it calls the cluster stuck.
+const patience = time.Minute
+
+func TestMain(m *testing.M) {
+	defer testcluster.RemoveBuilds()
+	m.Run()
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+// site is a cluster with a client.
+type site struct {
+	*testcluster.Cluster
+	t      *testing.T
+	client *catena.Client
+}
+
+func start(t *testing.T, settings launch.Settings) *site {
+	s := &site{Cluster: testcluster.New(t, testcluster.Options{Settings: settings, FirstPort: 26000}), t: t}
+	s.client = must(catena.NewClient(s.Address(), &catena.Options{Timeout: patience}))
+	t.Cleanup(s.client.Close)
+	return s
+}
+
+// command runs a command of the catena program, with its notes going to notes.
+func (s *site) command(in string, notes io.Writer, args ...string) (out string, code int) {
+	var result strings.Builder
+	args = append(args, "--cluster", s.Address(), "--timeout", patience.String())
+	code = cli.Main(s.t.Context(), args, &cli.Console{In: strings.NewReader(in), Out: &result, Err: notes})
+	return result.String(), code
+}
+
+func (s *site) run(args ...string) string {
+	s.t.Helper()
+	var notes strings.Builder
+	out, code := s.command("", &notes, args...)
+	if code != 0 {
+		s.t.Fatalf("%v: exit code %d: %s", args, code, &notes)
+	}
+	return out
+}
+
+func (s *site) refuses(because string, args ...string) {
+	s.t.Helper()
+	var notes strings.Builder
+	if _, code := s.command("", &notes, args...); code == 0 || !strings.Contains(notes.String(), because) {
+		s.t.Errorf("%v: exit code %d and %q; want a failure with %q", args, code, &notes, because)
+	}
+}
+
+func (s *site) backup() (dir string) {
+	s.t.Helper()
+	dir = filepath.Join(s.t.TempDir(), "backup")
+	s.run("backup", dir)
+	return dir
+}
+
+func (s *site) heads() *backup.Cluster {
+	operator := s.Admin()
+	s.t.Cleanup(operator.Close)
+	return must(backup.Connect(s.t.Context(), new(transport.Network), operator, patience))
+}
+
+func (s *site) commit(txn *catena.Txn) catena.Result {
+	s.t.Helper()
+	result, err := s.client.Commit(s.t.Context(), txn)
+	check(s.t, err)
+	return result
+}
+
+// eachRecord visits what a new cut holds.
+func eachRecord(ctx context.Context, heads *backup.Cluster, wanted store.Selection, visit func(*store.Record, []byte) error) error {
+	cut, err := heads.Cut(ctx, heads.AllShards())
+	if err != nil {
+		return err
+	}
+	defer cut.Close()
+	for _, part := range cut.Parts {
+		if err := part.Scan(ctx, wanted, func(block []byte) error { return backup.Records(block, visit) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// records lists all keys and IDs, with any that is there twice listed twice.
+func (s *site) records() (all []string) {
+	s.t.Helper()
+	check(s.t, eachRecord(s.t.Context(), s.heads(), store.Selection{}, func(_ *store.Record, encoded []byte) error {
+		all = append(all, string(encoded))
+		return nil
+	}))
+	slices.Sort(all)
+	return all
+}
+
+// keepRunning calls each of n workers again and again, until stop has waited for them.
+func keepRunning(t *testing.T, n int, work func(worker, round int) error) (stop func()) {
+	var workers sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	for worker := range n {
+		workers.Go(func() {
+			for round := 0; ctx.Err() == nil; round++ {
+				if err := work(worker, round); err != nil && t.Context().Err() == nil {
+					t.Error(fmt.Errorf("worker %d: %w", worker, err))
+					return
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		workers.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
