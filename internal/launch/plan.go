@@ -11,6 +11,7 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 
@@ -61,6 +62,11 @@ func (p *Plan) NodeCommand(i, port int) Command {
 	c := p.command("node", fmt.Sprintf("node%d", i+1), port)
 	c.Rack = fmt.Sprintf("rack%d", i%p.Racks+1)
 	c.Args = append(c.Args, "--membership", p.memberList(), "--rack", c.Rack, "--host", c.Name, "--memory", p.NodeMemory.String())
+	// With every core each, nodes would spend much of their time waking idle
+	// threads. A share and a half leaves room for uneven load.
+	if cores := runtime.GOMAXPROCS(0); p.Nodes > 1 {
+		c.Args = append(c.Args, "--cores", strconv.Itoa(max((3*cores+2*p.Nodes-1)/(2*p.Nodes), 2)))
+	}
 	return c
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,6 +55,9 @@ type node struct {
 func Run(ctx context.Context, o Options) error {
 	if err := o.complete(); err != nil {
 		return err
+	}
+	if o.Cores > 0 {
+		runtime.GOMAXPROCS(o.Cores)
 	}
 	listener, err := o.Network.Listen(o.Listen)
 	if err != nil {

@@ -23,6 +23,7 @@ type Options struct {
 	Rack        string        `help:"Rack of this machine. A chain's members go to different racks."`
 	Host        string        `help:"Name of this machine (default: its host name). A chain's members go to different hosts."`
 	Memory      bytesize.Size `placeholder:"SIZE" help:"Memory budget of the node (default: half of the machine's memory)."`
+	Cores       int           `placeholder:"N" help:"Processor cores to use at once (default: all)."`
 	CopyRate    bytesize.Size `default:"200MiB" placeholder:"SIZE" help:"Bytes a second that this node sends to replicas that are catching up."`
 	VerifyEvery time.Duration `default:"24h" help:"How often each shard's replicas compare checksums in the background."`
 
@@ -61,6 +62,8 @@ func (o *Options) complete() (err error) {
 		return errors.New("--name is empty")
 	case o.Memory < MinMemory:
 		return fmt.Errorf("--memory is %v; a node needs at least %v", o.Memory, MinMemory)
+	case o.Cores < 0:
+		return fmt.Errorf("--cores is %d; it cannot be negative", o.Cores)
 	case o.CopyRate < bytesize.MiB:
 		return fmt.Errorf("--copy-rate is %v; it must be at least %v", o.CopyRate, bytesize.MiB)
 	case o.VerifyEvery <= 0:
