@@ -64,8 +64,6 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 type snapshotCopy struct {
 	cancel context.CancelFunc
 	staged *store.Snapshot
-	// done is closed when the newest copy has stopped using the staging folder.
-	done chan struct{}
 }
 
 func (s *snapshotCopy) discard() {
@@ -78,14 +76,10 @@ func (s *snapshotCopy) discard() {
 func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	h.snapshot.discard()
 	ctx, cancel := context.WithCancel(h.set.ctx)
-	asker, previous, done := h.chain, h.snapshot.done, make(chan struct{})
-	h.snapshot = snapshotCopy{cancel: cancel, done: done}
+	asker := h.chain
+	h.snapshot = snapshotCopy{cancel: cancel}
 	h.logger.Info("copying a snapshot", "source", source)
 	h.set.running.Go(func() {
-		defer close(done)
-		if previous != nil {
-			<-previous
-		}
 		staged, err := h.receiveSnapshot(ctx, source)
 		h.finish(asker, func() {
 			switch {
@@ -100,7 +94,9 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 		})
 		if err == nil {
 			<-ctx.Done()
-			staged.Discard()
+			if err := staged.Discard(); err != nil {
+				h.logger.Warn("a staged snapshot stays until the next start", "error", err)
+			}
 		}
 	})
 }
