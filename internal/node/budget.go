@@ -22,7 +22,7 @@ const (
 	// program is the code and the runtime's own memory, which the heap limit does not see.
 	program = int64(40 * bytesize.MiB)
 	// maxReplay bounds the log that a restart has to apply again, and so its time.
-	maxReplay = int64(bytesize.GiB)
+	maxReplay = int64(768 * bytesize.MiB)
 )
 
 func divide(memory bytesize.Size) budget {

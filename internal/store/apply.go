@@ -20,7 +20,7 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 	}
 	room := s.env.memory.hasRoom(s)
 	if s.env.memory.setStarved(s, !room); !room {
-		s.Flush()
+		s.flushNow()
 		return false
 	}
 	kind, err := s.applyPayload(e.Payload)

@@ -43,7 +43,9 @@ type Env struct {
 
 	fetchers *workers
 	// flushSlots bounds the flushes that run at once.
-	flushSlots   chan struct{}
+	flushSlots chan struct{}
+	// flushTurn is held by the one shard whose unhurried flush is under way.
+	flushTurn    chan struct{}
 	checksumRate *rate.Limiter
 }
 
@@ -69,9 +71,10 @@ func NewEnv(o Options) (*Env, error) {
 	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
 		return nil, err
 	}
-	e.disk = disk.NewShared(o.FS, e.blockCache, o.Logger, o.Fatal)
+	e.disk = disk.NewShared(o.FS, e.blockCache, e.memory.pace, o.Logger, o.Fatal)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
+	e.flushTurn = make(chan struct{}, 1)
 	e.checksumRate = rate.NewLimiter(checksumBytesPerSecond, checksumStep)
 	return e, nil
 }

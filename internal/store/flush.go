@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 
 	"example.com/catena/internal/store/disk"
@@ -13,9 +14,53 @@ import (
 // minTimelyFile is the least number of IDs that are worth a file of their own.
 const minTimelyFile = 2000
 
-// Flush starts writing all that is applied, if anything is new. If a flush is
-// running, the next starts when it has ended.
+// Flush has all that is applied written when the shard's turn comes. Shards
+// that ask together so drift apart, and the disk sees an even stream.
 func (s *Shard) Flush() {
+	if !s.usable() || s.frozenAt == s.applied.position {
+		return
+	}
+	d := s.db.Load()
+	if d.asked.Store(true); !d.queued.Swap(true) {
+		go d.flushInTurn()
+	}
+}
+
+func (d *database) flushInTurn() {
+	for turn := d.shard.env.flushTurn; ; {
+		select {
+		case turn <- struct{}{}:
+		case <-d.ctx.Done():
+			return
+		}
+		d.asked.Store(false)
+		_ = d.awaitFlush(d.ctx)
+		<-turn
+		if d.queued.Store(false); !d.asked.Load() || d.queued.Swap(true) {
+			return
+		}
+	}
+}
+
+// awaitFlush has the owner flush at its next Poll, and waits until that is on disk.
+func (d *database) awaitFlush(ctx context.Context) error {
+	flushed := make(chan struct{})
+	d.mu.Lock()
+	d.flushWaiters = append(d.flushWaiters, flushed)
+	d.mu.Unlock()
+	d.shard.wake()
+	select {
+	case <-flushed:
+		return nil
+	case <-d.ctx.Done():
+		return errGone
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// flushNow does not wait for a turn. If a flush is running, the next starts when it has ended.
+func (s *Shard) flushNow() {
 	if !s.usable() {
 		return
 	}

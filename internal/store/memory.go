@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// maxGeneration bounds one flush, and so the time that it takes and the log that a restart replays.
+// A generation of this size asks for a flush, which bounds the time that one takes.
 const maxGeneration = 96 << 20
 
 // evictStep bounds the chunks that one call evicts, to about half a millisecond of work.
@@ -87,6 +87,17 @@ func (m *memory) hasRoom(s *Shard) bool {
 	return m.dirty() <= m.limit/5*3 || s.use.dirty()*m.count.Load() <= m.limit/5*2
 }
 
+// pace is the rate that would write all changes in a few seconds. A backlog so
+// raises it, and each shard's turn comes about that often whatever the load.
+// There is no limit once the changes press on the budget.
+func (m *memory) pace() float64 {
+	const seconds, least = 5, 24 << 20
+	if m.dirty() > m.limit/3 {
+		return 0
+	}
+	return max(float64(m.dirty())/seconds, least)
+}
+
 func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.limit }
 
 // mustEvict reports whether the budget is used up and s has at least an average cache.
@@ -128,7 +139,7 @@ func (s *Shard) settle() {
 	m := &s.env.memory
 	s.ids.Expire(s.clock)
 	grown := s.measure()
-	if s.use.active.Load() > maxGeneration {
+	if s.use.active.Load() > maxGeneration && !s.db.Load().queued.Load() {
 		s.Flush()
 	}
 	// A shard must be able to evict faster than it grows.

@@ -36,7 +36,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	if v.lacking != nil && v.fetch != nil && v.fetch.size > maxFetch {
 		// Deleted rows are gone from the pages after a flush.
 		if v.passedDeleted {
-			s.Flush()
+			s.flushNow()
 			return errBusy
 		}
 		return errTooMuch

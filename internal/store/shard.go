@@ -163,7 +163,7 @@ func (s *Shard) Poll() {
 		d.enqueue(func() error { close(done); return nil })
 	}
 	if s.use.flushWanted.Load() {
-		s.Flush()
+		s.flushNow()
 	}
 	s.settle()
 	if s.env.memory.hasRoom(s) {

@@ -18,17 +18,9 @@ var errGone = errors.New("the shard's database was closed, replaced or found dam
 // applied when it was called. It may be called from any goroutine but the
 // owner, whose next Poll it waits for. If a file is corrupt it fails, and the shard is damaged.
 func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) (err error) {
-	e, d, flushed := s.env, s.db.Load(), make(chan struct{})
-	d.mu.Lock()
-	d.flushWaiters = append(d.flushWaiters, flushed)
-	d.mu.Unlock()
-	s.wake()
-	select {
-	case <-flushed:
-	case <-d.ctx.Done():
-		return errGone
-	case <-ctx.Done():
-		return ctx.Err()
+	e, d := s.env, s.db.Load()
+	if err := d.awaitFlush(ctx); err != nil {
+		return err
 	}
 	dir := e.scratchDir(s.dir)
 	names, err := d.checkpoint(dir)

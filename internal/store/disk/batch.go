@@ -50,7 +50,7 @@ func (b *Batch) needFile() error {
 	if err != nil {
 		return err
 	}
-	f = vfs.NewSyncingFile(newTableFile(f), vfs.SyncingFileOptions{BytesPerSync: syncEvery})
+	f = vfs.NewSyncingFile(newTableFile(f, b.db.pauseFlush), vfs.SyncingFileOptions{BytesPerSync: syncEvery})
 	b.paths = append(b.paths, path)
 	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), o.MakeWriterOptions(0, b.db.db.TableFormat()))
 	return nil

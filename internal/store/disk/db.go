@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,11 +54,13 @@ type Shared struct {
 	fatal  func(error)
 	blocks *pebble.Cache
 	files  *pebble.FileCache
+
+	flushes, compactions *pacer
 }
 
 // NewShared makes the caches. fatal is told when Pebble cannot go on.
-func NewShared(fs vfs.FS, cacheSize int64, logger *slog.Logger, fatal func(error)) *Shared {
-	return &Shared{tableFS{fs}, logger, fatal, pebble.NewCache(cacheSize), pebble.NewFileCache(4, openFiles)}
+func NewShared(fs vfs.FS, cacheSize int64, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
+	return &Shared{fs, logger, fatal, pebble.NewCache(cacheSize), pebble.NewFileCache(4, openFiles), newPacer(pace), newPacer(pace)}
 }
 
 // Close frees the caches, once every database is closed.
@@ -83,12 +86,17 @@ type DB struct {
 	dir     string
 	// compacted is signalled at the end of each compaction.
 	compacted chan struct{}
+	shared    *Shared
+	// depth is that of level 0, as of the last WaitForRoom.
+	depth   atomic.Int32
+	closing atomic.Bool
 }
 
 // Open opens the database in dir. failed is told of errors in background work.
 func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
-	d := &DB{dir: dir, compacted: make(chan struct{}, 1)}
+	d := &DB{dir: dir, compacted: make(chan struct{}, 1), shared: s}
 	d.options = s.options(mode)
+	d.options.FS = tableFS{s.fs, d.pauseCompaction}
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
@@ -112,9 +120,10 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	return d, nil
 }
 
-// Level 0 is merged once it is compactAt files deep, and takes no more at stallAt.
+// Level 0 is merged once it is compactAt files deep, at full speed from hurryAt, and takes no more at stallAt.
 const (
 	compactAt = 6
+	hurryAt   = 8
 	stallAt   = 20
 )
 
@@ -151,7 +160,10 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 }
 
 // Close waits for compactions under way. Nothing else may be using the database.
-func (d *DB) Close() error { return d.db.Close() }
+func (d *DB) Close() error {
+	d.closing.Store(true)
+	return d.db.Close()
+}
 
 // Checkpoint makes a copy of the database in a new folder, mostly of hard links.
 func (d *DB) Checkpoint(dir string) error { return blameContent(d.db.Checkpoint(dir)) }
@@ -181,14 +193,16 @@ func (s *Shared) Verify(path string) error {
 // WaitForRoom returns once compactions have caught up enough for another Batch.
 // Pebble itself does not hold back ingestion.
 func (d *DB) WaitForRoom(ctx context.Context) error {
-	for d.db.Metrics().Levels[0].Sublevels >= stallAt {
+	for {
+		if d.depth.Store(d.db.Metrics().Levels[0].Sublevels); d.depth.Load() < stallAt {
+			return nil
+		}
 		select {
 		case <-d.compacted:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return nil
 }
 
 type logger struct{ *Shared }

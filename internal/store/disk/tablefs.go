@@ -17,30 +17,37 @@ const (
 )
 
 // tableFS paces and buffers the writing of tables, which are written from start to end and then synced.
-type tableFS struct{ vfs.FS }
+type tableFS struct {
+	vfs.FS
+	pause func()
+}
 
 func (t tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := t.FS.Create(name, category)
 	if err != nil || !HoldsData(name) {
 		return f, err
 	}
-	return newTableFile(f), nil
+	return newTableFile(f, t.pause), nil
 }
 
 type tableFile struct {
 	vfs.File
-	buffer    *bufio.Writer
-	unyielded int
+	buffer              *bufio.Writer
+	pause               func()
+	unyielded, unpaused int
 }
 
-func newTableFile(f vfs.File) vfs.File {
-	return &tableFile{File: f, buffer: bufio.NewWriterSize(f, tableBuffer)}
+func newTableFile(f vfs.File, pause func()) vfs.File {
+	return &tableFile{File: f, buffer: bufio.NewWriterSize(f, tableBuffer), pause: pause}
 }
 
 func (f *tableFile) Write(b []byte) (int, error) {
 	if f.unyielded += len(b); f.unyielded >= yieldEvery {
 		f.unyielded = 0
 		runtime.Gosched()
+	}
+	for f.unpaused += len(b); f.unpaused >= paceStep; f.unpaused -= paceStep {
+		f.pause()
 	}
 	return f.buffer.Write(b)
 }

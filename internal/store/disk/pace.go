@@ -1,0 +1,40 @@
+package disk
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// paceStep is how much is written between two pauses: well under a millisecond of work.
+const paceStep = 64 << 10
+
+// Pace returns the bytes a second at which tables should be written now, or
+// zero for as fast as can be. Flushes share that rate, and so do compactions.
+type Pace func() float64
+
+// pacer spreads the writing of tables over time. A burst would fill the disk's
+// queue and the processors, and every commit would wait behind it.
+type pacer struct {
+	pace    Pace
+	limiter *rate.Limiter
+}
+
+func newPacer(pace Pace) *pacer { return &pacer{pace, rate.NewLimiter(0, 2*paceStep)} }
+
+// pause waits until another step may be written.
+func (p *pacer) pause() {
+	if perSecond := p.pace(); perSecond > 0 {
+		p.limiter.SetLimit(rate.Limit(perSecond))
+		time.Sleep(p.limiter.ReserveN(time.Now(), paceStep).Delay())
+	}
+}
+
+func (d *DB) pauseFlush() { d.shared.flushes.pause() }
+
+// pauseCompaction does not hold back a database whose compactions have fallen behind, or that is closing.
+func (d *DB) pauseCompaction() {
+	if d.depth.Load() < hurryAt && !d.closing.Load() {
+		d.shared.compactions.pause()
+	}
+}
