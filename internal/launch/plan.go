@@ -11,11 +11,12 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strconv"
 	"strings"
 
 	"example.com/catena/internal/bytesize"
+	"example.com/catena/internal/certs"
+	"example.com/catena/internal/transport"
 )
 
 // Members is the size of the membership service.
@@ -30,6 +31,10 @@ type Plan struct {
 	Dir string
 	// NodeMemory is each node's budget.
 	NodeMemory bytesize.Size
+	// NodeCores is how many cores each node uses at once, or zero for all.
+	NodeCores int
+	// Certs, if set, turns mutual TLS on.
+	Certs certs.Local
 }
 
 // Command is how to start one process.
@@ -62,10 +67,8 @@ func (p *Plan) NodeCommand(i, port int) Command {
 	c := p.command("node", fmt.Sprintf("node%d", i+1), port)
 	c.Rack = fmt.Sprintf("rack%d", i%p.Racks+1)
 	c.Args = append(c.Args, "--membership", p.memberList(), "--rack", c.Rack, "--host", c.Name, "--memory", p.NodeMemory.String())
-	// With every core each, nodes would spend much of their time waking idle
-	// threads. A share and a half leaves room for uneven load.
-	if cores := runtime.GOMAXPROCS(0); p.Nodes > 1 {
-		c.Args = append(c.Args, "--cores", strconv.Itoa(max((3*cores+2*p.Nodes-1)/(2*p.Nodes), 2)))
+	if p.NodeCores > 0 {
+		c.Args = append(c.Args, "--cores", strconv.Itoa(p.NodeCores))
 	}
 	return c
 }
@@ -86,6 +89,7 @@ func (p *Plan) MemberCommands() []Command {
 func (p *Plan) command(subcommand, name string, port int) Command {
 	c := Command{Name: name, Address: Loopback(port), Dir: filepath.Join(p.Dir, name), Log: filepath.Join(p.Dir, name+".log")}
 	c.Args = []string{p.Binary, subcommand, "--name", name, "--dir", c.Dir, "--listen", c.Address}
+	c.Args = append(c.Args, p.Certs.Flags(transport.Node)...)
 	return c
 }
 

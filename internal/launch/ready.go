@@ -21,8 +21,8 @@ const pollEvery = 50 * time.Millisecond
 
 // Await polls the status at the addresses until check returns nil. If ctx ends
 // first, the error says what was still missing.
-func Await(ctx context.Context, addresses []string, check func(*admin.Status) error) (*admin.Status, error) {
-	operator := admin.NewClient(new(transport.Network), addresses)
+func Await(ctx context.Context, network *transport.Network, addresses []string, check func(*admin.Status) error) (*admin.Status, error) {
+	operator := admin.NewClient(network, addresses)
 	defer operator.Close()
 	var missing error
 	for {
@@ -96,8 +96,8 @@ func PartitionsByShard(prefix string, shards int) []string {
 
 // writeToEveryShard cancels a fresh expiring ID on each shard. That takes the
 // whole path of a write, and leaves nothing that lasts.
-func writeToEveryShard(ctx context.Context, addresses []string, shards int) error {
-	client, err := catena.NewClient(strings.Join(addresses, ","), nil)
+func writeToEveryShard(ctx context.Context, network *transport.Network, addresses []string, shards int) error {
+	client, err := catena.NewClient(strings.Join(addresses, ","), &catena.Options{Network: network})
 	if err != nil {
 		return err
 	}

@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/bytesize"
+	"example.com/catena/internal/certs"
+	"example.com/catena/internal/transport"
 )
 
 // Options are the flags of `catena up`.
@@ -20,6 +24,7 @@ type Options struct {
 	Dir      string `default:"catena-data" type:"path" help:"Folder for the cluster's data, settings and logs."`
 	Settings `embed:""`
 	Memory   bytesize.Size `placeholder:"SIZE" help:"Memory to divide among the nodes (default: half of the machine's)."`
+	TLS      bool          `name:"tls" help:"Use mutual TLS, with a CA and a certificate for each role in the folder certs of --dir."`
 
 	// DefaultMemory stands in for a Memory of zero. LeastMemory is what one node needs.
 	DefaultMemory, LeastMemory bytesize.Size `kong:"-"`
@@ -43,6 +48,9 @@ func Up(ctx context.Context, o Options, out io.Writer) error {
 	l := &launcher{plan: plan, out: out, ended: make(chan *Process, plan.Nodes+Members)}
 	defer l.stop()
 	l.say("starting %d nodes and %d membership processes; data and logs are in %s", plan.Nodes, Members, plan.Dir)
+	if o.TLS {
+		l.say("clients need: %s", &Command{Args: plan.Certs.Flags(transport.Admin)})
+	}
 	if l.members, err = l.start(plan.MemberCommands()); err != nil {
 		return err
 	}
@@ -61,6 +69,10 @@ func prepare(o Options) (plan *Plan, isNew bool, err error) {
 	if plan.NodeMemory, err = o.divideMemory(plan.Nodes); err != nil {
 		return nil, false, err
 	}
+	// With every core each, nodes would spend much of their time waking idle
+	// threads. A share and a half leaves room for uneven load.
+	cores := runtime.GOMAXPROCS(0)
+	plan.NodeCores = min(max((3*cores+2*plan.Nodes-1)/(2*plan.Nodes), 2), cores)
 	if plan.Binary, err = os.Executable(); err != nil {
 		return nil, false, err
 	}
@@ -73,6 +85,10 @@ func prepare(o Options) (plan *Plan, isNew bool, err error) {
 	}
 	if isNew {
 		err = saveSettings(o.Dir, plan.Settings)
+	}
+	if err == nil && o.TLS {
+		plan.Certs = certs.Local(filepath.Join(o.Dir, "certs"))
+		err = plan.Certs.Make()
 	}
 	return plan, isNew, err
 }
@@ -166,7 +182,7 @@ func (l *launcher) awaitWrites(ctx context.Context) bool {
 
 func (l *launcher) tryWrites(ctx context.Context) error {
 	var readySince time.Time
-	_, err := Await(ctx, Addresses(slices.Concat(l.members, l.nodes)), func(s *admin.Status) error {
+	_, err := Await(ctx, l.plan.Certs.Network(transport.Admin), Addresses(slices.Concat(l.members, l.nodes)), func(s *admin.Status) error {
 		if err := Ready(s, l.nodes); err != nil {
 			return err
 		}
@@ -181,5 +197,5 @@ func (l *launcher) tryWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return writeToEveryShard(ctx, Addresses(l.nodes), l.plan.Shards)
+	return writeToEveryShard(ctx, l.plan.Certs.Network(transport.Admin), Addresses(l.nodes), l.plan.Shards)
 }

@@ -96,7 +96,7 @@ type DB struct {
 func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	d := &DB{dir: dir, compacted: make(chan struct{}, 1), shared: s}
 	d.options = s.options(mode)
-	d.options.FS = tableFS{s.fs, d.pauseCompaction}
+	d.options.FS = &tableFS{s.fs, d.pauseCompaction}
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {

@@ -22,7 +22,7 @@ type tableFS struct {
 	pause func()
 }
 
-func (t tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := t.FS.Create(name, category)
 	if err != nil || !HoldsData(name) {
 		return f, err
