@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -35,15 +36,19 @@ func newHistory(t *testing.T) *history {
 	r, w := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "source"), newWorkload(1)
 	w.largeOneIn = 100
 	for round := range 12 {
-		var calls []Call
-		for range 20 {
-			calls = append(calls, callOf(w.write(model{}, r.clock.Wall)))
+		// Calls that may be parked run alone, so that every run has the same entries.
+		for range 3 {
+			r.call(w.write(model{}, r.clock.Wall))
 		}
-		for i := 0; round == 3 && i < minTimelyFile; i++ {
-			calls = append(calls, callOf(commitAt(r.clock.Wall, w.Uint64(), add("n", 1))))
+		r.write(put(fmt.Sprint("round ", round), w.value()), add("n", 1))
+		if round == 3 {
+			calls := make([]Call, minTimelyFile)
+			for i := range calls {
+				calls[i] = callOf(commitAt(r.clock.Wall, w.Uint64(), add("n", 1)))
+			}
+			r.executeAll(calls, func(*Call, []byte) {})
 		}
-		r.executeAll(calls, func(*Call, []byte) {})
-		r.clock.Wall, r.clock.Mono = r.clock.Wall.Add(20*time.Minute), r.clock.Mono+20*time.Minute
+		r.pass(20 * time.Minute)
 	}
 	if r.applied.horizon.Edge == 0 {
 		t.Fatal("no ID expired")

@@ -222,3 +222,23 @@ func TestSkewedClientsSendOnlyThemselvesToDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestChecksumCoversEveryPartOfTheState(t *testing.T) {
+	now, named := startClock.Wall, commitAt(startClock.Wall, 1, put("a", nil))
+	named.Name = []byte("order-1")
+	// Updates share a fingerprint, so that each state differs from the first in one thing.
+	seen := map[[16]byte]int{}
+	for i, request := range []*wire.Request{
+		commitAt(now, 1, put("a", nil)), commitAt(now, 1, put("b", nil)), commitAt(now, 1, put("a", []byte("x"))),
+		commitAt(now, 2, put("a", nil)), named,
+	} {
+		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
+		request.Kind = wire.KindUpdate
+		r.outcome(request)
+		sum := r.checksum()
+		if first, ok := seen[sum]; ok {
+			t.Fatalf("states %d and %d have one checksum", first, i)
+		}
+		seen[sum] = i
+	}
+}
