@@ -21,12 +21,16 @@ type load struct {
 	// latest has, for each realm, when the newest of its applied trades was due.
 	latest  [16]atomic.Int64
 	unknown atomic.Int64
-	stop    func()
+	// failed counts the calls that were neither applied nor refused.
+	failed atomic.Int64
+	stop   func()
 }
 
-func startLoad(s shell) *load {
-	// A short timeout leaves trades unknown, so that the audit has to resolve them.
-	client, err := catena.NewClient(s.cluster, &catena.Options{Timeout: time.Second})
+// startLoad has a short timeout, which leaves trades unknown, so that the audit has to resolve them.
+func startLoad(s shell) *load { return startLoadWithin(s, time.Second) }
+
+func startLoadWithin(s shell, timeout time.Duration) *load {
+	client, err := catena.NewClient(s.cluster, &catena.Options{Timeout: timeout, Network: s.network()})
 	s.must(err)
 	s.Cleanup(client.Close)
 	l := &load{shell: s}
@@ -36,6 +40,9 @@ func startLoad(s shell) *load {
 			l.latest[c.Realm].Store(c.Intended.UnixNano())
 		case catena.Unknown:
 			l.unknown.Add(1)
+		}
+		if c.Outcome != catena.Applied && c.Outcome != catena.Refused {
+			l.failed.Add(1)
 		}
 	}}
 	config.Realms, config.Players, config.Retries, config.Refusals = len(l.latest), 50, 0.1, 0.05

@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/certs"
 	"example.com/catena/internal/launch"
 	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/transport"
 )
 
 // The tests of this package run the real program, as a user's script would.
@@ -32,6 +34,9 @@ type shell struct {
 	ctx     context.Context
 	cluster string
 	stdin   string
+	// certs and role are set for a cluster with TLS.
+	certs certs.Local
+	role  transport.Role
 }
 
 func newShell(t *testing.T, cluster string) shell {
@@ -51,6 +56,13 @@ func (s shell) with(stdin string) shell {
 	return s
 }
 
+func (s shell) as(dir certs.Local, role transport.Role) shell {
+	s.certs, s.role = dir, role
+	return s
+}
+
+func (s shell) network() *transport.Network { return s.certs.Network(s.role) }
+
 func (s shell) must(err error) {
 	s.Helper()
 	if err != nil {
@@ -62,6 +74,9 @@ func (s shell) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(s.ctx, testcluster.Binary(s.T), args...)
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CATENA_") })
 	cmd.Env, cmd.Stdin = append(cmd.Env, "CATENA_CLUSTER="+s.cluster), strings.NewReader(s.stdin)
+	if n := s.network(); n.Secure() {
+		cmd.Env = append(cmd.Env, "CATENA_TLS_CA="+n.CA, "CATENA_TLS_CERT="+n.Cert, "CATENA_TLS_KEY="+n.Key)
+	}
 	return cmd
 }
 

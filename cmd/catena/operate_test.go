@@ -90,7 +90,7 @@ func TestALostMemberIsReplaced(t *testing.T) {
 	settings := c.Settings()
 	s.start(s.command("membership", "--dir", filepath.Join(t.TempDir(), "new"), "--listen", address, "--shards", strconv.Itoa(settings.Shards),
 		"--peers", strings.Join([]string{members[0].Address, members[1].Address, address}, ",")))
-	_, err := launch.Await(s.ctx, []string{address}, func(*admin.Status) error { return nil })
+	_, err := launch.Await(s.ctx, s.network(), []string{address}, func(*admin.Status) error { return nil })
 	s.must(err)
 	s.ok("replace-member", members[2].Address, address)
 	_, err = c.Wait(s.ctx, func(status *admin.Status) error {

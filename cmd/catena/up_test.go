@@ -30,7 +30,7 @@ func TestUpBringsTheSameDataBack(t *testing.T) {
 	up.await("node2 ended")
 	restarted := s.start(exec.CommandContext(s.ctx, "sh", "-c", "exec "+up.await("  ")))
 	s.prints("8\n", "add", "realm", "gold", "1")
-	_, err := launch.Await(s.ctx, []string{s.cluster}, func(status *admin.Status) error {
+	_, err := launch.Await(s.ctx, s.network(), []string{s.cluster}, func(status *admin.Status) error {
 		return rejoined(status, string(victim.Name), restarted.cmd.Process.Pid)
 	})
 	s.must(err)

@@ -14,12 +14,14 @@ import (
 	"slices"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 )
 
 type commands struct {
 	Up         upCommand         `cmd:"" group:"Servers" help:"Run a whole cluster on this machine."`
 	Node       nodeCommand       `cmd:"" group:"Servers" help:"Run a storage node."`
 	Membership membershipCommand `cmd:"" group:"Servers" help:"Run a member of the membership service."`
+	Certs      certsCommand      `cmd:"" group:"Servers" help:"Make certificates for mutual TLS."`
 
 	Put     putCommand     `cmd:"" group:"Data" help:"Store a value."`
 	Get     getCommand     `cmd:"" group:"Data" help:"Print a value."`
@@ -30,6 +32,7 @@ type commands struct {
 	Resolve resolveCommand `cmd:"" group:"Data" help:"Print the outcome of a request ID, or cancel the ID for good."`
 
 	Status        statusCommand        `cmd:"" group:"Operations" help:"Show the nodes and the shards."`
+	Wait          waitCommand          `cmd:"" group:"Operations" help:"Wait until every shard is whole and the membership service is up."`
 	Verify        verifyCommand        `cmd:"" group:"Operations" help:"Compare the replicas of each shard by checksum."`
 	Drain         drainCommand         `cmd:"" group:"Operations" help:"Move every replica off a node."`
 	Undrain       undrainCommand       `cmd:"" group:"Operations" help:"Let a drained node take replicas again."`
@@ -45,7 +48,8 @@ type commands struct {
 
 	Bench benchCommand `cmd:"" group:"Benchmarks" help:"Measure a cluster."`
 
-	Version versionCommand `cmd:"" help:"Print the program's version."`
+	Version    versionCommand    `cmd:"" help:"Print the program's version."`
+	Completion completionCommand `cmd:"" help:"Print the line that turns on completion in a shell."`
 }
 
 // Console is a command's standard input, output and error.
@@ -91,6 +95,7 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(console),
 	)
+	kongplete.Complete(parser)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}

@@ -20,6 +20,10 @@ type clusterFlags struct {
 	transport.Network `embed:""`
 }
 
+func (f *clusterFlags) addresses() []string {
+	return strings.Split(strings.ReplaceAll(f.Cluster, " ", ""), ",")
+}
+
 // connect returns a client, which the caller closes.
 func (f *clusterFlags) connect(options catena.Options) (*catena.Client, error) {
 	if err := f.Check(); err != nil {
@@ -47,7 +51,7 @@ func (f *clusterFlags) withClient(use func(*catena.Client) error) error {
 func (f *clusterFlags) withAdmin(use func(*admin.Client) error) error {
 	// A client does no I/O until it is called, and checks the addresses and the TLS files.
 	return f.withClient(func(*catena.Client) error {
-		operator := admin.NewClient(&f.Network, strings.Split(strings.ReplaceAll(f.Cluster, " ", ""), ","))
+		operator := admin.NewClient(&f.Network, f.addresses())
 		defer operator.Close()
 		return use(operator)
 	})

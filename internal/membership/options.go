@@ -77,5 +77,5 @@ func (o *Options) complete() error {
 	case min(o.StandInGrace, o.RecoveryGrace, o.FailureTimeout) < 0:
 		return errors.New("--stand-in-grace, --recovery-grace and --failure-timeout must not be negative")
 	}
-	return plan.CheckSettings(o.settings())
+	return errors.Join(plan.CheckSettings(o.settings()), o.CheckServer(o.Advertise))
 }

@@ -69,5 +69,5 @@ func (o *Options) complete() (err error) {
 	case o.VerifyEvery <= 0:
 		return fmt.Errorf("--verify-every is %v; it must be positive", o.VerifyEvery)
 	}
-	return nil
+	return o.CheckServer(o.Advertise)
 }

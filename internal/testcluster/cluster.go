@@ -12,12 +12,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/bytesize"
+	"example.com/catena/internal/certs"
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/launch"
 	"example.com/catena/internal/transport"
@@ -35,6 +37,8 @@ type Options struct {
 	NodeMemory bytesize.Size
 	// NodeFlags and MemberFlags are added to those command lines.
 	NodeFlags, MemberFlags []string
+	// TLS turns mutual TLS on. Cluster.Certs then has a certificate for each role.
+	TLS bool
 	// Prepare, if set, may change each command before its first start, such as its Env.
 	Prepare func(*launch.Command)
 	// FirstPort starts the range of 1,000 ports to choose from, DefaultFirstPort by default.
@@ -59,6 +63,12 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	}}
 	if err := errors.Join(c.plan.Check(), os.MkdirAll(o.Dir, 0o700)); err != nil {
 		return nil, err
+	}
+	if o.TLS {
+		c.plan.Certs = certs.Local(filepath.Join(o.Dir, "certs"))
+		if err := c.plan.Certs.Make(); err != nil {
+			return nil, err
+		}
 	}
 	ports, err := ReservePorts(o.FirstPort, c.plan.Nodes+launch.Members)
 	if err != nil {
@@ -114,6 +124,9 @@ func (c *Cluster) Close() {
 
 // Settings returns the settings, with the defaults filled in.
 func (c *Cluster) Settings() launch.Settings { return c.plan.Settings }
+
+// Certs returns the folder of certificates, which is empty without TLS.
+func (c *Cluster) Certs() certs.Local { return c.plan.Certs }
 
 // Nodes lists the storage nodes: node1, node2 and so on.
 func (c *Cluster) Nodes() []*Process {
@@ -171,7 +184,7 @@ func (c *Cluster) Crashed() error {
 
 // Admin returns an operator's client for the processes that are awake now. The caller closes it.
 func (c *Cluster) Admin() *admin.Client {
-	return admin.NewClient(new(transport.Network), launch.Addresses(awake(c.All())))
+	return admin.NewClient(c.Certs().Network(transport.Admin), launch.Addresses(awake(c.All())))
 }
 
 // Status returns the cluster's status.
@@ -202,7 +215,7 @@ func (c *Cluster) Chain(ctx context.Context, shard cluster.ShardID) ([]*Process,
 // Wait polls the status until check returns nil. If ctx ends first, the error
 // has check's last answer, and any crash that may explain it.
 func (c *Cluster) Wait(ctx context.Context, check func(*admin.Status) error) (*admin.Status, error) {
-	status, err := launch.Await(ctx, launch.Addresses(awake(c.All())), check)
+	status, err := launch.Await(ctx, c.Certs().Network(transport.Admin), launch.Addresses(awake(c.All())), check)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("gave up waiting for the cluster: %w", err), c.Crashed())
 	}

@@ -37,6 +37,11 @@ func (n *Network) refuseWebPages(h http.Handler) http.Handler {
 			http.Error(w, fmt.Sprintf("the host name %q is refused on loopback; use localhost or an IP address", host), http.StatusForbidden)
 			return
 		}
+		// Any page may send a GET, and some that are not for clients are costly.
+		if site := r.Header.Get("Sec-Fetch-Site"); (site == "cross-site" || site == "same-site") && roleFor(r) > Reader {
+			http.Error(w, "a page of another site may not use this path", http.StatusForbidden)
+			return
+		}
 		h.ServeHTTP(w, r)
 	}))
 }

@@ -7,11 +7,15 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log"
+	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/fault"
 )
@@ -25,8 +29,23 @@ type Network struct {
 	Insecure bool   `help:"Allow listening on an address other than loopback without TLS, and so without authentication."`
 }
 
-// maxConnections bounds the open connections of one port. Further ones wait.
-const maxConnections = 16384
+// limits bound what the callers of one port can hold.
+type limits struct {
+	// connections may be open at once. Further ones wait.
+	connections int
+	// greeting is the time for a TLS handshake, and for a request's headers.
+	greeting time.Duration
+	// idle is the time between two requests.
+	idle time.Duration
+}
+
+var portLimits = limits{connections: 16384, greeting: 10 * time.Second, idle: 5 * time.Minute}
+
+const (
+	maxHeaders = 64 << 10
+	// complainEvery keeps a caller that retries a failing handshake from flooding the log.
+	complainEvery = 10 * time.Second
+)
 
 // Listen opens the process's port.
 func (n *Network) Listen(address string) (net.Listener, error) {
@@ -45,7 +64,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	limited := netutil.LimitListener(fault.Listener(l), maxConnections)
+	limited := netutil.LimitListener(fault.Listener(l), portLimits.connections)
 	if !n.Secure() {
 		return limited, nil
 	}
@@ -57,11 +76,26 @@ func (n *Network) Server(h http.Handler) *http.Server {
 	if n.Secure() {
 		h = authorize(h)
 	}
-	s := &http.Server{Handler: n.refuseWebPages(h), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute, Protocols: new(http.Protocols)}
+	s := &http.Server{
+		Handler: n.refuseWebPages(h), ReadHeaderTimeout: portLimits.greeting, IdleTimeout: portLimits.idle, MaxHeaderBytes: maxHeaders,
+		Protocols: new(http.Protocols), ErrorLog: log.New(&serverLog{handshakes: rate.Sometimes{Interval: complainEvery}}, "", 0),
+	}
 	s.Protocols.SetHTTP1(true)
 	s.Protocols.SetHTTP2(true)
 	s.Protocols.SetUnencryptedHTTP2(true)
 	return s
+}
+
+// serverLog takes the messages of an http.Server.
+type serverLog struct{ handshakes rate.Sometimes }
+
+func (l *serverLog) Write(line []byte) (int, error) {
+	if text := strings.TrimSpace(string(line)); !strings.Contains(text, "TLS handshake error") {
+		slog.Error("the HTTP server failed a call", "error", text)
+	} else if !strings.HasSuffix(text, "EOF") {
+		l.handshakes.Do(func() { slog.Warn("a connection was refused", "error", text) })
+	}
+	return len(line), nil
 }
 
 // HTTPClient returns a client with a pool of connections of its own.
@@ -98,14 +132,4 @@ func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, fmt.Errorf("TLS with %s: %w", address, err)
 	}
 	return secured, nil
-}
-
-func (n *Network) handshake(ctx context.Context, conn net.Conn, address string) (net.Conn, error) {
-	host, _, _ := net.SplitHostPort(address)
-	config, err := n.ClientConfig(host)
-	if err != nil {
-		return nil, err
-	}
-	secured := tls.Client(conn, config)
-	return secured, secured.HandshakeContext(ctx)
 }

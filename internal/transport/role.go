@@ -59,6 +59,21 @@ func Require(ctx context.Context, need Role) error {
 	return nil
 }
 
+// roleFor returns the least role for a request's path. It judges the path both
+// as sent and cleaned, since a router may read "..%2F" either way.
+func roleFor(r *http.Request) Role {
+	need := Reader
+	for _, p := range []string{r.URL.Path, path.Clean(r.URL.Path)} {
+		switch first, _, _ := strings.Cut(strings.TrimPrefix(p, "/"), "/"); first {
+		case "internal":
+			need = Node
+		case "admin", "debug":
+			need = max(need, Admin)
+		}
+	}
+	return need
+}
+
 // authorize guards the paths that are not for clients. Handlers that write
 // must ask for Writer themselves, since one stream can carry reads and writes.
 func authorize(h http.Handler) http.Handler {
@@ -67,15 +82,8 @@ func authorize(h http.Handler) http.Handler {
 		if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 {
 			have = certificateRole(r.TLS.PeerCertificates[0])
 		}
-		need := Reader
-		switch first, _, _ := strings.Cut(strings.TrimPrefix(path.Clean(r.URL.Path), "/"), "/"); first {
-		case "internal":
-			need = Node
-		case "admin", "debug":
-			need = Admin
-		}
 		ctx := context.WithValue(r.Context(), roleKey{}, have)
-		if err := Require(ctx, need); err != nil {
+		if err := Require(ctx, roleFor(r)); err != nil {
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}

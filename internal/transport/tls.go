@@ -1,33 +1,14 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
-	"sync"
+	"net"
+	"sync/atomic"
 	"time"
 )
-
-// The files are read again when they are used after this long, which is how a
-// renewed certificate takes effect without a restart.
-const reloadAfter = time.Second
-
-type credentials struct {
-	certificate tls.Certificate
-	authorities *x509.CertPool
-	read        time.Time
-}
-
-type credentialFiles struct{ ca, cert, key string }
-
-// loaded is shared by the process, so that a Network stays a plain value.
-var loaded struct {
-	sync.Mutex
-	byFiles map[credentialFiles]credentials
-}
 
 // Secure reports whether TLS is on.
 func (n *Network) Secure() bool { return n.CA != "" || n.Cert != "" || n.Key != "" }
@@ -41,45 +22,21 @@ func (n *Network) Check() error {
 	return err
 }
 
-// credentials keeps to the last good files while they are being replaced.
-func (n *Network) credentials() (credentials, error) {
-	files := credentialFiles{n.CA, n.Cert, n.Key}
-	loaded.Lock()
-	defer loaded.Unlock()
-	c, known := loaded.byFiles[files]
-	if known && time.Since(c.read) < reloadAfter {
-		return c, nil
+// CheckServer is Check for a server that others reach at address. A wrong
+// certificate would otherwise show only in the logs of its peers.
+func (n *Network) CheckServer(address string) error {
+	if !n.Secure() {
+		return nil
 	}
-	switch fresh, err := files.read(); {
-	case err == nil:
-		c = fresh
-	case known:
-		slog.Warn("keeping the TLS files that were read before", "error", err)
-	default:
-		return c, err
-	}
-	if c.read = time.Now(); loaded.byFiles == nil {
-		loaded.byFiles = map[credentialFiles]credentials{}
-	}
-	loaded.byFiles[files] = c
-	return c, nil
-}
-
-func (f credentialFiles) read() (c credentials, err error) {
-	if f.ca == "" || f.cert == "" || f.key == "" {
-		return c, errors.New("TLS needs all three of --tls-ca, --tls-cert and --tls-key")
-	}
-	if c.certificate, err = tls.LoadX509KeyPair(f.cert, f.key); err != nil {
-		return c, fmt.Errorf("read the certificate %q and its key %q: %w", f.cert, f.key, err)
-	}
-	pem, err := os.ReadFile(f.ca)
+	c, err := n.credentials()
 	if err != nil {
-		return c, fmt.Errorf("read the CA's certificate: %w", err)
+		return err
 	}
-	if c.authorities = x509.NewCertPool(); !c.authorities.AppendCertsFromPEM(pem) {
-		return c, fmt.Errorf("%q holds no certificate in PEM form", f.ca)
+	host, _, _ := net.SplitHostPort(address)
+	if err := c.checkServer(host); err != nil {
+		return fmt.Errorf("the certificate %q cannot serve at %s: %w", n.Cert, address, err)
 	}
-	return c, nil
+	return nil
 }
 
 func (n *Network) serverConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
@@ -87,9 +44,11 @@ func (n *Network) serverConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Without session tickets, every connection is checked against the present CAs.
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.certificate}, NextProtos: []string{"h2", "http/1.1"},
 		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: c.authorities, SessionTicketsDisabled: true,
+		DynamicRecordSizingDisabled: true,
 	}, nil
 }
 
@@ -101,8 +60,9 @@ func (n *Network) ClientConfig(host string) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.certificate}, RootCAs: c.authorities, ServerName: host,
-		DynamicRecordSizingDisabled: true,
+		MinVersion: tls.VersionTLS13, RootCAs: c.authorities, ServerName: host, DynamicRecordSizingDisabled: true,
+		// Even a certificate of another CA is sent, so that the server can say what is wrong with it.
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.certificate, nil },
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if role := certificateRole(state.PeerCertificates[0]); role != Node {
 				return fmt.Errorf("the server's certificate has the role %v, not node", role)
@@ -110,4 +70,52 @@ func (n *Network) ClientConfig(host string) (*tls.Config, error) {
 			return nil
 		},
 	}, nil
+}
+
+func (n *Network) handshake(ctx context.Context, conn net.Conn, address string) (net.Conn, error) {
+	host, _, _ := net.SplitHostPort(address)
+	config, err := n.ClientConfig(host)
+	if err != nil {
+		return nil, err
+	}
+	secured := tls.Client(conn, config)
+	err = secured.HandshakeContext(ctx)
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		err = errors.New("the server does not use TLS; leave out --tls-ca, --tls-cert and --tls-key")
+	}
+	return &dialedTLS{Conn: secured}, err
+}
+
+// dialedTLS reports why a server has refused the client's certificate. In TLS
+// 1.3 that comes after the client's handshake has ended, so it may meet the first write.
+type dialedTLS struct {
+	*tls.Conn
+	wrote atomic.Bool
+}
+
+// alertWait bounds the search for an alert, which has arrived already if there is one.
+const alertWait = 50 * time.Millisecond
+
+func (c *dialedTLS) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil && isAlert(err) {
+		err = fmt.Errorf("the server refused this side's certificate: %w", err)
+	}
+	return n, err
+}
+
+func (c *dialedTLS) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if first := !c.wrote.Swap(true); first && err != nil && c.SetReadDeadline(time.Now().Add(alertWait)) == nil {
+		// No request has been sent, so this cannot take a byte from an answer.
+		if _, cause := c.Read(make([]byte, 1)); isAlert(cause) {
+			err = cause
+		}
+	}
+	return n, err
+}
+
+func isAlert(err error) bool {
+	e, ok := errors.AsType[*net.OpError](err)
+	return ok && e.Op == "remote error"
 }

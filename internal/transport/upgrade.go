@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -106,7 +105,11 @@ func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Mess
 // ResponseError returns a *StatusError with the start of the response's body.
 func ResponseError(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
-	return &StatusError{resp.StatusCode, strings.TrimSpace(string(text))}
+	message := strings.TrimSpace(string(text))
+	if message == "Client sent an HTTP request to an HTTPS server." {
+		message = "the server uses TLS; pass --tls-ca, --tls-cert and --tls-key, or catena.TLS in Go"
+	}
+	return &StatusError{resp.StatusCode, message}
 }
 
 // bufferedConn first returns the bytes that were read along with the handshake.
@@ -117,7 +120,7 @@ type bufferedConn struct {
 
 // Close does not say goodbye in TLS, which could wait for seconds on a peer that reads nothing.
 func (c *bufferedConn) Close() error {
-	if secured, ok := c.Conn.(*tls.Conn); ok {
+	if secured, ok := c.Conn.(interface{ NetConn() net.Conn }); ok {
 		return secured.NetConn().Close()
 	}
 	return c.Conn.Close()

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+// serveWithin returns the address of a server with these limits.
+func serveWithin(t *testing.T, l limits) string {
+	usual := portLimits
+	defer func() { portLimits = usual }()
+	portLimits = l
+	var n Network
+	listener, err := n.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := n.Server(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(func() { _ = server.Close() })
+	go func() { _ = server.Serve(listener) }()
+	return listener.Addr().String()
+}
+
+func send(t *testing.T, address, text string) net.Conn {
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	_ = conn.SetDeadline(time.Now().Add(time.Minute))
+	if _, err := io.WriteString(conn, text); err != nil {
+		t.Fatal(err)
+	}
+	return conn
+}
+
+func statusLine(conn net.Conn) string {
+	line, _ := bufio.NewReader(conn).ReadString('\n')
+	return line
+}
+
+const getRoot = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"
+
+func TestAConnectionOverTheLimitWaitsForAnother(t *testing.T) {
+	address := serveWithin(t, limits{connections: 1, greeting: time.Hour, idle: time.Hour})
+	first := send(t, address, getRoot)
+	statusLine(first)
+	second := send(t, address, getRoot)
+	_ = second.SetDeadline(time.Now().Add(100 * time.Millisecond))
+	if line := statusLine(second); line != "" {
+		t.Fatalf("a second connection got %q", line)
+	}
+	_ = first.Close()
+	_ = second.SetDeadline(time.Now().Add(time.Minute))
+	if line := statusLine(second); !strings.Contains(line, "200") {
+		t.Fatalf("once there was room, it got %q", line)
+	}
+}
+
+func TestSilentConnectionsAreClosed(t *testing.T) {
+	const short = 50 * time.Millisecond
+	for text, l := range map[string]limits{"": {1, short, time.Hour}, getRoot[:20]: {1, short, time.Hour}, getRoot: {1, time.Hour, short}} {
+		if _, err := io.ReadAll(send(t, serveWithin(t, l), text)); err != nil {
+			t.Errorf("after %q: %v", text, err)
+		}
+	}
+}
+
+func TestRequestsThatAreTurnedAway(t *testing.T) {
+	address := serveWithin(t, portLimits)
+	const fromAPage = " HTTP/1.1\r\nHost: localhost\r\nSec-Fetch-Site: cross-site\r\n\r\n"
+	for text, want := range map[string]string{
+		"GET /" + fromAPage:                             "200",
+		"GET /admin/v1/cut" + fromAPage:                 "403",
+		"GET /debug/pprof/..%2F..%2Fx" + fromAPage:      "403",
+		"GET /v1/..%2Finternal/snapshot" + fromAPage:    "403",
+		"GET /" + strings.Repeat("x", maxHeaders+8<<10): "431",
+	} {
+		if line := statusLine(send(t, address, text)); !strings.Contains(line, want) {
+			t.Errorf("%.40q got %q, want %s", text, line, want)
+		}
+	}
+}
