@@ -98,6 +98,14 @@ type Member struct {
 	StandIn bool         `json:"stand_in"`
 }
 
+// Role tells a stand-in from other joiners.
+func (m Member) Role() cluster.Role {
+	if m.StandIn {
+		return cluster.StandIn
+	}
+	return m.State
+}
+
 // Describe returns all of a Status that a map alone can tell. A nil map is empty.
 func Describe(m *cluster.Map) *Status {
 	s := &Status{Membership: []ServiceMember{}, Nodes: []Node{}, Shards: []Shard{}}

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/alecthomas/kong"
 
 	"example.com/catena/internal/launch"
+	"example.com/catena/internal/logging"
 	"example.com/catena/internal/membership"
 	"example.com/catena/internal/node"
 )
@@ -25,12 +27,34 @@ func (c *upCommand) Run(ctx context.Context, console *Console) error {
 
 type nodeCommand struct {
 	node.Options `embed:""`
+	Log          logging.Options `embed:""`
 }
 
-func (c *nodeCommand) Run(ctx context.Context) error { return node.Run(ctx, c.Options) }
+func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
+	return serve(c.Log, console, func() error { return node.Run(ctx, c.Options) })
+}
 
 type membershipCommand struct {
 	membership.Options `embed:""`
+	Log                logging.Options `embed:""`
 }
 
-func (c *membershipCommand) Run(ctx context.Context) error { return membership.Run(ctx, c.Options) }
+func (c *membershipCommand) Run(ctx context.Context, console *Console) error {
+	return serve(c.Log, console, func() error { return membership.Run(ctx, c.Options) })
+}
+
+// serve runs a server with its log on standard error.
+func serve(log logging.Options, console *Console, run func() error) error {
+	if err := log.Start(console.Err); err != nil {
+		return err
+	}
+	if log.LogFormat == "json" {
+		// The error that ends the server must be a record too.
+		console.Err = logging.Lines{Level: slog.LevelError, Message: "stopped by an error"}
+	}
+	if err := run(); err != nil {
+		return err
+	}
+	slog.Info("stopped")
+	return nil
+}

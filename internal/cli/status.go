@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -13,70 +14,117 @@ import (
 
 type statusCommand struct {
 	JSON bool `env:"-" name:"json" help:"Print JSON."`
-	All  bool `help:"List every shard, even in a large cluster."`
+	All  bool `help:"List every node and shard, even in a large cluster."`
 
 	clusterFlags `embed:""`
 }
 
-// mostShardsListed is the size above which only the shards with a problem are listed.
-const mostShardsListed = 64
+// A table with more than mostListed rows shows only those with a problem, and
+// only mostTroubled of them, so that the findings above it stay on the screen.
+const (
+	mostListed   = 24
+	mostTroubled = 8
+)
 
 func (c *statusCommand) Run(ctx context.Context, console *Console) error {
-	s, err := c.status(ctx)
-	if err != nil {
-		return err
-	}
-	if c.JSON {
-		return console.printJSON(s)
-	}
-	return writeStatus(console.Out, s, c.All || len(s.Shards) <= mostShardsListed)
+	return c.withAdmin(func(operator *admin.Client) error {
+		s, err := operator.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return console.printJSON(s)
+		}
+		overview := &admin.Overview{Status: s}
+		// Only the joiners know their progress. Without it, the rest is still worth printing.
+		if slices.ContainsFunc(s.Shards, hasJoiner) {
+			if asked, err := operator.Overview(ctx); err == nil {
+				overview.Activity = asked.Activity
+			}
+		}
+		return writeStatus(console.Out, overview, c.All)
+	})
 }
 
-func writeStatus(out io.Writer, s *admin.Status, allShards bool) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	row := func(cells ...any) {
-		texts := make([]string, len(cells))
-		for i, cell := range cells {
-			texts[i] = printable(fmt.Sprint(cell))
-		}
-		fmt.Fprintln(w, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
-	}
-	var available, whole int
-	var listed []admin.Shard
-	for _, shard := range s.Shards {
-		if shard.Available {
-			available++
-		}
-		if shard.Whole {
-			whole++
-		}
-		if allShards || !shard.Whole || shard.Problem != "" {
-			listed = append(listed, shard)
-		}
-	}
-	row(fmt.Sprintf("Of %d shards, %d take writes and %d are whole, with %d replicas.", len(s.Shards), available, whole, s.Settings.Replicas))
-	if s.Problem != "" {
-		row("Problem: " + s.Problem)
-	}
+func hasJoiner(s admin.Shard) bool {
+	return slices.ContainsFunc(s.Members, func(m admin.Member) bool { return m.Role() == cluster.Joiner })
+}
 
-	row()
-	row("MEMBERSHIP", "ADDRESS", "STATE")
-	for _, m := range s.Membership {
-		row(m.Name, m.Address, remark(m.State, m.Leader, "leader"), m.Problem)
+type statusWriter struct {
+	*tabwriter.Writer
+	*admin.Overview
+	all bool
+}
+
+func writeStatus(out io.Writer, o *admin.Overview, all bool) error {
+	w := statusWriter{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), o, all}
+	w.row(o.Status.Summary())
+	for _, finding := range o.Status.Findings() {
+		w.row("- " + finding)
 	}
-	row()
-	row("NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "STATE")
-	for _, n := range s.Nodes {
-		row(n.Name, n.Address, n.Rack, n.PID, n.Replicas, remark(n.State, n.Draining, "draining"), n.Problem)
+	w.row()
+	w.row("MEMBERSHIP", "ADDRESS", "STATE")
+	for _, m := range o.Status.Membership {
+		w.row(m.Name, m.Address, remark(m.State, m.Leader, "leader"))
 	}
-	if len(listed) > 0 {
-		row()
-		row("SHARD", "EPOCH", "CHAIN")
-	}
-	for _, shard := range listed {
-		row(shard.ID, shard.Epoch, describeChain(&shard), shard.Problem)
-	}
+	w.nodes()
+	w.shards()
 	return w.Flush()
+}
+
+func (w statusWriter) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		if text := fmt.Sprint(cell); text != "" {
+			texts[i] = printable(text)
+		}
+	}
+	fmt.Fprintln(w, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
+
+// table writes every item, or in a large cluster the first of the troubled ones.
+func table[T any](w statusWriter, every, troubled []T, cells func(T) []any, heading ...any) {
+	more := 0
+	if !w.all && len(every) > mostListed {
+		every, more = troubled[:min(len(troubled), mostTroubled)], len(troubled)-mostTroubled
+	}
+	if len(every) > 0 {
+		w.row()
+		w.row(heading...)
+	}
+	for _, item := range every {
+		w.row(cells(item)...)
+	}
+	if more > 0 {
+		w.row(fmt.Sprintf("and %d more with a problem; --all lists them", more))
+	}
+}
+
+func (w statusWriter) nodes() {
+	racks := w.Status.Racks()
+	var nodes []*admin.Node
+	for _, r := range racks {
+		nodes = append(nodes, r.Nodes...)
+	}
+	if len(nodes) > mostListed {
+		table(w, racks, slices.DeleteFunc(slices.Clone(racks), func(r admin.Rack) bool { return r.Down == 0 }),
+			func(r admin.Rack) []any { return []any{r.Name, len(r.Nodes), r.Down} }, "RACK", "NODES", "DOWN")
+	}
+	slices.SortFunc(nodes, func(a, b *admin.Node) int { return admin.CompareNames(a.Name, b.Name) })
+	troubled := slices.DeleteFunc(slices.Clone(nodes), func(n *admin.Node) bool { return n.State == cluster.NodeUp && n.Problem == "" })
+	table(w, nodes, troubled, func(n *admin.Node) []any {
+		return []any{n.Name, n.Address, n.Rack, n.PID, n.Replicas, remark(n.State, n.Draining, "draining"), n.Problem}
+	}, "NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "STATE")
+}
+
+func (w statusWriter) shards() {
+	shards := make([]*admin.Shard, len(w.Status.Shards))
+	for i := range shards {
+		shards[i] = &w.Status.Shards[i]
+	}
+	table(w, shards, w.Status.Troubled(), func(s *admin.Shard) []any {
+		return []any{s.ID, s.Epoch, w.chain(s), s.Problem}
+	}, "SHARD", "EPOCH", "CHAIN")
 }
 
 // remark adds a note to the subject if it applies.
@@ -87,17 +135,17 @@ func remark(subject any, applies bool, note string) string {
 	return fmt.Sprint(subject)
 }
 
-func describeChain(shard *admin.Shard) string {
+func (w statusWriter) chain(shard *admin.Shard) string {
 	if len(shard.Members) == 0 {
 		return remark("none", shard.Sealed, "sealed")
 	}
 	members := make([]string, len(shard.Members))
 	for i, m := range shard.Members {
-		role := m.State
-		if m.StandIn {
-			role = cluster.StandIn
+		note := string(m.Role())
+		if m.Role() == cluster.Joiner {
+			note += ", " + w.Replica(m.Node, shard.ID).Progress()
 		}
-		members[i] = remark(m.Node, role != cluster.Full, string(role))
+		members[i] = remark(m.Node, m.Role() != cluster.Full, note)
 	}
 	return strings.Join(members, " > ")
 }

@@ -21,6 +21,8 @@ import (
 	"example.com/catena/internal/fault/faultfs"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
+	"example.com/catena/internal/monitor"
+	"example.com/catena/internal/statuspage"
 )
 
 // snapshotAfter bounds the log that a restart replays.
@@ -55,6 +57,8 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	mux := http.NewServeMux()
 	g.Routes(mux)
 	admin.Routes(mux, s)
+	monitor.Routes(mux, monitor.Process{Network: &o.Network, Ready: s.ready, Collect: s.collect})
+	statuspage.Routes(mux, &o.Network, s.Status)
 	mux.HandleFunc("GET "+feed.Path, s.serveStream)
 	server := o.Server(mux)
 	context.AfterFunc(running, func() { _ = server.Close() })
@@ -63,6 +67,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	parts.Go(func() error { return server.Serve(listener) })
 	parts.Go(func() error { return g.Run(running) })
 	parts.Go(func() error { return s.run(running) })
+	parts.Go(func() error { return s.narrate(running) })
 	if err := parts.Wait(); ctx.Err() == nil {
 		return err
 	}

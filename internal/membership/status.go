@@ -3,7 +3,6 @@ package membership
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +39,7 @@ func (s *service) Status(ctx context.Context) *admin.Status {
 		}
 		status.Membership = append(status.Membership, member)
 	}
-	status.Problem = problem(status)
+	status.Problem = strings.Join(status.Findings(), ". ")
 	return status
 }
 
@@ -80,42 +79,4 @@ func (s *service) describe(leading bool) *admin.Status {
 		status.Ready, status.Whole = status.Ready && e.Available, status.Whole && e.Whole
 	}
 	return status
-}
-
-// problem sums up a status, the worst first.
-func problem(status *admin.Status) string {
-	var problems []string
-	add := func(what string, cases []string) {
-		if len(cases) == 1 {
-			problems = append(problems, cases[0])
-		} else if len(cases) > 1 {
-			problems = append(problems, fmt.Sprintf("%d %s (%s)", len(cases), what, cases[0]))
-		}
-	}
-	var unavailable, degraded, nodes, members []string
-	for _, shard := range status.Shards {
-		if text := fmt.Sprintf("shard %d: %s", shard.ID, shard.Problem); !shard.Available {
-			unavailable = append(unavailable, text)
-		} else if shard.Problem != "" {
-			degraded = append(degraded, text)
-		}
-	}
-	for _, n := range status.Nodes {
-		if n.State != cluster.NodeUp {
-			nodes = append(nodes, fmt.Sprintf("node %s is %s", n.Name, n.State))
-		}
-	}
-	for _, m := range status.Membership {
-		if m.State != admin.ServiceUp {
-			members = append(members, fmt.Sprintf("membership member %s is %s", m.Name, m.State))
-		}
-	}
-	if status.Current {
-		add("shards are unavailable", unavailable)
-		add("shards are not whole", degraded)
-		add("nodes are not up", nodes)
-	} else {
-		problems = append(problems, admin.Unreachable)
-	}
-	return strings.Join(append(problems, members...), ". ")
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ type health struct {
 	member   atomic.Bool // of any chain
 	leaving  atomic.Bool
 	diskWait atomic.Int64
+	// neighbours counts the peers that share a chain with the node.
+	neighbours atomic.Int64
 
 	// chains are the configurations that name this run. Only onMap uses it.
 	chains map[cluster.ShardID]*cluster.Config
@@ -35,6 +38,7 @@ func (n *node) onMap(m *cluster.Map, changed []*cluster.Config) {
 		h.chains = map[cluster.ShardID]*cluster.Config{}
 	}
 	for _, c := range changed {
+		n.logPlace(h.chains[c.Shard], c)
 		if delete(h.chains, c.Shard); c.Index(n.self) >= 0 {
 			h.chains[c.Shard] = c
 		}
@@ -47,6 +51,7 @@ func (n *node) onMap(m *cluster.Map, changed []*cluster.Config) {
 	}
 	delete(neighbours, n.self)
 	n.mesh.SetNeighbours(neighbours)
+	h.neighbours.Store(int64(len(neighbours)))
 	h.member.Store(len(h.chains) > 0)
 }
 
@@ -87,10 +92,19 @@ func (n *node) watch(ctx context.Context) {
 func (n *node) handOver(ctx context.Context) {
 	n.health.leaving.Store(true)
 	n.agent.Nudge()
+	n.logger.Info("handing its roles over")
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	// The pause after the last chain lets the replicas turn their clients away.
 	for member := true; member && ctx.Err() == nil; time.Sleep(mesh.TickEvery) {
 		member = n.health.member.Load()
 	}
+}
+
+// finishCalls closes the port, and lets the gRPC and JSON calls in progress end.
+// Any that take over a second are cut off, as by a crash.
+func finishCalls(ctx context.Context, server *http.Server) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = server.Shutdown(ctx)
 }

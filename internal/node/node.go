@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"runtime"
 	"time"
@@ -78,15 +79,21 @@ func Run(ctx context.Context, o Options) error {
 	}
 	server := o.Network.Server(handler)
 	defer server.Close()
-	go func() { stop(server.Serve(listener)) }()
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			stop(err)
+		}
+	}()
 	go func() { stop(n.agent.Run(alive)) }()
 	go n.watch(alive)
+	go n.narrate(alive)
 	n.logger.Info("node started", "run", n.self, "address", o.Advertise, "memory", o.Memory)
 
 	select {
 	case <-alive.Done():
 	case <-ctx.Done():
 		n.handOver(alive)
+		finishCalls(alive, server)
 	}
 	if alive.Err() != nil {
 		return context.Cause(alive)

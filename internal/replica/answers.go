@@ -88,11 +88,13 @@ func (f frame) decode(calls []store.Call) []store.Call {
 // refuse gives every call in the frame the one reply.
 func (f frame) refuse(shard cluster.ShardID, reply []byte) {
 	f.client.send(shard, func(b []byte) []byte {
-		for d := wire.NewDecoder(f.body); d.More(); {
+		calls := 0
+		for d := wire.NewDecoder(f.body); d.More(); calls++ {
 			if tag, _, _ := wire.DecodeCall(&d); d.Err() == nil {
 				b = wire.AppendAnswer(b, tag, reply)
 			}
 		}
+		f.client.turnedAway.count(reply, calls)
 		return b
 	})
 }
@@ -102,6 +104,7 @@ func (r *replica) refuse(calls []store.Call, reply []byte) []store.Call {
 	for i := range calls {
 		r.immediate.add(&calls[i], reply)
 	}
+	r.set.turnedAway.count(reply, len(calls))
 	clear(calls)
 	return calls[:0]
 }
@@ -133,6 +136,7 @@ func (r *replica) takeCalls(calls []store.Call, q *queue, least, most int) []sto
 		}
 		kept++
 	}
+	r.set.turnedAway.count(tooLate, len(calls)-kept)
 	clear(calls[kept:])
 	return calls[:kept]
 }

@@ -43,7 +43,7 @@ func (s *Set) asHead(shard cluster.ShardID, task func(r *replica, done func(erro
 // proposeThen proposes an entry. It calls then with nil when that is the last
 // one applied, or with an error if the replica steps down first.
 func (r *replica) proposeThen(payload []byte, then func(error)) {
-	r.writes.proposed = append(r.writes.proposed, proposal{at: r.chain.Propose(payload), then: then})
+	r.writes.proposed = append(r.writes.proposed, proposal{at: r.chain.Propose(payload), began: r.set.now(), then: then})
 }
 
 // pause leaves writes in their queue until resume is called, on the replica's goroutine.

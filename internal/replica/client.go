@@ -28,6 +28,8 @@ type client struct {
 	hangUp context.CancelFunc
 	// forbidden, if set, is the reply to any write.
 	forbidden []byte
+
+	turnedAway *TurnedAway
 }
 
 func (c *client) Read(p []byte) (int, error) {
@@ -61,7 +63,7 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 	ctx, hangUp := context.WithCancel(s.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	c := &client{conn: conn, sender: transport.NewSender(maxClientBacklog), hangUp: hangUp}
+	c := &client{conn: conn, sender: transport.NewSender(maxClientBacklog), hangUp: hangUp, turnedAway: &s.turnedAway}
 	if err := transport.Require(r.Context(), transport.Writer); err != nil {
 		c.forbidden = (&wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}).Append(nil)
 	}

@@ -107,7 +107,7 @@ func (h host) receiveSnapshot(ctx context.Context, source cluster.Peer) (*store.
 		return nil, err
 	}
 	defer stream.Close()
-	return h.set.Stores.ReceiveSnapshot(ctx, h.dir, stream)
+	return h.set.Stores.ReceiveSnapshot(ctx, h.dir, h.meter.copying(stream))
 }
 
 func (h host) InstallSnapshot() {

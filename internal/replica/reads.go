@@ -33,6 +33,7 @@ func (r *replica) serveReads() {
 	}
 	if rs.confirming = r.takeCalls(rs.confirming, &rs.queue, 1, maxBatch); len(rs.confirming) > 0 {
 		rs.round = r.chain.Confirm()
+		r.meter.reads.Add(uint64(len(rs.confirming)))
 		// A chain of one member confirms with no message that would wake us.
 		r.inbox.wake()
 	}
@@ -46,6 +47,7 @@ func (r *replica) read(calls []store.Call) []store.Call {
 	r.store.Read(calls, func(call *store.Call, reply []byte) {
 		if call.Origin.(*client).sender.Backlog() > clientBacklog {
 			reply = overloaded
+			r.set.turnedAway.count(reply, 1)
 		}
 		if r.immediate.add(call, reply); len(r.immediate.encoded) > answerFrame {
 			r.immediate.send(r.shard)

@@ -15,7 +15,7 @@ import (
 )
 
 // replica is one shard on this node. Other goroutines use only the inbox, the
-// two queues and the atomic fields.
+// two queues, the meter and the atomic fields.
 type replica struct {
 	set    *Set
 	shard  cluster.ShardID
@@ -25,6 +25,7 @@ type replica struct {
 	inbox      inbox
 	shared     atomic.Pointer[store.Shard]
 	lastTicket atomic.Uint64
+	meter      meter
 
 	writes    writes
 	reads     reads
@@ -146,6 +147,7 @@ func (r *replica) receive(messages []message, m *chain.Message) {
 
 func (r *replica) tick() {
 	r.chain.Tick()
+	r.publish()
 	stale := r.set.now() - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)
 	r.refuseQueued(&r.reads.queue, stale, overloaded)

@@ -57,6 +57,8 @@ type Set struct {
 	open     atomic.Int64 // replicas that have a copy
 	settings atomic.Pointer[cluster.Settings]
 
+	turnedAway TurnedAway
+
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
 	replicas atomic.Pointer[map[cluster.ShardID]*replica]

@@ -37,6 +37,7 @@ type writes struct {
 // since it may rest on an entry that has not committed.
 type proposal struct {
 	at      cluster.Position
+	began   time.Duration
 	answers answers
 	// then is set by proposeThen.
 	then func(error)
@@ -57,7 +58,9 @@ func (r *replica) propose() {
 		least = fullBatch
 	}
 	if !r.waitingForDisk() {
+		had := len(w.ready)
 		w.ready = r.takeCalls(w.ready, &w.queue, least, maxBatch)
+		r.meter.writes.Add(uint64(len(w.ready) - had))
 	}
 	if len(w.ready) == 0 {
 		return
@@ -77,7 +80,7 @@ func (r *replica) propose() {
 		w.spare = append(w.spare, p.answers)
 		return
 	}
-	p.at = r.chain.Propose(payload)
+	p.at, p.began = r.chain.Propose(payload), clock.Mono
 	w.proposed = append(w.proposed, p)
 }
 
@@ -96,6 +99,7 @@ func (r *replica) committed(at cluster.Position) {
 		then(nil)
 	} else {
 		w.proposed[0].answers.send(r.shard)
+		r.meter.committed(r.set.now() - w.proposed[0].began)
 		w.spare = append(w.spare, w.proposed[0].answers)
 	}
 	w.proposed = slices.Delete(w.proposed, 0, 1)

@@ -38,6 +38,9 @@ func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// Status returns the service's status, or else what the node last knew.
+func (a *Agent) Status(ctx context.Context) *admin.Status { return relay{a}.Status(ctx) }
+
 // relay answers the operator by asking the service.
 type relay struct{ *Agent }
 

@@ -1,0 +1,208 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/catena/internal/cluster"
+)
+
+// Condition sums a shard up. A higher one is worse.
+type Condition int
+
+// The conditions.
+const (
+	Whole       Condition = iota
+	Moving                // it has all its full copies, and a joiner
+	Degraded              // it lacks a full copy
+	LastCopy              // it has one full copy, and should have more
+	Unavailable           // it takes no writes
+	conditions
+)
+
+func (c Condition) String() string {
+	return [...]string{"whole", "moving", "degraded", "last_copy", "unavailable"}[c]
+}
+
+// Condition returns the shard's condition in a cluster with so many replicas.
+func (s *Shard) Condition(replicas int) Condition {
+	full := 0
+	for _, m := range s.Members {
+		if m.State == cluster.Full {
+			full++
+		}
+	}
+	switch {
+	case !s.Available:
+		return Unavailable
+	case s.Whole:
+		return Whole
+	case full >= replicas:
+		return Moving
+	case full == 1:
+		return LastCopy
+	}
+	return Degraded
+}
+
+// ByCondition groups the shards, in order of their IDs.
+func (s *Status) ByCondition() (groups [conditions][]*Shard) {
+	for i := range s.Shards {
+		c := s.Shards[i].Condition(s.Settings.Replicas)
+		groups[c] = append(groups[c], &s.Shards[i])
+	}
+	return groups
+}
+
+// Troubled lists the shards of which there is something to say, the worst first.
+func (s *Status) Troubled() (shards []*Shard) {
+	groups := s.ByCondition()
+	groups[Whole] = slices.DeleteFunc(groups[Whole], func(shard *Shard) bool { return shard.Problem == "" })
+	for _, group := range slices.Backward(groups[:]) {
+		shards = append(shards, group...)
+	}
+	return shards
+}
+
+// Rack is the nodes that name one rack.
+type Rack struct {
+	Name  string
+	Nodes []*Node
+	Down  int
+}
+
+// Racks groups the nodes. Racks and nodes are in the order of CompareNames.
+func (s *Status) Racks() (racks []Rack) {
+	nodes := make([]*Node, len(s.Nodes))
+	for i := range nodes {
+		nodes[i] = &s.Nodes[i]
+	}
+	slices.SortFunc(nodes, func(a, b *Node) int { return cmp.Or(CompareNames(a.Rack, b.Rack), CompareNames(a.Name, b.Name)) })
+	for _, n := range nodes {
+		if len(racks) == 0 || racks[len(racks)-1].Name != n.Rack {
+			racks = append(racks, Rack{Name: n.Rack})
+		}
+		r := &racks[len(racks)-1]
+		if r.Nodes = append(r.Nodes, n); n.State == cluster.NodeDown {
+			r.Down++
+		}
+	}
+	return racks
+}
+
+// CompareNames orders names as people do, with node9 before node10.
+func CompareNames[S ~string](a, b S) int {
+	stem := func(name S) string { return strings.TrimRight(string(name), "0123456789") }
+	return cmp.Or(cmp.Compare(stem(a), stem(b)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+}
+
+// Summary counts the shards that work, in one sentence.
+func (s *Status) Summary() string {
+	if len(s.Shards) == 0 {
+		return "Nothing is known about the shards yet."
+	}
+	groups, start := s.ByCondition(), "Of"
+	if !s.Current {
+		start = "As last known, of"
+	}
+	return fmt.Sprintf("%s %d shards, %d take writes and %d are whole, with %d replicas.",
+		start, len(s.Shards), len(s.Shards)-len(groups[Unavailable]), len(groups[Whole]), s.Settings.Replicas)
+}
+
+// Findings says what is wrong and what the cluster waits for, the worst first.
+// Like cases share a finding, so a lost rack takes no more lines than a lost node.
+func (s *Status) Findings() []string {
+	var f findings
+	switch {
+	case s.Current:
+		groups := s.ByCondition()
+		f.shards(groups[Unavailable], "takes no writes", "take no writes")
+		f.nodes(s.Racks())
+		f.shards(groups[LastCopy], "has only one full copy", "have only one full copy")
+		f.shards(groups[Degraded], "takes writes, but lacks a full copy", "take writes, but lack a full copy")
+		f.shards(groups[Moving], "is moving, with all its copies", "are moving, with all their copies")
+		f.shards(slices.DeleteFunc(groups[Whole], func(s *Shard) bool { return s.Problem == "" }), "is whole, with a warning", "are whole, with a warning")
+	case len(s.Shards) == 0:
+		f.add("the membership service is unreachable or has no quorum, and this process has had no map from it yet")
+	default:
+		f.add(Unreachable)
+	}
+	for _, m := range s.Membership {
+		if m.State != ServiceUp {
+			f.add(because(fmt.Sprintf("membership member %s is %s", m.Name, m.State), m.Problem))
+		}
+	}
+	return f
+}
+
+type findings []string
+
+func (f *findings) add(finding string) { *f = append(*f, finding) }
+
+func because(finding, reason string) string {
+	if reason == "" {
+		return finding
+	}
+	return finding + ": " + reason
+}
+
+func (f *findings) shards(shards []*Shard, one, many string) {
+	if len(shards) == 0 {
+		return
+	}
+	first := shards[0]
+	if len(shards) == 1 {
+		f.add(because(fmt.Sprintf("shard %d %s", first.ID, one), first.Problem))
+		return
+	}
+	var awaited []cluster.NodeName
+	for _, s := range shards {
+		awaited = append(awaited, s.WaitsFor...)
+	}
+	slices.SortFunc(awaited, CompareNames)
+	finding := fmt.Sprintf("%d shards %s", len(shards), many)
+	if len(awaited) > 0 {
+		finding += ", and wait for " + Some(slices.Compact(awaited))
+	}
+	f.add(fmt.Sprintf("%s (such as %s)", finding, because(fmt.Sprintf("shard %d", first.ID), first.Problem)))
+}
+
+func (f *findings) nodes(racks []Rack) {
+	byState := map[cluster.NodeState][]*Node{}
+	for _, r := range racks {
+		if r.Name != "" && r.Down > 1 && r.Down == len(r.Nodes) {
+			f.add(fmt.Sprintf("all %d nodes of rack %s are down", r.Down, r.Name))
+			continue
+		}
+		for _, n := range r.Nodes {
+			byState[n.State] = append(byState[n.State], n)
+		}
+	}
+	for _, state := range []cluster.NodeState{cluster.NodeDown, cluster.NodeStalled} {
+		nodes := byState[state]
+		names := make([]cluster.NodeName, len(nodes))
+		for i, n := range nodes {
+			names[i] = n.Name
+		}
+		if len(nodes) == 1 {
+			f.add(because(fmt.Sprintf("node %s is %s", names[0], state), nodes[0].Problem))
+		} else if len(nodes) > 1 {
+			f.add(fmt.Sprintf("%d nodes are %s: %s", len(nodes), state, Some(names)))
+		}
+	}
+}
+
+// Some lists the first few items, and counts the rest.
+func Some[T any](items []T) string {
+	const most = 6
+	var texts []string
+	for _, item := range items[:min(len(items), most)] {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	if len(items) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(texts, ", "), len(items)-most)
+	}
+	return strings.Join(texts, ", ")
+}

@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/catena/internal/cluster"
+)
+
+const (
+	// OverviewPath is where every node and member serves an Overview as JSON.
+	OverviewPath = "/v1/overview"
+	// ActivityPath is where a node serves its own Activity as JSON.
+	ActivityPath = "/internal/v1/activity"
+
+	// StalledAfter is the DiskWait from which a node calls its own disk stalled.
+	StalledAfter = 250 * time.Millisecond
+
+	activityTimeout = 700 * time.Millisecond
+)
+
+// Overview is a status, with what each node says that it is doing.
+type Overview struct {
+	Time   time.Time `json:"time"`
+	Status *Status   `json:"status"`
+	// Activity lacks the nodes that are down or did not answer.
+	Activity map[cluster.NodeName]*Activity `json:"activity"`
+}
+
+// Activity is what only a node itself knows.
+type Activity struct {
+	Node cluster.NodeName `json:"node"`
+	// DiskWait and Cut are as in cluster.Health.
+	DiskWait time.Duration      `json:"disk_wait_ns"`
+	Cut      []cluster.NodeName `json:"cut,omitempty"`
+	Replicas []ReplicaActivity  `json:"replicas"`
+}
+
+// ReplicaActivity describes one copy of a shard.
+type ReplicaActivity struct {
+	Shard cluster.ShardID `json:"shard"`
+	// Writes and Reads are the calls that it took in about the last second.
+	Writes float64 `json:"writes_per_s"`
+	Reads  float64 `json:"reads_per_s"`
+	// Missing counts the committed entries that it lacks, and MostMissing is the
+	// highest that count has been since it was last zero.
+	Missing     uint64 `json:"missing"`
+	MostMissing uint64 `json:"most_missing"`
+	// Copying is set while it copies a snapshot, of which Copied bytes have arrived.
+	Copying bool   `json:"copying"`
+	Copied  uint64 `json:"copied_bytes"`
+}
+
+// Replica returns what a node said of its copy of a shard, or nil.
+func (o *Overview) Replica(node cluster.NodeName, shard cluster.ShardID) *ReplicaActivity {
+	if a := o.Activity[node]; a != nil {
+		for i := range a.Replicas {
+			if a.Replicas[i].Shard == shard {
+				return &a.Replicas[i]
+			}
+		}
+	}
+	return nil
+}
+
+// Progress says how far a joiner has come. The replica may be nil.
+func (r *ReplicaActivity) Progress() string {
+	switch {
+	case r == nil:
+		return "no news from it"
+	case r.Copying:
+		return fmt.Sprintf("copying a snapshot, %s so far", humanize.IBytes(r.Copied))
+	case r.Missing == 0:
+		return "lacks nothing"
+	case r.Missing == 1:
+		return "lacks 1 entry"
+	}
+	return fmt.Sprintf("lacks %s entries", humanize.Comma(int64(r.Missing)))
+}
+
+// Overview returns the overview of the first address that answers.
+func (c *Client) Overview(ctx context.Context) (*Overview, error) {
+	err := errNoAddress
+	for _, address := range c.addresses {
+		o := new(Overview)
+		if err = c.do(ctx, statusTimeout+activityTimeout, http.MethodGet, c.network.URL(address, OverviewPath), nil, o); err == nil {
+			return o, nil
+		}
+	}
+	return nil, fmt.Errorf("get the cluster's overview: %w", err)
+}
+
+// Gather asks all of the status's nodes for their activity at once. It needs the node role.
+func (c *Client) Gather(ctx context.Context, s *Status) *Overview {
+	answers := make([]Activity, len(s.Nodes))
+	var asking sync.WaitGroup
+	for i, n := range s.Nodes {
+		if n.State == cluster.NodeDown && s.Current {
+			continue
+		}
+		asking.Go(func() {
+			if c.do(ctx, activityTimeout, http.MethodGet, c.network.URL(n.Address, ActivityPath), nil, &answers[i]) != nil {
+				answers[i] = Activity{}
+			}
+		})
+	}
+	asking.Wait()
+	o := &Overview{Time: time.Now(), Status: s, Activity: map[cluster.NodeName]*Activity{}}
+	for i, n := range s.Nodes {
+		// Another node may have taken over the address.
+		if answers[i].Node == n.Name {
+			o.Activity[n.Name] = &answers[i]
+		}
+	}
+	return o
+}

@@ -1,0 +1,23 @@
+package agent
+
+// InContact reports whether the node has a stream to a member that leads.
+func (a *Agent) InContact() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.leader != nil
+}
+
+// Troubles counts the replicas whose last report was of damage, and of an alarm.
+func (a *Agent) Troubles() (damaged, alarmed int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, r := range a.reports {
+		if r.Damaged {
+			damaged++
+		}
+		if r.Alarm != "" {
+			alarmed++
+		}
+	}
+	return damaged, alarmed
+}

@@ -1,0 +1,63 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/group"
+	"example.com/catena/internal/monitor"
+)
+
+// ready says why the member is not part of a group that has a leader.
+func (s *service) ready(ctx context.Context) error {
+	members := s.group.Survey(ctx)
+	self := slices.IndexFunc(members, func(m group.Sighting) bool { return m.Address == s.options.Advertise })
+	switch {
+	case self < 0:
+		return errors.New("this process is not a member of the group")
+	case members[self].Waiting != "":
+		return errors.New(members[self].Waiting)
+	case !slices.ContainsFunc(members, func(m group.Sighting) bool { return m.Leading }):
+		return errors.New("this member reaches no leader")
+	}
+	return nil
+}
+
+// standing returns whether the member leads, and the version of its map.
+func (s *service) standing() (leading bool, version cluster.MapVersion) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.state != nil {
+		version = s.state.Version()
+	}
+	return s.term != 0, version
+}
+
+// collect describes the cluster only on the leader, so that no sum counts it twice.
+func (s *service) collect(scrape monitor.Scrape) {
+	leading, version := s.standing()
+	scrape.Flag("membership_leader", "Whether this member leads the membership service.", leading)
+	scrape.Gauge("map_version", "Version of the newest map that the process has.", float64(version))
+	if !leading {
+		return
+	}
+	status := s.describe(true)
+	if !status.Current {
+		return
+	}
+	for condition, shards := range status.ByCondition() {
+		scrape.Gauge("cluster_shards", "Shards in this condition.", float64(len(shards)), "condition", admin.Condition(condition).String())
+	}
+	for _, n := range status.Nodes {
+		for _, state := range []cluster.NodeState{cluster.NodeUp, cluster.NodeStalled, cluster.NodeDown} {
+			scrape.Flag("cluster_node_state", "Whether the service sees the node in this state.", n.State == state,
+				"node", string(n.Name), "rack", n.Rack, "state", string(state))
+		}
+	}
+	for _, m := range s.group.Survey(context.Background()) {
+		scrape.Flag("cluster_member_up", "Whether the member answers the leader and takes part.", m.Reached && m.Waiting == "", "member", m.Address)
+	}
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/monitor"
+	"example.com/catena/internal/statuspage"
+	"example.com/catena/internal/transport"
+)
+
+// monitorRoutes adds all that people and monitoring systems watch the node by.
+func (n *node) monitorRoutes(mux *http.ServeMux) {
+	monitor.Routes(mux, monitor.Process{Network: &n.Network, Ready: n.ready, Collect: n.collect})
+	statuspage.Routes(mux, &n.Network, n.agent.Status)
+	mux.HandleFunc("GET "+admin.ActivityPath, func(w http.ResponseWriter, _ *http.Request) {
+		health := n.currentHealth()
+		a := admin.Activity{Node: n.self.Node, DiskWait: health.DiskWait, Cut: names(health.Cut)}
+		for _, r := range n.replicas.Readings() {
+			a.Replicas = append(a.Replicas, r.ReplicaActivity)
+		}
+		transport.WriteJSON(w, a)
+	})
+}
+
+func names(peers []cluster.Peer) (names []cluster.NodeName) {
+	for _, p := range peers {
+		names = append(names, p.Node)
+	}
+	return names
+}
+
+// ready does not ask for the membership service, nor for whole chains: a node
+// serves without either, and one failure must not make every node unready.
+func (n *node) ready(context.Context) error {
+	m, health := n.newestMap(), n.currentHealth()
+	switch {
+	case health.Leaving:
+		return errors.New("the node is shutting down")
+	case health.DiskWait >= admin.StalledAfter:
+		return fmt.Errorf("the disk has not answered for %v", health.DiskWait)
+	case m == nil || m.Nodes[n.self.Node].Run != n.self.Run:
+		return errors.New("the membership service has not admitted this node yet")
+	case m.Nodes[n.self.Node].State != cluster.NodeUp:
+		return fmt.Errorf("the membership service counts this node as %s", m.Nodes[n.self.Node].State)
+	case len(health.Cut) > 0 && len(health.Cut) >= int(n.health.neighbours.Load()) && !n.agent.InContact():
+		return errors.New("the node hears neither the membership service nor any neighbour")
+	}
+	return nil
+}
+
+// A node's place in a chain, where its role does not say it all. The only full member is the head.
+const (
+	head    = "head"
+	middle  = "middle"
+	tail    = "tail"
+	outside = "none"
+)
+
+// place returns p's place in the chain c, which may be nil.
+func place(c *cluster.Config, p cluster.Peer) string {
+	if c == nil {
+		return outside
+	}
+	switch i := c.Index(p); {
+	case i < 0:
+		return outside
+	case c.Members[i].Role != cluster.Full:
+		return string(c.Members[i].Role)
+	case i == 0:
+		return head
+	case i == len(c.FullMembers())-1:
+		return tail
+	}
+	return middle
+}
+
+func (n *node) collect(s monitor.Scrape) {
+	health := n.currentHealth()
+	s.Flag("node_in_contact", "Whether the node has a stream to the membership leader.", n.agent.InContact())
+	s.Gauge("node_cut_neighbours", "Chain neighbours that the node cannot hear.", float64(len(health.Cut)))
+	s.Counter("node_peer_writes_total", "Writes to sockets that lead to other nodes.", float64(n.mesh.Writes()))
+	s.Gauge("node_memory_budget_bytes", "The node's --memory.", float64(n.Memory))
+	s.Flag("node_tables_full", "Whether some replica refuses entries until a flush has ended.", n.stores.Starved())
+	n.collectDisk(s, health.DiskWait)
+	n.collectReplicas(s)
+	n.collectCalls(s)
+}
+
+func (n *node) collectDisk(s monitor.Scrape, wait time.Duration) {
+	s.Gauge("disk_stall_seconds", "How long the disk has held up the node's chains with no operation ending.", wait.Seconds())
+	for by, bytes := range map[string]uint64{"log": n.logFS.Written(), "database": n.storeFS.Written()} {
+		s.Counter("disk_written_bytes_total", "Bytes written to disk.", float64(bytes), "by", by)
+	}
+	_, reads := n.storeFS.Reads.Counts()
+	s.Counter("disk_reads_total", "Reads of the databases' files.", float64(reads))
+	// A local file system answers this from memory.
+	if usage, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
+		s.Gauge("disk_free_bytes", "Free space on the file system of the data folder.", float64(usage.AvailBytes))
+		s.Gauge("disk_size_bytes", "Size of the file system of the data folder.", float64(usage.TotalBytes))
+	}
+}
+
+func (n *node) collectReplicas(s monitor.Scrape) {
+	places := map[string]int{}
+	if m := n.newestMap(); m != nil {
+		s.Gauge("map_version", "Version of the newest map that the process has.", float64(m.Version))
+		for _, c := range m.Shards {
+			places[place(c, n.self)]++
+		}
+	}
+	for _, role := range []string{head, middle, tail, string(cluster.Joiner), string(cluster.StandIn)} {
+		s.Gauge("node_replicas", "Chains in which the node has this role.", float64(places[role]), "role", role)
+	}
+	damaged, alarmed := n.agent.Troubles()
+	s.Gauge("node_damaged_replicas", "Replicas that wait to be rebuilt.", float64(damaged))
+	s.Gauge("node_alarmed_replicas", "Replicas that were told to drop committed data, and refuse.", float64(alarmed))
+}
+
+func (n *node) collectCalls(s monitor.Scrape) {
+	for _, r := range n.replicas.Readings() {
+		shard := fmt.Sprint(r.Shard)
+		s.Counter("shard_writes_total", "Writes that the node took as the head, whatever their outcome.", float64(r.TotalWrites), "shard", shard)
+		s.Counter("shard_reads_total", "Reads that the node took.", float64(r.TotalReads), "shard", shard)
+		s.Gauge("shard_commit_wait_seconds", "Age of the head's oldest uncommitted entry.", r.CommitWait.Seconds(), "shard", shard)
+		s.Gauge("shard_missing_entries", "Committed entries that the replica lacks.", float64(r.Missing), "shard", shard)
+	}
+	count, sum, atMost := n.replicas.CommitTimes()
+	s.Histogram("commit_duration_seconds", "Time from the execution of a batch of writes to its answers.", count, sum.Seconds(), atMost)
+	away := n.replicas.TurnedAway()
+	for reason, calls := range map[string]uint64{"wrong_node": away.WrongNode.Load(), "overloaded": away.Overloaded.Load(), "deadline": away.TooLate.Load()} {
+		s.Counter("calls_turned_away_total", "Calls that were answered without being run, and may be retried.", float64(calls), "reason", reason)
+	}
+}

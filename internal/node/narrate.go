@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+)
+
+const (
+	narrateEvery = 250 * time.Millisecond
+	// A lasting overload is logged this often.
+	overloadEvery = 10 * time.Second
+)
+
+// narrate logs each change in the node's condition. It has a goroutine of its
+// own, so that a log on the stalled disk cannot hold up the report of that stall.
+func (n *node) narrate(ctx context.Context) {
+	ticker := time.NewTicker(narrateEvery)
+	defer ticker.Stop()
+	var was struct {
+		inContact    bool
+		stall        time.Duration
+		cut          []cluster.NodeName
+		overloaded   uint64
+		overloadedAt time.Time
+	}
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		health, inContact := n.currentHealth(), n.agent.InContact()
+		if inContact && !was.inContact {
+			n.logger.Info("in contact with the membership leader")
+		} else if !inContact && was.inContact {
+			n.logger.Warn("lost contact with the membership leader")
+		}
+		if stalled := health.DiskWait >= admin.StalledAfter; stalled && was.stall < admin.StalledAfter {
+			n.logger.Warn("the disk has stalled")
+		} else if !stalled && was.stall >= admin.StalledAfter {
+			n.logger.Info("the disk answers again", "after", was.stall.String())
+		}
+		cut := names(health.Cut)
+		if len(cut) > 0 && !slices.Equal(cut, was.cut) {
+			n.logger.Warn("cannot hear chain neighbours", "neighbours", admin.Some(cut))
+		} else if len(cut) == 0 && len(was.cut) > 0 {
+			n.logger.Info("hears all its present chain neighbours")
+		}
+		was.inContact, was.stall, was.cut = inContact, health.DiskWait, cut
+		if calls := n.replicas.TurnedAway().Overloaded.Load(); calls > was.overloaded && time.Since(was.overloadedAt) >= overloadEvery {
+			n.logger.Warn("turning calls away for overload", "calls", calls-was.overloaded)
+			was.overloaded, was.overloadedAt = calls, time.Now()
+		}
+	}
+}
+
+// logPlace logs a change of the node's place in a chain. The old configuration may be nil.
+func (n *node) logPlace(old, c *cluster.Config) {
+	if was, now := place(old, n.self), place(c, n.self); was != now {
+		n.logger.Info("role changed", "shard", c.Shard, "epoch", c.Epoch, "from", was, "to", now)
+	}
+}
