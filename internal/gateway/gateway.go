@@ -22,18 +22,21 @@ import (
 const maxBody = 2 * catena.MaxRequestSize
 
 // Routes serves each call under its gRPC name, and under a short one such as /v1/commit.
-func Routes(mux *http.ServeMux, c *catena.Client) {
-	s := service{c}
+// Calls in progress may hold about twice memory in bytes, or two of the greatest bodies if that is more.
+func Routes(mux *http.ServeMux, c *catena.Client, memory int) {
+	s, room := service{c}, &room{limit: int64(max(memory, maxBody+smallCall))}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxBody),
 		// Compressing a small response costs more than the call.
 		connect.WithCompressMinBytes(64<<10),
+		connect.WithCodec(protoCodec{}),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
 	route := func(short, procedure string, h http.Handler) {
-		mux.Handle(short, explainMisuse(h))
-		mux.Handle(procedure, explainMisuse(h))
+		h = explainMisuse(room.admit(h))
+		mux.Handle(short, h)
+		mux.Handle(procedure, h)
 	}
 	route("/v1/commit", api.CatenaCommitProcedure, connect.NewUnaryHandlerSimple(api.CatenaCommitProcedure, s.Commit, options))
 	route("/v1/read", api.CatenaReadProcedure, connect.NewUnaryHandlerSimple(api.CatenaReadProcedure, s.Read, options))
@@ -92,7 +95,12 @@ func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespo
 	q, err := query(req)
 	done := make(chan *api.ReadResponse, 1)
 	if err == nil {
-		err = s.client.ReadAsync(ctx, q, func(s catena.Snapshot, err error) { done <- readResponse(req, s, err) })
+		err = s.client.ReadAsync(ctx, q, func(s catena.Snapshot, err error) {
+			if err == nil && !claimOf(ctx).grow(sizeOf(s)) {
+				s, err = catena.Snapshot{}, &catena.Error{Outcome: catena.Retryable, Reason: catena.ReasonOverloaded, Op: -1, Message: errFull.Error()}
+			}
+			done <- readResponse(req, s, err)
+		})
 	}
 	if err != nil {
 		return readResponse(req, catena.Snapshot{}, err), nil

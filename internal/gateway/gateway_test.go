@@ -24,7 +24,7 @@ func closedGateway(t *testing.T) http.Handler {
 	}
 	c.Close()
 	mux := http.NewServeMux()
-	Routes(mux, c)
+	Routes(mux, c, 0)
 	return mux
 }
 

@@ -17,6 +17,9 @@ func Unmarshal(document []byte, into proto.Message) error {
 	if len(bytes.TrimSpace(document)) == 0 {
 		return errors.New("the JSON document is empty")
 	}
+	if jsonElements(document) > maxElements {
+		return errTooManyElements
+	}
 	if err := protojson.Unmarshal(document, into); err != nil {
 		return fmt.Errorf("JSON %s", strings.TrimSpace(strings.TrimPrefix(err.Error(), "proto:")))
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"net/http"
-	"net/http/pprof"
 	"syscall"
 	"time"
 
@@ -22,9 +21,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+wire.ClientPath, n.replicas.ServeClient)
 	mux.HandleFunc("GET "+cluster.StatsPath, n.serveStats)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	n.monitorRoutes(mux)
 	mux.Handle("GET "+mesh.Path, n.mesh)
 	bulk.NewServer(n.readLog, n.replicas.Store, int64(n.CopyRate)).Routes(mux)
 	n.agent.Routes(mux)
@@ -39,7 +36,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { client.Close() })
-	gateway.Routes(mux, client)
+	gateway.Routes(mux, client, n.budget.link)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch m := n.newestMap(); {
