@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -12,6 +15,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/store"
 	"example.com/catena/internal/transport"
 )
 
@@ -20,6 +24,8 @@ const (
 	callTimeout = 10 * time.Second
 	// statusLife is how long a status serves those who ask for a new one.
 	statusLife = 50 * time.Millisecond
+	// shardsAtOnce bounds the small calls in progress.
+	shardsAtOnce = 32
 )
 
 // Cluster is a command's way to the heads of one cluster. It is safe for concurrent use.
@@ -104,4 +110,51 @@ func (c *Cluster) AllShards() []cluster.ShardID {
 		shards[i] = cluster.ShardID(i)
 	}
 	return shards
+}
+
+// post commits an entry on a shard, and reads the shard's origin after it.
+func (c *Cluster) post(ctx context.Context, client *http.Client, shard cluster.ShardID, payload []byte, origin *store.Origin) error {
+	address, err := c.head(shard)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	url := c.network.URL(address, fmt.Sprintf("%s?shard=%d", restorePath, shard))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(payload))
+	if err != nil {
+		return err
+	}
+	req.Header = c.header()
+	resp, err := client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return transport.ResponseError(resp)
+	}
+	answer, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(answer, origin)
+}
+
+// Probe commits an empty entry on each shard, which leaves a new cluster fit for
+// a restore. It returns an error unless every shard would take a write now.
+func (c *Cluster) Probe(ctx context.Context) error {
+	client := c.network.HTTPClient()
+	defer client.CloseIdleConnections()
+	return inParallel(ctx, c.Settings.Shards, shardsAtOnce, func(ctx context.Context, i int) error {
+		var origin store.Origin
+		err := c.persist(ctx, func() error { return c.post(ctx, client, cluster.ShardID(i), nil, &origin) })
+		if err == nil && origin.Stage == store.Restoring {
+			err = errors.New("its restore is not finished; run `catena restore` again")
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d takes no writes: %w", i, err)
+		}
+		return nil
+	})
 }

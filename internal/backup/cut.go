@@ -62,8 +62,7 @@ func (c *Cluster) Cut(ctx context.Context, shards []cluster.ShardID) (cut *Cut, 
 }
 
 func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, hold time.Duration) error {
-	const dialsAtOnce = 64
-	return inParallel(ctx, len(shards), dialsAtOnce, func(ctx context.Context, i int) error {
+	return inParallel(ctx, len(shards), shardsAtOnce, func(ctx context.Context, i int) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		address, err := c.head(shards[i])

@@ -20,7 +20,7 @@ import (
 // Each writer adds one to its counter on every shard in turn. At any instant
 // its counters therefore fall along the shards, by at most one in all.
 func TestCutIsOneInstant(t *testing.T) {
-	const shards, writers, cuts = 8, 32, 40
+	const shards, writers, cuts = 8, 32, 15
 	s := start(t, launch.Settings{Nodes: 4, Shards: shards})
 	partitions, heads := launch.PartitionsByShard("ring", shards), s.heads()
 	keepRunning(t, writers, func(writer, round int) error {
@@ -29,7 +29,8 @@ func TestCutIsOneInstant(t *testing.T) {
 	})
 	for midway := 0; midway < cuts; {
 		counters := map[string]int64{}
-		check(t, eachRecord(t.Context(), heads, store.Selection{KeysOnly: true}, func(r *store.Record, _ []byte) error {
+		cut := must(heads.SlowCut(t.Context(), 5*time.Millisecond))
+		check(t, eachRecord(t.Context(), cut, store.Selection{KeysOnly: true}, func(r *store.Record, _ []byte) error {
 			counters[fmt.Sprintf("%s %s", r.Partition, r.Name)] = r.Value.Counter
 			return nil
 		}))

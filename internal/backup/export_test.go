@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"net"
 	"time"
 )
 
@@ -16,4 +17,34 @@ func (c *Cluster) Hold(ctx context.Context, limit time.Duration) (finish func() 
 		defer cut.Close()
 		return ask(kindCut)
 	}, ask(kindHold)
+}
+
+type slowConn struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c slowConn) Write(p []byte) (int, error) {
+	time.Sleep(c.delay)
+	return c.Conn.Write(p)
+}
+
+// SlowCut is Cut over links whose delays are a step apart, the shortest to a middle shard.
+// On loopback, all heads hear of a cut sooner than a client can write twice.
+func (c *Cluster) SlowCut(ctx context.Context, step time.Duration) (cut *Cut, _ error) {
+	err := c.persist(ctx, func() error {
+		cut = &Cut{Parts: make([]*Part, c.Settings.Shards)}
+		err := c.dial(ctx, cut, c.AllShards(), time.Hour)
+		if err == nil {
+			for i, p := range cut.Parts {
+				p.stream.Conn = slowConn{p.stream.Conn, time.Duration((i+len(cut.Parts)/2)%len(cut.Parts)) * step}
+			}
+			err = cut.take(ctx)
+		}
+		if err != nil {
+			cut.Close()
+		}
+		return err
+	})
+	return cut, err
 }

@@ -111,12 +111,8 @@ func (s *site) commit(txn *catena.Txn) catena.Result {
 	return result
 }
 
-// eachRecord visits what a new cut holds.
-func eachRecord(ctx context.Context, heads *backup.Cluster, wanted store.Selection, visit func(*store.Record, []byte) error) error {
-	cut, err := heads.Cut(ctx, heads.AllShards())
-	if err != nil {
-		return err
-	}
+// eachRecord visits what a cut holds, and closes it.
+func eachRecord(ctx context.Context, cut *backup.Cut, wanted store.Selection, visit func(*store.Record, []byte) error) error {
 	defer cut.Close()
 	for _, part := range cut.Parts {
 		if err := part.Scan(ctx, wanted, func(block []byte) error { return backup.Records(block, visit) }); err != nil {
@@ -129,7 +125,9 @@ func eachRecord(ctx context.Context, heads *backup.Cluster, wanted store.Selecti
 // records lists all keys and IDs, with any that is there twice listed twice.
 func (s *site) records() (all []string) {
 	s.t.Helper()
-	check(s.t, eachRecord(s.t.Context(), s.heads(), store.Selection{}, func(_ *store.Record, encoded []byte) error {
+	heads := s.heads()
+	cut := must(heads.Cut(s.t.Context(), heads.AllShards()))
+	check(s.t, eachRecord(s.t.Context(), cut, store.Selection{}, func(_ *store.Record, encoded []byte) error {
 		all = append(all, string(encoded))
 		return nil
 	}))

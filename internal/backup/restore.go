@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +17,6 @@ import (
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/progress"
 	"example.com/catena/internal/store"
-	"example.com/catena/internal/transport"
 	"example.com/catena/internal/wire"
 )
 
@@ -131,7 +128,6 @@ func (m *Manifest) firstStep() (*store.RestoreStep, error) {
 
 // everywhere has each shard take a step, or none if it is nil, and notes their origins.
 func (r *restore) everywhere(ctx context.Context, step *store.RestoreStep) error {
-	const shardsAtOnce = 32
 	return inParallel(ctx, len(r.origins), shardsAtOnce, func(ctx context.Context, i int) (err error) {
 		r.origins[i], err = r.take(ctx, cluster.ShardID(i), step)
 		return err
@@ -147,7 +143,7 @@ func (r *restore) take(ctx context.Context, shard cluster.ShardID, step *store.R
 	if step != nil {
 		payload = step.Payload(time.Now())
 	}
-	if err := r.persist(ctx, func() error { return r.post(ctx, shard, payload, &origin) }); err != nil {
+	if err := r.persist(ctx, func() error { return r.post(ctx, r.http, shard, payload, &origin) }); err != nil {
 		return origin, fmt.Errorf("shard %d: %w", shard, err)
 	}
 	if origin.Stage == store.Empty || origin.Backup == r.manifest.Checksum {
@@ -158,32 +154,4 @@ func (r *restore) take(ctx context.Context, shard cluster.ShardID, step *store.R
 		holds = "holds an unfinished restore of another backup"
 	}
 	return origin, takenError{fmt.Errorf("the cluster is not empty: shard %d %s; a restore needs a new cluster that no client has written to", shard, holds)}
-}
-
-func (r *restore) post(ctx context.Context, shard cluster.ShardID, payload []byte, origin *store.Origin) error {
-	address, err := r.head(shard)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	url := r.network.URL(address, fmt.Sprintf("%s?shard=%d", restorePath, shard))
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(payload))
-	if err != nil {
-		return err
-	}
-	req.Header = r.header()
-	resp, err := r.http.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return transport.ResponseError(resp)
-	}
-	answer, err := io.ReadAll(resp.Body)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(answer, origin)
 }

@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"example.com/catena"
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/transport"
 )
@@ -94,24 +91,15 @@ func PartitionsByShard(prefix string, shards int) []string {
 	return partitions
 }
 
-// writeToEveryShard cancels a fresh expiring ID on each shard. That takes the
-// whole path of a write, and leaves nothing that lasts.
-func writeToEveryShard(ctx context.Context, network *transport.Network, addresses []string, shards int) error {
-	client, err := catena.NewClient(strings.Join(addresses, ","), &catena.Options{Network: network})
+// writeToEveryShard sends an entry down each chain. It records nothing, so that a restore can follow.
+func writeToEveryShard(ctx context.Context, network *transport.Network, addresses []string) error {
+	operator := admin.NewClient(network, addresses)
+	defer operator.Close()
+	heads, err := backup.Connect(ctx, network, operator, reportEvery/2)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
-	var probes errgroup.Group
-	for shard, partition := range PartitionsByShard("catena-up-", shards) {
-		probes.Go(func() error {
-			if _, err := client.Resolve(ctx, partition, catena.NewExpiringID()); !errors.Is(err, catena.ErrRefused) {
-				return fmt.Errorf("shard %d takes no writes: %w", shard, err)
-			}
-			return nil
-		})
-	}
-	return probes.Wait()
+	return heads.Probe(ctx)
 }
 
 // Addresses lists where the processes listen.

@@ -197,5 +197,5 @@ func (l *launcher) tryWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return writeToEveryShard(ctx, l.plan.Certs.Network(transport.Admin), Addresses(l.nodes), l.plan.Shards)
+	return writeToEveryShard(ctx, l.plan.Certs.Network(transport.Admin), Addresses(l.nodes))
 }
