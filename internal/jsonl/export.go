@@ -31,18 +31,11 @@ func Export(ctx context.Context, c *backup.Cluster, partition string, out, statu
 	defer progress.Show(status, func() string {
 		return fmt.Sprintf("exported %d keys, %d of %d shards", keys.Load(), finished.Load(), len(shards))
 	})()
-	var lines []byte
+	lines := &lineWriter{out: out}
 	for _, part := range cut.Parts {
 		err := part.Scan(ctx, store.Selection{KeysOnly: true, Partition: []byte(partition)}, func(block []byte) error {
-			lines = lines[:0]
-			err := backup.Records(block, func(r *store.Record, _ []byte) error {
-				lines = appendLine(lines, r)
-				keys.Add(1)
-				return nil
-			})
-			if err == nil {
-				_, err = out.Write(lines)
-			}
+			count, err := lines.write(block)
+			keys.Add(count)
 			return err
 		})
 		if err != nil {
@@ -50,5 +43,31 @@ func Export(ctx context.Context, c *backup.Cluster, partition string, out, statu
 		}
 		finished.Add(1)
 	}
-	return keys.Load(), nil
+	return keys.Load(), lines.finish()
+}
+
+// lineWriter keeps the end of its last line back until finish. An export that
+// dies so ends in a bad line, and an import at the other end of a pipe refuses it.
+type lineWriter struct {
+	out     io.Writer
+	pending []byte
+}
+
+func (w *lineWriter) write(block []byte) (count int64, _ error) {
+	err := backup.Records(block, func(r *store.Record, _ []byte) error {
+		w.pending = appendLine(w.pending, r)
+		count++
+		return nil
+	})
+	if err != nil || count == 0 {
+		return 0, err
+	}
+	_, err = w.out.Write(w.pending[:len(w.pending)-len(lineEnd)])
+	w.pending = append(w.pending[:0], lineEnd...)
+	return count, err
+}
+
+func (w *lineWriter) finish() error {
+	_, err := w.out.Write(w.pending)
+	return err
 }

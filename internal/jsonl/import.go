@@ -37,7 +37,7 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, into s
 		_, err = in.Seek(0, io.SeekStart)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%w\nNothing was imported", err)
+		return 0, fmt.Errorf("nothing was imported: %w", err)
 	}
 
 	defer progress.Show(status, func() string { return fmt.Sprintf("imported %d of %d keys", stored.Load(), checked.Load()) })()

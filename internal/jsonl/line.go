@@ -20,8 +20,11 @@ import (
 	"example.com/catena/internal/wire"
 )
 
-// twin ends the name of a field that holds base64.
-const twin = "_bytes"
+const (
+	// twin ends the name of a field that holds base64.
+	twin    = "_bytes"
+	lineEnd = "}\n"
+)
 
 // appendLine adds a key's line.
 func appendLine(b []byte, r *store.Record) []byte {
@@ -32,7 +35,7 @@ func appendLine(b []byte, r *store.Record) []byte {
 	} else {
 		b = appendField(append(b, ','), "value", r.Value.Bytes)
 	}
-	return append(b, "}\n"...)
+	return append(b, lineEnd...)
 }
 
 func appendField(b []byte, name string, content []byte) []byte {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/store"
+	"example.com/catena/internal/wire"
 )
 
 func readAll(text, into string) (rows []row, _ error) {
@@ -74,6 +75,26 @@ func TestBadLineIsNamed(t *testing.T) {
 	}
 	if _, err := readAll(good+"\n"+strings.Replace(good, `"p"`, `"q"`, 1), "into"); !strings.Contains(fmt.Sprint(err), "line 2: --partition would merge") {
 		t.Errorf("two partitions into one gave %v", err)
+	}
+}
+
+func TestUnfinishedExportIsRefused(t *testing.T) {
+	var out strings.Builder
+	w := &lineWriter{out: &out}
+	r := store.Record{Kind: store.KeyRecord, Partition: []byte("p"), Name: []byte("k"), Value: wire.Value{Kind: wire.Counter, Version: 1}}
+	for range 2 {
+		if _, err := w.write(r.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := readAll(out.String(), ""); err == nil {
+			t.Errorf("%q was accepted", &out)
+		}
+	}
+	if err := w.finish(); err != nil {
+		t.Fatal(err)
+	}
+	if rows, err := readAll(out.String(), ""); err != nil || len(rows) != 2 {
+		t.Errorf("%q gave %v, %v", &out, rows, err)
 	}
 }
 
