@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/launch"
+	"example.com/catena/internal/testcluster"
+)
+
+// watchCopies fails the test if a status shows a shard with too few full
+// members, until the function that it returns is called.
+func watchCopies(c *testcluster.Cluster, s shell) (stop func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	stopped, operator := make(chan struct{}), c.Admin()
+	go func() {
+		defer close(stopped)
+		defer operator.Close()
+		for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			status, err := operator.Status(ctx)
+			if err != nil {
+				continue
+			}
+			for _, shard := range status.Shards {
+				full := slices.DeleteFunc(slices.Clone(shard.Members), func(m admin.Member) bool { return m.State != cluster.Full })
+				if len(full) < status.Settings.Replicas {
+					s.Errorf("shard %d is down to %+v", shard.ID, shard.Members)
+					return
+				}
+			}
+		}
+	}()
+	stop = func() {
+		cancel()
+		<-stopped
+	}
+	s.Cleanup(stop)
+	return stop
+}
+
+func (l *load) auditWithoutErrors() {
+	l.Helper()
+	l.awaitTrades()
+	failed := l.failed.Load()
+	if l.audit(); failed > 0 {
+		l.Errorf("%d calls were neither applied nor refused", failed)
+	}
+}
+
+// patientService keeps a busy test machine from being taken for a failure, which does cost a copy.
+var patientService = []string{"--failure-timeout", "10s"}
+
+func TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{
+		Settings: launch.Settings{Nodes: 3, Shards: 8}, TLS: true, MemberFlags: patientService,
+		// A node that shares one of three racks gets only a share of that rack's copies.
+		Prepare: func(c *launch.Command) {
+			if c.Name == "node4" {
+				c.Args = append(c.Args, "--rack", "rack4")
+			}
+		},
+	})
+	s := asAdmin(t, c)
+	load, stop := startLoadWithin(s, patience), watchCopies(c, s)
+	s.fails(failure, "add a node first", "drain", "node1")
+	s.fails(failure, "3 of 4 nodes", "wait", "--nodes", "4", "--for", "1s")
+
+	_, err := c.AddNode()
+	s.must(err)
+	s.ok("wait", "--nodes", "4")
+	_, err = c.Wait(s.ctx, func(status *admin.Status) error {
+		if !status.Whole || slices.ContainsFunc(status.Nodes, func(n admin.Node) bool { return n.Replicas != 6 }) {
+			return fmt.Errorf("the nodes are %+v", status.Nodes)
+		}
+		return nil
+	})
+	s.must(err)
+	load.awaitTrades()
+
+	s.ok("drain", "node1")
+	s.ok("wait")
+	s.must(c.Process("node1").Stop(time.Minute))
+	s.ok("remove", "node1")
+	if nodes := s.status().Nodes; len(nodes) != 3 || nodes[0].Name != "node2" {
+		t.Errorf("the nodes are %+v", nodes)
+	}
+	stop()
+	load.auditWithoutErrors()
+}
+
+func TestARollingRestartCausesNoClientError(t *testing.T) {
+	for name, nodes := range map[string]int{"with a spare node": 4, "with no spare node": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: nodes, Shards: 8}, TLS: true})
+			s := asAdmin(t, c)
+			load := startLoadWithin(s, patience)
+			for _, p := range c.All() {
+				s.must(p.Stop(time.Minute))
+				load.awaitTrades()
+				s.must(p.Start())
+				s.ok("wait")
+			}
+			load.auditWithoutErrors()
+		})
+	}
+}
+
+// A later release's files are refused, and the process says which format it met.
+func TestUnknownDiskFormatsAreRefusedByName(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
+	s := newShell(t, c.Address())
+	s.ok("add", "realm", "gold", "5")
+	c.KillAll()
+	nodes := c.Nodes()
+	for _, format := range []struct {
+		of            *testcluster.Process
+		now, to, want string
+	}{
+		{nodes[0], "catena node folder, format 1", "catena node folder, format 7", `format version "7"`},
+		{nodes[1], "v1-", "v7-", "format version 7"},
+		{nodes[2], "format-1", "format-7", `format "7"`},
+		{c.Members()[0], "catena membership log 1", "catena membership log 7", "catena membership log 7"},
+	} {
+		s.must(filepath.WalkDir(format.of.Dir, func(path string, entry os.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			if rest, ok := strings.CutPrefix(entry.Name(), format.now); ok {
+				return os.Rename(path, filepath.Join(filepath.Dir(path), format.to+rest))
+			}
+			data, err := os.ReadFile(path)
+			if rest, ok := strings.CutPrefix(string(data), format.now); ok {
+				err = os.WriteFile(path, []byte(format.to+rest), 0o600)
+			}
+			return err
+		}))
+		s.fails(failure, format.want, format.of.Args[1:]...)
+	}
+}
