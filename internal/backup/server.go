@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -109,6 +110,8 @@ func sendRecords(st *stream, capture *store.Capture) error {
 		_, _ = hash.Write(block)
 		err := st.send(kindBlock, block)
 		block = block[:0]
+		// A scan that never blocks would keep a processor from the replicas for 10 ms at a time.
+		runtime.Gosched()
 		return err
 	}
 	err = capture.Scan(wanted, func(r *store.Record) error {
