@@ -316,3 +316,17 @@ func TestSnapshotCopyOutlivesEpochsAndSources(t *testing.T) {
 		})
 	}
 }
+
+func TestStrayCopyReportedDuringASilenceIsDropped(t *testing.T) {
+	play(t, 4, 3, func(s script) {
+		spare := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return !s.involves(n) })]
+		report := s.hold(func(e envelope) bool { return e.report != nil })
+		s.outage(spare, false, tick)
+		spare.disk.copies = []*shardCopy{{shard: s.shard}}
+		s.runFor(4 * tick)
+		spare.mute = spare.mute.extended(s.now, 2*time.Second)
+		s.runFor(time.Second)
+		s.release(report)
+		s.await("the erasure", func() bool { return s.counts[Erasures] == 1 })
+	})
+}

@@ -23,7 +23,10 @@ func (p *Planner) dropCopies(s *shard) {
 	})
 	s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.Erased || r.stale() })
 	for _, report := range s.reports {
-		if n := report.from; n.status.contact && !keeps(n) {
+		// Contact does not matter here. If the record did not name the node, its
+		// return would not have the shard decided again.
+		n := report.from
+		if !n.gone() && !keeps(n) && !slices.Contains(drop, n.Peer) {
 			drop = append(drop, n.Peer)
 		}
 	}
