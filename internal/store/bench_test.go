@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -77,11 +76,9 @@ func newBenchNode(b *testing.B, s scenario) *benchNode {
 	n := &benchNode{market: newMarket(s.realms, s.players, s.zipf), written: new(atomic.Int64)}
 	dir := b.TempDir()
 	e := newEnv(b, countingFS{vfs.Default, n.written}, s.memory)
-	for i := range s.shards {
-		n.replicas = append(n.replicas, openReplica(b, e, fmt.Sprintf("%s/%d", dir, i)))
-	}
+	n.replicas = openReplicas(b, e, numbered(dir+"/", s.shards)...)
 	for _, r := range n.replicas {
-		r.neighbours, r.forgetful = n.replicas, true
+		r.forgetful = true
 		n.market.load(r)
 		r.flush()
 	}
@@ -124,7 +121,7 @@ func (n *benchNode) measure(b *testing.B, unit string, draw func(*replica, []Cal
 		if r.Applied().Seq-r.frozenAt.Seq >= cluster.Seq(logEntries/len(n.replicas)) {
 			r.Flush()
 		}
-		r.pollNeighbours()
+		r.owner.poll()
 	}
 	n.settle()
 	b.ReportMetric(float64(cpuTime()-cpu-n.excluded)/float64(b.N), "cpu-ns/"+unit)

@@ -169,8 +169,7 @@ func (h *history) checkImage(image *vfs.MemFS, p promise) {
 func withReplica(t *testing.T, fs vfs.FS, dir string, use func(*replica)) {
 	e := must(NewEnv(Options{FS: fs, Memory: 64 << 20, Fatal: func(err error) { t.Errorf("fatal: %v", err) }}))
 	e.SetShards(1)
-	r := &replica{t: t, env: e, dir: dir, woken: make(chan struct{}, 1), clock: startClock}
-	r.open()
+	r := newOwner().open(t, e, dir)
 	use(r)
 	check(t, errors.Join(r.Close(), e.Close()))
 }
@@ -249,11 +248,15 @@ func TestSnapshotSpreadsNoDamage(t *testing.T) {
 		withReplica(t, fs, "s", func(r *replica) {
 			r.catchUp(h.log)
 			r.flush()
-			names := slices.DeleteFunc(must(fs.List("s/db-1")), func(name string) bool {
+			// A checkpoint's links reach the tables that are complete, whatever a compaction is doing.
+			names := slices.DeleteFunc(must(r.db.Load().checkpoint("links")), func(name string) bool {
 				return !disk.HoldsData(name) && !strings.HasPrefix(name, "MANIFEST")
 			})
 			slices.Sort(names)
 			path := "s/db-1/" + names[try%len(names)]
+			if disk.HoldsData(path) {
+				path = "links/" + fs.PathBase(path)
+			}
 			data, f := must(durable.ReadFile(fs, path)), must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
 			at := random.IntN(len(data))
 			must(f.WriteAt([]byte{data[at] ^ 1}, int64(at)))
@@ -291,7 +294,7 @@ func TestFailedFlushIsFatal(t *testing.T) {
 	r := openReplica(t, e, "s")
 	r.write(put("a", nil))
 	full.On()
-	r.Flush()
+	r.flushNow()
 	if err := <-fatal; !errors.Is(err, syscall.ENOSPC) {
 		t.Fatal(err)
 	}

@@ -56,23 +56,43 @@ type replica struct {
 	// log has the entries that commitPayload made, unless the replica is forgetful.
 	log       []cluster.Entry
 	forgetful bool
-	// neighbours share the budget, and have the same owner.
-	neighbours []*replica
+	owner     *owner
 }
 
-func openReplica(t testing.TB, e *Env, dir string) *replica {
-	r := &replica{t: t, env: e, dir: dir, woken: make(chan struct{}, 1), clock: startClock}
+// owner has replicas that share a budget. Each may wait for another's Poll, to get memory or its turn to flush.
+type owner struct {
+	replicas []*replica
+	woken    chan struct{}
+}
+
+func newOwner() *owner { return &owner{woken: make(chan struct{}, 1)} }
+
+func (o *owner) open(t testing.TB, e *Env, dir string) *replica {
+	r := &replica{t: t, env: e, dir: dir, woken: make(chan struct{}, 1), clock: startClock, owner: o}
 	r.open()
-	t.Cleanup(func() { check(t, r.Close()) })
+	o.replicas = append(o.replicas, r)
 	return r
+}
+
+func openReplica(t testing.TB, e *Env, dir string) *replica { return openReplicas(t, e, dir)[0] }
+
+func openReplicas(t testing.TB, e *Env, dirs ...string) []*replica {
+	o := newOwner()
+	for _, dir := range dirs {
+		r := o.open(t, e, dir)
+		t.Cleanup(func() { check(t, r.Close()) })
+	}
+	return o.replicas
 }
 
 func (r *replica) open() {
 	r.t.Helper()
 	s, err := r.env.Open(r.dir, 0, func() {
-		select {
-		case r.woken <- struct{}{}:
-		default:
+		for _, c := range [...]chan struct{}{r.woken, r.owner.woken} {
+			select {
+			case c <- struct{}{}:
+			default:
+			}
 		}
 	})
 	check(r.t, err)
@@ -88,21 +108,20 @@ func (r *replica) reopen() {
 // until polls after each wake, until done.
 func (r *replica) until(done func() bool) {
 	for !done() {
-		r.pollNeighbours()
 		select {
-		case <-r.woken:
-			r.Poll()
+		case <-r.owner.woken:
+			r.owner.poll()
 		case <-time.After(patience):
 			r.t.Fatal("no wake came")
 		}
 	}
 }
 
-func (r *replica) pollNeighbours() {
-	for _, other := range r.neighbours {
-		if other != r && len(other.woken) > 0 {
-			<-other.woken
-			other.Poll()
+func (o *owner) poll() {
+	for _, r := range o.replicas {
+		if len(r.woken) > 0 {
+			<-r.woken
+			r.Poll()
 		}
 	}
 }
@@ -219,8 +238,8 @@ func (r *replica) trySnapshot() ([]byte, error) {
 	go func() { written <- r.WriteSnapshot(context.Background(), &stream) }()
 	for {
 		select {
-		case <-r.woken:
-			r.Poll()
+		case <-r.owner.woken:
+			r.owner.poll()
 		case err := <-written:
 			r.wake() // in case a wake for Warmed was used up here
 			return stream.Bytes(), err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -71,14 +72,18 @@ func TestOwnerNeverWaitsForStalledDisk(t *testing.T) {
 	}
 }
 
+func numbered(prefix string, n int) (names []string) {
+	for i := range n {
+		names = append(names, prefix+strconv.Itoa(i))
+	}
+	return names
+}
+
 func TestBudgetFollowsDemand(t *testing.T) {
 	e := newEnv(t, vfs.NewMem(), 32<<20)
-	var all []*replica
-	for i := range 100 {
-		all = append(all, openReplica(t, e, fmt.Sprint(i)))
-	}
+	all := openReplicas(t, e, numbered("", 100)...)
 	for _, r := range all {
-		r.neighbours, r.forgetful = all, true
+		r.forgetful = true
 	}
 	if used := e.pool.Used(); used != 0 {
 		t.Fatalf("idle shards hold %d bytes", used)
@@ -87,8 +92,7 @@ func TestBudgetFollowsDemand(t *testing.T) {
 		for n := range 1000 {
 			r := busy[n%len(busy)]
 			r.executeAll(fillCall(r, int(r.Applied().Seq)), func(*Call, []byte) {})
-			r.Poll()
-			r.pollNeighbours()
+			r.owner.poll()
 			if used := e.pool.Used(); used > e.memory.limit*21/20 {
 				t.Fatalf("%d of %d bytes are used", used, e.memory.limit)
 			}

@@ -27,7 +27,8 @@ func TestAgainstModel(t *testing.T) {
 			t.Parallel()
 			e := newEnv(t, vfs.NewMem(), MinMemory)
 			c := &chainTest{t: t, w: newWorkload(uint64(seed)), clock: startClock, known: map[string]remembered{}, states: []model{{}}}
-			c.head, c.follower = openReplica(t, e, "a"), openReplica(t, e, "b")
+			pair := openReplicas(t, e, "a", "b")
+			c.head, c.follower = pair[0], pair[1]
 			for range 2500 {
 				c.step()
 			}
