@@ -26,7 +26,7 @@ const (
 // Cut is some shards' state at one instant, which their heads keep until Close.
 type Cut struct {
 	Parts []*Part
-	// Pause is at least the time for which any shard held its writes back.
+	// Pause is the longest that a shard held its writes back. A failed attempt counts with its limit.
 	Pause time.Duration
 }
 
@@ -34,7 +34,8 @@ type Cut struct {
 type Part struct {
 	Shard cluster.ShardID `json:"-"`
 	store.Summary
-	Restoring bool `json:"restoring"`
+	Restoring bool          `json:"restoring"`
+	Pause     time.Duration `json:"pause_ns"`
 	stream    *stream
 }
 
@@ -43,12 +44,14 @@ type lostError struct{ error }
 
 // Cut takes a cut of the shards.
 func (c *Cluster) Cut(ctx context.Context, shards []cluster.ShardID) (cut *Cut, _ error) {
-	hold := firstHold
+	hold, pause := firstHold, time.Duration(0)
 	err := c.persist(ctx, func() error {
 		cut = &Cut{Parts: make([]*Part, len(shards))}
 		err := c.dial(ctx, cut, shards, hold)
 		if err == nil {
-			err, hold = cut.take(ctx), min(2*hold, replica.MaxHold)
+			if err = cut.take(ctx); err != nil {
+				hold, pause = min(2*hold, replica.MaxHold), hold
+			}
 		}
 		if err != nil {
 			cut.Close()
@@ -58,6 +61,10 @@ func (c *Cluster) Cut(ctx context.Context, shards []cluster.ShardID) (cut *Cut, 
 	if err != nil {
 		return nil, fmt.Errorf("no cut could be taken: %w", err)
 	}
+	for _, p := range cut.Parts {
+		pause = max(pause, p.Pause)
+	}
+	cut.Pause = pause
 	return cut, nil
 }
 
@@ -81,13 +88,10 @@ func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, 
 // take must hear every answer to kindHold before it sends the first kindCut: the cut's instant lies between them.
 func (c *Cut) take(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.Close)()
-	began := time.Now()
 	if err := c.askAll(ctx, kindHold, 2*replica.MaxHold, func(*Part, []byte) error { return nil }); err != nil {
 		return err
 	}
-	err := c.askAll(ctx, kindCut, callTimeout, func(p *Part, answer []byte) error { return json.Unmarshal(answer, p) })
-	c.Pause = time.Since(began)
-	return err
+	return c.askAll(ctx, kindCut, callTimeout, func(p *Part, answer []byte) error { return json.Unmarshal(answer, p) })
 }
 
 func (c *Cut) askAll(ctx context.Context, k kind, patience time.Duration, take func(*Part, []byte) error) error {

@@ -85,7 +85,7 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 			s.logger.Warn("a cut's files stay until the next start", "shard", st.shard, "error", err)
 		}
 	}()
-	summary, _ := json.Marshal(Part{Summary: capture.Summary, Restoring: capture.Restoring}) // it holds only numbers and a flag
+	summary, _ := json.Marshal(Part{Summary: capture.Summary, Restoring: capture.Restoring, Pause: hold.Lasted}) // it holds only numbers and a flag
 	if err := st.send(kindCut, summary); err != nil {
 		return err
 	}

@@ -46,13 +46,13 @@ func (r *replica) proposeThen(payload []byte, then func(error)) {
 	r.writes.proposed = append(r.writes.proposed, proposal{at: r.chain.Propose(payload), began: r.set.now(), then: then})
 }
 
-// pause leaves writes in their queue until resume is called, on the replica's goroutine.
+// pause leaves writes in their queue until resume is called, once, on the replica's goroutine.
 func (r *replica) pause() (resume func()) {
 	r.writes.pauses++
-	return sync.OnceFunc(func() {
+	return func() {
 		r.writes.pauses--
 		r.inbox.wake()
-	})
+	}
 }
 
 // logEnd is the position of a leading head's last entry.
@@ -65,6 +65,9 @@ func (r *replica) logEnd() cluster.Position {
 // Hold is a pause in a head's writes. The pause only makes a cut likely to
 // succeed. What makes it right is that the log has not grown since.
 type Hold struct {
+	// Lasted is how long writes were paused, once Cut has succeeded.
+	Lasted time.Duration
+
 	replica *replica
 	chain   *chain.Replica
 	end     cluster.Position
@@ -75,7 +78,11 @@ type Hold struct {
 func (s *Set) Hold(shard cluster.ShardID, limit time.Duration) (*Hold, error) {
 	h := new(Hold)
 	err := s.asHead(shard, func(r *replica, done func(error)) {
-		*h = Hold{r, r.chain, r.logEnd(), r.pause()}
+		began, resume := s.now(), r.pause()
+		*h = Hold{replica: r, chain: r.chain, end: r.logEnd(), resume: sync.OnceFunc(func() {
+			h.Lasted = s.now() - began
+			resume()
+		})}
 		time.AfterFunc(min(limit, MaxHold), h.Release)
 		done(nil)
 	})
