@@ -1,0 +1,81 @@
+# An independent check of the promises
+
+`cmd/promisecheck` was written by a model from the documents alone: the contract in the design, the guarantees, API, command and architecture pages, `go doc` of the client and `--help`. It read none of the implementation. The page on failures did not exist yet.
+
+```sh
+go build -o /tmp/catena ./cmd/catena
+go run ./cmd/promisecheck --binary /tmp/catena --seed 1 --duration 4m
+go run ./cmd/promisecheck --cluster HOST:PORT,... --id-window 1h   # a running cluster; no faults
+```
+
+## How it checks
+
+48 workers send random commits, reads, scans, `Update` functions and resolves through four Go clients (two spread their reads) and as JSON to any node. Some deadlines are too short for an answer. IDs are repeated at once, raced from several clients, and revisited at any age. Four partitions stay hot, and 160 are busy in turn. The cluster has five nodes of 128 MiB, six shards and an ID window of 12 s. The run ends with a kill of every process. Then every ID is resolved, every partition is read, and `catena verify` must pass.
+
+The replies' versions name one order for each partition. The checker replays the applied writes in that order on its own model, and places each read, refusal and conflict at the earliest state that explains it and respects real time. If all fit, that order proves the history strictly serializable. I chose this over Porcupine because it needs no search, so it cannot time out; I did not build both. It is stricter than linearizability in one way: the versions must be the order.
+
+In half of the partitions each write leaves a receipt key. That tells the fate of an expiring ID that has become too old, and shows any write that should not have run.
+
+## The promises
+
+| Promise | Check |
+|---|---|
+| Acknowledged writes survive f failures and a restart of everything | Replay, last reads and receipts. SIGKILL, SIGTERM and SIGSTOP of 1 to 4 nodes; crashes during repairs; blackouts, also during recovery |
+| A lost or rolled-back disk is one failure | 1 or 2 node folders are emptied or put back to a copy from the same run: together, in turn, or in a blackout. Also one membership folder |
+| Commits are all or nothing, serializable and in real-time order | Replay and placement |
+| Each operation and condition does what the API says, with its reason and index | The model, for prefix deletes, moves, ranges, bounds, overflow and kinds too |
+| Reads and scans see one linearizable snapshot, at the tail or spread | Each must equal the state at its version. `ScanAll` must equal one state during the call |
+| A restarted or resumed replica serves nothing stale | The same, also through new clients that know only that node |
+| `Update` is serializable; a run never sees half a transaction, and sees its own changes | The committed run's reads must hold just before it, and every other run's in one state |
+| `Update` fails only if no run can commit; at most one does | Receipts, tags and Resolve |
+| An ID takes effect once, from any client | One outcome and at most one reply without `replay`; a counter that most writes raise |
+| The first outcome is replayed field for field, refusals too | All replies of an ID are compared, but for the message |
+| Another body is invalid; a conflict or an invalid request leaves the ID free | Races of bodies on one ID; the limits check |
+| Retryable, conflict and invalid had no effect | Each outcome needs a call that may have caused it |
+| Resolve is final | A cancelled ID never applies, and nothing else cancels one |
+| Named IDs stay; expiring ones stay for the window, and never run after it | IDs on both sides of the edge, with 1 s allowed for clocks |
+| An ID from the future fails, and harms no later one | The limits check |
+| Versions never repeat | Distinct within each partition |
+| Limits; JSON's statuses, binary data and 64-bit numbers | Before the load: most limits from both sides |
+| A shard carries on with f nodes down; healthy chains carry on without a membership quorum; a blackout ends with one node away | Writes and reads on 48 partitions must succeed within 30 s |
+| Below `--min-copies` a shard waits | With one node alive, no new write is acknowledged |
+| Nodes rejoin by themselves; `drain` works | The cluster must be whole within 90 s, and no process may exit by itself |
+| Calls end, and a callback runs once | A call 90 s late or a second callback fails the run |
+
+Tried once by hand, and as documented: exit codes 0, 2 to 4 and 6 to 9; `up` printing a dead child's command and bringing its data back; the quoting of `scan`; status 429; a second node on one folder.
+
+**Not checked**
+
+- That acknowledged writes are synced. A killed process keeps its page cache, and most runs used a RAM disk.
+- The number of disks that hold a write during a repair, except by what survives.
+- Network cuts, stalled or corrupt disks and wrong server clocks, which need more than signals and folders.
+- gRPC, certificate roles, placement by rack, backups, `accept-loss`, `destroyed`, `remove` and `replace-member`.
+- Speeds, allocations, memory budgets, and how soon after its deadline a call returns.
+
+## Does it find anything?
+
+Unit tests plant 32 defects in a sound history, and each must be reported under the right promise. As a control on real processes, I put a whole cluster's folder back by a few seconds during a recording, which is beyond f. It reported 6,405 violations.
+
+## Runs
+
+All ran on 12 cores that were shared with other work, at load averages of about 100 to 230 when I looked. That made many calls time out. A seed fixes the choices but not the timing.
+
+| Build | Seeds | Each | Calls | Result |
+|---|---|---|---|---|
+| Working tree near f892028 | 1, 3, 4 | 3 min | 794,650 | Passed. Four kinds of episode were added later |
+| Working tree at 4cf2836 | 2, 5 | 3 min | 683,851 | Passed |
+| 99afcbb | 6 (on a real disk), 7, 8 | 4 min | 808,598 | Passed |
+| 99afcbb with `-race` | 9 | 2 min | 149,620 | Passed, with no race |
+| Working tree at fc654b3 | 10 | 3 min | 468,076 | Passed |
+| The same, `--cluster` over mutual TLS | 1 | 15 s | 52,218 | Passed |
+| Working tree at 4cf2836, `--cluster`, 1,500 workers | 1 | 8 s | 86,173 | Passed |
+
+A first run of seed 2 was void: the shell that started it exited while a node was stopped, so the kernel sent that node SIGHUP.
+
+No run broke a promise. The documents left these open:
+
+- A moved key takes the commit's version, and moving a key to itself is refused with `EXISTS`.
+- One ID with and without `"update": true` is `ID_REUSED`, even with equal operations.
+- `Update` can end with `ErrConflict` at its deadline.
+- The message of a replayed refusal can differ: Resolve's lacks the key.
+- An expiring ID is "from the future" only when it is over a minute ahead.
