@@ -102,7 +102,7 @@ func testBenchMerge(s shell) {
 		file, err := os.Create(filepath.Join(s.TempDir(), strconv.Itoa(i)+".json"))
 		s.must(err)
 		defer file.Close()
-		cmd := s.command(smallBench("trade --rate 200 --duration 3s --start-at " + start)...)
+		cmd := s.command(smallBench("trade --steps 50,200 --duration 3s --warm-up 1s --start-at " + start)...)
 		cmd.Stdout = file
 		s.must(cmd.Start())
 		files, waits = append(files, file.Name()), append(waits, cmd.Wait)
@@ -113,6 +113,9 @@ func testBenchMerge(s shell) {
 	r := decode[bench.Report](s, s.ok("bench", "merge", files[0], files[1], "--json"))
 	if r.Audit != "ok" || r.OfferedPerS != 400 || r.Measurement.Realms != 16 || r.AppliedPerS == 0 {
 		s.Errorf("the merged report is %+v, with the audit %q", r.Summary, r.Audit)
+	}
+	if len(r.Earlier) != 1 || r.Earlier[0].OfferedPerS != 100 || r.Earlier[0].AppliedPerS == 0 {
+		s.Errorf("the merged report's earlier steps are %+v", r.Earlier)
 	}
 	s.fails(failure, "already included", "bench", "merge", files[0], files[0])
 	text, err := os.ReadFile(files[1])

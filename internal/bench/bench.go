@@ -30,6 +30,8 @@ type Config struct {
 	Clients []*catena.Client
 	// Servers, if set, are asked what each phase cost them. The ways ViaGRPC and ViaJSON need them.
 	Servers *Servers
+	// SkipCost leaves the Servers unasked.
+	SkipCost bool
 	// Progress, if set, takes lines for people.
 	Progress io.Writer
 	// Observe, if set, is told of each call, from any goroutine. It must not block.

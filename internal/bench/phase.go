@@ -77,12 +77,16 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 		}
 	})
 
+	servers := b.config.Servers
+	if b.config.SkipCost {
+		servers = nil
+	}
 	sleep(ctx, p.WarmUp)
-	before := b.config.Servers.usage(p.calls)
+	before := servers.usage(p.calls)
 	if !sleep(ctx, p.end()-p.now()) {
 		p.endsAfter.Store(int64(min(p.now(), p.end())))
 	}
-	cost := b.config.Servers.usage(p.calls).since(before)
+	cost := servers.usage(p.calls).since(before)
 	working.Wait()
 	stopHelping()
 	helping.Wait()
@@ -123,11 +127,15 @@ func (b *Bench) showProgress(ctx context.Context, p *phase) {
 	var shown counts
 	for last := p.now(); sleep(ctx, progressEvery); {
 		var total counts
+		var longest time.Duration
 		for _, r := range p.recorders {
-			total.add(r.progress())
+			all, wait := r.progress()
+			total.add(all)
+			longest = max(longest, wait)
 		}
 		now := p.now()
-		b.say("  %4.0f s  %9.0f calls/s  %d errors", now.Seconds(), float64(total.answered()-shown.answered())/(now-last).Seconds(), total.errors())
+		rate := float64(total.answered()-shown.answered()) / (now - last).Seconds()
+		b.say("  %4.0f s  %9.0f calls/s  %d errors  longest wait %d ms", now.Seconds(), rate, total.errors(), longest.Milliseconds())
 		shown, last = total, now
 	}
 }

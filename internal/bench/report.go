@@ -21,6 +21,14 @@ type Report struct {
 	// Search is set if the rate was searched for.
 	Search      *Search      `json:"search,omitempty"`
 	Measurement *Measurement `json:"measurement"`
+	// Earlier has the steps before the last, which is the report's own. The audit covers them all.
+	Earlier []Step `json:"earlier_steps,omitempty"`
+}
+
+// Step is the result at one of several rates.
+type Step struct {
+	Summary
+	Measurement *Measurement `json:"measurement"`
 }
 
 // Summary holds the figures of a Measurement.
@@ -110,6 +118,16 @@ func (r *Report) Err() error {
 // WriteText writes the report for people.
 func (r *Report) WriteText(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for _, step := range r.Earlier {
+		step.writeText(w)
+		fmt.Fprintln(w)
+	}
+	Step{r.Summary, r.Measurement}.writeText(w)
+	fmt.Fprintf(w, "audit:\t%s\n", r.Audit)
+	return w.Flush()
+}
+
+func (r Step) writeText(w io.Writer) {
 	fmt.Fprintln(w, "CALL\tAPPLIED/S\tREFUSED/S\tP50 MS\tP99 MS\tMAX MS\tWORST 10 S P99\tERRORS")
 	for _, name := range kindNames {
 		if f, ok := r.Calls[name]; ok {
@@ -135,8 +153,6 @@ func (r *Report) WriteText(out io.Writer) error {
 			fmt.Fprintf(w, "%s errors:\t%d shed, %d unknown, %d failed, such as: %s\n", name, t.Shed, t.Unknown, t.Failed, t.FirstError)
 		}
 	}
-	fmt.Fprintf(w, "audit:\t%s\n", r.Audit)
-	return w.Flush()
 }
 
 // ParseReport reads the JSON of a Report.
@@ -147,6 +163,12 @@ func ParseReport(text []byte) (*Report, error) {
 	}
 	if err := r.Measurement.check(); err != nil {
 		return nil, err
+	}
+	for i, step := range r.Earlier {
+		if err := step.Measurement.check(); err != nil {
+			return nil, fmt.Errorf("step %d: %w", i+1, err)
+		}
+		r.Earlier[i].Summary = step.Measurement.Summary()
 	}
 	if r.Audit == "" {
 		return nil, errors.New(`it has no "audit"`)
@@ -159,6 +181,15 @@ func ParseReport(text []byte) (*Report, error) {
 func (r *Report) Merge(other *Report) error {
 	if r.Search != nil || other.Search != nil {
 		return errors.New("a search with --p99 cannot be merged; use --rate")
+	}
+	if len(other.Earlier) != len(r.Earlier) {
+		return fmt.Errorf("it has %d steps, and the first has %d", len(other.Earlier)+1, len(r.Earlier)+1)
+	}
+	for i, step := range r.Earlier {
+		if err := step.Measurement.merge(other.Earlier[i].Measurement); err != nil {
+			return fmt.Errorf("step %d: %w", i+1, err)
+		}
+		r.Earlier[i].Summary = step.Measurement.Summary()
 	}
 	if err := r.Measurement.merge(other.Measurement); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 type Schedule struct {
 	Rate     float64       `xor:"pace" placeholder:"R" help:"Offer this many calls a second, in an open loop (default: find the peak)."`
 	P99      time.Duration `xor:"pace" name:"p99" env:"CATENA_P99" placeholder:"10ms" help:"Find the highest rate at which 99% are answered within this time."`
+	Steps    []float64     `xor:"pace" placeholder:"R" help:"Run at each of these rates in turn, on the same data. A rate of 0 finds the peak."`
 	Duration time.Duration `default:"10s" help:"How long to measure."`
 	WarmUp   time.Duration `default:"2s" help:"How long to run before measuring."`
 	StartAt  time.Time     `placeholder:"TIME" help:"After loading, wait until this time (RFC 3339), so that several machines start together."`
@@ -29,6 +30,11 @@ func (s *Schedule) Check() error {
 	if s.P99 != 0 && !s.StartAt.IsZero() {
 		return errors.New("--start-at cannot be used with --p99, whose steps differ from run to run")
 	}
+	for _, rate := range s.Steps {
+		if err := within("a rate in --steps", rate, 0, mostRate); err != nil {
+			return err
+		}
+	}
 	return errors.Join(within("--rate", s.Rate, 0, mostRate), within("--p99", s.P99, 0, longestRecorded),
 		within("--duration", s.Duration, time.Millisecond, mostDuration), within("--warm-up", s.WarmUp, 0, mostDuration))
 }
@@ -39,10 +45,14 @@ func (b *Bench) Execute(ctx context.Context, s Schedule) (*Report, error) {
 		return nil, err
 	}
 	r, phase := &Report{Audit: AuditOK}, Phase{s.Rate, s.WarmUp, s.Duration}
-	if s.P99 == 0 {
+	switch {
+	case len(s.Steps) > 0:
+		r.Earlier = b.runSteps(ctx, s)
+		r.Earlier, r.Measurement = r.Earlier[:len(s.Steps)-1], r.Earlier[len(s.Steps)-1].Measurement
+	case s.P99 == 0:
 		b.say("running for %v, after %v of warm-up", s.Duration, s.WarmUp)
 		r.Measurement = b.Run(ctx, phase)
-	} else {
+	default:
 		search := searcher{run: func(p Phase) *Measurement { return b.Run(ctx, p) }, say: b.say, limit: s.P99}
 		r.Measurement, r.Search = search.find(ctx, phase), &search.Search
 	}
@@ -59,6 +69,19 @@ func (b *Bench) Execute(ctx context.Context, s Schedule) (*Report, error) {
 		}
 	}
 	return r, nil
+}
+
+// runSteps keeps to a timetable, so that several machines stay in step: the time
+// that one step's last calls take comes out of the next step's warm-up.
+func (b *Bench) runSteps(ctx context.Context, s Schedule) []Step {
+	var steps []Step
+	measureAt := time.Now().Add(s.WarmUp)
+	for i, rate := range s.Steps {
+		b.say("step %d of %d", i+1, len(s.Steps))
+		m := b.Run(ctx, Phase{rate, max(time.Until(measureAt), 0), s.Duration})
+		steps, measureAt = append(steps, Step{m.Summary(), m}), measureAt.Add(s.Duration+s.WarmUp)
+	}
+	return steps
 }
 
 func (b *Bench) prepare(ctx context.Context, s Schedule) error {

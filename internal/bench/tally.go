@@ -144,12 +144,15 @@ type recorder struct {
 	tallies [kinds]tally
 	// all includes the warm-up.
 	all counts
+	// longest is the longest wait that has ended since the last call of progress.
+	longest time.Duration
 }
 
 // record needs the mutex. The measurement runs from begin to end.
 func (r *recorder) record(s *slot, outcome catena.Outcome, begin, end time.Duration) {
 	r.all.count(outcome)
 	t, wait := &r.tallies[s.kind], s.ended-s.intended
+	r.longest = max(r.longest, wait)
 	answered := outcome == catena.Applied || outcome == catena.Refused
 	if answered && s.ended >= begin && s.ended < end {
 		t.count(outcome)
@@ -169,8 +172,9 @@ func (r *recorder) record(s *slot, outcome catena.Outcome, begin, end time.Durat
 	}
 }
 
-func (r *recorder) progress() counts {
+func (r *recorder) progress() (all counts, longest time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.all
+	longest, r.longest = r.longest, 0
+	return r.all, longest
 }

@@ -60,6 +60,7 @@ type benchFlags struct {
 	Schedule   bench.Schedule   `embed:""`
 	Population bench.Population `embed:""`
 	Clients    int              `default:"1" help:"Number of clients, each with its own connections to the nodes."`
+	SkipCost   bool             `help:"Do not ask every node what it used. With thousands of nodes, the asking disturbs the run."`
 	JSON       bool             `env:"-" name:"json" help:"Print JSON."`
 
 	clusterFlags `embed:""`
@@ -79,7 +80,7 @@ func (f *benchFlags) run(ctx context.Context, console *Console, workload bench.W
 	if err != nil {
 		return err
 	}
-	config := bench.Config{Workload: workload, Servers: bench.NewServers(&f.Network, status), Progress: console.Err}
+	config := bench.Config{Workload: workload, Servers: bench.NewServers(&f.Network, status), SkipCost: f.SkipCost, Progress: console.Err}
 	defer config.Servers.Close()
 	// Closing the clients also ends the calls in flight after a signal.
 	ctx, cancel := context.WithCancel(ctx)
