@@ -22,11 +22,11 @@ type Report struct {
 	Search      *Search      `json:"search,omitempty"`
 	Measurement *Measurement `json:"measurement"`
 	// Earlier has the steps before the last, which is the report's own. The audit covers them all.
-	Earlier []Step `json:"earlier_steps,omitempty"`
+	Earlier []Result `json:"earlier_steps,omitempty"`
 }
 
-// Step is the result at one of several rates.
-type Step struct {
+// Result is the measurement at one of several rates.
+type Result struct {
 	Summary
 	Measurement *Measurement `json:"measurement"`
 }
@@ -122,12 +122,12 @@ func (r *Report) WriteText(out io.Writer) error {
 		step.writeText(w)
 		fmt.Fprintln(w)
 	}
-	Step{r.Summary, r.Measurement}.writeText(w)
+	Result{r.Summary, r.Measurement}.writeText(w)
 	fmt.Fprintf(w, "audit:\t%s\n", r.Audit)
 	return w.Flush()
 }
 
-func (r Step) writeText(w io.Writer) {
+func (r Result) writeText(w io.Writer) {
 	fmt.Fprintln(w, "CALL\tAPPLIED/S\tREFUSED/S\tP50 MS\tP99 MS\tMAX MS\tWORST 10 S P99\tERRORS")
 	for _, name := range kindNames {
 		if f, ok := r.Calls[name]; ok {

@@ -73,13 +73,13 @@ func (b *Bench) Execute(ctx context.Context, s Schedule) (*Report, error) {
 
 // runSteps keeps to a timetable, so that several machines stay in step: the time
 // that one step's last calls take comes out of the next step's warm-up.
-func (b *Bench) runSteps(ctx context.Context, s Schedule) []Step {
-	var steps []Step
+func (b *Bench) runSteps(ctx context.Context, s Schedule) []Result {
+	var steps []Result
 	measureAt := time.Now().Add(s.WarmUp)
 	for i, rate := range s.Steps {
 		b.say("step %d of %d", i+1, len(s.Steps))
 		m := b.Run(ctx, Phase{rate, max(time.Until(measureAt), 0), s.Duration})
-		steps, measureAt = append(steps, Step{m.Summary(), m}), measureAt.Add(s.Duration+s.WarmUp)
+		steps, measureAt = append(steps, Result{m.Summary(), m}), measureAt.Add(s.Duration+s.WarmUp)
 	}
 	return steps
 }
