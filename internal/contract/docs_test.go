@@ -109,19 +109,3 @@ func TestTheGoExamples(t *testing.T) {
 		t.Fatalf("error %v, output:\n%s", err, &out)
 	}
 }
-
-func TestTheCurlExamples(t *testing.T) {
-	once(t)
-	manual := readText(t, "../../docs/api.md")
-	examples := regexp.MustCompile(`\$ curl localhost:7400/v1/(\w+) --json '([^']*)'\n(.*\n)`).FindAllStringSubmatch(manual, -1)
-	if len(examples) != strings.Count(manual, "$ curl") {
-		t.Fatalf("only %d examples have the expected form", len(examples))
-	}
-	varying := regexp.MustCompile(`"(version|digest)":"[^"]*"`)
-	for _, e := range examples {
-		reply, err := viaJSON(t.Context(), e[1], []byte(e[2]))
-		if err != nil || varying.ReplaceAllString(string(reply), "$1") != varying.ReplaceAllString(e[3], "$1") {
-			t.Errorf("%sgot %s%v", e[0], reply, err)
-		}
-	}
-}

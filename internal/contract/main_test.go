@@ -32,6 +32,7 @@ func run(m *testing.M) error {
 	if err != nil {
 		return err
 	}
+	defer testcluster.RemoveBuilds()
 	dir, err := os.MkdirTemp("", "catena-contract")
 	if err != nil {
 		return err

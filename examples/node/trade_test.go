@@ -1,0 +1,38 @@
+//go:build nodejs
+
+// Package node tests the Node.js example. It needs `npm ci && npm run generate` first.
+package node
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"example.com/catena/internal/launch"
+	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/transport"
+)
+
+func TestMain(m *testing.M) {
+	defer testcluster.RemoveBuilds()
+	m.Run()
+}
+
+func TestTrade(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 4, Shards: 4}, TLS: secure})
+		n := c.Certs().Network(transport.Writer)
+		trade := func(order, want string) {
+			cmd := exec.CommandContext(t.Context(), "node", "trade.js", order)
+			cmd.Env = append(os.Environ(), "CATENA_CLUSTER="+c.Address(), "CATENA_TLS_CA="+n.CA, "CATENA_TLS_CERT="+n.Cert, "CATENA_TLS_KEY="+n.Key)
+			if out, err := cmd.CombinedOutput(); err != nil || string(out) != want {
+				t.Errorf("with TLS %t got %v and\n%swant\n%s", secure, err, out, want)
+			}
+		}
+		trade("order-1", "order-1: sold; Alice has 50 gold and Bob 100\n")
+		c.Nodes()[0].Kill()
+		trade("order-1", "order-1: sold earlier; Alice has 50 gold and Bob 100\n")
+		trade("order-2", "order-2: refused at operation 0: BELOW_FLOOR\n")
+		c.Close()
+	}
+}
