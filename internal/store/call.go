@@ -143,6 +143,9 @@ func appendFailure(b []byte, err error) []byte {
 // took. run leaves the reply in w.reply, or returns why there is none.
 func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) error, enough func() bool, reply func(*Call, []byte)) (used int) {
 	defer s.dispatchParked()
+	if len(calls) > 0 {
+		s.servedAt = s.frozen
+	}
 	for used < len(calls) {
 		s.prepare(w, calls[used:], reads)
 		for i := range w.requests {

@@ -12,10 +12,16 @@ const maxGeneration = 96 << 20
 // evictStep bounds the chunks that one call evicts, to about half a millisecond of work.
 const evictStep = 32
 
+// When memory is short, a replica that has served no call for a whole
+// generation keeps a cache this many times smaller than the others'.
+const unreadWeight = 8
+
 // sizes is bytes of table memory by what it takes to free them.
 type sizes struct {
 	// active takes a flush, frozen the end of a flush, and cache only an eviction.
 	active, frozen, cache atomic.Int64
+	// excess is the cache that can be evicted, weighted by how little it is needed.
+	excess atomic.Int64
 }
 
 func (z *sizes) dirty() int64 { return z.active.Load() + z.frozen.Load() }
@@ -57,7 +63,7 @@ func (m *memory) leave(s *Shard) {
 }
 
 // record notes a shard's sizes, and returns by how much their sum has grown.
-func (m *memory) record(s *Shard, active, frozen, cache int64) int64 {
+func (m *memory) record(s *Shard, active, frozen, cache, excess int64) int64 {
 	set := func(total, own *atomic.Int64, n int64) int64 {
 		change := n - own.Load()
 		if change != 0 {
@@ -66,6 +72,7 @@ func (m *memory) record(s *Shard, active, frozen, cache int64) int64 {
 		}
 		return change
 	}
+	set(&m.excess, &s.use.excess, excess)
 	return set(&m.active, &s.use.active, active) + set(&m.frozen, &s.use.frozen, frozen) + set(&m.cache, &s.use.cache, cache)
 }
 
@@ -100,9 +107,9 @@ func (m *memory) pace() float64 {
 
 func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.limit }
 
-// mustEvict reports whether the budget is used up and s has at least an average cache.
+// mustEvict reports whether the budget is used up and s has at least an average excess.
 func (m *memory) mustEvict(s *Shard) bool {
-	return m.full() && s.use.cache.Load()*m.count.Load() >= m.cache.Load()
+	return m.full() && s.use.excess.Load()*m.count.Load() >= max(m.excess.Load(), 1)
 }
 
 // press asks other shards for what the budget needs. Flushes start early, at a
@@ -131,7 +138,11 @@ func (m *memory) press() {
 func (s *Shard) measure() int64 {
 	active, frozen, cache := s.rows.Sizes()
 	activeIDs, frozenIDs, keptIDs := s.ids.Sizes()
-	return s.env.memory.record(s, active+activeIDs, frozen+frozenIDs, cache+keptIDs)
+	excess := cache - s.rows.IndexSize() + keptIDs
+	if s.frozen > s.servedAt+1 {
+		excess *= unreadWeight
+	}
+	return s.env.memory.record(s, active+activeIDs, frozen+frozenIDs, cache+keptIDs, excess)
 }
 
 // settle follows each change to the tables. It starts flushes and evicts as the budget demands.

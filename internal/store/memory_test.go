@@ -110,6 +110,22 @@ func TestBudgetFollowsDemand(t *testing.T) {
 	}
 }
 
+func TestCacheGoesToReplicasThatServe(t *testing.T) {
+	pair := openReplicas(t, newEnv(t, vfs.NewMem(), 16<<20), "head", "follower")
+	head, follower := pair[0], pair[1]
+	for n := range 400 {
+		head.executeAll(fillCall(head, n), func(*Call, []byte) {})
+		follower.catchUp(head.log)
+		if n%10 == 9 {
+			head.flush()
+			follower.flush()
+		}
+	}
+	if h, f := head.use.cache.Load(), follower.use.cache.Load(); h < 3*f {
+		t.Fatalf("the head caches %d bytes and the follower %d", h, f)
+	}
+}
+
 func TestTradeAllocatesNothing(t *testing.T) {
 	r, market := openReplica(t, newEnv(t, vfs.NewMem(), 256<<20), "s"), newMarket(1, 100, true)
 	market.load(r)

@@ -65,6 +65,8 @@ type tables struct {
 	// Each generation is frozen, then flushed, then released.
 	frozen, flushed, released flushCount
 	frozenAt                  cluster.Position
+	// servedAt is frozen as of the last call.
+	servedAt flushCount
 	// pins counts parked calls by the last flush that they can rely on.
 	pins map[flushCount]int
 }
@@ -115,7 +117,7 @@ func (s *Shard) freeTables() {
 		s.rows.Free()
 		s.ids.Free()
 		s.rows, s.ids, s.overlay = nil, nil, overlay{}
-		s.env.memory.record(s, 0, 0, 0)
+		s.env.memory.record(s, 0, 0, 0, 0)
 		s.env.memory.setStarved(s, false)
 	}
 }

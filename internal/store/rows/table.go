@@ -177,6 +177,9 @@ func (t *Table) Sizes() (active, frozen, cache int64) {
 	return t.active().size(), frozen, t.cacheSize + t.filling.Size() + t.index.Size()
 }
 
+// IndexSize returns the part of the cache that the index takes.
+func (t *Table) IndexSize() int64 { return t.index.Size() }
+
 // Free gives back all memory. The table must not be used again.
 func (t *Table) Free() {
 	for len(t.generations) > 0 {
