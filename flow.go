@@ -14,11 +14,16 @@ type flow struct {
 	backOff  time.Duration
 
 	// budget bounds held, for asynchronous calls. It is about what the shard
-	// has lately answered in a second: enough to ride out a failover at the
-	// present rate, and little enough to drain soon after an overload.
+	// has lately answered in a second, enough to ride out a failover.
 	budget, minBudget int
 	answered          int
 	measuredAt        instant
+
+	// behind counts the periods in a row in which answers came and the queue
+	// stayed long. A queue that answers do not drain only adds to every wait, so
+	// after overloadPeriods of them shortBudget bounds held instead.
+	behind      int
+	shortBudget int
 }
 
 const (
@@ -35,6 +40,8 @@ const (
 	maxBudget      = 64 << 20
 	unroutedBudget = 16 << 20
 	measurePeriod  = 250 * time.Millisecond
+	// This outlasts the draining of a full budget at half of the shard's peak.
+	overloadPeriods = 6
 )
 
 func newFlow(minBudget int) flow {
@@ -42,7 +49,10 @@ func newFlow(minBudget int) flow {
 }
 
 // A call of any size passes while there is any room, so none can starve.
-func (f *flow) mayHold() bool            { return f.held < f.budget }
+func (f *flow) mayHold() bool {
+	return f.held < f.budget && (f.behind < overloadPeriods || f.held < f.shortBudget)
+}
+
 func (f *flow) maySend(now instant) bool { return f.inFlight < f.limit() && now >= f.resumeAt }
 
 // limit keeps at most about an eighth of a second's work at the node. The rest
@@ -79,6 +89,10 @@ func (f *flow) measure(now instant) {
 	if elapsed := now - f.measuredAt; elapsed >= measurePeriod {
 		perSecond := int(float64(f.answered) / elapsed.Seconds())
 		f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
+		f.shortBudget = max(perSecond/4, leastLimit)
+		if f.behind++; f.answered == 0 || f.held < f.shortBudget/2 {
+			f.behind = 0
+		}
 		f.answered, f.measuredAt = 0, now
 	}
 }

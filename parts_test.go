@@ -65,6 +65,28 @@ func TestBudgetFollowsTheRateAndOutlastsAStall(t *testing.T) {
 	}
 }
 
+func TestOnlyAStandingQueueIsCutShort(t *testing.T) {
+	const perPeriod = 1 << 20
+	f := newFlow(maxWindow)
+	period := func(answered int) {
+		f.served(answered)
+		f.held = 3 * perPeriod
+		f.measure(f.measuredAt + measurePeriod)
+	}
+	for i := range overloadPeriods {
+		if !f.mayHold() {
+			t.Fatalf("a backlog was refused after %d periods", i)
+		}
+		period(perPeriod)
+	}
+	if f.mayHold() {
+		t.Fatal("a standing queue may still grow")
+	}
+	if period(0); !f.mayHold() {
+		t.Fatal("a stall does not get the whole budget")
+	}
+}
+
 func TestExpiringIDs(t *testing.T) {
 	now := time.UnixMilli(1_700_000_000_123)
 	id := expiringIDAt(now)
