@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,9 @@ func (r *rig) startLoad(client *catena.Client) {
 	workload := bench.Reference()
 	workload.Realms, workload.Players = r.realms, r.players
 	var err error
-	l.Bench, err = bench.New(bench.Config{Workload: workload, Clients: []*catena.Client{client}, Observe: func(c bench.Call) {
+	// Each entry gets a goroutine. A single one falls behind on cores that it shares with the nodes.
+	senders := slices.Repeat([]*catena.Client{client}, 4)
+	l.Bench, err = bench.New(bench.Config{Workload: workload, Clients: senders, Observe: func(c bench.Call) {
 		class := timeline.Spared
 		if c.Outcome != catena.Applied && c.Outcome != catena.Refused {
 			class = timeline.Failed

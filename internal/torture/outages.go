@@ -58,7 +58,7 @@ func crash(o *Options) []trial {
 func rackFlap(o *Options) []trial {
 	t := trial{
 		Settings: sized(o, launch.Settings{Nodes: 120, Racks: 4, Shards: 600}, launch.Settings{Nodes: 8, Racks: 4, Shards: 40}),
-		memory:   128 * bytesize.MiB, standInGrace: sized(o, plan.Options{}.WithDefaults().StandInGrace, 10*time.Second),
+		memory:   128 * bytesize.MiB, standInGrace: sized(o, plan.Options{}.WithDefaults().StandInGrace, 20*time.Second),
 		// With ten realms to a shard, nearly every chain is busy.
 		realms: sized(o, 6000, 400), players: sized(o, 50, 5),
 	}
@@ -70,14 +70,14 @@ func rackFlap(o *Options) []trial {
 			r.rest()
 			r.flap(i, rack)
 		}
-		r.within("every chain whole after the last return", r.comeBack(), 30*time.Second)
 		flaps.To = r.line.Now()
 		r.longestWait("all flaps and returns", flaps, time.Second)
 		r.none("snapshot copied for a flap", len(r.logged(snapshotBegun, nodes...)))
 		r.rest()
 
 		r.set(func(s *fault.Switches) { s.NetDelay = 100 * time.Millisecond }, r.cluster.Members()...)
-		r.note("a flap with a slow membership service", r.outage("rack unplugged, slow membership", 0, r.unplug, rack...))
+		r.note("a flap with a slow membership service", r.outage("rack rebooted, slow membership", 0, r.freeze, rack...))
+		r.kill(rack...)
 		r.note("its return", r.comeBack(rack...))
 		r.restore(r.cluster.Members()...)
 		r.rest()
@@ -103,7 +103,7 @@ func (r *rig) flap(i int, rack []*process) {
 	if way == "rebooted" {
 		r.kill(rack...)
 	}
-	r.restore(rack...)
+	r.within("every chain whole after its return", r.comeBack(rack...), 30*time.Second)
 }
 
 func membership(o *Options) []trial {

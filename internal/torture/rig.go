@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -188,6 +189,10 @@ func (r *rig) prepare(c *launch.Command) {
 	r.must(s.Write(controlFile(c)))
 	c.Env = append(c.Env, fault.Variable+"="+controlFile(c))
 	r.switches[c.Name] = s
+	if r.Nodes > runtime.NumCPU() && isNode && !r.oneCore {
+		// Otherwise each node would run as many threads as if the machine were its own.
+		c.Env = append(c.Env, "GOMAXPROCS=2")
+	}
 	if r.oneCore && isNode {
 		self, err := procfs.Self()
 		r.must(err)

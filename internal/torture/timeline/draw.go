@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"errors"
 	"image/color"
 	"math"
@@ -45,6 +46,7 @@ func (t *Timeline) Draw(path, title string, w Window) error {
 	t.mu.Lock()
 	marks := slices.Clone(t.marks)
 	t.mu.Unlock()
+	slices.SortFunc(marks, func(a, b Mark) int { return cmp.Compare(a.From, b.From) })
 
 	top, bottom := newPlot("trades/s", bands{marks, len(marks) <= maxLabels}), newPlot("wait (ms)", bands{marks, false})
 	top.Title.Text, bottom.X.Label.Text = title, "seconds"
@@ -114,12 +116,15 @@ func (b bands) Plot(c draw.Canvas, p *plot.Plot) {
 	x, _ := p.Transforms(&c)
 	style := p.Legend.TextStyle
 	style.Font.Size, style.Rotation, style.XAlign, style.YAlign = 10, math.Pi/2, draw.XRight, draw.YTop
+	var free vg.Length // where the last label ends
 	for _, m := range b.marks {
 		left := x(m.From.Seconds())
 		right := max(left+1, x(m.To.Seconds()))
 		c.FillPolygon(shade, c.ClipPolygonX([]vg.Point{{X: left, Y: c.Min.Y}, {X: left, Y: c.Max.Y}, {X: right, Y: c.Max.Y}, {X: right, Y: c.Min.Y}}))
 		if b.labelled {
-			c.FillText(style, vg.Point{X: left + 1, Y: c.Max.Y - 2}, m.Label)
+			at := max(free, left+1)
+			c.FillText(style, vg.Point{X: at, Y: c.Max.Y - 2}, m.Label)
+			free = at + style.Font.Size
 		}
 	}
 }
