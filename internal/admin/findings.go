@@ -47,6 +47,20 @@ func (s *Shard) Condition(replicas int) Condition {
 	return Degraded
 }
 
+// Split divides unavailable shards. Those that are changing have enough full
+// members and wait for none of them, so they need only a new epoch, and no operator.
+func (s *Status) Split(unavailable []*Shard) (stuck, changing []*Shard) {
+	for _, shard := range unavailable {
+		full := slices.DeleteFunc(slices.Clone(shard.Members), func(m Member) bool { return m.State != cluster.Full })
+		if len(full) < s.Settings.MinCopies || slices.ContainsFunc(full, func(m Member) bool { return slices.Contains(shard.WaitsFor, m.Node) }) {
+			stuck = append(stuck, shard)
+		} else {
+			changing = append(changing, shard)
+		}
+	}
+	return stuck, changing
+}
+
 // ByCondition groups the shards, in order of their IDs.
 func (s *Status) ByCondition() (groups [conditions][]*Shard) {
 	for i := range s.Shards {
@@ -118,8 +132,10 @@ func (s *Status) Findings() []string {
 	switch {
 	case s.Current:
 		groups := s.ByCondition()
-		f.shards(groups[Unavailable], "takes no writes", "take no writes")
+		stuck, changing := s.Split(groups[Unavailable])
+		f.shards(stuck, "takes no writes", "take no writes")
 		f.nodes(s.Racks())
+		f.shards(changing, "holds writes back while its chain changes", "hold writes back while their chains change")
 		f.shards(groups[LastCopy], "has only one full copy", "have only one full copy")
 		f.shards(groups[Degraded], "takes writes, but lacks a full copy", "take writes, but lack a full copy")
 		f.shards(groups[Moving], "is moving, with all its copies", "are moving, with all their copies")

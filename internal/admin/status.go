@@ -39,7 +39,7 @@ type Status struct {
 type ServiceMember struct {
 	Name    string       `json:"name"`
 	Address string       `json:"address"`
-	PID     int          `json:"pid"`
+	PID     int          `json:"pid,omitzero"`
 	Dir     string       `json:"dir"`
 	Leader  bool         `json:"leader"`
 	State   ServiceState `json:"state"`
@@ -62,7 +62,7 @@ type Node struct {
 	Address  string            `json:"address"`
 	Rack     string            `json:"rack"`
 	Host     string            `json:"host"`
-	PID      int               `json:"pid"`
+	PID      int               `json:"pid,omitzero"`
 	Dir      string            `json:"dir"`
 	State    cluster.NodeState `json:"state"`
 	Draining bool              `json:"draining"`

@@ -113,7 +113,12 @@ func (w statusWriter) nodes() {
 	slices.SortFunc(nodes, func(a, b *admin.Node) int { return admin.CompareNames(a.Name, b.Name) })
 	troubled := slices.DeleteFunc(slices.Clone(nodes), func(n *admin.Node) bool { return n.State == cluster.NodeUp && n.Problem == "" })
 	table(w, nodes, troubled, func(n *admin.Node) []any {
-		return []any{n.Name, n.Address, n.Rack, n.PID, n.Replicas, remark(n.State, n.Draining, "draining"), n.Problem}
+		// Zero means unknown here, and the whole process group to kill.
+		var pid any = "-"
+		if n.PID != 0 {
+			pid = n.PID
+		}
+		return []any{n.Name, n.Address, n.Rack, pid, n.Replicas, remark(n.State, n.Draining, "draining"), n.Problem}
 	}, "NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "STATE")
 }
 

@@ -66,8 +66,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.Counter("log_messages_total", "Warnings and errors, logged or not.", float64(count), "level", level)
 	}
 	if p.Network.Secure() {
-		if config, err := p.Network.ClientConfig(""); err == nil {
-			s.Gauge("certificate_expiry_timestamp_seconds", "When the process's certificate expires.", float64(config.Certificates[0].Leaf.NotAfter.Unix()))
+		if expiry, err := p.Network.Expiry(); err == nil {
+			s.Gauge("certificate_expiry_timestamp_seconds", "When the process's certificate expires.", float64(expiry.Unix()))
 		}
 	}
 	p.Collect(s)

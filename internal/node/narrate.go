@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -11,8 +10,8 @@ import (
 
 const (
 	narrateEvery = 250 * time.Millisecond
-	// A lasting overload is logged this often.
-	overloadEvery = 10 * time.Second
+	// Overload and silent neighbours come and go many times a second, and are logged this often at most.
+	repeatEvery = 30 * time.Second
 )
 
 // narrate logs each change in the node's condition. It has a goroutine of its
@@ -23,7 +22,7 @@ func (n *node) narrate(ctx context.Context) {
 	var was struct {
 		inContact    bool
 		stall        time.Duration
-		cut          []cluster.NodeName
+		cutAt        time.Time
 		overloaded   uint64
 		overloadedAt time.Time
 	}
@@ -44,14 +43,12 @@ func (n *node) narrate(ctx context.Context) {
 		} else if !stalled && was.stall >= admin.StalledAfter {
 			n.logger.Info("the disk answers again", "after", was.stall.String())
 		}
-		cut := names(health.Cut)
-		if len(cut) > 0 && !slices.Equal(cut, was.cut) {
-			n.logger.Warn("cannot hear chain neighbours", "neighbours", admin.Some(cut))
-		} else if len(cut) == 0 && len(was.cut) > 0 {
-			n.logger.Info("hears all its present chain neighbours")
+		was.inContact, was.stall = inContact, health.DiskWait
+		if len(health.Cut) > 0 && time.Since(was.cutAt) >= repeatEvery {
+			n.logger.Warn("cannot hear chain neighbours", "neighbours", admin.Some(names(health.Cut)))
+			was.cutAt = time.Now()
 		}
-		was.inContact, was.stall, was.cut = inContact, health.DiskWait, cut
-		if calls := n.replicas.TurnedAway().Overloaded.Load(); calls > was.overloaded && time.Since(was.overloadedAt) >= overloadEvery {
+		if calls := n.replicas.TurnedAway().Overloaded.Load(); calls > was.overloaded && time.Since(was.overloadedAt) >= repeatEvery {
 			n.logger.Warn("turning calls away for overload", "calls", calls-was.overloaded)
 			was.overloaded, was.overloadedAt = calls, time.Now()
 		}

@@ -117,11 +117,14 @@ func newView(o *admin.Overview, query url.Values) *view {
 func (v *view) judge() {
 	s := v.Status
 	groups := s.ByCondition()
+	stuck, changing := s.Split(groups[admin.Unavailable])
 	switch {
 	case !s.Current:
 		v.Verdict, v.Tone = "No word from the membership service", "bad"
-	case len(groups[admin.Unavailable]) > 0:
+	case len(stuck) > 0:
 		v.Verdict, v.Tone = "Some shards take no writes", "bad"
+	case len(changing) > 0:
+		v.Verdict, v.Tone = "Chains are changing", "warn"
 	case len(groups[admin.LastCopy])+len(groups[admin.Degraded]) > 0:
 		v.Verdict, v.Tone = "Serving, with copies missing", "warn"
 	case len(s.Findings()) > 0:
@@ -169,7 +172,7 @@ func describeNode(n *admin.Node, a *admin.Activity) *node {
 	case a != nil && a.DiskWait >= admin.StalledAfter:
 		return &node{n, "stalled", fmt.Sprintf("its disk has not answered for %v", a.DiskWait.Round(100*time.Millisecond))}
 	case n.State != cluster.NodeUp:
-		return &node{n, string(n.State), cmp.Or(n.Problem, "as last known")}
+		return &node{n, string(n.State), cmp.Or(n.Problem, "the newest map says so")}
 	case a == nil:
 		return &node{n, "silent", "it did not answer this page in time"}
 	case len(a.Cut) > 0:

@@ -1,0 +1,102 @@
+# Prometheus alert rules for Catena. They expect the scrape jobs "catena-node"
+# and "catena-membership", and one cluster. See docs/monitoring.md.
+groups:
+  - name: catena
+    rules:
+      - alert: CatenaShardsUnavailable
+        expr: max(catena_cluster_shards{condition="unavailable"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards take no writes"
+          description: "catena status names the nodes that they wait for."
+      - alert: CatenaShardsOnLastCopy
+        expr: max(catena_cluster_shards{condition="last_copy"}) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have only one full copy"
+          description: "One more failure makes them unavailable. Restart nothing that runs."
+      - alert: CatenaNoMembershipLeader
+        expr: absent(catena_membership_leader == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The membership service has no leader"
+          description: "No chain can be repaired, and the alerts on shards are blind. Start every member."
+      - alert: CatenaCommitsStuck
+        expr: max by (instance) (catena_shard_commit_wait_seconds) > 5
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Writes at {{ $labels.instance }} do not commit"
+      - alert: CatenaReplicaAlarm
+        expr: catena_node_alarmed_replicas > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds committed writes that its chain lacks"
+          description: "Keep its data folder. catena status names the shard."
+      - alert: CatenaOverloaded
+        expr: sum by (instance) (rate(catena_calls_turned_away_total{reason=~"overloaded|deadline"}[2m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} turns calls away"
+          description: "The status page shows the hottest shards."
+      - alert: CatenaDiskAlmostFull
+        expr: catena_disk_free_bytes / catena_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 90% full"
+          description: "A node stops when a write fails. Add nodes or space."
+
+      - alert: CatenaShardsDegraded
+        expr: max(catena_cluster_shards{condition="degraded"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards still lack a full copy"
+      - alert: CatenaNodesDown
+        expr: sum by (rack) (max by (rack, node) (catena_cluster_node_state{state="down"})) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes of rack {{ $labels.rack }} are down"
+      - alert: CatenaMemberDown
+        expr: max by (member) (catena_cluster_member_up) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Membership member {{ $labels.member }} is down"
+          description: "Start it or replace it before any other member restarts."
+      - alert: CatenaDiskStalled
+        expr: catena_disk_stall_seconds > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not answer"
+      - alert: CatenaSlowCommits
+        expr: histogram_quantile(0.99, rate(catena_commit_duration_seconds_bucket[5m])) > 0.064
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of commits at {{ $labels.instance }} take over 64 ms"
+      - alert: CatenaErrorsLogged
+        # Damage that is found at the start is counted before the first scrape.
+        expr: |
+          increase(catena_log_messages_total{level="error"}[15m]) > 0
+            or (catena_log_messages_total{level="error"} > 0 and on (instance) time() - process_start_time_seconds < 900)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has logged errors, such as damaged data or replicas that differ"
+      - alert: CatenaCertificateExpiring
+        expr: catena_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 14 days"
+      - alert: CatenaScrapeFailing
+        expr: up{job=~"catena-node|catena-membership"} == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}"

@@ -1,0 +1,32 @@
+# For `promtool test rules`.
+rule_files: [../../../deploy/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a failover and an election wake nobody, and an outage does
+    interval: 15s
+    input_series:
+      - {series: 'catena_membership_leader{instance="a"}', values: 1 1 1 0x40}
+      - {series: 'catena_membership_leader{instance="b"}', values: 0 0 0 0 1x20 0x20}
+      - {series: 'catena_cluster_shards{instance="b",condition="unavailable"}', values: _x4 150 0x7 3x11 stale}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[3m])', eval_time: 3m, exp_samples: []}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+        exp_samples: [{labels: 'ALERTS{alertname="CatenaShardsUnavailable",alertstate="firing",severity="page"}', value: 1}]
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 9m
+        exp_samples: [{labels: 'ALERTS{alertname="CatenaNoMembershipLeader",alertstate="firing",severity="page"}', value: 1}]
+  - name: a rack is one alert, and an error before the first scrape counts
+    interval: 1m
+    input_series:
+      - {series: 'catena_cluster_node_state{node="n1",rack="r",state="down"}', values: 1x10}
+      - {series: 'catena_cluster_node_state{node="n2",rack="r",state="down"}', values: 1x10}
+      - {series: 'catena_log_messages_total{instance="n3",level="error"}', values: 1x30}
+      - {series: 'process_start_time_seconds{instance="n3"}', values: 0x30}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: CatenaNodesDown
+        exp_alerts: [{exp_labels: {rack: r, severity: ticket}, exp_annotations: {summary: 2 nodes of rack r are down}}]
+      - {eval_time: 20m, alertname: CatenaErrorsLogged, exp_alerts: []}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="CatenaErrorsLogged"})', eval_time: 6m, exp_samples: [{value: 1}]}
