@@ -19,6 +19,7 @@ import (
 
 type commands struct {
 	Up         upCommand         `cmd:"" group:"Servers" help:"Run a whole cluster on this machine."`
+	Demo       demoCommand       `cmd:"" group:"Servers" help:"Run a whole cluster on this machine, and a few seconds of trades on it."`
 	Node       nodeCommand       `cmd:"" group:"Servers" help:"Run a storage node."`
 	Membership membershipCommand `cmd:"" group:"Servers" help:"Run a member of the membership service."`
 	Certs      certsCommand      `cmd:"" group:"Servers" help:"Make certificates for mutual TLS."`

@@ -28,6 +28,8 @@ type Options struct {
 
 	// DefaultMemory stands in for a Memory of zero. LeastMemory is what one node needs.
 	DefaultMemory, LeastMemory bytesize.Size `kong:"-"`
+	// OnReady, if set, runs on a goroutine of its own once the cluster takes writes.
+	OnReady func(address string) `kong:"-"`
 }
 
 const (
@@ -57,7 +59,7 @@ func Up(ctx context.Context, o Options, out io.Writer) error {
 	if l.nodes, err = l.start(plan.NodeCommands()); err != nil {
 		return err
 	}
-	return l.supervise(ctx, isNew)
+	return l.supervise(ctx, isNew, o.OnReady)
 }
 
 // prepare leaves a new folder untouched unless every check passes.
@@ -134,7 +136,7 @@ func (l *launcher) start(commands []Command) (started []*Process, _ error) {
 
 func (l *launcher) stop() { Stop(stopGrace, slices.Concat(l.members, l.nodes)...) }
 
-func (l *launcher) supervise(ctx context.Context, isNew bool) error {
+func (l *launcher) supervise(ctx context.Context, isNew bool, onReady func(string)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	ready := make(chan struct{}, 1)
 	var waiter sync.WaitGroup
@@ -155,6 +157,9 @@ func (l *launcher) supervise(ctx context.Context, isNew bool) error {
 		case <-ready:
 			needsAll = false
 			l.say("ready: %d shards with %d replicas each take writes at %s", l.plan.Shards, l.plan.Replicas, l.nodes[0].Address)
+			if onReady != nil {
+				go onReady(l.nodes[0].Address)
+			}
 		case p := <-l.ended:
 			if needsAll {
 				return fmt.Errorf("%s ended (%v) before the cluster was ready. %s ends with:\n%s", p.Name, p.State(), p.Log, p.LogTail(5))
