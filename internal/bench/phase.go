@@ -23,7 +23,7 @@ const (
 	forever = time.Duration(math.MaxInt64 / 2)
 
 	// peakInFlight covers a million calls a second that take 16 ms each.
-	peakInFlight   = 16384
+	peakInFlight   = 65536
 	defaultCallers = 256
 	// ratePerWorker is an open loop's share for one goroutine, which can send several times as much.
 	ratePerWorker = 150_000
