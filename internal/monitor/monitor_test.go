@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena"
 	"example.com/catena/internal/monitor"
 	"example.com/catena/internal/testcluster"
 	"example.com/catena/internal/transport"
@@ -92,7 +93,16 @@ func (r *rig) checkRackFlap() {
 	r.await(r.page(viewer, monitor.ReadyPath), "200 OK")
 	r.await(r.logs, `"node is down"`, `"degraded":6`)
 
+	// At the rig's copy rate, this gap stays open for several refreshes of the page.
+	for range 40 {
+		txn := catena.NewTxn("saves")
+		txn.Put("game", make([]byte, 256<<10))
+		_, err := r.writer.Commit(r.ctx, txn)
+		r.must(err)
+	}
 	r.must(r.StartAll())
+	r.await(r.page(viewer, "/"), "<progress value=", " entries")
+	r.await(r.status, "(joiner, lacks ", " entries)")
 	r.must(r.WaitWhole(r.ctx))
 	r.await(r.page(viewer, "/"), "All is well")
 }

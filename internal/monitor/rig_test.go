@@ -38,6 +38,7 @@ type rig struct {
 	ctx      context.Context
 	switches string
 	reader   *http.Client
+	writer   *catena.Client
 	audit    func()
 }
 
@@ -48,7 +49,7 @@ func newRig(t *testing.T) *rig {
 	logFlags := []string{"--log-format", "json"}
 	r.Cluster = testcluster.New(t, testcluster.Options{
 		Binary: testcluster.Binary(t, "faults"), TLS: true, Settings: launch.Settings{Nodes: 6, Racks: 3, Shards: 6},
-		NodeFlags: logFlags, MemberFlags: logFlags, FirstPort: 28000,
+		NodeFlags: append([]string{"--copy-rate", "1MiB"}, logFlags...), MemberFlags: logFlags, FirstPort: 28000,
 		Prepare: func(c *launch.Command) {
 			if i := slices.Index(c.Args, "rack1"); i >= 0 {
 				c.Args[i] = oddRack
@@ -74,6 +75,7 @@ func (r *rig) startLoad() {
 	client, err := catena.NewClient(r.Address(), &catena.Options{Network: r.Certs().Network(transport.Writer)})
 	r.must(err)
 	r.Cleanup(client.Close)
+	r.writer = client
 	config := bench.Config{Workload: bench.Reference(), Clients: []*catena.Client{client}}
 	config.Realms, config.Players, config.Reads, config.Gets = 32, 20, 0.5, 1
 	b, err := bench.New(config)
