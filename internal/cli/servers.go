@@ -17,7 +17,7 @@ type upCommand struct {
 }
 
 func (c *upCommand) Validate(command *kong.Context) error {
-	return refuseZero(command, "nodes", "shards", "replicas", "min-copies", "racks", "id-window", "port")
+	return refuseZero(command, "nodes", "shards", "replicas", "min-copies", "racks", "id-window", "port", "node-cores")
 }
 
 func (c *upCommand) Run(ctx context.Context, console *Console) error {

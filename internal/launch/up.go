@@ -21,10 +21,11 @@ import (
 
 // Options are the flags of `catena up`.
 type Options struct {
-	Dir      string `default:"catena-data" type:"path" help:"Folder for the cluster's data, settings and logs."`
-	Settings `embed:""`
-	Memory   bytesize.Size `placeholder:"SIZE" help:"Memory to divide among the nodes (default: half of the machine's)."`
-	TLS      bool          `name:"tls" help:"Use mutual TLS, with a CA and a certificate for each role in the folder certs of --dir."`
+	Dir       string `default:"catena-data" type:"path" help:"Folder for the cluster's data, settings and logs."`
+	Settings  `embed:""`
+	Memory    bytesize.Size `placeholder:"SIZE" help:"Memory to divide among the nodes (default: half of the machine's)."`
+	NodeCores int           `placeholder:"N" help:"Processor cores that each node uses at once (default: one and a half times an even share)."`
+	TLS       bool          `name:"tls" help:"Use mutual TLS, with a CA and a certificate for each role in the folder certs of --dir."`
 
 	// DefaultMemory stands in for a Memory of zero. LeastMemory is what one node needs.
 	DefaultMemory, LeastMemory bytesize.Size `kong:"-"`
@@ -74,7 +75,7 @@ func prepare(o Options) (plan *Plan, isNew bool, err error) {
 	// With every core each, nodes would spend much of their time waking idle
 	// threads. A share and a half leaves room for uneven load.
 	cores := runtime.GOMAXPROCS(0)
-	plan.NodeCores = min(max((3*cores+2*plan.Nodes-1)/(2*plan.Nodes), 2), cores)
+	plan.NodeCores = cmp.Or(o.NodeCores, min(max((3*cores+2*plan.Nodes-1)/(2*plan.Nodes), 2), cores))
 	if plan.Binary, err = os.Executable(); err != nil {
 		return nil, false, err
 	}
