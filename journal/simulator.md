@@ -1,0 +1,131 @@
+# The simulator
+
+## The problem
+
+The protocol's hard cases need several faults within a few milliseconds of each other: a head that dies while its table is on
+the way, a disk that is rolled back between two seals. Real processes reach them rarely and never twice. So `internal/sim` runs the
+production `chain` and `plan` code, and the message encoding, against model disks, a model network and model clients, in virtual time.
+
+## Choices
+
+**An oracle, not a history checker.** The simulator sees every disk, so it checks each rule at the step that could break it. A commit
+must be on every member's disk at that instant. A read must see all that was committed when it arrived, which is stricter than
+linearizability and takes one comparison. A promoted member must hold every entry. A failure is then reported at its cause, and not
+at a stale read much later.
+
+**Tiny limits.** A seed draws messages of 1 byte, a backlog of 1 byte, a table of one epoch. A run with about 190 entries then
+reads back from its log, runs out of credit and trims its table, which at the real limits takes gigabytes.
+
+**Each seed leaves fault kinds out** and triples others. Up to 40% of the configurations that the service publishes bring on
+a fault at one of their nodes within a few round trips.
+
+**The failure budget is tracked for each shard.** A disk is lost only if the losses since the chain was last whole, plus the members
+that it has been short of, stay within f. Two rolled-back disks are allowed only when the recovery grace period is endless, since a
+member that stays away past it is a third failure.
+
+Not modelled: Raft itself (the service is one state with leaders that come, go and lose proposals), the bytes of the log and
+of Pebble, and ID expiry. Failures beyond the contract have one scripted test and no random ones.
+
+## What it found
+
+No seed has lost a write or given a stale read within the contract. It found four ways to get stuck:
+
+| Found in | What happened | Fix |
+|---|---|---|
+| about 1 seed in 3,500 | A shard that had never been open could not be founded while one of its only nodes had a damaged database | That node joins as a joiner |
+| the first 50,000 seeds | A chain shortened onto one member whose report of damage was still on its way. The epoch opened, and no sound member of it was left to recover from | A damaged full member gives no mark until the epoch is open |
+| seed 227,789 | The first fix, with a copy throttle of one: the damaged node's place in the dead epoch used up its throttle | Found the chain in one pass |
+| seed 756,595 | A node reported a stray copy and then missed its heartbeats for a moment. No record named it, so its return woke nothing, and the copy stayed | Order the drop whether or not the node is in contact |
+
+I had reasoned that a chain that shortens *after* a loss is harmless, because it is made of live runs. The second row shows that
+a damaged database breaks that: its run is alive.
+
+One failure was the model's. A late heartbeat from a destroyed machine undoes the operator's declaration, which is right, so the
+model operator now declares twice.
+
+## A million seeds
+
+`go run ./cmd/simulate --count 1000000 --workers 8` at d31f0c4: **no seed failed.** It took 55 minutes of CPU, 3.3 ms a seed, and
+13 minutes by the clock on a busy machine. The run before it had failed only at seed 756,595.
+
+| Step | Total |
+|---|---|
+| Simulated time | 1,769 hours |
+| Events | 7.1 billion |
+| Faults drawn | 27.7 million |
+| Lost or old disks; damaged databases | 2.8 million; 0.7 million |
+| Epochs; seals; assemblies | 23.8 million; 2.9 million; 2.8 million |
+| Committed entries; uncommitted ones dropped | 191 million; 2.6 million |
+| Reads answered | 202 million |
+| Snapshots installed | 3.2 million |
+
+One run of 120 nodes and 600 shards takes about 0.5 s. One of 2,000 nodes and 10,000 shards took 31 to 40 s; the largest part,
+37%, is each node reading each delta of the map.
+
+## Planted faults
+
+Each fault was planted alone in a copy of the tree at 77250d4, and seeds were run from 1 until one failed or 60,000 had passed.
+The seeds caught 44 of 47, and 39 of those within the 1,500 seeds of `go test`. "Recovery" means that the cluster did not settle
+after the faults stopped. The last column names the scripted cases that failed too.
+
+| Planted fault | First seed | Check | Scripted cases |
+|---|---|---|---|
+| A mark counts entries that are not synced | 1 | safety | all seven |
+| A mark ignores the predecessor's | 1 | safety | link reset, lost message |
+| The tail does not wait for joiners | 2 | safety | power cut, three heads, last member, lost message, frozen tail |
+| The tail commits before the epoch is open | 1 | safety | all seven |
+| The tail asks to open before the opening entry is synced | 23 | recovery |  |
+| A damaged member helps to open an epoch | none |  | a unit test |
+| Messages of other epochs are taken | 1 | safety | last member, lost message, frozen tail |
+| A successor takes entries across a gap | 3 | safety | link reset, last member, lost message |
+| A joiner does not adopt its predecessor's commit point | 21 | recovery |  |
+| Entries off the table are kept | 1 | safety | three heads, lost message |
+| A dropped entry's sync is credited to its successor | 40 | safety |  |
+| Fetched entries are not checked against the table | 5,603 | safety |  |
+| Entries are applied before their table is durable | none |  | a unit test |
+| A damaged database is written to | 2 | safety | last member |
+| The head leads before it has applied what it inherited | 2 | safety |  |
+| Reads are not confirmed | 2 | safety | frozen tail |
+| Reads are confirmed only with the tail | 12 | safety | frozen tail |
+| Reads are not confirmed with joiners | 123 | safety |  |
+| A read joins the round in flight | 3 | safety | frozen tail |
+| An old confirmation counts for a new round | 3 | safety |  |
+| A read does not wait for the database | 5 | safety |  |
+| A read ignores the tail's commit point | 61 | safety |  |
+| Reads start before the opening entry commits | 3 | safety |  |
+| A joiner claims to have caught up with a gap | 1 | safety | three heads, last member, late claim, lost message, frozen tail |
+| A joiner claims to have caught up before its fill is synced | 314 | safety |  |
+| A joiner claims to have caught up before the opening commits | 1 | safety | three heads, last member, late claim, lost message, frozen tail |
+| A snapshot older than the database is installed | 10 | safety |  |
+| A snapshot is installed without checking the table | 36,941 | safety |  |
+| Holdings are reported before the seal is synced | none |  |  |
+| The assembler reports before it has every piece | 13 | safety |  |
+| The assembler takes the end of history as committed | 2 | safety |  |
+| A leaver erases its copy without an order | 3 | safety | power cut, three heads, last member, late claim, lost message, frozen tail |
+| The table is trimmed by the head's database alone | 7 | safety |  |
+| Nothing is repeated on a tick | 3 | recovery | lost message |
+| A lost commit point is not asked for | 72 | recovery | lost message |
+| A lost returned mark is not repeated | 16 | recovery | lost message |
+| A lost confirmation is not asked for | 1 | recovery |  |
+| The service promotes on a claim from an earlier epoch | 26 | safety | last member |
+| The service takes a restarted node for its old run | 2 | recovery | power cut, last member, late claim |
+| Recovery trusts a disk that lacks the run | 201 | safety |  |
+| Recovery trusts one restarted member | 54 | safety |  |
+| Recovery takes two disks without the grace period | 4,307 | safety |  |
+| Recovery trusts a damaged replica | 9,383 | recovery |  |
+| Recovery takes the highest number, whatever its epoch | 22,221 | recovery |  |
+| Copies are dropped before the chain is whole | 8 | safety | lost message, frozen tail |
+| Recovery goes on from whoever has reported | 54 | safety | last member |
+| The service takes a claim from any run and epoch | 26 | safety | last member, late claim |
+
+The three that no seed caught:
+
+- *A damaged member helps to open an epoch* is the second bug above. An earlier mix of faults caught it at seed 4,373.
+- *Entries are applied before their table is durable* needs a joiner's commit point to move within the one sync that its table takes.
+- *Holdings are reported before the seal is synced* seems to be safe. Holdings list only synced entries, no unsynced entry can have
+  been committed, and a node that forgets the seal by restarting is a member of nothing. The rule stays, as it costs one sync.
+
+The first round missed four more in 6,000 seeds, mostly in assembly. Two kinds of fault were added for them: a head that is cut off with a full
+window, so that histories fork, and a power cut of only the full members, so that a recovery needs several logs. Two checks were added
+too: a logged entry and an installed snapshot must be on the table. The snapshot's planted fault had left a second guard standing, and now
+removes both. With all that and more seeds, the four are caught.
