@@ -64,7 +64,7 @@ catena certs issue ops --role admin
 for i in 1 2 3; do install_host $i; done
 start_three
 
-"${operator[@]}" bench trade --realms 100 --players 200 --rate "$rate" --duration 45s >bench.txt 2>bench.log &
+"${operator[@]}" bench trade --realms 100 --players 200 --rate "$rate" --duration 60s >bench.txt 2>bench.log &
 pids[bench]=$!
 until grep -q running bench.log; do kill -0 "${pids[bench]}" && sleep 0.2; done
 catena add realm-7 alice/gold 100 --id top-up-1

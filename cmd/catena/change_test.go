@@ -1,8 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -111,6 +115,41 @@ func TestARollingRestartCausesNoClientError(t *testing.T) {
 			load.auditWithoutErrors()
 		})
 	}
+}
+
+func TestAStoppingNodeFinishesItsJSONCalls(t *testing.T) {
+	c, s := smallCluster(t, 4)
+	node := c.Nodes()[0]
+	conn, err := net.Dial("tcp", node.Address)
+	s.must(err)
+	defer conn.Close()
+	replies := bufio.NewReader(conn)
+	expect := func(request, want string) {
+		_, err := io.WriteString(conn, request)
+		s.must(err)
+		resp, err := http.ReadResponse(replies, nil)
+		s.must(err)
+		defer resp.Body.Close()
+		if body, _ := io.ReadAll(resp.Body); !strings.Contains(resp.Status+string(body), want) {
+			t.Fatalf("got %s %s, want %s", resp.Status, body, want)
+		}
+	}
+	const body = `{"partition":"p","id":"order-1","ops":[{"key":"gold","add":1}]}`
+	head := fmt.Sprintf("POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n", len(body))
+	expect(head+"\r\n"+body, `"APPLIED"`)
+	expect(head+"Expect: 100-continue\r\n\r\n", "100 Continue")
+
+	stopped := make(chan error)
+	go func() { stopped <- node.Stop(time.Minute) }()
+	for ; ; time.Sleep(5 * time.Millisecond) {
+		probe, err := net.Dial("tcp", node.Address)
+		if err != nil {
+			break
+		}
+		_ = probe.Close()
+	}
+	expect(body, `"APPLIED","replay":true`)
+	s.must(<-stopped)
 }
 
 // A later release's files are refused, and the process says which format it met.

@@ -230,6 +230,13 @@ func testMistakes(s shell, c *testcluster.Cluster) {
 	s.fails(failure, "unknown authority", append(start, "--tls-ca", theirs.CA)...)
 }
 
+func TestATLSClientIsToldThatAServerIsPlain(t *testing.T) {
+	_, s := smallCluster(t, 3)
+	own := certs.Local(t.TempDir())
+	s.must(own.Make())
+	s.as(own, transport.Admin).fails(failure, "the server does not use TLS", "status")
+}
+
 // The steps are those of docs/security.md.
 func TestTheCAIsReplacedWithoutARestart(t *testing.T) {
 	c := tlsCluster(t)

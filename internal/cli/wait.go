@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,8 +18,13 @@ type waitCommand struct {
 	clusterFlags `embed:""`
 }
 
-// progressEvery is how often a wait says what it waits for.
-const progressEvery = 5 * time.Second
+const (
+	// progressEvery is how often a wait says what it waits for.
+	progressEvery = 5 * time.Second
+	// A cluster is also whole for a moment between two moves. A chain that is then
+	// changing would stall if the membership leader stopped, so the map must rest this long.
+	quietFor = 2 * time.Second
+)
 
 func (c *waitCommand) Run(ctx context.Context, console *Console) error {
 	if err := c.withAdmin(func(*admin.Client) error { return nil }); err != nil {
@@ -26,9 +32,21 @@ func (c *waitCommand) Run(ctx context.Context, console *Console) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.For)
 	defer cancel()
+	var version cluster.MapVersion
+	var since time.Time
+	check := func(s *admin.Status) error {
+		err := c.settled(s)
+		if err != nil || s.Version != version {
+			version, since = s.Version, time.Now()
+		}
+		if err == nil && time.Since(since) < quietFor {
+			return errors.New("the chains are still changing")
+		}
+		return err
+	}
 	for {
 		round, cancel := context.WithTimeout(ctx, progressEvery)
-		_, err := launch.Await(round, &c.Network, c.addresses(), c.settled)
+		_, err := launch.Await(round, &c.Network, c.addresses(), check)
 		cancel()
 		if err == nil {
 			return nil

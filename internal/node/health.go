@@ -15,6 +15,9 @@ import (
 // cluster takes as a crash.
 const handOverTimeout = 2 * time.Second
 
+// flushTimeout bounds the flush before a clean stop, on which nothing depends.
+const flushTimeout = 10 * time.Second
+
 // health is what the node knows of its own place and condition.
 type health struct {
 	newest   atomic.Pointer[cluster.Map]
@@ -107,4 +110,15 @@ func finishCalls(ctx context.Context, server *http.Server) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_ = server.Shutdown(ctx)
+}
+
+// flush spares the next run the replay of its log. That would take all its
+// cores just when, as a joiner, it holds up every write of its chains.
+func (n *node) flush(ctx context.Context) {
+	if n.health.member.Load() {
+		return // its clients are waiting for it to stop
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	n.replicas.Flush(ctx)
 }

@@ -94,6 +94,7 @@ func Run(ctx context.Context, o Options) error {
 	case <-ctx.Done():
 		n.handOver(alive)
 		finishCalls(alive, server)
+		n.flush(alive)
 	}
 	if alive.Err() != nil {
 		return context.Cause(alive)

@@ -33,7 +33,7 @@ func (h host) issued(t chain.Ticket) chain.Ticket {
 }
 
 func (h host) Apply(e cluster.Entry) bool {
-	if !h.store.Apply(e) {
+	if !h.chain.Serving() && !h.mayCatchUp(len(e.Payload)) || !h.store.Apply(e) {
 		return false
 	}
 	h.committed(e.Position)

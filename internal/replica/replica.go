@@ -31,6 +31,7 @@ type replica struct {
 	reads     reads
 	immediate answers // sent at the end of the step
 	frames    []frame // scratch
+	catchUp   catchUp
 
 	holding
 }
@@ -79,6 +80,7 @@ func (r *replica) run() {
 			}
 			r.step()
 		}
+		r.endCatchUp()
 		r.settle()
 	}
 }

@@ -57,7 +57,8 @@ type Set struct {
 	open     atomic.Int64 // replicas that have a copy
 	settings atomic.Pointer[cluster.Settings]
 
-	turnedAway TurnedAway
+	turnedAway   TurnedAway
+	catchUpSlots chan struct{}
 
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
@@ -67,7 +68,7 @@ type Set struct {
 // Start starts a replica for each shard of which the node holds anything.
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
-	s := &Set{Options: o, ctx: ctx, started: time.Now()}
+	s := &Set{Options: o, ctx: ctx, started: time.Now(), catchUpSlots: newCatchUpSlots()}
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	names, err := o.FS.List(o.Dir)
 	if err != nil {
@@ -79,11 +80,30 @@ func Start(ctx context.Context, o Options) (*Set, error) {
 			shards = append(shards, cluster.ShardID(id))
 		}
 	}
+	var opening sync.WaitGroup
 	for _, id := range shards {
 		r := s.getOrStart(id)
-		r.inbox.do(r.open)
+		opening.Add(1)
+		r.inbox.do(func() {
+			defer opening.Done()
+			r.open()
+		})
 	}
+	// Once the node has registered, its chains' writes would wait for this.
+	opening.Wait()
 	return s, nil
+}
+
+// Flush writes what each replica has applied to its database, until ctx ends.
+// Any that fails to is still in the log.
+func (s *Set) Flush(ctx context.Context) {
+	var flushing sync.WaitGroup
+	for shard := range s.all() {
+		if db := s.Store(shard); db != nil {
+			flushing.Go(func() { _ = db.AwaitFlush(ctx) })
+		}
+	}
+	flushing.Wait()
 }
 
 // Wait returns once the context has ended and every replica has closed its store.

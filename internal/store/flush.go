@@ -26,6 +26,9 @@ func (s *Shard) Flush() {
 	}
 }
 
+// AwaitFlush returns when all that is applied is on disk. Any goroutine but the owner may call it.
+func (s *Shard) AwaitFlush(ctx context.Context) error { return s.db.Load().awaitFlush(ctx) }
+
 func (d *database) flushInTurn() {
 	for turn := d.shard.env.flushTurn; ; {
 		select {
