@@ -31,17 +31,19 @@ type link struct {
 	peer   cluster.Peer
 	sender *transport.Sender
 	close  context.CancelFunc
-	hangUp atomic.Pointer[context.CancelFunc] // ends the current stream
+	hangUp atomic.Pointer[context.CancelFunc] // ends the current dial or stream
 
-	sent    atomic.Bool // since the last tick
-	heard   atomic.Bool // since the last tick
-	lost    atomic.Bool // a message was dropped since the last Reset
-	refused atomic.Bool // the last dial showed that the run is gone
+	sent      atomic.Bool // since the last tick
+	heard     atomic.Bool // since the last tick
+	lost      atomic.Bool // a message was dropped since the last Reset
+	streaming atomic.Bool // not dialling
+	refused   atomic.Bool // the last dial showed that the run is gone
 
 	// Guarded by the mesh's mutex.
-	neighbour bool
-	quiet     int // ticks without a byte from the peer
-	unused    int // ticks without a message, while no neighbour
+	neighbour  bool
+	leftSilent bool // it was silent when it ceased to be a neighbour
+	quiet      int  // ticks without a byte from the peer
+	unused     int  // ticks without a message, while no neighbour
 }
 
 func newLink(m *Mesh, peer cluster.Peer) *link {
@@ -79,7 +81,29 @@ func (l *link) tick() {
 			l.sender.Send(0, func(b []byte) []byte { return b })
 		}
 	}
-	if hangUp := l.hangUp.Load(); hangUp != nil && l.quiet > 0 && l.quiet%redialTicks == 0 {
+	if l.quiet > 0 && l.quiet%redialTicks == 0 && l.streaming.Load() {
+		l.redial()
+	}
+}
+
+// setNeighbour gives a peer that returns after a cut a new stream. The old one,
+// or the dial in progress, would wait for TCP's next retransmission, and
+// hearing the peer says nothing about this direction.
+func (l *link) setNeighbour(neighbour bool) {
+	switch {
+	case neighbour == l.neighbour:
+	case neighbour:
+		if l.quiet = -newcomerTicks; l.leftSilent {
+			l.redial()
+		}
+	default:
+		l.leftSilent = l.quiet >= silentTicks/2
+	}
+	l.neighbour = neighbour
+}
+
+func (l *link) redial() {
+	if hangUp := l.hangUp.Load(); hangUp != nil {
 		(*hangUp)()
 	}
 }
@@ -87,13 +111,16 @@ func (l *link) tick() {
 func (l *link) run(ctx context.Context) {
 	for pause := time.Duration(0); ; pause = min(max(2*pause, minRedial), maxRedial) {
 		began := time.Now()
-		conn, err := l.dial(ctx)
+		attempt, hangUp := context.WithCancel(ctx)
+		l.hangUp.Store(&hangUp)
+		conn, err := l.dial(attempt)
 		if refused := isRefusal(err); l.refused.Swap(refused) != refused {
 			l.mesh.CutChanged()
 		}
 		if err == nil {
-			err = l.stream(ctx, conn)
+			err = l.stream(attempt, conn)
 		}
+		hangUp()
 		l.mesh.Logger.Debug("link down", "peer", l.peer, "error", err)
 		l.sender.Discard()
 		l.lost.Store(true)
@@ -130,7 +157,8 @@ func formatRun(run cluster.RunID) string { return strconv.FormatUint(uint64(run)
 func (l *link) stream(ctx context.Context, conn net.Conn) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	l.hangUp.Store(&hangUp)
+	l.streaming.Store(true)
+	defer l.streaming.Store(false)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	// The peer writes nothing here, so a read returns only when the stream is dead.
 	go func() {

@@ -85,10 +85,7 @@ func (m *Mesh) SetNeighbours(peers map[cluster.Peer]bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for p, l := range *m.links.Load() {
-		if peers[p] && !l.neighbour {
-			l.quiet = -newcomerTicks
-		}
-		l.neighbour = peers[p]
+		l.setNeighbour(peers[p])
 	}
 }
 

@@ -16,6 +16,7 @@ type testNode struct {
 	stop       func()
 	delivered  chan string
 	cutChanged chan struct{}
+	reset      chan struct{}
 }
 
 // pair starts two meshes that are each other's neighbours.
@@ -29,13 +30,13 @@ func pair(t *testing.T) (a, b *testNode) {
 		}
 		m.Nodes[self.Node] = cluster.Node{Address: l.Addr().String()}
 		ctx, cancel := context.WithCancel(t.Context())
-		n := &testNode{delivered: make(chan string, 10), cutChanged: make(chan struct{}, 100)}
+		n := &testNode{delivered: make(chan string, 10), cutChanged: make(chan struct{}, 100), reset: make(chan struct{}, 100)}
 		n.Mesh = New(ctx, Options{
 			Network: network, Self: self, Map: func() *cluster.Map { return m }, QueueLimit: 1 << 20,
 			Deliver: func(from cluster.Peer, _ cluster.ShardID, message []byte) {
 				n.delivered <- from.String() + string(message)
 			},
-			Reset:      func(cluster.Peer) {},
+			Reset:      func(cluster.Peer) { n.reset <- struct{}{} },
 			CutChanged: func() { n.cutChanged <- struct{}{} },
 			Logger:     slog.New(slog.DiscardHandler),
 		})
@@ -91,5 +92,19 @@ func TestEndedRunIsCut(t *testing.T) {
 	<-a.cutChanged
 	if !slices.Equal(a.Cut(), []cluster.Peer{old}) {
 		t.Fatalf("cut %v, want only the old run", a.Cut())
+	}
+}
+
+func TestNeighbourThatReturnsAfterSilenceGetsANewStream(t *testing.T) {
+	a, b := pair(t)
+	say(a, b, "hello")
+	for range newcomerTicks + silentTicks {
+		a.Tick()
+	}
+	a.SetNeighbours(nil)
+	a.SetNeighbours(map[cluster.Peer]bool{b.Self: true})
+	<-a.reset
+	if got := say(a, b, " again"); got != "a/1 again" {
+		t.Fatalf("delivered %q", got)
 	}
 }
