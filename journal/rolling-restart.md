@@ -42,7 +42,7 @@ than a quarter of a node's work, so a joiner held to that might never catch up.
 `scripts/try-deployment.sh` (TLS, 5,000 trades/s, a fourth node, and then a restart of every node and member) once
 showed a wait of 865 ms. `catena wait` had been returning between two moves to the new node, so the leader could
 be stopped while a chain needed it to open an epoch. I inferred that cause, and did not catch it in the logs. Now `wait`
-also needs the map to rest for 2 s. The longest wait in the next run was 40 ms.
+also needs the map to rest for 2 s. The longest wait in the next two runs was 40 and 86 ms.
 
 ## What is open
 
