@@ -112,11 +112,14 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 			}
 		},
 	}
+	compactions := newGate()
+	d.options.Experimental.CompactionScheduler = compactions
 	d.options.EnsureDefaults()
 	var err error
 	if d.db, err = pebble.Open(dir, d.options); err != nil {
 		return nil, fmt.Errorf("open the database in %s: %w", dir, blameContent(err))
 	}
+	compactions.open()
 	return d, nil
 }
 
