@@ -37,7 +37,7 @@ type Options struct {
 
 	Send   func(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
 	Report func(cluster.Report)
-	// Fatal stops the node.
+	// Fatal stops the node, by ending the context that Start was given.
 	Fatal  func(error)
 	Logger *slog.Logger
 }
@@ -80,17 +80,24 @@ func Start(ctx context.Context, o Options) (*Set, error) {
 			shards = append(shards, cluster.ShardID(id))
 		}
 	}
-	var opening sync.WaitGroup
+	opened := make(chan struct{}, len(shards))
 	for _, id := range shards {
 		r := s.getOrStart(id)
-		opening.Add(1)
 		r.inbox.do(func() {
-			defer opening.Done()
 			r.open()
+			opened <- struct{}{}
 		})
 	}
 	// Once the node has registered, its chains' writes would wait for this.
-	opening.Wait()
+	for range shards {
+		select {
+		case <-opened:
+		case <-ctx.Done():
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	return s, nil
 }
 
