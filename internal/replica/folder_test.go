@@ -1,12 +1,23 @@
 package replica
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/wire"
 )
+
+// grace is how long a test holds one goroutine up, to give another the chance to do harm.
+const grace = 100 * time.Millisecond
 
 func TestStartNamesAShardThatCannotBeOpened(t *testing.T) {
 	r := newRig(t)
@@ -22,4 +33,33 @@ func TestStartNamesAShardThatCannotBeOpened(t *testing.T) {
 	if err := <-failed; err == nil || !strings.Contains(err.Error(), `format "99"`) {
 		t.Fatalf("got %v", err)
 	}
+}
+
+// soleCopy returns a node that is a chain of its own, with one key on its disk.
+func (r *rig) soleCopy() *testNode {
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c := a.connect()
+	c.expect(c.call(put("first", "key", 100<<10)), wire.Applied)
+	r.must(a.Store(0).AwaitFlush(r.Context()))
+	return a
+}
+
+func TestAStopDuringAnInstallKeepsTheSnapshotWhole(t *testing.T) {
+	r := newRig(t)
+	a, b := r.soleCopy(), r.start("b")
+	b.beforeIO.Store(new(func(op errorfs.Op) {
+		if op.Kind == errorfs.OpRename && strings.HasPrefix(filepath.Base(op.Path), "scratch-") {
+			b.cancel(nil)
+			time.Sleep(grace)
+		}
+	}))
+	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("b is stopping", func() bool { return errors.Is(b.ctx.Err(), context.Canceled) })
+	b.stop()
+	r.start("b").inside(func(r *replica) {
+		if r.store.Damaged() || r.store.Durable().Seq == 0 {
+			t.Errorf("the database is at %v, and damaged is %v", r.store.Durable(), r.store.Damaged())
+		}
+	})
 }

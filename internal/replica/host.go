@@ -75,7 +75,9 @@ func (s *snapshotCopy) discard() {
 
 func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	h.snapshot.discard()
-	ctx, cancel := context.WithCancel(h.set.ctx)
+	// Only the replica ends this, also when the node stops: the end deletes the
+	// staged files, which must not happen while it installs them.
+	ctx, cancel := context.WithCancel(context.Background())
 	asker := h.chain
 	h.snapshot = snapshotCopy{cancel: cancel}
 	h.logger.Info("copying a snapshot", "source", source)
