@@ -3,10 +3,12 @@ package replica
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -62,4 +64,24 @@ func TestAStopDuringAnInstallKeepsTheSnapshotWhole(t *testing.T) {
 			t.Errorf("the database is at %v, and damaged is %v", r.store.Durable(), r.store.Damaged())
 		}
 	})
+}
+
+func TestAnEraseOutlastsASnapshotCopy(t *testing.T) {
+	r := newRig(t)
+	a, b := r.soleCopy(), r.start("b")
+	var once sync.Once
+	b.beforeIO.Store(new(func(op errorfs.Op) {
+		if strings.Contains(op.Path, "scratch-") {
+			once.Do(func() {
+				b.drop(3)
+				time.Sleep(grace)
+			})
+		}
+	}))
+	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("b has erased its copy", func() bool { return b.report.Load().Erased })
+	b.stop()
+	if _, err := os.Stat(r.shardDir("b")); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("the erased folder is there (%v)", err)
+	}
 }

@@ -81,7 +81,7 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	asker := h.chain
 	h.snapshot = snapshotCopy{cancel: cancel}
 	h.logger.Info("copying a snapshot", "source", source)
-	h.set.running.Go(func() {
+	h.copies.Go(func() {
 		staged, err := h.receiveSnapshot(ctx, source)
 		h.finish(asker, func() {
 			switch {

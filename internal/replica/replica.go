@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"example.com/catena/internal/chain"
@@ -32,6 +33,8 @@ type replica struct {
 	immediate answers // sent at the end of the step
 	frames    []frame // scratch
 	catchUp   catchUp
+	// copies are the goroutines that write snapshots into dir.
+	copies sync.WaitGroup
 
 	holding
 }
@@ -213,6 +216,7 @@ func (r *replica) settle() {
 	r.shared.Store(nil)
 	r.set.open.Add(-1)
 	r.snapshot.discard()
+	r.copies.Wait()
 	// The database goes first: if a crash leaves only the log, the copy counts
 	// as damaged rather than as empty.
 	if err := r.store.Erase(); err != nil {
@@ -229,6 +233,7 @@ func (r *replica) close() {
 		return
 	}
 	r.snapshot.discard()
+	r.copies.Wait()
 	if err := r.store.Close(); err != nil {
 		r.logger.Error("close the database", "error", err)
 	}
