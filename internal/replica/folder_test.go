@@ -85,3 +85,26 @@ func TestAnEraseOutlastsASnapshotCopy(t *testing.T) {
 		t.Fatalf("the erased folder is there (%v)", err)
 	}
 }
+
+func TestAnEraseAnswersTheCallsThatWaitForTheDisk(t *testing.T) {
+	r := newRig(t)
+	r.soleCopy().stop()
+	a := r.start("a")
+	r.open(2, a.as(cluster.Full))
+	a.beforeIO.Store(new(func(op errorfs.Op) {
+		for op.Kind == errorfs.OpFileReadAt && a.Store(0) != nil {
+			time.Sleep(time.Millisecond)
+		}
+	}))
+	c := a.connect()
+	cold := c.call(get("key"))
+	r.until("the read waits for the disk", func() (waits bool) {
+		a.inside(func(r *replica) {
+			calls, _ := r.store.Parked()
+			waits = calls == 1
+		})
+		return waits
+	})
+	a.drop(3)
+	c.expect(cold, wire.Retryable)
+}

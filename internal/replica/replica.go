@@ -222,6 +222,8 @@ func (r *replica) settle() {
 	if err := r.store.Erase(); err != nil {
 		r.set.Fatal(fmt.Errorf("erase shard %d: %w", r.shard, err))
 	}
+	r.refuse(r.store.Warmed(), wrongNode)
+	r.immediate.send(r.shard)
 	r.lastTicket.Store(uint64(r.log.Erase()))
 	r.holding = holding{}
 	r.set.Report(cluster.Report{Shard: r.shard, Erased: true})
