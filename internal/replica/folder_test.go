@@ -108,3 +108,18 @@ func TestAnEraseAnswersTheCallsThatWaitForTheDisk(t *testing.T) {
 	a.drop(3)
 	c.expect(cold, wire.Retryable)
 }
+
+// The log forgets what the database has absorbed. A copy that passed for empty
+// would vouch for a history without those entries.
+func TestADatabaseThatIsGoneCountsAsDamaged(t *testing.T) {
+	for _, gone := range []string{".", "db-1"} {
+		r := newRig(t)
+		r.soleCopy().stop()
+		r.must(os.RemoveAll(filepath.Join(r.shardDir("a"), gone)))
+		r.start("a").inside(func(r *replica) {
+			if !r.store.Damaged() {
+				t.Errorf("the copy counts as sound without %q", gone)
+			}
+		})
+	}
+}

@@ -108,8 +108,8 @@ func (r *replica) open() {
 	log := r.set.Log.Shard(r.shard)
 	log.Notify(r.inbox.wake)
 	history, spans := log.Held()
-	_, err := r.set.FS.Stat(r.dir)
-	vanished := errors.Is(err, fs.ErrNotExist) && history.Promised > 0
+	names, err := r.set.FS.List(r.dir)
+	vanished := history.Promised > 0 && len(names) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist))
 	db, err := r.set.Stores.Open(r.dir, r.shard, r.inbox.wake)
 	if err != nil {
 		r.set.Fatal(fmt.Errorf("open shard %d: %w", r.shard, err))
