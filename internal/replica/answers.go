@@ -121,7 +121,7 @@ func (r *replica) takeCalls(calls []store.Call, q *queue, least, most int) []sto
 	if r.frames = q.take(r.frames[:0], least, most); len(r.frames) == 0 {
 		return calls
 	}
-	kept, now := len(calls), r.set.now()
+	had, kept, now := len(calls), len(calls), r.set.now()
 	for _, f := range r.frames {
 		calls = f.decode(calls)
 	}
@@ -135,6 +135,10 @@ func (r *replica) takeCalls(calls []store.Call, q *queue, least, most int) []sto
 			calls[kept] = calls[i]
 		}
 		kept++
+	}
+	if kept == had {
+		// No work follows from these frames, so nothing else would bring us back for the next.
+		r.inbox.wake()
 	}
 	r.set.turnedAway.count(tooLate, len(calls)-kept)
 	clear(calls[kept:])
