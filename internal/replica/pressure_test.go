@@ -26,3 +26,38 @@ func TestExpiredCallsDoNotHoldUpLiveOnes(t *testing.T) {
 		c.expect(live, wire.Applied)
 	}
 }
+
+// Replays add nothing to an entry, but their answers wait for it.
+func TestAStalledHeadHoldsOnlySoManyAnswers(t *testing.T) {
+	r := newRig(t)
+	r.queueMemory = minShare
+	a, b := r.start("a"), r.start("b")
+	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
+	c := a.connect()
+	c.expectCount(c.call(increment("id")), 1, false)
+
+	r.cut.Store(true)
+	replays, held := slices.Repeat([][]byte{increment("id")}, 4000), 0
+	first := c.call(replays...)
+	for range 50 {
+		c.call(replays...)
+		a.inside(func(r *replica) {
+			held = 0
+			for _, p := range r.writes.proposed {
+				held += len(p.answers.encoded)
+			}
+		})
+	}
+	if held > 2*minShare {
+		t.Fatalf("%d bytes of answers wait, and the share is %d", held, minShare)
+	}
+	r.cut.Store(false)
+	a.LinkReset(b.Self)
+	b.LinkReset(a.Self)
+	c.expectCount(first, 1, true)
+	r.until("the head has drained its queue", func() (idle bool) {
+		a.inside(func(r *replica) { idle = len(r.writes.proposed) == 0 && r.writes.queue.bytes == 0 })
+		return idle
+	})
+	c.expectCount(c.call(increment("next")), 2, false)
+}

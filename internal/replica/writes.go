@@ -27,6 +27,9 @@ type writes struct {
 	ready    []store.Call
 	proposed []proposal
 	spare    []answers
+	// held is the bytes of the answers in proposed. Replays and conflicts add to
+	// it, but not to their entry.
+	held int
 	// executing says that the store may hold uncommitted changes.
 	executing bool
 	// pauses counts the backups and restores that keep calls in the queue.
@@ -50,7 +53,7 @@ func (r *replica) propose() {
 		return
 	}
 	entries, bytes := r.chain.Uncommitted()
-	if bytes >= r.set.share() {
+	if max(bytes, w.held) >= r.set.share() {
 		return
 	}
 	least := 1
@@ -81,7 +84,7 @@ func (r *replica) propose() {
 		return
 	}
 	p.at, p.began = r.chain.Propose(payload), clock.Mono
-	w.proposed = append(w.proposed, p)
+	w.proposed, w.held = append(w.proposed, p), w.held+len(p.answers.encoded)
 }
 
 func (r *replica) waitingForDisk() bool {
@@ -98,6 +101,7 @@ func (r *replica) committed(at cluster.Position) {
 	if then := w.proposed[0].then; then != nil {
 		then(nil)
 	} else {
+		w.held -= len(w.proposed[0].answers.encoded)
 		w.proposed[0].answers.send(r.shard)
 		r.meter.committed(r.set.now() - w.proposed[0].began)
 		w.spare = append(w.spare, w.proposed[0].answers)
@@ -119,6 +123,6 @@ func (r *replica) stepDown() {
 		}
 		w.proposed[i].answers.sendInstead(r.shard, unknown)
 	}
-	w.proposed = nil
+	w.proposed, w.held = nil, 0
 	w.ready = r.refuse(r.takeCalls(w.ready, &w.queue, 1, math.MaxInt), wrongNode)
 }
