@@ -19,6 +19,8 @@ const (
 	writeTimeout     = 30 * time.Second
 	// So is one that sends nothing for this long. It connects again when it has a call.
 	idleTimeout = 10 * time.Minute
+	// And one with more calls in a frame than this, twice what the Go client can fit into one.
+	maxFrameCalls = 1 << 16
 )
 
 // client is one connection of the Go client.
@@ -84,7 +86,7 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 func (s *Set) submit(shard cluster.ShardID, f frame) {
 	d := wire.NewDecoder(f.body)
 	_, _, first := wire.DecodeCall(&d)
-	if d.Err() != nil {
+	if d.Err() != nil || f.overfull() {
 		f.client.hangUp()
 		return
 	}
@@ -107,6 +109,16 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 	case wake:
 		r.inbox.wake()
 	}
+}
+
+// overfull reports whether the frame has too many calls. One of the usual size needs no count.
+func (f frame) overfull() bool {
+	const leastCall = 4
+	calls := 0
+	for d := wire.NewDecoder(f.body); len(f.body) > leastCall*maxFrameCalls && d.More() && calls <= maxFrameCalls; calls++ {
+		wire.DecodeCall(&d)
+	}
+	return calls > maxFrameCalls
 }
 
 func isRead(request []byte) bool { return wire.Kind(request[0]) == wire.KindRead }

@@ -61,3 +61,15 @@ func TestAStalledHeadHoldsOnlySoManyAnswers(t *testing.T) {
 	})
 	c.expectCount(c.call(increment("next")), 2, false)
 }
+
+// A decoded call takes many times the four bytes that it may have in a frame.
+func TestAFrameOfCountlessCallsEndsTheConnection(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c, calls := a.connect(), slices.Repeat([][]byte{{0}}, maxFrameCalls+1)
+	c.expect(c.call(calls[1:]...), wire.Invalid)
+	if c.call(calls...); !c.hungUp.Load() {
+		t.Fatal("the frame was accepted")
+	}
+}
