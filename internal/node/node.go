@@ -127,7 +127,7 @@ func (n *node) start(ctx context.Context) error {
 		},
 		Reset: func(p cluster.Peer) { n.replicas.LinkReset(p) }, CutChanged: n.agent.Nudge, Logger: n.logger,
 	})
-	n.copier = bulk.NewClient(n.self.Node, n.readLog, &n.Network, n.newestMap)
+	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
 		QueueMemory: n.budget.queue, Send: n.mesh.Send, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
@@ -164,6 +164,27 @@ func (n *node) readLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entr
 		n.fatal(errors.Join(err, n.folder.ForgetRuns()))
 	}
 	return entries, err
+}
+
+// readOwnLog stops the node on any error. Its replica can go no further without
+// these entries, and would hold up its chain while the node looked healthy.
+func (n *node) readOwnLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
+	entries, err := n.readLog(shard, span)
+	if err != nil {
+		n.fatal(fmt.Errorf("read the log of shard %d: %w", shard, err))
+	}
+	return entries, err
+}
+
+// serveLog answers that the log lacks what cannot be read. A joiner then turns
+// to a snapshot, whereas after an error it would only ask again.
+func (n *node) serveLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
+	entries, err := n.readLog(shard, span)
+	if err != nil {
+		n.logger.Error("the log cannot be read for another node", "shard", shard, "error", err)
+		return nil, nil
+	}
+	return entries, nil
 }
 
 func (n *node) close() error {

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/wal"
+)
+
+// A replica asks again after an error, and a bad sector gives the same one for ever.
+func TestALogThatCannotBeReadHoldsUpNoChain(t *testing.T) {
+	var broken atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && broken.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	options := wal.Options{FS: fs, Dir: "log", SizeCap: 1 << 20, FlushAfter: 1 << 20, Fatal: func(err error) { t.Error(err) }}
+	log, err := wal.Open(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := cluster.Position{Epoch: 1, Seq: 1}
+	log.Shard(0).SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{first}})
+	log.Shard(0).Append(cluster.Entry{Position: first, Payload: make([]byte, 64<<10)})
+	if err := log.Close(); err != nil {
+		t.Fatal(err)
+	}
+	var cause error
+	n := &node{logger: slog.New(slog.DiscardHandler), fatal: func(err error) { cause = err }}
+	if n.log, err = wal.Open(options); err != nil {
+		t.Fatal(err)
+	}
+	defer n.log.Close()
+
+	broken.Store(true)
+	span := cluster.Span{First: 1, Last: 1}
+	if entries, err := n.serveLog(0, span); len(entries) > 0 || err != nil || cause != nil {
+		t.Errorf("a joiner got %d entries and %v, and the node stopped for %v; want it sent on to a snapshot", len(entries), err, cause)
+	}
+	if _, err := n.readOwnLog(0, span); err == nil || !errors.Is(cause, errorfs.ErrInjected) {
+		t.Errorf("the node's own replica got %v, and the node stopped for %v", err, cause)
+	}
+}
