@@ -7,7 +7,10 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/catena/internal/cluster"
@@ -95,4 +98,35 @@ func TestASourceThatGoesSilentIsGivenUp(t *testing.T) {
 			t.Errorf("%s: got %v", path, err)
 		}
 	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// A node that returns asks for all its shards at once. If their turns at the
+// limiter came further apart than their patience, no batch would ever arrive whole.
+func TestASlowSourceIsNotTakenForASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewServer(nil, nil, 1<<20)
+		var copies sync.WaitGroup
+		var starved atomic.Int64
+		for range 100 {
+			copies.Go(func() {
+				heard := time.Now()
+				receiver := writerFunc(func(p []byte) (int, error) {
+					if time.Since(heard) >= entriesPatience {
+						starved.Add(1)
+						return 0, errors.New("gone")
+					}
+					heard = time.Now()
+					return len(p), nil
+				})
+				_, _ = throttled{t.Context(), receiver, s.limiter}.Write(make([]byte, 1<<20))
+			})
+		}
+		if copies.Wait(); starved.Load() > 0 {
+			t.Fatalf("%d of 100 receivers gave up", starved.Load())
+		}
+	})
 }
