@@ -79,11 +79,11 @@ func (m *Mesh) Writes() uint64 { return m.writes.Load() }
 
 // SetNeighbours names the peers to watch: those that share a chain with this node.
 func (m *Mesh) SetNeighbours(peers map[cluster.Peer]bool) {
-	for p := range peers {
-		m.link(p)
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for p := range peers {
+		m.linkLocked(p)
+	}
 	for p, l := range *m.links.Load() {
 		l.setNeighbour(peers[p])
 	}
@@ -128,6 +128,10 @@ func (m *Mesh) link(p cluster.Peer) *link {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.linkLocked(p)
+}
+
+func (m *Mesh) linkLocked(p cluster.Peer) *link {
 	l := (*m.links.Load())[p]
 	if l == nil {
 		l = newLink(m, p)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 
 	"example.com/catena/internal/cluster"
@@ -106,5 +107,20 @@ func TestNeighbourThatReturnsAfterSilenceGetsANewStream(t *testing.T) {
 	<-a.reset
 	if got := say(a, b, " again"); got != "a/1 again" {
 		t.Fatalf("delivered %q", got)
+	}
+}
+
+func TestANewNeighbourKeepsALinkThatWasAboutToClose(t *testing.T) {
+	m := New(t.Context(), Options{Map: func() *cluster.Map { return nil }, Reset: func(cluster.Peer) {}, Logger: slog.New(slog.DiscardHandler)})
+	peer := cluster.Peer{Node: "b", Run: 2}
+	for range 20000 {
+		m.SetNeighbours(nil)
+		m.link(peer).unused = unusedTicks
+		var both sync.WaitGroup
+		both.Go(m.Tick)
+		both.Go(func() { m.SetNeighbours(map[cluster.Peer]bool{peer: true}) })
+		if both.Wait(); !m.link(peer).neighbour {
+			t.Fatal("the neighbour is neither watched nor sent signs of life")
+		}
 	}
 }
