@@ -19,7 +19,7 @@ const (
 	writeTimeout     = 30 * time.Second
 	// So is one that sends nothing for this long. It connects again when it has a call.
 	idleTimeout = 10 * time.Minute
-	// And one with more calls in a frame than this, twice what the Go client can fit into one.
+	// And one with more calls in a frame than this, which the Go client cannot fit into one.
 	maxFrameCalls = 1 << 16
 )
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -132,7 +133,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 		server.Close()
 		r.must(stores.Close())
 		r.must(log.Close())
-		if cause := context.Cause(ctx); cause != context.Canceled { //nolint:errorlint // Any other cause is a failure.
+		if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
 			r.Errorf("%s failed: %v", name, cause)
 		}
 	})
