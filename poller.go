@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -23,7 +24,12 @@ type poller struct {
 	http      *http.Client
 	lastError atomic.Pointer[error]
 
-	mu       sync.Mutex
+	// decoding lets one answer be decoded at a time.
+	decoding sync.Mutex
+
+	mu sync.Mutex
+	// taste ranks the nodes for this client. It is drawn at the first poll.
+	taste    maphash.Seed
 	asking   map[string]bool
 	polledAt instant
 	polls    int
@@ -38,6 +44,11 @@ const (
 	// refreshPeriod applies to a client that is busy and has no trouble.
 	refreshPeriod = time.Minute
 
+	// A client polls this many nodes in turn, and others only after trouble has
+	// lasted searchAfter. So its connections do not grow with the cluster.
+	favourites  = 3
+	searchAfter = 250 * time.Millisecond
+
 	pollTimeout = 2 * time.Second
 	maxPolls    = 16
 	maxMapSize  = 256 << 20
@@ -47,6 +58,7 @@ const (
 type worry struct {
 	suspects map[string]bool
 	urgent   bool
+	lasting  bool
 }
 
 func (w *worry) add(to *link, quiet time.Duration) {
@@ -57,6 +69,7 @@ func (w *worry) add(to *link, quiet time.Duration) {
 		w.suspects[to.address] = true
 	}
 	w.urgent = w.urgent || quiet < urgentFor
+	w.lasting = w.lasting || quiet >= searchAfter
 }
 
 // consider starts a poll if one is due.
@@ -72,7 +85,10 @@ func (p *poller) consider(w *worry, now instant) {
 	if p.polls > 0 && now-p.polledAt < period || len(p.asking) >= maxPolls {
 		return
 	}
-	address, ok := p.choose(w.suspects)
+	if p.polls == 0 {
+		p.taste = maphash.MakeSeed()
+	}
+	address, ok := p.choose(w)
 	if !ok {
 		return
 	}
@@ -89,23 +105,30 @@ func (p *poller) consider(w *worry, now instant) {
 	})
 }
 
-// choose prefers a node that is up and holds up no call. Every fourth poll may
-// go anywhere, since the map that says who is up may be long out of date.
-func (p *poller) choose(suspects map[string]bool) (string, bool) {
-	var healthy, all []string
+// choose prefers a node that is up and holds up no call. In lasting trouble every
+// fourth poll may go anywhere, since the map that says who is up may be long out of date.
+func (p *poller) choose(w *worry) (string, bool) {
+	type pick struct {
+		address string
+		turn    int
+	}
+	var all []string
+	var favourite string
+	var best uint64
 	if r := p.client.routes.Load(); r != nil {
 		for _, node := range r.chart.Nodes {
 			if p.asking[node.Address] {
 				continue
 			}
 			all = append(all, node.Address)
-			if node.State == cluster.NodeUp && !suspects[node.Address] {
-				healthy = append(healthy, node.Address)
+			rank := maphash.Comparable(p.taste, pick{node.Address, p.polls % favourites})
+			if node.State == cluster.NodeUp && !w.suspects[node.Address] && rank >= best {
+				favourite, best = node.Address, rank
 			}
 		}
 	}
-	if len(healthy) > 0 && p.polls%4 != 0 {
-		return healthy[rand.IntN(len(healthy))], true
+	if favourite != "" && (!w.lasting || p.polls%4 != 0) {
+		return favourite, true
 	}
 	for _, seed := range p.seeds {
 		if !p.asking[seed] {
@@ -125,9 +148,10 @@ func (p *poller) poll(address string) error {
 	if err != nil {
 		return err
 	}
-	if r := p.client.routes.Load(); r != nil {
-		req.URL.RawQuery = fmt.Sprint("since=", r.chart.Version)
-		req.Header.Set(transport.ClusterHeader, string(r.chart.Cluster))
+	known := p.client.routes.Load()
+	if known != nil {
+		req.URL.RawQuery = fmt.Sprint("since=", known.chart.Version)
+		req.Header.Set(transport.ClusterHeader, string(known.chart.Cluster))
 	}
 	resp, err := p.http.Do(req)
 	if err != nil {
@@ -140,6 +164,13 @@ func (p *poller) poll(address string) error {
 	body, err := io.ReadAll(io.LimitReader(resp.Body, maxMapSize))
 	if err != nil {
 		return err
+	}
+	p.decoding.Lock()
+	defer p.decoding.Unlock()
+	// After a large failure the polls in progress all bring the same megabytes.
+	// If this one has more, the next poll fetches only that.
+	if p.client.routes.Load() != known {
+		return nil
 	}
 	var delta cluster.Delta
 	if err := json.Unmarshal(body, &delta); err != nil {
