@@ -106,11 +106,7 @@ func (d *database) fetchAll(calls []Call) error {
 	if err := d.ctx.Err(); err != nil {
 		return err
 	}
-	named := slices.ContainsFunc(calls, func(c Call) bool {
-		f := c.fetch
-		return len(f.rows) > f.rowsRead && f.rows[f.rowsRead].key.Space == spaceNamed
-	})
-	return d.disk.Read(named, func(r disk.Reader) error {
+	return d.disk.Read(func(r disk.Reader) error {
 		for i := range calls {
 			f := calls[i].fetch
 			if err := cmp.Or(f.readRows(r), f.readPages(r), f.readExpiring(r)); err != nil {

@@ -11,10 +11,9 @@ import (
 // goroutine, and the bytes that it returns are valid until its next use.
 type Reader struct{ it *pebble.Iterator }
 
-// Read calls use with a reader. One that expects most keys to be missing
-// consults the filters of the largest level too.
-func (d *DB) Read(expectMissing bool, use func(Reader) error) error {
-	it, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: expectMissing})
+// Read calls use with a reader.
+func (d *DB) Read(use func(Reader) error) error {
+	it, err := d.db.NewIter(nil)
 	if err != nil {
 		return err
 	}
