@@ -161,8 +161,13 @@ func (p *Planner) vouched(n *node) bool {
 }
 
 // strike counts a failure. The first in a while costs only floor, so that a
-// restarted node rejoins at once.
+// restarted node rejoins at once. One during a hold only prolongs that hold: a
+// disk that flickers for some seconds has failed once, not a dozen times.
 func (p *Planner) strike(n *node, floor time.Duration) {
+	if p.now < n.heldTill {
+		n.heldTill = p.now + n.hold
+		return
+	}
 	if p.now-max(n.struckAt, n.heldTill) > 4*p.options.MaxBackoff {
 		n.strikes = 0
 	}

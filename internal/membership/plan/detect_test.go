@@ -195,6 +195,19 @@ func TestFlappingNodeIsHeldBackAndDoesNotRestartTheGrace(t *testing.T) {
 	w.want(w.now-start >= 20*time.Second && w.now-start < 21*time.Second, "the rebuild started after %v", w.now-start)
 }
 
+func TestFlickeringDiskIsNotHeldBackForLong(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	m := w.chain(0)[1]
+	for range 10 {
+		m.stalledAt = w.now
+		w.run(400 * ms)
+		m.stalledAt = 0
+		w.run(100 * ms)
+	}
+	w.want(w.places(m) == 0, "it is back in its chain while it flickers")
+	w.await(2*time.Second, "it rejoins", func() bool { return w.places(m) == 1 })
+}
+
 func TestRackFlap(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 120, 4, 600, Options{StandInGrace: 25 * time.Second})
