@@ -96,6 +96,7 @@ func Start(ctx context.Context, o Options) (*Set, error) {
 		}
 	}
 	if ctx.Err() != nil {
+		s.Wait()
 		return nil, context.Cause(ctx)
 	}
 	return s, nil
