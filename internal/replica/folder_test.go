@@ -112,10 +112,16 @@ func TestAnEraseAnswersTheCallsThatWaitForTheDisk(t *testing.T) {
 // The log forgets what the database has absorbed. A copy that passed for empty
 // would vouch for a history without those entries.
 func TestADatabaseThatIsGoneCountsAsDamaged(t *testing.T) {
-	for _, gone := range []string{".", "db-1"} {
+	for _, gone := range []string{".", "db-1", "db-1/*"} {
 		r := newRig(t)
 		r.soleCopy().stop()
-		r.must(os.RemoveAll(filepath.Join(r.shardDir("a"), gone)))
+		paths, err := filepath.Glob(filepath.Join(r.shardDir("a"), gone))
+		if r.must(err); len(paths) == 0 {
+			t.Fatalf("nothing matches %q", gone)
+		}
+		for _, path := range paths {
+			r.must(os.RemoveAll(path))
+		}
 		r.start("a").inside(func(r *replica) {
 			if !r.store.Damaged() {
 				t.Errorf("the copy counts as sound without %q", gone)

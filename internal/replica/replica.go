@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"strconv"
 	"sync"
@@ -108,15 +106,10 @@ func (r *replica) open() {
 	log := r.set.Log.Shard(r.shard)
 	log.Notify(r.inbox.wake)
 	history, spans := log.Held()
-	names, err := r.set.FS.List(r.dir)
-	vanished := history.Promised > 0 && len(names) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist))
-	db, err := r.set.Stores.Open(r.dir, r.shard, r.inbox.wake)
+	db, err := r.openStore(history.Promised > 0)
 	if err != nil {
 		r.set.Fatal(fmt.Errorf("open shard %d: %w", r.shard, err))
 		return
-	}
-	if vanished {
-		db.Condemn()
 	}
 	disk := chain.Disk{History: history, Database: db.Durable(), Log: spans, Damaged: db.Damaged()}
 	if disk.Damaged {
@@ -127,6 +120,15 @@ func (r *replica) open() {
 	r.chain = chain.New(r.shard, r.set.Self, disk, host{r})
 	r.shared.Store(db)
 	r.set.open.Add(1)
+}
+
+func (r *replica) openStore(existed bool) (*store.Shard, error) {
+	if existed {
+		if err := r.set.Stores.Expect(r.dir); err != nil {
+			return nil, err
+		}
+	}
+	return r.set.Stores.Open(r.dir, r.shard, r.inbox.wake)
 }
 
 func (r *replica) configure(c *cluster.Config) {

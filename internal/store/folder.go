@@ -89,6 +89,21 @@ func (e *Env) examine(dir string) (disk.Mode, error) {
 	return disk.Create, durable.MakeDir(e.fs, dir)
 }
 
+// Expect says, before Open, that shardDir has had a database. If that is gone,
+// the shard is durably damaged, rather than opened as a sound and empty one.
+func (e *Env) Expect(shardDir string) error {
+	number, err := e.tidy(shardDir)
+	if err != nil {
+		return err
+	}
+	dir := e.databaseDir(shardDir, number)
+	// Open meets any error of examine again, and knows which ones are damage.
+	if mode, err := e.examine(dir); err == nil && mode == disk.Create {
+		return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, damagedFile), []byte("the database is gone\n"))
+	}
+	return nil
+}
+
 func (e *Env) markComplete(dir string) error {
 	return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, formatFile), nil)
 }
