@@ -62,10 +62,12 @@ func (r *FrameReader) Next() (cluster.ShardID, []byte, error) {
 }
 
 func (r *FrameReader) fill(need int) error {
-	if cap(r.unread) < need {
-		r.unread = append(make([]byte, 0, max(need, r.chunk)), r.unread...)
-	}
 	for len(r.unread) < need {
+		// A header alone cannot claim much memory: room grows with what has arrived.
+		if cap(r.unread) < min(need, maxChunk) || len(r.unread) == cap(r.unread) {
+			room := min(need, max(8*len(r.unread), maxChunk))
+			r.unread = append(make([]byte, 0, max(room, r.chunk)), r.unread...)
+		}
 		n, err := r.stream.Read(r.unread[len(r.unread):cap(r.unread)])
 		r.unread = r.unread[:len(r.unread)+n]
 		if 8*n > r.chunk {

@@ -16,7 +16,7 @@ import (
 
 func TestFramesSurviveAnySplitting(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		sizes := rapid.SliceOf(rapid.OneOf(rapid.IntRange(0, 40), rapid.IntRange(0, 3*minChunk))).Draw(t, "sizes")
+		sizes := rapid.SliceOf(rapid.OneOf(rapid.IntRange(0, 40), rapid.IntRange(0, 3*minChunk), rapid.IntRange(maxChunk-20, maxChunk+20))).Draw(t, "sizes")
 		var stream []byte
 		for i, size := range sizes {
 			start := len(stream)
