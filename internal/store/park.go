@@ -12,8 +12,9 @@ import (
 
 const (
 	fetchWorkers = 32
-	// fetchGroup is how many calls share one job and one reader.
-	fetchGroup = 4
+	// Calls share one job and one reader, which opens each layer of the database once.
+	// They wait for each other's reads, so a group is large only when the batch is.
+	leastGroup, largestGroup, groupsInBatch = 4, 32, 4
 	// callOverhead is about what a parked call takes beside its request and its data.
 	callOverhead = 1024
 )
@@ -122,7 +123,8 @@ func (s *Shard) dispatchParked() {
 		return
 	}
 	d := s.db.Load()
-	for group := range slices.Chunk(s.parking, fetchGroup) {
+	size := min(max(len(s.parking)/groupsInBatch, leastGroup), largestGroup)
+	for group := range slices.Chunk(s.parking, size) {
 		if !d.enter() {
 			s.handBack(group, false)
 			continue

@@ -125,9 +125,9 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 
 // Level 0 is merged once it is compactAt files deep, at full speed from hurryAt, and takes no more at stallAt.
 const (
-	compactAt = 10
-	hurryAt   = 13
-	stallAt   = 24
+	compactAt = 8
+	hurryAt   = 10
+	stallAt   = 16
 )
 
 // baseLevelSize bounds the level that each merge of level 0 rewrites. It should

@@ -30,11 +30,20 @@ func (p *pacer) pause() {
 	}
 }
 
-func (d *DB) pauseFlush() { d.shared.flushes.pause() }
+// pauser is called after each paceStep, and says whether the writer has time to let others run.
+type pauser func() (polite bool)
+
+func (d *DB) pauseFlush() bool {
+	d.shared.flushes.pause()
+	return true
+}
 
 // pauseCompaction does not hold back a database whose compactions have fallen behind, or that is closing.
-func (d *DB) pauseCompaction() {
-	if d.depth.Load() < hurryAt && !d.closing.Load() {
-		d.shared.compactions.pause()
+// Each layer makes reads dearer, so a compaction that gave way to them would never catch up.
+func (d *DB) pauseCompaction() bool {
+	if d.depth.Load() >= hurryAt || d.closing.Load() {
+		return false
 	}
+	d.shared.compactions.pause()
+	return true
 }

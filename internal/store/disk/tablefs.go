@@ -19,7 +19,7 @@ const (
 // tableFS paces and buffers the writing of tables, which are written from start to end and then synced.
 type tableFS struct {
 	vfs.FS
-	pause func()
+	pause pauser
 }
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -33,21 +33,22 @@ func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 type tableFile struct {
 	vfs.File
 	buffer              *bufio.Writer
-	pause               func()
+	pause               pauser
+	polite              bool
 	unyielded, unpaused int
 }
 
-func newTableFile(f vfs.File, pause func()) vfs.File {
-	return &tableFile{File: f, buffer: bufio.NewWriterSize(f, tableBuffer), pause: pause}
+func newTableFile(f vfs.File, pause pauser) vfs.File {
+	return &tableFile{File: f, buffer: bufio.NewWriterSize(f, tableBuffer), pause: pause, polite: true}
 }
 
 func (f *tableFile) Write(b []byte) (int, error) {
-	if f.unyielded += len(b); f.unyielded >= yieldEvery {
+	if f.unyielded += len(b); f.unyielded >= yieldEvery && f.polite {
 		f.unyielded = 0
 		runtime.Gosched()
 	}
 	for f.unpaused += len(b); f.unpaused >= paceStep; f.unpaused -= paceStep {
-		f.pause()
+		f.polite = f.pause()
 	}
 	return f.buffer.Write(b)
 }
