@@ -66,6 +66,9 @@ func NewEnv(o Options) (*Env, error) {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	e := &Env{fs: o.FS, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 4}
+	if disk.CacheOffHeap {
+		e.blockCache = o.Memory / 6
+	}
 	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
 	var err error
 	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
@@ -85,7 +88,8 @@ func (e *Env) SetShards(n int) { e.shards.Store(int64(n)) }
 // OffHeap returns the most of the budget that may live outside the Go heap.
 func (e *Env) OffHeap() int64 {
 	if disk.CacheOffHeap {
-		return e.memory.limit + e.blockCache
+		// C's allocator keeps a heap for each thread, and what one frees does not serve another.
+		return e.memory.limit + e.blockCache*5/2
 	}
 	return e.memory.limit
 }
