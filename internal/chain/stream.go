@@ -154,7 +154,7 @@ func (r *Replica) sendDown() {
 	down := &r.down
 	down.next = max(down.next, r.commit+1)
 	down.release(r.commit)
-	for down.next <= r.sendable() && down.inFlightBytes < r.limits.InFlight {
+	for down.next <= r.last && down.inFlightBytes < r.limits.InFlight {
 		if down.next < r.recentFirst() {
 			r.startOwnRead(&down.read, down.next, r.last)
 			break
@@ -174,7 +174,7 @@ func (r *Replica) sendBatch(source *window) {
 		m.Table = r.log.history.Table
 	}
 	bytes := 0
-	for e := source.get(down.next); e != nil && e.Seq <= r.sendable() && len(m.Payloads) < maxPayloads; e = source.get(down.next) {
+	for e := source.get(down.next); e != nil && len(m.Payloads) < maxPayloads; e = source.get(down.next) {
 		if len(m.Payloads) > 0 && bytes+len(e.Payload) > r.limits.Message {
 			break
 		}
@@ -197,7 +197,7 @@ func (r *Replica) resendFetched(entries []cluster.Entry, err error) {
 	for _, e := range r.finishOwnRead(&r.down.read, entries, err) {
 		batch.add(e)
 	}
-	for batch.get(r.down.next) != nil && r.down.next <= r.sendable() {
+	for batch.get(r.down.next) != nil {
 		r.sendBatch(&batch)
 	}
 }

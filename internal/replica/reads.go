@@ -16,7 +16,6 @@ type reads struct {
 	// warmed were confirmed and then waited for the disk. Any later committed
 	// state is as good an answer, so they need no second round.
 	warmed []store.Call
-	lease  lease
 }
 
 // serveReads answers the confirmed reads, and starts a round for the queued ones.
@@ -29,7 +28,7 @@ func (r *replica) serveReads() {
 		}
 		rs.confirming = r.read(rs.confirming)
 	}
-	if r.waitingForDisk() || r.readByLease() {
+	if r.waitingForDisk() {
 		return
 	}
 	if rs.confirming = r.takeCalls(rs.confirming, &rs.queue, 1, maxBatch); len(rs.confirming) > 0 {
