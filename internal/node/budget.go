@@ -1,7 +1,12 @@
 package node
 
 import (
+	"context"
+	"fmt"
+	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"example.com/catena/internal/bytesize"
 )
@@ -23,6 +28,8 @@ const (
 	program = int64(40 * bytesize.MiB)
 	// maxReplay bounds the log that a restart has to apply again, and so its time.
 	maxReplay = int64(768 * bytesize.MiB)
+	// measureEvery is how often the heap limit follows the memory outside the heap.
+	measureEvery = 250 * time.Millisecond
 )
 
 func divide(memory bytesize.Size) budget {
@@ -35,9 +42,34 @@ func divide(memory bytesize.Size) budget {
 	}
 }
 
-// limitHeap gives the Go heap what is left. The heap is mostly short-lived
-// buffers, so letting it grow well past its live size saves most collections.
-func (b budget) limitHeap(offHeap int64) {
+// limitHeap gives the Go heap what is left, until ctx ends. The heap is mostly
+// short-lived buffers, so letting it grow well past its live size saves most
+// collections. What C's allocator keeps has no known bound, so it is measured.
+func (b budget) limitHeap(ctx context.Context, offHeap int64) {
 	debug.SetGCPercent(400)
-	debug.SetMemoryLimit(b.total - program - offHeap)
+	for tick := time.Tick(measureEvery); ; {
+		debug.SetMemoryLimit(b.heap(offHeap, residentOutsideGo()))
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// heap leaves a margin, since the limit is soft, and never so little that the node would only collect.
+func (b budget) heap(offHeap, outside int64) int64 {
+	return max(b.total-max(program+offHeap, outside+b.total/16), b.total/8)
+}
+
+// residentOutsideGo returns the memory that the heap limit does not see, or zero if the system does not say.
+func residentOutsideGo() int64 {
+	var mapped, resident int64
+	statm, _ := os.ReadFile("/proc/self/statm")
+	if _, err := fmt.Sscan(string(statm), &mapped, &resident); err != nil {
+		return 0
+	}
+	own := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(own)
+	return resident*int64(os.Getpagesize()) - int64(own[0].Value.Uint64()-own[1].Value.Uint64())
 }

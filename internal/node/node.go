@@ -112,7 +112,7 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.budget.limitHeap(n.stores.OffHeap())
+	go n.budget.limitHeap(ctx, n.stores.OffHeap())
 	n.agent = agent.New(agent.Options{
 		Network: &n.Network, Addresses: n.Membership, Cluster: n.folder.Cluster(), Adopt: n.folder.SetCluster,
 		Registration: cluster.Registration{

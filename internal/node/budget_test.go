@@ -1,0 +1,42 @@
+package node
+
+import (
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/catena/internal/bytesize"
+)
+
+func TestTheHeapGivesWayToMemoryOutsideIt(t *testing.T) {
+	b := divide(bytesize.GiB)
+	planned := b.total / 2
+	for outside := int64(0); outside <= b.total; outside += b.total / 32 {
+		heap := b.heap(planned, outside)
+		if heap <= 0 || (heap > b.total/8 && heap+max(outside, program+planned) > b.total) {
+			t.Errorf("with %d bytes outside it, the heap may have %d of %d", outside, heap, b.total)
+		}
+	}
+}
+
+func TestMemoryOutsideGoIsSeen(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports it")
+	}
+	const size = 64 << 20
+	before := residentOutsideGo()
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := 0; i < size; i += 4096 {
+		memory[i] = 1
+	}
+	if grown := residentOutsideGo() - before; grown < size/2 {
+		t.Errorf("%d bytes were touched, and %d seen", size, grown)
+	}
+	if err := unix.Munmap(memory); err != nil {
+		t.Fatal(err)
+	}
+}
