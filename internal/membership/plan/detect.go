@@ -37,6 +37,9 @@ type suspicion struct {
 	// parted lists the nodes from which a cut has separated this one lately, oldest first.
 	parted []cut
 
+	// slowTill is when the node's last stall stops counting towards a shared one.
+	slowTill time.Duration
+
 	strikes        int
 	struckAt       time.Duration
 	hold, heldTill time.Duration
@@ -89,7 +92,14 @@ func (n *node) cutTo(to *node) (cut, bool) {
 
 // sweep weighs the neighbours' reports and the passing of time.
 func (p *Planner) sweep() {
+	p.slowNodes = 0
 	for _, n := range p.ring {
+		if n.status.contact && n.health.DiskWait >= p.options.Stall {
+			n.slowTill = p.now + sharedStall*p.options.Stall
+		}
+		if p.now < n.slowTill {
+			p.slowNodes++
+		}
 		n.accused, n.quarrels = false, 0
 		if len(n.parted) > 0 && p.now-n.parted[0].since >= p.options.StandInGrace {
 			n.parted = n.parted[1:]
@@ -120,13 +130,25 @@ func (p *Planner) sweep() {
 	}
 }
 
+// sharedStall is how many times Options.Stall a disk gets while many are slow.
+const sharedStall = 20
+
+// stallLimit tells overload from failure. Stalls on more nodes than f failures
+// or one rack explain have a common cause, which stand-ins share and only add to.
+func (p *Planner) stallLimit() time.Duration {
+	if p.slowNodes > max(p.settings.Replicas-1, len(p.ring)/3) {
+		return sharedStall * p.options.Stall
+	}
+	return p.options.Stall
+}
+
 // judge works out n's status.
 func (p *Planner) judge(n *node) {
 	quiet := p.now - n.heardAt
 	lost := n.closed || quiet >= p.silence()
 	next := status{contact: n.session > 0 && !lost}
 	if next.contact {
-		next.stalled, next.leaving = n.health.DiskWait >= p.options.Stall, n.health.Leaving
+		next.stalled, next.leaving = n.health.DiskWait >= p.stallLimit(), n.health.Leaving
 	}
 	if lost && n.accused && !n.failed {
 		n.failed = true

@@ -208,6 +208,32 @@ func TestFlickeringDiskIsNotHeldBackForLong(t *testing.T) {
 	w.await(2*time.Second, "it rejoins", func() bool { return w.places(m) == 1 })
 }
 
+func TestStallOfMostDisksEvictsOnlyOneThatLasts(t *testing.T) {
+	w := newWorld(t, 12, 4, 24, Options{})
+	stall := func(machines []*machine, d time.Duration) {
+		for _, m := range machines {
+			m.stalledAt = w.now
+		}
+		w.run(d)
+		for _, m := range machines {
+			m.stalledAt = 0
+		}
+	}
+	stall(w.machines[:8], time.Second)
+	w.run(time.Second)
+	epochs := w.epochs()
+	for i := range 12 {
+		stall(w.machines[i%3*4:][:4], time.Second)
+	}
+	w.want(w.epochs() == epochs, "%d epochs while all disks took turns to stall", w.epochs()-epochs)
+	dead := w.machines[0]
+	dead.stalledAt = w.now
+	for range 7 {
+		stall(w.machines[4:], time.Second)
+	}
+	w.want(w.places(dead) == 0, "a dead disk is still in %d chains", w.places(dead))
+}
+
 func TestRackFlap(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 120, 4, 600, Options{StandInGrace: 25 * time.Second})

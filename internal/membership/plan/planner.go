@@ -41,6 +41,8 @@ type Planner struct {
 	sweepAt, balanceAt time.Duration
 	arrivalAt          time.Duration
 	unbalanced         bool
+	// slowNodes counts the nodes whose disks have stalled lately.
+	slowNodes int
 }
 
 // NewPlanner starts a leadership. Times are read from any monotonic clock.
