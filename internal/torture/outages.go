@@ -58,7 +58,7 @@ func crash(o *Options) []trial {
 func rackFlap(o *Options) []trial {
 	t := trial{
 		Settings: sized(o, launch.Settings{Nodes: 120, Racks: 4, Shards: 600}, launch.Settings{Nodes: 8, Racks: 4, Shards: 40}),
-		memory:   128 * bytesize.MiB, standInGrace: sized(o, plan.Options{}.WithDefaults().StandInGrace, 20*time.Second),
+		memory:   256 * bytesize.MiB, standInGrace: sized(o, plan.Options{}.WithDefaults().StandInGrace, 20*time.Second),
 		// With ten realms to a shard, nearly every chain is busy.
 		realms: sized(o, 6000, 400), players: sized(o, 50, 5),
 	}

@@ -36,7 +36,7 @@ func TestBadOptionsAreNamed(t *testing.T) {
 		want     string
 	}{
 		{"earthquake", Options{}, `no scenario "earthquake"`},
-		{"disk-stall", Options{Trial: "warm"}, `no trial "warm", only ["cached" "cold"]`},
+		{"disk-stall", Options{Trial: "warm"}, `no trial "warm", only ["cached" "cold" "no-spare"]`},
 		{"crash", Options{Rate: -1}, "--rate"},
 	} {
 		if err := Run(t.Context(), c.scenario, c.options, io.Discard); err == nil || !strings.Contains(err.Error(), c.want) {
