@@ -193,7 +193,7 @@ func startNode(t *testing.T, number int, id cluster.ID, addresses []string) *nod
 		},
 		Health: func() cluster.Health { return cluster.Health{Cut: *n.cut.Load()} },
 		OnMap: func(m *cluster.Map, changed []*cluster.Config) {
-			if m.Version <= version || m.Cluster != id {
+			if m.Version < version || m.Cluster != id {
 				t.Errorf("%s got version %d of %q after version %d of %q", n.name, m.Version, m.Cluster, version, id)
 			}
 			version = m.Version

@@ -33,6 +33,7 @@ type service struct {
 	began    time.Time
 	news     wake.Flag
 	commands chan command
+	turns    turns
 
 	// These belong to the goroutine of run.
 	inFlight bool
@@ -53,8 +54,10 @@ type service struct {
 	notice   *[]byte
 	streams  map[*stream]struct{}
 	sessions map[cluster.NodeName]*stream
-	// updates holds frames that lead to the state's version, by the version that they start from.
-	updates map[cluster.MapVersion]func() []byte
+	// updates lead to the state's version, by the version that they start from.
+	updates map[cluster.MapVersion]*update
+	// nodes are the state's. The map is replaced, never changed.
+	nodes   map[cluster.NodeName]cluster.Node
 	stopped bool
 }
 
@@ -66,8 +69,8 @@ type command struct {
 
 func newService(o *Options, g *group.Group, logger *slog.Logger) *service {
 	return &service{
-		options: o, group: g, logger: logger, began: time.Now(), news: wake.New(), commands: make(chan command),
-		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]func() []byte{},
+		options: o, group: g, logger: logger, began: time.Now(), news: wake.New(), commands: make(chan command), turns: newTurns(),
+		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]*update{},
 	}
 }
 
@@ -168,7 +171,11 @@ func (s *service) apply(u *group.Update) error {
 		clear(s.updates)
 	}
 	if u.Restore || slices.ContainsFunc(changes, func(c *plan.Change) bool { return len(c.Nodes) > 0 }) {
-		s.heartbeat = s.options.planning().HeartbeatEvery(len(state.Delta(0).Nodes))
+		s.nodes = map[cluster.NodeName]cluster.Node{}
+		for _, n := range state.Delta(0).Nodes {
+			s.nodes[n.Name] = n
+		}
+		s.heartbeat = s.options.planning().HeartbeatEvery(len(s.nodes))
 	}
 	sameTerm := u.Leading == s.term
 	if !sameTerm {
@@ -180,7 +187,9 @@ func (s *service) apply(u *group.Update) error {
 	}
 	if len(changes) > 0 {
 		for _, session := range s.sessions {
-			session.wake.Raise()
+			if session.stale.Raise(); session.waiting {
+				session.wake.Raise()
+			}
 		}
 	}
 	s.mu.Unlock()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"example.com/catena/internal/cluster"
@@ -25,13 +24,18 @@ var ping = feed.Encode(new(feed.Down))
 // slow node holds one frame, which it shares with others that are equally far.
 type stream struct {
 	conn net.Conn
-	wake wake.Flag
+	// wake is for the writer of small frames, and stale for that of updates.
+	wake, stale wake.Flag
 
 	// The service's mutex guards the rest.
 	notice *[]byte
 	// peer is zero outside a session.
 	peer    cluster.Peer
 	version cluster.MapVersion
+	// previewed is the version up to which the node has its own chains. While
+	// it is waiting for its turn, that runs ahead of version.
+	previewed cluster.MapVersion
+	waiting   bool
 	// greeted says that a hello still has to be answered.
 	greeted bool
 	refusal error
@@ -43,7 +47,7 @@ func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
-	c := &stream{conn: conn, wake: wake.New()}
+	c := &stream{conn: conn, wake: wake.New(), stale: wake.New()}
 	if !s.add(c) {
 		return
 	}
@@ -51,6 +55,7 @@ func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
 	closed := make(chan struct{})
 	defer close(closed)
 	go s.write(c, closed)
+	go s.sendUpdates(c, closed)
 	for frames := transport.NewFrameReader(conn); ; {
 		up, err := feed.Read[feed.Up](frames)
 		if err != nil {
@@ -133,7 +138,8 @@ func (s *service) beginSessionLocked(now time.Duration, c *stream, h *feed.Hello
 		s.endSessionLocked(older, fmt.Errorf("node %s has registered again, from %s", peer.Node, h.Registration.Address))
 	}
 	s.sessions[peer.Node] = c
-	c.peer, c.version, c.greeted = peer, h.Since, true
+	c.peer, c.version, c.previewed, c.greeted = peer, h.Since, h.Since, true
+	c.stale.Raise()
 	return nil
 }
 
@@ -153,17 +159,23 @@ func (s *service) write(c *stream, closed <-chan struct{}) {
 				frame = ping
 			}
 		}
-		if c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) != nil {
-			return
-		}
-		if _, err := c.conn.Write(frame); err != nil {
+		if c.send(frame) != nil {
 			return
 		}
 		idle.Reset(feed.PingEvery)
 	}
 }
 
-// nextFrame returns nil if the node is up to date. It encodes outside the mutex.
+// send may be called from several goroutines, since each frame is one write.
+func (c *stream) send(frame []byte) error {
+	if err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	_, err := c.conn.Write(frame)
+	return err
+}
+
+// nextFrame returns nil if there is nothing to say. It encodes outside the mutex.
 func (s *service) nextFrame(c *stream) []byte {
 	s.mu.Lock()
 	encode := s.nextFrameLocked(c)
@@ -184,19 +196,8 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 		down := &feed.Down{Refusal: c.refusal.Error()}
 		c.refusal = nil
 		return func() []byte { return feed.Encode(down) }
-	case c.inSession() && (c.greeted || c.version < s.state.Version()):
-		update := s.updateLocked(c.version)
-		c.version, c.greeted = s.state.Version(), false
-		return update
+	case c.inSession() && c.waiting && c.previewed < s.state.Version():
+		return s.previewLocked(c)
 	}
 	return nil
-}
-
-// updateLocked returns the frame from since to the newest version, which is encoded once for all.
-func (s *service) updateLocked(since cluster.MapVersion) func() []byte {
-	if s.updates[since] == nil {
-		u := &feed.Update{Since: since, Delta: *s.state.Delta(since), Heartbeat: s.heartbeat}
-		s.updates[since] = sync.OnceValue(func() []byte { return feed.Encode(&feed.Down{Update: u}) })
-	}
-	return s.updates[since]
 }

@@ -34,7 +34,9 @@ type Options struct {
 	// Health is called for every heartbeat, and must not block.
 	Health func() cluster.Health
 	// OnMap is called from one goroutine, in version order. Versions that arrive
-	// while it runs are merged into the next call.
+	// while it runs are merged into the next call. The node's own chains, and their
+	// nodes, may be ahead of the rest of the map: a version can come again with
+	// more of them, and a shard can be in changed twice, the later one last.
 	OnMap  func(m *cluster.Map, changed []*cluster.Config)
 	Logger *slog.Logger
 }
@@ -59,7 +61,12 @@ type Agent struct {
 	heartbeat time.Duration
 	reports   map[cluster.ShardID]cluster.Report
 	unsent    map[cluster.ShardID]struct{}
+	// previews wait for OnMap.
+	previews []*cluster.Delta
 }
+
+// Past maxPreviews, further ones are dropped. The map brings their content anyway.
+const maxPreviews = 256
 
 // firstHeartbeat is the interval until a leader has named one.
 const firstHeartbeat = 100 * time.Millisecond
@@ -94,15 +101,25 @@ func (a *Agent) Run(ctx context.Context) error {
 
 func (a *Agent) deliverMaps(ctx context.Context) {
 	var delivered cluster.MapVersion
+	var early ahead
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-a.newMap:
 		}
-		if m, d := a.mirror.since(delivered); m.Version > delivered {
-			delivered = m.Version
-			a.options.OnMap(m, d.Shards)
+		a.mu.Lock()
+		previews := a.previews
+		a.previews = nil
+		a.mu.Unlock()
+		var changed []*cluster.Config
+		m, d := a.mirror.since(delivered)
+		newer := m != nil && m.Version > delivered
+		if newer {
+			delivered, changed = m.Version, d.Shards
+		}
+		if m, changed = early.merge(m, changed, previews); m != nil && (newer || len(changed) > 0) {
+			a.options.OnMap(m, changed)
 		}
 	}
 }
@@ -209,6 +226,19 @@ func (a *Agent) updated(u *feed.Update) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.heartbeat = max(u.Heartbeat, time.Millisecond)
+	return nil
+}
+
+func (a *Agent) previewed(d *cluster.Delta) error {
+	if m := a.Map(); d.Settings.Shards < 1 || d.Settings.Shards > feed.MaxShards || m != nil && (d.Cluster != m.Cluster || d.Settings != m.Settings) {
+		return fmt.Errorf("a preview of cluster %q, with %d shards, does not fit the map", d.Cluster, d.Settings.Shards)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.previews) < maxPreviews {
+		a.previews = append(a.previews, d)
+	}
+	a.newMap.Raise()
 	return nil
 }
 

@@ -108,10 +108,12 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 		case err != nil:
 		case down.Notice != nil:
 			known, err = true, l.agent.noticed(running, l, down.Notice)
-		case down.Update != nil && !known:
+		case (down.Update != nil || down.Preview != nil) && !known:
 			err = errors.New("a map came before the cluster's ID")
 		case down.Update != nil:
 			err = l.agent.updated(down.Update)
+		case down.Preview != nil:
+			err = l.agent.previewed(down.Preview)
 		case down.Refusal != "":
 			l.refused(down.Refusal)
 		}

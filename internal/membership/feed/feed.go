@@ -48,6 +48,9 @@ type Hello struct {
 type Down struct {
 	Notice *Notice `json:"notice,omitempty"`
 	Update *Update `json:"update,omitempty"`
+	// Preview has only the changed chains of which the node is a member, and their
+	// nodes. An Update will repeat it, and may overtake it.
+	Preview *cluster.Delta `json:"preview,omitempty"`
 	// Refusal ends the session. The node may say hello again.
 	Refusal string `json:"refusal,omitempty"`
 }

@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/catena/internal/cluster"
+)
+
+// ahead merges previews with the map, so that the node is never given a shard's
+// configuration after a later one. Previews and updates may arrive in any order,
+// and from different leaders, but a version means the same everywhere.
+type ahead struct {
+	// shards and nodes have what came from previews that are newer than the map.
+	shards map[cluster.ShardID]cluster.MapVersion
+	nodes  map[cluster.NodeName]previewedNode
+	last   *cluster.Delta
+}
+
+type previewedNode struct {
+	cluster.Node
+	version cluster.MapVersion
+}
+
+// merge takes the map, which may be nil, what has changed in it, and the new previews.
+// It returns the map with the previewed nodes added, and the configurations to act on.
+func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*cluster.Delta) (*cluster.Map, []*cluster.Config) {
+	var version cluster.MapVersion
+	if m != nil {
+		version = m.Version
+	}
+	if a.shards == nil {
+		a.shards, a.nodes = map[cluster.ShardID]cluster.MapVersion{}, map[cluster.NodeName]previewedNode{}
+	}
+	maps.DeleteFunc(a.shards, func(_ cluster.ShardID, v cluster.MapVersion) bool { return v <= version })
+	maps.DeleteFunc(a.nodes, func(_ cluster.NodeName, n previewedNode) bool { return n.version <= version })
+	changed = slices.DeleteFunc(changed, func(c *cluster.Config) bool { return a.shards[c.Shard] > 0 })
+	for _, p := range previews {
+		if p.Version > version {
+			changed = append(changed, a.take(p)...)
+		}
+	}
+	if len(a.nodes) == 0 {
+		return m, changed
+	}
+	d := &cluster.Delta{Cluster: a.last.Cluster, Version: version + 1, Settings: a.last.Settings}
+	for _, n := range a.nodes {
+		d.Nodes = append(d.Nodes, n.Node)
+	}
+	m = m.With(d)
+	m.Version = version
+	return m, changed
+}
+
+func (a *ahead) take(p *cluster.Delta) (news []*cluster.Config) {
+	a.last = p
+	for _, n := range p.Nodes {
+		if a.nodes[n.Name].version < p.Version {
+			a.nodes[n.Name] = previewedNode{n, p.Version}
+		}
+	}
+	for _, c := range p.Shards {
+		if c != nil && int(c.Shard) < p.Settings.Shards && a.shards[c.Shard] < p.Version {
+			a.shards[c.Shard], news = p.Version, append(news, c)
+		}
+	}
+	return news
+}
