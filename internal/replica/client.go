@@ -107,7 +107,7 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 	case !accepted:
 		f.refuse(shard, overloaded)
 	case wake:
-		r.nudge()
+		r.inbox.wake()
 	}
 }
 

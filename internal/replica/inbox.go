@@ -56,6 +56,7 @@ func (in *inbox) deliver(from cluster.Peer, body []byte) {
 		in.pending.bytes += len(body)
 	}
 	in.mu.Unlock()
+	in.wake()
 }
 
 func (in *inbox) tick() {
@@ -66,17 +67,14 @@ func (in *inbox) tick() {
 }
 
 // take returns the pending events, and reuses the space of done.
-func (in *inbox) take(done events, tasks bool) (events, bool) {
+func (in *inbox) take(done events) events {
 	clear(done.tasks)
 	clear(done.messages)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if !tasks && len(in.pending.tasks) > 0 {
-		return done, false
-	}
 	taken := in.pending
 	in.pending = events{tasks: done.tasks[:0], messages: done.messages[:0]}
-	return taken, true
+	return taken
 }
 
 // maxQueueDelay is how far behind a queue may be and still accept calls. It is

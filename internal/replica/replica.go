@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -27,10 +25,6 @@ type replica struct {
 	shared     atomic.Pointer[store.Shard]
 	lastTicket atomic.Uint64
 	meter      meter
-
-	turn    sync.Mutex
-	batch   events
-	message chain.Message
 
 	writes    writes
 	reads     reads
@@ -67,49 +61,29 @@ func newReplica(s *Set, shard cluster.ShardID) *replica {
 }
 
 func (r *replica) run() {
-	context.AfterFunc(r.set.ctx, r.inbox.wake)
-	for range r.inbox.woken {
-		r.turn.Lock()
-		if r.set.ctx.Err() != nil {
+	var batch events
+	var m chain.Message
+	for {
+		select {
+		case <-r.inbox.woken:
+		case <-r.set.ctx.Done():
 			r.close()
 			return
 		}
-		r.pass(true)
-		r.turn.Unlock()
-	}
-}
-
-// inline is the variant in which a socket's reader runs an idle replica itself.
-var inline = os.Getenv("TRIAL_INLINE") != ""
-
-func (r *replica) nudge() {
-	if inline && r.turn.TryLock() {
-		r.pass(false)
-		r.turn.Unlock()
-		return
-	}
-	r.inbox.wake()
-}
-
-// pass handles one batch of events. Tasks may block, so a reader leaves them to run.
-func (r *replica) pass(tasks bool) {
-	var ok bool
-	if r.batch, ok = r.inbox.take(r.batch, tasks); !ok {
-		r.inbox.wake()
-		return
-	}
-	for _, task := range r.batch.tasks {
-		task()
-	}
-	if r.chain != nil && !r.erase {
-		r.receive(r.batch.messages, &r.message)
-		if r.batch.tick {
-			r.tick()
+		batch = r.inbox.take(batch)
+		for _, task := range batch.tasks {
+			task()
 		}
-		r.step()
+		if r.chain != nil && !r.erase {
+			r.receive(batch.messages, &m)
+			if batch.tick {
+				r.tick()
+			}
+			r.step()
+		}
+		r.endCatchUp()
+		r.settle()
 	}
-	r.endCatchUp()
-	r.settle()
 }
 
 // withChain runs an event on the replica's goroutine, if it then has a copy.

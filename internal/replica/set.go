@@ -156,7 +156,6 @@ func (s *Set) Configure(settings cluster.Settings, changed []*cluster.Config) {
 func (s *Set) Deliver(from cluster.Peer, shard cluster.ShardID, message []byte) {
 	if r := s.all()[shard]; r != nil {
 		r.inbox.deliver(from, message)
-		r.nudge()
 	}
 }
 
