@@ -1,10 +1,10 @@
 # An independent check of the promises
 
-`cmd/promisecheck` was written by a model from the documents alone: the contract in the design, the guarantees, API, command and architecture pages, `go doc` of the client and `--help`. It read none of the implementation. The page on failures did not exist yet.
+`cmd/promisecheck` was written by a model from the documents alone: the requirements, the guarantees, API, command and architecture pages, `go doc` of the client and `--help`. It read none of the implementation. The page on failures did not exist yet.
 
 ```sh
-go build -o /tmp/catena ./cmd/catena
-go run ./cmd/promisecheck --binary /tmp/catena --seed 1 --duration 4m
+go build -o bin/catena ./cmd/catena
+go run ./cmd/promisecheck --binary bin/catena --seed 1 --duration 4m
 go run ./cmd/promisecheck --cluster HOST:PORT,... --id-window 1h   # a running cluster; no faults
 ```
 
@@ -42,7 +42,7 @@ In half of the partitions each write leaves a receipt key. That tells the fate o
 | Nodes rejoin by themselves; `drain` works | The cluster must be whole within 90 s, and no process may exit by itself |
 | Calls end, and a callback runs once | A call 90 s late or a second callback fails the run |
 
-Tried once by hand, and as documented: exit codes 0, 2 to 4 and 6 to 9; `up` printing a dead child's command and bringing its data back; the quoting of `scan`; status 429; a second node on one folder.
+Tried once outside the checker, and as documented: exit codes 0, 2 to 4 and 6 to 9; `up` printing a dead child's command and bringing its data back; the quoting of `scan`; status 429; a second node on one folder.
 
 **Not checked**
 
