@@ -153,15 +153,12 @@ func (p *poller) poll(address string) error {
 		req.URL.RawQuery = fmt.Sprint("since=", known.chart.Version)
 		req.Header.Set(transport.ClusterHeader, string(known.chart.Cluster))
 	}
-	resp, err := p.http.Do(req)
+	resp, err := transport.Fetch(p.http, req)
 	if err != nil {
 		return err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return transport.ResponseError(resp)
-	}
-	body, err := io.ReadAll(io.LimitReader(resp.Body, maxMapSize))
+	defer resp.Close()
+	body, err := io.ReadAll(io.LimitReader(resp, maxMapSize))
 	if err != nil {
 		return err
 	}

@@ -148,16 +148,13 @@ func (c *Client) do(ctx context.Context, timeout time.Duration, method, url stri
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	resp, err := c.http.Do(req)
+	resp, err := transport.Fetch(c.http, req)
 	if err != nil {
 		return err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return transport.ResponseError(resp)
-	}
+	defer resp.Close()
 	if reply == nil {
 		return nil
 	}
-	return json.NewDecoder(resp.Body).Decode(reply)
+	return json.NewDecoder(resp).Decode(reply)
 }

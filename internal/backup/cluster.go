@@ -126,15 +126,12 @@ func (c *Cluster) post(ctx context.Context, client *http.Client, shard cluster.S
 		return err
 	}
 	req.Header = c.header()
-	resp, err := client.Do(req)
+	resp, err := transport.Fetch(client, req)
 	if err != nil {
 		return err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return transport.ResponseError(resp)
-	}
-	answer, err := io.ReadAll(resp.Body)
+	defer resp.Close()
+	answer, err := io.ReadAll(resp)
 	if err != nil {
 		return err
 	}

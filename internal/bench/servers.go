@@ -65,13 +65,13 @@ func (s *Servers) stats(ctx context.Context, address string) *cluster.Stats {
 	if err != nil {
 		return nil
 	}
-	resp, err := s.http.Do(req)
+	resp, err := transport.Fetch(s.http, req)
 	if err != nil {
 		return nil
 	}
-	defer resp.Body.Close()
+	defer resp.Close()
 	stats := new(cluster.Stats)
-	if resp.StatusCode != http.StatusOK || json.NewDecoder(resp.Body).Decode(stats) != nil {
+	if json.NewDecoder(resp).Decode(stats) != nil {
 		return nil
 	}
 	return stats

@@ -86,14 +86,11 @@ func (s *stream) open(ctx context.Context, client *http.Client, method, url stri
 		return err
 	}
 	req.Header.Set(transport.ClusterHeader, string(id))
-	resp, err := client.Do(req) //nolint:bodyclose // Close closes it.
-	if err != nil {
-		return err
+	body, err := transport.Fetch(client, req)
+	if err == nil {
+		s.body = body
 	}
-	if s.body = resp.Body; resp.StatusCode != http.StatusOK {
-		return transport.ResponseError(resp)
-	}
-	return nil
+	return err
 }
 
 // Read runs the timer only while it waits, so a slow reader is not taken for a silent source.

@@ -128,14 +128,11 @@ func (c *verifyCommand) askHead(ctx context.Context, client *http.Client, status
 	if err != nil {
 		return result, err
 	}
-	resp, err := client.Do(req)
+	resp, err := transport.Fetch(client, req)
 	if err != nil {
 		return result, err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return result, transport.ResponseError(resp)
-	}
-	err = json.NewDecoder(resp.Body).Decode(&result)
+	defer resp.Close()
+	err = json.NewDecoder(resp).Decode(&result)
 	return result, err
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -25,6 +26,20 @@ func Number[N ~uint32 | ~uint64](w http.ResponseWriter, r *http.Request, name st
 func WriteJSON(w http.ResponseWriter, v any) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(v)
+}
+
+// Fetch sends a request, and returns the body of its answer for the caller to
+// close. Any status but 200 is a *StatusError.
+func Fetch(client *http.Client, req *http.Request) (io.ReadCloser, error) {
+	resp, err := client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		return nil, ResponseError(resp)
+	}
+	return resp.Body, nil
 }
 
 // refuseWebPages keeps a page in the operator's browser away from the port. A
