@@ -132,13 +132,3 @@ func signal(wake chan struct{}) {
 	default:
 	}
 }
-
-// sleep waits for d, and reports whether ctx lasted that long.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/transport"
 	"example.com/catena/internal/wire"
 )
@@ -111,7 +112,7 @@ func (n *link) run() {
 		if instant(n.heardAt.Load())-began > maxRedial {
 			redial = minRedial
 		}
-		if !sleep(n.life, redial) {
+		if !sleep.For(n.life, redial) {
 			return
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
+
+	"example.com/catena/internal/sleep"
 )
 
 // Update runs fn as a serializable transaction on a partition, and runs it
@@ -59,7 +61,7 @@ func (u *update) loop(ctx context.Context, fn func(*Run) error) (Result, error) 
 			return result, err
 		}
 		bound = min(max(2*bound, time.Since(began), time.Microsecond), maxRerunWait)
-		if !sleep(ctx, rand.N(bound)) {
+		if !sleep.For(ctx, rand.N(bound)) {
 			if u.inDoubt {
 				return u.settle(ctx, err)
 			}

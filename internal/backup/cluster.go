@@ -15,6 +15,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/store"
 	"example.com/catena/internal/transport"
 )
@@ -94,9 +95,7 @@ func (c *Cluster) persist(ctx context.Context, attempt func() error) error {
 			return err
 		}
 		// The random part keeps two backups from spoiling each other's cuts again and again.
-		select {
-		case <-time.After(pause + rand.N(pause)):
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause+rand.N(pause)) {
 			return context.Cause(ctx)
 		}
 		c.refresh(ctx)

@@ -21,6 +21,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/sleep"
 )
 
 // Config is what a Bench needs.
@@ -131,7 +132,7 @@ const patience = time.Minute
 func persist(ctx context.Context, call func() error) error {
 	for began := time.Now(); ; {
 		err := call()
-		if !isIndefinite(err) || errors.Is(err, catena.ErrClosed) || time.Since(began) > patience || !sleep(ctx, 100*time.Millisecond) {
+		if !isIndefinite(err) || errors.Is(err, catena.ErrClosed) || time.Since(began) > patience || !sleep.For(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}
@@ -139,14 +140,4 @@ func persist(ctx context.Context, call func() error) error {
 
 func isIndefinite(err error) bool {
 	return errors.Is(err, catena.ErrRetryable) || errors.Is(err, catena.ErrUnknown)
-}
-
-// sleep waits for d, and reports whether ctx lasted that long.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

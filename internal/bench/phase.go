@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/catena/internal/sleep"
 )
 
 // Phase is one stretch of load.
@@ -72,7 +74,7 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	helping.Go(func() { b.showProgress(help, p) })
 	helping.Go(func() {
 		// An expiring ID can be resolved only for so long. The audit reports what stays unsettled.
-		for sleep(help, time.Second) {
+		for sleep.For(help, time.Second) {
 			_ = b.settleDoubts(help)
 		}
 	})
@@ -81,9 +83,9 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	if b.config.SkipCost {
 		servers = nil
 	}
-	sleep(ctx, p.WarmUp)
+	sleep.For(ctx, p.WarmUp)
 	before := servers.usage(p.calls)
-	if !sleep(ctx, p.end()-p.now()) {
+	if !sleep.For(ctx, p.end()-p.now()) {
 		p.endsAfter.Store(int64(min(p.now(), p.end())))
 	}
 	cost := servers.usage(p.calls).since(before)
@@ -125,7 +127,7 @@ func (b *Bench) newWorkers(p *phase) []*worker {
 
 func (b *Bench) showProgress(ctx context.Context, p *phase) {
 	var shown counts
-	for last := p.now(); sleep(ctx, progressEvery); {
+	for last := p.now(); sleep.For(ctx, progressEvery); {
 		var total counts
 		var longest time.Duration
 		for _, r := range p.recorders {

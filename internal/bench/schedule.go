@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"example.com/catena/internal/sleep"
 )
 
 // Schedule says how hard and how long a whole benchmark runs.
@@ -104,6 +106,6 @@ func (b *Bench) prepare(ctx context.Context, s Schedule) error {
 		return fmt.Errorf("the load ended %v after --start-at; choose a later time", -wait.Round(time.Millisecond))
 	}
 	b.say("starting in %v", wait.Round(time.Second))
-	sleep(ctx, wait)
+	sleep.For(ctx, wait)
 	return context.Cause(ctx)
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/sleep"
 )
 
 // nodeArgs name a node of a cluster.
@@ -36,10 +37,8 @@ func (c *drainCommand) Run(ctx context.Context, console *Console) error {
 				shown = progress
 				console.note("%s", progress)
 			}
-			select {
-			case <-ctx.Done():
+			if !sleep.For(ctx, 250*time.Millisecond) {
 				return fmt.Errorf("stopped waiting; %s keeps draining", c.Node)
-			case <-time.After(250 * time.Millisecond):
 			}
 		}
 	})

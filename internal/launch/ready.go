@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/transport"
 )
 
@@ -32,10 +33,8 @@ func Await(ctx context.Context, network *transport.Network, addresses []string, 
 		if missing == nil || ctx.Err() == nil {
 			missing = err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pollEvery) {
 			return nil, missing
-		case <-time.After(pollEvery):
 		}
 	}
 }

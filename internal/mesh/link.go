@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/transport"
 )
 
@@ -127,9 +128,7 @@ func (l *link) run(ctx context.Context) {
 		if time.Since(began) > maxRedial {
 			pause = 0
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return
 		}
 	}

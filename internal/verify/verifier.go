@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/transport"
 )
 
@@ -83,12 +84,7 @@ func (v *Verifier) Routes(mux *http.ServeMux) {
 // Run compares the shards that the node leads about once in every period, one
 // at a time, until ctx ends. The random pause keeps nodes that started together apart.
 func (v *Verifier) Run(ctx context.Context, period time.Duration) {
-	for {
-		select {
-		case <-time.After(period/2 + rand.N(period)):
-		case <-ctx.Done():
-			return
-		}
+	for sleep.For(ctx, period/2+rand.N(period)) {
 		m := v.Map()
 		for i := 0; m != nil && i < len(m.Shards); i++ {
 			if m.Shards[i].Index(v.Self) != 0 {
@@ -155,9 +151,7 @@ func (v *Verifier) await(ctx context.Context, node cluster.NodeName, shard clust
 		if v.Map().Shards[shard].Epoch != at.Epoch {
 			return "", errors.New("the chain changed during the comparison")
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return "", ctx.Err()
 		}
 	}
