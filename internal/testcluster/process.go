@@ -64,12 +64,6 @@ func (p *Process) Stop(grace time.Duration) error {
 	return nil
 }
 
-// Restart kills the process and starts it again.
-func (p *Process) Restart() error {
-	p.Kill()
-	return p.Start()
-}
-
 // Pause freezes the process with SIGSTOP.
 func (p *Process) Pause() { p.setPaused(true, syscall.SIGSTOP) }
 
@@ -84,13 +78,6 @@ func (p *Process) PID() int {
 		return 0
 	}
 	return p.run.PID()
-}
-
-// Exited returns a channel that is closed when the latest run has ended.
-func (p *Process) Exited() <-chan struct{} {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.run.Done()
 }
 
 // Running reports whether the process is alive, paused or not.
