@@ -25,7 +25,7 @@ One 2 s run each, 100 realms, on 12 cores that other jobs were using heavily:
 | 16,384 | 163,042 | 59 | 10.9 |
 | 65,536 | 182,400 | 100 | 9.6 |
 
-The default is 16,384. The curve had not gone flat, so a claim about the peak should try a larger `--in-flight` too.
+The first default was 16,384. The curve had not gone flat there, so the default is now 65,536.
 
 ## Pacing
 The open loop sleeps on Go's timers, for at least 250 µs. At 500 trades/s its p50 was 1.94 ms, where one blocking
