@@ -125,14 +125,10 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 
 // Level 0 is merged once it is compactAt files deep, at full speed from hurryAt, and takes no more at stallAt.
 const (
-	compactAt = 8
-	hurryAt   = 10
+	compactAt = 6
+	hurryAt   = 8
 	stallAt   = 16
 )
-
-// baseLevelSize bounds the level that each merge of level 0 rewrites. It should
-// be a few times level 0, whose files follow the memory as the cache does.
-func (s *Shared) baseLevelSize() int64 { return min(max(4*s.blocks.MaxSize(), 32<<20), 1<<30) }
 
 func (s *Shared) options(mode Mode) *pebble.Options {
 	o := &pebble.Options{
@@ -149,7 +145,7 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 		MaxManifestFileSize:   4 << 20,
 		L0CompactionThreshold: 2 * compactAt, // Pebble counts each layer twice
 		L0StopWritesThreshold: 1000,
-		LBaseMaxBytes:         s.baseLevelSize(),
+		LBaseMaxBytes:         256 << 20,
 	}
 	if mode == Inspect {
 		o.Cache, o.CacheSize, o.DisableTableStats = nil, 256<<10, true
@@ -158,13 +154,11 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 	// it would not fit in the cache, and to read it again costs as much as hundreds of blocks.
 	o.TargetFileSizes = [len(o.Levels)]int64{16 << 20, 8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20}
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
-	// Blocks of rows take a third less processor time to merge.
-	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,
-		IndexBlockSize: 8 << 10,
+		IndexBlockSize: 32 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
