@@ -82,9 +82,10 @@ func (v *Verifier) Routes(mux *http.ServeMux) {
 }
 
 // Run compares the shards that the node leads about once in every period, one
-// at a time, until ctx ends. The random pause keeps nodes that started together apart.
+// at a time, until ctx ends. The first pause is random, so that nodes which started
+// together keep apart, and one that restarts often still has its turns.
 func (v *Verifier) Run(ctx context.Context, period time.Duration) {
-	for sleep.For(ctx, period/2+rand.N(period)) {
+	for pause := rand.N(period); sleep.For(ctx, pause); pause = period {
 		m := v.Map()
 		for i := 0; m != nil && i < len(m.Shards); i++ {
 			if m.Shards[i].Index(v.Self) != 0 {
