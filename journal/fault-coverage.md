@@ -1,0 +1,63 @@
+# Faults that other stores shipped, and the tests that cover them
+
+Each row is a kind of fault that was seen in public in another system. To show that a test has
+teeth, I planted a fault in a copy of the tree and ran the scenario with `--short` (but for row 13), which is what
+`go test ./internal/torture` runs. The scripted cases are in `internal/sim`, and
+[the simulator's page](simulator.md) has the faults planted there.
+
+| # | The fault | Test on real processes | Planted | What caught it | Other tests |
+|---|---|---|---|---|---|
+| 1 | A link is reset in mid-stream (Hibari) | `links` | Nothing is resent, and the successor takes entries across the gap | The shard never served again | `TestLinkResetInMidStream` |
+| 2 | A crash at each storage call (etcd 3.5) | | See [the log](node-log.md) and [the tables](write-back-tables.md) | | `TestPowerLossAtEveryFileOperation`, `TestCrashAtEveryFileOperation` |
+| 3 | Power is cut just after an acknowledgement (etcd) | `power-loss`, with 3, 2 and 1 replicas | The mark counts unsynced entries | Not linearizable; the audit found wrong balances | `TestPowerCutJustAfterAnAnswer` |
+| | | | The log never syncs | Shards stayed down | |
+| 4 | Three quick changes of head (Kafka) | | In the simulator | | `TestThreeHeadsLeaveUnforwardedEntries` |
+| 5 | The last member's disk is damaged (Kafka) | `last-disk`, in all six orders, and with one copy | Recovery trusts a disk that lacks the run | A shard that should recover did not, and one that should stay sealed did not | `TestLastMemberStandingLosesItsDisk` |
+| 6 | A wiped joiner's late claim (Kafka) | | In the simulator | | `TestLateClaimOfAWipedJoiner` |
+| 7 | Each reconfiguration message is lost (BookKeeper) | | In the simulator | | `TestEachMessageOfAReconfigurationIsLost` |
+| 8 | A replaced tail answers reads (etcd, TiKV) | `links` | Reads wait for no confirmation | Not linearizable | `TestFrozenTailAnswersNothingStale` |
+| 9 | A retry after each kind of repair, and after expiry (Redpanda) | `retry` | Expiring IDs are not looked up on disk | The order ran twice | |
+| | | | An expired ID runs again | The order ran twice | |
+| 10 | The first attempt commits unseen (Aerospike) | `links` | The client forgets that a recalled attempt may have arrived | An ID ran after "nothing happened" | |
+| 11 | Power is cut after a snapshot or a trim; an old folder (Dragonboat) | `disks`, `power-loss` | A snapshot's files are not synced | The shard stayed down | |
+| | | | Recovery ends history at an old disk | An ID had two outcomes; wrong balances | |
+| 12 | The source of a copy dies halfway (CorfuDB) | `join` | A failed copy is not started again | The joiner never became full | `TestSnapshotCopyOutlivesEpochsAndSources` |
+| 13 | A machine with 40 busy chains stalls (TiKV) | `disk-stall`, at full size | No limit on the head's queue or a database's backlog | The memory target: 549 MiB of 256. It does not fail the run, and without the fault it is 336 MiB, also a miss | |
+| 14 | A rack flaps while the membership service is slow (DynamoDB) | `rack-flap` | Nodes give up on the service after 80 ms | The rack never came back | |
+
+## Planted faults that got through
+
+- **Row 10, at first.** The scenario froze the head before it had reset its connections, so hardly
+  any call had a second attempt. It now loses replies on all nodes, five times, and catches the fault.
+- **Row 14, at first.** The rack kept its sessions through a short cut, and so never needed the slow
+  service. It now reboots, and the fault is caught.
+- **Row 1, with only the gap check removed.** The run passed, and failed once the resend after a
+  reset was removed too. The simulator catches the first half alone.
+- **A joiner that claims to have caught up with a gap** passed `disks`. The simulator catches it.
+- **A back-off that never ends** passed `rack-flap`, where the replicas are rebuilt elsewhere after
+  the grace period.
+
+## The rig's own design
+
+**Every ID is settled.** A player resolves or retries until it has a final outcome, so all attempts
+under one ID become one operation with a known result, and no operation stays open to the end of
+the history. With that, and a fresh partition every 400 calls, Porcupine checked the 30-minute run
+(283,412 reads and 308,745 IDs) in under 2 s.
+
+**Unsynced writes are undone, not held back.** Holding them in memory would have changed what the
+log's direct I/O does. The wrapper instead keeps what each write replaced, and at a loss of power
+puts it back before the process kills itself. It treats any directory's sync as covering all earlier
+changes of names. That is kinder than POSIX; the crash tests of the log and the store use the strict rule.
+
+**A mistake of mine.** With one goroutine sending the load, the median wait sat at exactly 1 s
+whenever the cores were busy. That was the sender running late, not the cluster. There are now four.
+
+## What the scenarios found
+
+No run lost or doubled a write, or gave a wrong answer. They did find:
+
+- A snapshot install that stopped its chain for seconds ([stand-ins](stand-ins.md)).
+- Two ways in which a shared slow disk misled the [failure detector](failure-detector.md).
+- A client queue of one second's work, which takes twice that to drain at half load. It now shrinks
+  to a quarter while answers do not drain it.
+- Nodes that go over their memory budget, still by 31% during a long stall with no spare node.
