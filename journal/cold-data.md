@@ -33,10 +33,10 @@ So I built row blocks, 8 layers and a base level that follows the memory (30339e
 
 Loading got faster and trading slower, so ef89fa5 undid those settings. I did not isolate which one lost. My mistake was to trust a model with one reader, in which compactions never fell behind.
 
-Three changes stay. Their joint effect on the run above has not been measured.
+Three changes stay, and they have shown no gain in throughput. The run above was not repeated with them. One node of 256 MiB with the same data, run once beside the old code on six busy cores each, did 14,855 trades a second against 14,885. Its longest wait just after the load was 5.1 s against 2.8 s, with level 0 limited to 16 layers, so that limit is 20 again.
 
 - **The last level has no filters, and the files above it are smaller.** A filter is read whole. On one node that led all its shards, filters pushed each other out of the cache: reading them took 19% of the time, and the node ran 4,400 trades a second on a busy machine.
-- **A compaction that is behind no longer yields**, since it competed with 32 readers, and level 0 takes 16 layers rather than 20. Pacing does not hold a cold workload back for long: it ends at 8 layers, and the servers' cores were over 90% busy in every cold run.
+- **A compaction that is behind no longer yields**, since it competed with 32 readers. Pacing does not hold a cold workload back for long: it ends at 8 layers, and the servers' cores were over 90% busy in every cold run.
 - **Up to 32 parked calls share a reader**, which opens each layer once.
 
 Left to try: larger flushes, the only change in the model that made both sides cheaper; a deep level 0 on replicas that serve no reads; and storing adjacent small keys as one value.
@@ -45,7 +45,7 @@ Left to try: larger flushes, the only change in the model that made both sides c
 
 Nodes passed `--memory` by up to 18% in the fault scenarios. Those builds use cgo, where Pebble's block cache comes from C's allocator. It keeps a heap for each thread, and a cache of 147 MiB kept 331 MiB resident. The tables were within their budget.
 
-A fixed allowance of 2.5 times was not enough: a cache of 98 MiB then kept 306 MiB. So the node also measures what is resident outside Go's heap, and lowers the heap limit to match. That limit is soft. A node of 128 MiB, with 950 MB of data and 12 threads, reached 136 MiB before this change and was not measured again.
+A fixed allowance of 2.5 times was not enough: a cache of 98 MiB then kept 306 MiB. So the node also measures what is resident outside Go's heap, and lowers the heap limit to match. The peak in `overload` is now 963 of 1,024 MiB. `mixed` reached 235 of 256 in 80 s with the allowance alone, and the single cold node above 249 of 256 without cgo, where the old code reached 277. The limit is soft. A node of 128 MiB, with 950 MB of data and 12 threads, reached 136 MiB before this change and was not measured again.
 
 ## Large values
 

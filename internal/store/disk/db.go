@@ -127,7 +127,7 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 const (
 	compactAt = 6
 	hurryAt   = 8
-	stallAt   = 16
+	stallAt   = 20
 )
 
 func (s *Shared) options(mode Mode) *pebble.Options {
