@@ -15,11 +15,11 @@ import (
 // heartbeats and the few bytes that each repair needs. So the nodes take turns,
 // and one that has to wait gets the configurations of its own chains first.
 const (
-	// mapRate is in bytes a second, and fits a link of one gigabit.
-	mapRate  = 100 << 20
-	mapBurst = 8 << 20
+	// mapRate is in bytes a second, about half of a link of one gigabit.
+	mapRate  = 64 << 20
+	mapBurst = 4 << 20
 	// frameCost is what a frame costs to send besides its bytes.
-	frameCost = 6 << 10
+	frameCost = 8 << 10
 	// previewAfter is how long a node waits for its turn before it gets previews.
 	previewAfter = 20 * time.Millisecond
 )

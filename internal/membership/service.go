@@ -23,6 +23,10 @@ const (
 	// gapPerSession spaces changes out by about twice what it costs to send one
 	// to every node, so a busy planner makes larger changes and not more of them.
 	gapPerSession = 30 * time.Microsecond
+	// Raft's heartbeats share the leader's link with all nodes, and wait when
+	// those speak at once. A change of leader makes them all do so, and so could
+	// bring on the next. Raft's time-out therefore grows with the cluster.
+	tolerancePerNode = 500 * time.Microsecond
 )
 
 // service applies the committed log, and runs the planner while it leads.
@@ -176,6 +180,7 @@ func (s *service) apply(u *group.Update) error {
 			s.nodes[n.Name] = n
 		}
 		s.heartbeat = s.options.planning().HeartbeatEvery(len(s.nodes))
+		s.group.Tolerate(time.Duration(max(len(s.nodes), s.options.Nodes)) * tolerancePerNode)
 	}
 	sameTerm := u.Leading == s.term
 	if !sameTerm {

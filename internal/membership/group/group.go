@@ -23,6 +23,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -93,6 +94,8 @@ type Group struct {
 	updates chan Update
 	wake    wake.Flag
 	workers sync.WaitGroup
+	// leastTick is a time.Duration.
+	leastTick atomic.Int64
 
 	// These belong to the goroutine of Run.
 	applied       position
@@ -118,6 +121,12 @@ type Group struct {
 	excused       map[string]bool
 	lastHeard     map[string]*Answer
 	lastComplaint string
+}
+
+// Tolerate makes this member wait at least that long, within limits, before it
+// challenges a silent leader or gives up leading.
+func (g *Group) Tolerate(silence time.Duration) {
+	g.leastTick.Store(int64(min(silence/electionTicks, slowestTick)))
 }
 
 // Open locks and reads the member's folder.
@@ -213,7 +222,7 @@ func (g *Group) Run(ctx context.Context) error {
 			g.mu.Lock()
 			g.node.Tick()
 			g.mu.Unlock()
-			timer.Reset(g.tick)
+			timer.Reset(max(g.tick, time.Duration(g.leastTick.Load())))
 		case <-g.wake:
 		}
 		if err := g.turn(ctx); err != nil {

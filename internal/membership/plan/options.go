@@ -48,8 +48,9 @@ func (o Options) WithDefaults() Options {
 	return o
 }
 
-// maxHeartbeatRate bounds the heartbeats that a leader gets in a second.
-const maxHeartbeatRate = 20_000
+// maxHeartbeatRate bounds the heartbeats that a leader gets in a second. Its
+// network must have room left for the reports and updates of a large repair.
+const maxHeartbeatRate = 10_000
 
 // HeartbeatEvery returns the longest gap between one node's heartbeats in a
 // cluster of that many nodes. A node also sends one whenever its Cut or Leaving changes.
