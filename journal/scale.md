@@ -42,7 +42,7 @@ Nothing had to be fixed. Three things stay open:
 - A disk capped at 10 operations a second looks healthy once its node has no chains. The node was let back in twice,
   and stalled its chains again each time. It was still held out 15 s after the cap ended, when a rack lost power, which
   left six chains with one full copy.
-- After the whole cluster's power loss, a few thousand calls timed out in the 8 s after most shards were open. Their
+- After the whole cluster's power loss, a few thousand calls timed out in the 6 s after most shards were open. Their
   number differed between clients, and the nodes logged nothing. I did not find the cause.
 - The first load made one healthy disk stall for 350 ms, and the peak another. Both nodes were evicted and came back.
 
@@ -66,7 +66,7 @@ for each node. I made all three at once, for a second round on the same machines
 | 30 machines vanish: longest wait | 8.7 s | 4.6 s |
 | 250 vanish: until 98% of their chains were open | 7.7 s | 5.6 s |
 | The calls that failed then | 236,000 | 3,500 |
-| They return: changes of leader, and the time until whole | 15, and not whole after 25 s | 1, and whole after 24 s |
+| They return: changes of leader, and the time until whole | 14, and not whole after 25 s | 1, and whole after 24 s |
 | The calls that failed then | 10,000 | 307,000 |
 
 The last row got worse. A return publishes thousands of epochs at once, each chain stalls until the service has
