@@ -153,6 +153,7 @@ func (r *replica) receive(messages []message, m *chain.Message) {
 }
 
 func (r *replica) tick() {
+	r.chain.LimitBacklog(r.set.share())
 	r.chain.Tick()
 	r.publish()
 	stale := r.set.now() - 2*maxQueueDelay
