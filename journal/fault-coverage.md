@@ -22,7 +22,7 @@ teeth, I planted a fault in a copy of the tree and ran the scenario with `--shor
 | 11 | Power is cut after a snapshot or a trim; an old folder (Dragonboat) | `disks`, `power-loss` | A snapshot's files are not synced | The shard stayed down | |
 | | | | Recovery ends history at an old disk | An ID had two outcomes; wrong balances | |
 | 12 | The source of a copy dies halfway (CorfuDB) | `join` | A failed copy is not started again | The joiner never became full | `TestSnapshotCopyOutlivesEpochsAndSources` |
-| 13 | A machine with 40 busy chains stalls (TiKV) | `disk-stall`, at full size | No limit on the head's queue or a database's backlog | The memory target: 549 MiB of 256. It does not fail the run, and without the fault it is 336 MiB, also a miss | |
+| 13 | A machine with 40 busy chains stalls (TiKV) | `disk-stall`, at full size | No limit on the head's queue or a database's backlog | The memory target: 549 MiB of 256. It does not fail the run. Without the fault it was 336 MiB, a real bug: each follower kept up to 4 MiB of backlog, whatever the budget. With that tied to the budget it is 212 MiB | |
 | 14 | A rack flaps while the membership service is slow (DynamoDB) | `rack-flap` | Nodes give up on the service after 80 ms | The rack never came back | |
 
 ## Planted faults that got through
