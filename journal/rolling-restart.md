@@ -49,3 +49,5 @@ also needs the map to rest for 2 s. The longest wait in the next two runs was 40
 At 30,000 trades/s the target was met in two of the four runs of the kept build, and it was missed after a longer
 absence. None of this was measured on a quiet machine. A joiner is in the commit path from its first moment, and a
 leader of the service that gets SIGTERM does not hand its leadership over.
+
+On ten cores of their own, five nodes met it in three runs of three (59, 81 and 64 ms). The last two runs ended before their last restarts had.
