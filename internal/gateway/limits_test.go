@@ -44,8 +44,11 @@ func TestBodiesInProgressAreBounded(t *testing.T) {
 		defer close(ended)
 		post(h, "application/json", "", slow)
 	}()
-	if _, err := sender.Write(make([]byte, maxBody-1<<20)); err != nil {
-		t.Fatal(err)
+	// A read is charged after it returns, so only the next write shows that it has been.
+	for _, size := range []int{maxBody - 1<<20, 1} {
+		if _, err := sender.Write(make([]byte, size)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	expect(http.StatusServiceUnavailable, "", large)
 	expect(http.StatusServiceUnavailable, "gzip", packed.Bytes())
