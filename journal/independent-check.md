@@ -79,3 +79,7 @@ No run broke a promise. The documents left these open:
 - `Update` can end with `ErrConflict` at its deadline.
 - The message of a replayed refusal can differ: Resolve's lacks the key.
 - An expiring ID is "from the future" only when it is over a minute ahead.
+
+## After the last fixes
+
+The same program, with `--duration 4m`, passed seed 21 at commit 2779bd0 (962,406 calls) and seed 22 at commit 443669b (934,789 calls). A million simulator seeds passed again at 80ad46d.
