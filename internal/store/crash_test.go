@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -36,10 +38,12 @@ func newHistory(t *testing.T) *history {
 	r, w := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "source"), newWorkload(1)
 	w.largeOneIn = 100
 	for round := range 12 {
-		// Calls that may be parked run alone, so that every run has the same entries.
-		for range 3 {
-			r.call(w.write(model{}, r.clock.Wall))
+		drawn := make([]Call, 20)
+		for i := range drawn {
+			drawn[i] = callOf(w.write(model{}, r.clock.Wall))
+			drawn[i].Tag = wire.Tag(i)
 		}
+		r.executeInOrder(drawn)
 		r.write(put(fmt.Sprint("round ", round), w.value()), add("n", 1))
 		if round == 3 {
 			calls := make([]Call, minTimelyFile)
@@ -54,6 +58,28 @@ func newHistory(t *testing.T) *history {
 		t.Fatal("no ID expired")
 	}
 	return &history{t, r.log, map[cluster.Seq][16]byte{}}
+}
+
+// executeInOrder waits for all parked calls before it runs any again, so that
+// the entries do not depend on which read of the disk ends first.
+func (r *replica) executeInOrder(calls []Call) {
+	for len(calls) > 0 {
+		payload, used := r.Execute(calls, r.clock, func(*Call, []byte) {})
+		if payload != nil {
+			r.commitPayload(payload)
+		}
+		calls = calls[used:]
+		for parked, _ := r.Parked(); parked > 0; parked, _ = r.Parked() {
+			calls = append(calls, r.awaitWarmed()...)
+		}
+		slices.SortFunc(calls, func(a, b Call) int { return cmp.Compare(a.Tag, b.Tag) })
+	}
+}
+
+func TestHistoryIsTheSameInEveryRun(t *testing.T) {
+	if first, second := newHistory(t), newHistory(t); !reflect.DeepEqual(first.log, second.log) {
+		t.Fatalf("two runs differ, with %d and %d entries", len(first.log), len(second.log))
+	}
 }
 
 func (h *history) sum(seq cluster.Seq) [16]byte {
