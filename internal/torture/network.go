@@ -50,6 +50,12 @@ func links(o *Options) []trial {
 			r.cut(peers(r.cluster.Members()...), chain[2])
 			chain[2].Resume()
 		})
+		step("replies are lost, and then the head", func(chain []*process) {
+			r.set(func(s *fault.Switches) { s.CutOut = clients }, chain[0])
+			r.sleep(100 * time.Millisecond)
+			r.resetLinks(clients, chain[0])
+			r.freeze(chain[0])
+		})
 		step("replies are lost, and second attempts find no way in", func([]*process) {
 			for range 5 {
 				nodes := r.cluster.Nodes()
