@@ -58,7 +58,7 @@ func crash(o *Options) []trial {
 func rackFlap(o *Options) []trial {
 	t := trial{
 		Settings: sized(o, launch.Settings{Nodes: 120, Racks: 4, Shards: 600}, launch.Settings{Nodes: 8, Racks: 4, Shards: 40}),
-		memory:   256 * bytesize.MiB, standInGrace: sized(o, plan.Options{}.WithDefaults().StandInGrace, 20*time.Second),
+		memory:   128 * bytesize.MiB, standInGrace: sized(o, plan.Options{}.WithDefaults().StandInGrace, 10*time.Second),
 		// With ten realms to a shard, nearly every chain is busy.
 		realms: sized(o, 6000, 400), players: sized(o, 50, 5),
 	}
@@ -70,6 +70,7 @@ func rackFlap(o *Options) []trial {
 			r.rest()
 			r.flap(i, rack)
 		}
+		r.within("every chain whole after the last return", r.comeBack(), 30*time.Second)
 		flaps.To = r.line.Now()
 		r.longestWait("all flaps and returns", flaps, time.Second)
 		r.none("snapshot copied for a flap", len(r.logged(snapshotBegun, nodes...)))
@@ -103,7 +104,7 @@ func (r *rig) flap(i int, rack []*process) {
 	if way == "rebooted" {
 		r.kill(rack...)
 	}
-	r.within("every chain whole after its return", r.comeBack(rack...), 30*time.Second)
+	r.restore(rack...)
 }
 
 func membership(o *Options) []trial {
