@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -117,22 +116,11 @@ func (c *verifyCommand) compare(ctx context.Context, client *http.Client, status
 	}
 }
 
-func (c *verifyCommand) askHead(ctx context.Context, client *http.Client, status *admin.Status, shard cluster.ShardID) (result verify.Result, _ error) {
+func (c *verifyCommand) askHead(ctx context.Context, client *http.Client, status *admin.Status, shard cluster.ShardID) (verify.Result, error) {
 	members := status.Shards[shard].Members
 	head := slices.IndexFunc(status.Nodes, func(n admin.Node) bool { return len(members) > 0 && n.Name == members[0].Node })
 	if head < 0 {
-		return result, errors.New("it has no head")
+		return verify.Result{}, errors.New("it has no head")
 	}
-	url := c.URL(status.Nodes[head].Address, fmt.Sprintf("%s?shard=%d", verify.Path, shard))
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
-	if err != nil {
-		return result, err
-	}
-	resp, err := transport.Fetch(client, req)
-	if err != nil {
-		return result, err
-	}
-	defer resp.Close()
-	err = json.NewDecoder(resp).Decode(&result)
-	return result, err
+	return verify.Ask(ctx, client, c.URL(status.Nodes[head].Address, verify.Path), shard)
 }

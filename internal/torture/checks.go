@@ -120,22 +120,9 @@ func (r *rig) compareChain(network *transport.Network, client *http.Client, shar
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
 	head := r.cluster.Process(string(shard.Members[0].Node))
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, network.URL(head.Address, fmt.Sprintf("%s?shard=%d", verify.Path, shard.ID)), nil)
-	if err != nil {
-		return err
-	}
-	resp, err := client.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return fmt.Errorf("compare shard %d: %w", shard.ID, transport.ResponseError(resp))
-	}
-	var result verify.Result
-	switch err := json.NewDecoder(resp.Body).Decode(&result); {
+	switch result, err := verify.Ask(ctx, client, network.URL(head.Address, verify.Path), shard.ID); {
 	case err != nil:
-		return err
+		return fmt.Errorf("compare shard %d: %w", shard.ID, err)
 	case !result.Equal:
 		r.violation(fmt.Errorf("replicas differ: %v", &result))
 	case len(result.Sums) < r.Replicas:

@@ -22,6 +22,7 @@ import (
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/fault"
 	"example.com/catena/internal/launch"
+	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/testcluster"
 	"example.com/catena/internal/torture/players"
 	"example.com/catena/internal/torture/timeline"
@@ -228,9 +229,7 @@ func every(ctx context.Context, period time.Duration, f func()) {
 }
 
 func (r *rig) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-r.ctx.Done():
+	if !sleep.For(r.ctx, d) {
 		r.must(r.ctx.Err())
 	}
 }
