@@ -10,7 +10,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
-	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/sleep"
 )
 
 const (
@@ -39,7 +39,7 @@ func (s *service) Call(ctx context.Context, path string, r admin.Request) error 
 		if err == nil || admin.Refused(err) {
 			return err
 		}
-		if wake.After(waiting, leaderRetry) != nil {
+		if !sleep.For(waiting, leaderRetry) {
 			return errors.New("the membership service has no quorum; the call may yet take effect, and is safe to repeat")
 		}
 	}

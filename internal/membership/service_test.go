@@ -43,6 +43,19 @@ func TestStatusAndMapFromAnyProcess(t *testing.T) {
 	}
 }
 
+func TestNodeLearnsTheTimeAndKeepsItWithoutTheService(t *testing.T) {
+	r := startRig(t)
+	trusted := func() bool { return r.nodes[0].ClockDoubt(time.Now()) < time.Minute }
+	eventually(t, "the members confirm the node's clock", trusted)
+	for _, m := range r.members {
+		m.stop()
+	}
+	eventually(t, "the node has lost the service", func() bool { return !r.nodes[0].InContact() })
+	if !trusted() {
+		t.Error("the node no longer knows the time")
+	}
+}
+
 func TestRepairAfterLeaderDies(t *testing.T) {
 	r := startRig(t)
 	r.leader().stop()

@@ -17,8 +17,6 @@ import (
 // writeTimeout ends the stream of a node that has stopped reading.
 const writeTimeout = 30 * time.Second
 
-var ping = feed.Encode(new(feed.Down))
-
 // stream leads to one node. It has no queue: it notes what the node was last
 // sent, and its writer sends one update from there to the newest version. So a
 // slow node holds one frame, which it shares with others that are equally far.
@@ -145,8 +143,8 @@ func (s *service) beginSessionLocked(now time.Duration, c *stream, h *feed.Hello
 
 func (s *service) write(c *stream, closed <-chan struct{}) {
 	defer c.conn.Close()
-	idle := time.NewTimer(feed.PingEvery)
-	defer idle.Stop()
+	ping := time.NewTimer(0)
+	defer ping.Stop()
 	for {
 		frame := s.nextFrame(c)
 		if frame == nil {
@@ -155,14 +153,14 @@ func (s *service) write(c *stream, closed <-chan struct{}) {
 				return
 			case <-c.wake:
 				continue
-			case <-idle.C:
-				frame = ping
+			case <-ping.C:
+				ping.Reset(feed.PingEvery)
+				frame = feed.Encode(&feed.Down{Clock: time.Now().UnixMilli()})
 			}
 		}
 		if c.send(frame) != nil {
 			return
 		}
-		idle.Reset(feed.PingEvery)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/cluster"
@@ -45,6 +46,7 @@ type Options struct {
 type Agent struct {
 	options Options
 	mirror  mirror
+	clock   atomic.Pointer[reading]
 	newMap  wake.Flag
 	workers sync.WaitGroup
 	fail    context.CancelCauseFunc

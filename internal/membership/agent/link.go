@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/transport"
 )
 
@@ -42,6 +43,7 @@ type link struct {
 	connected bool
 	cluster   cluster.ID
 	stranger  bool
+	clock     *reading
 	// leading is the term that the member claims, and session the one that it was greeted in.
 	leading    uint64
 	session    uint64
@@ -61,7 +63,7 @@ func (l *link) run(running, linked context.Context) {
 		if time.Since(began) > silenceLimit {
 			delay = minRedial
 		}
-		if wake.After(linked, delay/2+rand.N(delay/2)) != nil {
+		if !sleep.For(linked, delay/2+rand.N(delay/2)) {
 			return
 		}
 		if delay == maxRedial {
@@ -114,6 +116,8 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 			err = l.agent.updated(down.Update)
 		case down.Preview != nil:
 			err = l.agent.previewed(down.Preview)
+		case down.Clock != 0 && known:
+			l.agent.clocked(l, time.UnixMilli(down.Clock))
 		case down.Refusal != "":
 			l.refused(down.Refusal)
 		}

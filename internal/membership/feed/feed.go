@@ -25,7 +25,7 @@ const Path = "/internal/membership/feed"
 // MaxShards keeps a whole map well inside one frame.
 const MaxShards = 1 << 14
 
-// PingEvery is the longest that a member leaves a stream silent.
+// PingEvery is the gap between two pings on a stream.
 const PingEvery = time.Second
 
 // Up is a message from a node. Its parts apply in the order of the fields.
@@ -44,8 +44,10 @@ type Hello struct {
 	Registration cluster.Registration `json:"registration"`
 }
 
-// Down is a message from a member. An empty one is a ping.
+// Down is a message from a member. One of its fields is set.
 type Down struct {
+	// Clock is a ping. It has the member's time, in Unix milliseconds.
+	Clock  int64   `json:"clock,omitempty"`
 	Notice *Notice `json:"notice,omitempty"`
 	Update *Update `json:"update,omitempty"`
 	// Preview has only the changed chains of which the node is a member, and their

@@ -183,13 +183,10 @@ func (g *Group) post(ctx context.Context, address, path string, body io.Reader, 
 	}
 	req.Header.Set(transport.ClusterHeader, string(g.Cluster()))
 	req.Header.Set(senderHeader, g.options.Address)
-	resp, err := g.client.Do(req)
+	answer, err := transport.Fetch(g.client, req)
 	if err != nil {
 		return nil, err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, transport.ResponseError(resp)
-	}
-	return io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+	defer answer.Close()
+	return io.ReadAll(io.LimitReader(answer, maxAnswer))
 }

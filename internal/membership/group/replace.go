@@ -9,7 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/sleep"
 )
 
 // PrepareReplacement checks that one member can take another's place, and tells
@@ -67,8 +67,8 @@ func (g *Group) Replace(ctx context.Context, oldAddress, newAddress string) erro
 		if done, err := g.proposeReplacement(oldAddress, newAddress); done || err != nil {
 			return err
 		}
-		if err := wake.After(ctx, askPause); err != nil {
-			return err
+		if !sleep.For(ctx, askPause) {
+			return ctx.Err()
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/sleep"
 )
 
 // askPause is the pause between two rounds of questions.
@@ -220,8 +220,8 @@ func (g *Group) hear(ctx context.Context) (verdict, error) {
 			g.options.Logger.Warn(wait.reason)
 			said = wait.reason
 		}
-		if err := wake.After(ctx, askPause); err != nil {
-			return verdict{}, err
+		if !sleep.For(ctx, askPause) {
+			return verdict{}, ctx.Err()
 		}
 	}
 }
@@ -268,7 +268,7 @@ func (g *Group) begin(ctx context.Context) (verdict, error) {
 // reviewFloor asks again while the log is below its floor and nobody wins: the
 // member that set the floor may since have lost its own log.
 func (g *Group) reviewFloor(ctx context.Context) {
-	for wake.After(ctx, floorReview) == nil {
+	for sleep.For(ctx, floorReview) {
 		g.mu.Lock()
 		below, leaderless := g.belowFloorLocked(), g.node.BasicStatus().Lead == 0
 		g.mu.Unlock()

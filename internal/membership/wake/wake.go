@@ -2,11 +2,6 @@
 // and without a queue.
 package wake
 
-import (
-	"context"
-	"time"
-)
-
 // Flag is received from once after any number of calls to Raise.
 type Flag chan struct{}
 
@@ -18,15 +13,5 @@ func (f Flag) Raise() {
 	select {
 	case f <- struct{}{}:
 	default:
-	}
-}
-
-// After waits for d, or returns the error of ctx if that ends first.
-func After(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }

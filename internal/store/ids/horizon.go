@@ -14,9 +14,9 @@ const ticksPerWindow = 16
 
 // Horizon is the replicated edge of the ID window, with the evidence for its
 // next moves. The edge passes a time only when two things agree: the head's wall
-// clock says that it is a window ago, and an ID that new was accepted a whole
-// window ago by monotonic clocks. So neither a head's wrong clock nor a
-// client's can drag it into the future.
+// clock, as far as other machines confirm it, says that it is a window ago, and
+// an ID that new was accepted a whole window ago by monotonic clocks. So no
+// wrong clock on a head, a client or both can drag it into the future.
 type Horizon struct {
 	// Edge is the oldest time that is remembered.
 	Edge Millis
