@@ -26,4 +26,11 @@ The simple rule, "an ID newer than the newest on disk is new", fails when one cl
 
 The window's edge moves only when the head's wall clock and the IDs accepted a window ago, by monotonic time, agree. The marks for that are replicated; in the head's memory they would be lost at each failover, and a shard that often changed heads would never expire anything.
 
-One case is left. If a head and a client are both far ahead, by about the same amount, for longer than a whole window, the edge follows them. After the clocks are put right, expiring IDs are too old until real time catches up. A store whose edge never goes back cannot tell that from time passing.
+Those two witnesses were not independent. A node's gateway makes IDs with the clock that its heads judge them by, so one clock that was a year ahead for more than a window took the edge with it, and new IDs stayed too old after it was put right. A test shows it. The head's clock now counts only as far as most members of the membership service confirm it. Their pings carry their time, and the node counts on from the last ones by monotonic time, so a write needs no contact with them.
+
+I weighed three other witnesses, and built none:
+- **The leader alone.** A member often shares a machine with a node, and then it is one clock again.
+- **The chain's other members.** A chain of one has none, and every link's format would change.
+- **A limit on the edge's speed,** by monotonic time. The edge must make up for the time that a shard was down, so it must be allowed to run faster than time, and a wrong clock that lasts long enough then still wins.
+
+A head that has not heard from most members since its start expires nothing, which costs only space. If most of them are ahead as well, the edge still follows: nothing is left that could tell.

@@ -131,6 +131,7 @@ func (n *node) start(ctx context.Context) error {
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
 		QueueMemory: n.budget.queue, Send: n.mesh.Send, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
+		ClockDoubt: n.agent.ClockDoubt,
 	})
 	return err
 }

@@ -37,6 +37,8 @@ type Options struct {
 
 	Send   func(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
 	Report func(cluster.Report)
+	// ClockDoubt gives store.Clock.Doubt. If it is nil, the node's clock is trusted.
+	ClockDoubt func(now time.Time) time.Duration
 	// Fatal stops the node, by ending the context that Start was given.
 	Fatal  func(error)
 	Logger *slog.Logger

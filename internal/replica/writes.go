@@ -76,6 +76,9 @@ func (r *replica) propose() {
 		p.answers, w.spare = w.spare[n-1], w.spare[:n-1]
 	}
 	clock := store.Clock{Wall: time.Now(), Mono: r.set.now(), Window: r.set.settings.Load().IDWindow}
+	if doubt := r.set.ClockDoubt; doubt != nil {
+		clock.Doubt = doubt(clock.Wall)
+	}
 	w.executing = true
 	payload, used := r.store.Execute(w.ready, clock, p.answers.add)
 	w.ready = slices.Delete(w.ready, 0, used)

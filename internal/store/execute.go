@@ -12,6 +12,8 @@ import (
 // Clock is the head's view of time.
 type Clock struct {
 	Wall time.Time
+	// Doubt is how far Wall may be ahead, going by other machines. No ID expires in that span.
+	Doubt time.Duration
 	// Mono is a monotonic reading, from any fixed origin.
 	Mono time.Duration
 	// Window is how long expiring IDs are remembered.
@@ -59,7 +61,7 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 	s.clock = ids.Millis(max(now.Wall.UnixMilli(), 0))
 	x.header = entryHeader{kind: entryTransactions, clock: s.clock}
 	x.oldest = s.clock - ids.Millis(now.Window.Milliseconds())
-	if s.usable() && o.ticker.Advance(&o.horizon, s.clock, now.Mono, now.Window) {
+	if s.usable() && o.ticker.Advance(&o.horizon, s.clock-ids.Millis(now.Doubt.Milliseconds()), now.Mono, now.Window) {
 		x.header.kind, x.header.horizon = entryHorizon, o.horizon
 		x.start()
 	}
