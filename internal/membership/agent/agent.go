@@ -228,6 +228,10 @@ func (a *Agent) updated(u *feed.Update) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.heartbeat = max(u.Heartbeat, time.Millisecond)
+	// A repair waits until the leader knows who is left.
+	if slices.ContainsFunc(u.Delta.Nodes, func(n cluster.Node) bool { return n.State != cluster.NodeUp }) {
+		a.nudgeLocked()
+	}
 	return nil
 }
 

@@ -92,8 +92,11 @@ func (n *node) cutTo(to *node) (cut, bool) {
 
 // sweep weighs the neighbours' reports and the passing of time.
 func (p *Planner) sweep() {
-	p.slowNodes = 0
+	p.slowNodes, p.allHeardAt = 0, p.now
 	for _, n := range p.ring {
+		if n.status.contact {
+			p.allHeardAt = min(p.allHeardAt, n.heardAt)
+		}
 		if n.status.contact && n.health.DiskWait >= p.options.Stall {
 			n.slowTill = p.now + sharedStall*p.options.Stall
 		}

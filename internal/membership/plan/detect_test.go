@@ -294,3 +294,18 @@ func TestTwoProcessesWithOneName(t *testing.T) {
 		w.want(swaps == 0 && !copied || swaps == 1 && copied, "copied folder %v: the name changed hands %d times", copied, swaps)
 	}
 }
+
+func TestARepairWaitsOnlyUntilAllHaveAnswered(t *testing.T) {
+	w := newWorld(t, 5, 5, 16, Options{})
+	victim, epoch := w.chain(0)[1], w.config(0).Epoch
+	w.kill(victim)
+	w.await(time.Second, "the failure is declared", func() bool { return w.planner.nodes[victim.Node].status.failed })
+	w.now += ms
+	for _, m := range w.machines {
+		if m != victim {
+			w.want(w.planner.Heartbeat(w.now, m.Peer, w.health(m)) == nil, "%s was refused", m.Node)
+		}
+	}
+	w.step()
+	w.want(w.config(0).Epoch > epoch, "the chain is still %v", w.config(0).Members)
+}

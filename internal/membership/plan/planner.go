@@ -43,6 +43,8 @@ type Planner struct {
 	unbalanced         bool
 	// slowNodes counts the nodes whose disks have stalled lately.
 	slowNodes int
+	// allHeardAt is the oldest of the last heartbeats of the nodes in contact.
+	allHeardAt time.Duration
 }
 
 // NewPlanner starts a leadership. Times are read from any monotonic clock.

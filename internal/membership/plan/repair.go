@@ -144,8 +144,10 @@ func (p *Planner) replace(s *shard, t *triage) {
 		p.giveUp(s, t)
 		return
 	}
-	// Machines often fail together. One round of heartbeats shows who is left.
-	if p.until(s, s.faultAt+p.heartbeat()*6/5) {
+	// Machines often fail together. One round of heartbeats shows who is left,
+	// and nodes send theirs early when they hear of a failure.
+	if p.allHeardAt <= s.faultAt && p.until(s, s.faultAt+p.heartbeat()*6/5) {
+		p.retry(s, p.heartbeat()/10)
 		return
 	}
 	for i, n := range s.members {
