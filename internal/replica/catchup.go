@@ -16,6 +16,23 @@ const (
 
 func newCatchUpSlots() chan struct{} { return make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2) }
 
+// newFetchSlots bounds the batches that are on their way from other nodes' logs.
+// Without it, a node that returns would ask for all its chains' at once.
+func newFetchSlots() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0), 2)) }
+
+// takeFetchSlot waits for a slot. It comes free by itself after slowFetch, so
+// that a source which has gone silent does not hold up the other chains.
+func (s *Set) takeFetchSlot() (release func()) {
+	const slowFetch = 500 * time.Millisecond
+	s.fetchSlots <- struct{}{}
+	timer := time.AfterFunc(slowFetch, func() { <-s.fetchSlots })
+	return func() {
+		if timer.Stop() {
+			<-s.fetchSlots
+		}
+	}
+}
+
 // catchUp is one replica's turn, which lasts for at most one batch of events.
 type catchUp struct {
 	hasSlot bool

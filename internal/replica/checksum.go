@@ -53,7 +53,7 @@ func (s *Set) Condemn(shard cluster.ShardID, at cluster.Position) {
 		return
 	}
 	r.withChain(func(*chain.Replica) {
-		if newest, _ := s.Checksum(shard); newest == at {
+		if newest, _ := s.Checksum(shard); newest == at && r.store != nil {
 			r.store.Condemn()
 		}
 	})

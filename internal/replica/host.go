@@ -33,6 +33,10 @@ func (h host) issued(t chain.Ticket) chain.Ticket {
 }
 
 func (h host) Apply(e cluster.Entry) bool {
+	if h.store == nil {
+		h.wantStore()
+		return false
+	}
 	if !h.chain.Serving() && !h.mayCatchUp(len(e.Payload)) || !h.store.Apply(e) {
 		return false
 	}
@@ -55,6 +59,9 @@ func (h host) finish(asker *chain.Replica, event func()) {
 func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 	asker := h.chain
 	go func() {
+		if source != h.set.Self {
+			defer h.set.takeFetchSlot()()
+		}
 		entries, err := h.set.Copier.Entries(h.set.ctx, source, h.shard, span)
 		h.finish(asker, func() { asker.Fetched(job, entries, err) })
 	}()
@@ -78,10 +85,12 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	// Only the replica ends this, also when the node stops: the end deletes the
 	// staged files, which must not happen while it installs them.
 	ctx, cancel := context.WithCancel(context.Background())
-	asker := h.chain
+	asker, made := h.chain, h.wantStore()
 	h.snapshot = snapshotCopy{cancel: cancel}
 	h.logger.Info("copying a snapshot", "source", source)
 	h.copies.Go(func() {
+		// Making the database clears the folder.
+		<-made
 		staged, err := h.receiveSnapshot(ctx, source)
 		h.finish(asker, func() {
 			switch {
@@ -115,6 +124,9 @@ func (h host) receiveSnapshot(ctx context.Context, source cluster.Peer) (*store.
 func (h host) InstallSnapshot() {
 	asker, staged := h.chain, h.snapshot.staged
 	h.finish(asker, func() {
+		if !h.awaitStore() {
+			return
+		}
 		if err := h.store.Install(staged); err != nil {
 			h.set.Fatal(fmt.Errorf("install a snapshot of shard %d: %w", h.shard, err))
 			return

@@ -90,7 +90,7 @@ type Reading struct {
 func (s *Set) Readings() []Reading {
 	var readings []Reading
 	for _, r := range s.all() {
-		if r.shared.Load() == nil {
+		if !r.hasCopy.Load() {
 			continue
 		}
 		m := &r.meter

@@ -22,6 +22,7 @@ type replica struct {
 	logger *slog.Logger
 
 	inbox      inbox
+	hasCopy    atomic.Bool
 	shared     atomic.Pointer[store.Shard]
 	lastTicket atomic.Uint64
 	meter      meter
@@ -40,8 +41,10 @@ type replica struct {
 // holding is a replica's copy of the shard. It is zero while there is none.
 type holding struct {
 	chain *chain.Replica
-	store *store.Shard
 	log   *wal.Shard
+	// store is nil while the copy is only a log. A full member always has one.
+	store    *store.Shard
+	creation *creation
 
 	// What the chain has been told.
 	synced   chain.Ticket
@@ -106,12 +109,15 @@ func (r *replica) open() {
 	log := r.set.Log.Shard(r.shard)
 	log.Notify(r.inbox.wake)
 	history, spans := log.Held()
-	db, err := r.openStore(history.Promised > 0)
+	db, err := r.openExisting(history.Promised > 0)
 	if err != nil {
 		r.set.Fatal(fmt.Errorf("open shard %d: %w", r.shard, err))
 		return
 	}
-	disk := chain.Disk{History: history, Database: db.Durable(), Log: spans, Damaged: db.Damaged()}
+	disk := chain.Disk{History: history, Log: spans}
+	if db != nil {
+		disk.Database, disk.Damaged = db.Durable(), db.Damaged()
+	}
 	if disk.Damaged {
 		r.logger.Error("the database is damaged; the replica will be rebuilt")
 	}
@@ -119,20 +125,15 @@ func (r *replica) open() {
 	r.holding = holding{store: db, log: log, absorbed: disk.Database, damaged: disk.Damaged}
 	r.chain = chain.New(r.shard, r.set.Self, disk, host{r})
 	r.shared.Store(db)
+	r.hasCopy.Store(true)
 	r.set.open.Add(1)
-}
-
-func (r *replica) openStore(existed bool) (*store.Shard, error) {
-	if existed {
-		if err := r.set.Stores.Expect(r.dir); err != nil {
-			return nil, err
-		}
-	}
-	return r.set.Stores.Open(r.dir, r.shard, r.inbox.wake)
 }
 
 func (r *replica) configure(c *cluster.Config) {
 	if r.chain == nil || r.erase {
+		return
+	}
+	if i := c.Index(r.set.Self); i >= 0 && c.Members[i].Role == cluster.Full && !r.awaitStore() {
 		return
 	}
 	r.chain.Configure(c)
@@ -167,7 +168,9 @@ func (r *replica) step() {
 		r.synced = synced
 		r.chain.Synced(synced)
 	}
-	r.pollStore()
+	if r.hasStore() {
+		r.pollStore()
+	}
 	r.chain.Flush()
 	if r.erase || !r.chain.Serving() {
 		return
@@ -216,16 +219,14 @@ func (r *replica) settle() {
 	if !r.erase {
 		return
 	}
-	r.shared.Store(nil)
+	r.hasCopy.Store(false)
 	r.set.open.Add(-1)
 	r.snapshot.discard()
 	r.copies.Wait()
-	// The database goes first: if a crash leaves only the log, the copy counts
-	// as damaged rather than as empty.
-	if err := r.store.Erase(); err != nil {
+	// The database goes first: a crash must not leave it without its epoch table.
+	if err := r.eraseStore(); err != nil {
 		r.set.Fatal(fmt.Errorf("erase shard %d: %w", r.shard, err))
 	}
-	r.refuse(r.store.Warmed(), wrongNode)
 	r.immediate.send(r.shard)
 	r.lastTicket.Store(uint64(r.log.Erase()))
 	r.holding = holding{}
@@ -234,11 +235,11 @@ func (r *replica) settle() {
 }
 
 func (r *replica) close() {
-	if r.store == nil {
-		return
-	}
 	r.snapshot.discard()
 	r.copies.Wait()
+	if !r.settleStore() {
+		return
+	}
 	if err := r.store.Close(); err != nil {
 		r.logger.Error("close the database", "error", err)
 	}

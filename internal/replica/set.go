@@ -59,8 +59,10 @@ type Set struct {
 	open     atomic.Int64 // replicas that have a copy
 	settings atomic.Pointer[cluster.Settings]
 
+	catalog      *catalog
 	turnedAway   TurnedAway
 	catchUpSlots chan struct{}
+	fetchSlots   chan struct{}
 
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
@@ -70,13 +72,16 @@ type Set struct {
 // Start starts a replica for each shard of which the node holds anything.
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
-	s := &Set{Options: o, ctx: ctx, started: time.Now(), catchUpSlots: newCatchUpSlots()}
+	s := &Set{Options: o, ctx: ctx, started: time.Now(), catchUpSlots: newCatchUpSlots(), fetchSlots: newFetchSlots()}
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	names, err := o.FS.List(o.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("list the shards' folders: %w", err)
 	}
 	shards := o.Log.Shards()
+	if s.catalog, err = openCatalog(o.FS, o.Dir, shards); err != nil {
+		return nil, err
+	}
 	for _, name := range names {
 		if id, err := strconv.ParseUint(name, 10, 32); err == nil {
 			shards = append(shards, cluster.ShardID(id))
@@ -171,7 +176,7 @@ func (s *Set) LinkReset(peer cluster.Peer) {
 // Tick drives the replicas' time-outs.
 func (s *Set) Tick() {
 	for _, r := range s.all() {
-		if r.shared.Load() != nil {
+		if r.hasCopy.Load() {
 			r.inbox.tick()
 		}
 	}
@@ -185,7 +190,7 @@ func (s *Set) LastTicket() (last chain.Ticket) {
 	return last
 }
 
-// Store returns a shard's store, or nil. The caller may use only the methods
+// Store returns a shard's store, or nil if it has none. The caller may use only the methods
 // that are safe on any goroutine.
 func (s *Set) Store(shard cluster.ShardID) *store.Shard {
 	if r := s.all()[shard]; r != nil {
