@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"golang.org/x/time/rate"
@@ -102,6 +103,11 @@ func (t throttled) Write(p []byte) (written int, err error) {
 }
 
 func appendEntries(b []byte, entries []cluster.Entry) []byte {
+	size := 0
+	for _, e := range entries {
+		size += 3*binary.MaxVarintLen64 + len(e.Payload)
+	}
+	b = slices.Grow(b, size)
 	for _, e := range entries {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Epoch)), uint64(e.Seq))
 		b = wire.AppendBytes(b, e.Payload)

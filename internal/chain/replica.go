@@ -66,15 +66,20 @@ type Replica struct {
 	out Message
 }
 
-const maxBacklog = 4 << 20
+const (
+	maxBacklog   = 4 << 20
+	maxReadAhead = 2 << 20
+)
 
-// LimitBacklog lowers Limits.Backlog to the replica's share of its node's memory, which changes with the number of replicas.
-func (r *Replica) LimitBacklog(share int) { r.limits.Backlog = min(share, maxBacklog) }
+// LimitBacklog lowers Limits.Backlog and Limits.ReadAhead to the replica's share of its node's memory, which changes with the number of replicas.
+func (r *Replica) LimitBacklog(share int) {
+	r.limits.Backlog, r.limits.ReadAhead = min(share, maxBacklog), min(share, maxReadAhead)
+}
 
 // New starts a replica from what the node has on disk. It is a member of
 // nothing until Configure says so.
 func New(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host) *Replica {
-	limits := Limits{Message: 1 << 20, InFlight: 16 << 20, Backlog: maxBacklog, ReadAhead: 2 << 20, Epochs: 128}
+	limits := Limits{Message: 1 << 20, InFlight: 16 << 20, Backlog: maxBacklog, ReadAhead: maxReadAhead, Epochs: 128}
 	return NewWithLimits(shard, self, disk, host, limits)
 }
 

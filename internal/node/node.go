@@ -27,8 +27,10 @@ import (
 )
 
 const (
-	// logBatch is how much is read from the log at once for a replica that catches up.
-	logBatch = 1 << 20
+	// A replica that catches up reads a batch of the log at a time. Many may do so
+	// at once, so a batch is a part of the queues' memory, up to maxLogBatch.
+	logBatchesInQueue = 16
+	maxLogBatch       = 1 << 20
 	// closeTimeout bounds a clean stop. Nothing depends on one, so a stalled disk need not be waited for.
 	closeTimeout = 2 * time.Second
 )
@@ -160,7 +162,7 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 }
 
 func (n *node) readLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
-	entries, err := n.log.Read(shard, span, logBatch)
+	entries, err := n.log.Read(shard, span, min(n.budget.queue/logBatchesInQueue, maxLogBatch))
 	if errors.Is(err, wal.ErrDamaged) {
 		n.fatal(errors.Join(err, n.folder.ForgetRuns()))
 	}
