@@ -193,7 +193,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 		}
 		return
 	case noDisk:
-		e.note("every member of the last open epoch has lost its disk")
+		e.note("every member of the last open epoch has lost its disk: %s", e.waitFor(p.nodesOf(s.record.LastOpen)...))
 	case rolledBack:
 		e.note("the members' disks are older than writes that were committed")
 	case gap:
