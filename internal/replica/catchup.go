@@ -6,67 +6,84 @@ import (
 )
 
 // A joiner logs every new write of its chain before that can commit, while it
-// applies a backlog that would fill every core of its node. So it applies in
-// slices, and only some joiners do so at once. Half of the cores is more than
-// the share that applying takes of a busy node, so joiners gain even at the peak.
+// works through a backlog that would fill every core of its node. So the joiners
+// take turns, and leave the processors alone for a while if others want them.
 const (
+	// catchUpSlice is how many bytes one turn applies.
 	catchUpSlice = 256 << 10
-	catchUpPause = time.Millisecond
+	// A joiner needs no turn to apply catchUpGain times what its chain sends it,
+	// so it catches up however busy the node is.
+	catchUpGain = 3
+
+	// A rest starts with a nap. A nap that ends late shows a queue for the
+	// processors, and the rest goes on for restPerDelay times that delay.
+	nap          = time.Millisecond
+	restPerDelay = 8
+	longestRest  = 100 * time.Millisecond
+	// A turn that takes this long, as with a silent source, no longer holds up others.
+	longestTurn = 500 * time.Millisecond
 )
 
-func newCatchUpSlots() chan struct{} { return make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2) }
+// turns has one slot for each turn that may be under way.
+type turns chan struct{}
 
-// newFetchSlots bounds the batches that are on their way from other nodes' logs.
-// Without it, a node that returns would ask for all its chains' at once.
-func newFetchSlots() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0), 2)) }
+func newTurns() turns { return make(turns, (runtime.GOMAXPROCS(0)+1)/2) }
 
-// takeFetchSlot waits for a slot. It comes free by itself after slowFetch, so
-// that a source which has gone silent does not hold up the other chains.
-func (s *Set) takeFetchSlot() (release func()) {
-	const slowFetch = 500 * time.Millisecond
-	s.fetchSlots <- struct{}{}
-	timer := time.AfterFunc(slowFetch, func() { <-s.fetchSlots })
+// take waits for a turn. The next begins a rest after end has been called.
+func (t turns) take() (end func()) {
+	t <- struct{}{}
+	overdue := time.AfterFunc(longestTurn, func() { <-t })
 	return func() {
-		if timer.Stop() {
-			<-s.fetchSlots
+		if overdue.Stop() {
+			go func() {
+				rest()
+				<-t
+			}()
 		}
 	}
 }
 
-// catchUp is one replica's turn, which lasts for at most one batch of events.
-type catchUp struct {
-	hasSlot bool
-	applied int // bytes, in this turn
-	refused bool
-	retry   *time.Timer
+func rest() {
+	began := time.Now()
+	time.Sleep(nap)
+	// Timers are only precise to a millisecond.
+	time.Sleep(min(restPerDelay*(time.Since(began)-2*nap), longestRest))
 }
 
-// mayCatchUp reports whether an entry of that size may be applied now. If not,
-// endCatchUp arranges a wake.
+// catchUp is what a replica that does not serve may apply.
+type catchUp struct {
+	// credit is in bytes. An entry of any size passes while there is some.
+	credit int
+	asked  bool
+	// end is set during a turn, which lasts for one batch of events.
+	end func()
+}
+
+// earn notes the bytes that have come from the chain.
+func (c *catchUp) earn(bytes int) {
+	c.credit = min(c.credit, catchUpSlice) + catchUpGain*bytes
+}
+
+// mayCatchUp reports whether an entry of that size may be applied now. If not, a wake follows.
 func (r *replica) mayCatchUp(size int) bool {
 	c := &r.catchUp
-	if !c.hasSlot && !c.refused {
-		select {
-		case r.set.catchUpSlots <- struct{}{}:
-			c.hasSlot = true
-		default:
-		}
+	if c.credit > 0 {
+		c.credit -= size
+		return true
 	}
-	if c.refused = !c.hasSlot || c.applied >= catchUpSlice; !c.refused {
-		c.applied += size
+	if !c.asked {
+		c.asked = true
+		go func() {
+			end := r.set.applyTurns.take()
+			r.inbox.do(func() { *c = catchUp{credit: catchUpSlice, end: end} })
+		}()
 	}
-	return !c.refused
+	return false
 }
 
 func (r *replica) endCatchUp() {
-	c := &r.catchUp
-	if c.hasSlot {
-		<-r.set.catchUpSlots
+	if c := &r.catchUp; c.end != nil {
+		c.end()
+		c.end = nil
 	}
-	if c.refused && c.retry == nil {
-		c.retry = time.AfterFunc(catchUpPause, r.inbox.wake)
-	} else if c.refused {
-		c.retry.Reset(catchUpPause)
-	}
-	*c = catchUp{retry: c.retry}
 }

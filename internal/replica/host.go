@@ -60,7 +60,7 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 	asker := h.chain
 	go func() {
 		if source != h.set.Self {
-			defer h.set.takeFetchSlot()()
+			defer h.set.fetchTurns.take()()
 		}
 		entries, err := h.set.Copier.Entries(h.set.ctx, source, h.shard, span)
 		h.finish(asker, func() { asker.Fetched(job, entries, err) })

@@ -78,6 +78,7 @@ func (r *replica) run() {
 			task()
 		}
 		if r.chain != nil && !r.erase {
+			r.catchUp.earn(batch.bytes)
 			r.receive(batch.messages, &m)
 			if batch.tick {
 				r.tick()

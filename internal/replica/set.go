@@ -59,10 +59,10 @@ type Set struct {
 	open     atomic.Int64 // replicas that have a copy
 	settings atomic.Pointer[cluster.Settings]
 
-	catalog      *catalog
-	turnedAway   TurnedAway
-	catchUpSlots chan struct{}
-	fetchSlots   chan struct{}
+	catalog    *catalog
+	turnedAway TurnedAway
+	// Joiners take turns to fetch from other nodes' logs, and to apply.
+	fetchTurns, applyTurns turns
 
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
@@ -72,7 +72,7 @@ type Set struct {
 // Start starts a replica for each shard of which the node holds anything.
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
-	s := &Set{Options: o, ctx: ctx, started: time.Now(), catchUpSlots: newCatchUpSlots(), fetchSlots: newFetchSlots()}
+	s := &Set{Options: o, ctx: ctx, started: time.Now(), fetchTurns: newTurns(), applyTurns: newTurns()}
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	names, err := o.FS.List(o.Dir)
 	if err != nil {
