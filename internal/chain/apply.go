@@ -42,13 +42,18 @@ func (r *Replica) replayFetched(entries []cluster.Entry, err error) {
 	}
 }
 
+// Replaying reports whether the next committed entry has to come back from the log.
+func (r *Replica) Replaying() bool {
+	return r.applied.Seq < r.commit && r.applied.Seq+1 < r.recentFirst()
+}
+
 // behind reports whether the database lags the commit point by more than the backlog limit.
 func (r *Replica) behind() bool {
 	if r.applied.Seq == r.commit {
 		return false
 	}
 	waiting := r.recent.bytesThrough(r.commit) - r.recent.bytesThrough(r.applied.Seq)
-	return r.applied.Seq+1 < r.recentFirst() || waiting > r.limits.Backlog
+	return r.Replaying() || waiting > r.limits.Backlog
 }
 
 // releasePayloads forgets the payloads that are done with, or will not be

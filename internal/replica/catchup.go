@@ -74,6 +74,7 @@ func (r *replica) mayCatchUp(size int) bool {
 	if !c.asked {
 		c.asked = true
 		go func() {
+			r.set.replays.await()
 			end := r.set.applyTurns.take()
 			r.inbox.do(func() { *c = catchUp{credit: catchUpSlice, end: end} })
 		}()

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/catena/internal/chain"
 	"example.com/catena/internal/cluster"
@@ -32,6 +33,8 @@ type replica struct {
 	immediate answers // sent at the end of the step
 	frames    []frame // scratch
 	catchUp   catchUp
+	// replayingSince is zero unless the replica counts among the set's replays.
+	replayingSince time.Time
 	// copies are the goroutines that write snapshots into dir.
 	copies sync.WaitGroup
 
@@ -86,6 +89,7 @@ func (r *replica) run() {
 			r.step()
 		}
 		r.endCatchUp()
+		r.noteReplay(r.chain != nil && !r.erase && r.chain.Serving() && r.chain.Replaying())
 		r.settle()
 	}
 }
@@ -236,6 +240,7 @@ func (r *replica) settle() {
 }
 
 func (r *replica) close() {
+	r.noteReplay(false)
 	r.snapshot.discard()
 	r.copies.Wait()
 	if !r.settleStore() {

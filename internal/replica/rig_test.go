@@ -54,8 +54,10 @@ type testNode struct {
 	report  atomic.Pointer[cluster.Report]
 	// beforeIO, if set, sees each operation on the databases' files.
 	beforeIO atomic.Pointer[func(errorfs.Op)]
-	cancel   context.CancelCauseFunc
-	stop     func()
+	// beforeLogRead, if set, runs before the node reads its own log.
+	beforeLogRead atomic.Pointer[func()]
+	cancel        context.CancelCauseFunc
+	stop          func()
 }
 
 func (r *rig) must(err error) {
@@ -104,6 +106,9 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	r.must(err)
 	r.runs++
 	readLog := func(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
+		if hook := n.beforeLogRead.Load(); hook != nil {
+			(*hook)()
+		}
 		return log.Read(shard, span, 1<<20)
 	}
 	self := cluster.Peer{Node: name, Run: r.runs}

@@ -63,6 +63,7 @@ type Set struct {
 	turnedAway TurnedAway
 	// Joiners take turns to fetch from other nodes' logs, and to apply.
 	fetchTurns, applyTurns turns
+	replays                replays
 
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
