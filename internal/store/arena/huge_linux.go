@@ -4,3 +4,6 @@ import "golang.org/x/sys/unix"
 
 // preferHugePages is only advice: a kernel that declines it is slower, not wrong.
 func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
+// makeResident changes no content, so the memory may be in use. It too is only advice.
+func makeResident(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }

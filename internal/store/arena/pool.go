@@ -22,6 +22,14 @@ const MaxBytes = 96 << 30
 // headroom is address space for the users' overshoot. It costs nothing until it is touched.
 const headroom = 16 << 30
 
+// The first touch of a huge page takes milliseconds on a virtual machine, and
+// every commit of the shard would wait for it. So the pool touches pages in the
+// background, a step at a time, ahead of the chunks that it hands out.
+const (
+	warmStep = 2 << 20
+	mostWarm = 16 << 20
+)
+
 // Ref is an address in a pool. It is a multiple of eight, and zero is no address.
 type Ref uint64
 
@@ -29,10 +37,15 @@ type Ref uint64
 // but reuses freed chunks first, so that only the peak is ever resident.
 type Pool struct {
 	memory []byte
+	// lead is how far warm may be ahead of fresh.
+	lead   Ref
+	warmer sync.WaitGroup
 
-	mu    sync.Mutex
-	free  []Ref
-	fresh Ref
+	mu   sync.Mutex
+	free []Ref
+	// No chunk from fresh on has been taken. The pages before warm are resident.
+	fresh, warm Ref
+	warming     bool
 }
 
 // NewPool reserves address space for a budget of size bytes.
@@ -43,11 +56,14 @@ func NewPool(size int64) (*Pool, error) {
 		return nil, fmt.Errorf("map memory for the tables: %w", err)
 	}
 	preferHugePages(memory)
-	return &Pool{memory: memory, fresh: ChunkSize}, nil
+	return &Pool{memory: memory, lead: Ref(min(size/64, mostWarm)), fresh: ChunkSize}, nil
 }
 
 // Close returns the memory to the system.
-func (p *Pool) Close() error { return unix.Munmap(p.memory) }
+func (p *Pool) Close() error {
+	p.warmer.Wait()
+	return unix.Munmap(p.memory)
+}
 
 // Take returns a chunk with arbitrary content.
 func (p *Pool) Take() Ref {
@@ -59,7 +75,27 @@ func (p *Pool) Take() Ref {
 		return chunk
 	}
 	p.fresh += ChunkSize
+	if !p.warming && p.coldLocked() {
+		p.warming = true
+		p.warmer.Go(p.warmUp)
+	}
 	return p.fresh - ChunkSize
+}
+
+// coldLocked keeps the lead within what is in use, so that a quiet node stays small.
+func (p *Pool) coldLocked() bool { return p.warm < p.fresh+min(p.lead, p.fresh) }
+
+func (p *Pool) warmUp() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.coldLocked() {
+		step := p.Bytes(p.warm, warmStep)
+		p.mu.Unlock()
+		makeResident(step)
+		p.mu.Lock()
+		p.warm += warmStep
+	}
+	p.warming = false
 }
 
 // Free gives a chunk back.
