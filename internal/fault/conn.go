@@ -54,7 +54,7 @@ var conns sync.Map // of every open *conn
 func resetConns(peers Peers) {
 	for key := range conns.Range {
 		if c := key.(*conn); peers.Has(*c.peer.Load()) {
-			if tcp, ok := c.Conn.(*net.TCPConn); ok {
+			if tcp, ok := c.Conn.(interface{ SetLinger(int) error }); ok {
 				_ = tcp.SetLinger(0)
 			}
 			_ = c.Conn.Close()
@@ -142,10 +142,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	s := Current()
-	c.mu.Lock()
-	idle := len(c.queue) == 0
-	c.mu.Unlock()
-	if idle && s.NetDelay == 0 && !s.CutOut.Has(*c.peer.Load()) {
+	if c.unhindered(s) {
 		return c.Conn.Write(p)
 	}
 	err := c.await(&c.writeDeadline, func(*State) bool { return c.queued < sendBuffer })
@@ -161,6 +158,20 @@ func (c *conn) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	return len(p), nil
+}
+
+// TryWrite implements transport.TryWriter.
+func (c *conn) TryWrite(p []byte) int {
+	if w, ok := c.Conn.(interface{ TryWrite([]byte) int }); ok && c.unhindered(Current()) {
+		return w.TryWrite(p)
+	}
+	return 0
+}
+
+func (c *conn) unhindered(s *State) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.queue) == 0 && s.NetDelay == 0 && !s.CutOut.Has(*c.peer.Load())
 }
 
 func (c *conn) enqueueLocked(p packet) {

@@ -31,13 +31,18 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	from := cluster.Peer{Node: cluster.NodeName(query.Get("node")), Run: cluster.RunID(run)}
 	frames := transport.NewFrameReader(hearingReader{conn, m, from})
+	receiver := m.NewReceiver()
+	defer receiver.Flush()
 	for {
 		shard, message, err := frames.Next()
 		if err != nil {
 			return
 		}
 		if len(message) > 0 {
-			m.Deliver(from, shard, message)
+			receiver.Deliver(from, shard, message)
+		}
+		if !frames.Buffered() {
+			receiver.Flush()
 		}
 	}
 }

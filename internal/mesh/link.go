@@ -54,9 +54,9 @@ func newLink(m *Mesh, peer cluster.Peer) *link {
 	return l
 }
 
-func (l *link) send(shard cluster.ShardID, encode func([]byte) []byte) {
+func (l *link) send(out *transport.Outbox, shard cluster.ShardID, encode func([]byte) []byte) {
 	l.sent.Store(true)
-	if !l.sender.Send(shard, encode) {
+	if !out.Send(l.sender, shard, encode) {
 		l.lost.Store(true)
 	}
 }
@@ -173,6 +173,14 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 type countingWriter struct {
 	io.Writer
 	writes *atomic.Uint64
+}
+
+func (w countingWriter) TryWrite(p []byte) int {
+	n := transport.TryWrite(w.Writer, p)
+	if n > 0 {
+		w.writes.Add(1)
+	}
+	return n
 }
 
 func (w countingWriter) Write(p []byte) (int, error) {

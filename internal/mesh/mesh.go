@@ -42,13 +42,21 @@ type Options struct {
 	Map func() *cluster.Map
 	// QueueLimit bounds the bytes waiting for one peer. Further messages are lost.
 	QueueLimit int
-	// Deliver takes a message, which it may keep. It must not block.
-	Deliver func(from cluster.Peer, shard cluster.ShardID, message []byte)
+	// NewReceiver is called for each incoming stream.
+	NewReceiver func() Receiver
 	// Reset says that messages to a peer may have been lost, and that the link works again.
 	Reset func(cluster.Peer)
 	// CutChanged says that Cut has a new answer.
 	CutChanged func()
 	Logger     *slog.Logger
+}
+
+// Receiver takes the messages of one stream. Its methods must not block.
+type Receiver interface {
+	// Deliver may keep the message.
+	Deliver(from cluster.Peer, shard cluster.ShardID, message []byte)
+	// Flush follows the messages that arrived together.
+	Flush()
 }
 
 // Mesh is a node's links.
@@ -70,8 +78,8 @@ func New(ctx context.Context, o Options) *Mesh {
 }
 
 // Send queues a message, which is what encode appends. It never blocks.
-func (m *Mesh) Send(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
-	m.link(to).send(shard, encode)
+func (m *Mesh) Send(out *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
+	m.link(to).send(out, shard, encode)
 }
 
 // Writes counts the writes to the links' sockets.

@@ -20,6 +20,23 @@ type testNode struct {
 	reset      chan struct{}
 }
 
+// receiver passes messages on only when it is flushed.
+type receiver struct {
+	to   chan string
+	held []string
+}
+
+func (r *receiver) Deliver(from cluster.Peer, _ cluster.ShardID, message []byte) {
+	r.held = append(r.held, from.String()+string(message))
+}
+
+func (r *receiver) Flush() {
+	for _, message := range r.held {
+		r.to <- message
+	}
+	r.held = nil
+}
+
 // pair starts two meshes that are each other's neighbours.
 func pair(t *testing.T) (a, b *testNode) {
 	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{}}
@@ -34,12 +51,10 @@ func pair(t *testing.T) (a, b *testNode) {
 		n := &testNode{delivered: make(chan string, 10), cutChanged: make(chan struct{}, 100), reset: make(chan struct{}, 100)}
 		n.Mesh = New(ctx, Options{
 			Network: network, Self: self, Map: func() *cluster.Map { return m }, QueueLimit: 1 << 20,
-			Deliver: func(from cluster.Peer, _ cluster.ShardID, message []byte) {
-				n.delivered <- from.String() + string(message)
-			},
-			Reset:      func(cluster.Peer) { n.reset <- struct{}{} },
-			CutChanged: func() { n.cutChanged <- struct{}{} },
-			Logger:     slog.New(slog.DiscardHandler),
+			NewReceiver: func() Receiver { return &receiver{to: n.delivered} },
+			Reset:       func(cluster.Peer) { n.reset <- struct{}{} },
+			CutChanged:  func() { n.cutChanged <- struct{}{} },
+			Logger:      slog.New(slog.DiscardHandler),
 		})
 		server := network.Server(http.Handler(n.Mesh))
 		go func() { _ = server.Serve(l) }()
@@ -54,7 +69,7 @@ func pair(t *testing.T) (a, b *testNode) {
 }
 
 func say(from, to *testNode, text string) string {
-	from.Send(to.Self, 7, func(b []byte) []byte { return append(b, text...) })
+	from.Send(nil, to.Self, 7, func(b []byte) []byte { return append(b, text...) })
 	return <-to.delivered
 }
 

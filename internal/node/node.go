@@ -124,10 +124,8 @@ func (n *node) start(ctx context.Context) error {
 	})
 	n.mesh = mesh.New(ctx, mesh.Options{
 		Network: &n.Network, Self: n.self, Map: n.newestMap, QueueLimit: n.budget.link,
-		Deliver: func(from cluster.Peer, shard cluster.ShardID, message []byte) {
-			n.replicas.Deliver(from, shard, message)
-		},
-		Reset: func(p cluster.Peer) { n.replicas.LinkReset(p) }, CutChanged: n.agent.Nudge, Logger: n.logger,
+		NewReceiver: func() mesh.Receiver { return n.replicas.NewVisitor() },
+		Reset:       func(p cluster.Peer) { n.replicas.LinkReset(p) }, CutChanged: n.agent.Nudge, Logger: n.logger,
 	})
 	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
 	n.replicas, err = replica.Start(ctx, replica.Options{

@@ -5,6 +5,7 @@ import (
 
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/store"
+	"example.com/catena/internal/transport"
 	"example.com/catena/internal/wire"
 )
 
@@ -41,9 +42,9 @@ func (a *answers) add(call *store.Call, reply []byte) {
 }
 
 // send sends the answers and leaves a empty.
-func (a *answers) send(shard cluster.ShardID) {
+func (a *answers) send(out *transport.Outbox, shard cluster.ShardID) {
 	for _, r := range a.runs {
-		r.client.send(shard, func(b []byte) []byte { return append(b, a.encoded[r.start:r.end]...) })
+		r.client.send(out, shard, func(b []byte) []byte { return append(b, a.encoded[r.start:r.end]...) })
 	}
 	a.reset()
 }
@@ -51,7 +52,7 @@ func (a *answers) send(shard cluster.ShardID) {
 // sendInstead gives every call the one reply, and leaves a empty.
 func (a *answers) sendInstead(shard cluster.ShardID, reply []byte) {
 	for _, r := range a.runs {
-		r.client.send(shard, func(b []byte) []byte {
+		r.client.send(nil, shard, func(b []byte) []byte {
 			for d := wire.NewDecoder(a.encoded[r.start:r.end]); d.More(); {
 				tag, _ := wire.DecodeAnswer(&d)
 				b = wire.AppendAnswer(b, tag, reply)
@@ -87,7 +88,7 @@ func (f frame) decode(calls []store.Call) []store.Call {
 
 // refuse gives every call in the frame the one reply.
 func (f frame) refuse(shard cluster.ShardID, reply []byte) {
-	f.client.send(shard, func(b []byte) []byte {
+	f.client.send(nil, shard, func(b []byte) []byte {
 		calls := 0
 		for d := wire.NewDecoder(f.body); d.More(); calls++ {
 			if tag, _, _ := wire.DecodeCall(&d); d.Err() == nil {

@@ -18,7 +18,8 @@ func newJoiners(count int) (joiners []*replica) {
 func (r *replica) gotTurn(d time.Duration) bool {
 	time.Sleep(d)
 	synctest.Wait()
-	tasks := r.inbox.take(events{}).tasks
+	r.inbox.take(&r.batch)
+	tasks := r.batch.tasks
 	for _, task := range tasks {
 		task()
 	}

@@ -48,10 +48,12 @@ func (c *client) Write(p []byte) (int, error) {
 	return c.conn.Write(p)
 }
 
+func (c *client) TryWrite(p []byte) int { return transport.TryWrite(c.conn, p) }
+
 // send queues a frame of answers. A client that is cut off instead learns that
 // its calls' outcomes are unknown.
-func (c *client) send(shard cluster.ShardID, encode func([]byte) []byte) {
-	if !c.sender.Send(shard, encode) {
+func (c *client) send(out *transport.Outbox, shard cluster.ShardID, encode func([]byte) []byte) {
+	if !out.Send(c.sender, shard, encode) {
 		c.hangUp()
 	}
 }
@@ -73,17 +75,22 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 		_ = c.sender.Run(c, ctx.Done())
 		hangUp()
 	}()
+	v := &Visitor{set: s, executes: true}
+	defer v.Flush()
 	for frames := transport.NewFrameReader(c); ; {
 		shard, body, err := frames.Next()
 		if err != nil {
 			return
 		}
-		s.submit(shard, frame{c, body, s.now()})
+		if v.submit(shard, frame{c, body, s.now()}); !frames.Buffered() {
+			v.Flush()
+		}
 	}
 }
 
 // submit queues a frame by the kind of its first call.
-func (s *Set) submit(shard cluster.ShardID, f frame) {
+func (v *Visitor) submit(shard cluster.ShardID, f frame) {
+	s := v.set
 	d := wire.NewDecoder(f.body)
 	_, _, first := wire.DecodeCall(&d)
 	if d.Err() != nil || f.overfull() {
@@ -106,8 +113,10 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 	switch accepted, wake := q.push(f, s.share()); {
 	case !accepted:
 		f.refuse(shard, overloaded)
-	case wake:
+	case wake && isRead(first):
 		r.inbox.wake()
+	case wake:
+		v.add(r)
 	}
 }
 

@@ -12,7 +12,9 @@ import (
 // host carries out the chain's effects on the real log, store and network.
 type host struct{ *replica }
 
-func (h host) Send(to cluster.Peer, m *chain.Message) { h.set.Send(to, h.shard, m.Append) }
+func (h host) Send(to cluster.Peer, m *chain.Message) {
+	h.set.Send(h.loan.out, to, h.shard, m.Append)
+}
 
 func (h host) Report(report cluster.Report) {
 	if report.Alarm != "" {
@@ -35,6 +37,9 @@ func (h host) issued(t chain.Ticket) chain.Ticket {
 func (h host) Apply(e cluster.Entry) bool {
 	if h.store == nil {
 		h.wantStore()
+		return false
+	}
+	if !h.loan.afford(len(e.Payload)) {
 		return false
 	}
 	if !h.chain.Serving() && !h.mayCatchUp(len(e.Payload)) || !h.store.Apply(e) {

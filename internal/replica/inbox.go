@@ -49,6 +49,7 @@ func (in *inbox) do(task func()) {
 	in.wake()
 }
 
+// deliver leaves the wake to the caller.
 func (in *inbox) deliver(from cluster.Peer, body []byte) {
 	in.mu.Lock()
 	if in.pending.bytes < maxMessageBytes {
@@ -56,7 +57,6 @@ func (in *inbox) deliver(from cluster.Peer, body []byte) {
 		in.pending.bytes += len(body)
 	}
 	in.mu.Unlock()
-	in.wake()
 }
 
 func (in *inbox) tick() {
@@ -66,15 +66,28 @@ func (in *inbox) tick() {
 	in.wake()
 }
 
-// take returns the pending events, and reuses the space of done.
-func (in *inbox) take(done events) events {
-	clear(done.tasks)
-	clear(done.messages)
+// take swaps the pending events for the space of batch.
+func (in *inbox) take(batch *events) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	taken := in.pending
-	in.pending = events{tasks: done.tasks[:0], messages: done.messages[:0]}
-	return taken
+	in.swapLocked(batch)
+}
+
+// takeMessages is take, unless there are other events than messages.
+func (in *inbox) takeMessages(batch *events) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.pending.tasks) > 0 || in.pending.tick {
+		return false
+	}
+	in.swapLocked(batch)
+	return true
+}
+
+func (in *inbox) swapLocked(batch *events) {
+	clear(batch.tasks)
+	clear(batch.messages)
+	*batch, in.pending = in.pending, events{tasks: batch.tasks[:0], messages: batch.messages[:0]}
 }
 
 // maxQueueDelay is how far behind a queue may be and still accept calls. It is
@@ -106,21 +119,41 @@ func (q *queue) push(f frame, limit int) (accepted, wake bool) {
 	}
 	q.frames = append(q.frames, f)
 	q.bytes += len(f.body)
-	if q.bytes < q.wakeAt {
+	if q.wakeAt == math.MaxInt || !q.hasLocked(q.wakeAt) {
 		return true, false
 	}
 	q.wakeAt = math.MaxInt
 	return true, true
 }
 
+// hasLocked reports whether least bytes are queued, or as many as gather in longestGather.
+func (q *queue) hasLocked(least int) bool {
+	n := len(q.frames)
+	return n > 0 && (q.bytes >= least || q.frames[n-1].arrived-q.frames[0].arrived >= longestGather)
+}
+
+// await returns the bytes queued if take would find enough. Otherwise it
+// returns zero, and the push that makes up the number wakes the replica.
+func (q *queue) await(least int) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.awaitLocked(least)
+}
+
+func (q *queue) awaitLocked(least int) int {
+	if !q.hasLocked(least) {
+		q.wakeAt = least
+		return 0
+	}
+	return q.bytes
+}
+
 // take appends the oldest frames to out, stopping once they pass most bytes.
-// If fewer than least bytes are queued it takes none, and the push that makes
-// up the number wakes the replica. Otherwise the next push does.
+// The next push then wakes the replica. It takes none if await finds too few.
 func (q *queue) take(out []frame, least, most int) []frame {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.bytes < least {
-		q.wakeAt = least
+	if q.awaitLocked(least) == 0 {
 		return out
 	}
 	floor := q.bytes - most

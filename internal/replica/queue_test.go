@@ -53,6 +53,19 @@ func TestAQueueWakesOnceItHasWhatWasAskedFor(t *testing.T) {
 	}
 }
 
+func TestAQueueGathersOnlyForSoLong(t *testing.T) {
+	var q queue
+	q.await(1000)
+	for _, arrived := range []time.Duration{0, longestGather - 1, longestGather} {
+		if _, wake := q.push(sized(10, arrived), math.MaxInt); wake != (arrived == longestGather) {
+			t.Fatalf("a frame after %v: wake is %v", arrived, wake)
+		}
+	}
+	if taken := q.take(nil, 1000, math.MaxInt); len(taken) != 3 {
+		t.Fatalf("took %d frames, want all 3", len(taken))
+	}
+}
+
 func TestAnswersReachTheirOwnClients(t *testing.T) {
 	n := newRig(t).start("a")
 	clients := []*testClient{n.connect(), n.connect()}
@@ -62,7 +75,7 @@ func TestAnswersReachTheirOwnClients(t *testing.T) {
 	for tag := range wire.Tag(calls) {
 		a.add(&store.Call{Origin: clients[tag/20%2].client, Tag: tag}, reply(tag))
 		if tag == calls/2-1 {
-			a.send(0)
+			a.send(nil, 0)
 		}
 	}
 	a.sendInstead(0, unknown)
@@ -101,7 +114,7 @@ func FuzzFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		own := &rig{TB: t}
 		c := (&testNode{Set: a.Set, rig: own}).connect()
-		a.submit(0, frame{c.client, body, a.now()})
+		c.submit(body, 0)
 		for d := wire.NewDecoder(body); d.More(); {
 			tag, _, _ := wire.DecodeCall(&d)
 			own.until("a call is answered", func() bool { return c.hungUp.Load() || c.reply(tag) != nil })

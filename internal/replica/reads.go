@@ -23,7 +23,7 @@ func (r *replica) serveReads() {
 	rs := &r.reads
 	rs.warmed = r.read(rs.warmed)
 	if len(rs.confirming) > 0 {
-		if r.chain.Confirmed() < rs.round {
+		if !r.readsDue() {
 			return
 		}
 		rs.confirming = r.read(rs.confirming)
@@ -39,6 +39,11 @@ func (r *replica) serveReads() {
 	}
 }
 
+// readsDue reports whether a round of confirmations has ended.
+func (r *replica) readsDue() bool {
+	return len(r.reads.confirming) > 0 && r.chain.Confirmed() >= r.reads.round
+}
+
 // read answers calls from the applied state, and returns the emptied slice.
 func (r *replica) read(calls []store.Call) []store.Call {
 	if len(calls) == 0 {
@@ -50,7 +55,7 @@ func (r *replica) read(calls []store.Call) []store.Call {
 			r.set.turnedAway.count(reply, 1)
 		}
 		if r.immediate.add(call, reply); len(r.immediate.encoded) > answerFrame {
-			r.immediate.send(r.shard)
+			r.immediate.send(nil, r.shard)
 		}
 	})
 	clear(calls)

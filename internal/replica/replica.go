@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -11,11 +12,12 @@ import (
 	"example.com/catena/internal/chain"
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/store"
+	"example.com/catena/internal/transport"
 	"example.com/catena/internal/wal"
 )
 
-// replica is one shard on this node. Other goroutines use only the inbox, the
-// two queues, the meter and the atomic fields.
+// replica is one shard on this node. Any goroutine may use the inbox, the two
+// queues, the meter and the atomic fields. The rest is for the holder of owner.
 type replica struct {
 	set    *Set
 	shard  cluster.ShardID
@@ -27,6 +29,12 @@ type replica struct {
 	shared     atomic.Pointer[store.Shard]
 	lastTicket atomic.Uint64
 	meter      meter
+
+	owner   sync.Mutex
+	loan    loan
+	out     transport.Outbox // of the replica's own goroutine
+	batch   events
+	message chain.Message // scratch
 
 	writes    writes
 	reads     reads
@@ -67,32 +75,40 @@ func newReplica(s *Set, shard cluster.ShardID) *replica {
 }
 
 func (r *replica) run() {
-	var batch events
-	var m chain.Message
 	for {
 		select {
 		case <-r.inbox.woken:
+			r.pass()
 		case <-r.set.ctx.Done():
+			// Keeping the lock turns all visitors away.
+			r.owner.Lock()
 			r.close()
 			return
 		}
-		batch = r.inbox.take(batch)
-		for _, task := range batch.tasks {
-			task()
-		}
-		if r.chain != nil && !r.erase {
-			r.catchUp.earn(batch.bytes)
-			r.receive(batch.messages, &m)
-			if batch.tick {
-				r.tick()
-			}
-			r.step()
-		}
-		r.endCatchUp()
-		r.noteReplay(r.chain != nil && !r.erase && r.chain.Serving() && r.chain.Replaying())
-		r.settle()
 	}
 }
+
+func (r *replica) pass() {
+	r.owner.Lock()
+	defer r.owner.Unlock()
+	r.inbox.take(&r.batch)
+	for _, task := range r.batch.tasks {
+		task()
+	}
+	if r.chain != nil && !r.erase {
+		r.catchUp.earn(r.batch.bytes)
+		r.receive()
+		if r.batch.tick {
+			r.tick()
+		}
+		r.step()
+	}
+	r.endCatchUp()
+	r.noteReplay(r.serving() && r.chain.Replaying())
+	r.settle()
+}
+
+func (r *replica) serving() bool { return r.chain != nil && !r.erase && r.chain.Serving() }
 
 // withChain runs an event on the replica's goroutine, if it then has a copy.
 func (r *replica) withChain(event func(*chain.Replica)) {
@@ -112,7 +128,7 @@ func (r *replica) open() {
 		return
 	}
 	log := r.set.Log.Shard(r.shard)
-	log.Notify(r.inbox.wake)
+	log.Notify(func() { r.set.fromLog.add(r) })
 	history, spans := log.Held()
 	db, err := r.openExisting(history.Promised > 0)
 	if err != nil {
@@ -148,8 +164,9 @@ func (r *replica) configure(c *cluster.Config) {
 	}
 }
 
-func (r *replica) receive(messages []message, m *chain.Message) {
-	for _, in := range messages {
+func (r *replica) receive() {
+	m := &r.message
+	for _, in := range r.batch.messages {
 		if err := m.Decode(in.body); err != nil {
 			r.logger.Warn("message dropped", "from", in.from, "error", err)
 			continue
@@ -167,23 +184,44 @@ func (r *replica) tick() {
 	r.refuseQueued(&r.reads.queue, stale, overloaded)
 }
 
-// step moves everything on as far as it can go.
+// step moves everything on as far as it can go. What others wait for goes first.
 func (r *replica) step() {
+	r.loan = loan{out: &r.out}
+	defer func() {
+		r.out.Flush()
+		r.loan = loan{}
+	}()
+	if r.chain.Serving() {
+		r.forward()
+		r.out.Flush()
+	}
+	r.loan.allowance = math.MaxInt
+	if r.hasStore() {
+		r.pollStore()
+	}
+	if r.forward(); !r.serving() {
+		return
+	}
+	r.serveReads()
+	r.chain.Flush()
+	r.immediate.send(&r.out, r.shard)
+	r.out.Flush()
+	if r.propose() {
+		r.forward()
+	}
+}
+
+// forward has the chain act on what it has heard, and answers what has committed.
+func (r *replica) forward() {
 	if synced := r.set.Log.Synced(); synced > r.synced && r.synced < chain.Ticket(r.lastTicket.Load()) {
 		r.synced = synced
 		r.chain.Synced(synced)
 	}
-	if r.hasStore() {
-		r.pollStore()
-	}
 	r.chain.Flush()
-	if r.erase || !r.chain.Serving() {
-		return
-	}
-	r.serveReads()
-	r.propose()
-	r.chain.Flush()
+	r.answerCommitted()
 }
+
+func (r *replica) flushDue() bool { return r.absorbed.Seq >= r.flushTarget && r.log.WantsFlush() }
 
 func (r *replica) pollStore() {
 	r.store.Poll()
@@ -197,7 +235,7 @@ func (r *replica) pollStore() {
 		r.log.Absorbed(durable.Seq)
 		r.chain.Absorbed(durable)
 	}
-	if r.absorbed.Seq >= r.flushTarget && r.log.WantsFlush() {
+	if r.flushDue() {
 		r.flushTarget = r.store.Applied().Seq
 		r.store.Flush()
 	}
@@ -210,9 +248,8 @@ func (r *replica) pollStore() {
 	}
 }
 
-// settle turns away the calls that the replica's role does not allow, and
-// carries out an order to erase.
-func (r *replica) settle() {
+// turnAway refuses the calls that the replica's role does not allow.
+func (r *replica) turnAway() {
 	gone := r.chain == nil || r.erase
 	if gone || !r.chain.IsHead() {
 		r.stepDown()
@@ -220,8 +257,12 @@ func (r *replica) settle() {
 	if gone || !r.chain.Serving() {
 		r.refuseReads()
 	}
-	r.immediate.send(r.shard)
-	if !r.erase {
+	r.immediate.send(r.loan.out, r.shard)
+}
+
+// settle ends a pass, and carries out an order to erase.
+func (r *replica) settle() {
+	if r.turnAway(); !r.erase {
 		return
 	}
 	r.hasCopy.Store(false)
@@ -232,7 +273,7 @@ func (r *replica) settle() {
 	if err := r.eraseStore(); err != nil {
 		r.set.Fatal(fmt.Errorf("erase shard %d: %w", r.shard, err))
 	}
-	r.immediate.send(r.shard)
+	r.immediate.send(nil, r.shard)
 	r.lastTicket.Store(uint64(r.log.Erase()))
 	r.holding = holding{}
 	r.set.Report(cluster.Report{Shard: r.shard, Erased: true})

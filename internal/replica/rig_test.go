@@ -115,9 +115,11 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	n.Set, err = Start(ctx, Options{
 		Self: self, FS: fs, Dir: shards, Log: log, Stores: stores, QueueMemory: r.queueMemory,
 		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
-		Send: func(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
+		Send: func(_ *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
 			if other := r.node(to.Node); !r.cut.Load() {
-				other.Deliver(self, shard, encode(nil))
+				v := other.NewVisitor()
+				v.Deliver(self, shard, encode(nil))
+				v.Flush()
 			}
 		},
 		Report: func(report cluster.Report) { n.report.Store(&report) },
@@ -234,8 +236,14 @@ func (c *testClient) sendAged(age, patience time.Duration, requests ...[]byte) w
 		c.tag++
 		body = wire.AppendCall(body, c.tag, patience, request)
 	}
-	c.node.submit(0, frame{c.client, body, c.node.now() - age})
+	c.submit(body, age)
 	return c.tag
+}
+
+func (c *testClient) submit(body []byte, age time.Duration) {
+	v := &Visitor{set: c.node.Set, executes: true}
+	v.submit(0, frame{c.client, body, c.node.now() - age})
+	v.Flush()
 }
 
 func (c *testClient) call(requests ...[]byte) wire.Tag { return c.sendAged(0, time.Hour, requests...) }

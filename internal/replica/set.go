@@ -1,7 +1,8 @@
-// Package replica runs a node's replicas. Each is one goroutine that owns a
-// chain state machine and a store, takes all that has arrived as one batch, and
+// Package replica runs a node's replicas. Each has a chain state machine, a
+// store, and a goroutine that takes all that has arrived as one batch and
 // carries out the effects. That goroutine waits for no disk and no socket,
-// except when it opens, replaces or erases its database.
+// except when it opens, replaces or erases its database. While it is idle,
+// others may do short work in its place (see Visitor).
 package replica
 
 import (
@@ -21,6 +22,7 @@ import (
 	"example.com/catena/internal/chain"
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/store"
+	"example.com/catena/internal/transport"
 	"example.com/catena/internal/wal"
 )
 
@@ -35,7 +37,7 @@ type Options struct {
 	// QueueMemory bounds the bytes in each kind of queue, over all replicas.
 	QueueMemory int
 
-	Send   func(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
+	Send   func(out *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
 	Report func(cluster.Report)
 	// ClockDoubt gives store.Clock.Doubt. If it is nil, the node's clock is trusted.
 	ClockDoubt func(now time.Time) time.Duration
@@ -58,6 +60,7 @@ type Set struct {
 	running  sync.WaitGroup
 	open     atomic.Int64 // replicas that have a copy
 	settings atomic.Pointer[cluster.Settings]
+	fromLog  logVisitor
 
 	catalog    *catalog
 	turnedAway TurnedAway
@@ -75,6 +78,7 @@ type Set struct {
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ctx: ctx, started: time.Now(), fetchTurns: newTurns(), applyTurns: newTurns()}
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
+	o.Log.AfterNotify(s.fromLog.flush)
 	names, err := o.FS.List(o.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("list the shards' folders: %w", err)
@@ -156,14 +160,6 @@ func (s *Set) Configure(settings cluster.Settings, changed []*cluster.Config) {
 			}
 			r.configure(c)
 		})
-	}
-}
-
-// Deliver takes a chain message from a peer. One for a shard that the node has
-// not heard of is dropped; the replica will announce itself when it starts.
-func (s *Set) Deliver(from cluster.Peer, shard cluster.ShardID, message []byte) {
-	if r := s.all()[shard]; r != nil {
-		r.inbox.deliver(from, message)
 	}
 }
 

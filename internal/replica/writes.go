@@ -12,9 +12,10 @@ import (
 const (
 	// An entry costs the same messages and syncs whatever its size. So only
 	// eagerEntries may be in flight however small they are; a further one must
-	// be worth fullBatch bytes of requests.
-	eagerEntries = 2
-	fullBatch    = 32 << 10
+	// be worth fullBatch bytes of requests, or those of longestGather.
+	eagerEntries  = 2
+	fullBatch     = 32 << 10
+	longestGather = 1500 * time.Microsecond
 	// maxBatch bounds the time for which one entry keeps a replica busy.
 	maxBatch = 128 << 10
 	// No more calls are taken while this many wait for the disk.
@@ -46,30 +47,28 @@ type proposal struct {
 	then func(error)
 }
 
-// propose turns waiting calls into one entry, if the chain can take it.
-func (r *replica) propose() {
+// propose turns waiting calls into one entry, and reports whether it has.
+func (r *replica) propose() bool {
 	w := &r.writes
 	if !r.chain.Leading() || w.pauses > 0 {
-		return
+		return false
 	}
 	entries, bytes := r.chain.Uncommitted()
 	if max(bytes, w.held) >= r.set.share() {
-		return
+		return false
 	}
-	least := 1
-	if entries >= eagerEntries {
-		least = fullBatch
+	least := leastBatch(entries)
+	if len(w.ready) > 0 && !r.loan.afford(maxBatch) {
+		return false
 	}
-	if !r.waitingForDisk() {
+	if queued := w.queue.await(least); queued > 0 && !r.waitingForDisk() && r.loan.afford(queued) {
 		had := len(w.ready)
 		w.ready = r.takeCalls(w.ready, &w.queue, least, maxBatch)
 		r.meter.writes.Add(uint64(len(w.ready) - had))
 	}
 	if len(w.ready) == 0 {
-		return
+		return false
 	}
-	// Another pass takes what is left, or has the queue wake us.
-	r.inbox.wake()
 
 	var p proposal
 	if n := len(w.spare); n > 0 {
@@ -82,17 +81,47 @@ func (r *replica) propose() {
 	w.executing = true
 	payload, used := r.store.Execute(w.ready, clock, p.answers.add)
 	w.ready = slices.Delete(w.ready, 0, used)
-	if len(payload) == 0 && len(p.answers.runs) == 0 {
+	proposing := len(payload) > 0 || len(p.answers.runs) > 0
+	if proposing {
+		p.at, p.began = r.chain.Propose(payload), clock.Mono
+		w.proposed, w.held = append(w.proposed, p), w.held+len(p.answers.encoded)
+		entries++
+	} else {
 		w.spare = append(w.spare, p.answers)
-		return
 	}
-	p.at, p.began = r.chain.Propose(payload), clock.Mono
-	w.proposed, w.held = append(w.proposed, p), w.held+len(p.answers.encoded)
+	if len(w.ready) > 0 || w.queue.await(leastBatch(entries)) > 0 {
+		r.inbox.wake()
+	}
+	return proposing
+}
+
+// leastBatch is the bytes of calls that are worth an entry beside those in flight.
+func leastBatch(inFlight int) int {
+	if inFlight < eagerEntries {
+		return 1
+	}
+	return fullBatch
 }
 
 func (r *replica) waitingForDisk() bool {
 	calls, bytes := r.store.Parked()
 	return calls >= maxParked || bytes >= r.set.share()
+}
+
+// answerCommitted does not wait until the entries are applied, since a read does.
+// Within one epoch, a sequence number can only mean the entry that was proposed here.
+func (r *replica) answerCommitted() {
+	w := &r.writes
+	if len(w.proposed) == 0 || !r.chain.IsHead() {
+		return
+	}
+	for now := r.chain.Progress(); len(w.proposed) > 0; {
+		p := &w.proposed[0]
+		if p.then != nil || p.at.Epoch != now.Epoch || p.at.Seq > now.Commit {
+			return
+		}
+		r.committed(p.at)
+	}
 }
 
 // committed answers the calls of the entry at, if this replica proposed it.
@@ -105,7 +134,7 @@ func (r *replica) committed(at cluster.Position) {
 		then(nil)
 	} else {
 		w.held -= len(w.proposed[0].answers.encoded)
-		w.proposed[0].answers.send(r.shard)
+		w.proposed[0].answers.send(r.loan.out, r.shard)
 		r.meter.committed(r.set.now() - w.proposed[0].began)
 		w.spare = append(w.spare, w.proposed[0].answers)
 	}

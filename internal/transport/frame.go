@@ -61,6 +61,11 @@ func (r *FrameReader) Next() (cluster.ShardID, []byte, error) {
 	return cluster.ShardID(binary.LittleEndian.Uint32(frame[4:])), frame[frameHeader:], nil
 }
 
+// Buffered reports whether Next has a frame without reading.
+func (r *FrameReader) Buffered() bool {
+	return len(r.unread) >= frameHeader && uint64(len(r.unread)-frameHeader) >= uint64(binary.LittleEndian.Uint32(r.unread))
+}
+
 func (r *FrameReader) fill(need int) error {
 	for len(r.unread) < need {
 		// A header alone cannot claim much memory: room grows with what has arrived.

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/fault"
@@ -64,7 +63,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	limited := netutil.LimitListener(fault.Listener(l), portLimits.connections)
+	limited := fault.Listener(newPort(l, portLimits.connections))
 	if !n.Secure() {
 		return limited, nil
 	}
@@ -123,7 +122,7 @@ func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if conn = fault.Dialed(conn, address); !n.Secure() {
+	if conn = fault.Dialed(newSocket(conn.(*net.TCPConn)), address); !n.Secure() {
 		return conn, nil
 	}
 	secured, err := n.handshake(ctx, conn, address)

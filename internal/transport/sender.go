@@ -2,14 +2,19 @@ package transport
 
 import (
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"example.com/catena/internal/cluster"
 )
 
-// A buffer that has grown past this is left to the garbage collector.
-const maxIdleBuffer = 2 << 20
+const (
+	// A buffer that has grown past this is left to the garbage collector.
+	maxIdleBuffer = 2 << 20
+	// maxDirect is the most that an Outbox writes itself: about 50 µs of work.
+	maxDirect = 128 << 10
+)
 
 // Sender queues frames from many goroutines for one stream. Whatever gathers
 // during a write goes out in the next one, so batches grow with the load and
@@ -21,6 +26,13 @@ type Sender struct {
 
 	mu     sync.Mutex
 	queued []byte
+
+	// writing is held by whoever writes, and guards the rest.
+	writing sync.Mutex
+	// stream is nil outside Run.
+	stream io.Writer
+	// batch was last taken from queued. Its end, unsent, must go first and to the same stream.
+	batch, unsent []byte
 }
 
 // NewSender returns a sender that refuses frames while limit bytes are waiting.
@@ -31,6 +43,15 @@ func NewSender(limit int) *Sender {
 // Send queues a frame whose body is what encode appends. It never blocks, and
 // returns false if the queue is full.
 func (s *Sender) Send(shard cluster.ShardID, encode func([]byte) []byte) bool {
+	return (*Outbox)(nil).Send(s, shard, encode)
+}
+
+// Outbox holds back one goroutine's frames until Flush, which then makes one
+// write to each stream and wakes nobody. A nil Outbox holds nothing back.
+type Outbox struct{ senders []*Sender }
+
+// Send is Sender.Send. The caller must not block until it has called Flush.
+func (o *Outbox) Send(s *Sender, shard cluster.ShardID, encode func([]byte) []byte) bool {
 	if s.backlog.Load() >= s.limit {
 		return false
 	}
@@ -40,13 +61,45 @@ func (s *Sender) Send(shard cluster.ShardID, encode func([]byte) []byte) bool {
 	EndFrame(s.queued[start:])
 	s.backlog.Add(int64(len(s.queued) - start))
 	s.mu.Unlock()
-	if start == 0 {
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+	if o == nil {
+		s.wakeRun()
+	} else if !slices.Contains(o.senders, s) {
+		o.senders = append(o.senders, s)
 	}
 	return true
+}
+
+// Flush never blocks. What a stream does not take at once is left to its Run.
+func (o *Outbox) Flush() {
+	for _, s := range o.senders {
+		if !s.writeDirectly() {
+			s.wakeRun()
+		}
+	}
+	clear(o.senders)
+	o.senders = o.senders[:0]
+}
+
+// writeDirectly reports whether all that was queued has been written.
+func (s *Sender) writeDirectly() bool {
+	if s.Backlog() > maxDirect || !s.writing.TryLock() {
+		return false
+	}
+	defer s.writing.Unlock()
+	if s.stream == nil || len(s.unsent) > 0 {
+		return false
+	}
+	if s.takeBatch(); len(s.unsent) > 0 {
+		s.advance(TryWrite(s.stream, s.unsent))
+	}
+	return len(s.unsent) == 0
+}
+
+func (s *Sender) wakeRun() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
 }
 
 // Backlog is the number of bytes that have not been written yet.
@@ -55,27 +108,61 @@ func (s *Sender) Backlog() int { return int(s.backlog.Load()) }
 // Discard drops the queued frames.
 func (s *Sender) Discard() { s.backlog.Add(-int64(len(s.take(nil)))) }
 
-// Run writes frames until stop is closed or a write fails. Frames that were in
-// a failed write are lost; Run may then be called again with a new stream.
+// Run writes frames until stop is closed or a write fails. Frames that were
+// partly written are lost; Run may then be called again with a new stream.
 func (s *Sender) Run(w io.Writer, stop <-chan struct{}) error {
-	var batch []byte
+	s.setStream(w)
+	defer s.setStream(nil)
 	for {
 		select {
 		case <-s.wake:
 		case <-stop:
 			return nil
 		}
-		if batch = s.take(batch); len(batch) == 0 {
-			continue
-		}
-		_, err := w.Write(batch)
-		s.backlog.Add(-int64(len(batch)))
-		if err != nil {
+		if err := s.writeAll(); err != nil {
 			return err
 		}
-		if cap(batch) > maxIdleBuffer {
-			batch = nil
-		}
+	}
+}
+
+func (s *Sender) setStream(w io.Writer) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.stream = w
+	s.advance(len(s.unsent))
+}
+
+func (s *Sender) writeAll() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.writeUnsent(); err != nil {
+		return err
+	}
+	s.takeBatch()
+	return s.writeUnsent()
+}
+
+// writeUnsent keeps unsent after a failure, so that no other frame follows a torn one.
+func (s *Sender) writeUnsent() error {
+	if len(s.unsent) == 0 {
+		return nil
+	}
+	if _, err := s.stream.Write(s.unsent); err != nil {
+		return err
+	}
+	s.advance(len(s.unsent))
+	return nil
+}
+
+func (s *Sender) takeBatch() {
+	s.batch = s.take(s.batch)
+	s.unsent = s.batch
+}
+
+func (s *Sender) advance(written int) {
+	s.backlog.Add(-int64(written))
+	if s.unsent = s.unsent[written:]; len(s.unsent) == 0 && cap(s.batch) > maxIdleBuffer {
+		s.batch, s.unsent = nil, nil
 	}
 }
 

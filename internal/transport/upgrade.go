@@ -126,6 +126,8 @@ func (c *bufferedConn) Close() error {
 	return c.Conn.Close()
 }
 
+func (c *bufferedConn) TryWrite(p []byte) int { return TryWrite(c.Conn, p) }
+
 func (c *bufferedConn) Read(p []byte) (int, error) {
 	if c.handshake.Buffered() > 0 {
 		return c.handshake.Read(p)

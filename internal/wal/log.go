@@ -104,6 +104,7 @@ type Log struct {
 	// pinned holds files that the newest checkpoint needs although no run does.
 	pinned    []*file
 	hasChores bool
+	notified  func()
 	// damaged is the verdict that checkpoints carry.
 	damaged                         bool
 	damagedAtOpen, damagedSinceOpen bool
@@ -120,6 +121,7 @@ func Open(o Options) (*Log, error) {
 		fs: o.FS, dir: o.Dir, sizeCap: o.SizeCap, flushAfter: o.FlushAfter, fatal: o.Fatal,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
+		notified:    func() {},
 	}
 	l.work.L, l.chores.L, l.progress.L = &l.mu, &l.mu, &l.mu
 	if err := l.start(); err != nil {
@@ -182,6 +184,14 @@ func (l *Log) shardLocked(id cluster.ShardID) *Shard {
 		l.shards[id] = s
 	}
 	return s
+}
+
+// AfterNotify sets a function that follows each group of calls to the shards'
+// Notify functions, on the same goroutine. The next round may be waiting for it.
+func (l *Log) AfterNotify(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.notified = f
 }
 
 // Synced returns the highest ticket that is durable. Tickets restart at each Open.

@@ -163,6 +163,9 @@ func (s *Shard) setFlushDueLocked(due int64) {
 	if !s.WantsFlush() {
 		s.log.flushDue = min(s.log.flushDue, due)
 	} else if !wanted && s.wake != nil {
-		go s.wake()
+		go func(wake, notified func()) {
+			wake()
+			notified()
+		}(s.wake, s.log.notified)
 	}
 }

@@ -165,7 +165,7 @@ func (l *Log) finishLocked(r *round, wake []func()) []func() {
 			wake = append(wake, s.wake)
 		}
 	}
-	return wake
+	return append(wake, l.notified)
 }
 
 // scheduleConfirmationLocked logs a mark if no round follows the last one for

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// socket makes its reads and TryWrites without telling the scheduler, which is
+// safe because none can block. Told of a system call, the runtime wakes its
+// monitor, and gives the processor to another thread if the call takes 20 µs.
+type socket struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	reading     sync.Mutex
+	read, write call
+	// These are bound once, so that a call allocates nothing.
+	runRead  func(fd uintptr) (done bool)
+	runWrite func(fd uintptr)
+}
+
+// call is one system call's buffer and result.
+type call struct {
+	buffer []byte
+	n      int
+	errno  syscall.Errno
+}
+
+func (c *call) run(trap, fd uintptr) {
+	for c.errno = syscall.EINTR; c.errno == syscall.EINTR; {
+		var n uintptr
+		n, _, c.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)))
+		c.n = max(int(n), 0)
+	}
+}
+
+func newSocket(conn *net.TCPConn) *socket {
+	s := &socket{TCPConn: conn}
+	s.raw, _ = conn.SyscallConn() // it fails only for a nil connection
+	s.runRead = func(fd uintptr) bool {
+		s.read.run(syscall.SYS_READ, fd)
+		return s.read.errno != syscall.EAGAIN
+	}
+	s.runWrite = func(fd uintptr) { s.write.run(syscall.SYS_WRITE, fd) }
+	return s
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	s.read = call{buffer: p}
+	err := s.raw.Read(s.runRead)
+	switch s.read.buffer = nil; {
+	case err != nil:
+		// Callers know a read's errors by this name.
+		if op, ok := err.(*net.OpError); ok { //nolint:errorlint // it is not wrapped
+			op.Op = "read"
+		}
+		return 0, err
+	case s.read.errno != 0:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", s.read.errno)}
+	case s.read.n == 0:
+		return 0, io.EOF
+	}
+	return s.read.n, nil
+}
+
+func (s *socket) TryWrite(p []byte) int {
+	s.write = call{buffer: p}
+	_ = s.raw.Control(s.runWrite) // a closed socket takes nothing
+	s.write.buffer = nil
+	return s.write.n
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package transport
+
+import "net"
+
+type socket struct{ *net.TCPConn }
+
+func newSocket(conn *net.TCPConn) *socket { return &socket{conn} }
