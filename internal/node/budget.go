@@ -48,7 +48,8 @@ func divide(memory bytesize.Size) budget {
 func (b budget) limitHeap(ctx context.Context, offHeap int64) {
 	debug.SetGCPercent(400)
 	for tick := time.Tick(measureEvery); ; {
-		debug.SetMemoryLimit(b.heap(offHeap, residentOutsideGo()))
+		outside := residentOutsideGo()
+		debug.SetMemoryLimit(max(b.heap(offHeap, outside), b.borrowed(outside, liveHeap())))
 		select {
 		case <-tick:
 		case <-ctx.Done():
@@ -60,6 +61,22 @@ func (b budget) limitHeap(ctx context.Context, offHeap int64) {
 // heap leaves a margin, since the limit is soft, and never so little that the node would only collect.
 func (b budget) heap(offHeap, outside int64) int64 {
 	return max(b.total-max(program+offHeap, outside+b.total/16), b.total/8)
+}
+
+// borrowed lets a crowded heap have room that is planned for others, while they
+// leave it unused. Near its limit a heap is collected over and over, the queues
+// grow meanwhile, and that leaves it less room still.
+func (b budget) borrowed(outside, live int64) int64 {
+	if outside == 0 {
+		return 0
+	}
+	return min(3*live, b.total-outside-b.total/8)
+}
+
+func liveHeap() int64 {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return int64(live[0].Value.Uint64())
 }
 
 // residentOutsideGo returns the memory that the heap limit does not see, or zero if the system does not say.

@@ -20,6 +20,19 @@ func TestTheHeapGivesWayToMemoryOutsideIt(t *testing.T) {
 	}
 }
 
+func TestACrowdedHeapBorrowsOnlyWhatIsUnused(t *testing.T) {
+	b := divide(MinMemory)
+	live := b.total / 4
+	if got := b.borrowed(b.total/4, live); got < 2*live {
+		t.Errorf("with half of the memory unused, a heap of %d may grow to %d", live, got)
+	}
+	for outside := int64(0); outside <= b.total; outside += b.total / 32 {
+		if got := b.borrowed(outside, b.total); got > 0 && (outside == 0 || got+outside >= b.total) {
+			t.Errorf("with %d bytes outside it, the heap may have %d of %d", outside, got, b.total)
+		}
+	}
+}
+
 func TestMemoryOutsideGoIsSeen(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports it")
