@@ -45,6 +45,7 @@ func main() {
 	port := flag.Int("port", 0, "first port")
 	pids := flag.String("pids", "", "server process ids, for CPU accounting")
 	length := flag.Duration("time", 20*time.Second, "measured time per run")
+	flag.IntVar(&realms, "realms", realms, "number of realms")
 	flag.Parse()
 	open, ok := peers[*name]
 	if !ok || *count < 1 || *port == 0 {
@@ -82,9 +83,10 @@ func audit(shards []shard, acked int64) {
 	for i, s := range shards {
 		s.audit(realmsOf(i, len(shards)), &got)
 	}
-	want := totals{players: realms * players, gold: realms * players * startGold, ids: acked}
+	all := int64(realms) * players
+	want := totals{players: all, gold: all * startGold, ids: acked}
 	for i := range want.stock {
-		want.stock[i] = realms * players * startStock
+		want.stock[i] = all * startStock
 	}
 	if got != want {
 		log.Fatalf("audit failed: got %+v, want %+v", got, want)

@@ -67,7 +67,7 @@ start_postgres() {
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
 max_connections = 600
-shared_buffers = $((6000 / shards))MB
+shared_buffers = $((${BUFFERS_MIB:-6000} / shards))MB
 wal_buffers = 64MB
 min_wal_size = $((3200 / shards))MB
 max_wal_size = $((3500 / shards))MB
@@ -114,6 +114,6 @@ fi
 "install_$family"
 for ((i = 0; i < shards; i++)); do "start_$family" $((base_port + 10 * i)); done
 GOGC=400 timeout "${LIMIT:-540}" taskset -c "$driver_cores" "$data/driver" -peer "$peer" -shards "$shards" \
-  -dir "$data" -port "$base_port" -pids "${pids[*]}" -time "${TIME:-20s}" "${@:3}" ||
+  -dir "$data" -port "$base_port" -pids "${pids[*]}" -time "${TIME:-20s}" -realms "${REALMS:-1000}" "${@:3}" ||
   { tail -n 5 "$data/$base_port.log" >&2; exit 1; }
 echo "data on disk: $(du -sh "$data" 2>/dev/null | cut -f1)"
