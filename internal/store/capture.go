@@ -107,7 +107,7 @@ func (c *Capture) Scan(wanted Selection, visit func(*Record) error, interrupt fu
 			return corrupt("the position of a checkpoint")
 		}
 		var record Record
-		return db.Read(func(r disk.Reader) error {
+		return db.Read(func(r *disk.Reader) error {
 			return r.Scan(start, end, func(key, value []byte) (bool, error) {
 				return record.each(key, value, c.Edge, pass)
 			})

@@ -50,8 +50,8 @@ type Env struct {
 }
 
 // NewEnv divides the budget. Five eighths go to the tables, and a quarter to the
-// block cache, which must hold the indexes and filters of far more data. The
-// rest is for the buffers of flushes, compactions and reads.
+// indexes and filters of far more data. The rest is for Pebble's block cache,
+// and the buffers of flushes, compactions and reads.
 func NewEnv(o Options) (*Env, error) {
 	if o.Memory < MinMemory {
 		return nil, fmt.Errorf("the store has %d bytes of memory, and needs at least %d", o.Memory, MinMemory)
@@ -65,16 +65,13 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	e := &Env{fs: o.FS, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 4}
-	if disk.CacheOffHeap {
-		e.blockCache = o.Memory / 6
-	}
+	e := &Env{fs: o.FS, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
 	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
 	var err error
 	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
 		return nil, err
 	}
-	e.disk = disk.NewShared(o.FS, e.blockCache, e.memory.pace, o.Logger, o.Fatal)
+	e.disk = disk.NewShared(o.FS, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.memory.pace, o.Logger, o.Fatal)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	e.flushTurn = make(chan struct{}, 1)

@@ -106,7 +106,7 @@ func (d *database) fetchAll(calls []Call) error {
 	if err := d.ctx.Err(); err != nil {
 		return err
 	}
-	return d.disk.Read(func(r disk.Reader) error {
+	return d.disk.Read(func(r *disk.Reader) error {
 		for i := range calls {
 			f := calls[i].fetch
 			if err := cmp.Or(f.readRows(r), f.readPages(r), f.readExpiring(r)); err != nil {
@@ -117,7 +117,7 @@ func (d *database) fetchAll(calls []Call) error {
 	})
 }
 
-func (f *fetch) readRows(r disk.Reader) error {
+func (f *fetch) readRows(r *disk.Reader) error {
 	wanted := f.rows[f.rowsRead:]
 	// A named ID comes first, before size can run out, and of two wishes for one key the larger.
 	slices.SortFunc(wanted, func(a, b fetchedRow) int {
@@ -156,7 +156,7 @@ func (f *fetch) readRows(r disk.Reader) error {
 }
 
 // readPages reads the first wanted page, and as many others as would fill a reply.
-func (f *fetch) readPages(r disk.Reader) error {
+func (f *fetch) readPages(r *disk.Reader) error {
 	for before := f.size; f.pagesRead < len(f.pages) && f.size-before < wire.MaxMessage; f.pagesRead++ {
 		p := f.pages[f.pagesRead]
 		if err := p.read(r, f.partition); err != nil {
@@ -168,7 +168,7 @@ func (f *fetch) readPages(r disk.Reader) error {
 	return nil
 }
 
-func (p *page) read(r disk.Reader, partition []byte) error {
+func (p *page) read(r *disk.Reader, partition []byte) error {
 	prefix := rows.AppendStored(nil, rows.Data, partition, nil)
 	end := txn.PrefixEnd(prefix)
 	if len(p.end) > 0 {
@@ -197,7 +197,7 @@ func (p *page) read(r disk.Reader, partition []byte) error {
 	})
 }
 
-func (f *fetch) readExpiring(r disk.Reader) error {
+func (f *fetch) readExpiring(r *disk.Reader) error {
 	e := f.expiring
 	if e == nil || e.read {
 		return nil

@@ -72,7 +72,7 @@ func (m *meta) decode(b []byte) error {
 
 // readMeta returns the zero value for a database that was never flushed.
 func readMeta(db *disk.DB) (m meta, err error) {
-	err = db.Read(func(r disk.Reader) error {
+	err = db.Read(func(r *disk.Reader) error {
 		b, err := r.Get(metaKey)
 		if b == nil {
 			return err

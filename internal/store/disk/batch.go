@@ -26,6 +26,8 @@ func (d *DB) Write(build func(*Batch) error) error {
 	if err = cmp.Or(err, b.EndFile()); err != nil {
 		return err
 	}
+	defer signal(d.gate.poked)
+	defer d.tables.Changed()
 	return d.db.Ingest(context.Background(), b.paths)
 }
 

@@ -1,4 +1,4 @@
-// Package disk is the only user of Pebble. A database changes only by ingesting
+// Package disk is, with lookup, the only user of Pebble. A database changes only by ingesting
 // sorted files, so Pebble's log and memtable stay empty, each change is atomic
 // and durable when it returns, and a checkpoint is complete.
 package disk
@@ -16,9 +16,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/store/disk/lookup"
 )
 
 // ErrCorrupt marks an error as damage to a database's content, rather than a failing disk.
@@ -49,18 +50,35 @@ const (
 
 // Shared is what the databases of one node have in common.
 type Shared struct {
-	fs     vfs.FS
-	logger *slog.Logger
-	fatal  func(error)
-	blocks *pebble.Cache
-	files  *pebble.FileCache
+	fs      vfs.FS
+	logger  *slog.Logger
+	fatal   func(error)
+	blocks  *pebble.Cache
+	files   *pebble.FileCache
+	lookups *lookup.Memory
+
+	// baseSize is the size that the level below level 0 aims at.
+	baseSize int64
 
 	flushes, compactions *pacer
 }
 
+// Sizes are a node's limits, in bytes.
+type Sizes struct {
+	// Blocks is Pebble's cache, which serves scans. Lookups holds the filters and indexes that serve single keys.
+	Blocks, Lookups int64
+	// Tables is the memory that flushes come from. The levels are sized to suit them.
+	Tables int64
+}
+
 // NewShared makes the caches. fatal is told when Pebble cannot go on.
-func NewShared(fs vfs.FS, cacheSize int64, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
-	return &Shared{fs, logger, fatal, pebble.NewCache(cacheSize), pebble.NewFileCache(4, openFiles), newPacer(pace), newPacer(pace)}
+func NewShared(fs vfs.FS, sizes Sizes, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
+	return &Shared{
+		fs: fs, logger: logger, fatal: fatal,
+		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
+		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
+		flushes:  newPacer(pace), compactions: newPacer(pace),
+	}
 }
 
 // Close frees the caches, once every database is closed.
@@ -84,17 +102,17 @@ type DB struct {
 	db      *pebble.DB
 	options *pebble.Options
 	dir     string
-	// compacted is signalled at the end of each compaction.
-	compacted chan struct{}
-	shared    *Shared
-	// depth is that of level 0, as of the last WaitForRoom.
-	depth   atomic.Int32
-	closing atomic.Bool
+	tables  *lookup.Tables
+	shared  *Shared
+	gate    *gate
+	// stopGate returns once the gate starts no more compactions.
+	stopGate func()
+	closing  atomic.Bool
 }
 
 // Open opens the database in dir. failed is told of errors in background work.
 func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
-	d := &DB{dir: dir, compacted: make(chan struct{}, 1), shared: s}
+	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize)}
 	d.options = s.options(mode)
 	d.options.FS = &tableFS{s.fs, d.pauseCompaction}
 	var once sync.Once
@@ -105,30 +123,23 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 		},
 		// The operation that met the corruption returns it too.
 		DataCorruption: func(pebble.DataCorruptionInfo) {},
-		CompactionEnd: func(pebble.CompactionInfo) {
-			select {
-			case d.compacted <- struct{}{}:
-			default:
-			}
-		},
+		TableDeleted:   func(info pebble.TableDeleteInfo) { d.tables.Deleted(pebble.TableNum(info.FileNum)) },
 	}
-	compactions := newGate()
-	d.options.Experimental.CompactionScheduler = compactions
+	d.options.Experimental.CompactionScheduler = d.gate
 	d.options.EnsureDefaults()
+	d.tables = lookup.NewTables(s.fs, dir, d.options.MakeReaderOptions(), s.lookups)
 	var err error
 	if d.db, err = pebble.Open(dir, d.options); err != nil {
 		return nil, fmt.Errorf("open the database in %s: %w", dir, blameContent(err))
 	}
-	compactions.open()
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	if mode != Inspect {
+		running.Go(func() { d.gate.run(ctx, d.db) })
+	}
+	d.stopGate = func() { cancel(); running.Wait() }
 	return d, nil
 }
-
-// Level 0 is merged once it is compactAt files deep, at full speed from hurryAt, and takes no more at stallAt.
-const (
-	compactAt = 6
-	hurryAt   = 8
-	stallAt   = 20
-)
 
 func (s *Shared) options(mode Mode) *pebble.Options {
 	o := &pebble.Options{
@@ -145,21 +156,24 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 		MaxManifestFileSize:   4 << 20,
 		L0CompactionThreshold: 2 * compactAt, // Pebble counts each layer twice
 		L0StopWritesThreshold: 1000,
-		LBaseMaxBytes:         256 << 20,
+		LBaseMaxBytes:         s.baseSize,
 	}
 	if mode == Inspect {
 		o.Cache, o.CacheSize, o.DisableTableStats = nil, 256<<10, true
 	}
-	// A filter is read whole, so the files that have one are small. The last level's has none:
-	// it would not fit in the cache, and to read it again costs as much as hundreds of blocks.
+	// A filter is read whole, so the files that have one are small. The last level has none:
+	// it would take most of the memory, and help only with keys that do not exist.
 	o.TargetFileSizes = [len(o.Levels)]int64{16 << 20, 8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20}
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Blocks of rows cost a third less to write than blocks of columns, and are what package lookup reads.
+	o.Experimental.EnableColumnarBlocks = func() bool { return false }
+	o.Experimental.LevelMultiplier = 6
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize:      4 << 10,
-		IndexBlockSize: 32 << 10,
-		FilterPolicy:   bloom.FilterPolicy(10),
+		IndexBlockSize: 4 << 10,
+		FilterPolicy:   lookup.Filter{},
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	return o
@@ -168,6 +182,8 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 // Close waits for compactions under way. Nothing else may be using the database.
 func (d *DB) Close() error {
 	d.closing.Store(true)
+	d.stopGate()
+	d.tables.Close()
 	return d.db.Close()
 }
 
@@ -200,11 +216,11 @@ func (s *Shared) Verify(path string) error {
 // Pebble itself does not hold back ingestion.
 func (d *DB) WaitForRoom(ctx context.Context) error {
 	for {
-		if d.depth.Store(d.db.Metrics().Levels[0].Sublevels); d.depth.Load() < stallAt {
+		if d.gate.measure(d.db); d.gate.depth.Load() < stallAt {
 			return nil
 		}
 		select {
-		case <-d.compacted:
+		case <-d.gate.roomy:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -8,13 +8,8 @@ import (
 )
 
 func TestOpenDoesNotWaitForACompaction(t *testing.T) {
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	failed := func(err error) { t.Error(err) }
-	s := NewShared(vfs.NewMem(), 1<<20, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+	s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
 	defer s.Close()
 	release := make(chan struct{})
 	s.compactions = newPacer(func() float64 {
@@ -22,17 +17,35 @@ func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 		return 0
 	})
 	source, err := s.Open("source", Create, failed)
-	must(err)
-	for range compactAt + 2 {
-		must(source.Write(func(b *Batch) error { return b.Set([]byte("key"), make([]byte, 4*paceStep)) }))
+	must(t, err)
+	for range deepAt + 2 {
+		must(t, source.Write(func(b *Batch) error { return b.Set([]byte("key"), make([]byte, 4*paceStep)) }))
 	}
-	must(source.Checkpoint("copy"))
+	must(t, source.Checkpoint("copy"))
 
 	copied, err := s.Open("copy", Existing, failed)
-	must(err)
+	must(t, err)
 	close(release)
 	// The compaction that was due starts without any further write.
-	<-copied.compacted
-	must(copied.Close())
-	must(source.Close())
+	<-copied.gate.roomy
+	must(t, copied.Close())
+	must(t, source.Close())
+}
+
+func TestLayersAreMergedWhenTheySlowReads(t *testing.T) {
+	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	for range deepAt - 1 {
+		must(t, d.Write(func(b *Batch) error { return b.Set([]byte("key"), []byte("value")) }))
+	}
+	if d.gate.measure(d.db); d.gate.depth.Load() < deepAt-3 {
+		t.Fatalf("with no reads, level 0 was merged down to %d layers", d.gate.depth.Load())
+	}
+	for range mergeCost * d.gate.baseSize / scanCost / compactAt {
+		must(t, d.Read(func(r *Reader) error {
+			return r.Scan([]byte("a"), []byte("z"), func(_, _ []byte) (bool, error) { return true, nil })
+		}))
+	}
+	for d.gate.depth.Load() >= compactAt {
+		<-d.gate.roomy
+	}
 }

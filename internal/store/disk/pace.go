@@ -41,7 +41,7 @@ func (d *DB) pauseFlush() bool {
 // pauseCompaction does not hold back a database whose compactions have fallen behind, or that is closing.
 // Each layer makes reads dearer, so a compaction that gave way to them would never catch up.
 func (d *DB) pauseCompaction() bool {
-	if d.depth.Load() >= hurryAt || d.closing.Load() {
+	if d.gate.depth.Load() >= hurryAt || d.closing.Load() {
 		return false
 	}
 	d.shared.compactions.pause()

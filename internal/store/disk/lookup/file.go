@@ -1,0 +1,198 @@
+package lookup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// rowFormat is the only format of table that a lookup reads.
+const rowFormat = sstable.TableFormatPebblev4
+
+// file is an open table, and the map of its blocks.
+type file struct {
+	checksum block.ChecksumType
+	// filter has a zero handle if there is none.
+	filter  part
+	indexes []index
+	// deleted is in order, with no overlap.
+	deleted []pebble.KeyRange
+	// size is what it has taken from Memory. The table's mutex guards it.
+	size int64
+
+	// reading is held shared during a read. disk is nil once it is closed.
+	reading sync.RWMutex
+	disk    vfs.File
+}
+
+// part is a block that is kept in memory if there is room.
+type part struct {
+	handle block.Handle
+	kept   atomic.Pointer[[]byte]
+}
+
+// index is a block that lists the data blocks with keys up to last.
+type index struct {
+	part
+	last []byte
+}
+
+// itemOverhead is about what an index or a deleted range takes beside its keys.
+const itemOverhead = 64
+
+func openFile(t *table) (*file, error) {
+	ts := t.tables
+	disk, err := ts.fs.Open(ts.fs.PathJoin(ts.dir, fmt.Sprintf("%s.sst", t.number)), vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{disk: disk}
+	if err := f.survey(t); err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
+	return f, nil
+}
+
+// borrowed keeps a table's reader from closing the file.
+type borrowed struct{ vfs.File }
+
+func (borrowed) Close() error { return nil }
+
+func (f *file) survey(t *table) (err error) {
+	readable, err := sstable.NewSimpleReadable(borrowed{f.disk})
+	if err != nil {
+		return err
+	}
+	r, err := sstable.NewReader(context.Background(), readable, t.tables.options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.Close()) }()
+	layout, err := r.Layout()
+	if err != nil {
+		return err
+	}
+	if layout.Format != rowFormat || len(layout.ValueBlock) > 0 {
+		return errors.ErrUnsupported
+	}
+	f.checksum = r.BlockReader().ChecksumType()
+	f.filter.handle, _ = layout.FilterByName("fullfilter." + Filter{}.Name())
+	if err := f.listDeleted(r); err != nil {
+		return err
+	}
+	f.indexes = make([]index, len(layout.Index))
+	for i, handle := range layout.Index {
+		f.indexes[i].handle, f.indexes[i].last = handle, t.last
+	}
+	if layout.TopIndex.Length == 0 {
+		return nil
+	}
+	return f.divide(layout.TopIndex)
+}
+
+// divide gives each index its last key, from the index of indexes.
+func (f *file) divide(top block.Handle) error {
+	var b Buffer
+	if !b.start(f.read(top, &b.bytes), false) {
+		return pebble.ErrCorruption
+	}
+	entry := b.rows.First()
+	for i := range f.indexes {
+		if entry == nil {
+			return pebble.ErrCorruption
+		}
+		f.indexes[i].last = bytes.Clone(entry.K.UserKey)
+		f.size += itemOverhead + int64(len(entry.K.UserKey))
+		entry = b.rows.Next()
+	}
+	return nil
+}
+
+// shrink rewrites an index with its keys' common starts left out, which about halves it. It passes nil on.
+func shrink(index []byte) []byte {
+	var b Buffer
+	if !b.start(index, false) {
+		return nil
+	}
+	w := rowblk.Writer{RestartInterval: 8}
+	for entry := b.rows.First(); entry != nil; entry = b.rows.Next() {
+		if w.Add(entry.K, entry.InPlaceValue()) != nil {
+			return nil
+		}
+	}
+	return bytes.Clone(w.Finish())
+}
+
+func (f *file) listDeleted(r *sstable.Reader) error {
+	spans, err := r.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if spans == nil {
+		return err
+	}
+	defer spans.Close()
+	span, err := spans.First()
+	for ; span != nil; span, err = spans.Next() {
+		f.deleted = append(f.deleted, pebble.KeyRange{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+		f.size += itemOverhead + int64(len(span.Start)+len(span.End))
+	}
+	return err
+}
+
+func (f *file) deletes(key []byte) bool {
+	i := sort.Search(len(f.deleted), func(i int) bool { return bytes.Compare(key, f.deleted[i].End) < 0 })
+	return i < len(f.deleted) && bytes.Compare(f.deleted[i].Start, key) <= 0
+}
+
+// read returns a block, in buffer. It returns nil unless the block is intact and not compressed.
+func (f *file) read(h block.Handle, buffer *[]byte) []byte {
+	size := int(h.Length) + block.TrailerLen
+	b := slices.Grow((*buffer)[:0], size)[:size]
+	*buffer = b
+	f.reading.RLock()
+	defer f.reading.RUnlock()
+	if f.disk == nil {
+		return nil
+	}
+	if n, _ := f.disk.ReadAt(b, int64(h.Offset)); n < size || block.ValidateChecksum(f.checksum, b, h) != nil ||
+		block.CompressionIndicator(b[h.Length]) != block.NoCompressionIndicator {
+		return nil
+	}
+	return b[:h.Length]
+}
+
+func (f *file) close() {
+	f.reading.Lock()
+	defer f.reading.Unlock()
+	_ = f.disk.Close() // It was only read.
+	f.disk = nil
+}
+
+// Buffer is the working space of one goroutine's lookups. The zero value is ready for use.
+type Buffer struct {
+	bytes      []byte
+	rows       rowblk.Iter
+	candidates []candidate
+}
+
+// Size returns about the bytes that b holds on to.
+func (b *Buffer) Size() int { return cap(b.bytes) }
+
+// start points rows at a block, which may be nil, and reports whether it can be read.
+func (b *Buffer) start(content []byte, data bool) bool {
+	if content == nil {
+		return false
+	}
+	c := pebble.DefaultComparer
+	b.rows.SetHasValuePrefix(data)
+	return b.rows.Init(c.Compare, c.ComparePointSuffixes, c.Split, content, sstable.NoTransforms) == nil
+}

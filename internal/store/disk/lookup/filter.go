@@ -1,0 +1,91 @@
+package lookup
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+)
+
+// Filter is a Bloom filter that puts all of a key's bits in one word. So a key
+// is hashed once for all layers, and a layer costs one load with no branch,
+// which lets the processor wait for all of them together. About one absent key in ninety passes.
+// See docs/formats-store.md.
+type Filter struct{}
+
+const (
+	filterBitsPerKey = 12
+	filterProbes     = 6
+	wordSize         = 8
+)
+
+// signature is a key as filters know it.
+type signature struct{ hash, bits uint64 }
+
+// sign takes the bits from the low end of a key's hash. The high end chooses the word.
+func sign(hash uint64) signature {
+	s := signature{hash: hash}
+	for i := range filterProbes {
+		s.bits |= 1 << (hash >> (6 * i) & 63)
+	}
+	return s
+}
+
+func (s signature) word(filter []byte) []byte {
+	i, _ := bits.Mul64(s.hash, uint64(len(filter)/wordSize))
+	return filter[i*wordSize:]
+}
+
+// lacking returns zero if the filter may have the key. So it does if there is no filter.
+func (s signature) lacking(filter []byte) uint64 {
+	if len(filter) < wordSize {
+		return 0
+	}
+	return s.bits &^ binary.LittleEndian.Uint64(s.word(filter))
+}
+
+// Name implements pebble.FilterPolicy. It is stored in each table.
+func (Filter) Name() string { return "catena.WordFilter1" }
+
+// MayContain implements pebble.FilterPolicy.
+func (Filter) MayContain(_ pebble.FilterType, filter, key []byte) bool {
+	return sign(xxh3.Hash(key)).lacking(filter) == 0
+}
+
+// NewWriter implements pebble.FilterPolicy.
+func (Filter) NewWriter(pebble.FilterType) pebble.FilterWriter { return new(filterWriter) }
+
+// filterWriter keeps the hashes in chunks, so that it never copies them as it grows.
+type filterWriter struct {
+	chunks [][]uint64
+	count  int
+}
+
+const chunkKeys = 1024
+
+func (w *filterWriter) AddKey(key []byte) {
+	if w.count%chunkKeys == 0 {
+		w.chunks = append(w.chunks, make([]uint64, 0, chunkKeys))
+	}
+	last := &w.chunks[len(w.chunks)-1]
+	*last = append(*last, xxh3.Hash(key))
+	w.count++
+}
+
+func (w *filterWriter) Finish(b []byte) []byte {
+	size := (w.count*filterBitsPerKey/64 + 1) * wordSize
+	b = slices.Grow(b, size)
+	filter := b[len(b):][:size]
+	clear(filter)
+	for _, chunk := range w.chunks {
+		for _, hash := range chunk {
+			s := sign(hash)
+			word := s.word(filter)
+			binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|s.bits)
+		}
+	}
+	*w = filterWriter{}
+	return b[:len(b)+size]
+}

@@ -1,0 +1,184 @@
+// Package lookup finds single keys in the tables of a Pebble database.
+//
+// Pebble's iterator reads a block in every layer that may have a key, the last
+// level always among them, and each block that it reads pushes another out of
+// its cache. Rows are cached above this package, so those blocks are seldom
+// read twice. A lookup here keeps only filters and indexes in memory, stops at
+// the newest layer that has the key, and reads that one block into a buffer.
+//
+// It answers only the plain case. Whatever else it meets (a deleted range, a
+// table in another format, a file that is gone, a failed read, a bad checksum)
+// it calls Unsure, and the caller asks Pebble. So Pebble alone judges errors and damage.
+//
+// It relies on a database with no memtable, no snapshots and no merge operator.
+package lookup
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+// Result is what a lookup learned.
+type Result int
+
+// The results.
+const (
+	Unsure Result = iota
+	Found
+	Absent
+	// deeper says that one table has nothing on the key.
+	deeper
+)
+
+// Tables follows the tables of one database. It is safe for concurrent use.
+type Tables struct {
+	fs      vfs.FS
+	dir     string
+	options sstable.ReaderOptions
+	memory  *Memory
+
+	// view is nil until a lookup needs it, and after each change.
+	view atomic.Pointer[view]
+
+	mu    sync.Mutex
+	known map[pebble.TableNum]*table
+}
+
+// view is the tables at one moment. It never changes.
+type view struct {
+	// A layer's tables are in order and do not overlap. The newest layer comes first.
+	layers [][]*table
+}
+
+// NewTables follows the database in dir.
+func NewTables(fs vfs.FS, dir string, options sstable.ReaderOptions, memory *Memory) *Tables {
+	return &Tables{fs: fs, dir: dir, options: options, memory: memory, known: map[pebble.TableNum]*table{}}
+}
+
+// Changed must be called after the database has gained tables. Every lookup that begins later sees them.
+func (ts *Tables) Changed() {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.view.Store(nil)
+}
+
+// Deleted lets go of a table whose file has been removed.
+func (ts *Tables) Deleted(number pebble.TableNum) {
+	ts.mu.Lock()
+	t := ts.known[number]
+	delete(ts.known, number)
+	ts.view.Store(nil)
+	ts.mu.Unlock()
+	if t != nil {
+		t.retire()
+	}
+}
+
+// Close lets go of every table. No lookup may follow.
+func (ts *Tables) Close() {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for _, t := range ts.known {
+		t.retire()
+	}
+	clear(ts.known)
+}
+
+// current returns the view, or nil if the database cannot list its tables.
+func (ts *Tables) current(db *pebble.DB) *view {
+	if v := ts.view.Load(); v != nil {
+		return v
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if v := ts.view.Load(); v != nil {
+		return v
+	}
+	levels, err := db.SSTables()
+	if err != nil {
+		return nil
+	}
+	v := new(view)
+	// Level 0 is listed from oldest to newest, and its tables may overlap.
+	for _, info := range slices.Backward(levels[0]) {
+		v.layers = append(v.layers, []*table{ts.tableLocked(&info)})
+	}
+	for _, level := range levels[1:] {
+		var layer []*table
+		for i := range level {
+			layer = append(layer, ts.tableLocked(&level[i]))
+		}
+		if len(layer) > 0 {
+			v.layers = append(v.layers, layer)
+		}
+	}
+	ts.view.Store(v)
+	return v
+}
+
+func (ts *Tables) tableLocked(info *pebble.SSTableInfo) *table {
+	if t := ts.known[info.FileNum]; t != nil {
+		return t
+	}
+	t := &table{
+		tables: ts, number: info.FileNum, first: info.Smallest.UserKey, last: info.Largest.UserKey,
+		endsBefore: info.Largest.IsExclusiveSentinel(), retired: info.Virtual,
+	}
+	// A virtual table is part of a file, and its end is not announced.
+	if !info.Virtual {
+		ts.known[info.FileNum] = t
+	}
+	return t
+}
+
+// Get looks a key up in db, which must be the database that ts follows. The value is valid until b is used again.
+func (ts *Tables) Get(db *pebble.DB, key []byte, b *Buffer) ([]byte, Result) {
+	v := ts.current(db)
+	if v == nil {
+		return nil, Unsure
+	}
+	candidates := b.candidates[:0]
+	defer func() { clear(candidates); b.candidates = candidates }()
+	for _, layer := range v.layers {
+		i := sort.Search(len(layer), func(i int) bool { return layer[i].reaches(key) })
+		if i == len(layer) || bytes.Compare(key, layer[i].first) < 0 {
+			continue
+		}
+		c := candidate{table: layer[i], file: layer[i].file()}
+		if c.file != nil {
+			c.filter = c.table.keep(c.file, &c.file.filter, forFilter)
+		}
+		candidates = append(candidates, c)
+	}
+	signed := sign(xxh3.Hash(key))
+	for i := range candidates {
+		candidates[i].lacking = signed.lacking(candidates[i].filter)
+	}
+	for i := range candidates {
+		switch c := &candidates[i]; {
+		case c.file == nil || c.file.deletes(key):
+			return nil, Unsure
+		case c.lacking == 0:
+			if value, result := c.table.get(c.file, key, b); result != deeper {
+				return value, result
+			}
+		}
+	}
+	return nil, Absent
+}
+
+// candidate is a table whose range has the key.
+type candidate struct {
+	table   *table
+	file    *file
+	filter  []byte
+	lacking uint64
+}
