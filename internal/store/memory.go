@@ -107,6 +107,9 @@ func (m *memory) pace() float64 {
 
 func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.limit }
 
+// short reports whether the budget is nearly used up, so that a new row would push out another.
+func (m *memory) short() bool { return m.dirty()+m.cache.Load() > m.limit/16*15 }
+
 // mustEvict reports whether the budget is used up and s has at least an average excess.
 func (m *memory) mustEvict(s *Shard) bool {
 	return m.full() && s.use.excess.Load()*m.count.Load() >= max(m.excess.Load(), 1)

@@ -193,7 +193,7 @@ func (s *Shard) cache(f *fetch) {
 		// An unseen ID is about to be recorded, and a huge value would push out too much.
 		unseen := row.key.Space == spaceNamed && row.value.Kind == wire.Missing
 		if !row.partial && !unseen && int64(len(row.value.Bytes)) < s.env.memory.limit/16 {
-			s.rows.Fill(&row.key, &row.value)
+			s.rows.Fill(&row.key, &row.value, s.env.memory.short())
 		}
 	}
 	if e := f.expiring; e != nil {

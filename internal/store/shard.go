@@ -157,7 +157,7 @@ func (s *Shard) Poll() {
 	d.mu.Unlock()
 
 	for ; s.releasable(); s.released++ {
-		s.rows.Release()
+		s.rows.Release(s.env.memory.short())
 		s.ids.Release()
 	}
 	for _, done := range waiters {

@@ -34,6 +34,9 @@ type segment struct {
 // NewIndex returns an empty index, which holds no memory.
 func NewIndex(p *Pool) Index { return Index{pool: p} }
 
+// Len returns the number of Refs.
+func (x *Index) Len() int { return x.count }
+
 // Size returns the bytes of the index's chunks.
 func (x *Index) Size() int64 { return int64(x.segments) * ChunkSize }
 

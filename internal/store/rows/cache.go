@@ -12,13 +12,20 @@ type cached struct {
 	cutsSize int64
 }
 
-// Release turns the oldest generation into cache. It must be on disk.
-func (t *Table) Release() {
+// Release turns the oldest generation into cache. It must be on disk. If memory
+// is short it is the first to be evicted, so rows that are only written push out none that are read.
+func (t *Table) Release(short bool) {
 	g := t.generations[0]
 	t.generations[0] = nil
 	t.generations = t.generations[1:]
-	for _, span := range g.log.Spans {
-		t.queue = append(t.queue, cached{span: span})
+	chunks := make([]cached, len(g.log.Spans))
+	for i, span := range g.log.Spans {
+		chunks[i].span = span
+	}
+	if short {
+		t.queue = append(chunks, t.queue...)
+	} else {
+		t.queue = append(t.queue, chunks...)
 	}
 	t.cacheSize += g.log.Size() + g.spillSize
 	t.deadSize += g.deadSize + g.cutsSize
@@ -42,15 +49,25 @@ func (t *Table) Wasteful() bool { return 2*t.deadSize > t.cacheSize+4*arena.Chun
 
 // Evict frees the cache's oldest chunk, and reports whether there was one. Rows
 // that have been read lately move to the young end. While an eighth of the cache is
-// dead all do, since copying eight rows costs far less than reading one again.
+// dead, so do all that were ever read, since copying eight rows costs far less than reading one again.
+// While it is Wasteful, all do.
 func (t *Table) Evict() bool {
 	if len(t.queue) == 0 {
 		t.enqueueFilled(0)
 	}
 	if len(t.queue) == 0 {
+		t.doorman = doorman{}
 		return false
 	}
-	spareAll, oldest := 8*t.deadSize > t.cacheSize, t.queue[0]
+	var needed uint8
+	switch {
+	case t.Wasteful():
+	case 8*t.deadSize > t.cacheSize:
+		needed = markRead
+	default:
+		needed = markUsed
+	}
+	oldest := t.queue[0]
 	t.queue[0] = cached{}
 	t.queue = t.queue[1:]
 	if oldest.cuts != nil {
@@ -73,7 +90,7 @@ func (t *Table) Evict() bool {
 		if r.marks&markReplaced == 0 {
 			hash := hashes[0]
 			hashes = hashes[1:]
-			if t.spareOrUnlink(hash, ref, r, spareAll) {
+			if t.spareOrUnlink(hash, ref, r, needed) {
 				return
 			}
 		} else {
@@ -89,15 +106,15 @@ func (t *Table) Evict() bool {
 	return true
 }
 
-// spareOrUnlink reports whether the record was copied. The copy takes over its spill.
-func (t *Table) spareOrUnlink(hash uint64, ref arena.Ref, r *record, spareAll bool) bool {
+// spareOrUnlink copies a record that has the needed marks, and reports whether it did. The copy takes over its spill.
+func (t *Table) spareOrUnlink(hash uint64, ref arena.Ref, r *record, needed uint8) bool {
 	var k Key
 	k.Space, k.Partition, k.Name = split(r.key())
-	if (!spareAll && r.marks&markUsed == 0) || t.hides(&k, r.version) {
+	if r.marks&needed != needed || t.hides(&k, r.version) {
 		t.index.Delete(hash, ref)
 		return false
 	}
-	r.marks = 0
+	r.marks &^= markUsed
 	to := t.filling.Append(t.pool, int(r.size))
 	copy(t.pool.Bytes(to, int(r.size)), r.bytes())
 	t.index.Move(hash, ref, to)

@@ -31,6 +31,7 @@ const (
 
 	markReplaced = 1 // the index no longer points here
 	markUsed     = 2 // it was read since it was written or last spared
+	markRead     = 4 // it, or a value that it replaced, was read at some time
 )
 
 func recordAt(p *arena.Pool, r arena.Ref) *record { return (*record)(unsafe.Pointer(p.At(r))) }

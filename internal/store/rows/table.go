@@ -34,6 +34,7 @@ type Table struct {
 	// filling takes rows that were read from disk or spared by Evict.
 	filling arena.Log
 	queue   []cached
+	doorman doorman
 	// cacheSize counts the queue, and the spills of filling.
 	cacheSize int64
 	// deadSize is the part of cacheSize that has been replaced, or is cuts.
@@ -68,7 +69,7 @@ func (t *Table) Get(k *Key, content bool, v *wire.Value) bool {
 		return false
 	}
 	if r.marks&markUsed == 0 {
-		r.marks |= markUsed
+		r.marks |= markUsed | markRead
 	}
 	if r.kind == wire.Missing || t.hides(k, r.version) {
 		*v = wire.Value{}
@@ -127,10 +128,11 @@ func (t *Table) DeletePrefix(partition, prefix []byte, version wire.Version) {
 }
 
 // Fill caches a row from the disk, unless the table knows better. The disk must
-// have held every released generation when the row was read.
-func (t *Table) Fill(k *Key, v *wire.Value) {
+// have held every released generation when the row was read. If memory is short,
+// only a row that comes for the second time is kept.
+func (t *Table) Fill(k *Key, v *wire.Value, short bool) {
 	var probe arena.Probe
-	if t.find(k, &probe) != nil {
+	if short && !t.doorman.knows(k.Hash, t.index.Len()) || t.find(k, &probe) != nil {
 		return
 	}
 	if t.hides(k, v.Version) {
@@ -174,16 +176,16 @@ func (t *Table) Sizes() (active, frozen, cache int64) {
 	for _, g := range t.generations[:len(t.generations)-1] {
 		frozen += g.size()
 	}
-	return t.active().size(), frozen, t.cacheSize + t.filling.Size() + t.index.Size()
+	return t.active().size(), frozen, t.cacheSize + t.filling.Size() + t.IndexSize()
 }
 
-// IndexSize returns the part of the cache that the index takes.
-func (t *Table) IndexSize() int64 { return t.index.Size() }
+// IndexSize returns the part of the cache that the index and the doorman take.
+func (t *Table) IndexSize() int64 { return t.index.Size() + int64(len(t.doorman.seen)) }
 
 // Free gives back all memory. The table must not be used again.
 func (t *Table) Free() {
 	for len(t.generations) > 0 {
-		t.Release()
+		t.Release(false)
 	}
 	t.enqueueFilled(0)
 	for _, c := range t.queue {

@@ -41,7 +41,7 @@ func TestTableAgainstMaps(t *testing.T) {
 			t.Fatalf("the table admits to %d of %d bytes", active+frozen+cache, pool.Used())
 		}
 		for c.flush(); c.unreleased > 0; c.unreleased-- {
-			c.table.Release()
+			c.table.Release(c.IntN(2) == 0)
 		}
 		for c.table.Evict() {
 		}
@@ -81,8 +81,16 @@ func (c *tableTest) step() {
 		var v wire.Value
 		if !c.table.Get(&k, true, &v) {
 			v = c.disk[string(k.Name)]
-			c.table.Fill(&k, &v)
-			c.table.Get(&k, true, &v)
+			short := c.IntN(2) == 0
+			if c.table.Fill(&k, &v, short); !c.table.Get(&k, true, &v) {
+				if !short {
+					c.Fatalf("%s was not kept", k.Name)
+				}
+				v = c.disk[string(k.Name)]
+				if _, hidden := c.table.Cuts().Hiding(k.Partition, k.Name, v.Version); hidden {
+					v = wire.Value{}
+				}
+			}
 		}
 		if !equal(v, c.truth[string(k.Name)]) {
 			c.Fatalf("%s is %+v, want %+v", k.Name, v, c.truth[string(k.Name)])
@@ -95,7 +103,7 @@ func (c *tableTest) step() {
 	case n < 997:
 		c.flush()
 	case c.unreleased > 0:
-		c.table.Release()
+		c.table.Release(c.IntN(2) == 0)
 		c.unreleased--
 	}
 }
@@ -140,7 +148,7 @@ func TestReplacedOldVersionsAreNotWasteBeforeTheirRelease(t *testing.T) {
 	}
 	before := table.Wasteful()
 	table.Freeze(101)
-	if table.Release(); before || !table.Wasteful() {
+	if table.Release(false); before || !table.Wasteful() {
 		t.Fatalf("wasteful is %v before the release and %v after", before, table.Wasteful())
 	}
 	if err := pool.Close(); err != nil {
