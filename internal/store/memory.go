@@ -88,10 +88,10 @@ func (m *memory) setStarved(s *Shard, starved bool) {
 }
 
 // hasRoom reports whether s may take another entry. Any shard may fill three
-// fifths of the budget with changes. The rest is divided evenly, so that shards
-// whose flushes are stuck do not stop the others.
+// fifths of the budget with changes. Another quarter is divided evenly, so that shards
+// whose flushes are stuck do not stop the others. The rest is for the index, and the entries that pass these limits.
 func (m *memory) hasRoom(s *Shard) bool {
-	return m.dirty() <= m.limit/5*3 || s.use.dirty()*m.count.Load() <= m.limit/5*2
+	return m.dirty() <= m.limit/5*3 || s.use.dirty()*m.count.Load() <= m.limit/4
 }
 
 // pace is the rate that would write all changes in a few seconds. A backlog so
