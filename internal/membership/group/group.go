@@ -7,7 +7,9 @@
 //  1. Before it runs Raft, it asks all other members for their term and last
 //     position. An entry that the leader commits meanwhile serves as well.
 //  2. It stores a term one above the highest, with its vote spent. The highest
-//     position is its floor.
+//     position is its floor. If all answered, one of them leads in the highest
+//     term, and the folder has a cluster, it spends its vote in that term instead.
+//     It then moves to the next only if the leader counts on entries that it lacks.
 //  3. Until its log reaches the floor it does not campaign, and votes only for
 //     candidates at or past the floor. If nobody wins, it asks again.
 //
@@ -109,6 +111,8 @@ type Group struct {
 	node  *raft.RawNode
 	id    uint64
 	floor position
+	// rejoined is the term of the leader that the start left in place, or zero.
+	rejoined uint64
 	// roster is the one at the applied entry, and newest the latest heard of.
 	roster, newest Roster
 	addresses      map[uint64]string
@@ -242,8 +246,8 @@ func (g *Group) startRaft(ctx context.Context, v verdict) error {
 	if err != nil {
 		return err
 	}
-	// The new term unseats any leader, so there is no point in waiting to hear from one.
-	for range electionTicks - 1 {
+	// A new term unseats any leader, so there is no point in waiting to hear from one.
+	for i := 1; i < electionTicks && !v.led; i++ {
 		node.Tick()
 	}
 	snapshot, err := g.disk.memory.Snapshot()
@@ -253,6 +257,9 @@ func (g *Group) startRaft(ctx context.Context, v verdict) error {
 	var first Update
 	g.mu.Lock()
 	g.node, g.id, g.floor = node, id, v.floor
+	if v.led {
+		g.rejoined = v.term
+	}
 	g.learnLocked(v.roster)
 	err = g.restoreLocked(snapshot, &first)
 	first.Roster = g.newest

@@ -74,6 +74,7 @@ func TestStartSpendsTheVoteOfAHigherTerm(t *testing.T) {
 		leader, followers := w.roles()
 		w.block(func(_, _, path string) bool { return path != askPath })
 		term := leader.running().answer().Term
+		time.Sleep(2 * time.Second) // the leader steps down
 		m := followers[0]
 		m.restartWith(lostDisk(m))
 		time.Sleep(time.Second)
@@ -86,6 +87,46 @@ func TestStartSpendsTheVoteOfAHigherTerm(t *testing.T) {
 		if d.hard.Term != term+1 || d.hard.Vote != d.standing().Committed.id(m.address) {
 			w.Fatalf("after term %d the disk has %+v", term, d.hard)
 		}
+	})
+}
+
+func TestRestartLeavesTheLeaderInPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, 3)
+		former, _ := w.roles()
+		former.stop()
+		w.mustCommit()
+		leader, _ := w.roles()
+		term := leader.running().answer().Term
+		// The first start has a log from the term before, and the second one from this term.
+		for range 2 {
+			former.start()
+			w.mustCommit()
+			w.awaitLevel()
+			time.Sleep(5 * time.Second)
+			former.stop()
+			w.mustCommit()
+			if a := leader.running().answer(); !a.Leading || a.Term != term {
+				w.Fatalf("the leader of term %d now says %+v", term, a)
+			}
+			d, err := openDisk(former.disk, "data", nil)
+			if err != nil {
+				w.Fatal(err)
+			}
+			if d.close(); d.hard.Term != term || d.hard.Vote == 0 {
+				w.Fatalf("the member could vote again in term %d: %+v", term, d.hard)
+			}
+		}
+	})
+}
+
+func TestLeaderThatCountsOnForgottenEntriesIsUnseated(t *testing.T) {
+	forgetful(t, 3, func(w *world, lostDisk func(*member) *vfs.MemFS) {
+		_, followers := w.roles()
+		w.mustCommit()
+		w.awaitLevel()
+		followers[0].restartWith(lostDisk(followers[0]))
+		w.awaitLevel()
 	})
 }
 

@@ -120,6 +120,10 @@ func (g *Group) step(messages []raftpb.Message, sender string) {
 			if g.addresses[m.From] == "" {
 				g.addresses[m.From] = sender
 			}
+			if g.overratedLocked(m) {
+				// Any message of a later term moves Raft to it, which unseats the leader.
+				m = &raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.From, To: m.To, Term: m.Term + 1}
+			}
 			// Step refuses only messages from strangers, which are to be ignored.
 			_ = g.node.Step(*m)
 		}

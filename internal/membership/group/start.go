@@ -35,6 +35,8 @@ type verdict struct {
 	// term is the highest that anyone has, and floor the highest position.
 	term  uint64
 	floor position
+	// led says that the member may follow the leader of term, instead of unseating it.
+	led bool
 }
 
 // inquiry is one round of questions to the other members.
@@ -120,6 +122,7 @@ func (q *inquiry) judge() (verdict, error) {
 		fresh = fresh || a.Fresh
 		missing = slices.DeleteFunc(missing, func(address string) bool { return address == a.Address })
 	}
+	v.led = len(missing) == 0 && q.self.Charter != nil && slices.ContainsFunc(known, func(a *Answer) bool { return a.Leading && a.Term == v.term })
 	if 2*present > len(roster.Seats) {
 		missing = slices.DeleteFunc(missing, func(address string) bool { return q.excused[address] })
 	}
@@ -259,9 +262,12 @@ func (g *Group) begin(ctx context.Context) (verdict, error) {
 			return v, err
 		}
 	}
-	// The member may have voted in any term that the others know. The new term
+	// The member may have voted in any term that the others know. A new term
 	// also unseats the leader, who may believe that it holds entries it has lost.
 	hard := raftpb.HardState{Term: v.term + 1, Vote: v.roster.id(g.options.Address), Commit: g.disk.hard.Commit}
+	if v.led {
+		hard.Term = v.term
+	}
 	return v, g.disk.save(hard, nil, raftpb.Snapshot{})
 }
 
@@ -295,6 +301,19 @@ func (g *Group) belowFloorLocked() bool {
 		g.floor = position{}
 	}
 	return g.floor != position{}
+}
+
+// overratedLocked reports whether m shows that a leader from before this start
+// counts on entries that the disk has forgotten. Raft would commit whatever the
+// log has in their place, and the leader would never send them again. A
+// heartbeat's commit point is at most what the member has acknowledged, and
+// a log that ends in the leader's term is a prefix of the leader's.
+func (g *Group) overratedLocked(m *raftpb.Message) bool {
+	if m.Type != raftpb.MsgHeartbeat || m.Term != g.rejoined {
+		return false
+	}
+	status, last := g.node.BasicStatus(), g.disk.standing().Last
+	return status.Term == m.Term && m.Commit > status.Commit && (last.Term != m.Term || m.Commit > last.Index)
 }
 
 // heedsLocked is the filter on messages that come in.
