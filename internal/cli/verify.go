@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/transport"
@@ -30,7 +28,10 @@ type verdict struct {
 }
 
 const (
-	shardsAtOnce   = 4
+	// Each node limits the pace of its own checksums, so all nodes work at once.
+	// A head has a second shard to go on with while one waits for a flush.
+	shardsPerHead  = 2
+	shardsAtOnce   = 512
 	verifyAttempts = 5
 )
 
@@ -51,26 +52,56 @@ func (c *verifyCommand) Run(ctx context.Context, console *Console) error {
 	client := c.HTTPClient()
 	defer client.CloseIdleConnections()
 	verdicts := make([]verdict, len(shards))
-	for first := 0; first < len(shards); first += shardsAtOnce {
-		var group errgroup.Group
-		batch := verdicts[first:min(first+shardsAtOnce, len(shards))]
-		for i := range batch {
-			group.Go(func() error {
-				batch[i] = c.compare(ctx, client, status, shards[first+i].ID)
-				return ctx.Err()
-			})
+	done := inTurns(shards, func(i int) {
+		if ctx.Err() == nil {
+			verdicts[i] = c.compare(ctx, client, status, shards[i].ID)
 		}
-		if err := group.Wait(); err != nil {
-			return err
+	})
+	for i := range shards {
+		if <-done[i]; ctx.Err() != nil {
+			return ctx.Err()
 		}
-		for i := 0; i < len(batch) && !c.JSON; i++ {
-			fmt.Fprintln(console.Out, batch[i].String())
+		if !c.JSON {
+			fmt.Fprintln(console.Out, verdicts[i].String())
 		}
 	}
 	if c.JSON {
 		err = console.printJSON(verdicts)
 	}
 	return errors.Join(judge(verdicts), err)
+}
+
+// inTurns does the work for each shard in the background, in order for each head.
+// It returns a channel for each, which is closed when that work is done.
+func inTurns(shards []admin.Shard, work func(i int)) []chan struct{} {
+	done := make([]chan struct{}, len(shards))
+	byHead := map[cluster.NodeName][]int{}
+	for i, s := range shards {
+		var head cluster.NodeName
+		if len(s.Members) > 0 {
+			head = s.Members[0].Node
+		}
+		done[i], byHead[head] = make(chan struct{}), append(byHead[head], i)
+	}
+	slots := make(chan struct{}, shardsAtOnce)
+	for _, own := range byHead {
+		queue := make(chan int, len(own))
+		for _, i := range own {
+			queue <- i
+		}
+		close(queue)
+		for range shardsPerHead {
+			go func() {
+				for i := range queue {
+					slots <- struct{}{}
+					work(i)
+					<-slots
+					close(done[i])
+				}
+			}()
+		}
+	}
+	return done
 }
 
 func (v *verdict) String() string {
