@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // MapPath is where every storage node serves a Delta as JSON. The parameter
@@ -29,6 +31,15 @@ type Map struct {
 	Nodes    map[NodeName]Node
 	// Shards is indexed by ShardID, and holds no nil.
 	Shards []*Config
+}
+
+// Heralds is about how many nodes the clients of a large cluster ask for the map.
+// Any node serves it, but each that is being asked must be sent every change at once.
+const Heralds = 128
+
+// IsHerald reports whether a node is one of those. In a small cluster all are.
+func (m *Map) IsHerald(name NodeName) bool {
+	return (xxh3.HashString(string(name))>>32)*uint64(len(m.Nodes))>>32 < Heralds
 }
 
 // Delta holds what changed in a map after some version.

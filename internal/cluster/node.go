@@ -14,11 +14,16 @@ type Registration struct {
 	Runs []RunID
 }
 
+// Stall is the Health.DiskWait at which a disk counts as stalled.
+const Stall = 250 * time.Millisecond
+
 // Health is what a node's heartbeat says about it.
 type Health struct {
 	// DiskWait is how long the oldest disk operation that holds up the node's
 	// chains has been running. Queueing under load does not count.
 	DiskWait time.Duration
+	// Unproven says that the disk has stalled, and has not passed a trial since.
+	Unproven bool `json:",omitempty"`
 	// Cut lists the neighbours whose link is broken or has gone silent.
 	Cut []Peer
 	// Leaving asks for the node's roles to be handed over before it stops.

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -8,78 +10,74 @@ import (
 
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/plan"
 )
 
-// Every node gets every change, which after a large failure is hundreds of
-// megabytes. Sent at once they would fill the leader's link, and hold up Raft's
-// heartbeats and the few bytes that each repair needs. So the nodes take turns,
-// and one that has to wait gets the configurations of its own chains first.
+// A repair needs only a few bytes for each node that it concerns, and those go
+// out at once as previews. The whole map is for clients, and after a large
+// failure its copies for all nodes are hundreds of megabytes. So nodes take turns
+// for it: in a quick lane while clients ask them for the map, and otherwise in
+// one that is too slow to compete with anything.
 const (
-	// mapRate is in bytes a second, about half of a link of one gigabit.
-	mapRate  = 64 << 20
-	mapBurst = 4 << 20
+	// The rates are in bytes a second. The quick one is half of a link of one gigabit.
+	quickRate = 64 << 20
+	slowRate  = 4 << 20
+	mapBurst  = 4 << 20
 	// frameCost is what a frame costs to send besides its bytes.
 	frameCost = 8 << 10
-	// previewAfter is how long a node waits for its turn before it gets previews.
-	previewAfter = 20 * time.Millisecond
+	// An update serves the slow lane for this long, however the map changes
+	// meanwhile, so that nodes which are equally far share its encoding.
+	reuseFor = time.Second
 )
 
-// turns spaces the updates of all streams out, first come first served.
-type turns struct {
+// lane spaces updates out, first come first served.
+type lane struct {
+	// held is sent to by the stream whose turn it is.
 	held  chan struct{}
 	bytes *rate.Limiter
 }
 
-func newTurns() turns {
-	return turns{held: make(chan struct{}, 1), bytes: rate.NewLimiter(mapRate, mapBurst)}
+func newLane(bytesPerSecond rate.Limit) lane {
+	return lane{held: make(chan struct{}, 1), bytes: rate.NewLimiter(bytesPerSecond, mapBurst)}
 }
 
-// take waits for a turn, and calls slow if that takes long. It fails if closed is closed first.
-func (t turns) take(closed <-chan struct{}, slow func()) bool {
-	defer time.AfterFunc(previewAfter, slow).Stop()
+// take waits for a turn. It gives up when one of the channels is received from.
+func (l lane) take(closed, moved <-chan struct{}) bool {
 	select {
-	case t.held <- struct{}{}:
+	case l.held <- struct{}{}:
 		return true
 	case <-closed:
-		return false
+	case <-moved:
 	}
+	return false
 }
 
 // end gives the next turn once the frame has been paid for.
-func (t turns) end(frame []byte) {
-	if wait := t.bytes.ReserveN(time.Now(), min(len(frame)+frameCost, mapBurst)).Delay(); wait > time.Millisecond {
-		time.AfterFunc(wait, func() { <-t.held })
+func (l lane) end(frame []byte) {
+	if wait := l.bytes.ReserveN(time.Now(), min(len(frame)+frameCost, mapBurst)).Delay(); wait > time.Millisecond {
+		time.AfterFunc(wait, func() { <-l.held })
 	} else {
-		<-t.held
+		<-l.held
 	}
 }
 
-// update leads from some version to the state's. Its parts are worked out once for all streams.
+// update leads from some version to a later one. It is encoded once for all streams.
 type update struct {
-	frame func() []byte
-	// chains has the changed configurations by their members.
-	chains func() map[cluster.NodeName][]*cluster.Config
+	version cluster.MapVersion
+	madeAt  time.Time
+	frame   func() []byte
 }
 
-func (s *service) updateLocked(since cluster.MapVersion) *update {
-	if s.updates[since] == nil {
-		u := &feed.Update{Since: since, Delta: *s.state.Delta(since), Heartbeat: s.heartbeat}
-		s.updates[since] = &update{
-			frame:  sync.OnceValue(func() []byte { return feed.Encode(&feed.Down{Update: u}) }),
-			chains: sync.OnceValue(func() map[cluster.NodeName][]*cluster.Config { return byMember(u.Delta.Shards) }),
-		}
-	}
-	return s.updates[since]
-}
+func (u *update) expired() bool { return time.Since(u.madeAt) > reuseFor }
 
-func byMember(configs []*cluster.Config) map[cluster.NodeName][]*cluster.Config {
-	chains := map[cluster.NodeName][]*cluster.Config{}
-	for _, c := range configs {
-		for _, m := range c.Members {
-			chains[m.Node] = append(chains[m.Node], c)
-		}
+func (s *service) updateLocked(c *stream) *update {
+	u := s.updates[c.version]
+	if u == nil || u.version < s.state.Version() && (c.audience || u.expired()) {
+		content := &feed.Update{Since: c.version, Delta: *s.state.Delta(c.version), Heartbeat: s.heartbeat}
+		u = &update{s.state.Version(), time.Now(), sync.OnceValue(func() []byte { return feed.Encode(&feed.Down{Update: content}) })}
+		s.updates[c.version] = u
 	}
-	return chains
+	return u
 }
 
 // sendUpdates keeps the stream's node up to date until the stream ends.
@@ -92,59 +90,64 @@ func (s *service) sendUpdates(c *stream, closed <-chan struct{}) {
 		case <-c.stale:
 		}
 		s.mu.Lock()
-		due := s.dueLocked(c)
+		due, lane := s.dueLocked(c), s.slow
+		if c.audience {
+			lane = s.quick
+		}
 		s.mu.Unlock()
 		if !due {
 			continue
 		}
-		if !s.turns.take(closed, func() { s.startPreviews(c) }) {
-			return
+		if lane.take(closed, c.moved) {
+			frame := s.nextUpdate(c)
+			if lane.end(frame); frame != nil && c.send(frame) != nil {
+				return
+			}
 		}
-		frame := s.nextUpdate(c)
-		if s.turns.end(frame); frame != nil && c.send(frame) != nil {
-			return
-		}
+		c.stale.Raise()
 	}
 }
 
-func (s *service) dueLocked(c *stream) bool {
-	return c.inSession() && (c.greeted || c.version < s.state.Version())
-}
-
-func (s *service) startPreviews(c *stream) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c.waiting = true
-	c.wake.Raise()
-}
+func (s *service) dueLocked(c *stream) bool { return c.inSession() && c.version < s.state.Version() }
 
 // nextUpdate returns nil if the node is up to date. It encodes outside the mutex.
 func (s *service) nextUpdate(c *stream) []byte {
 	s.mu.Lock()
-	if c.waiting = false; !s.dueLocked(c) {
+	if !s.dueLocked(c) {
 		s.mu.Unlock()
 		return nil
 	}
-	u := s.updateLocked(c.version)
-	c.version, c.previewed, c.greeted = s.state.Version(), s.state.Version(), false
+	u := s.updateLocked(c)
+	c.version = u.version
 	s.mu.Unlock()
 	return u.frame()
 }
 
-// previewLocked returns what encodes the changes to the node's own chains, which gives nil if there are none.
-func (s *service) previewLocked(c *stream) func() []byte {
-	u, name, nodes := s.updateLocked(c.previewed), c.peer.Node, s.nodes
-	d := &cluster.Delta{Cluster: s.state.Cluster(), Version: s.state.Version(), Settings: s.state.Settings()}
-	c.previewed = d.Version
-	return func() []byte {
-		if d.Shards = u.chains()[name]; len(d.Shards) == 0 {
-			return nil
+// concernLocked has a node sent a preview with its own record and these shards.
+func (s *service) concernLocked(name cluster.NodeName, shards ...cluster.ShardID) {
+	if c := s.sessions[name]; c != nil {
+		c.concerned, c.concerns = true, append(c.concerns, shards...)
+		// A node that has stopped reading must not make the list grow without end.
+		slices.Sort(c.concerns)
+		c.concerns = slices.Compact(c.concerns)
+		c.wake.Raise()
+	}
+}
+
+// publishLocked passes on changes that have just been applied.
+func (s *service) publishLocked(changes []*plan.Change) {
+	maps.DeleteFunc(s.updates, func(_ cluster.MapVersion, u *update) bool { return u.expired() })
+	for _, change := range changes {
+		for _, n := range change.Nodes {
+			s.concernLocked(n.Name)
 		}
-		for member := range byMember(d.Shards) {
-			if n, ok := nodes[member]; ok {
-				d.Nodes = append(d.Nodes, n)
+		for _, r := range change.Shards {
+			for _, name := range r.Concerned() {
+				s.concernLocked(name, r.Config.Shard)
 			}
 		}
-		return feed.Encode(&feed.Down{Preview: d})
+	}
+	for _, c := range s.sessions {
+		c.stale.Raise()
 	}
 }

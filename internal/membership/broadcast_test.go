@@ -2,17 +2,26 @@ package membership
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
-func TestTurnsAreGivenOneAtATime(t *testing.T) {
-	turns, closed := newTurns(), make(chan struct{})
-	if !turns.take(closed, func() {}) {
-		t.Fatal("the first turn was refused")
-	}
-	if !turns.take(closed, func() { turns.end(nil) }) {
-		t.Fatal("the second turn did not come when the first had ended")
-	}
-	if turns.take(closed, func() { close(closed) }) {
-		t.Fatal("a turn was given while another was held")
-	}
+func TestTurnsAreGivenOneAtATimeAndPaidFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, closed := newLane(mapBurst), make(chan struct{})
+		began := time.Now()
+		for range 3 {
+			if !l.take(closed, nil) {
+				t.Fatal("a turn was refused")
+			}
+			l.end(make([]byte, mapBurst))
+		}
+		if !l.take(closed, nil) || time.Since(began) != 2*time.Second {
+			t.Fatalf("the fourth turn came after %v", time.Since(began))
+		}
+		time.AfterFunc(time.Hour, func() { close(closed) })
+		if l.take(closed, nil) || l.take(nil, closed) {
+			t.Fatal("a turn was given while another was held")
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +20,7 @@ const (
 	// planEvery is how often the planner looks at the clock when nothing happens.
 	planEvery = 10 * time.Millisecond
 	// gapPerSession spaces changes out by about twice what it costs to send one
-	// to every node, so a busy planner makes larger changes and not more of them.
+	// to every herald, so a busy planner makes larger changes and not more of them.
 	gapPerSession = 30 * time.Microsecond
 	// Raft's heartbeats share the leader's link with all nodes, and wait when
 	// those speak at once. A change of leader makes them all do so, and so could
@@ -31,13 +30,13 @@ const (
 
 // service applies the committed log, and runs the planner while it leads.
 type service struct {
-	options  *Options
-	group    *group.Group
-	logger   *slog.Logger
-	began    time.Time
-	news     wake.Flag
-	commands chan command
-	turns    turns
+	options     *Options
+	group       *group.Group
+	logger      *slog.Logger
+	began       time.Time
+	news        wake.Flag
+	commands    chan command
+	quick, slow lane
 
 	// These belong to the goroutine of run.
 	inFlight bool
@@ -58,10 +57,8 @@ type service struct {
 	notice   *[]byte
 	streams  map[*stream]struct{}
 	sessions map[cluster.NodeName]*stream
-	// updates lead to the state's version, by the version that they start from.
+	// updates are kept by the version that they start from.
 	updates map[cluster.MapVersion]*update
-	// nodes are the state's. The map is replaced, never changed.
-	nodes   map[cluster.NodeName]cluster.Node
 	stopped bool
 }
 
@@ -73,7 +70,8 @@ type command struct {
 
 func newService(o *Options, g *group.Group, logger *slog.Logger) *service {
 	return &service{
-		options: o, group: g, logger: logger, began: time.Now(), news: wake.New(), commands: make(chan command), turns: newTurns(),
+		options: o, group: g, logger: logger, began: time.Now(), news: wake.New(), commands: make(chan command),
+		quick: newLane(quickRate), slow: newLane(slowRate),
 		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]*update{},
 	}
 }
@@ -127,7 +125,13 @@ func (s *service) decide(c command) {
 	began := time.Now()
 	s.mu.Lock()
 	change, err := c.decide(s.planner)
-	sessions := len(s.sessions)
+	sessions := min(len(s.sessions), cluster.Heralds)
+	for _, peer := range s.planner.Probes(s.now()) {
+		if session := s.sessions[peer.Node]; session != nil {
+			session.probed = true
+			session.wake.Raise()
+		}
+	}
 	s.mu.Unlock()
 	// A slow planner must leave the mutex to the heartbeats for as long as it took.
 	s.nextChange = time.Now().Add(time.Since(began))
@@ -171,17 +175,11 @@ func (s *service) apply(u *group.Update) error {
 			s.logger.Error("a committed change does not apply", "base", c.Base, "error", refusal)
 		}
 	}
-	if u.Restore || len(changes) > 0 {
+	if u.Restore {
 		clear(s.updates)
 	}
-	if u.Restore || slices.ContainsFunc(changes, func(c *plan.Change) bool { return len(c.Nodes) > 0 }) {
-		s.nodes = map[cluster.NodeName]cluster.Node{}
-		for _, n := range state.Delta(0).Nodes {
-			s.nodes[n.Name] = n
-		}
-		s.heartbeat = s.options.planning().HeartbeatEvery(len(s.nodes))
-		s.group.Tolerate(time.Duration(max(len(s.nodes), s.options.Nodes)) * tolerancePerNode)
-	}
+	s.heartbeat = s.options.planning().HeartbeatEvery(state.NodeCount())
+	s.group.Tolerate(time.Duration(max(state.NodeCount(), s.options.Nodes)) * tolerancePerNode)
 	sameTerm := u.Leading == s.term
 	if !sameTerm {
 		s.leadLocked(u.Leading)
@@ -191,11 +189,7 @@ func (s *service) apply(u *group.Update) error {
 		s.announceLocked()
 	}
 	if len(changes) > 0 {
-		for _, session := range s.sessions {
-			if session.stale.Raise(); session.waiting {
-				session.wake.Raise()
-			}
-		}
+		s.publishLocked(changes)
 	}
 	s.mu.Unlock()
 

@@ -17,26 +17,28 @@ import (
 // writeTimeout ends the stream of a node that has stopped reading.
 const writeTimeout = 30 * time.Second
 
+var probe = feed.Encode(&feed.Down{Probe: true})
+
 // stream leads to one node. It has no queue: it notes what the node was last
 // sent, and its writer sends one update from there to the newest version. So a
 // slow node holds one frame, which it shares with others that are equally far.
 type stream struct {
 	conn net.Conn
 	// wake is for the writer of small frames, and stale for that of updates.
-	wake, stale wake.Flag
+	// The latter leaves the slow lane when moved is raised.
+	wake, stale, moved wake.Flag
 
 	// The service's mutex guards the rest.
 	notice *[]byte
 	// peer is zero outside a session.
 	peer    cluster.Peer
 	version cluster.MapVersion
-	// previewed is the version up to which the node has its own chains. While
-	// it is waiting for its turn, that runs ahead of version.
-	previewed cluster.MapVersion
-	waiting   bool
-	// greeted says that a hello still has to be answered.
-	greeted bool
-	refusal error
+	// concerned says that a preview is due, with the shards in concerns.
+	concerned bool
+	concerns  []cluster.ShardID
+	audience  bool
+	probed    bool
+	refusal   error
 }
 
 func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
@@ -45,7 +47,7 @@ func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
-	c := &stream{conn: conn, wake: wake.New(), stale: wake.New()}
+	c := &stream{conn: conn, wake: wake.New(), stale: wake.New(), moved: wake.New()}
 	if !s.add(c) {
 		return
 	}
@@ -111,7 +113,10 @@ func (s *service) receive(c *stream, up *feed.Up) {
 	for _, r := range up.Reports {
 		s.planner.Report(now, c.peer, r)
 	}
-	if up.Hello != nil || len(up.Reports) > 0 || len(up.Health.Cut) > 0 || up.Health.Leaving {
+	if up.Audience && !c.audience {
+		c.moved.Raise()
+	}
+	if c.audience = up.Audience; up.Hello != nil || s.planner.HasWork() {
 		s.news.Raise()
 	}
 }
@@ -136,7 +141,8 @@ func (s *service) beginSessionLocked(now time.Duration, c *stream, h *feed.Hello
 		s.endSessionLocked(older, fmt.Errorf("node %s has registered again, from %s", peer.Node, h.Registration.Address))
 	}
 	s.sessions[peer.Node] = c
-	c.peer, c.version, c.previewed, c.greeted = peer, h.Since, h.Since, true
+	c.peer, c.version = peer, h.Since
+	s.concernLocked(peer.Node, s.planner.Concerns(peer.Node)...)
 	c.stale.Raise()
 	return nil
 }
@@ -155,13 +161,23 @@ func (s *service) write(c *stream, closed <-chan struct{}) {
 				continue
 			case <-ping.C:
 				ping.Reset(feed.PingEvery)
-				frame = feed.Encode(&feed.Down{Clock: time.Now().UnixMilli()})
+				frame = s.ping()
 			}
 		}
 		if c.send(frame) != nil {
 			return
 		}
 	}
+}
+
+func (s *service) ping() []byte {
+	s.mu.Lock()
+	heartbeat := s.heartbeat
+	if s.term == 0 {
+		heartbeat = 0
+	}
+	s.mu.Unlock()
+	return feed.Encode(&feed.Down{Clock: time.Now().UnixMilli(), Heartbeat: heartbeat})
 }
 
 // send may be called from several goroutines, since each frame is one write.
@@ -194,8 +210,13 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 		down := &feed.Down{Refusal: c.refusal.Error()}
 		c.refusal = nil
 		return func() []byte { return feed.Encode(down) }
-	case c.inSession() && c.waiting && c.previewed < s.state.Version():
-		return s.previewLocked(c)
+	case c.inSession() && c.probed:
+		c.probed = false
+		return func() []byte { return probe }
+	case c.inSession() && c.concerned:
+		down := &feed.Down{Preview: s.state.Preview(c.peer.Node, c.concerns), Heartbeat: s.heartbeat}
+		c.concerned, c.concerns = false, nil
+		return func() []byte { return feed.Encode(down) }
 	}
 	return nil
 }

@@ -84,7 +84,7 @@ func (w *world) maybeAmbush(c *cluster.Config) {
 	victim := pick(w.random, w.nodes...)
 	if len(c.Members) > 0 {
 		victim = w.byName[pick(w.random, c.Members...).Node]
-	} else if c.Recovery.Assembly != nil {
+	} else if c.Recovery != nil && c.Recovery.Assembly != nil {
 		victim = w.byName[pick(w.random, c.Recovery.Assembly.Sources...).Node]
 	}
 	w.after(w.upTo(8*w.hop+3*w.sync), func() { w.strike(victim) })

@@ -16,8 +16,6 @@ type service struct {
 	leader *leader
 	// commands are the operator's. Each is repeated until it has taken effect.
 	commands []command
-	// deltas caches the current deltas, by the version that they start from.
-	deltas map[cluster.MapVersion]*cluster.Delta
 }
 
 type command func(*plan.Planner) (*plan.Change, error)
@@ -33,7 +31,7 @@ type leader struct {
 }
 
 func (w *world) startService() {
-	w.service = service{state: plan.NewState("sim", w.cluster), deltas: map[cluster.MapVersion]*cluster.Delta{}}
+	w.service = service{state: plan.NewState("sim", w.cluster)}
 	w.elect()
 	var loop func()
 	loop = func() {
@@ -97,6 +95,11 @@ func (w *world) plan() {
 	if l.proposal = l.planner.Plan(w.now + l.skew); l.proposal == nil {
 		l.proposal, obeyed = w.nextCommand(l), true
 	}
+	for _, peer := range l.planner.Probes(w.now + l.skew) {
+		if p := w.byName[peer.Node].latest; p.peer == peer {
+			p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), p.beat)
+		}
+	}
 	if l.proposal == nil {
 		return
 	}
@@ -136,7 +139,6 @@ func (w *world) commitChange(change *plan.Change) {
 	if err := w.service.state.Apply(change); err != nil {
 		w.failf("the service cannot apply its own change: %v", err)
 	}
-	clear(w.service.deltas)
 	for _, n := range change.Nodes {
 		if w.trace != nil {
 			w.logf("the service records %+v", *n)
@@ -145,6 +147,11 @@ func (w *world) commitChange(change *plan.Change) {
 	for _, record := range change.Shards {
 		if w.trace != nil {
 			w.logf("the service publishes %s, home %v", describeConfig(&record.Config), record.Home)
+		}
+		for _, name := range record.Concerned() {
+			if s := w.byName[name].latest.session; s != nil && !slices.Contains(s.concerns, record.Config.Shard) {
+				s.concerns = append(s.concerns, record.Config.Shard)
+			}
 		}
 		w.observeConfig(&record.Config)
 		w.maybeAmbush(&record.Config)
@@ -157,15 +164,19 @@ func (w *world) commitChange(change *plan.Change) {
 // agent is a process's side of its talk with the service.
 type agent struct {
 	session *session
-	version cluster.MapVersion
+	// versions has, for each shard, that of the last configuration learnt.
+	versions map[cluster.ShardID]cluster.MapVersion
 	// lastDelivery keeps one process's messages to the service in order.
 	lastDelivery, nextHeartbeat time.Duration
+	lastHealth                  cluster.Health
 }
 
 // session is a connection to one leader. It delivers in order or breaks.
 type session struct {
 	leader                    *leader
 	accepted, closed, pushing bool
+	// concerns lists the shards of which a preview is due.
+	concerns []cluster.ShardID
 }
 
 func (p *process) connected() bool {
@@ -176,13 +187,25 @@ func (p *process) keepInTouch() {
 	if !p.connected() {
 		p.register()
 	}
-	if p.connected() && p.now >= p.nextHeartbeat {
-		p.nextHeartbeat = p.now + p.planner.HeartbeatEvery(len(p.nodes)) - tick
-		health := p.health()
-		p.tell(nil, func(s *session, now time.Duration) {
-			s.closed = s.leader.planner.Heartbeat(now, p.peer, health) != nil
-		})
+	h, last := p.health(), p.lastHealth
+	stalling := max(h.DiskWait, last.DiskWait) > tick
+	if p.now >= p.nextHeartbeat || stalling || h.Leaving != last.Leaving || !slices.Equal(h.Cut, last.Cut) {
+		p.beat()
 	}
+}
+
+func (p *process) beat() {
+	if !p.connected() {
+		return
+	}
+	health := p.health()
+	p.nextHeartbeat, p.lastHealth = p.now+p.planner.HeartbeatEvery(len(p.nodes))-tick, health
+	p.tell(nil, func(s *session, now time.Duration) {
+		s.closed = s.leader.planner.Heartbeat(now, p.peer, health) != nil
+		if s.leader.planner.HasWork() {
+			p.planSoon(s.leader)
+		}
+	})
 }
 
 func (p *process) register() {
@@ -196,7 +219,9 @@ func (p *process) register() {
 	p.tell(nil, func(s *session, now time.Duration) {
 		err := s.leader.planner.Register(now, registration)
 		p.logf("%v registers (%v)", p.peer, err)
-		s.accepted, s.closed = err == nil, err != nil
+		if s.accepted, s.closed = err == nil, err != nil; s.accepted {
+			s.concerns = append(s.concerns, s.leader.planner.Concerns(p.peer.Node)...)
+		}
 		p.planSoon(s.leader)
 		p.pushMap()
 	})
@@ -259,16 +284,16 @@ func (p *process) tell(report *cluster.Report, handle func(s *session, now time.
 	p.world.after(p.lastDelivery-p.now, deliver)
 }
 
-// pushMap sends p what it has not seen. One delta travels at a time, so a slow node skips epochs.
+// pushMap sends p the news that concerns it. One delta travels at a time, so a slow
+// node skips epochs. Now and then it is the whole map, on which nothing may depend.
 func (p *process) pushMap() {
 	s := p.session
-	if p.dead || !p.connected() || !s.accepted || s.pushing || p.version == p.service.state.Version() {
+	if p.dead || !p.connected() || !s.accepted || s.pushing || len(s.concerns) == 0 {
 		return
 	}
-	delta := p.service.deltas[p.version]
-	if delta == nil {
-		delta = p.service.state.Delta(p.version)
-		p.service.deltas[p.version] = delta
+	delta := p.service.state.Preview(p.peer.Node, s.concerns)
+	if s.concerns = nil; p.faulty && p.chance(0.5/float64(len(p.nodes))) {
+		delta = p.service.state.Delta(0)
 	}
 	s.pushing = true
 	deliver := func() {
@@ -284,11 +309,13 @@ func (p *process) pushMap() {
 }
 
 func (p *process) learn(delta *cluster.Delta) {
-	if delta.Version <= p.version {
-		return
+	if p.versions == nil {
+		p.versions = map[cluster.ShardID]cluster.MapVersion{}
 	}
-	p.version = delta.Version
 	for _, c := range delta.Shards {
-		p.configure(c)
+		if p.versions[c.Shard] < delta.Version {
+			p.versions[c.Shard] = delta.Version
+			p.configure(c)
+		}
 	}
 }

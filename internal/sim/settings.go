@@ -74,6 +74,8 @@ func drawSettings(r *rand.Rand, o Options) settings {
 		StandInGrace: pick(r, 100*ms, 700*ms, 3000*ms), RecoveryGrace: pick(r, 300*ms, forever),
 		Backoff: pick(r, 20*ms, 200*ms), MaxBackoff: 800 * ms, FirstNodes: pick(r, 0, s.nodeCount, s.nodeCount, s.nodeCount),
 		Rebuilds: pick(r, 1, 2),
+		// The lower rates make heartbeats as rare as those of thousands of nodes.
+		HeartbeatRate: pick(r, 0, 0, 4*s.nodeCount, s.nodeCount),
 	}
 	for len(s.faultKinds) == 0 {
 		for kind := range faults {

@@ -34,9 +34,12 @@ type Options struct {
 	Registration cluster.Registration
 	// Health is called for every heartbeat, and must not block.
 	Health func() cluster.Health
+	// TryDisk makes one small synced write. It is called after a stall, from one
+	// goroutine. If it is nil, a disk is trusted as soon as its stall ends.
+	TryDisk func() error
 	// OnMap is called from one goroutine, in version order. Versions that arrive
-	// while it runs are merged into the next call. The node's own chains, and their
-	// nodes, may be ahead of the rest of the map: a version can come again with
+	// while it runs are merged into the next call. The shards that concern the node, and
+	// their nodes, may be far ahead of the rest of the map: a version can come again with
 	// more of them, and a shard can be in changed twice, the later one last.
 	OnMap  func(m *cluster.Map, changed []*cluster.Config)
 	Logger *slog.Logger
@@ -47,6 +50,7 @@ type Agent struct {
 	options Options
 	mirror  mirror
 	clock   atomic.Pointer[reading]
+	trial   trial
 	newMap  wake.Flag
 	workers sync.WaitGroup
 	fail    context.CancelCauseFunc
@@ -61,8 +65,10 @@ type Agent struct {
 	// leader is the link that claims the highest term, or nil.
 	leader    *link
 	heartbeat time.Duration
-	reports   map[cluster.ShardID]cluster.Report
-	unsent    map[cluster.ShardID]struct{}
+	// askedAt is when a client last asked for the map.
+	askedAt time.Time
+	reports map[cluster.ShardID]cluster.Report
+	unsent  map[cluster.ShardID]struct{}
 	// previews wait for OnMap.
 	previews []*cluster.Delta
 }
@@ -77,7 +83,7 @@ const firstHeartbeat = 100 * time.Millisecond
 func New(o Options) *Agent {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return &Agent{
-		options: o, newMap: wake.New(), links: map[string]*link{}, heartbeat: firstHeartbeat,
+		options: o, trial: trial{due: wake.New()}, newMap: wake.New(), links: map[string]*link{}, heartbeat: firstHeartbeat,
 		reports: map[cluster.ShardID]cluster.Report{}, unsent: map[cluster.ShardID]struct{}{},
 	}
 }
@@ -93,6 +99,10 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.mu.Lock()
 	a.linkToLocked(running, a.options.Addresses)
 	a.mu.Unlock()
+	if a.options.TryDisk != nil {
+		// Nothing waits for this, since a stalled disk may never let it end.
+		go a.trial.run(running, a.options.TryDisk, a.Nudge)
+	}
 	a.deliverMaps(running)
 	a.workers.Wait()
 	if ctx.Err() != nil {
@@ -120,7 +130,7 @@ func (a *Agent) deliverMaps(ctx context.Context) {
 		if newer {
 			delivered, changed = m.Version, d.Shards
 		}
-		if m, changed = early.merge(m, changed, previews); m != nil && (newer || len(changed) > 0) {
+		if m, changed = early.merge(m, changed, previews); m != nil && (newer || len(previews) > 0) {
 			a.options.OnMap(m, changed)
 		}
 	}
@@ -225,14 +235,23 @@ func (a *Agent) updated(u *feed.Update) error {
 		return err
 	}
 	a.newMap.Raise()
+	a.paced(u.Heartbeat)
+	return nil
+}
+
+func (a *Agent) paced(heartbeat time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.heartbeat = max(u.Heartbeat, time.Millisecond)
-	// A repair waits until the leader knows who is left.
-	if slices.ContainsFunc(u.Delta.Nodes, func(n cluster.Node) bool { return n.State != cluster.NodeUp }) {
+	if heartbeat = max(heartbeat, time.Millisecond); heartbeat < a.heartbeat {
 		a.nudgeLocked()
 	}
-	return nil
+	a.heartbeat = heartbeat
+}
+
+func (a *Agent) health() cluster.Health {
+	h := a.options.Health()
+	h.Unproven = a.options.TryDisk != nil && a.trial.judge(h.DiskWait)
+	return h
 }
 
 func (a *Agent) previewed(d *cluster.Delta) error {
@@ -257,7 +276,7 @@ func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
 		l.session = 0
 		return nil, 0
 	}
-	up := new(feed.Up)
+	up := &feed.Up{Audience: a.hasAudienceLocked()}
 	if l.session != l.leading {
 		if wait := time.Until(l.quietUntil); wait > 0 {
 			return nil, wait

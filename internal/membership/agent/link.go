@@ -106,8 +106,13 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 	frames := transport.NewFrameReader(watchful{conn})
 	for known := false; ; {
 		down, err := feed.Read[feed.Down](frames)
+		if err == nil && known && down.Heartbeat > 0 {
+			l.agent.paced(down.Heartbeat)
+		}
 		switch {
 		case err != nil:
+		case down.Probe:
+			l.wake.Raise()
 		case down.Notice != nil:
 			known, err = true, l.agent.noticed(running, l, down.Notice)
 		case (down.Update != nil || down.Preview != nil) && !known:
@@ -152,7 +157,7 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 		if up == nil {
 			continue
 		}
-		up.Health = l.agent.options.Health()
+		up.Health = l.agent.health()
 		if _, err := conn.Write(feed.Encode(up)); err != nil {
 			return
 		}

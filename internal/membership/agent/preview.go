@@ -12,9 +12,14 @@ import (
 // and from different leaders, but a version means the same everywhere.
 type ahead struct {
 	// shards and nodes have what came from previews that are newer than the map.
-	shards map[cluster.ShardID]cluster.MapVersion
+	shards map[cluster.ShardID]previewedShard
 	nodes  map[cluster.NodeName]previewedNode
 	last   *cluster.Delta
+}
+
+type previewedShard struct {
+	config  *cluster.Config
+	version cluster.MapVersion
 }
 
 type previewedNode struct {
@@ -23,18 +28,18 @@ type previewedNode struct {
 }
 
 // merge takes the map, which may be nil, what has changed in it, and the new previews.
-// It returns the map with the previewed nodes added, and the configurations to act on.
+// It returns the map with the previews added, and the configurations to act on.
 func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*cluster.Delta) (*cluster.Map, []*cluster.Config) {
 	var version cluster.MapVersion
 	if m != nil {
 		version = m.Version
 	}
 	if a.shards == nil {
-		a.shards, a.nodes = map[cluster.ShardID]cluster.MapVersion{}, map[cluster.NodeName]previewedNode{}
+		a.shards, a.nodes = map[cluster.ShardID]previewedShard{}, map[cluster.NodeName]previewedNode{}
 	}
-	maps.DeleteFunc(a.shards, func(_ cluster.ShardID, v cluster.MapVersion) bool { return v <= version })
+	maps.DeleteFunc(a.shards, func(_ cluster.ShardID, s previewedShard) bool { return s.version <= version })
 	maps.DeleteFunc(a.nodes, func(_ cluster.NodeName, n previewedNode) bool { return n.version <= version })
-	changed = slices.DeleteFunc(changed, func(c *cluster.Config) bool { return a.shards[c.Shard] > 0 })
+	changed = slices.DeleteFunc(changed, func(c *cluster.Config) bool { return a.shards[c.Shard].version > 0 })
 	for _, p := range previews {
 		if p.Version > version {
 			changed = append(changed, a.take(p)...)
@@ -46,6 +51,9 @@ func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*clu
 	d := &cluster.Delta{Cluster: a.last.Cluster, Version: version + 1, Settings: a.last.Settings}
 	for _, n := range a.nodes {
 		d.Nodes = append(d.Nodes, n.Node)
+	}
+	for _, s := range a.shards {
+		d.Shards = append(d.Shards, s.config)
 	}
 	m = m.With(d)
 	m.Version = version
@@ -60,8 +68,8 @@ func (a *ahead) take(p *cluster.Delta) (news []*cluster.Config) {
 		}
 	}
 	for _, c := range p.Shards {
-		if c != nil && int(c.Shard) < p.Settings.Shards && a.shards[c.Shard] < p.Version {
-			a.shards[c.Shard], news = p.Version, append(news, c)
+		if c != nil && int(c.Shard) < p.Settings.Shards && a.shards[c.Shard].version < p.Version {
+			a.shards[c.Shard], news = previewedShard{c, p.Version}, append(news, c)
 		}
 	}
 	return news

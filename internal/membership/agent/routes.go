@@ -28,6 +28,7 @@ func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has("since") && !transport.Number(w, r, "since", &since) {
 		return
 	}
+	a.noteAudience()
 	m, delta := a.mirror.since(since)
 	if m == nil {
 		http.Error(w, "this node has not heard from the membership service yet", http.StatusServiceUnavailable)
@@ -36,6 +37,20 @@ func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {
 	if transport.SameCluster(w, r, m.Cluster) {
 		transport.WriteJSON(w, delta)
 	}
+}
+
+// audienceFor is how long after a client's question the node wants every change at once.
+const audienceFor = 5 * time.Second
+
+func (a *Agent) hasAudienceLocked() bool { return time.Since(a.askedAt) < audienceFor }
+
+func (a *Agent) noteAudience() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.hasAudienceLocked() {
+		a.nudgeLocked()
+	}
+	a.askedAt = time.Now()
 }
 
 // Status returns the service's status, or else what the node last knew.

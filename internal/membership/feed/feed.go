@@ -34,6 +34,8 @@ type Up struct {
 	Reports []cluster.Report `json:"reports,omitempty"`
 	// Health makes every message a heartbeat.
 	Health cluster.Health `json:"health,omitzero"`
+	// Audience says that clients have asked the node for the map lately.
+	Audience bool `json:"audience,omitempty"`
 }
 
 // Hello starts a session. The node's reports follow, all of them.
@@ -44,14 +46,18 @@ type Hello struct {
 	Registration cluster.Registration `json:"registration"`
 }
 
-// Down is a message from a member. One of its fields is set.
+// Down is a message from a member. Besides Heartbeat, one of its fields is set.
 type Down struct {
+	// Heartbeat, if not zero, is the longest gap that the node may leave between messages.
+	Heartbeat time.Duration `json:"heartbeat_ns,omitempty"`
+	// Probe asks for a heartbeat now.
+	Probe bool `json:"probe,omitempty"`
 	// Clock is a ping. It has the member's time, in Unix milliseconds.
 	Clock  int64   `json:"clock,omitempty"`
 	Notice *Notice `json:"notice,omitempty"`
 	Update *Update `json:"update,omitempty"`
-	// Preview has only the changed chains of which the node is a member, and their
-	// nodes. An Update will repeat it, and may overtake it.
+	// Preview has only the changes that concern the node. One follows every accepted
+	// Hello. An Update will repeat it, perhaps much later, and may also overtake it.
 	Preview *cluster.Delta `json:"preview,omitempty"`
 	// Refusal ends the session. The node may say hello again.
 	Refusal string `json:"refusal,omitempty"`
@@ -66,7 +72,7 @@ type Notice struct {
 	Members       []string `json:"members"`
 }
 
-// Update carries committed changes to the map. One follows every accepted Hello.
+// Update carries committed changes to the map.
 type Update struct {
 	Since     cluster.MapVersion `json:"since"`
 	Delta     cluster.Delta      `json:"delta"`
@@ -78,7 +84,8 @@ const (
 	plain      = 1
 	compressed = 2
 
-	compressFrom = 512
+	// Previews are mostly shorter, and so do not wait for the compressor.
+	compressFrom = 8 << 10
 	maxMessage   = 128 << 20
 )
 

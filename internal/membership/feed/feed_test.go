@@ -58,7 +58,7 @@ func stable[M Up | Down](t *testing.T, body []byte) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, frame := range [][]byte{Encode(sampleHello), Encode(sampleUpdate(1)), Encode(sampleUpdate(20))} {
+	for _, frame := range [][]byte{Encode(sampleHello), Encode(sampleUpdate(1)), Encode(sampleUpdate(100))} {
 		_, body, _ := transport.NewFrameReader(bytes.NewReader(frame)).Next()
 		f.Add(body)
 	}

@@ -5,10 +5,6 @@ import (
 	"slices"
 )
 
-// maxTurns bounds the chains that are reordered at once, since each holds its
-// requests up for a moment.
-const maxTurns = 256
-
 // balance changes homes towards an even and well spread placement, as far as
 // the throttle allows, and reports whether it changed any. Every step lowers the
 // conflicts or evens a load without raising them, so the steps come to an end.
@@ -158,7 +154,7 @@ func (p *Planner) turn() bool {
 			continue
 		}
 		p.moveHome(s, slices.Concat([]*node{head}, without(without(s.home, head), tail), []*node{tail}))
-		if turns++; turns >= maxTurns && s.record.Config.Epoch > 0 {
+		if turns++; len(p.steps) >= maxSteps && s.record.Config.Epoch > 0 {
 			break
 		}
 	}

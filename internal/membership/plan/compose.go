@@ -46,8 +46,8 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 		if !t.of[i].ailing() || d.has(m.Node) || len(d.members) >= p.settings.Replicas {
 			continue
 		}
-		p.retry(s, p.heartbeat())
-		if t.of[i] == stalled || t.of[i] == severed && p.until(s, s.faultAt+p.options.Patience) {
+		p.retry(s, p.options.Heartbeat)
+		if t.of[i] == stalled || t.of[i] == severed && p.until(s, s.faultAt+p.patience()) {
 			d.add(m.Peer, m.Role)
 		}
 	}
@@ -121,7 +121,7 @@ func (d *draft) admits(n *node) bool {
 	if !n.usable() || n.record.Draining || n.status.held && !d.urgent() {
 		return false
 	}
-	if d.eligible(n, d.p.nodesOf(d.members)) && d.s.answered(n) {
+	if d.eligible(n, d.p.nodesOf(d.members)) && !d.p.doubts(d.s, n) {
 		return d.mayCopy(n)
 	}
 	d.p.retry(d.s, d.p.options.Patience/4)
@@ -129,11 +129,19 @@ func (d *draft) admits(n *node) bool {
 }
 
 // mayCopy reports whether n may fill its gap now. A node that was full and has
-// its disk needs only some log, so it does not queue.
+// its disk needs only some log, so it does not queue with the copies, and it does
+// not wait at all for a chain that is being repaired anyway.
 func (d *draft) mayCopy(n *node) bool {
 	r := d.s.record
 	wasFull := func(m cluster.Member) bool { return m.Node == n.Node && m.Role == cluster.Full && n.hasDisk(m.Run) }
-	if d.urgent() || slices.ContainsFunc(r.Former, wasFull) || slices.ContainsFunc(r.Config.Members, wasFull) || d.p.hasRoom(d.s, n) {
+	switch {
+	case d.urgent():
+		return true
+	case slices.ContainsFunc(r.Former, wasFull) || slices.ContainsFunc(r.Config.Members, wasFull):
+		if d.s.faulty != 0 || d.p.exposed(d.s) || d.p.mayReturn(n) {
+			return true
+		}
+	case d.p.hasRoom(d.s, n):
 		return true
 	}
 	d.p.retry(d.s, d.p.options.Patience/4)
@@ -147,6 +155,12 @@ func (p *Planner) hasRoom(s *shard, n *node) bool {
 	return n.load.copying < p.options.Rebuilds && !slices.ContainsFunc(s.members, busy)
 }
 
+// doubts reports whether n may have failed along with a member of s. Machines
+// often fail together, and the leader knows it only of those that it has asked.
+func (p *Planner) doubts(s *shard, n *node) bool {
+	return !p.answered(s, n) && (n.accused || p.ignores(n) || s.faulty != 0 && len(s.courting) > 0 && p.now >= s.faultAt+p.round())
+}
+
 // spare picks a stand-in. A doubtful node is taken only to avoid a short chain.
 func (d *draft) spare() *node {
 	p, s := d.p, d.s
@@ -155,9 +169,12 @@ func (d *draft) spare() *node {
 		if !d.eligible(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
 			return cost{}, false
 		}
-		c := cost{conflict: conflict(n, others), load: 2 * n.load.members}
+		c := cost{conflict: conflict(n, others), load: 2 * (n.load.members + n.courted)}
+		if !p.answered(s, n) {
+			c.unheard = 1
+		}
 		switch {
-		case !s.answered(n):
+		case p.doubts(s, n):
 			c.doubt = 2
 		case !n.welcome() || s.damaged(n) || n.health.DiskWait >= p.options.Stall/2 || n.partedFrom(others):
 			c.doubt = 1

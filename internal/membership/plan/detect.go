@@ -15,13 +15,13 @@ type status struct {
 	// failed is set when contact is lost and a neighbour has lost it too. The
 	// leader's word alone is not enough: its own network may be what failed.
 	failed bool
-	// absent is set when contact has been lost for Options.Patience.
+	// absent is set when contact has been lost for the planner's patience.
 	absent bool
 	// down is what the map shows: failed, or absent with nobody to vouch for it.
 	down    bool
 	stalled bool
 	leaving bool
-	// held is set while a flapping node is given no new place.
+	// held is set while a node that flaps, or whose disk is unproven, is given no new place.
 	held bool
 }
 
@@ -49,16 +49,6 @@ type cut struct {
 	to    *node
 	run   cluster.RunID
 	since time.Duration
-}
-
-// proof is how long a cut or a witness must last before it is believed.
-func (p *Planner) proof() time.Duration { return 2 * p.options.Heartbeat }
-
-func (p *Planner) hear(n *node) {
-	if n.closed || !n.status.contact {
-		n.steadyAt = p.now
-	}
-	n.heardAt, n.closed, n.failed = p.now, false, false
 }
 
 func (p *Planner) noteCuts(n *node, peers []cluster.Peer) {
@@ -92,15 +82,13 @@ func (n *node) cutTo(to *node) (cut, bool) {
 
 // sweep weighs the neighbours' reports and the passing of time.
 func (p *Planner) sweep() {
-	p.slowNodes, p.allHeardAt = 0, p.now
+	p.weighLoad()
+	p.slowNodes = 0
 	for _, n := range p.ring {
-		if n.status.contact {
-			p.allHeardAt = min(p.allHeardAt, n.heardAt)
-		}
 		if n.status.contact && n.health.DiskWait >= p.options.Stall {
 			n.slowTill = p.now + sharedStall*p.options.Stall
 		}
-		if p.now < n.slowTill {
+		if p.now < n.slowTill || n.status.contact && n.health.Unproven {
 			p.slowNodes++
 		}
 		n.accused, n.quarrels = false, 0
@@ -110,8 +98,14 @@ func (p *Planner) sweep() {
 		}
 	}
 	for _, n := range p.ring {
+		if len(n.cuts) == 0 || !n.status.contact {
+			continue
+		}
 		// A node that has just come back still lists the neighbours it lost.
-		if len(n.cuts) == 0 || !n.status.contact || n.heardAt-n.steadyAt < p.proof() {
+		if steady := n.steadyAt + 2*p.options.Heartbeat; n.heardAt < steady {
+			if p.now >= steady {
+				p.ask(n)
+			}
 			continue
 		}
 		for _, c := range n.cuts {
@@ -126,29 +120,21 @@ func (p *Planner) sweep() {
 		}
 	}
 	for _, n := range p.ring {
-		// A healthy node that was heard lately has nothing to run out.
-		if n.status != (status{contact: true}) || p.now-n.heardAt >= p.options.Silence {
+		if n.accused && p.now-n.heardAt >= p.options.Silence-2*p.options.Heartbeat {
+			p.ask(n)
+		}
+		// A healthy node that is not overdue has nothing to run out.
+		if n.status != (status{contact: true}) || p.now >= n.dueAt {
 			p.judge(n)
 		}
 	}
 }
 
-// sharedStall is how many times Options.Stall a disk gets while many are slow.
-const sharedStall = 20
-
-// stallLimit tells overload from failure. Stalls on more nodes than f failures
-// or one rack explain have a common cause, which stand-ins share and only add to.
-func (p *Planner) stallLimit() time.Duration {
-	if p.slowNodes > max(p.settings.Replicas-1, len(p.ring)/3) {
-		return sharedStall * p.options.Stall
-	}
-	return p.options.Stall
-}
-
 // judge works out n's status.
 func (p *Planner) judge(n *node) {
-	quiet := p.now - n.heardAt
-	lost := n.closed || quiet >= p.silence()
+	// overdue is the node's silence, had it been heard as often as in a small cluster.
+	overdue, silence := p.now-n.dueAt+p.options.Heartbeat, p.options.Silence+p.leeway
+	lost := n.closed || overdue >= silence || n.accused && p.ignores(n) && p.now-n.heardAt >= silence
 	next := status{contact: n.session > 0 && !lost}
 	if next.contact {
 		next.stalled, next.leaving = n.health.DiskWait >= p.stallLimit(), n.health.Leaving
@@ -163,13 +149,17 @@ func (p *Planner) judge(n *node) {
 		p.strike(n, 0)
 	}
 	if n.failed || next.stalled {
+		n.hold = min(n.hold, p.options.MaxBackoff/3)
 		n.heldTill = p.now + n.hold
 	}
 	next.failed = n.failed
-	next.absent = !next.contact && quiet >= p.options.Patience
+	next.absent = !next.contact && overdue >= p.patience()
 	next.down = next.failed || next.absent && (n.status.down || !p.vouched(n))
-	next.held = p.now < n.heldTill
+	next.held = p.now < n.heldTill || n.health.Unproven && !p.disksShareACause()
 	if next != n.status {
+		if !n.welcome() {
+			n.welcomeAt = p.now
+		}
 		n.status = next
 		p.save(n)
 		p.touchNode(n)
@@ -187,13 +177,14 @@ func (p *Planner) vouched(n *node) bool {
 
 // strike counts a failure. The first in a while costs only floor, so that a
 // restarted node rejoins at once. One during a hold only prolongs that hold: a
-// disk that flickers for some seconds has failed once, not a dozen times.
+// disk that flickers for some seconds has failed once, not a dozen times. One
+// in an overload may be no fault of the node's, and is not held against it.
 func (p *Planner) strike(n *node, floor time.Duration) {
 	if p.now < n.heldTill {
 		n.heldTill = p.now + n.hold
 		return
 	}
-	if p.now-max(n.struckAt, n.heldTill) > 4*p.options.MaxBackoff {
+	if p.now-max(n.struckAt, n.heldTill) > 4*p.options.MaxBackoff || p.overloaded() {
 		n.strikes = 0
 	}
 	n.strikes++
@@ -213,10 +204,15 @@ func (p *Planner) severed(s *shard, a, b *node) bool {
 		return false
 	}
 	since := max(c.since, a.steadyAt, b.steadyAt, s.epochAt)
-	if a.heardAt >= since+p.proof() && b.heardAt > since {
+	switch provenAt := since + s.stretch(p.proof()); {
+	case a.heardAt >= provenAt && b.heardAt > since:
 		return true
+	case p.until(s, provenAt):
+	case b.heardAt <= since:
+		p.await(s, b)
+	default:
+		p.await(s, a)
 	}
-	p.retry(s, p.heartbeat()/5)
 	return false
 }
 

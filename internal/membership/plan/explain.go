@@ -58,6 +58,8 @@ func (p *Planner) why(n *node) string {
 		return "it is being drained"
 	case n.record.Draining:
 		return "it is drained, and can be removed"
+	case n.status.held && n.health.Unproven:
+		return "its disk has stalled, and it joins no chain until that is quick again"
 	case n.status.held:
 		return fmt.Sprintf("it has failed lately, and joins no chain for %v", (n.heldTill - p.now).Round(100*time.Millisecond))
 	}

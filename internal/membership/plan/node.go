@@ -19,13 +19,15 @@ type node struct {
 	// session counts the registrations with this leader.
 	session int
 
-	health  cluster.Health
-	heardAt time.Duration
-	// steadyAt is when the present unbroken run of heartbeats began.
-	steadyAt time.Duration
-	closed   bool
-	status   status
+	health cluster.Health
+	status status
+	hearing
 	suspicion
+	lateness lateness
+	// welcomeAt is when the node last became welcome, and entering counts the
+	// planned epochs that bring it into a chain and have not opened.
+	welcomeAt time.Duration
+	entering  int
 
 	// shards lists, sorted, the shards whose records name the node.
 	shards []cluster.ShardID
@@ -134,7 +136,7 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 		if n.session > 0 && !n.failed && !n.health.Leaving {
 			p.strike(n, 0)
 		}
-		n.health, n.cuts, n.closed = cluster.Health{}, nil, true
+		n.health, n.cuts, n.closed, n.lateness = cluster.Health{}, nil, true, lateness{}
 	}
 	if n.Run == 0 {
 		p.arrivalAt = p.now
@@ -160,10 +162,16 @@ func (p *Planner) checkClaim(n *node, r cluster.Registration) error {
 		return nil
 	case n.hasDisk(r.Run):
 		return fmt.Errorf("node %q has been started again since this run, at %q", r.Node, n.Address)
-	case n.failed || n.gone() || p.now-n.heardAt >= p.options.Patience:
+	case n.failed || n.gone() || n.status.absent:
 		return nil
 	}
 	return fmt.Errorf("the name %q is in use by process %d at %q, with another folder", r.Node, n.PID, n.Address)
+}
+
+// Concerns returns the shards that concern a node which has registered. Any that
+// a Change in flight adds to them will come with that Change.
+func (p *Planner) Concerns(name cluster.NodeName) []cluster.ShardID {
+	return slices.Clone(p.node(name).shards)
 }
 
 // registered returns peer's node, or nil if peer is not its registered run.
@@ -184,7 +192,7 @@ func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Heal
 	}
 	p.hear(n)
 	p.noteCuts(n, h.Cut)
-	n.health = cluster.Health{DiskWait: h.DiskWait, Leaving: h.Leaving}
+	n.health = cluster.Health{DiskWait: h.DiskWait, Unproven: h.Unproven, Leaving: h.Leaving}
 	p.judge(n)
 	return nil
 }
@@ -194,7 +202,7 @@ func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Heal
 func (p *Planner) Disconnected(now time.Duration, peer cluster.Peer) {
 	p.advance(now)
 	if n := p.registered(peer); n != nil {
-		n.closed = true
+		n.closed, n.dueAt = true, min(n.dueAt, p.now)
 		p.judge(n)
 	}
 }

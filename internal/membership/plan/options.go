@@ -3,12 +3,17 @@ package plan
 import (
 	"cmp"
 	"time"
+
+	"example.com/catena/internal/cluster"
 )
 
 // Options tune a Planner. A zero field takes its default.
 type Options struct {
 	// Heartbeat is how often a node of a small cluster reports its health.
 	Heartbeat time.Duration
+	// HeartbeatRate bounds the heartbeats that a leader gets in a second. Its
+	// network must have room left for the reports and updates of a large repair.
+	HeartbeatRate int
 	// Silence is how long a node may go unheard before a neighbour's word is
 	// enough to declare it failed.
 	Silence time.Duration
@@ -24,7 +29,8 @@ type Options struct {
 	// their disks will do. A member that stays away longer counts as a failure.
 	RecoveryGrace time.Duration
 	// Backoff is how long a node is kept out after its second failure in a row.
-	// It doubles with each further one, up to MaxBackoff.
+	// It doubles with each further one, up to MaxBackoff after a cut between live
+	// nodes, and otherwise a third of that.
 	Backoff    time.Duration
 	MaxBackoff time.Duration
 	// FirstNodes is how many nodes the first placement waits for. With zero, or
@@ -37,8 +43,9 @@ type Options struct {
 // WithDefaults returns o with its zero fields filled in.
 func (o Options) WithDefaults() Options {
 	o.Heartbeat = cmp.Or(o.Heartbeat, 50*time.Millisecond)
+	o.HeartbeatRate = cmp.Or(o.HeartbeatRate, 2500)
 	o.Silence = cmp.Or(o.Silence, 250*time.Millisecond)
-	o.Stall = cmp.Or(o.Stall, 250*time.Millisecond)
+	o.Stall = cmp.Or(o.Stall, cluster.Stall)
 	o.Patience = cmp.Or(o.Patience, time.Second)
 	o.StandInGrace = cmp.Or(o.StandInGrace, 5*time.Minute)
 	o.RecoveryGrace = cmp.Or(o.RecoveryGrace, 30*time.Second)
@@ -48,12 +55,10 @@ func (o Options) WithDefaults() Options {
 	return o
 }
 
-// maxHeartbeatRate bounds the heartbeats that a leader gets in a second. Its
-// network must have room left for the reports and updates of a large repair.
-const maxHeartbeatRate = 10_000
-
 // HeartbeatEvery returns the longest gap between one node's heartbeats in a
-// cluster of that many nodes. A node also sends one whenever its Cut or Leaving changes.
+// cluster of that many nodes. A node also sends one when it is probed, and
+// whenever its health changes.
 func (o Options) HeartbeatEvery(nodes int) time.Duration {
-	return max(o.WithDefaults().Heartbeat, time.Duration(nodes)*time.Second/maxHeartbeatRate)
+	o = o.WithDefaults()
+	return max(o.Heartbeat, time.Duration(nodes)*time.Second/time.Duration(o.HeartbeatRate))
 }

@@ -19,10 +19,10 @@ const (
 )
 
 // cost ranks the candidates for a place. Earlier fields weigh more.
-type cost struct{ doubt, conflict, stranger, load int }
+type cost struct{ doubt, conflict, unheard, stranger, load int }
 
 func (c cost) less(o cost) bool {
-	return cmp.Or(c.doubt-o.doubt, c.conflict-o.conflict, c.stranger-o.stranger, c.load-o.load) < 0
+	return cmp.Or(c.doubt-o.doubt, c.conflict-o.conflict, c.unheard-o.unheard, c.stranger-o.stranger, c.load-o.load) < 0
 }
 
 // conflict measures how likely n is to fail together with others.

@@ -38,13 +38,19 @@ type Planner struct {
 	changed []*shard
 	unsaved []*node
 
+	// probes lists the nodes to ask for a heartbeat.
+	probes []*node
+	// steps are the planned epochs under way, and queue the shards that wait for a turn.
+	steps []step
+	queue []*shard
+
 	sweepAt, balanceAt time.Duration
 	arrivalAt          time.Duration
 	unbalanced         bool
 	// slowNodes counts the nodes whose disks have stalled lately.
 	slowNodes int
-	// allHeardAt is the oldest of the last heartbeats of the nodes in contact.
-	allHeardAt time.Duration
+	// leeway is added to the time-outs while most nodes are late.
+	leeway time.Duration
 }
 
 // NewPlanner starts a leadership. Times are read from any monotonic clock.
@@ -75,6 +81,7 @@ func (p *Planner) Plan(now time.Duration) *Change {
 		p.wake()
 		p.placeFirst()
 	}
+	p.pace()
 	batch := p.dirty
 	p.dirty = nil
 	slices.SortFunc(batch, func(a, b *shard) int { return int(a.id) - int(b.id) })
@@ -82,7 +89,7 @@ func (p *Planner) Plan(now time.Duration) *Change {
 		s.dirty = false
 		p.decide(s)
 	}
-	if p.unbalanced && p.now >= p.balanceAt {
+	if p.unbalanced && p.now >= p.balanceAt && len(p.queue) == 0 && !p.overloaded() {
 		p.unbalanced, p.balanceAt = false, p.now+p.options.Patience/4
 		p.balance()
 	}
@@ -185,11 +192,4 @@ func (p *Planner) wake() {
 		s.sleeping = p.now < s.dueAt && s.dueAt != never
 		return !s.sleeping
 	})
-}
-
-func (p *Planner) heartbeat() time.Duration { return p.options.HeartbeatEvery(len(p.ring)) }
-
-// silence allows for the slower heartbeats of a large cluster.
-func (p *Planner) silence() time.Duration {
-	return p.options.Silence + p.heartbeat() - p.options.Heartbeat
 }

@@ -80,6 +80,17 @@ func (r *ShardRecord) holders() []cluster.NodeName {
 	return slices.Compact(names)
 }
 
+// Concerned returns, sorted, the nodes that must hear of the record at once.
+// Any other has no part in the shard, or will report a copy and so get one.
+func (r *ShardRecord) Concerned() []cluster.NodeName {
+	names := append(r.holders(), r.Home...)
+	for _, a := range r.Alarms {
+		names = append(names, a.Node)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // next returns the record of the following epoch. With no members it is a seal.
 func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 	next := *r

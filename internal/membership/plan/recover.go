@@ -35,7 +35,7 @@ func (p *Planner) recover(s *shard) {
 	}
 	t := p.tally(s)
 	// A report that is on its way may name a better assembler.
-	if len(t.expected) > 0 && p.until(s, s.epochAt+p.options.Patience) {
+	if len(t.expected) > 0 && p.until(s, s.epochAt+p.patience()) {
 		return
 	}
 	assembly, _ := p.assemble(s, t)
@@ -65,7 +65,7 @@ func (p *Planner) watchAssembly(s *shard, a *cluster.Assembly) {
 			s.damaged(source) || source == n && s.record.alarmed(n.Node)
 	}
 	stalled := claim.AssemblyStuck || slices.ContainsFunc(a.Sources, missing)
-	if stalled && (n.Peer != a.Assembler || !p.until(s, s.stepAt+p.options.Patience)) {
+	if stalled && (n.Peer != a.Assembler || !p.until(s, s.stepAt+s.stretch(p.patience()))) {
 		p.seal(s)
 	}
 }

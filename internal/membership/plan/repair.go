@@ -67,7 +67,7 @@ func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
 // missedStep reports whether an absent member may not know the configuration.
 // It then holds its chain up although its neighbours can reach it.
 func (p *Planner) missedStep(s *shard, n *node) bool {
-	return !s.record.Config.Open || s.stepAt > 0 && n.heardAt < s.stepAt+p.heartbeat()
+	return !s.record.Config.Open || s.stepAt > 0 && n.heardAt < s.stepAt+p.options.Heartbeat
 }
 
 // severOne picks one end of a cut between sound members, and reports whether
@@ -118,7 +118,7 @@ func (p *Planner) repair(s *shard) {
 		}
 	}
 	if faulty&^s.faulty != 0 {
-		s.faultAt = p.now
+		s.faultAt, s.courting = p.now, nil
 	}
 	s.faulty = faulty
 
@@ -130,7 +130,7 @@ func (p *Planner) repair(s *shard) {
 		p.replace(s, &t)
 	case config.Open && !slices.Contains(t.of, unheard):
 		// A member that the leader cannot reach would not learn of a planned change.
-		p.publish(s, p.compose(s, &t))
+		p.improve(s, p.compose(s, &t))
 		if s.record.whole(p.settings.Replicas) {
 			p.dropCopies(s)
 		}
@@ -144,10 +144,7 @@ func (p *Planner) replace(s *shard, t *triage) {
 		p.giveUp(s, t)
 		return
 	}
-	// Machines often fail together. One round of heartbeats shows who is left,
-	// and nodes send theirs early when they hear of a failure.
-	if p.allHeardAt <= s.faultAt && p.until(s, s.faultAt+p.heartbeat()*6/5) {
-		p.retry(s, p.heartbeat()/10)
+	if slices.ContainsFunc(s.courting, func(n *node) bool { return !p.answered(s, n) }) && p.until(s, s.faultAt+p.round()) {
 		return
 	}
 	for i, n := range s.members {
@@ -170,9 +167,9 @@ func (p *Planner) replace(s *shard, t *triage) {
 // hopeFor returns until when a broken chain waits for a member out of contact.
 func (p *Planner) hopeFor(n *node) time.Duration {
 	if n.session == 0 {
-		return p.options.Patience
+		return p.patience()
 	}
-	return n.heardAt + p.silence()
+	return n.dueAt + max(p.options.Silence, p.patience()/2)
 }
 
 // giveUp seals a chain with no full member to be had. One that is merely out of
@@ -181,7 +178,7 @@ func (p *Planner) giveUp(s *shard, t *triage) {
 	full := t.of[:len(s.record.Config.FullMembers())]
 	if slices.Contains(full, unheard) || slices.Contains(full, failed) {
 		witness := slices.ContainsFunc(p.nodesOf(s.record.lastOpen()), func(n *node) bool { return n.status.contact })
-		if !witness || p.until(s, s.faultAt+p.options.Patience) {
+		if !witness || p.until(s, s.faultAt+p.patience()) {
 			return
 		}
 	}
@@ -192,19 +189,25 @@ func (p *Planner) giveUp(s *shard, t *triage) {
 // all answered since the last fault was declared.
 func (p *Planner) publish(s *shard, members []cluster.Member) {
 	if len(members) < p.settings.Replicas {
-		p.retry(s, p.heartbeat())
+		p.retry(s, p.options.Heartbeat)
 	}
 	if len(members) < p.settings.MinCopies || slices.Equal(members, s.record.Config.Members) {
 		return
 	}
-	if slices.ContainsFunc(p.nodesOf(members), func(n *node) bool { return !s.answered(n) }) {
-		p.retry(s, p.heartbeat()/5)
+	silent := slices.DeleteFunc(p.nodesOf(members), func(n *node) bool { return p.answered(s, n) })
+	for _, n := range silent {
+		if p.await(s, n); !slices.Contains(s.members, n) && !slices.Contains(s.courting, n) {
+			s.courting = append(s.courting, n)
+			n.courted++
+		}
+	}
+	if len(silent) > 0 {
+		p.retry(s, p.round())
 		return
 	}
+	s.courting = nil
 	p.set(s, s.record.next(members))
 }
-
-func (s *shard) answered(n *node) bool { return s.faulty == 0 || n.heardAt > s.faultAt }
 
 // open records the current epoch as open, if its tail asks.
 func (p *Planner) open(s *shard) {

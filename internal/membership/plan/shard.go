@@ -18,12 +18,14 @@ type shard struct {
 	home, members, named []*node
 	reports              []report
 
-	dirty, sleeping, changed bool
-	dueAt                    time.Duration
+	dirty, sleeping, changed, queued bool
+	dueAt                            time.Duration
 
 	// epochAt is when this leader first saw the epoch, and stepAt the latest step
 	// in it that the members must hear of.
 	epochAt, stepAt time.Duration
+	// unopened counts the epochs and seals since the last that opened.
+	unopened int
 	// sealedAt is when this leader first saw a seal since the last open epoch.
 	sealedAt time.Duration
 	sealed   bool
@@ -31,6 +33,8 @@ type shard struct {
 	// latest of them was declared.
 	faulty  uint64
 	faultAt time.Duration
+	// courting lists the stand-ins that were asked for a heartbeat since then.
+	courting []*node
 	// awayAt says since when each home node has not been a full member. Only a
 	// promotion clears it, so flapping does not restart the grace period.
 	awayAt map[cluster.NodeName]time.Duration
@@ -87,11 +91,7 @@ func (p *Planner) set(s *shard, r *ShardRecord) {
 	s.record, s.home, s.members = r, p.lookUp(r.Home), p.nodesOf(r.Config.Members)
 	s.count(+1)
 
-	names := append(r.holders(), r.Home...)
-	for _, a := range r.Alarms {
-		names = append(names, a.Node)
-	}
-	named := p.lookUp(names)
+	named := p.lookUp(r.Concerned())
 	for _, n := range s.named {
 		if i, ok := slices.BinarySearch(n.shards, s.id); ok && !slices.Contains(named, n) {
 			n.shards = slices.Delete(n.shards, i, i+1)
@@ -116,6 +116,10 @@ func (p *Planner) noteStep(s *shard, r *ShardRecord) {
 	old, next := &s.record.Config, &r.Config
 	if next.Epoch != old.Epoch {
 		s.epochAt, s.faulty = p.now, 0
+		s.unopened++
+	}
+	if next.Open {
+		s.unopened = 0
 	}
 	if next.Epoch != old.Epoch || next.Open != old.Open || next.Recovery != old.Recovery {
 		s.stepAt = p.now

@@ -118,6 +118,26 @@ func (s *State) Delta(since cluster.MapVersion) *cluster.Delta {
 	return d
 }
 
+// Preview returns the part of the map that a node needs to act on these shards:
+// their configurations, the nodes that they concern, and its own record.
+func (s *State) Preview(name cluster.NodeName, shards []cluster.ShardID) *cluster.Delta {
+	d := &cluster.Delta{Cluster: s.id, Version: s.version, Settings: s.settings}
+	names := []cluster.NodeName{name}
+	for _, id := range shards {
+		d.Shards, names = append(d.Shards, &s.Shard(id).Config), append(names, s.Shard(id).Concerned()...)
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if n := s.nodes.get(name); n != nil && !n.Removed {
+			d.Nodes = append(d.Nodes, n.Node)
+		}
+	}
+	return d
+}
+
+// NodeCount counts the nodes, removed ones included.
+func (s *State) NodeCount() int { return len(s.nodes.latest) }
+
 type snapshot struct {
 	Format   int                       `json:"format"`
 	Cluster  cluster.ID                `json:"cluster"`

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -28,7 +29,12 @@ type machine struct {
 	leaving    bool
 	cannotSee  []*machine
 	registered bool
-	copies     map[cluster.ShardID]*replica
+	// unproven is set while its disk fails the trial.
+	unproven bool
+	probed   bool
+	beatAt   time.Duration
+	lastSaid cluster.Health
+	copies   map[cluster.ShardID]*replica
 	// fresh lists the copies that the leader may not have been told of.
 	fresh []cluster.ShardID
 }
@@ -83,6 +89,7 @@ type world struct {
 	commitAt  []time.Duration
 	longest   time.Duration
 	snapshots int
+	beats     int
 	changes   []*Change
 }
 
@@ -230,7 +237,7 @@ func (w *world) step() {
 			continue
 		}
 		if !m.registered && w.planner.Register(w.now, m.Registration) == nil {
-			m.registered = true
+			m.registered, m.probed = true, true
 			m.fresh = slices.Sorted(maps.Keys(m.copies))
 			for _, r := range m.copies {
 				r.lastReport = nil
@@ -241,8 +248,8 @@ func (w *world) step() {
 				w.report(m, cluster.Report{Shard: m.fresh[0]})
 			}
 		}
-		if m.registered && (int(w.now/tick)+i)%5 == 0 {
-			m.registered = w.planner.Heartbeat(w.now, m.Peer, w.health(m)) == nil
+		if m.registered && (m.probed || (int(w.now/tick)+i)%5 == 0) {
+			w.beat(m)
 		}
 	}
 	for id := range w.committed {
@@ -253,11 +260,24 @@ func (w *world) step() {
 	if w.timePlan != nil {
 		w.timePlan(time.Since(start))
 	}
+	for _, peer := range w.planner.Probes(w.now) {
+		w.byName[peer.Node].probed = true
+	}
 	w.commit(change, nil)
 }
 
+// beat sends a heartbeat if one is due, or there is news.
+func (w *world) beat(m *machine) {
+	h := w.health(m)
+	if m.probed || w.now+5*tick > m.beatAt || !reflect.DeepEqual(h, m.lastSaid) {
+		m.probed, m.lastSaid, m.beatAt = false, h, w.now+w.options.HeartbeatEvery(len(w.planner.ring))
+		m.registered = w.planner.Heartbeat(w.now, m.Peer, h) == nil
+		w.beats++
+	}
+}
+
 func (w *world) health(m *machine) cluster.Health {
-	h := cluster.Health{Leaving: m.leaving}
+	h := cluster.Health{Leaving: m.leaving, Unproven: m.unproven}
 	if m.stalledAt > 0 {
 		h.DiskWait = w.now - m.stalledAt
 	}

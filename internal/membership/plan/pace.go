@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/cluster"
+)
+
+// maxSteps bounds the working chains that are between two epochs by the
+// planner's own choice. Each takes no writes until the service has recorded the
+// new one as open, and that takes longer the more there are.
+const maxSteps = 128
+
+// step is a planned epoch that has not opened yet.
+type step struct {
+	shard *shard
+	epoch cluster.Epoch
+	at    time.Duration
+	// entrants are the nodes that it brings into the chain.
+	entrants []*node
+}
+
+// improve moves a chain with no fault towards its home, when its turn has come.
+func (p *Planner) improve(s *shard, members []cluster.Member) {
+	if len(p.steps) >= maxSteps && !p.exposed(s) && !slices.Equal(members, s.record.Config.Members) {
+		if !s.queued {
+			s.queued = true
+			p.queue = append(p.queue, s)
+		}
+		return
+	}
+	before, epoch := s.members, s.record.Config.Epoch
+	if p.publish(s, members); s.record.Config.Epoch == epoch {
+		return
+	}
+	entrants := slices.DeleteFunc(slices.Clone(s.members), func(n *node) bool { return slices.Contains(before, n) })
+	for _, n := range entrants {
+		n.entering++
+	}
+	p.steps = append(p.steps, step{s, s.record.Config.Epoch, p.now, entrants})
+}
+
+// exposed reports whether s has too few copies to wait for a turn.
+func (p *Planner) exposed(s *shard) bool {
+	config := &s.record.Config
+	return len(config.Members) < p.settings.Replicas || len(config.FullMembers()) < min(2, p.settings.Replicas)
+}
+
+// pace ends the steps that are over or stuck, and gives their turns to others.
+func (p *Planner) pace() {
+	p.steps = slices.DeleteFunc(p.steps, func(st step) bool {
+		config := &st.shard.record.Config
+		if config.Epoch == st.epoch && !config.Open && p.now-st.at < p.options.Patience {
+			return false
+		}
+		for _, n := range st.entrants {
+			n.entering--
+			p.touchNode(n)
+		}
+		return true
+	})
+	turns := min(len(p.queue), max(maxSteps-len(p.steps), 0))
+	for _, s := range p.queue[:turns] {
+		s.queued = false
+		p.touch(s)
+	}
+	p.queue = p.queue[turns:]
+}
+
+// mayReturn reports whether a node that needs only some log may enter one more
+// chain. It enters one at a time, so a node that turns out to be unfit stalls
+// only that one. The gaps that it may fill at once grow with the time that it has
+// been back, so that slow ones cannot keep the rest waiting for long.
+func (p *Planner) mayReturn(n *node) bool {
+	return n.entering == 0 && n.load.copying < p.options.Rebuilds+int((p.now-n.welcomeAt)/(p.options.Patience/2))
+}

@@ -1,0 +1,145 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// rare makes the heartbeats of a small model as rare as those of 2,500 nodes.
+func rare(nodes int) Options { return Options{HeartbeatRate: nodes} }
+
+func TestRareHeartbeatsHardlySlowARepair(t *testing.T) {
+	for _, racks := range []int{3, 4} {
+		for phase := range 5 {
+			w := newWorld(t, 24, racks, 48, rare(24))
+			w.run(time.Duration(phase) * 200 * ms)
+			beats := w.beats
+			w.run(10 * time.Second)
+			w.want(w.beats-beats <= 11*24, "%d heartbeats in 10 idle seconds", w.beats-beats)
+			w.isolate(w.rack("rack1")...)
+			w.run(3 * time.Second)
+			for id, at := range w.commitAt {
+				w.want(at == w.now, "shard %d takes no writes", id)
+			}
+			w.want(w.longest <= 450*ms && w.snapshots == 0, "waited %v, copied %d snapshots", w.longest, w.snapshots)
+			w.want(w.epochs() <= 48, "%d epochs: one named a node that was gone", w.epochs())
+		}
+	}
+}
+
+func TestAccusedNodeThatAnswersIsNotTakenForFailed(t *testing.T) {
+	w := newWorld(t, 6, 6, 12, rare(6))
+	chain := w.chain(0)
+	chain[0].cannotSee = []*machine{chain[1]}
+	for range 300 {
+		w.step()
+		w.want(!w.planner.nodes[chain[1].Node].status.failed, "it has failed at %v", w.now)
+	}
+	w.want(w.longest <= 500*ms, "the cut held a chain up for %v", w.longest)
+}
+
+// starve pauses each machine at random, for up to that long at a time and for half of all time.
+func (w *world) starve(machines []*machine, longest, total time.Duration) {
+	random := rand.New(rand.NewPCG(1, 1))
+	flipAt := make([]time.Duration, len(machines))
+	for end := w.now + total; w.now < end; w.step() {
+		for i, m := range machines {
+			if w.now < flipAt[i] {
+				continue
+			}
+			flipAt[i] = w.now + time.Duration(random.Int64N(int64(longest)))
+			if m.isolated {
+				m.isolated = false
+			} else {
+				w.isolate(m)
+			}
+		}
+	}
+	for _, m := range machines {
+		m.isolated = false
+	}
+}
+
+func TestStarvedNodesStopEvictingEachOther(t *testing.T) {
+	w := newWorld(t, 24, 4, 48, Options{})
+	w.starve(w.machines[:20], 800*ms, 3*time.Second)
+	early := w.epochs()
+	w.changes = nil
+	w.starve(w.machines[:20], 800*ms, time.Minute)
+	t.Logf("%d epochs in the first 3 s, and %d in the next minute", early, w.epochs())
+	for _, c := range w.changes {
+		for _, n := range c.Nodes {
+			w.want(n.State == "up", "%s is counted as %s", n.Name, n.State)
+		}
+	}
+
+	// A real failure is still found meanwhile, and quickly again afterwards.
+	w.isolate(w.machines[23])
+	w.starve(w.machines[:20], 800*ms, 5*time.Second)
+	w.want(w.places(w.machines[23]) == 0, "a silent node is still in its chains")
+	w.machines[23].isolated = false
+	t.Logf("whole after %v", w.settle(3*time.Second))
+	w.run(latenessMemory)
+	w.longest = 0
+	w.isolate(w.machines[0])
+	w.run(time.Second)
+	w.want(w.places(w.machines[0]) == 0 && w.longest <= 400*ms, "waited %v", w.longest)
+}
+
+func TestStarvedMinorityIsReplaced(t *testing.T) {
+	w := newWorld(t, 24, 4, 48, Options{})
+	rack := w.rack("rack1")
+	w.starve(rack, 800*ms, time.Minute)
+	w.want(w.longest <= 500*ms, "waited %v", w.longest)
+	w.settle(15 * time.Second)
+}
+
+func TestReturningRackIsLetInGradually(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 600, 4, 1200, Options{})
+	rack := w.rack("rack1")
+	w.isolate(rack...)
+	w.run(2 * time.Second)
+	for _, m := range rack {
+		m.isolated = false
+	}
+	took := w.await(10*time.Second, "every chain is whole", func() bool {
+		closed := slices.DeleteFunc(slices.Clone(w.planner.shards), func(s *shard) bool { return s.record.Config.Open })
+		w.want(len(closed) <= maxSteps, "%d chains are between epochs", len(closed))
+		entering := map[*node]int{}
+		for _, s := range closed {
+			if last := len(s.members) - 1; indexOf(s.record.LastOpen, s.members[last].Node) < 0 {
+				entering[s.members[last]]++
+				w.want(entering[s.members[last]] == 1, "%s enters several chains at once", s.members[last].Node)
+			}
+		}
+		return !slices.ContainsFunc(w.planner.shards, func(s *shard) bool { return !s.record.whole(3) })
+	})
+	t.Logf("whole after %v", took)
+}
+
+func TestNodeReturnsOnlyOnceItsDiskIsProven(t *testing.T) {
+	w := newWorld(t, 5, 5, 16, Options{})
+	m := w.machines[0]
+	m.stalledAt, m.unproven = w.now, true
+	w.run(time.Second)
+	m.stalledAt = 0
+	w.changes = nil
+	w.run(time.Second)
+	w.elect()
+	w.run(time.Minute)
+	w.want(w.places(m) == 0 && w.epochs() == 0, "it is in %d chains, after %d epochs", w.places(m), w.epochs())
+	m.unproven = false
+	w.settle(2 * time.Second)
+
+	// Where all disks are slow, waiting for a quick one would never end.
+	w.kill(m)
+	w.run(time.Second)
+	w.start(m)
+	for _, m := range w.machines {
+		m.unproven = true
+	}
+	w.settle(5 * time.Second)
+}
