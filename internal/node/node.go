@@ -120,7 +120,7 @@ func (n *node) start(ctx context.Context) error {
 		Registration: cluster.Registration{
 			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Runs: runs,
 		},
-		Health: n.currentHealth, OnMap: n.onMap, Logger: n.logger,
+		Health: n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
 	})
 	n.mesh = mesh.New(ctx, mesh.Options{
 		Network: &n.Network, Self: n.self, Map: n.newestMap, QueueLimit: n.budget.link,
