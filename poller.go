@@ -117,7 +117,7 @@ func (p *poller) choose(w *worry) (string, bool) {
 	var best uint64
 	if r := p.client.routes.Load(); r != nil {
 		for _, node := range r.chart.Nodes {
-			if p.asking[node.Address] {
+			if p.asking[node.Address] || !r.chart.IsHerald(node.Name) {
 				continue
 			}
 			all = append(all, node.Address)
