@@ -194,6 +194,11 @@ func (r *rig) prepare(c *launch.Command) {
 		// Otherwise each node would run as many threads as if the machine were its own.
 		c.Env = append(c.Env, "GOMAXPROCS=2")
 	}
+	if r.Nodes > runtime.NumCPU() && !r.options.Short {
+		// Among hundreds of threads the load would get too little time to send its
+		// trades, and its own lateness would pass for the cluster's.
+		c.Args = append([]string{"nice", "-n", "10"}, c.Args...)
+	}
 	if r.oneCore && isNode {
 		self, err := procfs.Self()
 		r.must(err)
