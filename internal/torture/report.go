@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/catena/internal/bytesize"
 	"example.com/catena/internal/torture/timeline"
 )
 
@@ -70,13 +69,6 @@ func (r *rig) report() {
 	all := timeline.Window{From: r.calm.From, To: r.line.Now()}
 	r.note("without faults", r.calm)
 	r.note("whole run", all)
-	var peak uint64
-	for _, p := range r.cluster.Nodes() {
-		r.about(p, func(s *supervised) { peak = max(peak, s.peakMemory) })
-	}
-	r.target(fmt.Sprintf("peak memory of a node at most %v", r.memory), func() (string, bool) {
-		return fmt.Sprintf("%d MiB", peak/uint64(bytesize.MiB)), peak <= uint64(r.memory)
-	})
 	for _, figure := range r.figures {
 		r.say("%s", figure())
 	}

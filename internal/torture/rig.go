@@ -164,6 +164,7 @@ func (r *rig) live() {
 	if recovered {
 		r.check(crowd)
 	}
+	r.checkMemory()
 }
 
 func (r *rig) startCluster() {

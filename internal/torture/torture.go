@@ -2,9 +2,9 @@
 // and checks that it keeps its promises.
 //
 // A scenario is a list of trials, each with a fresh cluster and a script of
-// faults. Every trial has the same load and the same checks. Only a broken
-// promise or a cluster that does not recover is an error. Times and memory are
-// targets, which are reported as met or missed.
+// faults. Every trial has the same load and the same checks. A broken
+// promise, a node over its memory budget or a cluster that does not recover is
+// an error. Times are targets, which are reported as met or missed.
 //
 // A script stays within the contract's f failures, so no loss is excused.
 package torture
