@@ -19,11 +19,13 @@ type flow struct {
 	answered          int
 	measuredAt        instant
 
-	// behind counts the periods in a row in which answers came and the queue
-	// stayed long. A queue that answers do not drain only adds to every wait, so
-	// after overloadPeriods of them shortBudget bounds held instead.
-	behind      int
-	shortBudget int
+	// behind counts the periods in which answers came and the queue stayed long.
+	// A queue that answers do not drain only adds to every wait, so after
+	// overloadPeriods of them shortBudget bounds held instead. A busy node answers
+	// in bursts, so a period without any counts neither way.
+	behind int
+	// rate is what was answered in a second, averaged over several periods.
+	rate int
 }
 
 const (
@@ -50,8 +52,10 @@ func newFlow(minBudget int) flow {
 
 // A call of any size passes while there is any room, so none can starve.
 func (f *flow) mayHold() bool {
-	return f.held < f.budget && (f.behind < overloadPeriods || f.held < f.shortBudget)
+	return f.held < f.budget && (f.behind < overloadPeriods || f.held < f.shortBudget())
 }
+
+func (f *flow) shortBudget() int { return max(f.rate/4, leastLimit) }
 
 func (f *flow) maySend(now instant) bool { return f.inFlight < f.limit() && now >= f.resumeAt }
 
@@ -89,9 +93,10 @@ func (f *flow) measure(now instant) {
 	if elapsed := now - f.measuredAt; elapsed >= measurePeriod {
 		perSecond := int(float64(f.answered) / elapsed.Seconds())
 		f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
-		f.shortBudget = max(perSecond/4, leastLimit)
-		if f.behind++; f.answered == 0 || f.held < f.shortBudget/2 {
+		if f.rate += (perSecond - f.rate) / 4; f.held < f.shortBudget()/2 {
 			f.behind = 0
+		} else if f.answered > 0 {
+			f.behind++
 		}
 		f.answered, f.measuredAt = 0, now
 	}

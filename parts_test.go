@@ -73,6 +73,12 @@ func TestOnlyAStandingQueueIsCutShort(t *testing.T) {
 		f.held = 3 * perPeriod
 		f.measure(f.measuredAt + measurePeriod)
 	}
+	for range 2 * overloadPeriods {
+		if period(0); f.behind > 0 {
+			t.Fatal("a stall counts as overload")
+		}
+	}
+	f.held = 0
 	for i := range overloadPeriods {
 		if !f.mayHold() {
 			t.Fatalf("a backlog was refused after %d periods", i)
@@ -82,8 +88,15 @@ func TestOnlyAStandingQueueIsCutShort(t *testing.T) {
 	if f.mayHold() {
 		t.Fatal("a standing queue may still grow")
 	}
+	for _, answered := range []int{0, 4 * perPeriod, 0} {
+		if period(answered); f.mayHold() {
+			t.Fatalf("the queue may grow again after a period with %d answered", answered)
+		}
+	}
+	f.held = 0
+	f.measure(f.measuredAt + measurePeriod)
 	if period(0); !f.mayHold() {
-		t.Fatal("a stall does not get the whole budget")
+		t.Fatal("once the queue has drained, a stall does not get the whole budget")
 	}
 }
 
