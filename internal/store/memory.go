@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"example.com/catena/internal/store/disk"
 )
 
 // A generation of this size asks for a flush, which bounds the time that one takes.
@@ -99,6 +101,9 @@ func (m *memory) hasRoom(s *Shard) bool {
 // There is no limit once the changes press on the budget.
 func (m *memory) pace() float64 {
 	const seconds, least = 5, 24 << 20
+	if m.dirty() > m.limit/2 {
+		return disk.Urgent
+	}
 	if m.dirty() > m.limit/3 {
 		return 0
 	}

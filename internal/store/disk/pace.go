@@ -10,8 +10,12 @@ import (
 const paceStep = 64 << 10
 
 // Pace returns the bytes a second at which tables should be written now, or
-// zero for as fast as can be. Flushes share that rate, and so do compactions.
+// zero for no limit, or Urgent. Flushes share that rate, and so do compactions.
 type Pace func() float64
+
+// Urgent is the pace at which flushes no longer give way to other work. Chains
+// would otherwise stop for want of memory, while their flushes wait for the processor.
+const Urgent = -1
 
 // pacer spreads the writing of tables over time. A burst would fill the disk's
 // queue and the processors, and every commit would wait behind it.
@@ -35,7 +39,7 @@ type pauser func() (polite bool)
 
 func (d *DB) pauseFlush() bool {
 	d.shared.flushes.pause()
-	return true
+	return d.shared.flushes.pace() != Urgent
 }
 
 // pauseCompaction does not hold back a database whose compactions have fallen behind, or that is closing.
