@@ -94,9 +94,10 @@ func (f *flow) measure(now instant) {
 		perSecond := int(float64(f.answered) / elapsed.Seconds())
 		f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
 		if f.rate += (perSecond - f.rate) / 4; f.held < f.shortBudget()/2 {
-			f.behind = 0
+			// One burst of answers can empty a standing queue for a moment.
+			f.behind = max(f.behind-overloadPeriods, 0)
 		} else if f.answered > 0 {
-			f.behind++
+			f.behind = min(f.behind+1, 2*overloadPeriods)
 		}
 		f.answered, f.measuredAt = 0, now
 	}

@@ -94,7 +94,9 @@ func TestOnlyAStandingQueueIsCutShort(t *testing.T) {
 		}
 	}
 	f.held = 0
-	f.measure(f.measuredAt + measurePeriod)
+	for range 2 {
+		f.measure(f.measuredAt + measurePeriod)
+	}
 	if period(0); !f.mayHold() {
 		t.Fatal("once the queue has drained, a stall does not get the whole budget")
 	}
