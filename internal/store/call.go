@@ -8,7 +8,6 @@ import (
 	"unsafe"
 
 	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/store/ids"
 	"example.com/catena/internal/store/rows"
 	"example.com/catena/internal/txn"
 	"example.com/catena/internal/wire"
@@ -91,12 +90,17 @@ func (s *Shard) prepare(w *scratch, calls []Call, reads bool) {
 			w.hashes = append(w.hashes, r.partition.Hash(rows.Data, r.ops[j].Key))
 		}
 		if !reads && len(r.Name) == 0 {
-			w.idHashes = append(w.idHashes, ids.Hash(r.Partition, r.Expiring[:]))
+			w.idHashes = append(w.idHashes, r.partition.Hash(spaceTimely, r.Expiring[:]))
 		}
 	}
-	if shards > 0 {
-		s.ids.Touch(w.idHashes)
-		s.rows.Touch(w.hashes)
+	if shards == 0 {
+		return
+	}
+	s.ids.Touch(w.idHashes)
+	s.rows.Touch(w.hashes)
+	if !reads {
+		s.overlay.touch(w.hashes)
+		s.overlay.touch(w.idHashes)
 	}
 }
 

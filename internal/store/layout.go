@@ -19,7 +19,7 @@ const (
 	// spaceTimely has expiring IDs by time. Each flush appends to it, so its
 	// files never overlap and are never compacted. spaceStray has all others.
 	spaceStray  rows.Space = 's'
-	spaceTimely rows.Space = 't'
+	spaceTimely            = ids.Space
 )
 
 var metaKey = []byte{byte(spaceMeta)}

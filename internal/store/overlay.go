@@ -99,6 +99,21 @@ func (l *layer) slot(k *rows.Key) *uint64 {
 	}
 }
 
+// touch loads the slots of these hashes into the processor's cache. The result means nothing.
+//
+//go:noinline
+func (o *overlay) touch(hashes []uint64) (sink uint64) {
+	for _, l := range [...]*layer{o.older, o.newer} {
+		if l == nil || len(l.slots) == 0 {
+			continue
+		}
+		for _, hash := range hashes {
+			sink += l.slots[hash&uint64(len(l.slots)-1)]
+		}
+	}
+	return sink
+}
+
 // add takes in an encoded transaction, which must not change afterwards.
 func (l *layer) add(transaction []byte) {
 	first := len(l.changes)

@@ -81,7 +81,7 @@ func (v *view) verdict(space rows.Space, id []byte) ([]byte, error) {
 	if value := v.shard.overlay.get(&k); value != nil {
 		return value.Bytes, nil
 	}
-	if verdict, known := v.shard.ids.Find(k.Partition, id); known {
+	if verdict, known := v.shard.ids.Find(&k); known {
 		return verdict, nil
 	}
 	if v.fetch != nil && v.fetch.expiring != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/store/arena"
+	"example.com/catena/internal/store/rows"
 )
 
 // Never is later than every ID.
@@ -53,17 +54,17 @@ func (r *Recent) Add(at, now Millis, encoded []byte) {
 
 // Find returns an ID's verdict, valid until r changes. If there is none, known
 // says whether the disk is sure to have none either.
-func (r *Recent) Find(partition, id []byte) (verdict []byte, known bool) {
-	at, hash := TimeOf(id), Hash(partition, id)
+func (r *Recent) Find(id *rows.Key) (verdict []byte, known bool) {
+	at := TimeOf(id.Name)
 	for _, g := range r.generations {
 		for _, s := range [...]*segment{g.timely, g.early} {
-			if verdict = s.find(at, hash, partition, id); verdict != nil {
+			if verdict = s.find(at, id); verdict != nil {
 				return verdict, true
 			}
 		}
 	}
 	for i := len(r.kept) - 1; i >= 0 && r.kept[i].newest >= at; i-- {
-		if verdict = r.kept[i].find(at, hash, partition, id); verdict != nil {
+		if verdict = r.kept[i].find(at, id); verdict != nil {
 			return verdict, true
 		}
 	}

@@ -3,10 +3,10 @@ package ids
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/maphash"
 	"slices"
 
 	"example.com/catena/internal/store/arena"
+	"example.com/catena/internal/store/rows"
 	"example.com/catena/internal/wire"
 )
 
@@ -16,12 +16,8 @@ const MaxRecord = arena.ChunkSize - slotHeader
 // slotHeader is the size of what precedes a record in a segment: its time above its length in two bytes.
 const slotHeader = 8
 
-var seed = maphash.MakeSeed()
-
-// Hash returns the hash under which an ID is indexed.
-func Hash(partition, id []byte) uint64 {
-	return maphash.Bytes(seed, id) ^ 3*maphash.Bytes(seed, partition)
-}
+// Space is that of an expiring ID's rows.Key, whose hash it is indexed under.
+const Space rows.Space = 't'
 
 // segment is a log of records, whose index is built when it is first searched.
 type segment struct {
@@ -63,15 +59,15 @@ func read(p *arena.Pool, ref arena.Ref) (at Millis, encoded []byte, next arena.R
 	return Millis(header >> 16), p.Bytes(ref+slotHeader, size), ref + arena.Ref(arena.Align(slotHeader+size))
 }
 
-func (s *segment) find(at Millis, hash uint64, partition, id []byte) []byte {
+func (s *segment) find(at Millis, id *rows.Key) []byte {
 	if at < s.oldest || at > s.newest {
 		return nil
 	}
 	s.catchUp()
-	probe := s.index.Probe(hash)
+	probe := s.index.Probe(id.Hash)
 	for ref := probe.Next(); ref != 0; ref = probe.Next() {
 		_, encoded, _ := read(s.pool, ref)
-		if verdict, _ := Search(encoded, partition, id); verdict != nil {
+		if verdict, _ := Search(encoded, id.Partition, id.Name); verdict != nil {
 			return verdict
 		}
 	}
@@ -88,7 +84,8 @@ func (s *segment) catchUp() {
 		_, encoded, next := read(s.pool, start+s.offset)
 		d := wire.NewDecoder(encoded)
 		r.Decode(&d)
-		s.index.Insert(Hash(r.Partition, r.ID), start+s.offset)
+		partition := rows.NewPartition(r.Partition)
+		s.index.Insert(partition.Hash(Space, r.ID), start+s.offset)
 		s.offset = next - start
 	}
 }
