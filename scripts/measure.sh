@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Starts a fresh local cluster on fixed cores, runs benchmarks on other cores,
-# and prints one line for each.
+# and prints one line for each. Then it prints each node's peak memory and the
+# size of its databases. Linux only.
 #
 #   scripts/measure.sh "--memory 20GiB" "trade --p99 10ms" "read"
 #
@@ -8,6 +9,8 @@
 # arguments of `catena bench`. Settings: CATENA (the binary), SERVER_CORES
 # (0-11), LOAD_CORES (12-19), PORT (7400), TMPDIR (the disk to test), and
 # NODE_CORES, which gives each node that many cores of its own, from core 0 on.
+# With RESTART=1 it ends by killing every process, and times how long it takes
+# until every shard takes writes again.
 set -euo pipefail
 
 catena=${CATENA:-catena}
@@ -17,13 +20,32 @@ read -ra flags <<<"$1"
 shift
 [[ -z ${NODE_CORES:-} ]] || flags+=(--node-cores "$NODE_CORES")
 
-taskset -c "${SERVER_CORES:-0-11}" "$catena" up --dir "$dir/data" --port "$port" "${flags[@]}" >"$dir/up.log" 2>&1 &
-up=$!
-trap 'kill $up; wait; rm -rf "$dir"' EXIT
-until grep -q ^ready "$dir/up.log"; do
-  kill -0 $up || { cat "$dir/up.log" >&2; exit 1; }
-  sleep 0.1
-done
+start() {
+  : >"$dir/up.log"
+  taskset -c "${SERVER_CORES:-0-11}" "$catena" up --dir "$dir/data" --port "$port" "${flags[@]}" >>"$dir/up.log" 2>&1 &
+  up=$!
+  until grep -q ^ready "$dir/up.log"; do
+    kill -0 "$up" || { cat "$dir/up.log" >&2; exit 1; }
+    sleep 0.02
+  done
+}
+
+crash() {
+  local children
+  mapfile -t children < <(pgrep -P "$up")
+  kill -KILL "$up" "${children[@]}" || true
+  wait "$up" 2>/dev/null || true
+  # A process holds its port and its folder until its last thread has ended.
+  for pid in "${children[@]}"; do
+    while grep -qsE '^Threads:\s*([2-9]|[0-9]{2})' "/proc/$pid/status"; do sleep 0.02; done
+  done
+}
+
+nodes() { "$catena" status --json | python3 -c 'import json, sys; print(*(n["pid"] for n in json.load(sys.stdin)["nodes"]))'; }
+
+trap 'crash; rm -rf "$dir"' EXIT
+trap 'exit 1' INT TERM
+start
 
 export CATENA_CLUSTER=127.0.0.1:$port
 if [[ -d $dir/data/certs ]]; then
@@ -31,7 +53,7 @@ if [[ -d $dir/data/certs ]]; then
 fi
 if [[ ${NODE_CORES:-} ]]; then
   first=0
-  for pid in $("$catena" status --json | python3 -c 'import json, sys; print(*(n["pid"] for n in json.load(sys.stdin)["nodes"]))'); do
+  for pid in $(nodes); do
     taskset -apc "$first-$((first + NODE_CORES - 1))" "$pid" >/dev/null
     first=$((first + NODE_CORES))
   done
@@ -48,5 +70,16 @@ names = dict(rate="applied_per_s", p50="p50_ms", p99="p99_ms", worst10s="worst_w
              cpu_us="server_cpu_us_per_trade", cores="server_cores", disk="disk_bytes_per_trade", writes="peer_writes_per_trade", audit="audit")
 for step in result.get("earlier_steps", []) + [result]:
     print(" ", *(f"{name}={round(step[key], 2) if isinstance(step[key], float) else step[key]}" for name, key in names.items() if key in step))
+    for name, call in step["calls"].items() if len(step["calls"]) > 1 else []:
+        print(f"    {name}: rate={call['applied_per_s']:.0f} p50={call['p50_ms']:.2f} p99={call['p99_ms']:.2f}")
 PY
 done
+
+echo "peak memory of each node, MiB: $(for pid in $(nodes); do awk '/^VmHWM/ { print int($2 / 1024) }' "/proc/$pid/status"; done | xargs)"
+echo "databases of each node, MiB: $(du -sm "$dir"/data/node*/shards 2>/dev/null | cut -f1 | xargs)"
+if [[ ${RESTART:-} ]]; then
+  crash
+  began=$(date +%s%3N)
+  start
+  echo "every shard took writes $(($(date +%s%3N) - began)) ms after the restart"
+fi
