@@ -171,10 +171,12 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 	o.Experimental.LevelMultiplier = 6
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize:      4 << 10,
-		IndexBlockSize: 4 << 10,
-		FilterPolicy:   lookup.Filter{},
-		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+		BlockSize: 4 << 10,
+		// However empty a block is, it ends before a large value, which a read of its small ones would have to pay for.
+		BlockSizeThreshold: 1,
+		IndexBlockSize:     4 << 10,
+		FilterPolicy:       lookup.Filter{},
+		Compression:        func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	return o
 }

@@ -153,3 +153,19 @@ func TestColumnarTablesAreStillRead(t *testing.T) {
 		t.Fatalf("got %q, want %q", got, want)
 	}
 }
+
+func TestSmallValuesAreReadWithoutTheirLargeNeighbours(t *testing.T) {
+	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	must(t, d.Write(func(b *Batch) error {
+		for n := range 40 {
+			must(t, b.Set(testKey(n), make([]byte, 40+n%4/3*75000)))
+		}
+		return nil
+	}))
+	var buffer lookup.Buffer
+	for n := 0; n < 40; n += 2 {
+		if value, _ := d.tables.Get(d.db, testKey(n), &buffer); len(value) != 40 || buffer.Size() > 8<<10 {
+			t.Fatalf("got %d bytes from a block of %d", len(value), buffer.Size())
+		}
+	}
+}
