@@ -23,7 +23,9 @@ type node struct {
 	status status
 	hearing
 	suspicion
-	lateness lateness
+	// lateness is that of its heartbeats. pauses are its brief silences, and
+	// hiccups its stalls and cuts that have ended.
+	lateness, pauses, hiccups lateness
 	// welcomeAt is when the node last became welcome, and entering counts the
 	// planned epochs that bring it into a chain and have not opened.
 	welcomeAt time.Duration
@@ -191,6 +193,7 @@ func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Heal
 		return fmt.Errorf("run %q is not registered", peer)
 	}
 	p.hear(n)
+	p.noteHiccups(n, &h)
 	p.noteCuts(n, h.Cut)
 	n.health = cluster.Health{DiskWait: h.DiskWait, Unproven: h.Unproven, Leaving: h.Leaving}
 	p.judge(n)

@@ -3,14 +3,23 @@ package plan
 import (
 	"slices"
 	"time"
+
+	"example.com/catena/internal/cluster"
 )
 
-// A node that is late while the others are prompt has failed. When most nodes
-// are late, they or the leader are starved: a stand-in would be no quicker, and
-// each repair would add to the load. So time-outs follow the lateness of the
-// median node. Only a node that has spoken again counts as late, so those that
-// are really gone, however many, slow nothing down.
+// An overload looks like many failures, and each repair adds to it. What tells
+// them apart is that the nodes speak again. So time-outs grow with the delays that
+// have ended lately, and nodes that are really gone, however many, slow nothing down.
+//
+// Two signs count. One is that the median node is late: then the leader or most
+// nodes are starved. The other is that more than a few nodes have had a silence,
+// a stall or a cut that was long enough to evict them, and then ended. Evictions
+// alone can keep a minority of the nodes that busy for ever.
 const (
+	// hiccupShare is how many nodes there are to each of those few.
+	hiccupShare = 32
+	// A silence that ends within briefSilence was better waited for.
+	briefSilence = 1500 * time.Millisecond
 	// A time-out is this many times the median node's worst recent lateness.
 	latenessFactor = 4
 	// A lateness fades to nothing in latenessMemory, and counts for at most maxLateness.
@@ -20,7 +29,7 @@ const (
 	maxDoublings = 4
 )
 
-// lateness is the worst recent delay of a node's heartbeats.
+// lateness is the worst recent delay of some kind.
 type lateness struct{ worst, at time.Duration }
 
 func (l lateness) left(now time.Duration) time.Duration {
@@ -33,30 +42,70 @@ func (l *lateness) note(now, late time.Duration) {
 	}
 }
 
-// weighLoad sets the leeway.
+// weighLoad sets the leeways.
 func (p *Planner) weighLoad() {
-	var live int
-	var needs []time.Duration
+	live := 0
 	for _, n := range p.ring {
-		need := latenessFactor*n.lateness.left(p.now) - p.options.Silence
-		if need > 0 {
-			needs = append(needs, need)
-		}
-		if need > 0 || n.status.contact {
+		if n.status.contact || p.need(n.lateness) > 0 {
 			live++
 		}
 	}
-	p.leeway = 0
-	if few := max(p.settings.Replicas-1, live/2, 1); len(needs) > few {
-		slices.Sort(needs)
-		p.leeway = needs[len(needs)-1-few]
+	p.leeway = max(
+		p.needBeyond(live/2, func(n *node) lateness { return n.lateness }),
+		p.needBeyond(live/hiccupShare, func(n *node) lateness { return n.pauses }),
+	)
+	p.hiccupLeeway = max(p.leeway, p.needBeyond(live/hiccupShare, func(n *node) lateness { return n.hiccups }))
+}
+
+// need is how much longer a time-out must be to allow for l.
+func (p *Planner) need(l lateness) time.Duration {
+	return latenessFactor*l.left(p.now) - p.options.Silence
+}
+
+// needBeyond returns the greatest need once that many nodes, and at least f, are left out.
+func (p *Planner) needBeyond(few int, of func(*node) lateness) time.Duration {
+	var needs []time.Duration
+	for _, n := range p.ring {
+		if need := p.need(of(n)); need > 0 {
+			needs = append(needs, need)
+		}
+	}
+	if few = max(few, p.settings.Replicas-1, 1); len(needs) <= few {
+		return 0
+	}
+	slices.Sort(needs)
+	return needs[len(needs)-1-few]
+}
+
+func (p *Planner) noteLateness(n *node, late time.Duration) {
+	n.lateness.note(p.now, late)
+	if late < briefSilence && (n.failed || late >= p.options.Silence-p.options.Heartbeat) {
+		n.pauses.note(p.now, late)
 	}
 }
 
-func (p *Planner) overloaded() bool { return p.leeway > 0 }
+// noteHiccups takes note of the stall and the cuts that n's new health shows to be over.
+func (p *Planner) noteHiccups(n *node, h *cluster.Health) {
+	if stall := n.health.DiskWait; stall >= p.options.Stall && h.DiskWait < stall {
+		n.hiccups.note(p.now, stall)
+	}
+	for _, c := range n.cuts {
+		if !c.to.status.contact || c.to.steadyAt > c.since || n.steadyAt > c.since || slices.Contains(h.Cut, c.to.Peer) {
+			continue
+		}
+		// One bad link or node must not count as many.
+		culprit := c.to
+		if n.quarrels > c.to.quarrels {
+			culprit = n
+		}
+		culprit.hiccups.note(p.now, p.options.Silence+p.now-c.since)
+	}
+}
 
-// proof is how long a cut or an unanswered probe must last before it is believed.
-func (p *Planner) proof() time.Duration { return 2*p.options.Heartbeat + p.leeway }
+func (p *Planner) overloaded() bool { return p.hiccupLeeway > 0 }
+
+// proof is how long a cut between live nodes must last before it is believed.
+func (p *Planner) proof() time.Duration { return 2*p.options.Heartbeat + p.hiccupLeeway }
 
 func (p *Planner) patience() time.Duration { return p.options.Patience + 2*p.leeway }
 
@@ -76,7 +125,7 @@ func (p *Planner) disksShareACause() bool {
 
 func (p *Planner) stallLimit() time.Duration {
 	if p.disksShareACause() {
-		return sharedStall*p.options.Stall + p.leeway
+		return sharedStall * p.options.Stall
 	}
-	return p.options.Stall + p.leeway
+	return min(p.options.Stall+p.hiccupLeeway, sharedStall*p.options.Stall)
 }

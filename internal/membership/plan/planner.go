@@ -49,8 +49,9 @@ type Planner struct {
 	unbalanced         bool
 	// slowNodes counts the nodes whose disks have stalled lately.
 	slowNodes int
-	// leeway is added to the time-outs while most nodes are late.
-	leeway time.Duration
+	// leeway is added to the time-outs while most nodes are late, and hiccupLeeway
+	// to those for stalls and cuts.
+	leeway, hiccupLeeway time.Duration
 }
 
 // NewPlanner starts a leadership. Times are read from any monotonic clock.

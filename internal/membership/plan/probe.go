@@ -58,14 +58,16 @@ func (p *Planner) await(s *shard, n *node) {
 }
 
 // ignores reports whether n has left a probe unanswered for too long.
-func (p *Planner) ignores(n *node) bool { return n.asked && p.now-n.askedAt >= p.proof() }
+func (p *Planner) ignores(n *node) bool {
+	return n.asked && p.now-n.askedAt >= 2*p.options.Heartbeat+p.leeway
+}
 
 func (p *Planner) hear(n *node) {
 	if n.closed || !n.status.contact {
 		n.steadyAt = p.now
 	}
 	if !n.closed && n.Run != 0 {
-		n.lateness.note(p.now, p.now-n.dueAt)
+		p.noteLateness(n, p.now-n.dueAt)
 	}
 	n.heardAt, n.dueAt = p.now, p.now+p.options.HeartbeatEvery(len(p.ring))
 	n.closed, n.failed, n.asked = false, false, false

@@ -88,12 +88,46 @@ func TestStarvedNodesStopEvictingEachOther(t *testing.T) {
 	w.want(w.places(w.machines[0]) == 0 && w.longest <= 400*ms, "waited %v", w.longest)
 }
 
-func TestStarvedMinorityIsReplaced(t *testing.T) {
+func TestFewStarvedNodesAreReplaced(t *testing.T) {
 	w := newWorld(t, 24, 4, 48, Options{})
-	rack := w.rack("rack1")
-	w.starve(rack, 800*ms, time.Minute)
+	w.starve(w.rack("rack1")[:2], 800*ms, time.Minute)
 	w.want(w.longest <= 500*ms, "waited %v", w.longest)
 	w.settle(15 * time.Second)
+}
+
+func TestStarvedMinorityIsRiddenOut(t *testing.T) {
+	w := newWorld(t, 24, 4, 48, Options{})
+	w.starve(w.machines[:8], 800*ms, 10*time.Second)
+	w.changes = nil
+	w.starve(w.machines[:8], 800*ms, time.Minute)
+	w.want(w.epochs() <= 48, "%d epochs in a minute", w.epochs())
+}
+
+func TestShortStallsOnAMinorityAreRiddenOut(t *testing.T) {
+	w := newWorld(t, 24, 4, 48, Options{})
+	for i := range 100 {
+		if i == 20 {
+			w.settle(5 * time.Second)
+			w.changes = nil
+		}
+		w.machines[i%6].stalledAt = w.now
+		w.run(400 * ms)
+		w.machines[i%6].stalledAt = 0
+	}
+	w.want(w.epochs() == 0, "%d epochs", w.epochs())
+}
+
+func TestRackThatWasAwayDoesNotSlowItsNextFailover(t *testing.T) {
+	w := newWorld(t, 24, 4, 48, Options{})
+	for range 5 {
+		w.isolate(w.rack("rack1")...)
+		w.run(2 * time.Second)
+		for _, m := range w.machines {
+			m.isolated = false
+		}
+		w.run(time.Second)
+	}
+	w.want(w.longest <= 400*ms, "waited %v", w.longest)
 }
 
 func TestReturningRackIsLetInGradually(t *testing.T) {
