@@ -204,7 +204,7 @@ func (p *Planner) severed(s *shard, a, b *node) bool {
 		return false
 	}
 	since := max(c.since, a.steadyAt, b.steadyAt, s.epochAt)
-	switch provenAt := since + s.stretch(p.proof()); {
+	switch provenAt := since + p.proof(s); {
 	case a.heardAt >= provenAt && b.heardAt > since:
 		return true
 	case p.until(s, provenAt):

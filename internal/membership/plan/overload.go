@@ -98,14 +98,28 @@ func (p *Planner) noteHiccups(n *node, h *cluster.Health) {
 		if n.quarrels > c.to.quarrels {
 			culprit = n
 		}
-		culprit.hiccups.note(p.now, p.options.Silence+p.now-c.since)
+		// A cut that an eviction ended lasted as long as the time-out, and must not raise that in turn.
+		length := p.now - c.since
+		if !p.shareAChain(n, c.to) {
+			length = min(length, 2*p.options.Heartbeat)
+		}
+		culprit.hiccups.note(p.now, p.options.Silence+length)
 	}
+}
+
+func (p *Planner) shareAChain(a, b *node) bool {
+	return slices.ContainsFunc(a.shards, func(id cluster.ShardID) bool {
+		members := p.shards[id].members
+		return slices.Contains(members, a) && slices.Contains(members, b)
+	})
 }
 
 func (p *Planner) overloaded() bool { return p.hiccupLeeway > 0 }
 
 // proof is how long a cut between live nodes must last before it is believed.
-func (p *Planner) proof() time.Duration { return 2*p.options.Heartbeat + p.hiccupLeeway }
+func (p *Planner) proof(s *shard) time.Duration {
+	return s.stretch(2*p.options.Heartbeat) + p.hiccupLeeway
+}
 
 func (p *Planner) patience() time.Duration { return p.options.Patience + 2*p.leeway }
 

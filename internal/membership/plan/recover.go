@@ -65,7 +65,7 @@ func (p *Planner) watchAssembly(s *shard, a *cluster.Assembly) {
 			s.damaged(source) || source == n && s.record.alarmed(n.Node)
 	}
 	stalled := claim.AssemblyStuck || slices.ContainsFunc(a.Sources, missing)
-	if stalled && (n.Peer != a.Assembler || !p.until(s, s.stepAt+s.stretch(p.patience()))) {
+	if stalled && (n.Peer != a.Assembler || !p.until(s, s.stepAt+max(s.stretch(p.options.Patience), p.patience()))) {
 		p.seal(s)
 	}
 }
