@@ -11,9 +11,11 @@ import (
 const (
 	// catchUpSlice is how many bytes one turn applies.
 	catchUpSlice = 256 << 10
-	// A joiner needs no turn to apply catchUpGain times what its chain sends it,
+	// A joiner needs no turn to fetch and apply catchUpGain times what its chain sends it,
 	// so it catches up however busy the node is.
-	catchUpGain = 3
+	catchUpGain = 4
+	// mostFetchCredit is about what a chain earns while its joiner waits for a turn.
+	mostFetchCredit = 4 << 20
 
 	// A rest starts with a nap. A nap that ends late shows a queue for the
 	// processors, and the rest goes on for restPerDelay times that delay.
@@ -54,7 +56,9 @@ func rest() {
 type catchUp struct {
 	// credit is in bytes. An entry of any size passes while there is some.
 	credit int
-	asked  bool
+	// fetchCredit is the same for reading other nodes' logs.
+	fetchCredit int
+	asked       bool
 	// end is set during a turn, which lasts for one batch of events.
 	end func()
 }
@@ -62,6 +66,7 @@ type catchUp struct {
 // earn notes the bytes that have come from the chain.
 func (c *catchUp) earn(bytes int) {
 	c.credit = min(c.credit, catchUpSlice) + catchUpGain*bytes
+	c.fetchCredit = min(c.fetchCredit+catchUpGain*bytes, mostFetchCredit)
 }
 
 // mayCatchUp reports whether an entry of that size may be applied now. If not, a wake follows.
@@ -76,7 +81,7 @@ func (r *replica) mayCatchUp(size int) bool {
 		go func() {
 			r.set.replays.await()
 			end := r.set.applyTurns.take()
-			r.inbox.do(func() { *c = catchUp{credit: catchUpSlice, end: end} })
+			r.inbox.do(func() { c.credit, c.asked, c.end = catchUpSlice, false, end })
 		}()
 	}
 	return false

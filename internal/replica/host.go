@@ -62,13 +62,19 @@ func (h host) finish(asker *chain.Replica, event func()) {
 }
 
 func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
-	asker := h.chain
+	asker, remote := h.chain, source != h.set.Self
+	onCredit := remote && h.catchUp.fetchCredit > 0
 	go func() {
-		if source != h.set.Self {
+		if remote && !onCredit {
 			defer h.set.fetchTurns.take()()
 		}
 		entries, err := h.set.Copier.Entries(h.set.ctx, source, h.shard, span)
-		h.finish(asker, func() { asker.Fetched(job, entries, err) })
+		h.finish(asker, func() {
+			for i := 0; onCredit && i < len(entries); i++ {
+				h.catchUp.fetchCredit -= len(entries[i].Payload)
+			}
+			asker.Fetched(job, entries, err)
+		})
 	}()
 }
 
