@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -106,10 +107,14 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func (n *node) start(ctx context.Context) error {
+	// The log is checked a whole segment at a time. That memory must be back with
+	// the system before the replay fills the tables.
+	debug.SetMemoryLimit(n.budget.total / 2)
 	runs, err := n.openDisk()
 	if err != nil {
 		return err
 	}
+	debug.FreeOSMemory()
 	n.stores, err = store.NewEnv(store.Options{FS: n.storeFS, Memory: n.budget.stores, Fatal: n.fatal, Logger: n.logger})
 	if err != nil {
 		return err
