@@ -93,6 +93,7 @@ func (r *Replica) sendAcksAndQueries() {
 		if other.ackDue || committed {
 			m := r.message(KindAck)
 			m.Round, m.Commit, m.Floor = other.round, r.commit, r.floor
+			m.Unhurried = !other.ackDue && i > 0 && i < r.tail
 			r.send(i, m)
 		}
 		if other.queryDue {

@@ -41,6 +41,9 @@ type Message struct {
 
 	Mark, Floor, Commit cluster.Seq
 	Round               ReadRound
+
+	// Unhurried says that no call waits for the message. It is not encoded.
+	Unhurried bool
 }
 
 // The first byte holds the version, a flag and the kind.

@@ -24,6 +24,8 @@ const (
 	// After this much silence the stream is made anew. TCP's own retransmission
 	// backs off for many seconds, which would outlast the cut that caused it.
 	redialTicks = 20
+	// A link with fewer bytes than this waiting keeps up. They may be frames sent for later.
+	drained = 16 << 10
 )
 
 // link is the outgoing stream to one peer, and what is known of the incoming one.
@@ -71,10 +73,14 @@ func (l *link) tick() {
 	if sent || heard || l.neighbour {
 		l.unused = 0
 	}
+	backlog := l.sender.Backlog()
+	if backlog > 0 {
+		l.sender.Hurry()
+	}
 	if !l.neighbour {
 		return
 	}
-	if l.sender.Backlog() == 0 {
+	if backlog < drained {
 		if l.lost.Swap(false) {
 			l.mesh.Reset(l.peer)
 		}

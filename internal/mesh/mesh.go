@@ -77,7 +77,8 @@ func New(ctx context.Context, o Options) *Mesh {
 	return m
 }
 
-// Send queues a message, which is what encode appends. It never blocks.
+// Send queues a message, which is what encode appends. It never blocks. With
+// transport.Later, the message goes with the next other one, or at the next Tick.
 func (m *Mesh) Send(out *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
 	m.link(to).send(out, shard, encode)
 }

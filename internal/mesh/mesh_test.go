@@ -139,3 +139,20 @@ func TestANewNeighbourKeepsALinkThatWasAboutToClose(t *testing.T) {
 		}
 	}
 }
+
+func TestAMessageForLaterGoesWithTheNextOrAtATick(t *testing.T) {
+	a, b := pair(t)
+	later := func(text string) {
+		a.Send(transport.Later, b.Self, 7, func(b []byte) []byte { return append(b, text...) })
+	}
+	from := a.Self.String()
+	say(a, b, "connected")
+	later("first")
+	if got := say(a, b, "second") + <-b.delivered; got != from+"first"+from+"second" {
+		t.Errorf("got %q", got)
+	}
+	later("third")
+	if a.Tick(); <-b.delivered != from+"third" {
+		t.Error("the tick did not bring the message")
+	}
+}

@@ -7,13 +7,18 @@ import (
 	"example.com/catena/internal/chain"
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/store"
+	"example.com/catena/internal/transport"
 )
 
 // host carries out the chain's effects on the real log, store and network.
 type host struct{ *replica }
 
 func (h host) Send(to cluster.Peer, m *chain.Message) {
-	h.set.Send(h.loan.out, to, h.shard, m.Append)
+	out := h.loan.out
+	if m.Unhurried {
+		out = transport.Later
+	}
+	h.set.Send(out, to, h.shard, m.Append)
 }
 
 func (h host) Report(report cluster.Report) {

@@ -50,6 +50,10 @@ func (s *Sender) Send(shard cluster.ShardID, encode func([]byte) []byte) bool {
 // write to each stream and wakes nobody. A nil Outbox holds nothing back.
 type Outbox struct{ senders []*Sender }
 
+// Later is an Outbox for any goroutine, and is never flushed. Its frames go
+// with the stream's next write, or at Sender.Hurry.
+var Later = new(Outbox)
+
 // Send is Sender.Send. The caller must not block until it has called Flush.
 func (o *Outbox) Send(s *Sender, shard cluster.ShardID, encode func([]byte) []byte) bool {
 	if s.backlog.Load() >= s.limit {
@@ -62,8 +66,8 @@ func (o *Outbox) Send(s *Sender, shard cluster.ShardID, encode func([]byte) []by
 	s.backlog.Add(int64(len(s.queued) - start))
 	s.mu.Unlock()
 	if o == nil {
-		s.wakeRun()
-	} else if !slices.Contains(o.senders, s) {
+		s.Hurry()
+	} else if o != Later && !slices.Contains(o.senders, s) {
 		o.senders = append(o.senders, s)
 	}
 	return true
@@ -73,7 +77,7 @@ func (o *Outbox) Send(s *Sender, shard cluster.ShardID, encode func([]byte) []by
 func (o *Outbox) Flush() {
 	for _, s := range o.senders {
 		if !s.writeDirectly() {
-			s.wakeRun()
+			s.Hurry()
 		}
 	}
 	clear(o.senders)
@@ -95,7 +99,8 @@ func (s *Sender) writeDirectly() bool {
 	return len(s.unsent) == 0
 }
 
-func (s *Sender) wakeRun() {
+// Hurry has Run write what is queued.
+func (s *Sender) Hurry() {
 	select {
 	case s.wake <- struct{}{}:
 	default:
