@@ -45,8 +45,13 @@ type update struct {
 	inDoubt bool
 }
 
-// The wait before a rerun is random, below a bound that doubles from the time that a run takes.
-const maxRerunWait = 250 * time.Millisecond
+// The wait before a rerun is random, below a bound that doubles from the time
+// that a run takes. It stays within a few runs' time, or a call that has lost
+// often would keep losing to newcomers, who do not wait.
+const (
+	maxRerunRuns = 8
+	maxRerunWait = 250 * time.Millisecond
+)
 
 func (u *update) loop(ctx context.Context, fn func(*Run) error) (Result, error) {
 	if _, ok := ctx.Deadline(); !ok {
@@ -60,7 +65,8 @@ func (u *update) loop(ctx context.Context, fn func(*Run) error) (Result, error) 
 		if !conflict {
 			return result, err
 		}
-		bound = min(max(2*bound, time.Since(began), time.Microsecond), maxRerunWait)
+		took := max(time.Since(began), time.Microsecond)
+		bound = min(max(2*bound, took), maxRerunRuns*took, maxRerunWait)
 		if !sleep.For(ctx, rand.N(bound)) {
 			if u.inDoubt {
 				return u.settle(ctx, err)
