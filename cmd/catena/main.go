@@ -8,7 +8,14 @@ import (
 	"syscall"
 
 	"example.com/catena/internal/cli"
+	"example.com/catena/internal/threads"
 )
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		threads.Tune()
+	}
+}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

@@ -63,7 +63,6 @@ func Run(ctx context.Context, o Options) error {
 	if o.Cores > 0 {
 		runtime.GOMAXPROCS(o.Cores)
 	}
-	shortenTimeSlices()
 	listener, err := o.Network.Listen(o.Listen)
 	if err != nil {
 		return err

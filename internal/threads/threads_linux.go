@@ -1,0 +1,35 @@
+package threads
+
+import (
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const defaultSlack = 50 * time.Microsecond
+
+// Tune must be called on the main thread, from an init function. A thread can
+// set only its own slack, and the runtime has started others by then. So Tune
+// starts the program afresh in the same process, and all threads inherit the
+// settings. It leaves alone a process whose slack has been set.
+func Tune() {
+	if slack() != defaultSlack {
+		return
+	}
+	// Kernels before 6.12 ignore the slice.
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+		attr.Runtime = uint64(timeSlice)
+		_ = unix.SchedSetAttr(0, attr, 0)
+	}
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	if program, err := os.Executable(); err == nil && slack() == timerSlack {
+		_ = syscall.Exec(program, os.Args, os.Environ())
+	}
+}
+
+func slack() time.Duration {
+	n, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	return time.Duration(n)
+}
