@@ -188,14 +188,19 @@ func (r *replica) tick() {
 func (r *replica) step() {
 	r.loan = loan{out: &r.out}
 	defer func() {
-		r.out.Flush()
+		if r.out.Flush(); r.loan.unfinished {
+			r.inbox.wake()
+		}
 		r.loan = loan{}
 	}()
 	if r.chain.Serving() {
 		r.forward()
 		r.out.Flush()
 	}
-	r.loan.allowance = math.MaxInt
+	r.loan = loan{out: &r.out, allowance: math.MaxInt, overdraws: true}
+	if r.chain.Serving() && !r.chain.IsHead() {
+		r.loan.allowance = applySlice
+	}
 	if r.hasStore() {
 		r.pollStore()
 	}

@@ -13,8 +13,16 @@ import (
 // replica and does that itself. It has other chains' events to bring, so it
 // leaves anything long to the replica's own goroutine.
 
-// smallWork is how many bytes of entries and calls a visitor applies and executes: about 10 µs of work.
-const smallWork = 1 << 10
+// These are bytes of entries or calls. A KiB is about 10 µs of work.
+const (
+	// smallWork is how much a visitor applies and executes.
+	smallWork = 1 << 10
+	// A member whose state no call waits for is woken to apply once it is this
+	// far behind, or at the next tick. That is too little to slow its chain.
+	maxLag = minShare * 3 / 4
+	// applySlice is how much such a member applies before it looks for messages again.
+	applySlice = 16 << 10
+)
 
 // Visitor is one goroutine's round of visits. All that they send to one stream goes in one write.
 type Visitor struct {
@@ -68,6 +76,9 @@ func (r *replica) visit(v *Visitor) (finished bool) {
 	if r.forward(); !r.serving() {
 		return false
 	}
+	if r.mayLag() {
+		r.loan.unfinished = false
+	}
 	if !v.executes {
 		r.loan.allowance = 0
 	}
@@ -78,17 +89,24 @@ func (r *replica) visit(v *Visitor) (finished bool) {
 	return !r.loan.unfinished && !r.readsDue() && !r.flushDue()
 }
 
+func (r *replica) mayLag() bool {
+	_, unapplied := r.chain.Uncommitted()
+	return !r.chain.IsHead() && len(r.reads.confirming) == 0 && unapplied < maxLag
+}
+
 // loan is what the goroutine that owns a replica lends to it. The zero value has no limit.
 type loan struct {
 	out *transport.Outbox
 	// allowance, unless out is nil, is the bytes that may still be applied or executed.
-	allowance  int
+	allowance int
+	// overdraws lets work of any size pass while some allowance is left.
+	overdraws  bool
 	unfinished bool
 }
 
 // afford takes bytes from the allowance, or notes that work was left.
 func (l *loan) afford(bytes int) bool {
-	if l.out != nil && bytes > l.allowance {
+	if l.out != nil && bytes > l.allowance && (!l.overdraws || l.allowance <= 0) {
 		l.unfinished = true
 		return false
 	}
