@@ -47,7 +47,7 @@ const (
 	// A lane with many calls in flight gathers a fraction of that number before
 	// it wakes its link, or waits for the next answer. That adds about the same
 	// fraction to a call's time, adds nothing when idle, and needs no timer.
-	gatherFraction = 16
+	gatherFraction = 8
 )
 
 // add accepts a call, or returns why not.

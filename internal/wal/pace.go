@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// pacedInterval is the least time between the starts of two rounds in a busy log.
-	pacedInterval = time.Millisecond
+	pacedInterval = 500 * time.Microsecond
 	// A log is busy if it took more than busyRate tickets a second in the last paceWindow.
 	busyRate   = 4000
 	paceWindow = 16 * time.Millisecond
