@@ -114,7 +114,7 @@ type DB struct {
 func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize)}
 	d.options = s.options(mode)
-	d.options.FS = &tableFS{s.fs, d.pauseCompaction}
+	d.options.FS = &tableFS{s.fs, d.pauseCompaction, d.pauseDeletion}
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
@@ -123,7 +123,10 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 		},
 		// The operation that met the corruption returns it too.
 		DataCorruption: func(pebble.DataCorruptionInfo) {},
-		TableDeleted:   func(info pebble.TableDeleteInfo) { d.tables.Deleted(pebble.TableNum(info.FileNum)) },
+		TableDeleted: func(info pebble.TableDeleteInfo) {
+			defer d.pauseDeletion(time.Now())
+			d.tables.Deleted(pebble.TableNum(info.FileNum))
+		},
 	}
 	d.options.Experimental.CompactionScheduler = d.gate
 	d.options.EnsureDefaults()

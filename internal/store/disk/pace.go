@@ -51,3 +51,12 @@ func (d *DB) pauseCompaction() bool {
 	d.shared.compactions.pause()
 	return true
 }
+
+// pauseDeletion follows the removal or last close of a file. Where freed blocks
+// are discarded, the log's syncs wait meanwhile, so a merge's inputs go one by one.
+func (d *DB) pauseDeletion(began time.Time) {
+	const factor, least, most = 10, time.Millisecond / 2, 100 * time.Millisecond
+	if took := time.Since(began); took > least && !d.closing.Load() {
+		time.Sleep(min(factor*took, most))
+	}
+}

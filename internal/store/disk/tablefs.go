@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,7 +20,13 @@ const (
 // tableFS paces and buffers the writing of tables, which are written from start to end and then synced.
 type tableFS struct {
 	vfs.FS
-	pause pauser
+	pause   pauser
+	removed func(began time.Time)
+}
+
+func (t *tableFS) Remove(name string) error {
+	defer t.removed(time.Now())
+	return t.FS.Remove(name)
 }
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
