@@ -1,9 +1,16 @@
 package membership
 
 import (
+	"log/slog"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/transport"
 )
 
 func TestTurnsAreGivenOneAtATimeAndPaidFor(t *testing.T) {
@@ -22,6 +29,61 @@ func TestTurnsAreGivenOneAtATimeAndPaidFor(t *testing.T) {
 		time.AfterFunc(time.Hour, func() { close(closed) })
 		if l.take(closed, nil) || l.take(nil, closed) {
 			t.Fatal("a turn was given while another was held")
+		}
+	})
+}
+
+func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &Options{Shards: 2, Replicas: 1, MinCopies: 1}
+		s := newService(o, nil, slog.New(slog.DiscardHandler))
+		s.state = plan.NewState("c", o.settings())
+		s.leadLocked(1)
+		s.slow.take(nil, nil)
+
+		ours, theirs := net.Pipe()
+		c, closed := newStream(theirs), make(chan struct{})
+		defer ours.Close()
+		defer close(closed)
+		go s.write(c, closed)
+		go s.sendUpdates(c, closed)
+		heard := make(chan *feed.Down, 100)
+		go func() {
+			for frames := transport.NewFrameReader(ours); ; {
+				down, err := feed.Read[feed.Down](frames)
+				if err != nil {
+					return
+				}
+				if down.Clock == 0 {
+					heard <- down
+				}
+			}
+		}()
+		next := func() *feed.Down {
+			t.Helper()
+			if synctest.Wait(); len(heard) != 1 {
+				t.Fatalf("the node was sent %d messages", len(heard))
+			}
+			return <-heard
+		}
+
+		self := cluster.Peer{Node: "n", Run: 1}
+		s.receive(c, &feed.Up{Hello: &feed.Hello{Cluster: "c", Term: 1, Registration: cluster.Registration{Peer: self}}})
+		next()
+		change := &plan.Change{Format: plan.Format, Base: 1, Shards: []*plan.ShardRecord{
+			{Config: cluster.Config{Shard: 0, Epoch: 1}, Home: []cluster.NodeName{"other"}},
+			{Config: cluster.Config{Shard: 1, Epoch: 1}, Former: []cluster.Member{{Peer: self}}},
+		}}
+		s.mu.Lock()
+		check(t, s.state.Apply(change))
+		s.publishLocked([]*plan.Change{change})
+		s.mu.Unlock()
+		if p := next().Preview; p == nil || len(p.Shards) != 1 || p.Shards[0].Shard != 1 {
+			t.Fatalf("the preview is %+v", p)
+		}
+		s.receive(c, &feed.Up{Audience: true})
+		if u := next().Update; u == nil || u.Delta.Version != 2 || len(u.Delta.Shards) != 2 {
+			t.Fatalf("the update is %+v", u)
 		}
 	})
 }

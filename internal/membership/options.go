@@ -32,7 +32,7 @@ type Options struct {
 	Nodes          int           `help:"Wait for this many nodes before the first placement (default: until nodes stop arriving)."`
 	StandInGrace   time.Duration `help:"How long a failed node may stay away before its copies are rebuilt elsewhere." default:"5m"`
 	RecoveryGrace  time.Duration `help:"How long a shard with no full member waits for all its nodes before two with their disks will do." default:"30s"`
-	FailureTimeout time.Duration `help:"How long a node may be silent before it can be declared failed (default: 250ms, and more in a large cluster)."`
+	FailureTimeout time.Duration `help:"How long a node may be silent before it can be declared failed (default: 250ms, and more during an overload)."`
 
 	transport.Network `embed:""`
 

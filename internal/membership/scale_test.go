@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -55,39 +56,29 @@ func scalePeers() (peers []string) {
 type crowd struct {
 	nodes    []*extra
 	seed     maphash.Seed
-	frames   sync.Map // by hash, func() *decoded
+	frames   sync.Map // by hash, func() *feed.Down
 	received atomic.Int64
 	newest   atomic.Pointer[cluster.Map]
 	applying sync.Mutex
 	dead     atomic.Pointer[map[cluster.NodeName]bool]
 }
 
-type decoded struct {
-	*feed.Down
-	configs map[cluster.NodeName][]*cluster.Config
-}
-
-func (c *crowd) decode(body []byte) *decoded {
+// decode keeps the newest map from the updates, each of which it reads once.
+func (c *crowd) decode(body []byte) *feed.Down {
 	c.received.Add(int64(len(body)))
-	once, _ := c.frames.LoadOrStore(maphash.Bytes(c.seed, body), sync.OnceValue(func() *decoded {
+	once, _ := c.frames.LoadOrStore(maphash.Bytes(c.seed, body), sync.OnceValue(func() *feed.Down {
 		down, err := feed.Decode[feed.Down](body)
 		if err != nil {
 			panic(err)
 		}
-		d := &decoded{Down: down, configs: map[cluster.NodeName][]*cluster.Config{}}
-		if d.Update != nil {
-			for _, config := range d.Update.Delta.Shards {
-				for _, m := range config.Members {
-					d.configs[m.Node] = append(d.configs[m.Node], config)
-				}
-			}
-			c.applying.Lock()
-			defer c.applying.Unlock()
-			c.newest.Store(c.newest.Load().With(&d.Update.Delta))
+		c.applying.Lock()
+		defer c.applying.Unlock()
+		if m := c.newest.Load(); down.Update != nil && (m == nil || down.Update.Since <= m.Version) {
+			c.newest.Store(m.With(&down.Update.Delta))
 		}
-		return d
+		return down
 	}))
-	return once.(func() *decoded)()
+	return once.(func() *feed.Down)()
 }
 
 // extra is one node of a crowd.
@@ -95,6 +86,8 @@ type extra struct {
 	crowd *crowd
 	cluster.Registration
 	stop context.CancelFunc
+	// herald says that clients ask the node for the map.
+	herald bool
 
 	mu        sync.Mutex
 	leader    net.Conn
@@ -120,17 +113,22 @@ func (e *extra) listen(ctx context.Context, address string) {
 	}
 }
 
-func (e *extra) handle(conn net.Conn, d *decoded) {
+func (e *extra) handle(conn net.Conn, d *feed.Down) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	var up feed.Up
-	configs := d.configs[e.Node]
-	if d.Notice != nil && d.Notice.Leading >= max(e.term, 1) {
+	var configs []*cluster.Config
+	switch e.heartbeat = cmp.Or(d.Heartbeat, e.heartbeat); {
+	case d.Notice != nil && d.Notice.Leading >= max(e.term, 1):
 		e.leader, e.term = conn, d.Notice.Leading
 		up.Hello = &feed.Hello{Cluster: d.Notice.Cluster, Term: e.term, Since: e.version, Registration: e.Registration}
 		configs = slices.Collect(maps.Values(e.configs))
-	} else if d.Update != nil {
-		e.version, e.heartbeat = d.Update.Delta.Version, d.Update.Heartbeat
+	case d.Update != nil:
+		e.version = d.Update.Delta.Version
+	case d.Preview != nil:
+		configs = d.Preview.Shards
+	case d.Probe:
+		e.sendLocked(&up)
 	}
 	e.reportLocked(&up, configs)
 }
@@ -144,7 +142,11 @@ func (e *extra) catchUp() {
 
 func (e *extra) reportLocked(up *feed.Up, configs []*cluster.Config) {
 	for _, c := range configs {
-		r, _ := answer(c, e.Peer)
+		r, member := answer(c, e.Peer)
+		if !member {
+			delete(e.configs, c.Shard)
+			continue
+		}
 		r.CaughtUp = r.CaughtUp && e.caughtUp
 		up.Reports, e.configs[c.Shard] = append(up.Reports, r), c
 	}
@@ -153,16 +155,20 @@ func (e *extra) reportLocked(up *feed.Up, configs []*cluster.Config) {
 	}
 }
 
-func (e *extra) sendLocked(up *feed.Up) {
+func (e *extra) cutLocked() (cut []cluster.Peer) {
 	dead := *e.crowd.dead.Load()
 	for _, c := range e.configs {
 		for _, m := range c.Members {
 			if dead[m.Node] {
-				up.Health.Cut = append(up.Health.Cut, m.Peer)
+				cut = append(cut, m.Peer)
 			}
 		}
 	}
-	if e.leader != nil {
+	return cut
+}
+
+func (e *extra) sendLocked(up *feed.Up) {
+	if up.Health.Cut, up.Audience = e.cutLocked(), e.herald; e.leader != nil {
 		_, _ = e.leader.Write(feed.Encode(up))
 	}
 }
@@ -182,7 +188,7 @@ func startCrowd(ctx context.Context) *crowd {
 	c.dead.Store(new(map[cluster.NodeName]bool))
 	for i := range *scaleNodes {
 		peer := cluster.Peer{Node: cluster.NodeName(fmt.Sprint("node-", i)), Run: cluster.RunID(maphash.Comparable(c.seed, i))}
-		e := &extra{crowd: c, heartbeat: 100 * time.Millisecond, configs: map[cluster.ShardID]*cluster.Config{}, Registration: cluster.Registration{
+		e := &extra{crowd: c, herald: i < cluster.Heralds, heartbeat: 100 * time.Millisecond, configs: map[cluster.ShardID]*cluster.Config{}, Registration: cluster.Registration{
 			Peer: peer, Address: fmt.Sprintf("host-%d:%d", i/3, 7400+i%3), Host: fmt.Sprint("host-", i/3), Rack: fmt.Sprint("rack-", i/3%4), Runs: []cluster.RunID{peer.Run},
 		}}
 		running, stop := context.WithCancel(ctx)
@@ -205,9 +211,16 @@ func (c *crowd) kill(count int) {
 		}
 	}
 	c.dead.Store(&dead)
+	for _, e := range c.nodes {
+		e.mu.Lock()
+		if len(e.cutLocked()) > 0 && !dead[e.Node] {
+			e.sendLocked(new(feed.Up))
+		}
+		e.mu.Unlock()
+	}
 }
 
-// settled reports whether every live node has a map whose chains are open and alive.
+// settled reports whether every live herald has a map whose chains are open and alive.
 func (c *crowd) settled() bool {
 	m, dead := c.newest.Load(), *c.dead.Load()
 	return m != nil && !slices.ContainsFunc(m.Shards, func(config *cluster.Config) bool {
@@ -215,7 +228,7 @@ func (c *crowd) settled() bool {
 	}) && !slices.ContainsFunc(c.nodes, func(e *extra) bool {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		return !dead[e.Node] && e.version < m.Version
+		return e.herald && !dead[e.Node] && e.version < m.Version
 	})
 }
 

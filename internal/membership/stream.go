@@ -41,13 +41,17 @@ type stream struct {
 	refusal   error
 }
 
+func newStream(conn net.Conn) *stream {
+	return &stream{conn: conn, wake: wake.New(), stale: wake.New(), moved: wake.New()}
+}
+
 func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return
 	}
 	defer conn.Close()
-	c := &stream{conn: conn, wake: wake.New(), stale: wake.New(), moved: wake.New()}
+	c := newStream(conn)
 	if !s.add(c) {
 		return
 	}
