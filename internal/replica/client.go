@@ -113,8 +113,6 @@ func (v *Visitor) submit(shard cluster.ShardID, f frame) {
 	switch accepted, wake := q.push(f, s.share()); {
 	case !accepted:
 		f.refuse(shard, overloaded)
-	case wake && isRead(first):
-		r.inbox.wake()
 	case wake:
 		v.add(r)
 	}

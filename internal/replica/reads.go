@@ -22,20 +22,25 @@ type reads struct {
 func (r *replica) serveReads() {
 	rs := &r.reads
 	rs.warmed = r.read(rs.warmed)
-	if len(rs.confirming) > 0 {
-		if !r.readsDue() {
-			return
-		}
+	if r.readsDue() {
 		rs.confirming = r.read(rs.confirming)
 	}
-	if r.waitingForDisk() {
+	// A chain of one member confirms with no message that would wake us.
+	if r.confirmReads(); r.readsDue() {
+		r.inbox.wake()
+	}
+}
+
+// confirmReads starts a round for the queued reads, unless one is under way.
+func (r *replica) confirmReads() {
+	rs := &r.reads
+	if len(rs.confirming) > 0 || rs.queue.await(1) == 0 || r.waitingForDisk() {
 		return
 	}
 	if rs.confirming = r.takeCalls(rs.confirming, &rs.queue, 1, maxBatch); len(rs.confirming) > 0 {
 		rs.round = r.chain.Confirm()
 		r.meter.reads.Add(uint64(len(rs.confirming)))
-		// A chain of one member confirms with no message that would wake us.
-		r.inbox.wake()
+		r.chain.Flush()
 	}
 }
 

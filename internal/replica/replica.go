@@ -208,7 +208,6 @@ func (r *replica) step() {
 		return
 	}
 	r.serveReads()
-	r.chain.Flush()
 	r.immediate.send(&r.out, r.shard)
 	r.out.Flush()
 	if r.propose() {

@@ -76,7 +76,7 @@ func (r *replica) visit(v *Visitor) (finished bool) {
 	if r.forward(); !r.serving() {
 		return false
 	}
-	if r.mayLag() {
+	if r.confirmReads(); r.mayLag() {
 		r.loan.unfinished = false
 	}
 	if !v.executes {
