@@ -1,20 +1,16 @@
 # Data far larger than memory
 
-**The target is not met.** With ten times the memory in data, the cluster runs 44,000 to 53,000 trades a second. The aim was 150,000, and twice PostgreSQL. PostgreSQL ran 116,000.
+With ten times the memory in data, the cluster ran 44,000 to 68,000 trades a second, and PostgreSQL 116,000. The aim was 150,000, and twice PostgreSQL. The [performance page](../docs/performance.md#data-ten-times-the-memory) has where it stands now.
 
-## The measurement
+Unless a line says otherwise, a run is
 
-    scripts/bench-case.sh '--nodes 3 --shards 6 --memory 768MiB' trade --realms 7000 --warm-up 10s --duration 14s
+    scripts/measure.sh '--nodes 3 --shards 6 --memory 768MiB' 'trade --realms 7000 --warm-up 10s --duration 20s'
 
-That is 7 million players, and about 2.8 GB on each node of 256 MiB, with 12 cores for the servers. The page cache held the files, so this measures processor time and not a disk's reads. The run follows the load at once, and is too short to be a steady state. The machine's speed varied by 1.4 times between runs.
+That is 7 million players, and about 2.8 GB on each node of 256 MiB. The page cache held the files, so this measures processor time and not a disk's reads.
 
-PostgreSQL had the same players and 768 MB of shared buffers in all, and also the page cache. It ran once, with batches of 4,096, at 67 µs a trade. It keeps a player in one row, where the benchmark gives Catena ten keys.
+## First attempt: Pebble's settings
 
-Three profiles put 31 to 48% of the time in Pebble's point reads. Two of them were of the row variant below, and put 24 to 33% in compactions and about 10% in the replicas' own goroutines.
-
-## What was tried
-
-A model of one shard (12 million keys, flushes of 16,000 trades) gave these costs for a trade on one replica, on a busy machine:
+A model of one shard (12 million keys, flushes of 16,000 trades) gave these costs for a trade on one replica:
 
 | Variant | Writing, µs | Reading, µs |
 |---|---|---|
@@ -24,33 +20,77 @@ A model of one shard (12 million keys, flushes of 16,000 trades) gave these cost
 | The same, merged at 12 layers | 7.2 | 45.0 |
 | The same at 6 layers, with flushes twice as large | 6.3 | 35.7 |
 
-So I built row blocks, 8 layers and a base level that follows the memory (30339e3). The cluster disagreed with the model. In alternating runs:
+So I built row blocks, 8 layers and a base level that follows the memory (30339e3). The cluster disagreed: 34,000 to 45,000 trades a second against 44,000 to 53,000, in alternating runs, and ef89fa5 undid it. I had trusted a model with one reader, in which compactions never fell behind.
 
-| | Trades/s | CPU µs a trade | Disk bytes a trade | Load, s | Warm trades/s |
-|---|---|---|---|---|---|
-| Before (81d7412) | 44,062; 46,064; 53,361 | 257; 248; 212 | 6,302; 6,178; 5,625 | 83; 83; 76 | 713k; 671k; 938k |
-| Rows (30339e3) | 38,703; 33,640; 45,061 | 290; 334; 249 | 6,423; 7,371; 6,738 | 55; 61; 60 | 676k; 682k; 700k |
+The table had the answer all the same. No setting moved the cost of reading, and each one that made writing cheaper made reading dearer.
 
-Loading got faster and trading slower, so ef89fa5 undid those settings. I did not isolate which one lost. My mistake was to trust a model with one reader, in which compactions never fell behind.
+## Second attempt: a read that does not use Pebble's iterator
 
-Three changes stay, and they have shown no gain in throughput. The run above was not repeated with them. One node of 256 MiB with the same data, run once beside the old code on six busy cores each, did 14,855 trades a second against 14,885. Its longest wait just after the load was 5.1 s against 2.8 s, with level 0 limited to 16 layers, so that limit is 20 again.
+A profile put 15 µs on each cold key, where the `pread` of its block takes 2. Pebble's source shows why:
 
-- **The last level has no filters, and the files above it are smaller.** A filter is read whole. On one node that led all its shards, filters pushed each other out of the cache: reading them took 19% of the time, and the node ran 4,400 trades a second on a busy machine.
-- **A compaction that is behind no longer yields**, since it competed with 32 readers. Pacing does not hold a cold workload back for long: it ends at 8 layers, and the servers' cores were over 90% busy in every cold run.
-- **Up to 32 parked calls share a reader**, which opens each layer once.
+- `SeekPrefixGE` seeks in **every** layer, and so reads a block of the last level even when level 0 has the key. `DB.Get` stops early, but builds an iterator for each layer.
+- Every block goes into the block cache, at the price of an allocation and an eviction. Rows are cached above Pebble, so such a block is seldom wanted again, and it pushes out the filters and indexes that are.
+- Each layer costs a cache look-up for its filter, and a hash of the key.
 
-Left to try: larger flushes, the only change in the model that made both sides cheaper; a deep level 0 on replicas that serve no reads; and storing adjacent small keys as one value.
+I weighed four ways out. The figures for the first three are estimates from the profile; I did not build them.
+
+| Way | CPU a trade, from 89 µs | Why not |
+|---|---|---|
+| Only tune further | About 50 | The reads stay |
+| Pack rows into pages, keep the pages in Pebble, and merge them ourselves | About 32 | One LSM tree inside another, and each page still passes through the iterator |
+| A storage engine of our own | About 24 | The manifest, recovery, checkpoints and compaction would all be new code, under a store whose point is trust |
+| **Pebble writes, and we read its tables** | Measured: 33 to 39 | |
+
+The last is package `lookup`. It lists the live tables through Pebble's API, keeps their filters and indexes, stops at the newest layer that has the key, and reads that block into a buffer with Pebble's own block decoder and checksum. Anything unusual is passed to the iterator, so it cannot misjudge damage, and a property test compares it with a map while compactions run.
+
+Single runs on 6 cores of a newer processor, with the data in memory, while other work ran on the machine:
+
+| Step | Trades/s | CPU µs a trade | Disk bytes a trade |
+|---|---|---|---|
+| Before | 65,000 | 89 | 5,700 |
+| A base level of 32 MB instead of 256 | 68,000 | 85 | 4,700 |
+| And row blocks | 67,000 | 85 | 5,100 |
+| `lookup`, 12 layers, a base level of 64 MB | 166,000 | 35 | 2,600 |
+| A cheaper filter, and unread rows evicted first; over 60 s | 148,000 and 156,000 | 39 and 37 | 3,100 |
+| Rows cached only on their second miss; over 40 s | 176,000 | 33 | 3,000 |
+| PostgreSQL, trades merged in the client | 134,000 | 44 | |
+
+The fourth row flatters: in 30 s the lower levels have not yet had to move. Short runs of an LSM tree always do.
+
+**The filter.** With Pebble's Bloom filter, a tenth of all time went to waiting for one filter after another. Ours has all of a key's bits in one word, so the layers' loads overlap, and that share fell to 3%. It takes 12 bits a key instead of 10.
+
+**The row cache** hit only 30% of the keys: 2.8 look-ups a trade, of four. Receipts, which nobody reads, took over half of it, and every miss pushed out a row. A flushed generation now goes to the old end of the queue when memory is short, and a missed row is kept only if it was missed lately before. That gave about 2.3 look-ups.
+
+**When to merge level 0.** Layers are now nearly free for single keys, still dear for scans, and free on a replica that serves nothing. So the reads are charged for the layers that they cross, and the merge runs when that sum reaches its own cost, or at 24 layers. I expected deep followers to cut compaction by a fifth. On 12 cores, one run of 40 s each:
+
+| Deepest level 0; ratio between levels | Trades/s | Disk bytes a trade |
+|---|---|---|
+| 24; 6 (kept) | 163,000 | 3,100 |
+| 12; 6 | 167,000 | 3,200 |
+| 16; 6, with blocks of 2 KiB | 169,000 | 3,200 |
+| 16; 10 | 176,000 | 3,800 |
+| 16; 10, with twice the base level and a longer memory for misses | 129,000 | 4,600 |
+
+The first four are within the noise, so I kept the one that writes least. The rule's real use is that scans still get a shallow level 0.
+
+Two mistakes cost a run each. Deeper layers have more filters, which crowded the indexes out of memory and doubled the reads; indexes are now kept with their common prefixes left out. And Pebble fills a block to 90% before it ends it, so a counter stored just before a 75 kB saved game shared that game's block. The benchmark keeps saves apart and would never have shown it.
+
+## What stands in the way
+
+With shards of 4 GB the profile is flat, and its largest part is compaction: Pebble's merge costs the same for a counter of 20 bytes as for a row of 200, on all three replicas. PostgreSQL stores a player as one row, where this workload has ten keys. Twice its CPU efficiency would take packed rows, which is the third way above, or replicas that copy the head's compactions instead of repeating them.
+
+Large values are rewritten by every compaction. Pebble can keep them in files of their own, but only with columnar tables, which `lookup` does not read.
 
 ## Resident memory
 
-Nodes passed `--memory` by up to 18% in the fault scenarios. Those builds use cgo, where Pebble's block cache comes from C's allocator. It keeps a heap for each thread, and a cache of 147 MiB kept 331 MiB resident. The tables were within their budget.
+Nodes passed `--memory` by up to 18% in the fault scenarios. Those builds use cgo, where Pebble's block cache comes from C's allocator. It keeps a heap for each thread, and a cache of 147 MiB kept 331 MiB resident. A fixed allowance of 2.5 times was not enough: a cache of 98 MiB then kept 306 MiB. So the node measures what is resident outside Go's heap, and lowers the heap limit to match.
 
-A fixed allowance of 2.5 times was not enough: a cache of 98 MiB then kept 306 MiB. So the node also measures what is resident outside Go's heap, and lowers the heap limit to match. The peak in `overload` is now 963 of 1,024 MiB. `mixed` reached 235 of 256 in 80 s with the allowance alone, and the single cold node above 249 of 256 without cgo, where the old code reached 277. The limit is soft. A node of 128 MiB, with 950 MB of data and 12 threads, reached 136 MiB before this change and was not measured again.
+That cache now serves only scans, and has a quarter of its former size. `mix` on data that fits in memory did not notice: 16.3 µs a trade against 16.2.
 
-## Large values
+## The head's overlay
 
-At 200,000 calls a second of `bench mix`, 594 saves a second raised the trades' p99 from 7.0 to 15.0 ms. The servers then wrote 860 MB/s to their one disk. Nothing was changed for this.
+At the peak on warm data, 9 to 15% of the servers' time went to one load: the slot of a key among the uncommitted changes. With thousands of trades in flight that table is larger than the processor's cache. Its slots are now touched ahead with the rows', which took execution from 32% of the profile to 26%.
 
 ## Restart
 
-With about 50 million expiring IDs on each node, every shard took writes 3.3 s after all processes were killed. A restart loads no IDs; it replays a log of bounded size. The page cache was warm.
+A restart loads no IDs; it replays a log of bounded size.

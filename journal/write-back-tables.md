@@ -41,7 +41,7 @@ This misses what 150,000 trades/s on 12 cores needs, which is about 80 µs for a
 | 1/4, 3/8 | 4 MB, one index block | 62, 56 µs |
 | 3/16, 3/8 | 2 MB, row blocks, 4 KB index blocks | 74, 64 µs |
 
-I expected small files to help, since a lost filter is cheaper to read again. They did not. Only the size of the block cache mattered. It has a quarter, because each further eighth takes a fifth from the tables and so pushes data that would fit into the slow case. A split that follows the size of the data is the next thing to try.
+I expected small files to help, since a lost filter is cheaper to read again. They did not. Only the size of the block cache mattered. It has a quarter, because each further eighth takes a fifth from the tables and so pushes data that would fit into the slow case. [What followed](cold-data.md) was to read single keys without that cache.
 
 ## Mistakes
 
