@@ -138,7 +138,7 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 		if n.session > 0 && !n.failed && !n.health.Leaving {
 			p.strike(n, 0)
 		}
-		n.health, n.cuts, n.closed, n.lateness = cluster.Health{}, nil, true, lateness{}
+		n.health, n.cuts, n.closed, n.failed, n.lateness = cluster.Health{}, nil, true, false, lateness{}
 	}
 	if n.Run == 0 {
 		p.arrivalAt = p.now

@@ -69,6 +69,11 @@ func (p *Planner) hear(n *node) {
 	if !n.closed && n.Run != 0 {
 		p.noteLateness(n, p.now-n.dueAt)
 	}
+	if n.failed {
+		// It must learn that it was evicted before it is let back in, or it would
+		// keep its old links, which wait for TCP's back-off.
+		n.heldTill = max(n.heldTill, p.now+p.options.Backoff)
+	}
 	n.heardAt, n.dueAt = p.now, p.now+p.options.HeartbeatEvery(len(p.ring))
 	n.closed, n.failed, n.asked = false, false, false
 	for _, s := range n.awaited {
