@@ -12,5 +12,5 @@ const (
 	// timerSlack is how late a sleep may end. While the log waits for the disk,
 	// Go's monitor thread sleeps for 20 µs at a time, and each wake-up
 	// interrupts a core. With the default slack that takes 6 to 8% of a busy node's time.
-	timerSlack = 200 * time.Microsecond
+	timerSlack = 500 * time.Microsecond
 )
