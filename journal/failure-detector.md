@@ -55,7 +55,47 @@ the last 5 s, only a stall of 5 s evicts. The next run rebuilt the rack in 11 s 
 meanwhile. That is no controlled comparison: it also had a third of the load, half the cores and
 twice the memory. A test on the planner's model shows the rule itself.
 
-## Still open
+## Overload
 
-Silence has no such rule. When 120 nodes and other heavy work starved ten cores, nodes and the
-membership leader timed out in turn, and over 400 shards were still unavailable 80 s after a rack was cut off.
+Starved of CPU, nodes missed the time-out in turn, and each eviction added a database, new links and a copy to the load.
+To reproduce it I moved 60 nodes with 300 shards onto one core beside eight busy loops for 30 s, at 3,000 trades/s.
+
+| Rule | New epochs | Errors | Longest wait | Whole after the end |
+|---|---|---|---|---|
+| Fixed time-outs (919ae8e) | 7,859 | 57,043 | Timed out | Not after 27 s |
+| Four times the median node's worst recent lateness (83b52a1) | 1,035 | 0 | 3.9 s | Within 5 s |
+| Also once more than one node in 32 was evicted in vain (644bdd1) | 45 | 0 | 0.8 s | Before it |
+
+With the members on that core too, and 16 loops, the last variant had 12 changes of leader, no new epoch and no error.
+
+Only a delay that has ended counts. A rule on the nodes that are silent now would take a lost rack for an overload, and
+delay just the repair that matters. For the same reason a silence over 1.5 s is no sign of an eviction in vain: a rack
+that flaps must be replaced as quickly the fifth time as the first.
+
+**I thought the median was enough,** and that a slow minority should simply be replaced. [2,592 nodes](scale.md#2592-nodes-on-72-machines)
+showed otherwise. Evictions kept about 3% of the nodes late at any time, always others, and those caused 1,100 epochs a second
+with no end, while the median node was prompt. My first guess was the disks, which logged 9,000 stalls. Allowing for stalls and cuts
+changed little. The leader's log then showed 200 nodes a second going down and as many coming up, and allowing for that ended it.
+
+**The price** is that a real failure during such a time is found up to 10 s late, and that a rack whose nodes pause for a second
+at a time is waited for, not replaced. A shard's own time-outs for cuts and seals also double with each epoch that fails to open,
+so that it gets through whatever the estimate says.
+
+I also planned to have nodes report their own scheduling delay. What the leader sees of their heartbeats made that needless, and it covers a slow leader too.
+
+## Probes instead of rounds
+
+A repair waited for one round of heartbeats, to know who was left. With 2,600 nodes that round took 310 ms, on top of a longer
+time-out. Now the leader asks the accused, the survivors and the stand-in that it would choose, and goes on when they answer. So
+heartbeats can be rare. In the planner's model a kill costs 50 ms, not 100, a silence 280, not 330, and a stall 320, not 370. With one
+heartbeat a second a rack's loss stays within 450 ms.
+
+For a short while every node sent a heartbeat when it heard of a failure (f749dc8). That shortens the round too, but it needs
+every change sent to every node, and makes thousands answer at once.
+
+## A slow disk must prove itself
+
+A disk capped at 10 operations a second has nothing waiting once its node has no chains, so the node was let back in, and stalled them again.
+A longer back-off would only space that out. The node now writes and syncs a small file until 16 writes in a row are quick. It keeps
+that state itself, so a new leader cannot forget it. On 120 machines the cap then cost one wait of 386 ms, against five or more of up to 1,129 ms.
+The trial does not read, so a disk that is slow only to read passes it. A restart also ends it.

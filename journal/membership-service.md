@@ -23,6 +23,11 @@ cluster, and one that must be removed breaks "the same command restarts it". Her
 a cluster only when every peer says that its folder is empty. The others then start as wiped members do,
 so there is one path. If all disks are wiped, a new cluster with a new ID does arise, and nodes refuse it.
 
+**A restart need not depose the leader** (1217dc8). The new term did two jobs: it spent a vote that the member may have cast, and it made
+the leader forget what the member had acknowledged. Spending the vote in the leader's own term does the first. The second is needed only if the disk has
+forgotten something, and a heartbeat shows that: its commit point is at most what the member acknowledged. So the member takes the next term only then.
+Asking the leader for that position at the start would miss an acknowledgement that was still on its way. 1,000 random schedules pass with this rule.
+
 **The price:** with three members, one that restarts waits while another is down. So replacing a member
 must work with no leader. The call first tells the waiting members not to wait for the one that is gone.
 
@@ -90,7 +95,24 @@ Two variants, each a change of one constant, measured beside the second run:
   over 10 s, the leader used 6.9 s of CPU for 119 versions, against 9.1 s for 210 with no gap. I kept it,
   since a rebuild is such a trickle and lasts long.
 
-**What is not known.** Every node gets every change, so the bytes grow with nodes times shards. The 400 MB
-of a rack failure need 0.3 s of a 10 Gbit/s link, and 3 s of a 1 Gbit/s one, where they would also compete
-with Raft's heartbeats. Loopback shows neither. The next step would be to send each node its own shards
-first and the rest later.
+### Only what concerns a node
+
+The figures above are from before this change. On 1,000 machines the leader's link was the limit. But only clients need the whole map. A node needs
+the shards that name it, which are a handful. Those now go out at once, and the map follows slowly unless clients are asking that node. Clients keep to
+about 128 nodes, so the quick part does not grow with the cluster. The simulator sends nodes nothing else once its faults end, to show that no repair depends on the rest.
+
+I weighed two other ways, and built neither. If nodes passed the map on in a tree, each would still decode megabytes in the middle of a repair, and the
+tree would break with the rack. If clients asked the members, thousands of them would poll three machines at the worst moment.
+
+The same benchmark, once, on four cores. A time now ends when the 128 have the map:
+
+| Event | Time | Leader's CPU | Sent |
+|---|---|---|---|
+| Cold start | 1.5 s | 1.6 s | 50 MB |
+| Idle, for 10 s, while the map reaches the others | | 1.3 s | 40 MB |
+| 90 nodes die | 0.14 s | 0.2 s | 5 MB |
+| 750 nodes die | 0.8 s | 1.1 s | 31 MB |
+| The leader dies, until there is another | 2.0 s | | |
+
+The gap between changes now counts only those 128 nodes, so the trickle makes 1,500 versions, for 6.2 s of CPU.
+Raft's time-out still grows with the cluster, which is the last row. The leader has less to send now, but I did not try a shorter one.

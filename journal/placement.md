@@ -19,6 +19,7 @@ until the returning node has logged it, so writes stay on three disks throughout
 
 A node has failed when the leader has lost it (closed connection, or 250 ms of silence)
 **and** a neighbour has too. I took out each safeguard in turn and ran the tests.
+[Probes](failure-detector.md#probes-instead-of-rounds) have since replaced the round of heartbeats.
 
 | Variant | Killed | Silent | Stalled disk | What else happened |
 |---|---|---|---|---|
@@ -75,6 +76,18 @@ and a node that was full and still has its disk, which needs only some log.
 The longest wait was 330 ms, and no snapshot was copied. The first failure took 11 Raft entries.
 All chains were whole 0.1, 0.5, 1.1, 2.0 and 4.1 s after the five returns; the growth is the back-off.
 
+## Letting a rack back in
+
+A return used to start an epoch in every chain at once, and each chain takes no writes until its epoch is recorded as open. On 1,000
+machines that cost 307,000 errors, more than the rack's loss had. Now at most 128 working chains are between epochs, and a node enters one
+at a time. Both limits wait for an epoch to open, not for a time, so they follow the speed of the leader. The gaps that a node fills at once
+start at two and grow by two a second, so that slow ones cannot put off the last chain for long.
+
+1,008 nodes were whole 3 s after a quarter returned. 2,592 on full machines made 190 chains whole a second, which only just fits 30 s.
+
+A node that was silent also waits 500 ms. In one run a return stalled chains for 1.7 s. My reading is that a node which learns of its eviction and its return in one
+step sees the same neighbours, and keeps links that are in TCP's back-off. The next run's returns cost at most 0.8 s, but that is one run, and no proof.
+
 ## Recovery
 
 Before it orders an assembly, the planner checks that the reachable pieces cover the history without
@@ -100,9 +113,6 @@ a damaged copy. Such a node now joins as a joiner.
 | One idle second: 20,000 heartbeats, each followed by `Plan` | 6 to 11 ms |
 | The first placement | 320 to 360 ms |
 | A quarter of the nodes vanish | 700 to 840 ms in `Plan`, at most 121 ms in one call; 11 changes, 10.6 MB of JSON |
-
-Above 1,000 nodes heartbeats slow down, to keep the leader at 20,000 a second. At 5,000 nodes
-that makes the model's wait 770 ms, to which the planner's own time must be added.
 
 ## Known limits
 

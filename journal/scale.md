@@ -38,7 +38,7 @@ first (b7ecccd). I checked that with the pace cut to 2 MiB/s: the three faults c
 and 1.5 s with no pacing. I never ran 1,000 machines without it, so its gain there is not measured.
 
 ## 120 machines of 4 cores
-Nothing had to be fixed. Three things stay open:
+Nothing had to be fixed then. Three things stayed open, of which the first is [now fixed](failure-detector.md#a-slow-disk-must-prove-itself):
 - A disk capped at 10 operations a second looks healthy once its node has no chains. The node was let back in twice,
   and stalled its chains again each time. It was still held out 15 s after the cap ended, when a rack lost power, which
   left six chains with one full copy.
@@ -73,11 +73,28 @@ The last row got worse. A return publishes thousands of epochs at once, each cha
 recorded its epoch as open, and the slower leader takes longer over that. In the first round the planned kill of the
 leader did not happen, so only the second has that case.
 
-**What I would do next.** Let returning nodes into a few hundred chains at a time, since nothing is urgent about a return.
-Let nodes pass the map on to each other. Send heartbeats rarely, and probe only a node that a neighbour accuses, which
-would also win back the 0.5 s that slow heartbeats add to each failover. A restarted member also deposes the leader, which
-cost 2.2 s without one at this size.
+That led to the redesign in [the membership service](membership-service.md#sending-the-map) and [placement](placement.md#letting-a-rack-back-in).
 
 **Throughput for each machine** was 57% of the 100 machines' in the first round. The load machines sent half as many packets
 with the same full core, so I suspected the tunnels and ran the reference again on 100 of the same 1,000. It made 310,000
 trades a second, not 463,000. The other 900 were idle then, so this is not a perfect control either.
+
+## 2,592 nodes on 72 machines
+I meant to measure the redesigned leader here, and expected it to be the limit again. It was not: no run had an unplanned
+election, not even the old version's. The storage machines were. A rack's loss opens 3,900 databases and makes thousands of TLS
+handshakes, which filled the 108 cores that were left. That made the run a test of overload, which the new rule for it failed.
+
+| Variant | New epochs a second, 10 s after a rack was cut off | Unavailable shards, 25 s after its return | Errors |
+|---|---|---|---|
+| 919ae8e | 1,800 | All 5,184 | 268,000 |
+| Time-outs follow the median node (0bb3003) | 1,100 | 1,800 | Over 6,000 on one load machine of eight |
+| Stalls and cuts that ended count too | 1,100 | 900 | 23,600 |
+| So do brief silences (ded355b) | 70 | 90 | 136 |
+
+[The failure detector](failure-detector.md#overload) has the reasoning. Each version ran once, on the same machines.
+
+About 50 shards still waited for up to 10 s. I suspect that the time-out for cuts had fed on itself, and changed that (644bdd1), but
+could not run this size again. With 14 nodes on each machine nothing was full, and no epoch was needless.
+
+A stand-in is still a new peer for at least one survivor. A neighbour is preferred, but a node in a large cluster has only four.
+Links kept warm to a chosen stand-in would spare the handshake, and would add to every node's keep-alives. I did not build them.
