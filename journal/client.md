@@ -25,7 +25,7 @@ The writer sends whatever gathered during its last write. On top of that, a lane
 | Peak gets (1.6 to 1.9 million/s) | 2.1, 2.4 | 2.1, 1.6 |
 | 2,048 blocking callers | 11.8, 11.4 | 8.5, 7.6 |
 
-I expected most from the open loop and got little, probably because its pacer sends in bursts already. It stays for the blocking callers. 1/4 was no better in the open loop (7.3, 6.9).
+I expected most from the open loop and got little, probably because its pacer sends in bursts already. It stays for the blocking callers. 1/4 was no better in the open loop (7.3, 6.9). It [saves the servers a little](commit-path.md#comparing-settings-on-a-host-that-drifts), though, so the share is now 1/8.
 
 Against fake nodes in the same process, on 4 cores in all (`go test -bench . -cpu 4 .`): 1.6 to 1.9 million asynchronous trades/s and 3.5 million gets/s with no allocation, and 800,000 trades/s from 4,096 blocking callers. Checking each request locally with the server's own parser takes 7% of that profile. It stays: a bad request gets a clear error even when the cluster is down, and never becomes "unknown" after a lost attempt.
 

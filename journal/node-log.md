@@ -15,7 +15,7 @@ I expected the cost to be per byte. `BenchmarkRound` (2 cores, two runs) says ot
 
 A small round takes about 0.12 ms. A writer that starts the next round at once therefore makes 8,000 a second and uses half a core, which for five nodes is a fifth of the 12-core budget.
 
-So a busy log starts at most one round a millisecond (`pace.go`, commit bfaae73; its parent is the unpaced writer). Busy means over 4,000 tickets a second, and more than one in the last round. A caller who waits for each write is never held up. `BenchmarkAppend`, 4 cores, two runs each:
+So a busy log was made to start at most one round a millisecond (`pace.go`, commit bfaae73; its parent is the unpaced writer). Busy means over 4,000 tickets a second, and more than one in the last round. A caller who waits for each write is never held up. `BenchmarkAppend`, 4 cores, two runs each:
 
 | Load | Mode | Unpaced: CPU µs an entry | p99 ms | Paced: CPU µs an entry | p99 ms |
 |---|---|---|---|---|---|
@@ -28,7 +28,7 @@ So a busy log starts at most one round a millisecond (`pace.go`, commit bfaae73;
 | The same, logs not yet full | direct | 26.7, 26.7 | 2.8, 2.9 | 18.9, 21.1 | 3.4, 3.2 |
 | | cached | 34.3, 35.9 | 5.9, 8.6 | 24.3, 26.7 | 9.1, 24.7 |
 
-Pacing cuts the CPU of a full log to between a quarter and a half. The median wait rises from 0.1–0.5 ms to 1.3–1.6 ms. I have not measured its effect on a whole cluster.
+Pacing cuts the CPU of a full log to between a quarter and a half. The median wait rises from 0.1–0.5 ms to 1.3–1.6 ms. In a whole cluster [half a millisecond did better](commit-path.md#comparing-settings-on-a-host-that-drifts), and that is the pause now.
 
 ## Direct I/O against the page cache
 
