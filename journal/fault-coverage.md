@@ -51,6 +51,7 @@ changes of names. That is kinder than POSIX; the crash tests of the log and the 
 
 **A mistake of mine.** With one goroutine sending the load, the median wait sat at exactly 1 s
 whenever the cores were busy. That was the sender running late, not the cluster. There are now four.
+Among the 123 processes of `rack-flap` even those were starved, so [the cluster runs at a lower priority](failover.md#the-return-of-a-rack) there.
 
 ## What the scenarios found
 
@@ -60,4 +61,16 @@ No run lost or doubled a write, or gave a wrong answer. They did find:
 - Two ways in which a shared slow disk misled the [failure detector](failure-detector.md).
 - A client queue of one second's work, which takes twice that to drain at half load. It now shrinks
   to a quarter while answers do not drain it.
-- Nodes that go over their memory budget, still by 31% during a long stall with no spare node.
+- Nodes that went over their memory budget: by 31% during a long stall with no spare node, and by 9%
+  while they opened a full log. That now fails a run.
+- A heap limit that made small nodes collapse, joiners that starved their neighbours, and flushes that
+  starved on a busy core ([failover](failover.md)).
+- A status that asked for a lost disk without naming its node. `last-disk` had passed only because it
+  usually saw the status a moment earlier.
+
+## Tests that had been eased
+
+`rack-flap` collapsed at first, and was made to pass with nodes of 256 MiB, a wait for whole chains after each flap,
+and twice the grace period in the short run. That hid the faults above. All three are undone (ccd8fde).
+`links` had lost a case (back in a9af081). The store's crash test had gone from 240 random calls to 36 to make it
+repeatable; it has them back, with parked calls rerun in a fixed order (96612f9), and still catches a planted flush that is not atomic.

@@ -36,9 +36,27 @@ which may explain much of that wait; I did not repeat them.
 ## What a stand-in costs
 
 - Until the node returns or the grace period ends, older data has two copies.
-- A stand-in opens an empty database before it logs anything. That is several syncs inside the
-  failover, and 450 of them at once when a rack of the large cluster goes.
+- The log cannot forget a stand-in's entries, so once it is full it copies them to files of their own.
+  In `disk-stall` at 497,000 trades/s, all chains' p99 doubled from 12 s into the stall. I take that to be the cause, but did not isolate it.
 - When every disk is slow, stand-ins make it worse. See the [failure detector](failure-detector.md).
+
+## A stand-in is only a log
+
+At first a stand-in made an empty database before it logged anything. That took 15 to 69 ms
+[of a failover](failover.md), and about 0.7 MB of heap, mostly buffers for a Pebble log that is turned off.
+In a flapping cluster, databases were half of the heap of a node with 128 MiB.
+
+| Option | Verdict |
+|---|---|
+| Make it in the background | Saves the time, but not the memory, or the syncs of 450 databases at once |
+| Keep empty databases ready | Pebble's `Open` syncs anyway. Not built |
+| Make none until something is applied, installed or served (chosen, d1e0a8f) | Saves all three |
+
+The difficulty is a restart. A shard with a log and no database used to mean that the database was
+lost, and with it entries that the log had forgotten. A stand-in that was taken for such a copy would not count
+in a recovery, although it may hold the only copy of the newest writes. A mark for each stand-in would
+put a sync back into the failover. So the node keeps the opposite, a list of the shards that do have a database,
+and writes it when it makes one. If the list is missing or damaged, every shard counts as listed, as in older folders.
 
 ## A joiner must never block
 
