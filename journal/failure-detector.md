@@ -66,7 +66,7 @@ To reproduce it I moved 60 nodes with 300 shards onto one core beside eight busy
 | Four times the median node's worst recent lateness (83b52a1) | 1,035 | 0 | 3.9 s | Within 5 s |
 | Also once more than one node in 32 was evicted in vain (644bdd1) | 45 | 0 | 0.8 s | Before it |
 
-With the members on that core too, and 16 loops, the last variant had 12 changes of leader, no new epoch and no error.
+With the members on that core too, and 16 loops, the last variant had six changes of leader, no new epoch and no error.
 
 Only a delay that has ended counts. A rule on the nodes that are silent now would take a lost rack for an overload, and
 delay just the repair that matters. For the same reason a silence over 1.5 s is no sign of an eviction in vain: a rack
