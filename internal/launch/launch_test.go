@@ -44,6 +44,7 @@ func TestImpossibleSettingsLeaveNoFolder(t *testing.T) {
 		"--racks is 6":            {Settings: Settings{Racks: 6}},
 		"--shards is -1":          {Settings: Settings{Shards: -1}},
 		"--shards is 65537":       {Settings: Settings{Shards: 65537}},
+		"--node-cores is -1":      {NodeCores: -1},
 		"too few ports":           {Settings: Settings{Port: 65530}},
 		"128MiB each and 640MiB ": {Memory: 600 * bytesize.MiB, LeastMemory: 128 * bytesize.MiB},
 	} {

@@ -72,6 +72,9 @@ func prepare(o Options) (plan *Plan, isNew bool, err error) {
 	if plan.NodeMemory, err = o.divideMemory(plan.Nodes); err != nil {
 		return nil, false, err
 	}
+	if o.NodeCores < 0 {
+		return nil, false, fmt.Errorf("--node-cores is %d; it must be positive", o.NodeCores)
+	}
 	// With every core each, nodes would spend much of their time waking idle
 	// threads. A share and a half leaves room for uneven load.
 	cores := runtime.GOMAXPROCS(0)
