@@ -19,7 +19,7 @@ const (
 	ActivityPath = "/internal/v1/activity"
 
 	// StalledAfter is the DiskWait from which a node calls its own disk stalled.
-	StalledAfter = 250 * time.Millisecond
+	StalledAfter = cluster.Stall
 
 	activityTimeout = 700 * time.Millisecond
 )
