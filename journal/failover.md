@@ -79,7 +79,7 @@ reset was sent.
 
 Two thirds of a node's replay is for its joiners, which took half of the cores although no caller
 waits for them. They now wait for the heads (e574b3f), and a node logs a replay that held calls up.
-NSRESULT
+There is no figure for what that gained.
 
 The nodes on 120 machines had up to 768 MiB to replay, on four cores, so this fits 6 s. It is not
 proven: I did not repeat that run. A chain's status still says "open" during the replay.

@@ -74,3 +74,11 @@ No run lost or doubled a write, or gave a wrong answer. They did find:
 and twice the grace period in the short run. That hid the faults above. All three are undone (ccd8fde).
 `links` had lost a case (back in a9af081). The store's crash test had gone from 240 random calls to 36 to make it
 repeatable; it has them back, with parked calls rerun in a fixed order (96612f9), and still catches a planted flush that is not atomic.
+
+A second reading of every change to a test from 919ae8e to 5e3be74, by a model that had written none of them, found these limits:
+
+- d783854 also gave each node two threads when there are more nodes than cores. That stays.
+- With no wait between flaps, a flap can come before the rack is back in any chain. In one short run
+  the second and third had longest waits of 7 and 13 ms, against 268 ms for the first.
+- The simulator now sends a node only what concerns it. Six planted faults in recovery were each caught within 15,000 seeds, before
+  and after that change. *Recovery takes the highest number, whatever its epoch* moved from seed 764 to 14,275, out of reach of `go test`.

@@ -73,7 +73,8 @@ gets fewer, larger deltas. Deltas are JSON under zstd, so a new field needs no c
 
 `BenchmarkScale` runs three member processes, of two threads each, under 3,000 fake nodes with 5,000
 shards. The fakes speak the real stream, but share one process and decode each frame once. A time ends
-when every live node has a map in which all chains are open. Two runs, the first on the quieter machine:
+when every live node has a map in which all chains are open. (Since a37278e it waits only for the heralds,
+so its times no longer compare with these.) Two runs, the first on the quieter machine:
 
 | Event | Time | Leader's CPU | Sent |
 |---|---|---|---|
