@@ -3,10 +3,13 @@ package replica
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/cluster"
@@ -91,5 +94,60 @@ func TestWithoutACatalogEveryCopyHadADatabase(t *testing.T) {
 		if !r.start("a").isDamaged() {
 			t.Errorf("%s: a database that is gone counts as sound", name)
 		}
+	}
+}
+
+// powerCuts has what a node's disk would hold after a loss of power at each change to its databases' files.
+type powerCuts struct {
+	mu     sync.Mutex
+	images []*vfs.MemFS
+}
+
+func cutPowerAtEachWrite(n *testNode, disk *vfs.MemFS) *powerCuts {
+	p, random := new(powerCuts), rand.New(rand.NewPCG(1, 2))
+	n.beforeIO.Store(new(func(op errorfs.Op) {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.images = append(p.images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+		}
+	}))
+	return p
+}
+
+func (p *powerCuts) take() (images []*vfs.MemFS) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	images, p.images = p.images, nil
+	return images
+}
+
+func TestALossOfPowerWhileADatabaseIsMadeOrErased(t *testing.T) {
+	r := newRig(t)
+	a, disk := r.soleCopy(), vfs.NewCrashableMem()
+	r.disk = disk
+	b := r.standIn(a, 2, r.start("b"))
+	cuts := cutPowerAtEachWrite(b, disk)
+	r.open(3, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("b has caught up", func() bool { return b.report.Load().CaughtUp })
+	making := cuts.take()
+	b.drop(4)
+	r.until("b has erased its copy", func() bool { return b.report.Load().Erased })
+	b.stop()
+	erasing := cuts.take()
+	if len(making) == 0 || len(erasing) == 0 {
+		t.Fatalf("there were %d and %d cuts", len(making), len(erasing))
+	}
+
+	for i, image := range append(making, erasing...) {
+		r.disk = image
+		b = r.start("b")
+		b.configure(&cluster.Config{Epoch: 5, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{"b"}}})
+		r.until("b reports what it holds", func() bool { return b.report.Load().Holdings != nil })
+		// A copy that was ordered dropped need only start.
+		if report := b.report.Load(); i < len(making) && (report.Damaged || report.Holdings.Last.Epoch < 2) {
+			t.Fatalf("after cut %d it reports %+v, and holds %+v", i, report, report.Holdings)
+		}
+		b.stop()
 	}
 }

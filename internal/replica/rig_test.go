@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 
 	"example.com/catena/internal/bulk"
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/durable"
 	"example.com/catena/internal/store"
 	"example.com/catena/internal/transport"
 	"example.com/catena/internal/wal"
@@ -34,8 +34,9 @@ type rig struct {
 	testing.TB
 	dir  string
 	runs cluster.RunID
-	// queueMemory is for the nodes started from now on.
+	// queueMemory and disk are for the nodes started from now on.
 	queueMemory int
+	disk        vfs.FS
 	// cut loses every message between nodes.
 	cut atomic.Bool
 
@@ -44,7 +45,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	return &rig{TB: t, dir: t.TempDir(), queueMemory: maxShare, nodes: map[cluster.NodeName]*testNode{}}
+	return &rig{TB: t, dir: t.TempDir(), queueMemory: maxShare, disk: vfs.Default, nodes: map[cluster.NodeName]*testNode{}}
 }
 
 type testNode struct {
@@ -92,15 +93,15 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	n := &testNode{rig: r, cancel: cancel}
 	n.report.Store(new(cluster.Report))
-	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	fs := errorfs.Wrap(r.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if hook := n.beforeIO.Load(); hook != nil {
 			(*hook)(op)
 		}
 		return nil
 	}))
 	shards := filepath.Dir(r.shardDir(name))
-	r.must(os.MkdirAll(shards, 0o700))
-	log, err := wal.Open(wal.Options{FS: vfs.Default, Dir: filepath.Join(shards, "..", "log"), SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: cancel})
+	r.must(durable.MakeDir(r.disk, shards))
+	log, err := wal.Open(wal.Options{FS: r.disk, Dir: filepath.Join(shards, "..", "log"), SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: cancel})
 	r.must(err)
 	stores, err := store.NewEnv(store.Options{FS: fs, Memory: 64 << 20, Fatal: cancel})
 	r.must(err)
