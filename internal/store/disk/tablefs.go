@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"errors"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/durable"
 )
 
 const (
@@ -16,6 +19,9 @@ const (
 	// other goroutines run. The scheduler would leave them waiting for 10 ms.
 	yieldEvery = 16 << 10
 )
+
+// manifestMarker starts the name of the empty file that says which manifest counts.
+const manifestMarker = "marker.manifest."
 
 // tableFS paces and buffers the writing of tables, which are written from start to end and then synced.
 type tableFS struct {
@@ -30,6 +36,12 @@ func (t *tableFS) Remove(name string) error {
 }
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble points at a new manifest before it has synced that file's name.
+	if strings.HasPrefix(t.PathBase(name), manifestMarker) {
+		if err := durable.SyncDir(t.FS, t.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
 	f, err := t.FS.Create(name, category)
 	if err != nil || !HoldsData(name) {
 		return f, err
