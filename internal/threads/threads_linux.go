@@ -25,7 +25,17 @@ func Tune() {
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
 	if program, err := os.Executable(); err == nil && slack() == timerSlack {
+		restart(program)
+	}
+}
+
+// restart returns only if the program cannot be started, as when it has been deleted.
+func restart(program string) {
+	// The runtime has raised the limit on open files, and Exec undoes that even if it fails.
+	var files unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) == nil {
 		_ = syscall.Exec(program, os.Args, os.Environ())
+		_ = unix.Setrlimit(unix.RLIMIT_NOFILE, &files)
 	}
 }
 

@@ -1,9 +1,11 @@
 package threads
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -11,17 +13,41 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const childFlag = "-report-slack"
+const (
+	slackFlag   = "-report-slack"
+	deletedFlag = "-delete-the-program"
+)
 
 func init() {
-	if len(os.Args) < 2 || os.Args[1] != childFlag {
+	if len(os.Args) < 2 {
 		return
 	}
+	switch os.Args[1] {
+	case slackFlag:
+		reportSlack()
+	case deletedFlag:
+		reportFileLimits()
+	}
+}
+
+func reportSlack() {
 	Tune()
 	// This goroutine keeps the main thread, so the report is from another.
 	report := make(chan string)
 	go func() { report <- slack().String() }()
 	fmt.Println(os.Getpid(), <-report)
+	os.Exit(0)
+}
+
+// reportFileLimits prints the limit on open files before and after a Tune that cannot start the program.
+func reportFileLimits() {
+	var before, after unix.Rlimit
+	err := errors.Join(os.Remove(os.Args[0]), unix.Getrlimit(unix.RLIMIT_NOFILE, &before))
+	Tune()
+	if err := errors.Join(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &after)); err != nil {
+		panic(err)
+	}
+	fmt.Println(before.Cur, after.Cur)
 	os.Exit(0)
 }
 
@@ -32,7 +58,7 @@ func TestEveryThreadGetsTheSlackUnlessOneWasSet(t *testing.T) {
 		if err := unix.Prctl(unix.PR_SET_TIMERSLACK, given, 0, 0, 0); err != nil {
 			t.Skip("the system has no timer slack:", err)
 		}
-		child := exec.CommandContext(t.Context(), os.Args[0], childFlag)
+		child := exec.CommandContext(t.Context(), os.Args[0], slackFlag)
 		out, err := child.Output()
 		if err != nil {
 			t.Fatal(err)
@@ -40,5 +66,21 @@ func TestEveryThreadGetsTheSlackUnlessOneWasSet(t *testing.T) {
 		if got, want := strings.TrimSpace(string(out)), fmt.Sprint(child.Process.Pid, " ", want); got != want {
 			t.Errorf("with a slack of %d ns the process and its slack are %q, want %q", given, got, want)
 		}
+	}
+}
+
+func TestADeletedProgramKeepsItsLimitOnOpenFiles(t *testing.T) {
+	runtime.LockOSThread()
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(defaultSlack), 0, 0, 0); err != nil {
+		t.Skip("the system has no timer slack:", err)
+	}
+	program := filepath.Join(t.TempDir(), "program")
+	script := `cp "$0" "$1" && ulimit -S -n 64 && exec "$1" ` + deletedFlag
+	out, err := exec.CommandContext(t.Context(), "sh", "-c", script, os.Args[0], program).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if limits := strings.Fields(string(out)); len(limits) != 2 || limits[0] != limits[1] {
+		t.Errorf("the limits before and after are %q", limits)
 	}
 }
