@@ -130,6 +130,34 @@ func TestLeaderThatCountsOnForgottenEntriesIsUnseated(t *testing.T) {
 	})
 }
 
+// A leader that stays in place still counts what a member acknowledged before
+// it forgot. So an entry can commit on two disks of five, and only the floor guards it.
+func TestFloorGuardsAnEntryThatCommittedOnAForgottenAcknowledgement(t *testing.T) {
+	forgetful(t, 5, func(w *world, lostDisk func(*member) *vfs.MemFS) {
+		leader, followers := w.roles()
+		forgetter, holder := followers[0], followers[1]
+		before := len(w.committed)
+		for _, m := range followers[1:] {
+			m.deafen(true)
+		}
+		if w.commit(30 * time.Millisecond) {
+			w.Fatal("two members of five committed an entry")
+		}
+		forgetter.deafen(true)
+		forgetter.restartWith(lostDisk(forgetter))
+		time.Sleep(20 * time.Millisecond)
+		holder.deafen(false)
+		w.await("the entry commits", func() bool { return len(w.committed) > before })
+		w.isolate(leader, holder)
+		for _, m := range followers {
+			m.deafen(false)
+		}
+		if w.commit(30 * time.Second) {
+			w.Fatal("three members that lack an entry committed another")
+		}
+	})
+}
+
 func TestFloorIsLoweredWhenItsHolderForgets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := startWorld(t, 3)

@@ -48,6 +48,8 @@ type member struct {
 	applied []string
 	leading uint64
 	failure error
+	// deaf refuses Raft's messages at once, so that the sender's next batch does not wait.
+	deaf bool
 }
 
 func newWorld(t *testing.T, size int) *world {
@@ -98,6 +100,12 @@ func (w *world) isolate(members ...*member) {
 	})
 }
 
+func (m *member) deafen(deaf bool) {
+	m.world.mu.Lock()
+	defer m.world.mu.Unlock()
+	m.deaf = deaf
+}
+
 func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := m.world
 	time.Sleep(time.Millisecond)
@@ -105,7 +113,9 @@ func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
 	lost := w.blocked(m.address, r.URL.Host, r.URL.Path)
 	var mux *http.ServeMux
 	if i := slices.IndexFunc(w.members, func(m *member) bool { return m.address == r.URL.Host }); i >= 0 {
-		mux = w.members[i].mux
+		if to := w.members[i]; !to.deaf || r.URL.Path != messagesPath {
+			mux = to.mux
+		}
 	}
 	w.mu.Unlock()
 	if lost {
