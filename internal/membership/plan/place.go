@@ -180,7 +180,16 @@ func (p *Planner) heir(s *shard, others []*node) *node {
 			return n
 		}
 	}
-	return p.pickHome(s, others)
+	if n := p.pickHome(s, others); n != nil {
+		return n
+	}
+	// A disk may never pass its trial, and a slow copy is better than a gap for good.
+	for _, n := range s.members {
+		if n.health.Unproven && n.usable() && !n.record.Draining && !slices.Contains(others, n) && !s.record.alarmed(n.Node) {
+			return n
+		}
+	}
+	return nil
 }
 
 // abandoned reports whether s should stop waiting for its home node n.

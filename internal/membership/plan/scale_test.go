@@ -177,3 +177,11 @@ func TestNodeReturnsOnlyOnceItsDiskIsProven(t *testing.T) {
 	}
 	w.settle(5 * time.Second)
 }
+
+func TestAnUnprovenStandInFillsItsGapIfNoOtherNodeCan(t *testing.T) {
+	w := newWorld(t, 4, 4, 8, Options{StandInGrace: 5 * time.Second})
+	w.machines[1].unproven = true
+	w.kill(w.machines[0])
+	w.run(5 * time.Second)
+	w.settle(10 * time.Second)
+}
