@@ -91,6 +91,21 @@ func TestLostQuorum(t *testing.T) {
 	r.killAndRepair()
 }
 
+func TestCallWaitsForANodeToFindTheServiceAgain(t *testing.T) {
+	r := startRig(t)
+	for _, m := range r.members {
+		m.stop()
+	}
+	eventually(t, "the node has lost the service", func() bool {
+		err := r.admin.Drain(t.Context(), "n3")
+		return err != nil && strings.Contains(err.Error(), "unreachable from this node")
+	})
+	for _, m := range r.members {
+		m.start(t)
+	}
+	check(t, r.admin.Drain(t.Context(), "n3"))
+}
+
 func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
 	r := startRig(t)
 	leader := r.leader()

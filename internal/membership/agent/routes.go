@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/transport"
 )
 
@@ -97,9 +98,14 @@ func (r relay) Status(ctx context.Context) *admin.Status {
 }
 
 func (r relay) Call(ctx context.Context, path string, request admin.Request) error {
+	// The members may have just come back, while the links wait to dial again.
+	waiting, cancel := context.WithTimeout(ctx, 2*maxRedial)
+	defer cancel()
 	reached, _ := r.members()
-	if len(reached) == 0 {
-		return errors.New("the membership service is unreachable from this node")
+	for ; len(reached) == 0; reached, _ = r.members() {
+		if !sleep.For(waiting, minRedial) {
+			return errors.New("the membership service is unreachable from this node")
+		}
 	}
 	client := admin.NewClient(r.options.Network, reached)
 	defer client.Close()
