@@ -57,6 +57,15 @@ func (f *flow) mayHold() bool {
 
 func (f *flow) shortBudget() int { return max(f.rate/4, leastLimit) }
 
+// longQueue is the least that counts as a standing queue. A slow link alone keeps
+// some calls in flight, so it is only lowered while shortBudget keeps a queue below it.
+func (f *flow) longQueue() int {
+	if f.behind < overloadPeriods {
+		return f.shortBudget()
+	}
+	return f.shortBudget() / 2
+}
+
 func (f *flow) maySend(now instant) bool { return f.inFlight < f.limit() && now >= f.resumeAt }
 
 // limit keeps at most about an eighth of a second's work at the node. The rest
@@ -93,7 +102,7 @@ func (f *flow) measure(now instant) {
 	if elapsed := now - f.measuredAt; elapsed >= measurePeriod {
 		perSecond := int(float64(f.answered) / elapsed.Seconds())
 		f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
-		if f.rate += (perSecond - f.rate) / 4; f.held < f.shortBudget()/2 {
+		if f.rate += (perSecond - f.rate) / 4; f.held < f.longQueue() {
 			// One burst of answers can empty a standing queue for a moment.
 			f.behind = max(f.behind-overloadPeriods, 0)
 		} else if f.answered > 0 {

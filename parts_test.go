@@ -65,6 +65,19 @@ func TestBudgetFollowsTheRateAndOutlastsAStall(t *testing.T) {
 	}
 }
 
+func TestASlowLinkLeavesRoomForAFailover(t *testing.T) {
+	const perPeriod = 1 << 20
+	f := newFlow(maxWindow)
+	for range 10 * overloadPeriods {
+		f.served(perPeriod)
+		f.held = perPeriod * 3 / 4
+		f.measure(f.measuredAt + measurePeriod)
+	}
+	if f.held = 3 * perPeriod; !f.mayHold() {
+		t.Fatalf("calls in flight counted as overload: %+v", f)
+	}
+}
+
 func TestOnlyAStandingQueueIsCutShort(t *testing.T) {
 	const perPeriod = 1 << 20
 	f := newFlow(maxWindow)
