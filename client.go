@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wake"
 )
 
 // DefaultTimeout bounds a call whose context has no deadline.
@@ -96,7 +97,7 @@ func NewClient(addresses string, options *Options) (*Client, error) {
 	c.life, c.end = context.WithCancel(context.Background())
 	c.unrouted = &lane{client: c, flow: newFlow(unroutedBudget)}
 	c.poller = poller{client: c, seeds: seeds, http: c.options.Network.HTTPClient(), asking: map[string]bool{}}
-	c.watcher = watcher{client: c, wake: make(chan struct{}, 1)}
+	c.watcher = watcher{client: c, wake: wake.New()}
 	c.running.Go(c.watcher.run)
 	return c, nil
 }
@@ -124,11 +125,3 @@ func (c *Client) Close() {
 type instant = time.Duration
 
 func (c *Client) now() instant { return time.Since(c.started) }
-
-// signal wakes the goroutine that waits on a channel of capacity one.
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wake"
 	"example.com/catena/internal/wire"
 )
 
@@ -40,7 +41,7 @@ type link struct {
 	client *Client
 	life   context.Context
 	end    context.CancelFunc
-	wake   chan struct{}
+	wake   wake.Flag
 
 	mu      sync.Mutex
 	ready   []*lane
@@ -66,7 +67,7 @@ const (
 )
 
 func newLink(c *Client, to endpoint) *link {
-	n := &link{endpoint: to, client: c, wake: make(chan struct{}, 1)}
+	n := &link{endpoint: to, client: c, wake: wake.New()}
 	n.life, n.end = context.WithCancel(c.life)
 	return n
 }
@@ -82,7 +83,7 @@ func (n *link) add(l *lane) {
 	}
 	n.mu.Unlock()
 	if first {
-		signal(n.wake)
+		n.wake.Raise()
 	}
 }
 

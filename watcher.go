@@ -3,6 +3,8 @@ package catena
 import (
 	"sync"
 	"time"
+
+	"example.com/catena/internal/wake"
 )
 
 // watcher is the client's only clock: while any lane has calls it ticks them,
@@ -10,7 +12,7 @@ import (
 // wait too long. It sleeps while the client is idle.
 type watcher struct {
 	client *Client
-	wake   chan struct{}
+	wake   wake.Flag
 	// sweepAt is when the lanes next look at every call.
 	sweepAt instant
 
@@ -31,7 +33,7 @@ func (w *watcher) add(l *lane) {
 	w.mu.Lock()
 	w.added = append(w.added, l)
 	w.mu.Unlock()
-	signal(w.wake)
+	w.wake.Raise()
 }
 
 func (w *watcher) run() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/sleep"
+	"example.com/catena/internal/wake"
 )
 
 // Phase is one stretch of load.
@@ -117,7 +118,7 @@ func (b *Bench) newWorkers(p *phase) []*worker {
 		}
 		w := &worker{
 			caller: caller{Bench: b, number: i}, phase: p, client: b.client(i), recorder: p.recorders[i%cores],
-			limit: (inFlight + i) / len(workers), wake: make(chan struct{}, 1),
+			limit: (inFlight + i) / len(workers), wake: wake.New(),
 		}
 		w.source.Seed(rand.Uint64(), rand.Uint64())
 		w.random, workers[i] = rand.New(&w.source), w

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/wake"
 )
 
 const (
@@ -34,10 +35,10 @@ type worker struct {
 	inFlight, limit int
 	collected       []*slot
 
-	// The client's goroutines hand slots back through ended, and signal wake when it stops being empty.
+	// The client's goroutines hand slots back through ended, and raise wake when it stops being empty.
 	mutex sync.Mutex
 	ended []*slot
-	wake  chan struct{}
+	wake  wake.Flag
 }
 
 // closedLoop keeps every slot busy.
@@ -115,10 +116,7 @@ func (w *worker) handBack(s *slot) {
 	first := len(w.ended) == 1
 	w.mutex.Unlock()
 	if first {
-		select {
-		case w.wake <- struct{}{}:
-		default:
-		}
+		w.wake.Raise()
 	}
 }
 

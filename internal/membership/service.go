@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
-	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/wake"
 )
 
 const (

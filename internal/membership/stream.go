@@ -10,8 +10,8 @@ import (
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
-	"example.com/catena/internal/membership/wake"
 	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wake"
 )
 
 // writeTimeout ends the stream of a node that has stopped reading.

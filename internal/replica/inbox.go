@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/wake"
 )
 
 // Peers' windows keep their messages far below this, unless they resend to a
@@ -28,17 +29,14 @@ type message struct {
 
 // inbox collects events. None of its methods blocks.
 type inbox struct {
-	woken chan struct{}
+	woken wake.Flag
 
 	mu      sync.Mutex
 	pending events
 }
 
 func (in *inbox) wake() {
-	select {
-	case in.woken <- struct{}{}:
-	default:
-	}
+	in.woken.Raise()
 }
 
 // do runs task on the replica's goroutine.

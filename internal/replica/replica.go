@@ -13,6 +13,7 @@ import (
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/store"
 	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wake"
 	"example.com/catena/internal/wal"
 )
 
@@ -70,7 +71,7 @@ type holding struct {
 func newReplica(s *Set, shard cluster.ShardID) *replica {
 	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
 	r.dir = s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10))
-	r.inbox.woken = make(chan struct{}, 1)
+	r.inbox.woken = wake.New()
 	return r
 }
 

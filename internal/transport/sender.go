@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/wake"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 type Sender struct {
 	limit   int64
 	backlog atomic.Int64 // queued or being written
-	wake    chan struct{}
+	wake    wake.Flag
 
 	mu     sync.Mutex
 	queued []byte
@@ -37,7 +38,7 @@ type Sender struct {
 
 // NewSender returns a sender that refuses frames while limit bytes are waiting.
 func NewSender(limit int) *Sender {
-	return &Sender{limit: int64(limit), wake: make(chan struct{}, 1)}
+	return &Sender{limit: int64(limit), wake: wake.New()}
 }
 
 // Send queues a frame whose body is what encode appends. It never blocks, and
@@ -101,10 +102,7 @@ func (s *Sender) writeDirectly() bool {
 
 // Hurry has Run write what is queued.
 func (s *Sender) Hurry() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.wake.Raise()
 }
 
 // Backlog is the number of bytes that have not been written yet.

@@ -18,8 +18,8 @@ import (
 
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/membership/wake"
 	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wake"
 )
 
 // Options describe the node to an Agent.

@@ -10,9 +10,9 @@ import (
 
 	"example.com/catena/internal/cluster"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/membership/wake"
 	"example.com/catena/internal/sleep"
 	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wake"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/membership/wake"
 	"example.com/catena/internal/sleep"
+	"example.com/catena/internal/wake"
 )
 
 // A slow disk looks healthy once its node has lost its chains. So after a stall

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/membership/wake"
+	"example.com/catena/internal/wake"
 )
 
 func TestDiskIsUnprovenUntilItKeepsUp(t *testing.T) {

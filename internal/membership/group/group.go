@@ -33,8 +33,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/membership/wake"
 	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wake"
 )
 
 const (

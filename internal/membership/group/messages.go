@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/catena/internal/membership/wake"
 	"example.com/catena/internal/transport"
+	"example.com/catena/internal/wake"
 	"example.com/catena/internal/wire"
 )
 

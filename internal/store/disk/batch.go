@@ -26,7 +26,7 @@ func (d *DB) Write(build func(*Batch) error) error {
 	if err = cmp.Or(err, b.EndFile()); err != nil {
 		return err
 	}
-	defer signal(d.gate.poked)
+	defer d.gate.poked.Raise()
 	defer d.tables.Changed()
 	return d.db.Ingest(context.Background(), b.paths)
 }

@@ -61,6 +61,7 @@ type Shared struct {
 	baseSize int64
 
 	flushes, compactions *pacer
+	turns                *turns
 }
 
 // Sizes are a node's limits, in bytes.
@@ -77,7 +78,7 @@ func NewShared(fs vfs.FS, sizes Sizes, pace Pace, logger *slog.Logger, fatal fun
 		fs: checkedFS{fs}, logger: logger, fatal: fatal,
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
-		flushes:  newPacer(pace), compactions: newPacer(pace),
+		flushes:  newPacer(pace), compactions: newPacer(pace), turns: newTurns(),
 	}
 }
 
@@ -112,7 +113,7 @@ type DB struct {
 
 // Open opens the database in dir. failed is told of errors in background work.
 func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
-	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize)}
+	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize, s.turns)}
 	d.options = s.options(mode)
 	d.options.FS = &tableFS{s.fs, d.pauseCompaction, d.pauseDeletion}
 	var once sync.Once
@@ -188,6 +189,7 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 func (d *DB) Close() error {
 	d.closing.Store(true)
 	d.stopGate()
+	d.gate.setDepth(0)
 	d.tables.Close()
 	return d.db.Close()
 }

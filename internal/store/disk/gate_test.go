@@ -49,3 +49,31 @@ func TestLayersAreMergedWhenTheySlowReads(t *testing.T) {
 		<-d.gate.roomy
 	}
 }
+
+func TestDatabasesTakeTurnsToCompact(t *testing.T) {
+	failed := func(err error) { t.Error(err) }
+	s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+	defer s.Close()
+	for range cap(s.turns.running) {
+		s.turns.running <- struct{}{}
+	}
+	var databases []*DB
+	for _, dir := range []string{"kept", "closed"} {
+		d, err := s.Open(dir, Create, failed)
+		must(t, err)
+		for range hurryAt + 2 {
+			must(t, d.Write(func(b *Batch) error { return b.Set([]byte("key"), []byte("value")) }))
+		}
+		must(t, d.WaitForRoom(t.Context()))
+		databases = append(databases, d)
+	}
+	if lagging := s.turns.lagging.Load(); lagging != 2 {
+		t.Fatalf("with no turn free, %d of 2 databases lag", lagging)
+	}
+	must(t, databases[1].Close())
+	<-s.turns.running
+	for s.turns.lagging.Load() > 0 {
+		<-databases[0].gate.roomy
+	}
+	must(t, databases[0].Close())
+}

@@ -42,10 +42,10 @@ func (d *DB) pauseFlush() bool {
 	return d.shared.flushes.pace() != Urgent
 }
 
-// pauseCompaction does not hold back a database whose compactions have fallen behind, or that is closing.
+// pauseCompaction holds nothing back while a database has fallen behind, since that may be waiting for this one's turn.
 // Each layer makes reads dearer, so a compaction that gave way to them would never catch up.
 func (d *DB) pauseCompaction() bool {
-	if d.gate.depth.Load() >= hurryAt || d.closing.Load() {
+	if d.shared.turns.lagging.Load() > 0 || d.closing.Load() {
 		return false
 	}
 	d.shared.compactions.pause()
