@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,8 +61,8 @@ func Run(ctx context.Context, o Options) error {
 	if err := o.complete(); err != nil {
 		return err
 	}
-	if o.Cores > 0 {
-		runtime.GOMAXPROCS(o.Cores)
+	if afforded := coresFor(o.Memory); o.Cores > 0 || afforded < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(cmp.Or(o.Cores, afforded))
 	}
 	listener, err := o.Network.Listen(o.Listen)
 	if err != nil {
