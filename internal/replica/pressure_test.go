@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -72,4 +73,39 @@ func TestAFrameOfCountlessCallsEndsTheConnection(t *testing.T) {
 	if c.call(calls...); !c.hungUp.Load() {
 		t.Fatal("the frame was accepted")
 	}
+}
+
+// Small writes take several times their payload in the overlay.
+func TestAStalledHeadHoldsOnlySoMuchOverlay(t *testing.T) {
+	r := newRig(t)
+	r.queueMemory = minShare
+	a, b := r.start("a"), r.start("b")
+	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
+	c := a.connect()
+	c.expectCount(c.call(increment("id")), 1, false)
+
+	r.cut.Store(true)
+	var first wire.Tag
+	size := 0
+	for frame := range 50 {
+		var calls [][]byte
+		for i := range 100 {
+			calls = append(calls, increment(fmt.Sprint(frame, "/", i)))
+		}
+		if tag := c.call(calls...); frame == 0 {
+			first = tag
+		}
+		a.inside(func(r *replica) { size = r.store.OverlaySize() })
+	}
+	if size == 0 || size > 2*overlayShares*minShare {
+		t.Fatalf("the overlay has %d bytes, and the share is %d", size, minShare)
+	}
+	r.cut.Store(false)
+	a.LinkReset(b.Self)
+	b.LinkReset(a.Self)
+	c.expect(first, wire.Applied)
+	r.until("the head has applied all that it took", func() (idle bool) {
+		a.inside(func(r *replica) { idle = r.store.OverlaySize() == 0 && r.writes.queue.bytes == 0 })
+		return idle
+	})
 }

@@ -37,7 +37,7 @@ func (r *replica) confirmReads() {
 	if len(rs.confirming) > 0 || rs.queue.await(1) == 0 || r.waitingForDisk() {
 		return
 	}
-	if rs.confirming = r.takeCalls(rs.confirming, &rs.queue, 1, maxBatch); len(rs.confirming) > 0 {
+	if rs.confirming = r.takeCalls(rs.confirming, &rs.queue, 1, r.set.batch()); len(rs.confirming) > 0 {
 		rs.round = r.chain.Confirm()
 		r.meter.reads.Add(uint64(len(rs.confirming)))
 		r.chain.Flush()

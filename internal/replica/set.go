@@ -201,5 +201,8 @@ func (s *Set) share() int {
 	return min(max(s.QueueMemory/int(max(s.open.Load(), 1)), minShare), maxShare)
 }
 
+// batch is how many bytes of calls a replica takes from a queue at once.
+func (s *Set) batch() int { return min(s.share()/batchesInShare, maxBatch) }
+
 // now is monotonic.
 func (s *Set) now() time.Duration { return time.Since(s.started) }

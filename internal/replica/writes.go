@@ -18,6 +18,10 @@ const (
 	longestGather = 1500 * time.Microsecond
 	// maxBatch bounds the time for which one entry keeps a replica busy.
 	maxBatch = 128 << 10
+	// Calls take several times their size once they are parked or executed, so a batch is a part of a share.
+	batchesInShare = minShare / fullBatch
+	// Only heads have an overlay, so it may take more than one share.
+	overlayShares = 2
 	// No more calls are taken while this many wait for the disk.
 	maxParked = 4096
 )
@@ -54,7 +58,7 @@ func (r *replica) propose() bool {
 		return false
 	}
 	entries, bytes := r.chain.Uncommitted()
-	if max(bytes, w.held) >= r.set.share() {
+	if max(bytes, w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() {
 		return false
 	}
 	least := leastBatch(entries)
@@ -63,7 +67,7 @@ func (r *replica) propose() bool {
 	}
 	if queued := w.queue.await(least); queued > 0 && !r.waitingForDisk() && r.loan.afford(queued) {
 		had := len(w.ready)
-		w.ready = r.takeCalls(w.ready, &w.queue, least, maxBatch)
+		w.ready = r.takeCalls(w.ready, &w.queue, least, r.set.batch())
 		r.meter.writes.Add(uint64(len(w.ready) - had))
 	}
 	if len(w.ready) == 0 {

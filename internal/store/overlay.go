@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"example.com/catena/internal/store/ids"
 	"example.com/catena/internal/store/rows"
@@ -37,6 +38,10 @@ type layer struct {
 const (
 	slotHash = ^uint64(1<<32 - 1)
 	minSlots = 64
+	// changeSize is what a change takes in a layer, with its slots.
+	changeSize = int(unsafe.Sizeof(change{})) + 4*8
+	// A layer with room for more changes than this is kept only while the entries need it.
+	keptChanges = 2048
 )
 
 // layerPool leaves an idle shard with no layer, and gives a busy one a layer that the processor has cached.
@@ -44,6 +49,18 @@ var layerPool = sync.Pool{New: func() any { return new(layer) }}
 
 // DropUncommitted forgets all that Execute did and Apply has not seen.
 func (s *Shard) DropUncommitted() { s.overlay = overlay{} }
+
+// OverlaySize returns the bytes that index the entries which are executed and
+// not applied. With small values it is several times their payloads. The caller
+// bounds it, by waiting for Apply.
+func (s *Shard) OverlaySize() (bytes int) {
+	for _, l := range [...]*layer{s.overlay.older, s.overlay.newer} {
+		if l != nil {
+			bytes += len(l.changes) * changeSize
+		}
+	}
+	return bytes
+}
 
 // begin prepares for an entry.
 func (o *overlay) begin(applied *meta) {
@@ -72,8 +89,10 @@ func (o *overlay) retire() {
 	if l := o.older; l != nil {
 		if l.entries--; l.entries == 0 {
 			o.older = nil
-			l.reset()
-			layerPool.Put(l)
+			if cap(l.changes) <= max(keptChanges, 8*len(l.changes)) {
+				l.reset()
+				layerPool.Put(l)
+			}
 		}
 	}
 }

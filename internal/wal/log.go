@@ -116,7 +116,7 @@ func Open(o Options) (*Log, error) {
 	if o.FS == nil || o.Dir == "" || o.SizeCap <= 0 || o.FlushAfter <= 0 || o.Fatal == nil {
 		return nil, errors.New("a log needs FS, Dir, Fatal, and a positive SizeCap and FlushAfter")
 	}
-	// A spill holds a whole segment in memory.
+	// A spill holds this much of a segment in memory.
 	segmentSize := max(min(o.SizeCap/32, o.FlushAfter/4, maxSegmentSize), blockSize)
 	l := &Log{
 		fs: o.FS, dir: o.Dir, sizeCap: o.SizeCap, flushAfter: o.FlushAfter, fatal: o.Fatal,

@@ -214,3 +214,30 @@ func TestOpenRefusesAnotherVersion(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestASpillLoadsOnlyTheStartOfASegmentThatOverran(t *testing.T) {
+	l := mustOpen(t, Options{FS: vfs.Default, Dir: t.TempDir(), SizeCap: 1 << 20, FlushAfter: testCap})
+	s, size := l.Shard(0), int(l.segmentSize)
+	want := []cluster.Entry{sized(1, 100), sized(2, 8*size)}
+	for _, e := range want {
+		s.Append(e)
+		must(t, syncAll(l))
+	}
+	// These end the segment that has the large entry.
+	for seq := cluster.Seq(3); seq < 10; seq++ {
+		want = append(want, sized(seq, size))
+		s.Append(want[seq-1])
+		must(t, syncAll(l))
+	}
+	p := &spiller{log: l}
+	l.mu.Lock()
+	segment := s.index.within(cluster.Span{First: 2, Last: 2})[0].file
+	_, runs := l.findUnabsorbedLocked(segment)
+	err := p.spillLocked(s, runs, segment)
+	l.mu.Unlock()
+	if must(t, err); cap(p.content) > size {
+		t.Errorf("a spill holds %d bytes of a segment whose size is %d", cap(p.content), size)
+	}
+	requireEntries(t, l, 0, want)
+	must(t, l.Close())
+}

@@ -2,8 +2,8 @@ package wal
 
 import "example.com/catena/internal/chain"
 
-// A buffer above this size is kept only while the rounds need it.
-const keptBufferSize = 4 << 20
+// A buffer above this part of its file is kept only while the rounds need it.
+const keptBuffersInFile = 8
 
 // round is the records that one write puts in a file.
 type round struct {
@@ -42,7 +42,7 @@ func (r *round) add(rec *record, sum uint32) {
 // reset empties the round and places it at the start of f.
 func (r *round) reset(f *file, after chain.Ticket) {
 	buf := r.buf[:0]
-	if cap(buf) > max(keptBufferSize, 4*len(r.buf)) {
+	if cap(buf) > max(int(f.size)/keptBuffersInFile, 2*chunkSize, 4*len(r.buf)) {
 		buf = nil
 	}
 	*r = round{file: f, buf: buf, after: after, shards: r.shards[:0]}

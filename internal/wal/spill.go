@@ -14,7 +14,7 @@ import (
 // reads a segment once for all shards, and past the page cache.
 type spiller struct {
 	log *Log
-	// content is that of segment.
+	// content is the start of segment. The rest of one that overran its size is read from the file.
 	segment *file
 	content []byte
 	round   round
@@ -28,7 +28,10 @@ func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
 	err := l.unlocked(func() (err error) {
 		if p.segment != segment {
 			p.segment = segment
-			if p.content, err = l.load(segment, segment.used, p.content); err != nil {
+			if p.content == nil {
+				p.content = alignedBuffer(int(l.segmentSize))
+			}
+			if p.content, err = l.load(segment, min(segment.used, l.segmentSize), p.content); err != nil {
 				return err
 			}
 		}
@@ -96,7 +99,7 @@ func (p *spiller) copyRun(id cluster.ShardID, r run) (*track, error) {
 	for r.First <= r.Last {
 		source := p.log.newReader(r.file)
 		if r.file == p.segment {
-			source.handle = vfs.NewMemFile(p.content)
+			source.loaded = p.content
 		}
 		entries, _, err := source.readRun(id, r, chunkSize, nil)
 		if err := errors.Join(err, source.close()); err != nil {
