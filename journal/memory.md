@@ -1,0 +1,37 @@
+# Memory under overload
+
+`torture disk-stall --trial cold --rate 400000` ended with two nodes of 256 MiB at 267 and 271 MiB, on 20 cores. The figures below are from 8 cores, with the data in tmpfs, and are single runs unless a range is given.
+
+## What grew
+
+The reproduction: `catena up --nodes 6 --shards 80 --memory 1536MiB --node-cores 4`, and `bench trade --realms 5000 --players 2000 --rate 300000`, with one node stopped for 15 s. The heap's goal was about 90 MiB. The profiles showed 87 MiB in use, so the collector never rested.
+
+| Part | Before, MiB | After | Cause and change |
+|---|---|---|---|
+| The log's buffers | 16 | 8 | A spill loaded a whole segment, however far it had overrun its size. It now loads at most the planned size, and reads the rest from the file. A round kept a buffer of 4 MiB, and now keeps an eighth of its segment |
+| The overlay | 13 | 9 | A change takes about 144 bytes, several times its payload, and only the payload counted. The overlay now counts against the head's window, and the pool drops layers that are far too large |
+| All in use | 87 | 68 | Also, a batch was 128 KiB beside a share of 170 KiB. It is now a quarter of the share |
+| Collections a second | 20 | 8 | |
+| Highest resident size | 245 | 227 | |
+
+The parts are means of five profiles of one node. The changes were measured together, not one by one. The reproduction came near the budget but did not pass it. With the changes, the scenario itself peaked at 227 MiB.
+
+| Speed, old and new in turn, trades/s | Before | After |
+|---|---|---|
+| `--memory 20GiB`, `trade --in-flight 65536` | 780, 728 and 712 thousand | 755, 751 and 730 |
+| `--nodes 3 --shards 6 --memory 768MiB`, `trade --realms 3000` | 155, 144, 149 and 139 thousand | 123, 154, 152 and 140 |
+
+The run of 123 thousand is unexplained.
+
+## Large values still pass the budget
+
+The same cluster, with `bench mix --realms 200 --players 200 --saves 0.2 --rate 50000`:
+
+| Highest resident size, MiB | Before | After |
+|---|---|---|
+| No fault | 276 | 260 |
+| One node stopped | 350 | 369 |
+
+Every limit is per replica and lets one frame or entry of any size through. With 40 replicas and values of 1 MiB that is many times the shares, and an entry is in memory as a frame, in a round of the log and in a link's queue. In a build with cgo, mappings that look like C's heaps also held about 35 MiB, and the tables had 89 MiB of a planned 81.
+
+A bound needs one allowance for the whole node, for what heads take beyond their shares. It was not built: a chain that cannot commit would keep its part, and so stop the large writes of healthy chains. That needs a design and fault tests of its own.
