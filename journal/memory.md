@@ -14,7 +14,7 @@ The reproduction: `catena up --nodes 6 --shards 80 --memory 1536MiB --node-cores
 | Collections a second | 20 | 8 | |
 | Highest resident size | 245 | 227 | |
 
-The parts are means of five profiles of one node. The changes were measured together, not one by one. The reproduction came near the budget but did not pass it. With the changes, the scenario itself peaked at 227 MiB.
+The parts are means of five profiles of one node. The changes were measured together, not one by one. The reproduction came near the budget but did not pass it. The scenario itself failed before the changes, at just over 256 MiB, and peaked at 227 MiB with them.
 
 | Speed, old and new in turn, trades/s | Before | After |
 |---|---|---|
