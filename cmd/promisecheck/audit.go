@@ -31,8 +31,18 @@ func (l *workload) audit() error {
 	}
 	group = new(errgroup.Group)
 	group.SetLimit(8)
-	for _, p := range l.partitions {
-		for _, route := range l.clients {
+	for i, p := range l.partitions {
+		routes := l.clients
+		if p.archived {
+			routes = routes[i%len(routes):][:1]
+			// Single keys and scans are read from disk in different ways.
+			gets := &call{Kind: readCall, Partition: p.name}
+			for shelf := range shelfCount {
+				gets.Looks = append(gets.Looks, look{Key: shelfKey(shelf)})
+			}
+			group.Go(func() error { return l.insist(routes[0], gets) })
+		}
+		for _, route := range routes {
 			group.Go(func() error {
 				return l.insist(route, &call{Kind: readCall, Partition: p.name, Looks: []look{p.everything()}})
 			})

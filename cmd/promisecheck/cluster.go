@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,13 +22,16 @@ const (
 	memberCount = 3
 	shards      = 6
 	tolerated   = 2
+	nodeMemory  = 128 // MiB
 	idWindow    = 12 * time.Second
 )
 
 // A process is a node or a member of the membership service, across its restarts.
 type process struct {
 	name, address, dir string
+	advertised         string // its proxy's address, if there is one
 	args               []string
+	pid                atomic.Int64
 	command            *exec.Cmd
 	exited             chan struct{}
 	told               atomic.Bool // to exit
@@ -38,20 +42,30 @@ func (p *process) String() string { return p.name }
 type cluster struct {
 	binary         string
 	nodes, members []*process
+	network        *network   // nil if the processes talk directly
 	deaths         chan error // processes that exited without being told to
 }
 
 func newCluster(o *options, dir string) *cluster {
 	c := &cluster{binary: o.Binary, deaths: make(chan error, 1)}
+	proxyOffset := 0
+	if o.Cuts {
+		c.network, proxyOffset = &network{}, nodeCount+memberCount
+	}
 	add := func(role string, number, port int, args ...string) *process {
 		p := &process{name: fmt.Sprint(role, number), address: fmt.Sprint("127.0.0.1:", port)}
 		p.dir = filepath.Join(dir, p.name)
 		p.args = append([]string{role, "--name", p.name, "--dir", p.dir, "--listen", p.address}, args...)
+		if o.Cuts {
+			p.advertised = fmt.Sprint("127.0.0.1:", port+proxyOffset)
+			p.args = append(p.args, "--advertise", p.advertised)
+			c.network.processes = append(c.network.processes, p)
+		}
 		return p
 	}
 	var addresses []string
 	for i := range memberCount {
-		addresses = append(addresses, fmt.Sprint("127.0.0.1:", o.Port+nodeCount+i))
+		addresses = append(addresses, fmt.Sprint("127.0.0.1:", o.Port+nodeCount+i+proxyOffset))
 	}
 	peers := strings.Join(addresses, ",")
 	for i := range memberCount {
@@ -61,7 +75,7 @@ func newCluster(o *options, dir string) *cluster {
 	}
 	for i := range nodeCount {
 		c.nodes = append(c.nodes, add("node", i+1, o.Port+i, "--membership", peers,
-			"--rack", fmt.Sprint("rack", i+1), "--host", fmt.Sprint("host", i+1), "--memory", "128MiB"))
+			"--rack", fmt.Sprint("rack", i+1), "--host", fmt.Sprint("host", i+1), "--memory", fmt.Sprint(nodeMemory, "MiB")))
 	}
 	return c
 }
@@ -84,13 +98,20 @@ func (c *cluster) start(processes ...*process) error {
 		}
 		command, exited := exec.Command(c.binary, p.args...), make(chan struct{})
 		command.Stdout, command.Stderr = log, log
+		closeProxy, err := c.openProxy(p)
+		if err != nil {
+			return errors.Join(err, log.Close())
+		}
 		if err := errors.Join(command.Start(), log.Close()); err != nil {
+			closeProxy()
 			return err
 		}
+		p.pid.Store(int64(command.Process.Pid))
 		p.command, p.exited = command, exited
 		p.told.Store(false)
 		go func() {
 			defer close(exited)
+			defer closeProxy()
 			if err := command.Wait(); !p.told.Load() {
 				select {
 				case c.deaths <- fmt.Errorf("%s exited by itself (%w); see %s.log", p.name, err, p.dir):
@@ -100,6 +121,23 @@ func (c *cluster) start(processes ...*process) error {
 		}()
 	}
 	return nil
+}
+
+// openProxy listens for one run of p, so that a dead process refuses connections as it would without.
+func (c *cluster) openProxy(p *process) (closeProxy func(), err error) {
+	if c.network == nil {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", p.advertised)
+	if err != nil {
+		return nil, err
+	}
+	go c.network.serve(listener, p)
+	return func() { listener.Close() }, nil
+}
+
+func without(all, left []*process) []*process {
+	return slices.DeleteFunc(slices.Clone(all), func(p *process) bool { return slices.Contains(left, p) })
 }
 
 func signalAll(signal syscall.Signal, processes ...*process) {

@@ -27,6 +27,10 @@ func (n *nemesis) run(until time.Time) error {
 		n.loseLeader, n.loseQuorum, n.damageMember, n.damageNodes, n.damageNodes,
 		n.blackout, n.blackoutWithDamage, n.blackoutWithDamage, n.drain,
 		n.damageInTurn, n.blackoutTwice, n.blackoutWithAbsence, n.leaveOne,
+		n.damageBesideStandIns, n.damageBesideStandIns, n.destroy, n.destroyInBlackout,
+	}
+	if n.network != nil {
+		episodes = append(episodes, n.isolate, n.split, n.isolateAndCrash, n.fray)
 	}
 	for {
 		for _, i := range n.random.Perm(len(episodes)) {
@@ -150,8 +154,8 @@ func (n *nemesis) longAbsence() error {
 		func() error { time.Sleep(4 * time.Second); return nil }, n.restart(300, down...))
 }
 
-// loseLeader takes the membership leader away just as it has a repair to make.
-func (n *nemesis) loseLeader() error {
+// leader returns the membership leader, or any member if there is none.
+func (n *nemesis) leader() *process {
 	leader := n.members[0]
 	if s, err := n.status(); err == nil {
 		for _, p := range n.members {
@@ -160,6 +164,12 @@ func (n *nemesis) loseLeader() error {
 			}
 		}
 	}
+	return leader
+}
+
+// loseLeader takes the membership leader away just as it has a repair to make.
+func (n *nemesis) loseLeader() error {
+	leader := n.leader()
 	away, back := n.send(syscall.SIGKILL, leader), n.restart(1, leader)
 	if n.random.IntN(2) == 0 {
 		away, back = n.send(syscall.SIGSTOP, leader), n.send(syscall.SIGCONT, leader)
@@ -192,7 +202,7 @@ func (n *nemesis) damageMember() error { return n.damage(n.choose(n.members, 1),
 
 func (n *nemesis) blackoutWithDamage() error {
 	hurt := n.victims()
-	return n.damage(hurt, slices.DeleteFunc(n.everyone(), func(p *process) bool { return slices.Contains(hurt, p) }))
+	return n.damage(hurt, without(n.everyone(), hurt))
 }
 
 // damage kills the hurt and the others together, and restarts the hurt on empty or old folders.
@@ -210,6 +220,64 @@ func (n *nemesis) damageInTurn() error {
 		all = append(all, n.send(syscall.SIGKILL, p), rollBack(p), n.wait(800), n.restart(400, p))
 	}
 	return steps(append(all, n.healed)...)
+}
+
+// damageBesideStandIns takes f disks while another node is away. Where those three made a
+// chain, its old writes are then only on the absent node, and its new ones only on a stand-in.
+func (n *nemesis) damageBesideStandIns() error {
+	nodes := n.choose(n.nodes, nodeCount)
+	away, hurt := nodes[0], nodes[1:1+tolerated]
+	down := hurt
+	if n.random.IntN(2) == 0 {
+		down = nodes[1:]
+	}
+	return steps(n.prepare(hurt...), n.send(syscall.SIGKILL, away), n.serving("with one node down"), n.wait(2000),
+		n.send(syscall.SIGKILL, down...), rollBack(hurt...), n.restart(400, append(slices.Clone(down), away)...), n.healed)
+}
+
+// destroy follows the manual for nodes that have died: declare, remove, and start them afresh.
+func (n *nemesis) destroy() error {
+	lost := n.victims()
+	return steps(n.healed, n.send(syscall.SIGKILL, lost...), wipe(lost...), n.order("destroyed", lost...),
+		n.serving("with disks declared destroyed"), n.order("remove", lost...), n.restart(300, lost...), n.healed)
+}
+
+// destroyInBlackout demands a recovery from one disk of a chain, once the others are declared lost.
+func (n *nemesis) destroyInBlackout() error {
+	lost := n.choose(n.nodes, tolerated)
+	return steps(n.healed, n.send(syscall.SIGKILL, n.everyone()...), wipe(lost...),
+		n.restart(100, without(n.everyone(), lost)...), n.wait(2000), n.order("destroyed", lost...),
+		n.serving("after a blackout, with f disks declared destroyed"), n.restart(300, lost...), n.healed)
+}
+
+// order repeats an operator's command for each node until the cluster is ready to take it.
+func (n *nemesis) order(verb string, nodes ...*process) step {
+	return func() error {
+		for _, p := range nodes {
+			for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+				_, err := n.tool(verb, p.name)
+				if err == nil {
+					break
+				}
+				if time.Now().After(deadline) {
+					return err
+				}
+			}
+			n.load.logf("%s: %v", verb, p)
+		}
+		return nil
+	}
+}
+
+func wipe(lost ...*process) step {
+	return func() error {
+		for _, p := range lost {
+			if err := os.RemoveAll(p.dir); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }
 
 // blackoutTwice interrupts the recovery from a blackout that cost a disk.

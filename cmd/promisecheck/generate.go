@@ -25,15 +25,25 @@ func pick[T any](w *worker, from []T) T { return from[w.random.IntN(len(from))] 
 
 func (w *worker) chance(percent int) bool { return w.random.IntN(100) < percent }
 
-func (w *worker) key(usual []string) string {
+func (w *worker) key(p *partition, usual []string) string {
+	if p.archived && w.chance(60) {
+		return shelfKey(w.random.IntN(shelfCount + 4)) // a few start out absent
+	}
 	if w.chance(4) {
 		usual = pick(w, [][]string{bytesKeys, counterKeys})
 	}
 	return pick(w, usual)
 }
 
-func (w *worker) anyKey() string {
-	return w.key(pick(w, [][]string{bytesKeys, bytesKeys, counterKeys}))
+func (w *worker) anyKey(p *partition) string {
+	return w.key(p, pick(w, [][]string{bytesKeys, bytesKeys, counterKeys}))
+}
+
+func (w *worker) keyPrefix(p *partition) string {
+	if p.archived && w.chance(30) {
+		return shelfKey(w.random.IntN(shelfCount))
+	}
+	return pick(w, prefixes)
 }
 
 func (w *worker) value() string {
@@ -54,25 +64,25 @@ func (w *worker) change(p *partition) op {
 	small := w.random.Int64N(20)
 	switch n := w.random.IntN(200); {
 	case n < 75:
-		return op{Kind: "put", Key: w.key(bytesKeys), Value: w.value()}
+		return op{Kind: "put", Key: w.key(p, bytesKeys), Value: w.value()}
 	case n < 90:
-		return op{Kind: "set_counter", Key: w.key(counterKeys), N: small * 3}
+		return op{Kind: "set_counter", Key: w.key(p, counterKeys), N: small * 3}
 	case n < 120:
-		return unbounded(w.key(counterKeys), small-4)
+		return unbounded(w.key(p, counterKeys), small-4)
 	case n < 122:
-		return unbounded(w.key(counterKeys), pick(w, []int64{math.MaxInt64, math.MinInt64}))
+		return unbounded(w.key(p, counterKeys), pick(w, []int64{math.MaxInt64, math.MinInt64}))
 	case n < 134:
-		return op{Kind: "add", Key: w.key(counterKeys), N: small - 10, Floor: -5, Ceiling: 60}
+		return op{Kind: "add", Key: w.key(p, counterKeys), N: small - 10, Floor: -5, Ceiling: 60}
 	case n < 146:
-		return op{Kind: "spend", Key: w.key(counterKeys), N: small}
+		return op{Kind: "spend", Key: w.key(p, counterKeys), N: small}
 	case n < 168:
-		return op{Kind: "delete", Key: w.anyKey()}
+		return op{Kind: "delete", Key: w.anyKey(p)}
 	case n < 190:
-		return op{Kind: "move_to", Key: w.key(bytesKeys), To: w.key(bytesKeys)}
+		return op{Kind: "move_to", Key: w.key(p, bytesKeys), To: w.key(p, bytesKeys)}
 	case n == 199 && !p.receipts:
 		return op{Kind: "delete_prefix"}
 	}
-	return op{Kind: "delete_prefix", Key: pick(w, prefixes)}
+	return op{Kind: "delete_prefix", Key: w.keyPrefix(p)}
 }
 
 // condition draws a test, most often of something that a recent read found.
@@ -88,9 +98,9 @@ func (w *worker) condition(p *partition) op {
 		return op{Kind: "version_is", Key: l.Key, Version: l.Items[0].Version}
 	}
 	if w.chance(50) {
-		return op{Kind: pick(w, []string{"exists", "absent"}), Key: w.anyKey()}
+		return op{Kind: pick(w, []string{"exists", "absent"}), Key: w.anyKey(p)}
 	}
-	return op{Kind: pick(w, []string{"at_least", "at_most"}), Key: w.key(counterKeys), N: w.random.Int64N(30)}
+	return op{Kind: pick(w, []string{"at_least", "at_most"}), Key: w.key(p, counterKeys), N: w.random.Int64N(30)}
 }
 
 // body draws a write. One that is not marked has neither the count nor its tag,
@@ -107,12 +117,18 @@ func (w *worker) body(p *partition, marked bool) *body {
 			b.Ops = append(b.Ops, w.change(p))
 		}
 	}
-	if p.receipts {
-		b.Ops = append(b.Ops, op{Kind: "set_counter", Key: receiptKey(b.Tag), N: b.Tag})
-	} else if marked {
-		b.Ops = append(b.Ops, op{Kind: "set_counter", Key: "~tag", N: b.Tag})
+	if p.receipts || marked {
+		b.Ops = append(b.Ops, p.seal(b.Tag))
 	}
 	return b
+}
+
+// seal is a body's last operation, which puts its tag in the reply.
+func (p *partition) seal(tag int64) op {
+	if p.receipts {
+		return op{Kind: "set_counter", Key: receiptKey(tag), N: tag}
+	}
+	return op{Kind: "set_counter", Key: "~tag", N: tag}
 }
 
 func (w *worker) guards(p *partition) []op {
@@ -134,10 +150,10 @@ func (p *partition) everything() look {
 func (w *worker) scan(p *partition) look {
 	l := p.everything()
 	if w.chance(60) {
-		span := catena.Prefix(pick(w, prefixes))
+		span := catena.Prefix(w.keyPrefix(p))
 		l = look{Start: span.Start, End: span.End}
 	} else if w.chance(50) {
-		l.Start = w.anyKey()
+		l.Start = w.anyKey(p)
 	}
 	l.Limit = pick(w, []int{0, 0, 1, 2, 5})
 	return l
@@ -149,7 +165,7 @@ func (w *worker) looks(p *partition) []look {
 		if w.chance(35) {
 			looks = append(looks, w.scan(p))
 		} else {
-			looks = append(looks, look{Key: w.anyKey()})
+			looks = append(looks, look{Key: w.anyKey(p)})
 		}
 	}
 	return looks

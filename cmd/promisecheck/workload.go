@@ -12,7 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"example.com/catena"
+	"example.com/catena/api"
 )
 
 // A few partitions are always busy. The others are busy in turn, and go cold in between.
@@ -20,11 +23,13 @@ const (
 	hotPartitions  = 4
 	coldPartitions = 160
 	warmAtOnce     = 8
+	busyPartitions = hotPartitions + coldPartitions
 )
 
 type partition struct {
 	name     string
 	receipts bool                   // each write leaves one; otherwise the whole partition may be deleted
+	archived bool                   // it is part of the archive
 	recent   atomic.Pointer[[]look] // the answer to a recent read
 }
 
@@ -37,8 +42,10 @@ type workload struct {
 	addresses  []string
 	network    catena.Network
 	http       *http.Client
+	http2      *http.Client
 	clients    []goRoute
 	partitions []*partition
+	archive    []*partition // the last of partitions
 	tags       atomic.Int64
 	suspect    atomic.Pointer[string] // the node that was last stopped, and so may be out of date
 }
@@ -47,12 +54,15 @@ func newWorkload(o *options, h *history, addresses []string, window time.Duratio
 	l := &workload{history: h, options: o, window: window, addresses: addresses,
 		prefix: fmt.Sprintf("promisecheck-%x-", rand.Uint32()),
 		http:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
+	var cleartext http.Protocols
+	cleartext.SetUnencryptedHTTP2(true)
+	l.http2 = &http.Client{Transport: &http.Transport{Protocols: &cleartext}}
 	if o.TLSCA != "" {
 		var err error
 		if l.network, err = catena.TLS(o.TLSCA, o.TLSCert, o.TLSKey); err != nil {
 			return nil, err
 		}
-		l.http = l.network.HTTPClient()
+		l.http, l.http2 = l.network.HTTPClient(), l.network.HTTPClient()
 	}
 	for i := range 4 {
 		route, err := l.dial(strings.Join(addresses, ","), i%2 == 1)
@@ -61,9 +71,10 @@ func newWorkload(o *options, h *history, addresses []string, window time.Duratio
 		}
 		l.clients = append(l.clients, route)
 	}
-	for i := range hotPartitions + coldPartitions {
-		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, i), receipts: i%2 == 0})
+	for i := range busyPartitions + max(0, o.Archive)*archivePartitionsPerMiB {
+		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, i), receipts: i%2 == 0, archived: i >= busyPartitions})
 	}
+	l.archive = l.partitions[busyPartitions:]
 	l.suspect.Store(&addresses[0])
 	return l, nil
 }
@@ -73,13 +84,19 @@ func (l *workload) dial(addresses string, spread bool) (goRoute, error) {
 	return goRoute{client, map[bool]string{false: "go", true: "go-spread"}[spread]}, err
 }
 
+func (l *workload) url(address, path string) string {
+	if l.network != nil {
+		return l.network.URL(address, path)
+	}
+	return "http://" + address + path
+}
+
 func (l *workload) jsonAt(address string) jsonRoute {
-	return jsonRoute{l.http, func(path string) string {
-		if l.network != nil {
-			return l.network.URL(address, path)
-		}
-		return "http://" + address + path
-	}}
+	return jsonRoute{l.http, func(path string) string { return l.url(address, path) }}
+}
+
+func (l *workload) grpcAt(address string) grpcRoute {
+	return grpcRoute{api.NewCatenaClient(l.http2, l.url(address, ""), connect.WithGRPC()), address}
 }
 
 func (l *workload) close() {
@@ -87,15 +104,23 @@ func (l *workload) close() {
 		route.client.Close()
 	}
 	l.http.CloseIdleConnections()
+	l.http2.CloseIdleConnections()
 }
 
 // run makes calls until ctx ends, and fails if one of them then never returns.
 func (l *workload) run(ctx context.Context) error {
 	var group sync.WaitGroup
-	for i := range l.options.Workers {
+	// The archive has workers of its own, so that the other partitions stay as busy as without it.
+	archivists := min(len(l.archive), (l.options.Workers+1)/2)
+	for i := range l.options.Workers + archivists {
 		w := &worker{workload: l, random: rand.New(rand.NewPCG(l.options.Seed, uint64(i+1)))}
 		step := w.step
-		if i%12 == 11 {
+		switch {
+		case i == l.options.Workers:
+			step = func() { w.flood(ctx) }
+		case i > l.options.Workers:
+			step = w.visitArchive
+		case i%12 == 11:
 			step = w.askSuspect
 		}
 		group.Go(func() {
@@ -136,6 +161,9 @@ func (w *worker) route() route {
 	if w.chance(20) {
 		return w.jsonAt(pick(w, w.addresses))
 	}
+	if w.chance(15) {
+		return w.grpcAt(pick(w, w.addresses))
+	}
 	return pick(w, w.clients)
 }
 
@@ -155,11 +183,29 @@ func (w *worker) partition() *partition {
 	return w.partitions[hotPartitions+(first+w.random.IntN(warmAtOnce))%coldPartitions]
 }
 
-func (w *worker) step() {
-	p := w.partition()
+func (w *worker) step() { w.callOn(w.partition()) }
+
+// visitArchive sometimes rewrites many keys, so that flushes and compactions never end
+// and a key has old values in several tables.
+func (w *worker) visitArchive() {
+	p := pick(w, w.archive)
+	if w.chance(15) {
+		w.followUp(w.do(w.route(), w.stock(p, 40), w.timeout()))
+		return
+	}
+	for range 1 + w.random.IntN(3) {
+		w.callOn(p)
+	}
+}
+
+func (w *worker) callOn(p *partition) {
 	switch n := w.random.IntN(100); {
 	case n < 30:
-		w.followUp(w.do(w.route(), w.newCommit(p), w.timeout()))
+		c := w.do(w.route(), w.newCommit(p), w.timeout())
+		if c.final() && w.chance(30) {
+			w.readBack(c)
+		}
+		w.followUp(c)
 	case n < 34:
 		w.race(p)
 	case n < 37:
@@ -173,6 +219,17 @@ func (w *worker) step() {
 	default:
 		w.read(w.route(), p)
 	}
+}
+
+// readBack reads a write's keys the moment it is answered, when a member may not have applied it yet.
+func (w *worker) readBack(write *call) {
+	c := &call{Kind: readCall, Partition: write.Partition, Looks: []look{{Key: countKey}}}
+	for _, o := range write.Bodies[0].Ops {
+		if o.Key != "" && o.Key != countKey && !strings.HasPrefix(o.Key, receiptPrefix) {
+			c.Looks = append(c.Looks, look{Key: o.Key})
+		}
+	}
+	w.do(pick(w, w.clients), c, w.timeout())
 }
 
 func (w *worker) newCommit(p *partition) *call {
@@ -243,12 +300,19 @@ func (w *worker) race(p *partition) {
 
 // burst commits asynchronously, so that writes run on top of uncommitted ones.
 func (w *worker) burst(p *partition) {
-	ctx, cancel := context.WithTimeout(context.Background(), w.timeout())
+	calls := make([]*call, 12)
+	for i := range calls {
+		calls[i] = w.newCommit(p)
+	}
+	w.commitTogether(calls, w.timeout())
+}
+
+func (w *worker) commitTogether(calls []*call, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	route := pick(w, w.clients)
 	var group sync.WaitGroup // a second callback for one call makes it panic
-	for range 12 {
-		c := w.newCommit(p)
+	for _, c := range calls {
 		done := func(result catena.Result, err error) {
 			c.Reply = replyOf(result, err)
 			w.finish(c)

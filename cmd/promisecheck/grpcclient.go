@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/catena/api"
+)
+
+// A grpcRoute sends calls to one node as gRPC. The schema's fields are those of the JSON
+// interface, so messages are built and read by way of their JSON form.
+type grpcRoute struct {
+	client  api.CatenaClient
+	address string
+}
+
+func (g grpcRoute) name() string { return "grpc://" + g.address }
+
+func (g grpcRoute) send(ctx context.Context, c *call) {
+	switch c.Kind {
+	case commitCall:
+		exchange(ctx, c, new(api.CommitRequest), g.client.Commit)
+	case resolveCall:
+		exchange(ctx, c, new(api.ResolveRequest), g.client.Resolve)
+	case readCall:
+		exchange(ctx, c, new(api.ReadRequest), g.client.Read)
+	}
+}
+
+func exchange[In, Out proto.Message](ctx context.Context, c *call, request In, method func(context.Context, In) (Out, error)) {
+	if err := protojson.Unmarshal([]byte(show(requestOf(c))), request); err != nil {
+		c.Reply = reply{Outcome: "NOT_IN_SCHEMA", Op: -1, Message: err.Error()}
+		return
+	}
+	response, err := method(ctx, request)
+	if err != nil {
+		c.Reply = reply{Outcome: unknown, Op: -1, Message: err.Error()}
+		if code := connect.CodeOf(err); code == connect.CodeInvalidArgument && connect.IsWireError(err) {
+			c.Reply.Outcome = invalid
+		}
+		return
+	}
+	var answer jsonReply
+	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(response)
+	if err != nil || json.Unmarshal(text, &answer) != nil {
+		c.Reply = reply{Outcome: "UNREADABLE", Op: -1, Message: fmt.Sprint(response)}
+		return
+	}
+	answer.record(c)
+}
