@@ -188,6 +188,7 @@ type processStatus struct {
 type status struct {
 	Current, Whole    bool
 	Nodes, Membership []processStatus
+	Shards            []struct{ Members []struct{ Node string } }
 }
 
 func (c *cluster) status() (s status, err error) {

@@ -222,17 +222,39 @@ func (n *nemesis) damageInTurn() error {
 	return steps(append(all, n.healed)...)
 }
 
-// damageBesideStandIns takes f disks while another node is away. Where those three made a
-// chain, its old writes are then only on the absent node, and its new ones only on a stand-in.
+// damageBesideStandIns takes f disks of a chain while its other member is away. The old
+// writes are then only on the absent node, and the new ones only on a stand-in.
 func (n *nemesis) damageBesideStandIns() error {
-	nodes := n.choose(n.nodes, nodeCount)
-	away, hurt := nodes[0], nodes[1:1+tolerated]
+	chain, err := n.chain()
+	if err != nil {
+		return err
+	}
+	away, hurt := chain[0], chain[1:]
 	down := hurt
 	if n.random.IntN(2) == 0 {
-		down = nodes[1:]
+		down = without(n.nodes, chain[:1])
 	}
 	return steps(n.prepare(hurt...), n.send(syscall.SIGKILL, away), n.serving("with one node down"), n.wait(2000),
 		n.send(syscall.SIGKILL, down...), rollBack(hurt...), n.restart(400, append(slices.Clone(down), away)...), n.healed)
+}
+
+// chain returns the f+1 members of a random shard, in any order.
+func (n *nemesis) chain() ([]*process, error) {
+	shard := n.random.IntN(shards)
+	for {
+		if err := n.healed(); err != nil {
+			return nil, err
+		}
+		s, err := n.status()
+		if err != nil || !n.whole(s) {
+			continue
+		}
+		var members []*process
+		for _, m := range s.Shards[shard].Members {
+			members = append(members, n.nodes[slices.IndexFunc(n.nodes, func(p *process) bool { return p.name == m.Node })])
+		}
+		return n.choose(members, tolerated+1), nil
+	}
 }
 
 // destroy follows the manual for nodes that have died: declare, remove, and start them afresh.
