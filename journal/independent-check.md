@@ -48,8 +48,9 @@ Tried once outside the checker, and as documented: exit codes 0, 2 to 4 and 6 to
 
 - That acknowledged writes are synced. A killed process keeps its page cache, and most runs used a RAM disk.
 - The number of disks that hold a write during a repair, except by what survives.
-- Network cuts, stalled or corrupt disks and wrong server clocks, which need more than signals and folders.
-- gRPC, certificate roles, placement by rack, backups, `accept-loss`, `destroyed`, `remove` and `replace-member`.
+- Stalled or corrupt disks and wrong server clocks, which need more than signals and folders. Cuts between clients and nodes.
+- That a shard waits, rather than guesses, after more than f disks are lost.
+- Certificate roles, placement by rack, backups, `accept-loss` and `replace-member`. That a rolling restart shows Go clients no error.
 - Speeds, allocations, memory budgets, and how soon after its deadline a call returns.
 
 ## Does it find anything?
@@ -83,3 +84,37 @@ No run broke a promise. The documents left these open:
 ## After the last fixes
 
 The same program, with `--duration 4m`, passed seed 21 at commit 2779bd0 (962,406 calls) and seed 22 at commit 443669b (934,789 calls). A million simulator seeds passed again at 80ad46d.
+
+## Cold data, gRPC, cuts and destroyed disks
+
+By aa93529 the product read single keys from disk with new code, stand-ins had no database, and the head answered before it applied. A second model extended the checker. It read the documents, the schema and the checker, and none of the implementation. No earlier check or episode was removed.
+
+| Promise | Added check |
+|---|---|
+| All of the above, when the data is on disk | An archive of 4,480 partitions and about 640 MiB, so that a node holds about three times its memory. They are checked like the others. 23 more workers visit them at random and rewrite parts, so flushes and compactions go on. The audit reads each by gets and by a scan |
+| The same, for expiring IDs in bulk | One worker sends 5,000 to one partition, and repeats them for 20 s. Whether they land under the store's `t` keys cannot be seen from outside |
+| A read sees a write that was just answered | 30% of the answered single commits are read back at once, at the tail or spread |
+| gRPC keeps the same promises | 12% of the calls that choose a route. It shares the JSON route's encoding of a request |
+| Reads are never stale, and a shard carries on with f members cut off | A proxy in front of each process holds the bytes of chosen links. Up to f nodes are isolated while clients still ask them: alone, with the membership leader, or until all other nodes are killed. Random links are cut one way |
+| Writes during a repair are on f+1 disks | One member of a chain is killed. Then the disks of the other two are emptied or rolled back, so the newest writes are only on a stand-in |
+| `destroyed` ends a shard's wait; a removed node can join with an empty folder | 1 or 2 disks are lost, declared and removed. Also 2 are lost in a blackout and declared, and every shard must serve before they return |
+
+Before the faults, 40 gets, 40 conditions and 40 look-ups of IDs go to the archive one at a time. In the runs below, 37 to 40, 37 to 40 and 30 to 35 of them raised `catena_disk_reads_total`. As a control, with nodes of 8 GiB and an archive of 256 MiB no get did, and the run failed as proving too little.
+
+These ran on four cores and a RAM disk, mostly two at once.
+
+| Build | Seed | Duration | Calls | Result |
+|---|---|---|---|---|
+| aa93529, with the checker as it was before | 31 | 3 min | 788,909 | Passed |
+| aa93529 | 32 | 2 min | 714,256 | Passed |
+| aa93529 | 33 | 4 min | 877,759 | Passed |
+| aa93529, `--no-cuts` | 34 | 4 min | 1,110,252 | Passed |
+| aa93529 | 35 | 4 min | 1,060,489 | Passed |
+| aa93529 | 36 | 4 min | 1,135,372 | Passed |
+| aa93529 | 37 | 4 min | 1,032,177 | Passed |
+| aa93529 with `-race`, `--archive 320 --workers 24` | 38 | 3 min | 267,685 | Passed, with no race |
+| aa93529 | 39 | 3 min | 1,225,315 | Passed |
+| aa93529, `--cluster` over mutual TLS | 1 | 10 s | 35,235 | Passed |
+| a5fc9cb | 40 | 2 min | 873,381 | Passed |
+
+Seeds 32 to 39 had 52 cuts and 27 disks declared destroyed. Up to seed 34, the episode with a stand-in drew any three nodes, which were not always a chain.
