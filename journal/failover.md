@@ -82,7 +82,7 @@ waits for them. They now wait for the heads (e574b3f), and a node logs a replay 
 There is no figure for what that gained.
 
 The nodes on 120 machines had up to 768 MiB to replay, on four cores, so this fits 6 s. It is not
-proven: I did not repeat that run. A chain's status still says "open" during the replay.
+proven, but the symptom was gone when [that run was repeated](scale.md#the-load-machines-were-the-tail). A chain's status still says "open" during the replay.
 
 ## Overload
 
@@ -98,3 +98,12 @@ Throughput was the reported miss, but the runs showed worse: accepted trades wai
 The stalls of the second row were an inversion. A flush gave way after each 16 KiB, to compactions
 that kept the core for 10 ms, while 14 more flushes waited and their chains had no memory left.
 The last row brought stalls back, so I dropped it. What remains after a surge is the compactions' debt, which took half of the core.
+
+**A slow link looked like an overload.** In `join`, with 25 ms on each hop, a failover of 308 ms turned 287 trades away. The client called any lane overloaded
+that held over 125 ms of work, and on that link the calls in flight alone came to that. It now takes 250 ms to enter that state, and 125 to stay in it. The next run turned none away.
+
+## `rack-flap` at half of the peak
+
+On 20 cores the peak is 901,000 trades/s. At half of it the machine has nothing left for a return: the rack was back in only a quarter to a half of
+its chains when the next flap came, so some replicas stayed away for longer than the 90 s that a log of 256 MiB holds, and 189 needed a snapshot.
+The five minutes' grace then filled the disk. At 200,000 trades/s the same scenario finishes, twice with no snapshot. I did not change the scenario. It now prints how many chains each flap hits.

@@ -1,8 +1,26 @@
 # Memory under overload
 
-`torture disk-stall --trial cold --rate 400000` ended with two nodes of 256 MiB at 267 and 271 MiB, on 20 cores. The figures below are from 8 cores, with the data in tmpfs, and are single runs unless a range is given.
+## Too many threads, too many merges
 
-## What grew
+At half of the peak, the cold trial of `disk-stall` collapsed 40 s into its long stall, and passed its budget. Six nodes of 256 MiB shared 20 cores.
+I guessed at compaction: the shards fill at one rate, so some 40 merges fell due together, and took a quarter of the profile. The collector and its write barriers took more.
+
+| Single runs; each change is added to those above | Trades/s | p99 of the other chains in the stall, ms | Trades failed | Highest resident size, MiB |
+|---|---|---|---|---|
+| None | 207,000; 219,000 | 442; 295 | 149,000; 240,000 | 258; 265 |
+| A node's databases take turns to compact, and a small log has smaller segments (c272885) | 162,000 | 11 | 0 | 224 |
+| The same | 215,000 | 918 | 1,001,000 | 273 |
+| At most one scheduler thread for each 64 MiB (aa93529) | 215,000 | 24 | 0 | 226 |
+
+The second row nearly fooled me: that run had measured a lower peak, and so offered less. At the old rate the change alone was no cure, and perhaps worse. The cause was
+that each node ran 20 scheduler threads, each with its own spans, pooled buffers and flush. The heap had no room left, and was collected 35 times a second; with 4 it is 6 times.
+I kept the turns, which bound the merges' buffers, but did not measure the last row without them. The cold benchmark showed no loss: 215,000 and 231,000 trades/s, against 217,000 and 184,000 before.
+
+## Twice the peak
+
+After that, `torture disk-stall --trial cold --rate 400000` ended with two nodes of 256 MiB at 267 and 271 MiB, on 20 cores. The figures below are from 8 cores, with the data in tmpfs, and are single runs unless a range is given.
+
+### What grew
 
 The reproduction: `catena up --nodes 6 --shards 80 --memory 1536MiB --node-cores 4`, and `bench trade --realms 5000 --players 2000 --rate 300000`, with one node stopped for 15 s. The heap's goal was about 90 MiB. The profiles showed 87 MiB in use, so the collector never rested.
 

@@ -1,6 +1,6 @@
 # What broke at each size
 
-The figures and the machines are in [docs/scale.md](../docs/scale.md). Every number here is from one run.
+The present figures and the machines are in [docs/scale.md](../docs/scale.md), and earlier ones at the end of this page. Every number here is from one run.
 
 ## The simulator
 Nothing broke with 120, 1,000 or 3,000 nodes (4, 2 and 2 seeds). It models no limit on a machine's packets, which
@@ -98,3 +98,95 @@ could not run this size again. With 14 nodes on each machine nothing was full, a
 
 A stand-in is still a new peer for at least one survivor. A neighbour is preferred, but a node in a large cluster has only four.
 Links kept warm to a chosen stand-in would spare the handshake, and would add to every node's keep-alives. I did not build them.
+
+## The load machines were the tail
+
+Back on a dozen machines, p99 was 25 ms at a tenth of Kestrel's load, with 7 of 48 storage cores in use. Reads waited as long as
+trades, so it was not the disk. This time I wrote a relay that passes a few bytes over five plain TCP hops, and ran it beside the load.
+
+| Seen from, while four load machines ran | Trades' p99, ms | The relay's p99, ms |
+|---|---|---|
+| A load machine of 2 cores, at 27,450 calls/s | 23 to 30 | 18 to 26 |
+| A machine of 2 cores with one realm's 10,000 calls/s | 8 to 9 | 6 to 8 |
+| A load machine of 4 cores, at 27,450 and at 54,900 calls/s | 9; 10 to 11 | |
+
+So two cores were too few for a load machine's tunnels, although the client used 0.3 of them. I had earlier concluded that the load
+machines did not queue, because an idle client saw the same waits. A bare probe would have told me more than those three
+variants of the node's writes did, and sooner.
+
+On 120 machines the relay alone has a p99 of 12 to 20 ms under Kestrel's load, against 18 to 22 for trades. No change to Catena reaches 10 ms
+there, short of fewer packets or fewer hops.
+
+The second power loss of the whole cluster did not show the time-outs on open shards again: errors ended in the 2 s in which the last shards
+opened, and the logged replays that I looked at took under a second. One snapshot was begun during that recovery, and its chain became whole without it being installed.
+
+## The first run on 120 machines
+
+These runs are from before commit b7ecccd. 120 machines of 4 cores in 4 racks held 600 shards, with one node of `--memory 8GiB` each. 40 more machines made the load, and three ran the membership service. Each load machine had 1,000 realms of 1,000 players, and chose among them by Zipf 0.99. In the first row a 41st sent 8.5% of the calls to a single realm, which is the top realm's share of one Zipf over all 40,000.
+
+| Load | p50 ms | p99 ms | Storage cores | Target |
+|---|---|---|---|---|
+| 400,000 trades/s and 800,000 reads/s, three times 15 s | 12 to 13 | 30 to 39 (reads 24 to 28) | 83 | p99 10 ms: **missed** |
+| A tenth of that | 5.0 | 21 | 58 | |
+| 400,000 trades/s | 7.9 | 30 | 84 | |
+| 1 million trades/s | 11 | 32 | 93 | |
+| 2 million trades/s | 15 | 38 | 94 | Rate held; p99 10 ms **missed** |
+| 4 million trades/s | 25 | 83 | 117 | |
+| 8 million trades/s, 0.14% failed or shed | 39 | 166 | 144 | |
+| The peak, twice 12 s: 13.4 and 12.8 million trades/s | 68 | 815 | 181 | |
+
+The cores are those of the Catena processes, out of 480. The tunnels and the kernel took more than that again at 400,000/s. A write crosses the network five times, so much of the wait is the tunnels', but no run on a real network has shown how much.
+
+**Data.** Each of the three runs (with reads, the rates, the faults) loaded 40 million new players and kept the earlier ones. The disks held about 40 GB in all at the start of the first and 450 GB in the last, logs included. That is far below 3 TB three times over.
+
+#### Faults at 400,000 trades/s
+
+| Fault | Longest wait | What followed | Target |
+|---|---|---|---|
+| A rack is cut off for 5, 10 and 20 s | 727, 605 and 563 ms | No snapshot. Whole 2 to 4 s after each return | 1 s: met |
+| One disk is capped at 10 operations a second for 15 s | 949 ms | The node was let back in twice while still slow, at 611 ms each | 500 ms: **missed** |
+| A rack loses power for 10 s | 693 ms | Whole 7 s after the restart. Six snapshots, for chains that also lacked the slow node | 1 s: met |
+| A machine is destroyed | 577 ms | Its 15 replicas were rebuilt 3 s after the grace, set to 60 s | 500 ms: **missed** |
+| All 119 machines and the membership service lose power for 8 s | Calls timed out | Every shard was open 5 s after the restart, and whole after 11 s | Nothing lost: met |
+
+The audit of all 40 million balances passed, and so did `promisecheck`, which recorded 626,649 calls beside the load. After the last row a few thousand calls still timed out while their shards were open; the cause is not known.
+
+## The old failure detector against the new
+
+"Before" is commit 919ae8e. Each pair of runs used the same machines. "After" also has that period's changes to the store and the commit path. Machines vanished by a cut of their network. Calls time out after 10 s. Times are the longest wait at any client.
+
+### 120 machines of one core
+
+600 shards in 4 racks, with `--memory 2GiB`, and 12 load machines with 100,000 players each. "After" is df3aae2. The peak was about 800,000 trades/s. At half of it the machines were 80% busy, mostly with their tunnels, and the longest wait with no fault was 200 to 650 ms.
+
+| Fault | Trades/s | Before | After | Target |
+|---|---|---|---|---|
+| A machine is destroyed | 48,000 | 527 ms | 404 ms | 500 ms: met |
+| A machine is cut off | 396,000 | 618 ms | 452 ms | 500 ms: met |
+| A disk is capped at 10 operations a second for 15 s | 48,000 | 1,129 ms, and let back in again and again | 386 ms, once | 500 ms: met |
+| | 396,000 | 1,025 ms | 551 ms | **Missed** |
+| A rack is cut off five times, for 2 to 20 s, 4 s apart | 48,000 | 581 to 788 ms | 496 to 669 ms | 1 s: met |
+| | 396,000 | 878 to 1,458 ms | 787 to 1,036 ms | **Missed** in one of five |
+| Until whole after the last return | 396,000 | About 5 s | About 4 s | 30 s: met |
+| 90 machines each run 30 busy loops for 30 s | 396,000 | 25,600 new epochs; 8.9 million errors | 630 new epochs; 5.1 million errors | |
+| Until whole after that | | About 23 s | About 7 s | |
+| `catena verify`, with about 0.7 GB on each machine, logs included | None | 28 shards in 9 s | All 600 in 8.5 s, at 644bdd1 | |
+
+No snapshot was copied at 396,000/s, and every audit passed. So did `promisecheck`, which ran beside the "after" runs at that rate. A run at 644bdd1, one change earlier, was worse: 755 ms for the disk, 765 to 1,285 ms for the rack, 1,719 ms at its last return, and whole after 15 s.
+
+### Thousands of nodes on 72 machines
+
+This stands in for 1,000 machines. The nodes are real, and the leader's work is what it would be there. But 36 nodes shared two cores and one disk, which were half busy before a fault and full during a repair. Each node had `--memory 160MiB` and six replicas. Eight load machines offered 8,000 trades/s, and the members had 4 cores. "After" has the planner of ded355b.
+
+| | Before, 2,592 nodes | After, 2,592 nodes | After, 1,008 nodes | Target |
+|---|---|---|---|---|
+| Cold start, until whole | 53 s | 15 s | 3 s | 30 s: met |
+| The leader with no fault: cores; packets sent a second | 0.5; 12,600 | 0.3; 6,300 | 0.15; 3,700 | One core: met |
+| 3% of the nodes vanish | 3.1 s | 1,025 ms | 403 ms | 1 s: **missed** at 2,592 |
+| They return | 3.6 s | 3.3 s | 84 ms | |
+| A quarter vanish | Every shard was unavailable after 25 s | 99% were open after 6 s; some timed out | 920 ms | 3 s: **missed** at 2,592 |
+| They return | No shard was available 30 s later | 97% were whole after 27 s, when the record ends | 1,025 ms; whole in 3 s | 30 s: **not shown** at 2,592 |
+| Errors in that run | 268,000 | 136 | 0 | |
+| A quarter vanish, and the leader is killed 0.5 s later | | | 1.9 s | |
+
+The audit and `promisecheck` (121,469 calls) passed with 1,008 nodes. The runs with 2,592 were stopped before their audits.
