@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/disk"
+	"example.com/catena/internal/diskmeter"
 	"example.com/catena/internal/mesh"
 )
 
@@ -67,7 +67,7 @@ func (n *node) currentHealth() cluster.Health {
 func (n *node) watch(ctx context.Context) {
 	ticker := time.NewTicker(mesh.TickEvery)
 	defer ticker.Stop()
-	var log, reads, writes disk.Stall
+	var log, reads, writes diskmeter.Stall
 	for {
 		select {
 		case <-ticker.C:

@@ -18,7 +18,7 @@ import (
 
 	"example.com/catena/internal/bulk"
 	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/disk"
+	"example.com/catena/internal/diskmeter"
 	"example.com/catena/internal/fault/faultfs"
 	"example.com/catena/internal/folder"
 	"example.com/catena/internal/membership/agent"
@@ -44,7 +44,7 @@ type node struct {
 	self   cluster.Peer
 	fatal  func(error)
 
-	logFS, storeFS *disk.Meter
+	logFS, storeFS *diskmeter.Meter
 	folder         *folder.Folder
 	log            *wal.Log
 	stores         *store.Env
@@ -145,7 +145,7 @@ func (n *node) start(ctx context.Context) error {
 // openDisk recovers the log and begins a run. It returns the runs whose writes the folder has.
 func (n *node) openDisk() (runs []cluster.RunID, err error) {
 	fs := faultfs.Wrap(vfs.Default, n.Dir)
-	n.logFS, n.storeFS = &disk.Meter{FS: fs}, &disk.Meter{FS: fs}
+	n.logFS, n.storeFS = &diskmeter.Meter{FS: fs}, &diskmeter.Meter{FS: fs}
 	n.self.Node = cluster.NodeName(n.Name)
 	if n.folder, err = folder.Open(fs, n.Dir, n.self.Node); err != nil {
 		return nil, err

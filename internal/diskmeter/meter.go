@@ -1,6 +1,6 @@
-// Package disk watches a node's file operations, to count what it writes and
+// Package diskmeter watches a node's file operations, to count what it writes and
 // to tell a stalled disk from a busy one.
-package disk
+package diskmeter
 
 import (
 	"sync/atomic"
