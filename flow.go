@@ -24,6 +24,9 @@ type flow struct {
 	// overloadPeriods of them shortBudget bounds held instead. A busy node answers
 	// in bursts, so a period without any counts neither way.
 	behind int
+	// wasFull says that a call found no room in this period. Only that tells a queue
+	// which shortBudget keeps short from the calls that a slow link keeps in flight.
+	wasFull bool
 	// rate is what was answered in a second, averaged over several periods.
 	rate int
 }
@@ -52,19 +55,12 @@ func newFlow(minBudget int) flow {
 
 // A call of any size passes while there is any room, so none can starve.
 func (f *flow) mayHold() bool {
-	return f.held < f.budget && (f.behind < overloadPeriods || f.held < f.shortBudget())
+	room := f.held < f.budget && (f.behind < overloadPeriods || f.held < f.shortBudget())
+	f.wasFull = f.wasFull || !room
+	return room
 }
 
 func (f *flow) shortBudget() int { return max(f.rate/4, leastLimit) }
-
-// longQueue is the least that counts as a standing queue. A slow link alone keeps
-// some calls in flight, so it is only lowered while shortBudget keeps a queue below it.
-func (f *flow) longQueue() int {
-	if f.behind < overloadPeriods {
-		return f.shortBudget()
-	}
-	return f.shortBudget() / 2
-}
 
 func (f *flow) maySend(now instant) bool { return f.inFlight < f.limit() && now >= f.resumeAt }
 
@@ -102,12 +98,12 @@ func (f *flow) measure(now instant) {
 	if elapsed := now - f.measuredAt; elapsed >= measurePeriod {
 		perSecond := int(float64(f.answered) / elapsed.Seconds())
 		f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
-		if f.rate += (perSecond - f.rate) / 4; f.held < f.longQueue() {
+		if f.rate += (perSecond - f.rate) / 4; f.held < f.shortBudget() && !f.wasFull {
 			// One burst of answers can empty a standing queue for a moment.
 			f.behind = max(f.behind-overloadPeriods, 0)
 		} else if f.answered > 0 {
 			f.behind = min(f.behind+1, 2*overloadPeriods)
 		}
-		f.answered, f.measuredAt = 0, now
+		f.answered, f.wasFull, f.measuredAt = 0, false, now
 	}
 }

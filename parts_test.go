@@ -67,14 +67,19 @@ func TestBudgetFollowsTheRateAndOutlastsAStall(t *testing.T) {
 
 func TestASlowLinkLeavesRoomForAFailover(t *testing.T) {
 	const perPeriod = 1 << 20
-	f := newFlow(maxWindow)
-	for range 10 * overloadPeriods {
-		f.served(perPeriod)
-		f.held = perPeriod * 3 / 4
-		f.measure(f.measuredAt + measurePeriod)
-	}
-	if f.held = 3 * perPeriod; !f.mayHold() {
-		t.Fatalf("calls in flight counted as overload: %+v", f)
+	for _, overloaded := range []int{0, 2 * overloadPeriods} {
+		f := newFlow(maxWindow)
+		for period := range 10 * overloadPeriods {
+			f.served(perPeriod)
+			if f.held = perPeriod * 7 / 8; period < overloaded {
+				f.held = 3 * perPeriod
+			}
+			f.mayHold()
+			f.measure(f.measuredAt + measurePeriod)
+		}
+		if f.held = 3 * perPeriod; !f.mayHold() {
+			t.Fatalf("after %d periods of overload, calls in flight counted as more: %+v", overloaded, f)
+		}
 	}
 }
 

@@ -100,7 +100,7 @@ that kept the core for 10 ms, while 14 more flushes waited and their chains had 
 The last row brought stalls back, so I dropped it. What remains after a surge is the compactions' debt, which took half of the core.
 
 **A slow link looked like an overload.** In `join`, with 25 ms on each hop, a failover of 308 ms turned 287 trades away. The client called any lane overloaded
-that held over 125 ms of work, and on that link the calls in flight alone came to that. It now takes 250 ms to enter that state, and 125 to stay in it. The next run turned none away.
+that held over 125 ms of work, and on that link the calls in flight alone came to that. My first fix took 250 ms to enter that state and 125 to stay in it. The next run turned none away, but a second model, reading it, showed that a slow link then never left the state. A lane now stays in it only while it holds 250 ms, or turns calls away.
 
 ## `rack-flap` at half of the peak
 

@@ -31,7 +31,7 @@ type Plan struct {
 	Dir string
 	// NodeMemory is each node's budget.
 	NodeMemory bytesize.Size
-	// NodeCores is how many cores each node uses at once, or zero for all.
+	// NodeCores is how many cores each node uses at once, or zero for the node's default.
 	NodeCores int
 	// Certs, if set, turns mutual TLS on.
 	Certs certs.Local
