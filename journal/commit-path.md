@@ -136,3 +136,4 @@ At 16,000 trades/s the shorter pause took the p50 from 2.2 to 1.7 ms, for 1 to 8
 - **gRPC and JSON** spend under a fifth of their time in the handler. The rest is Go's HTTP server and the small batches that 256 callers make.
 - **A new log writes twice.** Segments are filled with zeros before their first use, so a young node writes 1,650 bytes a trade, and its p99 is 2 to 3 ms higher until its log has reached full size.
 - **Low rates.** With little to batch, a trade takes three to five socket writes and 130 to 310 µs. That cost falls by itself as the load rises, so it wastes idle cores rather than capacity.
+- **A host that withholds its cores.** On a calm Zen 3 host the search held 554,000 to 593,000 trades/s, and a Zen 5 held 550,000 for ten minutes with a worst window of 8 ms. Both ten-minute runs on Zen 3 fell on crowded hosts and missed by far, and a search there held 180,000. A trade needs three processes to be running, so any pause of a core reaches the p99. At 550,000 the twelve cores are also nearly 80% busy, and drain a backlog slowly. I could not separate the two.
