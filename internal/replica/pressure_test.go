@@ -28,16 +28,21 @@ func TestExpiredCallsDoNotHoldUpLiveOnes(t *testing.T) {
 	}
 }
 
+// stalledChain returns a chain with the least share, cut between its members after one write with the ID "id".
+func stalledChain(t *testing.T) (r *rig, a, b *testNode, c *testClient) {
+	r = newRig(t)
+	r.queueMemory = minShare
+	a, b = r.start("a"), r.start("b")
+	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
+	c = a.connect()
+	c.expectCount(c.call(increment("id")), 1, false)
+	r.cut.Store(true)
+	return r, a, b, c
+}
+
 // Replays add nothing to an entry, but their answers wait for it.
 func TestAStalledHeadHoldsOnlySoManyAnswers(t *testing.T) {
-	r := newRig(t)
-	r.queueMemory = minShare
-	a, b := r.start("a"), r.start("b")
-	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
-	c := a.connect()
-	c.expectCount(c.call(increment("id")), 1, false)
-
-	r.cut.Store(true)
+	r, a, b, c := stalledChain(t)
 	replays, held := slices.Repeat([][]byte{increment("id")}, 4000), 0
 	first := c.call(replays...)
 	for range 50 {
@@ -77,14 +82,7 @@ func TestAFrameOfCountlessCallsEndsTheConnection(t *testing.T) {
 
 // Small writes take several times their payload in the overlay.
 func TestAStalledHeadHoldsOnlySoMuchOverlay(t *testing.T) {
-	r := newRig(t)
-	r.queueMemory = minShare
-	a, b := r.start("a"), r.start("b")
-	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
-	c := a.connect()
-	c.expectCount(c.call(increment("id")), 1, false)
-
-	r.cut.Store(true)
+	r, a, b, c := stalledChain(t)
 	var first wire.Tag
 	size := 0
 	for frame := range 50 {

@@ -96,9 +96,7 @@ func (r *rig) flap(i int, rack []*process) {
 	away := sized(r.options, r.between(2*time.Second, 20*time.Second), 0)
 	way := []string{"unplugged", "frozen", "rebooted"}[i%3]
 	// After a flap the rack may not be back in all its chains yet.
-	chains := slices.DeleteFunc(r.status().Shards, func(s admin.Shard) bool {
-		return !slices.ContainsFunc(rack, func(p *process) bool { return inChain(s, p) })
-	})
+	chains := slices.DeleteFunc(r.status().Shards, func(s admin.Shard) bool { return !inChain(s, rack...) })
 	label := fmt.Sprintf("rack %s for %.0f s, under %d chains", way, away.Seconds(), len(chains))
 	begin := r.freeze
 	if way == "unplugged" {

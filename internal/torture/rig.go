@@ -313,16 +313,17 @@ func (r *rig) wholeChain() (chain []*process) {
 	return chain
 }
 
-func inChain(s admin.Shard, p *process) bool {
-	return slices.ContainsFunc(s.Members, func(m admin.Member) bool { return m.Node == nodeName(p) })
+// inChain reports whether any of the nodes is a member.
+func inChain(s admin.Shard, nodes ...*process) bool {
+	return slices.ContainsFunc(s.Members, func(m admin.Member) bool {
+		return slices.ContainsFunc(nodes, func(p *process) bool { return m.Node == nodeName(p) })
+	})
 }
 
 // awaitReplaced waits until every chain is open without the nodes.
 func (r *rig) awaitReplaced(nodes ...*process) {
 	r.awaitStatus("the chains are open without "+names(nodes), func(s *admin.Status) bool {
-		return s.Ready && !slices.ContainsFunc(s.Shards, func(shard admin.Shard) bool {
-			return slices.ContainsFunc(nodes, func(p *process) bool { return inChain(shard, p) })
-		})
+		return s.Ready && !slices.ContainsFunc(s.Shards, func(shard admin.Shard) bool { return inChain(shard, nodes...) })
 	})
 }
 
