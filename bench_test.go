@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // benchClient talks to five fake nodes with 16 shards. They run in this

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // call is one request on its way. It belongs to one lane from the time it is

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wake"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wake"
 )
 
 // DefaultTimeout bounds a call whose context has no deadline.

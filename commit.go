@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // Commit runs t and returns its result if it was applied, or else an *Error.

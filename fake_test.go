@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
 )
 
 // fakeCluster is nodes that serve a map, and leave each call to the test.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // ID makes a write take effect once, however often and from wherever it is

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
 )
 
 // lane holds one class of one shard's calls, which all go to one node. The

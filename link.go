@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/sleep"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wake"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wake"
+	"example.com/catena/internal/base/wire"
 )
 
 // class splits a node's traffic over connections, so that a large value,

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // Outcome is how a call ended.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 func TestQueueMatchesASlice(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 // poller fetches the map. Each poll runs on its own and asks a node that has

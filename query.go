@@ -1,7 +1,7 @@
 package catena
 
 import (
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // Query is a list of gets and scans on one partition, which Read answers from

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // Read answers q from one linearizable snapshot. It retries as Commit does.

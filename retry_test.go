@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 func TestWritesGoToTheHeadAndReadsToTheTail(t *testing.T) {

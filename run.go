@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // Run is one run of an Update function. Its reads see one consistent state,

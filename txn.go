@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"unsafe"
 
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
 )
 
 // The limits of a request. Guards count as operations.

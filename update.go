@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/catena/internal/sleep"
+	"example.com/catena/internal/base/sleep"
 )
 
 // Update runs fn as a serializable transaction on a partition, and runs it

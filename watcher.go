@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/wake"
+	"example.com/catena/internal/base/wake"
 )
 
 // watcher is the client's only clock: while any lane has calls it ticks them,

@@ -2,7 +2,7 @@
 
 Each row is a kind of fault that was seen in public in another system. To show that a test has
 teeth, I planted a fault in a copy of the tree and ran the scenario with `--short` (but for row 13), which is what
-`go test ./internal/torture` runs. The scripted cases are in `internal/sim`, and
+`go test ./internal/check/torture` runs. The scripted cases are in `internal/check/sim`, and
 [the simulator's page](simulator.md) has the faults planted there.
 
 | # | The fault | Test on real processes | Planted | What caught it | Other tests |

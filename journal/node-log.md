@@ -1,6 +1,6 @@
 # The node log
 
-All numbers come from `internal/wal/bench_test.go` on a 32-core AMD EPYC virtual machine with ext4 on one virtual disk. Other work ran on the machine at the same time, so the p99 figures move a lot between runs. CPU per entry includes the benchmark's own load generator.
+All numbers come from `internal/replication/wal/bench_test.go` on a 32-core AMD EPYC virtual machine with ext4 on one virtual disk. Other work ran on the machine at the same time, so the p99 figures move a lot between runs. CPU per entry includes the benchmark's own load generator.
 
 ## A round costs more than its bytes
 

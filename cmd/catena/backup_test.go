@@ -6,9 +6,9 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/catena/internal/certs"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/certs"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestABackupFillsASecureClusterFromUp(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/bench"
+	"example.com/catena/internal/cli/bench"
 )
 
 // smallBench returns the arguments of a short benchmark. Later flags win.

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/certs"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/certs"
+	"example.com/catena/internal/base/transport"
 )
 
 func (s shell) contents(path string) string {

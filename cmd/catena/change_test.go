@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 // watchCopies fails the test if a status shows a shard with too few full

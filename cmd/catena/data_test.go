@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"example.com/catena"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/launch"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 // The documented exit codes, which scripts rely on.

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/catena/internal/launch"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestDemoTradesAndStaysUp(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/bench"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/bench"
 )
 
 // load is trades that run in the background until they are audited.

@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/catena/internal/certs"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/testcluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/certs"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 // tool runs a program that must succeed in dir, with more environment variables.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 
 	"example.com/catena/internal/cli"
-	"example.com/catena/internal/threads"
+	"example.com/catena/internal/node/threads"
 )
 
 func init() {

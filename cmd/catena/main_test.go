@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/certs"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/testcluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/certs"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 // The tests of this package run the real program, as a user's script would.

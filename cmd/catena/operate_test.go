@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestANodeIsDrainedAndRemovedUnderLoad(t *testing.T) {

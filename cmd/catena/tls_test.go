@@ -15,13 +15,13 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/bench"
-	"example.com/catena/internal/certs"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/testcluster"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/certs"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/bench"
+	"example.com/catena/internal/cli/launch"
 )
 
 func asAdmin(t *testing.T, c *testcluster.Cluster) shell {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/launch"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestUpBringsTheSameDataBack(t *testing.T) {

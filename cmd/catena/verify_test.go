@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/store"
-	"example.com/catena/internal/testcluster"
-	"example.com/catena/internal/verify"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/replication/verify"
+	"example.com/catena/internal/storage/store"
 )
 
 func TestVerifyHasAReplicaThatDiffersRebuilt(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/check/testcluster"
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {

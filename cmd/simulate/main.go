@@ -16,7 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/catena/internal/sim"
+	"example.com/catena/internal/check/sim"
 )
 
 type flags struct {

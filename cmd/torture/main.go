@@ -11,7 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/catena/internal/torture"
+	"example.com/catena/internal/check/torture"
 )
 
 func main() {

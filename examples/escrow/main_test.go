@@ -10,8 +10,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/examples/escrow/trade"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestMain(m *testing.M) {

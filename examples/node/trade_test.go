@@ -8,9 +8,9 @@ import (
 	"os/exec"
 	"testing"
 
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/testcluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestMain(m *testing.M) {

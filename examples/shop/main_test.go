@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestMain(m *testing.M) {

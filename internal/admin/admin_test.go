@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 type backend struct {

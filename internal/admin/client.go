@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 // The operator's calls. Each is a POST of a Request as JSON, and is answered

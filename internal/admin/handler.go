@@ -7,7 +7,7 @@ import (
 	"io"
 	"net/http"
 
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/transport"
 )
 
 const maxRequest = 16 << 10

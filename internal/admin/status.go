@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // StatusPath is where a Status is served as JSON.

@@ -13,9 +13,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/time/rate"
 
-	"example.com/catena/internal/durable"
-	"example.com/catena/internal/progress"
-	"example.com/catena/internal/store"
+	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/storage/store"
 )
 
 // maxCuts is how often a backup starts before it gives up on heads that fail.

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/sleep"
-	"example.com/catena/internal/store"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/storage/store"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/replica"
-	"example.com/catena/internal/store"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/replica"
+	"example.com/catena/internal/storage/store"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/store"
-	"example.com/catena/internal/testcluster"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/store"
 )
 
 // Each writer adds one to its counter on every shard in turn. At any instant

@@ -11,7 +11,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/examples/escrow/trade"
-	"example.com/catena/internal/launch"
+	"example.com/catena/internal/cli/launch"
 )
 
 const (

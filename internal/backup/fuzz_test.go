@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/catena/internal/store"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
 )
 
 func FuzzManifest(f *testing.F) {

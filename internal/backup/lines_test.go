@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"example.com/catena"
-	"example.com/catena/internal/launch"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestExportAndImport(t *testing.T) {

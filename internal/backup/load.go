@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/store"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/store"
 )
 
 // The batches that one file is split into take about batchMemory together, each within these bounds.

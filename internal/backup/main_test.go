@@ -13,11 +13,11 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/store"
-	"example.com/catena/internal/testcluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/store"
 )
 
 // patience is how long a test waits before it calls the cluster stuck.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/durable"
-	"example.com/catena/internal/store"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/store"
 )
 
 // format numbers the layout of the manifest and of the shards' files. See docs/backup.md.

@@ -7,8 +7,8 @@ import (
 	"net"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 // Both paths take the parameter "shard", and are served by that shard's head.

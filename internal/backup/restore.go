@@ -14,10 +14,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/progress"
-	"example.com/catena/internal/store"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
 )
 
 // Check reads all of a backup, and returns its manifest if nothing is missing or damaged.

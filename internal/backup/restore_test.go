@@ -17,7 +17,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
-	"example.com/catena/internal/launch"
+	"example.com/catena/internal/cli/launch"
 )
 
 func TestRestoreKeepsTheContract(t *testing.T) {

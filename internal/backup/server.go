@@ -11,11 +11,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/replica"
-	"example.com/catena/internal/store"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/replica"
+	"example.com/catena/internal/storage/store"
 )
 
 const (

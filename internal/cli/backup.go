@@ -9,7 +9,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
-	"example.com/catena/internal/bytesize"
+	"example.com/catena/internal/base/bytesize"
 )
 
 // folderFlags are embedded in backup and restore.

@@ -8,7 +8,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/catena"
-	"example.com/catena/internal/bench"
+	"example.com/catena/internal/cli/bench"
 )
 
 type benchCommand struct {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/catena/internal/certs"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/certs"
+	"example.com/catena/internal/base/transport"
 )
 
 type certsCommand struct {

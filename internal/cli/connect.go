@@ -9,7 +9,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/transport"
 )
 
 // clusterFlags are embedded in each command that talks to a cluster.

@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
-	"example.com/catena/internal/jsonl"
+	"example.com/catena/internal/backup/jsonl"
 )
 
 // onePartition refuses a --partition that is empty, as from an unset variable, rather than take it for all.

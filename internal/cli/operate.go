@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/sleep"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
 )
 
 // nodeArgs name a node of a cluster.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/catena/internal/launch"
-	"example.com/catena/internal/logging"
+	"example.com/catena/internal/admin/logging"
+	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/membership"
 	"example.com/catena/internal/node"
 )

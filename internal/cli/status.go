@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 type statusCommand struct {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/verify"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/replication/verify"
 )
 
 type verifyCommand struct {

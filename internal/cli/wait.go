@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/launch"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 type waitCommand struct {

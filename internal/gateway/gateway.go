@@ -15,7 +15,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/transport"
 )
 
 // maxBody leaves room for the greatest request in base64.

@@ -12,11 +12,11 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/transport"
 )
 
 // closedGateway has a closed client, so a request that passes every check ends as retryable.
-// What needs a cluster is tested in internal/contract.
+// What needs a cluster is tested in internal/check/contract.
 func closedGateway(t *testing.T) http.Handler {
 	c, err := catena.NewClient("127.0.0.1:1", nil)
 	if err != nil {

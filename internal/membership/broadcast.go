@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/plan"
 )

@@ -7,10 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/plan"
-	"example.com/catena/internal/transport"
 )
 
 func TestTurnsAreGivenOneAtATimeAndPaidFor(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/admin/monitor"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/group"
-	"example.com/catena/internal/monitor"
 )
 
 // ready says why the member is not part of a group that has a leader.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
-	"example.com/catena/internal/sleep"
 )
 
 const (

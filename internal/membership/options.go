@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/plan"
-	"example.com/catena/internal/transport"
 )
 
 // Options are the flags of one member. The same ones serve for the first start

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/agent"
-	"example.com/catena/internal/transport"
 )
 
 var network = new(transport.Network)

@@ -18,11 +18,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/fault/faultfs"
+	"example.com/catena/internal/admin/monitor"
+	"example.com/catena/internal/admin/statuspage"
+	"example.com/catena/internal/base/fault/faultfs"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
-	"example.com/catena/internal/monitor"
-	"example.com/catena/internal/statuspage"
 )
 
 // snapshotAfter bounds the log that a restart replays.

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
-	"example.com/catena/internal/wake"
 )
 
 const (

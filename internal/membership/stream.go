@@ -7,11 +7,11 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wake"
 )
 
 // writeTimeout ends the stream of a node that has stopped reading.

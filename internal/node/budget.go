@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"example.com/catena/internal/bytesize"
+	"example.com/catena/internal/base/bytesize"
 )
 
 // budget divides --memory.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/catena/internal/bytesize"
+	"example.com/catena/internal/base/bytesize"
 )
 
 func TestTheHeapGivesWayToMemoryOutsideIt(t *testing.T) {

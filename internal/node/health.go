@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/diskmeter"
-	"example.com/catena/internal/mesh"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/mesh"
+	"example.com/catena/internal/storage/diskmeter"
 )
 
 // A node that cannot hand over its roles in this time stops anyway, which the

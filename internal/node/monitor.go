@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/monitor"
-	"example.com/catena/internal/statuspage"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/admin/monitor"
+	"example.com/catena/internal/admin/statuspage"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 // monitorRoutes adds all that people and monitoring systems watch the node by.

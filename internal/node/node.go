@@ -16,16 +16,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/bulk"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/diskmeter"
-	"example.com/catena/internal/fault/faultfs"
-	"example.com/catena/internal/folder"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fault/faultfs"
 	"example.com/catena/internal/membership/agent"
-	"example.com/catena/internal/mesh"
-	"example.com/catena/internal/replica"
-	"example.com/catena/internal/store"
-	"example.com/catena/internal/wal"
+	"example.com/catena/internal/replication/bulk"
+	"example.com/catena/internal/replication/mesh"
+	"example.com/catena/internal/replication/replica"
+	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/diskmeter"
+	"example.com/catena/internal/storage/folder"
+	"example.com/catena/internal/storage/store"
 )
 
 const (

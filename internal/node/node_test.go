@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/wal"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/wal"
 )
 
 // A replica asks again after an error, and a bad sector gives the same one for ever.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/pbnjay/memory"
 
-	"example.com/catena/internal/bytesize"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/transport"
 )
 
 // Options are the flags of `catena node`.

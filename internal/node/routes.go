@@ -8,13 +8,13 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
-	"example.com/catena/internal/bulk"
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/gateway"
-	"example.com/catena/internal/mesh"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/verify"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/replication/bulk"
+	"example.com/catena/internal/replication/mesh"
+	"example.com/catena/internal/replication/verify"
 )
 
 func (n *node) routes(ctx context.Context) (http.Handler, error) {

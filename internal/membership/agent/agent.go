@@ -16,10 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wake"
 )
 
 // Options describe the node to an Agent.

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/sleep"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wake"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/feed"
 )
 

@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"testing"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // history returns one delta for each version from 1, and the map after each.

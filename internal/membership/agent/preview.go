@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // ahead merges previews with the map, so that the node is never given a shard's

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/sleep"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
 )
 
 // statusTimeout leaves time to answer from the mirror before the caller gives up.

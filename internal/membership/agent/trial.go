@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/sleep"
-	"example.com/catena/internal/wake"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/wake"
 )
 
 // A slow disk looks healthy once its node has lost its chains. So after a stall

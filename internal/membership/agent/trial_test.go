@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/wake"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wake"
 )
 
 func TestDiskIsUnprovenUntilItKeepsUp(t *testing.T) {

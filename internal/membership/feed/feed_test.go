@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 func sampleUpdate(shards int) *Down {

@@ -12,8 +12,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/catena/internal/durable"
+	"example.com/catena/internal/base/durable"
 )
 
 const (

@@ -32,9 +32,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
-	"example.com/catena/internal/wake"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wake"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"example.com/catena/internal/sleep"
+	"example.com/catena/internal/base/sleep"
 )
 
 // PrepareReplacement checks that one member can take another's place, and tells

@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/wire"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 )
 
 // Charter is what a cluster was founded with. It never changes, and the first

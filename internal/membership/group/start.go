@@ -12,8 +12,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/sleep"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
 )
 
 // askPause is the pause between two rounds of questions.

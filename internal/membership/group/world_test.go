@@ -16,8 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/cluster"
-	"example.com/catena/internal/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 // world is a group on simulated disks and a simulated network. It runs inside a

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // DeclareDestroyed records an operator's word that a node's disk is gone for

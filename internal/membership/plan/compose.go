@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // draft is the member list of an epoch in the making.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // dropCopies orders the nodes outside a whole and healthy chain to erase their

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // Explanation says how a shard is doing.

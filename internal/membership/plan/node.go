@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // node is the leader's view of one node name.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // Options tune a Planner. A zero field takes its default.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // spreads holds the gaps between the busiest and the idlest node that is up.

@@ -14,7 +14,7 @@ import (
 func TestPackageIsPure(t *testing.T) {
 	imports := []string{
 		"cmp", "encoding/json", "errors", "fmt", "math", "math/rand/v2", "slices", "sort", "strings", "time",
-		"example.com/catena/internal/cluster",
+		"example.com/catena/internal/base/cluster",
 	}
 	only := map[string][]string{
 		"time": {"Duration", "Millisecond", "Second", "Minute"},

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 func (w *world) wantWaiting(d time.Duration, words string, nodes ...*machine) {

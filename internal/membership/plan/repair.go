@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // condition is what a member is worth to its chain.

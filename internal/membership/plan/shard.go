@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 const never = time.Duration(math.MaxInt64)

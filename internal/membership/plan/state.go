@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sort"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 // Format is the version of the JSON forms of State and Change.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 var testSettings = cluster.Settings{Shards: 8, Replicas: 3, MinCopies: 2}

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/cluster"
+	"example.com/catena/internal/base/cluster"
 )
 
 const (

@@ -1,0 +1,74 @@
+// Package monitor serves what every server offers to monitoring systems:
+// metrics, health, readiness and profiles. Metrics are read from the process's
+// own state at each scrape, so keeping them costs nothing in between.
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.com/catena/internal/admin/logging"
+	"example.com/catena/internal/base/transport"
+)
+
+// The paths. Those under /debug/ need the admin role, and the others any role.
+const (
+	MetricsPath = "/metrics"
+	HealthPath  = "/healthz"
+	ReadyPath   = "/readyz"
+	ProfilePath = "/debug/pprof/"
+)
+
+// Process is a node or a member of the membership service. Neither function
+// may wait for a disk, since they matter most when it has stalled.
+type Process struct {
+	Network *transport.Network
+	// Ready returns why the process cannot do its job now, or nil.
+	Ready   func(context.Context) error
+	Collect func(Scrape)
+}
+
+// Routes adds the paths to mux.
+func Routes(mux *http.ServeMux, p Process) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{p}, collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.HandleFunc("GET "+HealthPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, r *http.Request) {
+		if err := p.Ready(r.Context()); err != nil {
+			http.Error(w, "not ready: "+err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	mux.HandleFunc("GET "+ProfilePath, pprof.Index)
+	mux.HandleFunc("GET "+ProfilePath+"profile", pprof.Profile)
+	mux.HandleFunc("GET "+ProfilePath+"trace", pprof.Trace)
+}
+
+// collector describes nothing ahead of a scrape, because shards and nodes come and go.
+type collector struct{ process Process }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	s, p := Scrape{out}, c.process
+	s.Flag("ready", "Whether /readyz succeeds.", p.Ready(context.Background()) == nil)
+	warnings, errors := logging.Counts()
+	for level, count := range map[string]uint64{"warn": warnings, "error": errors} {
+		s.Counter("log_messages_total", "Warnings and errors, logged or not.", float64(count), "level", level)
+	}
+	if p.Network.Secure() {
+		if expiry, err := p.Network.Expiry(); err == nil {
+			s.Gauge("certificate_expiry_timestamp_seconds", "When the process's certificate expires.", float64(expiry.Unix()))
+		}
+	}
+	p.Collect(s)
+}

@@ -1,0 +1,183 @@
+// Package jsonl moves keys and values out of and into a cluster as JSON Lines,
+// in the forms of the JSON API. It carries neither versions nor request IDs.
+//
+// An import writes nothing until it has found every line of its input valid.
+package jsonl
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math/big"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+const (
+	// twin ends the name of a field that holds base64.
+	twin    = "_bytes"
+	lineEnd = "}\n"
+)
+
+// appendLine adds a key's line.
+func appendLine(b []byte, r *store.Record) []byte {
+	b = appendField(append(b, '{'), "partition", r.Partition)
+	b = appendField(append(b, ','), "key", r.Name)
+	if r.Value.Kind == wire.Counter {
+		b = append(strconv.AppendInt(append(b, `,"counter":"`...), r.Value.Counter, 10), '"')
+	} else {
+		b = appendField(append(b, ','), "value", r.Value.Bytes)
+	}
+	return append(b, lineEnd...)
+}
+
+func appendField(b []byte, name string, content []byte) []byte {
+	b = append(append(b, '"'), name...)
+	if !utf8.Valid(content) {
+		return append(base64.StdEncoding.AppendEncode(append(b, twin+`":"`...), content), '"')
+	}
+	b, _ = jsontext.AppendQuote(append(b, `":`...), content) // it fails only on what is not UTF-8
+	return b
+}
+
+// row is a line's content. A field that the line lacks is nil, or Missing.
+type row struct {
+	partition, key []byte
+	value          wire.Value
+}
+
+// parser reads lines. Unlike encoding/json, its decoder refuses a repeated
+// name and text that is not Unicode, where a guess would change the data.
+type parser struct {
+	line    bytes.Buffer
+	decoder jsontext.Decoder
+}
+
+func (p *parser) parse(line []byte) (r row, _ error) {
+	p.line = *bytes.NewBuffer(line)
+	d := &p.decoder
+	d.Reset(&p.line)
+	if token, err := d.ReadToken(); err != nil || token.Kind() != '{' {
+		return r, errors.New(`it is not a JSON object such as {"partition":"p","key":"k","value":"v"}`)
+	}
+	for {
+		token, err := d.ReadToken()
+		if err != nil {
+			return r, syntaxError(err)
+		}
+		if token.Kind() == '}' {
+			break
+		}
+		name := token.String()
+		value, err := d.ReadValue()
+		if err != nil {
+			return r, syntaxError(err)
+		}
+		if err := r.set(name, value); err != nil {
+			return r, fmt.Errorf("the field %.64q %w", name, err)
+		}
+	}
+	if len(bytes.TrimSpace(line[d.InputOffset():])) > 0 {
+		return r, errors.New("something follows the object; each needs a line of its own")
+	}
+	return r, nil
+}
+
+func syntaxError(err error) error {
+	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("it is not one whole JSON object: %w, at byte %d", e.Err, e.ByteOffset+1)
+	}
+	return err
+}
+
+var errTwice = errors.New("says again what another field has said")
+
+func (r *row) set(name string, value jsontext.Value) (err error) {
+	var target *[]byte
+	switch name {
+	case "partition", "partition" + twin:
+		target = &r.partition
+	case "key", "key" + twin:
+		target = &r.key
+	case "value", "value" + twin, "counter":
+		if r.value.Kind != wire.Missing {
+			return errTwice
+		}
+		if name == "counter" {
+			r.value.Kind = wire.Counter
+			r.value.Counter, err = parseCounter(value)
+			return err
+		}
+		r.value.Kind, target = wire.Bytes, &r.value.Bytes
+	case "version": // as `scan --json` prints it; the cluster gives out new ones
+		return nil
+	default:
+		return errors.New("is unknown; a line has partition, key, and value or counter")
+	}
+	if *target != nil {
+		return errTwice
+	}
+	if value.Kind() != '"' {
+		return fmt.Errorf("must be a string, not %.40q", value)
+	}
+	if *target, err = jsontext.AppendUnquote(make([]byte, 0, len(value)), value); err == nil && strings.HasSuffix(name, twin) {
+		*target, err = parseBase64(*target)
+	}
+	return err
+}
+
+// parseBase64 takes either alphabet, with or without padding, as the JSON API does.
+func parseBase64(text []byte) ([]byte, error) {
+	encoding := base64.RawStdEncoding
+	if bytes.ContainsAny(text, "-_") {
+		encoding = base64.RawURLEncoding
+	}
+	decoded, err := encoding.AppendDecode([]byte{}, bytes.TrimRight(text, "="))
+	if err != nil {
+		return nil, fmt.Errorf("is not base64: %w", err)
+	}
+	return decoded, nil
+}
+
+// parseCounter takes a decimal string or a number. One written like 5.0 or 1e3
+// has been through a float, so it is taken only where a float is exact.
+func parseCounter(value jsontext.Value) (int64, error) {
+	if n, err := strconv.ParseInt(strings.Trim(string(value), `"`), 10, 64); err == nil {
+		return n, nil
+	}
+	if f, err := strconv.ParseFloat(string(value), 64); err == nil && f != 0 && f > -1<<53 && f < 1<<53 {
+		if exact, ok := new(big.Rat).SetString(string(value)); ok && exact.IsInt() {
+			return exact.Num().Int64(), nil
+		}
+	} else if err == nil && strings.Trim(string(value), "-0.") == "" {
+		return 0, nil
+	}
+	return 0, fmt.Errorf("must be a whole number of 64 bits, not %.40q", value)
+}
+
+func (r *row) check() error {
+	for _, field := range [...]struct {
+		name        string
+		size, limit int
+	}{{"partition", len(r.partition), wire.MaxPartition}, {"key", len(r.key), wire.MaxKey}, {"value", len(r.value.Bytes), wire.MaxValue}} {
+		if field.size > field.limit {
+			return fmt.Errorf("the %s has %d bytes, over the limit of %d", field.name, field.size, field.limit)
+		}
+	}
+	switch {
+	case len(r.partition) == 0:
+		return errors.New(`the "partition" is missing or empty, and no --partition was given`)
+	case len(r.key) == 0:
+		return errors.New(`the "key" is missing or empty`)
+	case r.value.Kind == wire.Missing:
+		return errors.New(`it has no "value", "value_bytes" or "counter"`)
+	}
+	return nil
+}

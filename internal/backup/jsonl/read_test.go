@@ -1,0 +1,112 @@
+package jsonl
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+func readAll(text, into string) (rows []row, _ error) {
+	err := readRows(strings.NewReader(text), into, func(_ int64, r row) error {
+		rows = append(rows, r)
+		return nil
+	})
+	return rows, err
+}
+
+func lineOf(r row) string {
+	return string(appendLine(nil, &store.Record{Partition: r.partition, Name: r.key, Value: r.value}))
+}
+
+func TestSpellingsOfOneLine(t *testing.T) {
+	const want = `{"partition":"p","key":"é?>","counter":"1000"}` + "\n"
+	var utf16 bytes.Buffer
+	for _, r := range "\uFEFF" + want {
+		utf16.Write([]byte{byte(r), byte(r >> 8)})
+	}
+	for _, text := range []string{
+		want, "\uFEFF\r\n \r\n" + strings.TrimSpace(want) + "\r\n\r\n", utf16.String(),
+		` { "counter" : 1000, "key" : "\u00e9?>", "partition" : "p", "version": "7" }`,
+		`{"partition_bytes":"cA==","key_bytes":"w6k/Pg==","counter":1e3}`,
+		`{"partition":"p","key_bytes":"w6k_Pg","counter":1000.0}`,
+	} {
+		if rows, err := readAll(text, ""); err != nil || len(rows) != 1 || lineOf(rows[0]) != want {
+			t.Errorf("%q gave %v, %v", text, rows, err)
+		}
+	}
+}
+
+func TestBadLineIsNamed(t *testing.T) {
+	const good = `{"partition":"p","key":"k","value":"v"}`
+	with := func(fields string) string { return `{"partition":"p","key":"k",` + fields + `}` }
+	for _, c := range [][2]string{
+		{good[:30], "not one whole JSON object"},
+		{"[" + good + "]", "not a JSON object"},
+		{good + good, "line of its own"},
+		{with(`"value":"a","value":"b"`), "duplicate"},
+		{with(`"value":"a","counter":1`), "says again"},
+		{with(`"key_bytes":"aw==","value":""`), "says again"},
+		{with(`"Value":"a"`), `"Value" is unknown`},
+		{with(`"value":5`), "must be a string"},
+		{with(`"value":null`), "must be a string"},
+		{with(`"value":"` + "\xe9" + `"`), "invalid UTF-8"},
+		{with(`"value":"\ud800"`), "surrogate"},
+		{with(`"value_bytes":"*"`), "not base64"},
+		{with(`"counter":1.5`), "whole number"},
+		{with(`"counter":1e-999`), "whole number"},
+		{with(`"counter":9.223372036854776e18`), "whole number"},
+		{with(`"counter":"9223372036854775808"`), "whole number"},
+		{with(`"version":"1"`), `no "value"`},
+		{`{"partition":"p","key":"","value":""}`, `"key" is missing or empty`},
+		{`{"key":"k","value":""}`, `"partition" is missing`},
+		{with(`"value":"` + strings.Repeat("x", 4<<20+1) + `"`), "value has 4194305 bytes"},
+		{strings.Repeat("x", maxLine+1), "over the limit"},
+	} {
+		_, err := readAll(good+"\n\n"+c[0]+"\n"+good, "")
+		if e, ok := errors.AsType[*LineError](err); !ok || e.Line != 3 || !strings.Contains(e.Error(), c[1]) {
+			t.Errorf("%.60s gave %v; want line 3 and %q", c[0], err, c[1])
+		}
+	}
+	if _, err := readAll(good+"\n"+strings.Replace(good, `"p"`, `"q"`, 1), "into"); !strings.Contains(fmt.Sprint(err), "line 2: --partition would merge") {
+		t.Errorf("two partitions into one gave %v", err)
+	}
+}
+
+func TestUnfinishedExportIsRefused(t *testing.T) {
+	var out strings.Builder
+	w := &lineWriter{out: &out}
+	r := store.Record{Kind: store.KeyRecord, Partition: []byte("p"), Name: []byte("k"), Value: wire.Value{Kind: wire.Counter, Version: 1}}
+	for range 2 {
+		if _, err := w.write(r.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := readAll(out.String(), ""); err == nil {
+			t.Errorf("%q was accepted", &out)
+		}
+	}
+	if err := w.finish(); err != nil {
+		t.Fatal(err)
+	}
+	if rows, err := readAll(out.String(), ""); err != nil || len(rows) != 2 {
+		t.Errorf("%q gave %v, %v", &out, rows, err)
+	}
+}
+
+// FuzzLines checks that what is accepted survives an export and an import.
+func FuzzLines(f *testing.F) {
+	f.Add(`{"partition":"p","key_bytes":"/w==","counter":-1e2}` + "\n" + `{"partition":"p","key":"\u2028","value":""}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		rows, _ := readAll(text, "")
+		for _, r := range rows {
+			if again, err := readAll(lineOf(r), ""); err != nil || !reflect.DeepEqual(again, []row{r}) {
+				t.Fatalf("%v became %v, %v", r, again, err)
+			}
+		}
+	})
+}

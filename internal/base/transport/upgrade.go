@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// protocol names the version of every stream format.
+const protocol = "catena/1"
+
+// ClusterHeader carries the ID of the cluster that the caller means to reach.
+const ClusterHeader = "Catena-Cluster"
+
+// Dial opens a stream to the handler at path, which calls Accept. The context
+// bounds only the opening.
+func (n *Network) Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL(address, path), nil)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(req.Header, header)
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", protocol)
+	conn, err := n.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	stream, err := upgrade(conn, req)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return stream, nil
+}
+
+func upgrade(conn net.Conn, req *http.Request) (net.Conn, error) {
+	if err := req.Write(conn); err != nil {
+		return nil, err
+	}
+	reader := bufio.NewReader(conn)
+	resp, err := http.ReadResponse(reader, req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusSwitchingProtocols {
+		return nil, ResponseError(resp)
+	}
+	return &bufferedConn{conn, reader}, nil
+}
+
+// Accept takes over the connection of a request made by Dial. On an error it
+// has already answered the request.
+func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
+	if got := r.Header.Get("Upgrade"); got != protocol {
+		err := fmt.Errorf("the wire format %q is unknown; this process speaks %q", got, protocol)
+		http.Error(w, err.Error(), http.StatusUpgradeRequired)
+		return nil, err
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return nil, err
+	}
+	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+	if err = errors.Join(err, conn.SetDeadline(time.Time{})); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return &bufferedConn{conn, buffered.Reader}, nil
+}
+
+// SameCluster answers the request with an error, and returns false, if it is
+// meant for a cluster other than id.
+func SameCluster(w http.ResponseWriter, r *http.Request, id cluster.ID) bool {
+	if want := cluster.ID(r.Header.Get(ClusterHeader)); want != "" && want != id {
+		http.Error(w, fmt.Sprintf("this process belongs to cluster %q, not %q", id, want), http.StatusMisdirectedRequest)
+		return false
+	}
+	return true
+}
+
+// StatusError is an HTTP answer that reports a failure.
+type StatusError struct {
+	Code    int
+	Message string
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.Code) }
+
+// ResponseError returns a *StatusError with the start of the response's body.
+func ResponseError(resp *http.Response) error {
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
+	message := strings.TrimSpace(string(text))
+	if message == "Client sent an HTTP request to an HTTPS server." {
+		message = "the server uses TLS; pass --tls-ca, --tls-cert and --tls-key, or catena.TLS in Go"
+	}
+	return &StatusError{resp.StatusCode, message}
+}
+
+// bufferedConn first returns the bytes that were read along with the handshake.
+type bufferedConn struct {
+	net.Conn
+	handshake *bufio.Reader
+}
+
+// Close does not say goodbye in TLS, which could wait for seconds on a peer that reads nothing.
+func (c *bufferedConn) Close() error {
+	if secured, ok := c.Conn.(interface{ NetConn() net.Conn }); ok {
+		return secured.NetConn().Close()
+	}
+	return c.Conn.Close()
+}
+
+func (c *bufferedConn) TryWrite(p []byte) int { return TryWrite(c.Conn, p) }
+
+func (c *bufferedConn) Read(p []byte) (int, error) {
+	if c.handshake.Buffered() > 0 {
+		return c.handshake.Read(p)
+	}
+	return c.Conn.Read(p)
+}

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// observeCommit extends the one history if this replica has just committed
+// entries. It runs before anyone can act on them.
+func (r *replica) observeCommit() {
+	s, progress := r.shard, r.chain.Progress()
+	for seq := s.committed() + 1; seq <= progress.Commit; seq++ {
+		e, logged := r.stored.entry(seq)
+		full := r.config.FullMembers()
+		if !logged || !r.config.Open || full[len(full)-1].Peer != r.peer {
+			r.failf("%v commits entry %d without being a tail that has it synced, in %s", r.peer, seq, describeConfig(r.config))
+		}
+		for _, m := range r.config.Members {
+			if n := r.byName[m.Node]; n.kept(m.Run) && !n.disk.copyOf(s).holds(e.Position) {
+				r.failf("%v commits %v, which is not on the disk of %v, in %s", r.peer, e.Position, m.Peer, describeConfig(r.config))
+			}
+		}
+		r.record(e)
+	}
+}
+
+func (r *replica) record(e cluster.Entry) {
+	s := r.shard
+	counter := s.counter(e.Seq - 1)
+	if len(e.Payload) > 0 {
+		id, result := decodeWrite(e.Payload)
+		if earlier := s.seqOf[id-1]; earlier != 0 {
+			r.failf("request %d of shard %d takes effect twice, in entries %d and %d", id, s.id, earlier, e.Seq)
+		}
+		if counter++; result != counter {
+			r.failf("entry %v of shard %d was executed against another history: counter %d, not %d", e.Position, s.id, result, counter)
+		}
+		s.seqOf[id-1] = e.Seq
+	}
+	if r.trace != nil {
+		r.logf("commits %v", e.Position)
+	}
+	r.counts[Commits]++
+	s.history = append(s.history, committed{e, r.config.Epoch, counter})
+}
+
+// checkAppend sees a lost commit at once: a later epoch gives its number to another entry.
+func (r *replica) checkAppend(e cluster.Entry) {
+	if !r.table.Has(e.Position) {
+		r.failf("%v logs %v of shard %d, which is not on its table %v", r.peer, e.Position, r.shard.id, r.table)
+	}
+	if r.config.Recovery != nil {
+		r.counts[AssembledEntries]++
+	}
+	if e.Seq > r.shard.committed() {
+		return
+	}
+	if old := &r.shard.history[e.Seq-1]; old.Position != e.Position && old.in <= e.Epoch {
+		r.failf("%v logs %v of shard %d over the committed %v", r.peer, e.Position, r.shard.id, old.Position)
+	}
+}
+
+func (p *process) checkDrop(s *shard, at cluster.Position, h cluster.History) {
+	if at.Seq < h.Table.Start() {
+		return
+	}
+	p.counts[DroppedEntries]++
+	if at.Seq <= s.committed() && s.position(at.Seq) == at && s.history[at.Seq-1].in <= h.Promised {
+		p.failf("%v drops the committed entry %v of shard %d in epoch %d", p.peer, at, s.id, h.Promised)
+	}
+}
+
+func (r *replica) checkApply(e cluster.Entry) {
+	s := r.shard
+	switch {
+	case r.stored.damaged || r.installing:
+		r.failf("%v applies %v of shard %d to a database that is damaged or being replaced", r.peer, e.Position, s.id)
+	case e.Seq != r.applied.Seq+1:
+		r.failf("%v applies %v of shard %d after %v", r.peer, e.Position, s.id, r.applied)
+	case e.Seq > s.committed() || s.position(e.Seq) != e.Position || !bytes.Equal(e.Payload, s.history[e.Seq-1].Payload):
+		r.failf("%v applies %v of shard %d, which is not a committed entry", r.peer, e.Position, s.id)
+	case !r.stored.history.Table.Has(e.Position):
+		r.failf("%v applies %v of shard %d, which is not on its durable table", r.peer, e.Position, s.id)
+	}
+}
+
+func (r *replica) checkInstall() {
+	switch {
+	case r.staged == nil || r.installing:
+		r.failf("%v installs a snapshot of shard %d that is not staged", r.peer, r.shard.id)
+	case r.staged.Seq > 0 && !r.stored.history.Table.Has(*r.staged):
+		r.failf("%v installs a snapshot of shard %d at %v, which is not on its durable table", r.peer, r.shard.id, *r.staged)
+	case r.staged.Seq < r.applied.Seq:
+		r.failf("%v installs a snapshot of shard %d at %v over its state at %v", r.peer, r.shard.id, *r.staged, r.applied)
+	}
+}
+
+func (r *replica) checkWrite(write pendingWrite) {
+	if r.shard.seqOf[write.id-1] != write.at.Seq {
+		r.failf("%v answers request %d of shard %d, which did not commit at %v", r.peer, write.id, r.shard.id, write.at)
+	}
+}
+
+// checkRead is stricter than linearizability, which is about answered calls:
+// a read must see everything that was committed when it arrived.
+func (r *replica) checkRead(read pendingRead) {
+	if r.applied.Seq < read.committed || r.stored.damaged {
+		r.failf("%v reads shard %d at %v (damaged: %v), but %d was committed before the read arrived",
+			r.peer, r.shard.id, r.applied, r.stored.damaged, read.committed)
+	}
+}
+
+func (r *replica) checkReport(report cluster.Report) {
+	if report.Alarm != "" {
+		r.failf("%v raises an alarm for shard %d within the contract: %s", r.peer, r.shard.id, report.Alarm)
+	}
+	if report.Damaged && !r.stored.damaged {
+		r.failf("%v finds a hole in its sound copy of shard %d", r.peer, r.shard.id)
+	}
+}
+
+func (w *world) checkConfig(s *shard, c *cluster.Config) {
+	if c.Epoch == s.config.Epoch {
+		if !slices.Equal(c.Members, s.config.Members) || s.config.Open && !c.Open {
+			w.failf("the service changes %s to %s", describeConfig(s.config), describeConfig(c))
+		}
+		return
+	}
+	if c.Recovery == nil && (len(c.FullMembers()) == 0 || len(c.Members) < w.cluster.MinCopies) {
+		w.failf("the service publishes too few members: %s", describeConfig(c))
+	}
+	for _, m := range c.FullMembers() {
+		n := w.byName[m.Node]
+		if !n.kept(m.Run) || s.damagedAt(n) {
+			continue
+		}
+		stored := n.disk.copyOf(s)
+		for i := range s.history {
+			if at := s.history[i].Position; !stored.holds(at) {
+				w.failf("the service makes %v a full member without the committed entry %v: %s", m.Peer, at, describeConfig(c))
+			}
+		}
+	}
+}
+
+// checkCopies sees that nothing but the failures so far has cost a committed entry a copy.
+func (w *world) checkCopies(s *shard) {
+	var copies []*shardCopy
+	for _, n := range w.nodes {
+		if c := n.disk.copyOf(s); c != nil {
+			copies = append(copies, c)
+		}
+	}
+	due := max(w.cluster.Replicas-s.missing-len(s.losses), 1)
+	for i := range s.history {
+		at, found := s.history[i].Position, 0
+		for _, c := range copies {
+			if c.holds(at) {
+				found++
+			}
+		}
+		if found < due {
+			w.failf("the committed entry %v of shard %d is on %d disks, and should be on %d", at, s.id, found, due)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/replication/chain"
+)
+
+// script is a world of one shard in which only what the test does goes wrong.
+// All the simulator's checks apply.
+type script struct {
+	*world
+	*shard
+}
+
+// play runs steps on a whole chain, and then requires the cluster to settle.
+func play(t *testing.T, nodes, replicas int, steps func(s script)) {
+	t.Helper()
+	playUnsettled(t, nodes, replicas, func(s script) {
+		steps(s)
+		s.tap = nil
+		s.settle()
+	})
+}
+
+func playUnsettled(t *testing.T, nodes, replicas int, steps func(s script)) {
+	t.Helper()
+	w := newWorld(settings{
+		cluster: cluster.Settings{Shards: 1, Replicas: replicas, MinCopies: min(replicas, 2)}, nodeCount: nodes, racks: nodes,
+		planner: plan.Options{FirstNodes: nodes, RecoveryGrace: forever, StandInGrace: 20 * time.Second},
+		limits:  chain.Limits{Message: 1 << 10, InFlight: 1 << 20, Backlog: 1 << 20, ReadAhead: 1 << 10, Epochs: 128},
+		hop:     ms, sync: ms, flush: forever, copy: 20 * ms, raft: ms, notice: 200 * ms, room: 1 << 20, window: 100,
+	}, rand.New(rand.NewPCG(1, 0)), nil)
+	s := script{w, w.shards[0]}
+	if err := w.attempt(func() {
+		s.await("a whole chain", func() bool { return w.unsettled() == nil && s.leading() })
+		steps(s)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s script) await(what string, happened func() bool) {
+	for deadline := s.now + 10*time.Second; !happened(); s.step() {
+		s.require(s.now < deadline, "waited in vain for "+what)
+	}
+}
+
+func (s script) require(holds bool, otherwise string) {
+	if !holds {
+		s.failf("%v", &shardError{s.world, s.shard, scriptError(otherwise)})
+	}
+}
+
+type scriptError string
+
+func (e scriptError) Error() string { return string(e) }
+
+func (s script) members() []*node {
+	var nodes []*node
+	for _, m := range s.config.Members {
+		nodes = append(nodes, s.byName[m.Node])
+	}
+	return nodes
+}
+
+func (s script) replicaAt(n *node) *replica { return n.latest.replica(s.id) }
+
+func (s script) leading() bool {
+	if !s.config.Open {
+		return false
+	}
+	head := s.process(s.config.Members[0].Peer)
+	return head != nil && head.replica(s.id).chain.Leading() && head.replica(s.id).config.Epoch == s.config.Epoch
+}
+
+// propose hands a new write to the head at n, and returns once it is logged there.
+func (s script) propose(n *node) requestID {
+	id, r := s.newRequest(), s.replicaAt(n)
+	r.takeWrite(id)
+	r.flushAll()
+	return id
+}
+
+// write returns at the very moment that a new write is answered.
+func (s script) write() requestID {
+	s.await("a head", s.leading)
+	id := s.propose(s.members()[0])
+	s.await("an answer", func() bool { return s.lastWrite == id })
+	return id
+}
+
+// writeAbsorbed makes writes that every member then has only in its database.
+func (s script) writeAbsorbed(count int) {
+	for range count {
+		s.write()
+	}
+	s.runFor(tick)
+	for _, n := range s.members() {
+		r := s.replicaAt(n)
+		r.absorb(r.applied)
+		clear(r.stored.log)
+	}
+	s.runFor(tick)
+}
+
+// evicted waits until the chain takes writes without n.
+func (s script) evicted(n *node) {
+	s.await("a chain without "+string(n.name), func() bool { return s.config.Index(n.latest.peer) < 0 && s.leading() })
+}
+
+func (s script) wipe(n *node) {
+	s.require(s.swapDisk(n, disk{}, forever), "the script goes beyond the contract")
+}
+
+// held keeps the messages that match, until they are released.
+type held struct{ deliveries []func() }
+
+func (s script) hold(matches func(envelope) bool) *held {
+	h := &held{}
+	s.tap = func(e envelope) bool {
+		taken := matches(e)
+		if taken {
+			h.deliveries = append(h.deliveries, e.deliver)
+		}
+		return taken
+	}
+	return h
+}
+
+func (s script) release(h *held) {
+	s.tap = nil
+	for _, deliver := range h.deliveries {
+		deliver()
+	}
+}
+
+func isKind(e envelope, kind chain.Kind) bool { return e.message != nil && e.message.Kind == kind }

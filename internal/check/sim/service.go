@@ -1,0 +1,321 @@
+package sim
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+)
+
+// service stands for the Raft group: one state, and at times a leader.
+type service struct {
+	state *plan.State
+	// leader is nil while there is no quorum.
+	leader *leader
+	// commands are the operator's. Each is repeated until it has taken effect.
+	commands []command
+}
+
+type command func(*plan.Planner) (*plan.Change, error)
+
+type leader struct {
+	planner *plan.Planner
+	// skew is how far the leader's clock is ahead.
+	skew  time.Duration
+	pause period
+	// proposal is the change that Raft is working on.
+	proposal *plan.Change
+	planDue  bool
+}
+
+func (w *world) startService() {
+	w.service = service{state: plan.NewState("sim", w.cluster)}
+	w.elect()
+	var loop func()
+	loop = func() {
+		w.plan()
+		w.after(tick/2, loop)
+	}
+	w.after(tick/2, loop)
+}
+
+func (w *world) elect() {
+	if w.service.leader != nil {
+		return
+	}
+	w.logf("the service has a new leader")
+	if w.faulty && w.chance(0.1) {
+		w.restoreFromSnapshot()
+	}
+	l := &leader{skew: w.upTo(time.Minute)}
+	l.planner = plan.NewPlanner(w.service.state, w.planner, w.now+l.skew)
+	w.service.leader = l
+}
+
+func (w *world) restoreFromSnapshot() {
+	restored := new(plan.State)
+	data, err := json.Marshal(w.service.state)
+	if err == nil {
+		err = json.Unmarshal(data, restored)
+	}
+	if err != nil {
+		w.failf("the service's state does not survive a snapshot: %v", err)
+	}
+	w.service.state = restored
+}
+
+// depose ends the leader's term. What it had proposed may or may not commit.
+func (w *world) depose() {
+	l := w.service.leader
+	w.service.leader = nil
+	w.logf("the service has no leader")
+	if l != nil && l.proposal != nil && w.chance(0.5) {
+		w.commitChange(l.proposal)
+	}
+}
+
+func (w *world) planSoon(l *leader) {
+	if !l.planDue {
+		l.planDue = true
+		w.after(w.upTo(w.raft), func() {
+			l.planDue = false
+			w.plan()
+		})
+	}
+}
+
+func (w *world) plan() {
+	l := w.service.leader
+	if l == nil || l.proposal != nil || l.pause.covers(w.now) {
+		return
+	}
+	var obeyed bool
+	if l.proposal = l.planner.Plan(w.now + l.skew); l.proposal == nil {
+		l.proposal, obeyed = w.nextCommand(l), true
+	}
+	for _, peer := range l.planner.Probes(w.now + l.skew) {
+		if p := w.byName[peer.Node].latest; p.peer == peer {
+			p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), p.beat)
+		}
+	}
+	if l.proposal == nil {
+		return
+	}
+	w.after(w.around(w.raft), func() {
+		if w.service.leader != l {
+			return
+		}
+		if obeyed {
+			w.service.commands = w.service.commands[1:]
+		}
+		w.commitChange(l.proposal)
+		l.proposal = nil
+		w.planSoon(l)
+	})
+}
+
+// nextCommand returns the change for the oldest command, which stays queued until that commits.
+func (w *world) nextCommand(l *leader) *plan.Change {
+	if len(w.service.commands) == 0 {
+		return nil
+	}
+	oldest := w.service.commands[0]
+	change, err := oldest(l.planner)
+	if change == nil {
+		w.service.commands = w.service.commands[1:]
+	}
+	if err != nil {
+		w.logf("a command is refused: %v", err)
+		w.after(10*tick, func() { w.order(oldest) })
+	}
+	return change
+}
+
+func (w *world) order(c command) { w.service.commands = append(w.service.commands, c) }
+
+func (w *world) commitChange(change *plan.Change) {
+	if err := w.service.state.Apply(change); err != nil {
+		w.failf("the service cannot apply its own change: %v", err)
+	}
+	for _, n := range change.Nodes {
+		if w.trace != nil {
+			w.logf("the service records %+v", *n)
+		}
+	}
+	for _, record := range change.Shards {
+		if w.trace != nil {
+			w.logf("the service publishes %s, home %v", describeConfig(&record.Config), record.Home)
+		}
+		for _, name := range record.Concerned() {
+			if s := w.byName[name].latest.session; s != nil && !slices.Contains(s.concerns, record.Config.Shard) {
+				s.concerns = append(s.concerns, record.Config.Shard)
+			}
+		}
+		w.observeConfig(&record.Config)
+		w.maybeAmbush(&record.Config)
+	}
+	for _, n := range w.nodes {
+		n.latest.pushMap()
+	}
+}
+
+// agent is a process's side of its talk with the service.
+type agent struct {
+	session *session
+	// versions has, for each shard, that of the last configuration learnt.
+	versions map[cluster.ShardID]cluster.MapVersion
+	// lastDelivery keeps one process's messages to the service in order.
+	lastDelivery, nextHeartbeat time.Duration
+	lastHealth                  cluster.Health
+}
+
+// session is a connection to one leader. It delivers in order or breaks.
+type session struct {
+	leader                    *leader
+	accepted, closed, pushing bool
+	// concerns lists the shards of which a preview is due.
+	concerns []cluster.ShardID
+}
+
+func (p *process) connected() bool {
+	return p.session != nil && !p.session.closed && p.session.leader == p.service.leader
+}
+
+func (p *process) keepInTouch() {
+	if !p.connected() {
+		p.register()
+	}
+	h, last := p.health(), p.lastHealth
+	stalling := max(h.DiskWait, last.DiskWait) > tick
+	if p.now >= p.nextHeartbeat || stalling || h.Leaving != last.Leaving || !slices.Equal(h.Cut, last.Cut) {
+		p.beat()
+	}
+}
+
+func (p *process) beat() {
+	if !p.connected() {
+		return
+	}
+	health := p.health()
+	p.nextHeartbeat, p.lastHealth = p.now+p.planner.HeartbeatEvery(len(p.nodes))-tick, health
+	p.tell(nil, func(s *session, now time.Duration) {
+		s.closed = s.leader.planner.Heartbeat(now, p.peer, health) != nil
+		if s.leader.planner.HasWork() {
+			p.planSoon(s.leader)
+		}
+	})
+}
+
+func (p *process) register() {
+	if p.service.leader == nil || p.node.mute.covers(p.now) {
+		return
+	}
+	p.session, p.nextHeartbeat = &session{leader: p.service.leader}, 0
+	registration := cluster.Registration{
+		Peer: p.peer, Address: string(p.node.name), Rack: p.node.rack, Host: string(p.node.name), Runs: slices.Clone(p.node.disk.runs),
+	}
+	p.tell(nil, func(s *session, now time.Duration) {
+		err := s.leader.planner.Register(now, registration)
+		p.logf("%v registers (%v)", p.peer, err)
+		if s.accepted, s.closed = err == nil, err != nil; s.accepted {
+			s.concerns = append(s.concerns, s.leader.planner.Concerns(p.peer.Node)...)
+		}
+		p.planSoon(s.leader)
+		p.pushMap()
+	})
+	for _, r := range p.replicas {
+		if r.report != nil {
+			p.sendReport(*r.report)
+		}
+	}
+}
+
+func (p *process) disconnect() {
+	p.tell(nil, func(s *session, now time.Duration) {
+		s.closed = true
+		s.leader.planner.Disconnected(now, p.peer)
+		p.planSoon(s.leader)
+	})
+	p.session = nil
+}
+
+func (p *process) health() cluster.Health {
+	h := cluster.Health{Leaving: p.leaving}
+	if len(p.unsynced) > 0 {
+		h.DiskWait = p.now - p.syncStarted
+	}
+	for _, r := range p.replicas {
+		if r.config == nil || r.config.Index(p.peer) < 0 {
+			continue
+		}
+		for _, m := range r.config.Members {
+			if m.Peer != p.peer && p.seemsCut(m.Peer) && !slices.Contains(h.Cut, m.Peer) {
+				h.Cut = append(h.Cut, m.Peer)
+			}
+		}
+	}
+	return h
+}
+
+func (p *process) sendReport(report cluster.Report) {
+	p.tell(&report, func(s *session, now time.Duration) {
+		s.leader.planner.Report(now, p.peer, report)
+		p.planSoon(s.leader)
+	})
+}
+
+// tell sends the leader a message, which still arrives if p dies meanwhile.
+func (p *process) tell(report *cluster.Report, handle func(s *session, now time.Duration)) {
+	if !p.connected() {
+		return
+	}
+	s := p.session
+	deliver := func() {
+		if !s.closed && s.leader == p.service.leader {
+			handle(s, p.now+s.leader.skew)
+		}
+	}
+	if report != nil && p.tap != nil && p.tap(envelope{link: link{from: p.node}, report: report, deliver: deliver}) {
+		return
+	}
+	p.lastDelivery = max(p.lastDelivery, p.node.mute.until, s.leader.pause.until, p.now+p.around(p.hop))
+	p.world.after(p.lastDelivery-p.now, deliver)
+}
+
+// pushMap sends p the news that concerns it. One delta travels at a time, so a slow
+// node skips epochs. Now and then it is the whole map, on which nothing may depend.
+func (p *process) pushMap() {
+	s := p.session
+	if p.dead || !p.connected() || !s.accepted || s.pushing || len(s.concerns) == 0 {
+		return
+	}
+	delta := p.service.state.Preview(p.peer.Node, s.concerns)
+	if s.concerns = nil; p.faulty && p.chance(0.5/float64(len(p.nodes))) {
+		delta = p.service.state.Delta(0)
+	}
+	s.pushing = true
+	deliver := func() {
+		p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), func() {
+			s.pushing = false
+			p.learn(delta)
+			p.pushMap()
+		})
+	}
+	if p.tap == nil || !p.tap(envelope{link: link{to: p.node}, delta: delta, deliver: deliver}) {
+		deliver()
+	}
+}
+
+func (p *process) learn(delta *cluster.Delta) {
+	if p.versions == nil {
+		p.versions = map[cluster.ShardID]cluster.MapVersion{}
+	}
+	for _, c := range delta.Shards {
+		if p.versions[c.Shard] < delta.Version {
+			p.versions[c.Shard] = delta.Version
+			p.configure(c)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/replication/chain"
+)
+
+const (
+	ms   = time.Millisecond
+	tick = 50 * ms
+	// forever is longer than any run.
+	forever = time.Hour
+)
+
+// settings are the constants of one run. Each seed leaves out some kinds of
+// fault and exaggerates others, which finds more than one even mix does.
+type settings struct {
+	cluster          cluster.Settings
+	nodeCount, racks int
+	planner          plan.Options
+	limits           chain.Limits
+
+	// The mean times of a hop, a log sync, a database flush, a snapshot copy and a Raft commit.
+	hop, sync, flush, copy, raft time.Duration
+	// notice is how long a neighbour must be silent before it is reported.
+	notice time.Duration
+	// room is how many entries a database takes before it must flush.
+	room cluster.Seq
+	// batching is the chance that a node gathers more events before it flushes.
+	batching float64
+	// forgetting is the chance that a log forgets entries when they are absorbed.
+	forgetting float64
+
+	// The chances that a message is lost, late or doubled, and that a step is slow.
+	loss, lateness, doubling, hiccups float64
+
+	callGap time.Duration
+	window  int
+
+	faultTime, faultGap, faultLength time.Duration
+	// ambush is the chance that a new configuration brings on a fault at one of its nodes.
+	ambush float64
+	// faultKinds indexes faults, and repeats the likelier ones.
+	faultKinds []int
+}
+
+func drawSettings(r *rand.Rand, o Options) settings {
+	replicas := pick(r, 1, 2, 2, 3, 3, 3, 3, 3, 3, 4)
+	s := settings{
+		nodeCount: cmp.Or(o.Nodes, replicas+pick(r, 0, 1, 1, 2, 3)), racks: pick(r, 1, 2, 3, 4),
+		limits: chain.Limits{
+			Message: pick(r, 1, 40, 1000), InFlight: pick(r, 1, 60, 1<<20), Backlog: pick(r, 1, 60, 1<<20),
+			ReadAhead: pick(r, 1, 100), Epochs: pick(r, 1, 3, 128),
+		},
+		hop: pick(r, ms/5, ms, 5*ms), sync: pick(r, ms/5, 2*ms, 10*ms), flush: pick(r, 5*ms, 100*ms, 2000*ms),
+		copy: pick(r, 5*ms, 50*ms, 400*ms), raft: pick(r, ms, 10*ms), notice: pick(r, 50*ms, 200*ms),
+		room: pick[cluster.Seq](r, 2, 20, 1000), batching: pick(r, 0, 0.2, 0.8), forgetting: pick(r, 0, 0.2, 1),
+		loss: pick(r, 0, 0, 0.01, 0.1), lateness: pick(r, 0, 0, 0.01, 0.1), doubling: pick(r, 0, 0, 0.02, 0.2),
+		hiccups: pick(r, 0, 0.01, 0.1), callGap: pick(r, 5*ms, 15*ms, 60*ms), window: pick(r, 1, 4, 16),
+		faultTime: pick(r, 3000*ms, 5000*ms, 8000*ms), faultGap: pick(r, 100*ms, 300*ms, 800*ms),
+		faultLength: pick(r, 100*ms, 500*ms, 1500*ms), ambush: pick(r, 0, 0.1, 0.4),
+	}
+	replicas = min(replicas, s.nodeCount)
+	s.cluster = cluster.Settings{
+		Shards: cmp.Or(o.Shards, pick(r, 1, 1, 2, 3)), Replicas: replicas, MinCopies: min(pick(r, 1, 2, 2, 3), replicas),
+	}
+	s.planner = plan.Options{
+		Silence: pick(r, 120*ms, 250*ms), Stall: pick(r, 100*ms, 250*ms), Patience: pick(r, 200*ms, 500*ms),
+		StandInGrace: pick(r, 100*ms, 700*ms, 3000*ms), RecoveryGrace: pick(r, 300*ms, forever),
+		Backoff: pick(r, 20*ms, 200*ms), MaxBackoff: 800 * ms, FirstNodes: pick(r, 0, s.nodeCount, s.nodeCount, s.nodeCount),
+		Rebuilds: pick(r, 1, 2),
+		// The lower rates make heartbeats as rare as those of thousands of nodes.
+		HeartbeatRate: pick(r, 0, 0, 4*s.nodeCount, s.nodeCount),
+	}
+	for len(s.faultKinds) == 0 {
+		for kind := range faults {
+			for range pick(r, 0, 0, 1, 3) * faults[kind].weight {
+				s.faultKinds = append(s.faultKinds, kind)
+			}
+		}
+	}
+	return s
+}

@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// patience is how long the cluster has to recover once the faults stop.
+const patience = 60 * time.Second
+
+// settle ends the faults, and then requires that the cluster recovers by
+// itself, answers every call, and falls silent.
+func (w *world) settle() {
+	w.logf("the faults stop")
+	w.faulty, w.loss, w.lateness, w.doubling, w.hiccups = false, 0, 0, 0, 0
+	w.elect()
+	for _, n := range w.nodes {
+		w.start(n)
+	}
+	deadline := w.now + patience
+	for {
+		// The service may yet move a replica, which starts the checks afresh.
+		err := w.unsettled()
+		if err == nil {
+			err = w.probe()
+		}
+		if err == nil {
+			return
+		}
+		if w.now > deadline {
+			w.failf("not settled %v after the faults stopped: %v", patience, err)
+		}
+		w.runFor(2 * tick)
+	}
+}
+
+var (
+	errNotWhole = errors.New("the chain is not whole")
+	errBehind   = errors.New("a member is behind")
+	errWaiting  = errors.New("a call is still waiting")
+	errLeftOver = errors.New("a copy or snapshot is left over")
+)
+
+// unsettled returns a reason why the cluster is not yet at rest, or nil.
+func (w *world) unsettled() error {
+	for _, s := range w.shards {
+		if !w.whole(s) || len(s.config.Members) != w.cluster.Replicas {
+			return &shardError{w, s, errNotWhole}
+		}
+		for _, m := range s.config.Members {
+			p := w.process(m.Peer)
+			if p == nil || p.leaving {
+				return &shardError{w, s, errNotWhole}
+			}
+			if r := p.replica(s.id); r == nil || r.chain.Progress().Epoch != s.config.Epoch || r.applied.Seq < s.committed() {
+				return &shardError{w, s, errBehind}
+			}
+		}
+	}
+	for _, n := range w.nodes {
+		if n.destroyed {
+			continue
+		}
+		for _, r := range n.latest.replicas {
+			if r.shard.config.Index(r.peer) < 0 || r.snapshotJob != 0 {
+				return &shardError{w, r.shard, fmt.Errorf("%w at %v", errLeftOver, r.peer)}
+			}
+			if len(r.writes)+len(r.reads) > 0 {
+				return &shardError{w, r.shard, errWaiting}
+			}
+		}
+	}
+	return nil
+}
+
+// shardError describes a shard only if it is asked to, since most reasons are never shown.
+type shardError struct {
+	*world
+	shard *shard
+	cause error
+}
+
+func (e *shardError) Error() string {
+	text := fmt.Sprintf("%v: %s", e.cause, describeConfig(e.shard.config))
+	if l := e.service.leader; l != nil {
+		text += fmt.Sprintf("; the service says %+v", l.planner.Explain(e.shard.id))
+	}
+	return text
+}
+
+// probe writes to each shard and reads it at each member, and then listens for silence.
+func (w *world) probe() error {
+	type expected struct {
+		write requestID
+		reads int
+		epoch cluster.Epoch
+	}
+	var wanted []expected
+	for _, s := range w.shards {
+		want := expected{s.newRequest(), s.readsAnswered + len(s.config.Members), s.config.Epoch}
+		w.sendWrite(s, w.byName[s.config.Members[0].Node], want.write)
+		for _, m := range s.config.Members {
+			w.sendRead(s, w.byName[m.Node])
+		}
+		wanted = append(wanted, want)
+	}
+	w.runFor(3 * tick)
+	sent := w.counts[Messages]
+	w.runFor(3 * tick)
+	for i, s := range w.shards {
+		if s.lastWrite != wanted[i].write || s.readsAnswered < wanted[i].reads || s.config.Epoch != wanted[i].epoch {
+			return &shardError{w, s, errors.New("a write or a read went unanswered")}
+		}
+	}
+	if w.counts[Messages] != sent {
+		return errors.New("idle chains send messages")
+	}
+	return w.unsettled()
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// shard is the truth about one shard, which no node can see.
+type shard struct {
+	id cluster.ShardID
+	// config is the newest that the service has published.
+	config *cluster.Config
+	// history holds the committed entries, from number one.
+	history []committed
+	// seqOf gives each request's entry, from request one, or zero.
+	seqOf []cluster.Seq
+
+	// heads and readers list the nodes that clients have been told to use, newest last.
+	heads, readers []*node
+	lastWrite      requestID
+	readsAnswered  int
+
+	// losses and missing are the failures that count against f: the disks lost
+	// and the most members that the chain was short of, since it was last whole.
+	losses  []loss
+	missing int
+}
+
+type committed struct {
+	cluster.Entry
+	// in is the epoch that committed the entry.
+	in      cluster.Epoch
+	counter uint32
+}
+
+type loss struct {
+	node *node
+	// rolledBack is set if the disk may still pass for the one that was lost.
+	rolledBack bool
+}
+
+func (s *shard) committed() cluster.Seq { return cluster.Seq(len(s.history)) }
+
+func (s *shard) position(seq cluster.Seq) cluster.Position {
+	if seq == 0 {
+		return cluster.Position{}
+	}
+	return s.history[seq-1].Position
+}
+
+func (s *shard) counter(seq cluster.Seq) uint32 {
+	if seq == 0 {
+		return 0
+	}
+	return s.history[seq-1].counter
+}
+
+func (s *shard) newRequest() requestID {
+	s.seqOf = append(s.seqOf, 0)
+	return requestID(len(s.seqOf))
+}
+
+// involves reports whether n has, or is meant to have, a copy of the shard.
+func (s *shard) involves(n *node) bool {
+	return n.disk.copyOf(s) != nil || n.image.copyOf(s) != nil ||
+		slices.ContainsFunc(s.config.Members, func(m cluster.Member) bool { return m.Node == n.name })
+}
+
+// with returns the losses once l has happened too.
+func (s *shard) with(l loss) []loss {
+	losses := slices.Clone(s.losses)
+	i := slices.IndexFunc(losses, func(old loss) bool { return old.node == l.node })
+	if i < 0 {
+		return append(losses, l)
+	}
+	losses[i].rolledBack = losses[i].rolledBack || l.rolledBack
+	return losses
+}
+
+// tolerates reports whether the contract covers l on top of the failures so
+// far. There may be f. A member that stays away past the recovery grace period
+// counts as one too, and that only matters when two old disks outvote it.
+func (s *shard) tolerates(l loss, settings *settings) bool {
+	losses, rolledBack := s.with(l), 0
+	for _, l := range losses {
+		if l.rolledBack {
+			rolledBack++
+		}
+	}
+	return len(losses)+s.missing < settings.cluster.Replicas && (rolledBack < 2 || settings.planner.RecoveryGrace == forever)
+}
+
+// whole reports whether the chain is whole in fact, and not only in the service's eyes.
+func (w *world) whole(s *shard) bool {
+	c := s.config
+	if !c.Open || len(c.Members) < w.cluster.Replicas {
+		return false
+	}
+	return !slices.ContainsFunc(c.Members, func(m cluster.Member) bool {
+		n := w.byName[m.Node]
+		return m.Role != cluster.Full || !n.kept(m.Run) || s.damagedAt(n)
+	})
+}
+
+func (s *shard) damagedAt(n *node) bool {
+	c := n.disk.copyOf(s)
+	return c != nil && c.damaged
+}
+
+// observeConfig checks and notes what the service has published.
+func (w *world) observeConfig(c *cluster.Config) {
+	s := w.shards[c.Shard]
+	w.checkConfig(s, c)
+	if c.Epoch > s.config.Epoch {
+		w.counts[Epochs]++
+		if c.Recovery != nil {
+			w.counts[Seals]++
+		} else if s.config.Recovery != nil {
+			w.counts[Assemblies]++
+		}
+		for i, m := range c.FullMembers() {
+			n := w.byName[m.Node]
+			if i == 0 && (len(s.heads) == 0 || s.heads[len(s.heads)-1] != n) {
+				s.heads = append(s.heads, n)
+			}
+			if !slices.Contains(s.readers, n) {
+				s.readers = append(s.readers, n)
+			}
+		}
+	}
+	s.config = c
+	if len(c.Members) > 0 {
+		s.missing = max(s.missing, w.cluster.Replicas-len(c.Members))
+	}
+	if w.whole(s) {
+		s.missing, s.losses = 0, slices.DeleteFunc(s.losses, func(l loss) bool { return !s.damagedAt(l.node) })
+	}
+}

@@ -1,0 +1,137 @@
+// Package sim runs the production chain protocol and membership planner in a
+// simulated cluster. The log, the database, the network, the Raft group and the
+// clients are models; time is virtual, and one goroutine does everything.
+//
+// A seed draws the cluster's shape, the kinds of fault and every delay, so a
+// seed and a commit replay a run exactly. A run injects faults while it checks
+// safety at every step. Then the faults stop, and every chain must become
+// whole, take a write and a read, and fall silent.
+//
+// Disks are lost only within the contract: see shard.tolerates.
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
+)
+
+// Options choose a run.
+type Options struct {
+	Seed uint64
+	// Nodes and Shards size the cluster. The seed draws a small number for a zero.
+	Nodes, Shards int
+	// Trace, if not nil, gets a line for each step.
+	Trace io.Writer
+}
+
+// Result says what a run did.
+type Result struct {
+	Counts Counts
+	// Elapsed is virtual time.
+	Elapsed time.Duration
+	// Err is the first broken rule, if any.
+	Err error
+}
+
+// Run simulates one cluster from its start until it has settled after the faults.
+func Run(o Options) Result {
+	random := rand.New(rand.NewPCG(o.Seed, 0))
+	w := newWorld(drawSettings(random, o), random, o.Trace)
+	err := w.attempt(func() {
+		w.startClients()
+		w.injectFaults()
+		w.settle()
+	})
+	return Result{Counts: w.counts, Elapsed: w.now, Err: err}
+}
+
+// world is the whole simulated cluster.
+type world struct {
+	settings
+	random *rand.Rand
+	trace  io.Writer
+	counts Counts
+
+	now    time.Duration
+	events eventQueue
+
+	nodes   []*node
+	byName  map[cluster.NodeName]*node
+	shards  []*shard
+	service service
+	cuts    map[link]period
+	// faulty is set while faults are being injected.
+	faulty bool
+	// tap, if not nil, sees each message first, and may take it over by returning true.
+	tap func(envelope) bool
+
+	runs  uint32
+	arena []byte
+	inbox chain.Message
+}
+
+func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
+	w := &world{settings: s, random: random, trace: trace, byName: map[cluster.NodeName]*node{}, cuts: map[link]period{}}
+	w.logf("%+v", s)
+	for id := range s.cluster.Shards {
+		w.shards = append(w.shards, &shard{id: cluster.ShardID(id), config: &cluster.Config{}})
+	}
+	w.startService()
+	for range s.nodeCount {
+		w.start(w.addNode())
+	}
+	return w
+}
+
+// violation is a broken rule. It travels as a panic, to stop the run at once.
+type violation struct{ error }
+
+func (w *world) failf(format string, args ...any) {
+	panic(violation{fmt.Errorf(format, args...)})
+}
+
+// attempt runs steps, and turns a violation or a crash of the code under test into an error.
+func (w *world) attempt(steps func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("at %v: %w", w.now, cause.error)
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", w.now, cause, debug.Stack())
+		}
+	}()
+	steps()
+	return nil
+}
+
+// logf adds a line to the trace. Hot paths test w.trace first, to spare the arguments.
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.random.Float64() < p }
+
+// upTo draws a time from zero to limit.
+func (w *world) upTo(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(cmp.Or(limit, 1))))
+}
+
+// around draws a time near mean, and now and then a far longer one.
+func (w *world) around(mean time.Duration) time.Duration {
+	if w.chance(w.hiccups) {
+		return w.upTo(20 * mean)
+	}
+	return mean/2 + w.upTo(mean)
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -1,0 +1,113 @@
+package torture
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/catena"
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/check/torture/timeline"
+	"example.com/catena/internal/cli/bench"
+)
+
+// shortRate is the load of a short run, which does not measure the peak.
+const shortRate = 1000
+
+// load is the reference trade, through a client with default settings.
+type load struct {
+	*bench.Bench
+	// peak is zero unless it was measured.
+	peak float64
+	// hit marks the realms whose chains the current fault touches.
+	hit []atomic.Bool
+	// stop ends the load, and waits for the trades under way.
+	stop func()
+}
+
+// startLoad loads the players, and offers trades in an open loop.
+func (r *rig) startLoad(client *catena.Client) {
+	l := &load{hit: make([]atomic.Bool, r.realms)}
+	workload := bench.Reference()
+	workload.Realms, workload.Players = r.realms, r.players
+	var err error
+	// Each entry gets a goroutine. A single one falls behind on cores that it shares with the nodes.
+	senders := slices.Repeat([]*catena.Client{client}, 4)
+	l.Bench, err = bench.New(bench.Config{Workload: workload, Clients: senders, Observe: func(c bench.Call) {
+		class := timeline.Spared
+		if c.Outcome != catena.Applied && c.Outcome != catena.Refused {
+			class = timeline.Failed
+		} else if l.hit[c.Realm].Load() {
+			class = timeline.Hit
+		}
+		r.line.Add(class, c.Intended, c.Wait)
+	}})
+	r.must(err)
+	r.must(l.Load(r.ctx))
+	rate := cmp.Or(r.options.Rate, r.rate, sized(r.options, 0.0, shortRate))
+	if rate == 0 || r.oneCore {
+		phase := sized(r.options, bench.Phase{WarmUp: 3 * time.Second, Duration: 5 * time.Second}, bench.Phase{Duration: time.Second})
+		l.peak = l.Run(r.ctx, phase).Summary().AppliedPerS
+		r.say("peak: %.0f trades/s", l.peak)
+		r.awaitWhole()
+		r.rest()
+	}
+	rate = cmp.Or(rate, max(1, l.peak/2))
+	r.say("offering %.0f trades/s to %d realms of %d players", rate, r.realms, r.players)
+	ctx, cancel := context.WithCancel(r.ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		l.Run(ctx, bench.Phase{Rate: rate})
+	}()
+	l.stop = func() {
+		cancel()
+		<-done
+	}
+	r.load, r.rate = l, rate
+}
+
+// singleOut counts the trades on p's chains as hit from now on, and returns the number of those chains.
+func (l *load) singleOut(s *admin.Status, p *process) (chains int) {
+	for realm := range l.hit {
+		l.hit[realm].Store(inChain(s.Shards[cluster.ShardOf(l.Partition(realm), len(s.Shards))], p))
+	}
+	for _, shard := range s.Shards {
+		if inChain(shard, p) {
+			chains++
+		}
+	}
+	return chains
+}
+
+// ballast stores bytes that do not compress, spread over many partitions.
+func (r *rig) ballast(size bytesize.Size) {
+	const value, valuesPerPartition = 64 * bytesize.KiB, 64
+	r.during("ballast", func() {
+		writes, ctx := errgroup.WithContext(r.ctx)
+		writes.SetLimit(8)
+		for n := 0; bytesize.Size(n)*value*valuesPerPartition < size && ctx.Err() == nil; n++ {
+			writes.Go(func() error {
+				random, bytes := rand.NewChaCha8([32]byte{byte(n), byte(n >> 8), byte(n >> 16)}), make([]byte, value)
+				for key := range valuesPerPartition {
+					_, _ = random.Read(bytes)
+					name := strconv.Itoa(1000 + key)
+					txn := catena.NewTxn("ballast-"+strconv.Itoa(n)).WithID(catena.NamedID(name)).Put(name, bytes)
+					if _, err := r.client.Commit(ctx, txn); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		r.must(writes.Wait())
+	})
+}

@@ -1,0 +1,133 @@
+// Package torture runs a cluster of real processes through faults, under load,
+// and checks that it keeps its promises.
+//
+// A scenario is a list of trials, each with a fresh cluster and a script of
+// faults. Every trial has the same load and the same checks. A broken
+// promise, a node over its memory budget or a cluster that does not recover is
+// an error. Times are targets, which are reported as met or missed.
+//
+// A script stays within the contract's f failures, so no loss is excused.
+package torture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+)
+
+// Options are the flags of the torture command.
+type Options struct {
+	Short        bool          `help:"Run the small version that go test runs."`
+	Trial        string        `help:"Run only the scenario's trial of this name."`
+	Seed         uint64        `default:"1" help:"Seed for the choice of faults and calls."`
+	Rate         float64       `help:"Trades a second (default: half of the peak, which is measured first)."`
+	Duration     time.Duration `default:"30m" help:"Length of the scenario mixed."`
+	StandInGrace time.Duration `help:"Replace the scenario's grace period for stand-ins."`
+	Out          string        `type:"path" default:"torture-out" help:"Folder for pictures, logs and the data of the clusters."`
+	Binary       string        `type:"existingfile" help:"A catena program built with -tags faults (default: build it)."`
+	FirstPort    int           `default:"24000" help:"The first of 1,000 loopback ports to choose from."`
+}
+
+// sized picks a value for the size of the run.
+func sized[T any](o *Options, full, short T) T {
+	if o.Short {
+		return short
+	}
+	return full
+}
+
+// Scenario is a named list of trials.
+type Scenario struct {
+	Name, Summary string
+	trials        func(*Options) []trial
+}
+
+// Scenarios lists every scenario.
+var Scenarios = []Scenario{
+	{"crash", "a head, a middle and a tail are killed, and then go silent", crash},
+	{"disk-stall", "a node's database stalls, and then its whole disk", diskStall},
+	{"rack-flap", "a rack vanishes and returns, and at last stays away", rackFlap},
+	{"join", "a replica copies a large shard, and then loses its source", join},
+	{"power-loss", "everything dies and loses unsynced writes, also with old and empty disks", powerLoss},
+	{"membership", "the membership service loses its leader, its quorum and its disks", membership},
+	{"overload", "nodes of one core are offered ten times their peak", overload},
+	{"links", "links are reset and cut, and replies are lost", links},
+	{"disks", "disks fill up, break, flip bits and go back in time", disks},
+	{"last-disk", "a chain fails member by member, and the last one loses its disk", lastDisk},
+	{"retry", "one ID is repeated after each kind of repair, and after its expiry", retry},
+	{"mixed", "all kinds of fault, at random", mixed},
+}
+
+// trial is one cluster's life. Zero fields take defaults.
+type trial struct {
+	name string
+	launch.Settings
+	memory          bytesize.Size
+	nodeFlags       []string
+	standInGrace    time.Duration
+	realms, players int
+	// rate replaces half of the peak.
+	rate float64
+	// volatile disks can lose their unsynced writes, and are slower for it.
+	volatile bool
+	// oneCore pins each node to a core of its own.
+	oneCore bool
+	script  func(*rig)
+}
+
+// Run runs a scenario and reports to out. It returns nil only if every check held.
+func Run(ctx context.Context, name string, o Options, out io.Writer) (err error) {
+	i := slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == name })
+	switch {
+	case i < 0:
+		return fmt.Errorf("there is no scenario %q", name)
+	case !(o.Rate >= 0) || o.Duration < 0 || o.StandInGrace < 0:
+		return errors.New("--rate, --duration and --stand-in-grace must not be negative")
+	}
+	var names []string
+	trials := slices.DeleteFunc(Scenarios[i].trials(&o), func(t trial) bool {
+		names = append(names, t.name)
+		return o.Trial != "" && t.name != o.Trial
+	})
+	if len(trials) == 0 {
+		return fmt.Errorf("%s has no trial %q, only %q", name, o.Trial, names)
+	}
+	if o.Binary == "" {
+		defer testcluster.RemoveBuilds()
+		if o.Binary, err = testcluster.Build("faults"); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(o.Out, 0o755); err != nil {
+		return err
+	}
+	for _, t := range trials {
+		t.name = strings.TrimSuffix(name+"-"+t.name, "-")
+		t.Settings = t.WithDefaults()
+		t.memory = cmp.Or(t.memory, sized(&o, bytesize.GiB, 256*bytesize.MiB))
+		t.realms, t.players = cmp.Or(t.realms, sized(&o, 1000, 200)), cmp.Or(t.players, sized(&o, 1000, 10))
+		t.standInGrace = cmp.Or(o.StandInGrace, t.standInGrace)
+		dir, dirErr := os.MkdirTemp(o.Out, t.name+"-")
+		if dirErr == nil {
+			dir, dirErr = filepath.Abs(dir)
+		}
+		if dirErr != nil {
+			return errors.Join(err, dirErr)
+		}
+		if failure := newRig(ctx, &o, t, dir, out).run(); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s (its files are in %s): %w", t.name, dir, failure))
+		}
+	}
+	return err
+}

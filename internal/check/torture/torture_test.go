@@ -1,0 +1,46 @@
+package torture
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/check/testcluster"
+)
+
+// TestScenarios checks only safety and recovery. The targets that it logs mean nothing at this size.
+func TestScenarios(t *testing.T) {
+	binary := testcluster.Binary(t, "faults")
+	t.Cleanup(testcluster.RemoveBuilds)
+	for _, s := range Scenarios {
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			// More clusters at once would only slow each other, and fill the disk.
+			running <- struct{}{}
+			defer func() { <-running }()
+			o := Options{Short: true, Seed: 1, Duration: time.Hour, Out: t.TempDir(), Binary: binary, FirstPort: 25000}
+			if err := Run(t.Context(), s.Name, o, t.Output()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+var running = make(chan struct{}, 3)
+
+func TestBadOptionsAreNamed(t *testing.T) {
+	for _, c := range []struct {
+		scenario string
+		options  Options
+		want     string
+	}{
+		{"earthquake", Options{}, `no scenario "earthquake"`},
+		{"disk-stall", Options{Trial: "warm"}, `no trial "warm", only ["cached" "cold" "no-spare"]`},
+		{"crash", Options{Rate: -1}, "--rate"},
+	} {
+		if err := Run(t.Context(), c.scenario, c.options, io.Discard); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s with %+v: got %v, want %s", c.scenario, c.options, err, c.want)
+		}
+	}
+}

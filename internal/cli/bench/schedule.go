@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/catena/internal/base/sleep"
+)
+
+// Schedule says how hard and how long a whole benchmark runs.
+type Schedule struct {
+	Rate     float64       `xor:"pace" placeholder:"R" help:"Offer this many calls a second, in an open loop (default: find the peak)."`
+	P99      time.Duration `xor:"pace" name:"p99" env:"CATENA_P99" placeholder:"10ms" help:"Find the highest rate at which 99% are answered within this time."`
+	Steps    []float64     `xor:"pace" placeholder:"R" help:"Run at each of these rates in turn, on the same data. A rate of 0 finds the peak."`
+	Duration time.Duration `default:"10s" help:"How long to measure."`
+	WarmUp   time.Duration `default:"2s" help:"How long to run before measuring."`
+	StartAt  time.Time     `placeholder:"TIME" help:"After loading, wait until this time (RFC 3339), so that several machines start together."`
+	Clean    bool          `help:"Delete the benchmark's data after an audit that passes."`
+}
+
+// Limits that keep the arithmetic on times exact.
+const (
+	mostRate     = 1e9
+	mostDuration = 30 * 24 * time.Hour
+)
+
+// Check names each flag that is out of range.
+func (s *Schedule) Check() error {
+	if s.P99 != 0 && !s.StartAt.IsZero() {
+		return errors.New("--start-at cannot be used with --p99, whose steps differ from run to run")
+	}
+	for _, rate := range s.Steps {
+		if err := within("a rate in --steps", rate, 0, mostRate); err != nil {
+			return err
+		}
+	}
+	return errors.Join(within("--rate", s.Rate, 0, mostRate), within("--p99", s.P99, 0, longestRecorded),
+		within("--duration", s.Duration, time.Millisecond, mostDuration), within("--warm-up", s.WarmUp, 0, mostDuration))
+}
+
+// Execute loads, measures and audits. A failed audit is in the report, and is no error.
+func (b *Bench) Execute(ctx context.Context, s Schedule) (*Report, error) {
+	if err := b.prepare(ctx, s); err != nil {
+		return nil, err
+	}
+	r, phase := &Report{Audit: AuditOK}, Phase{s.Rate, s.WarmUp, s.Duration}
+	switch {
+	case len(s.Steps) > 0:
+		r.Earlier = b.runSteps(ctx, s)
+		r.Earlier, r.Measurement = r.Earlier[:len(s.Steps)-1], r.Earlier[len(s.Steps)-1].Measurement
+	case s.P99 == 0:
+		b.say("running for %v, after %v of warm-up", s.Duration, s.WarmUp)
+		r.Measurement = b.Run(ctx, phase)
+	default:
+		search := searcher{run: func(p Phase) *Measurement { return b.Run(ctx, p) }, say: b.say, limit: s.P99}
+		r.Measurement, r.Search = search.find(ctx, phase), &search.Search
+	}
+	r.Summary = r.Measurement.Summary()
+	err := b.Audit(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	case err != nil:
+		r.Audit = "failed: " + strings.ReplaceAll(err.Error(), "\n", "; ")
+	case s.Clean:
+		if err := b.Clean(ctx); err != nil {
+			b.say("some of the partitions %s* were not deleted: %v", b.world.prefix, err)
+		}
+	}
+	return r, nil
+}
+
+// runSteps keeps to a timetable, so that several machines stay in step: the time
+// that one step's last calls take comes out of the next step's warm-up.
+func (b *Bench) runSteps(ctx context.Context, s Schedule) []Result {
+	var steps []Result
+	measureAt := time.Now().Add(s.WarmUp)
+	for i, rate := range s.Steps {
+		b.say("step %d of %d", i+1, len(s.Steps))
+		m := b.Run(ctx, Phase{rate, max(time.Until(measureAt), 0), s.Duration})
+		steps, measureAt = append(steps, Result{m.Summary(), m}), measureAt.Add(s.Duration+s.WarmUp)
+	}
+	return steps
+}
+
+func (b *Bench) prepare(ctx context.Context, s Schedule) error {
+	if err := b.Load(ctx); err != nil {
+		return err
+	}
+	if b.config.shares()[kindTrade] == 0 {
+		// With all balances equal, the answer for a wrong key would pass as right.
+		b.say("trading first, so that the balances differ")
+		b.run(ctx, Phase{Duration: min(s.Duration, time.Second)}, new(Workload).shares())
+		if err := b.settleDoubts(ctx); err != nil {
+			return err
+		}
+	}
+	if s.StartAt.IsZero() {
+		return nil
+	}
+	wait := time.Until(s.StartAt)
+	if wait < 0 {
+		return fmt.Errorf("the load ended %v after --start-at; choose a later time", -wait.Round(time.Millisecond))
+	}
+	b.say("starting in %v", wait.Round(time.Second))
+	sleep.For(ctx, wait)
+	return context.Cause(ctx)
+}

@@ -1,0 +1,103 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+)
+
+// Servers are a cluster's storage nodes.
+type Servers struct {
+	network   *transport.Network
+	http      *http.Client
+	addresses []string
+}
+
+// NewServers returns the nodes of a status.
+func NewServers(network *transport.Network, status *admin.Status) *Servers {
+	s := &Servers{network: network, http: network.HTTPClient()}
+	for _, n := range status.Nodes {
+		s.addresses = append(s.addresses, n.Address)
+	}
+	return s
+}
+
+// Close releases the connections.
+func (s *Servers) Close() { s.http.CloseIdleConnections() }
+
+// usage is the running totals at one moment.
+type usage struct {
+	ownCPU time.Duration
+	// nodes has nil for each node that did not answer.
+	nodes []*cluster.Stats
+}
+
+const statsTimeout = time.Second
+
+// usage of nil Servers has only this process.
+func (s *Servers) usage(ctx context.Context) usage {
+	var own syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // it fails only for wrong arguments
+	u := usage{ownCPU: time.Duration(own.Utime.Nano() + own.Stime.Nano())}
+	if s == nil {
+		return u
+	}
+	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	defer cancel()
+	u.nodes = make([]*cluster.Stats, len(s.addresses))
+	var asking sync.WaitGroup
+	for i, address := range s.addresses {
+		asking.Go(func() { u.nodes[i] = s.stats(ctx, address) })
+	}
+	asking.Wait()
+	return u
+}
+
+func (s *Servers) stats(ctx context.Context, address string) *cluster.Stats {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.network.URL(address, cluster.StatsPath), nil)
+	if err != nil {
+		return nil
+	}
+	resp, err := transport.Fetch(s.http, req)
+	if err != nil {
+		return nil
+	}
+	defer resp.Close()
+	stats := new(cluster.Stats)
+	if json.NewDecoder(resp).Decode(stats) != nil {
+		return nil
+	}
+	return stats
+}
+
+// cost is what a measurement used up.
+type cost struct {
+	ClientCPUSeconds float64 `json:"client_cpu_s"`
+	ServerCPUSeconds float64 `json:"server_cpu_s"`
+	DiskBytes        float64 `json:"disk_bytes"`
+	PeerWrites       float64 `json:"peer_writes"`
+	// NodesMissing counts the nodes that are left out, because they did not answer or their totals started again.
+	NodesMissing int `json:"nodes_missing"`
+}
+
+func (u usage) since(before usage) cost {
+	c := cost{ClientCPUSeconds: (u.ownCPU - before.ownCPU).Seconds()}
+	for i, now := range u.nodes {
+		then := before.nodes[i]
+		if now == nil || then == nil || now.CPUSeconds < then.CPUSeconds || now.DiskBytes < then.DiskBytes || now.PeerWrites < then.PeerWrites {
+			c.NodesMissing++
+			continue
+		}
+		c.ServerCPUSeconds += now.CPUSeconds - then.CPUSeconds
+		c.DiskBytes += float64(now.DiskBytes - then.DiskBytes)
+		c.PeerWrites += float64(now.PeerWrites - then.PeerWrites)
+	}
+	return c
+}

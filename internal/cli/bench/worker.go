@@ -1,0 +1,147 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/catena"
+	"example.com/catena/internal/base/wake"
+)
+
+const (
+	// tick is the shortest sleep of an open loop. What falls due meanwhile is sent together.
+	tick = 250 * time.Microsecond
+	// longestSleep bounds how late a worker sees that the phase has ended.
+	longestSleep = 100 * time.Millisecond
+	// mostLate is how long a call may be due, for want of a slot or of CPU, before it is shed.
+	mostLate = time.Second
+	// burst is how many calls a worker sends before it looks at the clock and the answers again.
+	burst = 64
+)
+
+// worker is one goroutine that sends calls, and accounts for them when they have ended.
+type worker struct {
+	caller
+	phase    *phase
+	client   *catena.Client
+	random   *rand.Rand
+	recorder *recorder
+	// source feeds random. Allocated apart, it would share a cache line with other workers'.
+	source rand.PCG
+
+	// There are at most limit slots, of which inFlight are not in free.
+	free            []*slot
+	inFlight, limit int
+	collected       []*slot
+
+	// The client's goroutines hand slots back through ended, and raise wake when it stops being empty.
+	mutex sync.Mutex
+	ended []*slot
+	wake  wake.Flag
+}
+
+// closedLoop keeps every slot busy.
+func (w *worker) closedLoop() {
+	for now := w.phase.now(); now < w.phase.end(); now = w.phase.now() {
+		for range min(burst, w.limit-w.inFlight) {
+			s := w.take(now)
+			if err := s.send(); err != nil {
+				// A full queue in the client is the end of what the cluster takes, not a lost call.
+				w.release(s)
+				time.Sleep(tick)
+				break
+			}
+		}
+		w.collect(w.inFlight == w.limit)
+	}
+}
+
+// openLoop sends the calls that are due at first, first+gap and so on, in nanoseconds.
+func (w *worker) openLoop(first, gap float64) {
+	due := func(call int) time.Duration { return time.Duration(min(first+float64(call)*gap, float64(forever))) }
+	for next := 0; due(next) < w.phase.end(); {
+		now := w.phase.now()
+		if wait := due(next) - now; wait > 0 {
+			time.Sleep(min(max(wait, tick), longestSleep))
+			now = w.phase.now()
+		}
+		for range min(burst, w.limit-w.inFlight) {
+			if due(next) > now || due(next) >= w.phase.end() {
+				break
+			}
+			s := w.take(due(next))
+			next++
+			if now-s.intended > mostLate {
+				s.committed(catena.Result{}, errLate)
+			} else if err := s.send(); err != nil {
+				s.committed(catena.Result{}, err)
+			}
+		}
+		w.collect(w.inFlight == w.limit)
+	}
+}
+
+var errLate = &catena.Error{Outcome: catena.Retryable, Reason: catena.ReasonOverloaded, Op: -1, Message: "it could not be sent within " + mostLate.String()}
+
+// drain waits for the calls in flight, which the client's timeout bounds.
+func (w *worker) drain() {
+	for w.inFlight > 0 {
+		w.collect(true)
+	}
+}
+
+// take returns a slot with a new call in it.
+func (w *worker) take(intended time.Duration) (s *slot) {
+	if last := len(w.free) - 1; last >= 0 {
+		s, w.free = w.free[last], w.free[:last]
+	} else {
+		s = newSlot(w)
+	}
+	w.inFlight++
+	s.draw(intended)
+	return s
+}
+
+func (w *worker) release(s *slot) {
+	w.free = append(w.free, s)
+	w.inFlight--
+}
+
+// handBack may be called from any goroutine.
+func (w *worker) handBack(s *slot) {
+	s.ended = w.phase.now()
+	w.mutex.Lock()
+	w.ended = append(w.ended, s)
+	first := len(w.ended) == 1
+	w.mutex.Unlock()
+	if first {
+		w.wake.Raise()
+	}
+}
+
+// collect accounts for the calls that have ended. With wait it blocks until there is one.
+func (w *worker) collect(wait bool) {
+	for {
+		w.mutex.Lock()
+		w.collected, w.ended = w.ended, w.collected[:0]
+		w.mutex.Unlock()
+		if len(w.collected) > 0 {
+			break
+		}
+		if !wait {
+			return
+		}
+		<-w.wake
+	}
+	w.recorder.mutex.Lock()
+	defer w.recorder.mutex.Unlock()
+	for _, s := range w.collected {
+		outcome := s.settle()
+		w.recorder.record(s, outcome, w.phase.WarmUp, w.phase.end())
+		if observe := w.config.Observe; observe != nil {
+			observe(Call{s.trade.realm, w.phase.started.Add(s.intended), s.ended - s.intended, outcome})
+		}
+		w.release(s)
+	}
+}

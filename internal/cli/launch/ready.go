@@ -1,0 +1,111 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/backup"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
+)
+
+const pollEvery = 50 * time.Millisecond
+
+// Await polls the status at the addresses until check returns nil. If ctx ends
+// first, the error says what was still missing.
+func Await(ctx context.Context, network *transport.Network, addresses []string, check func(*admin.Status) error) (*admin.Status, error) {
+	operator := admin.NewClient(network, addresses)
+	defer operator.Close()
+	var missing error
+	for {
+		status, err := operator.Status(ctx)
+		if err == nil {
+			if err = check(status); err == nil {
+				return status, nil
+			}
+		}
+		if missing == nil || ctx.Err() == nil {
+			missing = err
+		}
+		if !sleep.For(ctx, pollEvery) {
+			return nil, missing
+		}
+	}
+}
+
+// Ready returns nil if every shard is open, and the status knows the present
+// run of each of the nodes that is alive. Without that, it could still describe
+// the cluster as it was before a restart.
+func Ready(s *admin.Status, nodes []*Process) error {
+	if !s.Ready {
+		return problem(s)
+	}
+	for _, p := range nodes {
+		known := func(n admin.Node) bool {
+			return string(n.Name) == p.Name && n.PID == p.PID() && n.State == cluster.NodeUp
+		}
+		if p.State() == nil && !slices.ContainsFunc(s.Nodes, known) {
+			return fmt.Errorf("%s is not up yet", p.Name)
+		}
+	}
+	return nil
+}
+
+// Whole is Ready, with all of every shard's replicas caught up.
+func Whole(s *admin.Status, nodes []*Process) error {
+	if !s.Whole {
+		return problem(s)
+	}
+	return Ready(s, nodes)
+}
+
+func problem(s *admin.Status) error {
+	for _, shard := range s.Shards {
+		if !shard.Whole && shard.Problem != "" {
+			return fmt.Errorf("shard %d: %s", shard.ID, shard.Problem)
+		}
+	}
+	if s.Problem == "" {
+		return errors.New("the shards are not placed yet")
+	}
+	return errors.New(s.Problem)
+}
+
+// PartitionsByShard returns one partition of each shard, all starting with prefix.
+func PartitionsByShard(prefix string, shards int) []string {
+	partitions := make([]string, shards)
+	for n, found := 0, 0; found < shards; n++ {
+		name := prefix + strconv.Itoa(n)
+		if shard := cluster.ShardOf(name, shards); partitions[shard] == "" {
+			partitions[shard] = name
+			found++
+		}
+	}
+	return partitions
+}
+
+// writeToEveryShard sends an entry down each chain. It records nothing, so that a restore can follow.
+func writeToEveryShard(ctx context.Context, network *transport.Network, addresses []string) error {
+	operator := admin.NewClient(network, addresses)
+	defer operator.Close()
+	heads, err := backup.Connect(ctx, network, operator, reportEvery/2)
+	if err != nil {
+		return err
+	}
+	return heads.Probe(ctx)
+}
+
+// Addresses lists where the processes listen.
+func Addresses(processes []*Process) []string {
+	addresses := make([]string, len(processes))
+	for i, p := range processes {
+		addresses[i] = p.Address
+	}
+	return addresses
+}

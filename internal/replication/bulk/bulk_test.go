@@ -1,0 +1,132 @@
+package bulk
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/storage/store"
+)
+
+var someEntries = []cluster.Entry{
+	{Position: cluster.Position{Epoch: 1, Seq: 7}, Payload: []byte("seven")},
+	{Position: cluster.Position{Epoch: 300, Seq: 8}},
+	{Position: cluster.Position{Epoch: 300, Seq: 9}, Payload: bytes.Repeat([]byte{9}, 200)},
+}
+
+func sameEntries(a, b []cluster.Entry) bool {
+	return slices.EqualFunc(a, b, func(a, b cluster.Entry) bool { return a.Position == b.Position && bytes.Equal(a.Payload, b.Payload) })
+}
+
+func FuzzDecodeEntries(f *testing.F) {
+	whole := appendEntries(nil, someEntries)
+	f.Add(whole)
+	f.Add(whole[:len(whole)-1])
+	f.Fuzz(func(t *testing.T, b []byte) {
+		entries, err := decodeEntries(b)
+		if err != nil && entries != nil {
+			t.Fatal("got entries with an error")
+		}
+		if again, err := decodeEntries(appendEntries(nil, entries)); err != nil || !sameEntries(again, entries) {
+			t.Fatalf("%v became %v (%v)", entries, again, err)
+		}
+	})
+}
+
+var source = cluster.Peer{Node: "source"}
+
+// clientOf returns a client for which handler is the source.
+func clientOf(t *testing.T, handler http.Handler) *Client {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{source.Node: {Address: server.Listener.Addr().String()}}}
+	return NewClient("self", nil, new(transport.Network), func() *cluster.Map { return m })
+}
+
+// A joiner takes an empty answer as a reason for a snapshot, so a failure must not look like one.
+func TestLackingDiffersFromFailing(t *testing.T) {
+	mux := http.NewServeMux()
+	NewServer(func(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
+		switch {
+		case shard != 3:
+			return nil, errors.New("broken")
+		case span != cluster.Span{First: 7, Last: 9}:
+			return nil, nil
+		}
+		return someEntries, nil
+	}, func(cluster.ShardID) *store.Shard { return nil }, 1<<30).Routes(mux)
+	c := clientOf(t, mux)
+
+	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 7, Last: 9}); err != nil || !sameEntries(got, someEntries) {
+		t.Errorf("got %v and %v", got, err)
+	}
+	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 1, Last: 9}); err != nil || len(got) > 0 {
+		t.Errorf("got %v and %v for entries that the source lacks", got, err)
+	}
+	if _, err := c.Entries(t.Context(), source, 4, cluster.Span{First: 7, Last: 9}); err == nil {
+		t.Error("a failed read gave no error")
+	}
+	if _, err := c.Snapshot(t.Context(), source, 3); err == nil {
+		t.Error("a source with no copy gave a snapshot")
+	}
+}
+
+func TestASourceThatGoesSilentIsGivenUp(t *testing.T) {
+	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/midway" {
+			_ = http.NewResponseController(w).Flush()
+		}
+		<-r.Context().Done()
+	}))
+	for _, path := range []string{"/at-once", "/midway"} {
+		stream, err := c.Request(t.Context(), http.MethodGet, source.Node, path, 50*time.Millisecond)
+		if err == nil {
+			_, err = stream.Read(make([]byte, 1))
+			_ = stream.Close()
+		}
+		if err == nil || !strings.Contains(err.Error(), "silent") {
+			t.Errorf("%s: got %v", path, err)
+		}
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// A node that returns asks for all its shards at once. If their turns at the
+// limiter came further apart than their patience, no batch would ever arrive whole.
+func TestASlowSourceIsNotTakenForASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewServer(nil, nil, 1<<20)
+		var copies sync.WaitGroup
+		var starved atomic.Int64
+		for range 100 {
+			copies.Go(func() {
+				heard := time.Now()
+				receiver := writerFunc(func(p []byte) (int, error) {
+					if time.Since(heard) >= entriesPatience {
+						starved.Add(1)
+						return 0, errors.New("gone")
+					}
+					heard = time.Now()
+					return len(p), nil
+				})
+				_, _ = throttled{t.Context(), receiver, s.limiter}.Write(make([]byte, 1<<20))
+			})
+		}
+		if copies.Wait(); starved.Load() > 0 {
+			t.Fatalf("%d of 100 receivers gave up", starved.Load())
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+)
+
+const (
+	// A source that sends nothing for this long is given up. Before a snapshot
+	// it has to flush its tables.
+	entriesPatience  = 2 * time.Second
+	snapshotPatience = 15 * time.Second
+)
+
+// Client fetches copies.
+type Client struct {
+	self    cluster.NodeName
+	readLog ReadLog
+	network *transport.Network
+	http    *http.Client
+	newest  func() *cluster.Map
+}
+
+// NewClient returns a client that finds nodes on the newest map, and reads
+// self's entries with readLog.
+func NewClient(self cluster.NodeName, readLog ReadLog, network *transport.Network, newest func() *cluster.Map) *Client {
+	return &Client{self, readLog, network, network.HTTPClient(), newest}
+}
+
+// Entries is ReadLog on source.
+func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
+	if source.Node == c.self {
+		return c.readLog(shard, span)
+	}
+	path := fmt.Sprintf("%s?shard=%d&first=%d&last=%d", entriesPath, shard, span.First, span.Last)
+	stream, err := c.Request(ctx, http.MethodGet, source.Node, path, entriesPatience)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	body, err := io.ReadAll(io.LimitReader(stream, transport.MaxFrame))
+	if err != nil {
+		return nil, err
+	}
+	return decodeEntries(body)
+}
+
+// Snapshot opens a stream of source's database.
+func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID) (io.ReadCloser, error) {
+	return c.Request(ctx, http.MethodGet, source.Node, fmt.Sprintf("%s?shard=%d", snapshotPath, shard), snapshotPatience)
+}
+
+// Request calls a path on a node of this cluster. It fails, as does reading
+// the answer, when the node has been silent for patience.
+func (c *Client) Request(ctx context.Context, method string, node cluster.NodeName, path string, patience time.Duration) (io.ReadCloser, error) {
+	m := c.newest()
+	if m == nil || m.Nodes[node].Address == "" {
+		return nil, fmt.Errorf("node %q is not on the map", node)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	s := &stream{cancel: cancel, patience: patience, body: http.NoBody}
+	s.timer = time.AfterFunc(patience, func() { cancel(fmt.Errorf("node %q was silent for %v", node, patience)) })
+	if err := s.open(ctx, c.http, method, c.network.URL(m.Nodes[node].Address, path), m.Cluster); err != nil {
+		_ = s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+type stream struct {
+	body     io.ReadCloser
+	cancel   context.CancelCauseFunc
+	timer    *time.Timer
+	patience time.Duration
+}
+
+func (s *stream) open(ctx context.Context, client *http.Client, method, url string, id cluster.ID) error {
+	req, err := http.NewRequestWithContext(ctx, method, url, nil)
+	if err != nil {
+		return err
+	}
+	req.Header.Set(transport.ClusterHeader, string(id))
+	body, err := transport.Fetch(client, req)
+	if err == nil {
+		s.body = body
+	}
+	return err
+}
+
+// Read runs the timer only while it waits, so a slow reader is not taken for a silent source.
+func (s *stream) Read(p []byte) (int, error) {
+	s.timer.Reset(s.patience)
+	defer s.timer.Stop()
+	return s.body.Read(p)
+}
+
+func (s *stream) Close() error {
+	s.timer.Stop()
+	defer s.cancel(nil)
+	return s.body.Close()
+}

@@ -1,0 +1,128 @@
+// Package bulk copies log entries and snapshots between nodes, on connections
+// of its own and at a limited rate. A source serves what its disk holds without
+// asking its replica: an entry is named by its position and a snapshot holds
+// only committed state, so the receiver can tell whether either is of use.
+package bulk
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"golang.org/x/time/rate"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+const (
+	entriesPath  = "/internal/v1/entries"
+	snapshotPath = "/internal/v1/snapshot"
+	// burst is the most that is written to a connection at once.
+	burst = 256 << 10
+	// At a low rate the pieces are smaller, so that this many receivers each get
+	// one in a second. One that waits too long for its turn gives up.
+	turnsPerSecond = 256
+)
+
+// ReadLog returns one batch of consecutive entries from the start of span, or
+// none if the node's log lacks the first.
+type ReadLog func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error)
+
+// Server is the source of copies.
+type Server struct {
+	readLog ReadLog
+	store   func(cluster.ShardID) *store.Shard
+	limiter *rate.Limiter
+}
+
+// NewServer sends at most bytesPerSecond in all. store returns nil for a shard that the node lacks.
+func NewServer(readLog ReadLog, store func(cluster.ShardID) *store.Shard, bytesPerSecond int64) *Server {
+	return &Server{readLog, store, rate.NewLimiter(rate.Limit(bytesPerSecond), 8*burst)}
+}
+
+// Routes adds the server's paths to mux.
+func (s *Server) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+entriesPath, s.serveEntries)
+	mux.HandleFunc("GET "+snapshotPath, s.serveSnapshot)
+}
+
+func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
+	var shard cluster.ShardID
+	var span cluster.Span
+	if !transport.Number(w, r, "shard", &shard) || !transport.Number(w, r, "first", &span.First) || !transport.Number(w, r, "last", &span.Last) {
+		return
+	}
+	entries, err := s.readLog(shard, span)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	body := appendEntries(nil, entries)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = throttled{r.Context(), w, s.limiter}.Write(body)
+}
+
+func (s *Server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
+	var shard cluster.ShardID
+	if !transport.Number(w, r, "shard", &shard) {
+		return
+	}
+	db := s.store(shard)
+	if db == nil {
+		http.Error(w, fmt.Sprintf("this node has no copy of shard %d", shard), http.StatusNotFound)
+		return
+	}
+	if db.WriteSnapshot(r.Context(), throttled{r.Context(), w, s.limiter}) != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+type throttled struct {
+	ctx     context.Context
+	to      io.Writer
+	limiter *rate.Limiter
+}
+
+func (t throttled) Write(p []byte) (written int, err error) {
+	piece := min(int(t.limiter.Limit())/turnsPerSecond+1, burst)
+	for written < len(p) && err == nil {
+		n := min(len(p)-written, piece)
+		if err = t.limiter.WaitN(t.ctx, n); err == nil {
+			n, err = t.to.Write(p[written : written+n])
+			written += n
+		}
+	}
+	return written, err
+}
+
+func appendEntries(b []byte, entries []cluster.Entry) []byte {
+	size := 0
+	for _, e := range entries {
+		size += 3*binary.MaxVarintLen64 + len(e.Payload)
+	}
+	b = slices.Grow(b, size)
+	for _, e := range entries {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Epoch)), uint64(e.Seq))
+		b = wire.AppendBytes(b, e.Payload)
+	}
+	return b
+}
+
+func decodeEntries(b []byte) (entries []cluster.Entry, err error) {
+	d := wire.NewDecoder(b)
+	for d.More() {
+		at := cluster.Position{Epoch: cluster.Epoch(d.Uvarint()), Seq: cluster.Seq(d.Uvarint())}
+		entries = append(entries, cluster.Entry{Position: at, Payload: d.Bytes()})
+	}
+	if err := d.Err(); err != nil {
+		return nil, err
+	}
+	return entries, nil
+}

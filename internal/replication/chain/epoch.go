@@ -1,0 +1,157 @@
+package chain
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+const endless = cluster.Seq(math.MaxUint64)
+
+// epochState is all that a replica forgets when the epoch changes.
+type epochState struct {
+	// role is empty if the replica takes no part in the chain.
+	role        cluster.Role
+	index, tail int
+	members     []member
+	// opening is the opening entry's number, or zero until the table has come.
+	opening cluster.Seq
+	// mayCommit is set once the service has recorded the epoch as open.
+	mayCommit bool
+
+	up   upstream
+	down downstream
+	// own is this member's mark, and returned the last joiner's, kept by the tail.
+	own, returned mark
+	// returnSent is the last mark that the last joiner handed back.
+	returnSent cluster.Seq
+	returnDue  bool
+	// ackSent is the last commit point that the tail acknowledged.
+	ackSent cluster.Seq
+	// floor is an entry that every member's database has absorbed.
+	floor cluster.Seq
+
+	round                 round
+	writeWatch, readWatch watch
+
+	fill     filler
+	caughtUp bool
+	seal     seal
+}
+
+// member is what is owed to, and awaited from, another member.
+type member struct {
+	// round is the highest read round that it has asked this replica to confirm.
+	round            ReadRound
+	ackDue, queryDue bool
+	awaited          bool
+}
+
+func (r *Replica) isMember() bool { return r.role != "" }
+func (r *Replica) isTail() bool   { return r.index == r.tail }
+func (r *Replica) isLast() bool   { return r.index == len(r.members)-1 }
+func (r *Replica) hasTable() bool { return r.opening != 0 }
+
+// isOpen reports whether the opening entry is known to be committed.
+func (r *Replica) isOpen() bool { return r.hasTable() && r.commit >= r.opening }
+
+func (r *Replica) epoch() cluster.Epoch {
+	if r.config == nil {
+		return 0
+	}
+	return r.config.Epoch
+}
+
+// Configure gives the replica the newest configuration of its shard, which it
+// keeps. One from an epoch before any that the replica has seen is ignored.
+func (r *Replica) Configure(c *cluster.Config) {
+	if c.Epoch < max(r.epoch(), r.log.history.Promised) {
+		return
+	}
+	if r.config == nil || c.Epoch > r.config.Epoch {
+		r.enterEpoch(c)
+	}
+	r.config = c
+	r.mayCommit = r.mayCommit || c.Open
+	if c.Recovery != nil {
+		r.followRecovery(c.Recovery)
+	}
+}
+
+func (r *Replica) enterEpoch(c *cluster.Config) {
+	// A floor speaks for one epoch's members, so it covers the full members of
+	// the very next epoch and of no other.
+	var floor cluster.Seq
+	if c.Epoch == r.epoch()+1 {
+		floor = r.floor
+	}
+	r.config, r.epochState = c, epochState{}
+	index, full := c.Index(r.self), c.FullMembers()
+	if index < 0 || len(full) == 0 || r.alarm != "" {
+		return
+	}
+	r.role, r.index, r.tail = c.Members[index].Role, index, len(full)-1
+	r.members = make([]member, len(c.Members))
+	if r.role != cluster.Full {
+		// The tail comes first, since the head has the most to do.
+		for _, m := range slices.Backward(full) {
+			r.fill.sources = append(r.fill.sources, m.Peer)
+		}
+	}
+	if index == 0 {
+		r.becomeHead(floor)
+		return
+	}
+	// The predecessor may have sent the table before this epoch was known here.
+	r.up.lacking = true
+}
+
+func (r *Replica) becomeHead(floor cluster.Seq) {
+	opening := cluster.Position{Epoch: r.config.Epoch, Seq: r.last + 1}
+	if r.joinHistory(r.log.history.Table.Trim(floor, r.limits.Epochs).Branch(opening)) {
+		r.up.mark = mark{durable: endless, floor: endless}
+		r.appendNext(cluster.Entry{Position: opening})
+	}
+}
+
+// joinHistory takes the current epoch's table, and offers it to the successor.
+func (r *Replica) joinHistory(table cluster.EpochTable) bool {
+	if !r.adoptTable(table) {
+		return false
+	}
+	r.opening = table[len(table)-1].Seq
+	r.restartDownstream()
+	return true
+}
+
+// adoptTable stores table and drops the entries that are not on it. If one of
+// those is known to be committed, it changes nothing and raises the alarm.
+func (r *Replica) adoptTable(table cluster.EpochTable) bool {
+	for _, known := range [...]cluster.Position{r.applied, r.position(r.commit)} {
+		if known.Epoch != 0 && known.Seq >= table.Start() && !table.Has(known) {
+			r.alarm = fmt.Sprintf("epoch %d would drop the committed entry %v", r.config.Epoch, known)
+			r.role = ""
+			return false
+		}
+	}
+	fork := r.log.history.Table.Fork(table)
+	r.log.saveHistory(r.host, cluster.History{Promised: r.config.Epoch, Table: table})
+	r.replay = replay{}
+	r.recent.dropFrom(fork)
+	r.recent.dropThrough(table.Start() - 1)
+	kept := min(r.last, fork-1)
+	if r.last = r.log.held.runEnd(r.commit); r.last != kept {
+		r.recent.reset()
+	}
+	return true
+}
+
+// position names a held or committed entry.
+func (r *Replica) position(seq cluster.Seq) cluster.Position {
+	if seq == r.applied.Seq {
+		return r.applied
+	}
+	return cluster.Position{Epoch: r.log.history.Table.Owner(seq), Seq: seq}
+}

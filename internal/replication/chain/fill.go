@@ -1,0 +1,159 @@
+package chain
+
+import "example.com/catena/internal/base/cluster"
+
+// retryTicks is the pause after every source has been tried in vain.
+const retryTicks = 4
+
+// filler closes the gaps of a joiner or an assembler, oldest first. It tries
+// each source's log, and then a snapshot from each source that lacked the
+// entry. A source that cannot be reached is no reason for a snapshot.
+type filler struct {
+	// sources starts with the one that last helped.
+	sources []cluster.Peer
+	tried   int
+	lacking []cluster.Peer
+	read    logRead
+	// tickets are those of the last two batches. The older must be synced before
+	// another is fetched, which keeps the log's queue short.
+	tickets [2]Ticket
+	pause   int
+	// stuck is set from a pass that found nothing until the next progress.
+	stuck bool
+}
+
+func (f *filler) startPass() { f.tried, f.lacking = 0, nil }
+
+type snapshotState int
+
+const (
+	noSnapshot snapshotState = iota
+	copying
+	staged
+	installing
+)
+
+// snapshot outlives epochs, since a committed state is on every later history.
+type snapshot struct {
+	state snapshotState
+	job   JobID
+	at    cluster.Position
+}
+
+// fillTarget is the entry up to which the replica should have no gap.
+func (r *Replica) fillTarget() cluster.Seq { return max(r.commit, r.seal.end) }
+
+func (r *Replica) fillGaps() {
+	if r.snapshot.state == installing {
+		return
+	}
+	gap, found := r.log.held.firstGap(r.fillTarget())
+	needy := found || r.damaged
+	// A joiner waits for the opening, so as not to compete with it for the disk.
+	active := r.seal.assembling || r.isMember() && r.role != cluster.Full && r.isOpen()
+	outside := !r.isMember() && !r.seal.taken
+	switch {
+	case !needy || outside:
+		r.discardSnapshot()
+	case !active:
+	case r.snapshot.state == staged:
+		r.judgeSnapshot(gap)
+	case r.snapshot.state == noSnapshot && r.role != cluster.StandIn:
+		r.tryNextSource(gap)
+	}
+}
+
+func (r *Replica) tryNextSource(gap cluster.Span) {
+	f := &r.fill
+	if f.read.job != 0 || f.pause > 0 || f.tickets[0] > r.log.synced {
+		return
+	}
+	if r.damaged {
+		// No log can mend a database.
+		f.lacking, f.tried = append(f.lacking, f.sources[f.tried:]...), len(f.sources)
+	}
+	switch {
+	case f.tried < len(f.sources):
+		r.startRead(&f.read, f.sources[f.tried], gap)
+	case len(f.lacking) > 0:
+		r.snapshot = snapshot{state: copying, job: r.newJob()}
+		r.host.FetchSnapshot(r.snapshot.job, f.lacking[0])
+		f.lacking = f.lacking[1:]
+	default:
+		f.startPass()
+		f.pause, f.stuck = retryTicks, true
+	}
+}
+
+func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
+	f := &r.fill
+	entries = r.finishRead(&f.read, entries, err)
+	if len(entries) == 0 {
+		if err == nil {
+			f.lacking = append(f.lacking, f.sources[f.tried])
+		}
+		f.tried++
+		return
+	}
+	f.tickets[0] = f.tickets[1]
+	for _, e := range entries {
+		if r.log.held.runEnd(e.Seq-1) < e.Seq {
+			f.tickets[1] = r.log.append(r.host, e)
+		}
+	}
+	r.extend()
+	f.sources[0], f.sources[f.tried] = f.sources[f.tried], f.sources[0]
+	f.startPass()
+	f.stuck = false
+}
+
+// SnapshotFetched answers Host.FetchSnapshot. The staged copy has every entry up to at.
+func (r *Replica) SnapshotFetched(job JobID, at cluster.Position, err error) {
+	switch {
+	case r.snapshot.state != copying || job != r.snapshot.job:
+	case err != nil:
+		r.discardSnapshot()
+	default:
+		r.snapshot = snapshot{state: staged, at: at}
+	}
+}
+
+// judgeSnapshot installs the staged snapshot if it helps and sets nothing back.
+func (r *Replica) judgeSnapshot(gap cluster.Span) {
+	at := r.snapshot.at
+	if at.Epoch > r.config.Epoch || !r.log.historySynced() {
+		// The source is ahead in epochs, or invariant 2 does not allow it yet.
+		return
+	}
+	onTable := at == cluster.Position{} || r.log.history.Table.Has(at)
+	if !onTable || at.Seq < r.applied.Seq || !r.damaged && at.Seq < gap.First {
+		r.discardSnapshot()
+		r.tryNextSource(gap)
+		return
+	}
+	r.snapshot.state, r.replay = installing, replay{}
+	r.host.InstallSnapshot()
+}
+
+// SnapshotInstalled answers Host.InstallSnapshot.
+func (r *Replica) SnapshotInstalled() {
+	at := r.snapshot.at
+	r.snapshot, r.applied, r.damaged = snapshot{}, at, false
+	r.log.markAbsorbed(at)
+	r.commit = max(r.commit, at.Seq)
+	r.extend()
+	r.fill.startPass()
+	r.fill.read, r.fill.stuck = logRead{}, false
+}
+
+func (r *Replica) discardSnapshot() {
+	if r.snapshot.state != noSnapshot {
+		r.snapshot = snapshot{}
+		r.host.DiscardSnapshot()
+	}
+}
+
+// gapless reports whether a sound database and the synced log reach seq between them.
+func (r *Replica) gapless(seq cluster.Seq) bool {
+	return !r.damaged && r.snapshot.state != installing && r.log.historySynced() && r.log.durable.runEnd(0) >= seq
+}

@@ -1,0 +1,59 @@
+package chain
+
+import "example.com/catena/internal/base/cluster"
+
+// Ticket numbers a node's log writes. Once a ticket is synced, so are all lower ones.
+type Ticket uint64
+
+// JobID pairs a request for background work with its result.
+type JobID uint64
+
+// Host carries out a replica's effects. No method blocks, and none calls back
+// into the replica: results come later, as events.
+type Host interface {
+	// Send delivers m at most once, or loses it. The host is done with m, and
+	// the slices in it, when Send returns.
+	Send(to cluster.Peer, m *Message)
+	// Report replaces what the membership service is told about this replica.
+	Report(r cluster.Report)
+
+	// Append logs an entry. Entries that fill a gap may come in any order.
+	Append(e cluster.Entry) Ticket
+	// SaveHistory logs h, and in the same atomic step drops every logged entry
+	// that is not on h.Table.
+	SaveHistory(h cluster.History) Ticket
+
+	// Apply gives the database the next committed entry. It returns false if
+	// the database has no room; the replica then offers it again at each Flush.
+	Apply(e cluster.Entry) bool
+
+	// Fetch reads consecutive entries from the start of span, as many as suit
+	// one batch, from the log of source. That may be this node. The answer is
+	// Replica.Fetched.
+	Fetch(job JobID, source cluster.Peer, span cluster.Span)
+	// FetchSnapshot copies source's database into a staging folder, replacing
+	// any copy that is staged or under way. The source first flushes all it has
+	// applied. The answer is Replica.SnapshotFetched.
+	FetchSnapshot(job JobID, source cluster.Peer)
+	// InstallSnapshot durably replaces the database with the staged snapshot.
+	// The replica applies nothing until the answer, Replica.SnapshotInstalled.
+	InstallSnapshot()
+	// DiscardSnapshot stops a copy and deletes what is staged.
+	DiscardSnapshot()
+
+	// Erase deletes the shard's database and log entries. The replica is then
+	// finished and gets no more events; the host sends the Erased report.
+	Erase()
+}
+
+// Disk is what a node has of a shard when a replica starts. All of it is durable.
+type Disk struct {
+	History cluster.History
+	// Database is the last entry that the database has absorbed.
+	Database cluster.Position
+	// Log lists the logged entries, in order. The log may forget the ones that
+	// the database has durably absorbed at any time.
+	Log []cluster.Span
+	// Damaged says that the database's content is lost or wrong.
+	Damaged bool
+}

@@ -1,0 +1,195 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
+)
+
+const (
+	dialTimeout = time.Second
+	minRedial   = 5 * time.Millisecond
+	maxRedial   = 200 * time.Millisecond
+	// After this much silence the stream is made anew. TCP's own retransmission
+	// backs off for many seconds, which would outlast the cut that caused it.
+	redialTicks = 20
+	// A link with fewer bytes than this waiting keeps up. They may be frames sent for later.
+	drained = 16 << 10
+)
+
+// link is the outgoing stream to one peer, and what is known of the incoming one.
+type link struct {
+	mesh   *Mesh
+	peer   cluster.Peer
+	sender *transport.Sender
+	close  context.CancelFunc
+	hangUp atomic.Pointer[context.CancelFunc] // ends the current dial or stream
+
+	sent      atomic.Bool // since the last tick
+	heard     atomic.Bool // since the last tick
+	lost      atomic.Bool // a message was dropped since the last Reset
+	streaming atomic.Bool // not dialling
+	refused   atomic.Bool // the last dial showed that the run is gone
+
+	// Guarded by the mesh's mutex.
+	neighbour  bool
+	leftSilent bool // it was silent when it ceased to be a neighbour
+	quiet      int  // ticks without a byte from the peer
+	unused     int  // ticks without a message, while no neighbour
+}
+
+func newLink(m *Mesh, peer cluster.Peer) *link {
+	ctx, cancel := context.WithCancel(m.ctx)
+	l := &link{mesh: m, peer: peer, sender: transport.NewSender(m.QueueLimit), close: cancel}
+	go l.run(ctx)
+	return l
+}
+
+func (l *link) send(out *transport.Outbox, shard cluster.ShardID, encode func([]byte) []byte) {
+	l.sent.Store(true)
+	if !out.Send(l.sender, shard, encode) {
+		l.lost.Store(true)
+	}
+}
+
+func (l *link) tick() {
+	sent, heard := l.sent.Swap(false), l.heard.Swap(false)
+	l.quiet++
+	if heard {
+		l.quiet = min(l.quiet, 0)
+	}
+	l.unused++
+	if sent || heard || l.neighbour {
+		l.unused = 0
+	}
+	backlog := l.sender.Backlog()
+	if backlog > 0 {
+		l.sender.Hurry()
+	}
+	if !l.neighbour {
+		return
+	}
+	if backlog < drained {
+		if l.lost.Swap(false) {
+			l.mesh.Reset(l.peer)
+		}
+		if !sent {
+			l.sender.Send(0, func(b []byte) []byte { return b })
+		}
+	}
+	if l.quiet > 0 && l.quiet%redialTicks == 0 && l.streaming.Load() {
+		l.redial()
+	}
+}
+
+// setNeighbour gives a peer that returns after a cut a new stream. The old one,
+// or the dial in progress, would wait for TCP's next retransmission, and
+// hearing the peer says nothing about this direction.
+func (l *link) setNeighbour(neighbour bool) {
+	switch {
+	case neighbour == l.neighbour:
+	case neighbour:
+		if l.quiet = -newcomerTicks; l.leftSilent {
+			l.redial()
+		}
+	default:
+		l.leftSilent = l.quiet >= silentTicks/2
+	}
+	l.neighbour = neighbour
+}
+
+func (l *link) redial() {
+	if hangUp := l.hangUp.Load(); hangUp != nil {
+		(*hangUp)()
+	}
+}
+
+func (l *link) run(ctx context.Context) {
+	for pause := time.Duration(0); ; pause = min(max(2*pause, minRedial), maxRedial) {
+		began := time.Now()
+		attempt, hangUp := context.WithCancel(ctx)
+		l.hangUp.Store(&hangUp)
+		conn, err := l.dial(attempt)
+		if refused := isRefusal(err); l.refused.Swap(refused) != refused {
+			l.mesh.CutChanged()
+		}
+		if err == nil {
+			err = l.stream(attempt, conn)
+		}
+		hangUp()
+		l.mesh.Logger.Debug("link down", "peer", l.peer, "error", err)
+		l.sender.Discard()
+		l.lost.Store(true)
+		if time.Since(began) > maxRedial {
+			pause = 0
+		}
+		if !sleep.For(ctx, pause) {
+			return
+		}
+	}
+}
+
+func isRefusal(err error) bool {
+	status, answered := errors.AsType[*transport.StatusError](err)
+	return errors.Is(err, syscall.ECONNREFUSED) || answered && status.Code == http.StatusGone
+}
+
+func (l *link) dial(ctx context.Context) (net.Conn, error) {
+	m := l.mesh.Map()
+	if m == nil || m.Nodes[l.peer.Node].Address == "" {
+		return nil, errors.New("the peer is not on the map")
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	query := url.Values{"node": {string(l.mesh.Self.Node)}, "run": {formatRun(l.mesh.Self.Run)}, "to": {formatRun(l.peer.Run)}}
+	header := http.Header{transport.ClusterHeader: {string(m.Cluster)}}
+	return l.mesh.Network.Dial(ctx, m.Nodes[l.peer.Node].Address, Path+"?"+query.Encode(), header)
+}
+
+func formatRun(run cluster.RunID) string { return strconv.FormatUint(uint64(run), 10) }
+
+func (l *link) stream(ctx context.Context, conn net.Conn) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	l.streaming.Store(true)
+	defer l.streaming.Store(false)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	// The peer writes nothing here, so a read returns only when the stream is dead.
+	go func() {
+		_, _ = conn.Read(make([]byte, 1))
+		hangUp()
+	}()
+	if l.lost.Swap(false) {
+		l.mesh.Reset(l.peer)
+	}
+	return l.sender.Run(countingWriter{conn, &l.mesh.writes}, ctx.Done())
+}
+
+type countingWriter struct {
+	io.Writer
+	writes *atomic.Uint64
+}
+
+func (w countingWriter) TryWrite(p []byte) int {
+	n := transport.TryWrite(w.Writer, p)
+	if n > 0 {
+		w.writes.Add(1)
+	}
+	return n
+}
+
+func (w countingWriter) Write(p []byte) (int, error) {
+	w.writes.Add(1)
+	return w.Writer.Write(p)
+}

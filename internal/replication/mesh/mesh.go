@@ -1,0 +1,156 @@
+// Package mesh links a node to the other members of its chains. All chains
+// between two nodes share one stream in each direction, so their messages are
+// batched together. A receiver never blocks on a chain, so one stalled chain
+// cannot hold up another, and any byte on a stream shows that its sender lives.
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+)
+
+// Path is where a node accepts links.
+const Path = "/internal/link"
+
+const (
+	// TickEvery is how often Tick must be called.
+	TickEvery = 50 * time.Millisecond
+	// A neighbour is cut off after this many ticks without a byte from it.
+	// Counting ticks rather than time means that a node which was itself paused
+	// accuses nobody.
+	silentTicks = 4
+	// A new neighbour may hear of the chain later than we did.
+	newcomerTicks = 10
+	// A link to a peer that is no neighbour is closed after this long unused.
+	unusedTicks = 200
+)
+
+// Options connect a mesh to its node.
+type Options struct {
+	Network *transport.Network
+	Self    cluster.Peer
+	// Map returns the newest map, or nil.
+	Map func() *cluster.Map
+	// QueueLimit bounds the bytes waiting for one peer. Further messages are lost.
+	QueueLimit int
+	// NewReceiver is called for each incoming stream.
+	NewReceiver func() Receiver
+	// Reset says that messages to a peer may have been lost, and that the link works again.
+	Reset func(cluster.Peer)
+	// CutChanged says that Cut has a new answer.
+	CutChanged func()
+	Logger     *slog.Logger
+}
+
+// Receiver takes the messages of one stream. Its methods must not block.
+type Receiver interface {
+	// Deliver may keep the message.
+	Deliver(from cluster.Peer, shard cluster.ShardID, message []byte)
+	// Flush follows the messages that arrived together.
+	Flush()
+}
+
+// Mesh is a node's links.
+type Mesh struct {
+	Options
+	ctx    context.Context
+	writes atomic.Uint64
+
+	// links is replaced as a whole, under mu, so that Send takes no lock.
+	links atomic.Pointer[map[cluster.Peer]*link]
+	mu    sync.Mutex
+}
+
+// New returns a mesh whose links last until ctx ends.
+func New(ctx context.Context, o Options) *Mesh {
+	m := &Mesh{Options: o, ctx: ctx}
+	m.links.Store(&map[cluster.Peer]*link{})
+	return m
+}
+
+// Send queues a message, which is what encode appends. It never blocks. With
+// transport.Later, the message goes with the next other one, or at the next Tick.
+func (m *Mesh) Send(out *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
+	m.link(to).send(out, shard, encode)
+}
+
+// Writes counts the writes to the links' sockets.
+func (m *Mesh) Writes() uint64 { return m.writes.Load() }
+
+// SetNeighbours names the peers to watch: those that share a chain with this node.
+func (m *Mesh) SetNeighbours(peers map[cluster.Peer]bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for p := range peers {
+		m.linkLocked(p)
+	}
+	for p, l := range *m.links.Load() {
+		l.setNeighbour(peers[p])
+	}
+}
+
+// Cut lists the neighbours that are silent or refuse connections.
+func (m *Mesh) Cut() []cluster.Peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var cut []cluster.Peer
+	for p, l := range *m.links.Load() {
+		if l.neighbour && (l.quiet >= silentTicks || l.refused.Load()) {
+			cut = append(cut, p)
+		}
+	}
+	slices.SortFunc(cut, func(a, b cluster.Peer) int { return cmp.Compare(a.Node, b.Node) })
+	return cut
+}
+
+// Tick keeps idle links audible, notes silent ones and closes unused ones.
+func (m *Mesh) Tick() {
+	changed := false
+	m.mu.Lock()
+	for p, l := range *m.links.Load() {
+		wasSilent := l.quiet >= silentTicks
+		l.tick()
+		changed = changed || l.neighbour && wasSilent != (l.quiet >= silentTicks)
+		if l.unused > unusedTicks {
+			l.close()
+			m.editLinks(func(links map[cluster.Peer]*link) { delete(links, p) })
+		}
+	}
+	m.mu.Unlock()
+	if changed {
+		m.CutChanged()
+	}
+}
+
+func (m *Mesh) link(p cluster.Peer) *link {
+	if l := (*m.links.Load())[p]; l != nil {
+		return l
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.linkLocked(p)
+}
+
+func (m *Mesh) linkLocked(p cluster.Peer) *link {
+	l := (*m.links.Load())[p]
+	if l == nil {
+		l = newLink(m, p)
+		m.editLinks(func(links map[cluster.Peer]*link) { links[p] = l })
+	}
+	return l
+}
+
+func (m *Mesh) editLinks(edit func(map[cluster.Peer]*link)) {
+	links := maps.Clone(*m.links.Load())
+	edit(links)
+	m.links.Store(&links)
+}

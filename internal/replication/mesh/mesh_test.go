@@ -1,0 +1,158 @@
+package mesh
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+)
+
+type testNode struct {
+	*Mesh
+	stop       func()
+	delivered  chan string
+	cutChanged chan struct{}
+	reset      chan struct{}
+}
+
+// receiver passes messages on only when it is flushed.
+type receiver struct {
+	to   chan string
+	held []string
+}
+
+func (r *receiver) Deliver(from cluster.Peer, _ cluster.ShardID, message []byte) {
+	r.held = append(r.held, from.String()+string(message))
+}
+
+func (r *receiver) Flush() {
+	for _, message := range r.held {
+		r.to <- message
+	}
+	r.held = nil
+}
+
+// pair starts two meshes that are each other's neighbours.
+func pair(t *testing.T) (a, b *testNode) {
+	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{}}
+	start := func(self cluster.Peer) *testNode {
+		network := new(transport.Network)
+		l, err := network.Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.Nodes[self.Node] = cluster.Node{Address: l.Addr().String()}
+		ctx, cancel := context.WithCancel(t.Context())
+		n := &testNode{delivered: make(chan string, 10), cutChanged: make(chan struct{}, 100), reset: make(chan struct{}, 100)}
+		n.Mesh = New(ctx, Options{
+			Network: network, Self: self, Map: func() *cluster.Map { return m }, QueueLimit: 1 << 20,
+			NewReceiver: func() Receiver { return &receiver{to: n.delivered} },
+			Reset:       func(cluster.Peer) { n.reset <- struct{}{} },
+			CutChanged:  func() { n.cutChanged <- struct{}{} },
+			Logger:      slog.New(slog.DiscardHandler),
+		})
+		server := network.Server(http.Handler(n.Mesh))
+		go func() { _ = server.Serve(l) }()
+		n.stop = func() { _ = server.Close(); cancel() }
+		t.Cleanup(n.stop)
+		return n
+	}
+	a, b = start(cluster.Peer{Node: "a", Run: 1}), start(cluster.Peer{Node: "b", Run: 2})
+	a.SetNeighbours(map[cluster.Peer]bool{b.Self: true})
+	b.SetNeighbours(map[cluster.Peer]bool{a.Self: true})
+	return a, b
+}
+
+func say(from, to *testNode, text string) string {
+	from.Send(nil, to.Self, 7, func(b []byte) []byte { return append(b, text...) })
+	return <-to.delivered
+}
+
+func TestSilentNeighbourIsCutUntilHeard(t *testing.T) {
+	a, b := pair(t)
+	for range newcomerTicks + silentTicks {
+		if len(a.Cut()) > 0 {
+			t.Fatal("cut too early")
+		}
+		a.Tick()
+	}
+	if !slices.Equal(a.Cut(), []cluster.Peer{b.Self}) {
+		t.Fatalf("cut %v, want b", a.Cut())
+	}
+	if got := say(b, a, " hello"); got != "b/2 hello" {
+		t.Fatalf("delivered %q", got)
+	}
+	if a.Tick(); len(a.Cut()) > 0 {
+		t.Fatal("b is still cut after it was heard")
+	}
+}
+
+func TestDeadNeighbourIsCutWithoutTicks(t *testing.T) {
+	a, b := pair(t)
+	say(a, b, "hello")
+	b.stop()
+	for len(a.Cut()) == 0 {
+		<-a.cutChanged
+	}
+}
+
+func TestEndedRunIsCut(t *testing.T) {
+	a, b := pair(t)
+	old := cluster.Peer{Node: b.Self.Node, Run: 99}
+	a.SetNeighbours(map[cluster.Peer]bool{old: true, b.Self: true})
+	<-a.cutChanged
+	if !slices.Equal(a.Cut(), []cluster.Peer{old}) {
+		t.Fatalf("cut %v, want only the old run", a.Cut())
+	}
+}
+
+func TestNeighbourThatReturnsAfterSilenceGetsANewStream(t *testing.T) {
+	a, b := pair(t)
+	say(a, b, "hello")
+	for range newcomerTicks + silentTicks {
+		a.Tick()
+	}
+	a.SetNeighbours(nil)
+	a.SetNeighbours(map[cluster.Peer]bool{b.Self: true})
+	<-a.reset
+	if got := say(a, b, " again"); got != "a/1 again" {
+		t.Fatalf("delivered %q", got)
+	}
+}
+
+func TestANewNeighbourKeepsALinkThatWasAboutToClose(t *testing.T) {
+	m := New(t.Context(), Options{Map: func() *cluster.Map { return nil }, Reset: func(cluster.Peer) {}, Logger: slog.New(slog.DiscardHandler)})
+	peer := cluster.Peer{Node: "b", Run: 2}
+	for range 20000 {
+		m.SetNeighbours(nil)
+		m.link(peer).unused = unusedTicks
+		var both sync.WaitGroup
+		both.Go(m.Tick)
+		both.Go(func() { m.SetNeighbours(map[cluster.Peer]bool{peer: true}) })
+		if both.Wait(); !m.link(peer).neighbour {
+			t.Fatal("the neighbour is neither watched nor sent signs of life")
+		}
+	}
+}
+
+func TestAMessageForLaterGoesWithTheNextOrAtATick(t *testing.T) {
+	a, b := pair(t)
+	later := func(text string) {
+		a.Send(transport.Later, b.Self, 7, func(b []byte) []byte { return append(b, text...) })
+	}
+	from := a.Self.String()
+	say(a, b, "connected")
+	later("first")
+	if got := say(a, b, "second") + <-b.delivered; got != from+"first"+from+"second" {
+		t.Errorf("got %q", got)
+	}
+	later("third")
+	if a.Tick(); <-b.delivered != from+"third" {
+		t.Error("the tick did not bring the message")
+	}
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/storage/store"
+)
+
+// ProposeChecksum has every replica of a shard that this node leads compute a
+// checksum of its state at the returned position, if that entry commits.
+func (s *Set) ProposeChecksum(ctx context.Context, shard cluster.ShardID) (cluster.Position, error) {
+	notHead := fmt.Errorf("node %q is not the head of shard %d now", s.Self.Node, shard)
+	r := s.all()[shard]
+	if r == nil {
+		return cluster.Position{}, notHead
+	}
+	proposed := make(chan cluster.Position, 1)
+	r.inbox.do(func() {
+		defer close(proposed)
+		if r.chain != nil && !r.erase && r.chain.Leading() {
+			proposed <- r.chain.Propose(store.ChecksumPayload())
+		}
+	})
+	select {
+	case at, ok := <-proposed:
+		if !ok {
+			return at, notHead
+		}
+		return at, nil
+	case <-ctx.Done():
+		return cluster.Position{}, ctx.Err()
+	}
+}
+
+// Checksum returns the newest checksum that the shard's replica has finished.
+func (s *Set) Checksum(shard cluster.ShardID) (at cluster.Position, sum [16]byte) {
+	if db := s.Store(shard); db != nil {
+		if at, sum, ok := db.Checksum(); ok {
+			return at, sum
+		}
+	}
+	return at, sum
+}
+
+// Condemn marks a shard's database as damaged, if its newest checksum is the
+// one at the given position. A late order so spares a copy that was rebuilt.
+func (s *Set) Condemn(shard cluster.ShardID, at cluster.Position) {
+	r := s.all()[shard]
+	if r == nil {
+		return
+	}
+	r.withChain(func(*chain.Replica) {
+		if newest, _ := s.Checksum(shard); newest == at && r.store != nil {
+			r.store.Condemn()
+		}
+	})
+}

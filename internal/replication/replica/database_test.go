@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+)
+
+// standIn returns a stand-in that has logged a write of a's chain.
+func (r *rig) standIn(a *testNode, epoch cluster.Epoch, b *testNode) *testNode {
+	r.open(epoch, a.as(cluster.Full), b.as(cluster.StandIn))
+	c := a.connect()
+	c.expect(c.call(put("second", "key", 1)), wire.Applied)
+	return b
+}
+
+func (n *testNode) isDamaged() (damaged bool) {
+	n.inside(func(r *replica) { damaged = r.damaged })
+	return damaged
+}
+
+func TestAStandInNeedsNoDatabase(t *testing.T) {
+	r := newRig(t)
+	a, b := r.soleCopy(), r.start("b")
+	b.beforeIO.Store(new(func(op errorfs.Op) {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			t.Errorf("the stand-in changed %s", op.Path)
+		}
+	}))
+	r.standIn(a, 2, b).stop()
+
+	// Its log must count in a recovery, and lead on to a full copy.
+	b = r.start("b")
+	b.configure(&cluster.Config{Epoch: 3, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{"b"}}})
+	r.until("b reports what it holds", func() bool { return b.report.Load().Holdings != nil })
+	if report := b.report.Load(); report.Damaged || report.Holdings.Last.Epoch != 2 {
+		t.Fatalf("after a restart it reports %+v, and holds %+v", report, report.Holdings)
+	}
+	r.open(4, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("b has caught up", func() bool { return b.report.Load().CaughtUp })
+	r.open(5, b.as(cluster.Full))
+	c := b.connect()
+	if o, _ := c.expect(c.call(put("second", "key", 1)), wire.Applied); !o.Replay {
+		t.Fatal("the write that it logged as a stand-in ran again")
+	}
+	b.stop()
+	r.must(os.RemoveAll(r.shardDir("b")))
+	if !r.start("b").isDamaged() {
+		t.Fatal("the loss of the database that it made later went unnoticed")
+	}
+}
+
+func TestAnErasedCopyCanStandInAgain(t *testing.T) {
+	r := newRig(t)
+	a, b := r.soleCopy(), r.start("b")
+	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("b has caught up", func() bool { return b.report.Load().CaughtUp })
+	b.drop(3)
+	r.until("b has erased its copy", func() bool { return b.report.Load().Erased })
+	r.standIn(a, 4, b).stop()
+	if _, err := os.Stat(r.shardDir("b")); !errors.Is(err, fs.ErrNotExist) || r.start("b").isDamaged() {
+		t.Fatalf("want a sound copy with no folder (%v)", err)
+	}
+}
+
+// Folders of earlier versions have no catalog.
+func TestWithoutACatalogEveryCopyHadADatabase(t *testing.T) {
+	for name, harm := range map[string]func(string) error{
+		"missing": os.Remove,
+		"empty":   func(path string) error { return os.Truncate(path, 0) },
+		"zeroed":  func(path string) error { return os.WriteFile(path, make([]byte, 4), 0o600) },
+		"cut":     func(path string) error { return os.Truncate(path, 4) },
+	} {
+		r := newRig(t)
+		r.soleCopy().stop()
+		catalog := filepath.Join(r.shardDir("a"), "..", catalogFile)
+		r.must(harm(catalog))
+		a := r.start("a")
+		if a.isDamaged() {
+			t.Errorf("%s: a database that is there counts as damaged", name)
+		}
+		a.stop()
+		r.must(errors.Join(harm(catalog), os.RemoveAll(r.shardDir("a"))))
+		if !r.start("a").isDamaged() {
+			t.Errorf("%s: a database that is gone counts as sound", name)
+		}
+	}
+}
+
+// powerCuts has what a node's disk would hold after a loss of power at each change to its databases' files.
+type powerCuts struct {
+	mu     sync.Mutex
+	images []*vfs.MemFS
+}
+
+func cutPowerAtEachWrite(n *testNode, disk *vfs.MemFS) *powerCuts {
+	p, random := new(powerCuts), rand.New(rand.NewPCG(1, 2))
+	n.beforeIO.Store(new(func(op errorfs.Op) {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.images = append(p.images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+		}
+	}))
+	return p
+}
+
+func (p *powerCuts) take() (images []*vfs.MemFS) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	images, p.images = p.images, nil
+	return images
+}
+
+func TestALossOfPowerWhileADatabaseIsMadeOrErased(t *testing.T) {
+	r := newRig(t)
+	a, disk := r.soleCopy(), vfs.NewCrashableMem()
+	r.disk = disk
+	b := r.standIn(a, 2, r.start("b"))
+	cuts := cutPowerAtEachWrite(b, disk)
+	r.open(3, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("b has caught up", func() bool { return b.report.Load().CaughtUp })
+	making := cuts.take()
+	b.drop(4)
+	r.until("b has erased its copy", func() bool { return b.report.Load().Erased })
+	b.stop()
+	erasing := cuts.take()
+	if len(making) == 0 || len(erasing) == 0 {
+		t.Fatalf("there were %d and %d cuts", len(making), len(erasing))
+	}
+
+	for i, image := range append(making, erasing...) {
+		r.disk = image
+		b = r.start("b")
+		b.configure(&cluster.Config{Epoch: 5, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{"b"}}})
+		r.until("b reports what it holds", func() bool { return b.report.Load().Holdings != nil })
+		// A copy that was ordered dropped need only start.
+		if report := b.report.Load(); i < len(making) && (report.Damaged || report.Holdings.Last.Epoch < 2) {
+			t.Fatalf("after cut %d it reports %+v, and holds %+v", i, report, report.Holdings)
+		}
+		b.stop()
+	}
+}

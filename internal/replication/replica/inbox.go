@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wake"
+)
+
+// Peers' windows keep their messages far below this, unless they resend to a
+// replica that is busy with its disk. Further messages are lost.
+const maxMessageBytes = 32 << 20
+
+// events is what other goroutines have left for a replica.
+type events struct {
+	tasks    []func()
+	messages []message
+	bytes    int
+	tick     bool
+}
+
+type message struct {
+	from cluster.Peer
+	body []byte
+}
+
+// inbox collects events. None of its methods blocks.
+type inbox struct {
+	woken wake.Flag
+
+	mu      sync.Mutex
+	pending events
+}
+
+func (in *inbox) wake() {
+	in.woken.Raise()
+}
+
+// do runs task on the replica's goroutine.
+func (in *inbox) do(task func()) {
+	in.mu.Lock()
+	in.pending.tasks = append(in.pending.tasks, task)
+	in.mu.Unlock()
+	in.wake()
+}
+
+// deliver leaves the wake to the caller.
+func (in *inbox) deliver(from cluster.Peer, body []byte) {
+	in.mu.Lock()
+	if in.pending.bytes < maxMessageBytes {
+		in.pending.messages = append(in.pending.messages, message{from, body})
+		in.pending.bytes += len(body)
+	}
+	in.mu.Unlock()
+}
+
+func (in *inbox) tick() {
+	in.mu.Lock()
+	in.pending.tick = true
+	in.mu.Unlock()
+	in.wake()
+}
+
+// take swaps the pending events for the space of batch.
+func (in *inbox) take(batch *events) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.swapLocked(batch)
+}
+
+// takeMessages is take, unless there are other events than messages.
+func (in *inbox) takeMessages(batch *events) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.pending.tasks) > 0 || in.pending.tick {
+		return false
+	}
+	in.swapLocked(batch)
+	return true
+}
+
+func (in *inbox) swapLocked(batch *events) {
+	clear(batch.tasks)
+	clear(batch.messages)
+	*batch, in.pending = in.pending, events{tasks: batch.tasks[:0], messages: batch.messages[:0]}
+}
+
+// maxQueueDelay is how far behind a queue may be and still accept calls. It is
+// longer than a failover, so that one causes no refusals.
+const maxQueueDelay = 500 * time.Millisecond
+
+// frame is a client's batch of calls, still encoded.
+type frame struct {
+	client  *client
+	body    []byte
+	arrived time.Duration
+}
+
+// queue holds frames until the replica is ready for them. While it is not,
+// arrivals do not wake it.
+type queue struct {
+	mu     sync.Mutex
+	frames []frame
+	bytes  int
+	wakeAt int // bytes that the replica is waiting for
+}
+
+// push adds f unless the queue is full or far behind.
+func (q *queue) push(f frame, limit int) (accepted, wake bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.frames) > 0 && (q.bytes >= limit || f.arrived-q.frames[0].arrived > maxQueueDelay) {
+		return false, false
+	}
+	q.frames = append(q.frames, f)
+	q.bytes += len(f.body)
+	if q.wakeAt == math.MaxInt || !q.hasLocked(q.wakeAt) {
+		return true, false
+	}
+	q.wakeAt = math.MaxInt
+	return true, true
+}
+
+// hasLocked reports whether least bytes are queued, or as many as gather in longestGather.
+func (q *queue) hasLocked(least int) bool {
+	n := len(q.frames)
+	return n > 0 && (q.bytes >= least || q.frames[n-1].arrived-q.frames[0].arrived >= longestGather)
+}
+
+// await returns the bytes queued if take would find enough. Otherwise it
+// returns zero, and the push that makes up the number wakes the replica.
+func (q *queue) await(least int) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.awaitLocked(least)
+}
+
+func (q *queue) awaitLocked(least int) int {
+	if !q.hasLocked(least) {
+		q.wakeAt = least
+		return 0
+	}
+	return q.bytes
+}
+
+// take appends the oldest frames to out, stopping once they pass most bytes.
+// The next push then wakes the replica. It takes none if await finds too few.
+func (q *queue) take(out []frame, least, most int) []frame {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.awaitLocked(least) == 0 {
+		return out
+	}
+	floor := q.bytes - most
+	q.wakeAt = 0
+	return q.takeWhile(out, func(frame) bool { return q.bytes > floor })
+}
+
+// takeOlder appends the frames that arrived before t to out.
+func (q *queue) takeOlder(out []frame, t time.Duration) []frame {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.takeWhile(out, func(f frame) bool { return f.arrived < t })
+}
+
+func (q *queue) takeWhile(out []frame, wanted func(frame) bool) []frame {
+	n := 0
+	for ; n < len(q.frames) && wanted(q.frames[n]); n++ {
+		q.bytes -= len(q.frames[n].body)
+	}
+	out = append(out, q.frames[:n]...)
+	q.frames = slices.Delete(q.frames, 0, n)
+	return out
+}

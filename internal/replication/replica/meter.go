@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"cmp"
+	"io"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/wire"
+)
+
+const (
+	// The bounds of the commit-time buckets double from firstBound, up to 16 s.
+	firstBound = 250 * time.Microsecond
+	bounds     = 17
+	rateWindow = time.Second
+)
+
+// meter is what a replica shows to other goroutines. It is written once for
+// each batch or tick, never for each call.
+type meter struct {
+	writes, reads atomic.Uint64
+	// commits has a last bucket for those past every bound.
+	commits    [bounds + 1]atomic.Uint64
+	commitTime atomic.Int64
+	// copied counts the bytes of the newest snapshot.
+	copied atomic.Uint64
+
+	mu    sync.Mutex
+	shown admin.ReplicaActivity
+	// waitingSince is when the oldest uncommitted entry was proposed, or zero.
+	waitingSince time.Duration
+	window       struct {
+		began         time.Duration
+		writes, reads uint64
+	}
+}
+
+func (m *meter) committed(took time.Duration) {
+	m.commits[min(bits.Len64(uint64(max(took-1, 0)/firstBound)), bounds)].Add(1)
+	m.commitTime.Add(int64(took))
+}
+
+// copying counts what is read from a snapshot's stream.
+func (m *meter) copying(stream io.Reader) io.Reader {
+	m.copied.Store(0)
+	return io.TeeReader(stream, tally{&m.copied})
+}
+
+type tally struct{ bytes *atomic.Uint64 }
+
+func (t tally) Write(p []byte) (int, error) {
+	t.bytes.Add(uint64(len(p)))
+	return len(p), nil
+}
+
+// publish copies out the state that only the replica's goroutine may read.
+func (r *replica) publish() {
+	m, now, progress := &r.meter, r.set.now(), r.chain.Progress()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := &m.shown
+	s.Missing, s.Copying = progress.Missing, progress.Copying
+	if s.MostMissing = max(s.MostMissing, s.Missing); s.Missing == 0 {
+		s.MostMissing = 0
+	}
+	if m.waitingSince = 0; len(r.writes.proposed) > 0 {
+		m.waitingSince = r.writes.proposed[0].began
+	}
+	if w := &m.window; now-w.began >= rateWindow {
+		writes, reads, seconds := m.writes.Load(), m.reads.Load(), (now - w.began).Seconds()
+		s.Writes, s.Reads = float64(writes-w.writes)/seconds, float64(reads-w.reads)/seconds
+		w.began, w.writes, w.reads = now, writes, reads
+	}
+}
+
+// Reading is one replica's meter.
+type Reading struct {
+	admin.ReplicaActivity
+	TotalWrites, TotalReads uint64
+	// CommitWait is the age of the oldest entry that it proposed and that has not committed.
+	CommitWait time.Duration
+}
+
+// Readings describes the copies that the node has, by shard. It waits for no replica.
+func (s *Set) Readings() []Reading {
+	var readings []Reading
+	for _, r := range s.all() {
+		if !r.hasCopy.Load() {
+			continue
+		}
+		m := &r.meter
+		reading := Reading{TotalWrites: m.writes.Load(), TotalReads: m.reads.Load()}
+		m.mu.Lock()
+		if reading.ReplicaActivity = m.shown; m.waitingSince > 0 {
+			reading.CommitWait = s.now() - m.waitingSince
+		}
+		m.mu.Unlock()
+		if reading.Shard = r.shard; reading.Copying {
+			reading.Copied = m.copied.Load()
+		}
+		readings = append(readings, reading)
+	}
+	slices.SortFunc(readings, func(a, b Reading) int { return cmp.Compare(a.Shard, b.Shard) })
+	return readings
+}
+
+// CommitTimes is a histogram of how long the node's entries took from proposal
+// to answer. atMost counts those within each bound, in seconds.
+func (s *Set) CommitTimes() (count uint64, sum time.Duration, atMost map[float64]uint64) {
+	replicas := s.all()
+	atMost = map[float64]uint64{}
+	for bucket := range bounds + 1 {
+		for _, r := range replicas {
+			count += r.meter.commits[bucket].Load()
+		}
+		if bucket < bounds {
+			atMost[(firstBound << bucket).Seconds()] = count
+		}
+	}
+	for _, r := range replicas {
+		sum += time.Duration(r.meter.commitTime.Load())
+	}
+	return count, sum, atMost
+}
+
+// TurnedAway counts the calls that a node answered without running them.
+type TurnedAway struct{ WrongNode, Overloaded, TooLate atomic.Uint64 }
+
+// TurnedAway returns the node's running counts.
+func (s *Set) TurnedAway() *TurnedAway { return &s.turnedAway }
+
+func (t *TurnedAway) count(reply []byte, calls int) {
+	if calls == 0 {
+		return
+	}
+	switch _, reason := wire.Peek(reply); reason {
+	case wire.ReasonWrongNode:
+		t.WrongNode.Add(uint64(calls))
+	case wire.ReasonOverloaded:
+		t.Overloaded.Add(uint64(calls))
+	case wire.ReasonDeadline:
+		t.TooLate.Add(uint64(calls))
+	}
+}

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+)
+
+func TestJoinersWaitWhileAHeadReplaysItsLog(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c := a.connect()
+	c.expect(c.call(put("first", "key", 1)), wire.Applied)
+	a.stop()
+
+	a = r.start("a")
+	readable := make(chan struct{})
+	a.beforeLogRead.Store(new(func() { <-readable }))
+	a.configure(&cluster.Config{Epoch: 2, Members: []cluster.Member{a.as(cluster.Full)}, Open: true})
+	r.until("the head is replaying", func() (replaying bool) {
+		a.inside(func(r *replica) { replaying = !r.replayingSince.IsZero() })
+		return replaying
+	})
+	joiner := &replica{set: a.Set, inbox: inbox{woken: make(chan struct{}, 1)}}
+	joiner.mayCatchUp(1)
+	if time.Sleep(grace); len(joiner.inbox.woken) > 0 {
+		t.Error("a joiner got a turn during the replay")
+	}
+	close(readable)
+	r.until("the joiner gets its turn", func() bool { return len(joiner.inbox.woken) > 0 })
+	c = a.connect()
+	if o, _ := c.expect(c.call(put("first", "key", 1)), wire.Applied); !o.Replay {
+		t.Fatal("the replay lost a write")
+	}
+}

@@ -1,0 +1,298 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wake"
+	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/store"
+)
+
+// replica is one shard on this node. Any goroutine may use the inbox, the two
+// queues, the meter and the atomic fields. The rest is for the holder of owner.
+type replica struct {
+	set    *Set
+	shard  cluster.ShardID
+	dir    string
+	logger *slog.Logger
+
+	inbox      inbox
+	hasCopy    atomic.Bool
+	shared     atomic.Pointer[store.Shard]
+	lastTicket atomic.Uint64
+	meter      meter
+
+	owner   sync.Mutex
+	loan    loan
+	out     transport.Outbox // of the replica's own goroutine
+	batch   events
+	message chain.Message // scratch
+
+	writes    writes
+	reads     reads
+	immediate answers // sent at the end of the step
+	frames    []frame // scratch
+	catchUp   catchUp
+	// replayingSince is zero unless the replica counts among the set's replays.
+	replayingSince time.Time
+	// copies are the goroutines that write snapshots into dir.
+	copies sync.WaitGroup
+
+	holding
+}
+
+// holding is a replica's copy of the shard. It is zero while there is none.
+type holding struct {
+	chain *chain.Replica
+	log   *wal.Shard
+	// store is nil while the copy is only a log. A full member always has one.
+	store    *store.Shard
+	creation *creation
+
+	// What the chain has been told.
+	synced   chain.Ticket
+	absorbed cluster.Position
+	damaged  bool
+
+	flushTarget cluster.Seq // of the last flush that the log asked for
+	snapshot    snapshotCopy
+	erase       bool // the chain has ordered it
+}
+
+func newReplica(s *Set, shard cluster.ShardID) *replica {
+	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
+	r.dir = s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10))
+	r.inbox.woken = wake.New()
+	return r
+}
+
+func (r *replica) run() {
+	for {
+		select {
+		case <-r.inbox.woken:
+			r.pass()
+		case <-r.set.ctx.Done():
+			// Keeping the lock turns all visitors away.
+			r.owner.Lock()
+			r.close()
+			return
+		}
+	}
+}
+
+func (r *replica) pass() {
+	r.owner.Lock()
+	defer r.owner.Unlock()
+	r.inbox.take(&r.batch)
+	for _, task := range r.batch.tasks {
+		task()
+	}
+	if r.chain != nil && !r.erase {
+		r.catchUp.earn(r.batch.bytes)
+		r.receive()
+		if r.batch.tick {
+			r.tick()
+		}
+		r.step()
+	}
+	r.endCatchUp()
+	r.noteReplay(r.serving() && r.chain.Replaying())
+	r.settle()
+}
+
+func (r *replica) serving() bool { return r.chain != nil && !r.erase && r.chain.Serving() }
+
+// withChain runs an event on the replica's goroutine, if it then has a copy.
+func (r *replica) withChain(event func(*chain.Replica)) {
+	r.inbox.do(func() {
+		if r.chain != nil && !r.erase {
+			event(r.chain)
+		}
+	})
+}
+
+// open loads the replica's copy, or starts an empty one.
+func (r *replica) open() {
+	if r.erase {
+		r.settle()
+	}
+	if r.chain != nil {
+		return
+	}
+	log := r.set.Log.Shard(r.shard)
+	log.Notify(func() { r.set.fromLog.add(r) })
+	history, spans := log.Held()
+	db, err := r.openExisting(history.Promised > 0)
+	if err != nil {
+		r.set.Fatal(fmt.Errorf("open shard %d: %w", r.shard, err))
+		return
+	}
+	disk := chain.Disk{History: history, Log: spans}
+	if db != nil {
+		disk.Database, disk.Damaged = db.Durable(), db.Damaged()
+	}
+	if disk.Damaged {
+		r.logger.Error("the database is damaged; the replica will be rebuilt")
+	}
+	log.Absorbed(disk.Database.Seq)
+	r.holding = holding{store: db, log: log, absorbed: disk.Database, damaged: disk.Damaged}
+	r.chain = chain.New(r.shard, r.set.Self, disk, host{r})
+	r.shared.Store(db)
+	r.hasCopy.Store(true)
+	r.set.open.Add(1)
+}
+
+func (r *replica) configure(c *cluster.Config) {
+	if r.chain == nil || r.erase {
+		return
+	}
+	if i := c.Index(r.set.Self); i >= 0 && c.Members[i].Role == cluster.Full && !r.awaitStore() {
+		return
+	}
+	r.chain.Configure(c)
+	// The next configuration in this batch could make it the head again.
+	if !r.chain.IsHead() {
+		r.stepDown()
+	}
+}
+
+func (r *replica) receive() {
+	m := &r.message
+	for _, in := range r.batch.messages {
+		if err := m.Decode(in.body); err != nil {
+			r.logger.Warn("message dropped", "from", in.from, "error", err)
+			continue
+		}
+		r.chain.Receive(in.from, m)
+	}
+}
+
+func (r *replica) tick() {
+	r.chain.LimitBacklog(r.set.share())
+	r.chain.Tick()
+	r.publish()
+	stale := r.set.now() - 2*maxQueueDelay
+	r.refuseQueued(&r.writes.queue, stale, overloaded)
+	r.refuseQueued(&r.reads.queue, stale, overloaded)
+}
+
+// step moves everything on as far as it can go. What others wait for goes first.
+func (r *replica) step() {
+	r.loan = loan{out: &r.out}
+	defer func() {
+		if r.out.Flush(); r.loan.unfinished {
+			r.inbox.wake()
+		}
+		r.loan = loan{}
+	}()
+	if r.chain.Serving() {
+		r.forward()
+		r.out.Flush()
+	}
+	r.loan = loan{out: &r.out, allowance: math.MaxInt, overdraws: true}
+	if r.chain.Serving() && !r.chain.IsHead() {
+		r.loan.allowance = applySlice
+	}
+	if r.hasStore() {
+		r.pollStore()
+	}
+	if r.forward(); !r.serving() {
+		return
+	}
+	r.serveReads()
+	r.immediate.send(&r.out, r.shard)
+	r.out.Flush()
+	if r.propose() {
+		r.forward()
+	}
+}
+
+// forward has the chain act on what it has heard, and answers what has committed.
+func (r *replica) forward() {
+	if synced := r.set.Log.Synced(); synced > r.synced && r.synced < chain.Ticket(r.lastTicket.Load()) {
+		r.synced = synced
+		r.chain.Synced(synced)
+	}
+	r.chain.Flush()
+	r.answerCommitted()
+}
+
+func (r *replica) flushDue() bool { return r.absorbed.Seq >= r.flushTarget && r.log.WantsFlush() }
+
+func (r *replica) pollStore() {
+	r.store.Poll()
+	if r.store.Damaged() && !r.damaged {
+		r.damaged = true
+		r.logger.Error("the database is damaged; the replica will be rebuilt")
+		r.chain.Damaged()
+	}
+	if durable := r.store.Durable(); durable != r.absorbed {
+		r.absorbed = durable
+		r.log.Absorbed(durable.Seq)
+		r.chain.Absorbed(durable)
+	}
+	if r.flushDue() {
+		r.flushTarget = r.store.Applied().Seq
+		r.store.Flush()
+	}
+	for _, call := range r.store.Warmed() {
+		if isRead(call.Request) {
+			r.reads.warmed = append(r.reads.warmed, call)
+		} else {
+			r.writes.ready = append(r.writes.ready, call)
+		}
+	}
+}
+
+// turnAway refuses the calls that the replica's role does not allow.
+func (r *replica) turnAway() {
+	gone := r.chain == nil || r.erase
+	if gone || !r.chain.IsHead() {
+		r.stepDown()
+	}
+	if gone || !r.chain.Serving() {
+		r.refuseReads()
+	}
+	r.immediate.send(r.loan.out, r.shard)
+}
+
+// settle ends a pass, and carries out an order to erase.
+func (r *replica) settle() {
+	if r.turnAway(); !r.erase {
+		return
+	}
+	r.hasCopy.Store(false)
+	r.set.open.Add(-1)
+	r.snapshot.discard()
+	r.copies.Wait()
+	// The database goes first: a crash must not leave it without its epoch table.
+	if err := r.eraseStore(); err != nil {
+		r.set.Fatal(fmt.Errorf("erase shard %d: %w", r.shard, err))
+	}
+	r.immediate.send(nil, r.shard)
+	r.lastTicket.Store(uint64(r.log.Erase()))
+	r.holding = holding{}
+	r.set.Report(cluster.Report{Shard: r.shard, Erased: true})
+	r.logger.Info("copy erased")
+}
+
+func (r *replica) close() {
+	r.noteReplay(false)
+	r.snapshot.discard()
+	r.copies.Wait()
+	if !r.settleStore() {
+		return
+	}
+	if err := r.store.Close(); err != nil {
+		r.logger.Error("close the database", "error", err)
+	}
+}

@@ -1,0 +1,285 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/bulk"
+	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/store"
+)
+
+// patience ends a test that hangs. It is no measure of speed.
+const patience = 20 * time.Second
+
+// rig runs one shard on real logs and stores, and plays the membership service.
+// Nothing ticks, so a lost wake-up shows as a hang.
+type rig struct {
+	testing.TB
+	dir  string
+	runs cluster.RunID
+	// queueMemory and disk are for the nodes started from now on.
+	queueMemory int
+	disk        vfs.FS
+	// cut loses every message between nodes.
+	cut atomic.Bool
+
+	mu    sync.Mutex
+	nodes map[cluster.NodeName]*testNode
+}
+
+func newRig(t testing.TB) *rig {
+	return &rig{TB: t, dir: t.TempDir(), queueMemory: maxShare, disk: vfs.Default, nodes: map[cluster.NodeName]*testNode{}}
+}
+
+type testNode struct {
+	*Set
+	rig     *rig
+	address string
+	report  atomic.Pointer[cluster.Report]
+	// beforeIO, if set, sees each operation on the databases' files.
+	beforeIO atomic.Pointer[func(errorfs.Op)]
+	// beforeLogRead, if set, runs before the node reads its own log.
+	beforeLogRead atomic.Pointer[func()]
+	cancel        context.CancelCauseFunc
+	stop          func()
+}
+
+func (r *rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) until(what string, done func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+func (r *rig) shardDir(name cluster.NodeName) string {
+	return filepath.Join(r.dir, string(name), "shards", "0")
+}
+
+// start begins a run of the named node, on what its last run left.
+func (r *rig) start(name cluster.NodeName) *testNode {
+	r.Helper()
+	n, err := r.tryStart(name)
+	r.must(err)
+	return n
+}
+
+func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	n := &testNode{rig: r, cancel: cancel}
+	n.report.Store(new(cluster.Report))
+	fs := errorfs.Wrap(r.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hook := n.beforeIO.Load(); hook != nil {
+			(*hook)(op)
+		}
+		return nil
+	}))
+	shards := filepath.Dir(r.shardDir(name))
+	r.must(durable.MakeDir(r.disk, shards))
+	log, err := wal.Open(wal.Options{FS: r.disk, Dir: filepath.Join(shards, "..", "log"), SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: cancel})
+	r.must(err)
+	stores, err := store.NewEnv(store.Options{FS: fs, Memory: 64 << 20, Fatal: cancel})
+	r.must(err)
+	r.runs++
+	readLog := func(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
+		if hook := n.beforeLogRead.Load(); hook != nil {
+			(*hook)()
+		}
+		return log.Read(shard, span, 1<<20)
+	}
+	self := cluster.Peer{Node: name, Run: r.runs}
+	n.Set, err = Start(ctx, Options{
+		Self: self, FS: fs, Dir: shards, Log: log, Stores: stores, QueueMemory: r.queueMemory,
+		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
+		Send: func(_ *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
+			if other := r.node(to.Node); !r.cut.Load() {
+				v := other.NewVisitor()
+				v.Deliver(self, shard, encode(nil))
+				v.Flush()
+			}
+		},
+		Report: func(report cluster.Report) { n.report.Store(&report) },
+		Fatal:  cancel, Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		r.must(log.Close())
+		return nil, err
+	}
+	// Others find this node's log empty, and so copy a snapshot.
+	mux := http.NewServeMux()
+	bulk.NewServer(func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error) { return nil, nil }, n.Store, 1<<30).Routes(mux)
+	server := httptest.NewServer(mux)
+	n.address = server.Listener.Addr().String()
+	n.stop = sync.OnceFunc(func() {
+		cancel(nil)
+		n.Wait()
+		server.Close()
+		r.must(stores.Close())
+		r.must(log.Close())
+		if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
+			r.Errorf("%s failed: %v", name, cause)
+		}
+	})
+	r.Cleanup(n.stop)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.nodes[name] = n
+	return n, nil
+}
+
+func (r *rig) node(name cluster.NodeName) *testNode {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.nodes[name]
+}
+
+func (r *rig) addresses() *cluster.Map {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{}}
+	for name, n := range r.nodes {
+		m.Nodes[name] = cluster.Node{Address: n.address}
+	}
+	return m
+}
+
+func (n *testNode) as(role cluster.Role) cluster.Member {
+	return cluster.Member{Peer: n.Self, Role: role}
+}
+
+func (n *testNode) configure(c *cluster.Config) {
+	n.Configure(cluster.Settings{Shards: 1, IDWindow: time.Hour}, []*cluster.Config{c})
+}
+
+// open publishes an open epoch to its members, and waits until its head leads.
+func (r *rig) open(epoch cluster.Epoch, members ...cluster.Member) {
+	r.Helper()
+	for _, m := range members {
+		r.node(m.Node).configure(&cluster.Config{Epoch: epoch, Members: members, Open: true})
+	}
+	r.until("the head leads", func() bool { return r.node(members[0].Node).CheckHead(0) == nil })
+}
+
+// drop orders the node to erase its copy.
+func (n *testNode) drop(epoch cluster.Epoch) {
+	n.configure(&cluster.Config{Epoch: epoch, Drop: []cluster.Peer{n.Self}})
+}
+
+// inside runs task on the replica's goroutine, and waits for it.
+func (n *testNode) inside(task func(*replica)) {
+	r, done := n.all()[0], make(chan struct{})
+	r.inbox.do(func() {
+		defer close(done)
+		task(r)
+	})
+	<-done
+}
+
+// testClient is a connection to one node. It tags its calls 1, 2 and so on.
+type testClient struct {
+	*client
+	node   *testNode
+	tag    wire.Tag
+	hungUp atomic.Bool
+
+	mu      sync.Mutex
+	replies map[wire.Tag][]byte
+}
+
+func (n *testNode) connect() *testClient {
+	c := &testClient{node: n, replies: map[wire.Tag][]byte{}}
+	c.client = &client{sender: transport.NewSender(maxClientBacklog), hangUp: func() { c.hungUp.Store(true) }, turnedAway: &n.turnedAway}
+	from, to := io.Pipe()
+	go func() { to.CloseWithError(c.sender.Run(to, n.rig.Context().Done())) }()
+	go func() {
+		frames := transport.NewFrameReader(from)
+		for _, body, err := frames.Next(); err == nil; _, body, err = frames.Next() {
+			c.mu.Lock()
+			for d := wire.NewDecoder(body); d.More(); {
+				tag, reply := wire.DecodeAnswer(&d)
+				c.replies[tag] = reply
+			}
+			c.mu.Unlock()
+		}
+	}()
+	return c
+}
+
+// sendAged submits one frame that arrived age ago, and returns its last tag.
+func (c *testClient) sendAged(age, patience time.Duration, requests ...[]byte) wire.Tag {
+	var body []byte
+	for _, request := range requests {
+		c.tag++
+		body = wire.AppendCall(body, c.tag, patience, request)
+	}
+	c.submit(body, age)
+	return c.tag
+}
+
+func (c *testClient) submit(body []byte, age time.Duration) {
+	v := &Visitor{set: c.node.Set, executes: true}
+	v.submit(0, frame{c.client, body, c.node.now() - age})
+	v.Flush()
+}
+
+func (c *testClient) call(requests ...[]byte) wire.Tag { return c.sendAged(0, time.Hour, requests...) }
+
+func (c *testClient) reply(tag wire.Tag) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.replies[tag]
+}
+
+// expect waits for a call's answer, checks its status, and returns what follows the outcome.
+func (c *testClient) expect(tag wire.Tag, want wire.Status) (o wire.Outcome, rest wire.Decoder) {
+	r := c.node.rig
+	r.Helper()
+	r.until("a call is answered", func() bool { return c.reply(tag) != nil })
+	rest = wire.NewDecoder(c.reply(tag))
+	if o.Decode(&rest); o.Status != want {
+		r.Fatalf("call %d got %+v, want the status %d", tag, o, want)
+	}
+	return o, rest
+}
+
+func commit(id string, op wire.Op) []byte {
+	return (&wire.Request{Kind: wire.KindCommit, Partition: []byte("p"), Name: []byte(id), Ops: op.Append(nil)}).Append(nil)
+}
+
+func put(id, key string, size int) []byte {
+	return commit(id, wire.Op{Code: wire.OpPut, Key: []byte(key), Value: make([]byte, size)})
+}
+
+func increment(id string) []byte {
+	return commit(id, wire.Op{Code: wire.OpAdd, Key: []byte("count"), N: 1, Min: wire.NoFloor, Max: wire.NoCeiling})
+}
+
+func get(key string) []byte {
+	op := wire.Op{Code: wire.OpGet, Key: []byte(key)}
+	return (&wire.Request{Kind: wire.KindRead, Partition: []byte("p"), Ops: op.Append(nil)}).Append(nil)
+}

@@ -1,0 +1,208 @@
+// Package replica runs a node's replicas. Each has a chain state machine, a
+// store, and a goroutine that takes all that has arrived as one batch and
+// carries out the effects. That goroutine waits for no disk and no socket,
+// except when it opens, replaces or erases its database. While it is idle,
+// others may do short work in its place (see Visitor).
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/replication/bulk"
+	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/store"
+)
+
+// Options are what the replicas of a node share.
+type Options struct {
+	Self   cluster.Peer
+	FS     vfs.FS
+	Dir    string // holds one folder for each shard
+	Log    *wal.Log
+	Stores *store.Env
+	Copier *bulk.Client
+	// QueueMemory bounds the bytes in each kind of queue, over all replicas.
+	QueueMemory int
+
+	Send   func(out *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
+	Report func(cluster.Report)
+	// ClockDoubt gives store.Clock.Doubt. If it is nil, the node's clock is trusted.
+	ClockDoubt func(now time.Time) time.Duration
+	// Fatal stops the node, by ending the context that Start was given.
+	Fatal  func(error)
+	Logger *slog.Logger
+}
+
+// The bounds of one replica's share of QueueMemory.
+const (
+	minShare = 128 << 10
+	maxShare = 8 << 20
+)
+
+// Set is a node's replicas.
+type Set struct {
+	Options
+	ctx      context.Context
+	started  time.Time
+	running  sync.WaitGroup
+	open     atomic.Int64 // replicas that have a copy
+	settings atomic.Pointer[cluster.Settings]
+	fromLog  logVisitor
+
+	catalog    *catalog
+	turnedAway TurnedAway
+	// Joiners take turns to fetch from other nodes' logs, and to apply.
+	fetchTurns, applyTurns turns
+	replays                replays
+
+	// replicas is replaced as a whole, by one goroutine at a time. A replica
+	// stays in it after its copy is erased, so events never race with a removal.
+	replicas atomic.Pointer[map[cluster.ShardID]*replica]
+}
+
+// Start starts a replica for each shard of which the node holds anything.
+// They run until ctx ends.
+func Start(ctx context.Context, o Options) (*Set, error) {
+	s := &Set{Options: o, ctx: ctx, started: time.Now(), fetchTurns: newTurns(), applyTurns: newTurns()}
+	s.replicas.Store(&map[cluster.ShardID]*replica{})
+	o.Log.AfterNotify(s.fromLog.flush)
+	names, err := o.FS.List(o.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("list the shards' folders: %w", err)
+	}
+	shards := o.Log.Shards()
+	if s.catalog, err = openCatalog(o.FS, o.Dir, shards); err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if id, err := strconv.ParseUint(name, 10, 32); err == nil {
+			shards = append(shards, cluster.ShardID(id))
+		}
+	}
+	opened := make(chan struct{}, len(shards))
+	for _, id := range shards {
+		r := s.getOrStart(id)
+		r.inbox.do(func() {
+			r.open()
+			opened <- struct{}{}
+		})
+	}
+	// Once the node has registered, its chains' writes would wait for this.
+	for range shards {
+		select {
+		case <-opened:
+		case <-ctx.Done():
+		}
+	}
+	if ctx.Err() != nil {
+		s.Wait()
+		return nil, context.Cause(ctx)
+	}
+	return s, nil
+}
+
+// Flush writes what each replica has applied to its database, until ctx ends.
+// Any that fails to is still in the log.
+func (s *Set) Flush(ctx context.Context) {
+	var flushing sync.WaitGroup
+	for shard := range s.all() {
+		if db := s.Store(shard); db != nil {
+			flushing.Go(func() { _ = db.AwaitFlush(ctx) })
+		}
+	}
+	flushing.Wait()
+}
+
+// Wait returns once the context has ended and every replica has closed its store.
+func (s *Set) Wait() { s.running.Wait() }
+
+func (s *Set) all() map[cluster.ShardID]*replica { return *s.replicas.Load() }
+
+func (s *Set) getOrStart(id cluster.ShardID) *replica {
+	if r := s.all()[id]; r != nil {
+		return r
+	}
+	r := newReplica(s, id)
+	replicas := maps.Clone(s.all())
+	replicas[id] = r
+	s.replicas.Store(&replicas)
+	s.running.Go(r.run)
+	return r
+}
+
+// Configure hands the replicas their new configurations. Calls must not overlap.
+func (s *Set) Configure(settings cluster.Settings, changed []*cluster.Config) {
+	s.settings.Store(&settings)
+	s.Stores.SetShards(settings.Shards)
+	for _, c := range changed {
+		named := c.Index(s.Self) >= 0 || slices.Contains(c.Drop, s.Self) ||
+			c.Recovery != nil && slices.Contains(c.Recovery.Asked, s.Self.Node)
+		if !named && s.all()[c.Shard] == nil {
+			continue
+		}
+		r := s.getOrStart(c.Shard)
+		r.inbox.do(func() {
+			if named {
+				r.open()
+			}
+			r.configure(c)
+		})
+	}
+}
+
+// LinkReset tells the replicas that messages to peer may have been lost.
+func (s *Set) LinkReset(peer cluster.Peer) {
+	for _, r := range s.all() {
+		r.withChain(func(c *chain.Replica) { c.LinkReset(peer) })
+	}
+}
+
+// Tick drives the replicas' time-outs.
+func (s *Set) Tick() {
+	for _, r := range s.all() {
+		if r.hasCopy.Load() {
+			r.inbox.tick()
+		}
+	}
+}
+
+// LastTicket is the newest log write of any replica.
+func (s *Set) LastTicket() (last chain.Ticket) {
+	for _, r := range s.all() {
+		last = max(last, chain.Ticket(r.lastTicket.Load()))
+	}
+	return last
+}
+
+// Store returns a shard's store, or nil if it has none. The caller may use only the methods
+// that are safe on any goroutine.
+func (s *Set) Store(shard cluster.ShardID) *store.Shard {
+	if r := s.all()[shard]; r != nil {
+		return r.shared.Load()
+	}
+	return nil
+}
+
+// share is how many bytes one replica may have in each of its queues.
+func (s *Set) share() int {
+	return min(max(s.QueueMemory/int(max(s.open.Load(), 1)), minShare), maxShare)
+}
+
+// batch is how many bytes of calls a replica takes from a queue at once.
+func (s *Set) batch() int { return min(s.share()/batchesInShare, maxBatch) }
+
+// now is monotonic.
+func (s *Set) now() time.Duration { return time.Since(s.started) }

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/store"
+)
+
+const (
+	// An entry costs the same messages and syncs whatever its size. So only
+	// eagerEntries may be in flight however small they are; a further one must
+	// be worth fullBatch bytes of requests, or those of longestGather.
+	eagerEntries  = 2
+	fullBatch     = 32 << 10
+	longestGather = 1500 * time.Microsecond
+	// maxBatch bounds the time for which one entry keeps a replica busy.
+	maxBatch = 128 << 10
+	// Calls take several times their size once they are parked or executed, so a batch is a part of a share.
+	batchesInShare = minShare / fullBatch
+	// Only heads have an overlay, so it may take more than one share.
+	overlayShares = 2
+	// No more calls are taken while this many wait for the disk.
+	maxParked = 4096
+)
+
+// writes is the head's pipeline: queued, ready to run, and proposed.
+type writes struct {
+	queue    queue
+	ready    []store.Call
+	proposed []proposal
+	spare    []answers
+	// held is the bytes of the answers in proposed. Replays and conflicts add to
+	// it, but not to their entry.
+	held int
+	// executing says that the store may hold uncommitted changes.
+	executing bool
+	// pauses counts the backups and restores that keep calls in the queue.
+	pauses int
+}
+
+// proposal is an entry's answers. Even a replay or a conflict waits here,
+// since it may rest on an entry that has not committed.
+type proposal struct {
+	at      cluster.Position
+	began   time.Duration
+	answers answers
+	// then is set by proposeThen.
+	then func(error)
+}
+
+// propose turns waiting calls into one entry, and reports whether it has.
+func (r *replica) propose() bool {
+	w := &r.writes
+	if !r.chain.Leading() || w.pauses > 0 {
+		return false
+	}
+	entries, bytes := r.chain.Uncommitted()
+	if max(bytes, w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() {
+		return false
+	}
+	least := leastBatch(entries)
+	if len(w.ready) > 0 && !r.loan.afford(maxBatch) {
+		return false
+	}
+	if queued := w.queue.await(least); queued > 0 && !r.waitingForDisk() && r.loan.afford(queued) {
+		had := len(w.ready)
+		w.ready = r.takeCalls(w.ready, &w.queue, least, r.set.batch())
+		r.meter.writes.Add(uint64(len(w.ready) - had))
+	}
+	if len(w.ready) == 0 {
+		return false
+	}
+
+	var p proposal
+	if n := len(w.spare); n > 0 {
+		p.answers, w.spare = w.spare[n-1], w.spare[:n-1]
+	}
+	clock := store.Clock{Wall: time.Now(), Mono: r.set.now(), Window: r.set.settings.Load().IDWindow}
+	if doubt := r.set.ClockDoubt; doubt != nil {
+		clock.Doubt = doubt(clock.Wall)
+	}
+	w.executing = true
+	payload, used := r.store.Execute(w.ready, clock, p.answers.add)
+	w.ready = slices.Delete(w.ready, 0, used)
+	proposing := len(payload) > 0 || len(p.answers.runs) > 0
+	if proposing {
+		p.at, p.began = r.chain.Propose(payload), clock.Mono
+		w.proposed, w.held = append(w.proposed, p), w.held+len(p.answers.encoded)
+		entries++
+	} else {
+		w.spare = append(w.spare, p.answers)
+	}
+	if len(w.ready) > 0 || w.queue.await(leastBatch(entries)) > 0 {
+		r.inbox.wake()
+	}
+	return proposing
+}
+
+// leastBatch is the bytes of calls that are worth an entry beside those in flight.
+func leastBatch(inFlight int) int {
+	if inFlight < eagerEntries {
+		return 1
+	}
+	return fullBatch
+}
+
+func (r *replica) waitingForDisk() bool {
+	calls, bytes := r.store.Parked()
+	return calls >= maxParked || bytes >= r.set.share()
+}
+
+// answerCommitted does not wait until the entries are applied, since a read does.
+// Within one epoch, a sequence number can only mean the entry that was proposed here.
+func (r *replica) answerCommitted() {
+	w := &r.writes
+	if len(w.proposed) == 0 || !r.chain.IsHead() {
+		return
+	}
+	for now := r.chain.Progress(); len(w.proposed) > 0; {
+		p := &w.proposed[0]
+		if p.then != nil || p.at.Epoch != now.Epoch || p.at.Seq > now.Commit {
+			return
+		}
+		r.committed(p.at)
+	}
+}
+
+// committed answers the calls of the entry at, if this replica proposed it.
+func (r *replica) committed(at cluster.Position) {
+	w := &r.writes
+	if len(w.proposed) == 0 || w.proposed[0].at != at {
+		return
+	}
+	if then := w.proposed[0].then; then != nil {
+		then(nil)
+	} else {
+		w.held -= len(w.proposed[0].answers.encoded)
+		w.proposed[0].answers.send(r.loan.out, r.shard)
+		r.meter.committed(r.set.now() - w.proposed[0].began)
+		w.spare = append(w.spare, w.proposed[0].answers)
+	}
+	w.proposed = slices.Delete(w.proposed, 0, 1)
+}
+
+// stepDown settles every write of a replica that is not the head. What it
+// proposed may still commit under another head, so that outcome is unknown.
+func (r *replica) stepDown() {
+	w := &r.writes
+	if w.executing {
+		w.executing = false
+		r.store.DropUncommitted()
+	}
+	for i := range w.proposed {
+		if then := w.proposed[i].then; then != nil {
+			then(errDeposed)
+		}
+		w.proposed[i].answers.sendInstead(r.shard, unknown)
+	}
+	w.proposed, w.held = nil, 0
+	w.ready = r.refuse(r.takeCalls(w.ready, &w.queue, 1, math.MaxInt), wrongNode)
+}

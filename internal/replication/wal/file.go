@@ -1,0 +1,196 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"strconv"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/durable"
+)
+
+const (
+	formatVersion = "1"
+	// blockSize aligns the place, length and memory of direct reads and writes.
+	blockSize = 4096
+	// chunkSize bounds one background write, which a round may have to wait behind.
+	chunkSize = 256 << 10
+)
+
+// fileID is all that a file's name says.
+type fileID struct {
+	// number orders the segments. A spill has the number of the one it came from.
+	number uint64
+	// salt is drawn anew each time that a file is created or recycled.
+	salt  uint64
+	spill bool
+}
+
+// file is a segment or a spill. Log.mu guards all but the fileID.
+type file struct {
+	fileID
+	// size is the least length that the file has on disk.
+	size uint32
+	// used is where its records end, and valid is their total size. The two
+	// differ only in a file that was salvaged.
+	used, valid uint32
+	// base is the number of bytes logged before this segment.
+	base int64
+	// handle is open until the file's last round, and belongs to its writer.
+	handle vfs.File
+	// retired is set before the file is removed or recycled.
+	retired bool
+}
+
+func newFile(number uint64, spill bool) *file {
+	return &file{fileID: fileID{number: number, salt: rand.Uint64(), spill: spill}}
+}
+
+func (f *file) close() error {
+	handle := f.handle
+	f.handle = nil
+	return handle.Close()
+}
+
+func (id fileID) name() string {
+	suffix := "log"
+	if id.spill {
+		suffix = "spill"
+	}
+	return fmt.Sprintf("v%s-%012d-%016x.%s", formatVersion, id.number, id.salt, suffix)
+}
+
+var (
+	versionPattern = regexp.MustCompile(`^v(\d+)-`)
+	namePattern    = regexp.MustCompile(`^v\d+-(\d{12})-([0-9a-f]{16})\.(log|spill)$`)
+)
+
+// parseName reports false for a file that is not the log's.
+func parseName(name string) (fileID, bool, error) {
+	if m := versionPattern.FindStringSubmatch(name); m != nil && m[1] != formatVersion {
+		return fileID{}, false, fmt.Errorf("file %q has format version %s, and this build reads only version %s",
+			name, m[1], formatVersion)
+	}
+	m := namePattern.FindStringSubmatch(name)
+	if m == nil {
+		return fileID{}, false, nil
+	}
+	number, numberErr := strconv.ParseUint(m[1], 10, 64)
+	salt, saltErr := strconv.ParseUint(m[2], 16, 64)
+	return fileID{number: number, salt: salt, spill: m[3] == "spill"}, true, errors.Join(numberErr, saltErr)
+}
+
+// alignedBuffer returns an empty buffer that suits direct I/O.
+func alignedBuffer(capacity int) []byte {
+	capacity = roundUp(capacity, blockSize)
+	b := make([]byte, capacity+blockSize)
+	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) & (blockSize - 1))
+	return b[skip : skip : skip+capacity]
+}
+
+func (l *Log) path(f *file) string { return l.fs.PathJoin(l.dir, f.name()) }
+
+// prepareSegment returns a segment that durably exists and whose blocks have
+// all been written before, so that syncing a round changes no metadata. It
+// recycles old unless that is nil.
+func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, err error) {
+	f := newFile(number, false)
+	if old != nil {
+		if err := l.fs.Rename(l.path(old), l.path(f)); err != nil {
+			return nil, err
+		}
+		f.size = old.size
+	}
+	if f.handle, err = l.fs.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	bypassCache(f.handle)
+	if old == nil {
+		f.size, err = size, writeZeros(f.handle, size)
+	}
+	if err == nil {
+		err = durable.SyncDir(l.fs, l.dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+func writeZeros(h vfs.File, size uint32) error {
+	zeros := alignedBuffer(int(min(size, chunkSize)))
+	for at := uint32(0); at < size; at += chunkSize {
+		if _, err := h.WriteAt(zeros[:min(size-at, chunkSize)], int64(at)); err != nil {
+			return err
+		}
+	}
+	return h.Sync()
+}
+
+// load returns the first n bytes of f, or as many as it has. buf is nil or an
+// earlier result, which it may reuse.
+func (l *Log) load(f *file, n uint32, buf []byte) ([]byte, error) {
+	h, err := l.fs.Open(l.path(f))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, damage(f, "the file is missing")
+	}
+	if err != nil {
+		return nil, err
+	}
+	bypassCache(h)
+	blocks := roundUp(int(n), blockSize)
+	if cap(buf) < blocks {
+		buf = alignedBuffer(blocks)
+	}
+	got, err := h.ReadAt(buf[:blocks], 0)
+	// Direct I/O may refuse to look past an end that is inside a block.
+	if errors.Is(err, io.EOF) || got%blockSize != 0 {
+		err = nil
+	}
+	return buf[:min(got, int(n))], errors.Join(err, h.Close())
+}
+
+// listFiles returns the log's files, with their sizes.
+func (l *Log) listFiles() ([]*file, error) {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return nil, err
+	}
+	var files []*file
+	for _, name := range names {
+		id, ours, err := parseName(name)
+		if err != nil {
+			return nil, err
+		}
+		if !ours {
+			continue
+		}
+		f := &file{fileID: id}
+		info, err := l.fs.Stat(l.path(f))
+		if err != nil {
+			return nil, err
+		}
+		f.size = uint32(min(info.Size(), math.MaxUint32))
+		files = append(files, f)
+	}
+	return files, nil
+}
+
+func (l *Log) removeFiles(files []*file) error {
+	if len(files) == 0 {
+		return nil
+	}
+	for _, f := range files {
+		if err := l.fs.Remove(l.path(f)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDir(l.fs, l.dir)
+}

@@ -1,0 +1,266 @@
+// Package wal is a node's one log, which all its shards share.
+//
+// Shards add records to a buffer. One writer goroutine takes the buffer as a
+// round, and makes it durable with one write and one sync while the next round
+// fills. One keeper goroutine prepares the next segment, and evicts the oldest
+// when the log is full. docs/formats-log.md describes the files.
+//
+// The invariants:
+//
+//  1. A round is written only after the one before it is synced. So a valid
+//     record proves that a bad stretch in an earlier round is damage, and not a
+//     torn end.
+//  2. A write never changes a synced byte of a segment that is in use.
+//  3. Each segment begins with a checkpoint, and the next segment is created
+//     only after that checkpoint is synced.
+//  4. A file is removed or recycled only when the newest synced checkpoint and
+//     the synced records after it no longer need it.
+//  5. An entry is forgotten only if it is absorbed, off its shard's epoch table,
+//     erased, or damaged. The size cap moves the others to spill files.
+//  6. After a failed write or sync, no further ticket is synced.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
+)
+
+var (
+	// ErrDamaged says that data which was synced is lost or wrong.
+	ErrDamaged = errors.New("the log is damaged")
+	// ErrClosed says that the log has been closed.
+	ErrClosed = errors.New("the log is closed")
+)
+
+const (
+	// A log starts with small segments, so that a quiet node stays small.
+	firstSegmentSize = 1 << 20
+	maxSegmentSize   = 32 << 20
+	// maxBacklog keeps offsets within 32 bits. The caller's flow control
+	// must stay well below it, because Append cannot wait.
+	maxBacklog = 1 << 30
+)
+
+// Options configure a log. All are required.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// SizeCap is the room for segments, in bytes. Spill files come on top.
+	SizeCap int64
+	// FlushAfter is how many bytes may follow a shard's oldest unabsorbed
+	// entry before the shard wants a flush.
+	FlushAfter int64
+	// Fatal is called once, on a goroutine of its own, if the log cannot go
+	// on. Nothing is retried, and no ticket is synced afterwards.
+	Fatal func(error)
+}
+
+// Log is an open log. Any goroutine may call its methods.
+type Log struct {
+	fs          vfs.FS
+	dir         string
+	sizeCap     int64
+	flushAfter  int64
+	segmentSize uint32
+	fatal       func(error)
+	workers     sync.WaitGroup
+
+	synced atomic.Uint64
+	// end is the number of bytes logged and synced.
+	end atomic.Int64
+
+	mu sync.Mutex
+	// work wakes the writer, chores the keeper, and progress those who wait for either.
+	work, chores, progress sync.Cond
+	// err is why the log takes no more records.
+	err     error
+	closing bool
+	shards  map[cluster.ShardID]*Shard
+	// ticket is the last one issued. awaited is the highest that anyone blocks
+	// on, and keeperAwaits the highest that the keeper does.
+	ticket, awaited, keeperAwaits chain.Ticket
+	// filling takes new records. writing is nil while the writer is idle.
+	filling, writing *round
+	// unconfirmed says that the last round matters and that none follows it.
+	unconfirmed bool
+	// confirmer is set while a confirmation is scheduled.
+	confirmer *time.Timer
+	// flushDue is at or before the end at which the next shard wants a flush.
+	flushDue int64
+	// segments is oldest first, and ends with the one that is being filled.
+	segments []*file
+	spare    *file
+	// others holds the spills and the evicted segments.
+	others []*file
+	// pinned holds files that the newest checkpoint needs although no run does.
+	pinned    []*file
+	hasChores bool
+	notified  func()
+	// damaged is the verdict that checkpoints carry.
+	damaged                         bool
+	damagedAtOpen, damagedSinceOpen bool
+}
+
+// Open recovers the log in o.Dir, or creates one. All that the log holds is
+// durable when Open returns.
+func Open(o Options) (*Log, error) {
+	if o.FS == nil || o.Dir == "" || o.SizeCap <= 0 || o.FlushAfter <= 0 || o.Fatal == nil {
+		return nil, errors.New("a log needs FS, Dir, Fatal, and a positive SizeCap and FlushAfter")
+	}
+	// A spill holds this much of a segment in memory.
+	segmentSize := max(min(o.SizeCap/32, o.FlushAfter/4, maxSegmentSize), blockSize)
+	l := &Log{
+		fs: o.FS, dir: o.Dir, sizeCap: o.SizeCap, flushAfter: o.FlushAfter, fatal: o.Fatal,
+		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
+		shards:      map[cluster.ShardID]*Shard{},
+		notified:    func() {},
+	}
+	l.work.L, l.chores.L, l.progress.L = &l.mu, &l.mu, &l.mu
+	if err := l.start(); err != nil {
+		return nil, fmt.Errorf("open the log in %q: %w", o.Dir, errors.Join(err, l.closeSegments()))
+	}
+	l.workers.Go(l.runWriter)
+	l.workers.Go(l.runKeeper)
+	return l, nil
+}
+
+// Damaged reports whether Open found that synced data was lost. The log then
+// holds the entries that are intact and on their shard's newest intact History.
+// Every later Open reports the same, until ForgetDamage is called.
+func (l *Log) Damaged() bool { return l.damagedAtOpen }
+
+// ForgetDamage says that the caller has durably recorded the verdict of
+// Damaged. It waits for the disk. Damage found since Open is not forgotten.
+func (l *Log) ForgetDamage() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.damaged || l.damagedSinceOpen {
+		return nil
+	}
+	l.damaged = false
+	return l.awaitLocked(l.noteLocked(kindDamageForgotten, 0, nil))
+}
+
+// recordDamageLocked durably makes the next Open check every file and report damage.
+func (l *Log) recordDamageLocked() error {
+	l.damaged, l.damagedSinceOpen = true, true
+	return l.awaitLocked(l.noteLocked(kindDamageFound, 0, nil))
+}
+
+// Shards lists, in order, the shards that have a History or an entry.
+func (l *Log) Shards() []cluster.ShardID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var ids []cluster.ShardID
+	for id, s := range l.shards {
+		if !s.empty() {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// Shard returns a shard's part of the log, which is empty if the shard is new.
+func (l *Log) Shard(id cluster.ShardID) *Shard {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.shardLocked(id)
+}
+
+func (l *Log) shardLocked(id cluster.ShardID) *Shard {
+	s := l.shards[id]
+	if s == nil {
+		s = &Shard{log: l, id: id}
+		s.flushDue.Store(never)
+		l.shards[id] = s
+	}
+	return s
+}
+
+// AfterNotify sets a function that follows each group of calls to the shards'
+// Notify functions, on the same goroutine. The next round may be waiting for it.
+func (l *Log) AfterNotify(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.notified = f
+}
+
+// Synced returns the highest ticket that is durable. Tickets restart at each Open.
+func (l *Log) Synced() chain.Ticket { return chain.Ticket(l.synced.Load()) }
+
+// awaitLocked waits until t is synced.
+func (l *Log) awaitLocked(t chain.Ticket) error {
+	l.awaited = max(l.awaited, t)
+	l.work.Signal()
+	for l.Synced() < t {
+		if l.err != nil {
+			return l.err
+		}
+		l.progress.Wait()
+	}
+	return nil
+}
+
+// stopLocked ends all work. It reports whether the log was still running.
+func (l *Log) stopLocked(err error) bool {
+	if l.err != nil {
+		return false
+	}
+	l.err = err
+	l.work.Signal()
+	l.chores.Signal()
+	l.progress.Broadcast()
+	return true
+}
+
+func (l *Log) failLocked(err error) {
+	if l.stopLocked(fmt.Errorf("log in %q: %w", l.dir, err)) {
+		go l.fatal(l.err)
+	}
+}
+
+// Close syncs what was logged and releases the files. If the log has failed,
+// it returns that failure.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	if l.closing {
+		l.mu.Unlock()
+		return ErrClosed
+	}
+	l.closing = true
+	err := l.awaitLocked(l.ticket)
+	// The spare and the mark let Open tell any damage from a torn end.
+	for l.spare == nil && l.err == nil {
+		l.progress.Wait()
+	}
+	if err == nil {
+		err = l.awaitLocked(l.noteLocked(kindMark, 0, nil))
+	}
+	l.stopLocked(ErrClosed)
+	if l.confirmer != nil {
+		l.confirmer.Stop()
+	}
+	l.mu.Unlock()
+	l.workers.Wait()
+	return errors.Join(err, l.closeSegments())
+}
+
+func (l *Log) closeSegments() error {
+	var err error
+	for _, f := range slices.Concat(l.segments, l.others, []*file{l.spare}) {
+		if f != nil && f.handle != nil {
+			err = errors.Join(err, f.close())
+		}
+	}
+	return err
+}

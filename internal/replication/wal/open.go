@@ -1,0 +1,129 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+)
+
+// start recovers what is on disk and begins a new segment, so that a torn end
+// is never written to again. No goroutine runs yet. Nothing is removed before
+// the new checkpoint, with the verdict in it, is durable.
+func (l *Log) start() error {
+	if err := durable.MakeDir(l.fs, l.dir); err != nil {
+		return err
+	}
+	found, err := l.listFiles()
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(found, func(a, b *file) int {
+		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(bit(a.spill), bit(b.spill)))
+	})
+	state, number, err := l.recoverIntact(found)
+	if errors.Is(err, ErrDamaged) {
+		state, number, err = l.salvage(found)
+	}
+	if err != nil {
+		return err
+	}
+	garbage := l.adopt(state, found)
+
+	size := min(firstSegmentSize, l.segmentSize)
+	first, err := l.prepareSegment(number, size, nil)
+	if err != nil {
+		return err
+	}
+	l.filling = new(round)
+	l.beginSegmentLocked(first)
+	if err := l.writeNow(); err != nil {
+		return err
+	}
+	if err := l.removeFiles(garbage); err != nil {
+		return err
+	}
+	spare, err := l.prepareSegment(number+1, size, nil)
+	if err != nil {
+		return err
+	}
+	l.offerSpareLocked(spare)
+	return l.writeNow()
+}
+
+func (l *Log) writeNow() error {
+	if l.err != nil {
+		return l.err
+	}
+	r, err := l.writeRound(new(round))
+	if err == nil {
+		l.finishLocked(r, nil)
+	}
+	return err
+}
+
+// adopt takes over a recovered state, and returns the files that it does not need.
+func (l *Log) adopt(state *checkpoint, found []*file) []*file {
+	l.damaged, l.damagedAtOpen = state.damaged, state.damaged
+	var logged int64
+	for _, f := range state.files {
+		if !f.spill {
+			f.base, logged = logged, logged+int64(f.used)
+			l.segments = append(l.segments, f)
+		}
+	}
+	for id, h := range state.shards {
+		l.shardLocked(id).replaceLocked(*h)
+	}
+	l.others = l.neededSpillsLocked()
+	needed := map[fileID]bool{}
+	for _, f := range slices.Concat(l.segments, l.others) {
+		needed[f.fileID] = true
+	}
+	return slices.DeleteFunc(found, func(f *file) bool { return needed[f.fileID] })
+}
+
+func emptyState() *checkpoint { return &checkpoint{shards: map[cluster.ShardID]*holdings{}} }
+
+// replay applies a record of f that changes a shard or the verdict.
+func (c *checkpoint) replay(f *file, r *record) error {
+	h := c.shards[r.shard]
+	if h == nil {
+		h = new(holdings)
+		c.shards[r.shard] = h
+	}
+	d := newDecoder(r.Payload)
+	switch r.kind {
+	case kindEntry:
+		if !h.index.has(r.Position) {
+			h.index.add(f, r)
+		}
+	case kindHistory:
+		h.history = d.history()
+		h.index = h.index.onTable(h.history.Table)
+		return d.finish()
+	case kindErase:
+		*h = holdings{}
+	case kindDrop:
+		h.index.cut(d.span())
+		return d.finish()
+	case kindDamageFound, kindDamageForgotten:
+		c.damaged = r.kind == kindDamageFound
+	case kindTable, kindCheckpoint, kindSuccessor, kindMark:
+	default:
+		return fmt.Errorf("a record has the unknown kind %d", r.kind)
+	}
+	return nil
+}
+
+// syncFile makes durable what a killed process left in the page cache.
+func (l *Log) syncFile(f *file) error {
+	h, err := l.fs.Open(l.path(f))
+	if err != nil {
+		return err
+	}
+	return errors.Join(h.Sync(), h.Close())
+}

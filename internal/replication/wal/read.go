@@ -1,0 +1,92 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// Read returns a shard's consecutive entries from span.First, synced or not.
+// It stops at a gap and before about maxBytes, but returns at least one entry
+// if the first is held. It waits for the disk. The caller owns the payloads.
+//
+// If the error is ErrDamaged, the next Open reports damage too, and drops the
+// entries that are bad.
+func (l *Log) Read(id cluster.ShardID, span cluster.Span, maxBytes int) ([]cluster.Entry, error) {
+	for {
+		runs, err := l.findRuns(id, span)
+		if err != nil {
+			return nil, err
+		}
+		entries, failed, err := l.readRuns(id, runs, maxBytes)
+		if !errors.Is(err, ErrDamaged) {
+			return entries, err
+		}
+		if err := l.confirmDamage(failed, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// confirmDamage returns nil if a file of r was recycled under the reader. The
+// index has then moved on, and the read can be tried again.
+func (l *Log) confirmDamage(r run, err error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.file.retired || r.table != nil && r.table.retired {
+		return nil
+	}
+	return errors.Join(err, l.recordDamageLocked())
+}
+
+// findRuns returns the runs that follow each other from span.First. They are
+// taken at one moment, so they belong to one history.
+func (l *Log) findRuns(id cluster.ShardID, span cluster.Span) (index, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.shards[id]
+	if l.err != nil || s == nil {
+		return nil, l.err
+	}
+	runs, next := s.index.within(span), span.First
+	for i, r := range runs {
+		if r.First != next {
+			return runs[:i].frozen(), nil
+		}
+		next = r.Last + 1
+	}
+	return runs.frozen(), nil
+}
+
+// frozen returns a copy that can be used without the log's lock.
+func (x index) frozen() index {
+	runs, tracks := slices.Clone(x), make([]track, len(x))
+	for i, r := range x {
+		tracks[i] = *r.track
+		runs[i].track = &tracks[i]
+	}
+	return runs
+}
+
+// readRuns also returns the run on which it failed.
+func (l *Log) readRuns(id cluster.ShardID, runs index, budget int) (entries []cluster.Entry, _ run, err error) {
+	for _, r := range runs {
+		for more := true; more; {
+			before, source := len(entries), l.newReader(r.file)
+			entries, budget, err = source.readRun(id, r, budget, entries)
+			if err := errors.Join(err, source.close()); err != nil {
+				return nil, r, err
+			}
+			if budget <= 0 {
+				return entries, run{}, nil
+			}
+			more = entries[len(entries)-1].Seq < r.Last
+			r.First += cluster.Seq(len(entries) - before)
+		}
+	}
+	return entries, run{}, nil
+}
+
+func damage(f *file, what string) error { return fmt.Errorf("%w: %s: %s", ErrDamaged, f.name(), what) }

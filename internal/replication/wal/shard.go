@@ -1,0 +1,171 @@
+package wal
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
+)
+
+const never = math.MaxInt64
+
+// Shard is one shard's part of the log. One goroutine calls its methods, and
+// none of them waits for the disk.
+type Shard struct {
+	log *Log
+	id  cluster.ShardID
+	// flushDue is the log's end past which the shard wants a flush.
+	flushDue atomic.Int64
+
+	// Log.mu guards the rest.
+	holdings
+	absorbed cluster.Seq
+	wake     func()
+	// ticket is the last one that the shard was given.
+	ticket chain.Ticket
+}
+
+// Notify sets a function, which must not block, that is called after each
+// round that synced a ticket of this shard, and when WantsFlush turns true.
+func (s *Shard) Notify(wake func()) {
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	s.wake = wake
+}
+
+// Append logs a copy of e, in place of any entry with its sequence number.
+func (s *Shard) Append(e cluster.Entry) chain.Ticket {
+	l := s.log
+	r := record{kind: kindEntry, shard: s.id, Entry: e}
+	sum := payloadSum(e.Payload)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.index.has(e.Position) {
+		return s.noteLocked(kindMark, nil)
+	}
+	t := l.addLocked(&r, sum)
+	if l.err != nil {
+		return t
+	}
+	f := l.filling.file
+	s.index.add(f, &r)
+	if e.Seq > s.absorbed && s.flushDue.Load() == never {
+		s.setFlushDueLocked(f.base + int64(r.offset) + l.flushAfter)
+	}
+	return s.watchLocked(t)
+}
+
+// SaveHistory logs h, and in the same atomic step drops every entry that is
+// not on h.Table.
+func (s *Shard) SaveHistory(h cluster.History) chain.Ticket {
+	h.Table = slices.Clone(h.Table)
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	s.replaceLocked(holdings{history: h, index: s.index.onTable(h.Table)})
+	return s.noteLocked(kindHistory, appendHistory(nil, h))
+}
+
+// Erase drops the shard's History and entries. The shard may then start afresh.
+func (s *Shard) Erase() chain.Ticket {
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	s.absorbed = 0
+	s.replaceLocked(holdings{})
+	return s.noteLocked(kindErase, nil)
+}
+
+// Held returns the shard's History and the entries that it holds, synced or not.
+func (s *Shard) Held() (cluster.History, []cluster.Span) {
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	return s.history, s.index.spans()
+}
+
+// Absorbed says that the database durably has the entries up to seq, so the
+// log may forget them. The mark is zero after Open, and may move either way.
+func (s *Shard) Absorbed(seq cluster.Seq) {
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	if seq != s.absorbed {
+		s.absorbed = seq
+		s.dropAbsorbedSpillsLocked()
+		s.findFlushDueLocked()
+	}
+}
+
+// WantsFlush reports whether the shard's oldest unabsorbed entry is more than
+// FlushAfter bytes behind the log's end. It may turn true a segment early.
+func (s *Shard) WantsFlush() bool { return s.log.end.Load() > s.flushDue.Load() }
+
+func (s *Shard) noteLocked(k kind, payload []byte) chain.Ticket {
+	return s.watchLocked(s.log.noteLocked(k, s.id, payload))
+}
+
+// watchLocked has the shard woken when t, which is in the filling round, is synced.
+func (s *Shard) watchLocked(t chain.Ticket) chain.Ticket {
+	r := s.log.filling
+	if s.ticket <= r.after {
+		r.shards = append(r.shards, s)
+	}
+	s.ticket = t
+	return t
+}
+
+func (s *Shard) replaceLocked(h holdings) {
+	if slices.ContainsFunc(s.index, func(r run) bool { return r.file.spill }) {
+		s.log.callKeeperLocked()
+	}
+	s.holdings = h
+	s.findFlushDueLocked()
+}
+
+// dropAbsorbedSpillsLocked logs what it drops, so that a later Open does not
+// take the removal of a spill for damage.
+func (s *Shard) dropAbsorbedSpillsLocked() {
+	s.index = slices.DeleteFunc(s.index, func(r run) bool {
+		if !r.file.spill || r.Last > s.absorbed {
+			return false
+		}
+		s.log.noteLocked(kindDrop, s.id, appendSpan(nil, r.Span))
+		s.log.callKeeperLocked()
+		return true
+	})
+}
+
+func (s *Shard) unabsorbedLocked() index {
+	if s.absorbed == math.MaxUint64 {
+		return nil
+	}
+	return s.index.within(from(s.absorbed + 1))
+}
+
+func (s *Shard) findFlushDueLocked() {
+	due := int64(never)
+	for _, r := range s.unabsorbedLocked() {
+		offset := r.start
+		if r.table == nil {
+			offset, _ = slotAt(r.slots[r.slotOffset(r.First):], 0)
+		}
+		if r.file.spill {
+			due = 0
+		} else {
+			due = min(due, r.file.base+int64(offset)+s.log.flushAfter)
+		}
+	}
+	s.setFlushDueLocked(due)
+}
+
+func (s *Shard) setFlushDueLocked(due int64) {
+	wanted := s.WantsFlush()
+	s.flushDue.Store(due)
+	if !s.WantsFlush() {
+		s.log.flushDue = min(s.log.flushDue, due)
+	} else if !wanted && s.wake != nil {
+		go func(wake, notified func()) {
+			wake()
+			notified()
+		}(s.wake, s.log.notified)
+	}
+}

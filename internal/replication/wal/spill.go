@@ -1,0 +1,121 @@
+package wal
+
+import (
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+)
+
+// spiller copies unabsorbed entries out of the segments that are evicted. It
+// reads a segment once for all shards, and past the page cache.
+type spiller struct {
+	log *Log
+	// content is the start of segment. The rest of one that overran its size is read from the file.
+	segment *file
+	content []byte
+	round   round
+}
+
+// spillLocked copies runs of s, which need segment, to a file of their own,
+// and points those that are still held at the copy.
+func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
+	l, spill, sources := p.log, newFile(segment.number, true), runs.frozen()
+	var tracks []*track
+	err := l.unlocked(func() (err error) {
+		if p.segment != segment {
+			p.segment = segment
+			if p.content == nil {
+				p.content = alignedBuffer(int(l.segmentSize))
+			}
+			if p.content, err = l.load(segment, min(segment.used, l.segmentSize), p.content); err != nil {
+				return err
+			}
+		}
+		tracks, err = p.write(spill, s.id, sources)
+		return err
+	})
+	if errors.Is(err, ErrDamaged) {
+		l.keeperAwaits = math.MaxUint64
+		return errors.Join(err, l.recordDamageLocked())
+	}
+	if err != nil {
+		return err
+	}
+	l.others = append(l.others, spill)
+	for i, source := range runs {
+		for _, r := range s.index.within(source.Span) {
+			if r.track == source.track {
+				l.pinSpillLocked(r, segment)
+				r.track = tracks[i]
+				s.index.put(r)
+			}
+		}
+	}
+	s.dropAbsorbedSpillsLocked()
+	s.findFlushDueLocked()
+	// The shard may have dropped every entry while they were being copied.
+	l.callKeeperLocked()
+	return nil
+}
+
+// write makes the spill durable, and returns a track in it for each run.
+func (p *spiller) write(spill *file, id cluster.ShardID, runs index) (tracks []*track, err error) {
+	l := p.log
+	if spill.handle, err = l.fs.Create(l.path(spill), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	bypassCache(spill.handle)
+	p.round.reset(spill, 0)
+	tracks = make([]*track, len(runs))
+	for i := 0; i < len(runs) && err == nil; i++ {
+		tracks[i], err = p.copyRun(id, runs[i])
+	}
+	if err == nil {
+		err = p.round.write()
+	}
+	if err == nil {
+		err = spill.handle.Sync()
+	}
+	if err := errors.Join(err, spill.close()); err != nil {
+		return nil, err
+	}
+	spill.size, spill.used, spill.valid = p.round.end(), p.round.end(), p.round.end()
+	return tracks, durable.SyncDir(l.fs, l.dir)
+}
+
+// copyRun adds a run's entries to the spill, and then their table.
+func (p *spiller) copyRun(id cluster.ShardID, r run) (*track, error) {
+	t := &track{file: p.round.file, table: p.round.file, first: r.First}
+	add := func(k kind, e cluster.Entry) *record {
+		rec := &record{kind: k, shard: id, Entry: e}
+		p.round.add(rec, payloadSum(e.Payload))
+		return rec
+	}
+	var slots []byte
+	for r.First <= r.Last {
+		source := p.log.newReader(r.file)
+		if r.file == p.segment {
+			source.loaded = p.content
+		}
+		entries, _, err := source.readRun(id, r, chunkSize, nil)
+		if err := errors.Join(err, source.close()); err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			slots = appendSlot(slots, add(kindEntry, e))
+		}
+		r.First += cluster.Seq(len(entries))
+		if len(p.round.buf) >= chunkSize {
+			if err := p.round.write(); err != nil {
+				return nil, err
+			}
+			p.round.follow(&p.round)
+		}
+	}
+	t.tableAt = add(kindTable, cluster.Entry{Payload: slots}).offset + headerSize
+	return t, nil
+}

@@ -1,0 +1,188 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
+)
+
+const (
+	// confirmAfter is how long the log may be idle before it proves, with one
+	// more round, that the last round was synced.
+	confirmAfter = 50 * time.Millisecond
+	// overrunSegments is how many segments' worth one segment may take while
+	// the next is not ready. Then the writer waits for the keeper.
+	overrunSegments = 2
+)
+
+// addLocked puts r in the filling round and sets its offset. If the log has
+// stopped, it only returns a ticket, which will never be synced.
+func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
+	l.ticket++
+	fill := l.filling
+	if len(fill.buf)+r.size() > maxBacklog {
+		l.failLocked(errors.New("more than 1 GiB is waiting for the disk"))
+	}
+	if l.err != nil {
+		return l.ticket
+	}
+	r.synced = fill.start
+	fill.add(r, sum)
+	if r.offset == fill.start {
+		l.work.Signal()
+	}
+	return l.ticket
+}
+
+func (l *Log) noteLocked(k kind, shard cluster.ShardID, payload []byte) chain.Ticket {
+	return l.addLocked(&record{kind: k, shard: shard, Entry: cluster.Entry{Payload: payload}}, payloadSum(payload))
+}
+
+func (l *Log) runWriter() {
+	next := new(round)
+	var wake []func()
+	var pace pacer
+	for l.awaitWork() {
+		start := time.Now()
+		done, err := l.writeRound(next)
+		l.mu.Lock()
+		if err != nil {
+			l.failLocked(err)
+		}
+		if l.err == nil {
+			wake = l.finishLocked(done, wake[:0])
+			l.scheduleConfirmationLocked()
+		} else {
+			wake = nil
+		}
+		l.mu.Unlock()
+		for _, f := range wake {
+			f()
+		}
+		time.Sleep(time.Until(pace.next(start, int(done.last-done.after))))
+		next = done
+	}
+}
+
+// awaitWork waits until there is a round to write, or the log has stopped.
+func (l *Log) awaitWork() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.err == nil && l.ticket == l.filling.after {
+		l.work.Wait()
+	}
+	// The keeper may itself be waiting for a ticket before it makes the spare.
+	for l.err == nil && l.spare == nil && l.keeperAwaits <= l.Synced() &&
+		l.filling.start > overrunSegments*l.segmentSize {
+		l.work.Wait()
+	}
+	return l.err == nil
+}
+
+// writeRound makes the filling round durable and returns it. next takes its place.
+func (l *Log) writeRound(next *round) (*round, error) {
+	l.mu.Lock()
+	r := l.swapLocked(next)
+	l.mu.Unlock()
+	if err := r.write(); err != nil {
+		return r, err
+	}
+	if err := r.file.handle.SyncData(); err != nil || next.file == r.file {
+		return r, err
+	}
+	return r, r.file.close()
+}
+
+func (l *Log) swapLocked(next *round) *round {
+	r, f := l.filling, l.filling.file
+	r.last = l.ticket
+	l.writing, l.filling = r, next
+	f.used, f.valid = r.end(), r.end()
+	// Leave early enough that the next round is unlikely to grow the file.
+	full := f.used+max(f.used-r.start, f.size/32) > f.size
+	f.size = max(f.size, f.used)
+	if full && l.spare != nil && len(r.shards) > 0 {
+		spare := l.spare
+		l.spare = nil
+		l.beginSegmentLocked(spare)
+		l.callKeeperLocked()
+		return r
+	}
+	next.follow(r)
+	return r
+}
+
+// beginSegmentLocked points the filling round at f, and logs the slots that
+// are still in memory and then a checkpoint.
+func (l *Log) beginSegmentLocked(f *file) {
+	if n := len(l.segments); n > 0 {
+		f.base = l.segments[n-1].base + int64(l.segments[n-1].used)
+	}
+	l.segments = append(l.segments, f)
+	l.filling.reset(f, l.ticket)
+	c := checkpoint{damaged: l.damaged, shards: map[cluster.ShardID]*holdings{}}
+	for id, s := range l.shards {
+		if s.empty() {
+			continue
+		}
+		c.shards[id] = &s.holdings
+		for _, r := range s.index {
+			if r.table == nil {
+				r.table, r.tableAt = f, l.filling.end()+headerSize
+				l.noteLocked(kindTable, id, r.slots)
+				r.slots = nil
+			}
+		}
+	}
+	c.files = slices.Concat(l.neededSpillsLocked(), l.segments)
+	l.pinned = nil
+	l.noteLocked(kindCheckpoint, 0, c.encode())
+}
+
+// finishLocked publishes a synced round, and appends the calls that announce it to wake.
+func (l *Log) finishLocked(r *round, wake []func()) []func() {
+	l.writing, l.unconfirmed = nil, r.matters
+	if l.awaited > l.Synced() {
+		l.progress.Broadcast()
+	}
+	l.synced.Store(uint64(r.last))
+	end := r.file.base + int64(r.end())
+	if before := l.end.Swap(end); end > l.flushDue {
+		l.flushDue = never
+		for _, s := range l.shards {
+			if due := s.flushDue.Load(); due >= end {
+				l.flushDue = min(l.flushDue, due)
+			} else if due >= before {
+				r.shards = append(r.shards, s)
+			}
+		}
+	}
+	for _, s := range r.shards {
+		if s.wake != nil {
+			wake = append(wake, s.wake)
+		}
+	}
+	return append(wake, l.notified)
+}
+
+// scheduleConfirmationLocked logs a mark if no round follows the last one for
+// a while. Without it, damage to that round would look like a torn end.
+func (l *Log) scheduleConfirmationLocked() {
+	if !l.unconfirmed || l.confirmer != nil || l.err != nil {
+		return
+	}
+	ticket := l.Synced()
+	l.confirmer = time.AfterFunc(confirmAfter, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.confirmer = nil
+		if l.ticket == ticket {
+			l.noteLocked(kindMark, 0, nil)
+		} else if l.ticket == l.Synced() {
+			l.scheduleConfirmationLocked()
+		}
+	})
+}

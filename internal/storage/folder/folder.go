@@ -1,0 +1,183 @@
+// Package folder guards a storage node's data folder. One process uses it at a
+// time, it belongs to one node of one cluster, and it lists the runs whose
+// writes it still has.
+//
+// A run stays on the list only while nothing that it synced is known to be
+// lost. Every change is durable before its call returns.
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+)
+
+const (
+	identityFile = "identity"
+	lockFile     = "LOCK"
+)
+
+// Folder is an open, locked data folder. Any goroutine may use it.
+type Folder struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+
+	mu sync.Mutex
+	id identity
+}
+
+// Open locks dir as the folder of the named node, and creates it if it is
+// missing or empty. Call it before opening the log: it forgets the earlier
+// runs if their log is gone, which a freshly created log would hide.
+func Open(fsys vfs.FS, dir string, name cluster.NodeName) (*Folder, error) {
+	f := &Folder{fs: fsys, dir: dir}
+	if err := f.open(name); err != nil {
+		return nil, fmt.Errorf("data folder %q: %w", dir, err)
+	}
+	return f, nil
+}
+
+func (f *Folder) open(name cluster.NodeName) (err error) {
+	if err := durable.MakeDir(f.fs, f.dir); err != nil {
+		return err
+	}
+	if err := f.refuseForeign(); err != nil {
+		return err
+	}
+	if f.lock, err = f.fs.Lock(f.path(lockFile)); err != nil {
+		return fmt.Errorf("cannot lock it (is another node using it?): %w", err)
+	}
+	if err := f.load(name); err != nil {
+		return errors.Join(err, f.lock.Close())
+	}
+	return nil
+}
+
+// refuseForeign runs before the lock file is made, so that a folder that is
+// not ours is left as it was.
+func (f *Folder) refuseForeign() error {
+	names, err := f.fs.List(f.dir)
+	if err != nil || slices.Contains(names, identityFile) {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if name != lockFile && name != identityFile+durable.TempSuffix && name != "lost+found" {
+			return fmt.Errorf("it holds %q but no %q file, so it is not a Catena node's; use an empty folder",
+				name, identityFile)
+		}
+	}
+	return nil
+}
+
+func (f *Folder) load(name cluster.NodeName) error {
+	id := identity{Node: name}
+	data, err := durable.ReadFile(f.fs, f.path(identityFile))
+	if err == nil {
+		id, err = decodeIdentity(data)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("file %q: %w", identityFile, err)
+	}
+	if id.Node != name {
+		return fmt.Errorf("it belongs to node %q, not to %q", id.Node, name)
+	}
+
+	logFiles, logErr := f.fs.List(f.LogDir())
+	_, shardsErr := f.fs.Stat(f.ShardsDir())
+	for _, err := range []error{logErr, shardsErr} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if len(logFiles) == 0 || shardsErr != nil {
+		id.Runs = nil
+	}
+	if err := f.storeLocked(id); err != nil {
+		return err
+	}
+	return errors.Join(durable.MakeDir(f.fs, f.LogDir()), durable.MakeDir(f.fs, f.ShardsDir()))
+}
+
+func (f *Folder) storeLocked(id identity) error {
+	data, err := id.encode()
+	if err != nil {
+		return err
+	}
+	if err := durable.ReplaceFile(f.fs, f.path(identityFile), data); err != nil {
+		return err
+	}
+	f.id = id
+	return nil
+}
+
+func (f *Folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+// LogDir is the folder of the node's log.
+func (f *Folder) LogDir() string { return f.path("log") }
+
+// ShardsDir is the folder of the shards' databases.
+func (f *Folder) ShardsDir() string { return f.path("shards") }
+
+// Cluster returns the cluster that the folder belongs to, or "" if none yet.
+func (f *Folder) Cluster() cluster.ID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.id.Cluster
+}
+
+// SetCluster binds the folder to a cluster for good, and refuses any other.
+func (f *Folder) SetCluster(id cluster.ID) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.id.Cluster == id {
+		return nil
+	}
+	if f.id.Cluster != "" {
+		return fmt.Errorf("data folder %q belongs to cluster %q, not to %q", f.dir, f.id.Cluster, id)
+	}
+	next := f.id
+	next.Cluster = id
+	return f.storeLocked(next)
+}
+
+// BeginRun draws a run ID and adds it to the list, which it also returns.
+// Unless the log is intact, the earlier runs are forgotten in the same step.
+func (f *Folder) BeginRun(logIntact bool) (cluster.RunID, []cluster.RunID, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := f.id
+	if !logIntact {
+		next.Runs = nil
+	}
+	run := cluster.RunID(1 + rand.Uint64N(math.MaxUint64))
+	next.Runs = append(slices.Clone(next.Runs), run)
+	if err := f.storeLocked(next); err != nil {
+		return 0, nil, err
+	}
+	return run, slices.Clone(next.Runs), nil
+}
+
+// ForgetRuns empties the list, the current run included. Call it when synced
+// data turns out to be damaged.
+func (f *Folder) ForgetRuns() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := f.id
+	next.Runs = nil
+	return f.storeLocked(next)
+}
+
+// Close unlocks the folder.
+func (f *Folder) Close() error { return f.lock.Close() }

@@ -1,0 +1,142 @@
+package folder
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+)
+
+const testDir = "data/n1"
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// start does what a node does at each start.
+func start(t *testing.T, fs vfs.FS, logIntact bool) (*Folder, []cluster.RunID) {
+	t.Helper()
+	f, err := Open(fs, testDir, "n1")
+	must(t, err)
+	must(t, durable.ReplaceFile(fs, fs.PathJoin(f.LogDir(), "segment"), nil))
+	run, runs, err := f.BeginRun(logIntact)
+	must(t, err)
+	if run == 0 || runs[len(runs)-1] != run {
+		t.Fatalf("run %d, list %v", run, runs)
+	}
+	return f, runs
+}
+
+func refused(t *testing.T, fs vfs.FS, name cluster.NodeName, want string) {
+	t.Helper()
+	if _, err := Open(fs, testDir, name); err == nil || !strings.Contains(err.Error(), want) {
+		t.Fatalf("got %v, want an error with %q", err, want)
+	}
+}
+
+func TestRunsAreListedUntilTheirWritesAreLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm            func(vfs.FS, *Folder) error
+		logIntact, kept bool
+	}{
+		"intact":         {func(vfs.FS, *Folder) error { return nil }, true, true},
+		"damaged log":    {func(vfs.FS, *Folder) error { return nil }, false, false},
+		"forgotten":      {func(_ vfs.FS, f *Folder) error { return f.ForgetRuns() }, true, false},
+		"missing log":    {func(fs vfs.FS, f *Folder) error { return fs.RemoveAll(f.LogDir()) }, true, false},
+		"emptied log":    {func(fs vfs.FS, f *Folder) error { return fs.Remove(f.LogDir() + "/segment") }, true, false},
+		"missing shards": {func(fs vfs.FS, f *Folder) error { return fs.RemoveAll(f.ShardsDir()) }, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewCrashableMem()
+			f, first := start(t, fs, true)
+			must(t, errors.Join(f.SetCluster("c"), c.harm(fs, f), f.Close()))
+			// This start makes a new log, and crashes before it begins its run.
+			f, err := Open(fs, testDir, "n1")
+			must(t, err)
+			must(t, durable.ReplaceFile(fs, f.LogDir()+"/segment", nil))
+			f, runs := start(t, fs.CrashClone(vfs.CrashCloneCfg{}), c.logIntact)
+			if slices.Contains(runs, first[0]) != c.kept || f.Cluster() != "c" {
+				t.Fatalf("runs %v after %v, cluster %q", runs, first, f.Cluster())
+			}
+		})
+	}
+}
+
+func TestPowerLossAtEveryFileOperation(t *testing.T) {
+	mem, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	var promised []cluster.RunID
+	crash := func(op errorfs.Op) error {
+		for _, percent := range []int{0, 50, 100} {
+			_, runs := start(t, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rng}), true)
+			if len(runs) <= len(promised) || !slices.Equal(runs[:len(promised)], promised) {
+				t.Fatalf("crash before %+v: runs %v, want %v first", op, runs, promised)
+			}
+		}
+		return nil
+	}
+	for range 3 {
+		var f *Folder
+		f, promised = start(t, errorfs.Wrap(mem, errorfs.InjectorFunc(crash)), true)
+		must(t, errors.Join(crash(errorfs.Op{}), f.SetCluster("c"), f.Close()))
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	fs, path := vfs.NewMem(), testDir+"/"+identityFile
+	f, _ := start(t, fs, true)
+	refused(t, fs, "n1", "another node using it")
+	must(t, f.SetCluster("c"))
+	if err := f.SetCluster("d"); err == nil || f.Cluster() != "c" {
+		t.Fatalf("the folder moved to cluster %q, error %v", f.Cluster(), err)
+	}
+	must(t, f.Close())
+	refused(t, fs, "n2", `belongs to node "n1", not to "n2"`)
+
+	data, err := durable.ReadFile(fs, path)
+	must(t, err)
+	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte("format 1"), []byte("format 2"), 1)))
+	refused(t, fs, "n1", `format version "2"`)
+	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte(`"c"`), []byte(`"b"`), 1)))
+	refused(t, fs, "n1", "checksum")
+	edited := "\ufeff" + strings.ReplaceAll(string(data), "\n", "\r\n\r\n")
+	must(t, durable.ReplaceFile(fs, path, []byte(edited)))
+	start(t, fs, true)
+}
+
+func TestForeignFolderIsLeftAlone(t *testing.T) {
+	fs := vfs.NewMem()
+	must(t, errors.Join(durable.MakeDir(fs, testDir), durable.ReplaceFile(fs, testDir+"/notes.txt", nil)))
+	refused(t, fs, "n1", `"notes.txt"`)
+	if names, err := fs.List(testDir); err != nil || len(names) != 1 {
+		t.Fatalf("the folder holds %v, error %v", names, err)
+	}
+}
+
+func FuzzDecodeIdentity(f *testing.F) {
+	seed, err := identity{Node: "n1", Cluster: "c", Runs: []cluster.RunID{1 << 63}}.encode()
+	must(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		id, err := decodeIdentity(data)
+		if err != nil {
+			return
+		}
+		data, err = id.encode()
+		must(t, err)
+		if again, err := decodeIdentity(data); err != nil || !reflect.DeepEqual(again, id) {
+			t.Fatalf("%+v came back as %+v, error %v", id, again, err)
+		}
+	})
+}

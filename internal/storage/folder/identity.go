@@ -1,0 +1,56 @@
+package folder
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+const (
+	formatPrefix  = "catena node folder, format "
+	formatVersion = "1"
+)
+
+// identity is what a folder says about itself.
+type identity struct {
+	Node    cluster.NodeName `json:"node"`
+	Cluster cluster.ID       `json:"cluster"`
+	// Runs lists the runs whose writes the folder still has, oldest first.
+	Runs []cluster.RunID `json:"runs"`
+}
+
+func (id identity) encode() ([]byte, error) {
+	body, err := json.Marshal(id)
+	if err != nil {
+		return nil, err
+	}
+	return fmt.Appendf(nil, "%s%s\n%s\n%s\n", formatPrefix, formatVersion, body, checksum(body)), nil
+}
+
+func checksum(body []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(body)) }
+
+func decodeIdentity(data []byte) (identity, error) {
+	var lines []string
+	for line := range bytes.Lines(bytes.TrimPrefix(data, []byte("\ufeff"))) {
+		if line = bytes.TrimSpace(line); len(line) > 0 {
+			lines = append(lines, string(line))
+		}
+	}
+	var id identity
+	if len(lines) == 0 || !strings.HasPrefix(lines[0], formatPrefix) {
+		return id, errors.New("it is damaged, or not a Catena node's")
+	}
+	if version := lines[0][len(formatPrefix):]; version != formatVersion {
+		return id, fmt.Errorf("it has format version %q, and this build reads only version %s", version, formatVersion)
+	}
+	if len(lines) != 3 || lines[2] != checksum([]byte(lines[1])) {
+		return id, errors.New("it is damaged: the checksum does not match")
+	}
+	err := json.Unmarshal([]byte(lines[1]), &id)
+	return id, err
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"fmt"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+// Apply takes the next committed entry, whose payload it does not keep. It
+// returns false if the shard has no room, in which case wake comes later, or if it is damaged.
+func (s *Shard) Apply(e cluster.Entry) bool {
+	if !s.usable() {
+		return false
+	}
+	if len(e.Payload) == 0 {
+		s.applied.position = e.Position
+		return true
+	}
+	room := s.env.memory.hasRoom(s)
+	if s.env.memory.setStarved(s, !room); !room {
+		s.flushNow()
+		return false
+	}
+	kind, err := s.applyPayload(e.Payload)
+	if err != nil {
+		s.db.Load().damage(fmt.Errorf("entry %v cannot be applied: %w", e.Position, err))
+		return false
+	}
+	s.applied.position = e.Position
+	if kind == entryChecksum {
+		s.freeze()
+		d := s.db.Load()
+		d.enqueue(d.startChecksum)
+	} else {
+		s.overlay.retire()
+	}
+	s.settle()
+	return true
+}
+
+func (s *Shard) applyPayload(payload []byte) (entryKind, error) {
+	d := wire.NewDecoder(payload)
+	var header entryHeader
+	if err := header.decode(&d); err != nil {
+		return 0, err
+	}
+	if header.kind == entryHorizon {
+		s.applied.horizon = header.horizon
+	}
+	if header.kind == entryRestore {
+		s.clock = header.clock
+		return header.kind, s.applyRestore(&d)
+	}
+	if header.kind != entryChecksum {
+		s.clock, s.applied.origin.Stage = header.clock, max(s.applied.origin.Stage, Used)
+	}
+	w := takeScratch()
+	defer w.release()
+	for d.More() {
+		w.changes, w.hashes = w.changes[:0], w.hashes[:0]
+		for d.More() && len(w.changes) < touchAhead {
+			first := len(w.changes)
+			var record []byte
+			if w.changes, record = decodeTransaction(&d, w.changes); d.Err() != nil {
+				return 0, d.Err()
+			}
+			id := &w.changes[first]
+			s.applied.version = max(s.applied.version, id.value.Version)
+			if id.key.Space == spaceTimely {
+				s.ids.Add(ids.TimeOf(id.key.Name), s.clock, record)
+			}
+		}
+		s.applyChanges(w)
+	}
+	return header.kind, nil
+}
+
+func (s *Shard) applyChanges(w *scratch) {
+	for i := range w.changes {
+		if k := &w.changes[i].key; k.Space != spaceTimely {
+			w.hashes = append(w.hashes, k.Hash)
+		}
+	}
+	s.rows.Touch(w.hashes)
+	for i := range w.changes {
+		switch c := &w.changes[i]; {
+		case c.key.Space == spaceTimely:
+		case c.value.Kind == deletedPrefix:
+			s.rows.DeletePrefix(c.key.Partition, c.key.Name, c.value.Version)
+		default:
+			s.rows.Put(&c.key, &c.value)
+		}
+	}
+}

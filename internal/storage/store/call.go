@@ -1,0 +1,189 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+	"unsafe"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
+)
+
+// Call is a client's request. The store reads only Request; the other exported fields are the caller's.
+type Call struct {
+	Origin   any
+	Tag      wire.Tag
+	Deadline time.Duration
+	// Request is an encoded wire.Request, not yet checked. A parked call has its own copy.
+	Request []byte
+
+	// fetch is set once the call has been parked.
+	fetch *fetch
+}
+
+// touchAhead is about how many keys are prepared, and their memory touched, before any is used.
+const touchAhead = 96
+
+// request is a call that has been decoded and checked.
+type request struct {
+	wire.Request
+	err       error
+	partition rows.Partition
+	// ops has the guards and then the operations.
+	ops    []wire.Op
+	guards int
+}
+
+// id returns the space and the bytes of a write's ID.
+func (r *request) id() (rows.Space, []byte) {
+	if len(r.Name) > 0 {
+		return spaceNamed, r.Name
+	}
+	return spaceTimely, r.Expiring[:]
+}
+
+// scratch is the working space of one batch. It is pooled, so an idle shard has none.
+type scratch struct {
+	requests         []request
+	ops              []wire.Op
+	changes          []change
+	hashes, idHashes []uint64
+	reply            []byte
+	executor         txn.Executor
+	view             view
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+func takeScratch() *scratch { return scratchPool.Get().(*scratch) }
+
+func (w *scratch) release() {
+	w.view = view{}
+	scratchPool.Put(w)
+}
+
+// errUnavailable and errBusy are answered as retryable. Other errors make a call invalid.
+var (
+	errUnavailable = errors.New("the shard is not being served here")
+	errBusy        = errors.New("the call must wait for a flush")
+)
+
+// prepare decodes the first few calls into w.requests, and touches the rows that they name.
+func (s *Shard) prepare(w *scratch, calls []Call, reads bool) {
+	w.requests, w.ops, w.hashes, w.idHashes = w.requests[:0], w.ops[:0], w.hashes[:0], w.idHashes[:0]
+	shards := int(s.env.shards.Load())
+	if !s.usable() || s.applied.origin.Stage == Restoring {
+		shards = 0
+	}
+	for i := 0; i < len(calls) && i+len(w.hashes) < touchAhead; i++ {
+		w.requests = append(w.requests, request{})
+		r := &w.requests[i]
+		if r.err = s.parse(w, r, calls[i].Request, reads, shards); r.err != nil {
+			continue
+		}
+		r.partition = rows.NewPartition(r.Partition)
+		for j := range r.ops {
+			w.hashes = append(w.hashes, r.partition.Hash(rows.Data, r.ops[j].Key))
+		}
+		if !reads && len(r.Name) == 0 {
+			w.idHashes = append(w.idHashes, r.partition.Hash(spaceTimely, r.Expiring[:]))
+		}
+	}
+	if shards == 0 {
+		return
+	}
+	s.ids.Touch(w.idHashes)
+	s.rows.Touch(w.hashes)
+	if !reads {
+		s.overlay.touch(w.hashes)
+		s.overlay.touch(w.idHashes)
+	}
+}
+
+func (s *Shard) parse(w *scratch, r *request, encoded []byte, read bool, shards int) (err error) {
+	if shards == 0 {
+		return errUnavailable
+	}
+	if err := r.Decode(encoded); err != nil {
+		return err
+	}
+	if read != (r.Kind == wire.KindRead) {
+		return errors.New("a read was sent as a write, or a write as a read")
+	}
+	first := len(w.ops)
+	if w.ops, r.guards, err = r.Parse(w.ops); err != nil {
+		return err
+	}
+	r.ops = w.ops[first:]
+	if home := cluster.ShardOf(unsafe.String(&r.Partition[0], len(r.Partition)), shards); home != s.id {
+		return fmt.Errorf("the partition belongs to shard %d, not to shard %d", home, s.id)
+	}
+	return nil
+}
+
+// appendFailure appends the outcome of a call that did not run.
+func appendFailure(b []byte, err error) []byte {
+	o := wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}
+	switch {
+	case errors.Is(err, errUnavailable):
+		o = wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonWrongNode}
+	case errors.Is(err, errBusy):
+		o = wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonOverloaded}
+	case errors.Is(err, errTooOld):
+		o = wire.Outcome{Status: wire.TooOld}
+	case errors.Is(err, errIDReused):
+		o.Reason = wire.ReasonIDReused
+	case errors.Is(err, errClockAhead):
+		o.Reason = wire.ReasonClockAhead
+	}
+	return o.Append(b)
+}
+
+// serve runs calls in order until enough says to stop, and returns how many it
+// took. run leaves the reply in w.reply, or returns why there is none.
+func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) error, enough func() bool, reply func(*Call, []byte)) (used int) {
+	defer s.dispatchParked()
+	if len(calls) > 0 {
+		s.servedAt = s.frozen
+	}
+	for used < len(calls) {
+		s.prepare(w, calls[used:], reads)
+		for i := range w.requests {
+			r, call := &w.requests[i], &calls[used]
+			used++
+			err := r.err
+			if err == nil {
+				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, fetch: s.validFetch(call)}
+				err = run(r)
+			}
+			if err != nil && errors.Is(err, errCold) {
+				if err = s.park(call, r, &w.view); err == nil {
+					continue
+				}
+			}
+			if err != nil {
+				w.reply = appendFailure(w.reply[:0], err)
+			}
+			if reply(call, w.reply); enough() {
+				return used
+			}
+		}
+	}
+	return used
+}
+
+// Read answers reads from the applied state. reply's bytes are valid only until
+// it returns, and it must not call the shard. A call that is parked gets no reply yet.
+func (s *Shard) Read(calls []Call, reply func(*Call, []byte)) {
+	w := takeScratch()
+	defer w.release()
+	run := func(r *request) (err error) {
+		w.reply, err = w.executor.Read(w.reply[:0], &w.view, r.ops[:r.guards], r.ops[r.guards:], s.applied.version)
+		return err
+	}
+	s.serve(w, calls, true, run, func() bool { return false }, reply)
+}

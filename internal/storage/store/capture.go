@@ -1,0 +1,161 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
+)
+
+// Summary is what a shard's state has beside its records.
+type Summary struct {
+	Position cluster.Position `json:"position"`
+	// Version is the number of the last commit.
+	Version wire.Version `json:"version,string"`
+	// Edge is the oldest time at which expiring IDs are still remembered.
+	Edge ids.Millis `json:"id_edge_ms"`
+}
+
+// Capture is a shard's state at one position, kept on disk until Discard. It
+// may be used from any goroutine but the shard's owner.
+type Capture struct {
+	Summary
+	// Restoring says that the shard has only part of a backup.
+	Restoring bool
+
+	db    *database
+	dir   string
+	taken chan struct{}
+}
+
+// Capture keeps the applied state. It returns at once: the flush and the
+// checkpoint follow in the background, ahead of any later flush.
+func (s *Shard) Capture() *Capture {
+	d := s.db.Load()
+	c := &Capture{
+		Summary:   Summary{s.applied.position, s.applied.version, s.applied.horizon.Edge},
+		Restoring: s.applied.origin.Stage == Restoring,
+		db:        d, dir: s.env.scratchDir(s.dir), taken: make(chan struct{}),
+	}
+	s.freeze()
+	d.enqueue(func() error {
+		err := d.disk.Checkpoint(c.dir)
+		if err == nil {
+			close(c.taken)
+		}
+		return err
+	})
+	return c
+}
+
+func (c *Capture) await() {
+	select {
+	case <-c.taken:
+	case <-c.db.ctx.Done():
+	}
+}
+
+// Discard deletes the capture.
+func (c *Capture) Discard() error {
+	c.await()
+	return c.db.shard.env.fs.RemoveAll(c.dir)
+}
+
+// Selection says which records are wanted. The zero value is all of them.
+type Selection struct {
+	// KeysOnly leaves out the request IDs.
+	KeysOnly bool
+	// Partition, if set, leaves out everything but that partition's keys.
+	Partition []byte
+}
+
+func (s Selection) bounds() (start, end []byte) {
+	switch {
+	case len(s.Partition) > 0:
+		start = rows.AppendStored(nil, rows.Data, s.Partition, nil)
+	case s.KeysOnly:
+		start = []byte{byte(rows.Data)}
+	default:
+		return []byte{0}, []byte{0xff}
+	}
+	return start, txn.PrefixEnd(start)
+}
+
+// Scan visits the keys in order and then the IDs, until visit fails. A record
+// is valid until visit returns. The database cannot be closed or replaced
+// during a scan, so interrupt is then called, and must make visit return.
+func (c *Capture) Scan(wanted Selection, visit func(*Record) error, interrupt func()) error {
+	d := c.db
+	if c.await(); d.ctx.Err() != nil || !d.enter() {
+		return errGone
+	}
+	defer d.leave()
+	defer context.AfterFunc(d.ctx, interrupt)()
+	var refused error
+	pass := func(r *Record) bool {
+		refused = visit(r)
+		return refused == nil
+	}
+	start, end := wanted.bounds()
+	err := d.shard.env.inspect(c.dir, func(db *disk.DB, m meta) error {
+		if m.position != c.Position {
+			return corrupt("the position of a checkpoint")
+		}
+		var record Record
+		return db.Read(func(r *disk.Reader) error {
+			return r.Scan(start, end, func(key, value []byte) (bool, error) {
+				return record.each(key, value, c.Edge, pass)
+			})
+		})
+	})
+	if err != nil {
+		d.fail(err)
+		return err
+	}
+	return refused
+}
+
+// each sets r to each record in one pair of the database in turn, and reports whether visit wants more.
+func (r *Record) each(key, value []byte, edge ids.Millis, visit func(*Record) bool) (bool, error) {
+	switch rows.Space(key[0]) {
+	case spaceMeta:
+		return true, nil
+	case spaceStray, spaceTimely:
+		return r.eachExpiring(key, value, edge, visit)
+	case spaceNamed:
+		r.Kind = NamedIDRecord
+	default:
+		r.Kind = KeyRecord
+	}
+	d := wire.NewDecoder(key[1:])
+	if length := d.Fixed(2); length != nil {
+		r.Partition, r.Name = d.Fixed(uint64(binary.BigEndian.Uint16(length))), d.Rest()
+	}
+	if d.Err() != nil || decodeValue(value, &r.Value) != nil || !r.valid() {
+		return false, corrupt("a stored row")
+	}
+	return visit(r), nil
+}
+
+func (r *Record) eachExpiring(key, value []byte, edge ids.Millis, visit func(*Record) bool) (bool, error) {
+	if at, err := timeOfKey(key); err != nil || at < edge {
+		return true, err
+	}
+	var id ids.Record
+	for d := wire.NewDecoder(value); d.More(); {
+		id.Decode(&d)
+		*r = Record{ExpiringIDRecord, id.Partition, id.ID, wire.Value{Kind: wire.Bytes, Bytes: id.Verdict}}
+		if d.Err() != nil || !r.valid() {
+			return false, corrupt("the record of a request ID")
+		}
+		if !visit(r) {
+			return false, nil
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
+)
+
+// A node's checksums together read checksumBytesPerSecond, pausing every checksumStep.
+const (
+	checksumBytesPerSecond = 64 << 20
+	checksumStep           = 64 << 10
+)
+
+// checksum is the last digest computed, and the means to stop the one under way.
+type checksum struct {
+	at     cluster.Position
+	sum    wire.Digest
+	done   bool
+	cancel context.CancelFunc
+}
+
+// Checksum returns the last digest that was completed: that of the rows, IDs and
+// counters at an entry made by ChecksumPayload. Equal states give equal digests,
+// however they were flushed. Such an entry stops the work for the one before
+// it. Checksum may be called from any goroutine.
+func (s *Shard) Checksum() (at cluster.Position, sum [16]byte, ok bool) {
+	d := s.db.Load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.checksum.at, d.checksum.sum, d.checksum.done
+}
+
+// startChecksum is the task that follows the flush of a checksum entry. It reads
+// a checkpoint, which no later flush changes and no cache stands in front of.
+func (d *database) startChecksum() error {
+	e := d.shard.env
+	dir := e.scratchDir(d.shard.dir)
+	if err := d.disk.Checkpoint(dir); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.mu.Lock()
+	if d.checksum.cancel != nil {
+		d.checksum.cancel()
+	}
+	d.checksum.cancel = cancel
+	d.mu.Unlock()
+	// The running task keeps the count above zero, so shut is still waiting.
+	d.users.Go(func() {
+		defer cancel()
+		err := e.inspect(dir, func(db *disk.DB, m meta) error {
+			sum, err := e.digest(ctx, db, m.horizon.Edge)
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			if err == nil && ctx.Err() == nil {
+				d.checksum.at, d.checksum.sum, d.checksum.done = m.position, sum, true
+			}
+			return err
+		})
+		if err := errors.Join(err, e.fs.RemoveAll(dir)); err != nil {
+			d.fail(err)
+		}
+		d.shard.wake()
+	})
+	return nil
+}
+
+func (e *Env) digest(ctx context.Context, db *disk.DB, edge ids.Millis) (wire.Digest, error) {
+	var (
+		sum    txn.Sum
+		item   []byte
+		unpaid int
+	)
+	err := db.Read(func(r *disk.Reader) error {
+		return r.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) (bool, error) {
+			for unpaid += len(key) + len(value); unpaid > checksumStep; unpaid -= checksumStep {
+				if err := e.checksumRate.WaitN(ctx, checksumStep); err != nil {
+					return false, err
+				}
+			}
+			if space := rows.Space(key[0]); space != spaceStray && space != spaceTimely {
+				item = append(wire.AppendBytes(item[:0], key), value...)
+				sum.Add(item)
+				return true, nil
+			}
+			if at, err := timeOfKey(key); err != nil || at < edge {
+				return true, err
+			}
+			var record ids.Record
+			for d := wire.NewDecoder(value); d.More(); {
+				if record.Decode(&d); d.Err() != nil {
+					return false, corrupt("the record of a request ID")
+				}
+				item = record.Append(append(item[:0], 0))
+				sum.Add(item)
+			}
+			return true, nil
+		})
+	})
+	return sum.Digest(), err
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/store/disk"
+)
+
+// database is a shard's Pebble instance with the background work on it. It is
+// safe for concurrent use. Work enters and leaves; shut waits for it.
+type database struct {
+	shard  *Shard
+	number int
+	dir    string
+	// disk is nil if the database was damaged when it was opened.
+	disk    *disk.DB
+	damaged atomic.Bool
+	// idle says that a damaged database's work has ended, so nothing reads the tables.
+	idle atomic.Bool
+
+	// ctx ends when the database is shut or the disk has failed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	users  sync.WaitGroup
+	shut   func() error
+
+	// queued says that flushInTurn is running, and asked that it owes another flush.
+	queued, asked atomic.Bool
+
+	// writer is used only by tasks.
+	writer flushWriter
+
+	mu      sync.Mutex
+	closing bool
+	// tasks run one at a time, in order. The first is running.
+	tasks   []func() error
+	flushed flushCount
+	durable cluster.Position
+	// flushWaiters ask the owner to flush, and are closed when that is done.
+	flushWaiters []chan struct{}
+	checksum     checksum
+}
+
+func (s *Shard) openDatabase(number int) (*database, meta, error) {
+	d := &database{shard: s, number: number, dir: s.env.databaseDir(s.dir, number)}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	d.shut = sync.OnceValue(d.close)
+	d.users.Add(1)
+	m, err := d.open()
+	d.leave()
+	if err == nil && m.position.Seq > 0 && m.shard != s.id {
+		err = fmt.Errorf("%s holds shard %d, not shard %d", d.dir, m.shard, s.id)
+	}
+	switch {
+	case disk.IsCorrupt(err):
+		d.damage(err)
+		m = meta{}
+	case err != nil:
+		return nil, meta{}, errors.Join(err, d.shut())
+	}
+	m.shard, d.durable = s.id, m.position
+	return d, m, nil
+}
+
+func (d *database) open() (meta, error) {
+	e := d.shard.env
+	mode, err := e.examine(d.dir)
+	if err != nil {
+		return meta{}, err
+	}
+	if d.disk, err = e.disk.Open(d.dir, mode, d.fail); err != nil {
+		return meta{}, err
+	}
+	if mode == disk.Create {
+		return meta{}, e.markComplete(d.dir)
+	}
+	return readMeta(d.disk)
+}
+
+// enter reports whether the database can still be used. If so, leave must follow.
+func (d *database) enter() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.closing {
+		d.users.Add(1)
+	}
+	return !d.closing
+}
+
+func (d *database) leave() { d.users.Done() }
+
+func (d *database) close() error {
+	d.mu.Lock()
+	d.closing = true
+	d.mu.Unlock()
+	d.cancel()
+	d.users.Wait()
+	if d.disk == nil {
+		return nil
+	}
+	if err := d.disk.Close(); err != nil && !d.damaged.Load() {
+		return err
+	}
+	return nil
+}
+
+// fail deals with an error of background work.
+func (d *database) fail(err error) {
+	switch {
+	case errors.Is(err, context.Canceled):
+	case disk.IsCorrupt(err):
+		d.damage(err)
+	default:
+		d.cancel()
+		d.shard.env.fatal(fmt.Errorf("the database of shard %d: %w", d.shard.id, err))
+	}
+}
+
+// damage marks the database as damaged: at once in memory, and soon on disk.
+// It then stays as it is until it is replaced, and does no more work.
+func (d *database) damage(cause error) {
+	if d.damaged.Swap(true) {
+		return
+	}
+	d.cancel()
+	e := d.shard.env
+	e.logger.Error("the shard's database is damaged", "shard", d.shard.id, "cause", cause)
+	if !d.enter() {
+		return
+	}
+	go func() {
+		err := durable.ReplaceFile(e.fs, e.fs.PathJoin(d.dir, damagedFile), []byte(cause.Error()+"\n"))
+		if err != nil && !disk.IsCorrupt(err) {
+			d.fail(err)
+		}
+		d.leave()
+		d.shard.wake()
+		// A compaction would meet the corruption again and again. Close reports no error for a damaged database.
+		_ = d.shut()
+		d.idle.Store(true)
+		d.shard.wake()
+	}()
+}
+
+// enqueue runs a task after those before it, unless one has failed or the database is shut.
+func (d *database) enqueue(task func() error) {
+	if !d.enter() {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.tasks = append(d.tasks, task); len(d.tasks) == 1 {
+		go d.runTasks(task)
+	}
+}
+
+func (d *database) runTasks(task func() error) {
+	for task != nil {
+		if d.ctx.Err() == nil {
+			if err := task(); err != nil {
+				d.fail(err)
+			}
+		}
+		d.mu.Lock()
+		d.tasks[0], task = nil, nil
+		if d.tasks = d.tasks[1:]; len(d.tasks) > 0 {
+			task = d.tasks[0]
+		}
+		d.mu.Unlock()
+		d.leave()
+	}
+}

@@ -1,0 +1,254 @@
+// Package disk is, with lookup, the only user of Pebble. A database changes only by ingesting
+// sorted files, so Pebble's log and memtable stay empty, each change is atomic
+// and durable when it returns, and a checkpoint is complete.
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/storage/store/disk/lookup"
+)
+
+// ErrCorrupt marks an error as damage to a database's content, rather than a failing disk.
+var ErrCorrupt = pebble.ErrCorruption
+
+// IsCorrupt reports whether err shows that a database's content is lost or wrong.
+func IsCorrupt(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)
+}
+
+// blameContent marks an error as corruption unless the system reported it.
+// Pebble does not mark all that it cannot parse.
+func blameContent(err error) error {
+	if errno := syscall.Errno(0); err != nil && !errors.As(err, &errno) {
+		return errors.Join(err, ErrCorrupt)
+	}
+	return err
+}
+
+// syncEvery is how much a file may grow before its writing starts, so that no sync has much left to do.
+const syncEvery = 1 << 20
+
+const (
+	openFiles = 4096
+	// retryPause slows the loop in which Pebble retries a failed compaction.
+	retryPause = 20 * time.Millisecond
+)
+
+// Shared is what the databases of one node have in common.
+type Shared struct {
+	fs      vfs.FS
+	logger  *slog.Logger
+	fatal   func(error)
+	blocks  *pebble.Cache
+	files   *pebble.FileCache
+	lookups *lookup.Memory
+
+	// baseSize is the size that the level below level 0 aims at.
+	baseSize int64
+
+	flushes, compactions *pacer
+	turns                *turns
+}
+
+// Sizes are a node's limits, in bytes.
+type Sizes struct {
+	// Blocks is Pebble's cache, which serves scans. Lookups holds the filters and indexes that serve single keys.
+	Blocks, Lookups int64
+	// Tables is the memory that flushes come from. The levels are sized to suit them.
+	Tables int64
+}
+
+// NewShared makes the caches. fatal is told when Pebble cannot go on.
+func NewShared(fs vfs.FS, sizes Sizes, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
+	return &Shared{
+		fs: checkedFS{fs}, logger: logger, fatal: fatal,
+		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
+		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
+		flushes:  newPacer(pace), compactions: newPacer(pace), turns: newTurns(),
+	}
+}
+
+// Close frees the caches, once every database is closed.
+func (s *Shared) Close() {
+	s.files.Unref()
+	s.blocks.Unref()
+}
+
+// Mode says how a database is opened.
+type Mode int
+
+// The modes. Inspect changes no file and bypasses the shared block cache.
+const (
+	Create Mode = iota
+	Existing
+	Inspect
+)
+
+// DB is one database. It is safe for concurrent use, with one Batch at a time.
+type DB struct {
+	db      *pebble.DB
+	options *pebble.Options
+	dir     string
+	tables  *lookup.Tables
+	shared  *Shared
+	gate    *gate
+	// stopGate returns once the gate starts no more compactions.
+	stopGate func()
+	closing  atomic.Bool
+}
+
+// Open opens the database in dir. failed is told of errors in background work.
+func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
+	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize, s.turns)}
+	d.options = s.options(mode)
+	d.options.FS = &tableFS{s.fs, d.pauseCompaction, d.pauseDeletion}
+	var once sync.Once
+	d.options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) {
+			once.Do(func() { failed(err) })
+			time.Sleep(retryPause)
+		},
+		// The operation that met the corruption returns it too.
+		DataCorruption: func(pebble.DataCorruptionInfo) {},
+		TableDeleted: func(info pebble.TableDeleteInfo) {
+			defer d.pauseDeletion(time.Now())
+			d.tables.Deleted(pebble.TableNum(info.FileNum))
+		},
+	}
+	d.options.Experimental.CompactionScheduler = d.gate
+	d.options.EnsureDefaults()
+	d.tables = lookup.NewTables(s.fs, dir, d.options.MakeReaderOptions(), s.lookups)
+	var err error
+	if d.db, err = pebble.Open(dir, d.options); err != nil {
+		return nil, fmt.Errorf("open the database in %s: %w", dir, blameContent(err))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	if mode != Inspect {
+		running.Go(func() { d.gate.run(ctx, d.db) })
+	}
+	d.stopGate = func() { cancel(); running.Wait() }
+	return d, nil
+}
+
+func (s *Shared) options(mode Mode) *pebble.Options {
+	o := &pebble.Options{
+		FS:                    s.fs,
+		Cache:                 s.blocks,
+		FileCache:             s.files,
+		Logger:                logger{s},
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		DisableWAL:            true,
+		ErrorIfNotExists:      mode != Create,
+		ReadOnly:              mode == Inspect,
+		MemTableSize:          16 << 10,
+		BytesPerSync:          syncEvery,
+		MaxManifestFileSize:   4 << 20,
+		L0CompactionThreshold: 2 * compactAt, // Pebble counts each layer twice
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         s.baseSize,
+	}
+	if mode == Inspect {
+		o.Cache, o.CacheSize, o.DisableTableStats = nil, 256<<10, true
+	}
+	// A filter is read whole, so the files that have one are small. The last level has none:
+	// it would take most of the memory, and help only with keys that do not exist.
+	o.TargetFileSizes = [len(o.Levels)]int64{16 << 20, 8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20}
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Blocks of rows cost a third less to write than blocks of columns, and are what package lookup reads.
+	o.Experimental.EnableColumnarBlocks = func() bool { return false }
+	o.Experimental.LevelMultiplier = 6
+	o.Experimental.ReadSamplingMultiplier = -1
+	o.Levels[0] = pebble.LevelOptions{
+		BlockSize: 4 << 10,
+		// However empty a block is, it ends before a large value, which a read of its small ones would have to pay for.
+		BlockSizeThreshold: 1,
+		IndexBlockSize:     4 << 10,
+		FilterPolicy:       lookup.Filter{},
+		Compression:        func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	return o
+}
+
+// Close waits for compactions under way. Nothing else may be using the database.
+func (d *DB) Close() error {
+	d.closing.Store(true)
+	d.stopGate()
+	d.gate.setDepth(0)
+	d.tables.Close()
+	return d.db.Close()
+}
+
+// Checkpoint makes a copy of the database in a new folder, mostly of hard links.
+func (d *DB) Checkpoint(dir string) error { return blameContent(d.db.Checkpoint(dir)) }
+
+// Verify checks every checksum in one file of a checkpoint.
+func (s *Shared) Verify(path string) error {
+	if !HoldsData(path) {
+		return nil
+	}
+	f, err := s.fs.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	o := s.options(Inspect)
+	o.EnsureDefaults()
+	r, err := sstable.NewReader(context.Background(), readable, o.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(blameContent(err), readable.Close())
+	}
+	return errors.Join(blameContent(r.ValidateBlockChecksums()), r.Close())
+}
+
+// WaitForRoom returns once compactions have caught up enough for another Batch.
+// Pebble itself does not hold back ingestion.
+func (d *DB) WaitForRoom(ctx context.Context) error {
+	for {
+		if d.gate.measure(d.db); d.gate.depth.Load() < stallAt {
+			return nil
+		}
+		select {
+		case <-d.gate.roomy:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+type logger struct{ *Shared }
+
+func (l logger) Infof(format string, args ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.logger.Warn("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return, since Pebble would carry on with a broken invariant.
+func (l logger) Fatalf(format string, args ...any) {
+	l.fatal(fmt.Errorf("pebble: "+format, args...))
+	select {}
+}
+
+// HoldsData reports whether a file in a database's folder has keys in it.
+func HoldsData(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -1,0 +1,146 @@
+package disk
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/catena/internal/base/wake"
+)
+
+// Level 0 may be merged once it is compactAt layers deep, and is by deepAt.
+// From hurryAt that is done at full speed, and at stallAt it takes no more.
+const (
+	compactAt = 6
+	deepAt    = 24
+	hurryAt   = 28
+	stallAt   = 40
+)
+
+// What one layer of level 0 adds to a read, and what a merge costs for each byte
+// of the level below, in nanoseconds. Only their ratios matter.
+const (
+	lookupCost = 100
+	scanCost   = 4000
+	mergeCost  = 3
+)
+
+// turns is what the gates of one node share. Shards fill at about the same rate, so
+// their merges fall due together, and all at once they would take every core and much memory.
+type turns struct {
+	// running has an element for each compaction under way.
+	running chan struct{}
+	// lagging counts the databases whose level 0 is hurryAt deep.
+	lagging atomic.Int64
+}
+
+func newTurns() *turns { return &turns{running: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))} }
+
+// gate decides when a database's compactions run, one at a time.
+//
+// A merge of level 0 rewrites the level below, so the fewer the better, but each
+// layer slows every read. So it waits until the layers have cost the reads as
+// much as it will, and a replica that serves no reads waits longest.
+//
+// None starts before run. Pebble's Open waits for any that it has started, which
+// can take many seconds, and a joiner holds up its chain while it installs a snapshot.
+type gate struct {
+	db    pebble.DBForCompaction
+	turns *turns
+	// baseSize is the size that the level below level 0 aims at.
+	baseSize int64
+	// poked says that the decision may have changed.
+	poked wake.Flag
+	// ended is signalled by the end of the compaction, and roomy after each.
+	ended, roomy wake.Flag
+
+	// depth is that of level 0, and delay what its layers have cost the reads since it was last shallow.
+	depth, delay atomic.Int64
+}
+
+func newGate(baseSize int64, turns *turns) *gate {
+	return &gate{turns: turns, baseSize: baseSize, poked: wake.New(), ended: wake.New(), roomy: wake.New()}
+}
+
+// read notes reads that would have cost this much in one layer.
+func (g *gate) read(cost int64) {
+	cost *= g.depth.Load()
+	if delay, limit := g.delay.Add(cost), mergeCost*g.baseSize; delay >= limit && delay-cost < limit {
+		g.poked.Raise()
+	}
+}
+
+// measure notes the depth of level 0, and returns its size.
+func (g *gate) measure(db *pebble.DB) int64 {
+	level := &db.Metrics().Levels[0]
+	g.setDepth(int64(level.Sublevels))
+	return level.TablesSize
+}
+
+func (g *gate) setDepth(depth int64) {
+	switch before := g.depth.Swap(depth); {
+	case before < hurryAt && depth >= hurryAt:
+		g.turns.lagging.Add(1)
+	case before >= hurryAt && depth < hurryAt:
+		g.turns.lagging.Add(-1)
+	}
+}
+
+// run starts compactions until ctx ends.
+func (g *gate) run(ctx context.Context, db *pebble.DB) {
+	for ctx.Err() == nil {
+		size := g.measure(db)
+		depth := g.depth.Load()
+		due := depth < compactAt || depth >= deepAt || size >= 2*g.baseSize || g.delay.Load() >= mergeCost*g.baseSize
+		if due && g.compact(ctx) {
+			if g.measure(db); g.depth.Load() < min(depth, compactAt) {
+				g.delay.Store(0)
+			}
+			g.roomy.Raise()
+			continue
+		}
+		select {
+		case <-g.poked:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// compact waits for a turn, and reports whether it then ran a compaction to its end.
+func (g *gate) compact(ctx context.Context) bool {
+	select {
+	case g.turns.running <- struct{}{}:
+		defer func() { <-g.turns.running }()
+	case <-ctx.Done():
+		return false
+	}
+	if !g.db.Schedule(g) {
+		return false
+	}
+	select {
+	case <-g.ended:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// The methods of pebble.CompactionScheduler.
+
+func (g *gate) Register(_ int, db pebble.DBForCompaction) { g.db = db }
+func (g *gate) Unregister()                               {}
+func (g *gate) UpdateGetAllowedWithoutPermission()        {}
+
+func (g *gate) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	g.poked.Raise()
+	return false, nil
+}
+
+// The methods of pebble.CompactionGrantHandle.
+
+func (g *gate) Started()                                          {}
+func (g *gate) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (g *gate) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+func (g *gate) Done()                                             { g.ended.Raise() }

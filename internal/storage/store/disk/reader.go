@@ -1,0 +1,87 @@
+package disk
+
+import (
+	"bytes"
+	"cmp"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/catena/internal/storage/store/disk/lookup"
+)
+
+// Reader sees at least every Batch that was written before it was made. It
+// belongs to one goroutine, and the bytes that it returns are valid until its next use.
+type Reader struct {
+	db     *DB
+	buffer lookup.Buffer
+	// it is made when it is first needed.
+	it *pebble.Iterator
+	// cost is what its reads took in each layer.
+	cost int64
+}
+
+// A reader that has held a larger block than this is not used again.
+const maxIdleBuffer = 64 << 10
+
+var readers = sync.Pool{New: func() any { return new(Reader) }}
+
+// Read calls use with a reader.
+func (d *DB) Read(use func(*Reader) error) error {
+	r := readers.Get().(*Reader)
+	r.db, r.cost = d, 0
+	err := use(r)
+	d.gate.read(r.cost)
+	if r.it != nil {
+		err = cmp.Or(err, r.it.Close())
+	}
+	if r.db, r.it = nil, nil; r.buffer.Size() <= maxIdleBuffer {
+		readers.Put(r)
+	}
+	return err
+}
+
+func (r *Reader) needIterator() (err error) {
+	if r.it == nil {
+		r.it, err = r.db.db.NewIter(nil)
+	}
+	return err
+}
+
+// Get returns a key's value, or nil.
+func (r *Reader) Get(key []byte) ([]byte, error) {
+	r.cost += lookupCost
+	if value, result := r.db.tables.Get(r.db.db, key, &r.buffer); result != lookup.Unsure {
+		return value, nil
+	}
+	if err := r.needIterator(); err != nil {
+		return nil, err
+	}
+	if !r.it.SeekPrefixGE(key) {
+		return nil, r.it.Error()
+	}
+	return r.it.ValueAndErr()
+}
+
+// Scan visits the keys from start up to end in order, until visit returns false or an error.
+func (r *Reader) Scan(start, end []byte, visit func(key, value []byte) (more bool, err error)) error {
+	if bytes.Compare(start, end) >= 0 {
+		return nil
+	}
+	if err := r.needIterator(); err != nil {
+		return err
+	}
+	r.cost += scanCost
+	r.it.SetBounds(start, end)
+	defer r.it.SetBounds(nil, nil)
+	for ok := r.it.First(); ok; ok = r.it.Next() {
+		value, err := r.it.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if more, err := visit(r.it.Key(), value); err != nil || !more {
+			return err
+		}
+	}
+	return r.it.Error()
+}

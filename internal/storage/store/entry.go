@@ -1,0 +1,166 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
+)
+
+// entryFormat is the first byte of a payload. See docs/formats-store.md.
+const entryFormat = 1
+
+// entryKind is the second byte of a payload.
+type entryKind byte
+
+const (
+	entryTransactions entryKind = iota + 1
+	entryHorizon                // transactions behind a new horizon
+	entryChecksum
+	entryRestore // a RestoreStep
+)
+
+// ChecksumPayload returns the payload of an entry that makes each replica
+// compute a digest of its state at that entry. See Shard.Checksum.
+func ChecksumPayload() []byte { return []byte{entryFormat, byte(entryChecksum), 0} }
+
+// entryHeader precedes an entry's transactions.
+type entryHeader struct {
+	kind entryKind
+	// clock is the head's wall clock. It guides caching and decides nothing.
+	clock   ids.Millis
+	horizon ids.Horizon
+}
+
+func (h *entryHeader) append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, entryFormat, byte(h.kind)), uint64(h.clock))
+	if h.kind == entryHorizon {
+		b = h.horizon.Append(b)
+	}
+	return b
+}
+
+func (h *entryHeader) decode(d *wire.Decoder) error {
+	if format := d.Byte(); format != entryFormat {
+		return fmt.Errorf("its format is %d, and this version knows only format %d", format, entryFormat)
+	}
+	h.kind, h.clock = entryKind(d.Byte()), ids.Millis(d.Uvarint())
+	switch h.kind {
+	case entryHorizon:
+		h.horizon.Decode(d)
+	case entryTransactions, entryChecksum, entryRestore:
+	default:
+		d.Fail()
+	}
+	return d.Err()
+}
+
+// fingerprint stands for a request's body. A verdict is one, followed by the encoded outcome.
+type fingerprint uint64
+
+const (
+	fingerprintSize = 8
+	// anyBody is what a resolve records. It matches every request.
+	anyBody fingerprint = 0
+	// anyUpdate is every update's, since their runs differ.
+	anyUpdate fingerprint = 1
+)
+
+func fingerprintOf(r *wire.Request) fingerprint {
+	switch r.Kind {
+	case wire.KindResolve:
+		return anyBody
+	case wire.KindUpdate:
+		return anyUpdate
+	}
+	f := xxh3.Hash(r.Ops)
+	if len(r.Guards) > 0 {
+		f = xxh3.HashSeed(r.Guards, f)
+	}
+	return max(fingerprint(f), anyUpdate+1)
+}
+
+func (f fingerprint) matches(verdict []byte) bool {
+	recorded := fingerprint(binary.LittleEndian.Uint64(verdict))
+	return f == recorded || f == anyBody || recorded == anyBody
+}
+
+func appendVerdict(b []byte, f fingerprint, o *wire.Outcome) []byte {
+	return o.Append(binary.LittleEndian.AppendUint64(b, uint64(f)))
+}
+
+// deletedPrefix follows the kinds of value, as what a change can be.
+const deletedPrefix = wire.Counter + 1
+
+// appendTransaction adds a recorded request and its effects to a payload.
+func appendTransaction(b []byte, record *ids.Record, result *txn.Result) []byte {
+	b = binary.AppendUvarint(record.Append(b), uint64(len(result.Prefixes)+len(result.Writes)))
+	for _, prefix := range result.Prefixes {
+		b = wire.AppendBytes(append(b, byte(deletedPrefix)), prefix)
+	}
+	for i := range result.Writes {
+		w := &result.Writes[i]
+		b = wire.AppendBytes(append(b, byte(w.Value.Kind)), w.Key)
+		switch w.Value.Kind {
+		case wire.Bytes:
+			b = wire.AppendBytes(b, w.Value.Bytes)
+		case wire.Counter:
+			b = binary.AppendVarint(b, w.Value.Counter)
+		}
+	}
+	return b
+}
+
+// change is one step of an entry. It is a row with its new value, or a deleted
+// prefix, or an ID whose value's Bytes are its verdict.
+type change struct {
+	key   rows.Key
+	value wire.Value
+}
+
+// decodeTransaction appends a transaction's ID and then its effects to changes,
+// all pointing into the input. It returns the ID's encoded record too.
+func decodeTransaction(d *wire.Decoder, changes []change) (_ []change, record []byte) {
+	var r ids.Record
+	before := *d
+	r.Decode(d)
+	after := *d
+	record = before.Rest()
+	record = record[:len(record)-len(after.Rest())]
+	if len(r.Verdict) <= fingerprintSize+1 || len(record) > ids.MaxRecord || len(r.Partition) > wire.MaxPartition || len(r.ID) > wire.MaxID {
+		d.Fail()
+		return changes, nil
+	}
+	var version wire.Version
+	if outcome := wire.NewDecoder(r.Verdict[fingerprintSize:]); wire.Status(outcome.Byte()) == wire.Applied {
+		version = wire.Version(outcome.Uvarint())
+	}
+	partition, space := rows.NewPartition(r.Partition), spaceTimely
+	if r.Named {
+		space = spaceNamed
+	}
+	changes = append(changes, change{partition.Key(space, r.ID), wire.Value{Kind: wire.Bytes, Version: version, Bytes: r.Verdict}})
+	for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
+		kind := wire.ValueKind(d.Byte())
+		changes = append(changes, change{})
+		c := &changes[len(changes)-1]
+		name := d.Bytes()
+		c.key.Partition, c.key.Name, c.key.Space, c.key.Hash = r.Partition, name, rows.Data, partition.Hash(rows.Data, name)
+		c.value.Kind, c.value.Version = kind, version
+		switch kind {
+		case wire.Bytes:
+			c.value.Bytes = d.Bytes()
+		case wire.Counter:
+			c.value.Counter = d.Varint()
+		}
+		if kind > deletedPrefix || version == 0 || len(name) > wire.MaxKey || len(c.value.Bytes) > wire.MaxValue {
+			d.Fail()
+		}
+	}
+	return changes, record
+}

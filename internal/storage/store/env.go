@@ -1,0 +1,102 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"example.com/catena/internal/storage/store/arena"
+	"example.com/catena/internal/storage/store/disk"
+)
+
+// MinMemory is the least budget that an Env accepts.
+const MinMemory = 1 << 20
+
+// Options configure a node's storage.
+type Options struct {
+	// FS is the file system. The default is the real one.
+	FS vfs.FS
+	// Memory is one budget for the tables, caches and databases of all shards.
+	Memory int64
+	// Fatal is told, from any goroutine, that the disk has failed. The node must stop.
+	Fatal func(error)
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Env is what a node's shards share. It is safe for concurrent use.
+type Env struct {
+	fs     vfs.FS
+	fatal  func(error)
+	logger *slog.Logger
+	shards atomic.Int64
+
+	pool       *arena.Pool
+	memory     memory
+	disk       *disk.Shared
+	blockCache int64
+
+	fetchers *workers
+	// flushSlots bounds the flushes that run at once.
+	flushSlots chan struct{}
+	// flushTurn is held by the one shard whose unhurried flush is under way.
+	flushTurn    chan struct{}
+	checksumRate *rate.Limiter
+}
+
+// NewEnv divides the budget. Five eighths go to the tables, and a quarter to the
+// indexes and filters of far more data. The rest is for Pebble's block cache,
+// and the buffers of flushes, compactions and reads.
+func NewEnv(o Options) (*Env, error) {
+	if o.Memory < MinMemory {
+		return nil, fmt.Errorf("the store has %d bytes of memory, and needs at least %d", o.Memory, MinMemory)
+	}
+	if o.Fatal == nil {
+		return nil, errors.New("store.Options.Fatal is required")
+	}
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	e := &Env{fs: o.FS, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
+	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
+	var err error
+	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
+		return nil, err
+	}
+	e.disk = disk.NewShared(o.FS, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.memory.pace, o.Logger, o.Fatal)
+	e.fetchers = startWorkers(fetchWorkers)
+	e.flushSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
+	e.flushTurn = make(chan struct{}, 1)
+	e.checksumRate = rate.NewLimiter(checksumBytesPerSecond, checksumStep)
+	return e, nil
+}
+
+// SetShards gives the number of shards in the cluster. No call is served before it is known.
+func (e *Env) SetShards(n int) { e.shards.Store(int64(n)) }
+
+// OffHeap returns the most of the budget that may live outside the Go heap.
+func (e *Env) OffHeap() int64 {
+	if disk.CacheOffHeap {
+		// C's allocator keeps a heap for each thread, and what one frees does not serve another.
+		return e.memory.limit + e.blockCache*5/2
+	}
+	return e.memory.limit
+}
+
+// Starved reports whether some shard refuses entries until a flush has ended.
+func (e *Env) Starved() bool { return e.memory.starved.Load() > 0 }
+
+// Close frees everything. Every shard must be closed, and every ReceiveSnapshot have returned.
+func (e *Env) Close() error {
+	e.fetchers.stop()
+	e.disk.Close()
+	return e.pool.Close()
+}

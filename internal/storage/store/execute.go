@@ -1,0 +1,140 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/txn"
+)
+
+// Clock is the head's view of time.
+type Clock struct {
+	Wall time.Time
+	// Doubt is how far Wall may be ahead, going by other machines. No ID expires in that span.
+	Doubt time.Duration
+	// Mono is a monotonic reading, from any fixed origin.
+	Mono time.Duration
+	// Window is how long expiring IDs are remembered.
+	Window time.Duration
+}
+
+// An entry ends once it has passed fullEntry. So does one whose replies have, since they are held until it commits.
+const fullEntry = 1 << 20
+
+var (
+	errTooOld     = errors.New("the request ID has expired")
+	errIDReused   = errors.New("the request ID was used for a different request")
+	errClockAhead = errors.New("the time in the request ID is more than a minute ahead of the server's clock")
+)
+
+// execution is one entry in the making.
+type execution struct {
+	*Shard
+	*scratch
+	header entryHeader
+	// oldest is the least time that an unseen ID may have.
+	oldest  ids.Millis
+	payload []byte
+	layer   *layer
+	// expected is a guess at the size of the payload.
+	expected, replied int
+}
+
+// Execute runs commits, updates and resolves in order against the newest state,
+// uncommitted entries included, and returns one new entry's payload, which
+// must not be changed, and how many calls it took. No reply may be sent before
+// that entry commits, even if the payload is empty.
+//
+// Every entry not yet applied must have come from Execute or ChecksumPayload, or
+// be empty. reply is as for Read.
+func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (payload []byte, used int) {
+	x := execution{Shard: s, scratch: takeScratch()}
+	defer x.release()
+	const overhead = 40
+	for i := 0; i < len(calls) && x.expected < fullEntry; i++ {
+		x.expected += len(calls[i].Request) + overhead
+	}
+	o := &s.overlay
+	o.begin(&s.applied)
+	s.clock = ids.Millis(max(now.Wall.UnixMilli(), 0))
+	x.header = entryHeader{kind: entryTransactions, clock: s.clock}
+	x.oldest = s.clock - ids.Millis(now.Window.Milliseconds())
+	if s.usable() && o.ticker.Advance(&o.horizon, s.clock-ids.Millis(now.Doubt.Milliseconds()), now.Mono, now.Window) {
+		x.header.kind, x.header.horizon = entryHorizon, o.horizon
+		x.start()
+	}
+	enough := func() bool {
+		x.replied += len(x.reply)
+		return len(x.payload) > fullEntry || x.replied > fullEntry
+	}
+	used = s.serve(x.scratch, calls, false, x.run, enough, reply)
+	return x.payload, used
+}
+
+// start begins the payload, which stays empty if nothing is recorded.
+func (x *execution) start() {
+	if x.payload == nil {
+		x.payload, x.layer = x.header.append(make([]byte, 0, x.expected)), x.overlay.open()
+	}
+}
+
+func (x *execution) run(r *request) error {
+	space, id := r.id()
+	at, expiring := ids.Millis(r.Expiring.Millis()), space == spaceTimely
+	if expiring && at < x.overlay.horizon.Edge {
+		return errTooOld
+	}
+	verdict, err := x.view.verdict(space, id)
+	switch {
+	case err != nil:
+		return err
+	case verdict != nil:
+		return x.replay(r, verdict)
+	case expiring && at < x.oldest:
+		return errTooOld
+	case expiring && at > x.clock+ids.Millis(ids.MaxAhead.Milliseconds()):
+		return errClockAhead
+	case r.Kind == wire.KindResolve:
+		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled}})
+		return nil
+	}
+	result, err := x.executor.Commit(&x.view, r.ops[:r.guards], r.ops[r.guards:], x.overlay.version+1)
+	if err != nil {
+		return err
+	}
+	if result.Outcome.Status == wire.Conflict {
+		x.reply = result.Outcome.Append(x.reply[:0])
+		return nil
+	}
+	x.record(r, result)
+	return nil
+}
+
+func (x *execution) replay(r *request, verdict []byte) error {
+	if !fingerprintOf(&r.Request).matches(verdict) {
+		return errIDReused
+	}
+	x.reply = append(x.reply[:0], verdict[fingerprintSize:]...)
+	x.reply[0] |= wire.ReplayBit
+	return nil
+}
+
+// record makes an outcome final.
+func (x *execution) record(r *request, result *txn.Result) {
+	x.start()
+	space, id := r.id()
+	x.reply = appendVerdict(x.reply[:0], fingerprintOf(&r.Request), &result.Outcome)
+	record := ids.Record{Partition: r.Partition, ID: id, Named: space == spaceNamed, Verdict: x.reply}
+	first := len(x.payload)
+	x.payload = appendTransaction(x.payload, &record, result)
+	x.reply = append(x.reply[:0], x.reply[fingerprintSize:]...)
+
+	o := &x.overlay
+	x.layer.add(x.payload[first:])
+	o.version = max(o.version, result.Outcome.Version)
+	if !record.Named {
+		o.ticker.Accept(ids.TimeOf(id))
+	}
+}

@@ -1,0 +1,229 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
+)
+
+const (
+	// maxFetch is about the most that is read for one call. It is several times what a reply or a transaction can hold.
+	maxFetch = 48 << 20
+	// The pages of a range grow from firstPageSize to lastPageSize.
+	firstPageSize = 64 << 10
+	lastPageSize  = 4 << 20
+	// smallValue is the size up to which a value is kept though only its version is needed.
+	smallValue = 4 << 10
+)
+
+// fetch is what a parked call needs from the disk and what has been read for it.
+// It belongs to a worker while the call is parked, and otherwise to the owner.
+type fetch struct {
+	db *database
+	// base is a flush that every read is sure to have seen.
+	base      flushCount
+	partition []byte
+	// names holds the bytes of the keys, since the caller may reuse the request's.
+	names []byte
+
+	// The first rowsRead rows and pagesRead pages have been read; the others are wanted.
+	rows                []fetchedRow
+	pages               []*page
+	rowsRead, pagesRead int
+	expiring            *expiringID
+
+	size int
+	// charge is what the call adds to Parked.
+	charge int
+	failed bool
+}
+
+type fetchedRow struct {
+	key   rows.Key
+	value wire.Value
+	// content says that the value's bytes were asked for, and partial that they were left out.
+	content, partial bool
+}
+
+// page is every stored row from start up to end (empty: no end), each as a name
+// and a value. Reading it lowers end if limit rows or budget bytes are passed.
+type page struct {
+	start, end []byte
+	content    bool
+	limit      int64
+	budget     int
+	rows       []byte
+}
+
+// expiringID is the search for one ID.
+type expiringID struct {
+	id      wire.UUID
+	read    bool
+	verdict []byte
+	// The disk had no ID with a time from emptyFrom up to emptyUntil.
+	emptyFrom, emptyUntil ids.Millis
+}
+
+func (f *fetch) keep(name []byte) []byte {
+	f.names = append(f.names, name...)
+	return f.names[len(f.names)-len(name) : len(f.names) : len(f.names)]
+}
+
+// row returns a row that has been read, or nil. f may be nil.
+func (f *fetch) row(k *rows.Key, content bool) *fetchedRow {
+	if f == nil {
+		return nil
+	}
+	for i := range f.rows[:f.rowsRead] {
+		if r := &f.rows[i]; r.key.Equal(k) && (!content || r.content || !r.partial) {
+			return r
+		}
+	}
+	return nil
+}
+
+// pageAt returns a page that has been read and covers name, or nil. f may be nil.
+func (f *fetch) pageAt(name []byte, content bool) *page {
+	if f == nil {
+		return nil
+	}
+	for _, p := range f.pages[:f.pagesRead] {
+		if (p.content || !content) && bytes.Compare(p.start, name) <= 0 && txn.Before(name, p.end) {
+			return p
+		}
+	}
+	return nil
+}
+
+// fetchAll reads what the calls want.
+func (d *database) fetchAll(calls []Call) error {
+	if err := d.ctx.Err(); err != nil {
+		return err
+	}
+	return d.disk.Read(func(r *disk.Reader) error {
+		for i := range calls {
+			f := calls[i].fetch
+			if err := cmp.Or(f.readRows(r), f.readPages(r), f.readExpiring(r)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (f *fetch) readRows(r *disk.Reader) error {
+	wanted := f.rows[f.rowsRead:]
+	// A named ID comes first, before size can run out, and of two wishes for one key the larger.
+	slices.SortFunc(wanted, func(a, b fetchedRow) int {
+		order := cmp.Or(cmp.Compare(b.key.Space, a.key.Space), bytes.Compare(a.key.Name, b.key.Name))
+		if order != 0 || a.content == b.content {
+			return order
+		} else if a.content {
+			return -1
+		}
+		return 1
+	})
+	wanted = slices.CompactFunc(wanted, func(a, b fetchedRow) bool { return a.key.Equal(&b.key) })
+	f.rows = f.rows[:f.rowsRead+len(wanted)]
+	f.rowsRead = len(f.rows)
+	key := make([]byte, 0, 64)
+	for i := range wanted {
+		row := &wanted[i]
+		key = rows.AppendStored(key[:0], row.key.Space, f.partition, row.key.Name)
+		stored, err := r.Get(key)
+		if stored != nil {
+			err = decodeValue(stored, &row.value)
+		}
+		if err != nil {
+			return err
+		}
+		if row.key.Space == spaceNamed && stored != nil && len(row.value.Bytes) <= fingerprintSize {
+			return corrupt("the record of a request ID")
+		}
+		if n := len(row.value.Bytes); n > smallValue && row.key.Space == rows.Data && (!row.content || f.size > maxFetch) {
+			row.partial, row.value.Bytes = true, nil
+		}
+		row.value.Bytes = bytes.Clone(row.value.Bytes)
+		f.size += len(row.value.Bytes)
+	}
+	return nil
+}
+
+// readPages reads the first wanted page, and as many others as would fill a reply.
+func (f *fetch) readPages(r *disk.Reader) error {
+	for before := f.size; f.pagesRead < len(f.pages) && f.size-before < wire.MaxMessage; f.pagesRead++ {
+		p := f.pages[f.pagesRead]
+		if err := p.read(r, f.partition); err != nil {
+			return err
+		}
+		f.size += len(p.rows)
+	}
+	f.pages = f.pages[:f.pagesRead]
+	return nil
+}
+
+func (p *page) read(r *disk.Reader, partition []byte) error {
+	prefix := rows.AppendStored(nil, rows.Data, partition, nil)
+	end := txn.PrefixEnd(prefix)
+	if len(p.end) > 0 {
+		end = slices.Concat(prefix, p.end)
+	}
+	var (
+		count int64
+		value wire.Value
+	)
+	return r.Scan(slices.Concat(prefix, p.start), end, func(key, stored []byte) (bool, error) {
+		name := key[len(prefix):]
+		// One row past the limit tells the scan that there is more.
+		if len(p.rows) >= p.budget || (p.limit > 0 && count > p.limit) {
+			p.end = bytes.Clone(name)
+			return false, nil
+		}
+		if err := decodeValue(stored, &value); err != nil {
+			return false, err
+		}
+		if !p.content {
+			value.Bytes = nil
+		}
+		p.rows = value.Append(wire.AppendBytes(p.rows, name))
+		count++
+		return true, nil
+	})
+}
+
+func (f *fetch) readExpiring(r *disk.Reader) error {
+	e := f.expiring
+	if e == nil || e.read {
+		return nil
+	}
+	at := ids.TimeOf(e.id[:])
+	e.read, e.emptyFrom, e.emptyUntil = true, at, ids.Never
+	visit := func(key, records []byte) (bool, error) {
+		found, err := timeOfKey(key)
+		if err != nil || found > at {
+			e.emptyUntil = min(e.emptyUntil, found)
+			return false, err
+		}
+		e.emptyFrom = at + 1
+		verdict, err := ids.Search(records, f.partition, e.id[:])
+		if err != nil || (verdict != nil && len(verdict) <= fingerprintSize) {
+			return false, corrupt("the record of a request ID")
+		}
+		if verdict != nil {
+			e.verdict = bytes.Clone(verdict)
+		}
+		return true, nil
+	}
+	for _, space := range [...]rows.Space{spaceStray, spaceTimely} {
+		if err := r.Scan(timeKey(nil, space, at), []byte{byte(space) + 1}, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
+)
+
+// minTimelyFile is the least number of IDs that are worth a file of their own.
+const minTimelyFile = 2000
+
+// Flush has all that is applied written when the shard's turn comes. Shards
+// that ask together so drift apart, and the disk sees an even stream.
+func (s *Shard) Flush() {
+	if !s.usable() || s.frozenAt == s.applied.position {
+		return
+	}
+	d := s.db.Load()
+	if d.asked.Store(true); !d.queued.Swap(true) {
+		go d.flushInTurn()
+	}
+}
+
+// AwaitFlush returns when all that is applied is on disk. Any goroutine but the owner may call it.
+func (s *Shard) AwaitFlush(ctx context.Context) error { return s.db.Load().awaitFlush(ctx) }
+
+func (d *database) flushInTurn() {
+	for turn := d.shard.env.flushTurn; ; {
+		select {
+		case turn <- struct{}{}:
+		case <-d.ctx.Done():
+			return
+		}
+		d.asked.Store(false)
+		_ = d.awaitFlush(d.ctx)
+		<-turn
+		if d.queued.Store(false); !d.asked.Load() || d.queued.Swap(true) {
+			return
+		}
+	}
+}
+
+// awaitFlush has the owner flush at its next Poll, and waits until that is on disk.
+func (d *database) awaitFlush(ctx context.Context) error {
+	flushed := make(chan struct{})
+	d.mu.Lock()
+	d.flushWaiters = append(d.flushWaiters, flushed)
+	d.mu.Unlock()
+	d.shard.wake()
+	select {
+	case <-flushed:
+		return nil
+	case <-d.ctx.Done():
+		return errGone
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// flushNow does not wait for a turn. If a flush is running, the next starts when it has ended.
+func (s *Shard) flushNow() {
+	if !s.usable() {
+		return
+	}
+	if s.frozen > s.flushed {
+		s.use.flushWanted.Store(s.frozenAt != s.applied.position)
+		return
+	}
+	s.freeze()
+}
+
+// freeze ends the active generation and queues its flush.
+func (s *Shard) freeze() {
+	defer s.use.flushWanted.Store(false)
+	if s.frozenAt == s.applied.position {
+		return
+	}
+	g := &generation{s.rows.Freeze(s.applied.version), s.ids.Freeze(), s.applied}
+	s.frozen++
+	s.frozenAt = s.applied.position
+	s.measure()
+	d := s.db.Load()
+	d.enqueue(func() error { return d.flush(g) })
+}
+
+// generation is all that changed between two flushes.
+type generation struct {
+	rows *rows.Generation
+	ids  *ids.Generation
+	meta meta
+}
+
+func (d *database) flush(g *generation) error {
+	if err := d.disk.WaitForRoom(d.ctx); err != nil {
+		return err
+	}
+	slots := d.shard.env.flushSlots
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+	case <-d.ctx.Done():
+		return d.ctx.Err()
+	}
+	if err := d.disk.Write(func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	d.flushed++
+	d.durable = g.meta.position
+	d.mu.Unlock()
+	d.shard.wake()
+	return nil
+}
+
+// flushWriter is what one flush tells the next. Starting from zero costs only some compaction.
+type flushWriter struct {
+	// timelyEnd is past the last time in spaceTimely.
+	timelyEnd ids.Millis
+	// expired is the edge up to which IDs have been deleted.
+	expired ids.Millis
+}
+
+// write makes two files: one of the IDs that extend spaceTimely, and one of all else.
+func (w *flushWriter) write(b *disk.Batch, g *generation) error {
+	if err := writeRows(b, g.rows); err != nil {
+		return err
+	}
+	if err := b.Set(metaKey, g.meta.append(nil)); err != nil {
+		return err
+	}
+	edge := g.meta.horizon.Edge
+	first := max(w.timelyEnd, edge)
+	end := first
+	if count, newest := g.ids.Timely(); count >= minTimelyFile {
+		end = max(first, newest+1)
+	}
+	sorted := g.ids.Sort()
+	var key []byte
+	writeIDs := func(space rows.Space, first, end ids.Millis) error {
+		return sorted.Each(first, end, func(at ids.Millis, records []byte) error {
+			key = binary.BigEndian.AppendUint64(timeKey(key[:0], space, at), uint64(g.meta.position.Seq))
+			return b.Set(key, records)
+		})
+	}
+	if err := writeIDs(spaceStray, edge, first); err != nil {
+		return err
+	}
+	if err := writeIDs(spaceStray, end, ids.Never); err != nil {
+		return err
+	}
+	if edge > w.expired {
+		for _, space := range [...]rows.Space{spaceStray, spaceTimely} {
+			if err := b.DeleteRange(timeKey(nil, space, 0), timeKey(nil, space, edge)); err != nil {
+				return err
+			}
+		}
+	}
+	w.expired, w.timelyEnd = edge, end
+	if err := b.EndFile(); err != nil {
+		return err
+	}
+	return writeIDs(spaceTimely, first, end)
+}
+
+func writeRows(b *disk.Batch, g *rows.Generation) error {
+	for _, prefix := range g.DeletedPrefixes() {
+		if err := b.DeleteRange(prefix, txn.PrefixEnd(prefix)); err != nil {
+			return err
+		}
+	}
+	var encoded []byte
+	return g.Each(func(key []byte, v *wire.Value) error {
+		if v.Kind == wire.Missing {
+			return b.Delete(key)
+		}
+		encoded = v.Append(encoded[:0])
+		return b.Set(key, encoded)
+	})
+}

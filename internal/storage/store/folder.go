@@ -1,0 +1,152 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/store/disk"
+)
+
+// A shard's folder holds its database as "db-N". The highest N counts, so one
+// rename replaces a database. All else in the folder is temporary.
+const (
+	databasePrefix = "db-"
+	scratchPrefix  = "scratch-"
+
+	// formatFile is in a database's folder once that is complete.
+	formatPrefix = "format-"
+	formatFile   = formatPrefix + "1"
+	// damagedFile is in a database's folder if it cannot be trusted, and says why.
+	damagedFile = "damaged"
+)
+
+func (e *Env) databaseDir(shardDir string, number int) string {
+	return e.fs.PathJoin(shardDir, databasePrefix+strconv.Itoa(number))
+}
+
+func (e *Env) scratchDir(shardDir string) string {
+	return e.fs.PathJoin(shardDir, scratchPrefix+rand.Text())
+}
+
+// tidy removes all but the database from a shard's folder, and returns the database's number.
+func (e *Env) tidy(shardDir string) (int, error) {
+	if err := durable.MakeDir(e.fs, shardDir); err != nil {
+		return 0, err
+	}
+	names, err := e.fs.List(shardDir)
+	if err != nil {
+		return 0, err
+	}
+	number := 1
+	for _, name := range names {
+		if n, err := strconv.Atoi(strings.TrimPrefix(name, databasePrefix)); err == nil {
+			number = max(number, n)
+		}
+	}
+	// The process may have died between a rename and its sync.
+	if err := durable.SyncDir(e.fs, shardDir); err != nil {
+		return 0, err
+	}
+	for _, name := range names {
+		if path := e.fs.PathJoin(shardDir, name); path != e.databaseDir(shardDir, number) {
+			if err := e.fs.RemoveAll(path); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return number, durable.MakeDir(e.fs, e.databaseDir(shardDir, number))
+}
+
+// examine says how to open a database's folder, or why that must not be done.
+func (e *Env) examine(dir string) (disk.Mode, error) {
+	names, err := e.fs.List(dir)
+	if err != nil {
+		return 0, err
+	}
+	if slices.Contains(names, damagedFile) {
+		return 0, fmt.Errorf("it was found damaged before: %w", disk.ErrCorrupt)
+	}
+	if slices.Contains(names, formatFile) {
+		return disk.Existing, nil
+	}
+	for _, name := range names {
+		if format, ok := strings.CutPrefix(name, formatPrefix); ok && !strings.HasSuffix(name, durable.TempSuffix) {
+			return 0, fmt.Errorf("the database in %s has format %q, and this version knows only %s", dir, format, formatFile)
+		}
+	}
+	if slices.ContainsFunc(names, disk.HoldsData) {
+		return 0, fmt.Errorf("the file %s is missing: %w", formatFile, disk.ErrCorrupt)
+	}
+	// Whatever is here is from a creation that was cut short.
+	if err := e.fs.RemoveAll(dir); err != nil {
+		return 0, err
+	}
+	return disk.Create, durable.MakeDir(e.fs, dir)
+}
+
+// Expect says, before Open, that shardDir has had a database. If that is gone,
+// the shard is durably damaged, rather than opened as a sound and empty one.
+func (e *Env) Expect(shardDir string) error {
+	number, err := e.tidy(shardDir)
+	if err != nil {
+		return err
+	}
+	dir := e.databaseDir(shardDir, number)
+	// Open meets any error of examine again, and knows which ones are damage.
+	if mode, err := e.examine(dir); err == nil && mode == disk.Create {
+		return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, damagedFile), []byte("the database is gone\n"))
+	}
+	return nil
+}
+
+func (e *Env) markComplete(dir string) error {
+	return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, formatFile), nil)
+}
+
+// Install replaces the shard's whole state with a snapshot, atomically, and
+// clears any damage. Parked calls come back from Warmed. If it fails, the shard
+// can only be closed or erased.
+func (s *Shard) Install(snapshot *Snapshot) error {
+	e, old := s.env, s.db.Load()
+	if snapshot.Position.Seq > 0 && snapshot.shard != s.id {
+		return fmt.Errorf("the snapshot is of shard %d, not of shard %d", snapshot.shard, s.id)
+	}
+	if err := s.detach(); err != nil {
+		return err
+	}
+	if err := e.fs.Rename(snapshot.dir, e.databaseDir(s.dir, old.number+1)); err != nil {
+		return err
+	}
+	if err := durable.SyncDir(e.fs, s.dir); err != nil {
+		return err
+	}
+	if err := s.attach(old.number + 1); err != nil {
+		return err
+	}
+	return e.fs.RemoveAll(old.dir)
+}
+
+// Erase closes the shard and deletes its folder. A crash leaves all of the state or none.
+func (s *Shard) Erase() error {
+	e, closed := s.env, s.Close()
+	// An empty database with a higher number takes over in one step.
+	next := e.databaseDir(s.dir, s.db.Load().number+1)
+	if err := durable.MakeDir(e.fs, next); err != nil {
+		return err
+	}
+	if _, err := e.tidy(s.dir); err != nil {
+		return err
+	}
+	if err := durable.SyncDir(e.fs, s.dir); err != nil {
+		return err
+	}
+	if err := e.fs.RemoveAll(s.dir); err != nil {
+		return err
+	}
+	return errors.Join(closed, durable.SyncDir(e.fs, e.fs.PathDir(e.fs.PathJoin(s.dir))))
+}

@@ -1,0 +1,158 @@
+package ids
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/arena"
+	"example.com/catena/internal/storage/store/rows"
+)
+
+// MaxRecord is the size of the largest encoded record that a segment takes. Every valid request's is smaller.
+const MaxRecord = arena.ChunkSize - slotHeader
+
+// slotHeader is the size of what precedes a record in a segment: its time above its length in two bytes.
+const slotHeader = 8
+
+// Space is that of an expiring ID's rows.Key, whose hash it is indexed under.
+const Space rows.Space = 't'
+
+// segment is a log of records, whose index is built when it is first searched.
+type segment struct {
+	pool           *arena.Pool
+	log            arena.Log
+	count          int
+	oldest, newest Millis
+
+	index arena.Index
+	// indexed counts the records in the index; the first of the others is at offset in span.
+	indexed, span int
+	offset        arena.Ref
+}
+
+func newSegment(p *arena.Pool) *segment { return &segment{pool: p, index: arena.NewIndex(p)} }
+
+func (s *segment) size() int64 { return s.log.Size() + s.index.Size() }
+
+func (s *segment) free() {
+	s.log.Free(s.pool)
+	s.index.Free()
+}
+
+func (s *segment) add(at Millis, encoded []byte) {
+	slot := s.pool.Bytes(s.log.Append(s.pool, slotHeader+len(encoded)), slotHeader+len(encoded))
+	binary.LittleEndian.PutUint64(slot, uint64(at)<<16|uint64(len(encoded)))
+	copy(slot[slotHeader:], encoded)
+	if s.count == 0 {
+		s.oldest, s.newest = at, at
+	}
+	s.oldest, s.newest = min(s.oldest, at), max(s.newest, at)
+	s.count++
+}
+
+// read returns the record at ref, and the address after it.
+func read(p *arena.Pool, ref arena.Ref) (at Millis, encoded []byte, next arena.Ref) {
+	header := binary.LittleEndian.Uint64(p.Bytes(ref, slotHeader))
+	size := int(uint16(header))
+	return Millis(header >> 16), p.Bytes(ref+slotHeader, size), ref + arena.Ref(arena.Align(slotHeader+size))
+}
+
+func (s *segment) find(at Millis, id *rows.Key) []byte {
+	if at < s.oldest || at > s.newest {
+		return nil
+	}
+	s.catchUp()
+	probe := s.index.Probe(id.Hash)
+	for ref := probe.Next(); ref != 0; ref = probe.Next() {
+		_, encoded, _ := read(s.pool, ref)
+		if verdict, _ := Search(encoded, id.Partition, id.Name); verdict != nil {
+			return verdict
+		}
+	}
+	return nil
+}
+
+func (s *segment) catchUp() {
+	var r Record
+	for ; s.indexed < s.count; s.indexed++ {
+		if span := s.log.Spans[s.span]; span.Start+s.offset == span.End {
+			s.span, s.offset = s.span+1, 0
+		}
+		start := s.log.Spans[s.span].Start
+		_, encoded, next := read(s.pool, start+s.offset)
+		d := wire.NewDecoder(encoded)
+		r.Decode(&d)
+		partition := rows.NewPartition(r.Partition)
+		s.index.Insert(partition.Hash(Space, r.ID), start+s.offset)
+		s.offset = next - start
+	}
+}
+
+// run is adjacent records of one millisecond.
+type run struct {
+	at   Millis
+	span arena.Span
+}
+
+func (s *segment) appendRuns(runs []run) []run {
+	for _, span := range s.log.Spans {
+		for ref := span.Start; ref < span.End; {
+			at, _, next := read(s.pool, ref)
+			if n := len(runs) - 1; n >= 0 && runs[n].at == at && runs[n].span.End == ref {
+				runs[n].span.End = next
+			} else {
+				runs = append(runs, run{at, arena.Span{Start: ref, End: next}})
+			}
+			ref = next
+		}
+	}
+	return runs
+}
+
+// Generation is the IDs recorded between two flushes. Once frozen it may be read by any goroutine.
+type Generation struct {
+	// early has the IDs from clocks that run ahead. They stay in memory longer than the others.
+	timely, early *segment
+}
+
+func (g *Generation) size() int64 { return g.timely.size() + g.early.size() }
+
+// Timely returns how many IDs were not ahead of the head's clock, and the newest time among them.
+func (g *Generation) Timely() (count int, newest Millis) { return g.timely.count, g.timely.newest }
+
+// Sorted is a generation's records, in the order of their times.
+type Sorted struct {
+	pool *arena.Pool
+	runs []run
+}
+
+// Sort orders the records.
+func (g *Generation) Sort() Sorted {
+	runs := g.early.appendRuns(g.timely.appendRuns(nil))
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.at, b.at) })
+	return Sorted{g.timely.pool, runs}
+}
+
+// Each visits each millisecond from first up to end that has IDs, with their encoded records.
+func (s Sorted) Each(first, end Millis, visit func(at Millis, records []byte) error) error {
+	var records []byte
+	for i, r := range s.runs {
+		if r.at < first || r.at >= end {
+			continue
+		}
+		for ref := r.span.Start; ref < r.span.End; {
+			var encoded []byte
+			_, encoded, ref = read(s.pool, ref)
+			records = append(records, encoded...)
+		}
+		if i+1 == len(s.runs) || s.runs[i+1].at != r.at {
+			if err := visit(r.at, records); err != nil {
+				return err
+			}
+			records = records[:0]
+		}
+	}
+	return nil
+}

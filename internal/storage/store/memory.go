@@ -1,0 +1,186 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"example.com/catena/internal/storage/store/disk"
+)
+
+// A generation of this size asks for a flush, which bounds the time that one takes.
+const maxGeneration = 96 << 20
+
+// evictStep bounds the chunks that one call evicts, to about half a millisecond of work.
+const evictStep = 32
+
+// When memory is short, a replica that has served no call for a whole
+// generation keeps a cache this many times smaller than the others'.
+const unreadWeight = 8
+
+// sizes is bytes of table memory by what it takes to free them.
+type sizes struct {
+	// active takes a flush, frozen the end of a flush, and cache only an eviction.
+	active, frozen, cache atomic.Int64
+	// excess is the cache that can be evicted, weighted by how little it is needed.
+	excess atomic.Int64
+}
+
+func (z *sizes) dirty() int64 { return z.active.Load() + z.frozen.Load() }
+
+// usage is one shard's part of the budget, and what the others ask of it.
+type usage struct {
+	sizes
+	// flushWanted asks for a flush as soon as none is running.
+	flushWanted atomic.Bool
+	// nudged says that a request to evict is on its way.
+	nudged  atomic.Bool
+	starved bool
+}
+
+// memory shares the tables' budget. No shard has a fixed part: each takes what
+// it needs, and when the whole runs short, those that have the most give way.
+// Only an owner can free its shard's memory, so the others wake it.
+type memory struct {
+	limit int64
+	sizes
+	starved, count atomic.Int64
+
+	mu     sync.Mutex
+	shards []*Shard
+}
+
+func (m *memory) join(s *Shard) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shards = append(m.shards, s)
+	m.count.Store(int64(len(m.shards)))
+}
+
+func (m *memory) leave(s *Shard) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shards = slices.DeleteFunc(m.shards, func(o *Shard) bool { return o == s })
+	m.count.Store(int64(len(m.shards)))
+}
+
+// record notes a shard's sizes, and returns by how much their sum has grown.
+func (m *memory) record(s *Shard, active, frozen, cache, excess int64) int64 {
+	set := func(total, own *atomic.Int64, n int64) int64 {
+		change := n - own.Load()
+		if change != 0 {
+			own.Store(n)
+			total.Add(change)
+		}
+		return change
+	}
+	set(&m.excess, &s.use.excess, excess)
+	return set(&m.active, &s.use.active, active) + set(&m.frozen, &s.use.frozen, frozen) + set(&m.cache, &s.use.cache, cache)
+}
+
+func (m *memory) setStarved(s *Shard, starved bool) {
+	if starved == s.use.starved {
+		return
+	}
+	if s.use.starved = starved; starved {
+		m.starved.Add(1)
+	} else {
+		m.starved.Add(-1)
+	}
+}
+
+// hasRoom reports whether s may take another entry. Any shard may fill three
+// fifths of the budget with changes. Another quarter is divided evenly, so that shards
+// whose flushes are stuck do not stop the others. The rest is for the index, and the entries that pass these limits.
+func (m *memory) hasRoom(s *Shard) bool {
+	return m.dirty() <= m.limit/5*3 || s.use.dirty()*m.count.Load() <= m.limit/4
+}
+
+// pace is the rate that would write all changes in a few seconds. A backlog so
+// raises it, and each shard's turn comes about that often whatever the load.
+// There is no limit once the changes press on the budget.
+func (m *memory) pace() float64 {
+	const seconds, least = 5, 24 << 20
+	if m.dirty() > m.limit/2 {
+		return disk.Urgent
+	}
+	if m.dirty() > m.limit/3 {
+		return 0
+	}
+	return max(float64(m.dirty())/seconds, least)
+}
+
+func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.limit }
+
+// short reports whether the budget is nearly used up, so that a new row would push out another.
+func (m *memory) short() bool { return m.dirty()+m.cache.Load() > m.limit/16*15 }
+
+// mustEvict reports whether the budget is used up and s has at least an average excess.
+func (m *memory) mustEvict(s *Shard) bool {
+	return m.full() && s.use.excess.Load()*m.count.Load() >= max(m.excess.Load(), 1)
+}
+
+// press asks other shards for what the budget needs. Flushes start early, at a
+// third of it, to leave room for the changes that come during a stall.
+func (m *memory) press() {
+	flush := m.active.Load() > m.limit/3
+	if (!flush && !m.full()) || !m.mu.TryLock() {
+		return
+	}
+	defer m.mu.Unlock()
+	var largest *Shard
+	for _, s := range m.shards {
+		if m.mustEvict(s) && !s.use.nudged.Swap(true) {
+			s.wake()
+		}
+		if !s.Damaged() && (largest == nil || s.use.active.Load() > largest.use.active.Load()) {
+			largest = s
+		}
+	}
+	if flush && largest != nil && !largest.use.flushWanted.Swap(true) {
+		largest.wake()
+	}
+}
+
+// measure publishes the shard's sizes, and returns by how much their sum has grown.
+func (s *Shard) measure() int64 {
+	active, frozen, cache := s.rows.Sizes()
+	activeIDs, frozenIDs, keptIDs := s.ids.Sizes()
+	excess := cache - s.rows.IndexSize() + keptIDs
+	if s.frozen > s.servedAt+1 {
+		excess *= unreadWeight
+	}
+	return s.env.memory.record(s, active+activeIDs, frozen+frozenIDs, cache+keptIDs, excess)
+}
+
+// settle follows each change to the tables. It starts flushes and evicts as the budget demands.
+func (s *Shard) settle() {
+	m := &s.env.memory
+	s.ids.Expire(s.clock)
+	grown := s.measure()
+	if s.use.active.Load() > maxGeneration && !s.db.Load().queued.Load() {
+		s.Flush()
+	}
+	// A shard must be able to evict faster than it grows.
+	steps := evictStep + max(grown, 0)>>12
+	for ; steps > 0 && (s.rows.Wasteful() || m.mustEvict(s)) && s.evict(); steps-- {
+		s.measure()
+	}
+	if steps == 0 {
+		s.wake()
+	}
+	if grown > 0 {
+		m.press()
+	}
+}
+
+// evict frees some cache, and reports whether there was any. IDs may have a quarter of it.
+func (s *Shard) evict() bool {
+	if s.rows.Wasteful() {
+		return s.rows.Evict()
+	}
+	if _, _, keptIDs := s.ids.Sizes(); 4*keptIDs > s.use.cache.Load() {
+		return s.ids.Evict()
+	}
+	return s.rows.Evict() || s.ids.Evict()
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+)
+
+// fillCall writes about 50 kB of new keys.
+func fillCall(r *replica, n int) []Call {
+	var ops []wire.Op
+	for j := range 100 {
+		ops = append(ops, put(fmt.Sprintf("%d/%d", n, j), make([]byte, 500)))
+	}
+	return []Call{callOf(commitAt(r.clock.Wall, 1<<32+uint64(n), ops...))}
+}
+
+// A stalled disk would hang this test if the owner ever waited for it.
+func TestOwnerNeverWaitsForStalledDisk(t *testing.T) {
+	var stall sync.RWMutex
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		stall.RLock()
+		defer stall.RUnlock()
+		return nil
+	}))
+	e := newEnv(t, fs, 16<<20)
+	r := openReplica(t, e, "s")
+	r.write(add("cold", 7), put("padding, which gives it a block of its own", make([]byte, 8000)))
+	r.chill()
+	r.pass(time.Second)
+	r.write(add("warm", 1))
+
+	stall.Lock()
+	resume := sync.OnceFunc(stall.Unlock)
+	defer resume()
+	r.Read([]Call{callOf(readOf(wire.Op{Code: wire.OpGet, Key: []byte("cold")}))}, func(*Call, []byte) { t.Error("answered from nowhere") })
+	var refused cluster.Entry
+	for n := 0; refused.Payload == nil; n++ {
+		payload, _ := r.Execute(fillCall(r, n), r.clock, func(*Call, []byte) {})
+		if entry := (cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: r.Applied().Seq + 1}, Payload: payload}); !r.Apply(entry) {
+			refused = entry
+		}
+		answered := false
+		r.Poll()
+		if r.Read([]Call{callOf(readOf(wire.Op{Code: wire.OpGet, Key: []byte("warm")}))}, func(*Call, []byte) { answered = true }); !answered {
+			t.Fatal("a warm key needed the disk")
+		}
+		if refused.Payload == nil && e.Starved() {
+			t.Fatal("starved too early")
+		}
+		if n == 0 {
+			r.Flush()
+		}
+	}
+	if used := e.pool.Used(); !e.Starved() || used < e.memory.limit/2 || used > e.memory.limit {
+		t.Fatalf("starved is %v with %d of %d bytes used", e.Starved(), used, e.memory.limit)
+	}
+	resume()
+
+	var warmed []Call
+	r.until(func() bool { warmed = append(warmed, r.Warmed()...); return len(warmed) > 0 && r.Apply(refused) })
+	if calls, bytes := r.Parked(); e.Starved() || calls+bytes != 0 || r.get("cold").Counter != 7 {
+		t.Fatalf("starved is %v with %d calls of %d bytes parked", e.Starved(), calls, bytes)
+	}
+}
+
+func numbered(prefix string, n int) (names []string) {
+	for i := range n {
+		names = append(names, prefix+strconv.Itoa(i))
+	}
+	return names
+}
+
+func TestBudgetFollowsDemand(t *testing.T) {
+	e := newEnv(t, vfs.NewMem(), 32<<20)
+	all := openReplicas(t, e, numbered("", 100)...)
+	for _, r := range all {
+		r.forgetful = true
+	}
+	if used := e.pool.Used(); used != 0 {
+		t.Fatalf("idle shards hold %d bytes", used)
+	}
+	fill := func(busy []*replica) {
+		for n := range 1000 {
+			r := busy[n%len(busy)]
+			r.executeAll(fillCall(r, int(r.Applied().Seq)), func(*Call, []byte) {})
+			r.owner.poll()
+			if used := e.pool.Used(); used > e.memory.limit*21/20 {
+				t.Fatalf("%d of %d bytes are used", used, e.memory.limit)
+			}
+		}
+	}
+	share := func(r *replica) int64 { return 100 * (r.use.dirty() + r.use.cache.Load()) / e.memory.limit }
+	if fill(all[:1]); share(all[0]) < 80 {
+		t.Fatalf("the only busy shard has %d%%", share(all[0]))
+	}
+	if fill(all[1:2]); share(all[1]) < 30 {
+		t.Fatalf("the second shard has %d%%, and the idle first %d%%", share(all[1]), share(all[0]))
+	}
+	if fill(all[2:]); share(all[0]) > 10 {
+		t.Fatalf("an idle shard keeps %d%%", share(all[0]))
+	}
+}
+
+func TestCacheGoesToReplicasThatServe(t *testing.T) {
+	pair := openReplicas(t, newEnv(t, vfs.NewMem(), 16<<20), "head", "follower")
+	head, follower := pair[0], pair[1]
+	for n := range 400 {
+		head.executeAll(fillCall(head, n), func(*Call, []byte) {})
+		follower.catchUp(head.log)
+		if n%10 == 9 {
+			head.flush()
+			follower.flush()
+		}
+	}
+	if h, f := head.use.cache.Load(), follower.use.cache.Load(); h < 3*f {
+		t.Fatalf("the head caches %d bytes and the follower %d", h, f)
+	}
+}
+
+func TestTradeAllocatesNothing(t *testing.T) {
+	r, market := openReplica(t, newEnv(t, vfs.NewMem(), 256<<20), "s"), newMarket(1, 100, true)
+	market.load(r)
+	const batch = 500
+	calls := make([]Call, batch)
+	perBatch := testing.AllocsPerRun(50, func() {
+		market.draw(calls, r.clock.Wall)
+		r.executeAll(calls, func(*Call, []byte) {})
+	})
+	if perBatch > batch/10 {
+		t.Fatalf("%v allocations for %d trades", perBatch, batch)
+	}
+}

@@ -1,0 +1,203 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
+)
+
+// overlay is what the head has executed and not yet applied. It points into
+// those entries' payloads. Nothing is removed key by key: new entries go to the
+// newer of two layers, and a layer is dropped once all its entries are applied.
+// Until then an applied value in it is merely a duplicate of the table's.
+type overlay struct {
+	// A layer is nil unless it has an entry that is not applied, or being made.
+	older, newer *layer
+	// version and horizon are as of the last entry executed.
+	version wire.Version
+	horizon ids.Horizon
+	ticker  ids.Ticker
+}
+
+// layer is a small hash table with linear probing.
+type layer struct {
+	// entries counts those that are not yet applied.
+	entries int
+	changes []change
+	// A slot has the top half of a hash above one more than a place in changes.
+	slots []uint64
+	cuts  rows.Cuts
+}
+
+const (
+	slotHash = ^uint64(1<<32 - 1)
+	minSlots = 64
+	// changeSize is what a change takes in a layer, with its slots.
+	changeSize = int(unsafe.Sizeof(change{})) + 4*8
+	// A layer with room for more changes than this is kept only while the entries need it.
+	keptChanges = 2048
+)
+
+// layerPool leaves an idle shard with no layer, and gives a busy one a layer that the processor has cached.
+var layerPool = sync.Pool{New: func() any { return new(layer) }}
+
+// DropUncommitted forgets all that Execute did and Apply has not seen.
+func (s *Shard) DropUncommitted() { s.overlay = overlay{} }
+
+// OverlaySize returns the bytes that index the entries which are executed and
+// not applied. With small values it is several times their payloads. The caller
+// bounds it, by waiting for Apply.
+func (s *Shard) OverlaySize() (bytes int) {
+	for _, l := range [...]*layer{s.overlay.older, s.overlay.newer} {
+		if l != nil {
+			bytes += len(l.changes) * changeSize
+		}
+	}
+	return bytes
+}
+
+// begin prepares for an entry.
+func (o *overlay) begin(applied *meta) {
+	if o.older == nil {
+		o.older, o.newer = o.newer, nil
+	}
+	if o.older == nil {
+		o.version, o.horizon = applied.version, applied.horizon
+	}
+}
+
+// open counts the entry being made, and returns the layer for its transactions.
+func (o *overlay) open() *layer {
+	if o.newer == nil {
+		o.newer = layerPool.Get().(*layer)
+	}
+	o.newer.entries++
+	return o.newer
+}
+
+// retire notes that the oldest entry, if there is any, has been applied.
+func (o *overlay) retire() {
+	if o.older == nil {
+		o.older, o.newer = o.newer, nil
+	}
+	if l := o.older; l != nil {
+		if l.entries--; l.entries == 0 {
+			o.older = nil
+			if cap(l.changes) <= max(keptChanges, 8*len(l.changes)) {
+				l.reset()
+				layerPool.Put(l)
+			}
+		}
+	}
+}
+
+// reset leaves about as many slots as the layer needed, so that clearing them stays cheap.
+func (l *layer) reset() {
+	for len(l.slots) > minSlots && len(l.changes) < len(l.slots)/16 {
+		l.slots = l.slots[:len(l.slots)/2]
+	}
+	clear(l.slots)
+	clear(l.changes)
+	l.changes, l.cuts = l.changes[:0], rows.Cuts{}
+}
+
+// slot returns the key's slot, which is zero if the layer lacks it.
+func (l *layer) slot(k *rows.Key) *uint64 {
+	mask := uint64(len(l.slots) - 1)
+	for at := k.Hash; ; at++ {
+		slot := &l.slots[at&mask]
+		if *slot == 0 || (*slot&slotHash == k.Hash&slotHash && l.changes[uint32(*slot)-1].key.Equal(k)) {
+			return slot
+		}
+	}
+}
+
+// touch loads the slots of these hashes into the processor's cache. The result means nothing.
+//
+//go:noinline
+func (o *overlay) touch(hashes []uint64) (sink uint64) {
+	for _, l := range [...]*layer{o.older, o.newer} {
+		if l == nil || len(l.slots) == 0 {
+			continue
+		}
+		for _, hash := range hashes {
+			sink += l.slots[hash&uint64(len(l.slots)-1)]
+		}
+	}
+	return sink
+}
+
+// add takes in an encoded transaction, which must not change afterwards.
+func (l *layer) add(transaction []byte) {
+	first := len(l.changes)
+	d := wire.NewDecoder(transaction)
+	l.changes, _ = decodeTransaction(&d, l.changes)
+	for i := first; i < len(l.changes); i++ {
+		if c := &l.changes[i]; c.value.Kind == deletedPrefix {
+			l.cuts.Add(c.key.Partition, c.key.Name, c.value.Version)
+		}
+	}
+	if size := max(len(l.slots), minSlots); size != len(l.slots) || 3*len(l.changes) > size {
+		for 3*len(l.changes) > size {
+			size *= 2
+		}
+		l.slots, first = slices.Grow(l.slots[:0], size)[:size], 0
+		clear(l.slots)
+	}
+	for i := first; i < len(l.changes); i++ {
+		if c := &l.changes[i]; c.value.Kind != deletedPrefix {
+			*l.slot(&c.key) = c.key.Hash&slotHash | uint64(i+1)
+		}
+	}
+}
+
+func (l *layer) get(k *rows.Key) *wire.Value {
+	if l == nil || len(l.changes) == 0 {
+		return nil
+	}
+	if slot := *l.slot(k); slot != 0 {
+		return &l.changes[uint32(slot)-1].value
+	}
+	return nil
+}
+
+// get returns the newest value written to a key, or nil. Cuts are not considered.
+func (o *overlay) get(k *rows.Key) *wire.Value {
+	if v := o.newer.get(k); v != nil {
+		return v
+	}
+	return o.older.get(k)
+}
+
+// hiding returns a deleted prefix that hides a row of this version.
+func (o *overlay) hiding(partition, name []byte, version wire.Version) ([]byte, bool) {
+	for _, l := range [...]*layer{o.older, o.newer} {
+		if l != nil && !l.cuts.Empty() {
+			if prefix, hidden := l.cuts.Hiding(partition, name, version); hidden {
+				return prefix, true
+			}
+		}
+	}
+	return nil, false
+}
+
+// changed returns in order the names of the data rows written in a range.
+func (o *overlay) changed(partition, start, end []byte) (names [][]byte) {
+	for _, l := range [...]*layer{o.older, o.newer} {
+		for i := 0; l != nil && i < len(l.changes); i++ {
+			c := &l.changes[i]
+			if c.key.Space == rows.Data && c.value.Kind != deletedPrefix && bytes.Equal(c.key.Partition, partition) &&
+				bytes.Compare(c.key.Name, start) >= 0 && txn.Before(c.key.Name, end) {
+				names = append(names, c.key.Name)
+			}
+		}
+	}
+	slices.SortFunc(names, bytes.Compare)
+	return slices.CompactFunc(names, bytes.Equal)
+}

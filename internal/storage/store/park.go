@@ -1,0 +1,202 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
+)
+
+const (
+	fetchWorkers = 32
+	// Calls share one job and one reader, which opens each layer of the database once.
+	// They wait for each other's reads, so a group is large only when the batch is.
+	leastGroup, largestGroup, groupsInBatch = 4, 32, 4
+	// callOverhead is about what a parked call takes beside its request and its data.
+	callOverhead = 1024
+)
+
+// Parked returns how many calls wait for the disk, and the bytes that they held
+// when they were parked. The caller bounds them, by refusing new calls.
+func (s *Shard) Parked() (calls, bytes int) { return s.parkedCalls, s.parkedBytes }
+
+// validFetch returns what was read for a call, unless memory has since let go of changes that the read may lack.
+func (s *Shard) validFetch(call *Call) *fetch {
+	if f := call.fetch; f != nil && f.db == s.db.Load() && f.base >= s.released {
+		return f
+	}
+	return nil
+}
+
+// park lists all that the call may need and memory lacks, so that one trip to
+// the disk is enough. What earlier trips read is kept, so each makes progress.
+func (s *Shard) park(call *Call, r *request, v *view) error {
+	if v.lacking != nil && v.fetch != nil && v.fetch.size > maxFetch {
+		// Deleted rows are gone from the pages after a flush.
+		if v.passedDeleted {
+			s.flushNow()
+			return errBusy
+		}
+		return errTooMuch
+	}
+	if v.fetch == nil {
+		v.fetch = &fetch{db: s.db.Load(), base: s.flushed, names: make([]byte, 0, 128), rows: make([]fetchedRow, 0, min(len(r.ops), 4))}
+	}
+	f := v.fetch
+	f.partition = f.keep(r.Partition)
+	if r.Kind != wire.KindRead {
+		v.wantID(r)
+	}
+	for i := range r.ops {
+		v.wantOperands(&r.ops[i])
+	}
+	if p := v.lacking; p != nil && f.pageAt(p.start, p.content) == nil {
+		p.end = f.keep(p.end)
+		f.pages = slices.Insert(f.pages, f.pagesRead, p)
+	}
+
+	parked := *call
+	if parked.fetch = f; call.fetch == nil {
+		parked.Request = bytes.Clone(call.Request)
+	}
+	f.charge = callOverhead + len(call.Request) + f.size
+	s.parkedCalls++
+	s.parkedBytes += f.charge
+	s.pins[f.base]++
+	s.parking = append(s.parking, parked)
+	return nil
+}
+
+func (v *view) wantID(r *request) {
+	space, id := r.id()
+	if _, err := v.verdict(space, id); !errors.Is(err, errCold) {
+		return
+	}
+	if space == spaceNamed {
+		v.want(space, id, true)
+	} else {
+		v.fetch.expiring = &expiringID{id: r.Expiring}
+	}
+}
+
+func (v *view) wantOperands(op *wire.Op) {
+	switch op.Code {
+	case wire.OpPut, wire.OpSetCounter, wire.OpDelete, wire.OpDeletePrefix:
+	case wire.OpScan, wire.OpRangeIs:
+		f, content := v.fetch, op.Code == wire.OpScan
+		if txn.Before(op.Key, op.Value) && f.pageAt(op.Key, content) == nil {
+			p := &page{start: f.keep(op.Key), end: f.keep(op.Value), content: content, budget: firstPageSize}
+			if content {
+				p.limit = op.N
+			}
+			// The page that stopped the call is read first, whatever the others take.
+			if v.lacking != nil && bytes.Equal(v.lacking.start, p.start) && v.lacking.content == content {
+				v.lacking = p
+			} else {
+				f.pages = append(f.pages, p)
+			}
+		}
+	case wire.OpMove:
+		v.want(rows.Data, op.Key, true)
+		v.want(rows.Data, op.Value, false)
+	default:
+		v.want(rows.Data, op.Key, op.Code == wire.OpGet || op.Code == wire.OpValueIs)
+	}
+}
+
+func (v *view) want(space rows.Space, name []byte, content bool) {
+	k, f := v.partition.Key(space, name), v.fetch
+	var value wire.Value
+	if (v.uncommitted && v.shard.overlay.get(&k) != nil) || v.shard.rows.Get(&k, false, &value) || f.row(&k, content) != nil {
+		return
+	}
+	k.Partition, k.Name = f.partition, f.keep(name)
+	f.rows = append(f.rows, fetchedRow{key: k, content: content})
+}
+
+// dispatchParked hands the batch's parked calls to the pool.
+func (s *Shard) dispatchParked() {
+	if len(s.parking) == 0 {
+		return
+	}
+	d := s.db.Load()
+	size := min(max(len(s.parking)/groupsInBatch, leastGroup), largestGroup)
+	for group := range slices.Chunk(s.parking, size) {
+		if !d.enter() {
+			s.handBack(group, false)
+			continue
+		}
+		s.env.fetchers.submit(func() {
+			defer d.leave()
+			err := d.fetchAll(group)
+			if err != nil {
+				d.fail(err)
+			}
+			s.handBack(group, err == nil)
+		})
+	}
+	s.parking = nil
+}
+
+// handBack makes calls ready for Warmed, from any goroutine.
+func (s *Shard) handBack(calls []Call, fetched bool) {
+	for i := range calls {
+		calls[i].fetch.failed = !fetched
+	}
+	s.warmed.Lock()
+	first := len(s.warmed.calls) == 0
+	s.warmed.calls = append(s.warmed.calls, calls...)
+	s.warmed.Unlock()
+	if first {
+		s.wake()
+	}
+}
+
+// Warmed returns the parked calls that are ready to be passed to Execute or
+// Read again, once, or to be dropped. After the next Poll they may have to be parked anew.
+func (s *Shard) Warmed() []Call {
+	s.warmed.Lock()
+	calls := s.warmed.calls
+	s.warmed.calls = nil
+	s.warmed.Unlock()
+	for i := range calls {
+		f := calls[i].fetch
+		s.parkedCalls--
+		s.parkedBytes -= f.charge
+		if f.db != s.db.Load() {
+			continue
+		}
+		if s.pins[f.base]--; s.pins[f.base] == 0 {
+			delete(s.pins, f.base)
+		}
+		if f.failed {
+			f.db = nil
+		} else if s.usable() {
+			s.cache(f)
+		}
+	}
+	if len(calls) > 0 && s.usable() {
+		if s.settle(); s.releasable() {
+			s.wake()
+		}
+	}
+	return calls
+}
+
+// cache keeps what a fetch read, for later calls.
+func (s *Shard) cache(f *fetch) {
+	for i := range f.rows {
+		row := &f.rows[i]
+		// An unseen ID is about to be recorded, and a huge value would push out too much.
+		unseen := row.key.Space == spaceNamed && row.value.Kind == wire.Missing
+		if !row.partial && !unseen && int64(len(row.value.Bytes)) < s.env.memory.limit/16 {
+			s.rows.Fill(&row.key, &row.value, s.env.memory.short())
+		}
+	}
+	if e := f.expiring; e != nil {
+		s.ids.Learn(e.emptyFrom, e.emptyUntil, s.clock)
+	}
+}

@@ -1,0 +1,250 @@
+package store
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+var seeds = flag.Int("seeds", 8, "how many seeds the property test tries")
+
+// TestAgainstModel drives two replicas that share a tiny budget through
+// pipelined entries, parked calls, flushes, restarts, snapshots, changes of
+// head and expiry. Every reply must be the model's, byte for byte. The seed
+// fixes the draws; the moments at which background work ends vary.
+func TestAgainstModel(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			e := newEnv(t, vfs.NewMem(), MinMemory)
+			c := &chainTest{t: t, w: newWorkload(uint64(seed)), clock: startClock, known: map[string]remembered{}, states: []model{{}}}
+			pair := openReplicas(t, e, "a", "b")
+			c.head, c.follower = pair[0], pair[1]
+			for range 2500 {
+				c.step()
+			}
+			c.finish()
+		})
+	}
+}
+
+type chainTest struct {
+	t              *testing.T
+	w              *workload
+	head, follower *replica
+	clock          Clock
+
+	// states[n] is the model after log[:n], and added[n] the IDs that log[n] recorded.
+	log       []cluster.Entry
+	states    []model
+	added     [][]string
+	committed int
+	known     map[string]remembered
+	// held has warmed calls that the test is slow to run again.
+	held map[*replica][]Call
+
+	parked, replayed, tooOld int
+}
+
+func (c *chainTest) step() {
+	w := c.w
+	r := pick(w, c.head, c.follower)
+	switch n := w.IntN(1000); {
+	case n < 300:
+		var calls []Call
+		for range pick(w, 1, 1, 3, 20) {
+			calls = append(calls, callOf(w.write(c.states[len(c.log)], c.clock.Wall)))
+		}
+		c.execute(calls)
+	case n < 450:
+		c.read(r, []Call{callOf(w.read(c.states[r.Applied().Seq])), callOf(w.read(c.states[len(c.log)]))})
+	case n < 700:
+		c.committed += w.IntN(len(c.log) - c.committed + 1)
+		c.advance(r, int(r.Applied().Seq)+w.IntN(c.committed-int(r.Applied().Seq)+1))
+	case n < 900:
+		c.resume(r)
+	case n < 950:
+		pause := pick(w, time.Millisecond, 5*time.Millisecond, 3*time.Second, 3*time.Second, 20*time.Minute)
+		c.clock.Wall, c.clock.Mono = c.clock.Wall.Add(pause), c.clock.Mono+pause
+	case n < 975:
+		r.Flush()
+	case n < 985:
+		r.flush()
+	case n < 990:
+		c.follower.reopen()
+		delete(c.held, c.follower)
+	case n < 993:
+		c.follower.install(bytes.NewReader(c.head.snapshot()))
+	case n < 995:
+		c.compare()
+	default:
+		c.changeHead()
+	}
+}
+
+func callOf(r *wire.Request) Call { return Call{Origin: r, Request: r.Append(nil)} }
+
+func (c *chainTest) advance(r *replica, seq int) {
+	for int(r.Applied().Seq) < seq {
+		e := c.log[r.Applied().Seq]
+		// Parked calls hold generations in memory until they are collected.
+		r.until(func() bool { c.collect(r); return r.Apply(e) })
+	}
+}
+
+func (c *chainTest) collect(r *replica) {
+	if c.held == nil {
+		c.held = map[*replica][]Call{}
+	}
+	c.held[r] = append(c.held[r], r.Warmed()...)
+}
+
+func (c *chainTest) resume(r *replica) {
+	r.Poll()
+	if calls, _ := r.Parked(); calls > 0 && c.w.oneIn(2) {
+		r.until(func() bool { c.collect(r); left, _ := r.Parked(); return left < calls })
+	}
+	if c.w.oneIn(4) {
+		return
+	}
+	calls := c.held[r]
+	delete(c.held, r)
+	for _, call := range calls {
+		c.parked++
+		if wire.Kind(call.Request[0]) == wire.KindRead {
+			c.read(r, []Call{call})
+		} else if r == c.head {
+			c.execute([]Call{call})
+		}
+	}
+}
+
+func (c *chainTest) read(r *replica, calls []Call) {
+	r.Read(calls, func(call *Call, reply []byte) {
+		request := call.Origin.(*wire.Request)
+		if want := c.states[r.Applied().Seq].read(request); !bytes.Equal(reply, want) {
+			c.t.Fatalf("read %q at %v:\n got %.300q\nwant %.300q", request.Ops, r.Applied(), reply, want)
+		}
+	})
+	scribble(calls)
+}
+
+// scribble proves that the store kept no pointer into the requests.
+func scribble(calls []Call) {
+	for _, call := range calls {
+		if call.fetch == nil {
+			clear(call.Request)
+		}
+	}
+}
+
+func (c *chainTest) execute(calls []Call) {
+	for len(calls) > 0 {
+		m := c.states[len(c.log)]
+		var added []string
+		payload, used := c.head.Execute(calls, c.clock, func(call *Call, reply []byte) {
+			request := call.Origin.(*wire.Request)
+			if c.judgedByTime(request, reply) {
+				return
+			}
+			before := len(c.known)
+			var want wire.Outcome
+			if m, want = m.commit(request, c.known); !bytes.Equal(reply, want.Append(nil)) {
+				c.t.Fatalf("write %s %.200q:\n got %q\nwant %+v", idOf(request), request.Ops, reply, want)
+			}
+			if len(c.known) > before {
+				added = append(added, idOf(request))
+			} else if want.Replay {
+				c.replayed++
+			}
+		})
+		c.append(payload, m, added)
+		scribble(calls[:used])
+		calls = calls[used:]
+	}
+}
+
+func (c *chainTest) append(payload []byte, m model, added []string) {
+	position := cluster.Position{Epoch: 1, Seq: cluster.Seq(len(c.log) + 1)}
+	c.log = append(c.log, cluster.Entry{Position: position, Payload: payload})
+	c.states, c.added = append(c.states, m), append(c.added, added)
+}
+
+// judgedByTime reports whether the reply is one about the ID's time, and checks that it may be.
+func (c *chainTest) judgedByTime(r *wire.Request, reply []byte) bool {
+	_, seen := c.known[idOf(r)]
+	age := c.clock.Wall.Sub(time.UnixMilli(r.Expiring.Millis()))
+	switch {
+	case len(r.Name) > 0:
+		return false
+	case age > c.clock.Window && (!seen || wire.Status(reply[0]) == wire.TooOld):
+		if c.tooOld++; wire.Status(reply[0]) != wire.TooOld {
+			c.t.Fatalf("an unseen ID of age %v got %q", age, reply)
+		}
+		return true
+	case -age > ids.MaxAhead && !seen:
+		if wire.Status(reply[0]) != wire.Invalid || wire.Reason(reply[1]) != wire.ReasonClockAhead {
+			c.t.Fatalf("an ID from %v ahead got %q", -age, reply)
+		}
+		return true
+	}
+	return false
+}
+
+// changeHead drops the uncommitted entries, and may swap the roles.
+func (c *chainTest) changeHead() {
+	c.head.DropUncommitted()
+	for _, added := range c.added[c.committed:] {
+		for _, id := range added {
+			delete(c.known, id)
+		}
+	}
+	c.log, c.added, c.states = c.log[:c.committed], c.added[:c.committed], c.states[:c.committed+1]
+	if c.w.oneIn(2) {
+		c.head, c.follower = c.follower, c.head
+	}
+	c.advance(c.head, c.committed)
+}
+
+func (c *chainTest) compare() {
+	c.append(ChecksumPayload(), c.states[len(c.log)], nil)
+	c.committed = len(c.log)
+	c.advance(c.head, c.committed)
+	c.advance(c.follower, c.committed)
+	at := c.head.Applied()
+	if a, b := c.head.awaitChecksum(at), c.follower.awaitChecksum(at); a != b {
+		c.t.Fatalf("the checksums at %v differ", at)
+	}
+	// Waiting may have used up the wakes that Warmed is owed.
+	c.collect(c.head)
+	c.collect(c.follower)
+}
+
+func (c *chainTest) finish() {
+	c.compare()
+	for _, r := range []*replica{c.head, c.follower} {
+		if r.Damaged() {
+			c.t.Fatal("a replica is damaged")
+		}
+		r.chill()
+		m := c.states[len(c.log)]
+		for partition := range maps.Keys(m.partitions) {
+			request := readOf(wire.Op{Code: wire.OpScan})
+			if request.Partition = []byte(partition); !bytes.Equal(r.call(request), m.read(request)) {
+				c.t.Fatalf("partition %q differs on disk", partition)
+			}
+		}
+	}
+	if c.parked == 0 || c.replayed == 0 || c.tooOld == 0 {
+		c.t.Fatalf("the run missed a path: %d parked, %d replayed, %d too old", c.parked, c.replayed, c.tooOld)
+	}
+}

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+// RecordKind says what a Record is. The numbers are part of the backup format.
+type RecordKind byte
+
+// The kinds of record.
+const (
+	KeyRecord RecordKind = iota + 1
+	NamedIDRecord
+	ExpiringIDRecord
+)
+
+// Record is a key or a request ID, in a form that depends on no shard and no database.
+type Record struct {
+	Kind      RecordKind
+	Partition []byte
+	// Name is the key, the caller's ID or the bytes of a UUID.
+	Name []byte
+	// Value is the key's. For an ID, its Bytes are the verdict.
+	Value wire.Value
+}
+
+// Append encodes r.
+func (r *Record) Append(b []byte) []byte {
+	return r.Value.Append(wire.AppendBytes(wire.AppendBytes(append(b, byte(r.Kind)), r.Partition), r.Name))
+}
+
+// Decode reads a record, which points into the input. It fails on one that a shard could not hold.
+func (r *Record) Decode(d *wire.Decoder) {
+	r.Kind, r.Partition, r.Name = RecordKind(d.Byte()), d.Bytes(), d.Bytes()
+	if r.Value.Decode(d); !r.valid() {
+		d.Fail()
+	}
+}
+
+func (r *Record) valid() bool {
+	if len(r.Partition) == 0 || len(r.Partition) > wire.MaxPartition || len(r.Name) == 0 {
+		return false
+	}
+	const lengths = 8 // the most that ids.Record adds to its fields
+	verdict := len(r.Value.Bytes) > fingerprintSize+1 && lengths+len(r.Partition)+len(r.Name)+len(r.Value.Bytes) <= ids.MaxRecord
+	switch r.Kind {
+	case KeyRecord:
+		return r.Value.Version > 0 && len(r.Name) <= wire.MaxKey && len(r.Value.Bytes) <= wire.MaxValue
+	case NamedIDRecord:
+		return verdict && len(r.Name) <= wire.MaxID
+	case ExpiringIDRecord:
+		return verdict && len(r.Name) == len(wire.UUID{})
+	}
+	return false
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/wire"
+)
+
+// encodeCapture returns a capture's records, and discards it.
+func encodeCapture(t testing.TB, c *Capture) (records []byte) {
+	check(t, c.Scan(Selection{}, func(r *Record) error { records = r.Append(records); return nil }, func() {}))
+	check(t, c.Discard())
+	return records
+}
+
+func TestCaptureHasNoLaterWrite(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
+	r.write(put("k", []byte("earlier")))
+	capture := r.Capture()
+	r.write(put("k", []byte("later")))
+	r.flush()
+	if records := encodeCapture(t, capture); !bytes.Contains(records, []byte("earlier")) || bytes.Contains(records, []byte("later")) {
+		t.Errorf("the capture has %q", records)
+	}
+}
+
+func TestRestoreIgnoresStepsOutOfTurn(t *testing.T) {
+	env := newEnv(t, vfs.NewMem(), 64<<20)
+	old, r := openReplica(t, env, "old"), openReplica(t, env, "new")
+	old.write(add("gold", 5))
+	records := encodeCapture(t, old.Capture())
+	begin := RestoreStep{Kind: BeginRestore, Backup: "b", Version: 100}
+	load := RestoreStep{Kind: LoadRecords, Backup: "b", Records: records}
+	finish := RestoreStep{Kind: FinishRestore, Backup: "b"}
+	take := func(r *replica, want Stage, steps ...RestoreStep) {
+		t.Helper()
+		for _, step := range steps {
+			r.commitPayload(step.Payload(startClock.Wall))
+		}
+		if r.chill(); r.Origin().Stage != want {
+			t.Fatalf("the origin is %+v; want stage %d", r.Origin(), want)
+		}
+	}
+	take(old, Used, begin, load, finish)
+	take(r, Empty, load, finish)
+	take(r, Restoring, begin, load, RestoreStep{Kind: FinishRestore, Backup: "other"})
+	take(r, Restoring, load, RestoreStep{Kind: BeginRestore, Backup: "b", Version: 7})
+	if o := r.write(add("gold", 1)); o.Status != wire.Retryable {
+		t.Errorf("a write during the restore: %+v", o)
+	}
+	take(r, Restored, finish)
+	if got := encodeCapture(t, r.Capture()); !bytes.Equal(got, records) {
+		t.Errorf("the records are %q; want %q", got, records)
+	}
+	if o := r.write(add("gold", 1)); o.Version != 101 || !slices.Equal(o.Counters, []int64{6}) {
+		t.Errorf("the first write: %+v", o)
+	}
+	take(r, Restored, begin, load)
+	if v := r.get("gold"); v.Counter != 6 {
+		t.Errorf("a late step made gold %d", v.Counter)
+	}
+}
+
+// FuzzRestore checks that a step which a head accepts can be applied, flushed and read back.
+func FuzzRestore(f *testing.F) {
+	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, anyBody, &wire.Outcome{Status: wire.Applied, Version: 1})}
+	var records []byte
+	for _, r := range []Record{
+		{KeyRecord, []byte("p"), []byte("k"), wire.Value{Kind: wire.Counter, Version: 1}},
+		{NamedIDRecord, []byte("p"), []byte("id"), verdict},
+		{ExpiringIDRecord, []byte("p"), make([]byte, 16), verdict},
+	} {
+		records = r.Append(records)
+	}
+	f.Add((&RestoreStep{Kind: LoadRecords, Backup: "b", Records: records}).Payload(startClock.Wall))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if CheckRestore(payload, 0, 1) != nil {
+			return
+		}
+		r := openReplica(t, newEnv(t, vfs.NewMem(), 16<<20), "shard")
+		r.commitPayload((&RestoreStep{Kind: BeginRestore, Backup: "b"}).Payload(startClock.Wall))
+		r.commitPayload(payload)
+		if encodeCapture(t, r.Capture()); r.Damaged() {
+			t.Fatal("the shard is damaged")
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package rows
+
+import (
+	"example.com/catena/internal/storage/store/arena"
+)
+
+// cached is an element of the cache's queue: a chunk of records, or the cuts of
+// a released generation, which stand behind every record that they hide.
+type cached struct {
+	span     arena.Span
+	cuts     *Cuts
+	cutsSize int64
+}
+
+// Release turns the oldest generation into cache. It must be on disk. If memory
+// is short it is the first to be evicted, so rows that are only written push out none that are read.
+func (t *Table) Release(short bool) {
+	g := t.generations[0]
+	t.generations[0] = nil
+	t.generations = t.generations[1:]
+	chunks := make([]cached, len(g.log.Spans))
+	for i, span := range g.log.Spans {
+		chunks[i].span = span
+	}
+	if short {
+		t.queue = append(chunks, t.queue...)
+	} else {
+		t.queue = append(t.queue, chunks...)
+	}
+	t.cacheSize += g.log.Size() + g.spillSize
+	t.deadSize += g.deadSize + g.cutsSize
+	if !g.cuts.Empty() {
+		t.enqueueFilled(0)
+		t.queue = append(t.queue, cached{cuts: &Cuts{g.cuts.partitions}, cutsSize: g.cutsSize})
+		t.cacheSize += g.cutsSize
+	}
+}
+
+// enqueueFilled moves all but keep of filling's chunks to the queue.
+func (t *Table) enqueueFilled(keep int) {
+	for spans := &t.filling.Spans; len(*spans) > keep; *spans = append((*spans)[:0], (*spans)[1:]...) {
+		t.queue = append(t.queue, cached{span: (*spans)[0]})
+		t.cacheSize += arena.ChunkSize
+	}
+}
+
+// Wasteful reports whether most of the cache is dead, so that it should be evicted though memory is not short.
+func (t *Table) Wasteful() bool { return 2*t.deadSize > t.cacheSize+4*arena.ChunkSize }
+
+// Evict frees the cache's oldest chunk, and reports whether there was one. Rows
+// that have been read lately move to the young end. While an eighth of the cache is
+// dead, so do all that were ever read, since copying eight rows costs far less than reading one again.
+// While it is Wasteful, all do.
+func (t *Table) Evict() bool {
+	if len(t.queue) == 0 {
+		t.enqueueFilled(0)
+	}
+	if len(t.queue) == 0 {
+		t.doorman = doorman{}
+		return false
+	}
+	var needed uint8
+	switch {
+	case t.Wasteful():
+	case 8*t.deadSize > t.cacheSize:
+		needed = markRead
+	default:
+		needed = markUsed
+	}
+	oldest := t.queue[0]
+	t.queue[0] = cached{}
+	t.queue = t.queue[1:]
+	if oldest.cuts != nil {
+		t.cuts.forget(oldest.cuts)
+		t.cacheSize -= oldest.cutsSize
+		t.deadSize -= oldest.cutsSize
+		return true
+	}
+	var buffer [256]uint64
+	hashes := buffer[:0]
+	eachRecord(t.pool, oldest.span, func(_ arena.Ref, r *record) {
+		if r.marks&markReplaced == 0 {
+			space, name, key := split(r.key())
+			partition := NewPartition(name)
+			hashes = append(hashes, partition.Hash(space, key))
+		}
+	})
+	t.index.Touch(hashes)
+	eachRecord(t.pool, oldest.span, func(ref arena.Ref, r *record) {
+		if r.marks&markReplaced == 0 {
+			hash := hashes[0]
+			hashes = hashes[1:]
+			if t.spareOrUnlink(hash, ref, r, needed) {
+				return
+			}
+		} else {
+			t.deadSize -= r.footprint()
+		}
+		t.cacheSize -= r.spillSize()
+		r.freeSpill(t.pool)
+	})
+	t.pool.Free(oldest.span.Start)
+	t.cacheSize -= arena.ChunkSize
+	t.enqueueFilled(1)
+	t.index.Shrink()
+	return true
+}
+
+// spareOrUnlink copies a record that has the needed marks, and reports whether it did. The copy takes over its spill.
+func (t *Table) spareOrUnlink(hash uint64, ref arena.Ref, r *record, needed uint8) bool {
+	var k Key
+	k.Space, k.Partition, k.Name = split(r.key())
+	if r.marks&needed != needed || t.hides(&k, r.version) {
+		t.index.Delete(hash, ref)
+		return false
+	}
+	r.marks &^= markUsed
+	to := t.filling.Append(t.pool, int(r.size))
+	copy(t.pool.Bytes(to, int(r.size)), r.bytes())
+	t.index.Move(hash, ref, to)
+	return true
+}

@@ -1,0 +1,160 @@
+package rows
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/arena"
+)
+
+// Generation is the changes between two flushes.
+type Generation struct {
+	pool *arena.Pool
+	// after is below its own versions, and at or above all earlier ones.
+	after wire.Version
+	// hasOldVersions says that some of its data rows break that rule, as restored ones do.
+	hasOldVersions bool
+	log            arena.Log
+	cuts           Cuts
+	// groups is keyed by the stored form of a space and a partition.
+	groups map[string]*group
+	last   *group
+
+	spillSize, cutsSize, groupsSize int64
+	// deadSize counts its replaced records. Only the owner uses it.
+	deadSize int64
+}
+
+// group lists the records of one space and partition. A key whose value outgrew its record has several.
+type group struct {
+	prefix string
+	refs   []arena.Ref
+	// sorted has the first len(sorted) of refs in order. It serves scans, and a flush does not read it.
+	sorted []arena.Ref
+}
+
+// Estimates of what the bookkeeping takes on the Go heap.
+const (
+	groupOverhead = 160
+	refOverhead   = 12
+	cutOverhead   = 256
+)
+
+func (g *Generation) size() int64 { return g.log.Size() + g.spillSize + g.cutsSize + g.groupsSize }
+
+func (g *Generation) add(k *Key, v *wire.Value) (arena.Ref, *record) {
+	ref, r := appendRecord(g.pool, &g.log, k, v)
+	prefix := r.key()[:keyHeader+len(k.Partition)]
+	if g.last == nil || g.last.prefix != string(prefix) {
+		if g.last = g.groups[string(prefix)]; g.last == nil {
+			if g.groups == nil {
+				g.groups = map[string]*group{}
+			}
+			g.last = &group{prefix: string(prefix)}
+			g.groups[g.last.prefix] = g.last
+			g.groupsSize += groupOverhead + int64(len(prefix))
+		}
+	}
+	g.last.refs = append(g.last.refs, ref)
+	g.groupsSize += refOverhead
+	g.spillSize += r.spillSize()
+	g.hasOldVersions = g.hasOldVersions || (v.Version <= g.after && k.Space == Data)
+	return ref, r
+}
+
+func (g *Generation) addCut(partition, prefix []byte, version wire.Version) {
+	g.cuts.Add(partition, prefix, version)
+	g.cutsSize += cutOverhead + 2*int64(len(partition)+len(prefix))
+}
+
+// DeletedPrefixes returns the stored form of the generation's cuts, in order, none inside another.
+func (g *Generation) DeletedPrefixes() [][]byte {
+	var all, outer [][]byte
+	for partition, cuts := range g.cuts.partitions {
+		for prefix := range cuts.versions {
+			all = append(all, AppendStored(nil, Data, []byte(partition), []byte(prefix)))
+		}
+	}
+	slices.SortFunc(all, bytes.Compare)
+	for _, prefix := range all {
+		if len(outer) == 0 || !bytes.HasPrefix(prefix, outer[len(outer)-1]) {
+			outer = append(outer, prefix)
+		}
+	}
+	return outer
+}
+
+// Each visits the last value of each changed key in the order of the stored
+// keys, leaving out those that the generation's own cuts hide.
+func (g *Generation) Each(visit func(stored []byte, v *wire.Value) error) error {
+	var (
+		order []sortKey
+		v     wire.Value
+	)
+	byPrefix := func(a, b *group) int { return strings.Compare(a.prefix, b.prefix) }
+	for _, group := range slices.SortedFunc(maps.Values(g.groups), byPrefix) {
+		var cuts *partitionCuts
+		if Space(group.prefix[0]) == Data {
+			cuts = g.cuts.partitions[group.prefix[keyHeader:]]
+		}
+		order = sortRecords(g.pool, order[:0], group.refs)
+		var previous []byte
+		for i := range order {
+			r := recordAt(g.pool, order[i].ref)
+			if bytes.Equal(previous, r.key()) {
+				continue
+			}
+			previous = r.key()
+			if _, hidden := cuts.hiding(r.name(), r.version); hidden {
+				continue
+			}
+			r.load(g.pool, true, &v)
+			if err := visit(r.key(), &v); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sortKey carries the bytes that decide most comparisons, so that a sort seldom visits a record.
+type sortKey struct {
+	hi, lo uint64
+	ref    arena.Ref
+}
+
+// sortRecords orders one group's records by name, the newest first among equals.
+func sortRecords(p *arena.Pool, order []sortKey, refs []arena.Ref) []sortKey {
+	if len(refs) == 0 {
+		return order
+	}
+	shared := recordAt(p, refs[0]).name()
+	for _, ref := range refs {
+		name, n := recordAt(p, ref).name(), 0
+		for n < len(shared) && n < len(name) && name[n] == shared[n] {
+			n++
+		}
+		shared = shared[:n]
+	}
+	for _, ref := range refs {
+		var head [16]byte
+		copy(head[:], recordAt(p, ref).name()[len(shared):])
+		order = append(order, sortKey{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), ref})
+	}
+	slices.SortFunc(order, func(a, b sortKey) int {
+		if a.hi != b.hi {
+			return cmp.Compare(a.hi, b.hi)
+		}
+		if a.lo != b.lo {
+			return cmp.Compare(a.lo, b.lo)
+		}
+		x, y := recordAt(p, a.ref), recordAt(p, b.ref)
+		return cmp.Or(bytes.Compare(x.key(), y.key()), cmp.Compare(y.version, x.version))
+	})
+	return order
+}

@@ -1,0 +1,155 @@
+package rows
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/arena"
+)
+
+// record is the header of a row in the arena. The stored key follows it, and
+// then the body: a counter's eight bytes, or the value's bytes.
+//
+// A value over maxInline is spilled: most of it fills chunks of its own, and
+// the body is its length, those chunks' numbers, and the bytes left over.
+type record struct {
+	version  wire.Version
+	size     uint16 // of the whole record, with any spare room
+	keySize  uint16
+	bodySize uint16
+	kind     wire.ValueKind
+	// marks is the only field that changes once the record is frozen, and only the owner reads it.
+	marks uint8
+}
+
+const (
+	headerSize = int(unsafe.Sizeof(record{}))
+	maxInline  = arena.ChunkSize / 2
+
+	spilled wire.ValueKind = 0x80
+
+	markReplaced = 1 // the index no longer points here
+	markUsed     = 2 // it was read since it was written or last spared
+	markRead     = 4 // it, or a value that it replaced, was read at some time
+)
+
+func recordAt(p *arena.Pool, r arena.Ref) *record { return (*record)(unsafe.Pointer(p.At(r))) }
+
+func (r *record) bytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(r)), r.size) }
+func (r *record) key() []byte   { return r.bytes()[headerSize:][:r.keySize] }
+func (r *record) body() []byte {
+	return r.bytes()[headerSize+int(r.keySize):][:r.bodySize:r.bodySize]
+}
+
+func (r *record) name() []byte {
+	_, _, name := split(r.key())
+	return name
+}
+
+func (r *record) matches(k *Key) bool {
+	space, partition, name := split(r.key())
+	return space == k.Space && string(name) == string(k.Name) && string(partition) == string(k.Partition)
+}
+
+// spillChunks returns how many chunks of its own a value of n bytes has.
+func spillChunks(n int) int { return (n + arena.ChunkSize - 1 - maxInline) / arena.ChunkSize }
+
+func bodySize(v *wire.Value) int {
+	n := len(v.Bytes)
+	switch {
+	case v.Kind == wire.Counter:
+		return 8
+	case n <= maxInline:
+		return n
+	}
+	chunks := spillChunks(n)
+	return 4 + 4*chunks + max(0, n-chunks*arena.ChunkSize)
+}
+
+// appendRecord adds a row to a log.
+func appendRecord(p *arena.Pool, log *arena.Log, k *Key, v *wire.Value) (arena.Ref, *record) {
+	size := arena.Align(headerSize + k.storedSize() + bodySize(v))
+	ref := log.Append(p, size)
+	r := recordAt(p, ref)
+	*r = record{size: uint16(size), keySize: uint16(k.storedSize())}
+	AppendStored(r.key()[:0], k.Space, k.Partition, k.Name)
+	r.store(p, v)
+	return ref, r
+}
+
+// fits reports whether v can overwrite the record's value.
+func (r *record) fits(v *wire.Value) bool {
+	return r.kind != spilled && len(v.Bytes) <= maxInline && headerSize+int(r.keySize)+bodySize(v) <= int(r.size)
+}
+
+func (r *record) store(p *arena.Pool, v *wire.Value) {
+	r.version, r.kind, r.bodySize = v.Version, v.Kind, uint16(bodySize(v))
+	body, rest := r.body(), v.Bytes
+	if v.Kind == wire.Counter {
+		binary.LittleEndian.PutUint64(body, uint64(v.Counter))
+		return
+	}
+	if len(rest) > maxInline {
+		r.kind = spilled
+		binary.LittleEndian.PutUint32(body, uint32(len(rest)))
+		body = body[4:]
+		for range spillChunks(len(rest)) {
+			chunk := p.Take()
+			rest = rest[copy(p.Bytes(chunk, arena.ChunkSize), rest):]
+			binary.LittleEndian.PutUint32(body, uint32(chunk/arena.ChunkSize))
+			body = body[4:]
+		}
+	}
+	copy(body, rest)
+}
+
+// load sets v to the record's value. A spilled one is gathered into a new slice, if content is set.
+func (r *record) load(p *arena.Pool, content bool, v *wire.Value) {
+	*v = wire.Value{Kind: r.kind, Version: r.version}
+	switch r.kind {
+	case wire.Counter:
+		v.Counter = int64(binary.LittleEndian.Uint64(r.body()))
+	case wire.Bytes:
+		v.Bytes = r.body()
+	case spilled:
+		if v.Kind = wire.Bytes; content {
+			v.Bytes = make([]byte, binary.LittleEndian.Uint32(r.body()))
+			rest := v.Bytes
+			for i := range r.chunks() {
+				rest = rest[copy(rest, p.Bytes(r.chunk(i), arena.ChunkSize)):]
+			}
+			copy(rest, r.body()[4+4*r.chunks():])
+		}
+	}
+}
+
+// chunks returns how many chunks the record's value has spilled into.
+func (r *record) chunks() int {
+	if r.kind != spilled {
+		return 0
+	}
+	return spillChunks(int(binary.LittleEndian.Uint32(r.body())))
+}
+
+func (r *record) chunk(i int) arena.Ref {
+	return arena.Ref(binary.LittleEndian.Uint32(r.body()[4+4*i:])) * arena.ChunkSize
+}
+
+func (r *record) spillSize() int64 { return int64(r.chunks()) * arena.ChunkSize }
+func (r *record) footprint() int64 { return int64(r.size) + r.spillSize() }
+
+func (r *record) freeSpill(p *arena.Pool) {
+	for i := range r.chunks() {
+		p.Free(r.chunk(i))
+	}
+}
+
+// eachRecord visits the records of a chunk.
+func eachRecord(p *arena.Pool, s arena.Span, visit func(arena.Ref, *record)) {
+	for ref := s.Start; ref < s.End; {
+		r := recordAt(p, ref)
+		visit(ref, r)
+		ref += arena.Ref(r.size)
+	}
+}

@@ -1,0 +1,198 @@
+// Package rows keeps a shard's rows in memory. One hash index covers both the
+// changes that wait for a flush and the cache, so a key costs one probe.
+//
+// Changes go to the active generation, where a hot key is overwritten in place.
+// Freeze ends that generation: its rows never change again, so a flush reads
+// them with no lock. Once it is on disk, Release turns it into cache without
+// copying. The cache is a queue of chunks, which Evict takes from the old end.
+//
+// Invariants:
+//   - The index has at most one record for a key, and that is its newest value, unless a cut hides it.
+//   - A key changed in a generation that is not yet released is in the index.
+//   - A cut is kept until every record that it hides has left the index.
+//
+// A Table belongs to one goroutine. Only a frozen Generation may be read by another.
+package rows
+
+import (
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/arena"
+)
+
+// Data is the space of the users' keys, and the only one that cuts apply to.
+const Data Space = 'd'
+
+// Table is one shard's rows.
+type Table struct {
+	pool  *arena.Pool
+	index arena.Index
+	cuts  Cuts
+
+	// generations lists those not yet released, oldest first. The last is active.
+	generations []*Generation
+
+	// filling takes rows that were read from disk or spared by Evict.
+	filling arena.Log
+	queue   []cached
+	doorman doorman
+	// cacheSize counts the queue, and the spills of filling.
+	cacheSize int64
+	// deadSize is the part of cacheSize that has been replaced, or is cuts.
+	deadSize int64
+	touched  []arena.Ref
+}
+
+// NewTable returns an empty table for a database whose newest commit is version.
+func NewTable(p *arena.Pool, version wire.Version) *Table {
+	return &Table{pool: p, index: arena.NewIndex(p), generations: []*Generation{{pool: p, after: version}}}
+}
+
+func (t *Table) active() *Generation { return t.generations[len(t.generations)-1] }
+
+// find leaves probe at the key's slot, if it has one.
+func (t *Table) find(k *Key, probe *arena.Probe) *record {
+	*probe = t.index.Probe(k.Hash)
+	for ref := probe.Next(); ref != 0; ref = probe.Next() {
+		if r := recordAt(t.pool, ref); r.matches(k) {
+			return r
+		}
+	}
+	return nil
+}
+
+// Get reports whether the table knows the key's value, which may be that it is
+// missing. v.Bytes is valid until the table changes, and may be left out unless content is set.
+func (t *Table) Get(k *Key, content bool, v *wire.Value) bool {
+	var probe arena.Probe
+	r := t.find(k, &probe)
+	if r == nil {
+		return false
+	}
+	if r.marks&markUsed == 0 {
+		r.marks |= markUsed | markRead
+	}
+	if r.kind == wire.Missing || t.hides(k, r.version) {
+		*v = wire.Value{}
+	} else {
+		r.load(t.pool, content, v)
+	}
+	return true
+}
+
+func (t *Table) hides(k *Key, version wire.Version) bool {
+	if t.cuts.Empty() || k.Space != Data {
+		return false
+	}
+	_, hidden := t.cuts.Hiding(k.Partition, k.Name, version)
+	return hidden
+}
+
+// Cuts returns the cuts that a row from the disk may be subject to.
+func (t *Table) Cuts() *Cuts { return &t.cuts }
+
+// Put changes a row. A delete has the kind Missing. The version must be above
+// every frozen one, unless this is the first write to the key.
+func (t *Table) Put(k *Key, v *wire.Value) {
+	var probe arena.Probe
+	old := t.find(k, &probe)
+	if old != nil && old.version > t.active().after && old.fits(v) {
+		old.store(t.pool, v)
+		return
+	}
+	ref, r := t.active().add(k, v)
+	if old == nil {
+		t.index.Insert(k.Hash, ref)
+		return
+	}
+	r.marks = old.marks
+	old.marks |= markReplaced
+	*t.deadCount(old.version) += old.footprint()
+	probe.Replace(ref)
+}
+
+// deadCount returns where to count a replaced record of this version. It must
+// not reach the table's count before Evict can free it.
+func (t *Table) deadCount(version wire.Version) *int64 {
+	for i := len(t.generations) - 1; i >= 0; i-- {
+		if g := t.generations[i]; version > g.after || g.hasOldVersions {
+			return &g.deadSize
+		}
+	}
+	return &t.deadSize
+}
+
+// DeletePrefix deletes the data rows under a prefix that have a lower version.
+func (t *Table) DeletePrefix(partition, prefix []byte, version wire.Version) {
+	t.cuts.Add(partition, prefix, version)
+	t.active().addCut(partition, prefix, version)
+}
+
+// Fill caches a row from the disk, unless the table knows better. The disk must
+// have held every released generation when the row was read. If memory is short,
+// only a row that comes for the second time is kept.
+func (t *Table) Fill(k *Key, v *wire.Value, short bool) {
+	var probe arena.Probe
+	if short && !t.doorman.knows(k.Hash, t.index.Len()) || t.find(k, &probe) != nil {
+		return
+	}
+	if t.hides(k, v.Version) {
+		v = &wire.Value{}
+	}
+	ref, r := appendRecord(t.pool, &t.filling, k, v)
+	t.index.Insert(k.Hash, ref)
+	t.cacheSize += r.spillSize()
+	t.enqueueFilled(1)
+}
+
+// Touch loads the rows with these hashes into the processor's cache, so that a
+// batch waits for memory about twice rather than twice for each key. The result means nothing.
+//
+//go:noinline
+func (t *Table) Touch(hashes []uint64) (sink uint64) {
+	sink = t.index.Touch(hashes)
+	refs := t.touched[:0]
+	for _, hash := range hashes {
+		probe := t.index.Probe(hash)
+		refs = append(refs, probe.Next())
+	}
+	// Most records lie across two cache lines.
+	const counterRecord = 56
+	for _, ref := range refs {
+		sink += uint64(*t.pool.At(ref) + *t.pool.At(ref + counterRecord))
+	}
+	t.touched = refs
+	return sink
+}
+
+// Freeze ends the active generation, none of whose versions is above version.
+func (t *Table) Freeze(version wire.Version) *Generation {
+	g := t.active()
+	t.generations = append(t.generations, &Generation{pool: t.pool, after: version})
+	return g
+}
+
+// Sizes returns the bytes of the active generation, of the frozen ones, and of the cache and index.
+func (t *Table) Sizes() (active, frozen, cache int64) {
+	for _, g := range t.generations[:len(t.generations)-1] {
+		frozen += g.size()
+	}
+	return t.active().size(), frozen, t.cacheSize + t.filling.Size() + t.IndexSize()
+}
+
+// IndexSize returns the part of the cache that the index and the doorman take.
+func (t *Table) IndexSize() int64 { return t.index.Size() + int64(len(t.doorman.seen)) }
+
+// Free gives back all memory. The table must not be used again.
+func (t *Table) Free() {
+	for len(t.generations) > 0 {
+		t.Release(false)
+	}
+	t.enqueueFilled(0)
+	for _, c := range t.queue {
+		if c.cuts == nil {
+			eachRecord(t.pool, c.span, func(_ arena.Ref, r *record) { r.freeSpill(t.pool) })
+			t.pool.Free(c.span.Start)
+		}
+	}
+	t.index.Free()
+}

@@ -1,0 +1,183 @@
+// Package store keeps one shard's state: its rows, its request IDs and the
+// position of the last entry applied. From newest to oldest, the layers are:
+//
+//   - the overlay: what the head has executed but not yet applied;
+//   - generations: applied entries that wait for a flush (packages rows and ids);
+//   - the cache, in the same tables;
+//   - the database (package disk), which changes only by whole flushes.
+//
+// Invariants:
+//
+//   - Only committed entries get past the overlay, and Read never sees it.
+//   - A flush stores rows, IDs and position atomically, so the database is always the state at one position.
+//   - The owner goroutine never touches the disk. A call that needs it is
+//     parked while a pool of goroutines reads for it.
+//   - What a parked call read is at least as new as the last flush before it was
+//     parked. Every later generation stays in memory until the call is handed
+//     back, so memory and that read together give the exact state.
+package store
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/rows"
+)
+
+// Shard is one replica's state. Its methods belong to one goroutine at a time,
+// the owner, unless they say otherwise. Only Install, Erase and Close block.
+type Shard struct {
+	env  *Env
+	id   cluster.ShardID
+	dir  string
+	wake func()
+
+	// db is replaced by Install.
+	db atomic.Pointer[database]
+	tables
+	use usage
+
+	parkedCalls, parkedBytes int
+	// parking has the calls of the current batch that wait to be handed to the pool.
+	parking []Call
+	warmed  struct {
+		sync.Mutex
+		calls []Call
+	}
+}
+
+// flushCount numbers a database's flushes since it was opened, and so its generations.
+type flushCount uint64
+
+// tables is all that the owner keeps in memory above one database.
+type tables struct {
+	rows    *rows.Table
+	ids     *ids.Recent
+	overlay overlay
+	applied meta
+	durable cluster.Position
+	// clock is the head's wall clock, as last heard of.
+	clock ids.Millis
+
+	// Each generation is frozen, then flushed, then released.
+	frozen, flushed, released flushCount
+	frozenAt                  cluster.Position
+	// servedAt is frozen as of the last call.
+	servedAt flushCount
+	// pins counts parked calls by the last flush that they can rely on.
+	pins map[flushCount]int
+}
+
+// Open opens the shard in dir, which it creates if need be and treats as its
+// own. A corrupt database gives a shard that is Damaged, not an error. wake must
+// not block; it is called from any goroutine when Poll and Warmed have work.
+func (e *Env) Open(dir string, id cluster.ShardID, wake func()) (*Shard, error) {
+	s := &Shard{env: e, id: id, dir: dir, wake: wake}
+	number, err := e.tidy(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.attach(number); err != nil {
+		return nil, err
+	}
+	e.memory.join(s)
+	return s, nil
+}
+
+// attach opens a database and starts empty tables above it.
+func (s *Shard) attach(number int) error {
+	d, m, err := s.openDatabase(number)
+	if err != nil {
+		return err
+	}
+	s.db.Store(d)
+	s.tables = tables{
+		rows:     rows.NewTable(s.env.pool, m.version),
+		ids:      ids.NewRecent(s.env.pool),
+		applied:  m,
+		durable:  m.position,
+		frozenAt: m.position,
+		pins:     map[flushCount]int{},
+	}
+	return nil
+}
+
+// detach closes the database and frees the tables. It may be repeated.
+func (s *Shard) detach() error {
+	err := s.db.Load().shut()
+	s.freeTables()
+	return err
+}
+
+func (s *Shard) freeTables() {
+	if s.rows != nil {
+		s.rows.Free()
+		s.ids.Free()
+		s.rows, s.ids, s.overlay = nil, nil, overlay{}
+		s.env.memory.record(s, 0, 0, 0, 0)
+		s.env.memory.setStarved(s, false)
+	}
+}
+
+// usable reports whether the shard is open and not damaged.
+func (s *Shard) usable() bool { return s.rows != nil && !s.Damaged() }
+
+// Applied returns the position of the last entry applied.
+func (s *Shard) Applied() cluster.Position { return s.applied.position }
+
+// Durable returns the position of the last entry on disk, as of the last Poll.
+func (s *Shard) Durable() cluster.Position { return s.durable }
+
+// Damaged reports whether the database cannot be trusted. A damaged shard
+// applies nothing and answers calls as the wrong node, until Install.
+func (s *Shard) Damaged() bool { return s.db.Load().damaged.Load() }
+
+// Condemn marks the shard as damaged.
+func (s *Shard) Condemn() {
+	s.db.Load().damage(errors.New("its state differs from the other replicas'"))
+}
+
+// Poll takes in finished background work.
+func (s *Shard) Poll() {
+	s.use.nudged.Store(false)
+	d := s.db.Load()
+	if d.idle.Load() {
+		s.freeTables()
+	}
+	if !s.usable() {
+		return
+	}
+	var waiters []chan struct{}
+	d.mu.Lock()
+	s.flushed, s.durable = d.flushed, d.durable
+	waiters, d.flushWaiters = d.flushWaiters, nil
+	d.mu.Unlock()
+
+	for ; s.releasable(); s.released++ {
+		s.rows.Release(s.env.memory.short())
+		s.ids.Release()
+	}
+	for _, done := range waiters {
+		s.freeze()
+		d.enqueue(func() error { close(done); return nil })
+	}
+	if s.use.flushWanted.Load() {
+		s.flushNow()
+	}
+	s.settle()
+	if s.env.memory.hasRoom(s) {
+		s.env.memory.setStarved(s, false)
+	}
+}
+
+// releasable reports whether the oldest generation is on disk and no parked call relies on it.
+func (s *Shard) releasable() bool { return s.released < s.flushed && s.pins[s.released] == 0 }
+
+// Close frees the shard. What is not yet durable is dropped.
+func (s *Shard) Close() error {
+	s.env.memory.leave(s)
+	return s.detach()
+}

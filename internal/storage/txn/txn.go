@@ -1,0 +1,184 @@
+// Package txn runs transactions and reads against one partition's state. It is
+// pure: it has no I/O, clock or goroutine, and it never changes the state. A
+// commit yields an outcome and the effects that the caller must store.
+//
+// Operations must have passed wire.Request.Parse.
+package txn
+
+import (
+	"bytes"
+	"errors"
+
+	"example.com/catena/internal/base/wire"
+)
+
+// MaxEffects bounds the keys and values that one transaction writes. Only
+// moves can reach it, since a request is smaller.
+const MaxEffects = 16 << 20
+
+// The errors that make a request invalid. They are meant for the user.
+var (
+	ErrEffectsTooLarge = errors.New("the transaction writes or moves more than 16 MiB")
+	ErrReplyTooLarge   = errors.New("the values to get are over the limit of 8 MiB for a reply")
+)
+
+// State is one partition, unchanging for the length of a call. An error from it
+// ends the call, which returns that error and has no effect. Unless content is
+// set, a value's Bytes may be left out. Bytes stay valid until the call's
+// results have been used.
+type State interface {
+	// Get sets v to the key's value. A missing key has the zero value.
+	Get(key []byte, content bool, v *wire.Value) error
+	// Scan visits the keys from start up to end (empty: no end) in order, until visit returns false.
+	Scan(start, end []byte, content bool, visit func(key []byte, v *wire.Value) bool) error
+}
+
+// Write is a key's final value in a transaction. Its kind is Missing for a delete.
+type Write struct {
+	Key   []byte
+	Value wire.Value
+}
+
+// Result is what a commit did. Only an applied one has effects: first the
+// prefixes are deleted, then the writes take place. No key is written twice.
+type Result struct {
+	Outcome  wire.Outcome
+	Prefixes [][]byte
+	Writes   []Write
+}
+
+// Executor holds scratch space, so that a call allocates nothing. What a call
+// returns is valid until the next one. The zero value is ready for use.
+type Executor struct {
+	state   State
+	version wire.Version
+	result  Result
+	// written indexes result.Writes once it is too long to search.
+	written map[string]int
+	value   wire.Value
+}
+
+const longWriteList = 16
+
+// Commit checks the guards and runs the operations in order, all or none. If
+// they apply, version is the commit's version.
+func (e *Executor) Commit(state State, guards, ops []wire.Op, version wire.Version) (*Result, error) {
+	e.begin(state, version)
+	if ok, err := e.run(guards, wire.Conflict); !ok {
+		return &e.result, err
+	}
+	if ok, err := e.run(ops, wire.Refused); !ok {
+		return &e.result, err
+	}
+	size := 0
+	for i := range e.result.Writes {
+		size += len(e.result.Writes[i].Key) + len(e.result.Writes[i].Value.Bytes)
+	}
+	if size > MaxEffects {
+		return nil, ErrEffectsTooLarge
+	}
+	return &e.result, nil
+}
+
+func (e *Executor) begin(state State, version wire.Version) {
+	e.state, e.version, e.written = state, version, nil
+	r := &e.result
+	r.Outcome = wire.Outcome{Status: wire.Applied, Version: version, Counters: r.Outcome.Counters[:0]}
+	r.Prefixes, r.Writes = r.Prefixes[:0], r.Writes[:0]
+}
+
+// run reports whether every operation succeeded. If one fails, the outcome gets the status failure.
+func (e *Executor) run(ops []wire.Op, failure wire.Status) (bool, error) {
+	for i := range ops {
+		reason, err := e.step(&ops[i])
+		if err != nil {
+			return false, err
+		}
+		if reason != wire.ReasonNone {
+			e.begin(e.state, 0)
+			e.result.Outcome.Status, e.result.Outcome.Reason, e.result.Outcome.Op = failure, reason, i
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+func (e *Executor) step(op *wire.Op) (wire.Reason, error) {
+	switch op.Code {
+	case wire.OpPut:
+		e.write(op.Key, wire.Bytes).Bytes = op.Value
+	case wire.OpSetCounter:
+		e.setCounter(op.Key, op.N)
+	case wire.OpDelete:
+		e.write(op.Key, wire.Missing)
+	case wire.OpDeletePrefix:
+		e.deletePrefix(op.Key)
+	case wire.OpMove:
+		return e.move(op.Key, op.Value)
+	case wire.OpRangeIs:
+		return e.checkRange(op)
+	default:
+		v, err := e.get(op.Key, op.Code == wire.OpValueIs)
+		if err != nil {
+			return wire.ReasonNone, err
+		}
+		if op.Code == wire.OpAdd {
+			return e.add(op, v), nil
+		}
+		return check(op, v), nil
+	}
+	return wire.ReasonNone, nil
+}
+
+func (e *Executor) add(op *wire.Op, v *wire.Value) wire.Reason {
+	sum := v.Counter + op.N
+	switch {
+	case v.Kind == wire.Bytes:
+		return wire.ReasonWrongKind
+	case (sum > v.Counter) != (op.N > 0):
+		return wire.ReasonOverflow
+	case sum < op.Min:
+		return wire.ReasonBelowFloor
+	case sum > op.Max:
+		return wire.ReasonAboveCeiling
+	}
+	e.setCounter(op.Key, sum)
+	return wire.ReasonNone
+}
+
+func (e *Executor) move(from, to []byte) (wire.Reason, error) {
+	v, err := e.get(from, true)
+	if err != nil || v.Kind == wire.Missing {
+		return wire.ReasonMissing, err
+	}
+	source := *v
+	if v, err = e.get(to, false); err != nil || v.Kind != wire.Missing {
+		return wire.ReasonExists, err
+	}
+	e.write(from, wire.Missing)
+	target := e.write(to, source.Kind)
+	target.Bytes, target.Counter = source.Bytes, source.Counter
+	return wire.ReasonNone, nil
+}
+
+// check judges a condition on one key.
+func check(op *wire.Op, v *wire.Value) wire.Reason {
+	switch code := op.Code; {
+	case (code == wire.OpExists || code == wire.OpValueIs) && v.Kind == wire.Missing:
+		return wire.ReasonMissing
+	case code == wire.OpAbsent && v.Kind != wire.Missing:
+		return wire.ReasonExists
+	case code == wire.OpVersionIs && v.Version != wire.Version(op.N):
+		return wire.ReasonVersionDiffers
+	case code == wire.OpValueIs && v.Kind != wire.Bytes,
+		(code == wire.OpAtLeast || code == wire.OpAtMost) && v.Kind == wire.Bytes:
+		return wire.ReasonWrongKind
+	case code == wire.OpValueIs && !bytes.Equal(v.Bytes, op.Value):
+		return wire.ReasonValueDiffers
+	case code == wire.OpAtLeast && v.Counter < op.N:
+		return wire.ReasonBelowFloor
+	case code == wire.OpAtMost && v.Counter > op.N:
+		return wire.ReasonAboveCeiling
+	}
+	return wire.ReasonNone
+}

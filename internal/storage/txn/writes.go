@@ -1,0 +1,85 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/catena/internal/base/wire"
+)
+
+// get returns a key's value as the transaction sees it, valid until the next get.
+func (e *Executor) get(key []byte, content bool) (*wire.Value, error) {
+	e.value = wire.Value{}
+	if i := e.find(key); i >= 0 {
+		if v := &e.result.Writes[i].Value; v.Kind != wire.Missing {
+			e.value = *v
+		}
+		return &e.value, nil
+	}
+	if _, deleted := e.deletedPrefix(key); deleted {
+		return &e.value, nil
+	}
+	return &e.value, e.state.Get(key, content, &e.value)
+}
+
+// find returns the place of key among the writes, or -1.
+func (e *Executor) find(key []byte) int {
+	if e.written != nil {
+		return e.written[string(key)] - 1
+	}
+	for i := range e.result.Writes {
+		if bytes.Equal(e.result.Writes[i].Key, key) {
+			return i
+		}
+	}
+	return -1
+}
+
+// write gives key an empty value of the kind, for the caller to fill in.
+func (e *Executor) write(key []byte, kind wire.ValueKind) *wire.Value {
+	i := e.find(key)
+	if i < 0 {
+		i = len(e.result.Writes)
+		e.result.Writes = append(e.result.Writes, Write{Key: key})
+		if e.written != nil {
+			e.written[string(key)] = i + 1
+		} else if i >= longWriteList {
+			e.indexWrites()
+		}
+	}
+	v := &e.result.Writes[i].Value
+	*v = wire.Value{Kind: kind, Version: e.version}
+	return v
+}
+
+func (e *Executor) indexWrites() {
+	e.written = make(map[string]int, 4*longWriteList)
+	for i := range e.result.Writes {
+		e.written[string(e.result.Writes[i].Key)] = i + 1
+	}
+}
+
+func (e *Executor) setCounter(key []byte, n int64) {
+	e.write(key, wire.Counter).Counter = n
+	e.result.Outcome.Counters = append(e.result.Outcome.Counters, n)
+}
+
+func (e *Executor) deletePrefix(prefix []byte) {
+	r := &e.result
+	r.Prefixes = append(r.Prefixes, prefix)
+	before := len(r.Writes)
+	r.Writes = slices.DeleteFunc(r.Writes, func(w Write) bool { return bytes.HasPrefix(w.Key, prefix) })
+	if len(r.Writes) != before {
+		e.written = nil
+	}
+}
+
+// deletedPrefix returns a prefix of key that the transaction has deleted.
+func (e *Executor) deletedPrefix(key []byte) ([]byte, bool) {
+	for _, prefix := range e.result.Prefixes {
+		if bytes.HasPrefix(key, prefix) {
+			return prefix, true
+		}
+	}
+	return nil, false
+}
