@@ -1,5 +1,5 @@
 # For `promtool test rules`.
-rule_files: [../../../deploy/alerts.yml]
+rule_files: [../../../../deploy/alerts.yml]
 evaluation_interval: 15s
 tests:
   - name: a failover and an election wake nobody, and an outage does
