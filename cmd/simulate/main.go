@@ -1,5 +1,6 @@
-// Simulate runs the deterministic simulator: a range of seeds in parallel, or
-// one seed with a trace of every step. It exits with 1 if any seed breaks a rule.
+// Simulate runs the deterministic simulator: a range of seeds in parallel,
+// one seed with a trace of every step, or a timed drill. It exits with 1 if
+// any seed breaks a rule.
 package main
 
 import (
@@ -22,16 +23,24 @@ import (
 type flags struct {
 	Seed     uint64 `default:"1" help:"The first seed."`
 	Count    uint64 `default:"1000" help:"How many seeds to run."`
-	Trace    bool   `help:"Run only the first seed, and print each of its steps."`
+	Trace    bool   `xor:"mode" help:"Run only the first seed, and print each of its steps."`
 	Nodes    uint16 `help:"How many nodes to simulate. By default each seed draws up to 7."`
 	Shards   uint16 `help:"How many shards to simulate. By default each seed draws up to 3."`
 	Workers  uint16 `help:"How many seeds to run at once. The default is one for each core."`
 	Failures uint64 `default:"10" help:"Stop after this many seeds have failed."`
+
+	Drill           bool          `xor:"mode" help:"Run only the first seed, through a fixed script of mass failures, and print how long each takes in virtual time. The default size is 3,000 nodes, with two shards for each."`
+	LeaderPackets   uint32        `help:"In a drill, how many packets the membership leader's machine handles in a second. The default is no limit."`
+	LeaderDiesAfter time.Duration `default:"500ms" help:"In a drill, how long the membership leader outlives the rack that vanishes with it."`
 }
 
 func main() {
 	var f flags
 	parser := kong.Parse(&f, kong.Description("Run Catena's chain protocol and membership planner under simulated faults."))
+	if f.Drill {
+		parser.FatalIfErrorf(f.drill())
+		return
+	}
 	if f.Trace {
 		parser.FatalIfErrorf(f.trace())
 		return

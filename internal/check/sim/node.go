@@ -12,6 +12,7 @@ import (
 // node is a machine, which outlives its processes.
 type node struct {
 	name cluster.NodeName
+	host string
 	rack string
 	disk disk
 	// image is an earlier state of the disk, which a fault may put back.
@@ -52,11 +53,16 @@ type process struct {
 
 	lastArrival map[*process]time.Duration
 	agent
+	stream
 }
 
 func (w *world) addNode() *node {
 	i := len(w.nodes)
-	n := &node{name: cluster.NodeName(fmt.Sprintf("n%d", i)), rack: fmt.Sprintf("r%d", i%w.racks)}
+	machine := i
+	if w.timed {
+		machine /= nodesPerMachine
+	}
+	n := &node{name: cluster.NodeName(fmt.Sprintf("n%d", i)), host: fmt.Sprintf("n%d", machine), rack: fmt.Sprintf("r%d", machine%w.racks)}
 	w.nodes, w.byName[n.name] = append(w.nodes, n), n
 	return n
 }
@@ -111,7 +117,11 @@ func (p *process) tick() {
 	for _, r := range p.replicas {
 		r.touch().Tick()
 	}
-	p.keepInTouch()
+	if p.timed {
+		p.tickStream()
+	} else {
+		p.keepInTouch()
+	}
 }
 
 func (p *process) diskDelay(mean time.Duration) time.Duration {

@@ -36,7 +36,11 @@ type replica struct {
 
 func (p *process) open(c *shardCopy) *replica {
 	r := &replica{process: p, shard: c.shard, stored: c, applied: c.database}
-	r.chain = chain.NewWithLimits(c.shard.id, p.peer, c.recovered(), r, p.limits)
+	if p.timed {
+		r.chain = chain.New(c.shard.id, p.peer, c.recovered(), r)
+	} else {
+		r.chain = chain.NewWithLimits(c.shard.id, p.peer, c.recovered(), r, p.limits)
+	}
 	p.replicas = append(p.replicas, r)
 	r.touch()
 	return r

@@ -37,7 +37,9 @@ func (r *replica) record(e cluster.Entry) {
 		if counter++; result != counter {
 			r.failf("entry %v of shard %d was executed against another history: counter %d, not %d", e.Position, s.id, result, counter)
 		}
-		s.seqOf[id-1] = e.Seq
+		if s.seqOf[id-1] = e.Seq; r.drill != nil {
+			r.drill.noteWrite(s, id, r.config.Epoch)
+		}
 	}
 	if r.trace != nil {
 		r.logf("commits %v", e.Position)

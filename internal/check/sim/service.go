@@ -28,17 +28,22 @@ type leader struct {
 	// proposal is the change that Raft is working on.
 	proposal *plan.Change
 	planDue  bool
+	port
 }
 
 func (w *world) startService() {
 	w.service = service{state: plan.NewState("sim", w.cluster)}
 	w.elect()
+	gap := tick / 2
+	if w.timed {
+		gap = planEvery
+	}
 	var loop func()
 	loop = func() {
 		w.plan()
-		w.after(tick/2, loop)
+		w.after(gap, loop)
 	}
-	w.after(tick/2, loop)
+	w.after(gap, loop)
 }
 
 func (w *world) elect() {
@@ -79,7 +84,11 @@ func (w *world) depose() {
 func (w *world) planSoon(l *leader) {
 	if !l.planDue {
 		l.planDue = true
-		w.after(w.upTo(w.raft), func() {
+		delay := max(l.nextChange-w.now, 0)
+		if !w.timed {
+			delay = w.upTo(w.raft)
+		}
+		w.after(delay, func() {
 			l.planDue = false
 			w.plan()
 		})
@@ -88,7 +97,7 @@ func (w *world) planSoon(l *leader) {
 
 func (w *world) plan() {
 	l := w.service.leader
-	if l == nil || l.proposal != nil || l.pause.covers(w.now) {
+	if l == nil || l.proposal != nil || l.pause.covers(w.now) || w.now < l.nextChange {
 		return
 	}
 	var obeyed bool
@@ -96,14 +105,21 @@ func (w *world) plan() {
 		l.proposal, obeyed = w.nextCommand(l), true
 	}
 	for _, peer := range l.planner.Probes(w.now + l.skew) {
-		if p := w.byName[peer.Node].latest; p.peer == peer {
+		if p := w.byName[peer.Node].latest; w.timed {
+			p.sendDown(p.nudge)
+		} else if p.peer == peer {
 			p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), p.beat)
 		}
 	}
 	if l.proposal == nil {
 		return
 	}
-	w.after(w.around(w.raft), func() {
+	delay := w.around(w.raft)
+	if w.timed {
+		l.nextChange = w.now + time.Duration(min(len(w.nodes), cluster.Heralds))*gapPerSession
+		delay += w.enqueue(l, raftPackets)
+	}
+	w.after(delay, func() {
 		if w.service.leader != l {
 			return
 		}
@@ -155,6 +171,10 @@ func (w *world) commitChange(change *plan.Change) {
 		}
 		w.observeConfig(&record.Config)
 		w.maybeAmbush(&record.Config)
+	}
+	if w.timed {
+		w.publish(change)
+		return
 	}
 	for _, n := range w.nodes {
 		n.latest.pushMap()
@@ -213,9 +233,7 @@ func (p *process) register() {
 		return
 	}
 	p.session, p.nextHeartbeat = &session{leader: p.service.leader}, 0
-	registration := cluster.Registration{
-		Peer: p.peer, Address: string(p.node.name), Rack: p.node.rack, Host: string(p.node.name), Runs: slices.Clone(p.node.disk.runs),
-	}
+	registration := p.registration()
 	p.tell(nil, func(s *session, now time.Duration) {
 		err := s.leader.planner.Register(now, registration)
 		p.logf("%v registers (%v)", p.peer, err)
@@ -229,6 +247,12 @@ func (p *process) register() {
 		if r.report != nil {
 			p.sendReport(*r.report)
 		}
+	}
+}
+
+func (p *process) registration() cluster.Registration {
+	return cluster.Registration{
+		Peer: p.peer, Address: string(p.node.name), Rack: p.node.rack, Host: p.node.host, Runs: slices.Clone(p.node.disk.runs),
 	}
 }
 
@@ -260,6 +284,11 @@ func (p *process) health() cluster.Health {
 }
 
 func (p *process) sendReport(report cluster.Report) {
+	if p.timed {
+		p.unsent = append(p.unsent, report)
+		p.nudge()
+		return
+	}
 	p.tell(&report, func(s *session, now time.Duration) {
 		s.leader.planner.Report(now, p.peer, report)
 		p.planSoon(s.leader)

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	ms   = time.Millisecond
-	tick = 50 * ms
+	ms = time.Millisecond
 	// forever is longer than any run.
 	forever = time.Hour
 )
@@ -24,6 +23,11 @@ type settings struct {
 	nodeCount, racks int
 	planner          plan.Options
 	limits           chain.Limits
+
+	// timed makes nodes and the leader keep the server's limits and timing: see stream.go.
+	timed bool
+	// packetRate, unless zero, is how many packets a timed leader handles in a second.
+	packetRate int
 
 	// The mean times of a hop, a log sync, a database flush, a snapshot copy and a Raft commit.
 	hop, sync, flush, copy, raft time.Duration

@@ -113,7 +113,9 @@ func (w *world) observeConfig(c *cluster.Config) {
 	s := w.shards[c.Shard]
 	w.checkConfig(s, c)
 	if c.Epoch > s.config.Epoch {
-		w.counts[Epochs]++
+		if w.counts[Epochs]++; w.drill != nil {
+			w.drill.noteEpoch(s)
+		}
 		if c.Recovery != nil {
 			w.counts[Seals]++
 		} else if s.config.Recovery != nil {

@@ -7,6 +7,8 @@
 // safety at every step. Then the faults stop, and every chain must become
 // whole, take a write and a read, and fall silent.
 //
+// Drill runs a fixed script in the same world, and times the repairs.
+//
 // Disks are lost only within the contract: see shard.tolerates.
 package sim
 
@@ -71,6 +73,8 @@ type world struct {
 	faulty bool
 	// tap, if not nil, sees each message first, and may take it over by returning true.
 	tap func(envelope) bool
+	// drill, if not nil, is told of epochs, commits and the leader's messages.
+	drill *drill
 
 	runs  uint32
 	arena []byte

@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/plan"
+)
+
+// Random runs vary when nodes and the leader speak, since safety must not depend
+// on it. A timed run needs the frames that the server sends, at the times that
+// it sends them. This file models those.
+
+// raftPackets is an entry for each of two followers, and their answers.
+const raftPackets = 4
+
+// port is a timed leader's end of all streams.
+type port struct {
+	// nextChange is the earliest time for the next plan, and idleAt when the queue will be empty.
+	nextChange, idleAt time.Duration
+	// quick and slow count the nodes that each lane owes the whole map.
+	quick, slow int
+}
+
+// stream is a timed process's end, with the links that its heartbeats report on.
+type stream struct {
+	neighbours []neighbour
+	unsent     []cluster.Report
+	nudged     bool
+	// interval is the gap between heartbeats that the leader last named.
+	interval time.Duration
+	// frames counts those sent, so that each cancels the timer of the one before.
+	frames           int
+	nextPing, downAt time.Duration
+}
+
+type neighbour struct {
+	other *process
+	// quiet counts ticks without a byte from the other.
+	quiet int
+}
+
+// enqueue returns how long packets take to get through the leader's machine.
+// Both directions share the queue, since each frame that arrives is acknowledged.
+func (w *world) enqueue(l *leader, packets int) time.Duration {
+	if w.packetRate <= 0 {
+		return 0
+	}
+	l.idleAt = max(l.idleAt, w.now) + time.Duration(packets)*time.Second/time.Duration(w.packetRate)
+	w.drill.report.LongestQueue = max(w.drill.report.LongestQueue, l.idleAt-w.now)
+	return l.idleAt - w.now
+}
+
+func (p *process) findNeighbour(other *process) int {
+	return slices.IndexFunc(p.neighbours, func(n neighbour) bool { return n.other == other })
+}
+
+func (p *process) setNeighbours() {
+	var next []neighbour
+	for _, r := range p.replicas {
+		if r.config == nil || r.config.Index(p.peer) < 0 {
+			continue
+		}
+		for _, m := range r.config.Members {
+			n := neighbour{p.byName[m.Node].latest, -newcomerTicks}
+			if i := p.findNeighbour(n.other); i >= 0 {
+				n = p.neighbours[i]
+			}
+			if n.other != p && !slices.Contains(next, n) {
+				next = append(next, n)
+			}
+		}
+	}
+	p.neighbours = next
+}
+
+// tickStream notes silent neighbours. One that does not know that it is a
+// neighbour sends no keep-alives, so a late preview can bring an accusation.
+func (p *process) tickStream() {
+	for i := range p.neighbours {
+		n := &p.neighbours[i]
+		wasSilent := n.quiet >= silentTicks
+		if n.quiet++; !p.blocked(link{n.other.node, p.node}, tick) && n.other.findNeighbour(p) >= 0 {
+			n.quiet = min(n.quiet, 0)
+		}
+		if wasSilent != (n.quiet >= silentTicks) {
+			p.nudge()
+		}
+	}
+	if p.session == nil {
+		p.nudge()
+	}
+	if p.nextPing == 0 {
+		p.nextPing = p.now + p.upTo(feed.PingEvery)
+	}
+	if p.now >= p.nextPing {
+		p.nextPing += feed.PingEvery
+		p.sendPaced(func() {})
+	}
+}
+
+// nudge has a frame sent once the present batch of events is over.
+func (p *process) nudge() {
+	if !p.nudged {
+		p.nudged = true
+		p.after(0, p.sendUp)
+	}
+}
+
+// sendUp sends one frame: a heartbeat, the new reports, and a hello if there is no session.
+func (p *process) sendUp() {
+	l, hello, reports := p.service.leader, p.session == nil, p.unsent
+	if p.nudged, p.unsent = false, nil; l == nil || p.node.mute.covers(p.now) {
+		return
+	}
+	if hello {
+		p.session, p.interval, reports = &session{leader: l}, p.heartbeatEvery(), nil
+		for _, r := range p.replicas {
+			if r.report != nil {
+				reports = append(reports, *r.report)
+			}
+		}
+	}
+	var health cluster.Health
+	for _, n := range p.neighbours {
+		if n.quiet >= silentTicks {
+			health.Cut = append(health.Cut, n.other.peer)
+		}
+	}
+	p.tell(nil, func(s *session, _ time.Duration) {
+		p.drill.received = append(p.drill.received, p.now)
+		p.world.after(p.enqueue(l, 1), func() {
+			if p.service.leader == l {
+				p.takeFrame(s, hello, health, reports)
+			}
+		})
+	})
+	p.frames++
+	frame := p.frames
+	p.after(p.interval, func() {
+		if p.frames == frame {
+			p.nudge()
+		}
+	})
+}
+
+// takeFrame is the leader's side of sendUp.
+func (p *process) takeFrame(s *session, hello bool, health cluster.Health, reports []cluster.Report) {
+	planner, now := s.leader.planner, p.now+s.leader.skew
+	if hello {
+		if err := planner.Register(now, p.registration()); err != nil {
+			p.failf("%v cannot register: %v", p.peer, err)
+		}
+		s.accepted, s.concerns = true, planner.Concerns(p.peer.Node)
+		p.sendPreview()
+	}
+	if err := planner.Heartbeat(now, p.peer, health); err != nil {
+		p.failf("the heartbeat of %v is refused: %v", p.peer, err)
+	}
+	for _, r := range reports {
+		planner.Report(now, p.peer, r)
+	}
+	if hello || planner.HasWork() {
+		p.planSoon(s.leader)
+	}
+}
+
+// sendDown sends a frame from the leader. Frames keep their order.
+func (p *process) sendDown(arrive func()) {
+	l := p.service.leader
+	if l == nil {
+		return
+	}
+	p.drill.sent = append(p.drill.sent, p.now)
+	p.downAt = max(p.downAt, p.now+p.enqueue(l, 1)+p.around(p.hop))
+	p.after(p.downAt-p.now, func() {
+		if p.service.leader == l && !p.node.deaf.covers(p.now) {
+			arrive()
+		}
+	})
+}
+
+func (w *world) heartbeatEvery() time.Duration {
+	return w.planner.HeartbeatEvery(w.service.state.NodeCount())
+}
+
+// sendPaced sends a frame that also names the gap between heartbeats.
+func (p *process) sendPaced(arrive func()) {
+	if !p.connected() {
+		return
+	}
+	interval := p.heartbeatEvery()
+	p.sendDown(func() {
+		p.interval = interval
+		arrive()
+	})
+}
+
+func (p *process) sendPreview() {
+	if !p.connected() || !p.session.accepted {
+		return
+	}
+	delta := p.service.state.Preview(p.peer.Node, p.session.concerns)
+	p.session.concerns = nil
+	p.sendPaced(func() {
+		p.learn(delta)
+		p.setNeighbours()
+	})
+}
+
+// publish passes a committed change on.
+func (w *world) publish(change *plan.Change) {
+	l := w.service.leader
+	if l == nil {
+		return
+	}
+	for _, n := range change.Nodes {
+		w.byName[n.Name].latest.sendPreview()
+	}
+	for _, record := range change.Shards {
+		for _, name := range record.Concerned() {
+			if p := w.byName[name].latest; p.connected() && len(p.session.concerns) > 0 {
+				p.sendPreview()
+			}
+		}
+	}
+	heralds := min(len(w.nodes), cluster.Heralds)
+	w.fillLane(l, &l.quick, heralds, quickRate)
+	w.fillLane(l, &l.slow, len(w.nodes)-heralds, slowRate)
+}
+
+// fillLane makes all of a lane's nodes due an update. Updates only load the
+// leader here. They are taken to be empty, which lets the most of them through.
+func (w *world) fillLane(l *leader, owed *int, nodes int, rate time.Duration) {
+	gap := frameCost * time.Second / rate
+	var next func()
+	next = func() {
+		if w.service.leader != l {
+			return
+		}
+		w.drill.sent = append(w.drill.sent, w.now)
+		w.enqueue(l, 1)
+		if *owed--; *owed > 0 {
+			w.after(gap, next)
+		}
+	}
+	if *owed == 0 && nodes > 0 {
+		w.after(gap, next)
+	}
+	*owed = nodes
+}
+
+// replaceLeader kills the leader. Its successor tells every node, and they all greet it.
+func (w *world) replaceLeader() {
+	w.depose()
+	w.after(w.electionTime(), func() {
+		w.elect()
+		for _, n := range w.nodes {
+			p := n.latest
+			p.sendDown(func() {
+				p.session = nil
+				p.nudge()
+			})
+		}
+	})
+}
