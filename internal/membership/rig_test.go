@@ -192,7 +192,8 @@ func startNode(t *testing.T, number int, id cluster.ID, addresses []string) *nod
 			return nil
 		},
 		Health: func() cluster.Health { return cluster.Health{Cut: *n.cut.Load()} },
-		OnMap: func(m *cluster.Map, changed []*cluster.Config) {
+		OnMap: func(v *agent.View, changed []*cluster.Config) {
+			m := v.Map()
 			if m.Version < version || m.Cluster != id {
 				t.Errorf("%s got version %d of %q after version %d of %q", n.name, m.Version, m.Cluster, version, id)
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/agent"
 	"example.com/catena/internal/replication/mesh"
 	"example.com/catena/internal/storage/diskmeter"
 )
@@ -20,7 +21,7 @@ const flushTimeout = 10 * time.Second
 
 // health is what the node knows of its own place and condition.
 type health struct {
-	newest   atomic.Pointer[cluster.Map]
+	newest   atomic.Pointer[agent.View]
 	member   atomic.Bool // of any chain
 	leaving  atomic.Bool
 	diskWait atomic.Int64
@@ -31,12 +32,17 @@ type health struct {
 	chains map[cluster.ShardID]*cluster.Config
 }
 
-func (n *node) newestMap() *cluster.Map { return n.health.newest.Load() }
+func (n *node) newestMap() *cluster.Map {
+	if v := n.health.newest.Load(); v != nil {
+		return v.Map()
+	}
+	return nil
+}
 
-func (n *node) onMap(m *cluster.Map, changed []*cluster.Config) {
+func (n *node) onMap(v *agent.View, changed []*cluster.Config) {
 	h := &n.health
-	h.newest.Store(m)
-	n.replicas.Configure(m.Settings, changed)
+	h.newest.Store(v)
+	n.replicas.Configure(v.Settings, changed)
 	if h.chains == nil {
 		h.chains = map[cluster.ShardID]*cluster.Config{}
 	}

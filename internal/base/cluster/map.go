@@ -23,7 +23,7 @@ type Settings struct {
 // MapVersion rises with each change to the map, and means the same on every node.
 type MapVersion uint64
 
-// Map is the published state of a cluster.
+// Map is the published state of a cluster. It is never changed once it is made.
 type Map struct {
 	Cluster  ID
 	Version  MapVersion
@@ -53,24 +53,27 @@ type Delta struct {
 }
 
 // With returns the map after d, leaving m as it is. A nil m is the empty map.
-// A delta that is no newer than m changes nothing.
+// A delta that is no newer than m changes nothing. Most deltas change no node,
+// and then both maps share Nodes.
 func (m *Map) With(d *Delta) *Map {
 	if m != nil && d.Version <= m.Version {
 		return m
 	}
 	next := &Map{Cluster: d.Cluster, Version: d.Version, Settings: d.Settings, Nodes: map[NodeName]Node{}}
 	if m != nil {
-		maps.Copy(next.Nodes, m.Nodes)
-		next.Shards = slices.Clone(m.Shards)
+		next.Nodes, next.Shards = m.Nodes, slices.Clone(m.Shards)
 	}
 	for len(next.Shards) < d.Settings.Shards {
 		next.Shards = append(next.Shards, &Config{Shard: ShardID(len(next.Shards))})
 	}
-	for _, name := range d.Removed {
-		delete(next.Nodes, name)
-	}
-	for _, n := range d.Nodes {
-		next.Nodes[n.Name] = n
+	if len(d.Removed) > 0 || slices.ContainsFunc(d.Nodes, func(n Node) bool { return next.Nodes[n.Name] != n }) {
+		next.Nodes = maps.Clone(next.Nodes)
+		for _, name := range d.Removed {
+			delete(next.Nodes, name)
+		}
+		for _, n := range d.Nodes {
+			next.Nodes[n.Name] = n
+		}
 	}
 	for _, c := range d.Shards {
 		if c != nil && int(c.Shard) < len(next.Shards) {

@@ -41,7 +41,7 @@ type Options struct {
 	// while it runs are merged into the next call. The shards that concern the node, and
 	// their nodes, may be far ahead of the rest of the map: a version can come again with
 	// more of them, and a shard can be in changed twice, the later one last.
-	OnMap  func(m *cluster.Map, changed []*cluster.Config)
+	OnMap  func(v *View, changed []*cluster.Config)
 	Logger *slog.Logger
 }
 
@@ -130,8 +130,8 @@ func (a *Agent) deliverMaps(ctx context.Context) {
 		if newer {
 			delivered, changed = m.Version, d.Shards
 		}
-		if m, changed = early.merge(m, changed, previews); m != nil && (newer || len(previews) > 0) {
-			a.options.OnMap(m, changed)
+		if view, changed := early.merge(m, changed, previews); view != nil && (newer || len(previews) > 0) {
+			a.options.OnMap(view, changed)
 		}
 	}
 }

@@ -20,6 +20,8 @@ type mirror struct {
 	// nodes also lists the nodes that were removed.
 	nodes  map[cluster.NodeName]cluster.MapVersion
 	shards []cluster.MapVersion
+	// nodesAt is the highest version in nodes. Most deltas have no node, and need not look at each.
+	nodesAt cluster.MapVersion
 }
 
 // apply takes in what changed after since.
@@ -38,10 +40,10 @@ func (r *mirror) apply(since cluster.MapVersion, d *cluster.Delta) error {
 		return nil
 	}
 	for _, name := range d.Removed {
-		r.nodes[name] = d.Version
+		r.nodes[name], r.nodesAt = d.Version, d.Version
 	}
 	for _, n := range d.Nodes {
-		r.nodes[n.Name] = d.Version
+		r.nodes[n.Name], r.nodesAt = d.Version, d.Version
 	}
 	for _, c := range d.Shards {
 		if c != nil && int(c.Shard) < len(r.shards) {
@@ -65,9 +67,11 @@ func (r *mirror) since(version cluster.MapVersion) (*cluster.Map, *cluster.Delta
 		return m, d
 	}
 	var names []cluster.NodeName
-	for name, changed := range r.nodes {
-		if changed > version {
-			names = append(names, name)
+	if r.nodesAt > version {
+		for name, changed := range r.nodes {
+			if changed > version {
+				names = append(names, name)
+			}
 		}
 	}
 	slices.Sort(names)

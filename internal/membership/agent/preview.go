@@ -3,9 +3,18 @@ package agent
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"example.com/catena/internal/base/cluster"
 )
+
+// View is what a node knows of the cluster: the map, and the previews that are ahead of it.
+type View struct {
+	Settings cluster.Settings
+	// Map joins the two when it is first called. That takes time in proportion
+	// to the cluster, and most views are replaced before anyone asks.
+	Map func() *cluster.Map
+}
 
 // ahead merges previews with the map, so that the node is never given a shard's
 // configuration after a later one. Previews and updates may arrive in any order,
@@ -28,8 +37,8 @@ type previewedNode struct {
 }
 
 // merge takes the map, which may be nil, what has changed in it, and the new previews.
-// It returns the map with the previews added, and the configurations to act on.
-func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*cluster.Delta) (*cluster.Map, []*cluster.Config) {
+// It returns the view, which is nil while nothing is known, and the configurations to act on.
+func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*cluster.Delta) (*View, []*cluster.Config) {
 	var version cluster.MapVersion
 	if m != nil {
 		version = m.Version
@@ -45,8 +54,12 @@ func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*clu
 			changed = append(changed, a.take(p)...)
 		}
 	}
-	if len(a.nodes) == 0 {
-		return m, changed
+	switch {
+	case len(a.nodes) > 0:
+	case m == nil:
+		return nil, changed
+	default:
+		return &View{m.Settings, func() *cluster.Map { return m }}, changed
 	}
 	d := &cluster.Delta{Cluster: a.last.Cluster, Version: version + 1, Settings: a.last.Settings}
 	for _, n := range a.nodes {
@@ -55,9 +68,11 @@ func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*clu
 	for _, s := range a.shards {
 		d.Shards = append(d.Shards, s.config)
 	}
-	m = m.With(d)
-	m.Version = version
-	return m, changed
+	return &View{d.Settings, sync.OnceValue(func() *cluster.Map {
+		joined := m.With(d)
+		joined.Version = version
+		return joined
+	})}, changed
 }
 
 func (a *ahead) take(p *cluster.Delta) (news []*cluster.Config) {

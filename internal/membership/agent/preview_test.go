@@ -39,7 +39,7 @@ func TestPreviewsInAnyOrderNeverTakeAShardBack(t *testing.T) {
 				}
 				given[c.Shard] = c.Epoch
 			}
-			if c := preview.Shards[0]; given[c.Shard] < c.Epoch || v > version && view.Nodes["new"].Address != "a" {
+			if c := preview.Shards[0]; given[c.Shard] < c.Epoch || v > version && view.Map().Nodes["new"].Address != "a" {
 				t.Fatalf("seed %d: the preview of version %d was lost", seed, v)
 			}
 		}
