@@ -17,7 +17,9 @@ import (
 // out at once as previews. The whole map is for clients, and after a large
 // failure its copies for all nodes are hundreds of megabytes. So nodes take turns
 // for it: in a quick lane while clients ask them for the map, and otherwise in
-// one that is too slow to compete with anything.
+// one that is too slow to compete with anything. A node asks anew for each turn
+// in the quick lane, so that updates cannot pile up in the socket of a busy one,
+// ahead of its previews.
 const (
 	// The rates are in bytes a second. The quick one is half of a link of one gigabit.
 	quickRate = 64 << 20
@@ -118,7 +120,7 @@ func (s *service) nextUpdate(c *stream) []byte {
 		return nil
 	}
 	u := s.updateLocked(c)
-	c.version = u.version
+	c.version, c.audience = u.version, false
 	s.mu.Unlock()
 	return u.frame()
 }

@@ -70,20 +70,35 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 		self := cluster.Peer{Node: "n", Run: 1}
 		s.receive(c, &feed.Up{Hello: &feed.Hello{Cluster: "c", Term: 1, Registration: cluster.Registration{Peer: self}}})
 		next()
-		change := &plan.Change{Format: plan.Format, Base: 1, Shards: []*plan.ShardRecord{
-			{Config: cluster.Config{Shard: 0, Epoch: 1}, Home: []cluster.NodeName{"other"}},
-			{Config: cluster.Config{Shard: 1, Epoch: 1}, Former: []cluster.Member{{Peer: self}}},
-		}}
-		s.mu.Lock()
-		check(t, s.state.Apply(change))
-		s.publishLocked([]*plan.Change{change})
-		s.mu.Unlock()
+		publish := func(epoch cluster.Epoch) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			change := &plan.Change{Format: plan.Format, Base: s.state.Version(), Shards: []*plan.ShardRecord{
+				{Config: cluster.Config{Shard: 0, Epoch: epoch}, Home: []cluster.NodeName{"other"}},
+				{Config: cluster.Config{Shard: 1, Epoch: epoch}, Former: []cluster.Member{{Peer: self}}},
+			}}
+			check(t, s.state.Apply(change))
+			s.publishLocked([]*plan.Change{change})
+		}
+		publish(1)
 		if p := next().Preview; p == nil || len(p.Shards) != 1 || p.Shards[0].Shard != 1 {
 			t.Fatalf("the preview is %+v", p)
 		}
 		s.receive(c, &feed.Up{Audience: true})
 		if u := next().Update; u == nil || u.Delta.Version != 2 || len(u.Delta.Shards) != 2 {
 			t.Fatalf("the update is %+v", u)
+		}
+
+		// Until the node asks again, changes gather at the leader, and previews still go out.
+		for epoch := cluster.Epoch(2); epoch <= 3; epoch++ {
+			publish(epoch)
+			if down := next(); down.Preview == nil {
+				t.Fatalf("a node that had not asked was sent %+v", down)
+			}
+		}
+		s.receive(c, &feed.Up{Audience: true})
+		if u := next().Update; u == nil || u.Since != 2 || u.Delta.Version != 4 {
+			t.Fatalf("the second update is %+v", u)
 		}
 	})
 }

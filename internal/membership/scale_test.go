@@ -124,7 +124,9 @@ func (e *extra) handle(conn net.Conn, d *feed.Down) {
 		up.Hello = &feed.Hello{Cluster: d.Notice.Cluster, Term: e.term, Since: e.version, Registration: e.Registration}
 		configs = slices.Collect(maps.Values(e.configs))
 	case d.Update != nil:
-		e.version = d.Update.Delta.Version
+		if e.version = d.Update.Delta.Version; e.herald {
+			e.sendLocked(&up)
+		}
 	case d.Preview != nil:
 		configs = d.Preview.Shards
 	case d.Probe:

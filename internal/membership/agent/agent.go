@@ -236,6 +236,7 @@ func (a *Agent) updated(u *feed.Update) error {
 	}
 	a.newMap.Raise()
 	a.paced(u.Heartbeat)
+	a.askForMore()
 	return nil
 }
 

@@ -54,6 +54,15 @@ func (a *Agent) noteAudience() {
 	a.askedAt = time.Now()
 }
 
+// askForMore tells the leader that the node is ready for another update, if it is in a hurry for one.
+func (a *Agent) askForMore() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.hasAudienceLocked() {
+		a.nudgeLocked()
+	}
+}
+
 // Status returns the service's status, or else what the node last knew.
 func (a *Agent) Status(ctx context.Context) *admin.Status { return relay{a}.Status(ctx) }
 

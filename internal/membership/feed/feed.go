@@ -34,7 +34,7 @@ type Up struct {
 	Reports []cluster.Report `json:"reports,omitempty"`
 	// Health makes every message a heartbeat.
 	Health cluster.Health `json:"health,omitzero"`
-	// Audience says that clients have asked the node for the map lately.
+	// Audience asks for the next Update at once, since clients have asked the node for the map lately.
 	Audience bool `json:"audience,omitempty"`
 }
 
