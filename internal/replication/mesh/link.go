@@ -63,7 +63,7 @@ func (l *link) send(out *transport.Outbox, shard cluster.ShardID, encode func([]
 	}
 }
 
-func (l *link) tick() {
+func (l *link) tick(out *transport.Outbox) {
 	sent, heard := l.sent.Swap(false), l.heard.Swap(false)
 	l.quiet++
 	if heard {
@@ -85,7 +85,7 @@ func (l *link) tick() {
 			l.mesh.Reset(l.peer)
 		}
 		if !sent {
-			l.sender.Send(0, func(b []byte) []byte { return b })
+			out.Send(l.sender, 0, func(b []byte) []byte { return b })
 		}
 	}
 	if l.quiet > 0 && l.quiet%redialTicks == 0 && l.streaming.Load() {

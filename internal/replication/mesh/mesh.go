@@ -115,10 +115,11 @@ func (m *Mesh) Cut() []cluster.Peer {
 // Tick keeps idle links audible, notes silent ones and closes unused ones.
 func (m *Mesh) Tick() {
 	changed := false
+	var out transport.Outbox
 	m.mu.Lock()
 	for p, l := range *m.links.Load() {
 		wasSilent := l.quiet >= silentTicks
-		l.tick()
+		l.tick(&out)
 		changed = changed || l.neighbour && wasSilent != (l.quiet >= silentTicks)
 		if l.unused > unusedTicks {
 			l.close()
@@ -126,7 +127,7 @@ func (m *Mesh) Tick() {
 		}
 	}
 	m.mu.Unlock()
-	if changed {
+	if out.Flush(); changed {
 		m.CutChanged()
 	}
 }
