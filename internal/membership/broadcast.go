@@ -25,8 +25,8 @@ const (
 	quickRate = 64 << 20
 	slowRate  = 4 << 20
 	mapBurst  = 4 << 20
-	// frameCost is what a frame costs to send besides its bytes.
-	frameCost = 8 << 10
+	// frameCost is what a frame costs besides its bytes: its packets, and the node's next request.
+	frameCost = 16 << 10
 	// An update serves the slow lane for this long, however the map changes
 	// meanwhile, so that nodes which are equally far share its encoding.
 	reuseFor = time.Second
@@ -75,7 +75,7 @@ func (u *update) expired() bool { return time.Since(u.madeAt) > reuseFor }
 func (s *service) updateLocked(c *stream) *update {
 	u := s.updates[c.version]
 	if u == nil || u.version < s.state.Version() && (c.audience || u.expired()) {
-		content := &feed.Update{Since: c.version, Delta: *s.state.Delta(c.version), Heartbeat: s.heartbeat}
+		content := &feed.Update{Since: c.version, Delta: *s.state.Delta(c.version), Heartbeat: s.heartbeatLocked()}
 		u = &update{s.state.Version(), time.Now(), sync.OnceValue(func() []byte { return feed.Encode(&feed.Down{Update: content}) })}
 		s.updates[c.version] = u
 	}

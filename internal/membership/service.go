@@ -48,8 +48,6 @@ type service struct {
 	// state is nil until Raft has started.
 	state  *plan.State
 	roster group.Roster
-	// heartbeat is the interval for a cluster of the state's size.
-	heartbeat time.Duration
 	// planner is nil, and term zero, unless this member leads.
 	planner *plan.Planner
 	term    uint64
@@ -178,7 +176,6 @@ func (s *service) apply(u *group.Update) error {
 	if u.Restore {
 		clear(s.updates)
 	}
-	s.heartbeat = s.options.planning().HeartbeatEvery(state.NodeCount())
 	s.group.Tolerate(time.Duration(max(state.NodeCount(), s.options.Nodes)) * tolerancePerNode)
 	sameTerm := u.Leading == s.term
 	if !sameTerm {

@@ -176,12 +176,18 @@ func (s *service) write(c *stream, closed <-chan struct{}) {
 
 func (s *service) ping() []byte {
 	s.mu.Lock()
-	heartbeat := s.heartbeat
-	if s.term == 0 {
-		heartbeat = 0
-	}
+	heartbeat := s.heartbeatLocked()
 	s.mu.Unlock()
 	return feed.Encode(&feed.Down{Clock: time.Now().UnixMilli(), Heartbeat: heartbeat})
+}
+
+// heartbeatLocked returns the interval to tell the nodes, or zero unless this member leads. It counts
+// sessions too: at a first start, quick heartbeats would hold up the change that records their nodes.
+func (s *service) heartbeatLocked() time.Duration {
+	if s.term == 0 {
+		return 0
+	}
+	return s.options.planning().HeartbeatEvery(max(s.state.NodeCount(), len(s.sessions)))
 }
 
 // send may be called from several goroutines, since each frame is one write.
@@ -218,7 +224,7 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 		c.probed = false
 		return func() []byte { return probe }
 	case c.inSession() && c.concerned:
-		down := &feed.Down{Preview: s.state.Preview(c.peer.Node, c.concerns), Heartbeat: s.heartbeat}
+		down := &feed.Down{Preview: s.state.Preview(c.peer.Node, c.concerns), Heartbeat: s.heartbeatLocked()}
 		c.concerned, c.concerns = false, nil
 		return func() []byte { return feed.Encode(down) }
 	}

@@ -21,7 +21,7 @@ const (
 	tolerancePerNode = 500 * time.Microsecond
 	quickRate        = 64 << 20
 	slowRate         = 4 << 20
-	frameCost        = 8 << 10
+	frameCost        = 16 << 10
 
 	raftTick      = 40 * time.Millisecond
 	slowestTick   = 200 * time.Millisecond

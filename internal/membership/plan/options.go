@@ -56,9 +56,9 @@ func (o Options) WithDefaults() Options {
 }
 
 // HeartbeatEvery returns the longest gap between one node's heartbeats in a
-// cluster of that many nodes. A node also sends one when it is probed, and
-// whenever its health changes.
+// cluster of that many nodes, or of those that are expected. A node also sends
+// one when it is probed, and whenever its health changes.
 func (o Options) HeartbeatEvery(nodes int) time.Duration {
 	o = o.WithDefaults()
-	return max(o.Heartbeat, time.Duration(nodes)*time.Second/time.Duration(o.HeartbeatRate))
+	return max(o.Heartbeat, time.Duration(max(nodes, o.FirstNodes))*time.Second/time.Duration(o.HeartbeatRate))
 }
