@@ -71,8 +71,9 @@ type Client struct {
 	// routes is nil until the first map arrives. Calls wait in unrouted until then.
 	routes   atomic.Pointer[routes]
 	unrouted *lane
-	// mu orders changes of routes. Locks are taken in the order client, lane, and then link or watcher.
-	mu sync.Mutex
+	// mu orders changes of routes, and guards links. Locks are taken in the order client, lane, and then link or watcher.
+	mu    sync.Mutex
+	links map[endpoint]*link
 }
 
 // NewClient returns a client of the cluster that has a node at any of the
@@ -86,7 +87,7 @@ func NewClient(addresses string, options *Options) (*Client, error) {
 			return nil, fmt.Errorf("the cluster address %q is not HOST:PORT", seeds[i])
 		}
 	}
-	c := &Client{started: time.Now(), options: *cmp.Or(options, &Options{})}
+	c := &Client{started: time.Now(), options: *cmp.Or(options, &Options{}), links: map[endpoint]*link{}}
 	if c.options.Timeout < 0 {
 		return nil, fmt.Errorf("the timeout %v is negative", c.options.Timeout)
 	}

@@ -196,11 +196,11 @@ func (l *lane) recall() {
 	l.scheduled = false
 }
 
-// retarget sends the lane's calls to another link from now on.
-func (l *lane) retarget(to *link, now instant) {
+// retarget sends the lane's calls to another link from now on, and returns the one that it had.
+func (l *lane) retarget(to *link, now instant) (from *link) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.link != to {
+	if from = l.link; from != to {
 		l.recall()
 		l.link, l.misrouted = to, false
 		l.flow.window = maxWindow
@@ -208,6 +208,7 @@ func (l *lane) retarget(to *link, now instant) {
 	// A new map may also mean that the same node is ready now.
 	l.flow.resume()
 	l.schedule(now)
+	return from
 }
 
 // disconnected tells the lane that a link has lost its connection, or failed to make one.

@@ -42,6 +42,8 @@ type link struct {
 	life   context.Context
 	end    context.CancelFunc
 	wake   wake.Flag
+	// holders counts the lanes that send here. The client's mutex guards it.
+	holders int
 
 	mu      sync.Mutex
 	ready   []*lane

@@ -3,16 +3,16 @@ package catena
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"example.com/catena/internal/base/cluster"
 )
 
-// routes is one version of the cluster's map, with the links that it needs.
-// All versions share the lanes. Each shard has perShard of them in a row: one
-// for each class of write, and then one for each member that may be read.
+// routes is one version of the cluster's map, with the lanes, which all versions
+// share. Each shard has perShard of them in a row: one for each class of write,
+// and then one for each member that may be read.
 type routes struct {
 	chart    *cluster.Map
-	links    map[endpoint]*link
 	lanes    []*lane
 	perShard int
 }
@@ -69,27 +69,20 @@ func (c *Client) learn(d *cluster.Delta) error {
 	case d.Version <= old.chart.Version:
 		return nil
 	}
-	r := &routes{chart: old.chart.With(d), links: map[endpoint]*link{}, lanes: old.lanes, perShard: old.perShard}
-	targets := make([]*link, len(r.lanes))
-	for i := range r.lanes {
-		if to, ok := r.endpointOf(i); ok {
-			if r.links[to] == nil {
-				if r.links[to] = old.links[to]; r.links[to] == nil {
-					r.links[to] = newLink(c, to)
-				}
-			}
-			targets[i] = r.links[to]
-		}
-	}
+	r := &routes{chart: old.chart.With(d), lanes: old.lanes, perShard: old.perShard}
 	c.routes.Store(r)
+	// A repair brings many small deltas, so the lanes of other shards are left alone.
+	moved := first || len(d.Removed) > 0 ||
+		slices.ContainsFunc(d.Nodes, func(n cluster.Node) bool { return n.Address != old.chart.Nodes[n.Name].Address })
 	now := c.now()
+	var left []*link
 	for i, l := range r.lanes {
-		l.retarget(targets[i], now)
-	}
-	for to, n := range old.links {
-		if r.links[to] == nil {
-			n.end()
+		if shard := i / r.perShard; moved || r.chart.Shards[shard] != old.chart.Shards[shard] {
+			left = append(left, l.retarget(c.holdLinkLocked(r, i), now))
 		}
+	}
+	for _, n := range left {
+		c.releaseLinkLocked(n)
 	}
 	if first {
 		for _, k := range c.unrouted.close() {
@@ -97,6 +90,31 @@ func (c *Client) learn(d *cluster.Delta) error {
 		}
 	}
 	return nil
+}
+
+// holdLinkLocked returns the link for the lane at an index, or nil if it has nowhere to send.
+func (c *Client) holdLinkLocked(r *routes, index int) *link {
+	to, ok := r.endpointOf(index)
+	if !ok {
+		return nil
+	}
+	n := c.links[to]
+	if n == nil {
+		n = newLink(c, to)
+		c.links[to] = n
+	}
+	n.holders++
+	return n
+}
+
+func (c *Client) releaseLinkLocked(n *link) {
+	if n == nil {
+		return
+	}
+	if n.holders--; n.holders == 0 {
+		n.end()
+		delete(c.links, n.endpoint)
+	}
 }
 
 func (c *Client) newRoutes(settings cluster.Settings) *routes {
