@@ -27,6 +27,10 @@ type flow struct {
 	// wasFull says that a call found no room in this period. Only that tells a queue
 	// which shortBudget keeps short from the calls that a slow link keeps in flight.
 	wasFull bool
+	// idle is how long the lane was empty in this period, and wasEmpty whether it was at tickedAt.
+	idle     time.Duration
+	wasEmpty bool
+	tickedAt instant
 	// rate is what was answered in a second, averaged over several periods.
 	rate int
 }
@@ -53,7 +57,8 @@ func newFlow(minBudget int) flow {
 	return flow{window: maxWindow, budget: minBudget, minBudget: minBudget}
 }
 
-// A call of any size passes while there is any room, so none can starve.
+// mayHold reports whether there is room, and notes if not. A call of any size
+// passes while there is any, so none can starve.
 func (f *flow) mayHold() bool {
 	room := f.held < f.budget && (f.behind < overloadPeriods || f.held < f.shortBudget())
 	f.wasFull = f.wasFull || !room
@@ -93,17 +98,31 @@ func (f *flow) turnedAway(now instant, overloaded bool) {
 // resume ends a back-off.
 func (f *flow) resume() { f.resumeAt, f.backOff = 0, 0 }
 
-// measure updates the budget. It falls slowly, so that a stall does not take it away.
+// measure follows each tick, and updates the budget at the end of a period.
+// The budget falls slowly, so that a stall does not take it away.
 func (f *flow) measure(now instant) {
-	if elapsed := now - f.measuredAt; elapsed >= measurePeriod {
-		perSecond := int(float64(f.answered) / elapsed.Seconds())
-		f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
-		if f.rate += (perSecond - f.rate) / 4; f.held < f.shortBudget() && !f.wasFull {
-			// One burst of answers can empty a standing queue for a moment.
-			f.behind = max(f.behind-overloadPeriods, 0)
-		} else if f.answered > 0 {
-			f.behind = min(f.behind+1, 2*overloadPeriods)
-		}
-		f.answered, f.wasFull, f.measuredAt = 0, false, now
+	if f.wasEmpty {
+		f.idle += now - f.tickedAt
 	}
+	f.wasEmpty, f.tickedAt = f.held == 0, now
+	elapsed := now - f.measuredAt
+	if elapsed < measurePeriod {
+		return
+	}
+	perSecond := int(float64(f.answered) / elapsed.Seconds())
+	f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
+	f.rate += (perSecond - f.rate) / 4
+	if f.keptUp(elapsed) {
+		// One burst of answers can empty a standing queue for a moment.
+		f.behind = max(f.behind-overloadPeriods, 0)
+	} else if f.answered > 0 {
+		f.behind = min(f.behind+1, 2*overloadPeriods)
+	}
+	f.answered, f.wasFull, f.idle, f.measuredAt = 0, false, 0, now
+}
+
+// keptUp reports whether the period had no standing queue. An empty lane gets no
+// ticks, so between bursts of calls every period ends with the next one queued.
+func (f *flow) keptUp(period time.Duration) bool {
+	return f.idle >= period/2 || f.held < f.shortBudget() && !f.wasFull
 }

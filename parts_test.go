@@ -83,6 +83,29 @@ func TestASlowLinkLeavesRoomForAFailover(t *testing.T) {
 	}
 }
 
+func TestBurstsThatDrainAreNoOverload(t *testing.T) {
+	const burst = 1 << 20
+	for _, gap := range []time.Duration{measurePeriod, time.Second} {
+		for _, behind := range []int{0, 2 * overloadPeriods} {
+			f := newFlow(maxWindow)
+			f.behind = behind
+			for i := range 4 * overloadPeriods {
+				for f.held < burst && f.mayHold() {
+					f.held += 1 << 10
+				}
+				if f.held < burst && (behind == 0 || i >= overloadPeriods) {
+					t.Fatalf("burst %d of one in %v was cut short, from %d periods behind: %+v", i, gap, behind, f)
+				}
+				// An empty lane gets one tick, and then none until its next call.
+				began := time.Duration(i+1) * gap
+				f.measure(began)
+				f.served(f.held)
+				f.measure(began + tickPeriod)
+			}
+		}
+	}
+}
+
 func TestOnlyAStandingQueueIsCutShort(t *testing.T) {
 	const perPeriod = 1 << 20
 	f := newFlow(maxWindow)
