@@ -216,7 +216,9 @@ func (g *Group) Run(ctx context.Context) error {
 		return err
 	}
 	g.workers.Go(func() { g.reviewFloor(ctx) })
-	timer := time.NewTimer(0)
+	// Go's race detector can crash when goroutines of one synctest bubble receive
+	// from timers that are due already, as they would be with a wait of zero.
+	timer := time.NewTimer(time.Nanosecond)
 	defer timer.Stop()
 	for {
 		select {
