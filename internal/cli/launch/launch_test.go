@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -54,6 +55,24 @@ func TestImpossibleSettingsLeaveNoFolder(t *testing.T) {
 		}
 		if _, err := os.Stat(o.Dir); err == nil {
 			t.Errorf("the folder was made despite %q", want)
+		}
+	}
+}
+
+func TestNodesGetNoMoreCoresThanTheirMemoryAffords(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
+	for _, c := range []struct {
+		nodeMemory  bytesize.Size
+		given, want int
+	}{
+		{nodeMemory: 4 * bytesize.GiB, want: 10},
+		{nodeMemory: 256 * bytesize.MiB, want: 4},
+		{nodeMemory: 128 * bytesize.MiB, want: 2},
+		{nodeMemory: 128 * bytesize.MiB, given: 16, want: 16},
+	} {
+		o := Options{NodeCores: c.given}
+		if got := o.divideCores(5, c.nodeMemory); got != c.want {
+			t.Errorf("%+v: each of 5 nodes gets %d of 32 cores", c, got)
 		}
 	}
 }

@@ -24,7 +24,7 @@ type Options struct {
 	Dir       string `default:"catena-data" type:"path" help:"Folder for the cluster's data, settings and logs."`
 	Settings  `embed:""`
 	Memory    bytesize.Size `placeholder:"SIZE" help:"Memory to divide among the nodes (default: half of the machine's)."`
-	NodeCores int           `placeholder:"N" help:"Processor cores that each node uses at once (default: one and a half times an even share)."`
+	NodeCores int           `placeholder:"N" help:"Processor cores that each node uses at once (default: one and a half times an even share, but at most one for each 64 MiB of its memory, or 2)."`
 	TLS       bool          `name:"tls" help:"Use mutual TLS, with a CA and a certificate for each role in the folder certs of --dir."`
 
 	// DefaultMemory stands in for a Memory of zero. LeastMemory is what one node needs.
@@ -75,10 +75,7 @@ func prepare(o Options) (plan *Plan, isNew bool, err error) {
 	if o.NodeCores < 0 {
 		return nil, false, fmt.Errorf("--node-cores is %d; it must be positive", o.NodeCores)
 	}
-	// With every core each, nodes would spend much of their time waking idle
-	// threads. A share and a half leaves room for uneven load.
-	cores := runtime.GOMAXPROCS(0)
-	plan.NodeCores = cmp.Or(o.NodeCores, min(max((3*cores+2*plan.Nodes-1)/(2*plan.Nodes), 2), cores))
+	plan.NodeCores = o.divideCores(plan.Nodes, plan.NodeMemory)
 	if plan.Binary, err = os.Executable(); err != nil {
 		return nil, false, err
 	}
@@ -105,6 +102,17 @@ func (o *Options) divideMemory(nodes int) (bytesize.Size, error) {
 		return 0, fmt.Errorf("--memory is too small for %d nodes, which need %v each and %v in all", nodes, o.LeastMemory, o.LeastMemory*bytesize.Size(nodes))
 	}
 	return max(share, o.LeastMemory), nil
+}
+
+// divideCores returns each node's cores. With every core each, nodes would spend much
+// of their time waking idle threads. A share and a half leaves room for uneven load.
+func (o *Options) divideCores(nodes int, nodeMemory bytesize.Size) int {
+	// A node that is given --cores does not apply this limit of its own.
+	const memoryPerCore = 64 * bytesize.MiB
+	cores := runtime.GOMAXPROCS(0)
+	share := (3*cores + 2*nodes - 1) / (2 * nodes)
+	afforded := min(share, int(nodeMemory/memoryPerCore))
+	return cmp.Or(o.NodeCores, min(max(afforded, 2), cores))
 }
 
 type launcher struct {
