@@ -1,0 +1,198 @@
+package group
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Run takes part in the group until ctx ends or the disk fails.
+func (g *Group) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer g.workers.Wait()
+	defer cancel()
+	v, err := g.begin(ctx)
+	if err != nil {
+		return err
+	}
+	if err := g.startRaft(ctx, v); err != nil {
+		return err
+	}
+	g.workers.Go(func() { g.reviewFloor(ctx) })
+	// Go's race detector can crash when goroutines of one synctest bubble receive
+	// from timers that are due already, as they would be with a wait of zero.
+	timer := time.NewTimer(time.Nanosecond)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			g.mu.Lock()
+			g.node.Tick()
+			g.mu.Unlock()
+			timer.Reset(max(g.tick, time.Duration(g.leastTick.Load())))
+		case <-g.wake:
+		}
+		if err := g.turn(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (g *Group) startRaft(ctx context.Context, v verdict) error {
+	id := v.roster.id(g.options.Address)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: id, Storage: g.disk.memory, Logger: raftLogger{g.options.Logger},
+		HeartbeatTick: 1, ElectionTick: electionTicks, CheckQuorum: true, PreVote: true,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 64, MaxInflightBytes: 16 << 20,
+		DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	if err != nil {
+		return err
+	}
+	// A new term unseats any leader, so there is no point in waiting to hear from one.
+	for i := 1; i < electionTicks && !v.led; i++ {
+		node.Tick()
+	}
+	snapshot, err := g.disk.memory.Snapshot()
+	if err != nil {
+		return err
+	}
+	var first Update
+	g.mu.Lock()
+	g.node, g.id, g.floor = node, id, v.floor
+	if v.led {
+		g.rejoined = v.term
+	}
+	g.learnLocked(v.roster)
+	err = g.restoreLocked(snapshot, &first)
+	first.Roster = g.newest
+	g.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return g.emit(ctx, first)
+}
+
+// turn does one round of what Raft has ready: store, then send, then apply.
+func (g *Group) turn(ctx context.Context) error {
+	g.mu.Lock()
+	compact := g.compaction
+	g.compaction = nil
+	g.mu.Unlock()
+	if compact != nil {
+		if err := compact(); err != nil {
+			return err
+		}
+	}
+	g.mu.Lock()
+	if !g.node.HasReady() {
+		g.mu.Unlock()
+		return nil
+	}
+	ready := g.node.Ready()
+	g.mu.Unlock()
+
+	began := time.Now()
+	if err := g.disk.save(ready.HardState, ready.Entries, ready.Snapshot); err != nil {
+		return err
+	}
+	if ready.MustSync {
+		// An election takes a few syncs, and must fit in its own time-out.
+		g.tick = min(max(time.Since(began)/3, tick), slowestTick)
+	}
+
+	wasLeading := g.leading
+	g.mu.Lock()
+	u, err := g.advanceLocked(ctx, ready)
+	g.mu.Unlock()
+	g.wake.Raise()
+	if err != nil || !u.Restore && len(ready.CommittedEntries) == 0 && u.Leading == wasLeading {
+		return err
+	}
+	return g.emit(ctx, u)
+}
+
+func (g *Group) advanceLocked(ctx context.Context, ready raft.Ready) (u Update, err error) {
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		if err := g.restoreLocked(ready.Snapshot, &u); err != nil {
+			return u, err
+		}
+	}
+	for _, e := range ready.CommittedEntries {
+		if err := g.applyLocked(e, &u); err != nil {
+			return u, err
+		}
+	}
+	for i := range ready.Messages {
+		g.sendLocked(ctx, &ready.Messages[i])
+	}
+	g.node.Advance(ready)
+
+	g.leading = 0
+	if s := g.node.BasicStatus(); s.RaftState == raft.StateLeader && s.Term == g.applied.Term {
+		g.leading = s.Term
+	}
+	u.Leading, u.Roster = g.leading, g.newest
+	if g.sinceSnapshot > g.options.SnapshotAfter {
+		g.sinceSnapshot = 0
+		index, members, roster := g.applied.Index, g.members, g.roster
+		u.Compact = func(state []byte) {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.compaction = func() error { return g.disk.compact(index, members, encodeSnapshot(roster, state)) }
+		}
+	}
+	return u, nil
+}
+
+func (g *Group) restoreLocked(s raftpb.Snapshot, u *Update) (err error) {
+	g.applied, g.members, g.sinceSnapshot = position{s.Metadata.Term, s.Metadata.Index}, s.Metadata.ConfState, 0
+	u.Restore = true
+	g.roster, u.Snapshot, err = decodeSnapshot(s.Data)
+	g.learnLocked(g.roster)
+	return err
+}
+
+func (g *Group) applyLocked(e raftpb.Entry, u *Update) error {
+	g.applied = position{e.Term, e.Index}
+	g.sinceSnapshot += len(e.Data) + entryOverhead
+	switch {
+	case e.Type == raftpb.EntryConfChangeV2:
+		change, roster, err := decodeChange(e, g.roster)
+		if err != nil {
+			return err
+		}
+		g.roster, g.members = roster, *g.node.ApplyConfChange(change)
+		g.learnLocked(roster)
+		// A new member refuses a snapshot from before it joined.
+		g.sinceSnapshot += g.options.SnapshotAfter
+	case len(e.Data) == 0:
+	case e.Data[0] == kindFresh:
+		g.freshEntries[string(e.Data[1:])].Raise()
+	default:
+		u.Entries = append(u.Entries, e.Data[1:])
+	}
+	return nil
+}
+
+func (g *Group) learnLocked(r Roster) {
+	if r.Version > g.newest.Version {
+		g.newest = r
+	}
+	for _, seat := range r.Seats {
+		g.addresses[seat.ID] = seat.Address
+	}
+}
+
+func (g *Group) emit(ctx context.Context, u Update) error {
+	select {
+	case g.updates <- u:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

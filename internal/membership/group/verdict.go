@@ -1,0 +1,165 @@
+package group
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// waitError says why a member may not start Raft yet. Any other error is final.
+type waitError struct{ reason string }
+
+func (e *waitError) Error() string { return e.reason }
+
+func waitf(format string, args ...any) error { return &waitError{fmt.Sprintf(format, args...)} }
+
+// verdict is what a member concludes from the others' answers.
+type verdict struct {
+	// found says that every folder is empty, and this member is to found the cluster.
+	found   bool
+	charter Charter
+	roster  Roster
+	// term is the highest that anyone has, and floor the highest position.
+	term  uint64
+	floor position
+	// led says that the member may follow the leader of term, instead of unseating it.
+	led bool
+}
+
+// inquiry is one round of questions to the other members.
+type inquiry struct {
+	self    *Answer
+	answers map[string]*Answer
+	// excused lists the members that an operator has declared gone for good.
+	excused map[string]bool
+}
+
+// known returns this member's own answer, and then the others' from the same cluster.
+func (q *inquiry) known() []*Answer {
+	known := []*Answer{q.self}
+	charter := q.charter()
+	for _, address := range slices.Sorted(maps.Keys(q.answers)) {
+		if a := q.answers[address]; a != nil && (a.Charter == nil || a.Charter.Cluster == charter.Cluster) {
+			known = append(known, a)
+		}
+	}
+	return known
+}
+
+// charter returns this member's own, or else the first that another has.
+func (q *inquiry) charter() *Charter {
+	charter := q.self.Charter
+	for _, address := range slices.Sorted(maps.Keys(q.answers)) {
+		if a := q.answers[address]; charter == nil && a != nil {
+			charter = a.Charter
+		}
+	}
+	return charter
+}
+
+// roster returns the newest committed roster, and the addresses that must
+// answer: its members, and those of any later roster that may have committed.
+func (q *inquiry) roster() (Roster, []string) {
+	var newest Roster
+	for _, a := range q.known() {
+		if a.Committed.Version > newest.Version {
+			newest = a.Committed
+		}
+	}
+	needed := newest.Addresses()
+	for _, a := range q.known() {
+		if a.Logged.Version > newest.Version {
+			needed = append(needed, a.Logged.Addresses()...)
+		}
+	}
+	slices.Sort(needed)
+	return newest, slices.Compact(needed)
+}
+
+// judge applies the rule for a start. It is pure.
+func (q *inquiry) judge() (verdict, error) {
+	charter := q.charter()
+	if charter == nil {
+		return q.judgeFounding()
+	}
+	known := q.known()
+	if err := q.checkStrangers(charter.Cluster); err != nil {
+		return verdict{}, err
+	}
+	if err := charter.admits(q.self.Settings); err != nil {
+		return verdict{}, err
+	}
+	roster, missing := q.roster()
+	if roster.id(q.self.Address) == 0 {
+		if q.self.Committed.id(q.self.Address) != 0 {
+			return verdict{}, fmt.Errorf("%s was replaced and is no longer a member; the members are %s", q.self.Address, list(roster.Addresses()))
+		}
+		return verdict{}, waitf("%s is not one of the members (%s); it joins when an operator replaces one of them with it", q.self.Address, list(roster.Addresses()))
+	}
+	v := verdict{charter: *charter, roster: roster}
+	fresh, present := false, 0
+	for _, a := range known {
+		v.term = max(v.term, a.Term)
+		if v.floor.before(a.Last) {
+			v.floor = a.Last
+		}
+		if roster.id(a.Address) != 0 {
+			present++
+		}
+		fresh = fresh || a.Fresh
+		missing = slices.DeleteFunc(missing, func(address string) bool { return address == a.Address })
+	}
+	v.led = len(missing) == 0 && q.self.Charter != nil && slices.ContainsFunc(known, func(a *Answer) bool { return a.Leading && a.Term == v.term })
+	if 2*present > len(roster.Seats) {
+		missing = slices.DeleteFunc(missing, func(address string) bool { return q.excused[address] })
+	}
+	if len(missing) > 0 && !fresh {
+		return verdict{}, waitf("waiting to hear from %s, since this member's own disk may be out of date; start the missing members, or replace one that is gone for good", list(missing))
+	}
+	return v, nil
+}
+
+// checkStrangers fails if it is this member that is in the wrong place.
+func (q *inquiry) checkStrangers(id cluster.ID) error {
+	var strangers []string
+	var theirs cluster.ID
+	for _, address := range q.self.Peers {
+		if a := q.answers[address]; a != nil && a.Charter != nil && a.Charter.Cluster != id {
+			strangers, theirs = append(strangers, address), a.Charter.Cluster
+		}
+	}
+	if q.self.Charter != nil && 2*len(strangers) > len(q.self.Peers) {
+		return fmt.Errorf("the folder belongs to cluster %q, but %s belong to cluster %q", id, list(strangers), theirs)
+	}
+	return nil
+}
+
+// judgeFounding lets the first of the peers found a cluster, once all are empty and agree.
+func (q *inquiry) judgeFounding() (verdict, error) {
+	self := q.self
+	missing := slices.DeleteFunc(slices.Clone(self.Peers), func(address string) bool {
+		return address == self.Address || q.answers[address] != nil
+	})
+	if len(missing) > 0 {
+		return verdict{}, waitf("the folder is empty; waiting to hear from %s whether the cluster exists already", list(missing))
+	}
+	if self.Address != self.Peers[0] {
+		return verdict{}, waitf("waiting for %s to found the cluster", self.Peers[0])
+	}
+	charter := Charter{Settings: self.Settings, Founders: self.Peers}
+	for _, address := range self.Peers[1:] {
+		a := q.answers[address]
+		if !slices.Equal(a.Peers, self.Peers) {
+			return verdict{}, fmt.Errorf("--peers is %s here, but %s at %s", list(self.Peers), list(a.Peers), address)
+		}
+		if err := charter.admits(a.Settings); err != nil {
+			return verdict{}, fmt.Errorf("the member at %s disagrees with this one: %w", address, err)
+		}
+	}
+	return verdict{found: true, charter: charter, roster: charter.roster(), term: 1}, nil
+}
+
+func list(addresses []string) string { return strings.Join(addresses, ", ") }
