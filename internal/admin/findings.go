@@ -28,13 +28,7 @@ func (c Condition) String() string {
 
 // Condition returns the shard's condition in a cluster with so many replicas.
 func (s *Shard) Condition(replicas int) Condition {
-	full := 0
-	for _, m := range s.Members {
-		if m.State == cluster.Full {
-			full++
-		}
-	}
-	switch {
+	switch full := len(s.fullMembers()); {
 	case !s.Available:
 		return Unavailable
 	case s.Whole:
@@ -47,11 +41,15 @@ func (s *Shard) Condition(replicas int) Condition {
 	return Degraded
 }
 
+func (s *Shard) fullMembers() []Member {
+	return slices.DeleteFunc(slices.Clone(s.Members), func(m Member) bool { return m.State != cluster.Full })
+}
+
 // Split divides unavailable shards. Those that are changing have enough full
 // members and wait for none of them, so they need only a new epoch, and no operator.
 func (s *Status) Split(unavailable []*Shard) (stuck, changing []*Shard) {
 	for _, shard := range unavailable {
-		full := slices.DeleteFunc(slices.Clone(shard.Members), func(m Member) bool { return m.State != cluster.Full })
+		full := shard.fullMembers()
 		if len(full) < s.Settings.MinCopies || slices.ContainsFunc(full, func(m Member) bool { return slices.Contains(shard.WaitsFor, m.Node) }) {
 			stuck = append(stuck, shard)
 		} else {

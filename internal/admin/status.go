@@ -35,6 +35,17 @@ type Status struct {
 	Shards     []Shard         `json:"shards"`
 }
 
+// HeadAddress returns where a shard's head listens, or "" if it has none.
+func (s *Status) HeadAddress(shard cluster.ShardID) string {
+	members := s.Shards[shard].Members
+	for _, n := range s.Nodes {
+		if len(members) > 0 && n.Name == members[0].Node {
+			return n.Address
+		}
+	}
+	return ""
+}
+
 // ServiceMember is one process of the membership service.
 type ServiceMember struct {
 	Name    string       `json:"name"`

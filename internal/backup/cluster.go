@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -61,12 +60,10 @@ func (c *Cluster) header() http.Header { return http.Header{transport.ClusterHea
 func (c *Cluster) head(shard cluster.ShardID) (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := &c.status.Shards[shard]
-	i := slices.IndexFunc(c.status.Nodes, func(n admin.Node) bool { return len(s.Members) > 0 && n.Name == s.Members[0].Node })
-	if i < 0 {
-		return "", fmt.Errorf("it has no head: %s", s.Problem)
+	if address := c.status.HeadAddress(shard); address != "" {
+		return address, nil
 	}
-	return c.status.Nodes[i].Address, nil
+	return "", fmt.Errorf("it has no head: %s", c.status.Shards[shard].Problem)
 }
 
 // refresh keeps the old status if it gets no new one, and so the next attempt reports the trouble.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -148,10 +147,9 @@ func (c *verifyCommand) compare(ctx context.Context, client *http.Client, status
 }
 
 func (c *verifyCommand) askHead(ctx context.Context, client *http.Client, status *admin.Status, shard cluster.ShardID) (verify.Result, error) {
-	members := status.Shards[shard].Members
-	head := slices.IndexFunc(status.Nodes, func(n admin.Node) bool { return len(members) > 0 && n.Name == members[0].Node })
-	if head < 0 {
+	head := status.HeadAddress(shard)
+	if head == "" {
 		return verify.Result{}, errors.New("it has no head")
 	}
-	return verify.Ask(ctx, client, c.URL(status.Nodes[head].Address, verify.Path), shard)
+	return verify.Ask(ctx, client, c.URL(head, verify.Path), shard)
 }

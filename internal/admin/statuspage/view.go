@@ -83,6 +83,8 @@ type node struct {
 	Class, Trouble string
 }
 
+func isAway(class string) bool { return class == "down" || class == "stalled" || class == "silent" }
+
 type shard struct {
 	*admin.Shard
 	load
@@ -150,7 +152,7 @@ func (v *view) addNodes() map[cluster.NodeName]string {
 		for _, n := range r.Nodes {
 			described := describeNode(n, v.Activity[n.Name])
 			shown.Nodes, classes[n.Name] = append(shown.Nodes, described), described.Class
-			if described.Class != "down" && described.Class != "stalled" && described.Class != "silent" {
+			if !isAway(described.Class) {
 				shown.Up++
 			}
 			// A rack that is down says it all, and its nodes would bury the rest.
@@ -189,7 +191,7 @@ func (v *view) addShards(nodeClasses map[cluster.NodeName]string) {
 		s.Class = s.Condition(v.Status.Settings.Replicas).String()
 		for _, m := range s.Members {
 			l := link{m.Node, m.Role(), string(m.Role())}
-			if class := nodeClasses[m.Node]; class == "down" || class == "stalled" || class == "silent" {
+			if class := nodeClasses[m.Node]; isAway(class) {
 				l.Class = class
 			}
 			s.Chain = append(s.Chain, l)
