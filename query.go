@@ -44,17 +44,12 @@ func (q *Query) Guard(conditions ...Condition) *Query {
 type Range struct{ Start, End string }
 
 // Prefix returns the range of the keys that start with prefix.
-func Prefix(prefix string) Range {
-	for i := len(prefix) - 1; i >= 0; i-- {
-		if prefix[i] != 0xff {
-			return Range{prefix, prefix[:i] + string([]byte{prefix[i] + 1})}
-		}
-	}
-	return Range{Start: prefix}
-}
+func Prefix(prefix string) Range { return Range{prefix, string(wire.PrefixEnd(view(prefix)))} }
 
 // Contains reports whether key is in the range.
-func (r Range) Contains(key string) bool { return key >= r.Start && (r.End == "" || key < r.End) }
+func (r Range) Contains(key string) bool {
+	return key >= r.Start && wire.Before(view(key), view(r.End))
+}
 
 // Kind is what a key holds.
 type Kind byte

@@ -81,10 +81,7 @@ func (c *scanCommand) Run(ctx context.Context, console *Console) error {
 }
 
 func (c *scanCommand) scan(ctx context.Context, client *catena.Client, show func(catena.Item) error) error {
-	keys := catena.Prefix(c.Prefix)
-	if keys.Start = max(keys.Start, c.Start); c.End != "" && (keys.End == "" || c.End < keys.End) {
-		keys.End = c.End
-	}
+	keys := gateway.ScanRange(c.Prefix, catena.Range{Start: c.Start, End: c.End})
 	if !c.Consistent {
 		for item, err := range client.Scan(ctx, c.Partition, keys) {
 			if err == nil {

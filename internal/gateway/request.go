@@ -47,13 +47,18 @@ func query(req *api.ReadRequest) (*catena.Query, error) {
 		if err := known(scan); err != nil {
 			return nil, invalid(fmt.Errorf("scan %d: %w", i, err))
 		}
-		r, bounds := catena.Prefix(either(scan.GetPrefix(), scan.GetPrefixBytes())), rangeOf(scan)
-		if r.Start = max(r.Start, bounds.Start); bounds.End != "" && (r.End == "" || bounds.End < r.End) {
-			r.End = bounds.End
-		}
-		q.Scan(r, int(scan.GetLimit()))
+		q.Scan(ScanRange(either(scan.GetPrefix(), scan.GetPrefixBytes()), rangeOf(scan)), int(scan.GetLimit()))
 	}
 	return q, nil
+}
+
+// ScanRange returns the keys that have the prefix and are within the bounds.
+func ScanRange(prefix string, bounds catena.Range) catena.Range {
+	r := catena.Prefix(prefix)
+	if r.Start = max(r.Start, bounds.Start); bounds.End != "" && (r.End == "" || bounds.End < r.End) {
+		r.End = bounds.End
+	}
+	return r
 }
 
 func keysOf(req *api.ReadRequest) []string {

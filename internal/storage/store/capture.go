@@ -9,7 +9,6 @@ import (
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
-	"example.com/catena/internal/storage/txn"
 )
 
 // Summary is what a shard's state has beside its records.
@@ -83,7 +82,7 @@ func (s Selection) bounds() (start, end []byte) {
 	default:
 		return []byte{0}, []byte{0xff}
 	}
-	return start, txn.PrefixEnd(start)
+	return start, wire.PrefixEnd(start)
 }
 
 // Scan visits the keys in order and then the IDs, until visit fails. A record

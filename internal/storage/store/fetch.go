@@ -9,7 +9,6 @@ import (
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
-	"example.com/catena/internal/storage/txn"
 )
 
 const (
@@ -94,7 +93,7 @@ func (f *fetch) pageAt(name []byte, content bool) *page {
 		return nil
 	}
 	for _, p := range f.pages[:f.pagesRead] {
-		if (p.content || !content) && bytes.Compare(p.start, name) <= 0 && txn.Before(name, p.end) {
+		if (p.content || !content) && bytes.Compare(p.start, name) <= 0 && wire.Before(name, p.end) {
 			return p
 		}
 	}
@@ -170,7 +169,7 @@ func (f *fetch) readPages(r *disk.Reader) error {
 
 func (p *page) read(r *disk.Reader, partition []byte) error {
 	prefix := rows.AppendStored(nil, rows.Data, partition, nil)
-	end := txn.PrefixEnd(prefix)
+	end := wire.PrefixEnd(prefix)
 	if len(p.end) > 0 {
 		end = slices.Concat(prefix, p.end)
 	}

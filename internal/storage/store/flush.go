@@ -8,7 +8,6 @@ import (
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
-	"example.com/catena/internal/storage/txn"
 )
 
 // minTimelyFile is the least number of IDs that are worth a file of their own.
@@ -169,7 +168,7 @@ func (w *flushWriter) write(b *disk.Batch, g *generation) error {
 
 func writeRows(b *disk.Batch, g *rows.Generation) error {
 	for _, prefix := range g.DeletedPrefixes() {
-		if err := b.DeleteRange(prefix, txn.PrefixEnd(prefix)); err != nil {
+		if err := b.DeleteRange(prefix, wire.PrefixEnd(prefix)); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
-	"example.com/catena/internal/storage/txn"
 )
 
 // overlay is what the head has executed and not yet applied. It points into
@@ -193,7 +192,7 @@ func (o *overlay) changed(partition, start, end []byte) (names [][]byte) {
 		for i := 0; l != nil && i < len(l.changes); i++ {
 			c := &l.changes[i]
 			if c.key.Space == rows.Data && c.value.Kind != deletedPrefix && bytes.Equal(c.key.Partition, partition) &&
-				bytes.Compare(c.key.Name, start) >= 0 && txn.Before(c.key.Name, end) {
+				bytes.Compare(c.key.Name, start) >= 0 && wire.Before(c.key.Name, end) {
 				names = append(names, c.key.Name)
 			}
 		}

@@ -7,7 +7,6 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/rows"
-	"example.com/catena/internal/storage/txn"
 )
 
 const (
@@ -87,7 +86,7 @@ func (v *view) wantOperands(op *wire.Op) {
 	case wire.OpPut, wire.OpSetCounter, wire.OpDelete, wire.OpDeletePrefix:
 	case wire.OpScan, wire.OpRangeIs:
 		f, content := v.fetch, op.Code == wire.OpScan
-		if txn.Before(op.Key, op.Value) && f.pageAt(op.Key, content) == nil {
+		if wire.Before(op.Key, op.Value) && f.pageAt(op.Key, content) == nil {
 			p := &page{start: f.keep(op.Key), end: f.keep(op.Value), content: content, budget: firstPageSize}
 			if content {
 				p.limit = op.N

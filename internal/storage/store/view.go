@@ -6,7 +6,6 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/rows"
-	"example.com/catena/internal/storage/txn"
 )
 
 var (
@@ -111,7 +110,7 @@ func (v *view) Scan(start, end []byte, content bool, visit func([]byte, *wire.Va
 		if !changed {
 			name = stored.name
 		}
-		if name == nil || !txn.Before(name, end) {
+		if name == nil || !wire.Before(name, end) {
 			return nil
 		}
 		value := &stored.value
@@ -173,7 +172,7 @@ func (c *diskCursor) next() error {
 		}
 		c.view.passedDeleted = true
 		// The disk lacked this cut, so every later change under the prefix is in memory.
-		if c.at = txn.PrefixEnd(prefix); c.at == nil {
+		if c.at = wire.PrefixEnd(prefix); c.at == nil {
 			c.name = nil
 			return nil
 		}
@@ -191,7 +190,7 @@ func (c *diskCursor) turnPage() (bool, error) {
 			c.at, budget = c.page.end, min(max(budget, 4*len(c.page.rows)), lastPageSize)
 		}
 	}
-	if !txn.Before(c.at, c.end) {
+	if !wire.Before(c.at, c.end) {
 		return false, nil
 	}
 	if c.page = c.view.fetch.pageAt(c.at, c.content); c.page == nil {

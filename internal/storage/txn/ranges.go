@@ -31,21 +31,6 @@ func (s *rangeSum) addKey(key []byte, version wire.Version) {
 	s.Add(s.item)
 }
 
-// Before reports whether key lies before the end of a range. An empty end is no end.
-func Before(key, end []byte) bool { return len(end) == 0 || bytes.Compare(key, end) < 0 }
-
-// PrefixEnd returns the first key after all that have the prefix, or nil if there is none.
-func PrefixEnd(prefix []byte) []byte {
-	for n := len(prefix); n > 0; n-- {
-		if prefix[n-1] != 0xff {
-			end := bytes.Clone(prefix[:n])
-			end[n-1]++
-			return end
-		}
-	}
-	return nil
-}
-
 // checkRange compares a range with its digest. A digest comes from one page of
 // a scan, so a range whose keys would not fit in a reply has changed, and the
 // work is bounded however large it has grown.
@@ -56,7 +41,7 @@ func (e *Executor) checkRange(op *wire.Op) (wire.Reason, error) {
 		more = false
 		err := e.state.Scan(start, op.Value, false, func(key []byte, v *wire.Value) bool {
 			if prefix, deleted := e.deletedPrefix(key); deleted {
-				start = PrefixEnd(prefix)
+				start = wire.PrefixEnd(prefix)
 				more = start != nil
 				return false
 			}
@@ -72,7 +57,7 @@ func (e *Executor) checkRange(op *wire.Op) (wire.Reason, error) {
 	}
 	for i := range e.result.Writes {
 		w := &e.result.Writes[i]
-		if w.Value.Kind != wire.Missing && bytes.Compare(w.Key, op.Key) >= 0 && Before(w.Key, op.Value) {
+		if w.Value.Kind != wire.Missing && bytes.Compare(w.Key, op.Key) >= 0 && wire.Before(w.Key, op.Value) {
 			sum.addKey(w.Key, w.Value.Version)
 		}
 	}
