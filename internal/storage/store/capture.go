@@ -125,7 +125,12 @@ func (r *Record) each(key, value []byte, edge ids.Millis, visit func(*Record) bo
 	case spaceMeta:
 		return true, nil
 	case spaceStray, spaceTimely:
-		return r.eachExpiring(key, value, edge, visit)
+		return eachExpiringID(key, value, edge, func(id *ids.Record) (bool, error) {
+			if *r = (Record{ExpiringIDRecord, id.Partition, id.ID, wire.Value{Kind: wire.Bytes, Bytes: id.Verdict}}); !r.valid() {
+				return false, corrupt("the record of a request ID")
+			}
+			return visit(r), nil
+		})
 	case spaceNamed:
 		r.Kind = NamedIDRecord
 	default:
@@ -139,22 +144,4 @@ func (r *Record) each(key, value []byte, edge ids.Millis, visit func(*Record) bo
 		return false, corrupt("a stored row")
 	}
 	return visit(r), nil
-}
-
-func (r *Record) eachExpiring(key, value []byte, edge ids.Millis, visit func(*Record) bool) (bool, error) {
-	if at, err := timeOfKey(key); err != nil || at < edge {
-		return true, err
-	}
-	var id ids.Record
-	for d := wire.NewDecoder(value); d.More(); {
-		id.Decode(&d)
-		*r = Record{ExpiringIDRecord, id.Partition, id.ID, wire.Value{Kind: wire.Bytes, Bytes: id.Verdict}}
-		if d.Err() != nil || !r.valid() {
-			return false, corrupt("the record of a request ID")
-		}
-		if !visit(r) {
-			return false, nil
-		}
-	}
-	return true, nil
 }

@@ -90,18 +90,11 @@ func (e *Env) digest(ctx context.Context, db *disk.DB, edge ids.Millis) (wire.Di
 				sum.Add(item)
 				return true, nil
 			}
-			if at, err := timeOfKey(key); err != nil || at < edge {
-				return true, err
-			}
-			var record ids.Record
-			for d := wire.NewDecoder(value); d.More(); {
-				if record.Decode(&d); d.Err() != nil {
-					return false, corrupt("the record of a request ID")
-				}
-				item = record.Append(append(item[:0], 0))
+			return eachExpiringID(key, value, edge, func(id *ids.Record) (bool, error) {
+				item = id.Append(append(item[:0], 0))
 				sum.Add(item)
-			}
-			return true, nil
+				return true, nil
+			})
 		})
 	})
 	return sum.Digest(), err

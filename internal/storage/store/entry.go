@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,6 +37,9 @@ type entryHeader struct {
 	clock   ids.Millis
 	horizon ids.Horizon
 }
+
+// clockAt is never negative, since a header stores it without a sign.
+func clockAt(wall time.Time) ids.Millis { return ids.Millis(max(wall.UnixMilli(), 0)) }
 
 func (h *entryHeader) append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, entryFormat, byte(h.kind)), uint64(h.clock))

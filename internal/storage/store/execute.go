@@ -58,7 +58,7 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 	}
 	o := &s.overlay
 	o.begin(&s.applied)
-	s.clock = ids.Millis(max(now.Wall.UnixMilli(), 0))
+	s.clock = clockAt(now.Wall)
 	x.header = entryHeader{kind: entryTransactions, clock: s.clock}
 	x.oldest = s.clock - ids.Millis(now.Window.Milliseconds())
 	if s.usable() && o.ticker.Advance(&o.horizon, s.clock-ids.Millis(now.Doubt.Milliseconds()), now.Mono, now.Window) {

@@ -39,6 +39,24 @@ func timeOfKey(key []byte) (ids.Millis, error) {
 	return ids.Millis(binary.BigEndian.Uint64(key[1:])), nil
 }
 
+// eachExpiringID visits the IDs in one pair of spaceStray or spaceTimely, unless they
+// are past the edge, until visit returns false or an error. It reports whether to go on.
+func eachExpiringID(key, value []byte, edge ids.Millis, visit func(*ids.Record) (more bool, err error)) (bool, error) {
+	if at, err := timeOfKey(key); err != nil || at < edge {
+		return true, err
+	}
+	var id ids.Record
+	for d := wire.NewDecoder(value); d.More(); {
+		if id.Decode(&d); d.Err() != nil {
+			return false, corrupt("the record of a request ID")
+		}
+		if more, err := visit(&id); !more {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 func corrupt(what string) error { return fmt.Errorf("%s is malformed: %w", what, disk.ErrCorrupt) }
 
 // meta is the part of a shard's state that is not rows or IDs.

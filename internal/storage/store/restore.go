@@ -101,7 +101,7 @@ const maxBackupName = 128
 // Payload returns the step as an entry's payload. The head must execute
 // nothing from when it proposes that entry until it has applied it.
 func (p *RestoreStep) Payload(now time.Time) []byte {
-	header := entryHeader{kind: entryRestore, clock: ids.Millis(max(now.UnixMilli(), 0))}
+	header := entryHeader{kind: entryRestore, clock: clockAt(now)}
 	b := header.append(make([]byte, 0, 2*maxBackupName+len(p.Records)))
 	b = wire.AppendBytes(append(b, byte(p.Kind)), p.Backup)
 	for _, n := range [...]uint64{uint64(p.Version), uint64(p.Edge), uint64(p.Source), p.After} {

@@ -58,7 +58,7 @@ func (v *view) get(k *rows.Key, content bool, value *wire.Value) error {
 	if row == nil {
 		return errCold
 	}
-	if _, hidden := v.shard.rows.Cuts().Hiding(k.Partition, k.Name, row.value.Version); hidden && k.Space == rows.Data {
+	if v.shard.rows.Hides(k, row.value.Version) {
 		*value = wire.Value{}
 		return nil
 	}

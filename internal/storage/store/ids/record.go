@@ -8,8 +8,6 @@
 package ids
 
 import (
-	"encoding/binary"
-
 	"example.com/catena/internal/base/wire"
 )
 
@@ -47,7 +45,7 @@ func (r *Record) Decode(d *wire.Decoder) {
 }
 
 // TimeOf returns the time in an expiring ID.
-func TimeOf(id []byte) Millis { return Millis(binary.BigEndian.Uint64(id) >> 16) }
+func TimeOf(id []byte) Millis { return Millis((*wire.UUID)(id).Millis()) }
 
 // Search returns the verdict of an expiring ID in a run of encoded records, or nil.
 func Search(records, partition, id []byte) ([]byte, error) {

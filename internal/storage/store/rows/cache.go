@@ -110,7 +110,7 @@ func (t *Table) Evict() bool {
 func (t *Table) spareOrUnlink(hash uint64, ref arena.Ref, r *record, needed uint8) bool {
 	var k Key
 	k.Space, k.Partition, k.Name = split(r.key())
-	if r.marks&needed != needed || t.hides(&k, r.version) {
+	if r.marks&needed != needed || t.Hides(&k, r.version) {
 		t.index.Delete(hash, ref)
 		return false
 	}

@@ -71,7 +71,7 @@ func (t *Table) Get(k *Key, content bool, v *wire.Value) bool {
 	if r.marks&markUsed == 0 {
 		r.marks |= markUsed | markRead
 	}
-	if r.kind == wire.Missing || t.hides(k, r.version) {
+	if r.kind == wire.Missing || t.Hides(k, r.version) {
 		*v = wire.Value{}
 	} else {
 		r.load(t.pool, content, v)
@@ -79,7 +79,8 @@ func (t *Table) Get(k *Key, content bool, v *wire.Value) bool {
 	return true
 }
 
-func (t *Table) hides(k *Key, version wire.Version) bool {
+// Hides reports whether a cut hides the row with this key and version.
+func (t *Table) Hides(k *Key, version wire.Version) bool {
 	if t.cuts.Empty() || k.Space != Data {
 		return false
 	}
@@ -135,7 +136,7 @@ func (t *Table) Fill(k *Key, v *wire.Value, short bool) {
 	if short && !t.doorman.knows(k.Hash, t.index.Len()) || t.find(k, &probe) != nil {
 		return
 	}
-	if t.hides(k, v.Version) {
+	if t.Hides(k, v.Version) {
 		v = &wire.Value{}
 	}
 	ref, r := appendRecord(t.pool, &t.filling, k, v)
