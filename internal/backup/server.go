@@ -102,7 +102,7 @@ func sendRecords(st *stream, capture *store.Capture) error {
 		return err
 	}
 	if len(wanted.Partition) > wire.MaxPartition {
-		return fmt.Errorf("the partition has %d bytes, over the limit of %d", len(wanted.Partition), wire.MaxPartition)
+		return wire.TooLong("partition", len(wanted.Partition), wire.MaxPartition)
 	}
 	var block []byte
 	hash := xxh3.New()

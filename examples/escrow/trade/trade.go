@@ -65,8 +65,8 @@ func Run(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
 		return false, fmt.Errorf("the price %d is negative", t.Price)
 	}
 	// Step 2's ID is the longest. If it were over the limit, the price would be stuck in escrow.
-	if id := t.step("decide").String(); len(id) > 128 {
-		return false, fmt.Errorf("the request ID %s is over the limit of 128 bytes", id)
+	if id := t.step("decide").String(); len(id) > catena.MaxIDSize {
+		return false, fmt.Errorf("the request ID %s is over the limit of %d bytes", id, catena.MaxIDSize)
 	}
 	record, err := json.Marshal(t)
 	if err != nil {

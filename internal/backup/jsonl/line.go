@@ -168,7 +168,7 @@ func (r *row) check() error {
 		size, limit int
 	}{{"partition", len(r.partition), wire.MaxPartition}, {"key", len(r.key), wire.MaxKey}, {"value", len(r.value.Bytes), wire.MaxValue}} {
 		if field.size > field.limit {
-			return fmt.Errorf("the %s has %d bytes, over the limit of %d", field.name, field.size, field.limit)
+			return wire.TooLong(field.name, field.size, field.limit)
 		}
 	}
 	switch {

@@ -119,11 +119,11 @@ func (r *Request) checkHeader() error {
 	case len(r.Partition) == 0:
 		return errors.New("the partition is empty")
 	case len(r.Partition) > MaxPartition:
-		return tooLong("partition", len(r.Partition), MaxPartition)
+		return TooLong("partition", len(r.Partition), MaxPartition)
 	case len(r.Name) > MaxID:
-		return tooLong("request ID", len(r.Name), MaxID)
+		return TooLong("request ID", len(r.Name), MaxID)
 	case size > MaxMessage:
-		return tooLong("request", size, MaxMessage)
+		return TooLong("request", size, MaxMessage)
 	case r.Kind != KindRead && len(r.Name) == 0 && r.Expiring[6]>>4 != 7:
 		return errors.New("the expiring ID is not a UUID of version 7")
 	case r.Kind == KindResolve && len(r.Guards)+len(r.Ops) > 0:
@@ -147,11 +147,11 @@ func (o *Op) check(kind Kind, guard bool) error {
 	case !guard && kind != KindRead && o.Code.IsQuery():
 		return errors.New("a commit takes no gets or scans")
 	case len(o.Key) > keyLimit:
-		return tooLong("key", len(o.Key), MaxKey)
+		return TooLong("key", len(o.Key), MaxKey)
 	case (ranged || o.Code == OpMove) && len(o.Value) > keyLimit:
-		return tooLong("key", len(o.Value), MaxKey)
+		return TooLong("key", len(o.Value), MaxKey)
 	case len(o.Value) > MaxValue:
-		return tooLong("value", len(o.Value), MaxValue)
+		return TooLong("value", len(o.Value), MaxValue)
 	case len(o.Key) == 0 && !ranged && o.Code != OpDeletePrefix, o.Code == OpMove && len(o.Value) == 0:
 		return errors.New("the key is empty")
 	case o.Code == OpAdd && o.Min > o.Max:
@@ -162,6 +162,7 @@ func (o *Op) check(kind Kind, guard bool) error {
 	return nil
 }
 
-func tooLong(what string, size, limit int) error {
+// TooLong returns the error, meant for the user, for a size that is over its limit.
+func TooLong(what string, size, limit int) error {
 	return fmt.Errorf("the %s has %d bytes, over the limit of %d", what, size, limit)
 }
