@@ -111,7 +111,9 @@ func (a *Authority) Renew(f Files, r Request) (time.Time, error) {
 		return until, err
 	}
 	next := f.Cert + ".new"
-	if err := os.WriteFile(next, chain, 0o644); err != nil {
+	_ = os.Remove(next) // an interrupted renewal may have left it
+	// Unless it is synced before the rename, a power loss could leave neither certificate.
+	if err := createFile(next, chain, 0o644); err != nil {
 		return until, err
 	}
 	return until, os.Rename(next, f.Cert)
