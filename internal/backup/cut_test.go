@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -99,6 +100,7 @@ func TestKilledBackupLeavesNothingBehind(t *testing.T) {
 		return dirs
 	}
 	eventually(t, "a head keeps its part", func() bool { return len(kept()) > 0 })
+	eventually(t, "the backup has begun a file", func() bool { return len(must(os.ReadDir(dir))) > 0 })
 	check(t, command.Process.Kill())
 	_ = command.Wait()
 
