@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 )
@@ -22,9 +23,9 @@ type lane struct {
 
 	mu      sync.Mutex
 	link    *link // nil while the shard has no member
-	waiting queue
+	waiting ring.Queue[*call]
 	// sent has the attempts from number firstSent on, with nil for those that are over.
-	sent      queue
+	sent      ring.Queue[*call]
 	firstSent uint64
 	// shed has the calls that the next tick ends.
 	shed []*call
@@ -72,7 +73,7 @@ func (l *lane) adopt(k *call, now instant) {
 }
 
 func (l *lane) hold(k *call, now instant) {
-	l.waiting.pushBack(k)
+	l.waiting.PushBack(k)
 	l.flow.held += k.cost()
 	if l.quietSince == 0 {
 		l.quietSince = now
@@ -81,13 +82,13 @@ func (l *lane) hold(k *call, now instant) {
 		l.watched = true
 		l.client.watcher.add(l)
 	}
-	if l.waiting.len*gatherFraction >= l.sent.len {
+	if l.waiting.Len()*gatherFraction >= l.sent.Len() {
 		l.schedule(now)
 	}
 }
 
 func (l *lane) schedule(now instant) {
-	if !l.scheduled && l.link != nil && l.waiting.len > 0 && l.flow.maySend(now) {
+	if !l.scheduled && l.link != nil && l.waiting.Len() > 0 && l.flow.maySend(now) {
 		l.scheduled = true
 		l.link.add(l)
 	}
@@ -102,8 +103,8 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	}
 	l.scheduled = false
 	start := len(b)
-	for l.waiting.len > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
-		k := l.waiting.popFront()
+	for l.waiting.Len() > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
+		k := l.waiting.PopFront()
 		if l.hopeless(k, now) {
 			l.shed = append(l.shed, k)
 			continue
@@ -111,9 +112,9 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		if len(b) == start {
 			b = transport.BeginFrame(b, l.shard)
 		}
-		tag := wire.Tag((l.firstSent+uint64(l.sent.len))*l.stride + l.index)
+		tag := wire.Tag((l.firstSent+uint64(l.sent.Len()))*l.stride + l.index)
 		b = wire.AppendCall(b, tag, k.deadline-now, k.request)
-		l.sent.pushBack(k)
+		l.sent.PushBack(k)
 		l.flow.inFlight += k.cost()
 	}
 	if len(b) > start {
@@ -144,7 +145,7 @@ func (l *lane) settle(answers []answer, done []*call, now instant) []*call {
 	before := len(done)
 	for _, a := range answers {
 		i := a.number - l.firstSent
-		if i >= uint64(l.sent.len) || *l.sent.at(int(i)) == nil {
+		if i >= uint64(l.sent.Len()) || *l.sent.At(int(i)) == nil {
 			continue
 		}
 		k := l.land(int(i))
@@ -152,7 +153,7 @@ func (l *lane) settle(answers []answer, done []*call, now instant) []*call {
 			k.inDoubt = k.inDoubt || status == wire.Unknown
 			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
 			l.flow.turnedAway(now, reason == wire.ReasonOverloaded)
-			l.waiting.pushFront(k)
+			l.waiting.PushFront(k)
 		} else {
 			k.reply, done = a.reply, append(done, k)
 			l.flow.served(k.cost())
@@ -170,26 +171,26 @@ func (l *lane) settle(answers []answer, done []*call, now instant) []*call {
 
 // land ends the attempt at position i of sent, and returns its call.
 func (l *lane) land(i int) *call {
-	k := *l.sent.at(i)
-	*l.sent.at(i) = nil
+	k := *l.sent.At(i)
+	*l.sent.At(i) = nil
 	l.flow.inFlight -= k.cost()
 	return k
 }
 
 func (l *lane) trimSent() {
-	for l.sent.len > 0 && *l.sent.at(0) == nil {
-		l.sent.popFront()
+	for l.sent.Len() > 0 && *l.sent.At(0) == nil {
+		l.sent.PopFront()
 		l.firstSent++
 	}
 }
 
 // recall abandons the attempts in flight, and makes their calls wait again, in order.
 func (l *lane) recall() {
-	for i := l.sent.len - 1; i >= 0; i-- {
-		if *l.sent.at(i) != nil {
+	for i := l.sent.Len() - 1; i >= 0; i-- {
+		if *l.sent.At(i) != nil {
 			k := l.land(i)
 			k.inDoubt = true
-			l.waiting.pushFront(k)
+			l.waiting.PushFront(k)
 		}
 	}
 	l.trimSent()
@@ -227,8 +228,8 @@ func (l *lane) close() (left []*call) {
 	defer l.mu.Unlock()
 	l.recall()
 	left, l.shed = l.shed, nil
-	for l.waiting.len > 0 {
-		left = append(left, l.waiting.popFront())
+	for l.waiting.Len() > 0 {
+		left = append(left, l.waiting.PopFront())
 	}
 	l.closed, l.flow.held = true, 0
 	return left
@@ -256,7 +257,7 @@ func (l *lane) tick(now instant, mayDrop, thorough bool) laneReport {
 		return laneReport{dropped: mayDrop}
 	}
 	report := laneReport{link: l.link, quiet: now - l.quietSince, misrouted: l.misrouted || l.link == nil}
-	report.inFlight, report.calls = l.sent.len > 0, l.sent.len+l.waiting.len
+	report.inFlight, report.calls = l.sent.Len() > 0, l.sent.Len()+l.waiting.Len()
 	l.sweep(now, thorough)
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {
@@ -269,8 +270,8 @@ func (l *lane) tick(now instant, mayDrop, thorough bool) laneReport {
 // sweep sheds overdue calls. Unless thorough it looks only at the front of each
 // queue, which is where they are when all calls have the same timeout.
 func (l *lane) sweep(now instant, thorough bool) {
-	for i := range l.sent.len {
-		if k := *l.sent.at(i); k != nil && k.overdue(now) != nil {
+	for i := range l.sent.Len() {
+		if k := *l.sent.At(i); k != nil && k.overdue(now) != nil {
 			l.land(i).inDoubt = true
 			l.shed = append(l.shed, k)
 		} else if k != nil && !thorough {
@@ -278,12 +279,12 @@ func (l *lane) sweep(now instant, thorough bool) {
 		}
 	}
 	l.trimSent()
-	for range l.waiting.len {
-		switch k := *l.waiting.at(0); {
+	for range l.waiting.Len() {
+		switch k := *l.waiting.At(0); {
 		case k.overdue(now) != nil:
-			l.shed = append(l.shed, l.waiting.popFront())
+			l.shed = append(l.shed, l.waiting.PopFront())
 		case thorough:
-			l.waiting.pushBack(l.waiting.popFront())
+			l.waiting.PushBack(l.waiting.PopFront())
 		default:
 			return
 		}

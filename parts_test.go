@@ -2,40 +2,12 @@ package catena
 
 import (
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/wire"
 )
-
-func TestQueueMatchesASlice(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var q queue
-	var plain []*call
-	for range 5000 {
-		switch k := new(call); random.IntN(5) {
-		case 0:
-			q.pushFront(k)
-			plain = slices.Insert(plain, 0, k)
-		case 1, 2:
-			q.pushBack(k)
-			plain = append(plain, k)
-		default:
-			if len(plain) > 0 {
-				if q.popFront() != plain[0] {
-					t.Fatal("the wrong call left")
-				}
-				plain = plain[1:]
-			}
-		}
-		if i := random.IntN(len(plain) + 1); q.len != len(plain) || i < q.len && *q.at(i) != plain[i] {
-			t.Fatalf("length %d, want %d, or a wrong call at %d", q.len, len(plain), i)
-		}
-	}
-}
 
 func TestFlowBacksOffOncePerBurst(t *testing.T) {
 	f := newFlow(maxBudget)

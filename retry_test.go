@@ -106,7 +106,7 @@ func TestDoubtOutlastsTheAttempts(t *testing.T) {
 		a.answer(first)
 		for landed := false; !landed; time.Sleep(time.Millisecond) {
 			l.mu.Lock()
-			landed = l.waiting.len == 1
+			landed = l.waiting.Len() == 1
 			l.mu.Unlock()
 		}
 		p.cancel()

@@ -18,9 +18,6 @@ const (
 	// ActivityPath is where a node serves its own Activity as JSON.
 	ActivityPath = "/internal/v1/activity"
 
-	// StalledAfter is the DiskWait from which a node calls its own disk stalled.
-	StalledAfter = cluster.Stall
-
 	activityTimeout = 700 * time.Millisecond
 )
 

@@ -140,7 +140,7 @@ func Describe(m *cluster.Map) *Status {
 
 func describeShard(c *cluster.Config, replicas int) Shard {
 	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil}
-	s.Whole = c.Open && len(c.Members) >= replicas && len(c.FullMembers()) == len(c.Members)
+	s.Whole = c.Whole(replicas)
 	for _, m := range c.Members {
 		member := Member{Node: m.Node, State: m.Role}
 		if m.Role == cluster.StandIn {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/storage/store"
 )
@@ -78,7 +79,7 @@ func (c *Cluster) copyCut(ctx context.Context, o Options, limiter *rate.Limiter)
 		return fmt.Sprintf("copied %d of %d shards, %s read, %s written", finished.Load(), len(cut.Parts),
 			humanize.IBytes(uint64(read.Load())), humanize.IBytes(uint64(written.Load())))
 	})()
-	return m, inParallel(ctx, len(cut.Parts), o.Parallel, func(ctx context.Context, i int) (err error) {
+	return m, parallel.Do(ctx, len(cut.Parts), o.Parallel, func(ctx context.Context, i int) (err error) {
 		part := cut.Parts[i]
 		m.Shards[i], err = writeFile(shardPath(o.Dir, part.Shard), &written, func(take func([]byte) error) error {
 			return part.Scan(ctx, store.Selection{}, func(block []byte) error {

@@ -14,6 +14,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
@@ -139,7 +140,7 @@ func (c *Cluster) post(ctx context.Context, client *http.Client, shard cluster.S
 func (c *Cluster) Probe(ctx context.Context) error {
 	client := c.network.HTTPClient()
 	defer client.CloseIdleConnections()
-	return inParallel(ctx, c.Settings.Shards, shardsAtOnce, func(ctx context.Context, i int) error {
+	return parallel.Do(ctx, c.Settings.Shards, shardsAtOnce, func(ctx context.Context, i int) error {
 		var origin store.Origin
 		err := c.persist(ctx, func() error { return c.post(ctx, client, cluster.ShardID(i), nil, &origin) })
 		if err == nil && origin.Stage == store.Restoring {

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
 )
@@ -69,7 +70,7 @@ func (c *Cluster) Cut(ctx context.Context, shards []cluster.ShardID) (cut *Cut, 
 }
 
 func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, hold time.Duration) error {
-	return inParallel(ctx, len(shards), shardsAtOnce, func(ctx context.Context, i int) error {
+	return parallel.Do(ctx, len(shards), shardsAtOnce, func(ctx context.Context, i int) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		address, err := c.head(shards[i])
@@ -95,7 +96,7 @@ func (c *Cut) take(ctx context.Context) error {
 }
 
 func (c *Cut) askAll(ctx context.Context, k kind, patience time.Duration, take func(*Part, []byte) error) error {
-	return inParallel(ctx, len(c.Parts), len(c.Parts), func(_ context.Context, i int) error {
+	return parallel.Do(ctx, len(c.Parts), len(c.Parts), func(_ context.Context, i int) error {
 		p := c.Parts[i]
 		answer, err := p.stream.ask(k, patience)
 		if err == nil {

@@ -23,7 +23,7 @@ import (
 func TestCutIsOneInstant(t *testing.T) {
 	const shards, writers, cuts = 8, 32, 15
 	s := start(t, launch.Settings{Nodes: 4, Shards: shards})
-	partitions, heads := launch.PartitionsByShard("ring", shards), s.heads()
+	partitions, heads := testcluster.PartitionsByShard("ring", shards), s.heads()
 	keepRunning(t, writers, func(writer, round int) error {
 		_, err := s.client.Commit(t.Context(), catena.NewTxn(partitions[round%shards]).Add(strconv.Itoa(writer), 1))
 		return err
@@ -87,7 +87,7 @@ func TestBrokenHoldFailsTheCut(t *testing.T) {
 
 func TestKilledBackupLeavesNothingBehind(t *testing.T) {
 	s := start(t, launch.Settings{Nodes: 3, Shards: 2})
-	s.commit(catena.NewTxn(launch.PartitionsByShard("p", 2)[0]).Put("k", make([]byte, 4<<20)))
+	s.commit(catena.NewTxn(testcluster.PartitionsByShard("p", 2)[0]).Put("k", make([]byte, 4<<20)))
 	dir := filepath.Join(t.TempDir(), "backup")
 	command := exec.CommandContext(t.Context(), testcluster.Binary(t), "backup", dir, "--rate", "1KiB", "--parallel", "1", "--cluster", s.Address())
 	notes := must(command.StderrPipe())

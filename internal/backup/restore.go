@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
@@ -40,7 +41,7 @@ func (m *Manifest) readAll(ctx context.Context, o Options, verb string, use func
 	defer progress.Show(o.Progress, func() string {
 		return fmt.Sprintf("%s %d%% of %s", verb, 100*read.Load()/max(size, 1), humanize.IBytes(uint64(size)))
 	})()
-	return inParallel(ctx, len(m.Shards), o.Parallel, func(ctx context.Context, i int) error {
+	return parallel.Do(ctx, len(m.Shards), o.Parallel, func(ctx context.Context, i int) error {
 		shard := cluster.ShardID(i)
 		return m.Shards[i].readFile(ctx, shardPath(o.Dir, shard), &read, func(file io.Reader) error { return use(ctx, shard, file) })
 	})
@@ -128,7 +129,7 @@ func (m *Manifest) firstStep() (*store.RestoreStep, error) {
 
 // everywhere has each shard take a step, or none if it is nil, and notes their origins.
 func (r *restore) everywhere(ctx context.Context, step *store.RestoreStep) error {
-	return inParallel(ctx, len(r.origins), shardsAtOnce, func(ctx context.Context, i int) (err error) {
+	return parallel.Do(ctx, len(r.origins), shardsAtOnce, func(ctx context.Context, i int) (err error) {
 		r.origins[i], err = r.take(ctx, cluster.ShardID(i), step)
 		return err
 	})

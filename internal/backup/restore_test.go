@@ -17,6 +17,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -158,7 +159,7 @@ func TestOneRefusalMakesAClusterNotEmpty(t *testing.T) {
 	dir := s.backup()
 	_, _ = s.client.Resolve(t.Context(), "p", catena.NamedID("id"))
 	s.refuses("has been written to", "restore", dir)
-	for _, partition := range launch.PartitionsByShard("p", 2) {
+	for _, partition := range testcluster.PartitionsByShard("p", 2) {
 		s.commit(catena.NewTxn(partition).Add("k", 1))
 	}
 }

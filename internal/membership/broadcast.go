@@ -22,11 +22,11 @@ import (
 // ahead of its previews.
 const (
 	// The rates are in bytes a second. The quick one is half of a link of one gigabit.
-	quickRate = 64 << 20
-	slowRate  = 4 << 20
+	QuickRate = 64 << 20
+	SlowRate  = 4 << 20
 	mapBurst  = 4 << 20
-	// frameCost is what a frame costs besides its bytes: its packets, and the node's next request.
-	frameCost = 16 << 10
+	// FrameCost is what a frame costs besides its bytes: its packets, and the node's next request.
+	FrameCost = 16 << 10
 	// An update serves the slow lane for this long, however the map changes
 	// meanwhile, so that nodes which are equally far share its encoding.
 	reuseFor = time.Second
@@ -56,7 +56,7 @@ func (l lane) take(closed, moved <-chan struct{}) bool {
 
 // end gives the next turn once the frame has been paid for.
 func (l lane) end(frame []byte) {
-	if wait := l.bytes.ReserveN(time.Now(), min(len(frame)+frameCost, mapBurst)).Delay(); wait > time.Millisecond {
+	if wait := l.bytes.ReserveN(time.Now(), min(len(frame)+FrameCost, mapBurst)).Delay(); wait > time.Millisecond {
 		time.AfterFunc(wait, func() { <-l.held })
 	} else {
 		<-l.held

@@ -17,15 +17,15 @@ import (
 )
 
 const (
-	// planEvery is how often the planner looks at the clock when nothing happens.
-	planEvery = 10 * time.Millisecond
-	// gapPerSession spaces changes out by about twice what it costs to send one
+	// PlanEvery is how often the planner looks at the clock when nothing happens.
+	PlanEvery = 10 * time.Millisecond
+	// GapPerSession spaces changes out by about twice what it costs to send one
 	// to every herald, so a busy planner makes larger changes and not more of them.
-	gapPerSession = 30 * time.Microsecond
+	GapPerSession = 30 * time.Microsecond
 	// Raft's heartbeats share the leader's link with all nodes, and wait when
 	// those speak at once. A change of leader makes them all do so, and so could
 	// bring on the next. Raft's time-out therefore grows with the cluster.
-	tolerancePerNode = 500 * time.Microsecond
+	TolerancePerNode = 500 * time.Microsecond
 )
 
 // service applies the committed log, and runs the planner while it leads.
@@ -69,7 +69,7 @@ type command struct {
 func newService(o *Options, g *group.Group, logger *slog.Logger) *service {
 	return &service{
 		options: o, group: g, logger: logger, began: time.Now(), news: wake.New(), commands: make(chan command),
-		quick: newLane(quickRate), slow: newLane(slowRate),
+		quick: newLane(QuickRate), slow: newLane(SlowRate),
 		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]*update{},
 	}
 }
@@ -79,7 +79,7 @@ func (s *service) now() time.Duration { return time.Since(s.began) }
 
 func (s *service) run(ctx context.Context) error {
 	defer s.stop()
-	timer := time.NewTimer(planEvery)
+	timer := time.NewTimer(PlanEvery)
 	defer timer.Stop()
 	for {
 		commands, news := s.commands, s.news
@@ -109,7 +109,7 @@ func (s *service) run(ctx context.Context) error {
 			continue
 		}
 		s.decide(command{decide: func(p *plan.Planner) (*plan.Change, error) { return p.Plan(s.now()), nil }})
-		timer.Reset(planEvery)
+		timer.Reset(PlanEvery)
 	}
 }
 
@@ -141,7 +141,7 @@ func (s *service) decide(c command) {
 		s.settle(nil)
 		return
 	}
-	s.nextChange = s.nextChange.Add(time.Duration(sessions) * gapPerSession)
+	s.nextChange = s.nextChange.Add(time.Duration(sessions) * GapPerSession)
 	data, err := json.Marshal(change)
 	if err == nil {
 		err = s.group.Propose(s.term, data)
@@ -176,7 +176,7 @@ func (s *service) apply(u *group.Update) error {
 	if u.Restore {
 		clear(s.updates)
 	}
-	s.group.Tolerate(time.Duration(max(state.NodeCount(), s.options.Nodes)) * tolerancePerNode)
+	s.group.Tolerate(time.Duration(max(state.NodeCount(), s.options.Nodes)) * TolerancePerNode)
 	sameTerm := u.Leading == s.term
 	if !sameTerm {
 		s.leadLocked(u.Leading)

@@ -44,7 +44,7 @@ func (n *node) ready(context.Context) error {
 	switch {
 	case health.Leaving:
 		return errors.New("the node is shutting down")
-	case health.DiskWait >= admin.StalledAfter:
+	case health.DiskWait >= cluster.Stall:
 		return fmt.Errorf("the disk has not answered for %v", health.DiskWait)
 	case m == nil || m.Nodes[n.self.Node].Run != n.self.Run:
 		return errors.New("the membership service has not admitted this node yet")

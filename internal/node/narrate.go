@@ -38,9 +38,9 @@ func (n *node) narrate(ctx context.Context) {
 		} else if !inContact && was.inContact {
 			n.logger.Warn("lost contact with the membership leader")
 		}
-		if stalled := health.DiskWait >= admin.StalledAfter; stalled && was.stall < admin.StalledAfter {
+		if stalled := health.DiskWait >= cluster.Stall; stalled && was.stall < cluster.Stall {
 			n.logger.Warn("the disk has stalled")
-		} else if !stalled && was.stall >= admin.StalledAfter {
+		} else if !stalled && was.stall >= cluster.Stall {
 			n.logger.Info("the disk answers again", "after", was.stall.String())
 		}
 		was.inContact, was.stall = inContact, health.DiskWait

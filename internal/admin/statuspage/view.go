@@ -171,7 +171,7 @@ func (v *view) addNodes() map[cluster.NodeName]string {
 // describeNode takes a node's own word on its disk, which holds even while the service is away.
 func describeNode(n *admin.Node, a *admin.Activity) *node {
 	switch {
-	case a != nil && a.DiskWait >= admin.StalledAfter:
+	case a != nil && a.DiskWait >= cluster.Stall:
 		return &node{n, "stalled", fmt.Sprintf("its disk has not answered for %v", a.DiskWait.Round(100*time.Millisecond))}
 	case n.State != cluster.NodeUp:
 		return &node{n, string(n.State), cmp.Or(n.Problem, "the newest map says so")}

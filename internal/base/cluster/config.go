@@ -67,3 +67,13 @@ func (c *Config) FullMembers() []Member {
 	}
 	return c.Members[:n]
 }
+
+// Whole reports whether the epoch is open, with that many replicas or more, all of them full.
+func (c *Config) Whole(replicas int) bool {
+	return c.Open && len(c.Members) >= replicas && len(c.FullMembers()) == len(c.Members)
+}
+
+// Names reports whether p has something to do: as a member, to drop its copy, or in a recovery.
+func (c *Config) Names(p Peer) bool {
+	return c.Index(p) >= 0 || slices.Contains(c.Drop, p) || c.Recovery != nil && slices.Contains(c.Recovery.Asked, p.Node)
+}

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"go/ast"
-	"go/parser"
-	"go/token"
-	"go/types"
-	"maps"
 	"reflect"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/membership/group"
+	"example.com/catena/internal/replication/mesh"
 )
 
 // The places of some steps in the script.
@@ -36,13 +34,13 @@ func TestDrillMeetsItsTargets(t *testing.T) {
 			t.Errorf("%s: %d shards were affected, with %d new epochs", s.Name, len(s.Waits), s.Epochs)
 		case s.Target > 0 && s.Wait(100) > s.Target:
 			t.Errorf("%s: a shard waited %v, and the target is %v", s.Name, s.Wait(100), s.Target)
-		case away && s.Waits[0] < silentTicks*tick:
+		case away && s.Waits[0] < mesh.SilentTicks*tick:
 			t.Errorf("%s: a shard waited only %v, in which no failure can be noticed", s.Name, s.Waits[0])
 		case !away && (s.Whole == 0 || s.Whole > 30*time.Second):
 			t.Errorf("%s: whole after %v", s.Name, s.Whole)
 		}
 	}
-	if wait := steps[leaderStep].Waits[0]; wait < 100*ms+electionTicks*raftTick {
+	if wait := steps[leaderStep].Waits[0]; wait < 100*ms+group.ElectionTimeout(0) {
 		t.Errorf("a shard was repaired after %v, before there could be a leader", wait)
 	}
 }
@@ -76,35 +74,5 @@ func TestDrillCountsStrandedChainsApart(t *testing.T) {
 	}
 	if s := steps[0]; s.Stranded == 0 || s.Wait(100) >= awayFor {
 		t.Errorf("%d chains were stranded, and another waited %v", s.Stranded, s.Wait(100))
-	}
-}
-
-// constants returns the source text of the values that the files declare.
-func constants(t *testing.T, paths ...string) map[string]string {
-	t.Helper()
-	found := map[string]string{}
-	for _, path := range paths {
-		file, err := parser.ParseFile(token.NewFileSet(), path, nil, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for n := range ast.Preorder(file) {
-			if spec, ok := n.(*ast.ValueSpec); ok && len(spec.Values) == 1 {
-				found[spec.Names[0].Name] = types.ExprString(spec.Values[0])
-			}
-		}
-	}
-	return found
-}
-
-func TestTimingIsTheServers(t *testing.T) {
-	t.Parallel()
-	theirs := constants(t, "../../membership/group/group.go")
-	theirs["raftTick"], theirs["tick"] = theirs["tick"], "mesh.TickEvery"
-	maps.Copy(theirs, constants(t, "../../replication/mesh/mesh.go", "../../membership/service.go", "../../membership/broadcast.go"))
-	for name, ours := range constants(t, "production.go") {
-		if theirs[name] != ours {
-			t.Errorf("%s is %s here, and %q in the server", name, ours, theirs[name])
-		}
 	}
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -140,8 +139,7 @@ func (p *process) replica(id cluster.ShardID) *replica {
 func (p *process) configure(c *cluster.Config) {
 	r := p.replica(c.Shard)
 	if r == nil {
-		asked := c.Recovery != nil && slices.Contains(c.Recovery.Asked, p.node.name)
-		if !asked && c.Index(p.peer) < 0 && !slices.Contains(c.Drop, p.peer) {
+		if !c.Names(p.peer) {
 			return
 		}
 		stored := &shardCopy{shard: p.shards[c.Shard]}

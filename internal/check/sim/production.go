@@ -7,25 +7,9 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership"
+	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/replication/mesh"
-)
-
-// The server does not export these. A test compares each with its source.
-const (
-	silentTicks   = 4
-	newcomerTicks = 10
-
-	planEvery        = 10 * time.Millisecond
-	gapPerSession    = 30 * time.Microsecond
-	tolerancePerNode = 500 * time.Microsecond
-	quickRate        = 64 << 20
-	slowRate         = 4 << 20
-	frameCost        = 16 << 10
-
-	raftTick      = 40 * time.Millisecond
-	slowestTick   = 200 * time.Millisecond
-	electionTicks = 10
 )
 
 const tick = mesh.TickEvery
@@ -41,7 +25,6 @@ func serverDefaults(nodes, shards int) (cluster.Settings, plan.Options, error) {
 // electionTime draws how long two followers are without a leader: until the
 // first times out, and for the two votes and the commit that follow.
 func (w *world) electionTime() time.Duration {
-	raftTick := max(raftTick, min(time.Duration(len(w.nodes))*tolerancePerNode/electionTicks, slowestTick))
-	timeout := electionTicks * raftTick
+	timeout := group.ElectionTimeout(time.Duration(len(w.nodes)) * membership.TolerancePerNode)
 	return timeout + min(w.upTo(timeout), w.upTo(timeout)) + 3*w.raft
 }

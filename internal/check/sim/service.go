@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership"
 	"example.com/catena/internal/membership/plan"
 )
 
@@ -36,7 +37,7 @@ func (w *world) startService() {
 	w.elect()
 	gap := tick / 2
 	if w.timed {
-		gap = planEvery
+		gap = membership.PlanEvery
 	}
 	var loop func()
 	loop = func() {
@@ -116,7 +117,7 @@ func (w *world) plan() {
 	}
 	delay := w.around(w.raft)
 	if w.timed {
-		l.nextChange = w.now + time.Duration(min(len(w.nodes), cluster.Heralds))*gapPerSession
+		l.nextChange = w.now + time.Duration(min(len(w.nodes), cluster.Heralds))*membership.GapPerSession
 		delay += w.enqueue(l, raftPackets)
 	}
 	w.after(delay, func() {

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/replication/mesh"
 )
 
 // Random runs vary when nodes and the leader speak, since safety must not depend
@@ -64,7 +66,7 @@ func (p *process) setNeighbours() {
 			continue
 		}
 		for _, m := range r.config.Members {
-			n := neighbour{p.byName[m.Node].latest, -newcomerTicks}
+			n := neighbour{p.byName[m.Node].latest, -mesh.NewcomerTicks}
 			if i := p.findNeighbour(n.other); i >= 0 {
 				n = p.neighbours[i]
 			}
@@ -81,11 +83,11 @@ func (p *process) setNeighbours() {
 func (p *process) tickStream() {
 	for i := range p.neighbours {
 		n := &p.neighbours[i]
-		wasSilent := n.quiet >= silentTicks
+		wasSilent := n.quiet >= mesh.SilentTicks
 		if n.quiet++; !p.blocked(link{n.other.node, p.node}, tick) && n.other.findNeighbour(p) >= 0 {
 			n.quiet = min(n.quiet, 0)
 		}
-		if wasSilent != (n.quiet >= silentTicks) {
+		if wasSilent != (n.quiet >= mesh.SilentTicks) {
 			p.nudge()
 		}
 	}
@@ -125,7 +127,7 @@ func (p *process) sendUp() {
 	}
 	var health cluster.Health
 	for _, n := range p.neighbours {
-		if n.quiet >= silentTicks {
+		if n.quiet >= mesh.SilentTicks {
 			health.Cut = append(health.Cut, n.other.peer)
 		}
 	}
@@ -227,14 +229,14 @@ func (w *world) publish(change *plan.Change) {
 		}
 	}
 	heralds := min(len(w.nodes), cluster.Heralds)
-	w.fillLane(l, &l.quick, heralds, quickRate)
-	w.fillLane(l, &l.slow, len(w.nodes)-heralds, slowRate)
+	w.fillLane(l, &l.quick, heralds, membership.QuickRate)
+	w.fillLane(l, &l.slow, len(w.nodes)-heralds, membership.SlowRate)
 }
 
 // fillLane makes all of a lane's nodes due an update. Updates only load the
 // leader here. They are taken to be empty, which lets the most of them through.
 func (w *world) fillLane(l *leader, owed *int, nodes int, rate time.Duration) {
-	gap := frameCost * time.Second / rate
+	gap := membership.FrameCost * time.Second / rate
 	var next func()
 	next = func() {
 		if w.service.leader != l {

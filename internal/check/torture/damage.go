@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/torture/timeline"
 	"example.com/catena/internal/cli/launch"
 )
@@ -72,7 +73,7 @@ func (r *rig) writeToEveryShard() {
 	defer client.Close()
 	r.patiently(func(ctx context.Context) error {
 		var writes errgroup.Group
-		for _, partition := range launch.PartitionsByShard("probe-", r.Shards) {
+		for _, partition := range testcluster.PartitionsByShard("probe-", r.Shards) {
 			writes.Go(func() error {
 				_, err := client.Commit(ctx, catena.NewTxn(partition).WithID(catena.NamedID(time.Now().String())).Add("probes", 1))
 				return err
@@ -185,7 +186,7 @@ func (r *rig) expectUnavailable(needed *process) {
 	r.say("shard 0: %s", status.Shards[0].Problem)
 	ctx, cancel := context.WithTimeout(r.ctx, sized(r.options, 40*time.Second, 3*time.Second))
 	defer cancel()
-	if _, err := r.client.Get(ctx, launch.PartitionsByShard("probe-", r.Shards)[0], "probes"); !errors.Is(err, catena.ErrRetryable) {
+	if _, err := r.client.Get(ctx, testcluster.PartitionsByShard("probe-", r.Shards)[0], "probes"); !errors.Is(err, catena.ErrRetryable) {
 		r.violation(fmt.Errorf("a shard without its last copy answered a read: %w", err))
 	}
 }

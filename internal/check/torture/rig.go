@@ -169,7 +169,7 @@ func (r *rig) live() {
 
 func (r *rig) startCluster() {
 	o := testcluster.Options{
-		Binary: r.options.Binary, Dir: r.dir, Settings: r.Settings, NodeMemory: r.memory, NodeFlags: r.nodeFlags,
+		Binary: r.options.Binary, Dir: r.dir, Settings: r.Settings, NodeMemory: r.memory,
 		FirstPort: r.options.FirstPort, Prepare: r.prepare,
 	}
 	if r.standInGrace > 0 {

@@ -74,7 +74,6 @@ type trial struct {
 	name string
 	launch.Settings
 	memory          bytesize.Size
-	nodeFlags       []string
 	standInGrace    time.Duration
 	realms, players int
 	// rate replaces half of the peak.

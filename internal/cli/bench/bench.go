@@ -17,10 +17,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/sleep"
 )
 
@@ -109,20 +110,13 @@ const parallelCalls = 64
 
 // inParallel runs do for 0 to n-1, until one fails. It shows progress under the label, if there is one.
 func (b *Bench) inParallel(ctx context.Context, label string, n int, do func(ctx context.Context, i int) error) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
-	shown := time.Now()
-	for i := 0; i < n && groupCtx.Err() == nil; i++ {
-		group.Go(func() error { return do(groupCtx, i) })
-		if label != "" && time.Since(shown) > progressEvery {
-			shown = time.Now()
-			b.say("  %s: %d%%", label, 100*i/n)
+	show, began := rate.Sometimes{Interval: progressEvery}, time.Now()
+	return parallel.Do(ctx, n, parallelCalls, func(ctx context.Context, i int) error {
+		if label != "" && time.Since(began) > progressEvery {
+			show.Do(func() { b.say("  %s: %d%%", label, 100*i/n) })
 		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+		return do(ctx, i)
+	})
 }
 
 // patience is how long the load and the audit wait for a shard that is unavailable.

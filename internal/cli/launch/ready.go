@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -75,19 +74,6 @@ func problem(s *admin.Status) error {
 		return errors.New("the shards are not placed yet")
 	}
 	return errors.New(s.Problem)
-}
-
-// PartitionsByShard returns one partition of each shard, all starting with prefix.
-func PartitionsByShard(prefix string, shards int) []string {
-	partitions := make([]string, shards)
-	for n, found := 0, 0; found < shards; n++ {
-		name := prefix + strconv.Itoa(n)
-		if shard := cluster.ShardOf(name, shards); partitions[shard] == "" {
-			partitions[shard] = name
-			found++
-		}
-	}
-	return partitions
 }
 
 // writeToEveryShard sends an entry down each chain. It records nothing, so that a restore can follow.

@@ -130,7 +130,12 @@ type Group struct {
 // Tolerate makes this member wait at least that long, within limits, before it
 // challenges a silent leader or gives up leading.
 func (g *Group) Tolerate(silence time.Duration) {
-	g.leastTick.Store(int64(min(silence/electionTicks, slowestTick)))
+	g.leastTick.Store(int64(ElectionTimeout(silence) / electionTicks))
+}
+
+// ElectionTimeout is the least time for which a member goes without a leader before it campaigns, after Tolerate.
+func ElectionTimeout(silence time.Duration) time.Duration {
+	return min(max(silence, electionTicks*tick), electionTicks*slowestTick)
 }
 
 // Open locks and reads the member's folder.

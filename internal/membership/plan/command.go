@@ -50,7 +50,7 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 		needs := 0
 		for _, id := range n.shards {
 			s := p.shards[id].record
-			if indexOf(s.Config.Members, name) >= 0 || s.alarmed(name) || !s.whole(p.settings.Replicas) && slices.Contains(s.holders(), name) {
+			if indexOf(s.Config.Members, name) >= 0 || s.alarmed(name) || !s.Config.Whole(p.settings.Replicas) && slices.Contains(s.holders(), name) {
 				needs++
 			}
 		}

@@ -264,7 +264,7 @@ func TestRackFlap(t *testing.T) {
 		for _, n := range w.planner.ring {
 			w.want(n.load.copying <= 2, "%s takes %d copies at once", n.Node, n.load.copying)
 		}
-		return !slices.ContainsFunc(w.planner.shards, func(s *shard) bool { return !s.record.whole(3) })
+		return !slices.ContainsFunc(w.planner.shards, func(s *shard) bool { return !s.record.Config.Whole(3) })
 	})
 	w.rest(time.Minute)
 	t.Logf("rebuilt with %d snapshots: %+v", w.snapshots, w.spreads())

@@ -137,7 +137,7 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 			e.note("%s stands in", n.Node)
 		}
 	}
-	e.Whole = e.Available && r.whole(p.settings.Replicas)
+	e.Whole = e.Available && r.Config.Whole(p.settings.Replicas)
 	if !r.Config.Open {
 		e.note("epoch %d is not open yet", r.Config.Epoch)
 	}

@@ -53,11 +53,6 @@ func (r *ShardRecord) lastOpen() []cluster.Member {
 	return r.LastOpen
 }
 
-func (r *ShardRecord) whole(replicas int) bool {
-	c := &r.Config
-	return c.Open && len(c.Members) >= replicas && len(c.FullMembers()) == len(c.Members)
-}
-
 func (r *ShardRecord) isHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
 
 func (r *ShardRecord) alarmed(name cluster.NodeName) bool {

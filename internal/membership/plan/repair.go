@@ -131,7 +131,7 @@ func (p *Planner) repair(s *shard) {
 	case config.Open && !slices.Contains(t.of, unheard):
 		// A member that the leader cannot reach would not learn of a planned change.
 		p.improve(s, p.compose(s, &t))
-		if s.record.whole(p.settings.Replicas) {
+		if s.record.Config.Whole(p.settings.Replicas) {
 			p.dropCopies(s)
 		}
 	}

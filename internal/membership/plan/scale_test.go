@@ -149,7 +149,7 @@ func TestReturningRackIsLetInGradually(t *testing.T) {
 				w.want(entering[s.members[last]] == 1, "%s enters several chains at once", s.members[last].Node)
 			}
 		}
-		return !slices.ContainsFunc(w.planner.shards, func(s *shard) bool { return !s.record.whole(3) })
+		return !slices.ContainsFunc(w.planner.shards, func(s *shard) bool { return !s.record.Config.Whole(3) })
 	})
 	t.Logf("whole after %v", took)
 }

@@ -30,7 +30,7 @@ func (r *Replica) apply() {
 }
 
 func (r *Replica) readAhead() {
-	next := r.applied.Seq + 1 + cluster.Seq(r.replay.entries.len())
+	next := r.applied.Seq + 1 + cluster.Seq(r.replay.entries.Len())
 	if next < r.recentFirst() && r.replay.entries.bytes() < r.limits.ReadAhead {
 		r.startOwnRead(&r.replay.read, next, r.commit)
 	}
@@ -61,21 +61,21 @@ func (r *Replica) behind() bool {
 // and a full member's mark bounds its committed ones. The rest is bounded here.
 func (r *Replica) releasePayloads() {
 	r.recent.dropThrough(r.applied.Seq)
-	if r.recent.len() == 0 {
+	if r.recent.Len() == 0 {
 		return
 	}
 	if !r.isMember() {
-		r.recent.reset()
+		r.recent.Reset()
 		return
 	}
 	if r.damaged || r.log.held.runEnd(r.applied.Seq) < r.commit {
 		r.recent.dropThrough(r.commit)
 	}
 	for r.recent.bytes() > r.limits.Backlog {
-		oldest := r.recent.at(0).Seq
+		oldest := r.recent.At(0).Seq
 		if oldest >= r.opening && (oldest > r.commit || r.role == cluster.Full) {
 			return
 		}
-		r.recent.popFront()
+		r.recent.PopFront()
 	}
 }

@@ -143,7 +143,7 @@ func (r *Replica) adoptTable(table cluster.EpochTable) bool {
 	r.recent.dropThrough(table.Start() - 1)
 	kept := min(r.last, fork-1)
 	if r.last = r.log.held.runEnd(r.commit); r.last != kept {
-		r.recent.reset()
+		r.recent.Reset()
 	}
 	return true
 }

@@ -1,6 +1,9 @@
 package chain
 
-import "example.com/catena/internal/base/cluster"
+import (
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ring"
+)
 
 // ledger tracks what the node's log and database hold of the shard.
 type ledger struct {
@@ -8,7 +11,7 @@ type ledger struct {
 	absorbed cluster.Position
 	// held and durable both include everything up to absorbed.
 	held, durable spans
-	unsynced      queue[logWrite]
+	unsynced      ring.Queue[logWrite]
 
 	synced, historyTicket Ticket
 }
@@ -31,7 +34,7 @@ func newLedger(disk Disk) ledger {
 func (l *ledger) append(host Host, e cluster.Entry) Ticket {
 	w := logWrite{host.Append(e), cluster.Span{First: e.Seq, Last: e.Seq}}
 	l.held.add(w.span)
-	l.unsynced.push(w)
+	l.unsynced.PushBack(w)
 	return w.ticket
 }
 
@@ -47,9 +50,9 @@ func (l *ledger) saveHistory(host Host, h cluster.History) {
 	l.history, l.historyTicket = h, host.SaveHistory(h)
 	// The sync of a dropped entry must not be credited to the one that takes its
 	// number, so what is left counts as written now.
-	l.unsynced.reset()
+	l.unsynced.Reset()
 	for _, span := range l.held {
-		l.unsynced.push(logWrite{l.historyTicket, span})
+		l.unsynced.PushBack(logWrite{l.historyTicket, span})
 	}
 }
 
@@ -57,9 +60,9 @@ func (l *ledger) historySynced() bool { return l.synced >= l.historyTicket }
 
 func (l *ledger) markSynced(t Ticket) {
 	l.synced = max(l.synced, t)
-	for l.unsynced.len() > 0 && l.unsynced.at(0).ticket <= l.synced {
-		l.durable.add(l.unsynced.at(0).span)
-		l.unsynced.popFront()
+	for l.unsynced.Len() > 0 && l.unsynced.At(0).ticket <= l.synced {
+		l.durable.add(l.unsynced.At(0).span)
+		l.unsynced.PopFront()
 	}
 }
 

@@ -74,7 +74,7 @@ func TestWindowMatchesAPlainSlice(t *testing.T) {
 					bytes, has = bytes+len(e.Payload), e.Seq == seq
 				}
 			}
-			if e := w.get(seq); w.len() != len(plain) || w.bytesThrough(seq) != bytes || (e != nil) != has || has && e.Seq != seq {
+			if e := w.get(seq); w.Len() != len(plain) || w.bytesThrough(seq) != bytes || (e != nil) != has || has && e.Seq != seq {
 				t.Fatalf("at %d the window differs from %v", seq, plain)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ring"
 )
 
 // The stream of entries between neighbours is optimistic. The predecessor sends
@@ -32,7 +33,7 @@ type downstream struct {
 	markSent cluster.Seq
 	// due forces a message out, and tableDue puts the table in it.
 	due, tableDue bool
-	inFlight      queue[sentBatch]
+	inFlight      ring.Queue[sentBatch]
 	inFlightBytes int
 	read          logRead
 }
@@ -54,12 +55,12 @@ func (r *Replica) appendNext(e cluster.Entry) {
 func (r *Replica) extend() {
 	if last := r.log.held.runEnd(max(r.last, r.commit)); last != r.last {
 		r.last = last
-		r.recent.reset()
+		r.recent.Reset()
 	}
 }
 
 // recentFirst is the number from which on all entries are in memory.
-func (r *Replica) recentFirst() cluster.Seq { return r.last + 1 - cluster.Seq(r.recent.len()) }
+func (r *Replica) recentFirst() cluster.Seq { return r.last + 1 - cluster.Seq(r.recent.Len()) }
 
 func (r *Replica) receiveEntries(m *Message) {
 	if !r.hasTable() {
@@ -126,9 +127,9 @@ func (d *downstream) rewind(next cluster.Seq) {
 
 // release returns the credit for the batches up to seq.
 func (d *downstream) release(seq cluster.Seq) {
-	for d.inFlight.len() > 0 && d.inFlight.at(0).last <= seq {
-		d.inFlightBytes -= d.inFlight.at(0).bytes
-		d.inFlight.popFront()
+	for d.inFlight.Len() > 0 && d.inFlight.At(0).last <= seq {
+		d.inFlightBytes -= d.inFlight.At(0).bytes
+		d.inFlight.PopFront()
 	}
 }
 
@@ -183,7 +184,7 @@ func (r *Replica) sendBatch(source *window) {
 		down.next++
 	}
 	if len(m.Payloads) > 0 {
-		down.inFlight.push(sentBatch{down.next - 1, bytes})
+		down.inFlight.PushBack(sentBatch{down.next - 1, bytes})
 		down.inFlightBytes += bytes
 	}
 	// Commits return the credit in time, except in a long resend before the epoch opens.

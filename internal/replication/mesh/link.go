@@ -100,11 +100,11 @@ func (l *link) setNeighbour(neighbour bool) {
 	switch {
 	case neighbour == l.neighbour:
 	case neighbour:
-		if l.quiet = -newcomerTicks; l.leftSilent {
+		if l.quiet = -NewcomerTicks; l.leftSilent {
 			l.redial()
 		}
 	default:
-		l.leftSilent = l.quiet >= silentTicks/2
+		l.leftSilent = l.quiet >= SilentTicks/2
 	}
 	l.neighbour = neighbour
 }

@@ -27,9 +27,9 @@ const (
 	// A neighbour is cut off after this many ticks without a byte from it.
 	// Counting ticks rather than time means that a node which was itself paused
 	// accuses nobody.
-	silentTicks = 4
+	SilentTicks = 4
 	// A new neighbour may hear of the chain later than we did.
-	newcomerTicks = 10
+	NewcomerTicks = 10
 	// A link to a peer that is no neighbour is closed after this long unused.
 	unusedTicks = 200
 )
@@ -104,7 +104,7 @@ func (m *Mesh) Cut() []cluster.Peer {
 	defer m.mu.Unlock()
 	var cut []cluster.Peer
 	for p, l := range *m.links.Load() {
-		if l.neighbour && (l.quiet >= silentTicks || l.refused.Load()) {
+		if l.neighbour && (l.quiet >= SilentTicks || l.refused.Load()) {
 			cut = append(cut, p)
 		}
 	}
@@ -118,9 +118,9 @@ func (m *Mesh) Tick() {
 	var out transport.Outbox
 	m.mu.Lock()
 	for p, l := range *m.links.Load() {
-		wasSilent := l.quiet >= silentTicks
+		wasSilent := l.quiet >= SilentTicks
 		l.tick(&out)
-		changed = changed || l.neighbour && wasSilent != (l.quiet >= silentTicks)
+		changed = changed || l.neighbour && wasSilent != (l.quiet >= SilentTicks)
 		if l.unused > unusedTicks {
 			l.close()
 			m.editLinks(func(links map[cluster.Peer]*link) { delete(links, p) })

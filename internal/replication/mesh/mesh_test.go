@@ -75,7 +75,7 @@ func say(from, to *testNode, text string) string {
 
 func TestSilentNeighbourIsCutUntilHeard(t *testing.T) {
 	a, b := pair(t)
-	for range newcomerTicks + silentTicks {
+	for range NewcomerTicks + SilentTicks {
 		if len(a.Cut()) > 0 {
 			t.Fatal("cut too early")
 		}
@@ -114,7 +114,7 @@ func TestEndedRunIsCut(t *testing.T) {
 func TestNeighbourThatReturnsAfterSilenceGetsANewStream(t *testing.T) {
 	a, b := pair(t)
 	say(a, b, "hello")
-	for range newcomerTicks + silentTicks {
+	for range NewcomerTicks + SilentTicks {
 		a.Tick()
 	}
 	a.SetNeighbours(nil)

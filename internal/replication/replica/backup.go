@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -18,7 +19,7 @@ var errDeposed = errors.New("the node stopped being the head before the entry co
 
 // asHead runs task on the goroutine of a shard that this node leads, and waits
 // until the task, or something that it set up, calls done.
-func (s *Set) asHead(shard cluster.ShardID, task func(r *replica, done func(error))) error {
+func (s *Set) asHead(ctx context.Context, shard cluster.ShardID, task func(r *replica, done func(error))) error {
 	notHead := fmt.Errorf("node %q is not the head of shard %d now", s.Self.Node, shard)
 	r := s.all()[shard]
 	if r == nil {
@@ -35,6 +36,8 @@ func (s *Set) asHead(shard cluster.ShardID, task func(r *replica, done func(erro
 	select {
 	case err := <-result:
 		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	case <-s.ctx.Done():
 		return errors.New("the node is stopping")
 	}
@@ -77,7 +80,7 @@ type Hold struct {
 // Hold pauses the writes of a shard that this node leads, until Cut, Release or the limit.
 func (s *Set) Hold(shard cluster.ShardID, limit time.Duration) (*Hold, error) {
 	h := new(Hold)
-	err := s.asHead(shard, func(r *replica, done func(error)) {
+	err := s.asHead(context.Background(), shard, func(r *replica, done func(error)) {
 		began, resume := s.now(), r.pause()
 		*h = Hold{replica: r, chain: r.chain, end: r.logEnd(), resume: sync.OnceFunc(func() {
 			h.Lasted = s.now() - began
@@ -100,7 +103,7 @@ func (h *Hold) Release() { h.replica.inbox.do(h.resume) }
 // Since it follows the end of the log as Hold found it, it has none executed later.
 func (h *Hold) Cut() (*store.Capture, error) {
 	var capture *store.Capture
-	err := h.replica.set.asHead(h.replica.shard, func(r *replica, done func(error)) {
+	err := h.replica.set.asHead(context.Background(), h.replica.shard, func(r *replica, done func(error)) {
 		h.resume()
 		if r.chain != h.chain || r.logEnd() != h.end {
 			done(errors.New("the pause in writes ran out before the cut, or the chain changed"))
@@ -123,7 +126,7 @@ func (h *Hold) Cut() (*store.Capture, error) {
 // returns the shard's origin just after it.
 func (s *Set) Restore(shard cluster.ShardID, payload []byte) (store.Origin, error) {
 	var origin store.Origin
-	err := s.asHead(shard, func(r *replica, done func(error)) {
+	err := s.asHead(context.Background(), shard, func(r *replica, done func(error)) {
 		resume := r.pause()
 		r.proposeThen(payload, func(err error) {
 			resume()
@@ -139,5 +142,5 @@ func (s *Set) Restore(shard cluster.ShardID, payload []byte) (store.Origin, erro
 
 // CheckHead returns an error unless this node leads the shard.
 func (s *Set) CheckHead(shard cluster.ShardID) error {
-	return s.asHead(shard, func(_ *replica, done func(error)) { done(nil) })
+	return s.asHead(context.Background(), shard, func(_ *replica, done func(error)) { done(nil) })
 }

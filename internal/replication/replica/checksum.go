@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"fmt"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
@@ -12,27 +11,15 @@ import (
 // ProposeChecksum has every replica of a shard that this node leads compute a
 // checksum of its state at the returned position, if that entry commits.
 func (s *Set) ProposeChecksum(ctx context.Context, shard cluster.ShardID) (cluster.Position, error) {
-	notHead := fmt.Errorf("node %q is not the head of shard %d now", s.Self.Node, shard)
-	r := s.all()[shard]
-	if r == nil {
-		return cluster.Position{}, notHead
-	}
-	proposed := make(chan cluster.Position, 1)
-	r.inbox.do(func() {
-		defer close(proposed)
-		if r.chain != nil && !r.erase && r.chain.Leading() {
-			proposed <- r.chain.Propose(store.ChecksumPayload())
-		}
+	var at cluster.Position
+	err := s.asHead(ctx, shard, func(r *replica, done func(error)) {
+		at = r.chain.Propose(store.ChecksumPayload())
+		done(nil)
 	})
-	select {
-	case at, ok := <-proposed:
-		if !ok {
-			return at, notHead
-		}
-		return at, nil
-	case <-ctx.Done():
-		return cluster.Position{}, ctx.Err()
+	if err != nil {
+		return cluster.Position{}, err
 	}
+	return at, nil
 }
 
 // Checksum returns the newest checksum that the shard's replica has finished.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -148,8 +147,7 @@ func (s *Set) Configure(settings cluster.Settings, changed []*cluster.Config) {
 	s.settings.Store(&settings)
 	s.Stores.SetShards(settings.Shards)
 	for _, c := range changed {
-		named := c.Index(s.Self) >= 0 || slices.Contains(c.Drop, s.Self) ||
-			c.Recovery != nil && slices.Contains(c.Recovery.Asked, s.Self.Node)
+		named := c.Names(s.Self)
 		if !named && s.all()[c.Shard] == nil {
 			continue
 		}

@@ -1,4 +1,5 @@
-package backup
+// Package parallel runs numbered tasks side by side.
+package parallel
 
 import (
 	"cmp"
@@ -7,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// inParallel runs do for 0 to n-1, at most limit at once, until one fails.
-func inParallel(ctx context.Context, n, limit int, do func(ctx context.Context, i int) error) error {
+// Do runs do for 0 to n-1, at most limit at once, until one fails.
+func Do(ctx context.Context, n, limit int, do func(ctx context.Context, i int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(limit)
 	for i := 0; i < n && groupCtx.Err() == nil; i++ {
