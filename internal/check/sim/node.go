@@ -13,7 +13,9 @@ type node struct {
 	name cluster.NodeName
 	host string
 	rack string
-	disk disk
+	// herald is set if clients ask the node for the map.
+	herald bool
+	disk   disk
 	// image is an earlier state of the disk, which a fault may put back.
 	image disk
 	// latest is the running process, or the last one.
@@ -61,7 +63,10 @@ func (w *world) addNode() *node {
 	if w.timed {
 		machine /= nodesPerMachine
 	}
-	n := &node{name: cluster.NodeName(fmt.Sprintf("n%d", i)), host: fmt.Sprintf("n%d", machine), rack: fmt.Sprintf("r%d", machine%w.racks)}
+	n := &node{
+		name: cluster.NodeName(fmt.Sprintf("n%d", i)), host: fmt.Sprintf("n%d", machine), rack: fmt.Sprintf("r%d", machine%w.racks),
+		herald: i < cluster.Heralds,
+	}
 	w.nodes, w.byName[n.name] = append(w.nodes, n), n
 	return n
 }

@@ -198,6 +198,7 @@ type session struct {
 	accepted, closed, pushing bool
 	// concerns lists the shards of which a preview is due.
 	concerns []cluster.ShardID
+	updates
 }
 
 func (p *process) connected() bool {

@@ -22,8 +22,8 @@ const raftPackets = 4
 type port struct {
 	// nextChange is the earliest time for the next plan, and idleAt when the queue will be empty.
 	nextChange, idleAt time.Duration
-	// quick and slow count the nodes that each lane owes the whole map.
-	quick, slow int
+	// quickAt and slowAt are the last turns given in the lanes for the whole map.
+	quickAt, slowAt time.Duration
 }
 
 // stream is a timed process's end, with the links that its heartbeats report on.
@@ -36,6 +36,12 @@ type stream struct {
 	// frames counts those sent, so that each cancels the timer of the one before.
 	frames           int
 	nextPing, downAt time.Duration
+}
+
+// updates is what a timed leader knows of one session's copy of the whole map.
+type updates struct {
+	version       cluster.MapVersion
+	asked, inLane bool
 }
 
 type neighbour struct {
@@ -164,7 +170,8 @@ func (p *process) takeFrame(s *session, hello bool, health cluster.Health, repor
 	for _, r := range reports {
 		planner.Report(now, p.peer, r)
 	}
-	if hello || planner.HasWork() {
+	s.asked = true
+	if p.queueUpdate(); hello || planner.HasWork() {
 		p.planSoon(s.leader)
 	}
 }
@@ -214,10 +221,6 @@ func (p *process) sendPreview() {
 
 // publish passes a committed change on.
 func (w *world) publish(change *plan.Change) {
-	l := w.service.leader
-	if l == nil {
-		return
-	}
 	for _, n := range change.Nodes {
 		w.byName[n.Name].latest.sendPreview()
 	}
@@ -228,30 +231,35 @@ func (w *world) publish(change *plan.Change) {
 			}
 		}
 	}
-	heralds := min(len(w.nodes), cluster.Heralds)
-	w.fillLane(l, &l.quick, heralds, membership.QuickRate)
-	w.fillLane(l, &l.slow, len(w.nodes)-heralds, membership.SlowRate)
+	for _, n := range w.nodes {
+		n.latest.queueUpdate()
+	}
 }
 
-// fillLane makes all of a lane's nodes due an update. Updates only load the
-// leader here. They are taken to be empty, which lets the most of them through.
-func (w *world) fillLane(l *leader, owed *int, nodes int, rate time.Duration) {
-	gap := membership.FrameCost * time.Second / rate
-	var next func()
-	next = func() {
-		if w.service.leader != l {
+// queueUpdate gives p a turn for the whole map, if it is behind. A herald asks for
+// each. Updates only load the leader here. They are taken to be empty, which
+// lets the most of them through.
+func (p *process) queueUpdate() {
+	s := p.session
+	if !p.connected() || !s.accepted || s.inLane || s.version == p.service.state.Version() || p.node.herald && !s.asked {
+		return
+	}
+	turn, gap := &s.leader.slowAt, membership.FrameCost*time.Second/membership.SlowRate
+	if p.node.herald {
+		turn, gap = &s.leader.quickAt, membership.FrameCost*time.Second/membership.QuickRate
+	}
+	*turn, s.inLane = max(*turn+gap, p.now), true
+	p.after(*turn-p.now, func() {
+		if p.session != s {
 			return
 		}
-		w.drill.sent = append(w.drill.sent, w.now)
-		w.enqueue(l, 1)
-		if *owed--; *owed > 0 {
-			w.after(gap, next)
-		}
-	}
-	if *owed == 0 && nodes > 0 {
-		w.after(gap, next)
-	}
-	*owed = nodes
+		s.updates = updates{version: p.service.state.Version()}
+		p.sendPaced(func() {
+			if p.node.herald {
+				p.nudge()
+			}
+		})
+	})
 }
 
 // replaceLeader kills the leader. Its successor tells every node, and they all greet it.
