@@ -129,3 +129,28 @@ The first round missed four more in 6,000 seeds, mostly in assembly. Two kinds o
 window, so that histories fork, and a power cut of only the full members, so that a recovery needs several logs. Two checks were added
 too: a logged entry and an installed snapshot must be on the table. The snapshot's planted fault had left a second guard standing, and now
 removes both. With all that and more seeds, the four are caught.
+
+## The drill
+
+The failure detector and the map's distribution changed after the only run on 1,000 machines, and the random runs report no times.
+So `--drill` plays that run's faults in virtual time. [Testing](../docs/testing.md#the-drill) has the model, and [Scale](../docs/scale.md#in-simulation) the results.
+
+**It needed its own model of the stream.** A random run sends each report alone, plans after a random delay, and accuses only nodes that
+are really cut off. That suits safety, and gives wrong counts. In a drill a frame carries a heartbeat and all new reports, and a neighbour
+whose preview is late is silent, as in the server. Seeds run as they did before.
+
+**The limit on packets is a guess within a factor of two.** I count one packet for each message. That makes about 5,100 a second for an idle
+leader of 2,592 nodes, where 6,300 were measured. But on 1,000 machines 10,000 heartbeats cost 23,000 packets, which is nearly twice my count.
+So I ran it at 12,500 a second as well as at 25,000. At 12,500, the longest waits were 1.1 to 1.2 s for 30 machines and 2.8 to 3.7 s for a rack.
+
+With no limit it found nothing. With one it found two faults, both in the cold start of 3,000 nodes:
+
+| What happened | At 25,000 | At 12,500 | Fix |
+|---|---|---|---|
+| The gap between heartbeats followed the recorded nodes, so all were told 50 ms. The change that would record them waited behind those heartbeats | A queue of 1.2 s, against an election time-out of 1.5 s | A queue of 17 s, and 43 s until every shard took writes | Count the expected nodes and the sessions too (685bc4c). The queue at 25,000 is now 0.4 s |
+| The first placement probed nearly every node, and no answer came within 200 ms. Chains were founded on the few nodes still in contact, which were heralds | Not seen | 15,264 of 18,000 places went to heralds, up to 172 to one. Two seeds of three were not whole after 60 s | Open at 72fab6b. In a copy where a first epoch waits for home nodes that have a probe out, all three were whole in 4 s |
+
+The drill charges nothing for CPU. In one run the planner's four long calls after a rack's loss took 235 ms in all by the clock, and the
+service pauses for as long again. So a real repair should take about half a second more, before any handshake or database is counted.
+
+With no limit, a rack's repair is over before the leader dies at 0.5 s, so that step shows nothing. With `--leader-dies-after 300ms` the longest wait is 2.3 s.
