@@ -198,6 +198,13 @@ func (l *Log) AfterNotify(f func()) {
 // Synced returns the highest ticket that is durable. Tickets restart at each Open.
 func (l *Log) Synced() chain.Ticket { return chain.Ticket(l.synced.Load()) }
 
+// Await waits until t is synced, or the log has stopped.
+func (l *Log) Await(t chain.Ticket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_ = l.awaitLocked(t)
+}
+
 // awaitLocked waits until t is synced.
 func (l *Log) awaitLocked(t chain.Ticket) error {
 	l.awaited = max(l.awaited, t)

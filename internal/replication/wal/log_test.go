@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -121,6 +122,41 @@ func TestStalledDiskBlocksNeitherAppendsNorTheirReads(t *testing.T) {
 		for again := s.Append(e); l.Synced() < again; {
 			<-woken
 		}
+	}
+	must(t, l.Close())
+}
+
+func TestLargePayloadsAreReadAndWrittenWithoutACopyInTheRound(t *testing.T) {
+	var disk sync.Mutex
+	o := testOptions(hooked(vfs.NewMem(), func(errorfs.Op) error {
+		disk.Lock()
+		defer disk.Unlock()
+		return nil
+	}), nil)
+	l, random := mustOpen(t, o), rand.NewChaCha8([32]byte{})
+	var want []cluster.Entry
+	// The rounds pass the size cap, so later ones are written while earlier ones are spilled.
+	for range 4 {
+		disk.Lock()
+		for _, size := range []int{3, leastLent, leastLent + 1, 5000, pieceSize + 13, 0, 2*leastLent - 1} {
+			e := sized(cluster.Seq(len(want)+1), size)
+			_, _ = random.Read(e.Payload)
+			l.Shard(0).Append(e)
+			want = append(want, e)
+		}
+		l.mu.Lock()
+		copied := len(l.filling.buf)
+		l.mu.Unlock()
+		if disk.Unlock(); copied >= leastLent {
+			t.Errorf("the round's buffer has %d bytes", copied)
+		}
+		requireEntries(t, l, 0, want)
+		must(t, syncAll(l))
+	}
+	must(t, l.Close())
+	l = mustOpen(t, o)
+	if requireEntries(t, l, 0, want); l.Damaged() {
+		t.Error("the log reports damage")
 	}
 	must(t, l.Close())
 }

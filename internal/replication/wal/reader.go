@@ -161,7 +161,7 @@ func (r *reader) copyUnwritten(b []byte, offset int) []byte {
 		}
 		first := max(offset, int(round.base))
 		if end := offset + len(b); first < end && end <= int(round.end()) {
-			copy(b[first-offset:], round.buf[first-int(round.base):])
+			round.copyTo(b[first-offset:], uint32(first))
 			b = b[:first-offset]
 		}
 	}

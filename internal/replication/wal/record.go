@@ -69,6 +69,11 @@ func recordSum(salt uint64, header []byte, sum uint32) uint32 {
 
 // encode fills dst, which has r.size() bytes. sum is the payloadSum.
 func (r *record) encode(dst []byte, salt uint64, sum uint32) {
+	r.encodeHeader(dst, salt, sum)
+	clear(dst[headerSize+copy(dst[headerSize:], r.Payload):])
+}
+
+func (r *record) encodeHeader(dst []byte, salt uint64, sum uint32) {
 	le.PutUint32(dst[0:], recordTag(salt, r.offset))
 	le.PutUint32(dst[8:], r.synced)
 	le.PutUint32(dst[12:], uint32(len(r.Payload)))
@@ -77,7 +82,6 @@ func (r *record) encode(dst []byte, salt uint64, sum uint32) {
 	le.PutUint64(dst[24:], uint64(r.Epoch))
 	le.PutUint64(dst[32:], uint64(r.Seq))
 	le.PutUint32(dst[4:], recordSum(salt, dst, sum))
-	clear(dst[headerSize+copy(dst[headerSize:], r.Payload):])
 }
 
 // decode reads the record at the start of b, which came from the given offset

@@ -1,17 +1,32 @@
 package wal
 
-import "example.com/catena/internal/replication/chain"
+import (
+	"sync"
+
+	"example.com/catena/internal/replication/chain"
+)
 
 // A buffer above this part of its file is kept only while the rounds need it.
 const keptBuffersInFile = 8
 
-// round is the records that one write puts in a file.
+const (
+	// A payload of this size stays where it is until its round is written. Its
+	// replica holds it for that long anyway, and a buffer with a copy would have to grow for it.
+	leastLent = 256 << 10
+	// A round with such payloads is written in pieces of this size.
+	pieceSize = 1 << 20
+)
+
+// round is the records that one sync makes durable.
 type round struct {
 	file *file
 	// buf holds the file's bytes from base, the last block boundary at or
 	// before start. The bytes before start are written again, unchanged.
+	// It lacks the payloads in lent, which have lentBytes in all.
 	buf         []byte
 	base, start uint32
+	lent        []loan
+	lentBytes   int
 	// The round has the tickets above after, up to last.
 	after, last chain.Ticket
 	// shards lists those that wait for one of the tickets.
@@ -20,7 +35,29 @@ type round struct {
 	matters bool
 }
 
-func (r *round) end() uint32 { return r.base + uint32(len(r.buf)) }
+// loan is a payload that belongs before buf[at].
+type loan struct {
+	at      int
+	payload []byte
+}
+
+func (r *round) size() int   { return len(r.buf) + r.lentBytes }
+func (r *round) end() uint32 { return r.base + uint32(r.size()) }
+
+// copyTo fills b with the file's bytes from offset, as far as the round has them.
+func (r *round) copyTo(b []byte, offset uint32) {
+	skip, at := int(offset-r.base), 0
+	take := func(part []byte) {
+		n := min(skip, len(part))
+		skip, b = skip-n, b[copy(b, part[n:]):]
+	}
+	for _, l := range r.lent {
+		take(r.buf[at:l.at])
+		take(l.payload)
+		at = l.at
+	}
+	take(r.buf[at:])
+}
 
 // grow adds n bytes to the buffer, and returns them.
 func (r *round) grow(n int) []byte {
@@ -35,7 +72,13 @@ func (r *round) grow(n int) []byte {
 // add encodes rec and sets its offset. sum is the payloadSum.
 func (r *round) add(rec *record, sum uint32) {
 	rec.offset = r.end()
-	rec.encode(r.grow(rec.size()), r.file.salt, sum)
+	if n := len(rec.Payload); n < leastLent {
+		rec.encode(r.grow(rec.size()), r.file.salt, sum)
+	} else {
+		rec.encodeHeader(r.grow(headerSize), r.file.salt, sum)
+		r.lent, r.lentBytes = append(r.lent, loan{len(r.buf), rec.Payload}), r.lentBytes+n
+		clear(r.grow(rec.size() - headerSize - n))
+	}
 	r.matters = r.matters || rec.kind != kindMark
 }
 
@@ -52,16 +95,35 @@ func (r *round) reset(f *file, after chain.Ticket) {
 func (r *round) follow(prev *round) {
 	start := prev.end()
 	base := start &^ (blockSize - 1)
-	partial := prev.buf[base-prev.base:]
+	var partial [blockSize]byte
+	prev.copyTo(partial[:start-base], base)
 	r.reset(prev.file, prev.last)
 	r.base, r.start = base, start
-	copy(r.grow(len(partial)), partial)
+	copy(r.grow(int(start-base)), partial[:])
 }
 
-// write fills the last block with zeros, and writes whole blocks.
+var pieces = sync.Pool{New: func() any { return (*[pieceSize]byte)(alignedBuffer(pieceSize)[:pieceSize]) }}
+
 func (r *round) write() error {
-	blocks := r.buf[:roundUp(len(r.buf), blockSize)]
-	clear(blocks[len(r.buf):])
-	_, err := r.file.handle.WriteAt(blocks, int64(r.base))
+	if len(r.lent) == 0 {
+		return r.writeBlocks(r.buf, r.base)
+	}
+	piece := pieces.Get().(*[pieceSize]byte)
+	defer pieces.Put(piece)
+	for offset := r.base; offset < r.end(); offset += pieceSize {
+		b := piece[:min(pieceSize, r.end()-offset)]
+		r.copyTo(b, offset)
+		if err := r.writeBlocks(b, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeBlocks fills the last block of b with zeros, and writes whole blocks.
+func (r *round) writeBlocks(b []byte, offset uint32) error {
+	blocks := b[:roundUp(len(b), blockSize)]
+	clear(blocks[len(b):])
+	_, err := r.file.handle.WriteAt(blocks, int64(offset))
 	return err
 }

@@ -35,7 +35,8 @@ func (s *Shard) Notify(wake func()) {
 	s.wake = wake
 }
 
-// Append logs a copy of e, in place of any entry with its sequence number.
+// Append logs e, in place of any entry with its sequence number. The payload
+// must not change until the ticket is synced.
 func (s *Shard) Append(e cluster.Entry) chain.Ticket {
 	l := s.log
 	r := record{kind: kindEntry, shard: s.id, Entry: e}

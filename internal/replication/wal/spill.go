@@ -109,7 +109,7 @@ func (p *spiller) copyRun(id cluster.ShardID, r run) (*track, error) {
 			slots = appendSlot(slots, add(kindEntry, e))
 		}
 		r.First += cluster.Seq(len(entries))
-		if len(p.round.buf) >= chunkSize {
+		if p.round.size() >= chunkSize {
 			if err := p.round.write(); err != nil {
 				return nil, err
 			}

@@ -23,7 +23,7 @@ const (
 func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
 	l.ticket++
 	fill := l.filling
-	if len(fill.buf)+r.size() > maxBacklog {
+	if fill.size()+r.size() > maxBacklog {
 		l.failLocked(errors.New("more than 1 GiB is waiting for the disk"))
 	}
 	if l.err != nil {
@@ -145,6 +145,7 @@ func (l *Log) beginSegmentLocked(f *file) {
 // finishLocked publishes a synced round, and appends the calls that announce it to wake.
 func (l *Log) finishLocked(r *round, wake []func()) []func() {
 	l.writing, l.unconfirmed = nil, r.matters
+	clear(r.lent)
 	if l.awaited > l.Synced() {
 		l.progress.Broadcast()
 	}
