@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A buffer that has grown past this is left to the garbage collector.
-	maxIdleBuffer = 2 << 20
+	// A buffer that has grown past this part of the limit is left to the garbage collector.
+	idleBuffersInLimit = 64
 	// maxDirect is the most that an Outbox writes itself: about 50 µs of work.
 	maxDirect = 128 << 10
 )
@@ -164,7 +164,7 @@ func (s *Sender) takeBatch() {
 
 func (s *Sender) advance(written int) {
 	s.backlog.Add(-int64(written))
-	if s.unsent = s.unsent[written:]; len(s.unsent) == 0 && cap(s.batch) > maxIdleBuffer {
+	if s.unsent = s.unsent[written:]; len(s.unsent) == 0 && int64(cap(s.batch)) > s.limit/idleBuffersInLimit {
 		s.batch, s.unsent = nil, nil
 	}
 }
