@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/sleep"
 )
 
 // budget divides --memory.
@@ -32,6 +33,9 @@ const (
 	maxReplay = int64(768 * bytesize.MiB)
 	// measureEvery is how often the heap limit follows the memory outside the heap.
 	measureEvery = 250 * time.Millisecond
+	// Large values make that memory grow in far less time, so it is measured more
+	// often once it is a good part of the budget, or the heap has borrowed its room.
+	measureCrowdedEvery = 25 * time.Millisecond
 )
 
 func divide(memory bytesize.Size) budget {
@@ -53,12 +57,13 @@ func coresFor(memory bytesize.Size) int { return max(2, int(memory/(64*bytesize.
 // collections. What C's allocator keeps has no known bound, so it is measured.
 func (b budget) limitHeap(ctx context.Context, offHeap int64) {
 	debug.SetGCPercent(400)
-	for tick := time.Tick(measureEvery); ; {
+	for {
 		outside := residentOutsideGo()
-		debug.SetMemoryLimit(max(b.heap(offHeap, outside), b.borrowed(outside, liveHeap())))
-		select {
-		case <-tick:
-		case <-ctx.Done():
+		own, borrowed, pause := b.heap(offHeap, outside), b.borrowed(outside, liveHeap()), measureEvery
+		if borrowed > own || outside > b.total/4 {
+			pause = measureCrowdedEvery
+		}
+		if debug.SetMemoryLimit(max(own, borrowed)); !sleep.For(ctx, pause) {
 			return
 		}
 	}
