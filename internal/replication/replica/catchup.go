@@ -16,6 +16,8 @@ const (
 	catchUpGain = 4
 	// mostFetchCredit is about what a chain earns while its joiner waits for a turn.
 	mostFetchCredit = 4 << 20
+	// fetchSize is about the most that one read of a log brings.
+	fetchSize = 1 << 20
 
 	// A rest starts with a nap. A nap that ends late shows a queue for the
 	// processors, and the rest goes on for restPerDelay times that delay.
@@ -26,22 +28,33 @@ const (
 	longestTurn = 500 * time.Millisecond
 )
 
+// slots has an element for each piece of work under way.
+type slots chan struct{}
+
+// take waits for a slot, which is free again at end or after longestTurn.
+func (s slots) take() (end func()) {
+	s <- struct{}{}
+	overdue := time.AfterFunc(longestTurn, func() { <-s })
+	return func() {
+		if overdue.Stop() {
+			<-s
+		}
+	}
+}
+
 // turns has one slot for each turn that may be under way.
-type turns chan struct{}
+type turns slots
 
 func newTurns() turns { return make(turns, (runtime.GOMAXPROCS(0)+1)/2) }
 
 // take waits for a turn. The next begins a rest after end has been called.
 func (t turns) take() (end func()) {
-	t <- struct{}{}
-	overdue := time.AfterFunc(longestTurn, func() { <-t })
+	free := slots(t).take()
 	return func() {
-		if overdue.Stop() {
-			go func() {
-				rest()
-				<-t
-			}()
-		}
+		go func() {
+			rest()
+			free()
+		}()
 	}
 }
 

@@ -82,7 +82,7 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return
 		}
-		if v.submit(shard, frame{c, body, s.now()}); !frames.Buffered() {
+		if v.submit(shard, frame{client: c, body: body, arrived: s.now()}); !frames.Buffered() {
 			v.Flush()
 		}
 	}
@@ -106,13 +106,23 @@ func (v *Visitor) submit(shard cluster.ShardID, f frame) {
 		f.refuse(shard, wrongNode)
 		return
 	}
-	q := &r.writes.queue
 	if isRead(first) {
-		q = &r.reads.queue
+		v.enqueue(r, &r.reads.queue, f)
+		return
 	}
-	switch accepted, wake := q.push(f, s.share()); {
+	small, large := f.split(s.share())
+	if len(small.body) > 0 {
+		v.enqueue(r, &r.writes.queue, small)
+	}
+	if len(large.body) > 0 && !s.large.join(r, large) {
+		large.refuse(shard, overloaded)
+	}
+}
+
+func (v *Visitor) enqueue(r *replica, q *queue, f frame) {
+	switch accepted, wake := q.push(f, v.set.share()); {
 	case !accepted:
-		f.refuse(shard, overloaded)
+		f.refuse(r.shard, overloaded)
 	case wake:
 		v.add(r)
 	}

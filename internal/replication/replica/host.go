@@ -73,12 +73,21 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 		if remote && !onCredit {
 			defer h.set.fetchTurns.take()()
 		}
+		end := func() {}
+		if remote {
+			end = h.set.fetchRoom.take()
+		}
 		entries, err := h.set.Copier.Entries(h.set.ctx, source, h.shard, span)
 		h.finish(asker, func() {
 			for i := 0; onCredit && i < len(entries); i++ {
 				h.catchUp.fetchCredit -= len(entries[i].Payload)
 			}
-			asker.Fetched(job, entries, err)
+			if asker.Fetched(job, entries, err); remote {
+				go func() {
+					h.set.Log.Await(chain.Ticket(h.lastTicket.Load()))
+					end()
+				}()
+			}
 		})
 	}()
 }

@@ -97,6 +97,8 @@ type frame struct {
 	client  *client
 	body    []byte
 	arrived time.Duration
+	// large says that the frame has a turn among the node's large writes.
+	large bool
 }
 
 // queue holds frames until the replica is ready for them. While it is not,
@@ -105,6 +107,8 @@ type queue struct {
 	mu     sync.Mutex
 	frames []frame
 	bytes  int
+	// large is the part of bytes that had its turn, and so takes no room from others.
+	large  int
 	wakeAt int // bytes that the replica is waiting for
 }
 
@@ -112,16 +116,22 @@ type queue struct {
 func (q *queue) push(f frame, limit int) (accepted, wake bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.frames) > 0 && (q.bytes >= limit || f.arrived-q.frames[0].arrived > maxQueueDelay) {
+	if len(q.frames) > 0 && (q.bytes-q.large >= limit || f.arrived-q.frames[0].arrived > maxQueueDelay) {
 		return false, false
 	}
 	q.frames = append(q.frames, f)
-	q.bytes += len(f.body)
+	q.countLocked(f, 1)
 	if q.wakeAt == math.MaxInt || !q.hasLocked(q.wakeAt) {
 		return true, false
 	}
 	q.wakeAt = math.MaxInt
 	return true, true
+}
+
+func (q *queue) countLocked(f frame, sign int) {
+	if q.bytes += sign * len(f.body); f.large {
+		q.large += sign * len(f.body)
+	}
 }
 
 // hasLocked reports whether least bytes are queued, or as many as gather in longestGather.
@@ -159,6 +169,12 @@ func (q *queue) take(out []frame, least, most int) []frame {
 	return q.takeWhile(out, func(frame) bool { return q.bytes > floor })
 }
 
+func (q *queue) hasLarge() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.large > 0
+}
+
 // takeOlder appends the frames that arrived before t to out.
 func (q *queue) takeOlder(out []frame, t time.Duration) []frame {
 	q.mu.Lock()
@@ -169,7 +185,7 @@ func (q *queue) takeOlder(out []frame, t time.Duration) []frame {
 func (q *queue) takeWhile(out []frame, wanted func(frame) bool) []frame {
 	n := 0
 	for ; n < len(q.frames) && wanted(q.frames[n]); n++ {
-		q.bytes -= len(q.frames[n].body)
+		q.countLocked(q.frames[n], -1)
 	}
 	out = append(out, q.frames[:n]...)
 	q.frames = slices.Delete(q.frames, 0, n)

@@ -18,7 +18,7 @@ import (
 )
 
 // replica is one shard on this node. Any goroutine may use the inbox, the two
-// queues, the meter and the atomic fields. The rest is for the holder of owner.
+// queues, the meter, the turn and the atomic fields. The rest is for the holder of owner.
 type replica struct {
 	set    *Set
 	shard  cluster.ShardID
@@ -30,6 +30,7 @@ type replica struct {
 	shared     atomic.Pointer[store.Shard]
 	lastTicket atomic.Uint64
 	meter      meter
+	turn       largeTurn
 
 	owner   sync.Mutex
 	loan    loan
@@ -173,6 +174,7 @@ func (r *replica) receive() {
 			continue
 		}
 		r.chain.Receive(in.from, m)
+		clear(m.Payloads)
 	}
 }
 
@@ -180,6 +182,7 @@ func (r *replica) tick() {
 	r.chain.LimitBacklog(r.set.share())
 	r.chain.Tick()
 	r.publish()
+	r.watchProgress()
 	stale := r.set.now() - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)
 	r.refuseQueued(&r.reads.queue, stale, overloaded)
@@ -263,6 +266,7 @@ func (r *replica) turnAway() {
 		r.refuseReads()
 	}
 	r.immediate.send(r.loan.out, r.shard)
+	r.settleTurn()
 }
 
 // settle ends a pass, and carries out an order to erase.
@@ -271,6 +275,7 @@ func (r *replica) settle() {
 		return
 	}
 	r.hasCopy.Store(false)
+	r.setStuck(false)
 	r.set.open.Add(-1)
 	r.snapshot.discard()
 	r.copies.Wait()

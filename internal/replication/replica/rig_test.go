@@ -243,7 +243,7 @@ func (c *testClient) sendAged(age, patience time.Duration, requests ...[]byte) w
 
 func (c *testClient) submit(body []byte, age time.Duration) {
 	v := &Visitor{set: c.node.Set, executes: true}
-	v.submit(0, frame{c.client, body, c.node.now() - age})
+	v.submit(0, frame{client: c.client, body: body, arrived: c.node.now() - age})
 	v.Flush()
 }
 

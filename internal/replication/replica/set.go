@@ -63,9 +63,12 @@ type Set struct {
 
 	catalog    *catalog
 	turnedAway TurnedAway
+	large      largeWrites
 	// Joiners take turns to fetch from other nodes' logs, and to apply.
 	fetchTurns, applyTurns turns
 	replays                replays
+	// Any such fetch has a slot here until its entries are synced.
+	fetchRoom slots
 
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
@@ -76,6 +79,7 @@ type Set struct {
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ctx: ctx, started: time.Now(), fetchTurns: newTurns(), applyTurns: newTurns()}
+	s.fetchRoom = make(slots, max(o.QueueMemory/fetchSize, 2))
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	o.Log.AfterNotify(s.fromLog.flush)
 	names, err := o.FS.List(o.Dir)

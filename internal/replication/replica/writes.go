@@ -53,6 +53,8 @@ type proposal struct {
 
 // propose turns waiting calls into one entry, and reports whether it has.
 func (r *replica) propose() bool {
+	// Between two entries is the only time at which a busy head has room.
+	r.settleTurn()
 	w := &r.writes
 	if !r.chain.Leading() || w.pauses > 0 {
 		return false
