@@ -111,3 +111,22 @@ func (r *rig) ballast(size bytesize.Size) {
 		r.must(writes.Wait())
 	})
 }
+
+// saveGames overwrites one value in every shard, all at once, and waits until all are applied.
+func (r *rig) saveGames(size bytesize.Size) {
+	partitions := map[cluster.ShardID]string{}
+	for n := 0; len(partitions) < r.Shards; n++ {
+		name := "saves-" + strconv.Itoa(n)
+		partitions[cluster.ShardOf(name, r.Shards)] = name
+	}
+	value := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	writes, ctx := errgroup.WithContext(r.ctx)
+	for _, partition := range partitions {
+		writes.Go(func() error {
+			_, err := r.client.Commit(ctx, catena.NewTxn(partition).Put("game", value))
+			return err
+		})
+	}
+	r.must(writes.Wait())
+}

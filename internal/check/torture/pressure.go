@@ -122,7 +122,7 @@ func databaseSize(p *process) (sum bytesize.Size) {
 }
 
 func overload(o *Options) []trial {
-	return []trial{{Settings: launch.Settings{Nodes: 3}, oneCore: true, script: func(r *rig) {
+	trades := trial{name: "trades", Settings: launch.Settings{Nodes: 3}, oneCore: true, script: func(r *rig) {
 		peak, epochs, length := r.load.peak, r.epochs(), sized(o, 30*time.Second, 3*time.Second)
 		w := r.during("ten times the peak", func() { r.load.Run(r.ctx, bench.Phase{Rate: max(1, 10*peak-r.rate), Duration: length}) })
 		// The surge's last answers come later than its last trade.
@@ -141,5 +141,22 @@ func overload(o *Options) []trial {
 		})
 		r.none("chain reconfigured", r.epochs()-epochs)
 		r.undisturbed("from 2 s to 3 s after", timeline.Window{From: w.To + 2*time.Second, To: w.To + 3*time.Second})
-	}}}
+	}}
+	// Each node has 80 replicas, and a value is eight times what one replica may queue.
+	large := trial{
+		name: "large-values", Settings: sized(o, launch.Settings{Nodes: 6, Shards: 160}, launch.Settings{Nodes: 4, Shards: 107}),
+		memory: 256 * bytesize.MiB, rate: sized(o, 5000.0, shortRate), players: 10, script: floodWithLargeValues,
+	}
+	return []trial{trades, large}
+}
+
+// floodWithLargeValues offers all chains large writes at once, also in a failover and a repair.
+func floodWithLargeValues(r *rig) {
+	flood := func(label string) { r.note(label, r.during(label, func() { r.saveGames(bytesize.MiB) })) }
+	victim := r.cluster.Nodes()[0]
+	flood("large writes")
+	r.freeze(victim)
+	flood("large writes while a node is stopped")
+	r.restore(victim)
+	flood("large writes while it returns")
 }

@@ -61,7 +61,7 @@ var Scenarios = []Scenario{
 	{"join", "a replica copies a large shard, and then loses its source", join},
 	{"power-loss", "everything dies and loses unsynced writes, also with old and empty disks", powerLoss},
 	{"membership", "the membership service loses its leader, its quorum and its disks", membership},
-	{"overload", "nodes of one core are offered ten times their peak", overload},
+	{"overload", "nodes of one core are offered ten times their peak, and small nodes a flood of large values", overload},
 	{"links", "links are reset and cut, and replies are lost", links},
 	{"disks", "disks fill up, break, flip bits and go back in time", disks},
 	{"last-disk", "a chain fails member by member, and the last one loses its disk", lastDisk},
