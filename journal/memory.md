@@ -41,7 +41,7 @@ The parts are means of five profiles of one node. The changes were measured toge
 
 The run of 123 thousand is unexplained.
 
-## Large values still pass the budget
+## Large values passed the budget
 
 The same cluster, with `bench mix --realms 200 --players 200 --saves 0.2 --rate 50000`:
 
@@ -52,4 +52,45 @@ The same cluster, with `bench mix --realms 200 --players 200 --saves 0.2 --rate 
 
 Every limit is per replica and lets one frame or entry of any size through. With 40 replicas and values of 1 MiB that is many times the shares, and an entry is in memory as a frame, in a round of the log and in a link's queue. In a build with cgo, mappings that look like C's heaps also held about 35 MiB, and the tables had 89 MiB of a planned 81.
 
-A bound needs one allowance for the whole node, for what heads take beyond their shares. It was not built: a chain that cannot commit would keep its part, and so stop the large writes of healthy chains. That needs a design and fault tests of its own.
+### What held the memory
+
+I expected frames and entries, and they were about a third. The profiles are of a build without cgo, so that Pebble's blocks show, on 7 cores with the data in tmpfs. Each cell is the mean and the highest of about 60 profiles of one run, in MB, with a node stopped for 7 s.
+
+| Part | Before | Large writes take turns | And the rest |
+|---|---|---|---|
+| Frames from clients and peers | 17, 30 | 16, 24 | 17, 29 |
+| The log's buffers | 13, 37 | 12, 41 | 11, 17 |
+| Links' buffers | 13, 17 | 12, 17 | 3, 9 |
+| Blocks that scans hold | 16, 46 | 7, 13 | 6, 14 |
+| Blocks that merges hold | 4, 28 | 7, 29 | 10, 32 |
+| All in use | 94, 167 | 85, 134 | 77, 99 |
+| Highest resident size, MiB | 299 | 274 | 236 |
+
+The turns alone were no cure. The rest was four changes, measured together:
+
+- A round of the log refers to a large payload instead of copying it into a buffer that doubles.
+- Joiners fetch on credit without a turn, so when a node returned all 40 could fetch at once. The node now has a few slots for that.
+- Each link kept two idle buffers of up to 2 MiB.
+- The heap borrows the tables' room, and looked every 250 ms, in which large values fill the tables. That gave a peak of 253 MiB in the first seconds, before any fault. It now looks every 25 ms.
+
+| `bench mix` as above, four runs each: two with cgo and two without | Before | After |
+|---|---|---|
+| Highest resident size with no fault, MiB | 259 to 289 | 236 to 244 |
+| With one node stopped | 284 to 307 | 243 to 249 |
+| Saves a second, all eight runs | 1,500 to 2,000 | 4,400 to 5,000 |
+
+The trial `large-values` of `overload` reached 325 to 368 MiB before, and 232 to 243 after, full and short. `trade --in-flight 65536` with `--memory 20GiB`, in turn: 853, 786 and 807 thousand trades/s before, and 802, 803 and 821 after. The log's writing in pieces was not timed on a real disk.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| Refuse a large write whenever the allowance is used up | Not built. The client would send the megabyte again every few milliseconds, and a client that was just served would always win. A line keeps the order |
+| Keep waiting entries only in the log | Not built. After a failover every chain reads its entry back at once, so the peak is the same unless those reads take turns too, and then members wait for each other |
+| A frame is large if it exceeds the share | Wrong: a frame of small trades can have 256 KiB, twice the least share. Frames are split by the size of their calls |
+| Return memory to the system when C's heap grows | No gain: 247 to 273 MiB against 257 to 268. Dropped |
+| A fixed threshold for `mmap` in C's allocator | 237 and 245 MiB against 249 and 256. It needs C code, and releases have no cgo |
+
+### What remains
+
+A large value is a block of its own, and a merge, a scan and a checksum each hold a block of every layer of level 0. Four writers for each shard, each writing 1 MiB twelve times, still took nodes to 360 MiB, with 60 MB in two merges. One value of 4 MiB for each shard, three times, took them to 386 MiB, against 484 before. Eight checksums at once passed the budget after far fewer writes, which is why the trial writes only three values to each shard.
