@@ -16,6 +16,8 @@ The second row nearly fooled me: that run had measured a lower peak, and so offe
 that each node ran 20 scheduler threads, each with its own spans, pooled buffers and flush. The heap had no room left, and was collected 35 times a second; with 4 it is 6 times.
 I kept the turns, which bound the merges' buffers, but did not measure the last row without them. The cold benchmark showed no loss: 215,000 and 231,000 trades/s, against 217,000 and 184,000 before.
 
+I measured that later, with `disk-stall --trial cold --rate 80000` on 7 cores, once each, and found no gain. With the turns the whole run had a p99 of 39 ms and 223 MiB; without them 33 ms and 224 MiB. They stay, since a merge of large values holds tens of MB.
+
 ## Twice the peak
 
 After that, `torture disk-stall --trial cold --rate 400000` ended with two nodes of 256 MiB at 267 and 271 MiB, on 20 cores. The figures below are from 8 cores, with the data in tmpfs, and are single runs unless a range is given.
@@ -94,3 +96,13 @@ The trial `large-values` of `overload` reached 325 to 368 MiB before, and 232 to
 ### What remains
 
 A large value is a block of its own, and a merge, a scan and a checksum each hold a block of every layer of level 0. Four writers for each shard, each writing 1 MiB twelve times, still took nodes to 360 MiB, with 60 MB in two merges. One value of 4 MiB for each shard, three times, took them to 386 MiB, against 484 before. Eight checksums at once passed the budget after far fewer writes, which is why the trial writes only three values to each shard.
+
+I tried a change to the store, which is not part of the above. Layers with large values count for up to four in `gate`, so that they are merged at 6 and stall at 10; one such merge runs at a time; and a small node computes one checksum at a time.
+
+| Values written to each shard; highest resident size, MiB | Without it, cgo | With it, cgo | With it, no cgo |
+|---|---|---|---|
+| 48 of 1 MiB, 40 replicas a node | 325 | 237, 239 | 233, 234 |
+| 24 of 1 MiB, 80 replicas | 346 | 250, 261 | 232 |
+| 12 of 4 MiB, 40 replicas | | 345 | 272 |
+
+It has a price in the overloaded `bench mix`: the reads' median wait was 380 and 720 ms, against about 100.
