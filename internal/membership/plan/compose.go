@@ -56,6 +56,13 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 
 // found gives a shard that has never been open a fresh chain.
 func (p *Planner) found(s *shard) {
+	// The first placement probes every node at once, so answers may be slow. Without
+	// the wait, the few nodes that speak most often would be given all chains.
+	late := func(n *node) bool { return n.asked && !n.closed && !n.status.failed && !n.status.absent }
+	if s.record.Config.Epoch == 0 && slices.ContainsFunc(s.home, late) {
+		p.retry(s, p.round())
+		return
+	}
 	d := draft{p: p, s: s, founding: true}
 	d.fill()
 	p.publish(s, d.finish())
