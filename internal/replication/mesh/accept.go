@@ -40,6 +40,8 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		if len(message) > 0 {
 			receiver.Deliver(from, shard, message)
+		} else if l := (*m.links.Load())[from]; l != nil {
+			l.promised.Store(uint32(shard))
 		}
 		if !frames.Buffered() {
 			receiver.Flush()

@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
-	minRedial   = 5 * time.Millisecond
-	maxRedial   = 200 * time.Millisecond
+	minDial   = time.Second
+	maxDial   = 8 * time.Second
+	minRedial = 5 * time.Millisecond
+	maxRedial = 200 * time.Millisecond
 	// After this much silence the stream is made anew. TCP's own retransmission
 	// backs off for many seconds, which would outlast the cut that caused it.
 	redialTicks = 20
@@ -41,11 +42,16 @@ type link struct {
 	lost      atomic.Bool // a message was dropped since the last Reset
 	streaming atomic.Bool // not dialling
 	refused   atomic.Bool // the last dial showed that the run is gone
+	// promised is what the peer's beat said, if one came since the last tick. See beat.
+	promised atomic.Uint32
 
 	// Guarded by the mesh's mutex.
 	neighbour  bool
 	leftSilent bool // it was silent when it ceased to be a neighbour
-	quiet      int  // ticks without a byte from the peer
+	quiet      int  // ticks in which the peer has owed a byte; negative while it is excused
+	excuses    bool // the peer has sent a beat with a promise, so it honours ours
+	turn       int  // the link's place in the mesh's round
+	resting    int  // ticks for which our last beat excuses us
 	unused     int  // ticks without a message, while no neighbour
 }
 
@@ -69,6 +75,11 @@ func (l *link) tick(out *transport.Outbox) {
 	if heard {
 		l.quiet = min(l.quiet, 0)
 	}
+	if next := int(min(l.promised.Swap(0), longestRound)); next > 0 {
+		l.quiet, l.excuses = min(l.quiet, 1-next), true
+	}
+	excused := l.resting > 0
+	l.resting = max(l.resting-1, 0)
 	l.unused++
 	if sent || heard || l.neighbour {
 		l.unused = 0
@@ -84,13 +95,21 @@ func (l *link) tick(out *transport.Outbox) {
 		if l.lost.Swap(false) {
 			l.mesh.Reset(l.peer)
 		}
-		if !sent {
-			out.Send(l.sender, 0, func(b []byte) []byte { return b })
+		if !sent && !excused {
+			l.beat(out)
 		}
 	}
 	if l.quiet > 0 && l.quiet%redialTicks == 0 && l.streaming.Load() {
 		l.redial()
 	}
+}
+
+// beat sends an empty frame. In the place of a shard it says within how many ticks the next byte will follow.
+func (l *link) beat(out *transport.Outbox) {
+	if round := l.mesh.round; l.excuses {
+		l.resting = round - 1 - (l.mesh.ticks+l.turn)%round
+	}
+	out.Send(l.sender, cluster.ShardID(l.resting+1), func(b []byte) []byte { return b })
 }
 
 // setNeighbour gives a peer that returns after a cut a new stream. The old one,
@@ -116,11 +135,13 @@ func (l *link) redial() {
 }
 
 func (l *link) run(ctx context.Context) {
+	patience := minDial
 	for pause := time.Duration(0); ; pause = min(max(2*pause, minRedial), maxRedial) {
 		began := time.Now()
 		attempt, hangUp := context.WithCancel(ctx)
 		l.hangUp.Store(&hangUp)
-		conn, err := l.dial(attempt)
+		conn, err := l.dial(attempt, patience)
+		patience = nextPatience(patience, err)
 		if refused := isRefusal(err); l.refused.Swap(refused) != refused {
 			l.mesh.CutChanged()
 		}
@@ -140,17 +161,26 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
+// nextPatience gives a dial longer after one that connected, and then ran out of time. That peer is
+// busy, and each new handshake adds to its load. One that did not connect may be waiting for TCP's back-off.
+func nextPatience(last time.Duration, err error) time.Duration {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" || !errors.Is(err, context.DeadlineExceeded) {
+		return minDial
+	}
+	return min(2*last, maxDial)
+}
+
 func isRefusal(err error) bool {
 	status, answered := errors.AsType[*transport.StatusError](err)
 	return errors.Is(err, syscall.ECONNREFUSED) || answered && status.Code == http.StatusGone
 }
 
-func (l *link) dial(ctx context.Context) (net.Conn, error) {
+func (l *link) dial(ctx context.Context, patience time.Duration) (net.Conn, error) {
 	m := l.mesh.Map()
 	if m == nil || m.Nodes[l.peer.Node].Address == "" {
 		return nil, errors.New("the peer is not on the map")
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	query := url.Values{"node": {string(l.mesh.Self.Node)}, "run": {formatRun(l.mesh.Self.Run)}, "to": {formatRun(l.peer.Run)}}
 	header := http.Header{transport.ClusterHeader: {string(m.Cluster)}}

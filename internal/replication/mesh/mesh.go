@@ -2,6 +2,11 @@
 // between two nodes share one stream in each direction, so their messages are
 // batched together. A receiver never blocks on a chain, so one stalled chain
 // cannot hold up another, and any byte on a stream shows that its sender lives.
+//
+// A node owes each neighbour a byte in every tick. A link with nothing else to
+// send pays with a beat, which also excuses it until its next turn. Neighbours
+// have their turns in different ticks, so one of them always expects a byte, and
+// a node's death is noticed as soon as if it sent to all.
 package mesh
 
 import (
@@ -28,6 +33,8 @@ const (
 	// Counting ticks rather than time means that a node which was itself paused
 	// accuses nobody.
 	SilentTicks = 4
+	// An idle link has a turn at least once in this many ticks. A cut of that link alone is found so much later.
+	longestRound = 4
 	// A new neighbour may hear of the chain later than we did.
 	NewcomerTicks = 10
 	// A link to a peer that is no neighbour is closed after this long unused.
@@ -68,6 +75,8 @@ type Mesh struct {
 	// links is replaced as a whole, under mu, so that Send takes no lock.
 	links atomic.Pointer[map[cluster.Peer]*link]
 	mu    sync.Mutex
+	// ticks counts the calls of Tick, and round is how many pass between a link's turns.
+	ticks, round int
 }
 
 // New returns a mesh whose links last until ctx ends.
@@ -90,8 +99,9 @@ func (m *Mesh) Writes() uint64 { return m.writes.Load() }
 func (m *Mesh) SetNeighbours(peers map[cluster.Peer]bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for p := range peers {
-		m.linkLocked(p)
+	m.round = min(len(peers), longestRound)
+	for i, p := range slices.SortedFunc(maps.Keys(peers), byName) {
+		m.linkLocked(p).turn = i % m.round
 	}
 	for p, l := range *m.links.Load() {
 		l.setNeighbour(peers[p])
@@ -108,15 +118,18 @@ func (m *Mesh) Cut() []cluster.Peer {
 			cut = append(cut, p)
 		}
 	}
-	slices.SortFunc(cut, func(a, b cluster.Peer) int { return cmp.Compare(a.Node, b.Node) })
+	slices.SortFunc(cut, byName)
 	return cut
 }
+
+func byName(a, b cluster.Peer) int { return cmp.Compare(a.Node, b.Node) }
 
 // Tick keeps idle links audible, notes silent ones and closes unused ones.
 func (m *Mesh) Tick() {
 	changed := false
 	var out transport.Outbox
 	m.mu.Lock()
+	m.ticks++
 	for p, l := range *m.links.Load() {
 		wasSilent := l.quiet >= SilentTicks
 		l.tick(&out)

@@ -2,7 +2,11 @@ package mesh
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"log/slog"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -154,5 +158,98 @@ func TestAMessageForLaterGoesWithTheNextOrAtATick(t *testing.T) {
 	later("third")
 	if a.Tick(); <-b.delivered != from+"third" {
 		t.Error("the tick did not bring the message")
+	}
+}
+
+// beats ticks a mesh with that many neighbours, which have no streams, and returns what each was promised in each tick.
+func beats(t *testing.T, neighbours, ticks int, busy func(neighbour, tick int) bool) [][]int {
+	m := New(t.Context(), Options{QueueLimit: 1 << 20, Reset: func(cluster.Peer) {}, CutChanged: func() {}})
+	links, peers := map[cluster.Peer]*link{}, map[cluster.Peer]bool{}
+	peer := func(i int) cluster.Peer { return cluster.Peer{Node: cluster.NodeName(fmt.Sprint(i))} }
+	for i := range neighbours {
+		links[peer(i)] = &link{mesh: m, peer: peer(i), sender: transport.NewSender(m.QueueLimit), excuses: true}
+		peers[peer(i)] = true
+	}
+	m.links.Store(&links)
+	m.SetNeighbours(peers)
+	promises := make([][]int, ticks)
+	for tick := range ticks {
+		promises[tick] = make([]int, neighbours)
+		for i := range neighbours {
+			links[peer(i)].sender.Discard()
+			links[peer(i)].sent.Store(busy(i, tick))
+		}
+		m.Tick()
+		for i := range neighbours {
+			if l := links[peer(i)]; l.sender.Backlog() > 0 {
+				promises[tick][i] = l.resting + 1
+			}
+		}
+	}
+	return promises
+}
+
+func TestEveryPromiseIsKeptAndSomeNeighbourExpectsAByteInEachTick(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for neighbours := 1; neighbours <= 9; neighbours++ {
+		for _, load := range []float64{0, 0.1, 0.5, 1} {
+			const ticks = 400
+			busy := map[[2]int]bool{}
+			promises := beats(t, neighbours, ticks, func(i, tick int) bool {
+				busy[[2]int{i, tick}] = random.Float64() < load
+				return busy[[2]int{i, tick}]
+			})
+			due, sent := make([]int, neighbours), 0
+			for tick := range ticks {
+				if slices.Min(due) > tick {
+					t.Fatalf("%d neighbours, load %v: none expects a byte in tick %d", neighbours, load, tick)
+				}
+				for i, next := range promises[tick] {
+					if next > 0 {
+						due[i] = tick + next
+						sent++
+					} else if due[i] <= tick && !busy[[2]int{i, tick}] {
+						t.Fatalf("%d neighbours, load %v: neighbour %d was owed a byte in tick %d", neighbours, load, i, tick)
+					}
+				}
+			}
+			if most := neighbours * (1 + ticks/min(neighbours, longestRound)); load == 0 && sent > most || load == 1 && sent > 0 {
+				t.Errorf("%d neighbours, load %v: %d beats", neighbours, load, sent)
+			}
+		}
+	}
+}
+
+func TestAPromiseDelaysTheCutByItsLengthAndNoMore(t *testing.T) {
+	for promised, excused := range map[cluster.ShardID]int{0: 0, 1: 0, 3: 2, 1000: longestRound - 1} {
+		a, b := pair(t)
+		for range NewcomerTicks {
+			a.Tick()
+		}
+		b.Send(nil, a.Self, promised, func(b []byte) []byte { return b })
+		say(b, a, "after the beat")
+		ticks := 0
+		for a.Tick(); len(a.Cut()) == 0; a.Tick() {
+			ticks++
+		}
+		if want := excused + SilentTicks; ticks != want {
+			t.Errorf("after a promise of %d, the cut came in tick %d, not %d", promised, ticks, want)
+		}
+	}
+}
+
+func TestOnlyAPeerThatAnswersSlowlyGetsLongerToFinishADial(t *testing.T) {
+	slow := fmt.Errorf("TLS with b: %w", context.DeadlineExceeded)
+	patience := minDial
+	for range 10 {
+		patience = nextPatience(patience, slow)
+	}
+	if patience != maxDial {
+		t.Errorf("after ten slow handshakes a dial gets %v", patience)
+	}
+	for _, err := range []error{nil, io.EOF, &net.OpError{Op: "dial", Err: context.DeadlineExceeded}} {
+		if got := nextPatience(patience, err); got != minDial {
+			t.Errorf("after %v a dial gets %v", err, got)
+		}
 	}
 }
