@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
@@ -168,6 +169,10 @@ func (p *Planner) doubts(s *shard, n *node) bool {
 	return !p.answered(s, n) && (n.accused || p.ignores(n) || s.faulty != 0 && len(s.courting) > 0 && p.now >= s.faultAt+p.round())
 }
 
+// linkWorth is what a stand-in's link to a member saves, in halves of a replica's load. A new one costs two
+// TLS handshakes while the chain waits, and a rack's loss would have every machine make hundreds at once.
+const linkWorth = 4
+
 // spare picks a stand-in. A doubtful node is taken only to avoid a short chain.
 func (d *draft) spare() *node {
 	p, s := d.p, d.s
@@ -191,7 +196,7 @@ func (d *draft) spare() *node {
 			c.stranger = 1
 		}
 		if n.mark == p.mark {
-			c.load -= 3
+			c.load -= linkWorth * bits.OnesCount64(n.linked)
 		}
 		return c, true
 	})

@@ -35,6 +35,8 @@ type node struct {
 	shards []cluster.ShardID
 	load   load
 	mark   int
+	// linked has a bit for each node of the current pick that shares a chain with this one.
+	linked uint64
 }
 
 // load counts a node's places, in homes and in chains.

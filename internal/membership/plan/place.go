@@ -39,17 +39,18 @@ func conflict(n *node, others []*node) int {
 	return total
 }
 
-// markNeighbours marks and returns the nodes that share a chain with these.
+// markNeighbours marks and returns the nodes that share a chain with these, and notes with which.
 func (p *Planner) markNeighbours(nodes []*node) []*node {
 	p.mark++
 	var marked []*node
-	for _, n := range nodes {
+	for i, n := range nodes {
 		for _, id := range n.shards[:min(len(n.shards), sampleSize)] {
 			for _, o := range p.shards[id].members {
 				if o.mark != p.mark {
-					o.mark = p.mark
+					o.mark, o.linked = p.mark, 0
 					marked = append(marked, o)
 				}
+				o.linked |= 1 << i
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // TestSameEventsGiveSameChanges covers the order of maps.
 func TestPackageIsPure(t *testing.T) {
 	imports := []string{
-		"cmp", "encoding/json", "errors", "fmt", "math", "math/rand/v2", "slices", "sort", "strings", "time",
+		"cmp", "encoding/json", "errors", "fmt", "math", "math/bits", "math/rand/v2", "slices", "sort", "strings", "time",
 		"example.com/catena/internal/base/cluster",
 	}
 	only := map[string][]string{

@@ -185,3 +185,37 @@ func TestAnUnprovenStandInFillsItsGapIfNoOtherNodeCan(t *testing.T) {
 	w.run(5 * time.Second)
 	w.settle(10 * time.Second)
 }
+
+func TestStandInsNeedFewNewLinks(t *testing.T) {
+	for _, size := range [][2]int{{400, 800}, {120, 600}} {
+		w := newWorld(t, size[0], 4, size[1], Options{})
+		links := func() map[[2]*node]bool {
+			pairs := map[[2]*node]bool{}
+			for _, s := range w.planner.shards {
+				for _, a := range s.members {
+					for _, b := range s.members {
+						pairs[[2]*node{a, b}] = true
+					}
+				}
+			}
+			return pairs
+		}
+		before, added, most := links(), 0, 0
+		for _, m := range w.rack("rack1") {
+			w.isolate(m)
+		}
+		w.run(2 * time.Second)
+		for pair := range links() {
+			if !before[pair] {
+				added++
+			}
+		}
+		for _, m := range w.machines {
+			most = max(most, w.places(m))
+		}
+		// Stand-ins that were strangers to both survivors would bring four new neighbours for each place that they take.
+		left, places := size[0]*3/4, size[1]*3/4
+		w.want(w.places(w.rack("rack1")[0]) == 0 && added <= places, "%d nodes: %d new neighbours for %d places", size[0], added, places)
+		w.want(most <= 3*size[1]/left+3, "%d nodes: one has %d replicas", size[0], most)
+	}
+}
