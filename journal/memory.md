@@ -97,7 +97,7 @@ The trial `large-values` of `overload` reached 325 to 368 MiB before, and 232 to
 
 A large value is a block of its own, and a merge, a scan and a checksum each hold a block of every layer of level 0. Four writers for each shard, each writing 1 MiB twelve times, still took nodes to 360 MiB, with 60 MB in two merges. One value of 4 MiB for each shard, three times, took them to 386 MiB, against 484 before. Eight checksums at once passed the budget after far fewer writes, which is why the trial writes only three values to each shard.
 
-I tried a change to the store, which is not part of the above. Layers with large values count for up to four in `gate`, so that they are merged at 6 and stall at 10; one such merge runs at a time; and a small node computes one checksum at a time.
+A change to the store came after the figures above. Layers with large values count for up to four in `gate`, so that they are merged at 6 and stall at 10; one such merge runs at a time; and a small node computes one checksum at a time.
 
 | Values written to each shard; highest resident size, MiB | Without it, cgo | With it, cgo | With it, no cgo |
 |---|---|---|---|
@@ -105,4 +105,4 @@ I tried a change to the store, which is not part of the above. Layers with large
 | 24 of 1 MiB, 80 replicas | 346 | 250, 261 | 232 |
 | 12 of 4 MiB, 40 replicas | | 345 | 272 |
 
-It has a price in the overloaded `bench mix`: the reads' median wait was 380 and 720 ms, against about 100.
+It has a price in the overloaded `bench mix`: the reads' median wait was 380 and 720 ms, against about 100. It was kept: a node that passes its budget may be killed, and the price falls only on a small node that is overloaded with large values.

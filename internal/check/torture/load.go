@@ -15,6 +15,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/torture/timeline"
 	"example.com/catena/internal/cli/bench"
 )
@@ -114,15 +115,10 @@ func (r *rig) ballast(size bytesize.Size) {
 
 // saveGames overwrites one value in every shard, all at once, and waits until all are applied.
 func (r *rig) saveGames(size bytesize.Size) {
-	partitions := map[cluster.ShardID]string{}
-	for n := 0; len(partitions) < r.Shards; n++ {
-		name := "saves-" + strconv.Itoa(n)
-		partitions[cluster.ShardOf(name, r.Shards)] = name
-	}
 	value := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	writes, ctx := errgroup.WithContext(r.ctx)
-	for _, partition := range partitions {
+	for _, partition := range testcluster.PartitionsByShard("saves-", r.Shards) {
 		writes.Go(func() error {
 			_, err := r.client.Commit(ctx, catena.NewTxn(partition).Put("game", value))
 			return err

@@ -18,6 +18,9 @@ const (
 	checksumStep           = 64 << 10
 )
 
+// checksumMemory is the part of the budget for which one more checksum may run.
+const checksumMemory = 128 << 20
+
 // checksum is the last digest computed, and the means to stop the one under way.
 type checksum struct {
 	at     cluster.Position
@@ -73,6 +76,12 @@ func (d *database) startChecksum() error {
 }
 
 func (e *Env) digest(ctx context.Context, db *disk.DB, edge ids.Millis) (wire.Digest, error) {
+	select {
+	case e.checksumSlots <- struct{}{}:
+		defer func() { <-e.checksumSlots }()
+	case <-ctx.Done():
+		return wire.Digest{}, ctx.Err()
+	}
 	var (
 		sum    txn.Sum
 		item   []byte

@@ -47,6 +47,8 @@ type Env struct {
 	// flushTurn is held by the one shard whose unhurried flush is under way.
 	flushTurn    chan struct{}
 	checksumRate *rate.Limiter
+	// checksumSlots bounds the checksums under way. They share one rate, and each holds a block of every layer.
+	checksumSlots chan struct{}
 }
 
 // NewEnv divides the budget. Five eighths go to the tables, and a quarter to the
@@ -76,6 +78,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.flushSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	e.flushTurn = make(chan struct{}, 1)
 	e.checksumRate = rate.NewLimiter(checksumBytesPerSecond, checksumStep)
+	e.checksumSlots = make(chan struct{}, max(1, o.Memory/checksumMemory))
 	return e, nil
 }
 

@@ -63,6 +63,7 @@ func (b *Batch) Set(key, value []byte) error {
 	if err := b.needFile(); err != nil {
 		return err
 	}
+	b.db.gate.wrote(len(value))
 	return b.file.Set(key, value)
 }
 

@@ -32,11 +32,15 @@ const (
 type turns struct {
 	// running has an element for each compaction under way.
 	running chan struct{}
+	// heavy is held by the one whose values are large for this node.
+	heavy chan struct{}
 	// lagging counts the databases whose level 0 is hurryAt deep.
 	lagging atomic.Int64
 }
 
-func newTurns() *turns { return &turns{running: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))} }
+func newTurns() *turns {
+	return &turns{running: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3)), heavy: make(chan struct{}, 1)}
+}
 
 // gate decides when a database's compactions run, one at a time.
 //
@@ -58,6 +62,8 @@ type gate struct {
 
 	// depth is that of level 0, and delay what its layers have cost the reads since it was last shallow.
 	depth, delay atomic.Int64
+	// largest is about the largest value written since level 0 was last merged.
+	largest atomic.Int64
 }
 
 func newGate(baseSize int64, turns *turns) *gate {
@@ -75,8 +81,24 @@ func (g *gate) read(cost int64) {
 // measure notes the depth of level 0, and returns its size.
 func (g *gate) measure(db *pebble.DB) int64 {
 	level := &db.Metrics().Levels[0]
-	g.setDepth(int64(level.Sublevels))
+	g.setDepth(g.weigh(int64(level.Sublevels)))
 	return level.TablesSize
+}
+
+// wrote notes the size of a value that goes to level 0.
+func (g *gate) wrote(size int) {
+	if int64(size) > g.largest.Load() {
+		g.largest.Store(int64(size))
+	}
+}
+
+// weigh makes layers with large values count for more. A value is a block of its
+// own, and a merge, a scan or a checksum holds a block of every layer at once.
+func (g *gate) weigh(layers int64) int64 {
+	const blocksInBase = 4
+	byMemory := layers * g.largest.Load() * stallAt * blocksInBase / g.baseSize
+	// Pebble merges no fewer than compactAt layers, so those must not stall.
+	return min(max(layers, byMemory), layers*deepAt/compactAt)
 }
 
 func (g *gate) setDepth(depth int64) {
@@ -97,6 +119,7 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 		if due && g.compact(ctx) {
 			if g.measure(db); g.depth.Load() < min(depth, compactAt) {
 				g.delay.Store(0)
+				g.largest.Store(g.largest.Load() / 2)
 			}
 			g.roomy.Raise()
 			continue
@@ -110,6 +133,14 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 
 // compact waits for a turn, and reports whether it then ran a compaction to its end.
 func (g *gate) compact(ctx context.Context) bool {
+	if g.weigh(compactAt) > compactAt {
+		select {
+		case g.turns.heavy <- struct{}{}:
+			defer func() { <-g.turns.heavy }()
+		case <-ctx.Done():
+			return false
+		}
+	}
 	select {
 	case g.turns.running <- struct{}{}:
 		defer func() { <-g.turns.running }()

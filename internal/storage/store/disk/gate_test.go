@@ -77,3 +77,15 @@ func TestDatabasesTakeTurnsToCompact(t *testing.T) {
 	}
 	must(t, databases[0].Close())
 }
+
+func TestLayersOfLargeValuesAreMergedEarly(t *testing.T) {
+	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	layers := func() int32 { return d.db.Metrics().Levels[0].Sublevels }
+	for range deepAt - 1 {
+		must(t, d.WaitForRoom(t.Context()))
+		must(t, d.Write(func(b *Batch) error { return b.Set([]byte("key"), make([]byte, 1<<20)) }))
+		if layers() > deepAt/2 {
+			t.Fatalf("level 0 has %d layers", layers())
+		}
+	}
+}
