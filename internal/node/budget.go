@@ -48,9 +48,9 @@ func divide(memory bytesize.Size) budget {
 	}
 }
 
-// coresFor returns how many cores a budget can keep busy. Each has its own part of the heap, its own
+// CoresFor returns how many cores a budget can keep busy. Each has its own part of the heap, its own
 // buffers and a flush, so more would leave a small heap no room, and only collect garbage.
-func coresFor(memory bytesize.Size) int { return max(2, int(memory/(64*bytesize.MiB))) }
+func CoresFor(memory bytesize.Size) int { return max(2, int(memory/(64*bytesize.MiB))) }
 
 // limitHeap gives the Go heap what is left, until ctx ends. The heap is mostly
 // short-lived buffers, so letting it grow well past its live size saves most

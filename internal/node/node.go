@@ -61,7 +61,7 @@ func Run(ctx context.Context, o Options) error {
 	if err := o.complete(); err != nil {
 		return err
 	}
-	if afforded := coresFor(o.Memory); o.Cores > 0 || afforded < runtime.GOMAXPROCS(0) {
+	if afforded := CoresFor(o.Memory); o.Cores > 0 || afforded < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cmp.Or(o.Cores, afforded))
 	}
 	listener, err := o.Network.Listen(o.Listen)

@@ -17,6 +17,7 @@ import (
 	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/certs"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/node"
 )
 
 // Options are the flags of `catena up`.
@@ -107,12 +108,10 @@ func (o *Options) divideMemory(nodes int) (bytesize.Size, error) {
 // divideCores returns each node's cores. With every core each, nodes would spend much
 // of their time waking idle threads. A share and a half leaves room for uneven load.
 func (o *Options) divideCores(nodes int, nodeMemory bytesize.Size) int {
-	// A node that is given --cores does not apply this limit of its own.
-	const memoryPerCore = 64 * bytesize.MiB
 	cores := runtime.GOMAXPROCS(0)
 	share := (3*cores + 2*nodes - 1) / (2 * nodes)
-	afforded := min(share, int(nodeMemory/memoryPerCore))
-	return cmp.Or(o.NodeCores, min(max(afforded, 2), cores))
+	// A node that is given --cores does not keep to what its memory affords.
+	return cmp.Or(o.NodeCores, min(max(share, 2), node.CoresFor(nodeMemory), cores))
 }
 
 type launcher struct {
