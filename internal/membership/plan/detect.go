@@ -21,7 +21,7 @@ type status struct {
 	down    bool
 	stalled bool
 	leaving bool
-	// held is set while a node that flaps or struggles, or whose disk is unproven, is given no new place.
+	// held is set while a node that flaps, or whose disk is unproven, is given no new place.
 	held bool
 }
 
@@ -155,7 +155,7 @@ func (p *Planner) judge(n *node) {
 	next.failed = n.failed
 	next.absent = !next.contact && overdue >= p.patience()
 	next.down = next.failed || next.absent && (n.status.down || !p.vouched(n))
-	next.held = p.now < n.heldTill || n.health.Unproven && !p.disksShareACause() || p.struggles(n)
+	next.held = p.now < n.heldTill || n.health.Unproven && !p.disksShareACause()
 	if next != n.status {
 		if !n.welcome() {
 			n.welcomeAt = p.now

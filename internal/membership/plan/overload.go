@@ -116,12 +116,6 @@ func (p *Planner) shareAChain(a, b *node) bool {
 
 func (p *Planner) overloaded() bool { return p.hiccupLeeway > 0 }
 
-// struggles reports whether n is among the nodes that an overload has delayed lately. It would
-// stall any chain that it entered, and the work of entering would delay it again.
-func (p *Planner) struggles(n *node) bool {
-	return p.overloaded() && max(p.need(n.pauses), p.need(n.hiccups)) > 0
-}
-
 // proof is how long a cut between live nodes must last before it is believed.
 func (p *Planner) proof(s *shard) time.Duration {
 	return s.stretch(2*p.options.Heartbeat) + p.hiccupLeeway
