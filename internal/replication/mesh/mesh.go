@@ -34,7 +34,8 @@ const (
 	// accuses nobody.
 	SilentTicks = 4
 	// An idle link has a turn at least once in this many ticks. A cut of that link alone is found so much later.
-	longestRound = 4
+	// The beat after a lost one must come before the limit on silence, since TCP alone resends too late.
+	longestRound = SilentTicks - 1
 	// A new neighbour may hear of the chain later than we did.
 	NewcomerTicks = 10
 	// A link to a peer that is no neighbour is closed after this long unused.

@@ -220,6 +220,26 @@ func TestEveryPromiseIsKeptAndSomeNeighbourExpectsAByteInEachTick(t *testing.T) 
 	}
 }
 
+// TCP takes longer than the limit on silence to resend a lone packet, unless another follows it.
+func TestOneLostBeatIsNoCut(t *testing.T) {
+	const neighbours, ticks = 9, 40
+	promises := beats(t, neighbours, ticks, func(int, int) bool { return false })
+	for i := range neighbours {
+		for lost := range ticks {
+			far := &link{sender: transport.NewSender(1)}
+			for tick := range ticks {
+				if next := promises[tick][i]; next > 0 && tick != lost {
+					far.heard.Store(true)
+					far.promised.Store(uint32(next))
+				}
+				if far.tick(nil); far.quiet >= SilentTicks {
+					t.Fatalf("neighbour %d lost the beat of tick %d, and saw a cut in tick %d", i, lost, tick)
+				}
+			}
+		}
+	}
+}
+
 func TestAPromiseDelaysTheCutByItsLengthAndNoMore(t *testing.T) {
 	for promised, excused := range map[cluster.ShardID]int{0: 0, 1: 0, 3: 2, 1000: longestRound - 1} {
 		a, b := pair(t)
