@@ -76,6 +76,7 @@ func (w *worker) flood(ctx context.Context) {
 		calls = append(calls, batch...)
 	}
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end) && ctx.Err() == nil; {
+		w.awaitLull()
 		w.repeat(pick(w, calls))
 		time.Sleep(w.options.Pause)
 	}

@@ -51,6 +51,11 @@ func (l *workload) audit() error {
 			group.Go(func() error { return l.scanReceipts(p) })
 		}
 	}
+	for _, p := range l.large { // their scans stop early to fit a reply
+		for _, key := range largeKeys {
+			group.Go(func() error { return l.insist(l.clients[1], largeRead(p, key)) })
+		}
+	}
 	return group.Wait()
 }
 

@@ -35,6 +35,7 @@ type process struct {
 	command            *exec.Cmd
 	exited             chan struct{}
 	told               atomic.Bool // to exit
+	peaks              []float64   // of resident MiB, one for each run that was stopped
 }
 
 func (p *process) String() string { return p.name }
@@ -151,7 +152,9 @@ func signalAll(signal syscall.Signal, processes ...*process) {
 // stop signals the processes together, and waits until they have exited.
 func stop(signal syscall.Signal, processes ...*process) error {
 	for _, p := range processes {
-		p.told.Store(true)
+		if !p.told.Swap(true) {
+			p.notePeak()
+		}
 	}
 	signalAll(signal, processes...)
 	for _, p := range processes {

@@ -38,6 +38,7 @@ func (n *nemesis) run(until time.Time) error {
 				return n.ctx.Err()
 			}
 			n.sleep(1500)
+			n.lull()
 			if err := episodes[i](); err != nil {
 				return err
 			}
@@ -47,6 +48,15 @@ func (n *nemesis) run(until time.Time) error {
 			default:
 			}
 		}
+	}
+}
+
+// lull lets the links between nodes fall idle, and keeps them so while the next episode begins.
+func (n *nemesis) lull() {
+	if length := n.load.options.Lull; length > 0 {
+		overlap := time.Duration(500+n.random.IntN(1500)) * time.Millisecond
+		n.load.lullEnd.Store(n.load.now() + int64(length+overlap))
+		time.Sleep(length)
 	}
 }
 
@@ -110,7 +120,12 @@ func (n *nemesis) restart(gap int, processes ...*process) step {
 // serving demands that every shard works in the present situation.
 func (n *nemesis) serving(situation string) step {
 	return func() error {
-		if err := n.load.probe(); err != nil {
+		began := time.Now()
+		report := func() error {
+			n.load.logf("serving after %v %s", time.Since(began).Round(time.Millisecond), situation)
+			return nil
+		}
+		if err := steps(n.load.probe, report, n.load.probeLarge); err != nil {
 			text, _ := n.tool("status") // an error's text is as good
 			return fmt.Errorf("a shard stayed unavailable %s: %w\n%s", situation, err, text)
 		}

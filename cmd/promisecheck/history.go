@@ -174,9 +174,8 @@ const longestLabel = 32
 // "v7*4096" is that text, a space, and incompressible letters up to 4,096 bytes.
 // A label without a star stands for itself.
 func expand(label string) []byte {
-	_, length, found := strings.Cut(label, "*")
-	size, err := strconv.Atoi(length)
-	if !found || err != nil || size > 1<<24 {
+	size, starred := sizeOf(label)
+	if !starred {
 		return []byte(label)
 	}
 	hash := fnv.New64a()
@@ -187,6 +186,16 @@ func expand(label string) []byte {
 		value = append(value, '0'+byte(random.Uint64()%64))
 	}
 	return value
+}
+
+// sizeOf returns the size after a label's star, if it has one.
+func sizeOf(label string) (size int, starred bool) {
+	_, length, found := strings.Cut(label, "*")
+	size, err := strconv.Atoi(length)
+	if !found || err != nil || size > 1<<24 {
+		return 0, false
+	}
+	return size, true
 }
 
 // labelOf is the inverse of expand. A damaged value gets a label that nobody wrote.

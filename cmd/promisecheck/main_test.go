@@ -10,6 +10,15 @@ import (
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	runOwn(t, &options{Seed: 1, Duration: 20 * time.Second, Workers: 24, Pause: 30 * time.Millisecond, Archive: 16, Cuts: true})
+}
+
+func TestPromisesHoldForLargeValues(t *testing.T) {
+	runOwn(t, &options{Seed: 2, Duration: 10 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Large: 2, Burst: 100})
+}
+
+func runOwn(t *testing.T, o *options) {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("runs a cluster for half a minute")
 	}
@@ -23,8 +32,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	defer ports.Release()
 	// The run's folder is not the test's, so that it outlives a failure.
-	o := &options{Binary: binary, Seed: 1, Duration: 20 * time.Second, Port: ports.First, Workers: 24, Pause: 30 * time.Millisecond,
-		Archive: 16, Cuts: true}
+	o.Binary, o.Port = binary, ports.First
 	if err := run(t.Context(), o); err != nil {
 		t.Fatal(err)
 	}

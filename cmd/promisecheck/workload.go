@@ -45,7 +45,9 @@ type workload struct {
 	http2      *http.Client
 	clients    []goRoute
 	partitions []*partition
-	archive    []*partition // the last of partitions
+	archive    []*partition // those of partitions that follow the busy ones
+	large      []*partition // the last of partitions
+	lullEnd    atomic.Int64 // no worker begins a step before this time
 	tags       atomic.Int64
 	suspect    atomic.Pointer[string] // the node that was last stopped, and so may be out of date
 }
@@ -74,7 +76,11 @@ func newWorkload(o *options, h *history, addresses []string, window time.Duratio
 	for i := range busyPartitions + max(0, o.Archive)*archivePartitionsPerMiB {
 		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, i), receipts: i%2 == 0, archived: i >= busyPartitions})
 	}
-	l.archive = l.partitions[busyPartitions:]
+	small := len(l.partitions)
+	for i := 0; o.Large > 0 && i < largePartitions; i++ {
+		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, "large-", i), receipts: i%2 == 0})
+	}
+	l.archive, l.large = l.partitions[busyPartitions:small], l.partitions[small:]
 	l.suspect.Store(&addresses[0])
 	return l, nil
 }
@@ -112,10 +118,12 @@ func (l *workload) run(ctx context.Context) error {
 	var group sync.WaitGroup
 	// The archive has workers of its own, so that the other partitions stay as busy as without it.
 	archivists := min(len(l.archive), (l.options.Workers+1)/2)
-	for i := range l.options.Workers + archivists {
+	for i := range l.options.Workers + archivists + l.options.Large {
 		w := &worker{workload: l, random: rand.New(rand.NewPCG(l.options.Seed, uint64(i+1)))}
 		step := w.step
 		switch {
+		case i >= l.options.Workers+archivists:
+			step = w.stepLarge
 		case i == l.options.Workers:
 			step = func() { w.flood(ctx) }
 		case i > l.options.Workers:
@@ -125,6 +133,7 @@ func (l *workload) run(ctx context.Context) error {
 		}
 		group.Go(func() {
 			for ctx.Err() == nil {
+				l.awaitLull()
 				step()
 				time.Sleep(time.Duration(w.random.Int64N(1 + 2*int64(l.options.Pause))))
 			}
@@ -140,6 +149,8 @@ func (l *workload) run(ctx context.Context) error {
 		return errors.New("a call outlived its deadline, or its callback never came")
 	}
 }
+
+func (l *workload) awaitLull() { time.Sleep(time.Duration(l.lullEnd.Load() - l.now())) }
 
 // do makes one call and records it.
 func (l *workload) do(r route, c *call, timeout time.Duration) *call {
@@ -290,9 +301,14 @@ func (w *worker) race(p *partition) {
 		calls[1].Bodies = []*body{w.body(p, true)}
 		calls[1].Bodies[0].Guards = w.guards(p)
 	}
+	w.together(w.timeout, calls...)
+}
+
+// together makes the calls at once, each by a route and with a timeout of its own.
+func (w *worker) together(drawTimeout func() time.Duration, calls ...*call) {
 	var group sync.WaitGroup
 	for _, c := range calls {
-		route, timeout := w.route(), w.timeout()
+		route, timeout := w.route(), drawTimeout()
 		group.Go(func() { w.do(route, c, timeout) })
 	}
 	group.Wait()
