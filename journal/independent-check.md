@@ -118,3 +118,34 @@ These ran on four cores and a RAM disk, mostly two at once.
 | a5fc9cb | 40 | 2 min | 873,381 | Passed |
 
 Seeds 32 to 39 had 52 cuts and 27 disks declared destroyed. Up to seed 34, the episode with a stand-in drew any three nodes, which were not always a chain.
+
+## Large values, idle links and bursts
+
+By b48d96b large writes waited in one line for each node, idle links beat more rarely, and the client followed the map shard by shard. A third model extended the checker, and read none of the implementation. The additions are flags, so a run without them has the same calls and faults as before.
+
+| Flag | Added check |
+|---|---|
+| `--large N` | N more workers put, move, delete and read values of 256 KiB to 4 MiB in 24 partitions, by every route. One ID is raced and resolved while its write may be waiting. The same model judges them. Wherever every shard must serve, and after the last fault, 48 writes of 1.5 MiB must succeed within 30 s |
+| `--lull D` | No calls begin for D before each episode, and for 0.5 to 2 s into it |
+| `--burst N` | Before the faults, a new client sends 20 bursts of N asynchronous commits to one shard, 0.4 s apart. Each must apply once |
+| Always | The peak resident memory of each run of a node is reported. It does not fail the check, since the documents leave large values outside the budget |
+
+All ran at b48d96b for 4 minutes, on ten cores and a RAM disk, mostly two at once. Seeds 101 and 102 used the earlier checker and a build with cgo; the others used a build without, as releases are.
+
+| Seed | Flags | Calls | Large writes answered as applied | Highest peak, of 128 MiB | Result |
+|---|---|---|---|---|---|
+| 101 | | 1,649,286 | | 115, sampled | Passed |
+| 102 | `--workers 4 --pause 1s` | 134,591 | | 128, sampled | Passed |
+| 103 | `--large 4 --burst 5000` | 860,614 | 1,879 | **180** | Passed |
+| 104 | `--workers 12 --pause 100ms --lull 3s --archive 16 --burst 5000` | 151,003 | | 119 | Passed |
+| 105 | `--large 12 --workers 24 --archive 16` | 401,856 | 4,353 | **192** | Passed |
+| 106 | `--large 1 --workers 12 --pause 100ms --lull 3s --archive 16` | 168,676 | 189 | **138** | Passed |
+| 107 | `--burst 5000` | 1,503,477 | | 114 | Passed |
+| 113 | `--workers 4 --pause 200ms --lull 5s --archive 16 --burst 7000` | 116,227 | | 118 | Passed |
+| 114 | `--large 6` | 730,691 | 2,459 | **177** | Passed |
+
+- **One memory budget does not cover a small node with large values.** With 4 to 12 large workers, about three in four runs of a node passed it. One worker was enough for 4 of 97.
+- **Four runs that sized `--burst` failed.** Seeds 109 to 112 sent 10,000 or 15,000 calls, two of them with the client from before d6406d3, and part of the first burst was turned away. The flag asked too much: with six shards a new client's queue holds about 1 MiB, or 8,000 such calls, which is within what the API reference says. In a separate trial, bursts of 30,000 every 0.4 s lost calls only from the first. Bursts of 10,000 or 14,000 a second apart lost up to 15% of some later ones too.
+- **The burst check has caught nothing.** The client from before d6406d3, which took regular bursts for an overload, passed it with 5,000 calls (seed 108, 1 s of faults).
+- On a calm, idle cluster, every shard served 247 to 283 ms after a node froze (five trials). Amid other faults, that took 0.3 to 1.3 s after one node was cut off.
+- Without faults, four writers of large values raised the p99 of small commits from 3 to 49 ms on nodes of 128 MiB (one trial of 8 s, beside another run).
