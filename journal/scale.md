@@ -99,6 +99,38 @@ could not run this size again. With 14 nodes on each machine nothing was full, a
 A stand-in is still a new peer for at least one survivor. A neighbour is preferred, but a node in a large cluster has only four.
 Links kept warm to a chosen stand-in would spare the handshake, and would add to every node's keep-alives. I did not build them.
 
+## 872 nodes on one machine
+
+I had blamed the misses with 2,592 nodes on full cores, and stopped there. 872 real nodes with 2,616 shards and TLS fit on 16 cores of
+one machine, at 8,000 trades/s, and failed the same way for free: after a rack's return, calls timed out for 15 s.
+
+The logs showed one node learning of an epoch 9 s after its neighbour. The profile had 11% in `Map.With`: **each preview copied the records of all
+nodes**, so the design that was to send a node only its own news still cost it work in proportion to the cluster. The heralds did that twice for
+each of 60 updates a second, fell behind, and their previews waited in the socket behind the updates.
+
+| Each added to those above | Longest wait after the return, s | A node's longest lag behind its neighbours, s | Calls failed |
+|---|---|---|---|
+| Before | Timed out; 9.6 | Over 9; 6.4 | 744; 0 |
+| The map is joined with previews only on demand, and shares unchanged nodes | 2.7; 4.8 | 1.5; 2.6 | 0 |
+| A herald asks for each update (33f278c) | 2.1 | 1.2 | 0 |
+| Half as many updates; beats written from the tick; the client redirects only changed shards (580c5e3) | 2.0; 0.8; 1.7 | 0.9; 0.7; 1.2 | 0 |
+
+The loss of the rack itself did not improve: 1.2 to 1.6 s before, and 1.4 to 1.9 after, with all cores full. Writing the beats from the tick showed no gain that I could tell from noise.
+
+An hour later the machine was nearly twice as slow, and I ran the first version and 1a5dbeb in turn, three times each. The first never gave a result: its load did not
+finish, and the cluster was not whole 28 s after the return. The last was whole each time, with waits of 4.4 s, 8.3 s and once a time-out, for 9 calls.
+
+## 2,596 nodes on 236 machines
+
+This was the largest cluster that I could have for a second run. The leader was no longer the limit: it had no unplanned election, and a cold start took 11.5 s.
+But some nodes were evicted every second with no fault at all, and after a rack's loss about 100 chains were closed at any time.
+
+The samples showed why. An idle machine sent 2,400 packets a second, which took a quarter to a half of its core, two thirds of that in the tunnel. After the rack's loss
+it was 4,200, since each stand-in is a new neighbour, and the slowest machines had nothing left. Their nodes' syncs then looked like stalled disks. My rehearsal on eight
+machines had shown a wait of 1.5 s with no fault. I put it down to the checker's load, which was a mistake: it was this.
+
+[Signs of life](signs-of-life.md) has what followed.
+
 ## The load machines were the tail
 
 Back on a dozen machines, p99 was 25 ms at a tenth of Kestrel's load, with 7 of 48 storage cores in use. Reads waited as long as
@@ -119,6 +151,16 @@ there, short of fewer packets or fewer hops.
 
 The second power loss of the whole cluster did not show the time-outs on open shards again: errors ended in the 2 s in which the last shards
 opened, and the logged replays that I looked at took under a second. One snapshot was begun during that recovery, and its chain became whole without it being installed.
+
+## A growing shard, before the faster cold reads
+
+From before commit 919ae8e, with each row on other machines. The peak on the largest shard has since risen from 28,000 to 131,000.
+
+| Players | Database | CPU at 700/s | CPU at 5,000/s | p99 at 5,000/s | Peak | CPU at the peak |
+|---|---|---|---|---|---|---|
+| 70,000 | Fits in memory | 1,240 µs | 222 µs | 10 ms | 216,000/s | 12 µs |
+| 3 million | 1.2 GB | 1,400 µs | 276 µs | 12 ms | 91,000/s | 66 µs |
+| 15 million | 5.0 GB | 1,410 µs | 326 µs | 30 ms | 28,000/s | 129 µs |
 
 ## The first run on 120 machines
 

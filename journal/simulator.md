@@ -148,7 +148,7 @@ With no limit it found nothing. With one it found two faults, both in the cold s
 | What happened | At 25,000 | At 12,500 | Fix |
 |---|---|---|---|
 | The gap between heartbeats followed the recorded nodes, so all were told 50 ms. The change that would record them waited behind those heartbeats | A queue of 1.2 s, against an election time-out of 1.5 s | A queue of 17 s, and 43 s until every shard took writes | Count the expected nodes and the sessions too (685bc4c). The queue at 25,000 is now 0.4 s |
-| The first placement probed nearly every node, and no answer came within 200 ms. Chains were founded on the few nodes still in contact, which were heralds | Not seen | 15,264 of 18,000 places went to heralds, up to 172 to one. Two seeds of three were not whole after 60 s | Open at 72fab6b. In a copy where a first epoch waits for home nodes that have a probe out, all three were whole in 4 s |
+| The first placement probed nearly every node, and no answer came within 200 ms. Chains were founded on the few nodes still in contact, which were heralds | Not seen | 15,264 of 18,000 places went to heralds, up to 172 to one. Two seeds of three were not whole after 60 s | A first epoch now waits for home nodes that have a probe out. All three were then whole in 4 s |
 
 The drill charges nothing for CPU. In one run the planner's four long calls after a rack's loss took 235 ms in all by the clock, and the
 service pauses for as long again. So a real repair should take about half a second more, before any handshake or database is counted.
