@@ -106,3 +106,11 @@ A change to the store came after the figures above. Layers with large values cou
 | 12 of 4 MiB, 40 replicas | | 345 | 272 |
 
 It has a price in the overloaded `bench mix`: the reads' median wait was 380 and 720 ms, against about 100. It was kept: a node that passes its budget may be killed, and the price falls only on a small node that is overloaded with large values.
+
+## Two failures at b48d96b
+
+`mixed --seed 4` ended with one node of seven at 316 MiB of 256. The scenario keeps only each node's highest size, so the time and the cause are not known. That node
+had bits flipped in its databases twice, was drained three times, and had every kind of disk fault. Seed 3 had passed at bba0672, and seed 4 had not been run before, so
+this may or may not be new. The candidates are a length read from a damaged table, several snapshots installed at once, and the queues whose limits do not follow `--memory`.
+
+The short trial `large-values` reached 257 MiB of 256 once, when the whole test suite shared two cores and small trades waited for 10 s.
