@@ -114,3 +114,4 @@ had bits flipped in its databases twice, was drained three times, and had every 
 this may or may not be new. The candidates are a length read from a damaged table, several snapshots installed at once, and the queues whose limits do not follow `--memory`.
 
 The short trial `large-values` reached 257 MiB of 256 once, when the whole test suite shared two cores and small trades waited for 10 s.
+In four runs beside six busy loops on two cores, it reached 231 to 255 MiB. A margin of a sixth of the budget, not an eighth, gave 236, 238, 240 and 270, so the margin is not the cure, and it is unchanged.
