@@ -112,6 +112,7 @@ It has a price in the overloaded `bench mix`: the reads' median wait was 380 and
 `mixed --seed 4` ended with one node of seven at 316 MiB of 256. The scenario keeps only each node's highest size, so the time and the cause are not known. That node
 had bits flipped in its databases twice, was drained three times, and had every kind of disk fault. Seed 3 had passed at bba0672, and seed 4 had not been run before, so
 this may or may not be new. The candidates are a length read from a damaged table, several snapshots installed at once, and the queues whose limits do not follow `--memory`.
+I ran that seed for 11 minutes to catch a heap profile. It included one such flip of bits, and no node passed 234 MiB, so it gave none. That does not clear the failure.
 
 The short trial `large-values` reached 257 MiB of 256 once, when the whole test suite shared two cores and small trades waited for 10 s.
 In four runs beside six busy loops on two cores, it reached 231 to 255 MiB. A margin of a sixth of the budget, not an eighth, gave 236, 238, 240 and 270, so the margin is not the cure, and it is unchanged.
