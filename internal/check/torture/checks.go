@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/torture/history"
 	"example.com/catena/internal/check/torture/players"
@@ -35,19 +34,6 @@ func (r *rig) check(crowd *players.Crowd) {
 		r.compareReplicas()
 		r.say("replicas: all %d chains are whole, with equal checksums", r.Shards)
 	})
-}
-
-// checkMemory holds every node to its budget, over all its runs.
-func (r *rig) checkMemory() {
-	var most bytesize.Size
-	for _, p := range r.cluster.Nodes() {
-		var peak bytesize.Size
-		r.about(p, func(s *supervised) { peak = bytesize.Size(s.peakMemory) })
-		if most = max(most, peak); peak > r.memory {
-			r.violation(fmt.Errorf("%s had %d MiB resident, over its budget of %v", p.Name, peak/bytesize.MiB, r.memory))
-		}
-	}
-	r.say("memory: a node had at most %d MiB of %v", most/bytesize.MiB, r.memory)
 }
 
 func (r *rig) checkHistories(crowd *players.Crowd) {

@@ -129,6 +129,9 @@ func (r *rig) live() {
 	defer watchers.Wait()
 	defer stopWatching()
 	watchers.Go(func() { every(watching, 100*time.Millisecond, r.supervise) })
+	for _, p := range r.cluster.Nodes() {
+		watchers.Go(func() { every(watching, 100*time.Millisecond, func() { r.sampleMemory(p) }) })
+	}
 	watchers.Go(func() { every(watching, 500*time.Millisecond, func() { r.countCopies(watching) }) })
 
 	var err error

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"example.com/catena/internal/base/bytesize"
 )
 
 const restartAfter = 500 * time.Millisecond
@@ -20,18 +20,16 @@ type supervised struct {
 	// mayStop says that its disk gives it a reason to stop itself.
 	mayStop    bool
 	stoppedAt  time.Time
-	peakMemory uint64
+	peakMemory bytesize.Size
 }
 
-// supervise samples memory, and restarts processes that stopped themselves.
+// supervise restarts processes that stopped themselves.
 // A stop is a violation unless the disk explains it, and a panic always is.
 func (r *rig) supervise() {
 	for _, p := range r.cluster.All() {
-		memory := peakMemory(p.PID())
 		var crash error
 		var excused bool
 		r.about(p, func(s *supervised) {
-			s.peakMemory = max(s.peakMemory, memory)
 			switch {
 			case s.held || p.Running():
 				s.stoppedAt = time.Time{}
@@ -54,16 +52,6 @@ func (r *rig) about(p *process, f func(*supervised)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f(r.supervised[p])
-}
-
-// peakMemory returns the most resident memory that a process has had, or zero if it is gone.
-func peakMemory(pid int) uint64 {
-	proc, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0
-	}
-	status, _ := proc.NewStatus()
-	return status.VmHWM
 }
 
 // countCopies checks that no chain takes writes on fewer disks than the cluster allows.
