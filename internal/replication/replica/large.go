@@ -20,9 +20,9 @@ import (
 const (
 	// The turns under way may have this part of QueueMemory, and the line the whole.
 	turnsInQueue = 2
-	// A turn that lasts this long no longer counts, so a chain that cannot commit
-	// holds up the others for about as long as a failover. Such a chain, and one that
-	// has applied nothing for as long, takes no large write until it moves again.
+	// A head that has applied none of its entries for this long is stuck, and takes
+	// no large write until it moves again. Its turn still counts, since a slow node looks
+	// the same, and more turns would make it slower. But it cannot keep all others out.
 	largePatience = maxQueueDelay
 )
 
@@ -33,6 +33,8 @@ type largeWrites struct {
 	line []largeWrite
 	// These are bytes of frames.
 	waiting, underWay int
+	// moving counts the turns of heads that are not stuck.
+	moving int
 }
 
 type largeWrite struct {
@@ -49,15 +51,13 @@ type largeTurn struct {
 	movedAt time.Duration
 
 	// largeWrites.mu guards the rest. The owner alone sets stuck, and may read it at any time.
-	began time.Duration
-	// bytes is what the turn adds to underWay. It is zero once the turn is overdue.
+
+	// bytes is what the turn adds to underWay.
 	bytes        int
 	waits, stuck bool
 	// refused says that the replica's last frame found the line full.
 	refused bool
 }
-
-func (t *largeTurn) barredLocked() bool { return t.stuck || t.taken.Load() && t.bytes == 0 }
 
 // split parts the calls of more than share bytes from the others. It uses f up.
 // The small ones get a copy, so as not to keep the large ones in memory.
@@ -89,7 +89,7 @@ func (l *largeWrites) join(r *replica, f frame) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t, room := &r.turn, r.set.QueueMemory
-	if t.waits || t.barredLocked() {
+	if t.waits || t.stuck {
 		return false
 	}
 	// A client that was served sends again just as room comes free, while one that
@@ -106,18 +106,18 @@ func (l *largeWrites) join(r *replica, f frame) bool {
 	return true
 }
 
-// advanceLocked starts the oldest turns that there is room for, and refuses the frames of barred replicas.
+// advanceLocked starts the oldest turns that there is room for, and refuses the frames of stuck heads.
 func (l *largeWrites) advanceLocked() {
 	for i := 0; i < len(l.line); {
 		w := l.line[i]
 		t := &w.to.turn
-		barred := t.barredLocked()
-		if !barred && (t.taken.Load() || l.underWay >= w.to.set.QueueMemory/turnsInQueue) {
+		full := l.moving > 0 && l.underWay >= w.to.set.QueueMemory/turnsInQueue
+		if !t.stuck && (t.taken.Load() || full) {
 			i++
 			continue
 		}
 		l.line, l.waiting, t.waits = slices.Delete(l.line, i, i+1), l.waiting-len(w.body), false
-		if barred || !l.beginLocked(w) {
+		if t.stuck || !l.beginLocked(w) {
 			w.refuse(w.to.shard, overloaded)
 		}
 	}
@@ -128,28 +128,26 @@ func (l *largeWrites) beginLocked(w largeWrite) bool {
 	r := w.to
 	accepted, _ := r.writes.queue.push(w.frame, math.MaxInt)
 	if accepted {
-		r.turn.began, r.turn.bytes = r.set.now(), len(w.body)
-		l.underWay += len(w.body)
+		r.turn.bytes, l.underWay, l.moving = len(w.body), l.underWay+len(w.body), l.moving+1
 		r.turn.taken.Store(true)
 		r.inbox.wake()
 	}
 	return accepted
 }
 
-// settleTurn gives the replica's turn to the next in line, if it is done or overdue.
+// settleTurn gives the replica's turn to the next in line, if it is done.
 func (r *replica) settleTurn() {
 	t, l := &r.turn, &r.set.large
-	if !t.taken.Load() {
+	if !t.taken.Load() || r.holdsLargeWrite() {
 		return
 	}
-	done := !r.holdsLargeWrite()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if done || t.bytes > 0 && r.set.now()-t.began >= largePatience {
-		l.underWay, t.bytes = l.underWay-t.bytes, 0
-		t.taken.Store(!done)
-		l.advanceLocked()
+	if l.underWay -= t.bytes; !t.stuck {
+		l.moving--
 	}
+	t.taken.Store(false)
+	l.advanceLocked()
 }
 
 // holdsLargeWrite reports whether the turn's frame may still be in the head's pipeline.
@@ -178,10 +176,18 @@ func (r *replica) watchProgress() {
 }
 
 func (r *replica) setStuck(stuck bool) {
-	if l := &r.set.large; stuck != r.turn.stuck {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		r.turn.stuck = stuck
-		l.advanceLocked()
+	t, l := &r.turn, &r.set.large
+	if stuck == t.stuck {
+		return
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch t.stuck = stuck; {
+	case !t.taken.Load():
+	case stuck:
+		l.moving--
+	default:
+		l.moving++
+	}
+	l.advanceLocked()
 }

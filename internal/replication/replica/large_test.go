@@ -21,8 +21,12 @@ type manyChains struct {
 }
 
 func newManyChains(t *testing.T, stalled ...bool) *manyChains {
+	return newManyChainsWith(t, minShare, stalled...)
+}
+
+func newManyChainsWith(t *testing.T, queueMemory int, stalled ...bool) *manyChains {
 	r := newRig(t)
-	r.queueMemory = minShare
+	r.queueMemory = queueMemory
 	a, b := r.start("a"), r.start("b")
 	settings := cluster.Settings{Shards: len(stalled), IDWindow: time.Hour}
 	for shard, stalls := range stalled {
@@ -67,12 +71,26 @@ func (m *manyChains) inside(shard cluster.ShardID, task func(*replica)) {
 	<-done
 }
 
-// dateTurn moves the start of a turn, so that no test depends on how long it takes.
-func (m *manyChains) dateTurn(shard cluster.ShardID, from time.Duration) {
-	m.inside(shard, func(r *replica) {
-		r.set.large.mu.Lock()
-		defer r.set.large.mu.Unlock()
-		r.turn.began = r.set.now() + from
+// outwait has a head with an entry under way run out of patience, so that no test depends on how long it takes.
+func (m *manyChains) outwait(shard cluster.ShardID) {
+	m.node.rig.until("the head is stuck", func() (stuck bool) {
+		m.inside(shard, func(r *replica) {
+			r.watchProgress()
+			r.turn.movedAt -= largePatience
+			r.watchProgress()
+			stuck = r.turn.stuck
+		})
+		return stuck
+	})
+}
+
+func (m *manyChains) awaitMoving(shard cluster.ShardID) {
+	m.node.rig.until("the head moves again", func() (moved bool) {
+		m.inside(shard, func(r *replica) {
+			r.watchProgress()
+			moved = !r.turn.stuck
+		})
+		return moved
 	})
 }
 
@@ -86,7 +104,6 @@ func (m *manyChains) heal() {
 func TestLargeWritesTakeTurnsAndSmallOnesPass(t *testing.T) {
 	m := newManyChains(t, true, false, false)
 	first := m.put(0, largeValue)
-	m.dateTurn(0, time.Hour)
 	// The small calls on both sides of a large one do not wait with it.
 	last := m.put(1, 10, largeValue, 10)
 	m.expect(last-2, wire.Applied)
@@ -105,7 +122,6 @@ func TestLargeWritesTakeTurnsAndSmallOnesPass(t *testing.T) {
 func TestAChainThatWasRefusedHasRoomOfItsOwn(t *testing.T) {
 	m := newManyChains(t, true, false, false)
 	m.put(0, largeValue)
-	m.dateTurn(0, time.Hour)
 	m.put(1, minShare)
 	m.expect(m.put(2, largeValue), wire.Retryable)
 	again := m.put(2, largeValue)
@@ -113,40 +129,44 @@ func TestAChainThatWasRefusedHasRoomOfItsOwn(t *testing.T) {
 	m.expect(again, wire.Applied)
 }
 
-func TestAChainThatCannotCommitLosesItsTurn(t *testing.T) {
+func TestAChainThatCannotCommitKeepsNoOtherOut(t *testing.T) {
 	m := newManyChains(t, true, false)
 	stalled := m.put(0, largeValue)
-	m.dateTurn(0, time.Hour)
 	healthy := m.put(1, largeValue)
-	m.dateTurn(0, -largePatience)
+	m.outwait(0)
 	m.expect(healthy, wire.Applied)
 	m.expect(m.put(0, largeValue), wire.Retryable)
 	m.expect(m.put(1, largeValue), wire.Applied)
 	m.heal()
 	m.expect(stalled, wire.Applied)
-	m.node.rig.until("the turn has ended", func() bool { return !m.node.all()[0].turn.taken.Load() })
+	m.awaitMoving(0)
 	m.expect(m.put(0, largeValue), wire.Applied)
+}
+
+func TestTheTurnOfAStuckChainStillCounts(t *testing.T) {
+	// The turns have room for two values, and the first write takes it all.
+	m := newManyChainsWith(t, 3*largeValue, true, true, false, false)
+	first := m.put(0, 2*largeValue)
+	m.outwait(0)
+	second, third := m.put(1, largeValue), m.put(2, largeValue)
+	if m.node.all()[2].turn.taken.Load() || m.reply(third) != nil {
+		t.Fatal("two turns began beside one that had all the room")
+	}
+	m.outwait(1)
+	m.expect(third, wire.Applied)
+	m.heal()
+	m.expect(first, wire.Applied)
+	m.expect(second, wire.Applied)
 }
 
 func TestAChainThatIsStuckGetsNoTurn(t *testing.T) {
 	m := newManyChains(t, true)
 	small := m.put(0, 10)
-	m.node.rig.until("the write is proposed", func() bool { return m.node.proposals() == 1 })
-	m.inside(0, func(r *replica) {
-		r.watchProgress()
-		r.turn.movedAt -= largePatience
-		r.watchProgress()
-	})
+	m.outwait(0)
 	m.expect(m.put(0, largeValue), wire.Retryable)
 	m.heal()
 	m.expect(small, wire.Applied)
-	m.node.rig.until("the write is applied", func() (moved bool) {
-		m.inside(0, func(r *replica) {
-			r.watchProgress()
-			moved = !r.turn.stuck
-		})
-		return moved
-	})
+	m.awaitMoving(0)
 	m.expect(m.put(0, largeValue), wire.Applied)
 }
 
