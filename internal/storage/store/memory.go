@@ -115,9 +115,11 @@ func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.limit }
 // short reports whether the budget is nearly used up, so that a new row would push out another.
 func (m *memory) short() bool { return m.dirty()+m.cache.Load() > m.limit/16*15 }
 
-// mustEvict reports whether the budget is used up and s has at least an average excess.
+// mustEvict reports whether the budget is used up and s has at least an average excess. If
+// it is passed even so, the owner of the most is held up, and any excess has to go.
 func (m *memory) mustEvict(s *Shard) bool {
-	return m.full() && s.use.excess.Load()*m.count.Load() >= max(m.excess.Load(), 1)
+	over, own := m.dirty()+m.cache.Load()-m.limit, s.use.excess.Load()
+	return over > 0 && own > 0 && (own*m.count.Load() >= m.excess.Load() || over > m.limit/32)
 }
 
 // press asks other shards for what the budget needs. Flushes start early, at a

@@ -3,7 +3,9 @@ package store
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,5 +139,69 @@ func TestTradeAllocatesNothing(t *testing.T) {
 	})
 	if perBatch > batch/10 {
 		t.Fatalf("%v allocations for %d trades", perBatch, batch)
+	}
+}
+
+// fillWithin writes several times the budget, and checks that the tables keep to it.
+func (r *replica) fillWithin(limit int64) {
+	r.t.Helper()
+	r.forgetful = true
+	for n := range 800 {
+		r.executeAll(fillCall(r, n), func(*Call, []byte) {})
+		r.owner.poll()
+		if used := r.env.pool.Used(); used > limit*21/20 {
+			r.t.Fatalf("%d of %d bytes are used", used, limit)
+		}
+	}
+}
+
+func TestAnOwnerThatIsHeldUpStopsNoEviction(t *testing.T) {
+	e := newEnv(t, vfs.NewMem(), 32<<20)
+	head, held := openReplica(t, e, "head"), openReplica(t, e, "held")
+	// A follower's cache counts for more, so it would be the only one to give way.
+	for n := range 100 {
+		head.executeAll(fillCall(head, 1000+n), func(*Call, []byte) {})
+		if held.catchUp(head.log); n%10 == 9 {
+			held.flush()
+		}
+	}
+	head.fillWithin(e.memory.limit)
+}
+
+// A database closes only after its flush has ended, and that may take as long as a stall.
+func TestAShardThatIsClosingLeavesItsCacheToOthers(t *testing.T) {
+	for _, how := range []string{"damaged", "closed"} {
+		t.Run(how, func(t *testing.T) {
+			var stall sync.RWMutex
+			var flushing atomic.Bool
+			e := newEnv(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "leaving") && strings.Contains(op.Path, "batch") {
+					flushing.Store(true)
+					stall.RLock()
+					defer stall.RUnlock()
+				}
+				return nil
+			})), 32<<20)
+			leaving, staying := openReplica(t, e, "leaving"), openReplica(t, e, "staying")
+			leaving.fillWithin(e.memory.limit)
+			leaving.flush()
+
+			var closing sync.WaitGroup
+			defer closing.Wait()
+			stall.Lock()
+			defer stall.Unlock()
+			flushing.Store(false)
+			leaving.write(add("last", 1))
+			leaving.Flush()
+			leaving.until(func() bool { leaving.wake(); return flushing.Load() })
+			if how == "damaged" {
+				leaving.Condemn()
+				leaving.Poll()
+			} else {
+				closing.Go(func() { _ = leaving.Close() })
+			}
+			<-leaving.db.Load().ctx.Done()
+			staying.fillWithin(e.memory.limit)
+		})
 	}
 }

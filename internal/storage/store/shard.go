@@ -107,9 +107,20 @@ func (s *Shard) attach(number int) error {
 
 // detach closes the database and frees the tables. It may be repeated.
 func (s *Shard) detach() error {
+	s.freeCache()
 	err := s.db.Load().shut()
 	s.freeTables()
 	return err
+}
+
+// freeCache comes before the wait for a database to close, which may last as long as a stall.
+// The shard evicts nothing meanwhile, and the others would go on waiting for it to give way first.
+func (s *Shard) freeCache() {
+	if s.rows != nil {
+		s.rows.FreeCache()
+		s.ids.FreeCache()
+		s.measure()
+	}
 }
 
 func (s *Shard) freeTables() {
@@ -148,6 +159,7 @@ func (s *Shard) Poll() {
 		s.freeTables()
 	}
 	if !s.usable() {
+		s.freeCache()
 		return
 	}
 	var waiters []chan struct{}

@@ -140,7 +140,11 @@ func (r *Recent) Free() {
 	for len(r.generations) > 0 {
 		r.Release()
 	}
-	for _, s := range r.kept {
-		s.free()
+	r.FreeCache()
+}
+
+// FreeCache evicts every released segment.
+func (r *Recent) FreeCache() {
+	for r.Evict() {
 	}
 }

@@ -188,6 +188,11 @@ func (t *Table) Free() {
 	for len(t.generations) > 0 {
 		t.Release(false)
 	}
+	t.FreeCache()
+}
+
+// FreeCache gives back all but the generations, which a flush may be reading. Only Sizes and Free may follow.
+func (t *Table) FreeCache() {
 	t.enqueueFilled(0)
 	for _, c := range t.queue {
 		if c.cuts == nil {
@@ -196,4 +201,5 @@ func (t *Table) Free() {
 		}
 	}
 	t.index.Free()
+	t.queue, t.cacheSize, t.doorman = nil, 0, doorman{}
 }
