@@ -39,10 +39,10 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	gateway.Routes(mux, client, n.budget.link)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch m := n.newestMap(); {
-		case m == nil && r.Header.Get(transport.ClusterHeader) != "":
+		switch v := n.health.newest.Load(); {
+		case v == nil && r.Header.Get(transport.ClusterHeader) != "":
 			http.Error(w, "this node has not joined a cluster yet", http.StatusServiceUnavailable)
-		case m == nil || transport.SameCluster(w, r, m.Cluster):
+		case v == nil || transport.SameCluster(w, r, v.Cluster):
 			mux.ServeHTTP(w, r)
 		}
 	}), nil

@@ -10,6 +10,7 @@ import (
 
 // View is what a node knows of the cluster: the map, and the previews that are ahead of it.
 type View struct {
+	Cluster  cluster.ID
 	Settings cluster.Settings
 	// Map joins the two when it is first called. That takes time in proportion
 	// to the cluster, and most views are replaced before anyone asks.
@@ -59,7 +60,7 @@ func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*clu
 	case m == nil:
 		return nil, changed
 	default:
-		return &View{m.Settings, func() *cluster.Map { return m }}, changed
+		return &View{m.Cluster, m.Settings, func() *cluster.Map { return m }}, changed
 	}
 	d := &cluster.Delta{Cluster: a.last.Cluster, Version: version + 1, Settings: a.last.Settings}
 	for _, n := range a.nodes {
@@ -68,7 +69,7 @@ func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*clu
 	for _, s := range a.shards {
 		d.Shards = append(d.Shards, s.config)
 	}
-	return &View{d.Settings, sync.OnceValue(func() *cluster.Map {
+	return &View{d.Cluster, d.Settings, sync.OnceValue(func() *cluster.Map {
 		joined := m.With(d)
 		joined.Version = version
 		return joined

@@ -76,12 +76,10 @@ func (d *database) startChecksum() error {
 }
 
 func (e *Env) digest(ctx context.Context, db *disk.DB, edge ids.Millis) (wire.Digest, error) {
-	select {
-	case e.checksumSlots <- struct{}{}:
-		defer func() { <-e.checksumSlots }()
-	case <-ctx.Done():
-		return wire.Digest{}, ctx.Err()
+	if err := e.checksumSlots.Acquire(ctx, 1); err != nil {
+		return wire.Digest{}, err
 	}
+	defer e.checksumSlots.Release(1)
 	var (
 		sum    txn.Sum
 		item   []byte

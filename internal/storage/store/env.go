@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/storage/store/arena"
@@ -43,12 +44,12 @@ type Env struct {
 
 	fetchers *workers
 	// flushSlots bounds the flushes that run at once.
-	flushSlots chan struct{}
+	flushSlots *semaphore.Weighted
 	// flushTurn is held by the one shard whose unhurried flush is under way.
-	flushTurn    chan struct{}
+	flushTurn    *semaphore.Weighted
 	checksumRate *rate.Limiter
 	// checksumSlots bounds the checksums under way. They share one rate, and each holds a block of every layer.
-	checksumSlots chan struct{}
+	checksumSlots *semaphore.Weighted
 }
 
 // NewEnv divides the budget. Five eighths go to the tables, and a quarter to the
@@ -75,10 +76,10 @@ func NewEnv(o Options) (*Env, error) {
 	}
 	e.disk = disk.NewShared(o.FS, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.memory.pace, o.Logger, o.Fatal)
 	e.fetchers = startWorkers(fetchWorkers)
-	e.flushSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
-	e.flushTurn = make(chan struct{}, 1)
+	e.flushSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0))))
+	e.flushTurn = semaphore.NewWeighted(1)
 	e.checksumRate = rate.NewLimiter(checksumBytesPerSecond, checksumStep)
-	e.checksumSlots = make(chan struct{}, max(1, o.Memory/checksumMemory))
+	e.checksumSlots = semaphore.NewWeighted(max(1, o.Memory/checksumMemory))
 	return e, nil
 }
 

@@ -29,15 +29,10 @@ func (s *Shard) Flush() {
 func (s *Shard) AwaitFlush(ctx context.Context) error { return s.db.Load().awaitFlush(ctx) }
 
 func (d *database) flushInTurn() {
-	for turn := d.shard.env.flushTurn; ; {
-		select {
-		case turn <- struct{}{}:
-		case <-d.ctx.Done():
-			return
-		}
+	for turn := d.shard.env.flushTurn; turn.Acquire(d.ctx, 1) == nil; {
 		d.asked.Store(false)
 		_ = d.awaitFlush(d.ctx)
-		<-turn
+		turn.Release(1)
 		if d.queued.Store(false); !d.asked.Load() || d.queued.Swap(true) {
 			return
 		}
@@ -99,12 +94,10 @@ func (d *database) flush(g *generation) error {
 		return err
 	}
 	slots := d.shard.env.flushSlots
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-	case <-d.ctx.Done():
-		return d.ctx.Err()
+	if err := slots.Acquire(d.ctx, 1); err != nil {
+		return err
 	}
+	defer slots.Release(1)
 	if err := d.disk.Write(func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/catena/internal/base/wake"
 )
@@ -30,16 +31,16 @@ const (
 // turns is what the gates of one node share. Shards fill at about the same rate, so
 // their merges fall due together, and all at once they would take every core and much memory.
 type turns struct {
-	// running has an element for each compaction under way.
-	running chan struct{}
+	// running bounds the compactions under way.
+	running *semaphore.Weighted
 	// heavy is held by the one whose values are large for this node.
-	heavy chan struct{}
+	heavy *semaphore.Weighted
 	// lagging counts the databases whose level 0 is hurryAt deep.
 	lagging atomic.Int64
 }
 
 func newTurns() *turns {
-	return &turns{running: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3)), heavy: make(chan struct{}, 1)}
+	return &turns{running: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/3))), heavy: semaphore.NewWeighted(1)}
 }
 
 // gate decides when a database's compactions run, one at a time.
@@ -134,19 +135,15 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 // compact waits for a turn, and reports whether it then ran a compaction to its end.
 func (g *gate) compact(ctx context.Context) bool {
 	if g.weigh(compactAt) > compactAt {
-		select {
-		case g.turns.heavy <- struct{}{}:
-			defer func() { <-g.turns.heavy }()
-		case <-ctx.Done():
+		if g.turns.heavy.Acquire(ctx, 1) != nil {
 			return false
 		}
+		defer g.turns.heavy.Release(1)
 	}
-	select {
-	case g.turns.running <- struct{}{}:
-		defer func() { <-g.turns.running }()
-	case <-ctx.Done():
+	if g.turns.running.Acquire(ctx, 1) != nil {
 		return false
 	}
+	defer g.turns.running.Release(1)
 	if !g.db.Schedule(g) {
 		return false
 	}

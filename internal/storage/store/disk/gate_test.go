@@ -54,8 +54,7 @@ func TestDatabasesTakeTurnsToCompact(t *testing.T) {
 	failed := func(err error) { t.Error(err) }
 	s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
 	defer s.Close()
-	for range cap(s.turns.running) {
-		s.turns.running <- struct{}{}
+	for s.turns.running.TryAcquire(1) {
 	}
 	var databases []*DB
 	for _, dir := range []string{"kept", "closed"} {
@@ -71,7 +70,7 @@ func TestDatabasesTakeTurnsToCompact(t *testing.T) {
 		t.Fatalf("with no turn free, %d of 2 databases lag", lagging)
 	}
 	must(t, databases[1].Close())
-	<-s.turns.running
+	s.turns.running.Release(1)
 	for s.turns.lagging.Load() > 0 {
 		<-databases[0].gate.roomy
 	}
