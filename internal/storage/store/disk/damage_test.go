@@ -7,8 +7,11 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -39,9 +42,7 @@ func newDamagedTable(t *testing.T) *damagedTable {
 		}
 		return nil
 	}))
-	names, err := dt.fs.List("db")
-	must(t, err)
-	dt.path = "db/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !HoldsData(name) }))
+	dt.path = newestTable(t, dt.fs)
 	f, err := dt.fs.Open(dt.path)
 	must(t, err)
 	dt.content, err = io.ReadAll(f)
@@ -105,4 +106,60 @@ func TestDamageToATablesFooterGivesNoWrongAnswer(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The error is the package's own, which shows that Pebble has not searched the block for the flipped bit.
+func TestDamageToALargeBlockIsFoundWithoutASearch(t *testing.T) {
+	for name, c := range map[string]struct {
+		keys, size int
+		block      func(*sstable.Layout) block.Handle
+	}{
+		"a value":  {1, 1 << 20, func(l *sstable.Layout) block.Handle { return l.Data[0].Handle }},
+		"a filter": {50_000, 1, func(l *sstable.Layout) block.Handle { return l.Filter[0].Handle }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			s := NewShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+			defer s.Close()
+			d, err := s.Open("db", Create, func(error) {})
+			must(t, err)
+			defer func() { _ = d.Close() }()
+			// Only a table above another has its filter read.
+			must(t, d.Write(func(b *Batch) error { return b.Set(testKey(0), nil) }))
+			must(t, d.Write(func(b *Batch) error {
+				for n := range c.keys {
+					must(t, b.Set(testKey(n), make([]byte, c.size)))
+				}
+				return nil
+			}))
+			path := newestTable(t, fs)
+			f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			must(t, err)
+			readable, err := sstable.NewSimpleReadable(f)
+			must(t, err)
+			r, err := sstable.NewReader(t.Context(), readable, d.options.MakeReaderOptions())
+			must(t, err)
+			layout, err := r.Layout()
+			must(t, err)
+			handle := c.block(layout)
+			_, err = f.WriteAt([]byte("damage"), int64(handle.Offset+handle.Length/2))
+			must(t, errors.Join(err, r.Close()))
+
+			get := d.Read(func(r *Reader) error {
+				_, err := r.Get(testKey(0))
+				return err
+			})
+			for _, err := range []error{get, s.Verify(path)} {
+				if !IsCorrupt(err) || !strings.Contains(err.Error(), "fails its check") {
+					t.Errorf("got %v", err)
+				}
+			}
+		})
+	}
+}
+
+func newestTable(t *testing.T, fs vfs.FS) string {
+	names, err := fs.List("db")
+	must(t, err)
+	return "db/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !HoldsData(name) }))
 }

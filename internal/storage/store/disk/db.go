@@ -119,8 +119,10 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
-			once.Do(func() { failed(err) })
-			time.Sleep(retryPause)
+			if !errors.Is(err, errAbandoned) {
+				once.Do(func() { failed(err) })
+				time.Sleep(retryPause)
+			}
 		},
 		// The operation that met the corruption returns it too.
 		DataCorruption: func(pebble.DataCorruptionInfo) {},
@@ -185,7 +187,7 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 	return o
 }
 
-// Close waits for compactions under way. Nothing else may be using the database.
+// Close abandons a compaction under way. Nothing else may be using the database.
 func (d *DB) Close() error {
 	d.closing.Store(true)
 	d.stopGate()

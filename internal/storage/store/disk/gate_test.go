@@ -1,10 +1,15 @@
 package disk
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
+	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/wake"
 )
 
 func TestOpenDoesNotWaitForACompaction(t *testing.T) {
@@ -30,6 +35,43 @@ func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 	<-copied.gate.roomy
 	must(t, copied.Close())
 	must(t, source.Close())
+}
+
+func TestCloseAbandonsACompaction(t *testing.T) {
+	failed := func(err error) { t.Error(err) }
+	s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+	defer s.Close()
+	d, err := s.Open("db", Create, failed)
+	must(t, err)
+	begun := wake.New()
+	s.compactions = newPacer(func() float64 {
+		for begun.Raise(); !d.closing.Load(); {
+			runtime.Gosched()
+		}
+		return 0
+	})
+	for layer := range deepAt + 2 {
+		must(t, d.Write(func(b *Batch) error {
+			return errors.Join(b.Set(testKey(0), nil), b.Set(testKey(1+layer), make([]byte, paceStep)))
+		}))
+	}
+	<-begun
+	must(t, d.Close())
+
+	d, err = s.Open("db", Inspect, failed)
+	must(t, err)
+	if layers := d.db.Metrics().Levels[0].TablesCount; layers < compactAt {
+		t.Errorf("%d layers are left, so the merge ran to its end", layers)
+	}
+	must(t, d.Read(func(r *Reader) error {
+		for layer := range deepAt + 2 {
+			if value, err := r.Get(testKey(1 + layer)); err != nil || len(value) != paceStep {
+				return fmt.Errorf("key %d has %d bytes: %w", 1+layer, len(value), err)
+			}
+		}
+		return nil
+	}))
+	must(t, d.Close())
 }
 
 func TestLayersAreMergedWhenTheySlowReads(t *testing.T) {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,22 +35,28 @@ func (p *pacer) pause() {
 	}
 }
 
-// pauser is called after each paceStep, and says whether the writer has time to let others run.
-type pauser func() (polite bool)
+// pauser is called after each paceStep, and says whether the writer has time to let others run, or must give up.
+type pauser func() (polite bool, err error)
 
-func (d *DB) pauseFlush() bool {
+func (d *DB) pauseFlush() (bool, error) {
 	d.shared.flushes.pause()
-	return d.shared.flushes.pace() != Urgent
+	return d.shared.flushes.pace() != Urgent, nil
 }
+
+// errAbandoned ends the compaction of a database that is closing. A joiner holds up its chain until then.
+var errAbandoned = errors.New("the database is closing")
 
 // pauseCompaction holds nothing back while a database has fallen behind, since that may be waiting for this one's turn.
 // Each layer makes reads dearer, so a compaction that gave way to them would never catch up.
-func (d *DB) pauseCompaction() bool {
-	if d.shared.turns.lagging.Load() > 0 || d.closing.Load() {
-		return false
+func (d *DB) pauseCompaction() (bool, error) {
+	if d.closing.Load() {
+		return false, errAbandoned
+	}
+	if d.shared.turns.lagging.Load() > 0 {
+		return false, nil
 	}
 	d.shared.compactions.pause()
-	return true
+	return true, nil
 }
 
 // pauseDeletion follows the removal or last close of a file. Where freed blocks

@@ -67,7 +67,10 @@ func (f *tableFile) Write(b []byte) (int, error) {
 		runtime.Gosched()
 	}
 	for f.unpaused += len(b); f.unpaused >= paceStep; f.unpaused -= paceStep {
-		f.polite = f.pause()
+		var err error
+		if f.polite, err = f.pause(); err != nil {
+			return 0, err
+		}
 	}
 	return f.buffer.Write(b)
 }

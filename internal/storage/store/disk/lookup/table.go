@@ -101,6 +101,10 @@ func (t *table) keep(f *file, p *part, use purpose) []byte {
 	if use == forIndex {
 		content = shrink(content)
 	}
+	if content == nil && t.open.Load() == f {
+		// Otherwise each lookup would read it again, and Pebble never come to judge it.
+		t.retire()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if content != nil && t.open.Load() == f && p.kept.CompareAndSwap(nil, &content) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -30,7 +31,7 @@ func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if err := checkVersion(f); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), f.Close())
 	}
-	return f, nil
+	return checkedTable{f, name}, nil
 }
 
 func checkVersion(table vfs.File) error {
@@ -49,4 +50,27 @@ func checkVersion(table vfs.File) error {
 		return fmt.Errorf("the table has the unknown version %d: %w", version, ErrCorrupt)
 	}
 	return nil
+}
+
+// largeBlock is the size from which a read of a table is always one whole block, with its trailer.
+const largeBlock = 16 << 10
+
+// checkedTable finds damage to a large block before Pebble does. Pebble would look for
+// the flipped bit, with up to 300,000 checksums of the whole block, in every reader that
+// meets it. Until they had ended, the shard could be neither known as damaged nor closed.
+type checkedTable struct {
+	vfs.File
+	name string
+}
+
+func (t checkedTable) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := t.File.ReadAt(p, offset)
+	if n < largeBlock || n < len(p) {
+		return n, err
+	}
+	content, trailer := p[:n-block.TrailerLen], p[n-block.TrailerLen:]
+	if sums := (block.Checksummer{Type: block.ChecksumTypeCRC32c}); sums.Checksum(content, trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
+		return 0, fmt.Errorf("%s: the block at %d fails its check: %w", t.name, offset, ErrCorrupt)
+	}
+	return n, err
 }
