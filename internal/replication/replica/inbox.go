@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"sync"
@@ -51,17 +52,22 @@ func (in *inbox) do(task func()) {
 func (in *inbox) deliver(from cluster.Peer, body []byte) {
 	in.mu.Lock()
 	if in.pending.bytes < maxMessageBytes {
+		// A body keeps its whole chunk of the stream in memory. While the replica is held up, as
+		// a tick that it has not taken shows, its few messages would so keep all other chains' too.
+		if in.pending.tick {
+			body = bytes.Clone(body)
+		}
 		in.pending.messages = append(in.pending.messages, message{from, body})
 		in.pending.bytes += len(body)
 	}
 	in.mu.Unlock()
 }
 
+// tick leaves the wake to the caller.
 func (in *inbox) tick() {
 	in.mu.Lock()
+	defer in.mu.Unlock()
 	in.pending.tick = true
-	in.mu.Unlock()
-	in.wake()
 }
 
 // take swaps the pending events for the space of batch.

@@ -175,8 +175,8 @@ func (s *Set) LinkReset(peer cluster.Peer) {
 // Tick drives the replicas' time-outs.
 func (s *Set) Tick() {
 	for _, r := range s.all() {
-		if r.hasCopy.Load() {
-			r.inbox.tick()
+		if r.inbox.tick(); r.hasCopy.Load() {
+			r.inbox.wake()
 		}
 	}
 }
