@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -14,6 +15,9 @@ import (
 // Peers' windows keep their messages far below this, unless they resend to a
 // replica that is busy with its disk. Further messages are lost.
 const maxMessageBytes = 32 << 20
+
+// ownChunk is the size from which a message is most of any chunk of the stream that holds it.
+const ownChunk = 128 << 10
 
 // events is what other goroutines have left for a replica.
 type events struct {
@@ -31,6 +35,8 @@ type message struct {
 // inbox collects events. None of its methods blocks.
 type inbox struct {
 	woken wake.Flag
+	// lingering says that the replica's entries stay in memory for longer than a tick.
+	lingering atomic.Bool
 
 	mu      sync.Mutex
 	pending events
@@ -52,9 +58,9 @@ func (in *inbox) do(task func()) {
 func (in *inbox) deliver(from cluster.Peer, body []byte) {
 	in.mu.Lock()
 	if in.pending.bytes < maxMessageBytes {
-		// A body keeps its whole chunk of the stream in memory. While the replica is held up, as
-		// a tick that it has not taken shows, its few messages would so keep all other chains' too.
-		if in.pending.tick {
+		// A body keeps its whole chunk of the stream in memory. While the replica is held up, as a tick that
+		// it has not taken shows, or its entries are, its few messages would so keep all other chains' too.
+		if len(body) < ownChunk && (in.pending.tick || in.lingering.Load()) {
 			body = bytes.Clone(body)
 		}
 		in.pending.messages = append(in.pending.messages, message{from, body})

@@ -64,6 +64,7 @@ type holding struct {
 	absorbed cluster.Position
 	damaged  bool
 
+	lastAtTick  cluster.Seq // the newest entry at the last tick
 	flushTarget cluster.Seq // of the last flush that the log asked for
 	snapshot    snapshotCopy
 	erase       bool // the chain has ordered it
@@ -183,9 +184,18 @@ func (r *replica) tick() {
 	r.chain.Tick()
 	r.publish()
 	r.watchProgress()
+	r.watchLingering()
 	stale := r.set.now() - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)
 	r.refuseQueued(&r.reads.queue, stale, overloaded)
+}
+
+// watchLingering tells the inbox whether an entry has waited a whole tick to be applied.
+func (r *replica) watchLingering() {
+	entries, _ := r.chain.Uncommitted()
+	applied := r.chain.Progress().Applied
+	r.inbox.lingering.Store(applied < r.lastAtTick)
+	r.lastAtTick = applied + cluster.Seq(entries)
 }
 
 // step moves everything on as far as it can go. What others wait for goes first.

@@ -39,6 +39,8 @@ type rig struct {
 	disk        vfs.FS
 	// cut loses every message between nodes.
 	cut atomic.Bool
+	// carry, if set, gives each message as it is to arrive, or nil to lose it.
+	carry atomic.Pointer[func(to cluster.NodeName, message []byte) []byte]
 
 	mu    sync.Mutex
 	nodes map[cluster.NodeName]*testNode
@@ -117,9 +119,13 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 		Self: self, FS: fs, Dir: shards, Log: log, Stores: stores, QueueMemory: r.queueMemory,
 		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
 		Send: func(_ *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
-			if other := r.node(to.Node); !r.cut.Load() {
+			message := encode(nil)
+			if carry := r.carry.Load(); carry != nil {
+				message = (*carry)(to.Node, message)
+			}
+			if other := r.node(to.Node); !r.cut.Load() && message != nil {
 				v := other.NewVisitor()
-				v.Deliver(self, shard, encode(nil))
+				v.Deliver(self, shard, message)
 				v.Flush()
 			}
 		},
