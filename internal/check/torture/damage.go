@@ -3,6 +3,7 @@ package torture
 // The scenarios in which disks lose something.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -87,6 +88,7 @@ func disks(o *Options) []trial {
 	small := launch.Settings{Nodes: 4, Shards: 2}
 	return []trial{
 		{name: "failing", Settings: small, memory: 256 * bytesize.MiB, script: failingDisks},
+		{name: "large-block", Settings: launch.Settings{Nodes: 4, Shards: 8}, memory: 256 * bytesize.MiB, script: damagedLargeValues},
 		{name: "rewound", Settings: launch.Settings{Nodes: 3, Shards: 1}, memory: 256 * bytesize.MiB, realms: 10, rate: sized(o, 5000.0, 1000), volatile: true, script: rewoundDisks},
 	}
 }
@@ -118,6 +120,36 @@ func failingDisks(r *rig) {
 			r.flipBits(p, folder, 1)
 		})
 	}
+}
+
+// damagedLargeValues has a node's databases found damaged while their readers are at a large block that is damaged too.
+func damagedLargeValues(r *rig) {
+	const size = 2 * bytesize.MiB
+	r.saveGames(size)
+	// A comparison puts the values into tables.
+	r.compareReplicas()
+	victim, game := r.wholeChain()[2], savedGame(size)
+	label := "bits flip in large values, and then in all databases"
+	r.note(label, r.during(label, func() {
+		r.flipBitAfter(victim, game[size/2:][:32])
+		var reads errgroup.Group
+		for _, partition := range testcluster.PartitionsByShard("saves-", r.Shards) {
+			reads.Go(func() error {
+				got, err := r.client.Get(r.ctx, partition, "game")
+				if err == nil && !bytes.Equal(got.Bytes, game) {
+					return fmt.Errorf("the game of %s has changed", partition)
+				}
+				return err
+			})
+		}
+		r.sleep(time.Second)
+		r.flipBits(victim, shardsFolder, 1)
+		r.compareReplicas()
+		r.must(reads.Wait())
+		r.kill(victim)
+		r.restore(victim)
+		r.compareReplicas()
+	}))
 }
 
 func rewoundDisks(r *rig) {

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -172,6 +173,26 @@ func (r *rig) flipBits(p *process, folder string, chance float64) {
 		}
 	})
 	r.say("flipped a bit in %d files under %s/%s", flipped, p.Name, folder)
+}
+
+// flipBitAfter flips the bit that follows text, in each file of a node's databases that has it.
+func (r *rig) flipBitAfter(p *process, text []byte) {
+	flipped := 0
+	eachFile(filepath.Join(p.Dir, shardsFolder), func(path string, _ int64) {
+		content, err := os.ReadFile(path)
+		if at := bytes.Index(content, text); at >= 0 {
+			if err = flipBit(path, 8*int64(at+len(text))); err == nil {
+				flipped++
+			}
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			r.must(err)
+		}
+	})
+	if flipped == 0 {
+		r.must(fmt.Errorf("no database of %s has the value to damage", p.Name))
+	}
+	r.say("flipped a bit in %d values under %s/%s", flipped, p.Name, shardsFolder)
 }
 
 func flipBit(path string, bit int64) error {

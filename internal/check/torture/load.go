@@ -115,8 +115,7 @@ func (r *rig) ballast(size bytesize.Size) {
 
 // saveGames overwrites one value in every shard, all at once, and waits until all are applied.
 func (r *rig) saveGames(size bytesize.Size) {
-	value := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	value := savedGame(size)
 	writes, ctx := errgroup.WithContext(r.ctx)
 	for _, partition := range testcluster.PartitionsByShard("saves-", r.Shards) {
 		writes.Go(func() error {
@@ -125,4 +124,10 @@ func (r *rig) saveGames(size bytesize.Size) {
 		})
 	}
 	r.must(writes.Wait())
+}
+
+func savedGame(size bytesize.Size) []byte {
+	value := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	return value
 }

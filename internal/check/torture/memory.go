@@ -19,13 +19,13 @@ import (
 // profileTimeout bounds the wait for a node that may be frozen or cut off.
 const profileTimeout = 2 * time.Second
 
-// sampleMemory notes a node's peak. When that is over the budget, it says so at
-// once and keeps a heap profile, since the end of a long run is too late to ask why.
+// sampleMemory notes a node's peak. When that is over the budget, it says so at once and keeps a heap
+// profile, since the end of a long run is too late to ask why. It does so again for each further eighth.
 func (r *rig) sampleMemory(p *process) {
 	peak := peakMemory(p.PID())
-	var rose bool
-	r.about(p, func(s *supervised) { rose, s.peakMemory = peak > s.peakMemory, max(peak, s.peakMemory) })
-	if !rose || peak <= r.memory {
+	var before bytesize.Size
+	r.about(p, func(s *supervised) { before, s.peakMemory = s.peakMemory, max(peak, s.peakMemory) })
+	if step := r.memory / 8; peak <= r.memory || before > r.memory && peak/step <= before/step {
 		return
 	}
 	path := filepath.Join(r.dir, fmt.Sprintf("%s-%dMiB.pprof", p.Name, peak/bytesize.MiB))
