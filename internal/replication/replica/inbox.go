@@ -16,8 +16,15 @@ import (
 // replica that is busy with its disk. Further messages are lost.
 const maxMessageBytes = 32 << 20
 
-// ownChunk is the size from which a message is most of any chunk of the stream that holds it.
-const ownChunk = 128 << 10
+// detach copies a body that may be kept for long. It would keep its whole chunk of the
+// stream in memory, so a few of one chain's messages would keep all other chains' too.
+func detach(body []byte) []byte {
+	const mostOfAChunk = 128 << 10
+	if len(body) >= mostOfAChunk {
+		return body
+	}
+	return bytes.Clone(body)
+}
 
 // events is what other goroutines have left for a replica.
 type events struct {
@@ -58,10 +65,9 @@ func (in *inbox) do(task func()) {
 func (in *inbox) deliver(from cluster.Peer, body []byte) {
 	in.mu.Lock()
 	if in.pending.bytes < maxMessageBytes {
-		// A body keeps its whole chunk of the stream in memory. While the replica is held up, as a tick that
-		// it has not taken shows, or its entries are, its few messages would so keep all other chains' too.
-		if len(body) < ownChunk && (in.pending.tick || in.lingering.Load()) {
-			body = bytes.Clone(body)
+		// A tick that the replica has not taken shows that it is held up.
+		if in.pending.tick || in.lingering.Load() {
+			body = detach(body)
 		}
 		in.pending.messages = append(in.pending.messages, message{from, body})
 		in.pending.bytes += len(body)
@@ -104,6 +110,9 @@ func (in *inbox) swapLocked(batch *events) {
 // longer than a failover, so that one causes no refusals.
 const maxQueueDelay = 500 * time.Millisecond
 
+// longQueueDelay is how far behind a queue may be before it keeps copies.
+const longQueueDelay = 100 * time.Millisecond
+
 // frame is a client's batch of calls, still encoded.
 type frame struct {
 	client  *client
@@ -128,8 +137,13 @@ type queue struct {
 func (q *queue) push(f frame, limit int) (accepted, wake bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.frames) > 0 && (q.bytes-q.large >= limit || f.arrived-q.frames[0].arrived > maxQueueDelay) {
-		return false, false
+	if len(q.frames) > 0 {
+		switch behind := f.arrived - q.frames[0].arrived; {
+		case q.bytes-q.large >= limit || behind > maxQueueDelay:
+			return false, false
+		case behind > longQueueDelay:
+			f.body = detach(f.body)
+		}
 	}
 	q.frames = append(q.frames, f)
 	q.countLocked(f, 1)

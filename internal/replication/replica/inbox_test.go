@@ -26,6 +26,18 @@ func TestAReplicaThatIsHeldUpKeepsNoChunkOfTheStream(t *testing.T) {
 	}
 }
 
+func TestAQueueThatIsFarBehindKeepsNoChunkOfTheStream(t *testing.T) {
+	chunk := []byte("a frame, and those of other chains")
+	var q queue
+	for _, arrived := range []time.Duration{0, longQueueDelay, longQueueDelay + 1} {
+		q.push(frame{body: chunk[:7], arrived: arrived}, minShare)
+	}
+	prompt, late := q.frames[1].body, q.frames[2].body
+	if &prompt[0] != &chunk[0] || &late[0] == &chunk[0] || string(late) != "a frame" {
+		t.Fatalf("got %q at %p and %q at %p, from %p", prompt, prompt, late, late, chunk)
+	}
+}
+
 func TestEntriesThatCannotCommitKeepFewChunksOfTheStream(t *testing.T) {
 	const entries = 100
 	r := newRig(t)
