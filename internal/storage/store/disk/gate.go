@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,8 +40,10 @@ type turns struct {
 	lagging atomic.Int64
 }
 
+func compactionTurns() int64 { return int64(max(2, runtime.GOMAXPROCS(0)/3)) }
+
 func newTurns() *turns {
-	return &turns{running: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/3))), heavy: semaphore.NewWeighted(1)}
+	return &turns{running: semaphore.NewWeighted(compactionTurns()), heavy: semaphore.NewWeighted(1)}
 }
 
 // gate decides when a database's compactions run, one at a time.
@@ -61,6 +64,8 @@ type gate struct {
 	// ended is signalled by the end of the compaction, and roomy after each.
 	ended, roomy wake.Flag
 
+	// measuring keeps an older depth from being stored after a newer.
+	measuring sync.Mutex
 	// depth is that of level 0, and delay what its layers have cost the reads since it was last shallow.
 	depth, delay atomic.Int64
 	// largest is about the largest value written since level 0 was last merged.
@@ -81,6 +86,8 @@ func (g *gate) read(cost int64) {
 
 // measure notes the depth of level 0, and returns its size.
 func (g *gate) measure(db *pebble.DB) int64 {
+	g.measuring.Lock()
+	defer g.measuring.Unlock()
 	level := &db.Metrics().Levels[0]
 	g.setDepth(g.weigh(int64(level.Sublevels)))
 	return level.TablesSize
@@ -114,10 +121,8 @@ func (g *gate) setDepth(depth int64) {
 // run starts compactions until ctx ends.
 func (g *gate) run(ctx context.Context, db *pebble.DB) {
 	for ctx.Err() == nil {
-		size := g.measure(db)
-		depth := g.depth.Load()
-		due := depth < compactAt || depth >= deepAt || size >= 2*g.baseSize || g.delay.Load() >= mergeCost*g.baseSize
-		if due && g.compact(ctx) {
+		due := g.due(db)
+		if depth := g.depth.Load(); due && g.compact(ctx, db) {
 			if g.measure(db); g.depth.Load() < min(depth, compactAt) {
 				g.delay.Store(0)
 				g.largest.Store(g.largest.Load() / 2)
@@ -132,8 +137,15 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 	}
 }
 
+// due reports whether Pebble may choose a compaction. It leaves a level 0 of under compactAt layers alone.
+func (g *gate) due(db *pebble.DB) bool {
+	size := g.measure(db)
+	depth := g.depth.Load()
+	return depth < compactAt || depth >= deepAt || size >= 2*g.baseSize || g.delay.Load() >= mergeCost*g.baseSize
+}
+
 // compact waits for a turn, and reports whether it then ran a compaction to its end.
-func (g *gate) compact(ctx context.Context) bool {
+func (g *gate) compact(ctx context.Context, db *pebble.DB) bool {
 	if g.weigh(compactAt) > compactAt {
 		if g.turns.heavy.Acquire(ctx, 1) != nil {
 			return false
@@ -144,7 +156,8 @@ func (g *gate) compact(ctx context.Context) bool {
 		return false
 	}
 	defer g.turns.running.Release(1)
-	if !g.db.Schedule(g) {
+	// Level 0 may have grown meanwhile, and would then be merged too early.
+	if !g.due(db) || !g.db.Schedule(g) {
 		return false
 	}
 	select {

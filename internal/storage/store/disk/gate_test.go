@@ -24,7 +24,13 @@ func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 	source, err := s.Open("source", Create, failed)
 	must(t, err)
 	for range deepAt + 2 {
-		must(t, source.Write(func(b *Batch) error { return b.Set([]byte("key"), make([]byte, 4*paceStep)) }))
+		// One large value would have the source merge at full speed, and leave the copy nothing to do.
+		must(t, source.Write(func(b *Batch) error {
+			for n := range 16 {
+				must(t, b.Set(testKey(n), make([]byte, paceStep/4)))
+			}
+			return nil
+		}))
 	}
 	must(t, source.Checkpoint("copy"))
 
@@ -76,9 +82,15 @@ func TestCloseAbandonsACompaction(t *testing.T) {
 
 func TestLayersAreMergedWhenTheySlowReads(t *testing.T) {
 	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	// The gate asks for a turn while level 0 is shallow, and gets it once that is deep.
+	turns := d.gate.turns.running
+	must(t, turns.Acquire(t.Context(), compactionTurns()))
 	for range deepAt - 1 {
 		must(t, d.Write(func(b *Batch) error { return b.Set([]byte("key"), []byte("value")) }))
 	}
+	turns.Release(compactionTurns())
+	must(t, turns.Acquire(t.Context(), compactionTurns()))
+	turns.Release(compactionTurns())
 	if d.gate.measure(d.db); d.gate.depth.Load() < deepAt-3 {
 		t.Fatalf("with no reads, level 0 was merged down to %d layers", d.gate.depth.Load())
 	}
@@ -96,8 +108,7 @@ func TestDatabasesTakeTurnsToCompact(t *testing.T) {
 	failed := func(err error) { t.Error(err) }
 	s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
 	defer s.Close()
-	for s.turns.running.TryAcquire(1) {
-	}
+	must(t, s.turns.running.Acquire(t.Context(), compactionTurns()))
 	var databases []*DB
 	for _, dir := range []string{"kept", "closed"} {
 		d, err := s.Open(dir, Create, failed)
