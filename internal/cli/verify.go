@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type verifyCommand struct {
 type verdict struct {
 	verify.Result
 	Error string `json:"error,omitempty"`
+	// RepeatedAfter is why the first attempt failed. It is the only sign of a replica that met damage and dropped out.
+	RepeatedAfter string `json:"repeated_after,omitempty"`
 }
 
 const (
@@ -107,6 +110,9 @@ func (v *verdict) String() string {
 	if v.Error != "" {
 		return fmt.Sprintf("shard %d: not compared: %s", v.Shard, v.Error)
 	}
+	if v.RepeatedAfter != "" {
+		return fmt.Sprintf("%s; repeated after: %s", v.Result.String(), v.RepeatedAfter)
+	}
 	return v.Result.String()
 }
 
@@ -130,15 +136,17 @@ func judge(verdicts []verdict) error {
 
 // compare tries again, with a new status, while the chain is changing.
 func (c *verifyCommand) compare(ctx context.Context, client *http.Client, status *admin.Status, shard cluster.ShardID) verdict {
+	var first string
 	for attempt := 1; ; attempt++ {
 		result, err := c.askHead(ctx, client, status, shard)
 		if err == nil {
-			return verdict{Result: result}
+			return verdict{Result: result, RepeatedAfter: first}
 		}
 		answer, answered := errors.AsType[*transport.StatusError](err)
 		if attempt == verifyAttempts || ctx.Err() != nil || answered && answer.Code != http.StatusServiceUnavailable {
-			return verdict{verify.Result{Shard: shard}, err.Error()}
+			return verdict{Result: verify.Result{Shard: shard}, Error: err.Error()}
 		}
+		first = cmp.Or(first, err.Error())
 		time.Sleep(time.Duration(attempt) * 200 * time.Millisecond)
 		if fresh, err := c.status(ctx); err == nil && int(shard) < len(fresh.Shards) {
 			status = fresh
