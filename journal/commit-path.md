@@ -137,3 +137,15 @@ At 16,000 trades/s the shorter pause took the p50 from 2.2 to 1.7 ms, for 1 to 8
 - **A new log writes twice.** Segments are filled with zeros before their first use, so a young node writes 1,650 bytes a trade, and its p99 is 2 to 3 ms higher until its log has reached full size.
 - **Low rates.** With little to batch, a trade takes three to five socket writes and 130 to 310 µs. That cost falls by itself as the load rises, so it wastes idle cores rather than capacity.
 - **A host that withholds its cores.** On a calm Zen 3 host the search held 554,000 to 593,000 trades/s, and a Zen 5 held 550,000 for ten minutes with a worst window of 8 ms. Both ten-minute runs on Zen 3 fell on crowded hosts and missed by far, and a search there held 180,000. A trade needs three processes to be running, so any pause of a core reaches the p99. At 550,000 the twelve cores are also nearly 80% busy, and drain a backlog slowly. I could not separate the two.
+
+## The headline from host to host
+
+The rate at a p99 of 10 ms has fallen with each measurement, on a new host each time. So each time I ran the old and the new commit in turn, to see whether the code was the cause.
+
+| Commit | Rate at a p99 of 10 ms, thousands | Peak, thousands | In turn with the commit before |
+|---|---|---|---|
+| bba0672 | 554, 593, 578 | 1,118, 1,132, 1,087 | |
+| b48d96b | 567, 421, 463 | 1,072, 990, 936 | Five runs against 96af201, which has the commit path of bba0672. Median peak 998 against 1,000; p99 at 500,000/s 14.3 against 14.4 ms. Right after a peak, 12 to 268 ms against 18 to 171 |
+| 5ce157d | 379, 436, 493 | 1,083, 1,049, 974 | Three runs of twelve steps of 2 s at 500,000/s. Each run's median p99 was 12.6, 11.6 and 11.1 ms, against 19.1, 10.9 and 10.8 for b48d96b |
+
+At 500,000/s the servers take 8.4 to 9.9 of their 12 cores. The p99 follows that share from step to step, and is highest from 8 to 12 s, when the disk bytes are too. No single stall makes it. A rate so near the limit is very sensitive to the host, and a difference of under a millisecond between commits would not show in three runs.

@@ -149,3 +149,20 @@ All ran at b48d96b for 4 minutes, on ten cores and a RAM disk, mostly two at onc
 - **The burst check has caught nothing.** The client from before d6406d3, which took regular bursts for an overload, passed it with 5,000 calls (seed 108, 1 s of faults).
 - On a calm, idle cluster, every shard served 247 to 283 ms after a node froze (five trials). Amid other faults, that took 0.3 to 1.3 s after one node was cut off.
 - Without faults, four writers of large values raised the p99 of small commits from 3 to 49 ms on nodes of 128 MiB (one trial of 8 s, beside another run).
+
+## After the fixes for damaged blocks
+
+A fourth model listed the promises again, and ran the checker at 5ce157d without cgo, for 4 minutes a seed, on eight cores and a RAM disk, two at once.
+
+| Seed | Flags | Calls | Highest peak, of 128 MiB | Result |
+|---|---|---|---|---|
+| 202 | `--large 4` | 590,540 | **177** | Passed |
+| 204 | `--burst 7000` | 1,184,390 | 117 | Passed |
+| 206 | | 1,157,446 | 115 | Passed |
+| 207 | | 878,931 | 115 | Passed |
+| 208 | `--lull 5s` | 509,006 | 114 | Passed |
+| 209 | `--large 2 --lull 3s` | 521,112 | **164** | Passed |
+
+- Seeds 201, 203 and 205 never started, since a run of the tests held their port.
+- On a cluster of its own, under recorded load, it upgraded from de290b1 twice, stopped nodes 14 times during a compaction, and flipped bits in large values six times. No answer was wrong, and only the damaged replicas were rebuilt.
+- `catena verify` printed only that the replicas agreed, after one had met damage and been rebuilt. It now says why it repeated a comparison.

@@ -107,12 +107,50 @@ A change to the store came after the figures above. Layers with large values cou
 
 It has a price in the overloaded `bench mix`: the reads' median wait was 380 and 720 ms, against about 100. It was kept: a node that passes its budget may be killed, and the price falls only on a small node that is overloaded with large values.
 
-## Two failures at b48d96b
+## A damaged block took a node past its budget
 
-`mixed --seed 4` ended with one node of seven at 316 MiB of 256. The scenario keeps only each node's highest size, so the time and the cause are not known. That node
-had bits flipped in its databases twice, was drained three times, and had every kind of disk fault. Seed 3 had passed at bba0672, and seed 4 had not been run before, so
-this may or may not be new. The candidates are a length read from a damaged table, several snapshots installed at once, and the queues whose limits do not follow `--memory`.
-I ran that seed for 11 minutes to catch a heap profile. It included one such flip of bits, and no node passed 234 MiB, so it gave none. That does not clear the failure.
+At b48d96b, `mixed --seed 4` ended with one node of seven at 316 MiB of 256. The scenario kept only each node's highest size, so it gave no time and no cause. It now says when a node passes its budget, and keeps a heap profile.
 
-The short trial `large-values` reached 257 MiB of 256 once, when the whole test suite shared two cores and small trades waited for 10 s.
-In four runs beside six busy loops on two cores, it reached 231 to 255 MiB. A margin of a sixth of the budget, not an eighth, gave 236, 238, 240 and 270, so the margin is not the cure, and it is unchanged.
+The seed alone did not bring it back: the same build stayed at 234 MiB for 11 minutes, at 231 for the full 30, and at 231 with seed 6. So I built a node that saved a profile at each new height of its live heap, and a scenario with little but flipped bits, stalls and drains. After five minutes one node's live heap grew by 2 MB a second, to 100 MB. Half was chunks of its peers' streams. A replica there had been found damaged, and its snapshot, normally a matter of 2 s, was installed after 47. The log of the failed run had such a replica too, whose snapshot was not installed in 22 s. A dump of goroutines, taken whenever a replica was held up for 2 s, showed the first of these links, and reading the code gave the others:
+
+| Link | Change |
+|---|---|
+| When a block fails its checksum, Pebble looks for the flipped bit. It tries each bit of the first 40 KiB, with a checksum of the whole block. That is 7 ms or so for a block of rows, but tens of seconds for a filter or a large value, in each reader that meets it | The file system checks any read of 16 KiB or more first, since that is always one block. Pebble has no switch for the search |
+| A database closes only after its readers and its compaction have ended. The replica's goroutine waits for that to install a snapshot, and holds up its chain | The search is gone, and a compaction is abandoned |
+| The stalled chain repeats a few bytes each tick. Each message in the inbox was a slice of a 256 KiB chunk, and kept all of it. The limit counted only the few bytes. So one replica kept nearly everything that its links had carried for other chains | A replica that has missed a tick, or whose entries have waited for one, gets copies. So does a client queue that is 100 ms behind |
+| The shard with the most cache must evict first, and only its owner can. While that one waited, no other gave way. In a unit test the tables reached 2.5 to 3 times their limit | A shard frees its cache before it waits, and any shard evicts once the limit is passed by 1/32 |
+
+The new trial `large-block` of `disks` flips a bit in values of 2 MiB, reads them, and then flips bits in every file. One run each, at 200,000 trades/s on 8 cores, which overloads that cluster:
+
+| | b48d96b | With the changes, but for the copies of waiting entries and of client frames |
+|---|---|---|
+| Highest resident size, MiB | 558, and rising. 308 MB were chunks | 242 |
+| Recovery | Not whole after 5 minutes | Whole, with equal checksums |
+
+I cannot prove that this is what happened in the first run, since it left no profile. Its log fits, and the trial fails in the same way. The short form of the trial passes on the old build too, so the unit tests are what guard this in CI.
+
+| Option | Verdict |
+|---|---|
+| Copy every message | Not built. It adds an allocation to each mark and acknowledgement, to guard against a rare state |
+| Count a chunk against the inbox's limit | Not built. Messages would be dropped for other chains' traffic, and resent |
+| Close the old database in the background | Not built. The last flush still reads the tables, so they would need a second owner. A quick close does as well, short of a stalled disk |
+
+Wrong guesses: a length read from a damaged table (Pebble bounds it by the file), a segment of the log loaded whole at a restart (it overruns by two segments at most), several snapshots at once, and a reused process ID in the sampler. Flipping bits only near the ends of tables, where the filters are, slowed the old build from 11 rounds to 7 and raised its p99 from 64 to 492 ms, but passed no budget.
+
+## Turns that ran out made a slow node slower
+
+The short trial `large-values` reached 257 MiB once, when the whole test suite shared two cores. I first tried a margin of a sixth of the budget, not an eighth. That gave 236, 238, 240 and 270 MiB, and was dropped.
+
+Profiles showed 13 to 27 MB of entries at a node's heads, whose turns may have 3.4. A turn stopped counting after half a second, so that a chain which cannot commit would not hold up the others. On a starved node every turn took that long. More began, and each took longer still.
+
+Now a stuck head's turn still counts, and one more may begin only while all are stuck. That also left one clock where there had been two. The price is that the other chains' large writes go one at a time while stuck chains fill the allowance.
+
+| Two cores, beside eight busy loops | Before, six runs | After, eight runs |
+|---|---|---|
+| Highest resident size, MiB | 232, 238, 239, 240, 258, 261 | 231 to 234 |
+
+I thought of a patience that follows the recent turns' times, as TCP's does. It needs an estimate that a long partition would spoil, so I did not build it.
+
+## Still over the budget
+
+Twelve writers of values up to 4 MiB take nodes of 128 MiB to 191. Their profiles have no one cause: Pebble's blocks, a flush, a merge, scans and the gateway each hold two to ten values at a time, and the heap has room for about twelve.
