@@ -107,3 +107,7 @@ that held over 125 ms of work, and on that link the calls in flight alone came t
 On 20 cores the peak is 901,000 trades/s. At half of it the machine has nothing left for a return: the rack was back in only a quarter to a half of
 its chains when the next flap came, so some replicas stayed away for longer than the 90 s that a log of 256 MiB holds, and 189 needed a snapshot.
 The five minutes' grace then filled the disk. At 200,000 trades/s the same scenario finishes, twice with no snapshot. I did not change the scenario. It now prints how many chains each flap hits.
+
+## `rack-flap` on a slower machine
+
+With a grace of 60 s and run in turn, `rack-flap` took 1.4 to 2.4 s at commit fde537c, and 1.0 to 1.9 s at b48d96b. The full run at b48d96b, at 200,000 trades/s, took 1.1 to 2.5 s, failed 4,925 trades, and was whole 21 s after the return. Both full runs at a2a42d4 were worse; [memory.md](memory.md#a-damaged-block-took-a-node-past-its-budget) compares the two builds in turn.

@@ -129,6 +129,18 @@ The new trial `large-block` of `disks` flips a bit in values of 2 MiB, reads the
 
 I cannot prove that this is what happened in the first run, since it left no profile. Its log fits, and the trial fails in the same way. The short form of the trial passes on the old build too, so the unit tests are what guard this in CI.
 
+With all the changes, the full trial reached 252 MiB, beside another cluster. `mixed` passed with seeds 4 and 9, at 235 and 232 MiB. Both measured their peak on an idle machine and then shared it, so they ran overloaded; b48d96b was overloaded at that rate too.
+
+The changes seem to have a price where the cores are full, as one would expect of the copies. In `rack-flap --rate 200000`, three runs each in turn, the old build always first:
+
+| | b48d96b | a2a42d4 |
+|---|---|---|
+| p50 with no fault, ms | 43, 45, 49 | 47, 49, 55 |
+| p99 with no fault, ms | 119, 127, 139 | 148, 148, 180 |
+| Longest wait in the first flap, s | 1.9, 1.4, 1.6 | 1.3, 1.5, 1.6 |
+
+The headline benchmark showed no loss. The cold one gave 187, 198 and 202 thousand trades/s, against 155, 187 and 181. That may come from another change: a database now decides again whether to merge once its turn has come, where it used to merge early.
+
 | Option | Verdict |
 |---|---|
 | Copy every message | Not built. It adds an allocation to each mark and acknowledgement, to guard against a rare state |
