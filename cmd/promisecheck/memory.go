@@ -2,18 +2,18 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"strconv"
-	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // notePeak records the most memory that p has had resident in its present run. Only Linux tells.
 func (p *process) notePeak() {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.pid.Load()))
-	_, rest, _ := strings.Cut(string(text), "VmHWM:")
-	number, _, _ := strings.Cut(rest, "kB")
-	if kibibytes, err := strconv.Atoi(strings.TrimSpace(number)); err == nil {
-		p.peaks = append(p.peaks, float64(kibibytes)/1024)
+	proc, err := procfs.NewProc(int(p.pid.Load()))
+	if err != nil {
+		return
+	}
+	if status, _ := proc.NewStatus(); status.VmHWM > 0 {
+		p.peaks = append(p.peaks, float64(status.VmHWM)/mebibyte)
 	}
 }
 
