@@ -115,7 +115,7 @@ The seed alone did not bring it back: the same build stayed at 234 MiB for 11 mi
 
 | Link | Change |
 |---|---|
-| When a block fails its checksum, Pebble looks for the flipped bit. It tries each bit of the first 40 KiB, with a checksum of the whole block. That is 7 ms or so for a block of rows, but tens of seconds for a filter or a large value, in each reader that meets it | The file system checks any read of 16 KiB or more first, since that is always one block. Pebble has no switch for the search |
+| When a block fails its checksum, Pebble looks for the flipped bit. It tries each bit of the first 40 KiB, with a checksum of the whole block. By my arithmetic, not timed, that is milliseconds for a block of rows, but up to tens of seconds for a filter or a large value, in each reader that meets it | The file system checks any read of 16 KiB or more first, since that is always one block. Pebble has no switch for the search |
 | A database closes only after its readers and its compaction have ended. The replica's goroutine waits for that to install a snapshot, and holds up its chain | The search is gone, and a compaction is abandoned |
 | The stalled chain repeats a few bytes each tick. Each message in the inbox was a slice of a 256 KiB chunk, and kept all of it. The limit counted only the few bytes. So one replica kept nearly everything that its links had carried for other chains | A replica that has missed a tick, or whose entries have waited for one, gets copies. So does a client queue that is 100 ms behind |
 | The shard with the most cache must evict first, and only its owner can. While that one waited, no other gave way. In a unit test the tables reached 2.5 to 3 times their limit | A shard frees its cache before it waits, and any shard evicts once the limit is passed by 1/32 |
@@ -129,7 +129,7 @@ The new trial `large-block` of `disks` flips a bit in values of 2 MiB, reads the
 
 I cannot prove that this is what happened in the first run, since it left no profile. Its log fits, and the trial fails in the same way. The short form of the trial passes on the old build too, so the unit tests are what guard this in CI.
 
-With all the changes, the full trial reached 252 MiB, beside another cluster. `mixed` passed with seeds 4 and 9, at 235 and 232 MiB. Both measured their peak on an idle machine and then shared it, so they ran overloaded; b48d96b was overloaded at that rate too.
+With all the changes, the full trial reached 252 MiB, beside another cluster. `mixed` passed with seeds 4 and 9, at 235 and 232 MiB. Both ran overloaded, probably because they measured their peak on an idle machine and then shared it. In one run of 200 s each at 433,000 trades/s, b48d96b was overloaded too, and answered 310,000 a second. a2a42d4 answered only 262,000, and was overloaded before any fault. Another cluster ran beside both, so the pair does not say whether the changes are to blame.
 
 The changes seem to have a price where the cores are full, as one would expect of the copies. In `rack-flap --rate 200000`, three runs each in turn, the old build always first:
 
@@ -139,7 +139,7 @@ The changes seem to have a price where the cores are full, as one would expect o
 | p99 with no fault, ms | 119, 127, 139 | 148, 148, 180 |
 | Longest wait in the first flap, s | 1.9, 1.4, 1.6 | 1.3, 1.5, 1.6 |
 
-The headline benchmark showed no loss. The cold one gave 187, 198 and 202 thousand trades/s, against 155, 187 and 181. That may come from another change: a database now decides again whether to merge once its turn has come, where it used to merge early.
+Alternating runs at 500,000 trades/s showed no clear loss. The cold one gave 187, 198 and 202 thousand trades/s, against 155, 187 and 181. That may come from another change: a database now decides again whether to merge once its turn has come, where it used to merge early.
 
 | Option | Verdict |
 |---|---|
