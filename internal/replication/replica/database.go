@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -19,16 +20,17 @@ type creation struct {
 	db *store.Shard
 }
 
-// openExisting returns nil if the copy has never had a database. logged says that the log knows the shard.
-func (r *replica) openExisting(logged bool) (*store.Shard, error) {
+// openExisting returns nil if the copy has never had a database. logged says that
+// the log knows the shard, and floor is the last entry for which it relies on the database.
+func (r *replica) openExisting(logged bool, floor cluster.Seq) (*store.Shard, error) {
 	listed := r.set.catalog.has(r.shard)
-	if _, err := r.set.FS.Stat(r.dir); !listed && errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if listed && logged {
-		if err := r.set.Stores.Expect(r.dir); err != nil {
+	if listed && logged || floor > 0 {
+		if err := r.set.Stores.Expect(r.dir, floor); err != nil {
 			return nil, err
 		}
+	}
+	if _, err := r.set.FS.Stat(r.dir); !listed && errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
 	return r.openDatabase()
 }

@@ -133,7 +133,7 @@ func (r *replica) open() {
 	log := r.set.Log.Shard(r.shard)
 	log.Notify(func() { r.set.fromLog.add(r) })
 	history, spans := log.Held()
-	db, err := r.openExisting(history.Promised > 0)
+	db, err := r.openExisting(history.Promised > 0, log.Floor())
 	if err != nil {
 		r.set.Fatal(fmt.Errorf("open shard %d: %w", r.shard, err))
 		return

@@ -12,10 +12,19 @@ import (
 type holdings struct {
 	history cluster.History
 	index   index
+	// reach is the highest entry that the shard's copy must have even if the log
+	// does not. It falls only when a new History drops that entry.
+	reach cluster.Seq
+}
+
+// setHistory drops the entries that are not on the new table.
+func (h *holdings) setHistory(history cluster.History) {
+	h.reach = min(h.reach, h.history.Table.Fork(history.Table)-1)
+	h.history, h.index = history, h.index.onTable(history.Table)
 }
 
 func (h *holdings) empty() bool {
-	return h.history.Promised == 0 && len(h.history.Table) == 0 && len(h.index) == 0
+	return h.history.Promised == 0 && len(h.history.Table) == 0 && len(h.index) == 0 && h.reach == 0
 }
 
 // checkpoint is the log's whole state at the start of a segment. It lets Open
@@ -74,6 +83,9 @@ func (c *checkpoint) encode() []byte {
 			b = appendNumbers(appendSpan(b, r.Span), uint64(r.epoch), place[r.file], uint64(r.start),
 				place[r.table], uint64(r.tableAt+r.slotOffset(r.First)))
 		}
+	}
+	for id, h := range c.shards {
+		b = appendNumbers(b, uint64(id), uint64(h.reach))
 	}
 	return b
 }
@@ -146,6 +158,13 @@ func decodeCheckpoint(payload []byte) (*checkpoint, error) {
 	for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
 		id := cluster.ShardID(d.uint32())
 		c.shards[id] = &holdings{history: d.history(), index: d.index(c.files)}
+	}
+	// A checkpoint of release 0.2.0 ends here.
+	for d.More() && d.Err() == nil {
+		h, reach := c.shards[cluster.ShardID(d.uint32())], cluster.Seq(d.Uvarint())
+		if d.require(h != nil); h != nil {
+			h.reach = reach
+		}
 	}
 	return c, d.finish()
 }

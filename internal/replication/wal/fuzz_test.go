@@ -35,7 +35,7 @@ func FuzzRecords(f *testing.F) {
 // FuzzOpen gives its input good checksums, so that it reaches the decoders behind them.
 func FuzzOpen(f *testing.F) {
 	own, history := &file{fileID: fuzzFile}, cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}}
-	c := checkpoint{files: []*file{own}, shards: map[cluster.ShardID]*holdings{0: {history, index{
+	c := checkpoint{files: []*file{own}, shards: map[cluster.ShardID]*holdings{0: {history: history, index: index{
 		{cluster.Span{First: 2, Last: 3}, 1, &track{file: own, table: own, first: 2, tableAt: headerSize}},
 	}}}}
 	slots := appendSlot(nil, &record{offset: 48})

@@ -102,8 +102,10 @@ func (c *checkpoint) replay(f *file, r *record) error {
 			h.index.add(f, r)
 		}
 	case kindHistory:
-		h.history = d.history()
-		h.index = h.index.onTable(h.history.Table)
+		h.setHistory(d.history())
+		return d.finish()
+	case kindReach:
+		h.reach = max(h.reach, cluster.Seq(d.Uvarint()))
 		return d.finish()
 	case kindErase:
 		*h = holdings{}

@@ -26,6 +26,8 @@ const (
 	kindDamageForgotten
 	// kindMark changes nothing. Like any record it proves that earlier rounds were synced.
 	kindMark
+	// kindReach raises a shard's reach to the number in its payload.
+	kindReach
 )
 
 const (

@@ -64,8 +64,12 @@ func (s *Shard) SaveHistory(h cluster.History) chain.Ticket {
 	h.Table = slices.Clone(h.Table)
 	s.log.mu.Lock()
 	defer s.log.mu.Unlock()
-	s.replaceLocked(holdings{history: h, index: s.index.onTable(h.Table)})
-	return s.noteLocked(kindHistory, appendHistory(nil, h))
+	next := s.holdings
+	next.setHistory(h)
+	s.replaceLocked(next)
+	ticket := s.noteLocked(kindHistory, appendHistory(nil, h))
+	s.raiseReachLocked(s.absorbed)
+	return ticket
 }
 
 // Erase drops the shard's History and entries. The shard may then start afresh.
@@ -91,6 +95,7 @@ func (s *Shard) Absorbed(seq cluster.Seq) {
 	defer s.log.mu.Unlock()
 	if seq != s.absorbed {
 		s.absorbed = seq
+		s.raiseReachLocked(seq)
 		s.dropAbsorbedSpillsLocked()
 		s.findFlushDueLocked()
 	}

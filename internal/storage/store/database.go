@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/storage/store/disk"
 )
 
@@ -135,7 +134,7 @@ func (d *database) damage(cause error) {
 		return
 	}
 	go func() {
-		err := durable.ReplaceFile(e.fs, e.fs.PathJoin(d.dir, damagedFile), []byte(cause.Error()+"\n"))
+		err := e.markDamaged(d.dir, cause)
 		if err != nil && !disk.IsCorrupt(err) {
 			d.fail(err)
 		}

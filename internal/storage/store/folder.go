@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/storage/store/disk"
 )
@@ -89,19 +90,39 @@ func (e *Env) examine(dir string) (disk.Mode, error) {
 	return disk.Create, durable.MakeDir(e.fs, dir)
 }
 
-// Expect says, before Open, that shardDir has had a database. If that is gone,
-// the shard is durably damaged, rather than opened as a sound and empty one.
-func (e *Env) Expect(shardDir string) error {
+// Expect says, before Open, that shardDir has had a database with at least the
+// entries up to least. If that is gone or has gone back, the shard is durably
+// damaged, rather than opened as a sound but older one.
+func (e *Env) Expect(shardDir string, least cluster.Seq) error {
 	number, err := e.tidy(shardDir)
 	if err != nil {
 		return err
 	}
 	dir := e.databaseDir(shardDir, number)
 	// Open meets any error of examine again, and knows which ones are damage.
-	if mode, err := e.examine(dir); err == nil && mode == disk.Create {
-		return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, damagedFile), []byte("the database is gone\n"))
+	switch mode, examineErr := e.examine(dir); {
+	case examineErr != nil:
+	case mode == disk.Create:
+		err = fmt.Errorf("the database is gone: %w", disk.ErrCorrupt)
+	case least > 0:
+		// Pebble takes a bad record for the end of its manifest. If it opened the
+		// database for writing, it would delete the tables that the rest describes.
+		err = e.inspect(dir, func(_ *disk.DB, m meta) error {
+			if m.position.Seq < least {
+				return fmt.Errorf("the database ends at entry %d, but it had reached entry %d: %w", m.position.Seq, least, disk.ErrCorrupt)
+			}
+			return nil
+		})
 	}
-	return nil
+	if !disk.IsCorrupt(err) {
+		return err
+	}
+	e.logger.Error("a database cannot be trusted", "dir", dir, "cause", err)
+	return e.markDamaged(dir, err)
+}
+
+func (e *Env) markDamaged(dir string, cause error) error {
+	return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, damagedFile), []byte(cause.Error()+"\n"))
 }
 
 func (e *Env) markComplete(dir string) error {
