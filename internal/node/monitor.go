@@ -99,6 +99,10 @@ func (n *node) collectDisk(s monitor.Scrape, wait time.Duration) {
 	for by, bytes := range map[string]uint64{"log": n.logFS.Written(), "database": n.storeFS.Written()} {
 		s.Counter("disk_written_bytes_total", "Bytes written to disk.", float64(bytes), "by", by)
 	}
+	for by, bytes := range map[string]int64{"log": n.logSize.measure(n.folder.LogDir()), "database": n.storeSize.measure(n.folder.ShardsDir())} {
+		s.Gauge("disk_used_bytes", "Space that the node's files take.", float64(bytes), "by", by)
+	}
+	s.Gauge("compaction_debt_bytes", "Estimate of the bytes that the databases have yet to compact.", float64(n.stores.CompactionDebt()))
 	_, reads := n.storeFS.Reads.Counts()
 	s.Counter("disk_reads_total", "Reads of the databases' files.", float64(reads))
 	// A local file system answers this from memory.

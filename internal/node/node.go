@@ -53,6 +53,8 @@ type node struct {
 	mesh           *mesh.Mesh
 	agent          *agent.Agent
 	health         health
+
+	logSize, storeSize folderSize
 }
 
 // Run serves until ctx ends or the disk fails. After an error the caller must

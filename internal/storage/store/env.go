@@ -98,6 +98,9 @@ func (e *Env) OffHeap() int64 {
 // Starved reports whether some shard refuses entries until a flush has ended.
 func (e *Env) Starved() bool { return e.memory.starved.Load() > 0 }
 
+// CompactionDebt estimates the bytes that the databases have yet to compact.
+func (e *Env) CompactionDebt() int64 { return e.disk.CompactionDebt() }
+
 // Close frees everything. Every shard must be closed, and every ReceiveSnapshot have returned.
 func (e *Env) Close() error {
 	e.fetchers.stop()

@@ -88,6 +88,9 @@ func (s *Shared) Close() {
 	s.blocks.Unref()
 }
 
+// CompactionDebt estimates the bytes that the open databases have yet to compact. It never waits for the disk.
+func (s *Shared) CompactionDebt() int64 { return s.turns.debt.Load() }
+
 // Mode says how a database is opened.
 type Mode int
 
@@ -192,6 +195,7 @@ func (d *DB) Close() error {
 	d.closing.Store(true)
 	d.stopGate()
 	d.gate.setDepth(0)
+	d.gate.setDebt(0)
 	d.tables.Close()
 	return d.db.Close()
 }

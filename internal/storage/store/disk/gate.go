@@ -38,6 +38,8 @@ type turns struct {
 	heavy *semaphore.Weighted
 	// lagging counts the databases whose level 0 is hurryAt deep.
 	lagging atomic.Int64
+	// debt is the sum of the gates' debts.
+	debt atomic.Int64
 }
 
 func compactionTurns() int64 { return int64(max(2, runtime.GOMAXPROCS(0)/3)) }
@@ -70,6 +72,8 @@ type gate struct {
 	depth, delay atomic.Int64
 	// largest is about the largest value written since level 0 was last merged.
 	largest atomic.Int64
+	// debt is Pebble's estimate of the bytes left to compact, as last measured.
+	debt atomic.Int64
 }
 
 func newGate(baseSize int64, turns *turns) *gate {
@@ -88,7 +92,9 @@ func (g *gate) read(cost int64) {
 func (g *gate) measure(db *pebble.DB) int64 {
 	g.measuring.Lock()
 	defer g.measuring.Unlock()
-	level := &db.Metrics().Levels[0]
+	metrics := db.Metrics()
+	level := &metrics.Levels[0]
+	g.setDebt(int64(metrics.Compact.EstimatedDebt))
 	g.setDepth(g.weigh(int64(level.Sublevels)))
 	return level.TablesSize
 }
@@ -117,6 +123,8 @@ func (g *gate) setDepth(depth int64) {
 		g.turns.lagging.Add(-1)
 	}
 }
+
+func (g *gate) setDebt(debt int64) { g.turns.debt.Add(debt - g.debt.Swap(debt)) }
 
 // run starts compactions until ctx ends.
 func (g *gate) run(ctx context.Context, db *pebble.DB) {
