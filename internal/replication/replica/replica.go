@@ -66,8 +66,10 @@ type holding struct {
 
 	lastAtTick  cluster.Seq // the newest entry at the last tick
 	flushTarget cluster.Seq // of the last flush that the log asked for
-	snapshot    snapshotCopy
-	erase       bool // the chain has ordered it
+	// unflushedSince is the last tick that found all entries absorbed, or asked for a flush.
+	unflushedSince time.Duration
+	snapshot       snapshotCopy
+	erase          bool // the chain has ordered it
 }
 
 func newReplica(s *Set, shard cluster.ShardID) *replica {
@@ -185,6 +187,7 @@ func (r *replica) tick() {
 	r.publish()
 	r.watchProgress()
 	r.watchLingering()
+	r.tendStore(r.set.now())
 	stale := r.set.now() - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)
 	r.refuseQueued(&r.reads.queue, stale, overloaded)

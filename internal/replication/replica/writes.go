@@ -39,6 +39,8 @@ type writes struct {
 	executing bool
 	// pauses counts the backups and restores that keep calls in the queue.
 	pauses int
+	// ticked asks the store to expire request IDs, even if no call is waiting.
+	ticked bool
 }
 
 // proposal is an entry's answers. Even a replay or a conflict waits here,
@@ -72,9 +74,10 @@ func (r *replica) propose() bool {
 		w.ready = r.takeCalls(w.ready, &w.queue, least, r.set.batch())
 		r.meter.writes.Add(uint64(len(w.ready) - had))
 	}
-	if len(w.ready) == 0 {
+	if len(w.ready) == 0 && !w.ticked {
 		return false
 	}
+	w.ticked = false
 
 	var p proposal
 	if n := len(w.spare); n > 0 {

@@ -60,8 +60,8 @@ type Shared struct {
 	// baseSize is the size that the level below level 0 aims at.
 	baseSize int64
 
-	flushes, compactions *pacer
-	turns                *turns
+	flushes, compactions, reclaims *pacer
+	turns                          *turns
 }
 
 // Sizes are a node's limits, in bytes.
@@ -79,6 +79,7 @@ func NewShared(fs vfs.FS, sizes Sizes, pace Pace, logger *slog.Logger, fatal fun
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
 		flushes:  newPacer(pace), compactions: newPacer(pace), turns: newTurns(),
+		reclaims: newPacer(func() float64 { return reclaimPace }),
 	}
 }
 
@@ -112,6 +113,8 @@ type DB struct {
 	// stopGate returns once the gate starts no more compactions.
 	stopGate func()
 	closing  atomic.Bool
+	// written is about the bytes of the batches since the last survey for dead data.
+	written atomic.Int64
 }
 
 // Open opens the database in dir. failed is told of errors in background work.
@@ -145,6 +148,7 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	var running sync.WaitGroup
 	if mode != Inspect {
 		running.Go(func() { d.gate.run(ctx, d.db) })
+		running.Go(func() { d.reclaimRegularly(ctx) })
 	}
 	d.stopGate = func() { cancel(); running.Wait() }
 	return d, nil

@@ -74,6 +74,8 @@ type gate struct {
 	largest atomic.Int64
 	// debt is Pebble's estimate of the bytes left to compact, as last measured.
 	debt atomic.Int64
+	// reclaiming says that compactions have been ordered to get space back.
+	reclaiming atomic.Bool
 }
 
 func newGate(baseSize int64, turns *turns) *gate {
@@ -149,7 +151,7 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 func (g *gate) due(db *pebble.DB) bool {
 	size := g.measure(db)
 	depth := g.depth.Load()
-	return depth < compactAt || depth >= deepAt || size >= 2*g.baseSize || g.delay.Load() >= mergeCost*g.baseSize
+	return g.reclaiming.Load() || depth < compactAt || depth >= deepAt || size >= 2*g.baseSize || g.delay.Load() >= mergeCost*g.baseSize
 }
 
 // compact waits for a turn, and reports whether it then ran a compaction to its end.

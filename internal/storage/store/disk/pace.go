@@ -39,6 +39,7 @@ func (p *pacer) pause() {
 type pauser func() (polite bool, err error)
 
 func (d *DB) pauseFlush() (bool, error) {
+	d.written.Add(paceStep)
 	d.shared.flushes.pause()
 	return d.shared.flushes.pace() != Urgent, nil
 }
@@ -55,7 +56,11 @@ func (d *DB) pauseCompaction() (bool, error) {
 	if d.shared.turns.lagging.Load() > 0 {
 		return false, nil
 	}
-	d.shared.compactions.pause()
+	if d.gate.reclaiming.Load() {
+		d.shared.reclaims.pause()
+	} else {
+		d.shared.compactions.pause()
+	}
 	return true, nil
 }
 

@@ -28,6 +28,8 @@ type file struct {
 	indexes []index
 	// deleted is in order, with no overlap.
 	deleted []pebble.KeyRange
+	// rowsSize and deletedSize are the bytes that the rows and the deleted ranges take. The rows come first.
+	rowsSize, deletedSize uint64
 	// size is what it has taken from Memory. The table's mutex guards it.
 	size int64
 
@@ -90,6 +92,10 @@ func (f *file) survey(t *table) (err error) {
 	f.filter.handle, _ = layout.FilterByName("fullfilter." + Filter{}.Name())
 	if err := f.listDeleted(r); err != nil {
 		return err
+	}
+	if f.deletedSize = layout.RangeDel.Length; len(layout.Data) > 0 {
+		last := layout.Data[len(layout.Data)-1]
+		f.rowsSize = last.Offset + last.Length
 	}
 	f.indexes = make([]index, len(layout.Index))
 	for i, handle := range layout.Index {
@@ -158,16 +164,22 @@ func (f *file) read(h block.Handle, buffer *[]byte) []byte {
 	size := int(h.Length) + block.TrailerLen
 	b := slices.Grow((*buffer)[:0], size)[:size]
 	*buffer = b
-	f.reading.RLock()
-	defer f.reading.RUnlock()
-	if f.disk == nil {
-		return nil
-	}
-	if n, _ := f.disk.ReadAt(b, int64(h.Offset)); n < size || block.ValidateChecksum(f.checksum, b, h) != nil ||
+	if !f.readAt(b, h.Offset) || block.ValidateChecksum(f.checksum, b, h) != nil ||
 		block.CompressionIndicator(b[h.Length]) != block.NoCompressionIndicator {
 		return nil
 	}
 	return b[:h.Length]
+}
+
+// readAt reports whether it filled b.
+func (f *file) readAt(b []byte, offset uint64) bool {
+	f.reading.RLock()
+	defer f.reading.RUnlock()
+	if f.disk == nil {
+		return false
+	}
+	n, _ := f.disk.ReadAt(b, int64(offset))
+	return n == len(b)
 }
 
 func (f *file) close() {

@@ -148,15 +148,9 @@ func (ts *Tables) Get(db *pebble.DB, key []byte, b *Buffer) ([]byte, Result) {
 	candidates := b.candidates[:0]
 	defer func() { clear(candidates); b.candidates = candidates }()
 	for _, layer := range v.layers {
-		i := sort.Search(len(layer), func(i int) bool { return layer[i].reaches(key) })
-		if i == len(layer) || bytes.Compare(key, layer[i].first) < 0 {
-			continue
+		if c := candidateIn(layer, key); c.table != nil {
+			candidates = append(candidates, c)
 		}
-		c := candidate{table: layer[i], file: layer[i].file()}
-		if c.file != nil {
-			c.filter = c.table.keep(c.file, &c.file.filter, forFilter)
-		}
-		candidates = append(candidates, c)
 	}
 	signed := sign(xxh3.Hash(key))
 	for i := range candidates {
@@ -181,4 +175,17 @@ type candidate struct {
 	file    *file
 	filter  []byte
 	lacking uint64
+}
+
+// candidateIn returns the zero value if no table of the layer has the key in its range.
+func candidateIn(layer []*table, key []byte) candidate {
+	i := sort.Search(len(layer), func(i int) bool { return layer[i].reaches(key) })
+	if i == len(layer) || bytes.Compare(key, layer[i].first) < 0 {
+		return candidate{}
+	}
+	c := candidate{table: layer[i], file: layer[i].file()}
+	if c.file != nil {
+		c.filter = c.table.keep(c.file, &c.file.filter, forFilter)
+	}
+	return c
 }

@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/catena/internal/storage/store"
+)
+
+// longestUnflushed bounds how long an applied entry stays out of the database.
+// Until then the log must keep it, and what it deleted keeps its room on disk.
+const longestUnflushed = 40 * time.Second
+
+// tendStore does at each tick what a busy shard's writes would bring about.
+func (r *replica) tendStore(now time.Duration) {
+	if r.store == nil {
+		return
+	}
+	if r.store.Applied() == r.absorbed {
+		r.unflushedSince = now
+	} else if now-r.unflushedSince >= longestUnflushed {
+		r.unflushedSince = now
+		r.store.Flush()
+	}
+	stage := r.store.Origin().Stage
+	r.writes.ticked = stage == store.Used || stage == store.Restored
+}

@@ -1,0 +1,130 @@
+package disk
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/catena/internal/storage/store/disk/lookup"
+)
+
+const (
+	surveyEvery   = 15 * time.Second
+	surveySamples = 512
+	// A range is worth a compaction once one byte in deadOneIn is dead.
+	deadOneIn = 8
+	// leastEvidence is how many dead samples a range needs beyond that share, so that chance seldom makes one.
+	leastEvidence = 3
+	// leastDead is the fewest bytes that are worth a compaction.
+	leastDead = 64 << 10
+	// Dead bytes are left to the ordinary merges until they exceed what is written in this many surveys.
+	busySurveys = 4
+	// reclaimPace is the bytes a second that a node writes to get space back.
+	reclaimPace = 96 << 20
+)
+
+// reclaimer compacts the ranges that hold much dead data. Pebble merges only
+// as more is written, so an idle database would keep that data for good.
+//
+// Writes do not look at what they replace, so nothing counts dead bytes. A
+// survey finds them by sampling the tables, which also works after a restart.
+type reclaimer struct {
+	*DB
+	// settledSize is the size of the tables when a survey last left nothing for later.
+	settledSize int64
+}
+
+func (d *DB) reclaimRegularly(ctx context.Context) {
+	r := reclaimer{DB: d}
+	for ticker := time.Tick(surveyEvery); ; {
+		select {
+		case <-ticker:
+			r.survey(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *reclaimer) survey(ctx context.Context) {
+	size := r.db.Metrics().Total().TablesSize
+	// Any compaction starts with a merge of level 0, however little it frees.
+	worthwhile := max(min(size, r.shared.baseSize)/(2*deadOneIn), leastDead)
+	busy := busySurveys * r.written.Swap(0)
+	if size == r.settledSize || size < max(worthwhile, busy) {
+		return
+	}
+	step := size / surveySamples
+	samples := r.tables.Sample(r.db, step)
+	ranges, dead := deadRanges(samples, int(max(r.shared.baseSize/step, 1)))
+	freed := int64(dead) * step
+	if freed >= worthwhile && freed < busy {
+		return
+	}
+	if r.settledSize = size; freed >= worthwhile {
+		r.compact(ctx, ranges)
+	}
+}
+
+func (r *reclaimer) compact(ctx context.Context, ranges []pebble.KeyRange) {
+	r.gate.reclaiming.Store(true)
+	defer r.gate.reclaiming.Store(false)
+	r.gate.poked.Raise()
+	for _, keys := range ranges {
+		// Pebble reports a compaction's failure as a background error too.
+		if r.db.Compact(ctx, keys.Start, keys.End, false) != nil {
+			r.settledSize = 0
+			return
+		}
+	}
+}
+
+// deadRanges returns the ranges that are worth a compaction, and how many dead
+// samples they have. A compaction needs room for its output before it frees its
+// input, so no range has more than longest samples.
+func deadRanges(samples []lookup.Sample, longest int) (ranges []pebble.KeyRange, dead int) {
+	for first := 0; first < len(samples); {
+		length, count := deadRun(samples[first:])
+		if length == 0 {
+			first++
+			continue
+		}
+		// The dead data ends somewhere before the samples on either side.
+		start, end := []byte{}, first+length
+		if first > 0 {
+			start = samples[first-1].Key
+		}
+		for first < end {
+			limit := []byte{0xff}
+			if first = min(first+longest, end); first < len(samples) {
+				limit = append(slices.Clip(samples[first].Key), 0)
+			}
+			if string(start) < string(limit) {
+				ranges, start = append(ranges, pebble.KeyRange{Start: start, End: limit}), limit
+			}
+		}
+		dead += count
+	}
+	return ranges, dead
+}
+
+// deadRun returns the length of the start of samples that most exceeds the
+// share of dead ones that is worth a compaction, and how many are dead in it.
+func deadRun(samples []lookup.Sample) (length, dead int) {
+	best, count := leastEvidence*deadOneIn, 0
+	for i, s := range samples {
+		if s.Dead {
+			count++
+		}
+		excess := count*deadOneIn - (i + 1)
+		if excess < 0 {
+			break
+		}
+		if excess > best {
+			best, length, dead = excess, i+1, count
+		}
+	}
+	return length, dead
+}

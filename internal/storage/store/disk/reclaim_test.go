@@ -1,0 +1,106 @@
+package disk
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const reclaimValue = 500
+
+// writeEach makes one batch of what change does to each test key.
+func writeEach(t *testing.T, d *DB, change func(b *Batch, n int) error) {
+	t.Helper()
+	must(t, d.Write(func(b *Batch) error {
+		for n := range testKeys {
+			must(t, change(b, n))
+		}
+		return nil
+	}))
+}
+
+func fill(b *Batch, n int) error { return b.Set(testKey(n), make([]byte, reclaimValue)) }
+
+func tablesSize(d *DB) int64 { return d.db.Metrics().Total().TablesSize }
+
+func TestDeadDataGivesItsSpaceBack(t *testing.T) {
+	deleteOne := func(b *Batch, n int) error { return b.Delete(testKey(n)) }
+	for name, c := range map[string]struct {
+		chosen func(n int) bool
+		change func(b *Batch, n int) error
+		// left is the size of a chosen key's value afterwards.
+		left int
+	}{
+		"all keys":          {func(int) bool { return true }, deleteOne, 0},
+		"two keys in three": {func(n int) bool { return n%3 > 0 }, deleteOne, 0},
+		"one stretch":       {func(n int) bool { return n/2000 == 4 }, deleteOne, 0},
+		"small ranges": {func(n int) bool { return n%100 < 90 }, func(b *Batch, n int) error {
+			if n%10 > 0 {
+				return nil
+			}
+			return b.DeleteRange(testKey(n), testKey(n+10))
+		}, 0},
+		"smaller values": {func(int) bool { return true }, func(b *Batch, n int) error { return b.Set(testKey(n), make([]byte, 5)) }, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+			writeEach(t, d, fill)
+			writeEach(t, d, func(b *Batch, n int) error {
+				if !c.chosen(n) {
+					return nil
+				}
+				return c.change(b, n)
+			})
+			// The first survey finds the database busy.
+			r := reclaimer{DB: d}
+			r.survey(t.Context())
+			r.survey(t.Context())
+
+			const rowOverhead = 25
+			var live int64
+			must(t, d.Read(func(r *Reader) error {
+				for n := range testKeys {
+					want := reclaimValue
+					if c.chosen(n) {
+						want = c.left
+					}
+					if value, err := r.Get(testKey(n)); err != nil || !bytes.Equal(value, make([]byte, want)) {
+						t.Fatalf("key %d has %d bytes, not %d: %v", n, len(value), want, err)
+					} else if want > 0 {
+						live += int64(want) + rowOverhead
+					}
+				}
+				return nil
+			}))
+			if size := tablesSize(d); size > live+live/50+leastDead {
+				t.Errorf("the tables take %d bytes for %d live ones", size, live)
+			}
+		})
+	}
+}
+
+func TestASurveyLeavesAloneWhatIsNotWorthACompaction(t *testing.T) {
+	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	r := reclaimer{DB: d}
+	expectNone := func(why string) {
+		t.Helper()
+		before := tablesSize(d)
+		if r.survey(t.Context()); tablesSize(d) != before {
+			t.Fatalf("the tables were compacted although %s", why)
+		}
+	}
+	writeEach(t, d, fill)
+	expectNone("nothing is dead")
+	writeEach(t, d, func(b *Batch, n int) error {
+		if n%100 > 0 {
+			return nil
+		}
+		return b.Delete(testKey(n))
+	})
+	expectNone("little is dead")
+	for range 2 {
+		writeEach(t, d, fill)
+		expectNone("the writes go on")
+	}
+}
