@@ -217,7 +217,7 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 		c.notice = notice
 		return func() []byte { return *notice }
 	case c.refusal != nil:
-		down := &feed.Down{Refusal: c.refusal.Error()}
+		down := &feed.Down{Refusal: c.refusal.Error(), NotLeader: errors.Is(c.refusal, group.ErrNotLeader)}
 		c.refusal = nil
 		return func() []byte { return feed.Encode(down) }
 	case c.inSession() && c.probed:

@@ -69,6 +69,8 @@ type Agent struct {
 	askedAt time.Time
 	reports map[cluster.ShardID]cluster.Report
 	unsent  map[cluster.ShardID]struct{}
+	// refusal is why the leader turned the node away. The preview that follows an accepted hello clears it.
+	refusal string
 	// previews wait for OnMap.
 	previews []*cluster.Delta
 }
@@ -261,6 +263,7 @@ func (a *Agent) previewed(d *cluster.Delta) error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.refusal = ""
 	if len(a.previews) < maxPreviews {
 		a.previews = append(a.previews, d)
 	}

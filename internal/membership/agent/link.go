@@ -124,7 +124,7 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 		case down.Clock != 0 && known:
 			l.agent.clocked(l, time.UnixMilli(down.Clock))
 		case down.Refusal != "":
-			l.refused(down.Refusal)
+			l.refused(down)
 		}
 		if err != nil {
 			return err
@@ -132,10 +132,13 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 	}
 }
 
-func (l *link) refused(reason string) {
-	l.complain("the membership service turned this node away, which will try again", reason)
+func (l *link) refused(down *feed.Down) {
+	l.complain("the membership service turned this node away, which will try again", down.Refusal)
 	l.agent.mu.Lock()
 	defer l.agent.mu.Unlock()
+	if !down.NotLeader && l == l.agent.leader {
+		l.agent.refusal = down.Refusal
+	}
 	l.session, l.quietUntil = 0, time.Now().Add(refusalPause)
 	l.wake.Raise()
 }

@@ -7,6 +7,14 @@ func (a *Agent) InContact() bool {
 	return a.leader != nil
 }
 
+// Refusal returns why the service has turned the node away, or nothing. Such a
+// node gets no new maps, so its own may go on showing it as up.
+func (a *Agent) Refusal() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.refusal
+}
+
 // Troubles counts the replicas whose last report was of damage, and of an alarm.
 func (a *Agent) Troubles() (damaged, alarmed int) {
 	a.mu.Lock()

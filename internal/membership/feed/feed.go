@@ -46,7 +46,7 @@ type Hello struct {
 	Registration cluster.Registration `json:"registration"`
 }
 
-// Down is a message from a member. Besides Heartbeat, one of its fields is set.
+// Down is a message from a member. Besides Heartbeat and NotLeader, one of its fields is set.
 type Down struct {
 	// Heartbeat, if not zero, is the longest gap that the node may leave between messages.
 	Heartbeat time.Duration `json:"heartbeat_ns,omitempty"`
@@ -61,6 +61,8 @@ type Down struct {
 	Preview *cluster.Delta `json:"preview,omitempty"`
 	// Refusal ends the session. The node may say hello again.
 	Refusal string `json:"refusal,omitempty"`
+	// NotLeader comes with a refusal that says nothing about the node.
+	NotLeader bool `json:"not_leader,omitempty"`
 }
 
 // Notice is what a member says about itself.
