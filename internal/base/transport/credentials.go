@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,13 +20,20 @@ const reloadAfter = time.Second
 type credentials struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	// chain is the certificate and its intermediates.
+	chain []*x509.Certificate
+	// expiry is when peers that trust the same CAs will stop accepting it.
+	expiry time.Time
 }
 
 type credentialFiles struct{ ca, cert, key string }
 
 // source keeps the last good contents of some files while they are being replaced.
 type source struct {
+	files   credentialFiles
 	current atomic.Pointer[credentials]
+	// hosts has a key for each host at which the process serves with these files.
+	hosts sync.Map
 
 	// Whoever holds reloading reads the files, and nobody else waits for that:
 	// a stalled disk must not stop every handshake.
@@ -39,21 +47,29 @@ type source struct {
 var sources sync.Map
 
 func (n *Network) credentials() (*credentials, error) {
+	s, err := n.source()
+	if err != nil {
+		return nil, err
+	}
+	return s.refresh(), nil
+}
+
+func (n *Network) source() (*source, error) {
 	files := credentialFiles{n.CA, n.Cert, n.Key}
 	if s, known := sources.Load(files); known {
-		return s.(*source).refresh(files), nil
+		return s.(*source), nil
 	}
 	c, err := files.read()
 	if err != nil {
 		return nil, err
 	}
-	s := &source{readAt: time.Now()}
+	s := &source{files: files, readAt: time.Now()}
 	s.current.Store(c)
-	sources.Store(files, s)
-	return c, nil
+	first, _ := sources.LoadOrStore(files, s)
+	return first.(*source), nil
 }
 
-func (s *source) refresh(files credentialFiles) *credentials {
+func (s *source) refresh() *credentials {
 	if !s.reloading.TryLock() {
 		return s.current.Load()
 	}
@@ -62,50 +78,52 @@ func (s *source) refresh(files credentialFiles) *credentials {
 		return s.current.Load()
 	}
 	s.readAt = time.Now()
-	fresh, err := files.read()
+	fresh, err := s.files.read()
 	if err == nil {
-		err = fresh.canSucceed(s.current.Load())
+		err = s.checkRenewal(fresh)
 	}
 	if err == nil {
 		s.complaint = ""
 		s.current.Store(fresh)
 	} else if err.Error() != s.complaint {
 		s.complaint = err.Error()
-		slog.Warn("keeping the TLS files that were read before", "certificate", files.cert, "error", err)
+		slog.Warn("keeping the TLS files that were read before", "certificate", s.files.cert, "error", err)
 	}
 	return s.current.Load()
 }
 
-// canSucceed keeps a wrong file from cutting a running server off.
-func (c *credentials) canSucceed(old *credentials) error {
-	if old.checkServer("") != nil {
-		return nil
+// checkRenewal keeps a wrong file from cutting a running server off.
+func (s *source) checkRenewal(fresh *credentials) error {
+	for host := range s.hosts.Range {
+		if err := fresh.checkServer(host.(string)); err != nil {
+			return err
+		}
 	}
-	return c.checkServer("")
+	return nil
 }
 
 // checkServer returns an error unless peers that trust the same CAs would
-// accept the certificate from a server, at host if that is not empty.
+// accept the certificate from a server, at host.
 func (c *credentials) checkServer(host string) error {
 	leaf := c.certificate.Leaf
 	if role := certificateRole(leaf); role != Node {
 		return fmt.Errorf("it has the role %v, and a server needs the role node (OU=%s)", role, Node.Unit())
 	}
-	options := x509.VerifyOptions{DNSName: host, Roots: c.authorities, Intermediates: x509.NewCertPool()}
-	for _, raw := range c.certificate.Certificate[1:] {
-		intermediate, err := x509.ParseCertificate(raw)
-		if err != nil {
-			return err
-		}
-		options.Intermediates.AddCert(intermediate)
-	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := leaf.Verify(options); err != nil {
+		if _, err := c.verify(host, usage); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// verify returns each chain from the certificate to a CA.
+func (c *credentials) verify(host string, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{DNSName: host, Roots: c.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range c.chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return c.chain[0].Verify(options)
 }
 
 func (f credentialFiles) read() (*credentials, error) {
@@ -130,5 +148,11 @@ func (f credentialFiles) read() (*credentials, error) {
 	if !authorities.AppendCertsFromPEM(pem) {
 		return nil, fmt.Errorf("%q holds no certificate in PEM form", f.ca)
 	}
-	return &credentials{certificate, authorities}, nil
+	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err != nil {
+		return nil, fmt.Errorf("read the intermediates in %q: %w", f.cert, err)
+	}
+	c := &credentials{certificate: certificate, authorities: authorities, chain: chain}
+	c.expiry = c.findExpiry()
+	return c, nil
 }

@@ -24,18 +24,20 @@ func (n *Network) Check() error {
 
 // CheckServer is Check for a server that others reach at address. A wrong
 // certificate would otherwise show only in the logs of its peers.
+// From then on, a renewed certificate is used only if it passes the same check.
 func (n *Network) CheckServer(address string) error {
 	if !n.Secure() {
 		return nil
 	}
-	c, err := n.credentials()
+	s, err := n.source()
 	if err != nil {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(address)
-	if err := c.checkServer(host); err != nil {
+	if err := s.refresh().checkServer(host); err != nil {
 		return fmt.Errorf("the certificate %q cannot serve at %s: %w", n.Cert, address, err)
 	}
+	s.hosts.Store(host, true)
 	return nil
 }
 
