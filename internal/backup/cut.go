@@ -150,6 +150,7 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 		switch k, body, err := st.receive(); {
 		case err != nil:
 			return lost(err)
+		case k == kindWait:
 		case k == kindBlock:
 			_, _ = hash.Write(body)
 			if err := take(body); err != nil {

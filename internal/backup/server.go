@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -29,11 +30,12 @@ type server struct {
 	newest   func() *cluster.Map
 	logger   *slog.Logger
 	steps    chan struct{}
+	room     *room
 }
 
 // Routes adds a node's part in backups and restores to mux. newest returns the node's map, or nil.
 func Routes(mux *http.ServeMux, replicas *replica.Set, newest func() *cluster.Map, logger *slog.Logger) {
-	s := &server{replicas, newest, logger, make(chan struct{}, maxSteps)}
+	s := &server{replicas, newest, logger, make(chan struct{}, maxSteps), newRoom()}
 	mux.HandleFunc("GET "+cutPath, s.serveCut)
 	mux.HandleFunc("POST "+restorePath, s.serveRestore)
 }
@@ -49,6 +51,11 @@ func (s *server) serveCut(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	if err := s.room.beginCut(shard); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer s.room.endCut(shard)
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return
@@ -89,10 +96,10 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 	if err := st.send(kindCut, summary); err != nil {
 		return err
 	}
-	return sendRecords(st, capture)
+	return s.sendRecords(st, capture)
 }
 
-func sendRecords(st *stream, capture *store.Capture) error {
+func (s *server) sendRecords(st *stream, capture *store.Capture) error {
 	var wanted store.Selection
 	request, err := st.expect(kindScan)
 	if err != nil {
@@ -104,11 +111,15 @@ func sendRecords(st *stream, capture *store.Capture) error {
 	if len(wanted.Partition) > wire.MaxPartition {
 		return wire.TooLong("partition", len(wanted.Partition), wire.MaxPartition)
 	}
+	if err := s.room.beginScan(st); err != nil {
+		return err
+	}
+	defer s.room.endScan()
 	var block []byte
 	hash := xxh3.New()
 	flush := func() error {
 		_, _ = hash.Write(block)
-		err := st.send(kindBlock, block)
+		err := errors.Join(st.SetWriteDeadline(time.Now().Add(unreadTimeout)), st.send(kindBlock, block))
 		block = block[:0]
 		// A scan that never blocks would keep a processor from the replicas for 10 ms at a time.
 		runtime.Gosched()

@@ -56,7 +56,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	s := newService(o, g, logger)
 	mux := http.NewServeMux()
 	g.Routes(mux)
-	admin.Routes(mux, s)
+	admin.Routes(mux, admin.Bounded(s))
 	monitor.Routes(mux, monitor.Process{Network: &o.Network, Ready: s.ready, Collect: s.collect})
 	statuspage.Routes(mux, &o.Network, s.Status)
 	mux.HandleFunc("GET "+feed.Path, s.serveStream)

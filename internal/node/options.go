@@ -22,7 +22,7 @@ type Options struct {
 	Membership  []string      `required:"" placeholder:"HOST:PORT" help:"Addresses of the membership service."`
 	Rack        string        `help:"Rack of this machine. A chain's members go to different racks."`
 	Host        string        `help:"Name of this machine (default: its host name). A chain's members go to different hosts."`
-	Memory      bytesize.Size `placeholder:"SIZE" help:"Memory budget of the node (default: half of the machine's memory)."`
+	Memory      bytesize.Size `placeholder:"SIZE" help:"Memory budget of the node (default: half of the machine's memory, or of the limit of its container or unit)."`
 	Cores       int           `placeholder:"N" help:"Processor cores to use at once (default: all, but at most one for each 64 MiB of --memory, or 2)."`
 	CopyRate    bytesize.Size `default:"200MiB" placeholder:"SIZE" help:"Bytes a second that this node sends to replicas that are catching up."`
 	VerifyEvery time.Duration `default:"24h" help:"How often each shard's replicas compare checksums in the background."`
@@ -33,10 +33,14 @@ type Options struct {
 // MinMemory is the smallest budget that a node can keep to.
 const MinMemory = 128 * bytesize.MiB
 
-// DefaultMemory is half of the machine's memory. The rest is for the page
-// cache, which serves the databases' cold reads.
+// clientMemory is the part of the budget that each connection of a client needs behind it.
+const clientMemory = 64 * bytesize.KiB
+
+// DefaultMemory is half of the memory that the process may use. The rest is for
+// the page cache, which serves the databases' cold reads and counts against a cgroup's limit too.
 func DefaultMemory() bytesize.Size {
-	return max(bytesize.Size(memory.TotalMemory()/2)/bytesize.MiB*bytesize.MiB, MinMemory)
+	usable := memory.TotalMemory()
+	return max(bytesize.Size(usable/2)/bytesize.MiB*bytesize.MiB, MinMemory)
 }
 
 // complete fills in the defaults that depend on the machine, and checks the rest.
@@ -44,6 +48,7 @@ func (o *Options) complete() (err error) {
 	if o.Memory == 0 {
 		o.Memory = DefaultMemory()
 	}
+	o.MaxClients = int(o.Memory / clientMemory)
 	if o.Host == "" {
 		if o.Host, err = os.Hostname(); err != nil {
 			return fmt.Errorf("pass --host, since the host name is unknown: %w", err)

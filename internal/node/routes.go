@@ -31,11 +31,12 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	go verifier.Run(ctx, n.VerifyEvery)
 	backup.Routes(mux, n.replicas, n.newestMap, n.logger)
 
-	client, err := catena.NewClient(n.Advertise, &catena.Options{Network: &n.Network})
+	client, err := catena.NewClient(n.Advertise, &catena.Options{Network: inside{&n.Network}})
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { client.Close() })
+	mux.Handle("GET "+insidePrefix+"/", http.StripPrefix(insidePrefix, mux))
 	gateway.Routes(mux, client, n.budget.link)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

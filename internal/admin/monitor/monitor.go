@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/catena/internal/admin/logging"
+	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -36,13 +37,15 @@ type Process struct {
 
 // Routes adds the paths to mux.
 func Routes(mux *http.ServeMux, p Process) {
+	// A member asks the others whether it is ready.
+	ready := parallel.Shared(p.Ready)
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{p}, collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
+	registry.MustRegister(collector{p, ready}, collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.HandleFunc("GET "+HealthPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, r *http.Request) {
-		if err := p.Ready(r.Context()); err != nil {
+	mux.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
+		if err := ready(); err != nil {
 			http.Error(w, "not ready: "+err.Error(), http.StatusServiceUnavailable)
 			return
 		}
@@ -54,20 +57,23 @@ func Routes(mux *http.ServeMux, p Process) {
 }
 
 // collector describes nothing ahead of a scrape, because shards and nodes come and go.
-type collector struct{ process Process }
+type collector struct {
+	process Process
+	ready   func() error
+}
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	s, p := Scrape{out}, c.process
-	s.Flag("ready", "Whether /readyz succeeds.", p.Ready(context.Background()) == nil)
+	s.Flag("ready", "Whether /readyz succeeds.", c.ready() == nil)
 	warnings, errors := logging.Counts()
 	for level, count := range map[string]uint64{"warn": warnings, "error": errors} {
 		s.Counter("log_messages_total", "Warnings and errors, logged or not.", float64(count), "level", level)
 	}
 	if p.Network.Secure() {
 		if expiry, err := p.Network.Expiry(); err == nil {
-			s.Gauge("certificate_expiry_timestamp_seconds", "When the process's certificate expires.", float64(expiry.Unix()))
+			s.Gauge("certificate_expiry_timestamp_seconds", "When the process's certificate, an intermediate or its CA expires.", float64(expiry.Unix()))
 		}
 	}
 	p.Collect(s)

@@ -82,6 +82,9 @@ type conn struct {
 	sendErr                     error
 }
 
+// NetConn returns the connection underneath.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 type packet struct {
 	due  time.Time
 	data []byte

@@ -46,12 +46,17 @@ func statusLine(conn net.Conn) string {
 
 const getRoot = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"
 
+const (
+	getInternal = "GET /internal/link HTTP/1.1\r\nHost: localhost\r\n\r\n"
+	postCommit  = "POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
+)
+
 func TestAConnectionOverTheLimitWaitsForAnother(t *testing.T) {
-	address := serveWithin(t, limits{connections: 1, greeting: time.Hour, idle: time.Hour})
+	address := serveWithin(t, limits{connections: 1, clients: 1, greeting: time.Hour, idle: time.Hour})
 	first := send(t, address, getRoot)
 	statusLine(first)
 	second := send(t, address, getRoot)
-	_ = second.SetDeadline(time.Now().Add(100 * time.Millisecond))
+	_ = second.SetDeadline(time.Now().Add(2 * grace[newcomer]))
 	if line := statusLine(second); line != "" {
 		t.Fatalf("a second connection got %q", line)
 	}
@@ -62,9 +67,33 @@ func TestAConnectionOverTheLimitWaitsForAnother(t *testing.T) {
 	}
 }
 
+func TestClientsLeaveRoomForServersAndForQuestions(t *testing.T) {
+	address := serveWithin(t, limits{connections: 8, clients: 1, greeting: time.Hour, idle: time.Hour})
+	expect := func(conn net.Conn, status string) {
+		t.Helper()
+		if line := statusLine(conn); !strings.Contains(line, status) {
+			t.Fatalf("got %q, want %s", line, status)
+		}
+	}
+	holder := send(t, address, postCommit)
+	expect(holder, "200")
+	for range 20 {
+		send(t, address, "")
+	}
+	expect(send(t, address, postCommit), "503")
+	if answer, err := io.ReadAll(send(t, address, getRoot)); err != nil || !strings.Contains(string(answer), "200 OK") {
+		t.Fatalf("a question got %q and %v; want an answer, and then the end of its connection", answer, err)
+	}
+	for range 7 {
+		expect(send(t, address, getInternal), "200")
+	}
+	_, _ = io.WriteString(holder, postCommit)
+	expect(holder, "200")
+}
+
 func TestSilentConnectionsAreClosed(t *testing.T) {
 	const short = 50 * time.Millisecond
-	for text, l := range map[string]limits{"": {1, short, time.Hour}, getRoot[:20]: {1, short, time.Hour}, getRoot: {1, time.Hour, short}} {
+	for text, l := range map[string]limits{"": {1, 1, short, time.Hour}, getRoot[:20]: {1, 1, short, time.Hour}, getRoot: {1, 1, time.Hour, short}} {
 		if _, err := io.ReadAll(send(t, serveWithin(t, l), text)); err != nil {
 			t.Errorf("after %q: %v", text, err)
 		}

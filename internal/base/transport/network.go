@@ -4,7 +4,6 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"log"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/quota"
 )
 
 // Network makes a process's listeners and connections. The zero value is
@@ -26,19 +26,25 @@ type Network struct {
 	Cert     string `name:"tls-cert" type:"path" placeholder:"FILE" help:"This process's certificate."`
 	Key      string `name:"tls-key" type:"path" placeholder:"FILE" help:"The certificate's private key."`
 	Insecure bool   `help:"Allow listening on an address other than loopback without TLS, and so without authentication."`
+	// MaxClients, if not zero, is how many connections of clients the process has memory for.
+	MaxClients int `kong:"-"`
 }
 
 // limits bound what the callers of one port can hold.
 type limits struct {
-	// connections may be open at once. Further ones wait.
-	connections int
+	// connections may be open at once, and clients may have some of those.
+	connections, clients int
 	// greeting is the time for a TLS handshake, and for a request's headers.
 	greeting time.Duration
 	// idle is the time between two requests.
 	idle time.Duration
 }
 
-var portLimits = limits{connections: 16384, greeting: 10 * time.Second, idle: 5 * time.Minute}
+var portLimits = limitsFor(quota.OpenFiles())
+
+func limitsFor(files quota.Files) limits {
+	return limits{connections: files.Connections(), clients: files.Connections() / 2, greeting: 10 * time.Second, idle: 5 * time.Minute}
+}
 
 const (
 	maxHeaders = 64 << 10
@@ -63,7 +69,12 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	limited := fault.Listener(newPort(l, portLimits.connections))
+	limits := portLimits
+	if n.MaxClients > 0 {
+		limits.clients = min(limits.clients, n.MaxClients)
+		limits.connections = min(limits.connections, 4*limits.clients)
+	}
+	limited := fault.Listener(newPort(l, limits))
 	if !n.Secure() {
 		return limited, nil
 	}
@@ -72,12 +83,13 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 
 // Server returns a server of HTTP/1.1 and HTTP/2 for a listener from Listen.
 func (n *Network) Server(h http.Handler) *http.Server {
+	h = admit(h)
 	if n.Secure() {
 		h = authorize(h)
 	}
 	s := &http.Server{
 		Handler: n.refuseWebPages(h), ReadHeaderTimeout: portLimits.greeting, IdleTimeout: portLimits.idle, MaxHeaderBytes: maxHeaders,
-		Protocols: new(http.Protocols), ErrorLog: log.New(&serverLog{handshakes: rate.Sometimes{Interval: complainEvery}}, "", 0),
+		ConnContext: noteSocket, Protocols: new(http.Protocols), ErrorLog: log.New(&serverLog{handshakes: rate.Sometimes{Interval: complainEvery}}, "", 0),
 	}
 	s.Protocols.SetHTTP1(true)
 	s.Protocols.SetHTTP2(true)
@@ -97,38 +109,10 @@ func (l *serverLog) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// HTTPClient returns a client with a pool of connections of its own.
-func (n *Network) HTTPClient() *http.Client {
-	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return n.dial(ctx, address) }
-	return &http.Client{Transport: &http.Transport{
-		DialContext:         dial,
-		DialTLSContext:      dial,
-		MaxIdleConnsPerHost: 8,
-		IdleConnTimeout:     time.Minute,
-		DisableCompression:  true,
-	}}
-}
-
 // URL names a path on a process, for a client from HTTPClient.
 func (n *Network) URL(address, path string) string {
 	if n.Secure() {
 		return "https://" + address + path
 	}
 	return "http://" + address + path
-}
-
-func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	if conn = fault.Dialed(newSocket(conn.(*net.TCPConn)), address); !n.Secure() {
-		return conn, nil
-	}
-	secured, err := n.handshake(ctx, conn, address)
-	if err != nil {
-		_ = conn.Close()
-		return nil, fmt.Errorf("TLS with %s: %w", address, err)
-	}
-	return secured, nil
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -120,7 +121,10 @@ type bufferedConn struct {
 
 // Close does not say goodbye in TLS, which could wait for seconds on a peer that reads nothing.
 func (c *bufferedConn) Close() error {
-	if secured, ok := c.Conn.(interface{ NetConn() net.Conn }); ok {
+	switch secured := c.Conn.(type) {
+	case *tls.Conn:
+		return secured.NetConn().Close()
+	case *dialedTLS:
 		return secured.NetConn().Close()
 	}
 	return c.Conn.Close()

@@ -24,7 +24,7 @@ import (
 type Options struct {
 	Dir       string `default:"catena-data" type:"path" help:"Folder for the cluster's data, settings and logs."`
 	Settings  `embed:""`
-	Memory    bytesize.Size `placeholder:"SIZE" help:"Memory to divide among the nodes (default: half of the machine's)."`
+	Memory    bytesize.Size `placeholder:"SIZE" help:"Memory to divide among the nodes (default: half of the machine's, or of the limit of its container or unit)."`
 	NodeCores int           `placeholder:"N" help:"Processor cores that each node uses at once (default: one and a half times an even share, but at most one for each 64 MiB of its memory, or 2)."`
 	TLS       bool          `name:"tls" help:"Use mutual TLS, with a CA and a certificate for each role in the folder certs of --dir."`
 

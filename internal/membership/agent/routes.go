@@ -21,7 +21,7 @@ const statusTimeout = 2 * time.Second
 // operator's calls on to the service, so that any node's address will do.
 func (a *Agent) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+cluster.MapPath, a.serveMap)
-	admin.Routes(mux, relay{a})
+	admin.Routes(mux, admin.Bounded(relay{a}))
 }
 
 func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {

@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/quota"
+)
+
+const (
+	// maxShardCuts bounds a shard's checkpoints, each of which keeps old files on the disk.
+	maxShardCuts = 8
+	// waitNotice is how often a command hears that its scan still waits for a turn.
+	waitNotice = time.Second
+	// unreadTimeout ends a scan whose command has stopped reading, since others may wait for its turn.
+	unreadTimeout = 10 * time.Minute
+)
+
+// room bounds what backups and exports hold on a node.
+type room struct {
+	scans chan struct{}
+
+	mu   sync.Mutex
+	cuts map[cluster.ShardID]int
+}
+
+func newRoom() *room {
+	return &room{scans: make(chan struct{}, quota.OpenFiles().Scans()), cuts: map[cluster.ShardID]int{}}
+}
+
+func (r *room) beginCut(shard cluster.ShardID) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.cuts[shard] == maxShardCuts {
+		return fmt.Errorf("%d backups or exports of this shard are under way, which is the limit", maxShardCuts)
+	}
+	r.cuts[shard]++
+	return nil
+}
+
+func (r *room) endCut(shard cluster.ShardID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cuts[shard]--
+}
+
+// beginScan waits for a turn, for as long as the command is there.
+func (r *room) beginScan(st *stream) error {
+	for {
+		select {
+		case r.scans <- struct{}{}:
+			return nil
+		case <-time.After(waitNotice):
+		}
+		if err := st.send(kindWait, nil); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *room) endScan() { <-r.scans }

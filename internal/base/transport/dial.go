@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/quota"
+)
+
+// nextAddressAfter is how long one of a host's addresses is tried alone.
+const nextAddressAfter = 300 * time.Millisecond
+
+// HTTPClient returns a client with a pool of connections of its own. No dial or
+// handshake outlives the request that began it.
+func (n *Network) HTTPClient() *http.Client {
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return n.dial(ctx.Value(requestKey{}).(context.Context), address)
+	}
+	return &http.Client{Transport: pool{&http.Transport{
+		DialContext:         dial,
+		DialTLSContext:      dial,
+		MaxIdleConns:        quota.OpenFiles().Questions(),
+		MaxIdleConnsPerHost: 8,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}}}
+}
+
+// pool hands each dial its request's context, as a value. net/http strips all
+// else from that context, and would let a dial to a frozen peer wait for ever.
+type pool struct{ *http.Transport }
+
+type requestKey struct{}
+
+func (p pool) RoundTrip(req *http.Request) (*http.Response, error) {
+	waiting, done := context.WithCancel(req.Context())
+	defer done()
+	return p.Transport.RoundTrip(req.WithContext(context.WithValue(req.Context(), requestKey{}, waiting)))
+}
+
+func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := connect(ctx, hosts, address)
+	if err != nil {
+		return nil, err
+	}
+	if conn = fault.Dialed(newSocket(conn.(*net.TCPConn)), address); !n.Secure() {
+		return conn, nil
+	}
+	secured, err := n.handshake(ctx, conn, address)
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("TLS with %s: %w", address, err)
+	}
+	return secured, nil
+}
+
+func connect(ctx context.Context, hosts *names, address string) (net.Conn, error) {
+	addresses, err := hosts.find(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return parallel.First(ctx, len(addresses), nextAddressAfter, func(ctx context.Context, i int) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addresses[i])
+	}, func(conn net.Conn) { _ = conn.Close() })
+}

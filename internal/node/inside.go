@@ -1,0 +1,22 @@
+package node
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"example.com/catena/internal/base/transport"
+)
+
+// insidePrefix leads to the clients' paths as a server of the cluster.
+const insidePrefix = "/internal/gateway"
+
+// inside is the network of the gateway's own client. Its connections must not count
+// as clients', or callers of the gateway could take the places that their calls need.
+type inside struct{ *transport.Network }
+
+func (n inside) Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error) {
+	return n.Network.Dial(ctx, address, insidePrefix+path, header)
+}
+
+func (n inside) URL(address, path string) string { return n.Network.URL(address, insidePrefix+path) }
