@@ -4,6 +4,8 @@
 # size of its databases. Linux only.
 #
 #   scripts/measure.sh "--memory 20GiB" "trade --p99 10ms" "read"
+#   NODE_CORES=4 scripts/measure.sh "--nodes 3 --shards 15 --memory 12GiB" \
+#     "kestrel --dataset k --age 2 --p99 10ms" "kestrel --dataset k --rate 20000"
 #
 # The first argument holds the flags of `catena up`, and each other one the
 # arguments of `catena bench`. Settings: CATENA (the binary), SERVER_CORES
@@ -67,11 +69,16 @@ for run in "$@"; do
 import json, sys
 result = json.load(open(sys.argv[1]))
 names = dict(rate="applied_per_s", p50="p50_ms", p99="p99_ms", worst10s="worst_window_p99_ms", max="max_ms", errors="errors",
-             cpu_us="server_cpu_us_per_trade", cores="server_cores", disk="disk_bytes_per_trade", writes="peer_writes_per_trade", audit="audit")
+             cpu_us="server_cpu_us_per_trade", cores="server_cores", load_cores="client_cores", disk="disk_bytes_per_trade", writes="peer_writes_per_trade", audit="audit")
 for step in result.get("earlier_steps", []) + [result]:
     print(" ", *(f"{name}={round(step[key], 2) if isinstance(step[key], float) else step[key]}" for name, key in names.items() if key in step))
     for name, call in step["calls"].items() if len(step["calls"]) > 1 else []:
-        print(f"    {name}: rate={call['applied_per_s']:.0f} p50={call['p50_ms']:.2f} p99={call['p99_ms']:.2f}")
+        print(f"    {name}: rate={call['applied_per_s']:.0f} p50={call['p50_ms']:.2f} p99={call['p99_ms']:.2f} worst10s={call['worst_window_p99_ms']:.2f}")
+    if storage := step.get("storage"):
+        figures = storage.pop("disk", {}) | storage
+        print("   ", *(f"{key[:-5]}mb={value / 1e6:.0f}" if key.endswith("_bytes") else f"{key}={value}" for key, value in figures.items()))
+for step in result.get("search", {}).get("steps", [])[1:]:
+    print(f"    tried {step['offered_per_s']:.0f}/s for {step['duration_s']:.0f} s: p99={step['p99_ms']:.2f},", step.get("miss", "held"))
 PY
 done
 

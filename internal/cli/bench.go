@@ -12,10 +12,11 @@ import (
 )
 
 type benchCommand struct {
-	Trade benchTradeCommand `cmd:"" help:"Load players, run trades and audit the result."`
-	Read  benchReadCommand  `cmd:"" help:"Load players, and run gets whose answers are checked."`
-	Mix   benchMixCommand   `cmd:"" help:"Run a game's mix of trades, gets, scans, saves and deletes."`
-	Merge benchMergeCommand `cmd:"" help:"Join the JSON of benchmarks that ran side by side."`
+	Trade   benchTradeCommand   `cmd:"" help:"Load players, run trades and audit the result."`
+	Read    benchReadCommand    `cmd:"" help:"Load players, and run gets whose answers are checked."`
+	Mix     benchMixCommand     `cmd:"" help:"Run a game's mix of trades, gets, scans, saves and deletes."`
+	Kestrel benchKestrelCommand `cmd:"" set:"realms=1500" set:"players=100" set:"realm_skew=0.8" set:"player_skew=0" set:"duration=120s" set:"warm_up=20s" set:"rate_counts=trades" help:"Run trades, gets, saves and logins on players of 75 KB each."` //nolint:staticcheck // kong takes one set tag for each variable
+	Merge   benchMergeCommand   `cmd:"" help:"Join the JSON of benchmarks that ran side by side."`
 }
 
 func (c *benchCommand) Validate(command *kong.Context) error {
@@ -54,6 +55,19 @@ type benchMixCommand struct {
 
 func (c *benchMixCommand) Run(ctx context.Context, console *Console) error {
 	return c.run(ctx, console, bench.Workload{Trades: c.Trades, Mix: c.Mix, Gets: c.Gets}, catena.Options{SpreadReads: c.Spread})
+}
+
+type benchKestrelCommand struct {
+	benchFlags    `embed:""`
+	bench.Kestrel `embed:""`
+	bench.Trades  `embed:""`
+}
+
+func (c *benchKestrelCommand) Run(ctx context.Context, console *Console) error {
+	if c.SkipCost && c.Schedule.P99 != 0 {
+		return usage(errors.New("--skip-cost cannot be used with --p99, which asks the nodes whether their disk use stays level"))
+	}
+	return c.run(ctx, console, bench.Workload{Trades: c.Trades, Kestrel: &c.Kestrel, Gets: 1}, catena.Options{})
 }
 
 type benchFlags struct {

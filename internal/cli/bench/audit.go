@@ -11,7 +11,8 @@ import (
 
 // Audit settles the trades whose outcome is unknown, sends some applied ones
 // again, and then reads every key. It returns nil only if no call got a wrong
-// answer, gold and items are conserved, and each balance equals the ledger's.
+// answer, gold and items are conserved, each balance equals the ledger's, and
+// each save and inventory is the one that was last written.
 func (b *Bench) Audit(ctx context.Context) error {
 	began := time.Now()
 	b.say("auditing")
@@ -20,9 +21,7 @@ func (b *Bench) Audit(ctx context.Context) error {
 	}
 	err := errors.Join(b.flaw,
 		b.inParallel(ctx, "", len(b.samples), b.resend),
-		b.inParallel(ctx, "auditing", b.config.Realms, func(ctx context.Context, realm int) error {
-			return persist(ctx, func() error { return b.auditRealm(ctx, realm) })
-		}))
+		b.takeStock(ctx, "auditing", false))
 	if err == nil {
 		b.say("audited in %.1f s", time.Since(began).Seconds())
 	}
@@ -42,8 +41,15 @@ func (b *Bench) resend(ctx context.Context, sample int) error {
 	return applied.checkReplay(result, err)
 }
 
-func (b *Bench) auditRealm(ctx context.Context, realm int) error {
-	count := stocktaking{world: b.world, ledger: b.ledger, realm: realm}
+// takeStock reads every key. With adopting, what it finds becomes the ledger.
+func (b *Bench) takeStock(ctx context.Context, label string, adopting bool) error {
+	return b.inParallel(ctx, label, b.config.Realms, func(ctx context.Context, realm int) error {
+		return persist(ctx, func() error { return b.takeRealmStock(ctx, realm, adopting) })
+	})
+}
+
+func (b *Bench) takeRealmStock(ctx context.Context, realm int, adopting bool) error {
+	count := stocktaking{world: b.world, ledger: b.ledger, witness: b.witness, realm: realm, adopting: adopting}
 	for item, err := range b.client(realm).Scan(ctx, b.Partition(realm), catena.Prefix(playerPrefix)) {
 		if err != nil {
 			return fmt.Errorf("read %s: %w", b.Partition(realm), err)
@@ -60,7 +66,10 @@ func (b *Bench) auditRealm(ctx context.Context, realm int) error {
 type stocktaking struct {
 	world  *world
 	ledger *ledger
-	realm  int
+	// witness is nil unless the players have Kestrel's shape.
+	witness  *witness
+	realm    int
+	adopting bool
 
 	keys    int
 	lastKey string
@@ -88,10 +97,27 @@ func (s *stocktaking) check(item *catena.Item) error {
 		return fmt.Errorf("the scan gave %s after %s", item.Key, s.lastKey)
 	case field == receiptField && len(item.Bytes) != receiptSize:
 		return fmt.Errorf("%s is not a receipt", item.Key)
-	case field == receiptField:
+	case field < counters:
+		if err := s.checkCounter(item, player, field); err != nil {
+			return err
+		}
+	}
+	if s.witness == nil {
 		return nil
-	case item.Kind != catena.Counter:
+	}
+	err := s.witness.audit(s.realm, player, field, &item.Value)
+	if s.adopting && field == saveField {
+		s.witness.adoptSave(s.realm, player)
+	}
+	return err
+}
+
+func (s *stocktaking) checkCounter(item *catena.Item, player, field int) error {
+	if item.Kind != catena.Counter {
 		return fmt.Errorf("%s is not a counter", item.Key)
+	}
+	if s.adopting {
+		s.ledger.adopt(s.realm, player, field, item.Counter)
 	}
 	s.totals[field] += item.Counter
 	if want := s.ledger.balance(s.realm, player, field); item.Counter != want {
@@ -106,8 +132,8 @@ func (s *stocktaking) check(item *catena.Item) error {
 func (s *stocktaking) verdict() error {
 	players := len(s.world.keys)
 	var faults []error
-	if s.keys != players*fields {
-		faults = append(faults, fmt.Errorf("there are %d keys instead of %d", s.keys, players*fields))
+	if want := players * len(s.world.names); s.keys != want {
+		faults = append(faults, fmt.Errorf("there are %d keys instead of %d", s.keys, want))
 	}
 	for field, total := range s.totals {
 		if want := startValue(field) * int64(players); total != want {

@@ -34,7 +34,7 @@ func TestStocktakingNamesEachKindOfFault(t *testing.T) {
 		{"a torn receipt", func(r realm) { r["p3/receipt"] = catena.Value{Kind: catena.Bytes, Bytes: []byte("x")} }, "not a receipt"},
 		{"a foreign key", func(r realm) { r["p03/receipt"] = r["p3/receipt"]; delete(r, "p3/receipt") }, "never written"},
 	} {
-		s := stocktaking{world: newWorld("test-", 2, 12), ledger: newLedger(2, 12), realm: 1}
+		s := stocktaking{world: newWorld("test-", 2, 12, nil), ledger: newLedger(2, 12), realm: 1}
 		s.ledger.enter(&trade{realm: 1, buyer: 2, seller: 11, item: firstItem + 3, price: 70})
 		s.ledger.enter(&trade{realm: 0, buyer: 1, seller: 2, item: firstItem, price: 5})
 		r := realm{}

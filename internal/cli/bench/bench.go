@@ -1,13 +1,14 @@
 // Package bench loads a game's data into a cluster, offers it work through the
 // public client, measures what a player would see, and audits the result.
 //
-// A Bench owns fresh partitions, which nothing else writes. Its ledger changes
+// A Bench owns its partitions, which nothing else writes. Its ledger changes
 // only when the cluster has said that a trade was applied, so after every
 // unknown outcome is settled the two must agree to the last coin. In an open
 // loop a call is timed from when it was due, however late it was sent.
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -57,8 +58,11 @@ type Bench struct {
 	doubts doubts
 	// gateways has a client for each node, if the trades go through them.
 	gateways []api.CatenaClient
-	// blob is what saves are cut from.
+	// blob is what the saves of a Mix are cut from.
 	blob []byte
+	// content and witness are nil unless the players have Kestrel's shape.
+	content *content
+	witness *witness
 
 	mutex sync.Mutex
 	// flaw is the first wrong answer that a call got.
@@ -79,7 +83,11 @@ func New(c Config) (*Bench, error) {
 		c.Realms = 1
 	}
 	b := &Bench{config: c, blob: make([]byte, largestSave)}
-	b.world = newWorld("bench-"+strings.ToLower(rand.Text()[:6])+"-", c.Realms, c.Players)
+	b.world = newWorld("bench-"+cmp.Or(c.Dataset, strings.ToLower(rand.Text()[:6]))+"-", c.Realms, c.Players, c.Kestrel)
+	if c.Kestrel != nil {
+		b.content = newContent(b.world.prefix, c.Kestrel)
+		b.witness = newWitness(b.world, b.content)
+	}
 	b.picker, b.ledger = newPicker(&b.config.Workload), newLedger(c.Realms, c.Players)
 	_, _ = rand.Read(b.blob) // it never fails
 	if c.Via == ViaGRPC || c.Via == ViaJSON {

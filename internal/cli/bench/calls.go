@@ -25,11 +25,17 @@ type slot struct {
 	trade trade
 	// previous is the last trade that was applied from this slot.
 	previous appliedTrade
+	// In Kestrel's shape a read has floors, a save a stamp, and a login its place in the ring.
+	floors floors
+	stamp  stamp
+	login  login
 
 	// The times are since the phase started.
 	intended, ended time.Duration
 	result          catena.Result
 	err             error
+	// balances is where result keeps its Counters.
+	balances [4]int64
 
 	// The callbacks are bound once, so that a call allocates nothing.
 	onResult   func(catena.Result, error)
@@ -52,6 +58,11 @@ func (s *slot) draw(intended time.Duration) {
 		s.trade = s.previous.trade
 	case s.kind == kindRetry, s.kind == kindTrade:
 		s.kind, s.trade = kindTrade, w.picker.trade(w.random, realm)
+	case s.kind == kindLogin:
+		s.trade = trade{realm: realm}
+		s.trade.buyer, s.login = w.picker.online.startLogin(realm)
+	case w.picker.online != nil:
+		s.trade = trade{realm: realm, buyer: w.picker.online.player(realm, w.picker.player(w.random))}
 	default:
 		s.trade = trade{realm: realm, buyer: w.picker.player(w.random)}
 	}
@@ -61,6 +72,9 @@ func (s *slot) draw(intended time.Duration) {
 // slot is handed back when the call ends, which a blocking one has already.
 func (s *slot) send() error {
 	w, t := s.worker, &s.trade
+	if w.config.Kestrel != nil && s.kind != kindTrade && s.kind != kindRetry {
+		return s.sendKestrel()
+	}
 	switch s.kind {
 	case kindRead:
 		w.query.Reset(w.Partition(t.realm))
@@ -108,6 +122,7 @@ func (s *slot) sendQuery(q *catena.Query) error {
 
 func (s *slot) committed(result catena.Result, err error) {
 	s.result.Version, s.result.Replay, s.err = result.Version, result.Replay, err
+	s.result.Counters = append(s.balances[:0], result.Counters...)
 	s.worker.handBack(s)
 }
 
@@ -120,9 +135,12 @@ func (s *slot) read(snapshot catena.Snapshot, err error) {
 	s.worker.handBack(s)
 }
 
-// checkSnapshot knows the exact balances only in a phase without trades.
+// checkSnapshot, without a witness, knows the exact balances only in a phase without trades.
 func (s *slot) checkSnapshot(snapshot *catena.Snapshot) error {
 	w := s.worker
+	if w.config.Kestrel != nil {
+		return s.checkKestrel(snapshot)
+	}
 	if s.kind == kindScan {
 		if found := len(snapshot.Pages[0].Items); found != fields {
 			return fmt.Errorf("a scan of player %d found %d keys instead of %d", s.trade.buyer, found, fields)
@@ -147,6 +165,11 @@ func (s *slot) checkSnapshot(snapshot *catena.Snapshot) error {
 // settle draws the consequences of a call that has ended, and returns its outcome.
 func (s *slot) settle() catena.Outcome {
 	w, outcome := s.worker, catena.OutcomeOf(s.err)
+	if w.config.Kestrel != nil {
+		if err := s.settleKestrel(outcome); err != nil {
+			w.noteFlaw(fmt.Errorf("in %s, %w", w.Partition(s.trade.realm), err))
+		}
+	}
 	switch {
 	case s.kind == kindRetry:
 		if err := s.previous.checkReplay(s.result, s.err); err != nil {

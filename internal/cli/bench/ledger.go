@@ -44,6 +44,16 @@ func (l *ledger) balance(realm, player, field int) int64 {
 	return startStock + int64(h.stock[field-firstItem].Load())
 }
 
+// adopt makes one of a player's counters start from this balance.
+func (l *ledger) adopt(realm, player, field int, balance int64) {
+	h := &l.changes[realm*l.players+player]
+	if field == goldField {
+		h.gold.Store(balance - startGold)
+	} else {
+		h.stock[field-firstItem].Store(int32(balance - startStock))
+	}
+}
+
 // doubts are the trades whose outcome is unknown. They are not in the ledger.
 type doubts struct {
 	mutex  sync.Mutex

@@ -23,6 +23,8 @@ type Measurement struct {
 	Cost       cost          `json:"cost"`
 	// Tallies has the kinds of call that occurred.
 	Tallies map[string]*tally `json:"tallies"`
+	// Storage is set for Kestrel's shape.
+	Storage *storageRecord `json:"storage,omitempty"`
 }
 
 func (b *Bench) measure(p *phase, c cost) *Measurement {
@@ -101,7 +103,7 @@ func (m *Measurement) merge(other *Measurement) error {
 		return errors.New("that run is already included")
 	case other.Duration != m.Duration:
 		return fmt.Errorf("it ran for %v, and the first for %v", other.Duration, m.Duration)
-	case other.Players != m.Players || other.Gets != m.Gets || (other.Rate == 0) != (m.Rate == 0):
+	case other.Players != m.Players || other.Gets != m.Gets || (other.Rate == 0) != (m.Rate == 0) || (other.Storage == nil) != (m.Storage == nil):
 		return errors.New("it ran another workload than the first")
 	case apart.Seconds() > mostApart*m.Duration.Seconds():
 		return fmt.Errorf("it started %v apart from the first; give all runs the same --start-at", apart.Round(time.Millisecond))
@@ -115,6 +117,9 @@ func (m *Measurement) merge(other *Measurement) error {
 		DiskBytes:        mean(m.Cost.DiskBytes, other.Cost.DiskBytes),
 		PeerWrites:       mean(m.Cost.PeerWrites, other.Cost.PeerWrites),
 		NodesMissing:     max(m.Cost.NodesMissing, other.Cost.NodesMissing),
+	}
+	if m.Storage != nil {
+		m.Storage.merge(other.Storage)
 	}
 	m.Partitions = append(m.Partitions, other.Partitions...)
 	m.Realms, m.Rate = m.Realms+other.Realms, m.Rate+other.Rate

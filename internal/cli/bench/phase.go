@@ -16,7 +16,7 @@ import (
 
 // Phase is one stretch of load.
 type Phase struct {
-	// Rate is the calls offered each second. With zero, each answer starts the next call.
+	// Rate is the calls offered each second, or in Kestrel's shape the trades. With zero, each answer starts the next call.
 	Rate float64
 	// The calls of the WarmUp are not measured. A Duration of zero lasts until the context ends.
 	WarmUp, Duration time.Duration
@@ -63,7 +63,7 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	var working, helping sync.WaitGroup
 	for i, w := range workers {
 		working.Go(func() {
-			if gap := float64(time.Second) / p.Rate; p.Rate > 0 {
+			if gap := float64(time.Second) / (p.Rate * b.config.callsPerUnit()); p.Rate > 0 {
 				w.openLoop(gap*float64(i), gap*float64(len(workers)))
 			} else {
 				w.closedLoop()
@@ -86,15 +86,25 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	}
 	sleep.For(ctx, p.WarmUp)
 	before := servers.usage(p.calls)
+	var samples []storageSample
+	watch, stopWatching := context.WithCancel(ctx)
+	if servers != nil && b.config.Kestrel != nil {
+		helping.Go(func() { samples = servers.watchStorage(watch, p.end()-p.WarmUp) })
+	}
 	if !sleep.For(ctx, p.end()-p.now()) {
 		p.endsAfter.Store(int64(min(p.now(), p.end())))
 	}
+	stopWatching()
 	cost := servers.usage(p.calls).since(before)
 	working.Wait()
 	stopHelping()
 	helping.Wait()
 	b.keepSamples(workers)
-	return b.measure(p, cost)
+	m := b.measure(p, cost)
+	if b.config.Kestrel != nil {
+		m.Storage = b.recordStorage(samples)
+	}
+	return m
 }
 
 func (b *Bench) newWorkers(p *phase) []*worker {
@@ -109,7 +119,7 @@ func (b *Bench) newWorkers(p *phase) []*worker {
 		count = min(cores, 8)
 	default:
 		inFlight = cmp.Or(b.config.InFlight, mostInFlight)
-		count = int(min(float64(cores), math.Ceil(p.Rate/ratePerWorker)))
+		count = int(min(float64(cores), math.Ceil(p.Rate*b.config.callsPerUnit()/ratePerWorker)))
 	}
 	workers := make([]*worker, min(max(count, len(b.config.Clients)), inFlight))
 	for i := range workers {

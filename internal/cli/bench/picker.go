@@ -57,14 +57,22 @@ func zipf(n int, exponent float64) aliasTable {
 	return newAliasTable(weights)
 }
 
-// picker draws who does what. It is never changed, so all workers share it.
+// picker draws who does what. All workers share it.
 type picker struct {
 	*Workload
 	realms, players aliasTable
+	// online is nil if everybody is. Otherwise players draws a rank among those who are.
+	online *online
 }
 
 func newPicker(w *Workload) *picker {
-	return &picker{w, zipf(w.Realms, w.RealmSkew), zipf(w.Players, w.PlayerSkew)}
+	p, active := &picker{Workload: w, realms: zipf(w.Realms, w.RealmSkew)}, w.Players
+	if w.Kestrel != nil {
+		active = w.Kestrel.online(w.Players)
+		p.online = newOnline(w.Realms, w.Players, active)
+	}
+	p.players = zipf(active, w.PlayerSkew)
+	return p
 }
 
 // realm picks the realm for a call that is due at the given time.

@@ -53,6 +53,8 @@ type Summary struct {
 
 	// Calls has the figures of each kind of call.
 	Calls map[string]Figures `json:"calls"`
+	// Storage is set for Kestrel's shape.
+	Storage *Storage `json:"storage,omitempty"`
 }
 
 // Figures describe one kind of call.
@@ -94,7 +96,7 @@ func (m *Measurement) Summary() Summary {
 		ServerCPUMicros: each(m.Cost.ServerCPUSeconds * 1e6), ClientCPUMicros: each(m.Cost.ClientCPUSeconds * 1e6),
 		DiskBytes: each(m.Cost.DiskBytes), PeerWrites: each(m.Cost.PeerWrites), NodesMissing: m.Cost.NodesMissing,
 		ServerCores: round(m.Cost.ServerCPUSeconds / seconds), ClientCores: round(m.Cost.ClientCPUSeconds / seconds),
-		Calls: map[string]Figures{},
+		Calls: map[string]Figures{}, Storage: m.Storage.summary(),
 	}
 	for name, t := range m.Tallies {
 		s.Calls[name] = t.figures(seconds)
@@ -108,7 +110,7 @@ func (r *Report) Err() error {
 	_, main := r.Measurement.main()
 	switch {
 	case r.Search != nil && !r.Search.Held:
-		return fmt.Errorf("no rate that was tried held a p99 of %v ms", r.Search.LimitMillis)
+		return fmt.Errorf("no rate that was tried held a p99 of %v ms; at the last, %s", r.Search.LimitMillis, r.Search.Steps[len(r.Search.Steps)-1].Miss)
 	case main.answered() == 0 && main.errors() > 0:
 		return errors.New("no call was answered: " + main.FirstError)
 	}
@@ -136,7 +138,11 @@ func (r Result) writeText(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	if r.OfferedPerS > 0 {
-		fmt.Fprintf(w, "offered:\t%.0f calls/s for %g s\n", r.OfferedPerS, r.DurationS)
+		unit := "calls"
+		if r.Storage != nil {
+			unit = "trades"
+		}
+		fmt.Fprintf(w, "offered:\t%.0f %s/s for %g s\n", r.OfferedPerS, unit, r.DurationS)
 	}
 	if r.Measurement.Gets > 1 {
 		fmt.Fprintf(w, "gets:\t%.0f/s\n", r.GetsPerS)
@@ -148,6 +154,9 @@ func (r Result) writeText(w io.Writer) {
 		fmt.Fprintf(w, "\tnot counting %d of the nodes, which were away or restarted\n", r.NodesMissing)
 	}
 	fmt.Fprintf(w, "load:\t%.1f cores\n", r.ClientCores)
+	if r.Storage != nil {
+		r.Storage.writeText(w)
+	}
 	for _, name := range kindNames {
 		if t := r.Measurement.Tallies[name]; t != nil && t.errors() > 0 {
 			fmt.Fprintf(w, "%s errors:\t%d shed, %d unknown, %d failed, such as: %s\n", name, t.Shed, t.Unknown, t.Failed, t.FirstError)
@@ -169,6 +178,9 @@ func ParseReport(text []byte) (*Report, error) {
 			return nil, fmt.Errorf("step %d: %w", i+1, err)
 		}
 		r.Earlier[i].Summary = step.Measurement.Summary()
+	}
+	if r.Search != nil && len(r.Search.Steps) == 0 {
+		return nil, errors.New("its search has no steps")
 	}
 	if r.Audit == "" {
 		return nil, errors.New(`it has no "audit"`)

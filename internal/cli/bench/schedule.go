@@ -12,11 +12,11 @@ import (
 
 // Schedule says how hard and how long a whole benchmark runs.
 type Schedule struct {
-	Rate     float64       `xor:"pace" placeholder:"R" help:"Offer this many calls a second, in an open loop (default: find the peak)."`
+	Rate     float64       `xor:"pace" placeholder:"R" help:"Offer this many ${rate_counts=calls} a second, in an open loop (default: find the peak)."`
 	P99      time.Duration `xor:"pace" name:"p99" env:"CATENA_P99" placeholder:"10ms" help:"Find the highest rate at which 99% are answered within this time."`
 	Steps    []float64     `xor:"pace" placeholder:"R" help:"Run at each of these rates in turn, on the same data. A rate of 0 finds the peak."`
-	Duration time.Duration `default:"10s" help:"How long to measure."`
-	WarmUp   time.Duration `default:"2s" help:"How long to run before measuring."`
+	Duration time.Duration `default:"${duration=10s}" help:"How long to measure."`
+	WarmUp   time.Duration `default:"${warm_up=2s}" help:"How long to run before measuring."`
 	StartAt  time.Time     `placeholder:"TIME" help:"After loading, wait until this time (RFC 3339), so that several machines start together."`
 	Clean    bool          `help:"Delete the benchmark's data after an audit that passes."`
 }
@@ -55,7 +55,11 @@ func (b *Bench) Execute(ctx context.Context, s Schedule) (*Report, error) {
 		b.say("running for %v, after %v of warm-up", s.Duration, s.WarmUp)
 		r.Measurement = b.Run(ctx, phase)
 	default:
-		search := searcher{run: func(p Phase) *Measurement { return b.Run(ctx, p) }, say: b.say, limit: s.P99}
+		search := searcher{say: b.say, goal: goal{s.P99, b.config.Kestrel}, callsPerUnit: b.config.callsPerUnit()}
+		search.run = func(p Phase) *Measurement {
+			b.rest(ctx, s.Duration)
+			return b.Run(ctx, p)
+		}
 		r.Measurement, r.Search = search.find(ctx, phase), &search.Search
 	}
 	r.Summary = r.Measurement.Summary()
@@ -86,10 +90,25 @@ func (b *Bench) runSteps(ctx context.Context, s Schedule) []Result {
 	return steps
 }
 
+// rest keeps the backlog of a load or an overload from counting against the
+// next rate. Only saves leave enough of one to matter.
+func (b *Bench) rest(ctx context.Context, limit time.Duration) {
+	if b.config.Kestrel != nil && b.config.Servers != nil && !b.config.SkipCost {
+		b.config.Servers.awaitQuiet(ctx, limit)
+	}
+}
+
 func (b *Bench) prepare(ctx context.Context, s Schedule) error {
+	began := time.Now()
 	if err := b.Load(ctx); err != nil {
 		return err
 	}
+	if b.config.Kestrel != nil {
+		if err := b.age(ctx); err != nil {
+			return err
+		}
+	}
+	b.rest(ctx, time.Since(began))
 	if b.config.shares()[kindTrade] == 0 {
 		// With all balances equal, the answer for a wrong key would pass as right.
 		b.say("trading first, so that the balances differ")

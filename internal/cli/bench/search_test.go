@@ -21,9 +21,10 @@ func TestTheSearchEndsOnARateThatHeldForTheFullDuration(t *testing.T) {
 		{"a knee far below the peak", func(p Phase, _ int) bool { return p.Rate > 900 }, 850, 900},
 		{"one hiccup", func(p Phase, step int) bool { return p.Rate > 61_000 || step == 1 }, 58_000, 61_000},
 		{"worse in the long run", func(p Phase, _ int) bool { return p.Rate > 61_000 || p.Duration == full.Duration && p.Rate > 53_000 }, 47_000, 53_000},
+		{"far worse in the long run", func(p Phase, _ int) bool { return p.Rate > 61_000 || p.Duration == full.Duration && p.Rate > 23_000 }, 20_500, 23_000},
 		{"never", func(Phase, int) bool { return true }, 0, 0},
 	} {
-		s := searcher{say: func(string, ...any) {}, limit: 10 * time.Millisecond}
+		s := searcher{say: func(string, ...any) {}, goal: goal{limit: 10 * time.Millisecond}, callsPerUnit: 1}
 		s.run = func(p Phase) *Measurement {
 			quick, tail := calls{98, p.WarmUp, time.Millisecond, catena.Applied}, calls{2, p.WarmUp, time.Millisecond, catena.Applied}
 			if p.Rate == 0 {

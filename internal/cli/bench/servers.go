@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"sync"
 	"syscall"
@@ -18,11 +19,12 @@ type Servers struct {
 	network   *transport.Network
 	http      *http.Client
 	addresses []string
+	replicas  int
 }
 
 // NewServers returns the nodes of a status.
 func NewServers(network *transport.Network, status *admin.Status) *Servers {
-	s := &Servers{network: network, http: network.HTTPClient()}
+	s := &Servers{network: network, http: network.HTTPClient(), replicas: status.Settings.Replicas}
 	for _, n := range status.Nodes {
 		s.addresses = append(s.addresses, n.Address)
 	}
@@ -49,32 +51,35 @@ func (s *Servers) usage(ctx context.Context) usage {
 	if s == nil {
 		return u
 	}
-	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
-	defer cancel()
-	u.nodes = make([]*cluster.Stats, len(s.addresses))
-	var asking sync.WaitGroup
-	for i, address := range s.addresses {
-		asking.Go(func() { u.nodes[i] = s.stats(ctx, address) })
-	}
-	asking.Wait()
+	u.nodes = askAll(ctx, s, cluster.StatsPath, func(body io.Reader, stats *cluster.Stats) error { return json.NewDecoder(body).Decode(stats) })
 	return u
 }
 
-func (s *Servers) stats(ctx context.Context, address string) *cluster.Stats {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.network.URL(address, cluster.StatsPath), nil)
-	if err != nil {
-		return nil
+// askAll gets a path from every node at once. It returns nil for each node that gave no answer that parse accepts.
+func askAll[T any](ctx context.Context, s *Servers, path string, parse func(io.Reader, *T) error) []*T {
+	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	defer cancel()
+	answers := make([]*T, len(s.addresses))
+	var asking sync.WaitGroup
+	for i, address := range s.addresses {
+		asking.Go(func() {
+			req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.network.URL(address, path), nil)
+			if err != nil {
+				return
+			}
+			body, err := transport.Fetch(s.http, req)
+			if err != nil {
+				return
+			}
+			defer body.Close()
+			answer := new(T)
+			if parse(body, answer) == nil {
+				answers[i] = answer
+			}
+		})
 	}
-	resp, err := transport.Fetch(s.http, req)
-	if err != nil {
-		return nil
-	}
-	defer resp.Close()
-	stats := new(cluster.Stats)
-	if json.NewDecoder(resp).Decode(stats) != nil {
-		return nil
-	}
-	return stats
+	asking.Wait()
+	return answers
 }
 
 // cost is what a measurement used up.

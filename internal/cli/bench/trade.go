@@ -36,6 +36,9 @@ const (
 func (p *picker) trade(random *rand.Rand, realm int) trade {
 	t := trade{realm: realm, item: firstItem + random.IntN(items), price: 1 + random.Int64N(highestPrice), receiptSeed: random.Uint64()}
 	t.buyer, t.seller = p.parties(random)
+	if p.online != nil {
+		t.buyer, t.seller = p.online.pair(realm, t.buyer, t.seller)
+	}
 	if p.Refusals > 0 && random.Float64() < p.Refusals {
 		t.price = unpayable
 	}
@@ -65,6 +68,7 @@ type caller struct {
 	txn     catena.Txn
 	query   catena.Query
 	receipt receipt
+	save    []byte
 }
 
 // build returns the reference trade, as one general commit.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 )
 
@@ -26,18 +27,21 @@ type Workload struct {
 	Mix
 	// Gets is the number of keys in each read.
 	Gets int
+	// Kestrel, if set, replaces Mix, and makes every rate that of the trades alone.
+	Kestrel *Kestrel
 }
 
 // Population is who calls, and how.
 type Population struct {
-	Realms       int           `default:"1000" help:"Number of realms. Each is a partition."`
-	Players      int           `default:"1000" help:"Players in each realm."`
-	RealmSkew    float64       `placeholder:"S" help:"Zipf exponent for choosing a realm (default: 0, uniform)."`
-	PlayerSkew   float64       `default:"0.99" help:"Zipf exponent for choosing a player in a realm."`
+	Realms       int           `default:"${realms=1000}" help:"Number of realms. Each is a partition."`
+	Players      int           `default:"${players=1000}" help:"Players in each realm."`
+	RealmSkew    float64       `default:"${realm_skew=0}" help:"Zipf exponent for choosing a realm. 0 is uniform."`
+	PlayerSkew   float64       `default:"${player_skew=0.99}" help:"Zipf exponent for choosing a player in a realm."`
 	HotSpot      float64       `placeholder:"SHARE" help:"Share of the calls that go to one realm, which keeps changing."`
 	HotSpotEvery time.Duration `default:"5s" help:"How often the hot spot moves."`
 	Via          Via           `default:"async" enum:"async,blocking,update,grpc,json" help:"How to call: ${enum}."`
 	InFlight     int           `placeholder:"N" help:"Most calls in progress. With --via other than async, the number of callers (default: 65536 at the peak, or 256 callers)."`
+	Dataset      string        `placeholder:"NAME" help:"Load the players under this name, or carry on with them if an earlier benchmark has."`
 }
 
 // Trades are the variations on the reference trade.
@@ -82,6 +86,9 @@ func (w *Workload) Check() error {
 		within("--reads", w.Reads, 0, 1), within("--scans", w.Scans, 0, 1),
 		within("--saves", w.Saves, 0, 1), within("--deletes", w.Deletes, 0, 1),
 	)
+	if w.Kestrel != nil {
+		err = errors.Join(err, w.Kestrel.check(w.Players))
+	}
 	switch {
 	case err != nil:
 		return err
@@ -89,12 +96,25 @@ func (w *Workload) Check() error {
 		return fmt.Errorf("--reads, --scans, --saves and --deletes add up to %.3g, which is more than 1", w.total())
 	case w.HotSpot > 0 && w.HotSpotEvery <= 0:
 		return fmt.Errorf("--hot-spot-every is %v; it must be positive", w.HotSpotEvery)
-	case w.total() > 0 && w.Via != ViaAsync && w.Via != ViaBlocking:
+	case !datasetName.MatchString(w.Dataset):
+		return fmt.Errorf("--dataset is %q; it must be at most 64 letters, digits, dots, hyphens and underscores", w.Dataset)
+	case (w.total() > 0 || w.Kestrel != nil) && w.Via != ViaAsync && w.Via != ViaBlocking:
 		return fmt.Errorf("--via %s runs only trades", w.Via)
 	case w.Reads > 0:
 		return within("--gets", w.Gets, 1, mostGets)
 	}
 	return nil
+}
+
+var datasetName = regexp.MustCompile(`^[\w.-]{0,64}$`)
+
+// shape describes the data that the workload needs.
+func (w *Workload) shape() string {
+	shape := fmt.Sprintf("--realms %d --players %d", w.Realms, w.Players)
+	if w.Kestrel != nil {
+		shape += fmt.Sprintf(" --inventory %d --save-size %d", w.Kestrel.Inventory, w.Kestrel.SaveSize)
+	}
+	return shape
 }
 
 func within[T cmp.Ordered](flag string, value, least, most T) error {
@@ -114,16 +134,32 @@ const (
 	kindScan
 	kindSave
 	kindDelete
+	kindLogin
 	kinds
 )
 
-var kindNames = [kinds]string{"trade", "retry", "read", "scan", "save", "delete"}
+var kindNames = [kinds]string{"trade", "retry", "read", "scan", "save", "delete", "login"}
 
 // shares returns how often each kind is drawn.
 func (w *Workload) shares() []float64 {
 	trades := 1 - w.total()
-	return []float64{
+	shares := [kinds]float64{
 		kindTrade: trades * (1 - w.Retries), kindRetry: trades * w.Retries,
 		kindRead: w.Reads, kindScan: w.Scans, kindSave: w.Saves, kindDelete: w.Deletes,
 	}
+	if w.Kestrel != nil {
+		w.Kestrel.addShares(shares[:])
+	}
+	return shares[:]
+}
+
+// callsPerUnit is how many calls are offered for each one that a rate counts.
+func (w *Workload) callsPerUnit() (calls float64) {
+	if w.Kestrel == nil {
+		return 1
+	}
+	for _, share := range w.shares() {
+		calls += share
+	}
+	return calls
 }

@@ -1,13 +1,10 @@
 package bench
 
 import (
-	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"example.com/catena"
 )
@@ -20,6 +17,10 @@ const (
 	counters     = firstItem + items
 	receiptField = counters
 	fields       = receiptField + 1
+
+	// A player of Kestrel's shape also has a save and an inventory.
+	saveField           = fields
+	firstInventoryField = saveField + 1
 
 	startGold   = 1_000_000
 	startStock  = 1000
@@ -38,79 +39,73 @@ func startValue(field int) int64 {
 	return startStock
 }
 
-// world names the partitions and the keys, so that no call has to build a name.
+// world names the partitions and the keys, so that no trade has to build a name.
 type world struct {
 	prefix     string
 	partitions []string
 	// keys is indexed by player, and is the same in every realm.
 	keys [][fields]string
+	// names has the end of each field's key, and sorted has the fields in the order of their keys.
+	names  []string
+	sorted []int
+	// realmBytes is the size of a realm's keys and values.
+	realmBytes int64
 }
 
-func newWorld(prefix string, realms, players int) *world {
-	w := &world{prefix: prefix, partitions: make([]string, realms), keys: make([][fields]string, players)}
+// newWorld takes nil for players who have only the fields that trades use.
+func newWorld(prefix string, realms, players int, k *Kestrel) *world {
+	w := &world{prefix: prefix, partitions: make([]string, realms), keys: make([][fields]string, players), names: slices.Clone(fieldNames[:])}
 	for realm := range w.partitions {
 		w.partitions[realm] = prefix + strconv.Itoa(realm)
 	}
+	const counterSize = 8
+	playerBytes := counters*counterSize + receiptSize
+	if k != nil {
+		playerBytes += k.SaveSize + k.Inventory*inventoryValueSize
+		w.names = append(w.names, "save")
+		for i := range k.Inventory {
+			w.names = append(w.names, fmt.Sprintf("inv/%03d", i))
+		}
+	}
+	for field, name := range w.names {
+		w.sorted, playerBytes = append(w.sorted, field), playerBytes+len(name)
+	}
+	slices.SortFunc(w.sorted, func(a, b int) int { return strings.Compare(w.names[a], w.names[b]) })
 	for player := range w.keys {
 		for field, name := range fieldNames {
 			w.keys[player][field] = playerPrefix + strconv.Itoa(player) + "/" + name
 		}
+		w.realmBytes += int64(playerBytes + len(w.names)*len(w.prefixOf(player)))
 	}
 	return w
 }
 
-// inventory is the range of a player's keys.
-func (w *world) inventory(player int) catena.Range {
-	return catena.Prefix(strings.TrimSuffix(w.keys[player][goldField], fieldNames[goldField]))
+func (w *world) prefixOf(player int) string {
+	return strings.TrimSuffix(w.keys[player][goldField], fieldNames[goldField])
 }
+
+func (w *world) key(player, field int) string {
+	if field < fields {
+		return w.keys[player][field]
+	}
+	return w.prefixOf(player) + w.names[field]
+}
+
+func (w *world) isKey(key string, player, field int) bool {
+	name, ok := strings.CutPrefix(key, w.prefixOf(player))
+	return ok && name == w.names[field]
+}
+
+// inventory is the range of a player's keys.
+func (w *world) inventory(player int) catena.Range { return catena.Prefix(w.prefixOf(player)) }
 
 // parse undoes the naming of a key.
 func (w *world) parse(key string) (player, field int, ok bool) {
 	number, name, _ := strings.Cut(strings.TrimPrefix(key, playerPrefix), "/")
 	player, err := strconv.Atoi(number)
-	field = slices.Index(fieldNames[:], name)
-	return player, field, err == nil && player >= 0 && player < len(w.keys) && field >= 0 && w.keys[player][field] == key
-}
-
-// playersPerLoad keeps a transaction of the load within the limit on operations.
-const playersPerLoad = (catena.MaxOperations - 1) / fields
-
-// Load creates the players.
-func (b *Bench) Load(ctx context.Context) error {
-	began, realms, players := time.Now(), b.config.Realms, b.config.Players
-	b.say("loading %d realms of %d players into the partitions %s*", realms, players, b.world.prefix)
-	batches := (players + playersPerLoad - 1) / playersPerLoad
-	err := b.inParallel(ctx, "loading", realms*batches, func(ctx context.Context, i int) error {
-		first := i / realms * playersPerLoad
-		t := b.world.create(i%realms, first, min(first+playersPerLoad, players))
-		return persist(ctx, func() error {
-			_, err := b.client(i).Commit(ctx, t)
-			return err
-		})
-	})
-	if err != nil {
-		return fmt.Errorf("load the players: %w", err)
+	place, found := slices.BinarySearchFunc(w.sorted, name, func(field int, name string) int { return strings.Compare(w.names[field], name) })
+	if err != nil || !found || player < 0 || player >= len(w.keys) {
+		return 0, 0, false
 	}
-	b.say("loaded in %.1f s", time.Since(began).Seconds())
-	return nil
-}
-
-func (w *world) create(realm, first, end int) *catena.Txn {
-	t := catena.NewTxn(w.partitions[realm]).Require(catena.Absent(w.keys[first][goldField]))
-	var r receipt
-	for player := first; player < end; player++ {
-		for field := range counters {
-			t.SetCounter(w.keys[player][field], startValue(field))
-		}
-		t.Put(w.keys[player][receiptField], r.fill(rand.Uint64()))
-	}
-	return t
-}
-
-// Clean deletes all of the Bench's data.
-func (b *Bench) Clean(ctx context.Context) error {
-	return b.inParallel(ctx, "cleaning up", b.config.Realms, func(ctx context.Context, realm int) error {
-		_, err := b.client(realm).Commit(ctx, catena.NewTxn(b.Partition(realm)).DeletePrefix(""))
-		return err
-	})
+	return player, w.sorted[place], w.isKey(key, player, w.sorted[place])
 }

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/catena/internal/cli/bench"
+)
+
+func TestBenchKestrel(t *testing.T) {
+	c, _ := smallCluster(t, 3)
+	s := newShell(t, c.Address())
+	small := func(flags string) []string {
+		return smallBench("kestrel --realms 3 --players 40 --trades-per-login 20 " + flags)
+	}
+
+	first := decode[bench.Report](s, s.ok(small("--dataset k --age 2 --rate 300 --duration 2s --retries 0.1")...))
+	for _, kind := range []string{"trade", "retry", "read", "save", "login"} {
+		if f := first.Calls[kind]; f.P50 == 0 || f.Failed != 0 {
+			t.Errorf("the calls of the kind %s are %+v", kind, f)
+		}
+	}
+	if first.OfferedPerS != 300 || first.Figures != first.Calls["trade"] || first.GetsPerS < first.AppliedPerS {
+		t.Errorf("the headline is not that of the trades: %+v", first.Summary)
+	}
+	const live = 3 * 120 * 73_400
+	if d := first.Storage.Disk; first.Storage.FewestOverwrites < 2 || d == nil || d.LiveBytes < live*0.99 || d.LiveBytes > live*1.01 || d.LogBytes == 0 {
+		t.Errorf("the storage is %+v, with the disk %+v", first.Storage, d)
+	}
+
+	second := decode[bench.Report](s, s.ok(small("--dataset k --via blocking --trades-per-save 0")...))
+	if second.Storage.FewestOverwrites < 2 || second.Storage.OverwritesPerSave > first.Storage.OverwritesPerSave {
+		t.Errorf("the first run left %+v, and the second found %+v", first.Storage, second.Storage)
+	}
+	s.fails(failure, `has "--realms 3 --players 40 --inventory 100 --save-size 52000"`, small("--dataset k --inventory 5")...)
+	s.ok("put", "bench-k-2", "p7/inv/042", strings.Repeat("x", 200))
+	s.fails(failure, "p7/inv/042 holds a value that was never written", small("--dataset k")...)
+
+	search := decode[bench.Report](s, s.ok(small("--p99 20s --bulk-p99 20s --most-growth 1000 --duration 200ms --save-size 100")...))
+	if !search.Search.Held || search.OfferedPerS == 0 {
+		t.Errorf("the search is %+v", search.Search)
+	}
+	s.fails(usage, "at least two must be", small("--online 0.01")...)
+	s.fails(usage, "--dataset is", small("--dataset a/b")...)
+}

@@ -1,0 +1,131 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"example.com/catena"
+)
+
+// Kestrel is the shape of a game whose players also have an inventory and a
+// save, and of whom few are online. Its rates are assumptions, not measurements.
+type Kestrel struct {
+	Inventory      int           `default:"100" help:"Inventory keys of 200 bytes for each player."`
+	SaveSize       int           `default:"52000" help:"Bytes in a player's save."`
+	Online         float64       `default:"0.1" help:"Share of each realm that is online (an assumption)."`
+	GetsPerTrade   float64       `default:"2" help:"Gets of an online player's gold for each trade (an assumption)."`
+	TradesPerSave  float64       `default:"30" help:"Trades for each save of an online player, or 0 for no saves (an assumption)."`
+	TradesPerLogin float64       `default:"180" help:"Trades for each login, which reads a whole offline player, or 0 for no logins (an assumption)."`
+	Age            int           `placeholder:"N" help:"Before measuring, overwrite each save until it has been overwritten N times."`
+	BulkP99        time.Duration `default:"50ms" name:"bulk-p99" env:"CATENA_BULK_P99" help:"With --p99, the p99 that logins and saves must keep."`
+	MostGrowth     float64       `default:"0.1" help:"How far the databases and their compaction debt may grow and still count as level, as a share of their size."`
+}
+
+// These limits keep a player within one transaction and one page of a scan.
+const (
+	mostInventory = 900
+	leastSaveSize = 64
+	mostPerTrade  = 1e6
+	mostAge       = 1000
+)
+
+// DefaultKestrel returns the workload that `catena bench kestrel` runs without flags.
+func DefaultKestrel() Workload {
+	return Workload{
+		Population: Population{Realms: 1500, Players: 100, RealmSkew: 0.8, Via: ViaAsync}, Gets: 1,
+		Kestrel: &Kestrel{
+			Inventory: 100, SaveSize: 52_000, Online: 0.1, GetsPerTrade: 2, TradesPerSave: 30, TradesPerLogin: 180,
+			BulkP99: 50 * time.Millisecond, MostGrowth: 0.1,
+		},
+	}
+}
+
+func (k *Kestrel) check(players int) error {
+	err := errors.Join(
+		within("--inventory", k.Inventory, 0, mostInventory), within("--save-size", k.SaveSize, leastSaveSize, catena.MaxValueSize),
+		within("--online", k.Online, 0, 1), within("--gets-per-trade", k.GetsPerTrade, 0, mostPerTrade),
+		checkInterval("--trades-per-save", k.TradesPerSave), checkInterval("--trades-per-login", k.TradesPerLogin),
+		within("--age", k.Age, 0, mostAge), within("--bulk-p99", k.BulkP99, time.Microsecond, longestRecorded),
+		within("--most-growth", k.MostGrowth, 0, math.Inf(1)),
+	)
+	if online := k.online(players); err == nil && (online < 2 || online >= players) {
+		return fmt.Errorf("--online %v leaves %d of a realm's %d --players online; at least two must be, and one must not", k.Online, online, players)
+	}
+	return err
+}
+
+// checkInterval accepts zero, which turns the calls off.
+func checkInterval(flag string, trades float64) error {
+	if trades == 0 {
+		return nil
+	}
+	return within(flag, trades, 1/mostPerTrade, mostPerTrade)
+}
+
+// online is how many of a realm's players are online.
+func (k *Kestrel) online(players int) int { return int(math.Round(k.Online * float64(players))) }
+
+// addShares gives the other kinds their weights beside trades of weight 1.
+func (k *Kestrel) addShares(shares []float64) {
+	shares[kindRead] = k.GetsPerTrade
+	if k.TradesPerSave > 0 {
+		shares[kindSave] = 1 / k.TradesPerSave
+	}
+	if k.TradesPerLogin > 0 {
+		shares[kindLogin] = 1 / k.TradesPerLogin
+	}
+}
+
+// sendKestrel starts a get, a save or a login.
+func (s *slot) sendKestrel() error {
+	w, realm, player := s.worker, s.trade.realm, s.trade.buyer
+	switch s.kind {
+	case kindSave:
+		s.stamp = w.witness.nextStamp(realm, player)
+		w.save = w.content.appendSave(w.save[:0], realm, player, s.stamp)
+		return s.sendTxn(w.txn.Reset(w.Partition(realm)).Put(w.world.key(player, saveField), w.save))
+	case kindLogin:
+		s.floors = w.witness.floors(realm, player)
+		return s.sendQuery(w.query.Reset(w.Partition(realm)).Scan(w.world.inventory(player), 0))
+	default:
+		s.floors = w.witness.floors(realm, player)
+		return s.sendQuery(w.query.Reset(w.Partition(realm)).Get(w.world.key(player, goldField)))
+	}
+}
+
+// checkKestrel checks the answer to a get or a login.
+func (s *slot) checkKestrel(snapshot *catena.Snapshot) error {
+	w, realm, player := s.worker, s.trade.realm, s.trade.buyer
+	if s.kind == kindRead {
+		return w.witness.read(realm, player, goldField, &snapshot.Values[0], &s.floors)
+	}
+	found := snapshot.Pages[0].Items
+	if len(found) != len(w.world.sorted) {
+		return fmt.Errorf("a login of player %d found %d keys instead of %d", player, len(found), len(w.world.sorted))
+	}
+	for i, field := range w.world.sorted {
+		if !w.world.isKey(found[i].Key, player, field) {
+			return fmt.Errorf("a login found the key %q in the place of %s", found[i].Key, w.world.key(player, field))
+		}
+		if err := w.witness.read(realm, player, field, &found[i].Value, &s.floors); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settleKestrel tells the witness of a write that has ended, or brings a player online.
+func (s *slot) settleKestrel(outcome catena.Outcome) error {
+	w := s.worker
+	switch {
+	case s.kind == kindLogin:
+		w.picker.online.finishLogin(s.trade.realm, s.login)
+	case s.kind == kindSave:
+		return w.witness.saved(s.trade.realm, s.trade.buyer, s.stamp, s.result.Version, s.err)
+	case s.kind == kindTrade && outcome == catena.Applied:
+		return w.witness.traded(&s.trade, s.result.Version, s.result.Counters)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/catena"
+)
+
+// shapeKey, in the first realm of a named data set, says that the load has ended, and what it made.
+const shapeKey = "shape"
+
+// Load creates the players, or takes over those of a named data set that is already there.
+func (b *Bench) Load(ctx context.Context) error {
+	if b.config.Dataset == "" {
+		return b.create(ctx)
+	}
+	var stored catena.Value
+	err := persist(ctx, func() (err error) {
+		stored, err = b.client(0).Get(ctx, b.Partition(0), shapeKey)
+		return err
+	})
+	shape := b.config.shape()
+	switch {
+	case err != nil:
+		return fmt.Errorf("look for the data set %s: %w", b.config.Dataset, err)
+	case stored.Exists() && string(stored.Bytes) != shape:
+		return fmt.Errorf("the data set %s has %q, and this benchmark needs %q; choose another --dataset", b.config.Dataset, stored.Bytes, shape)
+	case stored.Exists():
+		return b.adopt(ctx)
+	}
+	err = b.create(ctx)
+	if errors.Is(err, catena.ErrRefused) {
+		return fmt.Errorf("another benchmark began to load the data set %s, and has not finished; choose another --dataset: %w", b.config.Dataset, err)
+	}
+	if err == nil {
+		_, err = b.write(ctx, 0, catena.NewTxn(b.Partition(0)).Put(shapeKey, []byte(shape)))
+	}
+	return err
+}
+
+// write commits t, however long that takes. The number n chooses the client.
+func (b *Bench) write(ctx context.Context, n int, t *catena.Txn) (result catena.Result, err error) {
+	err = persist(ctx, func() (err error) {
+		result, err = b.client(n).Commit(ctx, t)
+		return err
+	})
+	return result, err
+}
+
+// loadBytes is about the most that one transaction of the load holds, unless one player is larger.
+const loadBytes = 1 << 20
+
+func (b *Bench) create(ctx context.Context) error {
+	began, realms, players := time.Now(), b.config.Realms, b.config.Players
+	b.say("loading %d realms of %d players into the partitions %s*", realms, players, b.world.prefix)
+	perBatch := max(min((catena.MaxOperations-1)/len(b.world.sorted), loadBytes/int(b.world.realmBytes/int64(players))), 1)
+	batches := (players + perBatch - 1) / perBatch
+	err := b.inParallel(ctx, "loading", realms*batches, func(ctx context.Context, i int) error {
+		first := i / realms * perBatch
+		return b.createPlayers(ctx, i%realms, first, min(perBatch, players-first))
+	})
+	if err != nil {
+		return fmt.Errorf("load the players: %w", err)
+	}
+	b.say("loaded in %.1f s", time.Since(began).Seconds())
+	return nil
+}
+
+func (b *Bench) createPlayers(ctx context.Context, realm, first, count int) error {
+	w := b.world
+	t := catena.NewTxn(b.Partition(realm)).Require(catena.Absent(w.key(first, goldField)))
+	receipts, firstSave := make([]receipt, count), newStamp(0)
+	var save []byte
+	for i := range receipts {
+		for _, field := range w.sorted {
+			switch key := w.key(first+i, field); {
+			case field < counters:
+				t.SetCounter(key, startValue(field))
+			case field == receiptField:
+				t.Put(key, receipts[i].fill(rand.Uint64()))
+			case field == saveField:
+				save = b.content.appendSave(save[:0], realm, first+i, firstSave)
+				t.Put(key, save)
+			default:
+				t.Put(key, b.content.inventoryValue(realm, first+i, field))
+			}
+		}
+	}
+	result, err := b.write(ctx, realm+first, t)
+	if err == nil && b.witness != nil {
+		for i := range receipts {
+			b.witness.loaded(realm, first+i, result.Version, receipts[i][:], firstSave)
+		}
+	}
+	return err
+}
+
+// adopt starts the ledger from what is stored, and checks all that an audit can check without one.
+func (b *Bench) adopt(ctx context.Context) error {
+	began := time.Now()
+	b.say("reading the data set in the partitions %s*", b.world.prefix)
+	if err := b.takeStock(ctx, "reading", true); err != nil {
+		return fmt.Errorf("take over the data set %s: %w", b.config.Dataset, err)
+	}
+	b.say("read in %.1f s", time.Since(began).Seconds())
+	return nil
+}
+
+// age overwrites the saves in passes, each in an order of its own, so that what they leave dead is scattered.
+func (b *Bench) age(ctx context.Context) error {
+	for pass := 1; pass <= b.config.Kestrel.Age; pass++ {
+		young := b.witness.youngerThan(pass)
+		if len(young) > 0 {
+			b.say("overwriting %d saves, in pass %d of %d", len(young), pass, b.config.Kestrel.Age)
+		}
+		err := b.inParallel(ctx, "overwriting", len(young), func(ctx context.Context, i int) error {
+			realm, player := young[i]/b.config.Players, young[i]%b.config.Players
+			s := b.witness.nextStamp(realm, player)
+			result, err := b.write(ctx, i, catena.NewTxn(b.Partition(realm)).Put(b.world.key(player, saveField), b.content.appendSave(nil, realm, player, s)))
+			if err != nil {
+				return err
+			}
+			return b.witness.saved(realm, player, s, result.Version, nil)
+		})
+		if err != nil {
+			return fmt.Errorf("overwrite the saves: %w", err)
+		}
+	}
+	return nil
+}
+
+// Clean deletes all of the Bench's data.
+func (b *Bench) Clean(ctx context.Context) error {
+	return b.inParallel(ctx, "cleaning up", b.config.Realms, func(ctx context.Context, realm int) error {
+		_, err := b.client(realm).Commit(ctx, catena.NewTxn(b.Partition(realm)).DeletePrefix(""))
+		return err
+	})
+}
