@@ -40,12 +40,14 @@ func names(peers []cluster.Peer) (names []cluster.NodeName) {
 // ready does not ask for the membership service, nor for whole chains: a node
 // serves without either, and one failure must not make every node unready.
 func (n *node) ready(context.Context) error {
-	m, health := n.newestMap(), n.currentHealth()
+	m, health, refusal := n.newestMap(), n.currentHealth(), n.agent.Refusal()
 	switch {
 	case health.Leaving:
 		return errors.New("the node is shutting down")
 	case health.DiskWait >= cluster.Stall:
 		return fmt.Errorf("the disk has not answered for %v", health.DiskWait)
+	case refusal != "":
+		return fmt.Errorf("the membership service has turned this node away: %s", refusal)
 	case m == nil || m.Nodes[n.self.Node].Run != n.self.Run:
 		return errors.New("the membership service has not admitted this node yet")
 	case m.Nodes[n.self.Node].State != cluster.NodeUp:
