@@ -45,13 +45,6 @@ func newNames(lookUp func(string) ([]net.IPAddr, error)) *names {
 	return &names{lookUp: lookUp, known: map[string][]net.IPAddr{}, pending: map[string]*search{}}
 }
 
-// Resolve returns once a dial to address would not have to wait for DNS. A caller
-// that makes only one attempt calls it before it starts the clock on that attempt.
-func Resolve(ctx context.Context, address string) error {
-	_, err := hosts.find(ctx, address)
-	return err
-}
-
 // find returns address with each IP address of its host in place of the name.
 func (n *names) find(ctx context.Context, address string) ([]string, error) {
 	host, port, err := net.SplitHostPort(address)

@@ -173,11 +173,11 @@ func (c *Cluster) StartAll() error {
 }
 
 // Crashed returns an error, with the end of its log, for each process that
-// has ended by itself and has not been started again.
+// has ended by itself and has not been started again, or has had a data race.
 func (c *Cluster) Crashed() error {
 	var crashes []error
 	for _, p := range c.All() {
-		crashes = append(crashes, p.Crashed())
+		crashes = append(crashes, p.Crashed(), p.raced())
 	}
 	return errors.Join(crashes...)
 }

@@ -62,7 +62,10 @@ func (c *Capture) await() {
 // Discard deletes the capture.
 func (c *Capture) Discard() error {
 	c.await()
-	return c.db.shard.env.fs.RemoveAll(c.dir)
+	env := c.db.shard.env
+	env.discarding.Lock()
+	defer env.discarding.Unlock()
+	return env.fs.RemoveAll(c.dir)
 }
 
 // Selection says which records are wanted. The zero value is all of them.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +44,8 @@ type Env struct {
 	blockCache int64
 
 	fetchers *workers
+	// discarding is held to delete a capture. Callers make many, and each deletion that waits for the disk takes a thread.
+	discarding sync.Mutex
 	// flushSlots bounds the flushes that run at once.
 	flushSlots *semaphore.Weighted
 	// flushTurn is held by the one shard whose unhurried flush is under way.
