@@ -23,7 +23,7 @@ import (
 // shortRate is the load of a short run, which does not measure the peak.
 const shortRate = 1000
 
-// load is the reference trade, through a client with default settings.
+// load is the reference trade or Kestrel's traffic, through a client with default settings.
 type load struct {
 	*bench.Bench
 	// peak is zero unless it was measured.
@@ -38,11 +38,17 @@ type load struct {
 func (r *rig) startLoad(client *catena.Client) {
 	l := &load{hit: make([]atomic.Bool, r.realms)}
 	workload := bench.Reference()
+	if r.kestrel {
+		workload = bench.DefaultKestrel()
+	}
 	workload.Realms, workload.Players = r.realms, r.players
 	var err error
 	// Each entry gets a goroutine. A single one falls behind on cores that it shares with the nodes.
 	senders := slices.Repeat([]*catena.Client{client}, 4)
 	l.Bench, err = bench.New(bench.Config{Workload: workload, Clients: senders, Observe: func(c bench.Call) {
+		if !c.Trade {
+			return
+		}
 		class := timeline.Spared
 		if c.Outcome != catena.Applied && c.Outcome != catena.Refused {
 			class = timeline.Failed

@@ -19,34 +19,45 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
+// halfEach gives each node half of the chains.
+var halfEach = launch.Settings{Nodes: 6, Shards: 80}
+
 func diskStall(o *Options) []trial {
-	script := func(r *rig) {
-		victim := r.cluster.Nodes()[0]
-		stall := func(label string, d time.Duration, change func(*fault.Switches)) timeline.Window {
-			label = fmt.Sprintf("%s stalls for %v", label, d)
-			chains := r.load.singleOut(r.status(), victim)
-			w := r.during(fmt.Sprintf("%s, under %d chains", label, chains), func() {
-				r.set(change, victim)
-				r.sleep(d)
-			})
-			r.undisturbed(label+", other chains", w)
-			r.note("its release", r.comeBack(victim))
-			r.rest()
-			return w
-		}
-		w := stall("the database", sized(o, 2*time.Second, time.Second), func(s *fault.Switches) { s.StallDatabase = true })
-		r.p99("the database stalls", w, 10*time.Millisecond)
-		for _, d := range sized(o, []time.Duration{2 * time.Second, time.Minute}, []time.Duration{2 * time.Second}) {
-			w := stall("the disk", d, func(s *fault.Switches) { s.StallDisk = true })
-			r.longestWait(fmt.Sprintf("the disk stalls for %v", d), w, 500*time.Millisecond)
-		}
-	}
-	// Each node has half of the chains.
-	settings := launch.Settings{Nodes: 6, Shards: 80}
 	return []trial{
-		{name: "cached", Settings: settings, players: sized(o, 100, 10), script: script},
-		{name: "cold", Settings: settings, players: sized(o, 4000, 500), memory: sized(o, 256*bytesize.MiB, 128*bytesize.MiB), script: script},
+		{name: "cached", Settings: halfEach, players: sized(o, 100, 10), script: stallOneNode},
+		{name: "cold", Settings: halfEach, players: sized(o, 4000, 500), memory: sized(o, 256*bytesize.MiB, 128*bytesize.MiB), script: stallOneNode},
 		{name: "no-spare", Settings: launch.Settings{Nodes: 3, Shards: 40}, players: sized(o, 100, 10), memory: 256 * bytesize.MiB, script: rideOutStalls},
+	}
+}
+
+func diskStallOnKestrel(o *Options) []trial {
+	return []trial{{
+		name: "kestrel", kestrel: true, Settings: halfEach, memory: sized(o, 2*bytesize.GiB, 128*bytesize.MiB),
+		realms: sized(o, 1500, 80), players: sized(o, 100, 20), rate: sized(o, 20_000.0, shortRate), script: stallOneNode,
+	}}
+}
+
+// stallOneNode stalls a node's databases, and then its whole disk, while others can take its place.
+func stallOneNode(r *rig) {
+	o := r.options
+	victim := r.cluster.Nodes()[0]
+	stall := func(label string, d time.Duration, change func(*fault.Switches)) timeline.Window {
+		label = fmt.Sprintf("%s stalls for %v", label, d)
+		chains := r.load.singleOut(r.status(), victim)
+		w := r.during(fmt.Sprintf("%s, under %d chains", label, chains), func() {
+			r.set(change, victim)
+			r.sleep(d)
+		})
+		r.undisturbed(label+", other chains", w)
+		r.note("its release", r.comeBack(victim))
+		r.rest()
+		return w
+	}
+	w := stall("the database", sized(o, 2*time.Second, time.Second), func(s *fault.Switches) { s.StallDatabase = true })
+	r.p99("the database stalls", w, 10*time.Millisecond)
+	for _, d := range sized(o, []time.Duration{2 * time.Second, time.Minute}, []time.Duration{2 * time.Second}) {
+		w := stall("the disk", d, func(s *fault.Switches) { s.StallDisk = true })
+		r.longestWait(fmt.Sprintf("the disk stalls for %v", d), w, 500*time.Millisecond)
 	}
 }
 
@@ -68,30 +79,48 @@ func rideOutStalls(r *rig) {
 // pastTheLog is more than the log of a node with 256 MiB keeps, so a new replica needs a snapshot.
 const pastTheLog = 320 * bytesize.MiB
 
+// oneLargeShard returns a trial that lacks its data and its script, and the size that its shard should have.
+func oneLargeShard(o *Options) (trial, bytesize.Size) {
+	return trial{Settings: launch.Settings{Nodes: 4, Shards: 1}, rate: sized(o, 5000.0, 1000)}, sized(o, 5_000_000_000, pastTheLog)
+}
+
 func join(o *Options) []trial {
-	size := sized(o, 5_000_000_000, pastTheLog)
-	t := trial{Settings: launch.Settings{Nodes: 4, Shards: 1}, rate: sized(o, 5000.0, 1000), realms: 10}
+	t, size := oneLargeShard(o)
+	t.realms = 10
 	t.script = func(r *rig) {
 		r.ballast(size)
-		r.rest()
-		chain := r.wholeChain()
-		joiner := without(r.cluster.Nodes(), chain...)[0]
-		w := r.during("a new replica copies the shard", func() {
-			r.operate((*admin.Client).Drain, chain[2])
-			r.awaitReplaced(chain[2])
-			r.awaitWhole()
-		})
-		r.within(fmt.Sprintf("%.1f GB copied, and the replica full", float64(size)/1e9), w, time.Minute)
-		r.p99("during the copy", w, 10*time.Millisecond)
-		if len(r.logged(snapshotInstalled, joiner)) == 0 {
-			r.must(errors.New("the joiner installed no snapshot, so the scenario did not test one"))
-		}
-		r.until("the old replica is erased", func() bool { return databaseSize(chain[2]) < size/10 })
-		r.operate((*admin.Client).Undrain, chain[2])
-		r.rest()
-		r.note("a copy that loses its source", r.during("a second copy, over a slow link", func() { r.loseSource(size) }))
+		r.copyShard(size)
 	}
 	return []trial{t}
+}
+
+func joinOnKestrel(o *Options) []trial {
+	const players, playerSize = 100, 73_500
+	t, size := oneLargeShard(o)
+	t.name, t.kestrel, t.realms, t.players = "kestrel", true, int(size/(players*playerSize))+1, players
+	t.script = func(r *rig) { r.copyShard(size) }
+	return []trial{t}
+}
+
+// copyShard moves a replica of the only shard twice. The second copy loses its source.
+func (r *rig) copyShard(size bytesize.Size) {
+	r.rest()
+	chain := r.wholeChain()
+	joiner := without(r.cluster.Nodes(), chain...)[0]
+	w := r.during("a new replica copies the shard", func() {
+		r.operate((*admin.Client).Drain, chain[2])
+		r.awaitReplaced(chain[2])
+		r.awaitWhole()
+	})
+	r.within(fmt.Sprintf("%.1f GB copied, and the replica full", float64(size)/1e9), w, time.Minute)
+	r.p99("during the copy", w, 10*time.Millisecond)
+	if len(r.logged(snapshotInstalled, joiner)) == 0 {
+		r.must(errors.New("the joiner installed no snapshot, so the scenario did not test one"))
+	}
+	r.until("the old replica is erased", func() bool { return databaseSize(chain[2]) < size/10 })
+	r.operate((*admin.Client).Undrain, chain[2])
+	r.rest()
+	r.note("a copy that loses its source", r.during("a second copy, over a slow link", func() { r.loseSource(size) }))
 }
 
 var snapshotSource = regexp.MustCompile(`source=(node\d+)`)

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +31,7 @@ import (
 type Options struct {
 	Short        bool          `help:"Run the small version that go test runs."`
 	Trial        string        `help:"Run only the scenario's trial of this name."`
+	Kestrel      bool          `help:"Run disk-stall or join on the data and traffic of catena bench kestrel."`
 	Seed         uint64        `default:"1" help:"Seed for the choice of faults and calls."`
 	Rate         float64       `help:"Trades a second (default: half of the peak, which is measured first)."`
 	Duration     time.Duration `default:"30m" help:"Length of the scenario mixed."`
@@ -69,6 +71,9 @@ var Scenarios = []Scenario{
 	{"mixed", "all kinds of fault, at random", mixed},
 }
 
+// onKestrel has the trial that replaces a scenario's own under Options.Kestrel.
+var onKestrel = map[string]func(*Options) []trial{"disk-stall": diskStallOnKestrel, "join": joinOnKestrel}
+
 // trial is one cluster's life. Zero fields take defaults.
 type trial struct {
 	name string
@@ -76,6 +81,8 @@ type trial struct {
 	memory          bytesize.Size
 	standInGrace    time.Duration
 	realms, players int
+	// kestrel gives the load the shape of `catena bench kestrel`.
+	kestrel bool
 	// rate replaces half of the peak.
 	rate float64
 	// volatile disks can lose their unsynced writes, and are slower for it.
@@ -85,22 +92,37 @@ type trial struct {
 	script  func(*rig)
 }
 
-// Run runs a scenario and reports to out. It returns nil only if every check held.
-func Run(ctx context.Context, name string, o Options, out io.Writer) (err error) {
+// choose returns the trials of a scenario that the options ask for.
+func (o *Options) choose(name string) ([]trial, error) {
 	i := slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == name })
 	switch {
 	case i < 0:
-		return fmt.Errorf("there is no scenario %q", name)
+		return nil, fmt.Errorf("there is no scenario %q", name)
 	case !(o.Rate >= 0) || o.Duration < 0 || o.StandInGrace < 0:
-		return errors.New("--rate, --duration and --stand-in-grace must not be negative")
+		return nil, errors.New("--rate, --duration and --stand-in-grace must not be negative")
+	case o.Kestrel && onKestrel[name] == nil:
+		return nil, fmt.Errorf("--kestrel is only for the scenarios %q", slices.Sorted(maps.Keys(onKestrel)))
+	}
+	all := Scenarios[i].trials
+	if o.Kestrel {
+		all = onKestrel[name]
 	}
 	var names []string
-	trials := slices.DeleteFunc(Scenarios[i].trials(&o), func(t trial) bool {
+	trials := slices.DeleteFunc(all(o), func(t trial) bool {
 		names = append(names, t.name)
 		return o.Trial != "" && t.name != o.Trial
 	})
 	if len(trials) == 0 {
-		return fmt.Errorf("%s has no trial %q, only %q", name, o.Trial, names)
+		return nil, fmt.Errorf("%s has no trial %q, only %q", name, o.Trial, names)
+	}
+	return trials, nil
+}
+
+// Run runs a scenario and reports to out. It returns nil only if every check held.
+func Run(ctx context.Context, name string, o Options, out io.Writer) (err error) {
+	trials, err := o.choose(name)
+	if err != nil {
+		return err
 	}
 	if o.Binary == "" {
 		defer testcluster.RemoveBuilds()

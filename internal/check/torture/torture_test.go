@@ -13,17 +13,23 @@ import (
 func TestScenarios(t *testing.T) {
 	binary := testcluster.Binary(t, "faults")
 	t.Cleanup(testcluster.RemoveBuilds)
-	for _, s := range Scenarios {
-		t.Run(s.Name, func(t *testing.T) {
+	run := func(label, scenario string, kestrel bool) {
+		t.Run(label, func(t *testing.T) {
 			t.Parallel()
 			// More clusters at once would only slow each other, and fill the disk.
 			running <- struct{}{}
 			defer func() { <-running }()
-			o := Options{Short: true, Seed: 1, Duration: time.Hour, Out: t.TempDir(), Binary: binary, FirstPort: 25000}
-			if err := Run(t.Context(), s.Name, o, t.Output()); err != nil {
+			o := Options{Short: true, Kestrel: kestrel, Seed: 1, Duration: time.Hour, Out: t.TempDir(), Binary: binary, FirstPort: 25000}
+			if err := Run(t.Context(), scenario, o, t.Output()); err != nil {
 				t.Error(err)
 			}
 		})
+	}
+	for _, s := range Scenarios {
+		run(s.Name, s.Name, false)
+	}
+	for name := range onKestrel {
+		run(name+"-kestrel", name, true)
 	}
 }
 
@@ -37,6 +43,7 @@ func TestBadOptionsAreNamed(t *testing.T) {
 	}{
 		{"earthquake", Options{}, `no scenario "earthquake"`},
 		{"disk-stall", Options{Trial: "warm"}, `no trial "warm", only ["cached" "cold" "no-spare"]`},
+		{"crash", Options{Kestrel: true}, `only for the scenarios ["disk-stall" "join"]`},
 		{"crash", Options{Rate: -1}, "--rate"},
 	} {
 		if err := Run(t.Context(), c.scenario, c.options, io.Discard); err == nil || !strings.Contains(err.Error(), c.want) {

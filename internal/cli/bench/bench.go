@@ -47,6 +47,8 @@ type Call struct {
 	Intended time.Time
 	Wait     time.Duration
 	Outcome  catena.Outcome
+	// Trade is false for the other kinds of call.
+	Trade bool
 }
 
 // Bench is one set of realms. Call Load, then Run any number of times, then Audit.

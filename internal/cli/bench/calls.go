@@ -56,7 +56,7 @@ func (s *slot) draw(intended time.Duration) {
 	switch {
 	case s.kind == kindRetry && s.previous.version != 0:
 		s.trade = s.previous.trade
-	case s.kind == kindRetry, s.kind == kindTrade:
+	case s.kind.isTrade():
 		s.kind, s.trade = kindTrade, w.picker.trade(w.random, realm)
 	case s.kind == kindLogin:
 		s.trade = trade{realm: realm}
@@ -72,7 +72,7 @@ func (s *slot) draw(intended time.Duration) {
 // slot is handed back when the call ends, which a blocking one has already.
 func (s *slot) send() error {
 	w, t := s.worker, &s.trade
-	if w.config.Kestrel != nil && s.kind != kindTrade && s.kind != kindRetry {
+	if w.config.Kestrel != nil && !s.kind.isTrade() {
 		return s.sendKestrel()
 	}
 	switch s.kind {

@@ -140,7 +140,7 @@ func (w *worker) collect(wait bool) {
 		outcome := s.settle()
 		w.recorder.record(s, outcome, w.phase.WarmUp, w.phase.end())
 		if observe := w.config.Observe; observe != nil {
-			observe(Call{s.trade.realm, w.phase.started.Add(s.intended), s.ended - s.intended, outcome})
+			observe(Call{s.trade.realm, w.phase.started.Add(s.intended), s.ended - s.intended, outcome, s.kind.isTrade()})
 		}
 		w.release(s)
 	}

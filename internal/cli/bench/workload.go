@@ -138,6 +138,8 @@ const (
 	kinds
 )
 
+func (k kind) isTrade() bool { return k == kindTrade || k == kindRetry }
+
 var kindNames = [kinds]string{"trade", "retry", "read", "scan", "save", "delete", "login"}
 
 // shares returns how often each kind is drawn.
