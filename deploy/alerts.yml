@@ -31,11 +31,11 @@ groups:
         annotations:
           summary: "Writes at {{ $labels.instance }} do not commit"
       - alert: CatenaReplicaAlarm
-        expr: catena_node_alarmed_replicas > 0
+        expr: max by (node) (catena_cluster_kept_copies) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} holds committed writes that its chain lacks"
-          description: "Keep its data folder. catena status names the shard."
+          summary: "{{ $labels.node }} holds writes that {{ $value }} shards lack, and that may have been acknowledged"
+          description: "Save its data folder, and then run catena discard. catena status names the shards."
       - alert: CatenaOverloaded
         expr: sum by (instance) (rate(catena_calls_turned_away_total{reason=~"overloaded|deadline"}[2m])) > 1
         for: 5m

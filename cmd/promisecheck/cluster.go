@@ -72,7 +72,7 @@ func newCluster(o *options, dir string) *cluster {
 	for i := range memberCount {
 		c.members = append(c.members, add("membership", i+1, o.Port+nodeCount+i, "--peers", peers,
 			"--nodes", fmt.Sprint(nodeCount), "--shards", fmt.Sprint(shards),
-			"--id-window", idWindow.String(), "--stand-in-grace", "3s", "--recovery-grace", "10s"))
+			"--id-window", idWindow.String(), "--stand-in-grace", "3s"))
 	}
 	for i := range nodeCount {
 		c.nodes = append(c.nodes, add("node", i+1, o.Port+i, "--membership", peers,
@@ -191,7 +191,15 @@ type processStatus struct {
 type status struct {
 	Current, Whole    bool
 	Nodes, Membership []processStatus
-	Shards            []struct{ Members []struct{ Node string } }
+	Shards            []shardStatus
+}
+
+type shardStatus struct {
+	Members         []struct{ Node string }
+	Available       bool
+	Problem         string
+	RecoversWithout []string `json:"recovers_without"`
+	KeptBy          []string `json:"kept_by"`
 }
 
 func (c *cluster) status() (s status, err error) {

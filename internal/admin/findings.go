@@ -132,6 +132,8 @@ func (s *Status) Findings() []string {
 		groups := s.ByCondition()
 		stuck, changing := s.Split(groups[Unavailable])
 		f.shards(stuck, "takes no writes", "take no writes")
+		f.recovery(s)
+		f.keptCopies(s)
 		f.nodes(s.Racks())
 		f.shards(changing, "holds writes back while its chain changes", "hold writes back while their chains change")
 		f.shards(groups[LastCopy], "has only one full copy", "have only one full copy")

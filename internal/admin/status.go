@@ -99,6 +99,10 @@ type Shard struct {
 	// Problem says in plain words what the shard waits for, if anything.
 	Problem  string             `json:"problem,omitempty"`
 	WaitsFor []cluster.NodeName `json:"waits_for,omitempty"`
+	// RecoversWithout lists the absent nodes that Client.RecoverWithout would end the wait for.
+	RecoversWithout []cluster.NodeName `json:"recovers_without,omitempty"`
+	// KeptBy lists the nodes that keep a copy with writes which the chain lacks.
+	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 }
 
 // Member is a node's place in a chain.

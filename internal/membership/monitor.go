@@ -51,7 +51,10 @@ func (s *service) collect(scrape monitor.Scrape) {
 	for condition, shards := range status.ByCondition() {
 		scrape.Gauge("cluster_shards", "Shards in this condition.", float64(len(shards)), "condition", admin.Condition(condition).String())
 	}
+	kept := status.KeptCopies()
 	for _, n := range status.Nodes {
+		scrape.Gauge("cluster_kept_copies", "Copies that the node keeps because they have writes which their chains lack.",
+			float64(len(kept[n.Name])), "node", string(n.Name))
 		for _, state := range []cluster.NodeState{cluster.NodeUp, cluster.NodeStalled, cluster.NodeDown} {
 			scrape.Flag("cluster_node_state", "Whether the service sees the node in this state.", n.State == state,
 				"node", string(n.Name), "rack", n.Rack, "state", string(state))

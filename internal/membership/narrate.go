@@ -61,6 +61,9 @@ func logShards(logger *slog.Logger, was, now *admin.Status) {
 			changed++
 			logger.Debug("chain changed", "shard", shard.ID, "epoch", shard.Epoch, "open", shard.Open, "members", shard.Members)
 		}
+		if len(shard.KeptBy) > len(old.KeptBy) {
+			logger.Error("a copy has writes that its chain lacks", "shard", shard.ID, "nodes", shard.KeptBy, "reason", shard.Problem)
+		}
 		if shard.Sealed && !old.Sealed {
 			logger.Warn("shard is sealed", "shard", shard.ID, "epoch", shard.Epoch, "reason", shard.Problem)
 		} else if !shard.Sealed && old.Sealed {

@@ -31,7 +31,6 @@ type Options struct {
 
 	Nodes          int           `help:"Wait for this many nodes before the first placement (default: until nodes stop arriving)."`
 	StandInGrace   time.Duration `help:"How long a failed node may stay away before its copies are rebuilt elsewhere." default:"5m"`
-	RecoveryGrace  time.Duration `help:"How long a shard with no full member waits for all its nodes before two with their disks will do." default:"30s"`
 	FailureTimeout time.Duration `help:"How long a node may be silent before it can be declared failed (default: 250ms, and more during an overload)."`
 
 	transport.Network `embed:""`
@@ -45,7 +44,7 @@ func (o *Options) settings() cluster.Settings {
 }
 
 func (o *Options) planning() plan.Options {
-	return plan.Options{FirstNodes: o.Nodes, StandInGrace: o.StandInGrace, RecoveryGrace: o.RecoveryGrace, Silence: o.FailureTimeout}
+	return plan.Options{FirstNodes: o.Nodes, StandInGrace: o.StandInGrace, Silence: o.FailureTimeout}
 }
 
 // complete fills in the defaults that depend on other flags, and checks the result.
@@ -74,8 +73,8 @@ func (o *Options) complete() error {
 		return fmt.Errorf("--id-window is %s; it must be positive", o.IDWindow)
 	case o.Nodes < 0:
 		return fmt.Errorf("--nodes is %d; it must not be negative", o.Nodes)
-	case min(o.StandInGrace, o.RecoveryGrace, o.FailureTimeout) < 0:
-		return errors.New("--stand-in-grace, --recovery-grace and --failure-timeout must not be negative")
+	case min(o.StandInGrace, o.FailureTimeout) < 0:
+		return errors.New("--stand-in-grace and --failure-timeout must not be negative")
 	}
 	return errors.Join(plan.CheckSettings(o.settings()), o.CheckServer(o.Advertise))
 }

@@ -21,7 +21,7 @@ type Member struct {
 // Config is all that the membership service has to say about one shard. It
 // states a condition rather than an event, so a node needs only the newest one
 // and may get it many times. Within an epoch Members never changes; Open,
-// Recovery.Assembly and Drop may be filled in later.
+// Recovery.Assembly and the orders to other nodes may be filled in later.
 type Config struct {
 	Shard ShardID `json:"shard"`
 	// Epoch is zero until the shard is first placed.
@@ -35,6 +35,10 @@ type Config struct {
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// Drop orders these runs to erase their copy, unless they have seen a later epoch.
 	Drop []Peer `json:"drop,omitempty"`
+	// Discard is like Drop, but on an operator's word, so it overrules an alarm.
+	Discard []Peer `json:"discard,omitempty"`
+	// Late lists the nodes that a recovery went on without. They must report their holdings.
+	Late []NodeName `json:"late,omitempty"`
 }
 
 // Recovery is the state of a sealed shard.
@@ -52,6 +56,12 @@ type Assembly struct {
 	End       Position   `json:"end"`
 	// Sources are the reporters, which may hold pieces.
 	Sources []Peer `json:"sources"`
+}
+
+// History returns the table of the assembled copy. The seal's number owns what
+// follows the end. It never has an entry, so nothing beyond the end is on the table.
+func (a *Assembly) History(seal Epoch) EpochTable {
+	return a.Table.Branch(Position{Epoch: seal, Seq: a.End.Seq + 1})
 }
 
 // Index returns p's place in the chain, or -1.
@@ -73,7 +83,12 @@ func (c *Config) Whole(replicas int) bool {
 	return c.Open && len(c.Members) >= replicas && len(c.FullMembers()) == len(c.Members)
 }
 
-// Names reports whether p has something to do: as a member, to drop its copy, or in a recovery.
+// Asks reports whether the node must report its holdings.
+func (c *Config) Asks(node NodeName) bool {
+	return slices.Contains(c.Late, node) || c.Recovery != nil && slices.Contains(c.Recovery.Asked, node)
+}
+
+// Names reports whether p has something to do: as a member, to drop its copy, or to report its holdings.
 func (c *Config) Names(p Peer) bool {
-	return c.Index(p) >= 0 || slices.Contains(c.Drop, p) || c.Recovery != nil && slices.Contains(c.Recovery.Asked, p.Node)
+	return c.Index(p) >= 0 || slices.Contains(c.Drop, p) || c.Asks(p.Node)
 }

@@ -13,7 +13,7 @@ type Report struct {
 	// CaughtUp is a joiner's claim to be promoted: it durably has no gap, and
 	// the opening entry is committed.
 	CaughtUp bool
-	// Holdings answers a seal, once the seal is durable.
+	// Holdings answers Config.Asks, once the promise to refuse lower epochs is durable.
 	Holdings *Holdings
 	// Assembled says that the assembler has synced a gapless copy.
 	Assembled bool

@@ -25,6 +25,8 @@ const (
 	Receipts
 	Snapshots
 	Erasures
+	LateNodes
+	KeptCopies
 	counters
 )
 
@@ -33,6 +35,7 @@ var counterNames = [counters]string{
 	"entries fetched by assemblers",
 	"committed entries", "writes answered", "retries answered", "reads answered", "uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
+	"nodes that a recovery did without", "copies kept under an alarm",
 }
 
 func (c Counter) String() string { return counterNames[c] }

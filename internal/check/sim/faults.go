@@ -23,6 +23,8 @@ func init() {
 		{"kill", 3, func(w *world, n *node, length time.Duration) { w.outage(n, false, length) }},
 		{"power cut", 3, func(w *world, n *node, length time.Duration) { w.outage(n, true, length) }},
 		{"power cut everywhere", 1, (*world).blackout},
+		{"power cut with old disks and a late node", 1, (*world).outvoteLateNode},
+		{"power cut with a recovery without a rack", 2, (*world).giveUpRack},
 		{"rack failure", 1, (*world).failRack},
 		{"power cut of the full members", 2, (*world).failFullMembers},
 		{"stranded head", 3, (*world).strandHead},
@@ -187,22 +189,27 @@ func (w *world) cut(l link, length time.Duration) {
 	})
 }
 
-// countLoss counts l against each of the shards, unless one cannot bear it.
-func (w *world) countLoss(l loss, shards []*shard) bool {
-	if slices.ContainsFunc(shards, func(s *shard) bool { return !s.tolerates(l, &w.settings) }) {
+// shardsOf returns the shards that involve n.
+func (w *world) shardsOf(n *node) []*shard {
+	return slices.DeleteFunc(slices.Clone(w.shards), func(s *shard) bool { return !s.involves(n) })
+}
+
+// countLoss counts the loss of n's copy against each of the shards, unless one cannot bear it.
+func (w *world) countLoss(n *node, shards []*shard) bool {
+	if slices.ContainsFunc(shards, func(s *shard) bool { return !s.tolerates(n, &w.settings) }) {
 		w.logf("the fault is left out, since it is beyond the contract")
 		return false
 	}
 	for _, s := range shards {
-		s.losses = s.with(l)
+		s.losses = s.with(n)
 	}
 	return true
 }
 
 // swapDisk restarts n with another disk, if the contract covers that.
 func (w *world) swapDisk(n *node, other disk, length time.Duration) bool {
-	shards := slices.DeleteFunc(slices.Clone(w.shards), func(s *shard) bool { return !s.involves(n) })
-	if !w.countLoss(loss{node: n, rolledBack: len(other.runs) > 0}, shards) {
+	shards := w.shardsOf(n)
+	if !w.countLoss(n, shards) {
 		return false
 	}
 	w.counts[LostDisks]++
@@ -248,7 +255,7 @@ func (w *world) damage(n *node, _ time.Duration) {
 		return
 	}
 	stored := pick(w.random, n.disk.copies...)
-	if !w.countLoss(loss{node: n}, []*shard{stored.shard}) {
+	if !w.countLoss(n, []*shard{stored.shard}) {
 		return
 	}
 	w.logf("%s has a damaged database of shard %d", n.name, stored.shard.id)

@@ -19,7 +19,7 @@ func serverDefaults(nodes, shards int) (cluster.Settings, plan.Options, error) {
 	var o membership.Options
 	_, err := kong.Must(&o).Parse([]string{"--dir=unused", "--listen=unused", "--peers=unused"})
 	return cluster.Settings{Shards: shards, Replicas: o.Replicas, MinCopies: o.MinCopies, IDWindow: o.IDWindow},
-		plan.Options{FirstNodes: nodes, StandInGrace: o.StandInGrace, RecoveryGrace: o.RecoveryGrace, Silence: o.FailureTimeout}, err
+		plan.Options{FirstNodes: nodes, StandInGrace: o.StandInGrace, Silence: o.FailureTimeout}, err
 }
 
 // electionTime draws how long two followers are without a leader: until the

@@ -31,7 +31,7 @@ func playUnsettled(t *testing.T, nodes, replicas int, steps func(s script)) {
 	t.Helper()
 	w := newWorld(settings{
 		cluster: cluster.Settings{Shards: 1, Replicas: replicas, MinCopies: min(replicas, 2)}, nodeCount: nodes, racks: nodes,
-		planner: plan.Options{FirstNodes: nodes, RecoveryGrace: forever, StandInGrace: 20 * time.Second},
+		planner: plan.Options{FirstNodes: nodes, StandInGrace: 20 * time.Second},
 		limits:  chain.Limits{Message: 1 << 10, InFlight: 1 << 20, Backlog: 1 << 20, ReadAhead: 1 << 10, Epochs: 128},
 		hop:     ms, sync: ms, flush: forever, copy: 20 * ms, raft: ms, notice: 200 * ms, room: 1 << 20, window: 100,
 	}, rand.New(rand.NewPCG(1, 0)), nil)

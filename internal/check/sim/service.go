@@ -170,6 +170,7 @@ func (w *world) commitChange(change *plan.Change) {
 				s.concerns = append(s.concerns, record.Config.Shard)
 			}
 		}
+		w.observeRecord(record)
 		w.observeConfig(&record.Config)
 		w.maybeAmbush(&record.Config)
 	}

@@ -47,6 +47,8 @@ type settings struct {
 	window  int
 
 	faultTime, faultGap, faultLength time.Duration
+	// alarmTime is the least time that the operator takes to answer an alarm.
+	alarmTime time.Duration
 	// ambush is the chance that a new configuration brings on a fault at one of its nodes.
 	ambush float64
 	// faultKinds indexes faults, and repeats the likelier ones.
@@ -75,8 +77,8 @@ func drawSettings(r *rand.Rand, o Options) settings {
 	}
 	s.planner = plan.Options{
 		Silence: pick(r, 120*ms, 250*ms), Stall: pick(r, 100*ms, 250*ms), Patience: pick(r, 200*ms, 500*ms),
-		StandInGrace: pick(r, 100*ms, 700*ms, 3000*ms), RecoveryGrace: pick(r, 300*ms, forever),
-		Backoff: pick(r, 20*ms, 200*ms), MaxBackoff: 800 * ms, FirstNodes: pick(r, 0, s.nodeCount, s.nodeCount, s.nodeCount),
+		StandInGrace: pick(r, 100*ms, 700*ms, 3000*ms),
+		Backoff:      pick(r, 20*ms, 200*ms), MaxBackoff: 800 * ms, FirstNodes: pick(r, 0, s.nodeCount, s.nodeCount, s.nodeCount),
 		Rebuilds: pick(r, 1, 2),
 		// The lower rates make heartbeats as rare as those of thousands of nodes.
 		HeartbeatRate: pick(r, 0, 0, 4*s.nodeCount, s.nodeCount),

@@ -21,10 +21,14 @@ type shard struct {
 	lastWrite      requestID
 	readsAnswered  int
 
-	// losses and missing are the failures that count against f: the disks lost
-	// and the most members that the chain was short of, since it was last whole.
-	losses  []loss
+	// losses and missing are the failures that count against f: the disks lost or given
+	// up, and the most members that the chain was short of, since it was last whole.
+	losses  []*node
 	missing int
+	// givenUp has the nodes that the operator has ever let a recovery do without.
+	givenUp []*node
+	// leftOut has the writes on their disks that a recovery did not take in.
+	leftOut []leftOutWrite
 }
 
 type committed struct {
@@ -32,12 +36,6 @@ type committed struct {
 	// in is the epoch that committed the entry.
 	in      cluster.Epoch
 	counter uint32
-}
-
-type loss struct {
-	node *node
-	// rolledBack is set if the disk may still pass for the one that was lost.
-	rolledBack bool
 }
 
 func (s *shard) committed() cluster.Seq { return cluster.Seq(len(s.history)) }
@@ -67,28 +65,18 @@ func (s *shard) involves(n *node) bool {
 		slices.ContainsFunc(s.config.Members, func(m cluster.Member) bool { return m.Node == n.name })
 }
 
-// with returns the losses once l has happened too.
-func (s *shard) with(l loss) []loss {
-	losses := slices.Clone(s.losses)
-	i := slices.IndexFunc(losses, func(old loss) bool { return old.node == l.node })
-	if i < 0 {
-		return append(losses, l)
+// with returns the losses once n is among them.
+func (s *shard) with(n *node) []*node {
+	if slices.Contains(s.losses, n) {
+		return s.losses
 	}
-	losses[i].rolledBack = losses[i].rolledBack || l.rolledBack
-	return losses
+	return append(slices.Clip(s.losses), n)
 }
 
-// tolerates reports whether the contract covers l on top of the failures so
-// far. There may be f. A member that stays away past the recovery grace period
-// counts as one too, and that only matters when two old disks outvote it.
-func (s *shard) tolerates(l loss, settings *settings) bool {
-	losses, rolledBack := s.with(l), 0
-	for _, l := range losses {
-		if l.rolledBack {
-			rolledBack++
-		}
-	}
-	return len(losses)+s.missing < settings.cluster.Replicas && (rolledBack < 2 || settings.planner.RecoveryGrace == forever)
+// tolerates reports whether the contract covers the loss of n's disk on top of the
+// failures so far. There may be f. A node that is late, by however long, is not one.
+func (s *shard) tolerates(n *node, settings *settings) bool {
+	return len(s.with(n))+s.missing < settings.cluster.Replicas
 }
 
 // whole reports whether the chain is whole in fact, and not only in the service's eyes.
@@ -136,6 +124,6 @@ func (w *world) observeConfig(c *cluster.Config) {
 		s.missing = max(s.missing, w.cluster.Replicas-len(c.Members))
 	}
 	if w.whole(s) {
-		s.missing, s.losses = 0, slices.DeleteFunc(s.losses, func(l loss) bool { return !s.damagedAt(l.node) })
+		s.missing, s.losses = 0, slices.DeleteFunc(s.losses, func(n *node) bool { return !s.damagedAt(n) })
 	}
 }

@@ -50,12 +50,14 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 		needs := 0
 		for _, id := range n.shards {
 			s := p.shards[id].record
-			if indexOf(s.Config.Members, name) >= 0 || s.alarmed(name) || !s.Config.Whole(p.settings.Replicas) && slices.Contains(s.holders(), name) {
+			if indexOf(s.Config.Members, name) >= 0 || s.barred(name) || !s.Config.Whole(p.settings.Replicas) && slices.Contains(s.holders(), name) {
 				needs++
 			}
 		}
 		switch {
 		case n.gone():
+		case len(p.alarmedShards(n)) > 0:
+			return fmt.Errorf("node %q keeps copies with writes that their chains lack: discard those first", name)
 		case needs > 0 && r.Draining:
 			return fmt.Errorf("%d shards still need the copies on node %q: wait until it is drained", needs, name)
 		case needs > 0:
@@ -68,10 +70,18 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 	})
 }
 
+// listed returns the node that has this name in the map, or nil.
+func (p *Planner) listed(name cluster.NodeName) *node {
+	if n := p.nodes[name]; n != nil && n.record.Name != "" && !n.record.Removed {
+		return n
+	}
+	return nil
+}
+
 func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *NodeRecord) error) (*Change, error) {
 	p.sync()
-	n := p.nodes[name]
-	if n == nil || n.record.Name == "" || n.record.Removed {
+	n := p.listed(name)
+	if n == nil {
 		return nil, fmt.Errorf("there is no node named %q", name)
 	}
 	record, _ := n.wantedRecord()
@@ -98,7 +108,7 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 			return nil, fmt.Errorf("shard %d has lost nothing: node %q has a full copy", id, m.Node)
 		}
 	}
-	p.edit(s, func(r *ShardRecord) { r.AcceptLoss = true })
+	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without = true, nil })
 	p.seal(s)
 	return p.change(), nil
 }

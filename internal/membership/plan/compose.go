@@ -117,7 +117,7 @@ func (d *draft) fill() {
 
 // eligible reports whether n could work in the chain beside others.
 func (d *draft) eligible(n *node, others []*node) bool {
-	if !n.usable() || slices.Contains(others, n) || d.s.record.alarmed(n.Node) {
+	if !n.usable() || slices.Contains(others, n) || d.s.record.barred(n.Node) {
 		return false
 	}
 	// A damaged replica cannot be a founder, but it can copy from one.

@@ -13,8 +13,10 @@
 //     and its run ID to have caught up, or assembled the shard under a seal, or
 //     belongs to a shard that has never been open.
 //   - An epoch has at least MinCopies members, and opens only while it is current.
-//   - A copy is dropped only while its chain is whole.
-//   - History is cut short only after Planner.AcceptLoss.
+//   - A copy is dropped only while its chain is whole, or after Planner.Discard.
+//   - History is cut short only after Planner.AcceptLoss or Planner.RecoverWithout.
+//   - A node that a recovery went on without joins no chain of that shard, and
+//     keeps its copy, until its holdings show that no write was left out.
 //
-// Time-outs decide when to act. Only Options.RecoveryGrace bears on safety.
+// Time-outs decide when to act, and none bears on safety.
 package plan

@@ -19,6 +19,10 @@ type Explanation struct {
 	// Problem is empty if there is nothing to say.
 	Problem  string             `json:"problem,omitempty"`
 	WaitsFor []cluster.NodeName `json:"waits_for,omitempty"`
+	// RecoversWithout lists the nodes that RecoverWithout would end the wait for.
+	RecoversWithout []cluster.NodeName `json:"recovers_without,omitempty"`
+	// KeptBy lists the nodes that keep a copy under an alarm.
+	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 }
 
 // NodeInfo says how a node is doing.
@@ -83,8 +87,18 @@ func (p *Planner) Explain(id cluster.ShardID) Explanation {
 	default:
 		p.explainChain(s, &e)
 	}
+	for _, n := range p.lookUp(s.record.Config.Late) {
+		if !n.gone() {
+			e.note("it was recovered without %s, whose copy is checked when it returns", n.Node)
+		}
+	}
 	for _, a := range s.record.Alarms {
-		e.note("%s keeps its copy and stays out until its folder is emptied: %q", a.Node, a.Reason)
+		if a.Discard {
+			e.note("%s is to discard its copy", a.Node)
+			continue
+		}
+		e.KeptBy = append(e.KeptBy, a.Node)
+		e.note("%s keeps its copy and stays out: %s", a.Node, a.Reason)
 	}
 	return e
 }
@@ -169,7 +183,7 @@ func (p *Planner) usableNodes() int {
 func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	e.note("no full member stayed up")
 	if a := s.record.Config.Recovery.Assembly; a != nil {
-		if n := p.node(a.Assembler.Node); s.claim(n, a.Assembler).Assembled {
+		if n := p.node(a.Assembler.Node); p.assembled(s) {
 			e.note("%s has a full copy again, and waits for the %d nodes of min-copies", n.Node, p.settings.MinCopies)
 		} else {
 			e.note("%s is assembling a copy up to entry %v", e.waitFor(n), a.End)
@@ -190,9 +204,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 		return
 	case tooFewReports:
 		e.note("the newest writes may be only on %s: start each again, or declare its disk destroyed", e.waitFor(t.silent...))
-		if len(t.disks) >= 2 {
-			e.note("recovery goes on without them in %v", (s.sealedAt + p.options.RecoveryGrace - p.now).Round(time.Second))
-		}
+		e.RecoversWithout = namesOf(p.dispensable(s))
 		return
 	case noDisk:
 		e.note("every member of the last open epoch has lost its disk: %s", e.waitFor(p.nodesOf(s.record.LastOpen)...))

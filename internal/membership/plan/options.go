@@ -25,9 +25,6 @@ type Options struct {
 	// StandInGrace is how long a shard waits for a node to return before it is
 	// rebuilt elsewhere.
 	StandInGrace time.Duration
-	// RecoveryGrace is how long a recovery waits for all members before two with
-	// their disks will do. A member that stays away longer counts as a failure.
-	RecoveryGrace time.Duration
 	// Backoff is how long a node is kept out after its second failure in a row.
 	// It doubles with each further one, up to MaxBackoff after a cut between live
 	// nodes, and otherwise a third of that.
@@ -48,7 +45,6 @@ func (o Options) WithDefaults() Options {
 	o.Stall = cmp.Or(o.Stall, cluster.Stall)
 	o.Patience = cmp.Or(o.Patience, time.Second)
 	o.StandInGrace = cmp.Or(o.StandInGrace, 5*time.Minute)
-	o.RecoveryGrace = cmp.Or(o.RecoveryGrace, 30*time.Second)
 	o.Backoff = cmp.Or(o.Backoff, 500*time.Millisecond)
 	o.MaxBackoff = cmp.Or(o.MaxBackoff, 30*time.Second)
 	o.Rebuilds = cmp.Or(o.Rebuilds, 2)

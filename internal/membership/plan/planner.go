@@ -152,6 +152,7 @@ func (p *Planner) decide(s *shard) {
 	if len(s.home) == 0 {
 		return
 	}
+	p.checkLate(s)
 	p.noteAlarms(s)
 	if s.record.Config.Recovery != nil {
 		p.recover(s)

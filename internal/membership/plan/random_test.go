@@ -16,7 +16,7 @@ import (
 var seeds = flag.Int("seeds", 100, "how many seeds TestRandomFaults runs")
 
 // stormOptions are short, so that a storm outlasts each grace period.
-var stormOptions = Options{StandInGrace: 4 * time.Second, RecoveryGrace: 2 * time.Second, MaxBackoff: 2 * time.Second}
+var stormOptions = Options{StandInGrace: 4 * time.Second, MaxBackoff: 2 * time.Second}
 
 // storm throws random faults at a cluster, heals them, and lets it settle.
 func storm(t testing.TB, seed int) *world {
@@ -43,8 +43,7 @@ func storm(t testing.TB, seed int) *world {
 		case 7:
 			w.elect()
 		case 8:
-			// The other failure that a chain of three allows is a member that stays
-			// away for longer than the recovery's grace period.
+			// The other failure that a chain of three allows is a missing member.
 			if badDisks++; badDisks == 1 {
 				w.kill(m)
 				m.wipe()

@@ -36,13 +36,19 @@ type ShardRecord struct {
 	Alarms []Alarm          `json:"alarms,omitempty"`
 	// AcceptLoss lets a recovery settle for what is left, until an epoch opens.
 	AcceptLoss bool `json:"accept_loss,omitempty"`
+	// Without lists the nodes that an operator lets a recovery do without, until an epoch opens.
+	Without []cluster.NodeName `json:"without,omitempty"`
+	// Late has the nodes of Config.Late, with the history that each is to be checked against.
+	Late []LateNode `json:"late,omitempty"`
 }
 
-// Alarm is a replica's refusal to give up data. It keeps the node out of the
-// chain, and its copy safe, for as long as the node has that run's disk.
+// Alarm says that a copy has writes which the chain lacks. It keeps the node out
+// of the chain, and its copy safe, for as long as the node has that run's disk.
 type Alarm struct {
 	cluster.Peer
 	Reason string `json:"reason"`
+	// Discard is an operator's word that the copy is to be erased, which ends the alarm.
+	Discard bool `json:"discard,omitempty"`
 }
 
 // lastOpen returns the members of the last open epoch, or nil if there was none.
@@ -57,6 +63,11 @@ func (r *ShardRecord) isHome(name cluster.NodeName) bool { return slices.Contain
 
 func (r *ShardRecord) alarmed(name cluster.NodeName) bool {
 	return slices.ContainsFunc(r.Alarms, func(a Alarm) bool { return a.Node == name })
+}
+
+// barred reports whether the node's copy must stay as it is, and so out of the chain.
+func (r *ShardRecord) barred(name cluster.NodeName) bool {
+	return r.alarmed(name) || slices.Contains(r.Config.Late, name)
 }
 
 // holders returns, sorted, the nodes that may hold a piece of the shard.
@@ -78,7 +89,7 @@ func (r *ShardRecord) holders() []cluster.NodeName {
 // Concerned returns, sorted, the nodes that must hear of the record at once.
 // Any other has no part in the shard, or will report a copy and so get one.
 func (r *ShardRecord) Concerned() []cluster.NodeName {
-	names := append(r.holders(), r.Home...)
+	names := slices.Concat(r.holders(), r.Home, r.Config.Late)
 	for _, a := range r.Alarms {
 		names = append(names, a.Node)
 	}
@@ -89,7 +100,7 @@ func (r *ShardRecord) Concerned() []cluster.NodeName {
 // next returns the record of the following epoch. With no members it is a seal.
 func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 	next := *r
-	next.Config = cluster.Config{Shard: r.Config.Shard, Epoch: r.Config.Epoch + 1, Members: members}
+	next.Config = cluster.Config{Shard: r.Config.Shard, Epoch: r.Config.Epoch + 1, Members: members, Late: r.Config.Late}
 	next.LastOpen = r.lastOpen()
 	next.Former = slices.Clone(r.Former)
 	left := slices.Clone(r.Config.Members)

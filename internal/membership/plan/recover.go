@@ -15,6 +15,8 @@ func (p *Planner) seal(s *shard) {
 		asked = append(asked, n.Node)
 	}
 	next.Config.Recovery = &cluster.Recovery{Asked: asked}
+	// This recovery starts again from the last open epoch, and decides afresh which of its members are late.
+	next.setLate(slices.DeleteFunc(slices.Clone(next.Late), func(l LateNode) bool { return indexOf(next.LastOpen, l.Node) >= 0 }))
 	p.set(s, next)
 }
 
@@ -22,7 +24,7 @@ func (p *Planner) seal(s *shard) {
 func (p *Planner) blank(s *shard) *node {
 	holders := p.lookUp(s.record.holders())
 	return p.pick(nil, s.home, func(n *node) (cost, bool) {
-		return cost{load: n.load.members}, n.usable() && !slices.Contains(holders, n) && !s.record.alarmed(n.Node)
+		return cost{load: n.load.members}, n.usable() && !slices.Contains(holders, n) && !s.record.barred(n.Node)
 	})
 }
 
@@ -49,7 +51,17 @@ func (p *Planner) recover(s *shard) {
 		p.retry(s, p.options.Patience/4)
 		return
 	}
-	p.edit(s, func(r *ShardRecord) { r.Config.Recovery = &cluster.Recovery{Asked: recovery.Asked, Assembly: assembly} })
+	late := p.lateNodes(s, t, assembly)
+	p.edit(s, func(r *ShardRecord) {
+		r.Config.Recovery = &cluster.Recovery{Asked: recovery.Asked, Assembly: assembly}
+		r.setLate(slices.Concat(r.Late, late))
+	})
+}
+
+// assembled reports whether the assembler of a sealed shard has its full copy.
+func (p *Planner) assembled(s *shard) bool {
+	a := s.record.Config.Recovery.Assembly
+	return a != nil && s.claim(p.node(a.Assembler.Node), a.Assembler).Assembled
 }
 
 func (p *Planner) watchAssembly(s *shard, a *cluster.Assembly) {
@@ -84,7 +96,8 @@ type tally struct {
 	disks []piece
 	// survivor is set if one of those has not restarted since.
 	survivor bool
-	// silent lists the members of that epoch that are not accounted for.
+	// silent lists the members of that epoch that are not accounted for, by a
+	// report or by an operator's word.
 	silent []*node
 	// unreported lists all that were asked and have not answered, and expected
 	// those among them that are in a state to.
@@ -104,7 +117,7 @@ func (p *Planner) tally(s *shard) *tally {
 			if n.usable() && !s.record.alarmed(n.Node) {
 				t.expected = append(t.expected, n)
 			}
-			if i >= 0 {
+			if i >= 0 && (n.usable() || !slices.Contains(s.record.Without, n.Node)) {
 				t.silent = append(t.silent, n)
 			}
 		default:
@@ -134,10 +147,9 @@ const (
 // assemble returns the order to assemble all of the shard's history.
 func (p *Planner) assemble(s *shard, t *tally) (*cluster.Assembly, obstacle) {
 	// A restarted member's disk may be an old copy from the very run that it
-	// lists, so one such report alone proves nothing while others are silent.
-	graceOver := p.now >= s.sealedAt+p.options.RecoveryGrace
+	// lists, so such reports prove nothing while another member is silent.
 	switch {
-	case len(t.silent) > 0 && !t.survivor && (len(t.disks) < 2 || !graceOver):
+	case len(t.silent) > 0 && !t.survivor:
 		return nil, tooFewReports
 	case len(t.disks) == 0:
 		return nil, noDisk
@@ -171,10 +183,11 @@ func (p *Planner) salvage(s *shard, t *tally) *cluster.Assembly {
 // order picks the assembler that has the least to fetch.
 func order(s *shard, sources []piece, table cluster.EpochTable, end cluster.Position) *cluster.Assembly {
 	a := &cluster.Assembly{Table: table, End: end}
+	history := a.History(s.record.Config.Epoch)
 	var best []uint64
 	for _, c := range sources {
 		a.Sources = append(a.Sources, c.from.Peer)
-		if !c.databaseOn(table, end.Seq) || s.record.alarmed(c.from.Node) {
+		if !c.databaseOn(table, end.Seq) || s.record.barred(c.from.Node) || s.record.wouldLose(c, history) {
 			continue
 		}
 		lacks := end.Seq - reach([]piece{c}, table, end.Seq).Seq

@@ -77,14 +77,39 @@ func TestRecoveryWithTwoBadDisks(t *testing.T) {
 	w.settle(2 * time.Second)
 }
 
-func TestTwoDisksAreEnoughOnlyAfterTheGrace(t *testing.T) {
+func TestTwoDisksAreEnoughOnlyOnTheOperatorsWord(t *testing.T) {
 	w := newWorld(t, 5, 5, 1, Options{})
 	chain := w.chain(0)
+	late := chain[2]
+	refused := func(words, name string) {
+		t.Helper()
+		_, err := w.planner.RecoverWithout([]string{name})
+		w.want(err != nil && strings.Contains(err.Error(), words), "without %q: %v", name, err)
+	}
+	refused("no node or rack", "nobody")
+	refused("no node or rack", "")
+	refused("is up", late.Rack)
+	w.kill(chain...)
+	w.run(5 * time.Second)
+	refused("no shard", string(late.Node))
+	w.start(chain[0])
+	w.start(chain[1])
+	w.wantWaiting(time.Hour, "may be only on", late)
+	w.want(slices.Equal(w.planner.Explain(0).RecoversWithout, []cluster.NodeName{late.Node}), "explained as %+v", w.planner.Explain(0))
+	w.commit(w.planner.RecoverWithout([]string{late.Rack}))
+	w.elect()
+	w.settle(6 * time.Minute)
+	// The call is safe to repeat.
+	w.commit(w.planner.RecoverWithout([]string{late.Rack}))
+	_, err := w.planner.Remove(late.Node)
+	w.want(err != nil, "a node was removed whose copy is unchecked")
+
+	// The word was for that recovery alone.
+	chain = w.chain(0)
 	w.kill(chain...)
 	w.start(chain[0])
 	w.start(chain[1])
-	w.wantWaiting(29*time.Second, "goes on without them", chain[2])
-	w.settle(6 * time.Minute)
+	w.wantWaiting(time.Minute, "may be only on", chain[2])
 }
 
 func TestOneDiskIsEnoughOnlyAfterTheDeclarations(t *testing.T) {

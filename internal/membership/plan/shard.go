@@ -26,9 +26,6 @@ type shard struct {
 	epochAt, stepAt time.Duration
 	// unopened counts the epochs and seals since the last that opened.
 	unopened int
-	// sealedAt is when this leader first saw a seal since the last open epoch.
-	sealedAt time.Duration
-	sealed   bool
 	// faulty has a bit for each member that must go, and faultAt is when the
 	// latest of them was declared.
 	faulty  uint64
@@ -124,10 +121,6 @@ func (p *Planner) noteStep(s *shard, r *ShardRecord) {
 	if next.Epoch != old.Epoch || next.Open != old.Open || next.Recovery != old.Recovery {
 		s.stepAt = p.now
 	}
-	if next.Recovery != nil && !s.sealed {
-		s.sealedAt = p.now
-	}
-	s.sealed = next.Recovery != nil || s.sealed && !next.Open
 }
 
 func (s *shard) count(d int) {

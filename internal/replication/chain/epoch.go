@@ -75,8 +75,11 @@ func (r *Replica) Configure(c *cluster.Config) {
 	}
 	r.config = c
 	r.mayCommit = r.mayCommit || c.Open
+	if c.Asks(r.self.Node) {
+		r.takeSeal()
+	}
 	if c.Recovery != nil {
-		r.followRecovery(c.Recovery)
+		r.followAssembly(c.Recovery.Assembly)
 	}
 }
 

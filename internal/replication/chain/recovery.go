@@ -16,18 +16,19 @@ type seal struct {
 	end        cluster.Seq
 }
 
-func (r *Replica) followRecovery(recovery *cluster.Recovery) {
-	if !r.seal.taken && slices.Contains(recovery.Asked, r.self.Node) {
+// takeSeal promises to refuse lower epochs, so that the holdings stay as they are reported.
+func (r *Replica) takeSeal() {
+	if !r.seal.taken {
 		r.seal.taken = true
 		r.log.saveHistory(r.host, cluster.History{Promised: r.config.Epoch, Table: r.log.history.Table})
 	}
-	order := recovery.Assembly
+}
+
+func (r *Replica) followAssembly(order *cluster.Assembly) {
 	if order == nil || order.Assembler != r.self || r.seal.assembling || r.alarm != "" {
 		return
 	}
-	// The seal's number owns what follows the end of history. It never has an
-	// entry, so whatever the assembler holds beyond the end is dropped.
-	if !r.adoptTable(order.Table.Branch(cluster.Position{Epoch: r.config.Epoch, Seq: order.End.Seq + 1})) {
+	if !r.adoptTable(order.History(r.config.Epoch)) {
 		return
 	}
 	r.seal.taken, r.seal.assembling, r.seal.end = true, true, order.End.Seq
@@ -74,8 +75,11 @@ func (r *Replica) report() {
 // mayErase reports whether the service has ordered this run to drop its copy.
 // Configure has already refused an order from before an epoch seen here.
 func (r *Replica) mayErase() bool {
-	return !r.isMember() && r.config != nil && slices.Contains(r.config.Drop, r.self) &&
-		!r.seal.taken && r.alarm == "" && r.snapshot.state != installing
+	if r.isMember() || r.config == nil || r.snapshot.state == installing {
+		return false
+	}
+	mustKeep := r.alarm != "" || r.config.Asks(r.self.Node)
+	return slices.Contains(r.config.Drop, r.self) && !mustKeep || slices.Contains(r.config.Discard, r.self)
 }
 
 func (r *Replica) erase() {

@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// KeptCopies lists, by node, the shards of which it keeps a copy under an alarm.
+func (s *Status) KeptCopies() map[cluster.NodeName][]cluster.ShardID {
+	kept := map[cluster.NodeName][]cluster.ShardID{}
+	for _, shard := range s.Shards {
+		for _, node := range shard.KeptBy {
+			kept[node] = append(kept[node], shard.ID)
+		}
+	}
+	return kept
+}
+
+// recovery offers the one command that ends every wait for an absent node's report.
+func (f *findings) recovery(s *Status) {
+	awaited := map[cluster.NodeName]bool{}
+	for _, shard := range s.Shards {
+		for _, node := range shard.RecoversWithout {
+			awaited[node] = true
+		}
+	}
+	if len(awaited) == 0 {
+		return
+	}
+	command := []string{"recover"}
+	for _, r := range s.Racks() {
+		var names []string
+		for _, n := range r.Nodes {
+			if awaited[n.Name] {
+				names = append(names, string(n.Name))
+			}
+		}
+		// A name that a node has means that node.
+		taken := slices.ContainsFunc(s.Nodes, func(n Node) bool { return string(n.Name) == r.Name })
+		if len(names) > 1 && r.Down == len(r.Nodes) && r.Name != "" && !taken {
+			names = []string{r.Name}
+		}
+		for _, name := range names {
+			command = append(command, "--without", name)
+		}
+	}
+	f.add("if those nodes cannot be started soon, the shards can go on without them. That loses nothing, unless the other nodes' folders " +
+		"are older copies, such as restored snapshots: " + Command(command...))
+}
+
+func (f *findings) keptCopies(s *Status) {
+	kept := s.KeptCopies()
+	for _, node := range slices.SortedFunc(maps.Keys(kept), CompareNames) {
+		shards := "shard"
+		if len(kept[node]) > 1 {
+			shards = "shards"
+		}
+		f.add(fmt.Sprintf("node %s has writes that are missing from %s %s, and may have been acknowledged. Save its folder if they matter, and then run: %s",
+			node, shards, Some(kept[node]), Command("discard", string(node))))
+	}
+}

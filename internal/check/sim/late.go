@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+)
+
+// powerCut stops everything. The late nodes come back well after the others.
+func (w *world) powerCut(late []*node, length time.Duration) {
+	w.failService(nil, length)
+	for _, n := range w.nodes {
+		if slices.Contains(late, n) {
+			w.outage(n, true, length+w.faultLength+w.upTo(w.faultTime/2))
+		} else {
+			w.outage(n, true, length+w.upTo(tick))
+		}
+	}
+}
+
+// outvoteLateNode brings all but one member of a chain back from copies that were taken while they ran.
+// Only the late one has the newest writes, and nothing on the others' disks shows that.
+func (w *world) outvoteLateNode(_ *node, length time.Duration) {
+	members := pick(w.random, w.shards...).config.Members
+	if len(members) == 0 {
+		return
+	}
+	late := w.byName[pick(w.random, members...).Node]
+	for _, m := range members {
+		n := w.byName[m.Node]
+		n.image = n.disk.clone()
+	}
+	w.after(w.upTo(length), func() {
+		if !w.faulty {
+			return
+		}
+		w.powerCut([]*node{late}, length)
+		for _, m := range members {
+			if n := w.byName[m.Node]; n != late && !n.destroyed {
+				w.swapDisk(n, n.image.clone(), length)
+			}
+		}
+	})
+}
+
+// giveUpRack leaves n's rack dark after a power cut, and has the operator go on without it.
+func (w *world) giveUpRack(n *node, length time.Duration) {
+	rack := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other.rack != n.rack })
+	if len(rack) == len(w.nodes) {
+		rack = []*node{n}
+	}
+	// The rack's heads are left with writes that no other member has.
+	for _, s := range w.shards {
+		for _, dark := range rack {
+			w.sendWrite(s, dark, s.newRequest())
+			dark.isolation = dark.isolation.extended(w.now+w.hop, tick)
+		}
+	}
+	w.after(w.upTo(tick), func() { w.powerCut(rack, length) })
+	for range 6 {
+		w.after(length+w.upTo(2*w.faultLength+w.planner.Patience), func() {
+			for _, dark := range rack {
+				w.recoverWithout(dark)
+			}
+		})
+	}
+}
+
+// recoverWithout gives the order if the risk does not come true, which is when
+// the contract would cover the loss of n's disk.
+func (w *world) recoverWithout(n *node) {
+	w.order(func(p *plan.Planner) (*plan.Change, error) {
+		shards := w.shardsOf(n)
+		if slices.ContainsFunc(shards, func(s *shard) bool { return !s.tolerates(n, &w.settings) }) {
+			return nil, nil
+		}
+		change := unlessRefused(p.RecoverWithout([]string{string(n.name)}))
+		if change != nil {
+			w.countLoss(n, shards)
+		}
+		return change, nil
+	})
+}
+
+// unlessRefused is for a command that the operator does not repeat.
+func unlessRefused(change *plan.Change, _ error) *plan.Change { return change }
+
+// leftOutWrite is on the disk of a node that a recovery did without. It must
+// stay there until the operator discards it, or the disk is lost.
+type leftOutWrite struct {
+	node *node
+	at   cluster.Position
+	// lostRuns is the node's, when the write was found.
+	lostRuns uint32
+}
+
+// observeRecord follows the operator's orders and the alarms. It runs before s.config changes.
+func (w *world) observeRecord(r *plan.ShardRecord) {
+	s := w.shards[r.Config.Shard]
+	for _, name := range r.Without {
+		if n := w.byName[name]; !slices.Contains(s.givenUp, n) {
+			s.givenUp = append(s.givenUp, n)
+		}
+	}
+	if now, was := r.Config.Recovery, s.config.Recovery; now != nil && now.Assembly != nil && (was == nil || was.Assembly == nil) {
+		w.noteLeftOut(s, r)
+	}
+	for _, a := range r.Alarms {
+		n := w.byName[a.Node]
+		if len(s.givenUp) == 0 {
+			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
+		}
+		if a.Discard {
+			s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n })
+		} else {
+			w.answerAlarm(s, n)
+		}
+	}
+}
+
+// answerAlarm has the operator discard a kept copy in a while.
+func (w *world) answerAlarm(s *shard, n *node) {
+	w.after(w.upTo(2*w.faultLength)+w.alarmTime, func() {
+		w.order(func(p *plan.Planner) (*plan.Change, error) {
+			if !slices.Contains(p.Explain(s.id).KeptBy, n.name) {
+				return nil, nil
+			}
+			if w.faulty && !s.tolerates(n, &w.settings) {
+				return nil, errors.New("the chain cannot spare the copy yet")
+			}
+			change, err := p.Discard(n.name, &s.id)
+			if err == nil {
+				w.counts[KeptCopies]++
+				if !w.whole(s) {
+					s.losses = s.with(n)
+				}
+			}
+			return change, err
+		})
+	})
+}
+
+// noteLeftOut looks at the disks of the nodes that an assembly does without.
+func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
+	history := r.Config.Recovery.Assembly.History(r.Config.Epoch)
+	for _, name := range r.Without {
+		n := w.byName[name]
+		w.counts[LateNodes]++
+		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n })
+		stored := n.disk.copyOf(s)
+		if stored == nil || s.damagedAt(n) {
+			continue
+		}
+		for _, e := range stored.log {
+			if len(e.Payload) > 0 && e.Seq >= history.Start() && !history.Has(e.Position) {
+				s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, n.lostRuns})
+			}
+		}
+	}
+}
+
+// checkKept fails if p is about to lose a write that a recovery left out.
+func (p *process) checkKept(s *shard, loses func(cluster.Position) bool) {
+	for _, l := range s.leftOut {
+		if l.node == p.node && l.lostRuns == p.node.lostRuns && loses(l.at) {
+			p.failf("%v gives up %v of shard %d, which a recovery left out, with no order from the operator", p.peer, l.at, s.id)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// LateNode is a node that a recovery went on without, on an operator's word. If
+// the other members' disks were old copies, it alone has the newest writes.
+type LateNode struct {
+	Node cluster.NodeName `json:"node"`
+	// Table is the history that the recovery chose. The seal owns all that follows its end.
+	Table cluster.EpochTable `json:"table"`
+}
+
+// RecoverWithout lets the shards that wait for these nodes go on without them.
+// A name that no node has stands for the absent nodes of that rack. If the
+// folders of all other members are old copies, acknowledged writes are left out.
+func (p *Planner) RecoverWithout(names []string) (*Change, error) {
+	p.sync()
+	var absent []*node
+	for _, name := range names {
+		nodes, err := p.absentNodes(name)
+		if err != nil {
+			return nil, err
+		}
+		absent = append(absent, nodes...)
+	}
+	needed := false
+	for _, n := range absent {
+		for _, id := range slices.Clone(n.shards) {
+			switch s := p.shards[id]; {
+			case slices.Contains(s.record.Without, n.Node) || slices.Contains(s.record.Config.Late, n.Node):
+				needed = true
+			case slices.Contains(p.dispensable(s), n):
+				needed = true
+				p.edit(s, func(r *ShardRecord) { r.Without = append(slices.Clip(r.Without), n.Node) })
+			}
+		}
+	}
+	if !needed {
+		return nil, fmt.Errorf("no shard can be recovered by going on without %q: the status says what each waits for", names)
+	}
+	return p.change(), nil
+}
+
+// absentNodes returns the node of that name, or else the nodes of that rack that cannot report.
+func (p *Planner) absentNodes(name string) ([]*node, error) {
+	named := []*node{p.listed(cluster.NodeName(name))}
+	if named[0] == nil {
+		named = slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return name == "" || n.Rack != name || p.listed(n.Node) == nil })
+	}
+	if len(named) == 0 {
+		return nil, fmt.Errorf("there is no node or rack named %q", name)
+	}
+	absent := slices.DeleteFunc(named, (*node).usable)
+	if len(absent) == 0 {
+		return nil, fmt.Errorf("%q is up, so no recovery has to do without it", name)
+	}
+	return absent, nil
+}
+
+// dispensable returns the absent nodes that s waits for, if it has a disk to go on from.
+func (p *Planner) dispensable(s *shard) []*node {
+	if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
+		return nil
+	}
+	t := p.tally(s)
+	if t.survivor || len(t.disks) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(t.silent, (*node).usable)
+}
+
+// lateNodes returns those that may hold acknowledged writes which the assembly leaves out.
+func (p *Planner) lateNodes(s *shard, t *tally, a *cluster.Assembly) (late []LateNode) {
+	r := s.record
+	history := a.History(r.Config.Epoch)
+	for _, n := range p.lookUp(r.Config.Recovery.Asked) {
+		i := slices.IndexFunc(t.pieces, func(c piece) bool { return c.from == n })
+		doubtful := false
+		switch {
+		case r.barred(n.Node):
+		case i >= 0:
+			doubtful = r.wouldLose(t.pieces[i], history)
+		case indexOf(r.LastOpen, n.Node) < 0:
+			doubtful = r.AcceptLoss
+		case !s.damaged(n):
+			doubtful = !t.survivor || len(r.Without) > 0
+		}
+		if doubtful {
+			late = append(late, LateNode{n.Node, history})
+		}
+	}
+	return late
+}
+
+// wouldLose reports whether history lacks a write of c that may have been acknowledged.
+// That is possible even though c has reported, once an earlier attempt has gone on
+// without a member: the opening entry which it left behind outranks that member's writes.
+func (r *ShardRecord) wouldLose(c piece, history cluster.EpochTable) bool {
+	_, lost := leftOut(c.Holdings, history)
+	return lost && len(r.Without) > 0 && indexOf(r.LastOpen, c.from.Node) >= 0
+}
+
+// leftOut returns the last write in h, and whether history lacks it. A log does
+// not tell which of its entries were committed, so any entry but an opening counts.
+func leftOut(h *cluster.Holdings, history cluster.EpochTable) (cluster.Position, bool) {
+	last := h.Last
+	for slices.Contains(h.Table, last) {
+		last = cluster.Position{Epoch: h.Table.Owner(last.Seq - 1), Seq: last.Seq - 1}
+	}
+	return last, last.Epoch != 0 && last.Seq >= history.Start() && !history.Has(last)
+}
+
+// checkLate lets in each late node that has reported, or raises an alarm for it.
+func (p *Planner) checkLate(s *shard) {
+	for _, late := range s.record.Late {
+		n := p.node(late.Node)
+		var alarms []Alarm
+		switch holdings := s.claim(n, n.Peer).Holdings; {
+		case holdings != nil:
+			last, lost := leftOut(holdings, late.Table)
+			if lost && s.missedByAssembly(n) {
+				if !n.usable() {
+					continue
+				}
+				p.seal(s)
+				return
+			}
+			if lost {
+				reason := fmt.Sprintf("it has writes up to entry %v, which a recovery left out, and which may have been acknowledged", last)
+				alarms = []Alarm{{Peer: n.Peer, Reason: reason}}
+			}
+		case !n.gone() || !n.record.Removed:
+			continue
+		}
+		p.edit(s, func(r *ShardRecord) {
+			r.Alarms = slices.Concat(r.Alarms, alarms)
+			r.setLate(slices.DeleteFunc(slices.Clone(r.Late), func(l LateNode) bool { return l.Node == n.Node }))
+		})
+	}
+}
+
+// missedByAssembly reports whether n has come while the recovery that went on
+// without it is still under way. A new seal can then take its writes in.
+func (s *shard) missedByAssembly(n *node) bool {
+	recovery := s.record.Config.Recovery
+	return recovery != nil && recovery.Assembly != nil &&
+		indexOf(s.record.LastOpen, n.Node) >= 0 && !slices.Contains(recovery.Assembly.Sources, n.Peer)
+}
+
+func (r *ShardRecord) setLate(late []LateNode) {
+	r.Late, r.Config.Late = late, nil
+	for _, l := range late {
+		r.Config.Late = append(r.Config.Late, l.Node)
+	}
+}

@@ -1,0 +1,36 @@
+# A late node is not a failed one
+
+## The problem
+
+A shard with no full member went on after 30 s once two members had reported with their disks. A folder
+that was copied while its node ran lists the right run, so two such copies outvoted the one node that had
+the newest write. That is f failures, and the write was lost. The third node's copy was then overwritten.
+
+The simulator could not see it, since it allowed two rolled-back disks only when the grace was endless.
+I removed that exception and added a fault that does just this. With the old rule, 69 of 10,000 seeds then
+failed. Three real nodes read `old` too.
+
+## What replaced the rule
+
+The shard waits. One dark rack after a power cut then stops nearly every shard, so there is
+`recover --without`. The hard part is the node that comes back afterwards.
+
+| Option | Why not |
+|---|---|
+| Rely on the replica's own alarm | It fires only for entries that are known to be committed. After a restart that is just what the database absorbed, and the newest writes are in the log |
+| Store the commit point, to tell acknowledged writes from others | It would have to be synced before each answer, which is a second sync on the commit path |
+| Have the replica compare its log with a table in the configuration | Tables of up to 128 epochs would go to every client, for every shard of a dark rack. The node would also be admitted first and thrown out after |
+| Compare with the end position alone | An opening entry of an epoch that never opened orders above writes that it leaves out |
+| **The service keeps the table, and asks the node for its holdings as a seal does** | Chosen. The report and the alarm existed already |
+
+So any left-out entry raises the alarm, acknowledged or not. After a power cut under load most such alarms
+are for writes that were in flight. Emptying a rack's folders to end them would cost every other copy on it,
+so `discard` erases only the kept copies.
+
+## What the simulator found in my first version
+
+- **A discarded copy passed for a disk** (seed 1016). A member of the last open epoch discarded its copy
+  before a new epoch had opened. Its folder still listed its run, so the next seal took its empty report
+  for the end of history. The order now also strikes that run from the record.
+- **A dead end** (2 of 30,000 seeds). The assembler waited for `--min-copies` nodes, the only other node
+  had an alarm, and `discard` refused a sealed shard. It is now allowed once the copy is assembled.
