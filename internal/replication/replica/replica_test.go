@@ -20,7 +20,7 @@ func (c *testClient) expectCount(tag wire.Tag, count int64, replay bool) {
 	}
 }
 
-func TestAHeadThatStepsDownAndUpAppliesEachWriteOnce(t *testing.T) {
+func TestAWriteThatOnlyADeposedHeadLoggedAppliesOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		// next is the epoch after the one in which a's entry did not reach b.
 		next     func(a, b *testNode) []cluster.Member
@@ -37,13 +37,19 @@ func TestAHeadThatStepsDownAndUpAppliesEachWriteOnce(t *testing.T) {
 			c.expectCount(c.call(increment("first")), 1, false)
 
 			r.cut.Store(true)
+			logged := b.LastTicket()
 			doubtful := c.call(increment("second"))
 			r.until("the write is proposed", func() bool { return a.proposals() == 1 })
-			a.inside(func(*replica) { r.cut.Store(false) })
-			if members := test.next(a, b); members != nil {
+			// The cut lasts until a has left the epoch. Any earlier, b could ask for the entry again.
+			members := test.next(a, b)
+			a.configure(&cluster.Config{Epoch: 2, Members: members, Open: members != nil})
+			r.until("a has stepped down", func() bool { return a.report.Load().Epoch == 2 })
+			if b.LastTicket() != logged {
+				t.Fatal("the entry reached b")
+			}
+			r.cut.Store(false)
+			if members != nil {
 				r.open(2, members...)
-			} else {
-				a.configure(&cluster.Config{Epoch: 2})
 			}
 			c.expect(doubtful, wire.Unknown)
 			c.expect(c.call(increment("refused")), wire.Retryable)
