@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Unmarshal reads a request from JSON. It refuses an unknown field by name.
+// Unmarshal reads a request from JSON. It refuses an unknown field, or a null, by name.
 func Unmarshal(document []byte, into proto.Message) error {
 	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
 	if len(bytes.TrimSpace(document)) == 0 {
@@ -19,6 +19,9 @@ func Unmarshal(document []byte, into proto.Message) error {
 	}
 	if jsonElements(document) > maxElements {
 		return errTooManyElements
+	}
+	if err := refuseNull(document); err != nil {
+		return err
 	}
 	if err := protojson.Unmarshal(document, into); err != nil {
 		return fmt.Errorf("JSON %s", strings.TrimSpace(strings.TrimPrefix(err.Error(), "proto:")))
