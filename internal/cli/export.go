@@ -76,6 +76,7 @@ func writeWhole(path string, write func(io.Writer) error) error {
 type importCommand struct {
 	File      string  `arg:"" optional:"" default:"-" help:"The file (default: standard input)."`
 	Partition *string `env:"-" placeholder:"NAME" help:"Store the keys in this partition, instead of the one that the lines name."`
+	Overwrite bool    `env:"-" help:"Replace the values of keys that exist. Without it, a key with another value stops the import."`
 
 	clusterFlags `embed:""`
 }
@@ -91,9 +92,11 @@ func (c *importCommand) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 		defer in.Close()
-		keys, err := jsonl.Import(ctx, client, in, into, console.Err)
+		keys, err := jsonl.Import(ctx, client, in, jsonl.ImportOptions{Into: into, Overwrite: c.Overwrite, Progress: console.Err})
 		if _, bad := errors.AsType[*jsonl.LineError](err); bad {
 			return invalid(err)
+		} else if _, clash := errors.AsType[*jsonl.ClashError](err); clash {
+			return codedError{err, exitRefused}
 		} else if err != nil {
 			return err
 		}

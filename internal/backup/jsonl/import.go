@@ -1,137 +1,129 @@
 package jsonl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/catena"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/wire"
 )
 
-const (
-	// A round ends when it holds roundSize bytes. A transaction ends at txnSize, and so stays within a request's limit.
-	roundSize = 16 << 20
-	txnSize   = 256 << 10
-	// txnOverhead is about what a transaction takes in memory beside its operations.
-	txnOverhead      = 256
-	partitionsAtOnce = 64
-)
+// ImportOptions adjust an import.
+type ImportOptions struct {
+	// Into, if not empty, is the partition of every line.
+	Into string
+	// Overwrite lets a line replace another value. Without it that is a *ClashError.
+	Overwrite bool
+	// Progress takes lines for people.
+	Progress io.Writer
+}
 
-// Import stores each line's value, replacing what the key had, and returns how
-// many it stored. The lines go into the partition into, if that is not empty.
-// It reads in twice. status takes lines for people.
-func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, into string, status io.Writer) (int64, error) {
-	var checked, stored atomic.Int64
-	stop := progress.Show(status, func() string { return fmt.Sprintf("checked %d keys", checked.Load()) })
-	err := readRows(in, into, func(int64, row) error {
-		checked.Add(1)
-		return ctx.Err()
-	})
-	if stop(); err == nil {
-		_, err = in.Seek(0, io.SeekStart)
+// Import gives each key the value of its last line, and returns the number of
+// keys. It reads its input up to three times: to check it, to compare it with
+// the cluster, and to store it.
+func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o ImportOptions) (int64, error) {
+	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats()}
+	err := m.check(ctx)
+	if err == nil && !o.Overwrite {
+		err = m.findClashes(ctx)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("nothing was imported: %w", err)
 	}
+	keys, doneLine, err := m.eachBatch(ctx, "imported", m.store)
+	if err != nil {
+		return 0, fmt.Errorf("%w\nThe import is not finished: the first %d lines are done, and some later ones may be. Run it again to store all", err, doneLine)
+	}
+	return keys, nil
+}
 
-	defer progress.Show(status, func() string { return fmt.Sprintf("imported %d of %d keys", stored.Load(), checked.Load()) })()
-	w := &writer{client: client, stored: &stored, filling: newRound(), pending: new(errgroup.Group)}
-	err = readRows(in, into, func(line int64, r row) error {
-		if w.filling.add(line, r); w.filling.size < roundSize {
+type importer struct {
+	ImportOptions
+	client  *catena.Client
+	in      io.ReadSeeker
+	repeats *repeats
+	// rows counts the lines that are not blank.
+	rows atomic.Int64
+}
+
+func (m *importer) check(ctx context.Context) error {
+	defer progress.Show(m.Progress, func() string { return fmt.Sprintf("checked %d keys", m.rows.Load()) })()
+	return readRows(m.in, m.Into, func(r row) error {
+		m.rows.Add(1)
+		m.repeats.note(r)
+		return ctx.Err()
+	})
+}
+
+// findClashes keeps an import that cannot finish from leaving a mixture of two states.
+func (m *importer) findClashes(ctx context.Context) error {
+	var found clashes
+	_, _, err := m.eachBatch(ctx, "compared", func(ctx context.Context, b *batch) error {
+		_, err := compare(ctx, m.client, b.partition, b.rows, &found)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return found.err()
+}
+
+// eachBatch reads the input again, and works on the last line of each key. It
+// returns how many those are, and up to which line all work is done.
+func (m *importer) eachBatch(ctx context.Context, verb string, work func(context.Context, *batch) error) (keys, doneLine int64, _ error) {
+	if _, err := m.in.Seek(0, io.SeekStart); err != nil {
+		return 0, 0, err
+	}
+	var done atomic.Int64
+	defer progress.Show(m.Progress, func() string { return fmt.Sprintf("%s %d of %d keys", verb, done.Load(), m.rows.Load()) })()
+	d := &rounds{work: func(ctx context.Context, b *batch) error {
+		defer done.Add(int64(len(b.rows)))
+		return work(ctx, b)
+	}}
+	err := d.finish(ctx, readRows(m.in, m.Into, func(r row) error {
+		if m.repeats.overruled(r) {
+			done.Add(1)
 			return nil
 		}
-		return w.flush(ctx)
-	})
-	if err == nil {
-		err = w.flush(ctx)
-	}
-	if failure := w.pending.Wait(); failure != nil {
-		err = failure
-	}
-	if err == nil && stored.Load() != checked.Load() {
+		keys++
+		return d.add(ctx, r)
+	}))
+	if err == nil && done.Load() != m.rows.Load() {
 		err = errors.New("the input changed while it was read")
 	}
-	if err != nil {
-		return 0, fmt.Errorf("%w\nThe import is not finished: the first %d lines are stored, and some later ones may be. Run it again to store all", err, w.lastLine)
-	}
-	return stored.Load(), nil
+	return keys, d.doneLine, err
 }
 
-// round is consecutive lines, as each partition's transactions in order.
-type round struct {
-	partitions map[string][]*batch
-	size       int
-	lastLine   int64
-}
-
-type batch struct {
-	txn       *catena.Txn
-	ops, size int
-}
-
-func newRound() *round { return &round{partitions: map[string][]*batch{}} }
-
-func (d *round) add(line int64, r row) {
-	batches := d.partitions[string(r.partition)]
-	if n := len(batches); n == 0 || batches[n-1].ops == wire.MaxOps || batches[n-1].size >= txnSize {
-		batches = append(batches, &batch{txn: catena.NewTxn(string(r.partition))})
-		d.partitions[string(r.partition)] = batches
-		d.size += txnOverhead + 2*len(r.partition)
-	}
-	b := batches[len(batches)-1]
-	if r.value.Kind == wire.Counter {
-		b.txn.SetCounter(string(r.key), r.value.Counter)
-	} else {
-		b.txn.Put(string(r.key), r.value.Bytes)
-	}
-	const opOverhead = 12
-	size := opOverhead + len(r.key) + len(r.value.Bytes)
-	b.ops, b.size, d.size, d.lastLine = b.ops+1, b.size+size, d.size+size, line
-}
-
-// writer commits one round while the next is read. Rounds do not overlap, so of two lines for one key the later wins.
-type writer struct {
-	client  *catena.Client
-	filling *round
-	pending *errgroup.Group
-	stored  *atomic.Int64
-	// lastLine ends the last round that is committed. It may be read when none is pending.
-	lastLine int64
-}
-
-func (w *writer) flush(ctx context.Context) error {
-	if err := w.pending.Wait(); err != nil {
-		return err
-	}
-	full := w.filling
-	w.filling = newRound()
-	w.pending.Go(func() error { return w.commit(ctx, full) })
-	return nil
-}
-
-func (w *writer) commit(ctx context.Context, d *round) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(partitionsAtOnce)
-	for partition, batches := range d.partitions {
-		group.Go(func() error {
-			for _, b := range batches {
-				if _, err := w.client.Commit(ctx, b.txn); err != nil {
-					return fmt.Errorf("partition %.64q: %w", partition, err)
-				}
-				w.stored.Add(int64(b.ops))
+// store commits a batch. Unless it may overwrite, each key that it writes is
+// guarded as absent, so a value that another writer has put there meanwhile stays.
+func (m *importer) store(ctx context.Context, b *batch) error {
+	for rows := b.rows; len(rows) > 0; {
+		txn := catena.NewTxn(b.partition)
+		for _, r := range rows {
+			key := string(r.key)
+			if !m.Overwrite {
+				txn.Guard(catena.Absent(key))
 			}
-			return nil
-		})
+			if r.value.Kind == wire.Counter {
+				txn.SetCounter(key, r.value.Counter)
+			} else {
+				txn.Put(key, r.value.Bytes)
+			}
+		}
+		_, err := m.client.Commit(ctx, txn)
+		if !errors.Is(err, catena.ErrConflict) {
+			return err
+		}
+		var found clashes
+		rows, err = compare(ctx, m.client, b.partition, rows, &found)
+		if err := cmp.Or(err, found.err()); err != nil {
+			return err
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	w.lastLine = max(w.lastLine, d.lastLine)
 	return nil
 }

@@ -1,7 +1,8 @@
 // Package jsonl moves keys and values out of and into a cluster as JSON Lines,
 // in the forms of the JSON API. It carries neither versions nor request IDs.
 //
-// An import writes nothing until it has found every line of its input valid.
+// An import writes nothing until it has found every line of its input valid
+// and, unless it may overwrite, no key with another value.
 package jsonl
 
 import (
@@ -51,6 +52,7 @@ func appendField(b []byte, name string, content []byte) []byte {
 type row struct {
 	partition, key []byte
 	value          wire.Value
+	line           int64
 }
 
 // parser reads lines. Unlike encoding/json, its decoder refuses a repeated

@@ -24,8 +24,8 @@ type LineError struct {
 
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 
-// readRows visits each row with its line number. The rows go into the partition into, if that is not empty.
-func readRows(in io.Reader, into string, visit func(line int64, r row) error) error {
+// readRows visits each row. The rows go into the partition into, if that is not empty.
+func readRows(in io.Reader, into string, visit func(row) error) error {
 	lines := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 64<<10), maxLine)
 	var (
@@ -53,7 +53,8 @@ func readRows(in io.Reader, into string, visit func(line int64, r row) error) er
 		if err != nil {
 			return &LineError{number, err}
 		}
-		if err := visit(number, r); err != nil {
+		r.line = number
+		if err := visit(r); err != nil {
 			return err
 		}
 	}

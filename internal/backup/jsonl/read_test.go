@@ -13,7 +13,8 @@ import (
 )
 
 func readAll(text, into string) (rows []row, _ error) {
-	err := readRows(strings.NewReader(text), into, func(_ int64, r row) error {
+	err := readRows(strings.NewReader(text), into, func(r row) error {
+		r.line = 0
 		rows = append(rows, r)
 		return nil
 	})

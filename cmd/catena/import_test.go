@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/catena"
+)
+
+func TestImportReplacesAValueOnlyIfTold(t *testing.T) {
+	_, s := smallCluster(t, 3)
+	const lines = `{"partition":"p","key":"alice/sword","value":"steel"}
+{"partition":"p","key":"gold","counter":"5"}
+{"partition":"p","key":"name","value":"Zoë"}
+{"partition":"p","key":"zero","value":""}
+`
+	s.ok("add", "p", "gold", "70")
+	s.ok("put", "p", "name", "Zoë")
+	s.ok("add", "p", "zero", "0")
+	before := s.ok("export")
+	s.with(lines).fails(refused, `nothing was imported: line 2: the key "gold" of partition "p" exists with another value, and so do 1 more`, "import")
+	s.prints(before, "export")
+
+	s.with(lines).prints("imported 4 keys\n", "import", "--overwrite")
+	s.prints(lines, "export")
+
+	// An interrupted import has left some keys, whose versions a rerun must not touch.
+	s.ok("delete", "p", "gold")
+	kept := s.ok("scan", "p", "name", "--json")
+	s.with(`{"partition":"p","key":"name","value":"overruled"}`+"\n"+lines).prints("imported 4 keys\n", "import")
+	s.prints(lines, "export")
+	s.prints(kept, "scan", "p", "name", "--json")
+}
+
+func TestImportComparesWithValuesThatFillSeveralReplies(t *testing.T) {
+	_, s := smallCluster(t, 3)
+	var lines strings.Builder
+	for i := range 3 {
+		s.with(strings.Repeat("v", catena.MaxValueSize)).ok("put", "p", fmt.Sprint(i), "--file", "-")
+		fmt.Fprintf(&lines, `{"partition":"p","key":"%d","value":"v"}`+"\n", i)
+	}
+	s.with(lines.String()).fails(refused, "and so do 2 more", "import")
+}

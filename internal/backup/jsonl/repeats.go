@@ -1,0 +1,38 @@
+package jsonl
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+)
+
+// repeats finds the lines that a later line for the same key overrules. A key
+// that is greater than all before it in its partition repeats none and is not
+// kept, so the file of an export takes no memory for its keys.
+type repeats struct {
+	// greatest has each partition's greatest key so far.
+	greatest map[string]*[]byte
+	// lastLine has the last line of each key that came out of order.
+	lastLine map[xxh3.Uint128]int64
+}
+
+func newRepeats() *repeats {
+	return &repeats{greatest: map[string]*[]byte{}, lastLine: map[xxh3.Uint128]int64{}}
+}
+
+// note takes every row, in the order of the lines.
+func (p *repeats) note(r row) {
+	switch greatest := p.greatest[string(r.partition)]; {
+	case greatest == nil:
+		p.greatest[string(r.partition)] = new(r.key)
+	case bytes.Compare(r.key, *greatest) > 0:
+		*greatest = r.key
+	default:
+		p.lastLine[r.hash()] = r.line
+	}
+}
+
+// overruled may be asked once all rows have been noted.
+func (p *repeats) overruled(r row) bool { return len(p.lastLine) > 0 && p.lastLine[r.hash()] > r.line }
+
+func (r *row) hash() xxh3.Uint128 { return xxh3.Hash128Seed(r.key, xxh3.Hash(r.partition)) }
