@@ -2,6 +2,7 @@ package catena
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -97,6 +98,9 @@ func (k *call) overdue(now instant) error {
 // unanswered returns the error of a call that ends without a final answer.
 func (k *call) unanswered(reason Reason, cause error, detail string) *Error {
 	e := &Error{Outcome: Retryable, Reason: reason, Op: -1, ID: k.id, Message: detail, cause: cause}
+	if errors.Is(cause, ErrWrongCluster) {
+		e.Outcome, e.Reason = Invalid, ReasonBadRequest
+	}
 	if k.inDoubt && !k.isRead() {
 		e.Outcome = Unknown
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"net"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wake"
 )
@@ -24,6 +26,9 @@ var ErrClosed = errors.New("the client is closed")
 
 // Options adjust a Client. The zero value of each field is its default.
 type Options struct {
+	// ClusterID pins the cluster, as `catena status` names it. Addresses of any other
+	// are then passed over. Without it, the addresses that answer must agree.
+	ClusterID string
 	// Timeout replaces DefaultTimeout.
 	Timeout time.Duration
 	// SpreadReads sends reads to all full members of a chain instead of its
@@ -60,9 +65,9 @@ func TLS(caFile, certFile, keyFile string) (Network, error) {
 type Client struct {
 	options Options
 	started time.Time
-	// life ends at Close. Every goroutine stops then, and is counted in running.
+	// life ends at Close, or when the seeds disagree. Every goroutine stops then, and is counted in running.
 	life    context.Context
-	end     context.CancelFunc
+	end     context.CancelCauseFunc
 	running sync.WaitGroup
 
 	watcher watcher
@@ -95,9 +100,10 @@ func NewClient(addresses string, options *Options) (*Client, error) {
 	if c.options.Network == nil {
 		c.options.Network = &transport.Network{}
 	}
-	c.life, c.end = context.WithCancel(context.Background())
+	c.life, c.end = context.WithCancelCause(context.Background())
 	c.unrouted = &lane{client: c, flow: newFlow(unroutedBudget)}
-	c.poller = poller{client: c, seeds: seeds, http: c.options.Network.HTTPClient(), asking: map[string]bool{}}
+	c.poller = poller{client: c, seeds: seeds, http: c.options.Network.HTTPClient(), taste: maphash.MakeSeed(), asking: map[string]bool{}}
+	c.poller.cluster = cluster.ID(strings.TrimSpace(c.options.ClusterID))
 	c.watcher = watcher{client: c, wake: wake.New()}
 	c.running.Go(c.watcher.run)
 	return c, nil
@@ -106,8 +112,15 @@ func NewClient(addresses string, options *Options) (*Client, error) {
 // Close ends the calls in progress, as unknown or retryable, and returns after
 // their callbacks. A callback must not call it.
 func (c *Client) Close() {
+	c.stop(ErrClosed)
+	c.running.Wait()
+	c.poller.http.CloseIdleConnections()
+}
+
+// stop ends the calls in progress, and all later ones, for a cause.
+func (c *Client) stop(cause error) {
 	c.mu.Lock()
-	c.end()
+	c.end(cause)
 	lanes := []*lane{c.unrouted}
 	if r := c.routes.Load(); r != nil {
 		lanes = append(lanes, r.lanes...)
@@ -115,11 +128,9 @@ func (c *Client) Close() {
 	c.mu.Unlock()
 	for _, l := range lanes {
 		for _, k := range l.close() {
-			k.giveUp(ErrClosed, "")
+			k.giveUp(cause, "")
 		}
 	}
-	c.running.Wait()
-	c.poller.http.CloseIdleConnections()
 }
 
 // instant is a time since the client started, on the monotonic clock.

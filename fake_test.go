@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 )
@@ -34,6 +35,8 @@ type fakeNode struct {
 	respond  atomic.Pointer[func(b []byte, r *wire.Request) []byte]
 	// silent makes requests for the map hang.
 	silent atomic.Bool
+	// gate, while it is locked, holds up every request.
+	gate sync.RWMutex
 }
 
 type arrival struct {
@@ -52,7 +55,8 @@ func newFakeCluster(t testing.TB, nodes, shards int) *fakeCluster {
 		mux := http.NewServeMux()
 		mux.HandleFunc(cluster.MapPath, n.serveMap)
 		mux.HandleFunc(wire.ClientPath, n.serveCalls)
-		n.server = httptest.NewServer(mux)
+		seeds.Routes(mux, f.id)
+		n.server = httptest.NewServer(n.delayed(seeds.Guard(f.id, mux)))
 		t.Cleanup(n.server.Close)
 		d.Nodes = append(d.Nodes, cluster.Node{Name: n.name, Address: n.server.Listener.Addr().String(), State: cluster.NodeUp})
 		f.nodes, all = append(f.nodes, n), append(all, i)
@@ -61,6 +65,8 @@ func newFakeCluster(t testing.TB, nodes, shards int) *fakeCluster {
 	f.publish(all...)
 	return f
 }
+
+func (f *fakeCluster) id() cluster.ID { return f.delta.Load().Cluster }
 
 // publish gives every shard this chain.
 func (f *fakeCluster) publish(chain ...int) { f.publishEach(func(int) []int { return chain }) }
@@ -87,6 +93,14 @@ func (f *fakeCluster) client(options *Options) *Client {
 	return c
 }
 
+func (n *fakeNode) delayed(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		n.gate.RLock()
+		n.gate.RUnlock() //nolint:staticcheck // passing the gate is all that is wanted
+		next.ServeHTTP(w, r)
+	})
+}
+
 func (n *fakeNode) serveMap(w http.ResponseWriter, r *http.Request) {
 	n.cluster.polls.Add(1)
 	if n.silent.Load() {
@@ -97,9 +111,6 @@ func (n *fakeNode) serveMap(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *fakeNode) serveCalls(w http.ResponseWriter, r *http.Request) {
-	if !transport.SameCluster(w, r, n.cluster.delta.Load().Cluster) {
-		return
-	}
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return

@@ -1,6 +1,7 @@
 package catena
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"time"
@@ -57,7 +58,7 @@ func (l *lane) add(k *call, now instant) *Error {
 	defer l.mu.Unlock()
 	switch {
 	case l.closed:
-		return k.unanswered(ReasonDeadline, ErrClosed, "")
+		return k.unanswered(ReasonDeadline, context.Cause(l.client.life), "")
 	case !l.flow.mayHold() && !k.blocking():
 		return k.unanswered(ReasonOverloaded, nil, "the client's queue for this shard is full")
 	}
@@ -223,7 +224,15 @@ func (l *lane) disconnected(from *link) {
 }
 
 // close refuses further calls, and returns those that the lane had.
-func (l *lane) close() (left []*call) {
+func (l *lane) close() []*call {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	return l.takeAll()
+}
+
+// takeAll empties the lane, and returns the calls that it had.
+func (l *lane) takeAll() (left []*call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.recall()
@@ -231,7 +240,7 @@ func (l *lane) close() (left []*call) {
 	for l.waiting.Len() > 0 {
 		left = append(left, l.waiting.PopFront())
 	}
-	l.closed, l.flow.held = true, 0
+	l.flow.held = 0
 	return left
 }
 

@@ -28,7 +28,7 @@ var (
 	ErrRefused = errors.New("refused")
 	// ErrConflict says that a guard failed. Nothing changed, and the ID is not used up.
 	ErrConflict = errors.New("conflict")
-	// ErrInvalid says that the request breaks a rule or a limit. Nothing changed.
+	// ErrInvalid says that the request breaks a rule or a limit, or has ErrWrongCluster as its cause. Nothing changed.
 	ErrInvalid = errors.New("invalid")
 	// ErrRetryable says that this call had no effect, and never will.
 	ErrRetryable = errors.New("retryable, nothing happened")
@@ -170,7 +170,7 @@ func (e *Error) Error() string {
 // Is matches the error of e's outcome, such as ErrRefused.
 func (e *Error) Is(target error) bool { return target == outcomeErrors[e.Outcome] }
 
-// Unwrap returns the context's error or ErrClosed, if that ended the call.
+// Unwrap returns the context's error, ErrClosed or an ErrWrongCluster, if that ended the call.
 func (e *Error) Unwrap() error { return e.cause }
 
 func invalid(id ID, message string) *Error {

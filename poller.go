@@ -1,6 +1,7 @@
 package catena
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -28,7 +29,8 @@ type poller struct {
 	decoding sync.Mutex
 
 	mu sync.Mutex
-	// taste ranks the nodes for this client. It is drawn at the first poll.
+	search
+	// taste ranks the nodes for this client.
 	taste    maphash.Seed
 	asking   map[string]bool
 	polledAt instant
@@ -82,26 +84,36 @@ func (p *poller) consider(w *worry, now instant) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.polls > 0 && now-p.polledAt < period || len(p.asking) >= maxPolls {
-		return
+	if w.suspects != nil {
+		p.searchLocked(now)
 	}
-	if p.polls == 0 {
-		p.taste = maphash.MakeSeed()
+	if p.cluster == "" || p.polls > 0 && now-p.polledAt < period || len(p.asking) >= maxPolls {
+		return
 	}
 	address, ok := p.choose(w)
-	if !ok {
+	if ok {
+		p.startPollLocked(address, now)
+	}
+}
+
+func (p *poller) startPollLocked(address string, now instant) {
+	if p.asking[address] {
 		return
 	}
-	p.asking[address], p.polledAt = true, now
+	p.asking[address], p.polledAt, p.unansweredSince = true, now, cmp.Or(p.unansweredSince, now)
 	p.polls++
+	id := p.cluster
 	p.client.running.Go(func() {
-		if err := p.poll(address); err != nil {
-			err = fmt.Errorf("%s: %w", address, err)
-			p.lastError.Store(&err)
-		}
+		err := p.poll(address, id)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		delete(p.asking, address)
+		if err == nil {
+			p.unansweredSince, p.mismatch = 0, nil
+			return
+		}
+		err = fmt.Errorf("%s: %w", address, err)
+		p.lastError.Store(&err)
 	})
 }
 
@@ -141,17 +153,17 @@ func (p *poller) choose(w *worry) (string, bool) {
 	return all[rand.IntN(len(all))], true
 }
 
-func (p *poller) poll(address string) error {
+func (p *poller) poll(address string, id cluster.ID) error {
 	ctx, cancel := context.WithTimeout(p.client.life, pollTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.client.options.Network.URL(address, cluster.MapPath), nil)
 	if err != nil {
 		return err
 	}
+	req.Header.Set(transport.ClusterHeader, string(id))
 	known := p.client.routes.Load()
 	if known != nil {
 		req.URL.RawQuery = fmt.Sprint("since=", known.chart.Version)
-		req.Header.Set(transport.ClusterHeader, string(known.chart.Cluster))
 	}
 	resp, err := transport.Fetch(p.http, req)
 	if err != nil {

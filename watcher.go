@@ -1,6 +1,7 @@
 package catena
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -85,12 +86,22 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 			report.link.dropIfSilent(report.inFlight, now)
 		}
 		if len(report.overdue) > 0 {
-			detail := l.explain(report.link)
-			for _, k := range report.overdue {
-				k.giveUp(k.overdue(now), detail)
-			}
+			w.endOverdue(report.overdue, l.explain(report.link), now)
 		}
 	}
 	w.client.poller.consider(&trouble, now)
 	return busy
+}
+
+// endOverdue finishes calls. If another cluster has taken the place of the client's, that is their cause.
+func (w *watcher) endOverdue(calls []*call, detail string, now instant) {
+	mismatch := w.client.poller.wrongCluster(now)
+	for _, k := range calls {
+		cause := k.overdue(now)
+		if mismatch != nil && cause != nil {
+			k.giveUp(fmt.Errorf("%w: %w", cause, mismatch), "")
+		} else {
+			k.giveUp(cause, detail)
+		}
+	}
 }

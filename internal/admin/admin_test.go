@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -33,6 +34,7 @@ func clientOf(t *testing.T, backends ...*backend) *Client {
 	for _, b := range backends {
 		mux := http.NewServeMux()
 		Routes(mux, b)
+		seeds.Routes(mux, func() cluster.ID { return "test" })
 		server := httptest.NewServer(mux)
 		t.Cleanup(server.Close)
 		addresses = append(addresses, server.Listener.Addr().String())

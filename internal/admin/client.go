@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -51,16 +52,36 @@ const (
 	callTimeout = 20 * time.Second
 )
 
-// Client makes the operator's calls.
+// Client makes the operator's calls, all to one cluster. It is safe for concurrent use.
 type Client struct {
 	network   *transport.Network
 	http      *http.Client
 	addresses []string
+	// direct says that the addresses are tried in order, with no survey.
+	direct bool
+
+	mu sync.Mutex
+	// cluster never changes once it is set.
+	cluster cluster.ID
+	// favourite is the address that gave the last current status.
+	favourite string
 }
 
-// NewClient returns a client that tries the addresses, of nodes or of members, in order.
+// NewClient returns a client of the cluster on which the addresses, of nodes or of members, agree.
 func NewClient(network *transport.Network, addresses []string) *Client {
-	return &Client{network: network, http: network.HTTPClient(), addresses: addresses}
+	return NewPinnedClient(network, addresses, "")
+}
+
+// NewPinnedClient is NewClient for the cluster with this ID, unless that is empty. It passes over addresses of any other.
+func NewPinnedClient(network *transport.Network, addresses []string, id cluster.ID) *Client {
+	return &Client{network: network, http: network.HTTPClient(), addresses: addresses, cluster: id}
+}
+
+// NewRelay returns a client for a process of the cluster, which knows who is alive. It tries the addresses in order.
+func NewRelay(network *transport.Network, addresses []string, id cluster.ID) *Client {
+	c := NewPinnedClient(network, addresses, id)
+	c.direct = true
+	return c
 }
 
 // Close releases the client's connections.
@@ -69,22 +90,18 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Status returns the first current status, or else the newest that any address has.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
 	var newest *Status
-	failure := errNoAddress
-	for _, address := range c.addresses {
+	err := c.read(ctx, func(address string, id cluster.ID) (bool, error) {
 		status := new(Status)
-		if err := c.do(ctx, statusTimeout, http.MethodGet, c.network.URL(address, StatusPath), nil, status); err != nil {
-			failure = err
-			continue
+		if err := c.do(ctx, id, statusTimeout, http.MethodGet, c.network.URL(address, StatusPath), nil, status); err != nil {
+			return false, err
 		}
-		if status.Current {
-			return status, nil
-		}
-		if newest == nil || status.Version > newest.Version {
+		if status.Current || newest == nil || status.Version > newest.Version {
 			newest = status
 		}
-	}
+		return status.Current, nil
+	})
 	if newest == nil {
-		return nil, fmt.Errorf("get the cluster's status: %w", failure)
+		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
 	return newest, nil
 }
@@ -122,25 +139,19 @@ func (c *Client) ReplaceMember(ctx context.Context, oldAddress, newAddress strin
 	return c.Call(ctx, ReplaceMemberPath, Request{Old: oldAddress, New: newAddress})
 }
 
-var errNoAddress = errors.New("no address was given")
-
 // Call makes the call at path. It tries each address until one accepts or refuses it.
 func (c *Client) Call(ctx context.Context, path string, r Request) error {
 	body, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
-	err = errNoAddress
-	for _, address := range c.addresses {
-		err = c.do(ctx, callTimeout, http.MethodPost, c.network.URL(address, path), body, nil)
-		if err == nil || Refused(err) {
-			break
-		}
-	}
-	return err
+	return c.reach(ctx, func(address string, id cluster.ID) (bool, error) {
+		err := c.do(ctx, id, callTimeout, http.MethodPost, c.network.URL(address, path), body, nil)
+		return err == nil || Refused(err), err
+	})
 }
 
-func (c *Client) do(ctx context.Context, timeout time.Duration, method, url string, body []byte, reply any) error {
+func (c *Client) do(ctx context.Context, id cluster.ID, timeout time.Duration, method, url string, body []byte, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
@@ -148,7 +159,7 @@ func (c *Client) do(ctx context.Context, timeout time.Duration, method, url stri
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	resp, err := transport.Fetch(c.http, req)
+	resp, err := transport.Fetch(seeds.Pin(c.http, id), req)
 	if err != nil {
 		return err
 	}

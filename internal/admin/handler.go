@@ -28,7 +28,14 @@ func Refuse(err error) error {
 // may not have taken effect, and can be made again.
 func Refused(err error) bool {
 	answer, ok := errors.AsType[*transport.StatusError](err)
-	return ok && answer.Code < http.StatusInternalServerError
+	return ok && answer.Code < http.StatusInternalServerError && answer.Code != http.StatusMisdirectedRequest
+}
+
+// Passing reports whether a request to a shard's head that failed with err is worth
+// making again with a newer status. The head may have died, and another cluster taken its address.
+func Passing(err error) bool {
+	answer, ok := errors.AsType[*transport.StatusError](err)
+	return !ok || answer.Code == http.StatusServiceUnavailable || answer.Code == http.StatusMisdirectedRequest
 }
 
 // Routes serves the status and the operator's calls.

@@ -82,14 +82,16 @@ func (r *ReplicaActivity) Progress() string {
 
 // Overview returns the overview of the first address that answers.
 func (c *Client) Overview(ctx context.Context) (*Overview, error) {
-	err := errNoAddress
-	for _, address := range c.addresses {
-		o := new(Overview)
-		if err = c.do(ctx, statusTimeout+activityTimeout, http.MethodGet, c.network.URL(address, OverviewPath), nil, o); err == nil {
-			return o, nil
-		}
+	o := new(Overview)
+	err := c.read(ctx, func(address string, id cluster.ID) (bool, error) {
+		*o = Overview{}
+		err := c.do(ctx, id, statusTimeout+activityTimeout, http.MethodGet, c.network.URL(address, OverviewPath), nil, o)
+		return err == nil, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("get the cluster's overview: %w", err)
 	}
-	return nil, fmt.Errorf("get the cluster's overview: %w", err)
+	return o, nil
 }
 
 // Gather asks all of the status's nodes for their activity at once. It needs the node role.
@@ -101,7 +103,7 @@ func (c *Client) Gather(ctx context.Context, s *Status) *Overview {
 			continue
 		}
 		asking.Go(func() {
-			if c.do(ctx, activityTimeout, http.MethodGet, c.network.URL(n.Address, ActivityPath), nil, &answers[i]) != nil {
+			if c.do(ctx, s.Cluster, activityTimeout, http.MethodGet, c.network.URL(n.Address, ActivityPath), nil, &answers[i]) != nil {
 				answers[i] = Activity{}
 			}
 		})

@@ -88,8 +88,7 @@ func (c *Cluster) persist(ctx context.Context, attempt func() error) error {
 		if deadline.IsZero() {
 			deadline = time.Now().Add(c.patience)
 		}
-		answer, answered := errors.AsType[*transport.StatusError](err)
-		if err == nil || answered && answer.Code != http.StatusServiceUnavailable || time.Now().After(deadline) {
+		if err == nil || !admin.Passing(err) || time.Now().After(deadline) {
 			return err
 		}
 		// The random part keeps two backups from spoiling each other's cuts again and again.

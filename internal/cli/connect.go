@@ -9,19 +9,27 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 )
 
 // clusterFlags are embedded in each command that talks to a cluster.
 type clusterFlags struct {
-	Cluster string        `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address of any node, or several with commas (default: ${default})."`
-	Timeout time.Duration `default:"10s" help:"How long a call keeps trying."`
+	Cluster   string        `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address of any node, or several with commas (default: ${default})."`
+	ClusterID cluster.ID    `name:"cluster-id" placeholder:"ID" help:"Talk only to the cluster with this ID, which status prints. Without it, the addresses that answer must agree."`
+	Timeout   time.Duration `default:"10s" help:"How long a call keeps trying."`
 
 	transport.Network `embed:""`
 }
 
+// AfterApply lets an ID come from a file, with its line end.
+func (f *clusterFlags) AfterApply() error {
+	f.ClusterID = cluster.ID(strings.TrimSpace(string(f.ClusterID)))
+	return nil
+}
+
 func (f *clusterFlags) addresses() []string {
-	return strings.Split(strings.ReplaceAll(f.Cluster, " ", ""), ",")
+	return strings.Split(strings.Join(strings.Fields(f.Cluster), ""), ",")
 }
 
 // connect returns a client, which the caller closes.
@@ -29,7 +37,7 @@ func (f *clusterFlags) connect(options catena.Options) (*catena.Client, error) {
 	if err := f.Check(); err != nil {
 		return nil, err
 	}
-	options.Timeout, options.Network = f.Timeout, &f.Network
+	options.Timeout, options.Network, options.ClusterID = f.Timeout, &f.Network, string(f.ClusterID)
 	client, err := catena.NewClient(f.Cluster, &options)
 	if err != nil {
 		return nil, usage(err)
@@ -51,17 +59,21 @@ func (f *clusterFlags) withClient(use func(*catena.Client) error) error {
 func (f *clusterFlags) withAdmin(use func(*admin.Client) error) error {
 	// A client does no I/O until it is called, and checks the addresses and the TLS files.
 	return f.withClient(func(*catena.Client) error {
-		operator := admin.NewClient(&f.Network, f.addresses())
+		operator := admin.NewPinnedClient(&f.Network, f.addresses(), f.ClusterID)
 		defer operator.Close()
 		return use(operator)
 	})
 }
 
+// status also pins the cluster, so that all that the command does next goes to the same one.
 func (f *clusterFlags) status(ctx context.Context) (status *admin.Status, err error) {
 	err = f.withAdmin(func(operator *admin.Client) error {
 		status, err = operator.Status(ctx)
 		return err
 	})
+	if err == nil && f.ClusterID == "" {
+		f.ClusterID = status.Cluster
+	}
 	return status, err
 }
 

@@ -41,5 +41,8 @@ func exitCode(err error) int {
 	if e, ok := errors.AsType[*catena.Error](err); ok && outcomeExitCodes[e.Outcome] != 0 {
 		return outcomeExitCodes[e.Outcome]
 	}
+	if errors.Is(err, catena.ErrWrongCluster) {
+		return exitInvalid
+	}
 	return exitFailure
 }

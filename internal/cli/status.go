@@ -62,6 +62,9 @@ func writeStatus(out io.Writer, o *admin.Overview, all bool) error {
 	for _, finding := range o.Status.Findings() {
 		w.row("- " + finding)
 	}
+	if o.Status.Cluster != "" {
+		w.row("Cluster ID: " + o.Status.Cluster)
+	}
 	w.row()
 	w.row("MEMBERSHIP", "ADDRESS", "STATE")
 	for _, m := range o.Status.Membership {

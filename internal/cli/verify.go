@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/replication/verify"
 )
 
@@ -51,7 +51,7 @@ func (c *verifyCommand) Run(ctx context.Context, console *Console) error {
 	case c.Shard != nil:
 		shards = shards[*c.Shard:][:1]
 	}
-	client := c.HTTPClient()
+	client := seeds.Pin(c.HTTPClient(), status.Cluster)
 	defer client.CloseIdleConnections()
 	verdicts := make([]verdict, len(shards))
 	done := inTurns(shards, func(i int) {
@@ -142,8 +142,7 @@ func (c *verifyCommand) compare(ctx context.Context, client *http.Client, status
 		if err == nil {
 			return verdict{Result: result, RepeatedAfter: first}
 		}
-		answer, answered := errors.AsType[*transport.StatusError](err)
-		if attempt == verifyAttempts || ctx.Err() != nil || answered && answer.Code != http.StatusServiceUnavailable {
+		if attempt == verifyAttempts || ctx.Err() != nil || !admin.Passing(err) {
 			return verdict{Result: verify.Result{Shard: shard}, Error: err.Error()}
 		}
 		first = cmp.Or(first, err.Error())

@@ -27,9 +27,10 @@ const (
 )
 
 func (c *waitCommand) Run(ctx context.Context, console *Console) error {
-	if err := c.withAdmin(func(*admin.Client) error { return nil }); err != nil {
-		return err
-	}
+	return c.withAdmin(func(operator *admin.Client) error { return c.wait(ctx, console, operator) })
+}
+
+func (c *waitCommand) wait(ctx context.Context, console *Console, operator *admin.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, c.For)
 	defer cancel()
 	var version cluster.MapVersion
@@ -46,10 +47,11 @@ func (c *waitCommand) Run(ctx context.Context, console *Console) error {
 	}
 	for {
 		round, cancel := context.WithTimeout(ctx, progressEvery)
-		_, err := launch.Await(round, &c.Network, c.addresses(), check)
+		_, err := launch.Poll(round, operator, check)
+		final := round.Err() == nil
 		cancel()
-		if err == nil {
-			return nil
+		if err == nil || final {
+			return err
 		} else if ctx.Err() != nil {
 			return fmt.Errorf("gave up waiting: %w", err)
 		}

@@ -15,15 +15,16 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 )
 
 // maxBody leaves room for the greatest request in base64.
 const maxBody = 2 * catena.MaxRequestSize
 
-// Routes serves each call under its gRPC name, and under a short one such as /v1/commit.
+// Routes serves each call under its gRPC name, and under a short one such as /v1/commit. own returns the node's cluster.
 // Calls in progress may hold about twice memory in bytes, or two of the greatest bodies if that is more.
-func Routes(mux *http.ServeMux, c *catena.Client, memory int) {
+func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory int) {
 	s, room := service{c}, &room{limit: int64(max(memory, maxBody+smallCall))}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxBody),
@@ -34,7 +35,7 @@ func Routes(mux *http.ServeMux, c *catena.Client, memory int) {
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
 	route := func(short, procedure string, h http.Handler) {
-		h = explainMisuse(room.admit(h))
+		h = explainMisuse(checkCluster(own, room.admit(h)))
 		mux.Handle(short, h)
 		mux.Handle(procedure, h)
 	}

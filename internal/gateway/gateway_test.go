@@ -12,6 +12,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -24,7 +25,7 @@ func closedGateway(t *testing.T) http.Handler {
 	}
 	c.Close()
 	mux := http.NewServeMux()
-	Routes(mux, c, 0)
+	Routes(mux, c, func() cluster.ID { return "ours" }, 0)
 	return mux
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/agent"
 )
@@ -207,6 +208,7 @@ func startNode(t *testing.T, number int, id cluster.ID, addresses []string) *nod
 	})
 	mux := http.NewServeMux()
 	n.Routes(mux)
+	seeds.Routes(mux, func() cluster.ID { return admin.Describe(n.Map()).Cluster })
 	server := network.Server(mux)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

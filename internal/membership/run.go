@@ -21,6 +21,7 @@ import (
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/admin/statuspage"
 	"example.com/catena/internal/base/fault/faultfs"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
 )
@@ -56,9 +57,12 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	s := newService(o, g, logger)
 	mux := http.NewServeMux()
 	g.Routes(mux)
-	admin.Routes(mux, admin.Bounded(s))
+	seeds.Routes(mux, g.Cluster)
+	operator := http.NewServeMux()
+	mux.Handle("/", seeds.Guard(g.Cluster, operator))
+	admin.Routes(operator, admin.Bounded(s))
 	monitor.Routes(mux, monitor.Process{Network: &o.Network, Ready: s.ready, Collect: s.collect})
-	statuspage.Routes(mux, &o.Network, s.Status)
+	statuspage.Routes(operator, &o.Network, s.Status)
 	mux.HandleFunc("GET "+feed.Path, s.serveStream)
 	server := o.Server(mux)
 	context.AfterFunc(running, func() { _ = server.Close() })

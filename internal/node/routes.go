@@ -3,12 +3,15 @@ package node
 import (
 	"context"
 	"net/http"
+	"strings"
 	"syscall"
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/gateway"
@@ -31,22 +34,39 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	go verifier.Run(ctx, n.VerifyEvery)
 	backup.Routes(mux, n.replicas, n.newestMap, n.logger)
 
-	client, err := catena.NewClient(n.Advertise, &catena.Options{Network: inside{&n.Network}})
+	client, err := catena.NewClient(n.Advertise, &catena.Options{ClusterID: string(n.clusterID()), Network: inside{&n.Network}})
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { client.Close() })
 	mux.Handle("GET "+insidePrefix+"/", http.StripPrefix(insidePrefix, mux))
-	gateway.Routes(mux, client, n.budget.link)
+	seeds.Routes(mux, n.clusterID)
 
+	// The gateway checks the cluster's ID itself, and refuses in its caller's protocol.
+	front := http.NewServeMux()
+	gateway.Routes(front, client, n.clusterID, n.budget.link)
+	front.Handle("/", seeds.Guard(n.clusterID, n.awaitMap(mux)))
+	return front, nil
+}
+
+// clusterID is empty until the node has joined a cluster. It does not wait for the folder once there is a map.
+func (n *node) clusterID() cluster.ID {
+	if v := n.health.newest.Load(); v != nil {
+		return v.Cluster
+	}
+	return n.folder.Cluster()
+}
+
+// awaitMap turns the cluster's own traffic away until the node has a map. The operator gets an answer all the same.
+func (n *node) awaitMap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch v := n.health.newest.Load(); {
-		case v == nil && r.Header.Get(transport.ClusterHeader) != "":
-			http.Error(w, "this node has not joined a cluster yet", http.StatusServiceUnavailable)
-		case v == nil || transport.SameCluster(w, r, v.Cluster):
-			mux.ServeHTTP(w, r)
+		operator := r.URL.Path == admin.StatusPath || strings.HasPrefix(r.URL.Path, admin.Prefix)
+		if !operator && n.health.newest.Load() == nil && r.Header.Get(transport.ClusterHeader) != "" {
+			http.Error(w, "this node has not heard from the membership service yet", http.StatusServiceUnavailable)
+			return
 		}
-	}), nil
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (n *node) serveStats(w http.ResponseWriter, _ *http.Request) {

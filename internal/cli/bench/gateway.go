@@ -11,6 +11,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/base/seeds"
 )
 
 // gatewayTimeout outlasts the time for which a node keeps trying a call.
@@ -42,7 +43,8 @@ func (b *Bench) connectGateways() error {
 				return err
 			}
 		}
-		b.gateways = append(b.gateways, api.NewCatenaClient(&http.Client{Transport: t, Timeout: gatewayTimeout}, servers.network.URL(address, ""), protocol))
+		client := seeds.Pin(&http.Client{Transport: t, Timeout: gatewayTimeout}, servers.cluster)
+		b.gateways = append(b.gateways, api.NewCatenaClient(client, servers.network.URL(address, ""), protocol))
 	}
 	return nil
 }

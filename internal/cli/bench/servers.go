@@ -11,12 +11,14 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 )
 
 // Servers are a cluster's storage nodes.
 type Servers struct {
 	network   *transport.Network
+	cluster   cluster.ID
 	http      *http.Client
 	addresses []string
 	replicas  int
@@ -24,7 +26,7 @@ type Servers struct {
 
 // NewServers returns the nodes of a status.
 func NewServers(network *transport.Network, status *admin.Status) *Servers {
-	s := &Servers{network: network, http: network.HTTPClient(), replicas: status.Settings.Replicas}
+	s := &Servers{network: network, cluster: status.Cluster, http: seeds.Pin(network.HTTPClient(), status.Cluster), replicas: status.Settings.Replicas}
 	for _, n := range status.Nodes {
 		s.addresses = append(s.addresses, n.Address)
 	}

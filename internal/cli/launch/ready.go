@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 )
@@ -21,6 +22,11 @@ const pollEvery = 50 * time.Millisecond
 func Await(ctx context.Context, network *transport.Network, addresses []string, check func(*admin.Status) error) (*admin.Status, error) {
 	operator := admin.NewClient(network, addresses)
 	defer operator.Close()
+	return Poll(ctx, operator, check)
+}
+
+// Poll is Await with the caller's client. It gives up at once on addresses that cannot lead to its cluster.
+func Poll(ctx context.Context, operator *admin.Client, check func(*admin.Status) error) (*admin.Status, error) {
 	var missing error
 	for {
 		status, err := operator.Status(ctx)
@@ -28,6 +34,9 @@ func Await(ctx context.Context, network *transport.Network, addresses []string, 
 			if err = check(status); err == nil {
 				return status, nil
 			}
+		}
+		if mismatch, ok := errors.AsType[*seeds.Mismatch](err); ok && mismatch.Final() {
+			return nil, err
 		}
 		if missing == nil || ctx.Err() == nil {
 			missing = err

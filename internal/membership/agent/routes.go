@@ -84,9 +84,17 @@ func (r relay) members() (reached, all []string) {
 	return reached, all
 }
 
+func (r relay) client(members []string) *admin.Client {
+	var id cluster.ID
+	if m := r.Map(); m != nil {
+		id = m.Cluster
+	}
+	return admin.NewRelay(r.options.Network, members, id)
+}
+
 func (r relay) Status(ctx context.Context) *admin.Status {
 	reached, all := r.members()
-	client := admin.NewClient(r.options.Network, reached)
+	client := r.client(reached)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -116,7 +124,7 @@ func (r relay) Call(ctx context.Context, path string, request admin.Request) err
 			return errors.New("the membership service is unreachable from this node")
 		}
 	}
-	client := admin.NewClient(r.options.Network, reached)
+	client := r.client(reached)
 	defer client.Close()
 	return client.Call(ctx, path, request)
 }

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
+)
+
+// attempt makes a request at an address, for the cluster with that ID, and says whether the result is final.
+type attempt func(address string, id cluster.ID) (final bool, _ error)
+
+// reach makes attempts until one is final, and returns the last error. Only
+// addresses that have just answered for the cluster are tried, so a silent one costs no time-out.
+func (c *Client) reach(ctx context.Context, try attempt) error {
+	want, _ := c.known()
+	if c.direct {
+		return tryEach(slices.Values(c.addresses), want, try)
+	}
+	survey := seeds.Ask(ctx, c.http, c.network.URL, c.addresses, want)
+	defer survey.Close()
+	id, err := survey.Verdict()
+	if want != "" && errors.Is(err, seeds.ErrWrongCluster) {
+		id, err = survey.FinalVerdict()
+	}
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	c.cluster = cmp.Or(c.cluster, id)
+	id = c.cluster
+	c.mu.Unlock()
+	return tryEach(survey.Addresses(id), id, try)
+}
+
+func tryEach(addresses iter.Seq[string], id cluster.ID, try attempt) error {
+	failure := errors.New("no address answered")
+	for address := range addresses {
+		final, err := try(address, id)
+		if failure = err; final {
+			break
+		}
+	}
+	return failure
+}
+
+// read is reach for a request that changes nothing. It starts where the last
+// one ended, so a command that polls does not ask every address each time.
+func (c *Client) read(ctx context.Context, try attempt) error {
+	id, favourite := c.known()
+	if favourite != "" && id != "" {
+		final, err := try(favourite, id)
+		if final {
+			return err
+		}
+		c.setFavourite("")
+	}
+	return c.reach(ctx, func(address string, id cluster.ID) (bool, error) {
+		final, err := try(address, id)
+		if final {
+			c.setFavourite(address)
+		}
+		return final, err
+	})
+}
+
+func (c *Client) known() (_ cluster.ID, favourite string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cluster, c.favourite
+}
+
+func (c *Client) setFavourite(address string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.favourite = address
+}

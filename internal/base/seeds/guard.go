@@ -1,0 +1,57 @@
+package seeds
+
+import (
+	"net/http"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+)
+
+// Path is where every node and member names its cluster, to anyone.
+const Path = "/v1/cluster"
+
+// identity is the answer at Path. A process that has not joined a cluster gives an empty ID.
+type identity struct {
+	Cluster cluster.ID `json:"cluster"`
+}
+
+// Routes serves Path. own returns the process's cluster.
+func Routes(mux *http.ServeMux, own func() cluster.ID) {
+	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, _ *http.Request) { transport.WriteJSON(w, identity{own()}) })
+}
+
+// Guard keeps from next each request that is meant for a cluster other than own.
+func Guard(own func() cluster.ID, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch id := own(); {
+		case id == "" && r.Header.Get(transport.ClusterHeader) != "":
+			http.Error(w, errBlank.Error(), http.StatusServiceUnavailable)
+		case transport.SameCluster(w, r, id):
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// Pin returns a client that shares the connections of client, and whose
+// requests only processes of one cluster accept. An empty ID pins nothing.
+func Pin(client *http.Client, id cluster.ID) *http.Client {
+	if id == "" {
+		return client
+	}
+	pinned := *client
+	pinned.Transport = pin{client.Transport, id}
+	return &pinned
+}
+
+type pin struct {
+	next http.RoundTripper
+	id   cluster.ID
+}
+
+func (p pin) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(transport.ClusterHeader, string(p.id))
+	return p.next.RoundTrip(r)
+}
+
+func (p pin) CloseIdleConnections() { (&http.Client{Transport: p.next}).CloseIdleConnections() }

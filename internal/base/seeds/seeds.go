@@ -1,0 +1,287 @@
+// Package seeds finds out which cluster a caller's addresses lead to, and keeps
+// its requests from reaching any other. An address can pass to a process of
+// another cluster, so no single answer is trusted unless the caller knows the ID.
+//
+// Invariants:
+//   - All seeds are asked at once, so their order does not matter.
+//   - Without an ID from the caller, two seeds that name different clusters are
+//     an error. No majority overrules one.
+package seeds
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wake"
+)
+
+const (
+	// A silent seed is waited for this long after the first answer, or for
+	// majorityPatience once most seeds have named a cluster.
+	patience         = time.Second
+	majorityPatience = 250 * time.Millisecond
+	// askTimeout outlasts a name look-up whose first server is dead.
+	askTimeout = 8 * time.Second
+	askAgain   = 100 * time.Millisecond
+	maxAnswer  = 4 << 10
+)
+
+// ErrWrongCluster is matched by every *Mismatch.
+var ErrWrongCluster = errors.New("an address belongs to another cluster")
+
+var errBlank = errors.New("this process has not joined a cluster yet")
+
+// Mismatch says that the seeds disagree, or that they name only clusters other than the wanted one.
+type Mismatch struct {
+	// Want is empty if the caller knew no ID.
+	Want cluster.ID
+	// complete says that every seed has named a cluster.
+	complete bool
+	answers  string
+}
+
+func (m *Mismatch) Error() string {
+	if m.Want == "" {
+		return "the addresses belong to different clusters: " + m.answers + ". Correct them, or give the ID of the cluster that you mean"
+	}
+	return fmt.Sprintf("no address leads to cluster %q: %s. "+
+		"If that cluster has been replaced, as by a restore, connect anew to the one that replaces it", m.Want, m.answers)
+}
+
+// Final reports whether waiting for the seeds that gave no answer is of no use.
+func (m *Mismatch) Final() bool { return m.Want == "" || m.complete }
+
+// Is matches ErrWrongCluster.
+func (*Mismatch) Is(target error) bool { return target == ErrWrongCluster }
+
+// Survey is one round of questions to the seeds. One goroutine uses it, and then closes it.
+type Survey struct {
+	want    cluster.ID
+	life    context.Context
+	end     context.CancelFunc
+	asking  sync.WaitGroup
+	changed wake.Flag
+	// stopRetries leaves each question in progress to be the last one to its seed.
+	stopRetries context.CancelFunc
+
+	mu      sync.Mutex
+	answers []answer
+	// firstAt is when a seed first replied.
+	firstAt time.Time
+}
+
+// answer is a seed's latest. It is pending until it has replied or failed.
+type answer struct {
+	address string
+	replied bool
+	cluster cluster.ID
+	failure error
+}
+
+func (a answer) pending() bool { return !a.replied && a.failure == nil }
+
+// Ask starts a survey. want is the cluster's ID, or empty if the caller does not know it.
+func Ask(ctx context.Context, client *http.Client, url func(address, path string) string, addresses []string, want cluster.ID) *Survey {
+	s := &Survey{want: want, changed: wake.New()}
+	s.life, s.end = context.WithCancel(ctx)
+	var retrying context.Context
+	retrying, s.stopRetries = context.WithCancel(s.life)
+	for i, address := range addresses {
+		if !slices.Contains(addresses[:i], address) {
+			s.answers = append(s.answers, answer{address: address})
+		}
+	}
+	for i, seed := range slices.Clone(s.answers) {
+		s.asking.Go(func() {
+			// A seed that is starting must not have to wait for a silent one to time out.
+			for {
+				id, err := ask(s.life, client, url(seed.address, Path))
+				s.record(i, answer{seed.address, err == nil, id, err})
+				if id != "" || !sleep.For(retrying, askAgain) {
+					return
+				}
+			}
+		})
+	}
+	return s
+}
+
+func ask(ctx context.Context, client *http.Client, url string) (cluster.ID, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return "", err
+	}
+	body, err := transport.Fetch(client, req)
+	if err != nil {
+		return "", err
+	}
+	defer body.Close()
+	var id identity
+	if err := json.NewDecoder(io.LimitReader(body, maxAnswer)).Decode(&id); err != nil {
+		return "", fmt.Errorf("the answer is not Catena's: %w", err)
+	}
+	return id.Cluster, nil
+}
+
+func (s *Survey) record(seed int, a answer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.answers[seed] = a; a.replied && s.firstAt.IsZero() {
+		s.firstAt = time.Now()
+	}
+	s.changed.Raise()
+}
+
+func (s *Survey) latest() (tally, time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.answers), s.firstAt
+}
+
+// Close ends the questions that are still open.
+func (s *Survey) Close() {
+	s.end()
+	s.asking.Wait()
+}
+
+// Verdict returns the cluster without waiting long for silent seeds. The ID is
+// empty, with no error, if none was wanted and the seeds that replied have none yet.
+func (s *Survey) Verdict() (cluster.ID, error) {
+	defer s.stopRetries()
+	return s.decide(func(t tally) time.Duration {
+		if s.want == "" && 2*t.named() > len(t) {
+			return majorityPatience
+		}
+		return patience
+	})
+}
+
+// FinalVerdict is Verdict with the answers of the slow seeds too.
+func (s *Survey) FinalVerdict() (cluster.ID, error) {
+	return s.decide(func(tally) time.Duration { return askTimeout })
+}
+
+func (s *Survey) decide(patienceFor func(tally) time.Duration) (cluster.ID, error) {
+	for {
+		t, firstAt := s.latest()
+		if s.want != "" && len(t.addressesOf(s.want)) > 0 {
+			return s.want, nil
+		}
+		if !slices.ContainsFunc(t, answer.pending) || !s.awaitChange(firstAt, patienceFor(t)) {
+			return t.verdict(s.want)
+		}
+	}
+}
+
+// awaitChange reports whether an answer came within some time of the first reply.
+// Until there is one, it waits for as long as the questions last.
+func (s *Survey) awaitChange(firstAt time.Time, within time.Duration) bool {
+	var late <-chan time.Time
+	if !firstAt.IsZero() {
+		late = time.After(time.Until(firstAt.Add(within)))
+	}
+	select {
+	case <-s.changed:
+		return true
+	case <-late:
+		// An answer that has arrived counts, however late this goroutine runs.
+		return len(s.changed) > 0
+	}
+}
+
+// Addresses yields the seeds that have named a cluster, and those that soon do.
+func (s *Survey) Addresses(id cluster.ID) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		given := map[string]bool{}
+		for {
+			t, firstAt := s.latest()
+			for _, address := range t.addressesOf(id) {
+				if !given[address] && !yield(address) {
+					return
+				}
+				given[address] = true
+			}
+			if !slices.ContainsFunc(t, answer.pending) || !s.awaitChange(firstAt, patience) {
+				return
+			}
+		}
+	}
+}
+
+// tally has each seed's answer, in the caller's order.
+type tally []answer
+
+func (t tally) named() (count int) {
+	for _, a := range t {
+		if a.cluster != "" {
+			count++
+		}
+	}
+	return count
+}
+
+func (t tally) addressesOf(id cluster.ID) (addresses []string) {
+	for _, a := range t {
+		if a.replied && a.cluster == id {
+			addresses = append(addresses, a.address)
+		}
+	}
+	return addresses
+}
+
+// verdict judges answers of which none names want.
+func (t tally) verdict(want cluster.ID) (cluster.ID, error) {
+	var clusters []cluster.ID
+	for _, a := range t {
+		if a.cluster != "" && !slices.Contains(clusters, a.cluster) {
+			clusters = append(clusters, a.cluster)
+		}
+	}
+	switch {
+	case len(clusters) == 1 && want == "":
+		return clusters[0], nil
+	case len(clusters) > 0:
+		return "", &Mismatch{Want: want, complete: t.named() == len(t), answers: t.describe(clusters)}
+	case len(t.addressesOf("")) > 0 && want == "":
+		return "", nil
+	}
+	failure := errors.New("no address was given")
+	for _, a := range t {
+		if a.replied {
+			return "", fmt.Errorf("%s: %w", a.address, errBlank)
+		} else if a.failure != nil {
+			failure = fmt.Errorf("%s: %w", a.address, a.failure)
+		}
+	}
+	return "", failure
+}
+
+func (t tally) describe(clusters []cluster.ID) string {
+	var parts, others []string
+	for _, id := range clusters {
+		parts = append(parts, fmt.Sprintf("cluster %.64q is at %s", id, strings.Join(t.addressesOf(id), ", ")))
+	}
+	for _, a := range t {
+		if a.cluster == "" {
+			others = append(others, a.address)
+		}
+	}
+	if len(others) > 0 {
+		parts = append(parts, "none was named by "+strings.Join(others, ", "))
+	}
+	return strings.Join(parts, "; ")
+}
