@@ -46,20 +46,24 @@ func (w *world) outvoteLateNode(_ *node, length time.Duration) {
 	})
 }
 
-// giveUpRack leaves n's rack dark after a power cut, and has the operator go on without it.
+// giveUpRack leaves a rack dark after a power cut, and has the operator go on without it.
+// That is n's rack, or more often that of a head.
 func (w *world) giveUpRack(n *node, length time.Duration) {
+	if members := pick(w.random, w.shards...).config.Members; len(members) > 0 && w.chance(0.7) {
+		n = w.byName[members[0].Node]
+	}
 	rack := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other.rack != n.rack })
 	if len(rack) == len(w.nodes) {
 		rack = []*node{n}
 	}
 	// The rack's heads are left with writes that no other member has.
-	for _, s := range w.shards {
-		for _, dark := range rack {
-			w.sendWrite(s, dark, s.newRequest())
-			dark.isolation = dark.isolation.extended(w.now+w.hop, tick)
+	for _, dark := range rack {
+		dark.isolation = dark.isolation.extended(w.now, tick)
+		for _, r := range dark.latest.replicas {
+			w.sendWrite(r.shard, dark, r.shard.newRequest())
 		}
 	}
-	w.after(w.upTo(tick), func() { w.powerCut(rack, length) })
+	w.after(2*w.hop+w.sync+w.upTo(tick), func() { w.powerCut(rack, length) })
 	for range 6 {
 		w.after(length+w.upTo(2*w.faultLength+w.planner.Patience), func() {
 			for _, dark := range rack {
