@@ -1,5 +1,5 @@
-// Command peers runs the reference trade against an existing system that
-// run.sh has started on loopback. See README.md.
+// Command peers runs the reference trade, or Kestrel's shape, against an
+// existing system that run.sh has started on loopback. See README.md.
 package main
 
 import (
@@ -46,7 +46,16 @@ func main() {
 	pids := flag.String("pids", "", "server process ids, for CPU accounting")
 	length := flag.Duration("time", 20*time.Second, "measured time per run")
 	flag.IntVar(&realms, "realms", realms, "number of realms")
+	lanes := flag.Int("lanes", 4, "lanes of each shard, for postgres-kestrel")
+	age := flag.Int("age", 0, "times to overwrite every save first, for postgres-kestrel")
 	flag.Parse()
+	if *name == "postgres-kestrel" {
+		if min(*count, *lanes) < 1 || *count**lanes > realms || *length < time.Second {
+			log.Fatal("postgres-kestrel needs a shard, a lane, a realm for each lane, and a time of at least 1s")
+		}
+		runKestrel(openKestrel(*port, *count, *lanes, strings.Fields(*pids)), *age, *length, flag.Args())
+		return
+	}
 	open, ok := peers[*name]
 	if !ok || *count < 1 || *port == 0 {
 		log.Fatal("usage: peers -peer NAME -shards N -port P -pids 'PID...' LANES,CONNS,BATCH,RATE...")

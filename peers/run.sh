@@ -1,12 +1,17 @@
 #!/usr/bin/env bash
 # Installs, starts, loads, measures and stops one peer. See README.md.
 #   ./run.sh PEER SHARDS LANES,CONNS,BATCH,RATE...
+#   ./run.sh postgres-kestrel SHARDS score|RATE...
 set -euo pipefail
 cd "$(dirname "$0")"
 
 peer=${1:?usage: run.sh PEER SHARDS LANES,CONNS,BATCH,RATE...}
 shards=${2:-1}
 root=${PEERS_DIR:?set PEERS_DIR to a scratch folder on the disk to test}
+if [[ $peer == postgres-kestrel ]]; then # the sizes of `catena bench kestrel`, and of its cluster
+  : "${REALMS:=1500}" "${TIME:=120s}" "${BUFFERS_MIB:=4096}" "${DRIVER_CORES:=12-19}" "${LIMIT:=3600}"
+fi
+wal_mib=${WAL_MIB:-3500}
 server_cores=${SERVER_CORES:-0-11}
 driver_cores=${DRIVER_CORES:-12-17}
 base_port=${BASE_PORT:-27300}
@@ -69,8 +74,8 @@ unix_socket_directories = ''
 max_connections = 600
 shared_buffers = $((${BUFFERS_MIB:-6000} / shards))MB
 wal_buffers = 64MB
-min_wal_size = $((3200 / shards))MB
-max_wal_size = $((3500 / shards))MB
+min_wal_size = $((wal_mib * 32 / 35 / shards))MB
+max_wal_size = $((wal_mib / shards))MB
 wal_keep_size = $((500 / shards))MB
 checkpoint_timeout = 30min
 synchronous_commit = on
@@ -86,8 +91,17 @@ deadlock_timeout = 20ms
 track_activities = off
 update_process_title = off
 CONF
+  # Saves leave dead pages and dirty buffers all the time. Both are dealt with steadily, and off the path of a commit.
+  [[ $peer != postgres-kestrel ]] || cat >>"$data/$1/postgresql.conf" <<CONF
+autovacuum_naptime = 1s
+autovacuum_vacuum_cost_limit = 4000
+autovacuum_analyze_threshold = 2000000000
+bgwriter_delay = 10ms
+bgwriter_lru_maxpages = 1000
+backend_flush_after = 256kB
+CONF
   # Write the log's segments ahead, as a server that has run a while has them.
-  for ((p = 2; p < 200 / shards; p++)); do
+  for ((p = 2; p < wal_mib * 2 / 35 / shards; p++)); do
     "${as[@]}" dd if=/dev/zero of="$data/$1/pg_wal/$(printf '00000001%016X' "$p")" bs=8k count=2048 conv=excl status=none
   done
   for p in $(($1 + 1)) $(($1 + 2)); do
@@ -114,6 +128,7 @@ fi
 "install_$family"
 for ((i = 0; i < shards; i++)); do "start_$family" $((base_port + 10 * i)); done
 GOGC=400 timeout "${LIMIT:-540}" taskset -c "$driver_cores" "$data/driver" -peer "$peer" -shards "$shards" \
-  -dir "$data" -port "$base_port" -pids "${pids[*]}" -time "${TIME:-20s}" -realms "${REALMS:-1000}" "${@:3}" ||
+  -dir "$data" -port "$base_port" -pids "${pids[*]}" -time "${TIME:-20s}" -realms "${REALMS:-1000}" \
+  -lanes "${LANES:-4}" -age "${AGE:-0}" "${@:3}" ||
   { tail -n 5 "$data/$base_port.log" >&2; exit 1; }
 echo "data on disk: $(du -sh "$data" 2>/dev/null | cut -f1)"
