@@ -26,7 +26,7 @@ func (n *nemesis) run(until time.Time) error {
 		n.crash, n.crash, n.terminate, n.pause, n.pause, n.flap, n.longAbsence, n.crashMost,
 		n.loseLeader, n.loseQuorum, n.damageMember, n.damageNodes, n.damageNodes,
 		n.blackout, n.blackoutWithDamage, n.blackoutWithDamage, n.drain,
-		n.damageInTurn, n.blackoutTwice, n.blackoutWithAbsence, n.leaveOne,
+		n.damageInTurn, n.blackoutTwice, n.blackoutWithAbsence, n.blackoutWithLateNode, n.leaveOne,
 		n.damageBesideStandIns, n.damageBesideStandIns, n.destroy, n.destroyInBlackout,
 	}
 	if n.network != nil {
@@ -324,11 +324,48 @@ func (n *nemesis) blackoutTwice() error {
 		n.send(syscall.SIGKILL, all...), n.restart(100, all...), n.healed)
 }
 
-// blackoutWithAbsence demands a recovery although one node does not come back.
+// blackoutWithAbsence demands a recovery although one node does not come back, once the
+// operator has said to go on without it. No disk is old, so nothing may be lost.
 func (n *nemesis) blackoutWithAbsence() error {
 	nodes := n.choose(n.nodes, nodeCount)
+	away := nodes[0].name
+	goOn := n.attend(func(s shardStatus) bool { return s.Available },
+		func(s shardStatus) bool { return slices.Contains(s.RecoversWithout, away) }, "recover", "--without", away)
+	// The node may have logged writes that were in flight when the power went.
+	discard := n.attend(func(s shardStatus) bool { return s.Problem == "" },
+		func(s shardStatus) bool { return slices.Contains(s.KeptBy, away) }, "discard", away)
 	return steps(n.healed, n.send(syscall.SIGKILL, n.everyone()...), n.restart(100, slices.Concat(n.members, nodes[1:])...),
-		n.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), n.healed)
+		goOn, n.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), discard, n.healed)
+}
+
+// attend runs a command whenever a shard's status calls for it, until all shards are done.
+func (n *nemesis) attend(done, callsForIt func(shardStatus) bool, command ...string) step {
+	return func() error {
+		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+			s, err := n.status()
+			switch {
+			case err != nil || !s.Current:
+			case slices.ContainsFunc(s.Shards, callsForIt):
+				_, err := n.tool(command...)
+				n.load.logf("%v: %v", command, err)
+			case !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !done(s) }):
+				return nil
+			}
+		}
+		text, _ := n.tool("status") // an error's text is as good
+		return fmt.Errorf("the shards did not settle with %v:\n%s", command, text)
+	}
+}
+
+// blackoutWithLateNode brings f members of a chain back from old folders, well before the one that has the newest writes.
+func (n *nemesis) blackoutWithLateNode() error {
+	chain, err := n.chain()
+	if err != nil {
+		return err
+	}
+	late, hurt := chain[:1], chain[1:]
+	return steps(n.prepare(hurt...), n.send(syscall.SIGKILL, n.everyone()...), rollBack(hurt...),
+		n.restart(100, without(n.everyone(), late)...), n.wait(12000), n.restart(1, late...), n.healed)
 }
 
 // leaveOne demands that nothing is acknowledged with fewer than --min-copies nodes.

@@ -20,6 +20,8 @@ const (
 	Prefix            = "/admin/"
 	DestroyedPath     = Prefix + "destroyed"
 	AcceptLossPath    = Prefix + "accept-loss"
+	RecoverPath       = Prefix + "recover"
+	DiscardPath       = Prefix + "discard"
 	DrainPath         = Prefix + "drain"
 	UndrainPath       = Prefix + "undrain"
 	RemovePath        = Prefix + "remove"
@@ -30,6 +32,8 @@ const (
 type Request struct {
 	Node  cluster.NodeName `json:"node,omitempty"`
 	Shard *cluster.ShardID `json:"shard,omitempty"`
+	// Without names nodes or racks.
+	Without []string `json:"without,omitempty"`
 	// Old and New are addresses of members of the membership service.
 	Old string `json:"old,omitempty"`
 	New string `json:"new,omitempty"`
@@ -37,6 +41,10 @@ type Request struct {
 
 func (r Request) String() string {
 	switch {
+	case len(r.Without) > 0:
+		return "without " + Some(r.Without)
+	case r.Shard != nil && r.Node != "":
+		return fmt.Sprintf("shard %d on node %s", *r.Shard, r.Node)
 	case r.Shard != nil:
 		return fmt.Sprintf("shard %d", *r.Shard)
 	case r.Old != "":

@@ -1,12 +1,24 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
 )
+
+// RecoverWithout lets the shards that wait for these nodes or racks go on without
+// them. Acknowledged writes are left out if the other members' folders are old copies.
+func (c *Client) RecoverWithout(ctx context.Context, names []string) error {
+	return c.Call(ctx, RecoverPath, Request{Without: names})
+}
+
+// Discard has a node erase the copies that it keeps under an alarm: all of them, or that of one shard.
+func (c *Client) Discard(ctx context.Context, node cluster.NodeName, shard *cluster.ShardID) error {
+	return c.Call(ctx, DiscardPath, Request{Node: node, Shard: shard})
+}
 
 // KeptCopies lists, by node, the shards of which it keeps a copy under an alarm.
 func (s *Status) KeptCopies() map[cluster.NodeName][]cluster.ShardID {

@@ -39,6 +39,8 @@ type commands struct {
 	Undrain       undrainCommand       `cmd:"" group:"Operations" help:"Let a drained node take replicas again."`
 	Remove        removeCommand        `cmd:"" group:"Operations" help:"Forget a node that holds no replica."`
 	Destroyed     destroyedCommand     `cmd:"" group:"Operations" help:"Declare that a node's disk is gone for good, so that shards stop waiting for it."`
+	Recover       recoverCommand       `cmd:"" group:"Operations" help:"Let shards stop waiting for absent nodes, which loses writes if the other folders are older copies."`
+	Discard       discardCommand       `cmd:"" group:"Operations" help:"Erase the copies that a node keeps because they have writes which their chains lack."`
 	AcceptLoss    acceptLossCommand    `cmd:"" group:"Operations" help:"Restart an unavailable shard from the copies that are left, which may lose writes."`
 	ReplaceMember replaceMemberCommand `cmd:"" group:"Operations" help:"Swap a lost member of the membership service for a new one."`
 

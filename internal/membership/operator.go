@@ -72,6 +72,10 @@ func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, er
 		return p.DeclareDestroyed(r.Node)
 	case admin.AcceptLossPath:
 		return p.AcceptLoss(*r.Shard)
+	case admin.RecoverPath:
+		return p.RecoverWithout(r.Without)
+	case admin.DiscardPath:
+		return p.Discard(r.Node, r.Shard)
 	case admin.DrainPath:
 		return p.Drain(r.Node)
 	case admin.UndrainPath:
