@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
 
 	"example.com/catena/internal/base/bytesize"
@@ -40,6 +41,9 @@ const clientMemory = 64 * bytesize.KiB
 // the page cache, which serves the databases' cold reads and counts against a cgroup's limit too.
 func DefaultMemory() bytesize.Size {
 	usable := memory.TotalMemory()
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		usable = min(usable, limit)
+	}
 	return max(bytesize.Size(usable/2)/bytesize.MiB*bytesize.MiB, MinMemory)
 }
 
