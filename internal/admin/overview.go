@@ -4,12 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/quota"
 )
 
 const (
@@ -94,21 +95,22 @@ func (c *Client) Overview(ctx context.Context) (*Overview, error) {
 	return o, nil
 }
 
-// Gather asks all of the status's nodes for their activity at once. It needs the node role.
+// Gather asks the status's nodes for their activity, side by side. It needs the node role.
 func (c *Client) Gather(ctx context.Context, s *Status) *Overview {
 	answers := make([]Activity, len(s.Nodes))
-	var asking sync.WaitGroup
-	for i, n := range s.Nodes {
+	ctx, cancel := context.WithTimeout(ctx, activityTimeout)
+	defer cancel()
+	// A node that does not answer is left out, so no task fails.
+	_ = parallel.Do(ctx, len(s.Nodes), quota.OpenFiles().Questions(), func(ctx context.Context, i int) error {
+		n := s.Nodes[i]
 		if n.State == cluster.NodeDown && s.Current {
-			continue
+			return nil
 		}
-		asking.Go(func() {
-			if c.do(ctx, s.Cluster, activityTimeout, http.MethodGet, c.network.URL(n.Address, ActivityPath), nil, &answers[i]) != nil {
-				answers[i] = Activity{}
-			}
-		})
-	}
-	asking.Wait()
+		if c.do(ctx, s.Cluster, activityTimeout, http.MethodGet, c.network.URL(n.Address, ActivityPath), nil, &answers[i]) != nil {
+			answers[i] = Activity{}
+		}
+		return nil
+	})
 	o := &Overview{Time: time.Now(), Status: s, Activity: map[cluster.NodeName]*Activity{}}
 	for i, n := range s.Nodes {
 		// Another node may have taken over the address.

@@ -1,31 +1,47 @@
 // Package quota divides the files that the system lets a process have open.
 //
-// A failure to open a file of the log or of a database stops a node. So all that
-// callers can make it open has a fixed share, and the three eighths that no
-// share covers stay free for those files and for the process's own connections.
+// A failure to open a file of the log or of a database stops a node. So what its
+// databases hold for good is set aside first, and all that callers can make it
+// open has a share of the rest. Over a quarter of that rest has no taker, and
+// stays free for the log, for new tables and for the process's own connections.
 package quota
 
-import "syscall"
+import (
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
 
-// Files is a limit on open files.
+// Files is a number of open files.
 type Files int
 
-// OpenFiles returns the process's limit, which Go has raised as far as it may.
-func OpenFiles() Files {
+// limit is the process's, which Go has raised as far as it may.
+var limit = sync.OnceValue(func() Files {
 	const enough = 1 << 20
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only for wrong arguments
 	return Files(min(limit.Cur, enough))
+})
+
+var setAside atomic.Int64
+
+// SetAside takes files out of all shares, until release is called.
+func SetAside(f Files) (release func()) {
+	setAside.Add(int64(f))
+	return sync.OnceFunc(func() { setAside.Add(-int64(f)) })
 }
+
+// OpenFiles returns how many there are to share. It leaves a crowded node enough to be asked what is wrong.
+func OpenFiles() Files { return max(limit()-Files(setAside.Load()), limit()/8) }
 
 // Connections is how many may be open to the process's port.
 func (f Files) Connections() int { return min(int(f)/2, 32768) }
 
-// Tables is how many of the databases' files each of a node's two caches may keep open.
-func (f Files) Tables() int { return int(f) / 16 }
+// Tables is how many of the databases' tables may be open for reading.
+func (f Files) Tables() int { return int(f) / 8 }
 
-// Scans is how many checkpoints may be read at once. Each has about eight files open.
+// Scans is how many checkpoints may be read at once. Each is a database.
 func (f Files) Scans() int { return min(max(int(f)/128, 1), 64) }
 
 // Questions is how many connections to other processes one request may cause.
-func (f Files) Questions() int { return int(f) / 16 }
+func (f Files) Questions() int { return max(int(f)/16, 1) }

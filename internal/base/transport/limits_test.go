@@ -26,6 +26,8 @@ func serveWithin(t *testing.T, l limits) string {
 	return listener.Addr().String()
 }
 
+func upTo(connections int) func() int { return func() int { return connections } }
+
 func send(t *testing.T, address, text string) net.Conn {
 	conn, err := net.Dial("tcp", address)
 	if err != nil {
@@ -52,7 +54,7 @@ const (
 )
 
 func TestAConnectionOverTheLimitWaitsForAnother(t *testing.T) {
-	address := serveWithin(t, limits{connections: 1, clients: 1, greeting: time.Hour, idle: time.Hour})
+	address := serveWithin(t, limits{connections: upTo(1), greeting: time.Hour, idle: time.Hour})
 	first := send(t, address, getRoot)
 	statusLine(first)
 	second := send(t, address, getRoot)
@@ -68,7 +70,7 @@ func TestAConnectionOverTheLimitWaitsForAnother(t *testing.T) {
 }
 
 func TestClientsLeaveRoomForServersAndForQuestions(t *testing.T) {
-	address := serveWithin(t, limits{connections: 8, clients: 1, greeting: time.Hour, idle: time.Hour})
+	address := serveWithin(t, limits{connections: upTo(4), greeting: time.Hour, idle: time.Hour})
 	expect := func(conn net.Conn, status string) {
 		t.Helper()
 		if line := statusLine(conn); !strings.Contains(line, status) {
@@ -77,14 +79,15 @@ func TestClientsLeaveRoomForServersAndForQuestions(t *testing.T) {
 	}
 	holder := send(t, address, postCommit)
 	expect(holder, "200")
-	for range 20 {
+	expect(send(t, address, postCommit), "200")
+	for range 6 {
 		send(t, address, "")
 	}
 	expect(send(t, address, postCommit), "503")
 	if answer, err := io.ReadAll(send(t, address, getRoot)); err != nil || !strings.Contains(string(answer), "200 OK") {
 		t.Fatalf("a question got %q and %v; want an answer, and then the end of its connection", answer, err)
 	}
-	for range 7 {
+	for range 2 {
 		expect(send(t, address, getInternal), "200")
 	}
 	_, _ = io.WriteString(holder, postCommit)
@@ -93,7 +96,7 @@ func TestClientsLeaveRoomForServersAndForQuestions(t *testing.T) {
 
 func TestSilentConnectionsAreClosed(t *testing.T) {
 	const short = 50 * time.Millisecond
-	for text, l := range map[string]limits{"": {1, 1, short, time.Hour}, getRoot[:20]: {1, 1, short, time.Hour}, getRoot: {1, 1, time.Hour, short}} {
+	for text, l := range map[string]limits{"": {upTo(1), short, time.Hour}, getRoot[:20]: {upTo(1), short, time.Hour}, getRoot: {upTo(1), time.Hour, short}} {
 		if _, err := io.ReadAll(send(t, serveWithin(t, l), text)); err != nil {
 			t.Errorf("after %q: %v", text, err)
 		}

@@ -4,10 +4,12 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"log"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -32,19 +34,15 @@ type Network struct {
 
 // limits bound what the callers of one port can hold.
 type limits struct {
-	// connections may be open at once, and clients may have some of those.
-	connections, clients int
+	// connections returns how many may be open at once.
+	connections func() int
 	// greeting is the time for a TLS handshake, and for a request's headers.
 	greeting time.Duration
 	// idle is the time between two requests.
 	idle time.Duration
 }
 
-var portLimits = limitsFor(quota.OpenFiles())
-
-func limitsFor(files quota.Files) limits {
-	return limits{connections: files.Connections(), clients: files.Connections() / 2, greeting: 10 * time.Second, idle: 5 * time.Minute}
-}
+var portLimits = limits{connections: func() int { return quota.OpenFiles().Connections() }, greeting: 10 * time.Second, idle: 5 * time.Minute}
 
 const (
 	maxHeaders = 64 << 10
@@ -69,12 +67,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	limits := portLimits
-	if n.MaxClients > 0 {
-		limits.clients = min(limits.clients, n.MaxClients)
-		limits.connections = min(limits.connections, 4*limits.clients)
-	}
-	limited := fault.Listener(newPort(l, limits))
+	limited := fault.Listener(newPort(l, portLimits.connections, cmp.Or(n.MaxClients, math.MaxInt32)))
 	if !n.Secure() {
 		return limited, nil
 	}

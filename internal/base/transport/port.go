@@ -36,10 +36,12 @@ var grace = [...]time.Duration{newcomer: 250 * time.Millisecond, guest: 5 * time
 // whatever they hold, the cluster's own processes get in, and a status gets its answer.
 type port struct {
 	*net.TCPListener
-	limits limits
-	freed  wake.Flag
-	closed chan struct{}
-	close  sync.Once
+	// connections returns how many the limit on open files allows now, and maxClients is how many clients the memory does.
+	connections func() int
+	maxClients  int
+	freed       wake.Flag
+	closed      chan struct{}
+	close       sync.Once
 
 	mu   sync.Mutex
 	open int
@@ -58,8 +60,8 @@ type accepted struct {
 	place *list.Element
 }
 
-func newPort(l *net.TCPListener, limits limits) *port {
-	return &port{TCPListener: l, limits: limits, freed: wake.New(), closed: make(chan struct{})}
+func newPort(l *net.TCPListener, connections func() int, maxClients int) *port {
+	return &port{TCPListener: l, connections: connections, maxClients: maxClients, freed: wake.New(), closed: make(chan struct{})}
 }
 
 // Accept takes the socket before it makes room, so that none is closed without need.
@@ -93,7 +95,7 @@ func (p *port) Close() error {
 func (p *port) enter(a *accepted) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.open >= p.limits.connections {
+	if p.open >= p.places(peer) {
 		return false
 	}
 	p.open++
@@ -120,7 +122,7 @@ func (a *accepted) claim(want class) bool {
 	defer p.mu.Unlock()
 	switch {
 	case a.class > guest:
-	case p.members[want].Len() < p.limits.places(want):
+	case p.members[want].Len() < p.places(want):
 		a.moveLocked(want)
 	case a.class == newcomer:
 		a.moveLocked(guest)
@@ -148,14 +150,19 @@ func (a *accepted) Close() error {
 	return err
 }
 
-func (l limits) places(c class) int {
+// places is how many connections a class may have. Peers may have all that there are.
+func (p *port) places(c class) int {
+	all := p.connections()
+	if all/4 > p.maxClients {
+		all = 4 * p.maxClients
+	}
 	switch c {
 	case client:
-		return l.clients
+		return min((all+1)/2, p.maxClients)
 	case operator:
-		return l.connections / 8
+		return all / 8
 	default:
-		return l.connections
+		return all
 	}
 }
 
@@ -182,7 +189,7 @@ func admit(h http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 			if r.Header.Get("Upgrade") != "" || want == client && r.Method == http.MethodPost {
 				http.Error(w, fmt.Sprintf("this process has all the %d connections of %s that its memory and its limit on open files allow; "+
-					"nothing happened, so try again", a.port.limits.places(want), holders), http.StatusServiceUnavailable)
+					"nothing happened, so try again", a.port.places(want), holders), http.StatusServiceUnavailable)
 				return
 			}
 		}
