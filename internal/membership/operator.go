@@ -51,7 +51,7 @@ func (s *service) otherLeader(members []group.Sighting) *admin.Client {
 	if i < 0 || members[i].Address == s.options.Advertise {
 		return nil
 	}
-	return admin.NewClient(&s.options.Network, []string{members[i].Address})
+	return admin.NewRelay(&s.options.Network, []string{members[i].Address}, s.group.Cluster())
 }
 
 func (s *service) execute(ctx context.Context, path string, r admin.Request) (err error) {

@@ -1,0 +1,27 @@
+# Which cluster the addresses lead to
+
+A client took the map of one random seed. With one of three addresses given to a node of another cluster, a third of new clients wrote there and reported success. Once it had a map, the client already named its cluster on each connection, so the hole was the first contact. The operator's calls named no cluster at all, and tried their addresses in order, at 3 s or 20 s for a silent one.
+
+## Options
+
+| Rule | Why not |
+|---|---|
+| Require the ID from every caller | Breaks every program, and `catena up` followed by `catena put` |
+| Wait for a majority of the seeds | A client must start with most seeds dead |
+| Let the majority overrule a dissenter | Two of three addresses can be reused as easily as one, and the mistake in the list would stay hidden |
+| Wait for every seed | One silent seed would cost each start a whole time-out |
+| Take the first answer, and stop at a later dissent | The first writes are in the wrong cluster by then |
+
+The rule chosen waits for all seeds, but for silent ones only 250 ms after the first answer once a majority has spoken, and 1 s otherwise. Those two numbers are a judgement, and were not tuned: a second is far above a live node's answer on a local network, and still bearable at a prompt. No rule without an ID can tell a lone stranger from a lone survivor, which is what the pin is for. A dissent that comes after the wait still stops the client.
+
+A disagreement is final for that client. If it asked again until the seeds agreed, the death of the right ones would end the disagreement in the stranger's favour.
+
+## Asking for the ID, not for the map
+
+Asking every seed for the map would have needed no new path. But members of the service serve no map, the map of a large cluster is megabytes, and after a power cut a node has no map until the service is back, although its folder knows the ID. The right seeds would then look dead just when a stranger answers.
+
+## A cluster that was replaced
+
+One node that names another cluster proves nothing, since it may only have taken a dead node's address. The client blames another cluster when no poll has succeeded for 250 ms, no seed names its own, and one names another. That can also be a long outage beside a stranger, so calls still retry until their deadline, and the client carries on if its cluster returns. I considered failing calls at once from a stored verdict, and dropped it: an idle client's verdict can be stale when its next call comes.
+
+The error is *invalid* with `ErrWrongCluster` as its cause, and has no reason of its own in the schema, because a gateway's client is always in its own cluster.
