@@ -31,6 +31,8 @@ type Config struct {
 	Members []Member `json:"members,omitempty"`
 	// Open is set once the service has recorded that the epoch may commit.
 	Open bool `json:"open,omitempty"`
+	// Follows is the last epoch before this one that opened, or zero if none is known.
+	Follows Epoch `json:"follows,omitzero"`
 	// Recovery is set when Epoch is a seal.
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// Drop orders these runs to erase their copy, unless they have seen a later epoch.

@@ -53,14 +53,14 @@ type Delta struct {
 }
 
 // With returns the map after d, leaving m as it is. A nil m is the empty map.
-// A delta that is no newer than m changes nothing. Most deltas change no node,
+// A delta that is no newer than m changes nothing, and one of a later generation replaces all. Most deltas change no node,
 // and then both maps share Nodes.
 func (m *Map) With(d *Delta) *Map {
 	if m != nil && d.Version <= m.Version {
 		return m
 	}
 	next := &Map{Cluster: d.Cluster, Version: d.Version, Settings: d.Settings, Nodes: map[NodeName]Node{}}
-	if m != nil {
+	if m != nil && m.Version.Generation() == d.Version.Generation() {
 		next.Nodes, next.Shards = m.Nodes, slices.Clone(m.Shards)
 	}
 	for len(next.Shards) < d.Settings.Shards {

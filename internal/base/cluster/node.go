@@ -12,6 +12,12 @@ type Registration struct {
 	Dir     string
 	// Runs lists the runs whose writes the folder still has, this one included.
 	Runs []RunID
+
+	// The rest says what the node knows of the cluster, at the time of registering.
+	Binding Binding
+	// Since is the version of the node's map, or zero if this run has had none.
+	Since MapVersion
+	Memos []Memo
 }
 
 // Stall is the Health.DiskWait at which a disk counts as stalled.

@@ -27,6 +27,9 @@ const (
 	Erasures
 	LateNodes
 	KeptCopies
+	Halts
+	Rebuilds
+	ProvenShards
 	counters
 )
 
@@ -36,6 +39,7 @@ var counterNames = [counters]string{
 	"committed entries", "writes answered", "retries answered", "reads answered", "uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
 	"nodes that a recovery did without", "copies kept under an alarm",
+	"halts of an old service", "rebuilds of the service", "shards that memos vouch for",
 }
 
 func (c Counter) String() string { return counterNames[c] }

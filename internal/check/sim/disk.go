@@ -9,8 +9,10 @@ import (
 
 // disk is what a node durably has.
 type disk struct {
-	runs   []cluster.RunID
-	copies []*shardCopy
+	runs    []cluster.RunID
+	binding cluster.Binding
+	memos   []cluster.Memo
+	copies  []*shardCopy
 }
 
 // shardCopy is the durable log and database of one shard. Every entry applied
@@ -34,7 +36,7 @@ func (d *disk) copyOf(s *shard) *shardCopy {
 }
 
 func (d *disk) clone() disk {
-	image := disk{runs: slices.Clone(d.runs)}
+	image := disk{runs: slices.Clone(d.runs), binding: d.binding, memos: d.memos}
 	for _, c := range d.copies {
 		twin := *c
 		twin.log = slices.Clone(c.log)
@@ -86,11 +88,12 @@ func (c *shardCopy) recovered() chain.Disk {
 	return found
 }
 
-// logWrite is an entry or a history that is not yet synced.
+// logWrite is an entry, a history or a memo that is not yet synced.
 type logWrite struct {
 	to      *shardCopy
 	entry   cluster.Entry
 	history *cluster.History
+	memo    *cluster.Memo
 }
 
 // Append implements chain.Host.
@@ -143,6 +146,10 @@ func (p *process) startSync() {
 // persist makes the oldest count writes durable.
 func (p *process) persist(count int) {
 	for _, w := range p.unsynced[:count] {
+		if w.memo != nil {
+			p.node.disk.memos = withMemo(p.node.disk.memos, *w.memo)
+			continue
+		}
 		if w.history != nil {
 			p.persistHistory(w.to, *w.history)
 			continue

@@ -45,6 +45,7 @@ func init() {
 		{"destroyed machine", 1, (*world).destroy},
 		{"damaged database", 2, (*world).damage},
 		{"service outage", 2, (*world).failService},
+		{"service lost or rolled back", 2, (*world).strikeService},
 		{"service pause", 1, (*world).pauseService},
 		{"drain", 1, (*world).drain},
 	}
@@ -196,7 +197,7 @@ func (w *world) shardsOf(n *node) []*shard {
 
 // countLoss counts the loss of n's copy against each of the shards, unless one cannot bear it.
 func (w *world) countLoss(n *node, shards []*shard) bool {
-	if slices.ContainsFunc(shards, func(s *shard) bool { return !s.tolerates(n, &w.settings) }) {
+	if slices.ContainsFunc(shards, func(s *shard) bool { return !s.tolerates(n, &w.settings) }) || w.operating && !w.witnessed(n) {
 		w.logf("the fault is left out, since it is beyond the contract")
 		return false
 	}
@@ -208,10 +209,11 @@ func (w *world) countLoss(n *node, shards []*shard) bool {
 
 // swapDisk restarts n with another disk, if the contract covers that.
 func (w *world) swapDisk(n *node, other disk, length time.Duration) bool {
-	shards := w.shardsOf(n)
-	if !w.countLoss(n, shards) {
+	shards, old := w.shardsOf(n), len(other.runs) > 0
+	if old && w.stoppedNodes || !w.countLoss(n, shards) {
 		return false
 	}
+	w.oldDisks = w.oldDisks || old
 	w.counts[LostDisks]++
 	w.outage(n, true, length)
 	w.logf("%s gets a disk with the runs %x", n.name, other.runs)

@@ -48,6 +48,8 @@ type process struct {
 	touched  []*replica
 	flushDue bool
 
+	// memos include those that are not yet synced.
+	memos       []cluster.Memo
 	unsynced    []logWrite
 	synced      chain.Ticket
 	syncStarted time.Duration
@@ -81,6 +83,7 @@ func (w *world) start(n *node) {
 	run := cluster.RunID(w.random.Uint32N(256))<<32 | cluster.RunID(w.runs)
 	p := &process{world: w, node: n, peer: cluster.Peer{Node: n.name, Run: run}, lastArrival: map[*process]time.Duration{}}
 	n.latest, n.disk.runs = p, append(n.disk.runs, run)
+	p.memos = n.disk.memos
 	w.logf("%v starts", p.peer)
 	for _, c := range n.disk.copies {
 		p.open(c)
@@ -142,6 +145,7 @@ func (p *process) replica(id cluster.ShardID) *replica {
 }
 
 func (p *process) configure(c *cluster.Config) {
+	p.remember(c)
 	r := p.replica(c.Shard)
 	if r == nil {
 		if !c.Names(p.peer) {

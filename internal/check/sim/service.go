@@ -29,6 +29,8 @@ type leader struct {
 	// proposal is the change that Raft is working on.
 	proposal *plan.Change
 	planDue  bool
+	// rebuildDue says that the operator wants to rebuild the service.
+	rebuildDue bool
 	port
 }
 
@@ -102,8 +104,15 @@ func (w *world) plan() {
 		return
 	}
 	var obeyed bool
-	if l.proposal = l.planner.Plan(w.now + l.skew); l.proposal == nil {
-		l.proposal, obeyed = w.nextCommand(l), true
+	switch {
+	case l.rebuildDue:
+		l.proposal = w.rebuild(l, w.chance(0.5))
+	case w.stateLost:
+		l.proposal = w.planAfterLoss(l)
+	default:
+		if l.proposal = l.planner.Plan(w.now + l.skew); l.proposal == nil && l.planner.Halted() == nil {
+			l.proposal, obeyed = w.nextCommand(l), true
+		}
 	}
 	for _, peer := range l.planner.Probes(w.now + l.skew) {
 		if p := w.byName[peer.Node].latest; w.timed {
@@ -153,9 +162,11 @@ func (w *world) nextCommand(l *leader) *plan.Change {
 func (w *world) order(c command) { w.service.commands = append(w.service.commands, c) }
 
 func (w *world) commitChange(change *plan.Change) {
+	w.observeProofs(change)
 	if err := w.service.state.Apply(change); err != nil {
 		w.failf("the service cannot apply its own change: %v", err)
 	}
+	w.observeChange(change)
 	for _, n := range change.Nodes {
 		if w.trace != nil {
 			w.logf("the service records %+v", *n)
@@ -188,6 +199,8 @@ type agent struct {
 	session *session
 	// versions has, for each shard, that of the last configuration learnt.
 	versions map[cluster.ShardID]cluster.MapVersion
+	// version is that of the last whole map.
+	version cluster.MapVersion
 	// lastDelivery keeps one process's messages to the service in order.
 	lastDelivery, nextHeartbeat time.Duration
 	lastHealth                  cluster.Health
@@ -236,11 +249,15 @@ func (p *process) register() {
 		return
 	}
 	p.session, p.nextHeartbeat = &session{leader: p.service.leader}, 0
+	if ours, b := p.node.disk.binding, p.service.state.Binding(); b.Cluster == ours.Cluster && b.Generation > ours.Generation {
+		p.bind(b)
+	}
 	registration := p.registration()
 	p.tell(nil, func(s *session, now time.Duration) {
 		err := s.leader.planner.Register(now, registration)
 		p.logf("%v registers (%v)", p.peer, err)
 		if s.accepted, s.closed = err == nil, err != nil; s.accepted {
+			p.checkAdmitted(&registration)
 			s.concerns = append(s.concerns, s.leader.planner.Concerns(p.peer.Node)...)
 		}
 		p.planSoon(s.leader)
@@ -256,6 +273,7 @@ func (p *process) register() {
 func (p *process) registration() cluster.Registration {
 	return cluster.Registration{
 		Peer: p.peer, Address: string(p.node.name), Rack: p.node.rack, Host: p.node.host, Runs: slices.Clone(p.node.disk.runs),
+		Binding: p.node.disk.binding, Since: p.version, Memos: p.currentMemos(),
 	}
 }
 
@@ -320,18 +338,21 @@ func (p *process) tell(report *cluster.Report, handle func(s *session, now time.
 // node skips epochs. Now and then it is the whole map, on which nothing may depend.
 func (p *process) pushMap() {
 	s := p.session
-	if p.dead || !p.connected() || !s.accepted || s.pushing || len(s.concerns) == 0 {
+	if p.dead || !p.connected() || !s.accepted || s.pushing || len(s.concerns) == 0 || !p.service.state.Placed() {
 		return
 	}
-	delta := p.service.state.Preview(p.peer.Node, s.concerns)
-	if s.concerns = nil; p.faulty && p.chance(0.5/float64(len(p.nodes))) {
+	delta, binding := p.service.state.Preview(p.peer.Node, s.concerns), p.service.state.Binding()
+	whole := p.faulty && p.chance(0.5/float64(len(p.nodes)))
+	if s.concerns = nil; whole {
 		delta = p.service.state.Delta(0)
 	}
 	s.pushing = true
 	deliver := func() {
 		p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), func() {
 			s.pushing = false
-			p.learn(delta)
+			if p.learn(delta, binding) && whole {
+				p.version = max(p.version, delta.Version)
+			}
 			p.pushMap()
 		})
 	}
@@ -340,7 +361,11 @@ func (p *process) pushMap() {
 	}
 }
 
-func (p *process) learn(delta *cluster.Delta) {
+// learn acts on a delta from a service with that binding, and reports whether the node's folder allows that.
+func (p *process) learn(delta *cluster.Delta, binding cluster.Binding) bool {
+	if !p.bind(binding) {
+		return false
+	}
 	if p.versions == nil {
 		p.versions = map[cluster.ShardID]cluster.MapVersion{}
 	}
@@ -350,4 +375,5 @@ func (p *process) learn(delta *cluster.Delta) {
 			p.configure(c)
 		}
 	}
+	return true
 }

@@ -11,6 +11,8 @@ type shard struct {
 	id cluster.ShardID
 	// config is the newest that the service has published.
 	config *cluster.Config
+	// unopened has the members of each chain since the last that opened.
+	unopened [][]cluster.Member
 	// history holds the committed entries, from number one.
 	history []committed
 	// seqOf gives each request's entry, from request one, or zero.
@@ -120,6 +122,11 @@ func (w *world) observeConfig(c *cluster.Config) {
 		}
 	}
 	s.config = c
+	if c.Open {
+		s.unopened = nil
+	} else if len(c.Members) > 0 {
+		s.unopened = append(s.unopened, c.Members)
+	}
 	if len(c.Members) > 0 {
 		s.missing = max(s.missing, w.cluster.Replicas-len(c.Members))
 	}

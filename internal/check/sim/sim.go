@@ -68,7 +68,8 @@ type world struct {
 	byName  map[cluster.NodeName]*node
 	shards  []*shard
 	service service
-	cuts    map[link]period
+	disaster
+	cuts map[link]period
 	// faulty is set while faults are being injected.
 	faulty bool
 	// tap, if not nil, sees each message first, and may take it over by returning true.

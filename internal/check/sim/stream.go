@@ -211,10 +211,10 @@ func (p *process) sendPreview() {
 	if !p.connected() || !p.session.accepted {
 		return
 	}
-	delta := p.service.state.Preview(p.peer.Node, p.session.concerns)
+	delta, binding := p.service.state.Preview(p.peer.Node, p.session.concerns), p.service.state.Binding()
 	p.session.concerns = nil
 	p.sendPaced(func() {
-		p.learn(delta)
+		p.learn(delta, binding)
 		p.setNeighbours()
 	})
 }

@@ -17,6 +17,7 @@
 //   - History is cut short only after Planner.AcceptLoss or Planner.RecoverWithout.
 //   - A node that a recovery went on without joins no chain of that shard, and
 //     keeps its copy, until its holdings show that no write was left out.
+//   - Once a node has known more than the State, only Planner.Rebuild changes it.
 //
 // Time-outs decide when to act, and none bears on safety.
 package plan

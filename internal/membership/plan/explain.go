@@ -181,7 +181,11 @@ func (p *Planner) usableNodes() int {
 }
 
 func (p *Planner) explainRecovery(s *shard, e *Explanation) {
-	e.note("no full member stayed up")
+	if s.record.Unsure {
+		e.note("the rebuilt membership service cannot tell which of its chains was the last")
+	} else {
+		e.note("no full member stayed up")
+	}
 	if a := s.record.Config.Recovery.Assembly; a != nil {
 		if n := p.node(a.Assembler.Node); p.assembled(s) {
 			e.note("%s has a full copy again, and waits for the %d nodes of min-copies", n.Node, p.settings.MinCopies)

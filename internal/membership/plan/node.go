@@ -98,7 +98,7 @@ func (p *Planner) touchNode(n *node) {
 func (n *node) wantedRecord() (NodeRecord, bool) {
 	r := n.record
 	if n.status.contact || n.session > 0 && n.Run != r.Run {
-		r.Node = cluster.Node{Name: n.Node, Run: n.Run, Address: n.Address, Rack: n.Rack, Host: n.Host, State: cluster.NodeUp}
+		r.Node = mapNode(&n.Registration)
 		r.PID, r.Dir, r.Destroyed, r.Removed = n.PID, n.Dir, false, false
 	}
 	switch {
@@ -109,6 +109,10 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 		r.State = cluster.NodeStalled
 	}
 	return r, r != n.record
+}
+
+func mapNode(r *cluster.Registration) cluster.Node {
+	return cluster.Node{Name: r.Node, Run: r.Run, Address: r.Address, Rack: r.Rack, Host: r.Host, State: cluster.NodeUp}
 }
 
 // gone reports whether the node is known to have nothing left.
@@ -132,6 +136,9 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	if r.Node == "" || r.Run == 0 {
 		return errors.New("a node must register with a name and a run ID")
 	}
+	if err := p.admit(&r); err != nil {
+		return err
+	}
 	n := p.node(r.Node)
 	if err := p.checkClaim(n, r); err != nil {
 		return err
@@ -146,7 +153,8 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 		p.arrivalAt = p.now
 	}
 	p.hear(n)
-	n.Registration = r
+	p.noteMemos(n, r.Memos)
+	n.Registration, n.Memos = r, nil
 	n.session++
 	p.judge(n)
 	p.save(n)
@@ -187,12 +195,15 @@ func (p *Planner) registered(peer cluster.Peer) *node {
 }
 
 // Heartbeat takes a node's health. An error means that the run has been
-// replaced or removed, and its session should end.
+// replaced or removed, or that the service is behind, and the session should end.
 func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Health) error {
 	p.advance(now)
 	n := p.registered(peer)
 	if n == nil {
 		return fmt.Errorf("run %q is not registered", peer)
+	}
+	if err := p.Halted(); err != nil {
+		return err
 	}
 	p.hear(n)
 	p.noteHiccups(n, &h)

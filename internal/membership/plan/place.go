@@ -105,9 +105,10 @@ func (p *Planner) welcomeNodes() []*node {
 	return slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return !n.welcome() })
 }
 
-// placeFirst gives every shard its home, once enough nodes have come.
+// placeFirst gives every shard its home, once enough nodes have come. While
+// nodes of another cluster ask for these members, that would found a second one in its place.
 func (p *Planner) placeFirst() {
-	if len(p.shards[0].home) > 0 {
+	if len(p.shards[0].home) > 0 || len(p.calling()) > 0 {
 		return
 	}
 	nodes := len(p.welcomeNodes())

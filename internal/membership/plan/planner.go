@@ -24,6 +24,11 @@ type Planner struct {
 	now      time.Duration
 	callerAt time.Duration
 
+	// behind, if not empty, says how a node has shown that the state is out of date.
+	behind string
+	// callers are the nodes that wait for a rebuild.
+	callers map[cluster.NodeName]caller
+
 	nodes map[cluster.NodeName]*node
 	// ring holds the same nodes in shuffled order, so any stretch is a fair sample.
 	ring   []*node
@@ -58,7 +63,9 @@ type Planner struct {
 func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 	p := &Planner{
 		state:    state,
-		settings: state.settings,
+		settings: state.Settings(),
+		behind:   state.behind,
+		callers:  map[cluster.NodeName]caller{},
 		options:  options.WithDefaults(),
 		callerAt: now,
 		nodes:    map[cluster.NodeName]*node{},
@@ -76,6 +83,9 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 func (p *Planner) Plan(now time.Duration) *Change {
 	p.advance(now)
 	p.sync()
+	if p.behind != "" {
+		return p.halt()
+	}
 	if p.now >= p.sweepAt {
 		p.sweepAt = p.now + p.options.Heartbeat/10
 		p.sweep()

@@ -38,6 +38,9 @@ type ShardRecord struct {
 	AcceptLoss bool `json:"accept_loss,omitempty"`
 	// Without lists the nodes that an operator lets a recovery do without, until an epoch opens.
 	Without []cluster.NodeName `json:"without,omitempty"`
+	// Unsure is set from a rebuild of the service until it knows the last open epoch.
+	// LastOpen then lists all the nodes that may have been in it.
+	Unsure bool `json:"unsure,omitempty"`
 	// Late has the nodes of Config.Late, with the history that each is to be checked against.
 	Late []LateNode `json:"late,omitempty"`
 }
@@ -100,7 +103,7 @@ func (r *ShardRecord) Concerned() []cluster.NodeName {
 // next returns the record of the following epoch. With no members it is a seal.
 func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 	next := *r
-	next.Config = cluster.Config{Shard: r.Config.Shard, Epoch: r.Config.Epoch + 1, Members: members, Late: r.Config.Late}
+	next.Config = cluster.Config{Shard: r.Config.Shard, Epoch: r.Config.Epoch + 1, Follows: r.Config.LastOpened(), Members: members, Late: r.Config.Late}
 	next.LastOpen = r.lastOpen()
 	next.Former = slices.Clone(r.Former)
 	left := slices.Clone(r.Config.Members)

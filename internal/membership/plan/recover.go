@@ -35,6 +35,7 @@ func (p *Planner) recover(s *shard) {
 		p.watchAssembly(s, recovery.Assembly)
 		return
 	}
+	p.vouch(s)
 	t := p.tally(s)
 	// A report that is on its way may name a better assembler.
 	if len(t.expected) > 0 && p.until(s, s.epochAt+p.patience()) {
@@ -127,6 +128,9 @@ func (p *Planner) tally(s *shard) *tally {
 				t.survivor = t.survivor || n.Peer == lastOpen[i].Peer
 			}
 		}
+	}
+	if s.record.Unsure {
+		p.weighUnsure(s, t)
 	}
 	return t
 }

@@ -214,6 +214,8 @@ func (p *Planner) open(s *shard) {
 	config := &s.record.Config
 	tail := len(config.FullMembers()) - 1
 	if !config.Open && tail >= 0 && s.claim(s.members[tail], config.Members[tail].Peer).WantOpen {
-		p.edit(s, func(r *ShardRecord) { r.Config.Open, r.LastOpen, r.AcceptLoss, r.Without = true, nil, false, nil })
+		p.edit(s, func(r *ShardRecord) {
+			r.Config.Open, r.LastOpen, r.Unsure, r.AcceptLoss, r.Without = true, nil, false, false, nil
+		})
 	}
 }

@@ -17,6 +17,8 @@ type shard struct {
 	// home and members follow the record's lists. named is every node it names.
 	home, members, named []*node
 	reports              []report
+	// memos are gathered only while the record is Unsure.
+	memos []memo
 
 	dirty, sleeping, changed, queued bool
 	dueAt                            time.Duration

@@ -24,16 +24,21 @@ type Change struct {
 	Base   cluster.MapVersion `json:"base"`
 	Nodes  []*NodeRecord      `json:"nodes,omitempty"`
 	Shards []*ShardRecord     `json:"shards,omitempty"`
+	// Behind, if not empty, says how a node has shown that the state is out of date.
+	Behind string `json:"behind,omitempty"`
+	// Rebuild, if not nil, begins a generation. Nodes and Shards are then all that there is.
+	Rebuild *cluster.Binding `json:"rebuild,omitempty"`
 }
 
 // State is the replicated state of the membership service. Its JSON form is
 // the snapshot format.
 type State struct {
-	id       cluster.ID
-	settings cluster.Settings
-	version  cluster.MapVersion
-	nodes    history[cluster.NodeName, *NodeRecord]
-	shards   history[cluster.ShardID, *ShardRecord]
+	binding cluster.Binding
+	version cluster.MapVersion
+	// behind, if not empty, says why only a rebuild may change the state.
+	behind string
+	nodes  history[cluster.NodeName, *NodeRecord]
+	shards history[cluster.ShardID, *ShardRecord]
 }
 
 // maxReplicas keeps a chain, joiners included, within the bits of shard.faulty.
@@ -55,7 +60,7 @@ func CheckSettings(s cluster.Settings) error {
 // NewState returns version 1 of a cluster with no nodes. The settings must
 // pass CheckSettings.
 func NewState(id cluster.ID, settings cluster.Settings) *State {
-	s := &State{id: id, settings: settings, version: 1}
+	s := &State{binding: cluster.Binding{Cluster: id, Settings: settings}, version: 1}
 	for i := range settings.Shards {
 		shard := cluster.ShardID(i)
 		s.shards.put(shard, &ShardRecord{Config: cluster.Config{Shard: shard}}, s.version)
@@ -64,10 +69,17 @@ func NewState(id cluster.ID, settings cluster.Settings) *State {
 }
 
 // Cluster returns the cluster's ID.
-func (s *State) Cluster() cluster.ID { return s.id }
+func (s *State) Cluster() cluster.ID { return s.binding.Cluster }
 
 // Settings returns the cluster's settings.
-func (s *State) Settings() cluster.Settings { return s.settings }
+func (s *State) Settings() cluster.Settings { return s.binding.Settings }
+
+// Binding returns what the cluster's nodes store about it.
+func (s *State) Binding() cluster.Binding { return s.binding }
+
+// Placed reports whether the shards have been given to nodes. Until then the
+// cluster has no data, and a rebuild may turn it into another.
+func (s *State) Placed() bool { return len(s.Shard(0).Home) > 0 }
 
 // Version returns the version of the map, which each Apply raises by one.
 func (s *State) Version() cluster.MapVersion { return s.version }
@@ -86,12 +98,18 @@ func (s *State) Apply(c *Change) error {
 	if slices.Contains(c.Nodes, nil) || slices.Contains(c.Shards, nil) {
 		return errors.New("the change holds an empty record")
 	}
+	if c.Rebuild == nil && s.behind != "" {
+		return ErrBehind
+	}
 	for _, r := range c.Shards {
 		if old := s.Shard(r.Config.Shard); old == nil || r.Config.Epoch < old.Config.Epoch {
 			return fmt.Errorf("shard %d cannot go to epoch %d", r.Config.Shard, r.Config.Epoch)
 		}
 	}
-	s.version++
+	s.version, s.behind = s.version+1, c.Behind
+	if c.Rebuild != nil {
+		*s = State{binding: *c.Rebuild, version: c.Rebuild.Generation.FirstVersion()}
+	}
 	for _, n := range c.Nodes {
 		s.nodes.put(n.Name, n, s.version)
 	}
@@ -104,7 +122,7 @@ func (s *State) Apply(c *Change) error {
 // Delta returns what changed after since, at a cost in step with its size. The
 // result is never changed later, so it may be handed to other goroutines.
 func (s *State) Delta(since cluster.MapVersion) *cluster.Delta {
-	d := &cluster.Delta{Cluster: s.id, Version: s.version, Settings: s.settings}
+	d := &cluster.Delta{Cluster: s.Cluster(), Version: s.version, Settings: s.Settings()}
 	for _, n := range s.nodes.after(since) {
 		if n.Record.Removed {
 			d.Removed = append(d.Removed, n.Record.Name)
@@ -121,7 +139,7 @@ func (s *State) Delta(since cluster.MapVersion) *cluster.Delta {
 // Preview returns the part of the map that a node needs to act on these shards:
 // their configurations, the nodes that they concern, and its own record.
 func (s *State) Preview(name cluster.NodeName, shards []cluster.ShardID) *cluster.Delta {
-	d := &cluster.Delta{Cluster: s.id, Version: s.version, Settings: s.settings}
+	d := &cluster.Delta{Cluster: s.Cluster(), Version: s.version, Settings: s.Settings()}
 	names := []cluster.NodeName{name}
 	for _, id := range shards {
 		d.Shards, names = append(d.Shards, &s.Shard(id).Config), append(names, s.Shard(id).Concerned()...)
@@ -139,17 +157,17 @@ func (s *State) Preview(name cluster.NodeName, shards []cluster.ShardID) *cluste
 func (s *State) NodeCount() int { return len(s.nodes.latest) }
 
 type snapshot struct {
-	Format   int                       `json:"format"`
-	Cluster  cluster.ID                `json:"cluster"`
-	Settings cluster.Settings          `json:"settings"`
-	Version  cluster.MapVersion        `json:"version"`
-	Nodes    []versioned[*NodeRecord]  `json:"nodes"`
-	Shards   []versioned[*ShardRecord] `json:"shards"`
+	Format int `json:"format"`
+	cluster.Binding
+	Version cluster.MapVersion        `json:"version"`
+	Behind  string                    `json:"behind,omitempty"`
+	Nodes   []versioned[*NodeRecord]  `json:"nodes"`
+	Shards  []versioned[*ShardRecord] `json:"shards"`
 }
 
 // MarshalJSON encodes a snapshot. Equal states give equal bytes.
 func (s *State) MarshalJSON() ([]byte, error) {
-	return json.Marshal(snapshot{Format, s.id, s.settings, s.version, s.nodes.after(0), s.shards.after(0)})
+	return json.Marshal(snapshot{Format, s.binding, s.version, s.behind, s.nodes.after(0), s.shards.after(0)})
 }
 
 // UnmarshalJSON replaces s with a snapshot. A Planner of s must be made anew.
@@ -160,7 +178,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 	if err := cmp.Or(checkFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
 		return err
 	}
-	next := State{id: snap.Cluster, settings: snap.Settings, version: snap.Version}
+	next := State{binding: snap.Binding, version: snap.Version, behind: snap.Behind}
 	for _, n := range snap.Nodes {
 		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
 			return errors.New("the membership snapshot holds a damaged node record")

@@ -210,7 +210,7 @@ func (w *world) settle(limit time.Duration) time.Duration {
 	w.t.Helper()
 	return w.await(limit, "every chain is whole", func() bool {
 		for i, s := range w.planner.shards {
-			if w.commitAt[i] != w.now || !s.record.Config.Whole(w.state.settings.Replicas) || !slices.Equal(s.members, s.home) {
+			if w.commitAt[i] != w.now || !s.record.Config.Whole(w.state.Settings().Replicas) || !slices.Equal(s.members, s.home) {
 				return false
 			}
 		}
@@ -425,7 +425,7 @@ func (w *world) commit(c *Change, err error) {
 // check holds one shard's step against the safety rules.
 func (w *world) check(old, next *ShardRecord) error {
 	from, to, id := &old.Config, &next.Config, next.Config.Shard
-	if len(to.Drop) > 0 && (!next.Config.Whole(w.state.settings.Replicas) || slices.ContainsFunc(to.Drop, func(p cluster.Peer) bool { return indexOf(to.Members, p.Node) >= 0 })) {
+	if len(to.Drop) > 0 && (!next.Config.Whole(w.state.Settings().Replicas) || slices.ContainsFunc(to.Drop, func(p cluster.Peer) bool { return indexOf(to.Members, p.Node) >= 0 })) {
 		return fmt.Errorf("a drop order for a member, or before the chain is whole")
 	}
 	if to.Recovery != nil && to.Recovery.Assembly != nil {
@@ -442,7 +442,7 @@ func (w *world) check(old, next *ShardRecord) error {
 		return nil
 	case to.Epoch != from.Epoch+1 || to.Open:
 		return fmt.Errorf("a step was skipped")
-	case len(to.FullMembers()) == 0 || len(to.FullMembers()) != countFull(to.Members) || len(to.Members) < w.state.settings.MinCopies:
+	case len(to.FullMembers()) == 0 || len(to.FullMembers()) != countFull(to.Members) || len(to.Members) < w.state.Settings().MinCopies:
 		return fmt.Errorf("a malformed chain")
 	}
 	for i, member := range to.Members {

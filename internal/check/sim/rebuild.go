@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+)
+
+// disaster is the truth about losses of the service's state.
+type disaster struct {
+	// stateLost is set from the loss of the state until its rebuild, and rolledBack if an older state took its place.
+	stateLost, rolledBack bool
+	lostAt                time.Duration
+	// oldState is a snapshot that a fault may put back.
+	oldState []byte
+	// operating is set once the operator watches for a service to rebuild.
+	operating bool
+	// No folder can show that it is an old copy, so the contract does not cover a
+	// rebuild that meets both old disks and stopped nodes.
+	oldDisks, stoppedNodes bool
+}
+
+// strikeService loses all members' folders, or puts older ones back. Machines may go with them.
+func (w *world) strikeService(n *node, length time.Duration) {
+	if slices.ContainsFunc(w.shards, func(s *shard) bool { return s.committed() == 0 }) {
+		return
+	}
+	if w.chance(0.4) && !w.stateLost {
+		w.copyState()
+	}
+	w.after(w.upTo(2*length), func() {
+		if !w.faulty {
+			return
+		}
+		if w.chance(0.6) {
+			w.powerCut(slices.DeleteFunc(slices.Clone(w.nodes), func(*node) bool { return w.chance(0.7) }), length)
+			if w.chance(0.2) {
+				w.forgetMemos()
+			}
+		}
+		for range pick(w.random, 0, 0, 1, 2) {
+			if victim := w.neighbour(n); !victim.destroyed {
+				w.destroy(victim, length)
+			}
+		}
+		if !w.witnessed(nil) {
+			return
+		}
+		w.loseState(w.oldState != nil && w.chance(0.5))
+		w.after(length, w.elect)
+		w.operate()
+	})
+}
+
+// witnessed reports whether each chain that has not opened keeps a member's disk, once n's
+// is lost too. Otherwise that chain has had more than f failures, for all that a rebuild can tell.
+func (w *world) witnessed(n *node) bool {
+	for _, s := range w.shards {
+		sound := func(m cluster.Member) bool {
+			other := w.byName[m.Node]
+			return other != n && other.kept(m.Run) && !s.damagedAt(other) && !slices.Contains(s.givenUp, other)
+		}
+		if slices.ContainsFunc(s.unopened, func(members []cluster.Member) bool { return !slices.ContainsFunc(members, sound) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) copyState() {
+	var err error
+	if w.oldState, err = json.Marshal(w.service.state); err != nil {
+		w.failf("the service's state has no snapshot: %v", err)
+	}
+}
+
+// forgetMemos makes the folders of the stopped nodes those of a release that kept no memos.
+func (w *world) forgetMemos() {
+	if w.counts[Rebuilds] > 0 {
+		return
+	}
+	w.logf("the folders have no memos")
+	for _, n := range w.nodes {
+		for _, d := range [...]*disk{&n.disk, &n.image} {
+			d.memos, d.binding.Settings = nil, cluster.Settings{}
+		}
+	}
+}
+
+// loseState leaves the service without a leader, and with an empty or an older state.
+func (w *world) loseState(rollBack bool) {
+	w.depose()
+	w.logf("the service loses its state (rolled back: %v)", rollBack)
+	w.stateLost, w.rolledBack, w.lostAt = true, rollBack, w.now
+	w.service.state = plan.NewState(cluster.ID(fmt.Sprint("founded at ", w.now)), w.cluster)
+	if !rollBack {
+		return
+	}
+	if err := json.Unmarshal(w.oldState, w.service.state); err != nil {
+		w.failf("the service cannot read its snapshot: %v", err)
+	}
+}
+
+// planAfterLoss returns the leader's next change while the state is lost. Until a node
+// that knows better has been heard, no service can tell, so the contract has it wait for one.
+func (w *world) planAfterLoss(l *leader) *plan.Change {
+	change := l.planner.Plan(w.now + l.skew)
+	if l.planner.NeedsRebuild() == nil {
+		return nil
+	}
+	if change != nil && len(change.Shards) > 0 {
+		w.failf("the service has heard that it lost its state, and orders %s", describeConfig(&change.Shards[0].Config))
+	}
+	return change
+}
+
+// checkAdmitted sees that a node which has acted in a later epoch is not let in.
+func (p *process) checkAdmitted(r *cluster.Registration) {
+	for _, m := range r.Memos {
+		if c := &p.service.state.Shard(m.Shard).Config; m.Highest > c.Epoch {
+			p.failf("the service admits %v, which has had epoch %d, with %s", p.peer, m.Highest, describeConfig(c))
+		}
+	}
+}
+
+// operate has the operator rebuild the service whenever it asks for that.
+func (w *world) operate() {
+	if w.operating {
+		return
+	}
+	w.operating = true
+	var loop func()
+	loop = func() {
+		w.after(w.upTo(6*tick), loop)
+		switch l := w.service.leader; {
+		case l == nil:
+		case l.planner.NeedsRebuild() != nil:
+			l.rebuildDue = true
+		case w.rolledBack && w.now > w.lostAt+w.faultLength:
+			// No node has anything that the older state lacks. The operator starts afresh all the same.
+			w.loseState(false)
+			w.elect()
+		}
+	}
+	loop()
+}
+
+// rebuild gives the operator's order, with the truth about the nodes that have not reported.
+func (w *world) rebuild(l *leader, patient bool) *plan.Change {
+	l.rebuildDue = false
+	need := l.planner.NeedsRebuild()
+	if need == nil {
+		return nil
+	}
+	a := plan.Attestation{Nodes: len(w.nodes)}
+	for _, n := range w.nodes {
+		switch {
+		case slices.Contains(need.Reported, n.name):
+		case n.destroyed || n.disk.binding.Cluster == "":
+			a.Destroyed = append(a.Destroyed, n.name)
+		case patient || w.oldDisks:
+			return nil
+		default:
+			// A node that is merely out of reach is named too, since its chains must be safe even so.
+			a.Stopped = append(a.Stopped, n.name)
+		}
+	}
+	change, err := l.planner.Rebuild(a, w.random.Uint32())
+	w.logf("the operator rebuilds the service with %+v (%v)", a, err)
+	if err == nil && len(a.Stopped) > 0 {
+		w.stoppedNodes = true
+	}
+	return change
+}
+
+// observeProofs finds the shards that a change is about to vouch for.
+func (w *world) observeProofs(change *plan.Change) {
+	for _, r := range change.Shards {
+		if w.service.state.Shard(r.Config.Shard).Unsure && !r.Unsure && !r.Config.Open {
+			w.counts[ProvenShards]++
+			// Nodes outside the last chain turn out to have had no acknowledged write of their own.
+			s := w.shards[r.Config.Shard]
+			s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return !slices.Contains(r.Without, l.node.name) })
+		}
+	}
+}
+
+// observeChange follows a halt or a rebuild that has just been applied.
+func (w *world) observeChange(change *plan.Change) {
+	if change.Behind != "" {
+		w.logf("the service halts: %s", change.Behind)
+		w.counts[Halts]++
+		// A node may have followed an earlier rebuild that the last one did not hear of.
+		if !w.rolledBack && w.counts[Rebuilds] < 2 {
+			w.failf("the service halts although its state is the newest: %s", change.Behind)
+		}
+	}
+	if change.Rebuild == nil {
+		return
+	}
+	w.counts[Rebuilds]++
+	w.stateLost, w.rolledBack = false, false
+	for _, s := range w.shards {
+		// A rebuild forgets the alarms.
+		s.config, s.leftOut = &cluster.Config{}, nil
+	}
+	// A machine may have been destroyed just after it reported.
+	for _, n := range w.nodes {
+		if n.destroyed {
+			w.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(n.name) })
+		}
+	}
+	if l := w.service.leader; l != nil {
+		l.planner = plan.NewPlanner(w.service.state, w.planner, w.now+l.skew)
+	}
+}

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+)
+
+// leaveBehind stops the nodes before they can hear of it, and has a whole chain without them take a write.
+func (s script) leaveBehind(nodes ...*node) {
+	for _, n := range nodes {
+		s.stop(n, true)
+	}
+	s.await("a whole chain of others", func() bool {
+		return s.whole(s.shard) && !slices.ContainsFunc(s.members(), func(n *node) bool { return slices.Contains(nodes, n) })
+	})
+	s.write()
+	s.runFor(tick)
+}
+
+// loseEverything cuts all power and loses the service's state. Only the survivors start again.
+func (s script) loseEverything(rollBack bool, survivors ...*node) {
+	for _, n := range s.nodes {
+		s.stop(n, true)
+	}
+	s.loseState(rollBack)
+	s.elect()
+	for _, n := range survivors {
+		s.start(n)
+	}
+}
+
+// rebuildFrom rebuilds the service once so many nodes have reported. It names all others as absent.
+func (s script) rebuildFrom(reports int) {
+	l := s.service.leader
+	s.await("the nodes' reports", func() bool {
+		need := l.planner.NeedsRebuild()
+		return need != nil && len(need.Reported) == reports && l.proposal == nil
+	})
+	change := s.rebuild(l, false)
+	s.require(change != nil, "the rebuild is refused")
+	s.commitChange(change)
+}
+
+func (s script) requireWaitFor(nodes ...*node) {
+	s.runFor(time.Minute)
+	s.require(s.config.Recovery != nil && s.config.Recovery.Assembly == nil, "the service vouches for the shard")
+	for _, n := range nodes {
+		s.require(slices.Contains(s.service.leader.planner.Explain(s.id).WaitsFor, n.name), "the service does not name "+string(n.name))
+	}
+}
+
+// If epoch 5 was A, B, C and epoch 6 is A, D, E, then B and C alone look complete.
+func TestRebuildIsNotFooledByAChainThatWasLeftBehind(t *testing.T) {
+	for _, fateOfA := range []string{"stopped", "destroyed", "emptied", "running", "without memos"} {
+		t.Run(fateOfA, func(t *testing.T) {
+			play(t, 5, 3, func(s script) {
+				s.write()
+				old := s.members()
+				a, survivors := old[0], old[1:]
+				s.leaveBehind(survivors...)
+				newcomers := slices.DeleteFunc(s.members(), func(n *node) bool { return n == a })
+				switch fateOfA {
+				case "destroyed", "emptied":
+					s.wipe(a)
+					a.destroyed = fateOfA == "destroyed"
+				case "running", "without memos":
+					survivors = old
+				}
+				s.loseEverything(false)
+				if fateOfA == "without memos" {
+					s.forgetMemos()
+				}
+				for _, n := range survivors {
+					s.start(n)
+				}
+				s.rebuildFrom(len(survivors))
+				if fateOfA == "emptied" {
+					s.start(a)
+				}
+				s.requireWaitFor(newcomers...)
+			})
+		})
+	}
+}
+
+// A is the only link between the two chains, and has since been told to erase its copy.
+func TestRebuildSeesThroughAnErasedCopy(t *testing.T) {
+	play(t, 6, 3, func(s script) {
+		s.write()
+		old := s.members()
+		s.leaveBehind(old[1:]...)
+		// The shard gives up on the other two sooner than it would by itself.
+		for _, n := range old[1:] {
+			s.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(n.name) })
+		}
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Drain(old[0].name) })
+		s.await("an erased copy", func() bool { return old[0].disk.copyOf(s.shard) == nil })
+		s.write()
+		s.runFor(tick)
+		last := s.members()
+		s.loseEverything(false, old...)
+		s.rebuildFrom(3)
+		s.requireWaitFor(last...)
+	})
+}
+
+func TestRebuildVouchesForAChainThatHasReportedInFull(t *testing.T) {
+	play(t, 5, 3, func(s script) {
+		s.write()
+		s.runFor(tick)
+		s.loseEverything(false, s.members()...)
+		s.rebuildFrom(3)
+		s.write()
+		s.require(s.counter(s.committed()) == 2 && s.config.Epoch.Generation() == 1, "the shard did not carry on")
+	})
+}
+
+// More than f disks are gone here, and the folders that are left show it.
+func TestRebuildDoesNotServeAChainThatItKnowsToBeOld(t *testing.T) {
+	playUnsettled(t, 5, 3, func(s script) {
+		s.write()
+		old := s.members()
+		s.leaveBehind(old[1:]...)
+		for _, n := range s.members() {
+			s.stop(n, true)
+			n.destroyed = true
+		}
+		s.start(old[1])
+		s.await("news of the later chain", func() bool { return old[1].disk.memos[0].Epoch > 1 })
+		s.loseEverything(false, old[1:]...)
+		s.rebuildFrom(2)
+		s.requireWaitFor()
+	})
+}
+
+func TestOldServiceHaltsForGoodAndItsOrdersAreRefusedAfterARebuild(t *testing.T) {
+	play(t, 5, 3, func(s script) {
+		s.write()
+		s.copyState()
+		old := s.service.state.Binding()
+		s.leaveBehind(s.members()[1:]...)
+		s.loseEverything(true, s.members()[0])
+		s.await("a halt", func() bool { return s.counts[Halts] == 1 })
+		s.depose()
+		s.elect()
+		s.require(s.service.leader.planner.Halted() != nil, "a new leader has forgotten the halt")
+		for _, n := range s.nodes {
+			s.start(n)
+		}
+		s.rebuildFrom(5)
+		s.write()
+		for _, n := range s.nodes {
+			s.require(!n.latest.learn(&cluster.Delta{}, old), "a node takes a map of the old generation")
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// A service whose members have all lost their folders, or have all gone back to
+// older ones, looks sound to itself. Only the nodes know better. This file has
+// the checks that each registration passes, and rebuild.go the way out.
+
+// ErrBehind refuses everything but a rebuild, once a node has known more than the service.
+var ErrBehind = errors.New("the membership service is older than the nodes' folders, and orders nothing until an operator runs `catena rebuild-membership`")
+
+// admit decides whether r is a node of this service's cluster and generation. It
+// keeps the registrations of the nodes that a rebuild would start from.
+func (p *Planner) admit(r *cluster.Registration) error {
+	ours, theirs := p.state.binding, r.Binding
+	if theirs.Cluster == ours.Cluster && p.behind == "" {
+		p.behind = p.state.surpassedBy(r)
+	}
+	foreign := theirs.Cluster != "" && theirs.Cluster != ours.Cluster
+	switch {
+	case foreign && p.state.Placed():
+		return fmt.Errorf("this is cluster %q, not %q", ours.Cluster, theirs.Cluster)
+	case foreign:
+		p.noteCaller(r)
+		return fmt.Errorf("the membership service began with empty folders, and knows nothing of cluster %q until an operator runs `catena rebuild-membership`", theirs.Cluster)
+	case p.behind != "":
+		p.noteCaller(r)
+		return ErrBehind
+	case theirs.Cluster != "" && theirs.Generation < ours.Generation:
+		// Its memos are final only once it refuses the orders of the earlier service.
+		return fmt.Errorf("the node has not stored generation %d yet", ours.Generation)
+	case ours.Generation > 0 && p.state.nodes.get(r.Node) == nil && slices.ContainsFunc(r.Memos, func(m cluster.Memo) bool { return m.Held }):
+		return fmt.Errorf("the rebuild of the membership service was not told of node %q, so its copies may have writes that the chains lack: "+
+			"save its folder, and start it with an empty one", r.Node)
+	}
+	return nil
+}
+
+// surpassedBy says what r knows that cannot have come from this state, if anything.
+func (s *State) surpassedBy(r *cluster.Registration) string {
+	switch ours, theirs := s.binding, r.Binding; {
+	case theirs.Generation > ours.Generation:
+		return fmt.Sprintf("node %s has generation %d, and the service only %d", r.Node, theirs.Generation, ours.Generation)
+	case theirs.Generation == ours.Generation && theirs.Rebuild != ours.Rebuild:
+		return fmt.Sprintf("node %s has followed another rebuild", r.Node)
+	case r.Since > s.version:
+		return fmt.Sprintf("node %s has version %d of the map, and the service only %d", r.Node, r.Since, s.version)
+	}
+	for _, m := range r.Memos {
+		var c cluster.Config
+		if record := s.Shard(m.Shard); record != nil {
+			c = record.Config
+		}
+		switch {
+		case m.Highest > c.Epoch:
+			return fmt.Sprintf("node %s has epoch %d of shard %d, and the service only %d", r.Node, m.Highest, m.Shard, c.Epoch)
+		case m.Epoch == c.Epoch && !slices.Equal(m.Members, c.Members), m.Sealed == c.Epoch && len(c.Members) > 0, m.Opened == c.Epoch && !c.Open && c.Epoch > 0:
+			return fmt.Sprintf("node %s has another epoch %d of shard %d than the service", r.Node, c.Epoch, m.Shard)
+		}
+	}
+	return ""
+}
+
+// halt returns the change that records the service as behind, unless that has been
+// made. Only a true leader can commit it, so one that has merely been deposed, and
+// is behind for that reason, does no harm.
+func (p *Planner) halt() *Change {
+	if p.state.behind != "" {
+		return nil
+	}
+	return &Change{Format: Format, Base: p.state.version, Behind: p.behind}
+}
+
+// Halted returns ErrBehind if the service orders nothing.
+func (p *Planner) Halted() error {
+	if p.behind != "" {
+		return ErrBehind
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// caller is a node that has been turned away until the service is rebuilt.
+type caller struct {
+	*cluster.Registration
+	heardAt time.Duration
+}
+
+func (p *Planner) noteCaller(r *cluster.Registration) {
+	if r.Binding.Cluster != "" {
+		p.callers[r.Node] = caller{r, p.now}
+	}
+}
+
+// calling returns the callers that are still trying, sorted by name.
+func (p *Planner) calling() []caller {
+	maps.DeleteFunc(p.callers, func(_ cluster.NodeName, c caller) bool { return p.now-c.heardAt > 2*p.options.Patience })
+	return slices.SortedFunc(maps.Values(p.callers), func(a, b caller) int { return cmp.Compare(a.Node, b.Node) })
+}
+
+// RebuildNeed says why the service must be rebuilt, and what that would start from.
+type RebuildNeed struct {
+	Reason string
+	// Reported lists the nodes that ask for the rebuild, and Absent the others that their memos name.
+	Reported, Absent []cluster.NodeName
+}
+
+// NeedsRebuild returns nil if no node knows more than the service.
+func (p *Planner) NeedsRebuild() *RebuildNeed {
+	callers := p.calling()
+	if p.behind == "" && len(callers) == 0 {
+		return nil
+	}
+	need := &RebuildNeed{Reason: "it is older than the nodes' folders: " + p.behind}
+	if p.behind == "" {
+		need.Reason = fmt.Sprintf("it began with empty folders, and nodes of cluster %s are asking for it", callers[0].Binding.Cluster)
+	}
+	for _, c := range callers {
+		need.Reported = append(need.Reported, c.Node)
+	}
+	absent := map[cluster.NodeName]bool{}
+	for _, memos := range memosByShard(callers) {
+		for _, m := range newestChain(memos).Members {
+			if p.callers[m.Node].Registration == nil {
+				absent[m.Node] = true
+			}
+		}
+	}
+	need.Absent = slices.Sorted(maps.Keys(absent))
+	return need
+}
+
+// Attestation is an operator's word on the nodes that do not ask for a rebuild.
+type Attestation struct {
+	// Nodes is how many nodes the cluster had. No folder can prove that a list of them is complete.
+	Nodes int
+	// Stopped nodes may come back with their folders. The disks of Destroyed ones are gone for good.
+	Stopped, Destroyed []cluster.NodeName
+}
+
+// Rebuild replaces the whole state with one that is made from the callers' memos.
+// It begins a new generation, in which every shard is sealed and then recovered.
+// The id must be random. Once the change is applied, the State needs a new Planner.
+func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
+	need, callers := p.NeedsRebuild(), p.calling()
+	switch {
+	case need == nil:
+		return nil, errors.New("no node asks for a rebuild. If the service is in order, there is nothing to do. " +
+			"Otherwise start all members with empty folders, and the nodes with their own")
+	case len(callers) == 0:
+		return nil, errors.New("no node has reported yet: start the nodes")
+	}
+	if err := cmp.Or(checkCallers(callers, p.settings), a.check(need)); err != nil {
+		return nil, err
+	}
+	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: p.settings, Generation: p.state.binding.Generation + 1, Rebuild: id}
+	change := &Change{Format: Format, Base: p.state.version, Rebuild: &binding}
+	for _, c := range callers {
+		binding.Generation = max(binding.Generation, c.Binding.Generation+1)
+		change.Nodes = append(change.Nodes, &NodeRecord{Node: mapNode(c.Registration), PID: c.PID, Dir: c.Dir})
+	}
+	absent := slices.Concat(a.Stopped, a.Destroyed)
+	for _, name := range absent {
+		change.Nodes = append(change.Nodes, &NodeRecord{Node: cluster.Node{Name: name, State: cluster.NodeDown}, Destroyed: slices.Contains(a.Destroyed, name)})
+	}
+	memos := memosByShard(callers)
+	for id := range cluster.ShardID(p.settings.Shards) {
+		r := p.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
+		r.Config.Shard, r.Config.Epoch = id, binding.Generation.FirstEpoch()
+		change.Shards = append(change.Shards, r)
+	}
+	return change, nil
+}
+
+// checkCallers sees that the callers are of one cluster, with the settings that the members were started with.
+func checkCallers(callers []caller, settings cluster.Settings) error {
+	first, stored, shards := callers[0], false, 0
+	for _, c := range callers {
+		if c.Binding.Cluster != first.Binding.Cluster {
+			return fmt.Errorf("node %q is of cluster %q, and node %q of cluster %q: stop the nodes that do not belong here",
+				first.Node, first.Binding.Cluster, c.Node, c.Binding.Cluster)
+		}
+		switch s := c.Binding.Settings; s {
+		case settings:
+			stored = true
+		case cluster.Settings{}:
+		default:
+			return fmt.Errorf("the nodes' cluster has other settings: start all members with empty folders and with --shards %d --replicas %d --min-copies %d --id-window %v",
+				s.Shards, s.Replicas, s.MinCopies, s.IDWindow)
+		}
+		for _, m := range c.Memos {
+			shards = max(shards, int(m.Shard)+1)
+		}
+	}
+	// With the wrong number of shards, every key would be looked for in the wrong one.
+	if !stored && shards != settings.Shards {
+		return fmt.Errorf("the nodes' folders do not say how many shards there are. Their copies suggest %d, but the members were started with --shards %d: "+
+			"start the missing nodes, or start all members with empty folders and the cluster's settings", shards, settings.Shards)
+	}
+	return nil
+}
+
+// check sees that every node has either reported or been named.
+func (a *Attestation) check(need *RebuildNeed) error {
+	named := slices.Concat(a.Stopped, a.Destroyed)
+	for i, name := range named {
+		switch {
+		case name == "":
+			return errors.New("a node's name is empty")
+		case slices.Contains(named[:i], name):
+			return fmt.Errorf("node %q is named twice", name)
+		case slices.Contains(need.Reported, name):
+			return fmt.Errorf("node %q is running with its folder, so it is neither stopped nor destroyed", name)
+		}
+	}
+	const advice = "start the others, or make sure that they are stopped and name each with --stopped or --destroyed"
+	missing := slices.DeleteFunc(slices.Clone(need.Absent), func(name cluster.NodeName) bool { return slices.Contains(named, name) })
+	switch counted := len(need.Reported) + len(named); {
+	case len(missing) > 0:
+		return fmt.Errorf("these nodes have reported: %s. Their folders also name %s: %s", joinNames(need.Reported), joinNames(missing), advice)
+	case counted < a.Nodes:
+		return fmt.Errorf("only %d of the %d nodes are accounted for. These have reported: %s; %s", counted, a.Nodes, joinNames(need.Reported), advice)
+	case counted > a.Nodes:
+		return fmt.Errorf("--nodes is %d, but %d nodes have reported or are named: %s", a.Nodes, counted, joinNames(slices.Concat(need.Reported, named)))
+	}
+	return nil
+}
+
+func joinNames(names []cluster.NodeName) string {
+	texts := make([]string, len(names))
+	for i, name := range names {
+		texts[i] = string(name)
+	}
+	return strings.Join(texts, ", ")
+}
+
+func memosByShard(callers []caller) map[cluster.ShardID][]memo {
+	memos := map[cluster.ShardID][]memo{}
+	for _, c := range callers {
+		for _, m := range c.Memos {
+			memos[m.Shard] = append(memos[m.Shard], memo{c.Node, m})
+		}
+	}
+	return memos
+}
+
+// rebuiltShard returns a seal that asks everyone who may have the newest writes: the
+// newest chain, all that have a copy, and all that are absent. A shard that
+// nobody knows of is given to the fallback, where it can only start empty.
+func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback cluster.NodeName) *ShardRecord {
+	asked := slices.Clone(newestChain(memos).Members)
+	ask := func(name cluster.NodeName) {
+		if indexOf(asked, name) < 0 {
+			asked = append(asked, cluster.Member{Peer: cluster.Peer{Node: name}, Role: cluster.Joiner})
+		}
+	}
+	for _, m := range memos {
+		if m.Held {
+			ask(m.from)
+		}
+	}
+	if len(asked) == 0 {
+		ask(fallback)
+	}
+	r := &ShardRecord{Unsure: true}
+	for _, m := range asked[:min(len(asked), p.settings.Replicas)] {
+		r.Home = append(r.Home, m.Node)
+	}
+	for _, name := range absent {
+		ask(name)
+	}
+	r.LastOpen, r.Former = asked, asked
+	r.Config.Recovery = &cluster.Recovery{Asked: r.holders()}
+	return r
+}

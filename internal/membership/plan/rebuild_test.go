@@ -1,0 +1,88 @@
+package plan
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// survivor registers a node of another cluster than the world's, with a copy of each of so many shards.
+func survivor(name cluster.NodeName, b cluster.Binding, shards int) cluster.Registration {
+	r := cluster.Registration{Peer: cluster.Peer{Node: name, Run: 1}, Runs: []cluster.RunID{1}, Binding: b}
+	for id := range cluster.ShardID(shards) {
+		r.Memos = append(r.Memos, cluster.Memo{Shard: id, Highest: 1, Held: true})
+	}
+	return r
+}
+
+func TestEmptyMembersPlaceNothingWhileAnotherClustersNodesAsk(t *testing.T) {
+	w := emptyWorld(t, 2, Options{})
+	for range 3 {
+		w.add("rack")
+	}
+	for range 60 {
+		if w.planner.Register(w.now, survivor("old", cluster.Binding{Cluster: "old"}, 2)) == nil {
+			t.Fatal("a node of another cluster was let in")
+		}
+		w.run(time.Second / 2)
+	}
+	if w.state.Placed() {
+		t.Fatal("a second cluster was founded")
+	}
+	w.settle(10 * time.Second)
+}
+
+func TestRebuildRefusals(t *testing.T) {
+	settings := cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2}
+	old, names := cluster.Binding{Cluster: "old", Settings: settings}, func(names ...cluster.NodeName) []cluster.NodeName { return names }
+	wider := old
+	wider.Settings.Shards = 5
+	a := survivor("a", old, 2)
+	for want, c := range map[string]struct {
+		callers []cluster.Registration
+		Attestation
+	}{
+		"no node asks":            {nil, Attestation{Nodes: 1}},
+		"do not belong here":      {[]cluster.Registration{a, survivor("b", cluster.Binding{Cluster: "third"}, 2)}, Attestation{Nodes: 2}},
+		"--shards 5 --replicas 3": {[]cluster.Registration{survivor("a", wider, 5)}, Attestation{Nodes: 1}},
+		"copies suggest 1":        {[]cluster.Registration{survivor("a", cluster.Binding{Cluster: "old"}, 1)}, Attestation{Nodes: 1}},
+		"copies suggest 3":        {[]cluster.Registration{survivor("a", cluster.Binding{Cluster: "old"}, 3)}, Attestation{Nodes: 1}},
+		"only 2 of the 3 nodes":   {[]cluster.Registration{a}, Attestation{Nodes: 3, Stopped: names("b")}},
+		"--nodes is 1, but 2":     {[]cluster.Registration{a}, Attestation{Nodes: 1, Stopped: names("b")}},
+		`"b" is named twice`:      {[]cluster.Registration{a}, Attestation{Nodes: 3, Stopped: names("b"), Destroyed: names("b")}},
+		"running with its folder": {[]cluster.Registration{a}, Attestation{Nodes: 2, Destroyed: names("a")}},
+		"a node's name is empty":  {[]cluster.Registration{a}, Attestation{Nodes: 2, Stopped: names("")}},
+	} {
+		p := NewPlanner(NewState("new", settings), Options{}, 0)
+		for _, r := range c.callers {
+			_ = p.Register(0, r)
+		}
+		if _, err := p.Rebuild(c.Attestation, 1); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got the error %v, want one with %q", err, want)
+		}
+	}
+}
+
+func TestRebuiltServiceTurnsAwayNodesThatItCannotTrust(t *testing.T) {
+	state := NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2})
+	old := cluster.Binding{Cluster: "old", Generation: 4}
+	p := NewPlanner(state, Options{}, 0)
+	_ = p.Register(0, survivor("a", old, 2))
+	change, err := p.Rebuild(Attestation{Nodes: 2, Stopped: []cluster.NodeName{"b"}}, 7)
+	if err != nil || state.Apply(change) != nil || state.Binding().Generation != 5 || state.Cluster() != "old" {
+		t.Fatalf("the rebuild gives %+v, and the error %v", state.Binding(), err)
+	}
+	rival := state.Binding()
+	rival.Rebuild++
+	for want, r := range map[string]cluster.Registration{
+		"has not stored generation 5": survivor("a", old, 2),
+		"was not told of":             survivor("c", state.Binding(), 2),
+		"orders nothing":              survivor("b", rival, 2),
+	} {
+		if err := NewPlanner(state, Options{}, 0).Register(0, r); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got the error %v, want one with %q", err, want)
+		}
+	}
+}

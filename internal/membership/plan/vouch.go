@@ -1,0 +1,99 @@
+package plan
+
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// After a rebuild the service does not know which epoch of a shard opened last.
+// If epoch 5 was A, B, C and epoch 6 is A, D, E, then B and C alone look complete.
+// So the shard is Unsure, and its LastOpen lists every node that may have the newest
+// writes, all absent ones included. The ordinary recovery waits for them, unless
+// the memos prove which epoch it was.
+
+// memo is what one node's folder says of a shard.
+type memo struct {
+	from cluster.NodeName
+	cluster.Memo
+}
+
+// noteMemos hands a node's memos to the shards that are Unsure.
+func (p *Planner) noteMemos(n *node, memos []cluster.Memo) {
+	if p.state.binding.Generation == 0 {
+		return
+	}
+	for _, m := range memos {
+		if int(m.Shard) < len(p.shards) && p.state.Shard(m.Shard).Unsure {
+			s := p.shards[m.Shard]
+			s.memos = append(slices.DeleteFunc(s.memos, func(old memo) bool { return old.from == n.Node }), memo{n.Node, m})
+			p.touch(s)
+		}
+	}
+}
+
+// newestChain returns the newest configuration in the memos, and the newest epoch that any knows to have opened.
+func newestChain(memos []memo) (newest cluster.Memo) {
+	for _, m := range memos {
+		if m.Epoch > newest.Epoch {
+			newest.Epoch, newest.Members = m.Epoch, m.Members
+		}
+		newest.Opened = max(newest.Opened, m.Opened)
+	}
+	return newest
+}
+
+// vouch makes an Unsure shard's recovery an ordinary one, if the memos prove that
+// the newest chain is the last that opened.
+//
+// Before a later epoch can open, a member of that chain logs a later configuration
+// or a seal. So the proof needs the word of every member, and its disk: a lost
+// one may have been the only link to a chain among the absent nodes.
+func (p *Planner) vouch(s *shard) {
+	if !s.record.Unsure {
+		return
+	}
+	chain, generation := newestChain(s.memos), p.state.binding.Generation
+	stayed := func(member cluster.Member) bool {
+		return p.node(member.Node).hasDisk(member.Run) && slices.ContainsFunc(s.memos, func(m memo) bool {
+			return m.from == member.Node && m.Epoch == chain.Epoch && (m.Sealed == 0 || m.Sealed.Generation() == generation)
+		})
+	}
+	// Only the nodes that the operator named are passed over, and those have no run yet.
+	due := func(n *node) bool { return n.session == 0 && n.Run != 0 && !n.gone() }
+	switch {
+	case chain.Epoch == 0 || chain.Opened != chain.Epoch || chain.Epoch.Generation() == generation:
+	case slices.ContainsFunc(chain.Members, func(m cluster.Member) bool { return !stayed(m) }):
+	case slices.ContainsFunc(p.nodesOf(s.record.LastOpen), due):
+	default:
+		p.edit(s, func(r *ShardRecord) {
+			r.LastOpen, r.Unsure = chain.Members, false
+			r.Without = slices.DeleteFunc(slices.Clone(r.Without), func(name cluster.NodeName) bool { return indexOf(chain.Members, name) < 0 })
+		})
+	}
+}
+
+// weighUnsure corrects the tally of a shard that is Unsure. A member that has run all
+// along proves nothing, and the end of history may be with any node. That end
+// is believed only if the folders show no loss: a member of the newest chain
+// has its disk, and a copy reaches the newest epoch that is known to have opened.
+func (p *Planner) weighUnsure(s *shard, t *tally) {
+	t.survivor, t.disks = false, nil
+	if len(t.pieces) == 0 {
+		return
+	}
+	chain, end := newestChain(s.memos), highest(t.pieces).Last
+	// A member that was not asked has no copy, so with its disk it shows that the chain never opened.
+	witnessed := slices.ContainsFunc(chain.Members, func(m cluster.Member) bool {
+		n := p.node(m.Node)
+		reported := slices.ContainsFunc(t.pieces, func(c piece) bool { return c.from == n })
+		return n.hasDisk(m.Run) && (reported || !s.record.Config.Asks(m.Node))
+	})
+	// The folders of release 0.2.0 have no memos, and a chain of this generation is known not to have opened.
+	if chain.Epoch == 0 || chain.Epoch.Generation() == s.record.Config.Epoch.Generation() {
+		witnessed = end.Seq > 0
+	}
+	if witnessed && end.Epoch >= chain.Opened {
+		t.disks = t.pieces
+	}
+}
