@@ -28,6 +28,14 @@ func filesSize(dir, suffix string) (size int64) {
 	return size
 }
 
+// verify compares the replicas, which has each put all that it has applied into its database.
+func verify(t testing.TB, cluster *testcluster.Cluster) {
+	command := exec.CommandContext(t.Context(), testcluster.Binary(t), "verify", "--cluster", cluster.Address())
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("verify: %v\n%s", err, output)
+	}
+}
+
 func TestAnIdleClusterGivesSpaceBack(t *testing.T) {
 	const keys, valueSize, perCommit = 10_000, 2000, 100
 	t.Parallel()
@@ -60,10 +68,7 @@ func TestAnIdleClusterGivesSpaceBack(t *testing.T) {
 	}
 	// An ID's record holds its partition's name, so these IDs take as much room as half of a partition.
 	eachKey(strings.Repeat("p", valueSize/2), 1, func(txn *catena.Txn, _ string) { txn.Add("count", 1) })
-	// A checksum puts all of that into the databases.
-	if output, err := exec.CommandContext(t.Context(), testcluster.Binary(t), "verify", "--cluster", cluster.Address()).CombinedOutput(); err != nil {
-		t.Fatalf("verify: %v\n%s", err, output)
-	}
+	verify(t, cluster)
 	if size := filesSize(cluster.Nodes()[0].Dir, ".sst"); size < 3*keys*valueSize {
 		t.Fatalf("the tables take only %d bytes", size)
 	}

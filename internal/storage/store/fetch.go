@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
@@ -14,8 +15,11 @@ import (
 const (
 	// maxFetch is about the most that is read for one call. It is several times what a reply or a transaction can hold.
 	maxFetch = 48 << 20
-	// The pages of a range grow from firstPageSize to lastPageSize.
-	firstPageSize = 64 << 10
+	// A range's first page has room for a player with a save. Each further one is
+	// a few times the last, up to lastPageSize, or to deadPageSize while their rows are dead.
+	firstPageSize = 128 << 10
+	leastPageSize = 1 << 10
+	deadPageSize  = 64 << 10
 	lastPageSize  = 4 << 20
 	// smallValue is the size up to which a value is kept though only its version is needed.
 	smallValue = 4 << 10
@@ -37,7 +41,7 @@ type fetch struct {
 	rowsRead, pagesRead int
 	expiring            *expiringID
 
-	size int
+	size, trips int
 	// charge is what the call adds to Parked.
 	charge int
 	failed bool
@@ -52,6 +56,9 @@ type fetchedRow struct {
 
 // page is every stored row from start up to end (empty: no end), each as a name
 // and a value. Reading it lowers end if limit rows or budget bytes are passed.
+//
+// No stored name may be left out, even if memory has a newer value: a scan finds
+// a rewritten key only here. An empty name stands for many tombstones, and its counter says how many.
 type page struct {
 	start, end []byte
 	content    bool
@@ -177,7 +184,18 @@ func (p *page) read(r *disk.Reader, partition []byte) error {
 		count int64
 		value wire.Value
 	)
+	// The rows grow in a buffer that is used again, and are then copied once.
+	buffer := pageBuffers.Get().(*[]byte)
+	p.rows = (*buffer)[:0]
+	defer func() {
+		p.notePassed(r)
+		if cap(p.rows) <= 2*firstPageSize {
+			*buffer, p.rows = p.rows, bytes.Clone(p.rows)
+			pageBuffers.Put(buffer)
+		}
+	}()
 	return r.Scan(slices.Concat(prefix, p.start), end, func(key, stored []byte) (bool, error) {
+		p.notePassed(r)
 		name := key[len(prefix):]
 		// One row past the limit tells the scan that there is more.
 		if len(p.rows) >= p.budget || (p.limit > 0 && count > p.limit) {
@@ -194,6 +212,14 @@ func (p *page) read(r *disk.Reader, partition []byte) error {
 		count++
 		return true, nil
 	})
+}
+
+var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (p *page) notePassed(r *disk.Reader) {
+	if passed := r.Passed(); passed >= rows.LeastGap {
+		p.rows = (&wire.Value{Kind: wire.Counter, Counter: passed}).Append(wire.AppendBytes(p.rows, ""))
+	}
 }
 
 func (f *fetch) readExpiring(r *disk.Reader) error {

@@ -46,6 +46,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	}
 	f := v.fetch
 	f.partition = f.keep(r.Partition)
+	v.dropDeadPages()
 	if r.Kind != wire.KindRead {
 		v.wantID(r)
 	}
@@ -61,6 +62,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	if parked.fetch = f; call.fetch == nil {
 		parked.Request = bytes.Clone(call.Request)
 	}
+	f.trips++
 	f.charge = callOverhead + len(call.Request) + f.size
 	s.parkedCalls++
 	s.parkedBytes += f.charge
@@ -85,24 +87,32 @@ func (v *view) wantOperands(op *wire.Op) {
 	switch op.Code {
 	case wire.OpPut, wire.OpSetCounter, wire.OpDelete, wire.OpDeletePrefix:
 	case wire.OpScan, wire.OpRangeIs:
-		f, content := v.fetch, op.Code == wire.OpScan
-		if wire.Before(op.Key, op.Value) && f.pageAt(op.Key, content) == nil {
-			p := &page{start: f.keep(op.Key), end: f.keep(op.Value), content: content, budget: firstPageSize}
-			if content {
-				p.limit = op.N
-			}
-			// The page that stopped the call is read first, whatever the others take.
-			if v.lacking != nil && bytes.Equal(v.lacking.start, p.start) && v.lacking.content == content {
-				v.lacking = p
-			} else {
-				f.pages = append(f.pages, p)
-			}
-		}
+		v.wantPage(op)
 	case wire.OpMove:
 		v.want(rows.Data, op.Key, true)
 		v.want(rows.Data, op.Value, false)
 	default:
 		v.want(rows.Data, op.Key, op.Code == wire.OpGet || op.Code == wire.OpValueIs)
+	}
+}
+
+// wantPage asks for the first page of an operation's range.
+func (v *view) wantPage(op *wire.Op) {
+	f, content := v.fetch, op.Code == wire.OpScan
+	start, end, _ := v.outsideGaps(op.Key, op.Value)
+	if !wire.Before(start, end) || f.pageAt(start, content) != nil {
+		return
+	}
+	p := &page{start: f.keep(start), end: f.keep(end), content: content, budget: firstPageSize}
+	if content {
+		p.limit = op.N
+	}
+	// The page that stopped the call is read first, whatever the others take. If
+	// an earlier trip met only dead rows, the limit says nothing about how many to read.
+	if v.lacking == nil || !bytes.Equal(v.lacking.start, start) || v.lacking.content != content {
+		f.pages = append(f.pages, p)
+	} else if f.trips == 0 {
+		v.lacking = p
 	}
 }
 

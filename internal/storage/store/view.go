@@ -89,14 +89,14 @@ func (v *view) verdict(space rows.Space, id []byte) ([]byte, error) {
 	return nil, errCold
 }
 
-// Scan implements txn.State. It merges the names that memory has changed with
-// the pages read from the disk; where both have a name, memory is newer.
+// Scan implements txn.State. It merges the names that memory may have added
+// with the pages read from the disk; where both have a name, memory is newer.
 func (v *view) Scan(start, end []byte, content bool, visit func([]byte, *wire.Value) bool) error {
-	stored := diskCursor{view: v, at: start, end: end, content: content}
+	applied := v.shard.rows.Added(v.partition.Name, start)
+	stored := diskCursor{view: v, at: start, deadFrom: start, end: end, content: content, changed: applied.Changed}
 	if err := stored.next(); err != nil {
 		return err
 	}
-	applied := v.shard.rows.Changed(v.partition.Name, start)
 	var uncommitted [][]byte
 	if v.uncommitted {
 		uncommitted = v.shard.overlay.changed(v.partition.Name, start, end)
@@ -133,70 +133,4 @@ func (v *view) Scan(start, end []byte, content bool, visit func([]byte, *wire.Va
 			}
 		}
 	}
-}
-
-// diskCursor walks the fetched rows of a range that no cut hides.
-type diskCursor struct {
-	view    *view
-	end     []byte
-	content bool
-	// at is the least name that may come next, as far as the rest of page does not say more.
-	at   []byte
-	page *page
-	rest wire.Decoder
-
-	// name is nil at the end of the range.
-	name         []byte
-	value, spare wire.Value
-}
-
-func (c *diskCursor) next() error {
-	for {
-		if !c.rest.More() {
-			if more, err := c.turnPage(); !more {
-				c.name = nil
-				return err
-			}
-			continue
-		}
-		c.name = c.rest.Bytes()
-		if c.value.Decode(&c.rest); bytes.Compare(c.name, c.at) < 0 {
-			continue
-		}
-		prefix, hidden := c.view.shard.rows.Cuts().Hiding(c.view.partition.Name, c.name, c.value.Version)
-		if !hidden && c.view.uncommitted {
-			prefix, hidden = c.view.shard.overlay.hiding(c.view.partition.Name, c.name, c.value.Version)
-		}
-		if !hidden {
-			return nil
-		}
-		c.view.passedDeleted = true
-		// The disk lacked this cut, so every later change under the prefix is in memory.
-		if c.at = wire.PrefixEnd(prefix); c.at == nil {
-			c.name = nil
-			return nil
-		}
-	}
-}
-
-// turnPage reports whether the range goes on, and if so moves to a page that has its next part.
-func (c *diskCursor) turnPage() (bool, error) {
-	budget := firstPageSize
-	if c.page != nil {
-		if len(c.page.end) == 0 {
-			return false, nil
-		}
-		if bytes.Compare(c.page.end, c.at) >= 0 {
-			c.at, budget = c.page.end, min(max(budget, 4*len(c.page.rows)), lastPageSize)
-		}
-	}
-	if !wire.Before(c.at, c.end) {
-		return false, nil
-	}
-	if c.page = c.view.fetch.pageAt(c.at, c.content); c.page == nil {
-		c.view.lacking = &page{start: bytes.Clone(c.at), end: c.end, content: c.content, budget: budget}
-		return false, errCold
-	}
-	c.rest = wire.NewDecoder(c.page.rows)
-	return true, nil
 }

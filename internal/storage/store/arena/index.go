@@ -72,6 +72,9 @@ func (p *Probe) Next() Ref {
 	}
 }
 
+// Ref returns the candidate that Next last returned.
+func (p *Probe) Ref() Ref { return Ref(p.slots[(p.at-1)%segmentSlots] & refMask << 3) }
+
 // Replace puts r in the place of the candidate that Next last returned.
 func (p *Probe) Replace(r Ref) { p.slots[(p.at-1)%segmentSlots] = slotOf(p.hash, r) }
 

@@ -17,6 +17,8 @@ type Reader struct {
 	buffer lookup.Buffer
 	// it is made when it is first needed.
 	it *pebble.Iterator
+	// passed is how many keys it had stepped over when Passed was last called.
+	passed uint64
 	// cost is what its reads took in each layer.
 	cost int64
 }
@@ -44,6 +46,7 @@ func (d *DB) Read(use func(*Reader) error) error {
 func (r *Reader) needIterator() (err error) {
 	if r.it == nil {
 		r.it, err = r.db.db.NewIter(nil)
+		r.passed = 0
 	}
 	return err
 }
@@ -84,4 +87,15 @@ func (r *Reader) Scan(start, end []byte, visit func(key, value []byte) (more boo
 		}
 	}
 	return r.it.Error()
+}
+
+// Passed returns how many stored keys the scans have stepped over since the last
+// call. It counts tombstones and replaced values too.
+func (r *Reader) Passed() int64 {
+	if r.it == nil {
+		return 0
+	}
+	before := r.passed
+	r.passed = r.it.Stats().InternalStats.PointCount
+	return int64(r.passed - before)
 }

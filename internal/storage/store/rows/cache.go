@@ -18,6 +18,7 @@ func (t *Table) Release(short bool) {
 	g := t.generations[0]
 	t.generations[0] = nil
 	t.generations = t.generations[1:]
+	g.leaves.log.Free(t.pool)
 	chunks := make([]cached, len(g.log.Spans))
 	for i, span := range g.log.Spans {
 		chunks[i].span = span

@@ -3,7 +3,6 @@ package rows
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -24,6 +23,10 @@ type Generation struct {
 	// groups is keyed by the stored form of a space and a partition.
 	groups map[string]*group
 	last   *group
+	// leaves holds the groups' sets of added names. Only the owner uses it.
+	leaves leafSpace
+	// gaps is by partition. Only the oldest generation has any, so each release drops them all.
+	gaps map[string][]Gap
 
 	spillSize, cutsSize, groupsSize int64
 	// deadSize counts its replaced records. Only the owner uses it.
@@ -34,18 +37,23 @@ type Generation struct {
 type group struct {
 	prefix string
 	refs   []arena.Ref
-	// sorted has the first len(sorted) of refs in order. It serves scans, and a flush does not read it.
-	sorted []arena.Ref
+	added added
 }
 
 // Estimates of what the bookkeeping takes on the Go heap.
 const (
-	groupOverhead = 160
-	refOverhead   = 12
+	groupOverhead = 184
+	refOverhead   = 16
 	cutOverhead   = 256
 )
 
-func (g *Generation) size() int64 { return g.log.Size() + g.spillSize + g.cutsSize + g.groupsSize }
+func newGeneration(p *arena.Pool, after wire.Version) *Generation {
+	return &Generation{pool: p, after: after, leaves: leafSpace{pool: p}}
+}
+
+func (g *Generation) size() int64 {
+	return g.log.Size() + g.leaves.log.Size() + g.spillSize + g.cutsSize + g.groupsSize
+}
 
 func (g *Generation) add(k *Key, v *wire.Value) (arena.Ref, *record) {
 	ref, r := appendRecord(g.pool, &g.log, k, v)
@@ -142,9 +150,7 @@ func sortRecords(p *arena.Pool, order []sortKey, refs []arena.Ref) []sortKey {
 		shared = shared[:n]
 	}
 	for _, ref := range refs {
-		var head [16]byte
-		copy(head[:], recordAt(p, ref).name()[len(shared):])
-		order = append(order, sortKey{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), ref})
+		order = append(order, keyOf(recordAt(p, ref).name()[len(shared):], ref))
 	}
 	slices.SortFunc(order, func(a, b sortKey) int {
 		if a.hi != b.hi {

@@ -2,54 +2,126 @@ package rows
 
 import (
 	"bytes"
-	"slices"
-	"sort"
 
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/arena"
 )
 
-// Names walks in order the names in a partition that unreleased generations
-// have changed. It is valid until the table changes.
-type Names struct {
-	pool  *arena.Pool
-	lists [][]arena.Ref
+// These bound the work that a scan may find left to do. Most partitions are not scanned
+// before the next flush, so one is first put in order by a scan or by many names.
+const (
+	maxFirstPending = 2048
+	maxPending      = 256
+)
+
+// removal marks a pending Ref whose name is to be removed. Refs are multiples of eight.
+const removal arena.Ref = 1
+
+// added is the live names of one partition that a generation may have added to
+// those on the disk. A scan finds all other names there, so a write to a key
+// that is known to exist costs nothing here, and a deleted name is not walked.
+//
+// Only the owner uses it, also once the generation is frozen.
+type added struct {
+	nameSet
+	// pending has the changes that the set has yet to take, in their order.
+	pending []arena.Ref
 }
 
-// Changed returns the changed names of data rows, from start on.
-func (t *Table) Changed(partition, start []byte) Names {
-	names := Names{pool: t.pool}
-	prefix := AppendStored(nil, Data, partition, nil)
-	for _, g := range t.generations {
-		if group := g.groups[string(prefix)]; group != nil {
-			group.catchUp(t.pool)
-			names.lists = append(names.lists, group.sorted[search(t.pool, group.sorted, start):])
+func (a *added) empty() bool { return len(a.leaves) == 0 && len(a.pending) == 0 }
+
+func (a *added) change(space *leafSpace, ref arena.Ref) {
+	if a.pending = append(a.pending, ref); len(a.pending) == maxFirstPending || len(a.pending) == maxPending && len(a.leaves) > 0 {
+		a.catchUp(space)
+	}
+}
+
+func (a *added) catchUp(space *leafSpace) {
+	for _, ref := range a.pending {
+		if ref&removal == 0 {
+			a.add(space, ref)
+		} else {
+			a.remove(space.pool, recordAt(space.pool, ref&^removal).name())
 		}
 	}
-	return names
+	a.pending = a.pending[:0]
 }
 
-// search returns the place of the first record that is not before name.
-func search(p *arena.Pool, sorted []arena.Ref, name []byte) int {
-	return sort.Search(len(sorted), func(i int) bool { return bytes.Compare(recordAt(p, sorted[i]).name(), name) >= 0 })
-}
-
-// catchUp merges the records that came since the last scan into sorted, from the back.
-func (g *group) catchUp(p *arena.Pool) {
-	old := len(g.sorted)
-	fresh := sortRecords(p, nil, g.refs[old:])
-	g.sorted = slices.Grow(g.sorted, len(fresh))[:len(g.refs)]
-	for i := len(fresh) - 1; i >= 0; i-- {
-		at := search(p, g.sorted[:old], recordAt(p, fresh[i].ref).name())
-		copy(g.sorted[at+i+1:], g.sorted[at:old])
-		g.sorted[at+i], old = fresh[i].ref, at
+// dataGroup returns the group of a partition's data rows, or nil.
+func (g *Generation) dataGroup(partition []byte) *group {
+	var buffer [64]byte
+	prefix := AppendStored(buffer[:0], Data, partition, nil)
+	if g.last != nil && g.last.prefix == string(prefix) {
+		return g.last
 	}
+	return g.groups[string(prefix)]
+}
+
+// changesNames reports whether writing v over old, which may be nil, may add a name or removes one that memory has.
+func (t *Table) changesNames(k *Key, old *record, v *wire.Value) bool {
+	lived := old != nil && old.kind != wire.Missing && !t.Hides(k, old.version)
+	return k.Space == Data && lived == (v.Kind == wire.Missing)
+}
+
+// noteName follows a write that changesNames.
+func (t *Table) noteName(k *Key) {
+	var probe arena.Probe
+	alive := t.find(k, &probe).kind != wire.Missing
+	ref := probe.Ref()
+	if g := t.active(); alive {
+		g.dataGroup(k.Partition).added.change(&g.leaves, ref)
+		return
+	}
+	for _, g := range t.generations {
+		if group := g.dataGroup(k.Partition); group != nil && !group.added.empty() {
+			group.added.change(&g.leaves, ref|removal)
+		}
+	}
+}
+
+// eachAdded visits the partition's sets, brought up to date.
+func (t *Table) eachAdded(partition []byte, visit func(*nameSet)) {
+	for _, g := range t.generations {
+		if group := g.dataGroup(partition); group != nil {
+			group.added.catchUp(&g.leaves)
+			visit(&group.added.nameSet)
+		}
+	}
+}
+
+// Names walks in order the live names of a partition that the disk may lack.
+// It is valid until the table changes.
+type Names struct {
+	// Changed says that memory may have newer values than the disk for other names of the partition.
+	Changed bool
+
+	pool    *arena.Pool
+	cursors []nameCursor
+}
+
+// nameCursor is the rest of one leaf, which is empty only at the end, and the leaves after it.
+type nameCursor struct {
+	keys   []sortKey
+	leaves [][]sortKey
+}
+
+// Added returns the names from start on.
+func (t *Table) Added(partition, start []byte) Names {
+	names := Names{pool: t.pool}
+	t.eachAdded(partition, func(s *nameSet) {
+		if names.Changed = true; len(s.leaves) > 0 {
+			leaf, at, _ := s.search(t.pool, start)
+			names.cursors = append(names.cursors, nameCursor{s.leaves[leaf][at:], s.leaves[leaf+1:]})
+		}
+	})
+	return names
 }
 
 // Peek returns the first name, or nil if there is none.
 func (n *Names) Peek() (first []byte) {
-	for _, list := range n.lists {
-		if len(list) > 0 {
-			if name := recordAt(n.pool, list[0]).name(); first == nil || bytes.Compare(name, first) < 0 {
+	for _, c := range n.cursors {
+		if len(c.keys) > 0 {
+			if name := recordAt(n.pool, c.keys[0].ref).name(); first == nil || bytes.Compare(name, first) < 0 {
 				first = name
 			}
 		}
@@ -59,10 +131,13 @@ func (n *Names) Peek() (first []byte) {
 
 // Skip passes name, if it is the first.
 func (n *Names) Skip(name []byte) {
-	for i, list := range n.lists {
-		for len(list) > 0 && bytes.Equal(recordAt(n.pool, list[0]).name(), name) {
-			list = list[1:]
+	for i := range n.cursors {
+		c := &n.cursors[i]
+		if len(c.keys) == 0 || !bytes.Equal(recordAt(n.pool, c.keys[0].ref).name(), name) {
+			continue
 		}
-		n.lists[i] = list
+		if c.keys = c.keys[1:]; len(c.keys) == 0 && len(c.leaves) > 0 {
+			c.keys, c.leaves = c.leaves[0], c.leaves[1:]
+		}
 	}
 }

@@ -10,6 +10,7 @@
 //   - The index has at most one record for a key, and that is its newest value, unless a cut hides it.
 //   - A key changed in a generation that is not yet released is in the index.
 //   - A cut is kept until every record that it hides has left the index.
+//   - A live data key that the released generations did not leave on the disk is among the names of Added.
 //
 // A Table belongs to one goroutine. Only a frozen Generation may be read by another.
 package rows
@@ -44,7 +45,7 @@ type Table struct {
 
 // NewTable returns an empty table for a database whose newest commit is version.
 func NewTable(p *arena.Pool, version wire.Version) *Table {
-	return &Table{pool: p, index: arena.NewIndex(p), generations: []*Generation{{pool: p, after: version}}}
+	return &Table{pool: p, index: arena.NewIndex(p), generations: []*Generation{newGeneration(p, version)}}
 }
 
 func (t *Table) active() *Generation { return t.generations[len(t.generations)-1] }
@@ -96,6 +97,9 @@ func (t *Table) Cuts() *Cuts { return &t.cuts }
 func (t *Table) Put(k *Key, v *wire.Value) {
 	var probe arena.Probe
 	old := t.find(k, &probe)
+	if t.changesNames(k, old, v) {
+		defer t.noteName(k)
+	}
 	if old != nil && old.version > t.active().after && old.fits(v) {
 		old.store(t.pool, v)
 		return
@@ -126,6 +130,7 @@ func (t *Table) deadCount(version wire.Version) *int64 {
 func (t *Table) DeletePrefix(partition, prefix []byte, version wire.Version) {
 	t.cuts.Add(partition, prefix, version)
 	t.active().addCut(partition, prefix, version)
+	t.eachAdded(partition, func(s *nameSet) { s.removePrefix(t.pool, prefix) })
 }
 
 // Fill caches a row from the disk, unless the table knows better. The disk must
@@ -168,7 +173,7 @@ func (t *Table) Touch(hashes []uint64) (sink uint64) {
 // Freeze ends the active generation, none of whose versions is above version.
 func (t *Table) Freeze(version wire.Version) *Generation {
 	g := t.active()
-	t.generations = append(t.generations, &Generation{pool: t.pool, after: version})
+	t.generations = append(t.generations, newGeneration(t.pool, version))
 	return g
 }
 
