@@ -26,8 +26,8 @@ type Planner struct {
 
 	// behind, if not empty, says how a node has shown that the state is out of date.
 	behind string
-	// callers are the nodes that wait for a rebuild.
-	callers map[cluster.NodeName]caller
+	// callers are the nodes that wait for a rebuild, sorted by name.
+	callers []caller
 
 	nodes map[cluster.NodeName]*node
 	// ring holds the same nodes in shuffled order, so any stretch is a fair sample.
@@ -65,7 +65,6 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		state:    state,
 		settings: state.Settings(),
 		behind:   state.behind,
-		callers:  map[cluster.NodeName]caller{},
 		options:  options.WithDefaults(),
 		callerAt: now,
 		nodes:    map[cluster.NodeName]*node{},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -19,15 +18,24 @@ type caller struct {
 }
 
 func (p *Planner) noteCaller(r *cluster.Registration) {
-	if r.Binding.Cluster != "" {
-		p.callers[r.Node] = caller{r, p.now}
+	if r.Binding.Cluster == "" {
+		return
 	}
+	i, found := findCaller(p.callers, r.Node)
+	if !found {
+		p.callers = slices.Insert(p.callers, i, caller{})
+	}
+	p.callers[i] = caller{r, p.now}
 }
 
-// calling returns the callers that are still trying, sorted by name.
+func findCaller(callers []caller, name cluster.NodeName) (int, bool) {
+	return slices.BinarySearchFunc(callers, name, func(c caller, name cluster.NodeName) int { return cmp.Compare(c.Node, name) })
+}
+
+// calling returns the callers that are still trying.
 func (p *Planner) calling() []caller {
-	maps.DeleteFunc(p.callers, func(_ cluster.NodeName, c caller) bool { return p.now-c.heardAt > 2*p.options.Patience })
-	return slices.SortedFunc(maps.Values(p.callers), func(a, b caller) int { return cmp.Compare(a.Node, b.Node) })
+	p.callers = slices.DeleteFunc(p.callers, func(c caller) bool { return p.now-c.heardAt > 2*p.options.Patience })
+	return p.callers
 }
 
 // RebuildNeed says why the service must be rebuilt, and what that would start from.
@@ -50,15 +58,15 @@ func (p *Planner) NeedsRebuild() *RebuildNeed {
 	for _, c := range callers {
 		need.Reported = append(need.Reported, c.Node)
 	}
-	absent := map[cluster.NodeName]bool{}
-	for _, memos := range memosByShard(callers) {
+	for _, memos := range p.memosByShard(callers) {
 		for _, m := range newestChain(memos).Members {
-			if p.callers[m.Node].Registration == nil {
-				absent[m.Node] = true
+			if _, reported := findCaller(callers, m.Node); !reported {
+				need.Absent = append(need.Absent, m.Node)
 			}
 		}
 	}
-	need.Absent = slices.Sorted(maps.Keys(absent))
+	slices.Sort(need.Absent)
+	need.Absent = slices.Compact(need.Absent)
 	return need
 }
 
@@ -95,7 +103,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	for _, name := range absent {
 		change.Nodes = append(change.Nodes, &NodeRecord{Node: cluster.Node{Name: name, State: cluster.NodeDown}, Destroyed: slices.Contains(a.Destroyed, name)})
 	}
-	memos := memosByShard(callers)
+	memos := p.memosByShard(callers)
 	for id := range cluster.ShardID(p.settings.Shards) {
 		r := p.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
 		r.Config.Shard, r.Config.Epoch = id, binding.Generation.FirstEpoch()
@@ -166,11 +174,14 @@ func joinNames(names []cluster.NodeName) string {
 	return strings.Join(texts, ", ")
 }
 
-func memosByShard(callers []caller) map[cluster.ShardID][]memo {
-	memos := map[cluster.ShardID][]memo{}
+// memosByShard leaves out shards that the members were not started with. Those make Rebuild refuse.
+func (p *Planner) memosByShard(callers []caller) [][]memo {
+	memos := make([][]memo, len(p.shards))
 	for _, c := range callers {
 		for _, m := range c.Memos {
-			memos[m.Shard] = append(memos[m.Shard], memo{c.Node, m})
+			if int(m.Shard) < len(memos) {
+				memos[m.Shard] = append(memos[m.Shard], memo{c.Node, m})
+			}
 		}
 	}
 	return memos
