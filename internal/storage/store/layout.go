@@ -88,8 +88,12 @@ func (m *meta) decode(b []byte) error {
 	return nil
 }
 
-// readMeta returns the zero value for a database that was never flushed.
+// readMeta gives the position of a database that has just been opened, if its files
+// agree on one. It returns the zero value for a database that was never flushed.
 func readMeta(db *disk.DB) (m meta, err error) {
+	if err := db.CheckSequence(); err != nil {
+		return m, err
+	}
 	err = db.Read(func(r *disk.Reader) error {
 		b, err := r.Get(metaKey)
 		if b == nil {

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/durable"
 )
 
 // damagedTable is a database whose newer table hides every key of the older.
@@ -162,4 +164,44 @@ func newestTable(t *testing.T, fs vfs.FS) string {
 	names, err := fs.List("db")
 	must(t, err)
 	return "db/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !HoldsData(name) }))
+}
+
+// A manifest may lose its end, and so take the database back. It must not make look-ups and scans disagree.
+func TestACutManifestGivesOneStateOrNone(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := NewShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	defer s.Close()
+	for _, mode := range []Mode{Create, Existing} {
+		d, err := s.Open("db", mode, func(error) {})
+		must(t, err)
+		must(t, errors.Join(d.Write(func(b *Batch) error { return b.Set(testKey(0), []byte{byte(mode)}) }), d.Close()))
+	}
+	names, err := fs.List("db")
+	must(t, err)
+	path := "db/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") }))
+	manifest, err := durable.ReadFile(fs, path)
+	must(t, err)
+	for length := range len(manifest) + 1 {
+		must(t, durable.ReplaceFile(fs, path, manifest[:length]))
+		d, err := s.Open("db", Inspect, func(error) {})
+		if err == nil && d.CheckSequence() != nil {
+			err = errors.Join(d.CheckSequence(), d.Close())
+		}
+		if IsCorrupt(err) && length < len(manifest) {
+			continue
+		}
+		must(t, err)
+		var got, scanned []byte
+		must(t, d.Read(func(r *Reader) error {
+			value, err := r.Get(testKey(0))
+			got = bytes.Clone(value)
+			return errors.Join(err, r.Scan(testKey(0), testKey(1), func(_, value []byte) (bool, error) {
+				scanned = bytes.Clone(value)
+				return true, nil
+			}))
+		}))
+		if must(t, d.Close()); !bytes.Equal(got, scanned) {
+			t.Fatalf("with %d of %d bytes, a look-up gives %v and a scan %v", length, len(manifest), got, scanned)
+		}
+	}
 }
