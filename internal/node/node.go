@@ -168,15 +168,11 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 }
 
 func (n *node) readLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
-	entries, err := n.log.Read(shard, span, min(n.budget.queue/logBatchesInQueue, maxLogBatch))
-	if errors.Is(err, wal.ErrDamaged) {
-		n.fatal(errors.Join(err, n.folder.ForgetRuns()))
-	}
-	return entries, err
+	return n.log.Read(shard, span, min(n.budget.queue/logBatchesInQueue, maxLogBatch))
 }
 
-// readOwnLog stops the node on any error. Its replica can go no further without
-// these entries, and would hold up its chain while the node looked healthy.
+// readOwnLog stops the node on an error, which a bad block is not: the log reports that
+// to its replica as a loss. The replica would hold up its chain while the node looked healthy.
 func (n *node) readOwnLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
 	entries, err := n.readLog(shard, span)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/replication/wal"
 )
 
-// A replica asks again after an error, and a bad sector gives the same one for ever.
+// A replica asks again after an error, and the system may give the same one for ever.
 func TestALogThatCannotBeReadHoldsUpNoChain(t *testing.T) {
 	var broken atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -40,19 +40,23 @@ func (l *ledger) append(host Host, e cluster.Entry) Ticket {
 
 // saveHistory stores h, and forgets the entries that the log drops with it.
 func (l *ledger) saveHistory(host Host, h cluster.History) {
-	for _, dropped := range [...]cluster.Span{
-		{First: l.absorbed.Seq + 1, Last: h.Table.Start() - 1},
-		{First: max(l.history.Table.Fork(h.Table), l.absorbed.Seq+1), Last: endless},
-	} {
-		l.held.remove(dropped)
-		l.durable.remove(dropped)
-	}
+	l.forget(cluster.Span{First: l.absorbed.Seq + 1, Last: h.Table.Start() - 1})
+	l.forget(cluster.Span{First: max(l.history.Table.Fork(h.Table), l.absorbed.Seq+1), Last: endless})
 	l.history, l.historyTicket = h, host.SaveHistory(h)
-	// The sync of a dropped entry must not be credited to the one that takes its
-	// number, so what is left counts as written now.
+	l.rewrite(l.historyTicket)
+}
+
+func (l *ledger) forget(span cluster.Span) {
+	l.held.remove(span)
+	l.durable.remove(span)
+}
+
+// rewrite counts all that is held as written with ticket. The sync of a dropped
+// entry must not be credited to the one that takes its number.
+func (l *ledger) rewrite(ticket Ticket) {
 	l.unsynced.Reset()
 	for _, span := range l.held {
-		l.unsynced.PushBack(logWrite{l.historyTicket, span})
+		l.unsynced.PushBack(logWrite{ticket, span})
 	}
 }
 

@@ -41,7 +41,7 @@ type catalog struct {
 func openCatalog(fsys vfs.FS, dir string, logged []cluster.ShardID) (*catalog, error) {
 	c := &catalog{fs: fsys, path: fsys.PathJoin(dir, catalogFile), shards: map[cluster.ShardID]bool{}, version: 1}
 	data, err := durable.ReadFile(fsys, c.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Unreadable(err) {
 		return nil, fmt.Errorf("read the list of databases: %w", err)
 	}
 	listed, intact := decodeCatalog(data)

@@ -32,7 +32,12 @@ func (r *replica) openExisting(logged bool, floor cluster.Seq) (*store.Shard, er
 	if _, err := r.set.FS.Stat(r.dir); !listed && errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return r.openDatabase()
+	db, err := r.openDatabase()
+	if err == nil && db.Durable().Seq < floor {
+		// A read may have failed for Expect, and not for Open.
+		db.Condemn()
+	}
+	return db, err
 }
 
 func (r *replica) openDatabase() (*store.Shard, error) {

@@ -210,6 +210,7 @@ func (r *replica) step() {
 		}
 		r.loan = loan{}
 	}()
+	r.takeLosses()
 	if r.chain.Serving() {
 		r.forward()
 		r.out.Flush()

@@ -64,7 +64,7 @@ func appendSpan(b []byte, s cluster.Span) []byte {
 }
 
 func appendFile(b []byte, f *file) []byte {
-	return appendNumbers(b, f.number, f.salt, bit(f.spill), uint64(f.size), uint64(f.used), uint64(f.valid))
+	return appendNumbers(b, f.number, f.salt, bit(f.spill)|bit(f.scarred)<<1, uint64(f.size), uint64(f.used), uint64(f.valid))
 }
 
 // encode needs every track to have its table.
@@ -132,8 +132,9 @@ func (d *decoder) span() cluster.Span {
 }
 
 func (d *decoder) file() *file {
-	id := fileID{number: d.Uvarint(), salt: d.Uvarint(), spill: d.bool()}
-	return &file{fileID: id, size: d.uint32(), used: d.uint32(), valid: d.uint32()}
+	number, salt, flags := d.Uvarint(), d.Uvarint(), d.upTo(3)
+	id := fileID{number: number, salt: salt, spill: flags&1 != 0}
+	return &file{fileID: id, scarred: flags&2 != 0, size: d.uint32(), used: d.uint32(), valid: d.uint32()}
 }
 
 func (d *decoder) index(files []*file) index {

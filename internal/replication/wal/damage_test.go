@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -164,7 +163,7 @@ func TestVerdictLastsUntilForgotten(t *testing.T) {
 }
 
 // scribble flips a bit in the first entry of a log that is open.
-func scribble(t *testing.T, l *Log) (undo func()) {
+func scribble(t *testing.T, l *Log) {
 	l.mu.Lock()
 	f := l.segments[0]
 	l.mu.Unlock()
@@ -172,49 +171,14 @@ func scribble(t *testing.T, l *Log) (undo func()) {
 	must(t, err)
 	for r := range records(data, f.salt) {
 		if r.kind == kindEntry {
-			flip := func() {
-				h, err := l.fs.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified)
-				must(t, err)
-				data[r.offset+headerSize] ^= 1
-				_, err = h.WriteAt(data[r.offset+headerSize:][:1], int64(r.offset+headerSize))
-				must(t, errors.Join(err, h.Sync(), h.Close()))
-			}
-			flip()
-			return flip
+			h, err := l.fs.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = h.WriteAt([]byte{r.Payload[0] ^ 1}, int64(r.offset+headerSize))
+			must(t, errors.Join(err, h.Sync(), h.Close()))
+			return
 		}
 	}
 	t.Fatal("the first segment has no entry")
-	return nil
-}
-
-func TestDamageFoundWhileRunning(t *testing.T) {
-	for _, finder := range []string{"reader", "keeper"} {
-		t.Run(finder, func(t *testing.T) {
-			mem, fatal := vfs.NewCrashableMem(), make(chan error, 1)
-			l := mustOpen(t, testOptions(mem, func(err error) { fatal <- err }))
-			s := l.Shard(0)
-			s.Append(sized(1, 2*blockSize))
-			must(t, syncAll(l))
-			undo := scribble(t, l)
-			var err error
-			if finder == "reader" {
-				_, err = l.Read(0, from(1), 1)
-				must(t, l.ForgetDamage())
-			} else {
-				for seq := cluster.Seq(2); syncAll(l) == nil; seq++ {
-					s.Append(sized(seq, 1000))
-				}
-				err = <-fatal
-			}
-			if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "entry 1.1 of shard 0") {
-				t.Fatalf("got %v", err)
-			}
-			// The verdict must not depend on Open finding the damage by itself.
-			undo()
-			salvaged(t, mem.CrashClone(vfs.CrashCloneCfg{}), "after a crash")
-			_ = l.Close()
-		})
-	}
 }
 
 func TestIdleLogConfirmsItsLastRound(t *testing.T) {

@@ -5,4 +5,4 @@ package wal
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // bypassCache does nothing: direct I/O is used only on Linux.
-func bypassCache(vfs.File) {}
+func bypassCache(vfs.File) (block int) { return blockSize }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,8 +19,10 @@ import (
 
 const (
 	formatVersion = "1"
-	// blockSize aligns the place, length and memory of direct reads and writes.
-	blockSize = 4096
+	// A block aligns the place, length and memory of reads and writes. It has
+	// blockSize bytes, or up to maxBlockSize where direct I/O needs more.
+	blockSize    = 4096
+	maxBlockSize = 64 << 10
 	// chunkSize bounds one background write, which a round may have to wait behind.
 	chunkSize = 256 << 10
 )
@@ -45,8 +48,11 @@ type file struct {
 	base int64
 	// handle is open until the file's last round, and belongs to its writer.
 	handle vfs.File
-	// retired is set before the file is removed or recycled.
-	retired bool
+	// block is the size of the handle's blocks.
+	block int
+	// scarred says that a part of the file is known to be bad. It is not
+	// recycled, and a start leaves it to the reads to check its records.
+	scarred bool
 }
 
 func newFile(number uint64, spill bool) *file {
@@ -87,11 +93,10 @@ func parseName(name string) (fileID, bool, error) {
 	return fileID{number: number, salt: salt, spill: m[3] == "spill"}, true, errors.Join(numberErr, saltErr)
 }
 
-// alignedBuffer returns an empty buffer that suits direct I/O.
+// alignedBuffer returns an empty buffer that suits direct I/O, if capacity is whole blocks.
 func alignedBuffer(capacity int) []byte {
-	capacity = roundUp(capacity, blockSize)
-	b := make([]byte, capacity+blockSize)
-	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) & (blockSize - 1))
+	b := make([]byte, capacity+maxBlockSize)
+	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) & (maxBlockSize - 1))
 	return b[skip : skip : skip+capacity]
 }
 
@@ -111,9 +116,10 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 	if f.handle, err = l.fs.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
-	bypassCache(f.handle)
+	f.block = bypassCache(f.handle)
 	if old == nil {
-		f.size, err = size, writeZeros(f.handle, size)
+		f.size = uint32(roundUp(int(size), f.block))
+		err = writeZeros(f.handle, f.size)
 	}
 	if err == nil {
 		err = durable.SyncDir(l.fs, l.dir)
@@ -134,27 +140,57 @@ func writeZeros(h vfs.File, size uint32) error {
 	return h.Sync()
 }
 
+// errUnreadable says that the disk gives an error for a part of a file.
+var errUnreadable = fmt.Errorf("%w: a block cannot be read", ErrDamaged)
+
 // load returns the first n bytes of f, or as many as it has. buf is nil or an
-// earlier result, which it may reuse.
+// earlier result, which it may reuse. With errUnreadable it still returns the
+// content, in which the bad blocks are zeros.
 func (l *Log) load(f *file, n uint32, buf []byte) ([]byte, error) {
 	h, err := l.fs.Open(l.path(f))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, damage(f, "the file is missing")
-	}
 	if err != nil {
-		return nil, err
+		return buf[:0], blame(f, err)
 	}
-	bypassCache(h)
-	blocks := roundUp(int(n), blockSize)
+	block := bypassCache(h)
+	blocks := roundUp(int(n), block)
 	if cap(buf) < blocks {
 		buf = alignedBuffer(blocks)
 	}
-	got, err := h.ReadAt(buf[:blocks], 0)
-	// Direct I/O may refuse to look past an end that is inside a block.
-	if errors.Is(err, io.EOF) || got%blockSize != 0 {
+	buf = buf[:blocks]
+	var got int
+	var unreadable error
+	for step := len(buf); got < len(buf) && err == nil; {
+		part := buf[got:min(got+step, len(buf))]
+		var read int
+		read, err = h.ReadAt(part, int64(got))
+		switch {
+		case durable.Unreadable(err) && step > block:
+			// A large read fails as a whole, so the rest is taken block by block.
+			step, read, err = block, read&^(block-1), nil
+		case durable.Unreadable(err):
+			clear(part)
+			unreadable, read, err = blame(f, err), len(part), nil
+		case read%block != 0:
+			// Direct I/O may refuse to look past an end that is inside a block.
+			err = io.EOF
+		}
+		got += read
+	}
+	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return buf[:min(got, int(n))], errors.Join(err, h.Close())
+	return buf[:min(got, int(n))], cmp.Or(err, h.Close(), unreadable)
+}
+
+// blame turns the error of a read of f into damage, if it speaks of the file rather than the system.
+func blame(f *file, err error) error {
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist):
+		return damage(f, "the file is missing or cut short")
+	case durable.Unreadable(err):
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	return err
 }
 
 // listFiles returns the log's files, with their sizes.
@@ -188,7 +224,7 @@ func (l *Log) removeFiles(files []*file) error {
 		return nil
 	}
 	for _, f := range files {
-		if err := l.fs.Remove(l.path(f)); err != nil {
+		if err := l.fs.Remove(l.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

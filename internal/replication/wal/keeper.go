@@ -46,7 +46,7 @@ func (l *Log) tidyLocked(p *spiller) error {
 	number, size := l.filling.file.number+1, l.nextSegmentSizeLocked()
 	var old, spare *file
 	fits := func(f *file) bool {
-		return !f.spill && f.valid == f.used && f.size >= size && f.size <= 2*size
+		return !f.spill && !f.scarred && f.valid == f.used && f.size >= size && f.size <= 2*size
 	}
 	if i := slices.IndexFunc(dead, fits); i >= 0 {
 		old = dead[i]
@@ -93,7 +93,7 @@ func (l *Log) neededSpillsLocked() []*file {
 	return spills
 }
 
-// takeDeadLocked retires the files that nothing needs once all tickets are synced.
+// takeDeadLocked takes out the files that nothing needs once all tickets are synced.
 func (l *Log) takeDeadLocked() []*file {
 	needed := map[*file]bool{}
 	for _, f := range slices.Concat(l.neededSpillsLocked(), l.pinned) {
@@ -102,10 +102,9 @@ func (l *Log) takeDeadLocked() []*file {
 	var dead []*file
 	l.others = slices.DeleteFunc(l.others, func(f *file) bool {
 		if !needed[f] {
-			f.retired = true
 			dead = append(dead, f)
 		}
-		return f.retired
+		return !needed[f]
 	})
 	return dead
 }

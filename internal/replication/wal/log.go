@@ -73,12 +73,15 @@ type Log struct {
 	segmentSize uint32
 	fatal       func(error)
 	workers     sync.WaitGroup
+	witness     witness
 
 	synced atomic.Uint64
 	// end is the number of bytes logged and synced.
 	end atomic.Int64
 
 	mu sync.Mutex
+	// syncedTo is where the last synced round that matters ends.
+	syncedTo place
 	// work wakes the writer, chores the keeper, and progress those who wait for either.
 	work, chores, progress sync.Cond
 	// err is why the log takes no more records.
@@ -106,8 +109,7 @@ type Log struct {
 	hasChores bool
 	notified  func()
 	// damaged is the verdict that checkpoints carry.
-	damaged                         bool
-	damagedAtOpen, damagedSinceOpen bool
+	damaged, damagedAtOpen bool
 }
 
 // Open recovers the log in o.Dir, or creates one. All that the log holds is
@@ -123,6 +125,7 @@ func Open(o Options) (*Log, error) {
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
 		notified:    func() {},
+		witness:     newWitness(o.FS, o.Dir),
 	}
 	l.work.L, l.chores.L, l.progress.L = &l.mu, &l.mu, &l.mu
 	if err := l.start(); err != nil {
@@ -130,6 +133,7 @@ func Open(o Options) (*Log, error) {
 	}
 	l.workers.Go(l.runWriter)
 	l.workers.Go(l.runKeeper)
+	l.workers.Go(l.runWitness)
 	return l, nil
 }
 
@@ -139,21 +143,15 @@ func Open(o Options) (*Log, error) {
 func (l *Log) Damaged() bool { return l.damagedAtOpen }
 
 // ForgetDamage says that the caller has durably recorded the verdict of
-// Damaged. It waits for the disk. Damage found since Open is not forgotten.
+// Damaged. It waits for the disk.
 func (l *Log) ForgetDamage() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.damaged || l.damagedSinceOpen {
+	if !l.damaged {
 		return nil
 	}
 	l.damaged = false
 	return l.awaitLocked(l.noteLocked(kindDamageForgotten, 0, nil))
-}
-
-// recordDamageLocked durably makes the next Open check every file and report damage.
-func (l *Log) recordDamageLocked() error {
-	l.damaged, l.damagedSinceOpen = true, true
-	return l.awaitLocked(l.noteLocked(kindDamageFound, 0, nil))
 }
 
 // Shards lists, in order, the shards that have a History or an entry.
@@ -224,6 +222,7 @@ func (l *Log) stopLocked(err error) bool {
 		return false
 	}
 	l.err = err
+	close(l.witness.stopped)
 	l.work.Signal()
 	l.chores.Signal()
 	l.progress.Broadcast()
@@ -259,7 +258,10 @@ func (l *Log) Close() error {
 	}
 	l.mu.Unlock()
 	l.workers.Wait()
-	return errors.Join(err, l.closeSegments())
+	if err == nil {
+		err = l.testify()
+	}
+	return errors.Join(err, l.witness.handle.Close(), l.closeSegments())
 }
 
 func (l *Log) closeSegments() error {

@@ -31,6 +31,11 @@ func (l *Log) start() error {
 	if err != nil {
 		return err
 	}
+	witnessed, err := l.readWitness()
+	if err != nil {
+		return err
+	}
+	state.damaged = state.damaged || state.end().before(witnessed)
 	garbage := l.adopt(state, found)
 
 	size := min(firstSegmentSize, l.segmentSize)
@@ -51,7 +56,10 @@ func (l *Log) start() error {
 		return err
 	}
 	l.offerSpareLocked(spare)
-	return l.writeNow()
+	if err := l.writeNow(); err != nil {
+		return err
+	}
+	return l.openWitness()
 }
 
 func (l *Log) writeNow() error {
@@ -111,6 +119,9 @@ func (c *checkpoint) replay(f *file, r *record) error {
 		*h = holdings{}
 	case kindDrop:
 		h.index.cut(d.span())
+		return d.finish()
+	case kindLoss:
+		h.lose(d.span())
 		return d.finish()
 	case kindDamageFound, kindDamageForgotten:
 		c.damaged = r.kind == kindDamageFound

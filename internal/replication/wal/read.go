@@ -12,8 +12,8 @@ import (
 // It stops at a gap and before about maxBytes, but returns at least one entry
 // if the first is held. It waits for the disk. The caller owns the payloads.
 //
-// If the error is ErrDamaged, the next Open reports damage too, and drops the
-// entries that are bad.
+// Entries that turn out to be damaged or unreadable are lost: the log no longer
+// holds them, and tells their shard through Losses.
 func (l *Log) Read(id cluster.ShardID, span cluster.Span, maxBytes int) ([]cluster.Entry, error) {
 	for {
 		runs, err := l.findRuns(id, span)
@@ -24,21 +24,10 @@ func (l *Log) Read(id cluster.ShardID, span cluster.Span, maxBytes int) ([]clust
 		if !errors.Is(err, ErrDamaged) {
 			return entries, err
 		}
-		if err := l.confirmDamage(failed, err); err != nil {
-			return nil, err
-		}
+		l.mu.Lock()
+		l.shards[id].loseLocked(failed, err)
+		l.mu.Unlock()
 	}
-}
-
-// confirmDamage returns nil if a file of r was recycled under the reader. The
-// index has then moved on, and the read can be tried again.
-func (l *Log) confirmDamage(r run, err error) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if r.file.retired || r.table != nil && r.table.retired {
-		return nil
-	}
-	return errors.Join(err, l.recordDamageLocked())
 }
 
 // findRuns returns the runs that follow each other from span.First. They are

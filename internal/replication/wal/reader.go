@@ -3,8 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
 	"sync"
 
@@ -144,10 +142,7 @@ func (r *reader) readAt(b []byte, offset uint32) (err error) {
 	if err == nil {
 		_, err = r.handle.ReadAt(b, int64(offset))
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
-		return damage(r.file, "the file is missing or cut short")
-	}
-	return err
+	return blame(r.file, err)
 }
 
 // copyUnwritten fills the end of b from the rounds, and returns the rest of b.

@@ -22,12 +22,15 @@ const (
 	kindCheckpoint
 	// kindSuccessor describes the next segment, which durably exists.
 	kindSuccessor
+	// Only release 0.2.0 wrote kindDamageFound.
 	kindDamageFound
 	kindDamageForgotten
 	// kindMark changes nothing. Like any record it proves that earlier rounds were synced.
 	kindMark
 	// kindReach raises a shard's reach to the number in its payload.
 	kindReach
+	// kindLoss drops the span of entries in its payload, which could not be read back.
+	kindLoss
 )
 
 const (

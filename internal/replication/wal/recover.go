@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 
@@ -104,7 +105,7 @@ func (l *Log) verify(state *checkpoint, sizes map[fileID]uint32) error {
 	}
 	var spills, segments []*file
 	for _, f := range slices.Backward(state.files) {
-		if f.spill && !needed[f] {
+		if f.scarred || f.spill && !needed[f] {
 			continue
 		}
 		if size, ok := sizes[f.fileID]; !ok || size < f.size {
@@ -134,7 +135,13 @@ func (l *Log) verify(state *checkpoint, sizes map[fileID]uint32) error {
 func (l *Log) verifyFiles(queue <-chan *file) (err error) {
 	var data []byte
 	for f := range queue {
-		if data, err = l.load(f, f.used, data); err != nil {
+		data, err = l.load(f, f.used, data)
+		if errors.Is(err, errUnreadable) {
+			// The checkpoint knows what the file holds, so only the shards that need the block lose anything.
+			f.scarred = true
+			continue
+		}
+		if err != nil {
 			return err
 		}
 		valid := 0

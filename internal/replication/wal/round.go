@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"sync"
 
 	"example.com/catena/internal/replication/chain"
@@ -33,6 +34,8 @@ type round struct {
 	shards []*Shard
 	// matters says that the round has more than marks.
 	matters bool
+	// partial is scratch space for the bytes from base to start.
+	partial []byte
 }
 
 // loan is a payload that belongs before buf[at].
@@ -63,7 +66,7 @@ func (r *round) copyTo(b []byte, offset uint32) {
 func (r *round) grow(n int) []byte {
 	size := len(r.buf) + n
 	if size > cap(r.buf) {
-		r.buf = append(alignedBuffer(max(size, 2*cap(r.buf))), r.buf...)
+		r.buf = append(alignedBuffer(roundUp(max(size, 2*cap(r.buf)), maxBlockSize)), r.buf...)
 	}
 	r.buf = r.buf[:size]
 	return r.buf[size-n:]
@@ -88,18 +91,18 @@ func (r *round) reset(f *file, after chain.Ticket) {
 	if cap(buf) > max(int(f.size)/keptBuffersInFile, 2*chunkSize, 4*len(r.buf)) {
 		buf = nil
 	}
-	*r = round{file: f, buf: buf, after: after, shards: r.shards[:0]}
+	*r = round{file: f, buf: buf, after: after, shards: r.shards[:0], partial: r.partial}
 }
 
 // follow empties the round and places it after prev, which may be itself.
 func (r *round) follow(prev *round) {
 	start := prev.end()
-	base := start &^ (blockSize - 1)
-	var partial [blockSize]byte
-	prev.copyTo(partial[:start-base], base)
+	base := start &^ uint32(prev.file.block-1)
+	r.partial = slices.Grow(r.partial[:0], prev.file.block)[:start-base]
+	prev.copyTo(r.partial, base)
 	r.reset(prev.file, prev.last)
 	r.base, r.start = base, start
-	copy(r.grow(int(start-base)), partial[:])
+	copy(r.grow(int(start-base)), r.partial)
 }
 
 var pieces = sync.Pool{New: func() any { return (*[pieceSize]byte)(alignedBuffer(pieceSize)[:pieceSize]) }}
@@ -122,7 +125,7 @@ func (r *round) write() error {
 
 // writeBlocks fills the last block of b with zeros, and writes whole blocks.
 func (r *round) writeBlocks(b []byte, offset uint32) error {
-	blocks := b[:roundUp(len(b), blockSize)]
+	blocks := b[:roundUp(len(b), r.file.block)]
 	clear(blocks[len(b):])
 	_, err := r.file.handle.WriteAt(blocks, int64(offset))
 	return err

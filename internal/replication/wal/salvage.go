@@ -1,5 +1,7 @@
 package wal
 
+import "errors"
+
 // salvage rebuilds a damaged log from every valid record in every file, and
 // relies on no table. It returns the state and the next segment's number.
 // found is in order of number, with each spill after the segment it came from.
@@ -12,7 +14,8 @@ func (l *Log) salvage(found []*file) (*checkpoint, uint64, error) {
 	var data []byte
 	for _, f := range found {
 		var err error
-		if data, err = l.load(f, f.size, data); err != nil {
+		data, err = l.load(f, f.size, data)
+		if f.scarred = errors.Is(err, errUnreadable); err != nil && !f.scarred {
 			return nil, 0, err
 		}
 		for r := range records(data, f.salt) {

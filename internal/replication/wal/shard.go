@@ -18,17 +18,20 @@ type Shard struct {
 	id  cluster.ShardID
 	// flushDue is the log's end past which the shard wants a flush.
 	flushDue atomic.Int64
+	// hasLosses says that losses is not empty.
+	hasLosses atomic.Bool
 
 	// Log.mu guards the rest.
 	holdings
 	absorbed cluster.Seq
+	losses   []Loss
 	wake     func()
 	// ticket is the last one that the shard was given.
 	ticket chain.Ticket
 }
 
 // Notify sets a function, which must not block, that is called after each
-// round that synced a ticket of this shard, and when WantsFlush turns true.
+// round that synced a ticket of this shard, when WantsFlush turns true, and after a loss.
 func (s *Shard) Notify(wake func()) {
 	s.log.mu.Lock()
 	defer s.log.mu.Unlock()
@@ -76,7 +79,7 @@ func (s *Shard) SaveHistory(h cluster.History) chain.Ticket {
 func (s *Shard) Erase() chain.Ticket {
 	s.log.mu.Lock()
 	defer s.log.mu.Unlock()
-	s.absorbed = 0
+	s.absorbed, s.losses = 0, nil
 	s.replaceLocked(holdings{})
 	return s.noteLocked(kindErase, nil)
 }

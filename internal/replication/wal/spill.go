@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,7 +30,11 @@ func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
 			if p.content == nil {
 				p.content = alignedBuffer(int(l.segmentSize))
 			}
-			if p.content, err = l.load(segment, min(segment.used, l.segmentSize), p.content); err != nil {
+			p.content, err = l.load(segment, min(segment.used, l.segmentSize), p.content)
+			if errors.Is(err, ErrDamaged) {
+				// The runs are then read one by one, and only one that is hit is lost.
+				p.content = p.content[:0]
+			} else if err != nil {
 				return err
 			}
 		}
@@ -39,8 +42,8 @@ func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
 		return err
 	})
 	if errors.Is(err, ErrDamaged) {
-		l.keeperAwaits = math.MaxUint64
-		return errors.Join(err, l.recordDamageLocked())
+		s.loseLocked(sources[len(tracks)], err)
+		return l.unlocked(func() error { return l.removeFiles([]*file{spill}) })
 	}
 	if err != nil {
 		return err
@@ -63,16 +66,20 @@ func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
 }
 
 // write makes the spill durable, and returns a track in it for each run.
+// With ErrDamaged it returns the tracks of the runs before the bad one.
 func (p *spiller) write(spill *file, id cluster.ShardID, runs index) (tracks []*track, err error) {
 	l := p.log
 	if spill.handle, err = l.fs.Create(l.path(spill), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
-	bypassCache(spill.handle)
+	spill.block = bypassCache(spill.handle)
 	p.round.reset(spill, 0)
-	tracks = make([]*track, len(runs))
-	for i := 0; i < len(runs) && err == nil; i++ {
-		tracks[i], err = p.copyRun(id, runs[i])
+	for _, r := range runs {
+		var t *track
+		if t, err = p.copyRun(id, r); err != nil {
+			break
+		}
+		tracks = append(tracks, t)
 	}
 	if err == nil {
 		err = p.round.write()
@@ -81,7 +88,7 @@ func (p *spiller) write(spill *file, id cluster.ShardID, runs index) (tracks []*
 		err = spill.handle.Sync()
 	}
 	if err := errors.Join(err, spill.close()); err != nil {
-		return nil, err
+		return tracks, err
 	}
 	spill.size, spill.used, spill.valid = p.round.end(), p.round.end(), p.round.end()
 	return tracks, durable.SyncDir(l.fs, l.dir)

@@ -150,6 +150,10 @@ func (l *Log) finishLocked(r *round, wake []func()) []func() {
 		l.progress.Broadcast()
 	}
 	l.synced.Store(uint64(r.last))
+	if r.matters {
+		l.syncedTo = place{r.file.number, r.end()}
+		l.witness.moved.Raise()
+	}
 	end := r.file.base + int64(r.end())
 	if before := l.end.Swap(end); end > l.flushDue {
 		l.flushDue = never

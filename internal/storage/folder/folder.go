@@ -169,15 +169,5 @@ func (f *Folder) BeginRun(logIntact bool) (cluster.RunID, []cluster.RunID, error
 	return run, slices.Clone(next.Runs), nil
 }
 
-// ForgetRuns empties the list, the current run included. Call it when synced
-// data turns out to be damaged.
-func (f *Folder) ForgetRuns() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	next := f.id
-	next.Runs = nil
-	return f.storeLocked(next)
-}
-
 // Close unlocks the folder.
 func (f *Folder) Close() error { return f.lock.Close() }

@@ -53,7 +53,6 @@ func TestRunsAreListedUntilTheirWritesAreLost(t *testing.T) {
 	}{
 		"intact":         {func(vfs.FS, *Folder) error { return nil }, true, true},
 		"damaged log":    {func(vfs.FS, *Folder) error { return nil }, false, false},
-		"forgotten":      {func(_ vfs.FS, f *Folder) error { return f.ForgetRuns() }, true, false},
 		"missing log":    {func(fs vfs.FS, f *Folder) error { return fs.RemoveAll(f.LogDir()) }, true, false},
 		"emptied log":    {func(fs vfs.FS, f *Folder) error { return fs.Remove(f.LogDir() + "/segment") }, true, false},
 		"missing shards": {func(fs vfs.FS, f *Folder) error { return fs.RemoveAll(f.ShardsDir()) }, true, false},

@@ -121,7 +121,12 @@ func (e *Env) Expect(shardDir string, least cluster.Seq) error {
 	return e.markDamaged(dir, err)
 }
 
+// markDamaged leaves no mark for a block that cannot be read. Such a block gives no
+// wrong answer and may be readable at the next start, which may matter to the last copy.
 func (e *Env) markDamaged(dir string, cause error) error {
+	if durable.Unreadable(cause) {
+		return nil
+	}
 	return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, damagedFile), []byte(cause.Error()+"\n"))
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/durable"
 )
 
 // A table ends with its format's version, in 32 bits, and a magic number in 64.
@@ -18,20 +20,45 @@ const (
 	columnarVersion = 6
 )
 
-// checkedFS opens only tables of those versions. No checksum covers the version
+// checkedFS reports a block that the disk cannot read as corruption, since it costs
+// only the database that has it. Files that are opened for writing are left alone.
+//
+// It also opens only tables of the versions above. No checksum covers the version
 // of a table of rows, and Pebble would read the blocks as another format's: it
 // would return wrong values, or panic.
 type checkedFS struct{ vfs.FS }
 
 func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := c.FS.Open(name, options...)
-	if err != nil || !HoldsData(name) {
-		return f, err
+	if err != nil {
+		return nil, blameUnreadable(err)
+	}
+	if f = (checkedFile{f}); !HoldsData(name) {
+		return f, nil
 	}
 	if err := checkVersion(f); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), f.Close())
 	}
 	return checkedTable{f, name}, nil
+}
+
+func blameUnreadable(err error) error {
+	if err != nil && durable.Unreadable(err) {
+		return fmt.Errorf("%w: %w", err, ErrCorrupt)
+	}
+	return err
+}
+
+type checkedFile struct{ vfs.File }
+
+func (f checkedFile) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	return n, blameUnreadable(err)
+}
+
+func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	return n, blameUnreadable(err)
 }
 
 func checkVersion(table vfs.File) error {
