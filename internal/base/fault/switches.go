@@ -45,6 +45,8 @@ type Switches struct {
 	StallDatabase, StallDisk bool
 	// DiskFull fails whatever needs new space, and DiskBroken every write and sync.
 	DiskFull, DiskBroken bool
+	// BadBlock fails the reads that touch it.
+	BadBlock Block
 
 	// Volatile makes a process keep what it needs to undo unsynced writes,
 	// which slows them. It is read only when the process starts.
@@ -53,6 +55,12 @@ type Switches struct {
 	PowerOff bool
 	// TearSeed, if not zero, picks parts of the unsynced writes that survive.
 	TearSeed uint64
+}
+
+// Block is 4 KiB of a file, under all of that file's names. The zero value is none.
+type Block struct {
+	Inode  uint64
+	Offset int64
 }
 
 // Write replaces the control file at path in one step.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +36,7 @@ func TestADamagedManifestDoesNotRollTheLastCopyBack(t *testing.T) {
 	r.must(r.StartAll())
 
 	r.await(func(s *admin.Status) error {
-		if !s.Current || !s.Shards[1].Whole || !s.Shards[0].Whole && !strings.Contains(s.Shards[0].Problem, "accept the loss") {
+		if !s.Current || !s.Shards[1].Whole || !s.Shards[0].Whole && !needsAnOperator(s, s.Shards[0]) {
 			return errors.New("the recovery is under way")
 		}
 		return nil

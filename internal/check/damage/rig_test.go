@@ -7,14 +7,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/replication/verify"
 )
 
@@ -37,17 +41,26 @@ type rig struct {
 func newRig(t *testing.T, o testcluster.Options) *rig {
 	o.Shards = 2
 	partitions := testcluster.PartitionsByShard("realm-", o.Shards)
+	o.Binary, o.Prepare = testcluster.Binary(t, "faults"), func(c *launch.Command) {
+		c.Env = append(c.Env, fault.Variable+"="+c.Dir+".faults")
+		if err := new(fault.Switches).Write(c.Dir + ".faults"); err != nil {
+			t.Fatal(err)
+		}
+	}
 	r := &rig{T: t, Cluster: testcluster.New(t, o), realm: partitions[0], elsewhere: partitions[1]}
 	r.connect()
+	t.Cleanup(func() { r.client.Close() })
 	return r
 }
 
 // connect takes a new client, which has no pause to sit out after a restart of the cluster.
 func (r *rig) connect() {
+	if r.client != nil {
+		r.client.Close()
+	}
 	var err error
 	r.client, err = catena.NewClient(r.Address(), &catena.Options{Timeout: patience})
 	r.must(err)
-	r.Cleanup(r.client.Close)
 }
 
 func (r *rig) must(err error) {
@@ -104,6 +117,51 @@ func (r *rig) compare(shard cluster.ShardID) error {
 	return err
 }
 
+// settle waits until every chain is whole and its replicas agree. A comparison
+// fails if it finds a replica damaged, which is then rebuilt.
+func (r *rig) settle() {
+	r.Helper()
+	deadline := time.Now().Add(patience)
+	for shard := range cluster.ShardID(2) {
+		for err := r.compare(shard); err != nil; err = r.compare(shard) {
+			if time.Now().After(deadline) {
+				r.Fatal(err)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+func (r *rig) chain(shard cluster.ShardID) []*testcluster.Process {
+	r.Helper()
+	chain, err := r.Chain(r.Context(), shard)
+	r.must(err)
+	return chain
+}
+
+// outside returns a node that is not in the chain.
+func (r *rig) outside(chain []*testcluster.Process) *testcluster.Process {
+	return slices.DeleteFunc(r.Nodes(), func(p *testcluster.Process) bool { return slices.Contains(chain, p) })[0]
+}
+
+// setBadBlock makes the node's reads of that block fail, and those of any earlier one work.
+func (r *rig) setBadBlock(node *testcluster.Process, block fault.Block) {
+	r.Helper()
+	r.must((&fault.Switches{BadBlock: block}).Write(node.Dir + ".faults"))
+	if pid := node.PID(); pid != 0 {
+		r.must(syscall.Kill(pid, fault.Signal))
+	}
+}
+
+// blockAt names the block of a file with that offset. It keeps a link, so that no other file gets the inode.
+func (r *rig) blockAt(path string, offset int64) fault.Block {
+	r.Helper()
+	info, err := os.Stat(path)
+	r.must(err)
+	r.must(os.Link(path, filepath.Join(r.TempDir(), "link")))
+	return fault.Block{Inode: info.Sys().(*syscall.Stat_t).Ino, Offset: offset &^ 4095}
+}
+
 func (r *rig) glob(parts ...string) []string {
 	r.Helper()
 	paths, err := filepath.Glob(filepath.Join(parts...))
@@ -120,6 +178,7 @@ func (r *rig) trimLogs(nodes ...*testcluster.Process) {
 	}
 	for ballast := make([]byte, 512<<10); slices.ContainsFunc(segments, exists); {
 		r.commit(catena.NewTxn(r.elsewhere).Put("ballast", ballast))
+		r.must(r.Crashed())
 	}
 }
 
@@ -139,4 +198,10 @@ func flipBit(path string, offset int64) error {
 		_, err = f.WriteAt(b[:], offset)
 	}
 	return errors.Join(err, f.Close())
+}
+
+// needsAnOperator reports whether a shard has heard from every node, and cannot go on with what they have.
+func needsAnOperator(s *admin.Status, shard admin.Shard) bool {
+	return shard.Sealed && strings.Contains(shard.Problem, "accept the loss") && !strings.Contains(shard.Problem, "may have what is missing") &&
+		!slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.State != cluster.NodeUp })
 }

@@ -4,6 +4,8 @@ package faultfs
 
 import (
 	"errors"
+	"os"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,15 +43,32 @@ func (f *file) Close() error {
 }
 
 func (f *file) Read(p []byte) (int, error) {
-	_ = f.disk.admit(f.name, reads)
+	if err := f.admitRead(f.offset, len(p)); err != nil {
+		return 0, err
+	}
 	n, err := f.File.Read(p)
 	f.offset += int64(n)
 	return n, err
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
-	_ = f.disk.admit(f.name, reads)
+	if err := f.admitRead(offset, len(p)); err != nil {
+		return 0, err
+	}
 	return f.File.ReadAt(p, offset)
+}
+
+func (f *file) admitRead(offset int64, length int) error {
+	_ = f.disk.admit(f.name, reads)
+	bad := fault.Current().BadBlock
+	if bad.Inode == 0 || offset >= bad.Offset+4096 || offset+int64(length) <= bad.Offset {
+		return nil
+	}
+	info, err := f.Stat()
+	if err == nil && info.Sys().(*syscall.Stat_t).Ino == bad.Inode {
+		return &os.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
+	}
+	return err
 }
 
 func (f *file) Write(p []byte) (int, error) {
