@@ -150,7 +150,8 @@ func (l *lane) settle(answers []answer, done []*call, now instant) []*call {
 			continue
 		}
 		k := l.land(int(i))
-		if status, reason := wire.Peek(a.reply); status == wire.Retryable || status == wire.Unknown {
+		// A full disk lasts, and calls that waited for it would hold up the deletes behind them.
+		if status, reason := wire.Peek(a.reply); status == wire.Retryable && reason != wire.ReasonDiskFull || status == wire.Unknown {
 			k.inDoubt = k.inDoubt || status == wire.Unknown
 			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
 			l.flow.turnedAway(now, reason == wire.ReasonOverloaded)

@@ -92,6 +92,7 @@ const (
 // Why a call gave up.
 const (
 	ReasonOverloaded = Reason(wire.ReasonOverloaded) // the shard's queue is full
+	ReasonDiskFull   = Reason(wire.ReasonDiskFull)   // a node of the shard has no room for the write
 	ReasonDeadline   = Reason(wire.ReasonDeadline)   // the time ran out, or the context or the client ended
 )
 
@@ -101,7 +102,7 @@ var reasonNames = map[Reason]string{
 	ReasonBelowFloor: "below floor", ReasonAboveCeiling: "above ceiling", ReasonOverflow: "overflow",
 	ReasonWrongKind: "wrong kind", ReasonRangeChanged: "range changed", ReasonCancelled: "cancelled",
 	ReasonBadRequest: "bad request", ReasonIDReused: "ID reused", ReasonClockAhead: "clock ahead",
-	ReasonOverloaded: "overloaded", ReasonDeadline: "deadline",
+	ReasonOverloaded: "overloaded", ReasonDeadline: "deadline", ReasonDiskFull: "disk full",
 }
 
 func (r Reason) String() string { return nameOf(reasonNames, r) }

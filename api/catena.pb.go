@@ -119,6 +119,8 @@ const (
 	Reason_CLOCK_AHEAD Reason = 34
 	Reason_OVERLOADED  Reason = 65
 	Reason_DEADLINE    Reason = 66
+	// A node of the shard has no room for the write. Reads and deletes still work.
+	Reason_DISK_FULL Reason = 67
 )
 
 // Enum value maps for Reason.
@@ -140,6 +142,7 @@ var (
 		34: "CLOCK_AHEAD",
 		65: "OVERLOADED",
 		66: "DEADLINE",
+		67: "DISK_FULL",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -158,6 +161,7 @@ var (
 		"CLOCK_AHEAD":        34,
 		"OVERLOADED":         65,
 		"DEADLINE":           66,
+		"DISK_FULL":          67,
 	}
 )
 
@@ -1775,7 +1779,7 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\aINVALID\x10\x04\x12\r\n" +
 	"\tRETRYABLE\x10\x05\x12\v\n" +
 	"\aUNKNOWN\x10\x06\x12\v\n" +
-	"\aTOO_OLD\x10\a*\x9c\x02\n" +
+	"\aTOO_OLD\x10\a*\xab\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aMISSING\x10\x01\x12\n" +
@@ -1796,7 +1800,8 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\vCLOCK_AHEAD\x10\"\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10A\x12\f\n" +
-	"\bDEADLINE\x10B2\xc1\x01\n" +
+	"\bDEADLINE\x10B\x12\r\n" +
+	"\tDISK_FULL\x10C2\xc1\x01\n" +
 	"\x06Catena\x12=\n" +
 	"\x06Commit\x12\x18.catena.v1.CommitRequest\x1a\x19.catena.v1.CommitResponse\x127\n" +
 	"\x04Read\x12\x16.catena.v1.ReadRequest\x1a\x17.catena.v1.ReadResponse\x12?\n" +

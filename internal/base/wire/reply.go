@@ -46,6 +46,7 @@ const (
 	ReasonWrongNode  Reason = iota + 64 // the node does not have that role; fetch the map
 	ReasonOverloaded                    // back off
 	ReasonDeadline                      // the request's time ran out while it was queued
+	ReasonDiskFull                      // a member of the chain has no room; the message names it
 )
 
 // Version is a commit's number within its shard, and so the version of each
