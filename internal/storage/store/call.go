@@ -66,7 +66,7 @@ func (w *scratch) release() {
 	scratchPool.Put(w)
 }
 
-// errUnavailable and errBusy are answered as retryable. Other errors make a call invalid.
+// errUnavailable, errBusy and a Shortage are answered as retryable. Other errors make a call invalid.
 var (
 	errUnavailable = errors.New("the shard is not being served here")
 	errBusy        = errors.New("the call must wait for a flush")
@@ -128,7 +128,9 @@ func (s *Shard) parse(w *scratch, r *request, encoded []byte, read bool, shards 
 // appendFailure appends the outcome of a call that did not run.
 func appendFailure(b []byte, err error) []byte {
 	o := wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}
-	switch {
+	switch _, short := errors.AsType[Shortage](err); {
+	case short:
+		o.Status, o.Reason = wire.Retryable, wire.ReasonDiskFull
 	case errors.Is(err, errUnavailable):
 		o = wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonWrongNode}
 	case errors.Is(err, errBusy):

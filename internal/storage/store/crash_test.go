@@ -307,24 +307,24 @@ func TestSnapshotSpreadsNoDamage(t *testing.T) {
 }
 
 func TestFailedFlushIsFatal(t *testing.T) {
-	full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+	broken := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
-			return syscall.ENOSPC
+			return syscall.EIO
 		}
 		return nil
 	})}
 	fatal := make(chan error, 10)
-	e := must(NewEnv(Options{FS: errorfs.Wrap(vfs.NewMem(), full), Memory: 8 << 20, Fatal: func(err error) { fatal <- err }}))
+	e := must(NewEnv(Options{FS: errorfs.Wrap(vfs.NewMem(), broken), Memory: 8 << 20, Fatal: func(err error) { fatal <- err }}))
 	t.Cleanup(func() { check(t, e.Close()) })
 	e.SetShards(1)
 	r := openReplica(t, e, "s")
 	r.write(put("a", nil))
-	full.On()
+	broken.On()
 	r.flushNow()
-	if err := <-fatal; !errors.Is(err, syscall.ENOSPC) {
+	if err := <-fatal; !errors.Is(err, syscall.EIO) {
 		t.Fatal(err)
 	}
-	full.Off()
+	broken.Off()
 	if r.Poll(); r.Durable().Seq != 0 || r.Damaged() {
 		t.Fatalf("durable is %v, and damaged is %v", r.Durable(), r.Damaged())
 	}

@@ -27,6 +27,8 @@ type Options struct {
 	Memory int64
 	// Fatal is told, from any goroutine, that the disk has failed. The node must stop.
 	Fatal func(error)
+	// MayMerge reports whether so many merges fit on the disk at once. If it is nil, they do.
+	MayMerge func(merges int64) bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -78,6 +80,7 @@ func NewEnv(o Options) (*Env, error) {
 		return nil, err
 	}
 	e.disk = disk.NewShared(o.FS, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.memory.pace, o.Logger, o.Fatal)
+	e.disk.LimitMerges(o.MayMerge)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0))))
 	e.flushTurn = semaphore.NewWeighted(1)

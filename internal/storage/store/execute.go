@@ -96,6 +96,8 @@ func (x *execution) run(r *request) error {
 		return errTooOld
 	case expiring && at > x.clock+ids.Millis(ids.MaxAhead.Milliseconds()):
 		return errClockAhead
+	case x.shortage.bars(r):
+		return x.shortage
 	case r.Kind == wire.KindResolve:
 		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled}})
 		return nil

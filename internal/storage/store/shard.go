@@ -38,7 +38,8 @@ type Shard struct {
 	// db is replaced by Install.
 	db atomic.Pointer[database]
 	tables
-	use usage
+	use      usage
+	shortage Shortage
 
 	parkedCalls, parkedBytes int
 	// parking has the calls of the current batch that wait to be handed to the pool.

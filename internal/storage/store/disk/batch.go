@@ -3,11 +3,14 @@ package disk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/storage/space"
 )
 
 // Batch is an atomic change. It is a series of files whose ranges do not
@@ -24,11 +27,15 @@ func (d *DB) Write(build func(*Batch) error) error {
 	b := &Batch{db: d}
 	err := build(b)
 	if err = cmp.Or(err, b.EndFile()); err != nil {
-		return err
+		return errors.Join(err, b.discard())
 	}
 	defer d.gate.poked.Raise()
 	defer d.tables.Changed()
-	return d.db.Ingest(context.Background(), b.paths)
+	if err = d.db.Ingest(context.Background(), b.paths); space.RanOut(err) {
+		// Only a sync fails so here, and then the batch must not be tried again.
+		return errors.New("ingest a batch: " + err.Error())
+	}
+	return err
 }
 
 // EndFile makes what follows go to another file.
@@ -46,7 +53,7 @@ func (b *Batch) needFile() error {
 		return nil
 	}
 	o := b.db.options
-	path := o.FS.PathJoin(b.db.dir, fmt.Sprintf("batch-%d", len(b.paths)))
+	path := o.FS.PathJoin(b.db.dir, fmt.Sprint(batchPrefix, len(b.paths)))
 	// A crash may have left this name linked to a live table. Create replaces the link, not the content.
 	f, err := o.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

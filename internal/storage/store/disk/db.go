@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/quota"
+	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
@@ -127,7 +128,9 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
-			if !errors.Is(err, errAbandoned) {
+			if space.RanOut(err) {
+				time.Sleep(mergeAgainAfter)
+			} else if !errors.Is(err, errAbandoned) {
 				once.Do(func() { failed(err) })
 				time.Sleep(retryPause)
 			}

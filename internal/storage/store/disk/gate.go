@@ -34,8 +34,10 @@ const (
 type turns struct {
 	// running bounds the compactions under way.
 	running *semaphore.Weighted
-	// heavy is held by the one whose values are large for this node.
+	// heavy is held by the one whose values are large for this node, or by any while the disk is cramped.
 	heavy *semaphore.Weighted
+	// fit is the function given to LimitMerges, or nil.
+	fit func(merges int64) bool
 	// lagging counts the databases whose level 0 is hurryAt deep.
 	lagging atomic.Int64
 	// debt is the sum of the gates' debts.
@@ -156,7 +158,7 @@ func (g *gate) due(db *pebble.DB) bool {
 
 // compact waits for a turn, and reports whether it then ran a compaction to its end.
 func (g *gate) compact(ctx context.Context, db *pebble.DB) bool {
-	if g.weigh(compactAt) > compactAt {
+	if g.weigh(compactAt) > compactAt || g.turns.cramped() {
 		if g.turns.heavy.Acquire(ctx, 1) != nil {
 			return false
 		}

@@ -1,0 +1,253 @@
+// Package space is a node's one account of the room on its disk. Everything
+// that depends on free space asks it: heads, joiners, merges, the log, and the
+// membership service.
+//
+// The node's room is the file system's free space, less
+//
+//   - what is committed or claimed, but not written yet;
+//   - a second copy of the largest shard, which a merge may need;
+//   - slack, for the writes that are on their way when the room ends, and for deletes after that.
+//
+// Other programs may take the free space at any time. So the node also holds a
+// reserve in files of its own, which it gives up piece by piece to writes that
+// would otherwise fail.
+package space
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/wake"
+)
+
+const (
+	// The reserve and the slack are each this part of the disk, up to their limits.
+	partsInDisk = 16
+	maxReserve  = int64(32 * bytesize.MiB)
+	maxSlack    = int64(256 * bytesize.MiB)
+	// maxMerge is about the most that one merge writes, however large its shard is.
+	maxMerge = int64(2 * bytesize.GiB)
+	// With less room than scarce, a node can run out within seconds, so it watches more closely.
+	scarce = int64(4 * bytesize.GiB)
+
+	measureEvery = 100 * time.Millisecond
+	// A failed write or claim is remembered for this long, which is more than the pause before it is tried again.
+	failureLasts = 3 * time.Second
+)
+
+// Options configure an account.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// IsTable tells the files whose writers can give up and try again later.
+	IsTable func(name string) bool
+	Logger  *slog.Logger
+}
+
+// Survey is what a node's databases take.
+type Survey struct {
+	// Shards has the size that each database will have once it is flushed and its merge has ended.
+	Shards map[cluster.ShardID]int64
+	// Passing is what the merges under way will give back.
+	Passing int64
+}
+
+// Books are the parts of a node that an account reads and tells.
+type Books struct {
+	// Survey may be slow, and may wait for the disk.
+	Survey func() Survey
+	// Unwritten returns the bytes that are logged but not yet in a database. It must be quick.
+	Unwritten func() int64
+	// Measured follows each measurement.
+	Measured func(*cluster.Disk)
+}
+
+// Account is safe for concurrent use. Disk and Logged take no lock.
+type Account struct {
+	Options
+	ctx     context.Context
+	reserve reserve
+
+	disk atomic.Pointer[cluster.Disk]
+	// untilDue is how much may still be logged before the next measurement is due.
+	untilDue atomic.Int64
+	due      wake.Flag
+
+	mu        sync.Mutex
+	size      int64
+	free      int64
+	unwritten int64
+	survey    Survey
+	claims    map[*Claim]struct{}
+	// refused says when each shard's claim last failed, and ranOutAt when a write did.
+	refused  map[cluster.ShardID]time.Time
+	ranOutAt time.Time
+}
+
+// New returns an account that knows nothing until Start. Its file system works at
+// once, and writes that wait for space give up when ctx ends.
+func New(ctx context.Context, o Options) *Account {
+	a := &Account{Options: o, ctx: ctx, due: wake.New(), claims: map[*Claim]struct{}{}, refused: map[cluster.ShardID]time.Time{}}
+	a.reserve.find(o.FS, o.Dir)
+	a.disk.Store(new(cluster.Disk))
+	return a
+}
+
+// Start takes the first measurement and makes the reserve, for which the folder
+// must be locked. It then keeps the account up to date until its context ends.
+func (a *Account) Start(b Books) error {
+	a.takeSurvey(b)
+	if err := a.measure(b); err != nil {
+		return fmt.Errorf("measure the disk of %q: %w", a.Dir, err)
+	}
+	go a.keepSurveying(b)
+	go a.keepMeasuring(b)
+	return nil
+}
+
+func (a *Account) keepMeasuring(b Books) {
+	for ticks := time.Tick(measureEvery); ; {
+		select {
+		case <-ticks:
+		case <-a.due:
+		case <-a.ctx.Done():
+			return
+		}
+		// A disk that can no longer be measured fails its writes too, and they report it.
+		_ = a.measure(b)
+	}
+}
+
+// keepSurveying spends at most a fiftieth of a core, or a tenth while room is scarce.
+func (a *Account) keepSurveying(b Books) {
+	for pause := measureEvery; sleep.For(a.ctx, pause); {
+		began := time.Now()
+		a.takeSurvey(b)
+		if pause = max(50*time.Since(began), time.Second); a.Disk().Room < scarce {
+			pause = max(10*time.Since(began), measureEvery)
+		}
+	}
+}
+
+func (a *Account) takeSurvey(b Books) {
+	s := b.Survey()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.survey = s
+}
+
+// Disk returns the last measurement, which must not be changed.
+func (a *Account) Disk() *cluster.Disk { return a.disk.Load() }
+
+// Logged notes new entries. The less room there is, the sooner they cause a measurement.
+func (a *Account) Logged(bytes int) {
+	if a.untilDue.Add(-int64(bytes)) < 0 {
+		a.due.Raise()
+	}
+}
+
+func (a *Account) measure(b Books) error {
+	// In this order, bytes that are flushed meanwhile count twice, rather than not at all.
+	unwritten := b.Unwritten()
+	usage, err := a.FS.GetDiskUsage(a.Dir)
+	if err != nil {
+		return err
+	}
+	size, free := int64(usage.TotalBytes), int64(usage.AvailBytes)
+	if a.ranOutLately() {
+		// A quota, or a lack of inodes, does not show in the free space.
+		free = 0
+	}
+	free -= a.reserve.refill(min(size/partsInDisk, maxReserve), free)
+
+	a.mu.Lock()
+	a.size, a.free, a.unwritten = size, free, unwritten
+	a.balanceLocked()
+	a.mu.Unlock()
+	b.Measured(a.Disk())
+	return nil
+}
+
+func (a *Account) noteRanOut() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.ranOutAt = time.Now()
+}
+
+func (a *Account) ranOutLately() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.ranOutAt) < failureLasts
+}
+
+func (a *Account) slackLocked() int64 { return min(a.size/partsInDisk, maxSlack) }
+
+// unpromisedLocked is the free space that nothing has a right to yet.
+func (a *Account) unpromisedLocked() int64 {
+	left := a.free - a.unwritten
+	for c := range a.claims {
+		left -= c.unwritten()
+	}
+	return left
+}
+
+// balanceLocked works the room out, and publishes it.
+func (a *Account) balanceLocked() {
+	d := &cluster.Disk{Size: a.size, Free: a.free, Shards: map[cluster.ShardID]int64{}}
+	maps.Copy(d.Shards, a.survey.Shards)
+	maps.DeleteFunc(a.refused, func(_ cluster.ShardID, at time.Time) bool { return time.Since(at) > failureLasts })
+	d.Refused = slices.Sorted(maps.Keys(a.refused))
+	passing := a.survey.Passing
+	for c := range a.claims {
+		// The copy that a snapshot replaces gives its space back.
+		passing += a.survey.Shards[c.shard]
+		d.Shards[c.shard] = c.bytes
+	}
+	var data, largest int64
+	for _, size := range d.Shards {
+		data, largest = data+size, max(largest, size)
+	}
+	held, wanted := a.reserve.sizes()
+	slack := a.slackLocked()
+	d.Room = a.unpromisedLocked() + passing - min(largest, maxMerge) - slack - (wanted - held)
+	// A disk is low once the node has four fifths of the data that it can have, or others have nearly filled it.
+	d.Margin = max((data+d.Room)/5, min(a.size/10, scarce))
+
+	// A full disk stays so until it has some room, or each merge and restart would let a few more writes in.
+	least := int64(0)
+	if last := a.Disk(); last.State >= cluster.DiskFull || last.Size == 0 {
+		least = slack / 4
+	}
+	switch {
+	case a.free+held < wanted/4:
+		d.State = cluster.DiskExhausted
+	case d.Room <= least:
+		d.State = cluster.DiskFull
+	case d.Room < d.Margin:
+		d.State = cluster.DiskLow
+	}
+	a.untilDue.Store(max(d.Room, slack) / 32)
+	a.disk.Store(d)
+}
+
+// MayMerge reports whether so many merges fit on the disk at once.
+func (a *Account) MayMerge(merges int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var largest int64
+	for _, size := range a.survey.Shards {
+		largest = max(largest, size)
+	}
+	return merges*min(largest, maxMerge) < a.Disk().Room
+}

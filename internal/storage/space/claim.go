@@ -1,0 +1,71 @@
+package space
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+)
+
+// Claim is space that is set aside for a new copy of a shard.
+type Claim struct {
+	account *Account
+	shard   cluster.ShardID
+	bytes   int64
+	written atomic.Int64
+}
+
+// Claim sets space aside, and waits for that until ctx ends. A claim may take
+// the node past its room, since a missing copy is worse than a refused write.
+// The membership service makes no move by choice that would.
+func (a *Account) Claim(ctx context.Context, shard cluster.ShardID, bytes int64) (*Claim, error) {
+	c := &Claim{account: a, shard: shard, bytes: bytes}
+	for {
+		available := a.grant(c)
+		if bytes <= available {
+			return c, nil
+		}
+		if !sleep.For(ctx, measureEvery) {
+			return nil, fmt.Errorf("the copy needs %s, and the disk has room for %s",
+				humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(available)))
+		}
+	}
+}
+
+// grant enters c if it fits, and returns the most that would have.
+func (a *Account) grant(c *Claim) (available int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// Even with no free space, the reserve has room for a small shard.
+	held, wanted := a.reserve.sizes()
+	available = max(a.unpromisedLocked()-a.slackLocked()/2, 0) + max(held-wanted*3/4, 0)
+	if c.bytes <= available {
+		a.claims[c] = struct{}{}
+		delete(a.refused, c.shard)
+	} else {
+		a.refused[c.shard] = time.Now()
+	}
+	a.balanceLocked()
+	return available
+}
+
+// Write counts bytes of the copy as written, so that they do not count twice.
+func (c *Claim) Write(p []byte) (int, error) {
+	c.written.Add(int64(len(p)))
+	return len(p), nil
+}
+
+func (c *Claim) unwritten() int64 { return max(c.bytes-c.written.Load(), 0) }
+
+// Release ends the claim, once the copy has been installed or deleted. It may be repeated.
+func (c *Claim) Release() {
+	a := c.account
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.claims, c)
+}

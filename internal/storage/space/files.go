@@ -1,0 +1,112 @@
+package space
+
+import (
+	"errors"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/sleep"
+)
+
+// RanOut reports whether err is for want of space.
+func RanOut(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Files returns a file system in which an operation that finds no space is given some of the reserve.
+//
+// Tables may take only half of that, and then fail. Everything else is small
+// and cannot be left half done, so it may take all, and then waits for space. To
+// the rest of the node that is a stalled disk. A sync is never repeated, since
+// the kernel may have dropped what it could not write.
+func (a *Account) Files() vfs.FS { return files{a.FS, a} }
+
+// insist repeats an operation on the named file for as long as it may.
+func (a *Account) insist(name string, op func() error) error {
+	for waited := false; ; {
+		err := op()
+		if err == nil || !RanOut(err) {
+			return err
+		}
+		a.due.Raise()
+		table, keep := a.IsTable(name), int64(0)
+		if table {
+			keep = pieces / 2
+		}
+		if a.reserve.giveUp(keep) {
+			continue
+		}
+		a.noteRanOut()
+		if !table && !waited {
+			waited = true
+			a.Logger.Error("the disk is full and the reserve is used up; waiting for space", "file", name)
+		}
+		if table || !sleep.For(a.ctx, measureEvery) {
+			return err
+		}
+	}
+}
+
+type files struct {
+	vfs.FS
+	account *Account
+}
+
+func (s files) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	f := &file{account: s.account, name: name}
+	err := s.account.insist(name, func() (err error) {
+		f.File, err = open()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (s files) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return s.open(name, func() (vfs.File, error) { return s.FS.Create(name, c) })
+}
+
+func (s files) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return s.open(name, func() (vfs.File, error) { return s.FS.OpenReadWrite(name, c, opts...) })
+}
+
+// Link and Rename add no more than a name, so they wait even if that is a table's.
+func (s files) Link(oldname, newname string) error {
+	return s.account.insist(s.PathDir(newname), func() error { return s.FS.Link(oldname, newname) })
+}
+
+func (s files) Rename(oldname, newname string) error {
+	return s.account.insist(s.PathDir(newname), func() error { return s.FS.Rename(oldname, newname) })
+}
+
+func (s files) MkdirAll(dir string, perm os.FileMode) error {
+	return s.account.insist(dir, func() error { return s.FS.MkdirAll(dir, perm) })
+}
+
+func (s files) Unwrap() vfs.FS { return s.FS }
+
+type file struct {
+	vfs.File
+	account *Account
+	name    string
+}
+
+func (f *file) Write(p []byte) (written int, err error) {
+	err = f.account.insist(f.name, func() error {
+		n, err := f.File.Write(p[written:])
+		written += max(n, 0)
+		return err
+	})
+	return written, err
+}
+
+// WriteAt repeats the whole write, which keeps it aligned for direct I/O.
+func (f *file) WriteAt(p []byte, offset int64) (written int, err error) {
+	err = f.account.insist(f.name, func() (err error) {
+		written, err = f.File.WriteAt(p, offset)
+		return err
+	})
+	return written, err
+}

@@ -1,0 +1,90 @@
+package space
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The reserve is given up in pieces, since another program may take whatever a write leaves over.
+const pieces = 32
+
+// reserve is empty files with blocks allocated to them. They are never synced or read.
+type reserve struct {
+	fs  vfs.FS
+	dir string
+	// The files numbered below count exist. Once they are known to have their blocks, each has pieceSize.
+	count, pieceSize atomic.Int64
+
+	// mu guards changes to the files.
+	mu sync.Mutex
+	// allocated counts the pieces that this run has given blocks. A copied folder has the files without them.
+	allocated int64
+}
+
+// find takes over the pieces of an earlier run, which a start on a full disk needs.
+func (r *reserve) find(fs vfs.FS, dataDir string) {
+	r.fs, r.dir = fs, fs.PathJoin(dataDir, "reserve")
+	names, _ := fs.List(r.dir) // without the folder there is no reserve
+	r.count.Store(int64(min(len(names), pieces)))
+}
+
+func (r *reserve) path(piece int64) string { return r.fs.PathJoin(r.dir, fmt.Sprint(piece)) }
+
+// sizes returns the bytes that the reserve has, and should have.
+func (r *reserve) sizes() (held, wanted int64) {
+	return r.count.Load() * r.pieceSize.Load(), pieces * r.pieceSize.Load()
+}
+
+// refill brings the reserve towards its size, and returns how much of the free space that took.
+func (r *reserve) refill(size, free int64) (taken int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	piece := size / pieces
+	r.pieceSize.Store(piece)
+	for r.allocated < pieces {
+		isNew := r.allocated == r.count.Load()
+		// What a write has just been given must not be taken back from it.
+		if isNew && free-taken < 4*piece {
+			break
+		}
+		// A piece that cannot be made is missing, which the account counts against the room.
+		if err := r.allocate(r.allocated, piece); err != nil && isNew {
+			_ = r.fs.Remove(r.path(r.allocated))
+			break
+		}
+		if r.allocated++; isNew {
+			r.count.Add(1)
+			taken += piece
+		}
+	}
+	return taken
+}
+
+func (r *reserve) allocate(piece, size int64) error {
+	if err := r.fs.MkdirAll(r.dir, 0o750); err != nil {
+		return err
+	}
+	f, err := r.fs.OpenReadWrite(r.path(piece), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Preallocate(0, size), f.Close())
+}
+
+// giveUp frees a piece, unless only keep are left. It reports whether it has.
+func (r *reserve) giveUp(keep int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.count.Load() <= keep {
+		return false
+	}
+	last := r.count.Add(-1)
+	r.allocated = min(r.allocated, last)
+	// If this frees nothing, the write fails again and takes the next.
+	_ = r.fs.Remove(r.path(last))
+	return true
+}

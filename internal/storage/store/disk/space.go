@@ -1,0 +1,41 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// batchPrefix starts the name of a file that is being written for ingestion.
+const batchPrefix = "batch-"
+
+// mergeAgainAfter is the pause after a merge that found no space. Pebble has removed its output.
+const mergeAgainAfter = 250 * time.Millisecond
+
+// IsBatch reports whether a file belongs to a Batch.
+func IsBatch(path string) bool { return strings.HasPrefix(filepath.Base(path), batchPrefix) }
+
+// LimitMerges has merges run one at a time unless fit says that the disk has
+// room for so many. It must be called before any database is opened.
+func (s *Shared) LimitMerges(fit func(merges int64) bool) { s.turns.fit = fit }
+
+// cramped reports whether the disk lacks room for all the merges that may run at once.
+func (t *turns) cramped() bool { return t.fit != nil && !t.fit(compactionTurns()) }
+
+// Passing returns the bytes that a merge has written so far, or has replaced and not yet removed.
+func (d *DB) Passing() int64 {
+	m := d.db.Metrics()
+	return m.Compact.InProgressBytes + int64(m.Table.ObsoleteSize)
+}
+
+// discard gives back the space of a batch that has failed.
+func (b *Batch) discard() (err error) {
+	for _, path := range b.paths {
+		if removed := b.db.options.FS.Remove(path); !errors.Is(removed, fs.ErrNotExist) {
+			err = errors.Join(err, removed)
+		}
+	}
+	return err
+}

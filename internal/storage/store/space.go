@@ -1,0 +1,105 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/space"
+	"example.com/catena/internal/storage/store/disk"
+)
+
+// Shortage says which writes a head turns away for want of disk space. The zero value turns none away.
+type Shortage struct {
+	State cluster.DiskState
+	// Node is the member of the chain whose disk is in that state.
+	Node cluster.NodeName
+}
+
+func (s Shortage) Error() string {
+	if s.State == cluster.DiskExhausted {
+		return "the disk of node " + string(s.Node) + " is full and its reserve is used up; free some space on it"
+	}
+	return "the disk of node " + string(s.Node) + " is full; delete data, or add space or a node"
+}
+
+// bars reports whether a request whose ID is new must be turned away. An
+// overwrite counts as growth, since the old value stays until a merge.
+func (s Shortage) bars(r *request) bool {
+	grows := func(op wire.Op) bool {
+		return op.Code.IsChange() && op.Code != wire.OpDelete && op.Code != wire.OpDeletePrefix
+	}
+	return s.State == cluster.DiskExhausted || s.State == cluster.DiskFull && slices.ContainsFunc(r.ops, grows)
+}
+
+// Restrict sets the shortage that Execute observes.
+func (s *Shard) Restrict(shortage Shortage) { s.shortage = shortage }
+
+// IsTable reports whether the store can do without writing this file for now.
+func IsTable(path string) bool { return disk.HoldsData(path) || disk.IsBatch(path) }
+
+// flushAgainAfter is the pause after a flush that found no space.
+const flushAgainAfter = time.Second
+
+// flushWhenItFits repeats a flush until the disk has space for it. The log has its entries meanwhile.
+func (d *database) flushWhenItFits(g *generation) error {
+	for {
+		before := d.writer
+		err := d.flush(g)
+		if !space.RanOut(err) {
+			return err
+		}
+		d.writer = before
+		if !sleep.For(d.ctx, flushAgainAfter) {
+			return d.ctx.Err()
+		}
+	}
+}
+
+// Unflushed is about the bytes that the shards have applied and have yet to write.
+func (e *Env) Unflushed() int64 { return e.memory.dirty() }
+
+// Survey measures the databases of all open shards.
+func (e *Env) Survey() space.Survey {
+	e.memory.mu.Lock()
+	shards := slices.Clone(e.memory.shards)
+	e.memory.mu.Unlock()
+	survey := space.Survey{Shards: map[cluster.ShardID]int64{}}
+	for _, s := range shards {
+		lasting, passing := s.Size()
+		survey.Shards[s.id] = lasting
+		survey.Passing += passing
+	}
+	return survey
+}
+
+// Size returns the bytes that the database will take once it is flushed, and
+// those that a merge takes for now. Any goroutine but the owner may call it.
+func (s *Shard) Size() (lasting, passing int64) {
+	d := s.db.Load()
+	if d.enter() {
+		defer d.leave()
+		if d.disk != nil {
+			passing = d.disk.Passing()
+		}
+	}
+	return max(s.env.sizeOf(d.dir)-passing, 0) + s.use.dirty(), passing
+}
+
+// sizeOf passes over what it cannot examine, since files come and go meanwhile.
+func (e *Env) sizeOf(path string) (bytes int64) {
+	info, err := e.fs.Stat(path)
+	if err != nil {
+		return 0
+	}
+	if !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := e.fs.List(path)
+	for _, name := range names {
+		bytes += e.sizeOf(e.fs.PathJoin(path, name))
+	}
+	return bytes
+}
