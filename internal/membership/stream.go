@@ -114,6 +114,9 @@ func (s *service) receive(c *stream, up *feed.Up) {
 		s.endSessionLocked(c, err)
 		return
 	}
+	if up.Disk != nil {
+		s.planner.ReportDisk(now, c.peer, *up.Disk)
+	}
 	for _, r := range up.Reports {
 		s.planner.Report(now, c.peer, r)
 	}

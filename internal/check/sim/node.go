@@ -25,6 +25,9 @@ type node struct {
 	destroyed bool
 
 	isolation, diskStall, databaseStall period
+	// During a shortage the disk has only so much room.
+	shortage period
+	room     int64
 	// The service hears nothing from the node while it is mute, and it hears nothing while deaf.
 	mute, deaf period
 }

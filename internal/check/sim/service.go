@@ -212,6 +212,8 @@ type session struct {
 	accepted, closed, pushing bool
 	// concerns lists the shards of which a preview is due.
 	concerns []cluster.ShardID
+	// toldRoom is nil until the node has described its disk.
+	toldRoom *int64
 	updates
 }
 
@@ -242,6 +244,7 @@ func (p *process) beat() {
 			p.planSoon(s.leader)
 		}
 	})
+	p.reportDisk()
 }
 
 func (p *process) register() {

@@ -71,6 +71,7 @@ type Agent struct {
 	unsent  map[cluster.ShardID]struct{}
 	// refusal is why the leader turned the node away. The preview that follows an accepted hello clears it.
 	refusal string
+	disk    diskReport
 	// previews wait for OnMap.
 	previews []*cluster.Delta
 }
@@ -297,5 +298,6 @@ func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
 		}
 	}
 	clear(a.unsent)
+	up.Disk = a.disk.take(up.Hello != nil)
 	return up, a.heartbeat
 }

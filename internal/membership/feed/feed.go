@@ -34,6 +34,8 @@ type Up struct {
 	Reports []cluster.Report `json:"reports,omitempty"`
 	// Health makes every message a heartbeat.
 	Health cluster.Health `json:"health,omitzero"`
+	// Disk comes with a Hello, and whenever it has changed much.
+	Disk *cluster.Disk `json:"disk,omitempty"`
 	// Audience asks for the next Update at once, since clients have asked the node for the map lately.
 	Audience bool `json:"audience,omitempty"`
 }

@@ -42,7 +42,7 @@ func (p *Planner) move(s *shard, from, to *node) {
 	p.moveHome(s, home)
 }
 
-// spread moves shards off draining nodes, and out of shared racks and hosts.
+// spread moves shards off draining and full nodes, and out of shared racks and hosts.
 func (p *Planner) spread(nodes []*node) (moved bool) {
 	racks, hosts := map[string]bool{}, map[string]bool{}
 	for _, n := range nodes {
@@ -52,12 +52,10 @@ func (p *Planner) spread(nodes []*node) (moved bool) {
 		crowded := distinct(s.home, func(n *node) string { return n.Rack }) < min(len(s.home), len(racks)) ||
 			distinct(s.home, func(n *node) string { return n.Host }) < min(len(s.home), len(hosts))
 		for _, from := range s.home {
-			if !from.record.Draining && !crowded || !p.settled(s) {
+			if !from.record.Draining && !from.outOfRoom() && !crowded || !p.settled(s) {
 				continue
 			}
-			others := without(s.home, from)
-			to := p.pickHome(s, others)
-			if to != nil && p.hasRoom(s, to) && (from.record.Draining || conflict(to, others) < conflict(from, others)) {
+			if to := p.betterHome(s, from); to != nil && p.hasRoom(s, to) {
 				p.move(s, from, to)
 				moved = true
 				break
@@ -65,6 +63,22 @@ func (p *Planner) spread(nodes []*node) (moved bool) {
 		}
 	}
 	return moved
+}
+
+// betterHome returns where s should go in place of from, or nil.
+func (p *Planner) betterHome(s *shard, from *node) *node {
+	others := without(s.home, from)
+	if from.record.Draining {
+		if to := p.pickHome(s, others); to != nil && p.fit(s, to) != noFit {
+			return to
+		}
+		return nil
+	}
+	to := p.roomyHome(s, others)
+	if to == nil || !from.outOfRoom() && conflict(to, others) >= conflict(from, others) {
+		return nil
+	}
+	return to
 }
 
 func distinct(nodes []*node, place func(*node) string) int {
@@ -105,6 +119,9 @@ func (p *Planner) pour(nodes []*node, floor, ceiling int) (moved bool) {
 	// a node has nothing for keeps that from being found out anew for each pair.
 	barred := make([][]string, len(nodes))
 	for _, to := range nodes {
+		if to.lowOnRoom() {
+			continue
+		}
 		for i := len(nodes) - 1; i >= 0 && to.load.homes < ceiling && to.load.copying < p.options.Rebuilds; i-- {
 			from, keeps := nodes[i], max(floor, to.load.homes+1)
 			if homes[i] <= keeps {
@@ -135,7 +152,7 @@ func (p *Planner) gift(from, to *node) *shard {
 			continue
 		}
 		others := without(s.home, from)
-		if !p.suits(s, to, others) || conflict(to, others) > conflict(from, others) {
+		if !p.suits(s, to, others) || conflict(to, others) > conflict(from, others) || p.fit(s, to) != roomy {
 			continue
 		}
 		if known := len(slices.DeleteFunc(others, func(n *node) bool { return n.mark != p.mark })); known > most {

@@ -41,6 +41,7 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 		}
 	}
 	d.fill()
+	d.relieve()
 	// With nobody to take its place, a slow member is better than a short chain.
 	// So is a cut one, for as long as the cut may be mere slowness.
 	for i, m := range config.Members {
@@ -126,7 +127,7 @@ func (d *draft) eligible(n *node, others []*node) bool {
 
 // admits reports whether a home node joins now.
 func (d *draft) admits(n *node) bool {
-	if !n.usable() || n.record.Draining || n.status.held && !d.urgent() {
+	if !n.usable() || n.record.Draining || n.status.held && !d.urgent() || d.shuns(n) {
 		return false
 	}
 	if d.eligible(n, d.p.nodesOf(d.members)) && !d.p.doubts(d.s, n) {
@@ -181,12 +182,12 @@ func (d *draft) spare() *node {
 		if !d.eligible(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
 			return cost{}, false
 		}
-		c := cost{conflict: conflict(n, others), load: 2 * (n.load.members + n.courted)}
+		c := cost{conflict: conflict(n, others), fit: p.fit(s, n), load: 2 * (n.load.members + n.courted)}
 		if !p.answered(s, n) {
 			c.unheard = 1
 		}
 		switch {
-		case p.doubts(s, n):
+		case p.doubts(s, n) || n.outOfRoom():
 			c.doubt = 2
 		case !n.welcome() || s.damaged(n) || n.health.DiskWait >= p.options.Stall/2 || n.partedFrom(others):
 			c.doubt = 1

@@ -32,6 +32,8 @@ type NodeInfo struct {
 	Replicas int `json:"replicas"`
 	// Why says what keeps the node out of chains, if anything does.
 	Why string `json:"why,omitempty"`
+	// Disk is the node's last account of it.
+	Disk cluster.Disk `json:"disk"`
 }
 
 // Nodes describes the nodes in the map, sorted by name.
@@ -39,7 +41,7 @@ func (p *Planner) Nodes() []NodeInfo {
 	var infos []NodeInfo
 	for _, v := range p.state.nodes.after(0) {
 		if n := p.nodes[v.Record.Name]; n != nil && !v.Record.Removed {
-			infos = append(infos, NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n)})
+			infos = append(infos, NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n), Disk: n.disk})
 		}
 	}
 	slices.SortFunc(infos, func(a, b NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
@@ -54,6 +56,8 @@ func (p *Planner) why(n *node) string {
 		return "neither the service nor its neighbours can reach it"
 	case !n.status.contact:
 		return "it is not in contact with the service"
+	case n.outOfRoom():
+		return whyNoRoom(&n.disk)
 	case n.status.stalled:
 		return fmt.Sprintf("its disk has not answered for %v", n.health.DiskWait.Round(10*time.Millisecond))
 	case n.status.leaving:
@@ -66,6 +70,8 @@ func (p *Planner) why(n *node) string {
 		return "its disk has stalled, and it joins no chain until that is quick again"
 	case n.status.held:
 		return fmt.Sprintf("it has failed lately, and joins no chain for %v", (n.heldTill - p.now).Round(100*time.Millisecond))
+	case n.lowOnRoom():
+		return whyNoRoom(&n.disk)
 	}
 	return ""
 }
@@ -151,6 +157,7 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 			e.note("%s stands in", n.Node)
 		}
 	}
+	s.explainRefusals(e)
 	e.Whole = e.Available && r.Config.Whole(p.settings.Replicas)
 	if !r.Config.Open {
 		e.note("epoch %d is not open yet", r.Config.Epoch)
@@ -196,6 +203,9 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	}
 	t := p.tally(s)
 	_, obstacle := p.assemble(s, t)
+	if obstacle != noObstacle && p.explainNoRoom(s, t, e) {
+		return
+	}
 	absent := slices.Clone(t.unreported)
 	for _, c := range t.pieces {
 		if !c.from.usable() {

@@ -23,6 +23,7 @@ type node struct {
 	status status
 	hearing
 	suspicion
+	space
 	// lateness is that of its heartbeats. pauses are its brief silences, and
 	// hiccups its stalls and cuts that have ended.
 	lateness, pauses, hiccups lateness

@@ -19,10 +19,14 @@ const (
 )
 
 // cost ranks the candidates for a place. Earlier fields weigh more.
-type cost struct{ doubt, conflict, unheard, stranger, load int }
+type cost struct {
+	doubt, conflict         int
+	fit                     fit
+	unheard, stranger, load int
+}
 
 func (c cost) less(o cost) bool {
-	return cmp.Or(c.doubt-o.doubt, c.conflict-o.conflict, c.unheard-o.unheard, c.stranger-o.stranger, c.load-o.load) < 0
+	return cmp.Or(c.doubt-o.doubt, c.conflict-o.conflict, int(c.fit-o.fit), c.unheard-o.unheard, c.stranger-o.stranger, c.load-o.load) < 0
 }
 
 // conflict measures how likely n is to fail together with others.
@@ -89,12 +93,20 @@ func (p *Planner) suits(s *shard, n *node, others []*node) bool {
 // pickHome returns the best further home of s beside others.
 func (p *Planner) pickHome(s *shard, others []*node) *node {
 	return p.pick(others, nil, func(n *node) (cost, bool) {
-		c := cost{conflict: conflict(n, others), load: 2 * n.load.homes}
-		if n.mark != p.mark {
-			c.load++
-		}
-		return c, p.suits(s, n, others)
+		return p.homeCost(s, n, others), p.suits(s, n, others)
 	})
+}
+
+// homeCost ranks a node without room last. It is still taken if there is no other, since it may get room.
+func (p *Planner) homeCost(s *shard, n *node, others []*node) cost {
+	c := cost{conflict: conflict(n, others), fit: p.fit(s, n), load: 2 * n.load.homes}
+	if c.fit == noFit {
+		c.doubt = 1
+	}
+	if n.mark != p.mark {
+		c.load++
+	}
+	return c
 }
 
 func (p *Planner) setHome(s *shard, home []*node) {
@@ -178,7 +190,7 @@ func (p *Planner) rehome(s *shard) {
 // heir prefers a node that is in the chain already, and so has some or all of the data.
 func (p *Planner) heir(s *shard, others []*node) *node {
 	for _, n := range s.members {
-		if p.suits(s, n, others) {
+		if p.suits(s, n, others) && p.fit(s, n) != noFit {
 			return n
 		}
 	}
@@ -206,6 +218,9 @@ func (p *Planner) abandoned(s *shard, n *node) bool {
 	}
 	if len(members) == 0 {
 		return false
+	}
+	if p.outgrown(s, n) {
+		return true
 	}
 	if _, known := s.awayAt[n.Node]; !known {
 		if s.awayAt == nil {

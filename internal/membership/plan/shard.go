@@ -126,6 +126,7 @@ func (p *Planner) noteStep(s *shard, r *ShardRecord) {
 }
 
 func (s *shard) count(d int) {
+	s.forgetIncoming()
 	for _, n := range s.home {
 		n.load.homes += d
 	}

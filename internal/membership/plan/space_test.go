@@ -1,0 +1,148 @@
+package plan
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// shardSize is what every copy takes in these tests, and diskMargin the room below which a disk is low.
+const shardSize, diskMargin = 100, 150
+
+// disks gives each machine room for so many bytes of copies. One that is not listed has plenty.
+type disks map[*machine]int64
+
+func (d disks) report(w *world) {
+	for _, m := range w.machines {
+		capacity, listed := d[m]
+		if !listed {
+			capacity = 1000 * shardSize
+		}
+		disk := cluster.Disk{Size: 1 << 20, Room: capacity, Margin: diskMargin, Shards: map[cluster.ShardID]int64{}}
+		for id, r := range m.copies {
+			if r.prefix > 0 {
+				disk.Shards[id], disk.Room = shardSize, disk.Room-shardSize
+			}
+		}
+		if disk.Room <= 0 {
+			disk.State = cluster.DiskFull
+		} else if disk.Room < diskMargin {
+			disk.State = cluster.DiskLow
+		}
+		if m.informed() {
+			w.planner.ReportDisk(w.now, m.Peer, disk)
+		}
+	}
+}
+
+// run also checks that the planner has come to rest by the end.
+func (d disks) run(w *world, length time.Duration, each func()) {
+	w.t.Helper()
+	var version cluster.MapVersion
+	for end := w.now + length; w.now < end; w.step() {
+		if d.report(w); end-w.now > length/4 {
+			version = w.state.version
+		}
+		each()
+	}
+	if w.state.version != version {
+		w.t.Fatal("the planner is still making changes")
+	}
+}
+
+func (w *world) chainsOf(m *machine) int { return w.planner.nodes[m.Node].load.members }
+
+func (w *world) expectWhole() {
+	w.t.Helper()
+	for id := range w.committed {
+		if e := w.planner.Explain(cluster.ShardID(id)); !e.Whole {
+			w.t.Fatalf("shard %d: %s", id, e.Problem)
+		}
+	}
+}
+
+func TestAFullMemberIsReplacedAtOnceWhenASpareHasRoom(t *testing.T) {
+	w := newWorld(t, 4, 4, 8, Options{})
+	victim, start := w.machines[0], w.now
+	disks{victim: 0}.run(w, 20*time.Second, func() {
+		if w.now-start > 200*ms && w.chainsOf(victim) > 0 {
+			t.Fatalf("after %v the full node is still in %d chains", w.now-start, w.chainsOf(victim))
+		}
+	})
+	if w.expectWhole(); len(victim.copies) > 0 {
+		t.Errorf("the full node keeps %d copies", len(victim.copies))
+	}
+	disks{}.run(w, 20*time.Second, func() {})
+	if w.expectWhole(); w.chainsOf(victim) != 6 {
+		t.Errorf("with room again, the node is in %d chains", w.chainsOf(victim))
+	}
+}
+
+func TestAFullClusterKeepsItsCopiesAndMovesToANewNode(t *testing.T) {
+	w := newWorld(t, 3, 3, 12, Options{})
+	full := disks{w.machines[0]: 12 * shardSize, w.machines[1]: 12*shardSize + 10, w.machines[2]: 12*shardSize + 10}
+	allCopies := func() {
+		for id := range w.committed {
+			if c := w.config(cluster.ShardID(id)); len(c.FullMembers()) < 3 {
+				t.Fatalf("shard %d has only %v", id, c.Members)
+			}
+		}
+	}
+	full.run(w, 5*time.Second, allCopies)
+	if len(w.changes) > 0 {
+		t.Fatalf("%d changes were made with nowhere to go", len(w.changes))
+	}
+	full[w.add("rack3")] = 12 * shardSize
+	full.run(w, 20*time.Second, allCopies)
+	w.expectWhole()
+	for _, m := range w.machines {
+		if w.chainsOf(m) != 9 {
+			t.Errorf("%s is in %d chains", m.Node, w.chainsOf(m))
+		}
+	}
+}
+
+func TestASmallNodeGetsOnlyWhatLeavesItRoom(t *testing.T) {
+	w := newWorld(t, 3, 3, 12, Options{})
+	small := w.add("rack3")
+	d := disks{small: 4*shardSize + diskMargin}
+	// A real node describes its disk in the message with which it registers.
+	if w.planner.Register(w.now, small.Registration) == nil {
+		small.registered = true
+	}
+	d.run(w, 20*time.Second, func() {})
+	if w.expectWhole(); w.chainsOf(small) != 4 {
+		t.Errorf("a node with room for 4 copies is in %d chains", w.chainsOf(small))
+	}
+}
+
+func TestRepairsAvoidAFullNode(t *testing.T) {
+	w := newWorld(t, 5, 5, 10, Options{StandInGrace: time.Second})
+	d := disks{w.machines[0]: 0}
+	d.run(w, 20*time.Second, func() {})
+	w.kill(w.machines[1])
+	d.run(w, 20*time.Second, func() {
+		if w.chainsOf(w.machines[0]) > 0 {
+			t.Fatal("the full node was given a place")
+		}
+	})
+	w.expectWhole()
+}
+
+func TestNobodyIsToldToGiveUpTheDataOfAFullDisk(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	keeper, others := w.machines[0], w.machines[1:]
+	disks{keeper: 0}.run(w, time.Second, func() {})
+	w.kill(w.machines...)
+	for _, m := range others {
+		m.wipe()
+		w.start(m)
+	}
+	w.run(5 * time.Second)
+	e := w.planner.Explain(0)
+	if !strings.Contains(e.Problem, "the disk of n0000 is full") || strings.Contains(e.Problem, "loss") || strings.Contains(e.Problem, "destroyed") {
+		t.Errorf("the explanation is %q", e.Problem)
+	}
+}
