@@ -73,7 +73,8 @@ func (c *Client) Scan(ctx context.Context, partition string, r Range) iter.Seq2[
 }
 
 // ScanAll returns a range as it was at one moment, however many pages that
-// takes. It starts again when a page that it has read changes.
+// takes. It starts again when a page that it has read changes, and returns
+// ErrConflict if writers keep doing that until the deadline.
 func (c *Client) ScanAll(ctx context.Context, partition string, r Range) (items []Item, err error) {
 	_, err = c.Update(ctx, partition, func(run *Run) (err error) {
 		items, err = run.Scan(r, 0)

@@ -3,7 +3,6 @@ package catena
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 
@@ -21,15 +20,15 @@ type Run struct {
 	client *Client
 	// txn has a guard for each read so far, and the changes.
 	txn Txn
-	// stored has the values read. Any other key in covered is missing.
-	stored  map[string]Value
-	covered []Range
+	// got and pages are what has been read.
+	got     map[string]Value
+	pages   []*Page
 	version Version
 	failure *Error
 }
 
 func newRun(ctx context.Context, c *Client, partition string) *Run {
-	return &Run{ctx: ctx, client: c, txn: *NewTxn(partition), stored: map[string]Value{}}
+	return &Run{ctx: ctx, client: c, txn: *NewTxn(partition), got: map[string]Value{}}
 }
 
 // Put is Txn.Put.
@@ -74,7 +73,8 @@ func (r *Run) GetMany(keys ...string) ([]Value, error) {
 	origins := make([]origin, len(keys))
 	var wanted []string
 	for i, key := range keys {
-		if origins[i] = trace(changes, key); origins[i].stored && !r.knows(origins[i].key) {
+		origins[i] = trace(changes, key)
+		if _, known := r.stored(origins[i].key); origins[i].stored && !known {
 			wanted = append(wanted, origins[i].key)
 		}
 	}
@@ -85,62 +85,86 @@ func (r *Run) GetMany(keys ...string) ([]Value, error) {
 			return nil, err
 		}
 		for i, key := range wanted {
-			r.stored[key] = s.Values[i]
+			r.got[key] = s.Values[i]
 			r.txn.Guard(VersionIs(key, s.Values[i].Version))
 		}
 	}
 	values := make([]Value, len(keys))
 	for i, o := range origins {
-		values[i] = o.value(r.stored)
+		values[i] = o.value(r)
 	}
 	return values, nil
 }
 
+// A page of a run's scan has at most leastPage keys, or one in pageShare of those before it.
+// So no read keeps a replica busy for long, and the guards of any scan that fits in memory fit a request.
+const (
+	leastPage = 10_000
+	pageShare = 64
+)
+
 // Scan reads the first limit keys of a range, or all of them if limit is zero.
 // The run conflicts if a key is added, changed or removed in the part it read.
 func (r *Run) Scan(rest Range, limit int) ([]Item, error) {
-	var items []Item
-	for {
-		want := limit
-		if limit > 0 {
-			want -= len(items)
+	var parts [][]Item
+	for count := 0; ; {
+		want := max(leastPage, count/pageShare)
+		if limit != 0 {
+			want = min(want, limit-count)
 		}
 		s, err := r.read(NewQuery(r.txn.partition).Scan(rest, want))
 		if err != nil {
 			return nil, err
 		}
 		page := &s.Pages[0]
-		if items, err = r.appendPage(items, page); err != nil {
+		r.txn.Guard(page.Unchanged())
+		r.pages = append(r.pages, page)
+		items, err := r.withChanges(page)
+		if err != nil {
 			return nil, err
 		}
-		if limit > 0 && len(items) >= limit {
-			return items[:limit], nil
+		if limit > 0 && count+len(items) >= limit {
+			return ownCopy(append(parts, items[:limit-count])), nil
 		}
+		parts, count = append(parts, items), count+len(items)
 		if rest.Start = page.Next; rest.Start == "" {
-			return items, nil
+			return ownCopy(parts), nil
 		}
 	}
 }
 
-// appendPage records a page as read, and appends its range as the run's changes leave it.
-func (r *Run) appendPage(items []Item, page *Page) ([]Item, error) {
-	r.txn.Guard(page.Unchanged())
-	r.covered = append(r.covered, page.Covered)
-	candidates := map[string]bool{}
-	for _, item := range page.Items {
-		r.stored[item.Key], candidates[item.Key] = item.Value, true
+// ownCopy joins items into a list that the function may change without harm to the run.
+func ownCopy(parts [][]Item) []Item {
+	items := slices.Concat(parts...)
+	for i := range items {
+		items[i].Bytes = slices.Clone(items[i].Bytes)
 	}
-	for _, op := range r.changes() {
+	return items
+}
+
+// withChanges returns a page's range as the run's changes leave it.
+func (r *Run) withChanges(page *Page) ([]Item, error) {
+	changes := r.changes()
+	if len(changes) == 0 {
+		return page.Items, nil
+	}
+	keys := make([]string, len(page.Items))
+	for i, item := range page.Items {
+		keys[i] = item.Key
+	}
+	for _, op := range changes {
 		key := string(op.Key)
 		if op.Code == wire.OpMove {
 			key = string(op.Value)
 		}
 		if op.Code != wire.OpDeletePrefix && page.Covered.Contains(key) {
-			candidates[key] = true
+			keys = append(keys, key)
 		}
 	}
-	keys := slices.Sorted(maps.Keys(candidates))
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
 	values, err := r.GetMany(keys...)
+	var items []Item
 	for i, v := range values {
 		if v.Exists() {
 			items = append(items, Item{keys[i], v})
@@ -149,9 +173,22 @@ func (r *Run) appendPage(items []Item, page *Page) ([]Item, error) {
 	return items, err
 }
 
-func (r *Run) knows(key string) bool {
-	_, ok := r.stored[key]
-	return ok || slices.ContainsFunc(r.covered, func(c Range) bool { return c.Contains(key) })
+// stored returns a key's value as the run has read it, if it has.
+func (r *Run) stored(key string) (_ Value, known bool) {
+	if v, ok := r.got[key]; ok {
+		return v, true
+	}
+	for _, page := range slices.Backward(r.pages) {
+		if !page.Covered.Contains(key) {
+			continue
+		}
+		i, found := slices.BinarySearchFunc(page.Items, key, func(item Item, key string) int { return strings.Compare(item.Key, key) })
+		if found {
+			return page.Items[i].Value, true
+		}
+		return Value{}, true
+	}
+	return Value{}, false
 }
 
 // read runs q on a snapshot in which all earlier reads still hold.
@@ -215,10 +252,10 @@ func trace(changes []wire.Op, key string) origin {
 }
 
 // value returns a copy, which the function may change without harm to the run.
-func (o *origin) value(stored map[string]Value) Value {
+func (o *origin) value(r *Run) Value {
 	v := o.written
 	if o.stored {
-		v = stored[o.key]
+		v, _ = r.stored(o.key)
 	}
 	if o.added && v.Kind != Bytes {
 		v = Value{Kind: Counter, Counter: v.Counter + o.sum}

@@ -1,6 +1,7 @@
 package catena
 
 import (
+	"fmt"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -59,21 +60,42 @@ func (u *update) loop(ctx context.Context, fn func(*Run) error) (Result, error) 
 		ctx, cancel = context.WithTimeout(ctx, u.client.options.Timeout)
 		defer cancel()
 	}
-	for bound := time.Duration(0); ; {
+	var lost lostRuns
+	for bound, first := time.Duration(0), time.Now(); ; {
 		began := time.Now()
 		result, conflict, err := u.once(ctx, fn)
+		took := max(time.Since(began), time.Microsecond)
 		if !conflict {
+			// The deadline mostly falls within a run. The conflicts are to blame if they took more of the time.
+			if errors.Is(err, ErrRetryable) && errors.Is(err, context.DeadlineExceeded) && lost.count > 0 && began.Sub(first) > took {
+				err = lost.explain(context.DeadlineExceeded)
+			}
 			return result, err
 		}
-		took := max(time.Since(began), time.Microsecond)
+		lost.last, _ = errors.AsType[*Error](err)
+		lost.count++
 		bound = min(max(2*bound, took), maxRerunRuns*took, maxRerunWait)
 		if !sleep.For(ctx, rand.N(bound)) {
 			if u.inDoubt {
 				return u.settle(ctx, err)
 			}
-			return Result{}, err
+			return Result{}, lost.explain(ctx.Err())
 		}
 	}
+}
+
+// lostRuns are those that met a conflict.
+type lostRuns struct {
+	count int
+	last  *Error
+}
+
+// explain returns the error of an update that ends with no run left that could commit.
+func (l *lostRuns) explain(cause error) *Error {
+	e := *l.last
+	e.Outcome, e.cause, e.conflicted = Conflict, cause, false
+	e.Message = fmt.Sprintf("%v: starved by writers, who changed what was read in each of %d runs: %v", e.Reason, l.count, cause)
+	return &e
 }
 
 // once makes one run, and says whether it met a conflict.

@@ -84,6 +84,7 @@ func (s *Shard) applyChanges(w *scratch) {
 		}
 	}
 	s.rows.Touch(w.hashes)
+	s.digests.apply(w.changes)
 	for i := range w.changes {
 		switch c := &w.changes[i]; {
 		case c.key.Space == spaceTimely:

@@ -51,7 +51,9 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		v.wantID(r)
 	}
 	for i := range r.ops {
-		v.wantOperands(&r.ops[i])
+		if !v.knownToHold(&r.ops[i]) {
+			v.wantOperands(&r.ops[i])
+		}
 	}
 	if p := v.lacking; p != nil && f.pageAt(p.start, p.content) == nil {
 		p.end = f.keep(p.end)

@@ -58,6 +58,7 @@ type tables struct {
 	rows    *rows.Table
 	ids     *ids.Recent
 	overlay overlay
+	digests digests
 	applied meta
 	durable cluster.Position
 	// clock is the head's wall clock, as last heard of.

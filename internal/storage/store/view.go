@@ -25,6 +25,8 @@ type view struct {
 	lacking *page
 	// passedDeleted says that Scan met rows that are on the disk but deleted.
 	passedDeleted bool
+	// summed counts the keys of the ranges that the call has added to the digests.
+	summed int
 }
 
 // Get implements txn.State.

@@ -23,19 +23,48 @@ func (s *Sum) Digest() wire.Digest { return xxh3.Uint128{Hi: s.hi, Lo: s.lo}.Byt
 
 type rangeSum struct {
 	Sum
+	keys int
 	item []byte
 }
 
 func (s *rangeSum) addKey(key []byte, version wire.Version) {
 	s.item = binary.BigEndian.AppendUint64(append(s.item[:0], key...), uint64(version))
 	s.Add(s.item)
+	s.keys++
 }
 
-// checkRange compares a range with its digest. A digest comes from one page of
-// a scan, so a range whose keys would not fit in a reply has changed, and the
-// work is bounded however large it has grown.
+// RangeMemory is a State that can spare the executor from summing a range again.
+type RangeMemory interface {
+	// Recall reports whether a range condition is known to hold. An error ends the call.
+	Recall(condition *wire.Op) (bool, error)
+	// Remember is told that a condition holds in the state, and how many keys its range has.
+	Remember(condition *wire.Op, keys int)
+}
+
+// checkRange compares a range with its digest.
 func (e *Executor) checkRange(op *wire.Op) (wire.Reason, error) {
-	var sum rangeSum
+	memory, remembers := e.state.(RangeMemory)
+	// After a change of its own, the transaction no longer sees the state alone.
+	remembers = remembers && len(e.result.Writes)+len(e.result.Prefixes) == 0
+	if remembers {
+		holds, err := memory.Recall(op)
+		if holds || err != nil {
+			return wire.ReasonNone, err
+		}
+	}
+	sum, whole, err := e.sumRange(op)
+	if err != nil || !whole || sum.Digest() != op.Digest {
+		return wire.ReasonRangeChanged, err
+	}
+	if remembers {
+		memory.Remember(op, sum.keys)
+	}
+	return wire.ReasonNone, nil
+}
+
+// sumRange stops short in a range whose keys would not fit in a reply. A digest comes from one
+// page of a scan, so such a range has changed, and the work is bounded however large it has grown.
+func (e *Executor) sumRange(op *wire.Op) (sum rangeSum, whole bool, _ error) {
 	size, start := 0, op.Key
 	for more := true; more; {
 		more = false
@@ -52,7 +81,7 @@ func (e *Executor) checkRange(op *wire.Op) (wire.Reason, error) {
 			return size <= wire.MaxMessage
 		})
 		if err != nil {
-			return wire.ReasonNone, err
+			return sum, false, err
 		}
 	}
 	for i := range e.result.Writes {
@@ -61,8 +90,5 @@ func (e *Executor) checkRange(op *wire.Op) (wire.Reason, error) {
 			sum.addKey(w.Key, w.Value.Version)
 		}
 	}
-	if sum.Digest() != op.Digest {
-		return wire.ReasonRangeChanged, nil
-	}
-	return wire.ReasonNone, nil
+	return sum, size <= wire.MaxMessage, nil
 }
