@@ -14,6 +14,7 @@ import (
 
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/handles"
 )
 
 // MinMemory is the least budget that an Env accepts.
@@ -79,7 +80,8 @@ func NewEnv(o Options) (*Env, error) {
 	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
 		return nil, err
 	}
-	e.disk = disk.NewShared(o.FS, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.memory.pace, o.Logger, o.Fatal)
+	tables := handles.New(o.FS, disk.HoldsData)
+	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.memory.pace, o.Logger, o.Fatal)
 	e.disk.LimitMerges(o.MayMerge)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0))))

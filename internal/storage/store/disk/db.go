@@ -19,7 +19,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/quota"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
@@ -45,7 +44,6 @@ func blameContent(err error) error {
 const syncEvery = 1 << 20
 
 const (
-	// openFiles is the most tables that Pebble keeps open, if the system's limit allows as many.
 	openFiles = 4096
 	// retryPause slows the loop in which Pebble retries a failed compaction.
 	retryPause = 20 * time.Millisecond
@@ -79,7 +77,7 @@ type Sizes struct {
 func NewShared(fs vfs.FS, sizes Sizes, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
 	return &Shared{
 		fs: checkedFS{fs}, logger: logger, fatal: fatal,
-		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, min(openFiles, quota.OpenFiles().Tables())), lookups: lookup.NewMemory(sizes.Lookups),
+		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
 		flushes:  newPacer(pace), compactions: newPacer(pace), turns: newTurns(),
 		reclaims: newPacer(func() float64 { return reclaimPace }),

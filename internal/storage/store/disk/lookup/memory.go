@@ -4,12 +4,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"example.com/catena/internal/base/quota"
 )
 
-// sweepEvery is how long a table must go unread to lose its memory and its open file to others.
-const sweepEvery = 5 * time.Second
+const (
+	// sweepEvery is how long a table must go unread to lose its memory to others.
+	sweepEvery = 5 * time.Second
+	// maxOpen is the number of open tables past which the unread ones are closed.
+	maxOpen = 4096
+)
 
 // Memory is the room that a node's lookups have for filters and indexes.
 // What has been let in stays while its table is read at all: with more tables
@@ -17,8 +19,6 @@ const sweepEvery = 5 * time.Second
 type Memory struct {
 	limit int64
 	used  atomic.Int64
-	// maxOpen bounds the open tables. Past half of it, the unread ones are closed.
-	maxOpen int
 	// nextSweep is in Unix nanoseconds.
 	nextSweep atomic.Int64
 
@@ -27,9 +27,7 @@ type Memory struct {
 }
 
 // NewMemory returns room for limit bytes.
-func NewMemory(limit int64) *Memory {
-	return &Memory{limit: limit, maxOpen: quota.OpenFiles().Tables(), open: map[*table]struct{}{}}
-}
+func NewMemory(limit int64) *Memory { return &Memory{limit: limit, open: map[*table]struct{}{}} }
 
 // purpose is the eighths of the room that may be full when a block is let in.
 type purpose int64
@@ -51,21 +49,13 @@ func (m *Memory) take(size int64, use purpose) bool {
 
 func (m *Memory) give(size int64) { m.used.Add(-size) }
 
-// mayOpen reports whether another table may be opened. Lookups that ask at the same moment may each open one.
-func (m *Memory) mayOpen() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if len(m.open) > m.maxOpen/2 {
-		m.sweepSoon()
-	}
-	return len(m.open) < m.maxOpen
-}
-
 func (m *Memory) join(t *table, size int64) {
 	m.used.Add(size)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.open[t] = struct{}{}
+	if m.open[t] = struct{}{}; len(m.open) > maxOpen {
+		m.sweepSoon()
+	}
 }
 
 func (m *Memory) leave(t *table, size int64) {

@@ -77,7 +77,7 @@ func (t *table) file() *file {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.open.Load() == nil && !t.retired && t.tables.memory.mayOpen() {
+	if t.open.Load() == nil && !t.retired {
 		f, err := openFile(t)
 		if t.retired = err != nil; err == nil {
 			t.open.Store(f)
