@@ -160,17 +160,14 @@ func (w *flushWriter) write(b *disk.Batch, g *generation) error {
 }
 
 func writeRows(b *disk.Batch, g *rows.Generation) error {
-	for _, prefix := range g.DeletedPrefixes() {
-		if err := b.DeleteRange(prefix, wire.PrefixEnd(prefix)); err != nil {
-			return err
-		}
-	}
-	var encoded []byte
-	return g.Each(func(key []byte, v *wire.Value) error {
-		if v.Kind == wire.Missing {
-			return b.Delete(key)
-		}
-		encoded = v.Append(encoded[:0])
-		return b.Set(key, encoded)
+	return b.WriteRows(g.DeletedPrefixes(), func(w *disk.RowWriter) error {
+		var encoded []byte
+		return g.Each(func(key []byte, v *wire.Value) error {
+			if v.Kind == wire.Missing {
+				return w.Delete(key)
+			}
+			encoded = v.Append(encoded[:0])
+			return w.Set(key, encoded)
+		})
 	})
 }

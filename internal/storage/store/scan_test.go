@@ -90,6 +90,7 @@ func stay(*replica) {}
 
 var scanCases = []scanCase{
 	{name: "players deleted in memory", prepare: playersCase(stay)},
+	{name: "players deleted on disk", prepare: playersCase((*replica).chill)},
 	{name: "queue in memory", prepare: queueCase(stay, stay)},
 	{name: "queue flushed once", prepare: queueCase(stay, (*replica).chill)},
 	{name: "queue popped in memory", prepare: queueCase((*replica).flush, stay), learns: true},
