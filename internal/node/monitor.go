@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/admin/statuspage"
@@ -107,11 +105,7 @@ func (n *node) collectDisk(s monitor.Scrape, wait time.Duration) {
 	s.Gauge("compaction_debt_bytes", "Estimate of the bytes that the databases have yet to compact.", float64(n.stores.CompactionDebt()))
 	_, reads := n.storeFS.Reads.Counts()
 	s.Counter("disk_reads_total", "Reads of the databases' files.", float64(reads))
-	// A local file system answers this from memory.
-	if usage, err := vfs.Default.GetDiskUsage(n.Dir); err == nil {
-		s.Gauge("disk_free_bytes", "Free space on the file system of the data folder.", float64(usage.AvailBytes))
-		s.Gauge("disk_size_bytes", "Size of the file system of the data folder.", float64(usage.TotalBytes))
-	}
+	n.collectSpace(s)
 }
 
 func (n *node) collectReplicas(s monitor.Scrape) {

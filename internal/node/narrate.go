@@ -22,6 +22,7 @@ func (n *node) narrate(ctx context.Context) {
 	var was struct {
 		inContact    bool
 		stall        time.Duration
+		disk         cluster.DiskState
 		cutAt        time.Time
 		overloaded   uint64
 		overloadedAt time.Time
@@ -44,6 +45,10 @@ func (n *node) narrate(ctx context.Context) {
 			n.logger.Info("the disk answers again", "after", was.stall.String())
 		}
 		was.inContact, was.stall = inContact, health.DiskWait
+		if d := n.space.Disk(); d.State != was.disk {
+			was.disk = d.State
+			n.logDisk(d)
+		}
 		if len(health.Cut) > 0 && time.Since(was.cutAt) >= repeatEvery {
 			n.logger.Warn("cannot hear chain neighbours", "neighbours", admin.Some(names(health.Cut)))
 			was.cutAt = time.Now()

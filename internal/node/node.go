@@ -14,10 +14,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/fault/faultfs"
 	"example.com/catena/internal/membership/agent"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/mesh"
@@ -25,6 +22,7 @@ import (
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/folder"
+	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -45,6 +43,7 @@ type node struct {
 	fatal  func(error)
 
 	logFS, storeFS *diskmeter.Meter
+	space          *space.Account
 	folder         *folder.Folder
 	log            *wal.Log
 	stores         *store.Env
@@ -113,12 +112,13 @@ func (n *node) start(ctx context.Context) error {
 	// The log is checked a whole segment at a time. That memory must be back with
 	// the system before the replay fills the tables.
 	debug.SetMemoryLimit(n.budget.total / 2)
+	n.space = n.newAccount(ctx)
 	runs, err := n.openDisk()
 	if err != nil {
 		return err
 	}
 	debug.FreeOSMemory()
-	n.stores, err = store.NewEnv(store.Options{FS: n.storeFS, Memory: n.budget.stores, Fatal: n.fatal, Logger: n.logger})
+	n.stores, err = store.NewEnv(store.Options{FS: n.storeFS, Memory: n.budget.stores, MayMerge: n.space.MayMerge, Fatal: n.fatal, Logger: n.logger})
 	if err != nil {
 		return err
 	}
@@ -139,17 +139,23 @@ func (n *node) start(ctx context.Context) error {
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
 		QueueMemory: n.budget.queue, Send: n.mesh.Send, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
-		ClockDoubt: n.agent.ClockDoubt,
+		ClockDoubt: n.agent.ClockDoubt, Space: n.space,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return n.startAccount()
 }
 
 // openDisk recovers the log and begins a run. It returns the runs whose writes the folder has.
 func (n *node) openDisk() (runs []cluster.RunID, err error) {
-	fs := faultfs.Wrap(vfs.Default, n.Dir)
+	fs := n.space.Files()
 	n.logFS, n.storeFS = &diskmeter.Meter{FS: fs}, &diskmeter.Meter{FS: fs}
 	n.self.Node = cluster.NodeName(n.Name)
 	if n.folder, err = folder.Open(fs, n.Dir, n.self.Node); err != nil {
+		return nil, err
+	}
+	if err := n.fitLogToDisk(); err != nil {
 		return nil, err
 	}
 	n.log, err = wal.Open(wal.Options{

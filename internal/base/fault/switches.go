@@ -45,6 +45,8 @@ type Switches struct {
 	StallDatabase, StallDisk bool
 	// DiskFull fails whatever needs new space, and DiskBroken every write and sync.
 	DiskFull, DiskBroken bool
+	// DiskSize, if not zero, gives the data folder a disk of so many bytes, of which other programs have DiskTaken.
+	DiskSize, DiskTaken int64
 	// BadBlock fails the reads that touch it.
 	BadBlock Block
 

@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -51,9 +53,16 @@ func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster
 	return decodeEntries(body)
 }
 
-// Snapshot opens a stream of source's database.
-func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID) (io.ReadCloser, error) {
-	return c.Request(ctx, http.MethodGet, source.Node, fmt.Sprintf("%s?shard=%d", snapshotPath, shard), snapshotPatience)
+// Snapshot opens a stream of source's database, and says about how many bytes that takes.
+func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID) (_ io.ReadCloser, size int64, _ error) {
+	stream, err := c.Request(ctx, http.MethodGet, source.Node, fmt.Sprintf("%s?shard=%d", snapshotPath, shard), snapshotPatience)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := binary.Read(stream, binary.BigEndian, &size); err != nil {
+		return nil, 0, errors.Join(err, stream.Close())
+	}
+	return stream, size, nil
 }
 
 // Request calls a path on a node of this cluster. It fails, as does reading

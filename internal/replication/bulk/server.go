@@ -79,7 +79,8 @@ func (s *Server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("this node has no copy of shard %d", shard), http.StatusNotFound)
 		return
 	}
-	if db.WriteSnapshot(r.Context(), throttled{r.Context(), w, s.limiter}) != nil {
+	size, _ := db.Size()
+	if binary.Write(w, binary.BigEndian, size) != nil || db.WriteSnapshot(r.Context(), throttled{r.Context(), w, s.limiter}) != nil {
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -127,6 +127,10 @@ func (h *Hold) Cut() (*store.Capture, error) {
 func (s *Set) Restore(shard cluster.ShardID, payload []byte) (store.Origin, error) {
 	var origin store.Origin
 	err := s.asHead(context.Background(), shard, func(r *replica, done func(error)) {
+		if shortage, _ := r.headLimits(); shortage.State >= cluster.DiskFull && len(payload) > 0 {
+			done(shortage)
+			return
+		}
 		resume := r.pause()
 		r.proposeThen(payload, func(err error) {
 			resume()

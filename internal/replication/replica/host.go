@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
@@ -28,7 +29,10 @@ func (h host) Report(report cluster.Report) {
 	h.set.Report(report)
 }
 
-func (h host) Append(e cluster.Entry) chain.Ticket { return h.issued(h.log.Append(e)) }
+func (h host) Append(e cluster.Entry) chain.Ticket {
+	h.set.Space.Logged(len(e.Payload))
+	return h.issued(h.log.Append(e))
+}
 
 func (h host) SaveHistory(history cluster.History) chain.Ticket {
 	return h.issued(h.log.SaveHistory(history))
@@ -77,7 +81,7 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 		if remote {
 			end = h.set.fetchRoom.take()
 		}
-		entries, err := h.set.Copier.Entries(h.set.ctx, source, h.shard, span)
+		entries, err := h.fetchEntries(source, span)
 		h.finish(asker, func() {
 			for i := 0; onCredit && i < len(entries); i++ {
 				h.catchUp.fetchCredit -= len(entries[i].Payload)
@@ -138,12 +142,24 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 }
 
 func (h host) receiveSnapshot(ctx context.Context, source cluster.Peer) (*store.Snapshot, error) {
-	stream, err := h.set.Copier.Snapshot(ctx, source, h.shard)
+	stream, size, err := h.set.Copier.Snapshot(ctx, source, h.shard)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	return h.set.Stores.ReceiveSnapshot(ctx, h.dir, h.meter.copying(stream))
+	patience, cancel := context.WithTimeout(ctx, claimPatience)
+	defer cancel()
+	claim, err := h.set.Space.Claim(patience, h.shard, size)
+	if err != nil {
+		return nil, err
+	}
+	// The replica ends ctx once the snapshot is installed or given up.
+	context.AfterFunc(ctx, claim.Release)
+	staged, err := h.set.Stores.ReceiveSnapshot(ctx, h.dir, io.TeeReader(h.meter.copying(stream), claim))
+	if err != nil {
+		claim.Release()
+	}
+	return staged, err
 }
 
 func (h host) InstallSnapshot() {

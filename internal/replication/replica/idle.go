@@ -3,21 +3,30 @@ package replica
 import (
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store"
 )
 
 // longestUnflushed bounds how long an applied entry stays out of the database.
 // Until then the log must keep it, and what it deleted keeps its room on disk.
-const longestUnflushed = 40 * time.Second
+// On a full disk, writes are waiting for that room.
+const (
+	longestUnflushed       = 40 * time.Second
+	longestUnflushedIfFull = 2 * time.Second
+)
 
 // tendStore does at each tick what a busy shard's writes would bring about.
 func (r *replica) tendStore(now time.Duration) {
 	if r.store == nil {
 		return
 	}
+	longest := longestUnflushed
+	if r.set.Space.Disk().State >= cluster.DiskFull {
+		longest = longestUnflushedIfFull
+	}
 	if r.store.Applied() == r.absorbed {
 		r.unflushedSince = now
-	} else if now-r.unflushedSince >= longestUnflushed {
+	} else if now-r.unflushedSince >= longest {
 		r.unflushedSince = now
 		r.store.Flush()
 	}

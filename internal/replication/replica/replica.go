@@ -29,6 +29,8 @@ type replica struct {
 	hasCopy    atomic.Bool
 	shared     atomic.Pointer[store.Shard]
 	lastTicket atomic.Uint64
+	config     atomic.Pointer[cluster.Config]
+	unapplied  atomic.Int64 // bytes
 	meter      meter
 	turn       largeTurn
 
@@ -162,6 +164,7 @@ func (r *replica) configure(c *cluster.Config) {
 	if i := c.Index(r.set.Self); i >= 0 && c.Members[i].Role == cluster.Full && !r.awaitStore() {
 		return
 	}
+	r.introduce(c)
 	r.chain.Configure(c)
 	// The next configuration in this batch could make it the head again.
 	if !r.chain.IsHead() {
@@ -240,6 +243,8 @@ func (r *replica) forward() {
 		r.chain.Synced(synced)
 	}
 	r.chain.Flush()
+	_, unapplied := r.chain.Uncommitted()
+	r.unapplied.Store(int64(unapplied))
 	r.answerCommitted()
 }
 

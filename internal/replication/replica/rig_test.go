@@ -59,8 +59,10 @@ type testNode struct {
 	beforeIO atomic.Pointer[func(errorfs.Op)]
 	// beforeLogRead, if set, runs before the node reads its own log.
 	beforeLogRead atomic.Pointer[func()]
-	cancel        context.CancelCauseFunc
-	stop          func()
+	// taken is how much of the disk the node believes to be in use.
+	taken  atomic.Int64
+	cancel context.CancelCauseFunc
+	stop   func()
 }
 
 func (r *rig) must(err error) {
@@ -116,7 +118,8 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	}
 	self := cluster.Peer{Node: name, Run: r.runs}
 	n.Set, err = Start(ctx, Options{
-		Self: self, FS: fs, Dir: shards, Log: log, Stores: stores, QueueMemory: r.queueMemory,
+		Space: n.account(ctx),
+		Self:  self, FS: fs, Dir: shards, Log: log, Stores: stores, QueueMemory: r.queueMemory,
 		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
 		Send: func(_ *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
 			message := encode(nil)

@@ -22,6 +22,7 @@ import (
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -33,6 +34,7 @@ type Options struct {
 	Log    *wal.Log
 	Stores *store.Env
 	Copier *bulk.Client
+	Space  *space.Account
 	// QueueMemory bounds the bytes in each kind of queue, over all replicas.
 	QueueMemory int
 
@@ -64,6 +66,7 @@ type Set struct {
 	catalog    *catalog
 	turnedAway TurnedAway
 	large      largeWrites
+	limits     limits
 	// Joiners take turns to fetch from other nodes' logs, and to apply.
 	fetchTurns, applyTurns turns
 	replays                replays

@@ -36,10 +36,12 @@ type Visitor struct {
 // NewVisitor returns a visitor for the messages of one stream from a peer.
 func (s *Set) NewVisitor() *Visitor { return &Visitor{set: s} }
 
-// Deliver takes a chain message from a peer. One for a shard that the node has
+// Deliver takes a limit or a chain message from a peer. One for a shard that the node has
 // not heard of is dropped; the replica will announce itself when it starts.
 func (v *Visitor) Deliver(from cluster.Peer, shard cluster.ShardID, message []byte) {
-	if r := v.set.all()[shard]; r != nil {
+	if l, ok := decodeLimit(message); ok {
+		v.set.limits.note(from, l, v.set.now())
+	} else if r := v.set.all()[shard]; r != nil {
 		r.inbox.deliver(from, message)
 		v.add(r)
 	}

@@ -62,7 +62,8 @@ func (r *replica) propose() bool {
 		return false
 	}
 	entries, bytes := r.chain.Uncommitted()
-	if max(bytes, w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() {
+	shortage, window := r.headLimits()
+	if bytes >= window || max(w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() {
 		return false
 	}
 	least := leastBatch(entries)
@@ -88,6 +89,7 @@ func (r *replica) propose() bool {
 		clock.Doubt = doubt(clock.Wall)
 	}
 	w.executing = true
+	r.store.Restrict(shortage)
 	payload, used := r.store.Execute(w.ready, clock, p.answers.add)
 	w.ready = slices.Delete(w.ready, 0, used)
 	proposing := len(payload) > 0 || len(p.answers.runs) > 0

@@ -76,7 +76,7 @@ func (l *Log) offerSpareLocked(f *file) {
 // nextSegmentSizeLocked doubles the log with each segment, up to the full segment size.
 func (l *Log) nextSegmentSizeLocked() uint32 {
 	logged := roundUp(int(l.end.Load()), blockSize)
-	return uint32(min(max(logged, firstSegmentSize), int(l.segmentSize)))
+	return uint32(min(max(logged, firstSegmentSize), int(l.fullSegmentLocked())))
 }
 
 func (l *Log) neededSpillsLocked() []*file {
@@ -109,19 +109,22 @@ func (l *Log) takeDeadLocked() []*file {
 	return dead
 }
 
-// evictLocked makes room under the size cap for the segment after the spare.
+// evictLocked makes room under the target for the segment after the spare.
 // An evicted segment is pinned, and can be recycled after the next checkpoint.
 func (l *Log) evictLocked(p *spiller) error {
 	for l.err == nil && len(l.segments) > 2 {
-		total := 2 * int64(l.segmentSize)
+		total := 2 * l.fullSegmentLocked()
 		for _, f := range l.segments {
 			total += int64(f.size)
 		}
-		if total <= l.sizeCap {
+		if total <= l.target {
 			break
 		}
 		oldest := l.segments[0]
 		if s, runs := l.findUnabsorbedLocked(oldest); s != nil {
+			if total <= l.sizeCap {
+				break
+			}
 			if err := p.spillLocked(s, runs, oldest); err != nil {
 				return err
 			}

@@ -66,14 +66,15 @@ type Options struct {
 
 // Log is an open log. Any goroutine may call its methods.
 type Log struct {
-	fs          vfs.FS
-	dir         string
-	sizeCap     int64
-	flushAfter  int64
-	segmentSize uint32
-	fatal       func(error)
-	workers     sync.WaitGroup
-	witness     witness
+	fs      vfs.FS
+	dir     string
+	sizeCap int64
+	// mostUnflushed is Options.FlushAfter.
+	mostUnflushed int64
+	segmentSize   uint32
+	fatal         func(error)
+	workers       sync.WaitGroup
+	witness       witness
 
 	synced atomic.Uint64
 	// end is the number of bytes logged and synced.
@@ -97,6 +98,10 @@ type Log struct {
 	unconfirmed bool
 	// confirmer is set while a confirmation is scheduled.
 	confirmer *time.Timer
+	// target is the size that the log aims at, and flushAfter suits it. See Fit.
+	target, flushAfter int64
+	// leaveEarly asks for a new segment although the present one has room.
+	leaveEarly bool
 	// flushDue is at or before the end at which the next shard wants a flush.
 	flushDue int64
 	// segments is oldest first, and ends with the one that is being filled.
@@ -121,12 +126,13 @@ func Open(o Options) (*Log, error) {
 	// A spill holds this much of a segment in memory.
 	segmentSize := max(min(o.SizeCap/32, o.FlushAfter/4, maxSegmentSize), blockSize)
 	l := &Log{
-		fs: o.FS, dir: o.Dir, sizeCap: o.SizeCap, flushAfter: o.FlushAfter, fatal: o.Fatal,
+		fs: o.FS, dir: o.Dir, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
 		notified:    func() {},
 		witness:     newWitness(o.FS, o.Dir),
 	}
+	l.target, l.flushAfter = o.SizeCap, o.FlushAfter
 	l.work.L, l.chores.L, l.progress.L = &l.mu, &l.mu, &l.mu
 	if err := l.start(); err != nil {
 		return nil, fmt.Errorf("open the log in %q: %w", o.Dir, errors.Join(err, l.closeSegments()))

@@ -104,9 +104,9 @@ func (l *Log) swapLocked(next *round) *round {
 	// Leave early enough that the next round is unlikely to grow the file.
 	full := f.used+max(f.used-r.start, f.size/32) > f.size
 	f.size = max(f.size, f.used)
-	if full && l.spare != nil && len(r.shards) > 0 {
+	if l.spare != nil && (full && len(r.shards) > 0 || l.leaveEarly && !l.closing) {
 		spare := l.spare
-		l.spare = nil
+		l.spare, l.leaveEarly = nil, false
 		l.beginSegmentLocked(spare)
 		l.callKeeperLocked()
 		return r

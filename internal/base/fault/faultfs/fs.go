@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/fault/sized"
 )
 
 // Wrap returns the file system through which a node reaches its data folder dir.
@@ -19,7 +20,11 @@ func Wrap(fs vfs.FS, dir string) vfs.FS {
 	if fault.Current() == nil {
 		return fs
 	}
-	d := newDisk(fs, dir)
+	limits := func() (size, taken int64) {
+		s := fault.Current()
+		return s.DiskSize, s.DiskTaken
+	}
+	d := newDisk(&sized.Disk{FS: fs, Dir: dir, Limits: limits}, dir)
 	if d.undo != nil {
 		go d.awaitPowerOff()
 	}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/admin/monitor"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fault/faultfs"
+	"example.com/catena/internal/storage/space"
+	"example.com/catena/internal/storage/store"
+)
+
+// logsInDisk says what part of the disk the log may take, and what part of the free space it aims at.
+const logsInDisk = 8
+
+func (n *node) newAccount(ctx context.Context) *space.Account {
+	return space.New(ctx, space.Options{FS: faultfs.Wrap(vfs.Default, n.Dir), Dir: n.Dir, IsTable: store.IsTable, Logger: n.logger})
+}
+
+// fitLogToDisk lowers the log's limits, which follow the memory, to what a small disk can bear.
+func (n *node) fitLogToDisk() error {
+	usage, err := n.space.FS.GetDiskUsage(n.Dir)
+	if err != nil {
+		return fmt.Errorf("measure the disk of %q: %w", n.Dir, err)
+	}
+	b := &n.budget
+	b.logCap = min(b.logCap, int64(usage.TotalBytes)/logsInDisk)
+	b.flushAfter = min(b.flushAfter, b.logCap/2)
+	return nil
+}
+
+// startAccount has everything that depends on the disk's room follow it.
+func (n *node) startAccount() error {
+	return n.space.Start(space.Books{
+		Survey:    n.stores.Survey,
+		Unwritten: func() int64 { return n.replicas.Unapplied() + n.stores.Unflushed() },
+		Measured: func(d *cluster.Disk) {
+			n.replicas.Measured(d)
+			n.agent.ReportDisk(d)
+			n.log.Fit(d.Free / logsInDisk)
+		},
+	})
+}
+
+func (n *node) logDisk(d *cluster.Disk) {
+	facts := []any{"size", d.Size, "free", d.Free, "room", d.Room}
+	switch d.State {
+	case cluster.DiskOK:
+		n.logger.Info("the disk has room again", facts...)
+	case cluster.DiskLow:
+		n.logger.Warn("the disk is low on room", facts...)
+	case cluster.DiskFull:
+		n.logger.Warn("the disk is full; this node's chains take no writes but deletes", facts...)
+	case cluster.DiskExhausted:
+		n.logger.Error("the disk is full and the reserve is nearly used up; this node's chains take no new writes", facts...)
+	}
+}
+
+func (n *node) collectSpace(s monitor.Scrape) {
+	d := n.space.Disk()
+	s.Gauge("disk_free_bytes", "Free space on the file system of the data folder.", float64(d.Free))
+	s.Gauge("disk_size_bytes", "Size of the file system of the data folder.", float64(d.Size))
+	s.Gauge("disk_room_bytes", "How much more data the node can take.", float64(max(d.Room, 0)))
+	s.Flag("disk_low", "Whether the node is low on room, or has none.", d.State >= cluster.DiskLow)
+	s.Flag("disk_full", "Whether the node's chains refuse writes for want of room on it.", d.State >= cluster.DiskFull)
+}

@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/storage/store"
+)
+
+// A head must stop before any member's disk is full. So a node that is short of
+// room sends a limit to the heads of its chains. As the room shrinks, the limit
+// lets less be on its way, so that little arrives after the last word. A node
+// with plenty of room sends nothing.
+
+const (
+	// limitKind starts a message with a limit. No chain message starts with it.
+	limitKind = 0
+	// A limit is repeated, since messages may be lost, and lapses when it no longer is.
+	repeatLimitEvery = 500 * time.Millisecond
+	limitLasts       = 6 * repeatLimitEvery
+	// All chains together may have this part of a node's room in flight.
+	windowsInRoom = 4
+	// claimPatience is how long a joiner holds a snapshot's stream open while it waits for space.
+	claimPatience = 5 * time.Second
+)
+
+// limit is what one node allows each of its chains. The zero value allows everything.
+type limit struct {
+	state cluster.DiskState
+	// windowBits is the logarithm of the bytes that a head may have in flight.
+	windowBits byte
+}
+
+func limitFor(d *cluster.Disk, copies int64) limit {
+	window := d.Room / (windowsInRoom * max(copies, 1))
+	if window >= maxShare && d.State < cluster.DiskFull {
+		return limit{}
+	}
+	return limit{d.State, byte(bits.Len64(uint64(max(window, fullBatch))) - 1)}
+}
+
+func (l limit) append(b []byte) []byte { return append(b, limitKind, byte(l.state), l.windowBits) }
+
+func decodeLimit(message []byte) (l limit, ok bool) {
+	if len(message) != 3 || message[0] != limitKind {
+		return limit{}, false
+	}
+	return limit{cluster.DiskState(message[1]), min(message[2], 30)}, true
+}
+
+type heardLimit struct {
+	limit
+	at time.Duration
+}
+
+// limits has those in force for this node and its neighbours.
+type limits struct {
+	// byPeer is replaced as a whole, under mu.
+	byPeer atomic.Pointer[map[cluster.Peer]heardLimit]
+	mu     sync.Mutex
+	// toldAt is when the node last sent its own. Only Measured uses it.
+	toldAt time.Duration
+}
+
+func (ls *limits) all() map[cluster.Peer]heardLimit {
+	if all := ls.byPeer.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
+// note also forgets the limits that have lapsed.
+func (ls *limits) note(from cluster.Peer, l limit, now time.Duration) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	all := map[cluster.Peer]heardLimit{}
+	maps.Copy(all, ls.all())
+	all[from] = heardLimit{l, now}
+	maps.DeleteFunc(all, func(_ cluster.Peer, h heardLimit) bool { return h.limit == limit{} || now-h.at > limitLasts })
+	ls.byPeer.Store(&all)
+}
+
+// over returns the strictest of the members' limits.
+func (ls *limits) over(members []cluster.Member, share int) (shortage store.Shortage, window int) {
+	all, window := ls.all(), share
+	for i := 0; i < len(members) && len(all) > 0; i++ {
+		l, limited := all[members[i].Peer]
+		if !limited {
+			continue
+		}
+		if window = min(window, 1<<l.windowBits); l.state > shortage.State {
+			shortage = store.Shortage{State: l.state, Node: members[i].Node}
+		}
+	}
+	return shortage, window
+}
+
+// Measured takes each new account of the node's disk. Calls must not overlap.
+func (s *Set) Measured(d *cluster.Disk) {
+	own, now := limitFor(d, s.open.Load()), s.now()
+	changed := own != s.limits.all()[s.Self].limit
+	if !changed && now-s.limits.toldAt < repeatLimitEvery {
+		return
+	}
+	s.limits.toldAt = now
+	if s.limits.note(s.Self, own, now); !changed && own == (limit{}) {
+		return
+	}
+	heads := map[cluster.Peer]bool{}
+	for _, r := range s.all() {
+		if members := r.members(); len(members) > 0 {
+			heads[members[0].Peer] = true
+		}
+	}
+	for head := range heads {
+		s.tell(head, own)
+	}
+}
+
+func (s *Set) tell(head cluster.Peer, l limit) {
+	if head != s.Self {
+		var out transport.Outbox
+		s.Send(&out, head, 0, l.append)
+		out.Flush()
+	}
+}
+
+// Unapplied is the bytes of the entries that the replicas have logged, and will soon apply.
+func (s *Set) Unapplied() (bytes int64) {
+	for _, r := range s.all() {
+		if r.hasCopy.Load() {
+			bytes += r.unapplied.Load()
+		}
+	}
+	return bytes
+}
+
+// members is empty unless the replica is one of them.
+func (r *replica) members() []cluster.Member {
+	if c := r.config.Load(); c != nil && c.Index(r.set.Self) >= 0 {
+		return c.Members
+	}
+	return nil
+}
+
+// introduce tells the head of a new epoch the node's limit, before that epoch can open.
+func (r *replica) introduce(c *cluster.Config) {
+	r.config.Store(c)
+	if own, limited := r.set.limits.all()[r.set.Self]; limited && len(r.members()) > 0 {
+		r.set.tell(c.Members[0].Peer, own.limit)
+	}
+}
+
+// headLimits is for a head, which is always a member.
+func (r *replica) headLimits() (shortage store.Shortage, window int) {
+	return r.set.limits.over(r.config.Load().Members, r.set.share())
+}
+
+// fetchEntries takes nothing from other nodes while the log may have no space for it.
+func (r *replica) fetchEntries(source cluster.Peer, span cluster.Span) ([]cluster.Entry, error) {
+	if source != r.set.Self && r.set.Space.Disk().State == cluster.DiskExhausted {
+		return nil, errors.New("the disk is full")
+	}
+	return r.set.Copier.Entries(r.set.ctx, source, r.shard, span)
+}

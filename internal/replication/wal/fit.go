@@ -1,0 +1,53 @@
+package wal
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// leastTarget is what a log keeps on the fullest disk, so that a node which was briefly away needs no snapshot.
+const leastTarget = 8 << 20
+
+// Fit asks the log to take about so many bytes at most, as far as it can by
+// forgetting absorbed entries. Only the size cap makes it spill the others.
+func (l *Log) Fit(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	target := l.sizeCap
+	if bytes < l.sizeCap {
+		// Powers of two keep the target from changing with every measurement.
+		target = min(1<<(bits.Len64(uint64(max(bytes, leastTarget)))-1), l.sizeCap)
+	}
+	if target != l.target {
+		l.target, l.flushAfter = target, l.mostUnflushed
+		if target < l.sizeCap {
+			l.flushAfter = min(l.mostUnflushed, target/2)
+		}
+		for _, s := range l.shards {
+			s.findFlushDueLocked()
+		}
+	}
+	// Segments go only when a new one begins, which an idle log would never get to.
+	if !l.leaveEarly && !l.closing && l.oversizedLocked() {
+		l.leaveEarly = true
+		l.noteLocked(kindMark, 0, nil)
+	}
+}
+
+// oversizedLocked reports whether the log is far over its target, and a new segment would let an old one go.
+func (l *Log) oversizedLocked() bool {
+	var total int64
+	for _, f := range slices.Concat(l.segments, l.pinned) {
+		total += int64(f.size)
+	}
+	if total <= 2*l.target || l.spare == nil {
+		return false
+	}
+	unabsorbed, _ := l.findUnabsorbedLocked(l.segments[0])
+	return len(l.pinned) > 0 || unabsorbed == nil
+}
+
+// fullSegmentLocked is the size that segments grow to under the present target.
+func (l *Log) fullSegmentLocked() int64 {
+	return min(int64(l.segmentSize), (l.target/32/firstSegmentSize+1)*firstSegmentSize)
+}
