@@ -37,12 +37,20 @@ func (n *node) startAccount() error {
 	return n.space.Start(space.Books{
 		Survey:    n.stores.Survey,
 		Unwritten: func() int64 { return n.replicas.Unapplied() + n.stores.Unflushed() },
-		Measured: func(d *cluster.Disk) {
-			n.replicas.Measured(d)
-			n.agent.ReportDisk(d)
-			n.log.Fit(d.Free / logsInDisk)
-		},
+		Measured:  n.measured,
 	})
+}
+
+func (n *node) measured(d *cluster.Disk) {
+	n.replicas.Measured(d)
+	n.agent.ReportDisk(d)
+	part := d.Free / logsInDisk
+	n.log.Fit(part)
+	if d.State >= cluster.DiskFull {
+		// Flushes may have to wait now, and reads must not wait with them.
+		part = 0
+	}
+	n.stores.Fit(part)
 }
 
 func (n *node) logDisk(d *cluster.Disk) {

@@ -43,6 +43,8 @@ type usage struct {
 // Only an owner can free its shard's memory, so the others wake it.
 type memory struct {
 	limit int64
+	// diskLimit, unless zero, takes the place of a higher limit where changes are concerned.
+	diskLimit atomic.Int64
 	sizes
 	starved, count atomic.Int64
 
@@ -93,7 +95,8 @@ func (m *memory) setStarved(s *Shard, starved bool) {
 // fifths of the budget with changes. Another quarter is divided evenly, so that shards
 // whose flushes are stuck do not stop the others. The rest is for the index, and the entries that pass these limits.
 func (m *memory) hasRoom(s *Shard) bool {
-	return m.dirty() <= m.limit/5*3 || s.use.dirty()*m.count.Load() <= m.limit/4
+	limit := m.changeLimit()
+	return m.dirty() <= limit/5*3 || s.use.dirty()*m.count.Load() <= limit/4
 }
 
 // pace is the rate that would write all changes in a few seconds. A backlog so
@@ -101,10 +104,10 @@ func (m *memory) hasRoom(s *Shard) bool {
 // There is no limit once the changes press on the budget.
 func (m *memory) pace() float64 {
 	const seconds, least = 5, 24 << 20
-	if m.dirty() > m.limit/2 {
+	if m.dirty() > m.changeLimit()/2 {
 		return disk.Urgent
 	}
-	if m.dirty() > m.limit/3 {
+	if m.dirty() > m.changeLimit()/3 {
 		return 0
 	}
 	return max(float64(m.dirty())/seconds, least)
@@ -125,7 +128,7 @@ func (m *memory) mustEvict(s *Shard) bool {
 // press asks other shards for what the budget needs. Flushes start early, at a
 // third of it, to leave room for the changes that come during a stall.
 func (m *memory) press() {
-	flush := m.active.Load() > m.limit/3
+	flush := m.active.Load() > m.changeLimit()/3
 	if (!flush && !m.full()) || !m.mu.TryLock() {
 		return
 	}

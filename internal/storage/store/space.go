@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,6 +58,22 @@ func (d *database) flushWhenItFits(g *generation) error {
 		}
 	}
 }
+
+// leastUnflushed is the budget for changes on the fullest disk.
+const leastUnflushed = 16 << 20
+
+// Fit keeps unflushed changes to about so many bytes, by the means that keep them
+// within memory. They take space in the log as well, so a burst would otherwise
+// fill a small disk with half of what it can hold. Zero lifts that limit.
+func (e *Env) Fit(bytes int64) {
+	if bytes > 0 {
+		bytes = max(bytes, leastUnflushed)
+	}
+	e.memory.diskLimit.Store(bytes)
+}
+
+// changeLimit is the budget of which changes may take a part.
+func (m *memory) changeLimit() int64 { return min(cmp.Or(m.diskLimit.Load(), m.limit), m.limit) }
 
 // Unflushed is about the bytes that the shards have applied and have yet to write.
 func (e *Env) Unflushed() int64 { return e.memory.dirty() }
