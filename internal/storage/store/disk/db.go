@@ -163,7 +163,7 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 		Cache:                 s.blocks,
 		FileCache:             s.files,
 		Logger:                logger{s},
-		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		FormatMajorVersion:    pebble.FormatValueSeparation,
 		DisableWAL:            true,
 		ErrorIfNotExists:      mode != Create,
 		ReadOnly:              mode == Inspect,
@@ -182,8 +182,11 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 	o.TargetFileSizes = [len(o.Levels)]int64{16 << 20, 8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20}
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	// Blocks of rows cost a third less to write than blocks of columns, and are what package lookup reads.
-	o.Experimental.EnableColumnarBlocks = func() bool { return false }
+	// Pebble separates values only in columnar tables, and only when it merges them.
+	o.Experimental.EnableColumnarBlocks = func() bool { return true }
+	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 4 << 10, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 20 * time.Second, TargetGarbageRatio: 0.25}
+	}
 	o.Experimental.LevelMultiplier = 6
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Levels[0] = pebble.LevelOptions{
