@@ -102,7 +102,10 @@ func (n *node) collectDisk(s monitor.Scrape, wait time.Duration) {
 	for by, bytes := range map[string]int64{"log": n.logSize.measure(n.folder.LogDir()), "database": n.storeSize.measure(n.folder.ShardsDir())} {
 		s.Gauge("disk_used_bytes", "Space that the node's files take.", float64(bytes), "by", by)
 	}
-	s.Gauge("compaction_debt_bytes", "Estimate of the bytes that the databases have yet to compact.", float64(n.stores.CompactionDebt()))
+	s.Gauge("compaction_debt_bytes", "Estimate of the bytes that the databases have yet to compact or collect.", float64(n.stores.CompactionDebt()))
+	applied, flushed := n.stores.LargeValues()
+	s.Counter("large_values_applied_total", "Values of 4 KiB or more that the node's replicas have applied.", float64(applied))
+	s.Counter("large_values_flushed_total", "Values of 4 KiB or more that were written to a database. The others were replaced before.", float64(flushed))
 	_, reads := n.storeFS.Reads.Counts()
 	s.Counter("disk_reads_total", "Reads of the databases' files.", float64(reads))
 	n.collectSpace(s)

@@ -91,7 +91,7 @@ func (s *Shard) applyChanges(w *scratch) {
 		case c.value.Kind == deletedPrefix:
 			s.rows.DeletePrefix(c.key.Partition, c.key.Name, c.value.Version)
 		default:
-			s.rows.Put(&c.key, &c.value)
+			s.put(&c.key, &c.value)
 		}
 	}
 }

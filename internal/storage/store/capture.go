@@ -83,7 +83,7 @@ func (s Selection) bounds() (start, end []byte) {
 	case s.KeysOnly:
 		start = []byte{byte(rows.Data)}
 	default:
-		return []byte{0}, []byte{0xff}
+		return []byte{0}, contentEnd
 	}
 	return start, wire.PrefixEnd(start)
 }
@@ -110,7 +110,7 @@ func (c *Capture) Scan(wanted Selection, visit func(*Record) error, interrupt fu
 		}
 		var record Record
 		return db.Read(func(r *disk.Reader) error {
-			return r.Scan(start, end, func(key, value []byte) (bool, error) {
+			return scanContent(db, r, start, end, func(key, value []byte) (bool, error) {
 				return record.each(key, value, c.Edge, pass)
 			})
 		})

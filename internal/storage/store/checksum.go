@@ -86,7 +86,7 @@ func (e *Env) digest(ctx context.Context, db *disk.DB, edge ids.Millis) (wire.Di
 		unpaid int
 	)
 	err := db.Read(func(r *disk.Reader) error {
-		return r.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) (bool, error) {
+		return scanContent(db, r, []byte{0}, contentEnd, func(key, value []byte) (bool, error) {
 			for unpaid += len(key) + len(value); unpaid > checksumStep; unpaid -= checksumStep {
 				if err := e.checksumRate.WaitN(ctx, checksumStep); err != nil {
 					return false, err

@@ -251,7 +251,7 @@ func TestColdReadOfCorruptBlockDamagesShard(t *testing.T) {
 	good := r.snapshot()
 	check(t, r.Close())
 	for _, name := range must(fs.List("s/db-1")) {
-		if data := must(durable.ReadFile(fs, "s/db-1/"+name)); strings.HasSuffix(name, ".sst") {
+		if data := must(durable.ReadFile(fs, "s/db-1/"+name)); bytes.Contains(data, []byte("xxxx")) {
 			data[bytes.Index(data, []byte("xxxx"))] ^= 1
 			check(t, durable.ReplaceFile(fs, "s/db-1/"+name, data))
 		}
@@ -376,7 +376,7 @@ func TestForeignDatabaseIsRefusedByName(t *testing.T) {
 	if _, err := e.Open("s", 7, func() {}); err == nil || !strings.Contains(err.Error(), "holds shard 0, not shard 7") {
 		t.Fatal(err)
 	}
-	check(t, fs.Rename("s/db-1/format-1", "s/db-1/format-9"))
+	check(t, fs.Rename("s/db-1/format-2", "s/db-1/format-9"))
 	if _, err := e.Open("s", 0, func() {}); err == nil || !strings.Contains(err.Error(), `format "9"`) {
 		t.Fatal(err)
 	}

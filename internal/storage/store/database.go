@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/packs"
 )
 
 // database is a shard's Pebble instance with the background work on it. It is
@@ -33,7 +34,8 @@ type database struct {
 	queued, asked atomic.Bool
 
 	// writer is used only by tasks.
-	writer flushWriter
+	writer    flushWriter
+	collector *packs.Collector
 
 	mu      sync.Mutex
 	closing bool
@@ -77,9 +79,15 @@ func (d *database) open() (meta, error) {
 		return meta{}, err
 	}
 	if mode == disk.Create {
-		return meta{}, e.markComplete(d.dir)
+		if err := e.markComplete(d.dir); err != nil {
+			return meta{}, err
+		}
 	}
-	return readMeta(d.disk)
+	m, err := readMeta(d.disk)
+	if err != nil {
+		return meta{}, err
+	}
+	return m, d.startPacks()
 }
 
 // enter reports whether the database can still be used. If so, leave must follow.

@@ -40,6 +40,7 @@ type Env struct {
 	fatal  func(error)
 	logger *slog.Logger
 	shards atomic.Int64
+	large  largeCounts
 
 	pool       *arena.Pool
 	memory     memory
@@ -52,7 +53,9 @@ type Env struct {
 	// flushSlots bounds the flushes that run at once.
 	flushSlots *semaphore.Weighted
 	// flushTurn is held by the one shard whose unhurried flush is under way.
-	flushTurn    *semaphore.Weighted
+	flushTurn *semaphore.Weighted
+	// upgradeTurn is held by the one database that is moving values to packs.
+	upgradeTurn  *semaphore.Weighted
 	checksumRate *rate.Limiter
 	// checksumSlots bounds the checksums under way. They share one rate, and each holds a block of every layer.
 	checksumSlots *semaphore.Weighted
@@ -85,7 +88,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.disk.LimitMerges(o.MayMerge)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0))))
-	e.flushTurn = semaphore.NewWeighted(1)
+	e.flushTurn, e.upgradeTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	e.checksumRate = rate.NewLimiter(checksumBytesPerSecond, checksumStep)
 	e.checksumSlots = semaphore.NewWeighted(max(1, o.Memory/checksumMemory))
 	return e, nil
@@ -106,8 +109,8 @@ func (e *Env) OffHeap() int64 {
 // Starved reports whether some shard refuses entries until a flush has ended.
 func (e *Env) Starved() bool { return e.memory.starved.Load() > 0 }
 
-// CompactionDebt estimates the bytes that the databases have yet to compact.
-func (e *Env) CompactionDebt() int64 { return e.disk.CompactionDebt() }
+// CompactionDebt estimates the bytes that the databases have yet to compact or collect.
+func (e *Env) CompactionDebt() int64 { return e.disk.CompactionDebt() + e.large.debt.Load() }
 
 // Close frees everything. Every shard must be closed, and every ReceiveSnapshot have returned.
 func (e *Env) Close() error {

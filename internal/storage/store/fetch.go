@@ -21,8 +21,6 @@ const (
 	leastPageSize = 1 << 10
 	deadPageSize  = 64 << 10
 	lastPageSize  = 4 << 20
-	// smallValue is the size up to which a value is kept though only its version is needed.
-	smallValue = 4 << 10
 )
 
 // fetch is what a parked call needs from the disk and what has been read for it.
@@ -144,7 +142,10 @@ func (f *fetch) readRows(r *disk.Reader) error {
 		key = rows.AppendStored(key[:0], row.key.Space, f.partition, row.key.Name)
 		stored, err := r.Get(key)
 		if stored != nil {
-			err = decodeValue(stored, &row.value)
+			err = readRow(f.db.disk, key, stored, row.content && f.size <= maxFetch, func(v wire.Value, partial bool) {
+				row.value, row.partial = v, partial
+				row.value.Bytes = bytes.Clone(v.Bytes)
+			})
 		}
 		if err != nil {
 			return err
@@ -152,10 +153,6 @@ func (f *fetch) readRows(r *disk.Reader) error {
 		if row.key.Space == spaceNamed && stored != nil && len(row.value.Bytes) <= fingerprintSize {
 			return corrupt("the record of a request ID")
 		}
-		if n := len(row.value.Bytes); n > smallValue && row.key.Space == rows.Data && (!row.content || f.size > maxFetch) {
-			row.partial, row.value.Bytes = true, nil
-		}
-		row.value.Bytes = bytes.Clone(row.value.Bytes)
 		f.size += len(row.value.Bytes)
 	}
 	return nil
@@ -165,7 +162,7 @@ func (f *fetch) readRows(r *disk.Reader) error {
 func (f *fetch) readPages(r *disk.Reader) error {
 	for before := f.size; f.pagesRead < len(f.pages) && f.size-before < wire.MaxMessage; f.pagesRead++ {
 		p := f.pages[f.pagesRead]
-		if err := p.read(r, f.partition); err != nil {
+		if err := p.read(f.db.disk, r, f.partition); err != nil {
 			return err
 		}
 		f.size += len(p.rows)
@@ -174,16 +171,13 @@ func (f *fetch) readPages(r *disk.Reader) error {
 	return nil
 }
 
-func (p *page) read(r *disk.Reader, partition []byte) error {
+func (p *page) read(db *disk.DB, r *disk.Reader, partition []byte) error {
 	prefix := rows.AppendStored(nil, rows.Data, partition, nil)
 	end := wire.PrefixEnd(prefix)
 	if len(p.end) > 0 {
 		end = slices.Concat(prefix, p.end)
 	}
-	var (
-		count int64
-		value wire.Value
-	)
+	var count int64
 	// The rows grow in a buffer that is used again, and are then copied once.
 	buffer := pageBuffers.Get().(*[]byte)
 	p.rows = (*buffer)[:0]
@@ -202,15 +196,13 @@ func (p *page) read(r *disk.Reader, partition []byte) error {
 			p.end = bytes.Clone(name)
 			return false, nil
 		}
-		if err := decodeValue(stored, &value); err != nil {
-			return false, err
-		}
-		if !p.content {
-			value.Bytes = nil
-		}
-		p.rows = value.Append(wire.AppendBytes(p.rows, name))
 		count++
-		return true, nil
+		return true, readRow(db, key, stored, p.content, func(v wire.Value, _ bool) {
+			if !p.content {
+				v.Bytes = nil
+			}
+			p.rows = v.Append(wire.AppendBytes(p.rows, name))
+		})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -79,7 +80,7 @@ func (s *Shard) freeze() {
 	s.frozenAt = s.applied.position
 	s.measure()
 	d := s.db.Load()
-	d.enqueue(func() error { return d.flushWhenItFits(g) })
+	d.enqueue(func() error { return d.whenItFits(func() error { return d.flush(g) }) })
 }
 
 // generation is all that changed between two flushes.
@@ -98,7 +99,7 @@ func (d *database) flush(g *generation) error {
 		return err
 	}
 	defer slots.Release(1)
-	if err := d.disk.Write(func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
+	if err := d.write(func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -109,17 +110,18 @@ func (d *database) flush(g *generation) error {
 	return nil
 }
 
-// flushWriter is what one flush tells the next. Starting from zero costs only some compaction.
+// flushWriter is what one flush tells the next. Starting its times from zero costs only some compaction.
 type flushWriter struct {
 	// timelyEnd is past the last time in spaceTimely.
 	timelyEnd ids.Millis
 	// expired is the edge up to which IDs have been deleted.
 	expired ids.Millis
+	packs   packs.Writer
 }
 
-// write makes two files: one of the IDs that extend spaceTimely, and one of all else.
+// write makes two files: one of the IDs that extend spaceTimely, and one of all else but the large values.
 func (w *flushWriter) write(b *disk.Batch, g *generation) error {
-	if err := writeRows(b, g.rows); err != nil {
+	if err := b.WriteRows(g.rows.DeletedPrefixes(), func(out *disk.RowWriter) error { return w.writeRows(out, g.rows) }); err != nil {
 		return err
 	}
 	if err := b.Set(metaKey, g.meta.append(nil)); err != nil {
@@ -159,15 +161,23 @@ func (w *flushWriter) write(b *disk.Batch, g *generation) error {
 	return writeIDs(spaceTimely, first, end)
 }
 
-func writeRows(b *disk.Batch, g *rows.Generation) error {
-	return b.WriteRows(g.DeletedPrefixes(), func(w *disk.RowWriter) error {
-		var encoded []byte
-		return g.Each(func(key []byte, v *wire.Value) error {
-			if v.Kind == wire.Missing {
-				return w.Delete(key)
-			}
+func (w *flushWriter) writeRows(out *disk.RowWriter, g *rows.Generation) error {
+	var (
+		v               wire.Value
+		encoded, buffer []byte
+	)
+	return g.Each(func(row rows.Row) error {
+		key := row.Key()
+		switch row.Value(&v); {
+		case v.Kind == wire.Missing:
+			return out.Delete(key)
+		case isLarge(key, row.Length()):
+			pointer := w.packs.Add(key, v.Version, row.Length(), row.Bytes)
+			encoded = pointer.Append(encoded[:0])
+		default:
+			v.Bytes = row.Bytes(&buffer)
 			encoded = v.Append(encoded[:0])
-			return w.Set(key, encoded)
-		})
+		}
+		return out.Set(key, encoded)
 	})
 }

@@ -21,7 +21,9 @@ const (
 
 	// formatFile is in a database's folder once that is complete.
 	formatPrefix = "format-"
-	formatFile   = formatPrefix + "1"
+	formatFile   = formatPrefix + "2"
+	// firstFormatFile is its name in a database that has yet to be upgraded.
+	firstFormatFile = formatPrefix + "1"
 	// damagedFile is in a database's folder if it cannot be trusted, and says why.
 	damagedFile = "damaged"
 )
@@ -72,12 +74,12 @@ func (e *Env) examine(dir string) (disk.Mode, error) {
 	if slices.Contains(names, damagedFile) {
 		return 0, fmt.Errorf("it was found damaged before: %w", disk.ErrCorrupt)
 	}
-	if slices.Contains(names, formatFile) {
+	if slices.Contains(names, formatFile) || slices.Contains(names, firstFormatFile) {
 		return disk.Existing, nil
 	}
 	for _, name := range names {
 		if format, ok := strings.CutPrefix(name, formatPrefix); ok && !strings.HasSuffix(name, durable.TempSuffix) {
-			return 0, fmt.Errorf("the database in %s has format %q, and this version knows only %s", dir, format, formatFile)
+			return 0, fmt.Errorf("the database in %s has format %q, and this version knows only %s and %s", dir, format, firstFormatFile, formatFile)
 		}
 	}
 	if slices.ContainsFunc(names, disk.HoldsData) {

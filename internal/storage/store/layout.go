@@ -22,7 +22,11 @@ const (
 	spaceTimely            = ids.Space
 )
 
-var metaKey = []byte{byte(spaceMeta)}
+var (
+	metaKey = []byte{byte(spaceMeta)}
+	// contentEnd is past the rows and IDs, and before the packs.
+	contentEnd = []byte{byte(spaceTimely) + 1}
+)
 
 // timeKey starts the keys of the IDs with this time.
 func timeKey(b []byte, space rows.Space, at ids.Millis) []byte {

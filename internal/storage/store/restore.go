@@ -200,7 +200,7 @@ func (s *Shard) load(records []byte) (count uint64, _ error) {
 			space = spaceNamed
 		}
 		key := partition.Key(space, r.Name)
-		s.rows.Put(&key, &r.Value)
+		s.put(&key, &r.Value)
 	}
 	return count, nil
 }

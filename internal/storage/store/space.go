@@ -41,19 +41,16 @@ func (s *Shard) Restrict(shortage Shortage) { s.shortage = shortage }
 // IsTable reports whether the store can do without writing this file for now.
 func IsTable(path string) bool { return disk.HoldsData(path) || disk.IsBatch(path) }
 
-// flushAgainAfter is the pause after a flush that found no space.
-const flushAgainAfter = time.Second
+// writeAgainAfter is the pause after a write that found no space.
+const writeAgainAfter = time.Second
 
-// flushWhenItFits repeats a flush until the disk has space for it. The log has its entries meanwhile.
-func (d *database) flushWhenItFits(g *generation) error {
+// whenItFits repeats background work until the disk has space for it.
+func (d *database) whenItFits(work func() error) error {
 	for {
-		before := d.writer
-		err := d.flush(g)
-		if !space.RanOut(err) {
+		if err := work(); !space.RanOut(err) {
 			return err
 		}
-		d.writer = before
-		if !sleep.For(d.ctx, flushAgainAfter) {
+		if !sleep.For(d.ctx, writeAgainAfter) {
 			return d.ctx.Err()
 		}
 	}

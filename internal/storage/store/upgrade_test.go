@@ -3,12 +3,18 @@ package store
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/rows"
 )
 
 // Release 0.1.0 wrote the folder, in two flushes. The second changes a key, deletes
@@ -39,4 +45,88 @@ func TestAShardOfTheFirstReleaseOpensWhole(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Release 0.2.0 wrote the folder, with a save and a counter for each of eight players. A second
+// flush replaces one save, shrinks another, deletes a third, and deletes a player by prefix.
+func TestLargeValuesOfFormatOneMoveToPacksThroughAnyCrash(t *testing.T) {
+	const theirChecksum, liveSaves = "0f0836d3f4978217f892901dd5572260", 5
+	fs := newCrashFS()
+	must(vfs.Clone(vfs.Default, fs, "testdata/shard-0.2.0", "s", vfs.CloneSync))
+	check(t, durable.SyncDir(fs, "/"))
+	clear(fs.images)
+	upgrade := func(r *replica) {
+		if got := r.get("p1/save"); !bytes.Equal(got.Bytes, bytes.Repeat([]byte{'l'}, 4107)) {
+			t.Fatalf("the save is %.20q", got.Bytes)
+		}
+		r.awaitUpgrade()
+		if pointers := r.countPointers(); pointers != liveSaves {
+			t.Fatalf("%d rows point to packs, want %d", pointers, liveSaves)
+		}
+		if sum := r.checksum(); fmt.Sprintf("%x", sum) != theirChecksum {
+			t.Fatalf("the checksum is %x, want %s", sum, theirChecksum)
+		}
+	}
+	withReplica(t, fs, "s", (*replica).awaitUpgrade)
+	for image := range fs.images {
+		withReplica(t, image, "s", upgrade)
+	}
+}
+
+// Writes go on during an upgrade of several steps, and a snapshot carries it over unfinished.
+func TestAnUpgradeUndoesNoWrite(t *testing.T) {
+	const players = 3 * upgradeStep / saveSize
+	fs := vfs.NewMem()
+	replicas := openReplicas(t, newEnv(t, fs, 64<<20), "s", "copy")
+	r, copied, want := replicas[0], replicas[1], saves{}
+	r.write(add("gold", 1))
+	r.flush()
+	check(t, r.db.Load().disk.Write(func(b *disk.Batch) error {
+		for n := range players {
+			want[saveKey(n)] = saveOf(n)
+			v := wire.Value{Kind: wire.Bytes, Version: 1, Bytes: saveOf(n)}
+			check(t, b.Set(rows.AppendStored(nil, rows.Data, []byte("p"), []byte(saveKey(n))), v.Append(nil)))
+		}
+		return nil
+	}))
+	check(t, fs.Rename("s/db-1/"+formatFile, "s/db-1/"+firstFormatFile))
+	r.reopen()
+	copied.install(bytes.NewReader(r.snapshot()))
+	for n := range 40 {
+		want.put(r, n*37%players, players+n)
+		r.flush()
+	}
+	copied.catchUp(r.log)
+	for _, r := range replicas {
+		r.awaitUpgrade()
+		if want.check(r); r.countPointers() != players {
+			t.Errorf("%d of %d rows point to packs", r.countPointers(), players)
+		}
+	}
+}
+
+func (r *replica) awaitUpgrade() {
+	for unfinished, start := true, time.Now(); unfinished; time.Sleep(time.Millisecond) {
+		check(r.t, r.db.Load().disk.Read(func(reader *disk.Reader) error {
+			from, err := reader.Get(upgradeKey)
+			unfinished = from != nil
+			return err
+		}))
+		if time.Since(start) > patience {
+			r.t.Fatal("the upgrade did not end")
+		}
+	}
+}
+
+func (r *replica) countPointers() (count int) {
+	r.flush()
+	check(r.t, r.db.Load().disk.Read(func(reader *disk.Reader) error {
+		return reader.Scan([]byte{byte(rows.Data)}, []byte{byte(rows.Data) + 1}, func(_, stored []byte) (bool, error) {
+			if packs.IsPointer(stored) {
+				count++
+			}
+			return true, nil
+		})
+	}))
+	return count
 }

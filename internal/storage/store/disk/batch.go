@@ -18,22 +18,38 @@ import (
 // which affect only what earlier batches wrote.
 type Batch struct {
 	db    *DB
+	pause pauser
 	paths []string
 	file  *sstable.Writer
 }
 
 // Write makes the change that build describes, durably, unless either fails.
 func (d *DB) Write(build func(*Batch) error) error {
-	b := &Batch{db: d}
+	b := &Batch{db: d, pause: d.pauseFlush}
+	defer d.gate.poked.Raise()
+	return b.commit(build, func() error { return d.db.Ingest(context.Background(), b.paths) })
+}
+
+func (b *Batch) commit(build func(*Batch) error, ingest func() error) error {
 	err := build(b)
 	if err = cmp.Or(err, b.EndFile()); err != nil {
 		return errors.Join(err, b.discard())
 	}
-	defer d.gate.poked.Raise()
-	defer d.tables.Changed()
-	if err = d.db.Ingest(context.Background(), b.paths); space.RanOut(err) {
+	defer b.db.tables.Changed()
+	if err = ingest(); space.RanOut(err) {
 		// Only a sync fails so here, and then the batch must not be tried again.
 		return errors.New("ingest a batch: " + err.Error())
+	}
+	return err
+}
+
+// removeBatches removes the files of batches that were cut short.
+func removeBatches(fs vfs.FS, dir string) error {
+	names, err := fs.List(dir)
+	for _, name := range names {
+		if IsBatch(name) {
+			err = cmp.Or(err, fs.Remove(fs.PathJoin(dir, name)))
+		}
 	}
 	return err
 }
@@ -53,13 +69,12 @@ func (b *Batch) needFile() error {
 		return nil
 	}
 	o := b.db.options
-	path := o.FS.PathJoin(b.db.dir, fmt.Sprint(batchPrefix, len(b.paths)))
-	// A crash may have left this name linked to a live table. Create replaces the link, not the content.
+	path := o.FS.PathJoin(b.db.dir, fmt.Sprint(batchPrefix, b.db.batchFiles.Add(1)))
 	f, err := o.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	f = vfs.NewSyncingFile(newTableFile(f, b.db.pauseFlush), vfs.SyncingFileOptions{BytesPerSync: syncEvery})
+	f = vfs.NewSyncingFile(newTableFile(f, b.pause), vfs.SyncingFileOptions{BytesPerSync: syncEvery})
 	b.paths = append(b.paths, path)
 	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), o.MakeWriterOptions(0, b.db.db.TableFormat()))
 	return nil
@@ -67,10 +82,13 @@ func (b *Batch) needFile() error {
 
 // Set writes a key.
 func (b *Batch) Set(key, value []byte) error {
+	if key[0] < Apart {
+		b.db.gate.wrote(len(value))
+		b.db.written.Add(int64(len(key) + len(value)))
+	}
 	if err := b.needFile(); err != nil {
 		return err
 	}
-	b.db.gate.wrote(len(value))
 	return b.file.Set(key, value)
 }
 

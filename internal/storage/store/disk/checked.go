@@ -17,7 +17,7 @@ const versionFromEnd = 4 + 8
 // The versions that a database may hold.
 const (
 	rowVersion      = 4
-	columnarVersion = 7
+	columnarVersion = 6
 )
 
 // checkedFS reports a block that the disk cannot read as corruption, since it costs

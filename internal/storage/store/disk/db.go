@@ -103,7 +103,7 @@ const (
 	Inspect
 )
 
-// DB is one database. It is safe for concurrent use, with one Batch at a time.
+// DB is one database. It is safe for concurrent use, with one Write at a time.
 type DB struct {
 	db      *pebble.DB
 	options *pebble.Options
@@ -116,10 +116,17 @@ type DB struct {
 	closing  atomic.Bool
 	// written is about the bytes of the batches since the last survey for dead data.
 	written atomic.Int64
+	// batchFiles numbers the files of batches.
+	batchFiles atomic.Uint64
 }
 
 // Open opens the database in dir. failed is told of errors in background work.
 func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
+	if mode == Existing {
+		if err := removeBatches(s.fs, dir); err != nil {
+			return nil, err
+		}
+	}
 	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize, s.turns)}
 	d.options = s.options(mode)
 	d.options.FS = &tableFS{s.fs, d.pauseCompaction, d.pauseDeletion}
@@ -163,7 +170,7 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 		Cache:                 s.blocks,
 		FileCache:             s.files,
 		Logger:                logger{s},
-		FormatMajorVersion:    pebble.FormatValueSeparation,
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		DisableWAL:            true,
 		ErrorIfNotExists:      mode != Create,
 		ReadOnly:              mode == Inspect,
@@ -182,11 +189,8 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 	o.TargetFileSizes = [len(o.Levels)]int64{16 << 20, 8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20}
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	// Pebble separates values only in columnar tables, and only when it merges them.
-	o.Experimental.EnableColumnarBlocks = func() bool { return true }
-	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 4 << 10, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 20 * time.Second, TargetGarbageRatio: 0.25}
-	}
+	// Blocks of rows cost a third less to write than blocks of columns, and are what package lookup reads.
+	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.Experimental.LevelMultiplier = 6
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Levels[0] = pebble.LevelOptions{

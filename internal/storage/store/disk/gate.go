@@ -74,7 +74,7 @@ type gate struct {
 	depth, delay atomic.Int64
 	// largest is about the largest value written since level 0 was last merged.
 	largest atomic.Int64
-	// debt is Pebble's estimate of the bytes left to compact, as last measured.
+	// debt is the bytes left to compact, as last measured.
 	debt atomic.Int64
 	// reclaiming says that compactions have been ordered to get space back.
 	reclaiming atomic.Bool
@@ -98,7 +98,7 @@ func (g *gate) measure(db *pebble.DB) int64 {
 	defer g.measuring.Unlock()
 	metrics := db.Metrics()
 	level := &metrics.Levels[0]
-	g.setDebt(int64(metrics.Compact.EstimatedDebt))
+	g.setDebt(debtOf(metrics))
 	g.setDepth(g.weigh(int64(level.Sublevels)))
 	return level.TablesSize
 }
@@ -126,6 +126,18 @@ func (g *gate) setDepth(depth int64) {
 	case before >= hurryAt && depth < hurryAt:
 		g.turns.lagging.Add(-1)
 	}
+}
+
+// debtOf returns the bytes that wait for a merge: level 0, and what other levels have beyond
+// their size. Pebble's own estimate would count the tables that lie apart as merged too.
+func debtOf(m *pebble.Metrics) int64 {
+	debt := m.Levels[0].TablesSize
+	for _, level := range m.Levels[1 : len(m.Levels)-1] {
+		if level.FillFactor > 1 {
+			debt += level.TablesSize - int64(float64(level.TablesSize)/level.FillFactor)
+		}
+	}
+	return debt
 }
 
 func (g *gate) setDebt(debt int64) { g.turns.debt.Add(debt - g.debt.Swap(debt)) }

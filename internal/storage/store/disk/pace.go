@@ -39,7 +39,6 @@ func (p *pacer) pause() {
 type pauser func() (polite bool, err error)
 
 func (d *DB) pauseFlush() (bool, error) {
-	d.written.Add(paceStep)
 	d.shared.flushes.pause()
 	return d.shared.flushes.pace() != Urgent, nil
 }

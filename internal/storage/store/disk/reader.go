@@ -21,6 +21,8 @@ type Reader struct {
 	passed uint64
 	// cost is what its reads took in each layer.
 	cost int64
+	// oneState says that every read goes through it.
+	oneState bool
 }
 
 // A reader that has held a larger block than this is not used again.
@@ -31,7 +33,7 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 // Read calls use with a reader.
 func (d *DB) Read(use func(*Reader) error) error {
 	r := readers.Get().(*Reader)
-	r.db, r.cost = d, 0
+	r.db, r.cost, r.oneState = d, 0, false
 	err := use(r)
 	d.gate.read(r.cost)
 	if r.it != nil {
@@ -41,6 +43,14 @@ func (d *DB) Read(use func(*Reader) error) error {
 		readers.Put(r)
 	}
 	return err
+}
+
+// ReadOneState is Read with a slower reader, whose reads all see the same batches.
+func (d *DB) ReadOneState(use func(*Reader) error) error {
+	return d.Read(func(r *Reader) error {
+		r.oneState = true
+		return use(r)
+	})
 }
 
 func (r *Reader) needIterator() (err error) {
@@ -54,8 +64,10 @@ func (r *Reader) needIterator() (err error) {
 // Get returns a key's value, or nil.
 func (r *Reader) Get(key []byte) ([]byte, error) {
 	r.cost += lookupCost
-	if value, result := r.db.tables.Get(r.db.db, key, &r.buffer); result != lookup.Unsure {
-		return value, nil
+	if !r.oneState {
+		if value, result := r.db.tables.Get(r.db.db, key, &r.buffer); result != lookup.Unsure {
+			return value, nil
+		}
 	}
 	if err := r.needIterator(); err != nil {
 		return nil, err

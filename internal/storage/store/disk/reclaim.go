@@ -49,7 +49,9 @@ func (d *DB) reclaimRegularly(ctx context.Context) {
 }
 
 func (r *reclaimer) survey(ctx context.Context) {
-	size := r.db.Metrics().Total().TablesSize
+	// An error is that of a closed database, or of a table that a read will meet again.
+	merged, _ := r.db.EstimateDiskUsage(nil, []byte{Apart})
+	size := int64(merged)
 	// Any compaction starts with a merge of level 0, however little it frees.
 	worthwhile := max(min(size, r.shared.baseSize)/(2*deadOneIn), leastDead)
 	busy := busySurveys * r.written.Swap(0)
@@ -57,7 +59,7 @@ func (r *reclaimer) survey(ctx context.Context) {
 		return
 	}
 	step := size / surveySamples
-	samples := r.tables.Sample(r.db, step)
+	samples := r.tables.Sample(r.db, []byte{Apart}, step)
 	ranges, dead := deadRanges(samples, int(max(r.shared.baseSize/step, 1)))
 	freed := int64(dead) * step
 	if freed >= worthwhile && freed < busy {
@@ -97,7 +99,7 @@ func deadRanges(samples []lookup.Sample, longest int) (ranges []pebble.KeyRange,
 			start = samples[first-1].Key
 		}
 		for first < end {
-			limit := []byte{0xff}
+			limit := []byte{Apart}
 			if first = min(first+longest, end); first < len(samples) {
 				limit = append(slices.Clip(samples[first].Key), 0)
 			}

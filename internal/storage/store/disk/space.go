@@ -24,6 +24,9 @@ func (s *Shared) LimitMerges(fit func(merges int64) bool) { s.turns.fit = fit }
 // cramped reports whether the disk lacks room for all the merges that may run at once.
 func (t *turns) cramped() bool { return t.fit != nil && !t.fit(compactionTurns()) }
 
+// Cramped reports whether the disk is nearly full.
+func (d *DB) Cramped() bool { return d.shared.turns.cramped() }
+
 // Passing returns the bytes that a merge has written so far, or has replaced and not yet removed.
 func (d *DB) Passing() int64 {
 	m := d.db.Metrics()

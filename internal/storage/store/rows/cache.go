@@ -15,6 +15,29 @@ type cached struct {
 // Release turns the oldest generation into cache. It must be on disk. If memory
 // is short it is the first to be evicted, so rows that are only written push out none that are read.
 func (t *Table) Release(short bool) {
+	t.dropSpills(t.generations[0])
+	t.enqueueOldest(short)
+}
+
+// dropSpills frees a generation's large values at once, unless their keys are
+// being read. Each would take the room of a thousand counters, and saves only one read.
+func (t *Table) dropSpills(g *Generation) {
+	for _, ref := range g.spills {
+		r := recordAt(t.pool, ref)
+		if r.kind != spilled || r.marks&(markRead|markReplaced) == markRead {
+			continue
+		}
+		if r.marks&markReplaced == 0 {
+			t.index.Delete(r.hash(), ref)
+			r.marks |= markReplaced
+			g.deadSize += r.footprint()
+		}
+		freed := r.freeSpill(t.pool)
+		g.spillSize, g.deadSize = g.spillSize-freed, g.deadSize-freed
+	}
+}
+
+func (t *Table) enqueueOldest(short bool) {
 	g := t.generations[0]
 	t.generations[0] = nil
 	t.generations = t.generations[1:]
@@ -81,9 +104,7 @@ func (t *Table) Evict() bool {
 	hashes := buffer[:0]
 	eachRecord(t.pool, oldest.span, func(_ arena.Ref, r *record) {
 		if r.marks&markReplaced == 0 {
-			space, name, key := split(r.key())
-			partition := NewPartition(name)
-			hashes = append(hashes, partition.Hash(space, key))
+			hashes = append(hashes, r.hash())
 		}
 	})
 	t.index.Touch(hashes)
@@ -97,8 +118,7 @@ func (t *Table) Evict() bool {
 		} else {
 			t.deadSize -= r.footprint()
 		}
-		t.cacheSize -= r.spillSize()
-		r.freeSpill(t.pool)
+		t.cacheSize -= r.freeSpill(t.pool)
 	})
 	t.pool.Free(oldest.span.Start)
 	t.cacheSize -= arena.ChunkSize

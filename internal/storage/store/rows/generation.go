@@ -27,6 +27,8 @@ type Generation struct {
 	leaves leafSpace
 	// gaps is by partition. Only the oldest generation has any, so each release drops them all.
 	gaps map[string][]Gap
+	// spills has the records that hold a spilled value, or did.
+	spills []arena.Ref
 
 	spillSize, cutsSize, groupsSize int64
 	// deadSize counts its replaced records. Only the owner uses it.
@@ -37,7 +39,7 @@ type Generation struct {
 type group struct {
 	prefix string
 	refs   []arena.Ref
-	added added
+	added  added
 }
 
 // Estimates of what the bookkeeping takes on the Go heap.
@@ -70,9 +72,18 @@ func (g *Generation) add(k *Key, v *wire.Value) (arena.Ref, *record) {
 	}
 	g.last.refs = append(g.last.refs, ref)
 	g.groupsSize += refOverhead
-	g.spillSize += r.spillSize()
+	g.noteSpill(ref, r)
 	g.hasOldVersions = g.hasOldVersions || (v.Version <= g.after && k.Space == Data)
 	return ref, r
+}
+
+// noteSpill follows each value that is stored in one of the generation's records.
+func (g *Generation) noteSpill(ref arena.Ref, r *record) {
+	if r.kind == spilled {
+		g.spills = append(g.spills, ref)
+		g.spillSize += r.spillSize()
+		g.groupsSize += refOverhead
+	}
 }
 
 func (g *Generation) addCut(partition, prefix []byte, version wire.Version) {
@@ -97,13 +108,37 @@ func (g *Generation) DeletedPrefixes() [][]byte {
 	return outer
 }
 
+// Row is a change in a frozen generation. It is valid until that is released.
+type Row struct {
+	pool   *arena.Pool
+	record *record
+}
+
+// Key returns the stored form of the key.
+func (r Row) Key() []byte { return r.record.key() }
+
+// Length returns the length of a value of bytes, and zero for any other.
+func (r Row) Length() int { return r.record.length() }
+
+// Value sets v to the value, without its Bytes.
+func (r Row) Value(v *wire.Value) {
+	r.record.load(r.pool, false, v)
+	v.Bytes = nil
+}
+
+// Bytes returns the bytes of a value that has some. It may put them in buffer, which it may grow.
+func (r Row) Bytes(buffer *[]byte) []byte {
+	if r.record.kind != spilled {
+		return r.record.body()[:r.Length()]
+	}
+	*buffer = r.record.gather(r.pool, *buffer)
+	return *buffer
+}
+
 // Each visits the last value of each changed key in the order of the stored
 // keys, leaving out those that the generation's own cuts hide.
-func (g *Generation) Each(visit func(stored []byte, v *wire.Value) error) error {
-	var (
-		order []sortKey
-		v     wire.Value
-	)
+func (g *Generation) Each(visit func(Row) error) error {
+	var order []sortKey
 	byPrefix := func(a, b *group) int { return strings.Compare(a.prefix, b.prefix) }
 	for _, group := range slices.SortedFunc(maps.Values(g.groups), byPrefix) {
 		var cuts *partitionCuts
@@ -121,8 +156,7 @@ func (g *Generation) Each(visit func(stored []byte, v *wire.Value) error) error 
 			if _, hidden := cuts.hiding(r.name(), r.version); hidden {
 				continue
 			}
-			r.load(g.pool, true, &v)
-			if err := visit(r.key(), &v); err != nil {
+			if err := visit(Row{g.pool, r}); err != nil {
 				return err
 			}
 		}

@@ -2,6 +2,7 @@ package rows
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"example.com/catena/internal/base/wire"
@@ -47,6 +48,12 @@ func (r *record) name() []byte {
 	return name
 }
 
+func (r *record) hash() uint64 {
+	space, partition, name := split(r.key())
+	p := NewPartition(partition)
+	return p.Hash(space, name)
+}
+
 func (r *record) matches(k *Key) bool {
 	space, partition, name := split(r.key())
 	return space == k.Space && string(name) == string(k.Name) && string(partition) == string(k.Partition)
@@ -80,7 +87,7 @@ func appendRecord(p *arena.Pool, log *arena.Log, k *Key, v *wire.Value) (arena.R
 
 // fits reports whether v can overwrite the record's value.
 func (r *record) fits(v *wire.Value) bool {
-	return r.kind != spilled && len(v.Bytes) <= maxInline && headerSize+int(r.keySize)+bodySize(v) <= int(r.size)
+	return headerSize+int(r.keySize)+bodySize(v) <= int(r.size)
 }
 
 func (r *record) store(p *arena.Pool, v *wire.Value) {
@@ -114,14 +121,30 @@ func (r *record) load(p *arena.Pool, content bool, v *wire.Value) {
 		v.Bytes = r.body()
 	case spilled:
 		if v.Kind = wire.Bytes; content {
-			v.Bytes = make([]byte, binary.LittleEndian.Uint32(r.body()))
-			rest := v.Bytes
-			for i := range r.chunks() {
-				rest = rest[copy(rest, p.Bytes(r.chunk(i), arena.ChunkSize)):]
-			}
-			copy(rest, r.body()[4+4*r.chunks():])
+			v.Bytes = r.gather(p, nil)
 		}
 	}
+}
+
+// length returns the length of a value of bytes, and zero for any other.
+func (r *record) length() int {
+	switch r.kind {
+	case spilled:
+		return int(binary.LittleEndian.Uint32(r.body()))
+	case wire.Bytes:
+		return int(r.bodySize)
+	}
+	return 0
+}
+
+// gather returns a spilled value, in buffer if it fits.
+func (r *record) gather(p *arena.Pool, buffer []byte) []byte {
+	n := r.length()
+	buffer = slices.Grow(buffer[:0], n)
+	for i := range r.chunks() {
+		buffer = append(buffer, p.Bytes(r.chunk(i), min(n-len(buffer), arena.ChunkSize))...)
+	}
+	return append(buffer, r.body()[4+4*r.chunks():]...)
 }
 
 // chunks returns how many chunks the record's value has spilled into.
@@ -129,7 +152,7 @@ func (r *record) chunks() int {
 	if r.kind != spilled {
 		return 0
 	}
-	return spillChunks(int(binary.LittleEndian.Uint32(r.body())))
+	return spillChunks(r.length())
 }
 
 func (r *record) chunk(i int) arena.Ref {
@@ -139,10 +162,16 @@ func (r *record) chunk(i int) arena.Ref {
 func (r *record) spillSize() int64 { return int64(r.chunks()) * arena.ChunkSize }
 func (r *record) footprint() int64 { return int64(r.size) + r.spillSize() }
 
-func (r *record) freeSpill(p *arena.Pool) {
+// freeSpill gives back the chunks of a spilled value, and returns their size. The record then has no value.
+func (r *record) freeSpill(p *arena.Pool) int64 {
+	size := r.spillSize()
 	for i := range r.chunks() {
 		p.Free(r.chunk(i))
 	}
+	if size > 0 {
+		r.kind = wire.Missing
+	}
+	return size
 }
 
 // eachRecord visits the records of a chunk.

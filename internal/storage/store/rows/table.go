@@ -100,11 +100,19 @@ func (t *Table) Put(k *Key, v *wire.Value) {
 	if t.changesNames(k, old, v) {
 		defer t.noteName(k)
 	}
-	if old != nil && old.version > t.active().after && old.fits(v) {
-		old.store(t.pool, v)
-		return
+	g := t.active()
+	if old != nil && old.version > g.after {
+		// No flush reads the active generation, so its old value can go at once.
+		if old.kind == spilled {
+			g.spillSize -= old.freeSpill(t.pool)
+		}
+		if old.fits(v) {
+			old.store(t.pool, v)
+			g.noteSpill(probe.Ref(), old)
+			return
+		}
 	}
-	ref, r := t.active().add(k, v)
+	ref, r := g.add(k, v)
 	if old == nil {
 		t.index.Insert(k.Hash, ref)
 		return
@@ -191,7 +199,7 @@ func (t *Table) IndexSize() int64 { return t.index.Size() + int64(len(t.doorman.
 // Free gives back all memory. The table must not be used again.
 func (t *Table) Free() {
 	for len(t.generations) > 0 {
-		t.Release(false)
+		t.enqueueOldest(false)
 	}
 	t.FreeCache()
 }

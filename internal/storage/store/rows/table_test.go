@@ -116,7 +116,11 @@ func (c *tableTest) flush() {
 		deletePrefix(c.disk, name)
 	}
 	var last []byte
-	err := g.Each(func(stored []byte, v *wire.Value) error {
+	err := g.Each(func(row Row) error {
+		stored, v := row.Key(), new(wire.Value)
+		if row.Value(v); v.Kind == wire.Bytes {
+			v.Bytes = row.Bytes(new([]byte))
+		}
 		if bytes.Compare(last, stored) >= 0 {
 			return fmt.Errorf("%q follows %q", stored, last)
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	magic = "catena snapshot 1\n"
+	magic = "catena snapshot 2\n"
 	// step is how much is copied at a time, and how much a file may grow before
 	// its writing starts, so that its sync has little left to do.
 	step = 1 << 20

@@ -20,11 +20,11 @@ type Sample struct {
 	Dead bool
 }
 
-// Sample looks at one byte in every step of the tables, and returns what it
+// Sample looks at one byte in every step of the tables before end, and returns what it
 // found in the order of the keys. It passes over what only Pebble can read.
-func (ts *Tables) Sample(db *pebble.DB, step int64) []Sample {
+func (ts *Tables) Sample(db *pebble.DB, end []byte, step int64) []Sample {
 	v := ts.current(db)
-	levels, err := db.SSTables()
+	levels, err := db.SSTables(pebble.WithKeyRangeFilter([]byte{}, end))
 	if v == nil || err != nil {
 		return nil
 	}

@@ -1,0 +1,50 @@
+package disk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Apart is the first byte from which keys lie in tables that overlap no other.
+// Such tables are never merged, and only Replace gives their space back.
+const Apart = 'v'
+
+// Table is the bounds of one file's keys.
+type Table struct{ First, Last []byte }
+
+// Tables returns the tables with keys from start up to end, level by level and
+// in order within a level. A Reader that is made later sees all of them.
+func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
+	levels, err := d.db.SSTables(pebble.WithKeyRangeFilter(start, end))
+	// A batch may be in Pebble a moment before it has told the lookups.
+	d.tables.Changed()
+	for _, level := range levels {
+		for i := range level {
+			tables = append(tables, Table{bytes.Clone(level[i].Smallest.UserKey), bytes.Clone(level[i].Largest.UserKey)})
+		}
+	}
+	return tables, err
+}
+
+// Replace puts what build writes in place of all keys from start up to end,
+// atomically and durably. The files that lie within that range are deleted
+// unread. It shares the compactions' turns, and their pace unless it is urgent.
+func (d *DB) Replace(ctx context.Context, start, end []byte, urgent bool, build func(*Batch) error) error {
+	if err := d.shared.turns.running.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer d.shared.turns.running.Release(1)
+	b := &Batch{db: d, pause: func() (polite bool, err error) {
+		if polite = true; !urgent {
+			polite, err = d.pauseCompaction()
+		}
+		return polite, cmp.Or(ctx.Err(), err)
+	}}
+	return b.commit(build, func() error {
+		_, err := d.db.IngestAndExcise(ctx, b.paths, nil, nil, pebble.KeyRange{Start: start, End: end})
+		return err
+	})
+}
