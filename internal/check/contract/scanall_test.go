@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,18 +12,22 @@ import (
 	"example.com/catena"
 )
 
-// The keys alone are more than one request may read from the disk.
-func TestScanAllTakesARangeWhoseGuardsNoRequestCouldCheckAtOnce(t *testing.T) {
-	const keys = 80_000
-	p := newPartition()
-	name := func(i int) string { return fmt.Sprintf("%06d%s", i, strings.Repeat("k", 1000)) }
+func fillCounters(t *testing.T, partition string, keys int, name func(int) string) {
 	for first := 0; first < keys; first += catena.MaxOperations {
-		txn := catena.NewTxn(p)
+		txn := catena.NewTxn(partition)
 		for i := range catena.MaxOperations {
 			txn.SetCounter(name(first+i), 1)
 		}
 		commit(t, txn)
 	}
+}
+
+// The keys alone are more than one request may read from the disk.
+func TestScanAllTakesARangeWhoseGuardsNoRequestCouldCheckAtOnce(t *testing.T) {
+	const keys = 80_000
+	p := newPartition()
+	name := func(i int) string { return fmt.Sprintf("%06d%s", i, strings.Repeat("k", 1000)) }
+	fillCounters(t, p, keys, name)
 	items, err := client.ScanAll(t.Context(), p, catena.Range{})
 	if err != nil || len(items) != keys {
 		t.Fatalf("got %d keys, and %v", len(items), err)
@@ -60,5 +65,27 @@ func TestARunThatWritersStarveSaysSo(t *testing.T) {
 	})
 	if !errors.Is(err, catena.ErrConflict) || !strings.Contains(err.Error(), "starved by writers") {
 		t.Fatal(err)
+	}
+}
+
+// By the last page the replica has the first one's guard from memory, and must still see a key added to it.
+func TestAChangeToAnEarlyPageRestartsTheRun(t *testing.T) {
+	const keys = 25_000
+	p := newPartition()
+	fillCounters(t, p, keys, func(i int) string { return fmt.Sprintf("k%06d", i) })
+	var found []int
+	_, err := client.Update(t.Context(), p, func(run *catena.Run) error {
+		items, err := run.Scan(catena.Prefix("k"), 0)
+		if err != nil {
+			return err
+		}
+		if found = append(found, len(items)); len(found) == 1 {
+			commit(t, catena.NewTxn(p).Add("k000500/new", 1))
+		}
+		_, err = run.Get("other")
+		return err
+	})
+	if err != nil || !slices.Equal(found, []int{keys, keys + 1}) {
+		t.Fatalf("the runs found %v keys, and ended with %v", found, err)
 	}
 }
