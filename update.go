@@ -1,9 +1,9 @@
 package catena
 
 import (
-	"fmt"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
