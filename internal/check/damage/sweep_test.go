@@ -135,9 +135,8 @@ func (s *sweep) run(wanted func(harm) bool) {
 type outcome string
 
 const (
-	serves  outcome = "serves"
-	waits   outcome = "is not trusted"
-	refused outcome = "is refused by its node"
+	serves outcome = "serves"
+	waits  outcome = "is not trusted"
 )
 
 func (s *sweep) try(h harm) outcome {
@@ -152,13 +151,6 @@ func (s *sweep) try(h harm) outcome {
 	s.must(s.StartAll())
 
 	result := s.observe()
-	if result == refused {
-		// Only a folder that cannot say whose it is keeps its node from starting.
-		if !strings.Contains(s.victim.LogTail(1), "identity") {
-			s.Fatal(s.victim.Crashed())
-		}
-		s.must(errors.Join(os.RemoveAll(s.victim.Dir), s.victim.Start()))
-	}
 	if back := s.emptied[0]; result != serves {
 		back.Kill()
 		s.must(errors.Join(os.RemoveAll(back.Dir), copyTree(filepath.Join(s.saved, back.Name), back.Dir, true), back.Start()))
@@ -173,9 +165,7 @@ func (s *sweep) try(h harm) outcome {
 func (s *sweep) observe() outcome {
 	var problem string
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if s.victim.Crashed() != nil {
-			return refused
-		}
+		s.must(s.Crashed())
 		ctx, cancel := context.WithTimeout(s.Context(), 200*time.Millisecond)
 		status, err := s.Status(ctx)
 		if cancel(); err != nil || !status.Current {

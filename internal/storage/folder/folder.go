@@ -24,6 +24,8 @@ import (
 
 const (
 	identityFile = "identity"
+	// identityCopy keeps one bad block from costing the whole folder.
+	identityCopy = "identity-copy"
 	lockFile     = "LOCK"
 )
 
@@ -68,7 +70,7 @@ func (f *Folder) open(name cluster.NodeName) (err error) {
 // not ours is left as it was.
 func (f *Folder) refuseForeign() error {
 	names, err := f.fs.List(f.dir)
-	if err != nil || slices.Contains(names, identityFile) {
+	if err != nil || slices.Contains(names, identityFile) || slices.Contains(names, identityCopy) {
 		return err
 	}
 	slices.Sort(names)
@@ -81,14 +83,32 @@ func (f *Folder) refuseForeign() error {
 	return nil
 }
 
-func (f *Folder) load(name cluster.NodeName) error {
-	id := identity{Node: name}
-	data, err := durable.ReadFile(f.fs, f.path(identityFile))
-	if err == nil {
-		id, err = decodeIdentity(data)
+// readIdentity falls back on the copy if the file is missing or damaged. The copy
+// is behind only after a crash in storeLocked, whose change nobody has relied on.
+func (f *Folder) readIdentity(name cluster.NodeName) (identity, error) {
+	var failures []error
+	for _, file := range []string{identityFile, identityCopy} {
+		var id identity
+		data, err := durable.ReadFile(f.fs, f.path(file))
+		if err == nil {
+			id, err = decodeIdentity(data)
+		}
+		switch {
+		case err == nil:
+			return id, nil
+		case errors.Is(err, errDamaged) || durable.Unreadable(err):
+			failures = append(failures, fmt.Errorf("file %q: %w", file, err))
+		case !errors.Is(err, fs.ErrNotExist):
+			return id, fmt.Errorf("file %q: %w", file, err)
+		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("file %q: %w", identityFile, err)
+	return identity{Node: name}, errors.Join(failures...)
+}
+
+func (f *Folder) load(name cluster.NodeName) error {
+	id, err := f.readIdentity(name)
+	if err != nil {
+		return err
 	}
 	if id.Node != name {
 		return fmt.Errorf("it belongs to node %q, not to %q", id.Node, name)
@@ -115,8 +135,10 @@ func (f *Folder) storeLocked(id identity) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.ReplaceFile(f.fs, f.path(identityFile), data); err != nil {
-		return err
+	for _, file := range []string{identityFile, identityCopy} {
+		if err := durable.ReplaceFile(f.fs, f.path(file), data); err != nil {
+			return err
+		}
 	}
 	f.id = id
 	return nil

@@ -51,11 +51,13 @@ func TestRunsAreListedUntilTheirWritesAreLost(t *testing.T) {
 		harm            func(vfs.FS, *Folder) error
 		logIntact, kept bool
 	}{
-		"intact":         {func(vfs.FS, *Folder) error { return nil }, true, true},
-		"damaged log":    {func(vfs.FS, *Folder) error { return nil }, false, false},
-		"missing log":    {func(fs vfs.FS, f *Folder) error { return fs.RemoveAll(f.LogDir()) }, true, false},
-		"emptied log":    {func(fs vfs.FS, f *Folder) error { return fs.Remove(f.LogDir() + "/segment") }, true, false},
-		"missing shards": {func(fs vfs.FS, f *Folder) error { return fs.RemoveAll(f.ShardsDir()) }, true, false},
+		"intact":           {func(vfs.FS, *Folder) error { return nil }, true, true},
+		"damaged identity": {func(fs vfs.FS, f *Folder) error { return durable.ReplaceFile(fs, f.path(identityFile), nil) }, true, true},
+		"missing identity": {func(fs vfs.FS, f *Folder) error { return fs.Remove(f.path(identityFile)) }, true, true},
+		"damaged log":      {func(vfs.FS, *Folder) error { return nil }, false, false},
+		"missing log":      {func(fs vfs.FS, f *Folder) error { return fs.RemoveAll(f.LogDir()) }, true, false},
+		"emptied log":      {func(fs vfs.FS, f *Folder) error { return fs.Remove(f.LogDir() + "/segment") }, true, false},
+		"missing shards":   {func(fs vfs.FS, f *Folder) error { return fs.RemoveAll(f.ShardsDir()) }, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewCrashableMem()
@@ -108,6 +110,7 @@ func TestRefusals(t *testing.T) {
 	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte("format 1"), []byte("format 2"), 1)))
 	refused(t, fs, "n1", `format version "2"`)
 	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte(`"c"`), []byte(`"b"`), 1)))
+	must(t, fs.Remove(testDir+"/"+identityCopy))
 	refused(t, fs, "n1", "checksum")
 	edited := "\ufeff" + strings.ReplaceAll(string(data), "\n", "\r\n\r\n")
 	must(t, durable.ReplaceFile(fs, path, []byte(edited)))

@@ -16,6 +16,8 @@ const (
 	formatVersion = "1"
 )
 
+var errDamaged = errors.New("it is damaged")
+
 // identity is what a folder says about itself.
 type identity struct {
 	Node    cluster.NodeName `json:"node"`
@@ -43,13 +45,13 @@ func decodeIdentity(data []byte) (identity, error) {
 	}
 	var id identity
 	if len(lines) == 0 || !strings.HasPrefix(lines[0], formatPrefix) {
-		return id, errors.New("it is damaged, or not a Catena node's")
+		return id, fmt.Errorf("%w, or not a Catena node's", errDamaged)
 	}
 	if version := lines[0][len(formatPrefix):]; version != formatVersion {
 		return id, fmt.Errorf("it has format version %q, and this build reads only version %s", version, formatVersion)
 	}
 	if len(lines) != 3 || lines[2] != checksum([]byte(lines[1])) {
-		return id, errors.New("it is damaged: the checksum does not match")
+		return id, fmt.Errorf("%w: the checksum does not match", errDamaged)
 	}
 	err := json.Unmarshal([]byte(lines[1]), &id)
 	return id, err
