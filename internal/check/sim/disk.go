@@ -24,6 +24,8 @@ type shardCopy struct {
 	log      []cluster.Entry
 	database cluster.Position
 	damaged  bool
+	// lost has the entries that were synced, and that a bad block took later.
+	lost []cluster.Entry
 }
 
 func (d *disk) copyOf(s *shard) *shardCopy {
@@ -50,6 +52,16 @@ func (c *shardCopy) entry(seq cluster.Seq) (cluster.Entry, bool) {
 		return cluster.Entry{}, false
 	}
 	return c.log[seq], c.log[seq].Epoch != 0
+}
+
+// lostAt returns the entry at p, if a bad block has taken it.
+func (c *shardCopy) lostAt(p cluster.Position) (cluster.Entry, bool) {
+	for i := 0; c != nil && i < len(c.lost); i++ {
+		if c.lost[i].Position == p {
+			return c.lost[i], true
+		}
+	}
+	return cluster.Entry{}, false
 }
 
 // holds reports whether the log or a sound database has the committed entry at p.
@@ -86,6 +98,24 @@ func (c *shardCopy) recovered() chain.Disk {
 		}
 	}
 	return found
+}
+
+// loseEntries may take some of the last entries out of a damaged replica's log, as a bad block does.
+func (r *replica) loseEntries() {
+	end := cluster.Seq(len(r.stored.log))
+	if len(r.unsynced) > 0 || end <= r.applied.Seq+1 || r.chance(0.3) {
+		return
+	}
+	first := r.applied.Seq + 1 + cluster.Seq(r.random.IntN(int(end-r.applied.Seq-1)))
+	span := cluster.Span{First: first, Last: pick(r.random, first, end-1)}
+	r.logf("loses the entries %v", span)
+	r.stored.lost = slices.Concat(r.stored.lost, r.stored.log[span.First:span.Last+1])
+	clear(r.stored.log[span.First : span.Last+1])
+	r.shard.leftOut = slices.DeleteFunc(r.shard.leftOut, func(l leftOutWrite) bool {
+		_, lost := r.stored.lostAt(l.at)
+		return l.node == r.node && lost
+	})
+	r.touch().Lost(span)
 }
 
 // logWrite is an entry, a history or a memo that is not yet synced.

@@ -265,7 +265,9 @@ func (w *world) damage(n *node, _ time.Duration) {
 	w.counts[DamagedDatabases]++
 	stored.damaged = true
 	if p := n.latest; !p.dead {
-		p.replica(stored.shard.id).touch().Damaged()
+		r := p.replica(stored.shard.id)
+		r.touch().Damaged()
+		r.loseEntries()
 	} else if w.chance(0.5) {
 		stored.database = cluster.Position{}
 	}

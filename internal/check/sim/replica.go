@@ -196,7 +196,7 @@ func (r *replica) InstallSnapshot() {
 	r.later(r.diskDelay(3*r.sync), func() {
 		r.replaceDatabase()
 		r.counts[Snapshots]++
-		r.touch().SnapshotInstalled()
+		r.stored.damaged = r.touch().SnapshotInstalled()
 	})
 }
 

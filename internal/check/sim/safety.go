@@ -13,12 +13,16 @@ func (r *replica) observeCommit() {
 	s, progress := r.shard, r.chain.Progress()
 	for seq := s.committed() + 1; seq <= progress.Commit; seq++ {
 		e, logged := r.stored.entry(seq)
+		if !logged {
+			e, logged = r.stored.lostAt(cluster.Position{Epoch: r.table.Owner(seq), Seq: seq})
+		}
 		full := r.config.FullMembers()
 		if !logged || !r.config.Open || full[len(full)-1].Peer != r.peer {
 			r.failf("%v commits entry %d without being a tail that has it synced, in %s", r.peer, seq, describeConfig(r.config))
 		}
 		for _, m := range r.config.Members {
-			if n := r.byName[m.Node]; n.kept(m.Run) && !n.disk.copyOf(s).holds(e.Position) {
+			n := r.byName[m.Node]
+			if _, lost := n.disk.copyOf(s).lostAt(e.Position); n.kept(m.Run) && !lost && !n.disk.copyOf(s).holds(e.Position) {
 				r.failf("%v commits %v, which is not on the disk of %v, in %s", r.peer, e.Position, m.Peer, describeConfig(r.config))
 			}
 		}

@@ -112,9 +112,12 @@ func (r *Replica) enterEpoch(c *cluster.Config) {
 }
 
 func (r *Replica) becomeHead(floor cluster.Seq) {
-	opening := cluster.Position{Epoch: r.config.Epoch, Seq: r.last + 1}
+	opening := cluster.Position{Epoch: r.config.Epoch, Seq: r.pledged() + 1}
 	if r.joinHistory(r.log.history.Table.Trim(floor, r.limits.Epochs).Branch(opening)) {
 		r.up.mark = mark{durable: endless, floor: endless}
+		if r.last+1 != opening.Seq {
+			r.recent.Reset()
+		}
 		r.appendNext(cluster.Entry{Position: opening})
 	}
 }
@@ -142,6 +145,7 @@ func (r *Replica) adoptTable(table cluster.EpochTable) bool {
 	fork := r.log.history.Table.Fork(table)
 	r.log.saveHistory(r.host, cluster.History{Promised: r.config.Epoch, Table: table})
 	r.replay = replay{}
+	r.lost = min(r.lost, fork-1)
 	r.recent.dropFrom(fork)
 	r.recent.dropThrough(table.Start() - 1)
 	kept := min(r.last, fork-1)

@@ -126,7 +126,7 @@ func (r *Replica) judgeSnapshot(gap cluster.Span) {
 		return
 	}
 	onTable := at == cluster.Position{} || r.log.history.Table.Has(at)
-	if !onTable || at.Seq < r.applied.Seq || !r.damaged && at.Seq < gap.First {
+	if !onTable || at.Seq < r.applied.Seq || !r.damaged && at.Seq < gap.First || !r.mendedBy(at) {
 		r.discardSnapshot()
 		r.tryNextSource(gap)
 		return
@@ -135,15 +135,17 @@ func (r *Replica) judgeSnapshot(gap cluster.Span) {
 	r.host.InstallSnapshot()
 }
 
-// SnapshotInstalled answers Host.InstallSnapshot.
-func (r *Replica) SnapshotInstalled() {
+// SnapshotInstalled answers Host.InstallSnapshot. The replica stays damaged
+// only if its log has lost later entries meanwhile.
+func (r *Replica) SnapshotInstalled() (damaged bool) {
 	at := r.snapshot.at
-	r.snapshot, r.applied, r.damaged = snapshot{}, at, false
+	r.snapshot, r.applied, r.damaged = snapshot{}, at, !r.mendedBy(at)
 	r.log.markAbsorbed(at)
 	r.commit = max(r.commit, at.Seq)
 	r.extend()
 	r.fill.startPass()
 	r.fill.read, r.fill.stuck = logRead{}, false
+	return r.damaged
 }
 
 func (r *Replica) discardSnapshot() {

@@ -9,6 +9,7 @@ func (r *Replica) Lost(span cluster.Span) (damaged bool) {
 		return r.damaged
 	}
 	r.Damaged()
+	r.lost = max(r.lost, min(span.Last, r.pledged()))
 	r.log.forget(span)
 	if n := r.log.unsynced.Len(); n > 0 {
 		r.log.rewrite(r.log.unsynced.At(n - 1).ticket)
@@ -19,4 +20,13 @@ func (r *Replica) Lost(span cluster.Span) (damaged bool) {
 		r.recent.Reset()
 	}
 	return true
+}
+
+// pledged is the last entry that may have committed on this replica's word,
+// even if it has lost some before it. As a head it must open after that entry.
+func (r *Replica) pledged() cluster.Seq { return r.log.held.runEnd(max(r.last, r.lost)) }
+
+// mendedBy reports whether a snapshot and the log have all that was lost between them.
+func (r *Replica) mendedBy(snapshot cluster.Position) bool {
+	return r.log.durable.runEnd(snapshot.Seq) >= r.lost
 }

@@ -57,6 +57,9 @@ type Replica struct {
 	config *cluster.Config
 	epochState
 
+	// lost is the last entry that the log has lost, among those that a mark may have covered.
+	lost cluster.Seq
+
 	damaged  bool
 	alarm    string
 	erased   bool
