@@ -46,7 +46,7 @@ func main() {
 	pids := flag.String("pids", "", "server process ids, for CPU accounting")
 	length := flag.Duration("time", 20*time.Second, "measured time per run")
 	flag.IntVar(&realms, "realms", realms, "number of realms")
-	lanes := flag.Int("lanes", 4, "lanes of each shard, for postgres-kestrel")
+	lanes := flag.Int("lanes", 1, "lanes of each shard, for postgres-kestrel")
 	age := flag.Int("age", 0, "times to overwrite every save first, for postgres-kestrel")
 	flag.Parse()
 	if *name == "postgres-kestrel" {

@@ -129,6 +129,6 @@ fi
 for ((i = 0; i < shards; i++)); do "start_$family" $((base_port + 10 * i)); done
 GOGC=400 timeout "${LIMIT:-540}" taskset -c "$driver_cores" "$data/driver" -peer "$peer" -shards "$shards" \
   -dir "$data" -port "$base_port" -pids "${pids[*]}" -time "${TIME:-20s}" -realms "${REALMS:-1000}" \
-  -lanes "${LANES:-4}" -age "${AGE:-0}" "${@:3}" ||
+  -lanes "${LANES:-1}" -age "${AGE:-0}" "${@:3}" ||
   { tail -n 5 "$data/$base_port.log" >&2; exit 1; }
 echo "data on disk: $(du -sh "$data" 2>/dev/null | cut -f1)"
