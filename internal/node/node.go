@@ -75,7 +75,13 @@ func Run(ctx context.Context, o Options) error {
 	alive, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	n := &node{Options: o, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop}
-	if err := n.start(alive); err != nil {
+	// A start may wait for disk space without end, and has no roles to hand over.
+	started := context.AfterFunc(ctx, func() { stop(nil) })
+	err = n.start(alive)
+	if !started() {
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	handler, err := n.routes(alive)

@@ -3,10 +3,14 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
+	"strings"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"
 )
@@ -30,4 +34,71 @@ func (n *testNode) account(ctx context.Context) *space.Account {
 		Survey: func() space.Survey { return space.Survey{} }, Unwritten: func() int64 { return 0 }, Measured: func(*cluster.Disk) {},
 	}))
 	return a
+}
+
+func TestAHeadFollowsTheDiskOfEveryMember(t *testing.T) {
+	r := newRig(t)
+	a, b, standIn := r.soleCopy(), r.start("b"), r.start("c")
+	client := a.connect()
+	refused := func(id string, node string) {
+		t.Helper()
+		o, _ := client.expect(client.call(put(id, "key", 10)), wire.Retryable)
+		if o.Reason != wire.ReasonDiskFull || !strings.Contains(o.Message, "node "+node) {
+			t.Fatalf("the refusal is %+v", o)
+		}
+	}
+	// The head of a new epoch hears of a disk that was full before.
+	standIn.Measured(&cluster.Disk{State: cluster.DiskFull})
+	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner), standIn.as(cluster.StandIn))
+	refused("second", "c")
+	if _, err := a.Restore(0, []byte{1}); err == nil || !strings.Contains(err.Error(), "is full") {
+		t.Fatalf("a restore got %v", err)
+	}
+	client.expect(client.call(commit("delete", wire.Op{Code: wire.OpDelete, Key: []byte("key")})), wire.Applied)
+
+	standIn.Measured(&cluster.Disk{Room: testDiskSize})
+	client.expect(client.call(put("second", "key", 10)), wire.Applied)
+	a.Measured(&cluster.Disk{State: cluster.DiskFull})
+	refused("third", "a")
+}
+
+func TestALimitNarrowsWithTheRoomAndLapses(t *testing.T) {
+	peer := cluster.Peer{Node: "b", Run: 1}
+	members := []cluster.Member{{Peer: peer}}
+	var ls limits
+	for room, want := range map[int64]int{1 << 40: maxShare, 64 << 20: 1 << 20, 1: fullBatch} {
+		l, _ := decodeLimit(limitFor(&cluster.Disk{Room: room}, 16).append(nil))
+		ls.note(peer, l, 0)
+		if _, window := ls.over(members, maxShare); window != want {
+			t.Errorf("with room for %d bytes, the window is %d", room, window)
+		}
+	}
+	ls.note(peer, limit{state: cluster.DiskFull}, 0)
+	ls.note(cluster.Peer{Node: "a"}, limit{}, limitLasts+1)
+	if shortage, _ := ls.over(members, maxShare); shortage.State != cluster.DiskOK {
+		t.Errorf("a limit that was not repeated still holds: %v", shortage)
+	}
+}
+
+func TestAJoinerCopiesNothingUntilItHasRoom(t *testing.T) {
+	r := newRig(t)
+	a, b := r.soleCopy(), r.start("b")
+	client := a.connect()
+	// This is more than the reserve could give.
+	for _, key := range []string{"1", "2", "3"} {
+		client.expect(client.call(put(key, key, 3<<20)), wire.Applied)
+	}
+	b.taken.Store(testDiskSize - 1<<20)
+	r.until("b knows that it is full", func() bool { return b.Space.Disk().State == cluster.DiskFull })
+	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("the claim is refused", func() bool { return len(b.Space.Disk().Refused) > 0 })
+	if staged, _ := filepath.Glob(filepath.Join(r.shardDir("b"), "scratch-*")); len(staged) > 0 {
+		t.Fatalf("the copy began in %v", staged)
+	}
+	b.taken.Store(0)
+	r.until("b has caught up", func() bool {
+		b.Tick()
+		return b.report.Load().CaughtUp
+	})
+	r.until("the claim has ended", func() bool { return len(b.Space.Disk().Shards) == 0 })
 }

@@ -1,0 +1,55 @@
+package wal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+func TestAnIdleLogGivesBackOnlyWhatIsAbsorbed(t *testing.T) {
+	const entries, entrySize = 640, 64 << 10
+	fs := vfs.NewMem()
+	options := Options{FS: fs, Dir: testDir, SizeCap: 128 << 20, FlushAfter: 64 << 20}
+	l := mustOpen(t, options)
+	s := l.Shard(0)
+	s.SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}})
+	for seq := range cluster.Seq(entries) {
+		l.Await(s.Append(cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: seq + 1}, Payload: make([]byte, entrySize)}))
+	}
+	// A file that goes during the count does not count.
+	size := func() (total int64) {
+		names, err := fs.List(testDir)
+		must(t, err)
+		for _, name := range names {
+			if info, err := fs.Stat(fs.PathJoin(testDir, name)); err == nil {
+				total += info.Size()
+			}
+		}
+		return total
+	}
+
+	if s.WantsFlush() {
+		t.Fatal("a flush is wanted with plenty of room")
+	}
+	l.Fit(0)
+	must(t, syncAll(l))
+	if _, spans := s.Held(); !s.WantsFlush() || spans[0].First != 1 {
+		t.Fatalf("on a full disk the log holds %v, and WantsFlush is %v", spans, s.WantsFlush())
+	}
+	s.Absorbed(entries - 1)
+	for deadline := time.Now().Add(time.Minute); size() > 3*leastTarget; time.Sleep(time.Millisecond) {
+		if l.Fit(0); time.Now().After(deadline) {
+			t.Fatalf("the log still takes %d bytes", size())
+		}
+	}
+	must(t, l.Close())
+
+	l = mustOpen(t, options)
+	if last, err := l.Read(0, cluster.Span{First: entries, Last: entries}, entrySize); err != nil || len(last) != 1 || l.Damaged() {
+		t.Errorf("the unabsorbed entry reads as %d entries and %v, and damaged is %v", len(last), err, l.Damaged())
+	}
+	must(t, l.Close())
+}
