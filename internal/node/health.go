@@ -42,6 +42,9 @@ func (n *node) newestMap() *cluster.Map {
 func (n *node) onMap(v *agent.View, changed []*cluster.Config) {
 	h := &n.health
 	h.newest.Store(v)
+	for _, c := range changed {
+		n.log.Remember(c, n.self)
+	}
 	n.replicas.Configure(v.Settings, changed)
 	if h.chains == nil {
 		h.chains = map[cluster.ShardID]*cluster.Config{}

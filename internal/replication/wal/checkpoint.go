@@ -15,6 +15,8 @@ type holdings struct {
 	// reach is the highest entry that the shard's copy must have even if the log
 	// does not. It falls only when a new History drops that entry.
 	reach cluster.Seq
+	// memo stays when the rest is erased.
+	memo cluster.Memo
 }
 
 // setHistory drops the entries that are not on the new table.
@@ -85,7 +87,7 @@ func (c *checkpoint) encode() []byte {
 		}
 	}
 	for id, h := range c.shards {
-		b = appendNumbers(b, uint64(id), uint64(h.reach))
+		b = appendMemo(appendNumbers(b, uint64(id), uint64(h.reach)), h.memo)
 	}
 	return b
 }
@@ -164,7 +166,7 @@ func decodeCheckpoint(payload []byte) (*checkpoint, error) {
 	for d.More() && d.Err() == nil {
 		h, reach := c.shards[cluster.ShardID(d.uint32())], cluster.Seq(d.Uvarint())
 		if d.require(h != nil); h != nil {
-			h.reach = reach
+			h.reach, h.memo = reach, d.memo()
 		}
 	}
 	return c, d.finish()

@@ -28,7 +28,8 @@ func (s *Shard) loseLocked(failed run, cause error) {
 		if r.file != failed.file || r.epoch != failed.epoch {
 			continue
 		}
-		next := holdings{history: s.history, index: s.index.within(from(0)), reach: s.reach}
+		next := s.holdings
+		next.index = s.index.within(from(0))
 		next.lose(r.Span)
 		s.replaceLocked(next)
 		s.losses = append(s.losses, Loss{r.Span, cause})

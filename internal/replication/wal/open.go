@@ -116,7 +116,10 @@ func (c *checkpoint) replay(f *file, r *record) error {
 		h.reach = max(h.reach, cluster.Seq(d.Uvarint()))
 		return d.finish()
 	case kindErase:
-		*h = holdings{}
+		*h = holdings{memo: h.memo}
+	case kindMemo:
+		h.memo = d.memo()
+		return d.finish()
 	case kindDrop:
 		h.index.cut(d.span())
 		return d.finish()

@@ -125,7 +125,7 @@ func (l *Log) beginSegmentLocked(f *file) {
 	l.filling.reset(f, l.ticket)
 	c := checkpoint{damaged: l.damaged, shards: map[cluster.ShardID]*holdings{}}
 	for id, s := range l.shards {
-		if s.empty() {
+		if s.forgotten() {
 			continue
 		}
 		c.shards[id] = &s.holdings

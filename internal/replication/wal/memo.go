@@ -1,0 +1,62 @@
+package wal
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+)
+
+// Remember logs what c adds to its shard's memo, if c names the node or the log
+// holds anything of the shard. It does not wait: the record comes before all
+// that the node logs under c, and so is synced no later. Any goroutine may call it.
+func (l *Log) Remember(c *cluster.Config, self cluster.Peer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.shards[c.Shard]; (s == nil || s.empty()) && !c.Names(self) {
+		return
+	}
+	s := l.shardLocked(c.Shard)
+	if memo, changed := s.memo.After(c); changed {
+		s.memo = memo
+		s.noteLocked(kindMemo, appendMemo(nil, memo))
+	}
+}
+
+// Memos returns, in order, a memo for each shard that the node holds or has held.
+// A copy from before memos were logged has one without a configuration.
+func (l *Log) Memos() []cluster.Memo {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var memos []cluster.Memo
+	for id, s := range l.shards {
+		if m := s.memo; !s.forgotten() {
+			m.Shard, m.Held, m.Highest = id, !s.empty(), max(m.Highest, s.history.Promised)
+			memos = append(memos, m)
+		}
+	}
+	slices.SortFunc(memos, func(a, b cluster.Memo) int { return cmp.Compare(a.Shard, b.Shard) })
+	return memos
+}
+
+// forgotten reports whether the log has nothing of the shard, not even a memo.
+func (h *holdings) forgotten() bool { return h.empty() && h.memo.Highest == 0 }
+
+func appendMemo(b []byte, m cluster.Memo) []byte {
+	b = appendNumbers(b, uint64(m.Epoch), uint64(m.Opened), uint64(m.Sealed), uint64(m.Highest), uint64(len(m.Members)))
+	for _, member := range m.Members {
+		b = wire.AppendBytes(appendNumbers(wire.AppendBytes(b, member.Node), uint64(member.Run)), member.Role)
+	}
+	return b
+}
+
+func (d *decoder) memo() cluster.Memo {
+	epoch := func() cluster.Epoch { return cluster.Epoch(d.Uvarint()) }
+	m := cluster.Memo{Epoch: epoch(), Opened: epoch(), Sealed: epoch(), Highest: epoch()}
+	for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
+		peer := cluster.Peer{Node: cluster.NodeName(d.Bytes()), Run: cluster.RunID(d.Uvarint())}
+		m.Members = append(m.Members, cluster.Member{Peer: peer, Role: cluster.Role(d.Bytes())})
+	}
+	return m
+}
