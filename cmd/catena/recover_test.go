@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,20 +37,22 @@ func restartWithOldCopies(t *testing.T) (*testcluster.Cluster, shell) {
 	return c, s
 }
 
-// offer waits until the status offers a command that starts with these words, and returns its arguments.
-func (s shell) offer(c *testcluster.Cluster, words string) (args []string) {
+// watched is a cluster whose status can be waited for.
+type watched interface {
+	Wait(ctx context.Context, check func(*admin.Status) error) (*admin.Status, error)
+}
+
+// offer waits until the status offers the command with these arguments, and returns them.
+func (s shell) offer(c watched, args string) []string {
 	s.Helper()
 	_, err := c.Wait(s.ctx, func(status *admin.Status) error {
-		for _, finding := range status.Findings() {
-			if _, command, found := strings.Cut(finding, ": catena "); found && strings.HasPrefix(command, words) {
-				args = strings.Fields(command)
-				return nil
-			}
+		if !slices.ContainsFunc(status.Findings(), func(finding string) bool { return strings.HasSuffix(finding, ": catena "+args) }) {
+			return fmt.Errorf("the status offers no %q: %s", args, status.Problem)
 		}
-		return fmt.Errorf("the status offers no %q: %s", words, status.Problem)
+		return nil
 	})
 	s.must(err)
-	return args
+	return strings.Fields(args)
 }
 
 func TestAShardWaitsForALateNodeWithTheNewestWrite(t *testing.T) {

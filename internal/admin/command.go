@@ -1,20 +1,6 @@
 package admin
 
-import (
-	"regexp"
-	"strings"
-)
-
-var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+import "example.com/catena/internal/base/shell"
 
 // Command returns a command line of the catena program that is safe to paste into a shell, whatever the names in it.
-func Command(args ...string) string {
-	words := []string{"catena"}
-	for _, arg := range args {
-		if !plainWord.MatchString(arg) {
-			arg = "'" + strings.ReplaceAll(arg, "'", `'\''`) + "'"
-		}
-		words = append(words, arg)
-	}
-	return strings.Join(words, " ")
-}
+func Command(args ...string) string { return "catena " + shell.Join(args...) }

@@ -9,8 +9,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// RecoverWithout lets the shards that wait for these nodes or racks go on without
-// them. Acknowledged writes are left out if the other members' folders are old copies.
+// RecoverWithout lets whatever waits for these nodes, racks or addresses of members go on
+// without them. Acknowledged writes are left out if the others' folders are old copies.
 func (c *Client) RecoverWithout(ctx context.Context, names []string) error {
 	return c.Call(ctx, RecoverPath, Request{Without: names})
 }
@@ -42,7 +42,7 @@ func (f *findings) recovery(s *Status) {
 	if len(awaited) == 0 {
 		return
 	}
-	command := []string{"recover"}
+	var without []string
 	for _, r := range s.Racks() {
 		var names []string
 		for _, n := range r.Nodes {
@@ -55,12 +55,19 @@ func (f *findings) recovery(s *Status) {
 		if len(names) > 1 && r.Down == len(r.Nodes) && r.Name != "" && !taken {
 			names = []string{r.Name}
 		}
-		for _, name := range names {
-			command = append(command, "--without", name)
-		}
+		without = append(without, names...)
 	}
 	f.add("if those nodes cannot be started soon, the shards can go on without them. That loses nothing, unless the other nodes' folders " +
-		"are older copies, such as restored snapshots: " + Command(command...))
+		"are older copies, such as restored snapshots: " + RecoverCommand(without))
+}
+
+// RecoverCommand returns the command line that goes on without these nodes, racks or members.
+func RecoverCommand(without []string) string {
+	args := []string{"recover"}
+	for _, name := range without {
+		args = append(args, "--without", name)
+	}
+	return Command(args...)
 }
 
 func (f *findings) keptCopies(s *Status) {

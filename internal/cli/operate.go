@@ -102,6 +102,7 @@ type replaceMemberCommand struct {
 	clusterFlags `embed:""`
 }
 
-func (c *replaceMemberCommand) Run(ctx context.Context) error {
+func (c *replaceMemberCommand) Run(ctx context.Context, console *Console) error {
+	console.note("asking the members to replace %s with %s", c.Old, c.New)
 	return c.withAdmin(func(operator *admin.Client) error { return operator.ReplaceMember(ctx, c.Old, c.New) })
 }

@@ -8,7 +8,7 @@ import (
 )
 
 type recoverCommand struct {
-	Without []string `required:"" env:"-" sep:"none" placeholder:"NODE|RACK" help:"A node to go on without, or a rack for all its absent nodes. May be repeated."`
+	Without []string `required:"" env:"-" sep:"none" placeholder:"NODE|RACK|MEMBER" help:"What to go on without: a node, a rack for all its absent nodes, or the address of a stopped member of the membership service. May be repeated."`
 
 	clusterFlags `embed:""`
 }

@@ -21,15 +21,14 @@ const (
 
 // Call makes an operator's call here, or passes it to the leader.
 func (s *service) Call(ctx context.Context, path string, r admin.Request) error {
-	if path == admin.ReplaceMemberPath {
-		if err := s.group.PrepareReplacement(ctx, r.Old, r.New); err != nil {
-			return admin.Refuse(err)
-		}
+	excused, err := s.excuse(ctx, path, r)
+	if err != nil {
+		return admin.Refuse(err)
 	}
 	waiting, cancel := context.WithTimeout(ctx, leaderWait)
 	defer cancel()
 	for {
-		err := s.execute(waiting, path, r)
+		err := s.execute(waiting, path, r, excused)
 		if errors.Is(err, group.ErrNotLeader) {
 			if leader := s.otherLeader(s.group.Survey(waiting)); leader != nil {
 				err = leader.Call(ctx, path, r)
@@ -39,10 +38,35 @@ func (s *service) Call(ctx context.Context, path string, r admin.Request) error 
 		if err == nil || admin.Refused(err) {
 			return err
 		}
-		if !sleep.For(waiting, leaderRetry) {
-			return errors.New("the membership service has no quorum; the call may yet take effect, and is safe to repeat")
+		if sleep.For(waiting, leaderRetry) {
+			continue
+		}
+		if len(excused) > 0 {
+			// Most members have just answered, so any other would only wait as long again.
+			return admin.Refuse(errNoQuorum)
+		}
+		return errNoQuorum
+	}
+}
+
+var errNoQuorum = errors.New("the membership service has no quorum; the call may yet take effect, and is safe to repeat")
+
+// excuse stops the group from waiting for the members that the call gives up, and returns their addresses.
+func (s *service) excuse(ctx context.Context, path string, r admin.Request) (addresses []string, _ error) {
+	switch path {
+	case admin.ReplaceMemberPath:
+		return []string{r.Old}, s.group.PrepareReplacement(ctx, r.Old, r.New)
+	case admin.RecoverPath:
+		for _, m := range s.group.Survey(ctx) {
+			if slices.Contains(r.Without, m.Address) {
+				addresses = append(addresses, m.Address)
+			}
 		}
 	}
+	if len(addresses) == 0 {
+		return nil, nil
+	}
+	return addresses, s.group.Excuse(ctx, addresses)
 }
 
 // otherLeader returns a client of the leader, or nil if there is none or it is this member.
@@ -54,10 +78,13 @@ func (s *service) otherLeader(members []group.Sighting) *admin.Client {
 	return admin.NewRelay(&s.options.Network, []string{members[i].Address}, s.group.Cluster())
 }
 
-func (s *service) execute(ctx context.Context, path string, r admin.Request) (err error) {
-	if path == admin.ReplaceMemberPath {
+func (s *service) execute(ctx context.Context, path string, r admin.Request, excused []string) (err error) {
+	switch path {
+	case admin.ReplaceMemberPath:
 		err = s.group.Replace(ctx, r.Old, r.New)
-	} else {
+	case admin.RecoverPath:
+		err = s.recoverWithout(ctx, r.Without, excused)
+	default:
 		err = s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) { return decideCall(p, path, r) })
 	}
 	if err == nil {
@@ -66,14 +93,26 @@ func (s *service) execute(ctx context.Context, path string, r admin.Request) (er
 	return err
 }
 
+// recoverWithout goes on without the members among names, and then without the nodes and racks.
+func (s *service) recoverWithout(ctx context.Context, names, members []string) error {
+	for _, address := range members {
+		if err := s.group.Reseat(ctx, address); err != nil {
+			return err
+		}
+	}
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(members, name) })
+	if len(names) == 0 {
+		return nil
+	}
+	return s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout(names) })
+}
+
 func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, error) {
 	switch path {
 	case admin.DestroyedPath:
 		return p.DeclareDestroyed(r.Node)
 	case admin.AcceptLossPath:
 		return p.AcceptLoss(*r.Shard)
-	case admin.RecoverPath:
-		return p.RecoverWithout(r.Without)
 	case admin.DiscardPath:
 		return p.Discard(r.Node, r.Shard)
 	case admin.DrainPath:

@@ -10,12 +10,12 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/certs"
+	"example.com/catena/internal/base/shell"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -116,15 +116,5 @@ func CheckPorts(first, count int) error {
 	return nil
 }
 
-var plainWord = regexp.MustCompile(`^[A-Za-z0-9_@%+:,./-]+$`)
-
 // String returns the command line, quoted for a POSIX shell.
-func (c *Command) String() string {
-	words := make([]string, len(c.Args))
-	for i, arg := range c.Args {
-		if words[i] = arg; !plainWord.MatchString(arg) {
-			words[i] = "'" + strings.ReplaceAll(arg, "'", `'\''`) + "'"
-		}
-	}
-	return strings.Join(words, " ")
-}
+func (c *Command) String() string { return shell.Join(c.Args...) }

@@ -43,7 +43,7 @@ type Answer struct {
 	Settings cluster.Settings `json:"settings"`
 	standing
 	Leading bool `json:"leading"`
-	// Waiting, if not empty, says why it has not started Raft.
+	// Waiting, if not empty, says which answers it needs before it can take part.
 	Waiting string `json:"waiting,omitempty"`
 	// Fresh says that an entry proposed after the question arrived is committed.
 	Fresh bool `json:"fresh,omitempty"`
@@ -65,7 +65,7 @@ func (g *Group) Routes(mux *http.ServeMux) {
 		transport.WriteJSON(w, a)
 	})
 	mux.HandleFunc("POST "+excusePath, func(w http.ResponseWriter, r *http.Request) {
-		g.excuse(r.URL.Query().Get("address"))
+		g.noteExcuses(r.URL.Query()["address"])
 		transport.WriteJSON(w, g.answer())
 	})
 }
@@ -76,11 +76,7 @@ func (g *Group) answer() *Answer {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a.standing = g.disk.standing()
-	if g.node == nil {
-		a.Waiting = g.waitingFor
-	} else {
-		a.Leading = g.node.BasicStatus().RaftState == raft.StateLeader
-	}
+	a.Waiting, a.Leading = g.waitingFor, g.node != nil && g.node.BasicStatus().RaftState == raft.StateLeader
 	return a
 }
 

@@ -47,6 +47,12 @@ type standing struct {
 	Logged    Roster `json:"logged"`
 }
 
+// unseated reports whether the log was kept for an earlier seat than the one that roster has at this address.
+// The others went on without that seat, so the log may have entries where they have committed different ones.
+func (s standing) unseated(address string, roster Roster) bool {
+	return s.Logged.id(address) != 0 && s.Logged.id(address) < roster.id(address)
+}
+
 // disk is a member's folder, with a copy in memory that Raft reads. One
 // goroutine writes; standing may be called from any, and shows a term or an
 // entry only once it is synced. After a failed write the disk must not be used.
@@ -118,8 +124,9 @@ func (d *disk) standing() standing {
 	return d.now
 }
 
-// adopt gives an empty folder its cluster.
+// adopt gives the folder the log with which its cluster began, in place of any that it has.
 func (d *disk) adopt(charter Charter) error {
+	d.memory = raft.NewMemoryStorage()
 	return d.install(&contents{charter: charter, snapshot: charter.firstSnapshot(), hard: raftpb.HardState{Term: 1, Commit: 1}})
 }
 

@@ -17,6 +17,9 @@ func (g *Group) reviewFloor(ctx context.Context) {
 	for sleep.For(ctx, floorReview) {
 		g.mu.Lock()
 		below, leaderless := g.belowFloorLocked(), g.node.BasicStatus().Lead == 0
+		if !below || !leaderless {
+			g.waitingFor = ""
+		}
 		g.mu.Unlock()
 		if !below {
 			return
@@ -24,13 +27,15 @@ func (g *Group) reviewFloor(ctx context.Context) {
 		if !leaderless {
 			continue
 		}
-		if v, err := g.inquire(ctx).judge(); err == nil {
-			g.mu.Lock()
-			if v.floor.before(g.floor) {
-				g.floor = v.floor
-			}
-			g.mu.Unlock()
+		v, err := g.inquire(ctx).judge()
+		g.mu.Lock()
+		g.waitingFor = ""
+		if err != nil {
+			g.waitingFor = err.Error()
+		} else if v.floor.before(g.floor) {
+			g.floor = v.floor
 		}
+		g.mu.Unlock()
 	}
 }
 

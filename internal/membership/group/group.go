@@ -13,6 +13,10 @@
 //  3. Until its log reaches the floor it does not campaign, and votes only for
 //     candidates at or past the floor. If nobody wins, it asks again.
 //
+// No wait stands in for an answer: an entry is on a bare majority, of which all
+// but the absent member may have forgotten it. Only an operator can excuse a member.
+// That member loses its seat, and starts a new one from an empty log when it returns.
+//
 // An empty folder is just the oldest disk. A cluster is founded only when every
 // peer says that its folder is empty too.
 package group
@@ -102,15 +106,16 @@ type Group struct {
 	// These belong to the goroutine of Run.
 	applied       position
 	members       raftpb.ConfState
-	leading       uint64
 	sinceSnapshot int
 	tick          time.Duration
 
 	mu sync.Mutex
 	// node is nil until the start rule has been met.
-	node  *raft.RawNode
-	id    uint64
-	floor position
+	node *raft.RawNode
+	// leading is Update.Leading. Only the goroutine of Run writes it.
+	leading uint64
+	id      uint64
+	floor   position
 	// rejoined is the term of the leader that the start left in place, or zero.
 	rejoined uint64
 	// roster is the one at the applied entry, and newest the latest heard of.
@@ -120,7 +125,10 @@ type Group struct {
 	compaction     func() error
 	freshEntries   map[string]wake.Flag
 	// caller is the last member that sent messages.
-	caller        string
+	caller string
+	// unseated is set once the others address a later seat than this run's.
+	unseated bool
+	// waitingFor says why the member cannot start Raft, or cannot get past its floor.
 	waitingFor    string
 	excused       map[string]bool
 	lastHeard     map[string]*Answer

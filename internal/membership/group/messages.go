@@ -116,7 +116,9 @@ func (g *Group) step(messages []raftpb.Message, sender string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i := range messages {
-		if m := &messages[i]; m.To == g.id && g.heedsLocked(m) {
+		m := &messages[i]
+		g.unseated = g.unseated || m.To > g.id
+		if m.To == g.id && g.heedsLocked(m) {
 			if g.addresses[m.From] == "" {
 				g.addresses[m.From] = sender
 			}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -20,18 +18,15 @@ func (g *Group) PrepareReplacement(ctx context.Context, oldAddress, newAddress s
 		return errors.New("a member that keeps its address needs no replacement: start it with an empty folder")
 	}
 	q := g.inquire(ctx)
-	roster, needed := q.roster()
+	roster, _ := q.roster()
 	if replaced(roster, oldAddress, newAddress) {
 		return nil
 	}
-	if roster.id(oldAddress) == 0 {
-		return fmt.Errorf("%q is not a member; the members are %s", oldAddress, list(roster.Addresses()))
+	if err := q.checkStopped(oldAddress); err != nil {
+		return err
 	}
 	if roster.id(newAddress) != 0 {
 		return fmt.Errorf("%s is a member already", newAddress)
-	}
-	if slices.ContainsFunc(q.known(), func(a *Answer) bool { return a.Address == oldAddress }) {
-		return fmt.Errorf("the member at %s is still running; stop it first", oldAddress)
 	}
 	comer, err := g.ask(ctx, newAddress, askPath, askTimeout)
 	if err != nil {
@@ -40,21 +35,7 @@ func (g *Group) PrepareReplacement(ctx context.Context, oldAddress, newAddress s
 	if comer.Charter != nil {
 		return fmt.Errorf("the folder of the new member at %s is not empty", newAddress)
 	}
-	for _, address := range needed {
-		if address != oldAddress {
-			// A member that misses this keeps waiting, which is safe.
-			_, _ = g.ask(ctx, address, excusePath+"?address="+url.QueryEscape(oldAddress), askTimeout)
-		}
-	}
-	return nil
-}
-
-func (g *Group) excuse(address string) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.node == nil || g.belowFloorLocked() {
-		g.excused[address] = true
-	}
+	return g.excuseEverywhere(ctx, q, []string{oldAddress})
 }
 
 func replaced(r Roster, oldAddress, newAddress string) bool {
@@ -63,8 +44,13 @@ func replaced(r Roster, oldAddress, newAddress string) bool {
 
 // Replace commits a replacement that PrepareReplacement has allowed.
 func (g *Group) Replace(ctx context.Context, oldAddress, newAddress string) error {
+	return g.changeSeat(ctx, oldAddress, newAddress, func(r Roster) bool { return replaced(r, oldAddress, newAddress) })
+}
+
+// changeSeat ends the seat at oldAddress, and makes one at newAddress.
+func (g *Group) changeSeat(ctx context.Context, oldAddress, newAddress string, changed func(Roster) bool) error {
 	for {
-		if done, err := g.proposeReplacement(oldAddress, newAddress); done || err != nil {
+		if done, err := g.proposeReplacement(oldAddress, newAddress, changed); done || err != nil {
 			return err
 		}
 		if !sleep.For(ctx, askPause) {
@@ -74,15 +60,15 @@ func (g *Group) Replace(ctx context.Context, oldAddress, newAddress string) erro
 }
 
 // proposeReplacement may be repeated: Raft ignores a change while another is under way.
-func (g *Group) proposeReplacement(oldAddress, newAddress string) (done bool, err error) {
+func (g *Group) proposeReplacement(oldAddress, newAddress string, changed func(Roster) bool) (done bool, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
-	case replaced(g.roster, oldAddress, newAddress):
+	case changed(g.roster):
 		return true, nil
 	case g.node == nil || g.node.BasicStatus().RaftState != raft.StateLeader:
 		return false, ErrNotLeader
-	case g.roster.id(oldAddress) == 0 || g.roster.id(newAddress) != 0:
+	case g.roster.id(oldAddress) == 0 || newAddress != oldAddress && g.roster.id(newAddress) != 0:
 		return false, fmt.Errorf("the members have changed meanwhile, to %s", list(g.roster.Addresses()))
 	}
 	defer g.wake.Raise()

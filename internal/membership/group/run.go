@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -63,7 +64,7 @@ func (g *Group) startRaft(ctx context.Context, v verdict) error {
 	}
 	var first Update
 	g.mu.Lock()
-	g.node, g.id, g.floor = node, id, v.floor
+	g.node, g.id, g.floor, g.waitingFor = node, id, v.floor, ""
 	if v.led {
 		g.rejoined = v.term
 	}
@@ -80,9 +81,12 @@ func (g *Group) startRaft(ctx context.Context, v verdict) error {
 // turn does one round of what Raft has ready: store, then send, then apply.
 func (g *Group) turn(ctx context.Context) error {
 	g.mu.Lock()
-	compact := g.compaction
+	compact, unseated := g.compaction, g.unseated
 	g.compaction = nil
 	g.mu.Unlock()
+	if unseated {
+		return errors.New("the other members have gone on without this one, on an operator's word; it rejoins when it is started again")
+	}
 	if compact != nil {
 		if err := compact(); err != nil {
 			return err

@@ -101,7 +101,12 @@ func (g *Group) begin(ctx context.Context) (verdict, error) {
 		v.charter.Cluster = cluster.ID(strings.ToLower(rand.Text()[:16]))
 		g.options.Logger.Info("founding a new cluster", "cluster", v.charter.Cluster)
 	}
-	if g.disk.standing().Charter == nil {
+	own := g.disk.standing()
+	unseated := own.unseated(g.options.Address, v.roster)
+	if unseated {
+		g.options.Logger.Warn("the other members have gone on without this one, so it copies the state from them")
+	}
+	if own.Charter == nil || unseated {
 		if err := g.disk.adopt(v.charter); err != nil {
 			return v, err
 		}

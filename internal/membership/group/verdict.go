@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 )
 
@@ -92,7 +93,7 @@ func (q *inquiry) judge() (verdict, error) {
 	if err := charter.admits(q.self.Settings); err != nil {
 		return verdict{}, err
 	}
-	roster, missing := q.roster()
+	roster, _ := q.roster()
 	if roster.id(q.self.Address) == 0 {
 		if q.self.Committed.id(q.self.Address) != 0 {
 			return verdict{}, fmt.Errorf("%s was replaced and is no longer a member; the members are %s", q.self.Address, list(roster.Addresses()))
@@ -100,26 +101,44 @@ func (q *inquiry) judge() (verdict, error) {
 		return verdict{}, waitf("%s is not one of the members (%s); it joins when an operator replaces one of them with it", q.self.Address, list(roster.Addresses()))
 	}
 	v := verdict{charter: *charter, roster: roster}
-	fresh, present := false, 0
+	fresh := false
 	for _, a := range known {
 		v.term = max(v.term, a.Term)
-		if v.floor.before(a.Last) {
+		if v.floor.before(a.Last) && !a.unseated(a.Address, roster) {
 			v.floor = a.Last
 		}
+		fresh = fresh || a.Fresh
+	}
+	absent, majority := q.absent()
+	v.led = len(absent) == 0 && q.self.Charter != nil && slices.ContainsFunc(known, func(a *Answer) bool { return a.Leading && a.Term == v.term })
+	const why = "waiting to hear from %s, since this member's own disk may be out of date"
+	switch {
+	case fresh || len(absent) == 0:
+	case !majority:
+		return verdict{}, waitf(why+"; start the missing members, of which too many are down for the rest to go on", list(absent))
+	case slices.ContainsFunc(absent, func(address string) bool { return !q.excused[address] }):
+		return verdict{}, waitf(why+". %s", list(absent), offer(absent))
+	}
+	return v, nil
+}
+
+// absent returns the addresses that must answer and have not, and whether most members have.
+func (q *inquiry) absent() (addresses []string, majority bool) {
+	roster, addresses := q.roster()
+	present := 0
+	for _, a := range q.known() {
 		if roster.id(a.Address) != 0 {
 			present++
 		}
-		fresh = fresh || a.Fresh
-		missing = slices.DeleteFunc(missing, func(address string) bool { return address == a.Address })
+		addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == a.Address })
 	}
-	v.led = len(missing) == 0 && q.self.Charter != nil && slices.ContainsFunc(known, func(a *Answer) bool { return a.Leading && a.Term == v.term })
-	if 2*present > len(roster.Seats) {
-		missing = slices.DeleteFunc(missing, func(address string) bool { return q.excused[address] })
-	}
-	if len(missing) > 0 && !fresh {
-		return verdict{}, waitf("waiting to hear from %s, since this member's own disk may be out of date; start the missing members, or replace one that is gone for good", list(missing))
-	}
-	return v, nil
+	return addresses, 2*present > len(roster.Seats)
+}
+
+// offer tells the operator how to end the wait for the absent members.
+func offer(absent []string) string {
+	return "Start the missing members, or go on without them, which forgets nothing unless a running member's folder is empty or an older copy: " +
+		admin.RecoverCommand(absent)
 }
 
 // checkStrangers fails if it is this member that is in the wrong place.

@@ -131,16 +131,20 @@ func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
+func (m *member) open() (*Group, error) {
+	return Open(Options{
+		Dir: "data", Address: m.address, Peers: m.peers, Settings: cluster.Settings{Shards: 1}, SnapshotAfter: 20 * entryOverhead,
+		FS: m.disk, Network: new(transport.Network), Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
 // start runs the member, if it is stopped. Stopping it drops what it has not synced.
 func (m *member) start() {
 	w := m.world
 	if m.running() != nil {
 		return
 	}
-	g, err := Open(Options{
-		Dir: "data", Address: m.address, Peers: m.peers, Settings: cluster.Settings{Shards: 1}, SnapshotAfter: 20 * entryOverhead,
-		FS: m.disk, Network: new(transport.Network), Logger: slog.New(slog.DiscardHandler),
-	})
+	g, err := m.open()
 	if err != nil {
 		w.Fatal(err)
 	}
