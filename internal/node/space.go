@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,7 +46,12 @@ func (n *node) measured(d *cluster.Disk) {
 	n.replicas.Measured(d)
 	n.agent.ReportDisk(d)
 	part := d.Free / logsInDisk
-	n.log.Fit(part)
+	// Old entries serve only a member that has been away. A busy log keeps its files anyway, to use them again.
+	if n.log.Quiet(time.Now()) && n.replicas.AllWhole() {
+		n.log.Fit(0)
+	} else {
+		n.log.Fit(part)
+	}
 	if d.State >= cluster.DiskFull {
 		// Flushes may have to wait now, and reads must not wait with them.
 		part = 0

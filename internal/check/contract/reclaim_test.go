@@ -66,10 +66,16 @@ func TestAnIdleClusterGivesSpaceBack(t *testing.T) {
 	for partition := range ways {
 		eachKey(partition, perCommit, func(txn *catena.Txn, key string) { txn.Put(key, make([]byte, valueSize)) })
 	}
+	eachKey("large values", perCommit, func(txn *catena.Txn, key string) {
+		if strings.HasSuffix(key, "00") {
+			txn.Put(key, make([]byte, perCommit*valueSize))
+		}
+	})
+	ways["large values"] = ways["deleted"]
 	// An ID's record holds its partition's name, so these IDs take as much room as half of a partition.
 	eachKey(strings.Repeat("p", valueSize/2), 1, func(txn *catena.Txn, _ string) { txn.Add("count", 1) })
 	verify(t, cluster)
-	if size := filesSize(cluster.Nodes()[0].Dir, ".sst"); size < 3*keys*valueSize {
+	if size := filesSize(cluster.Nodes()[0].Dir, ".sst"); size < 4*keys*valueSize {
 		t.Fatalf("the tables take only %d bytes", size)
 	}
 	for partition, change := range ways {
@@ -78,7 +84,7 @@ func TestAnIdleClusterGivesSpaceBack(t *testing.T) {
 
 	deleted := time.Now()
 	for _, node := range cluster.Nodes() {
-		for filesSize(node.Dir, ".sst") > 2<<20 {
+		for filesSize(node.Dir, ".sst") > 2<<20 || filesSize(node.Dir, ".log") > 20<<20 {
 			if time.Sleep(time.Second); time.Since(deleted) > 2*time.Minute {
 				t.Fatalf("%s still has %d bytes of tables and %d of log", node.Name, filesSize(node.Dir, ".sst"), filesSize(node.Dir, ".log"))
 			}

@@ -33,3 +33,13 @@ func (r *replica) tendStore(now time.Duration) {
 	stage := r.store.Origin().Stage
 	r.writes.ticked = stage == store.Used || stage == store.Restored
 }
+
+// AllWhole reports whether every shard of which the node has a copy has a whole chain.
+func (s *Set) AllWhole() bool {
+	for _, r := range s.all() {
+		if r.hasCopy.Load() && !r.whole.Load() {
+			return false
+		}
+	}
+	return true
+}

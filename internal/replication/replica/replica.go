@@ -27,6 +27,7 @@ type replica struct {
 
 	inbox      inbox
 	hasCopy    atomic.Bool
+	whole      atomic.Bool // of its chain
 	shared     atomic.Pointer[store.Shard]
 	lastTicket atomic.Uint64
 	config     atomic.Pointer[cluster.Config]

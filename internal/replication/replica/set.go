@@ -159,6 +159,7 @@ func (s *Set) Configure(settings cluster.Settings, changed []*cluster.Config) {
 			continue
 		}
 		r := s.getOrStart(c.Shard)
+		r.whole.Store(c.Whole(settings.Replicas))
 		r.inbox.do(func() {
 			if named {
 				r.open()

@@ -3,6 +3,7 @@ package wal
 import (
 	"math/bits"
 	"slices"
+	"time"
 )
 
 // leastTarget is what a log keeps on the fullest disk, so that a node which was briefly away needs no snapshot.
@@ -32,6 +33,22 @@ func (l *Log) Fit(bytes int64) {
 		l.leaveEarly = true
 		l.noteLocked(kindMark, 0, nil)
 	}
+}
+
+// A log is quiet once it has taken quietAfter to grow by less than quietBytes.
+const (
+	quietAfter = 15 * time.Second
+	quietBytes = 1 << 20
+)
+
+// Quiet reports whether little has been logged lately. It must be asked often, with the present time.
+func (l *Log) Quiet(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if end := l.end.Load(); l.quietSince.IsZero() || end-l.quietFrom >= quietBytes {
+		l.quietSince, l.quietFrom = now, end
+	}
+	return now.Sub(l.quietSince) >= quietAfter
 }
 
 // oversizedLocked reports whether the log is far over its target, and a new segment would let an old one go.

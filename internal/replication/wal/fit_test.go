@@ -53,3 +53,19 @@ func TestAnIdleLogGivesBackOnlyWhatIsAbsorbed(t *testing.T) {
 	}
 	must(t, l.Close())
 }
+
+func TestALogIsQuietOnlyAfterAPause(t *testing.T) {
+	l := mustOpen(t, Options{FS: vfs.NewMem(), Dir: testDir, SizeCap: 128 << 20, FlushAfter: 64 << 20})
+	now := time.Now()
+	for seq, step := range []struct {
+		size  int
+		pause time.Duration
+		quiet bool
+	}{{10, 0, false}, {10, quietAfter, true}, {quietBytes, time.Second, false}, {10, quietAfter / 2, false}, {10, quietAfter / 2, true}} {
+		l.Await(l.Shard(0).Append(sized(cluster.Seq(seq+1), step.size)))
+		if now = now.Add(step.pause); l.Quiet(now) != step.quiet {
+			t.Errorf("at step %d, quiet is not %v", seq, step.quiet)
+		}
+	}
+	must(t, l.Close())
+}

@@ -102,6 +102,9 @@ type Log struct {
 	target, flushAfter int64
 	// leaveEarly asks for a new segment although the present one has room.
 	leaveEarly bool
+	// quietFrom was the log's end at quietSince. See Quiet.
+	quietFrom  int64
+	quietSince time.Time
 	// flushDue is at or before the end at which the next shard wants a flush.
 	flushDue int64
 	// segments is oldest first, and ends with the one that is being filled.
