@@ -49,31 +49,36 @@ func TestNoWaitStandsInForALateNode(t *testing.T) {
 }
 
 func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
-	for _, nodes := range []int{3, 4} {
-		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
-			play(t, nodes, 3, func(s script) {
-				s.alarmTime = time.Minute
-				late := s.outvote(1)
-				s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-				// The operator's risk comes true, so the last write leaves the history.
-				lost := s.position(s.committed())
-				s.history, s.missing = s.history[:s.committed()-1], 1
-				s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{late.rack}) })
-				s.write()
-				// With a spare node the chain becomes whole, when other copies are dropped.
-				s.runFor(30 * time.Second)
-				for range 2 {
-					s.depose()
-					s.elect()
-					s.outage(late, true, tick)
-					s.runFor(5 * time.Second)
-					s.write()
-					e, _ := late.disk.copyOf(s.shard).entry(lost.Seq)
-					s.require(e.Position == lost && slices.Contains(s.explain().KeptBy, late.name), "the write is not kept under an alarm")
-				}
-				s.runFor(time.Minute)
+	for name, order := range map[string]func(*plan.Planner, *node) (*plan.Change, error){
+		"recover":     func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) },
+		"destroyed":   func(p *plan.Planner, n *node) (*plan.Change, error) { return p.DeclareDestroyed(n.name) },
+		"accept-loss": func(p *plan.Planner, _ *node) (*plan.Change, error) { return p.AcceptLoss(0) },
+	} {
+		// With a spare node the chain becomes whole, when other copies are dropped.
+		for _, nodes := range []int{3, 4} {
+			t.Run(fmt.Sprint(name, nodes), func(t *testing.T) {
+				play(t, nodes, 3, func(s script) {
+					s.alarmTime = time.Minute
+					late := s.outvote(1)
+					s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+					// The operator's risk comes true, so the last write leaves the history.
+					lost := s.position(s.committed())
+					s.history, s.missing, s.givenUp = s.history[:s.committed()-1], 1, []*node{late}
+					s.order(func(p *plan.Planner) (*plan.Change, error) { return order(p, late) })
+					s.runFor(30 * time.Second)
+					for range 2 {
+						s.write()
+						s.depose()
+						s.elect()
+						s.outage(late, true, tick)
+						s.runFor(5 * time.Second)
+						e, _ := late.disk.copyOf(s.shard).entry(lost.Seq)
+						s.require(e.Position == lost && slices.Contains(s.explain().KeptBy, late.name), "the write is not kept under an alarm")
+					}
+					s.runFor(time.Minute)
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -125,6 +125,10 @@ func TestCommittedEntryOffTheTableRaisesTheAlarm(t *testing.T) {
 	if wiser.Flush(); wiser.gone {
 		t.Fatal("it erased its copy")
 	}
+	wiser.Configure(&cluster.Config{Epoch: 7, Discard: []cluster.Peer{wiser.self}})
+	if wiser.Flush(); !wiser.gone {
+		t.Fatal("it keeps its copy against the operator's word")
+	}
 }
 
 func TestDropOrderMustNameTheRunAndBeCurrent(t *testing.T) {

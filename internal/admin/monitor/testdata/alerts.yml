@@ -16,6 +16,11 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 9m
         exp_samples: [{labels: 'ALERTS{alertname="CatenaNoMembershipLeader",alertstate="firing",severity="page"}', value: 1}]
+  - name: a kept copy pages at once
+    input_series:
+      - {series: 'catena_cluster_kept_copies{instance="a",node="n1"}', values: 0 2}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="CatenaReplicaAlarm",alertstate="firing",node="n1"})', eval_time: 1m, exp_samples: [{value: 1}]}
   - name: a rack is one alert, and an error before the first scrape counts
     interval: 1m
     input_series:

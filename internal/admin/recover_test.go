@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+func TestTheOfferedCommandNamesWhatTheShardsWaitFor(t *testing.T) {
+	down := func(name cluster.NodeName, rack string) Node {
+		return Node{Name: name, Rack: rack, State: cluster.NodeDown}
+	}
+	up := func(name cluster.NodeName, rack string) Node {
+		return Node{Name: name, Rack: rack, State: cluster.NodeUp}
+	}
+	for want, nodes := range map[string][]Node{
+		"--without r1":                  {down("a", "r1"), down("b", "r1"), up("c", "r2")},
+		"--without a --without b":       {down("a", "r1"), down("b", "r1"), up("c", "r1")},
+		"--without c --without d":       {down("c", "r1"), down("d", "r1"), up("r1", "r2")},
+		"--without e --without f":       {down("e", ""), down("f", "")},
+		`--without 'it'\''s $(reboot)'`: {down("it's $(reboot)", "r1")},
+	} {
+		s := Status{Current: true, Nodes: nodes}
+		for _, n := range nodes {
+			if n.State == cluster.NodeDown {
+				s.Shards = append(s.Shards, Shard{RecoversWithout: []cluster.NodeName{n.Name}})
+			}
+		}
+		if !slices.ContainsFunc(s.Findings(), func(f string) bool { return strings.HasSuffix(f, ": catena recover "+want) }) {
+			t.Errorf("the findings are %q, and should offer %q", s.Findings(), want)
+		}
+	}
+}
