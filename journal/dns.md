@@ -30,5 +30,5 @@ a look-up also asks the servers after the first. Only a success counts from thos
 
 `net/http` lets a dial go on after its request, in case a later one can use it. Against a frozen TLS peer it never ends:
 20 questions took a member from 22 open files to 41. Now a dial has its request's context. The price is that a request
-whose limit is shorter than a handshake never gets a connection. The shortest is the members' survey, at 400 ms, which
-under TLS needs three round trips.
+whose limit is shorter than a handshake never gets a connection. The members' survey waits only 400 ms, and under TLS needs
+three round trips. So its questions run on for the second that Raft's messages get, and the next survey finds the connection.

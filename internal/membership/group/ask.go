@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -117,17 +116,29 @@ func checkFormat(format int) error {
 	return nil
 }
 
-// askAll returns an element for each address, which is nil for a member that did not answer.
-func (g *Group) askAll(ctx context.Context, addresses []string, timeout time.Duration) map[string]*Answer {
-	got := make([]*Answer, len(addresses))
-	var asking sync.WaitGroup
-	for i, address := range addresses {
-		asking.Go(func() { got[i], _ = g.ask(ctx, address, askPath, timeout) })
+// askAll returns an element for each address, which is nil for a member that did not answer within patience.
+// A question gets at least the time of Raft's messages, so that a far member's connection is made for the next one.
+func (g *Group) askAll(ctx context.Context, addresses []string, patience time.Duration) map[string]*Answer {
+	type reply struct {
+		address string
+		answer  *Answer
 	}
-	asking.Wait()
-	answers := map[string]*Answer{}
-	for i, address := range addresses {
-		answers[address] = got[i]
+	replies, answers := make(chan reply, len(addresses)), map[string]*Answer{}
+	for _, address := range addresses {
+		answers[address] = nil
+		go func() {
+			answer, _ := g.ask(ctx, address, askPath, max(patience, sendTimeout))
+			replies <- reply{address, answer}
+		}()
+	}
+	late := time.After(patience)
+	for range addresses {
+		select {
+		case r := <-replies:
+			answers[r.address] = r.answer
+		case <-late:
+			return answers
+		}
 	}
 	return answers
 }
