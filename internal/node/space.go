@@ -52,11 +52,9 @@ func (n *node) measured(d *cluster.Disk) {
 	} else {
 		n.log.Fit(part)
 	}
-	if d.State >= cluster.DiskFull {
-		// Flushes may have to wait now, and reads must not wait with them.
-		part = 0
-	}
+	// While flushes find no space, Free is zero. That lifts their limit, so that reads do not wait for them.
 	n.stores.Fit(part)
+	n.stores.SetFull(d.State >= cluster.DiskFull)
 }
 
 func (n *node) logDisk(d *cluster.Disk) {
@@ -68,6 +66,8 @@ func (n *node) logDisk(d *cluster.Disk) {
 		n.logger.Warn("the disk is low on room", facts...)
 	case cluster.DiskFull:
 		n.logger.Warn("the disk is full; this node's chains take no writes but deletes", facts...)
+	case cluster.DiskOverfull:
+		n.logger.Warn("the disk is full; deletes of single keys wait until merges have freed some space", facts...)
 	case cluster.DiskExhausted:
 		n.logger.Error("the disk is full and the reserve is nearly used up; this node's chains take no new writes", facts...)
 	}

@@ -15,11 +15,13 @@ const (
 	DiskLow
 	// DiskFull takes no write that adds data.
 	DiskFull
+	// DiskOverfull takes no delete of a single key either. Those take space before they free any, and merges need the rest.
+	DiskOverfull
 	// DiskExhausted has used up most of its reserve, and takes no new write of any kind.
 	DiskExhausted
 )
 
-var diskStates = [...]string{"ok", "low", "full", "exhausted"}
+var diskStates = [...]string{"ok", "low", "full", "overfull", "exhausted"}
 
 func (s DiskState) String() string { return diskStates[min(s, DiskExhausted)] }
 

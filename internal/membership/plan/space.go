@@ -150,7 +150,7 @@ func whyNoRoom(d *cluster.Disk) string {
 	switch d.State {
 	case cluster.DiskExhausted:
 		return "its disk is full and its reserve is used up: free some space on it"
-	case cluster.DiskFull:
+	case cluster.DiskFull, cluster.DiskOverfull:
 		return "its disk is full"
 	}
 	return "its disk is low on room"

@@ -42,6 +42,8 @@ const (
 	scarce = int64(4 * bytesize.GiB)
 
 	measureEvery = 100 * time.Millisecond
+	// inFlightFor is how long writes may still arrive after the disk has become full.
+	inFlightFor = time.Second
 	// A failed write or claim is remembered for this long, which is more than the pause before it is tried again.
 	failureLasts = 3 * time.Second
 )
@@ -93,6 +95,11 @@ type Account struct {
 	// refused says when each shard's claim last failed, and ranOutAt when a write did.
 	refused  map[cluster.ShardID]time.Time
 	ranOutAt time.Time
+	// dueAfter is the value that untilDue was last given.
+	dueAfter int64
+	// fullSince is when the disk became full, and overdrawn what has been logged since the slack was used up.
+	fullSince time.Time
+	overdrawn int64
 }
 
 // New returns an account that knows nothing until Start. Its file system works at
@@ -224,21 +231,38 @@ func (a *Account) balanceLocked() {
 	// A disk is low once the node has four fifths of the data that it can have, or others have nearly filled it.
 	d.Margin = max((data+d.Room)/5, min(a.size/10, scarce))
 
-	// A full disk stays so until it has some room, or each merge and restart would let a few more writes in.
-	least := int64(0)
-	if last := a.Disk(); last.State >= cluster.DiskFull || last.Size == 0 {
-		least = slack / 4
-	}
-	switch {
-	case a.free+held < wanted/4:
-		d.State = cluster.DiskExhausted
-	case d.Room <= least:
-		d.State = cluster.DiskFull
-	case d.Room < d.Margin:
-		d.State = cluster.DiskLow
-	}
-	a.untilDue.Store(max(d.Room, slack) / 32)
+	due := max(d.Room, slack) / 32
+	logged := a.dueAfter - a.untilDue.Swap(due)
+	a.dueAfter, d.State = due, a.judgeLocked(d, logged)
 	a.disk.Store(d)
+}
+
+// judgeLocked returns the state of d. logged is the bytes of the entries since the last call.
+func (a *Account) judgeLocked(d *cluster.Disk, logged int64) cluster.DiskState {
+	last, slack := a.Disk(), a.slackLocked()
+	held, wanted := a.reserve.sizes()
+	if last.State < cluster.DiskFull {
+		a.fullSince = time.Now()
+	}
+	// Neither the last growing writes nor another program may leave deletes with nothing.
+	if d.Room >= -slack {
+		a.overdrawn = 0
+	} else if time.Since(a.fullSince) > inFlightFor {
+		a.overdrawn += logged
+	}
+	// A state lasts until there is some room beyond it, or each merge and restart would end it for a moment.
+	wasFull := last.State >= cluster.DiskFull || last.Size == 0
+	switch {
+	case d.Free+held < wanted/4:
+		return cluster.DiskExhausted
+	case a.overdrawn > wanted/8:
+		return cluster.DiskOverfull
+	case d.Room <= 0 || wasFull && d.Room <= slack/4:
+		return cluster.DiskFull
+	case d.Room < d.Margin || last.State >= cluster.DiskLow && d.Room < d.Margin+d.Margin/16:
+		return cluster.DiskLow
+	}
+	return cluster.DiskOK
 }
 
 // MayMerge reports whether so many merges fit on the disk at once.

@@ -91,6 +91,21 @@ func TestRoomCountsAllThatIsPromised(t *testing.T) {
 	r.expect("after a delete", 10, cluster.DiskOK)
 }
 
+func TestDeletesLeaveMergesTheirRoom(t *testing.T) {
+	r := newRig(t)
+	r.survey.Shards = map[cluster.ShardID]int64{0: 10 * mib}
+	r.taken.Store(52 * mib)
+	r.Logged(20 * mib)
+	r.expect("after a burst", -6, cluster.DiskFull)
+	r.fullSince = r.fullSince.Add(-2 * inFlightFor)
+	r.Logged(mib / 4)
+	r.expect("after some deletes", -6, cluster.DiskFull)
+	r.Logged(mib)
+	r.expect("after many", -6, cluster.DiskOverfull)
+	r.taken.Store(48 * mib)
+	r.expect("after a merge", -2, cluster.DiskFull)
+}
+
 func TestClaimsDoNotPromiseTheSameSpaceTwice(t *testing.T) {
 	r := newRig(t)
 	impatient, cancel := context.WithCancel(t.Context())

@@ -20,19 +20,28 @@ type Shortage struct {
 }
 
 func (s Shortage) Error() string {
-	if s.State == cluster.DiskExhausted {
-		return "the disk of node " + string(s.Node) + " is full and its reserve is used up; free some space on it"
+	full := "the disk of node " + string(s.Node) + " is full"
+	switch s.State {
+	case cluster.DiskOverfull:
+		return full + ", and deletes of single keys must wait until merges have freed some space; delete by prefix, or add space or a node"
+	case cluster.DiskExhausted:
+		return full + " and its reserve is used up; free some space on it"
 	}
-	return "the disk of node " + string(s.Node) + " is full; delete data, or add space or a node"
+	return full + "; delete data, or add space or a node"
 }
 
 // bars reports whether a request whose ID is new must be turned away. An
 // overwrite counts as growth, since the old value stays until a merge.
 func (s Shortage) bars(r *request) bool {
-	grows := func(op wire.Op) bool {
-		return op.Code.IsChange() && op.Code != wire.OpDelete && op.Code != wire.OpDeletePrefix
+	if s.State < cluster.DiskFull {
+		return false
 	}
-	return s.State == cluster.DiskExhausted || s.State == cluster.DiskFull && slices.ContainsFunc(r.ops, grows)
+	return s.State == cluster.DiskExhausted || slices.ContainsFunc(r.ops, func(op wire.Op) bool {
+		if op.Code == wire.OpDelete {
+			return s.State == cluster.DiskOverfull
+		}
+		return op.Code.IsChange() && op.Code != wire.OpDeletePrefix
+	})
 }
 
 // Restrict sets the shortage that Execute observes.
@@ -68,6 +77,9 @@ func (e *Env) Fit(bytes int64) {
 	}
 	e.memory.diskLimit.Store(bytes)
 }
+
+// SetFull has dead data removed with more effort while writes are refused for want of space.
+func (e *Env) SetFull(full bool) { e.disk.SetFull(full) }
 
 // changeLimit is the budget of which changes may take a part.
 func (m *memory) changeLimit() int64 { return min(cmp.Or(m.diskLimit.Load(), m.limit), m.limit) }

@@ -41,8 +41,12 @@ func TestAShortageTurnsAwayOnlyNewWritesThatGrow(t *testing.T) {
 	resolve.Kind = wire.KindResolve
 	expect("a resolve", resolve, wire.Refused, false)
 
+	r.Restrict(Shortage{cluster.DiskOverfull, "node7"})
+	expect("one delete too many", request(7, wire.Op{Code: wire.OpDelete, Key: []byte("c")}), wire.Retryable, false)
+	expect("a prefix instead", request(8, wire.Op{Code: wire.OpDeletePrefix, Key: []byte("c")}), wire.Applied, false)
+
 	r.Restrict(Shortage{cluster.DiskExhausted, "node7"})
-	expect("a delete without a reserve", request(7, wire.Op{Code: wire.OpDelete, Key: []byte("c")}), wire.Retryable, false)
+	expect("a delete without a reserve", request(7, wire.Op{Code: wire.OpDeletePrefix, Key: []byte("c")}), wire.Retryable, false)
 	expect("a replay without a reserve", old, wire.Applied, true)
 
 	r.Restrict(Shortage{})

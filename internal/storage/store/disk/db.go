@@ -58,6 +58,8 @@ type Shared struct {
 	files   *pebble.FileCache
 	lookups *lookup.Memory
 
+	// full is set by SetFull.
+	full atomic.Bool
 	// baseSize is the size that the level below level 0 aims at.
 	baseSize int64
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
@@ -15,6 +16,9 @@ const (
 	surveySamples = 512
 	// A range is worth a compaction once one byte in deadOneIn is dead.
 	deadOneIn = 8
+	// On a full disk writes are waiting for the space, so it is sought sooner, and where there is less.
+	surveyEveryIfFull = 2500 * time.Millisecond
+	deadOneInIfFull   = 32
 	// leastEvidence is how many dead samples a range needs beyond that share, so that chance seldom makes one.
 	leastEvidence = 3
 	// leastDead is the fewest bytes that are worth a compaction.
@@ -34,16 +38,18 @@ type reclaimer struct {
 	*DB
 	// settledSize is the size of the tables when a survey last left nothing for later.
 	settledSize int64
+	// full says that the disk was full at the last tick.
+	full bool
 }
 
 func (d *DB) reclaimRegularly(ctx context.Context) {
 	r := reclaimer{DB: d}
-	for ticker := time.Tick(surveyEvery); ; {
-		select {
-		case <-ticker:
+	for waited := surveyEveryIfFull; sleep.For(ctx, surveyEveryIfFull); waited += surveyEveryIfFull {
+		if full := d.shared.full.Load(); full != r.full {
+			r.full, r.settledSize = full, 0
+		}
+		if r.full || waited%surveyEvery == 0 {
 			r.survey(ctx)
-		case <-ctx.Done():
-			return
 		}
 	}
 }
@@ -52,15 +58,18 @@ func (r *reclaimer) survey(ctx context.Context) {
 	// An error is that of a closed database, or of a table that a read will meet again.
 	merged, _ := r.db.EstimateDiskUsage(nil, []byte{Apart})
 	size := int64(merged)
+	oneIn, busy := deadOneIn, busySurveys*r.written.Swap(0)
+	if r.full {
+		oneIn, busy = deadOneInIfFull, 0
+	}
 	// Any compaction starts with a merge of level 0, however little it frees.
-	worthwhile := max(min(size, r.shared.baseSize)/(2*deadOneIn), leastDead)
-	busy := busySurveys * r.written.Swap(0)
+	worthwhile := max(min(size, r.shared.baseSize)/int64(2*oneIn), leastDead)
 	if size == r.settledSize || size < max(worthwhile, busy) {
 		return
 	}
 	step := size / surveySamples
 	samples := r.tables.Sample(r.db, []byte{Apart}, step)
-	ranges, dead := deadRanges(samples, int(max(r.shared.baseSize/step, 1)))
+	ranges, dead := deadRanges(samples, oneIn, int(max(r.shared.baseSize/step, 1)))
 	freed := int64(dead) * step
 	if freed >= worthwhile && freed < busy {
 		return
@@ -86,9 +95,9 @@ func (r *reclaimer) compact(ctx context.Context, ranges []pebble.KeyRange) {
 // deadRanges returns the ranges that are worth a compaction, and how many dead
 // samples they have. A compaction needs room for its output before it frees its
 // input, so no range has more than longest samples.
-func deadRanges(samples []lookup.Sample, longest int) (ranges []pebble.KeyRange, dead int) {
+func deadRanges(samples []lookup.Sample, oneIn, longest int) (ranges []pebble.KeyRange, dead int) {
 	for first := 0; first < len(samples); {
-		length, count := deadRun(samples[first:])
+		length, count := deadRun(samples[first:], oneIn)
 		if length == 0 {
 			first++
 			continue
@@ -114,13 +123,13 @@ func deadRanges(samples []lookup.Sample, longest int) (ranges []pebble.KeyRange,
 
 // deadRun returns the length of the start of samples that most exceeds the
 // share of dead ones that is worth a compaction, and how many are dead in it.
-func deadRun(samples []lookup.Sample) (length, dead int) {
-	best, count := leastEvidence*deadOneIn, 0
+func deadRun(samples []lookup.Sample, oneIn int) (length, dead int) {
+	best, count := leastEvidence*oneIn, 0
 	for i, s := range samples {
 		if s.Dead {
 			count++
 		}
-		excess := count*deadOneIn - (i + 1)
+		excess := count*oneIn - (i + 1)
 		if excess < 0 {
 			break
 		}

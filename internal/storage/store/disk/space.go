@@ -21,6 +21,9 @@ func IsBatch(path string) bool { return strings.HasPrefix(filepath.Base(path), b
 // room for so many. It must be called before any database is opened.
 func (s *Shared) LimitMerges(fit func(merges int64) bool) { s.turns.fit = fit }
 
+// SetFull says whether writes are being refused for want of space.
+func (s *Shared) SetFull(full bool) { s.full.Store(full) }
+
 // cramped reports whether the disk lacks room for all the merges that may run at once.
 func (t *turns) cramped() bool { return t.fit != nil && !t.fit(compactionTurns()) }
 
