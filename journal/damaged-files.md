@@ -36,6 +36,8 @@ For the log, 0.2.0 stopped the node and forgot its runs. Keeping that verdict wi
 
 My first version only took the entries out of the replica's ledger. Once the simulator lost entries too, 9 of 20,000 seeds failed, one of them through the checker's own fault. A damaged replica that was made head before the service had heard opened its epoch below committed entries, and a snapshot cleared the damage while an acknowledged entry was still missing. Having such a head take no part failed as well, since an installation under way can mend it. It now opens after all that it has pledged. 150,000 seeds pass.
 
+The tests inject the error. On a real btrfs whose image was altered while it was unmounted, 0.2.0 did not start, and this code started, met the bad table in `catena verify` and rebuilt the replica.
+
 ## Large sectors
 
 Falling back to the page cache above 4 KiB would have been shorter, but gives up direct I/O on the newest disks. The log asks `statx` for each file's alignment. On a loop device with sectors of 16 KiB and XFS, 0.2.0 fails its first write with `EINVAL`.

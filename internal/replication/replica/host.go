@@ -173,9 +173,8 @@ func (h host) InstallSnapshot() {
 			return
 		}
 		h.snapshot.discard()
-		h.damaged = false
 		h.logger.Info("snapshot installed", "position", staged.Position)
-		asker.SnapshotInstalled()
+		h.damaged = asker.SnapshotInstalled()
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -142,7 +143,10 @@ func TestVerdictLastsUntilForgotten(t *testing.T) {
 			flipBit(t, mem, targets[r.rng.IntN(len(targets))], r.rng)
 		}
 		var crashes []*vfs.MemFS
+		var mu sync.Mutex
 		l := mustOpen(t, testOptions(hooked(mem, func(errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
 			crashes = append(crashes, powerLoss(mem, r.rng))
 			return nil
 		}), nil))
