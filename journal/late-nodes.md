@@ -34,3 +34,6 @@ so `discard` erases only the kept copies.
   for the end of history. The order now also strikes that run from the record.
 - **A dead end** (2 of 30,000 seeds). The assembler waited for `--min-copies` nodes, the only other node
   had an alarm, and `discard` refused a sealed shard. It is now allowed once the copy is assembled.
+
+One more came from reading: an alarm ends when the folder no longer lists its run, and damage to the log
+causes that while the entries stay. A node therefore stays late under its alarm, and is checked again.

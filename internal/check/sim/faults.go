@@ -24,7 +24,7 @@ func init() {
 		{"power cut", 3, func(w *world, n *node, length time.Duration) { w.outage(n, true, length) }},
 		{"power cut everywhere", 1, (*world).blackout},
 		{"power cut with old disks and a late node", 1, (*world).outvoteLateNode},
-		{"power cut with a recovery without a rack", 4, (*world).giveUpRack},
+		{"power cut with a recovery without a rack", 6, (*world).giveUpRack},
 		{"rack failure", 1, (*world).failRack},
 		{"power cut of the full members", 2, (*world).failFullMembers},
 		{"stranded head", 3, (*world).strandHead},

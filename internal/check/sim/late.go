@@ -64,8 +64,8 @@ func (w *world) giveUpRack(n *node, length time.Duration) {
 		}
 	}
 	w.after(2*w.hop+w.sync+w.upTo(tick), func() { w.powerCut(rack, length) })
-	for range 6 {
-		w.after(length+w.upTo(2*w.faultLength+w.planner.Patience), func() {
+	for range 12 {
+		w.after(length+w.upTo(w.faultLength+w.faultTime/4), func() {
 			for _, dark := range rack {
 				w.recoverWithout(dark)
 			}

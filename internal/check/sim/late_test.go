@@ -66,11 +66,15 @@ func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
 					s.history, s.missing, s.givenUp = s.history[:s.committed()-1], 1, []*node{late}
 					s.order(func(p *plan.Planner) (*plan.Change, error) { return order(p, late) })
 					s.runFor(30 * time.Second)
-					for range 2 {
+					for round := range 3 {
 						s.write()
 						s.depose()
 						s.elect()
 						s.outage(late, true, tick)
+						if round == 2 {
+							// After damage to its log a folder keeps its entries, but lists no earlier run.
+							late.disk.runs = nil
+						}
 						s.runFor(5 * time.Second)
 						e, _ := late.disk.copyOf(s.shard).entry(lost.Seq)
 						s.require(e.Position == lost && slices.Contains(s.explain().KeptBy, late.name), "the write is not kept under an alarm")

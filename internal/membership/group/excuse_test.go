@@ -124,14 +124,7 @@ func TestMemberBelowItsFloorOffersTheCommandToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := startWorld(t, 3)
 		leader, followers := w.roles()
-		w.block(func(_, _, path string) bool { return path != askPath })
-		w.commit(100 * time.Millisecond)
-		// Both take their floor from entries that only the leader has.
-		for _, m := range followers {
-			m.stop()
-			m.start()
-		}
-		time.Sleep(100 * time.Millisecond)
+		w.raiseFloors(followers)
 		leader.stop()
 		w.heal()
 		g := followers[0].running()

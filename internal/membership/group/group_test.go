@@ -158,19 +158,23 @@ func TestFloorGuardsAnEntryThatCommittedOnAForgottenAcknowledgement(t *testing.T
 	})
 }
 
+// raiseFloors blocks Raft, and has the followers take their floor from entries that only the leader has.
+func (w *world) raiseFloors(followers []*member) {
+	w.block(func(_, _, path string) bool { return path != askPath })
+	w.commit(100 * time.Millisecond)
+	for _, m := range followers {
+		m.stop()
+		m.start()
+	}
+	time.Sleep(100 * time.Millisecond)
+}
+
 func TestFloorIsLoweredWhenItsHolderForgets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := startWorld(t, 3)
 		leader, followers := w.roles()
 		before := leader.backup()
-		w.block(func(_, _, path string) bool { return path != askPath })
-		w.commit(100 * time.Millisecond)
-		// Both take their floor from entries that never committed, and that then vanish.
-		for _, m := range followers {
-			m.stop()
-			m.start()
-		}
-		time.Sleep(100 * time.Millisecond)
+		w.raiseFloors(followers)
 		leader.restartWith(before)
 		w.heal()
 		w.mustCommit()

@@ -94,7 +94,7 @@ func (p *Planner) Explain(id cluster.ShardID) Explanation {
 		p.explainChain(s, &e)
 	}
 	for _, n := range p.lookUp(s.record.Config.Late) {
-		if !n.gone() {
+		if !n.gone() && !s.record.alarmed(n.Node) {
 			e.note("it was recovered without %s, whose copy is checked when it returns", n.Node)
 		}
 	}

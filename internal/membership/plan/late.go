@@ -115,33 +115,36 @@ func leftOut(h *cluster.Holdings, history cluster.EpochTable) (cluster.Position,
 	return last, last.Epoch != 0 && last.Seq >= history.Start() && !history.Has(last)
 }
 
-// checkLate lets in each late node that has reported, or raises an alarm for it.
+// checkLate lets in each late node that has reported, or raises an alarm for it. The node stays
+// late under the alarm. That ends as soon as the folder stops vouching for its run, as after
+// damage to the log, and whatever the node still holds must then be checked again.
 func (p *Planner) checkLate(s *shard) {
 	for _, late := range s.record.Late {
 		n := p.node(late.Node)
-		var alarms []Alarm
-		switch holdings := s.claim(n, n.Peer).Holdings; {
-		case holdings != nil:
-			last, lost := leftOut(holdings, late.Table)
-			if lost && s.missedByAssembly(n) {
-				if !n.usable() {
-					continue
-				}
-				p.seal(s)
-				return
-			}
-			if lost {
-				reason := fmt.Sprintf("it has writes up to entry %v, which a recovery left out, and which may have been acknowledged", last)
-				alarms = []Alarm{{Peer: n.Peer, Reason: reason}}
-			}
-		case !n.gone() || !n.record.Removed:
+		holdings := s.claim(n, n.Peer).Holdings
+		if n.gone() && n.record.Removed {
+			p.admitLate(s, n)
+		}
+		if holdings == nil || n.gone() || s.record.alarmed(n.Node) {
 			continue
 		}
-		p.edit(s, func(r *ShardRecord) {
-			r.Alarms = slices.Concat(r.Alarms, alarms)
-			r.setLate(slices.DeleteFunc(slices.Clone(r.Late), func(l LateNode) bool { return l.Node == n.Node }))
-		})
+		switch last, lost := leftOut(holdings, late.Table); {
+		case !lost:
+			p.admitLate(s, n)
+		case !s.missedByAssembly(n):
+			reason := fmt.Sprintf("it has writes up to entry %v, which a recovery left out, and which may have been acknowledged", last)
+			p.edit(s, func(r *ShardRecord) { r.Alarms = append(slices.Clip(r.Alarms), Alarm{Peer: n.Peer, Reason: reason}) })
+		case n.usable():
+			p.seal(s)
+			return
+		}
 	}
+}
+
+func (p *Planner) admitLate(s *shard, n *node) {
+	p.edit(s, func(r *ShardRecord) {
+		r.setLate(slices.DeleteFunc(slices.Clone(r.Late), func(l LateNode) bool { return l.Node == n.Node }))
+	})
 }
 
 // missedByAssembly reports whether n has come while the recovery that went on
