@@ -165,8 +165,8 @@ func (s *shard) explainRefusals(e *Explanation) {
 	}
 }
 
-// explainNoRoom reports whether a recovery may be waiting only for space, and if so says that.
-// The data is then still there, so nobody may be told to give it up.
+// explainNoRoom names the full disks that a recovery waits for, and reports whether that is all
+// to be said. Their data is still there, so nobody may be told to accept its loss.
 func (p *Planner) explainNoRoom(s *shard, t *tally, e *Explanation) bool {
 	waiting := slices.Clone(t.unreported)
 	for _, c := range t.pieces {
@@ -178,5 +178,7 @@ func (p *Planner) explainNoRoom(s *shard, t *tally, e *Explanation) bool {
 	if len(waiting) > 0 {
 		e.note("the disk of %s is full: free some space on it, and start the node if it is down", e.waitFor(waiting...))
 	}
-	return len(waiting) > 0
+	// A node that is merely silent may have died with a full disk, and the usual advice on silent nodes holds.
+	inContact := slices.ContainsFunc(waiting, func(n *node) bool { return n.status.contact })
+	return inContact || len(waiting) > 0 && (len(t.silent) == 0 || t.survivor)
 }

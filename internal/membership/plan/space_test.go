@@ -140,9 +140,16 @@ func TestNobodyIsToldToGiveUpTheDataOfAFullDisk(t *testing.T) {
 		m.wipe()
 		w.start(m)
 	}
-	w.run(5 * time.Second)
-	e := w.planner.Explain(0)
-	if !strings.Contains(e.Problem, "the disk of n0000 is full") || strings.Contains(e.Problem, "loss") || strings.Contains(e.Problem, "destroyed") {
-		t.Errorf("the explanation is %q", e.Problem)
+	expect := func(when string) {
+		t.Helper()
+		if e := w.planner.Explain(0); !strings.Contains(e.Problem, "the disk of n0000 is full") || strings.Contains(e.Problem, "loss") {
+			t.Errorf("%s, the explanation is %q", when, e.Problem)
+		}
 	}
+	w.run(5 * time.Second)
+	expect("while the node is down")
+	w.start(keeper)
+	keeper.stalledAt = w.now - time.Second
+	w.run(5 * time.Second)
+	expect("while its log waits for space")
 }

@@ -1,0 +1,34 @@
+# Running out of disk space
+
+## The problem
+
+Three nodes on `tmpfs` mounts of 500 MiB, 16 shards, 64 writers of 1 MiB values. Release 0.2.0 took 436 MiB, and then its nodes exited with `no space left on device`. A restart failed at the first write, that of `identity`. All figures here are single runs of that setup, on a busy shared machine.
+
+## One account
+
+Each node works one number out, its room, and everything else follows that. The options for the parts:
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How a head learns of a member's room | A three-byte message from the member, sent only while room is short, which lapses unless repeated | The membership service: too slow, and absent without a quorum. A field in the chain's marks: exact, but on every commit's path, and an idle chain sends none |
+| What an operation does without space | It takes a piece of the reserve. Then a table fails and is tried again, and anything else waits | One ballast file: a program that keeps writing takes all of it the moment that it is freed. Exiting: the restart needs space too |
+| What a write that waits looks like | A stalled disk, which the planner already handles | A state of its own |
+| What the client does with the refusal | It ends the call | Retrying until the deadline, as for overload: the lane backs off, and holds up the deletes that would help |
+| Which writes grow | Any with a put, add, move or counter, judged by its operations | Comparing sizes: an overwrite needs a read of the old value, and frees nothing until a merge |
+| A full member, with a spare | Replaced at once, only if the chain can then take writes | Always a planned move: writes would be refused for as long as the copy takes. Always at once: in a full cluster that gives up a copy for nothing |
+
+A move by choice must leave its target short of `low`, while a node sheds shards only once it is `full`. The gap between the two is what keeps moves from undoing each other.
+
+## What failed
+
+**Counting unflushed data was not enough.** The first refusal came at 208 MiB of a final 388 or more, and the state went back and forth for 17 s. Flushes were paced at 24 MiB/s, so a burst sat in spills and was owed to the databases as well. Keeping unflushed changes to an eighth of the free space, by the mechanism that keeps them within memory, moved the first refusal to 333 of 391 MiB. With values of 4 MB it came at the final 373, and with one shard at 203 of 215.
+
+**Deletes filled the disk.** I had guessed that the slack would cover them, and 790,000 deletes of 200-byte values did pass. With 4.6 million values of 30 bytes, 1,000 deleters used up the slack, the merges' room and the reserve in 6 s. No merge could run after that, so the node stayed exhausted for good. I had lifted the limit on unflushed changes on a full disk, so that reads would not wait for a flush that cannot be written. Now it is lifted only while a flush is failing. Merges for dead data also start within 2.5 s on a full disk, and single deletes stop before they reach the merges' room. The same run then deleted all keys in 45 s without a refusal.
+
+**A start that waits could not be stopped,** since a node took no signal until it had started.
+
+## Known limits
+
+- With another program taking every freed byte between restarts, each restart cost about 2 MiB of the reserve, and the 14th found too little to catch up.
+- A shard's largest merge is taken to be at most 2 GiB. That is an estimate from Pebble's level sizes, and was not measured.
+- Only `tmpfs`, and a simulated size on top of the test machine's file system, were filled.
