@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "The membership service has no leader"
           description: "No chain can be repaired, and the alerts on shards are blind. Start every member."
+      - alert: CatenaMembershipNeedsRebuild
+        expr: max(catena_cluster_needs_rebuild) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The membership service has lost its state, or has an older one"
+          description: "No chain can be repaired, and the alerts on shards are blind. catena status says what to do."
       - alert: CatenaCommitsStuck
         expr: max by (instance) (catena_shard_commit_wait_seconds) > 5
         for: 30s

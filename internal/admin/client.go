@@ -26,6 +26,7 @@ const (
 	UndrainPath       = Prefix + "undrain"
 	RemovePath        = Prefix + "remove"
 	ReplaceMemberPath = Prefix + "replace-member"
+	RebuildPath       = Prefix + "rebuild-membership"
 )
 
 // Request names what a call acts on.
@@ -34,6 +35,10 @@ type Request struct {
 	Shard *cluster.ShardID `json:"shard,omitempty"`
 	// Without names nodes or racks.
 	Without []string `json:"without,omitempty"`
+	// Nodes counts the nodes of a cluster that is to be rebuilt, the Stopped and Destroyed ones included.
+	Nodes     int                `json:"nodes,omitempty"`
+	Stopped   []cluster.NodeName `json:"stopped,omitempty"`
+	Destroyed []cluster.NodeName `json:"destroyed,omitempty"`
 	// Old and New are addresses of members of the membership service.
 	Old string `json:"old,omitempty"`
 	New string `json:"new,omitempty"`
@@ -47,6 +52,8 @@ func (r Request) String() string {
 		return fmt.Sprintf("shard %d on node %s", *r.Shard, r.Node)
 	case r.Shard != nil:
 		return fmt.Sprintf("shard %d", *r.Shard)
+	case r.Nodes != 0:
+		return fmt.Sprintf("%d nodes, of which %q are stopped and %q destroyed", r.Nodes, r.Stopped, r.Destroyed)
 	case r.Old != "":
 		return fmt.Sprintf("member %s, by %s", r.Old, r.New)
 	}

@@ -128,6 +128,8 @@ func (s *Status) Summary() string {
 func (s *Status) Findings() []string {
 	var f findings
 	switch {
+	case s.Rebuild != nil:
+		f.rebuild(s.Rebuild)
 	case s.Current:
 		groups := s.ByCondition()
 		stuck, changing := s.Split(groups[Unavailable])
@@ -141,7 +143,7 @@ func (s *Status) Findings() []string {
 		f.shards(groups[Moving], "is moving, with all its copies", "are moving, with all their copies")
 		f.shards(slices.DeleteFunc(groups[Whole], func(s *Shard) bool { return s.Problem == "" }), "is whole, with a warning", "are whole, with a warning")
 	case len(s.Shards) == 0:
-		f.add("the membership service is unreachable or has no quorum, and this process has had no map from it yet")
+		f.add("the membership service is unreachable or has no quorum, and this process has had no map from it yet" + orRebuild)
 	default:
 		f.add(Unreachable)
 	}

@@ -43,7 +43,7 @@ func Routes(mux *http.ServeMux, b Backend) {
 	mux.HandleFunc("GET "+StatusPath, func(w http.ResponseWriter, r *http.Request) {
 		transport.WriteJSON(w, b.Status(r.Context()))
 	})
-	for _, path := range []string{DestroyedPath, AcceptLossPath, RecoverPath, DiscardPath, DrainPath, UndrainPath, RemovePath, ReplaceMemberPath} {
+	for _, path := range []string{DestroyedPath, AcceptLossPath, RecoverPath, DiscardPath, DrainPath, UndrainPath, RemovePath, ReplaceMemberPath, RebuildPath} {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) { serveCall(w, r, path, b) })
 	}
 }
@@ -76,6 +76,10 @@ func decodeRequest(path string, body io.Reader) (r Request, err error) {
 	case RecoverPath:
 		if len(r.Without) == 0 {
 			err = errors.New(`the request needs the nodes or racks to do "without"`)
+		}
+	case RebuildPath:
+		if r.Nodes < 1 {
+			err = errors.New(`the request needs the number of "nodes"`)
 		}
 	case ReplaceMemberPath:
 		if r.Old == "" || r.New == "" {

@@ -14,7 +14,9 @@ import (
 const StatusPath = "/v1/status"
 
 // Unreachable is the problem of a status that is not current.
-const Unreachable = "the membership service is unreachable or has no quorum, so this is the last known state; healthy chains carry on, but none can be repaired"
+const Unreachable = "the membership service is unreachable or has no quorum, so this is the last known state; healthy chains carry on, but none can be repaired" + orRebuild
+
+const orRebuild = ". If most members are lost for good or have new addresses, start all members with empty folders and run `catena rebuild-membership`"
 
 // Status describes a cluster.
 type Status struct {
@@ -33,6 +35,8 @@ type Status struct {
 	Membership []ServiceMember `json:"membership"`
 	Nodes      []Node          `json:"nodes"`
 	Shards     []Shard         `json:"shards"`
+	// Rebuild is set, and the nodes and shards are left out, while the service waits to be rebuilt.
+	Rebuild *RebuildNeed `json:"rebuild,omitempty"`
 }
 
 // HeadAddress returns where a shard's head listens, or "" if it has none.

@@ -32,17 +32,18 @@ type commands struct {
 	Txn     txnCommand     `cmd:"" group:"Data" help:"Commit a transaction that is given as JSON."`
 	Resolve resolveCommand `cmd:"" group:"Data" help:"Print the outcome of a request ID, or cancel the ID for good."`
 
-	Status        statusCommand        `cmd:"" group:"Operations" help:"Show the nodes and the shards."`
-	Wait          waitCommand          `cmd:"" group:"Operations" help:"Wait until every shard is whole and the membership service is up."`
-	Verify        verifyCommand        `cmd:"" group:"Operations" help:"Compare the replicas of each shard by checksum."`
-	Drain         drainCommand         `cmd:"" group:"Operations" help:"Move every replica off a node."`
-	Undrain       undrainCommand       `cmd:"" group:"Operations" help:"Let a drained node take replicas again."`
-	Remove        removeCommand        `cmd:"" group:"Operations" help:"Forget a node that holds no replica."`
-	Destroyed     destroyedCommand     `cmd:"" group:"Operations" help:"Declare that a node's disk is gone for good, so that shards stop waiting for it."`
-	Recover       recoverCommand       `cmd:"" group:"Operations" help:"Let shards stop waiting for absent nodes, which loses writes if the other folders are older copies."`
-	Discard       discardCommand       `cmd:"" group:"Operations" help:"Erase the copies that a node keeps because they have writes which their chains lack."`
-	AcceptLoss    acceptLossCommand    `cmd:"" group:"Operations" help:"Restart an unavailable shard from the copies that are left, which may lose writes."`
-	ReplaceMember replaceMemberCommand `cmd:"" group:"Operations" help:"Swap a lost member of the membership service for a new one."`
+	Status            statusCommand        `cmd:"" group:"Operations" help:"Show the nodes and the shards."`
+	Wait              waitCommand          `cmd:"" group:"Operations" help:"Wait until every shard is whole and the membership service is up."`
+	Verify            verifyCommand        `cmd:"" group:"Operations" help:"Compare the replicas of each shard by checksum."`
+	Drain             drainCommand         `cmd:"" group:"Operations" help:"Move every replica off a node."`
+	Undrain           undrainCommand       `cmd:"" group:"Operations" help:"Let a drained node take replicas again."`
+	Remove            removeCommand        `cmd:"" group:"Operations" help:"Forget a node that holds no replica."`
+	Destroyed         destroyedCommand     `cmd:"" group:"Operations" help:"Declare that a node's disk is gone for good, so that shards stop waiting for it."`
+	Recover           recoverCommand       `cmd:"" group:"Operations" help:"Let shards stop waiting for absent nodes, which loses writes if the other folders are older copies."`
+	Discard           discardCommand       `cmd:"" group:"Operations" help:"Erase the copies that a node keeps because they have writes which their chains lack."`
+	AcceptLoss        acceptLossCommand    `cmd:"" group:"Operations" help:"Restart an unavailable shard from the copies that are left, which may lose writes."`
+	ReplaceMember     replaceMemberCommand `cmd:"" group:"Operations" help:"Swap a lost member of the membership service for a new one."`
+	RebuildMembership rebuildCommand       `cmd:"" group:"Operations" help:"Make the membership service anew from the nodes' folders, after most members or their folders are lost."`
 
 	Backup  backupCommand  `cmd:"" group:"Backups" help:"Copy the running cluster, as of one instant, into a folder."`
 	Restore restoreCommand `cmd:"" group:"Backups" help:"Fill a new cluster from a backup."`

@@ -110,7 +110,9 @@ func (s *service) sendUpdates(c *stream, closed <-chan struct{}) {
 	}
 }
 
-func (s *service) dueLocked(c *stream) bool { return c.inSession() && c.version < s.state.Version() }
+func (s *service) dueLocked(c *stream) bool {
+	return c.inSession() && s.state.Placed() && c.version < s.state.Version()
+}
 
 // nextUpdate returns nil if the node is up to date. It encodes outside the mutex.
 func (s *service) nextUpdate(c *stream) []byte {

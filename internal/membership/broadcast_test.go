@@ -68,7 +68,7 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 		}
 
 		self := cluster.Peer{Node: "n", Run: 1}
-		s.receive(c, &feed.Up{Hello: &feed.Hello{Cluster: "c", Term: 1, Registration: cluster.Registration{Peer: self}}})
+		s.receive(c, &feed.Up{Hello: &feed.Hello{Term: 1, Registration: cluster.Registration{Peer: self}}})
 		next()
 		publish := func(epoch cluster.Epoch) {
 			s.mu.Lock()

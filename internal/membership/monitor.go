@@ -48,6 +48,7 @@ func (s *service) collect(scrape monitor.Scrape) {
 	if !status.Current {
 		return
 	}
+	scrape.Flag("cluster_needs_rebuild", "Whether the service orders nothing until it is rebuilt from the nodes.", status.Rebuild != nil)
 	for condition, shards := range status.ByCondition() {
 		scrape.Gauge("cluster_shards", "Shards in this condition.", float64(len(shards)), "condition", admin.Condition(condition).String())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -108,6 +109,12 @@ func (s *service) recoverWithout(ctx context.Context, names, members []string) e
 }
 
 func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, error) {
+	if path == admin.RebuildPath {
+		return p.Rebuild(plan.Attestation{Nodes: r.Nodes, Stopped: r.Stopped, Destroyed: r.Destroyed}, rand.Uint32())
+	}
+	if err := p.Halted(); err != nil {
+		return nil, err
+	}
 	switch path {
 	case admin.DestroyedPath:
 		return p.DeclareDestroyed(r.Node)

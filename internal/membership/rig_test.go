@@ -181,15 +181,15 @@ func startNode(t *testing.T, number int, id cluster.ID, addresses []string) *nod
 	n.cut.Store(new([]cluster.Peer))
 	var version cluster.MapVersion
 	n.Agent = agent.New(agent.Options{
-		Network: network, Addresses: addresses, Cluster: id, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Network: network, Addresses: addresses, Binding: cluster.Binding{Cluster: id}, Memos: func() []cluster.Memo { return nil }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		Registration: cluster.Registration{
 			Peer: n.peer, Address: n.address, Rack: string(n.name), Host: string(n.name), PID: number + 1, Dir: "data", Runs: []cluster.RunID{n.peer.Run},
 		},
-		Adopt: func(heard cluster.ID) error {
+		Bind: func(b cluster.Binding) error {
 			if id != "" {
-				t.Errorf("%s adopts %q after %q", n.name, heard, id)
+				t.Errorf("%s adopts %q after %q", n.name, b.Cluster, id)
 			}
-			id = heard
+			id = b.Cluster
 			return nil
 		},
 		Health: func() cluster.Health { return cluster.Health{Cut: *n.cut.Load()} },

@@ -121,7 +121,8 @@ func (e *extra) handle(conn net.Conn, d *feed.Down) {
 	switch e.heartbeat = cmp.Or(d.Heartbeat, e.heartbeat); {
 	case d.Notice != nil && d.Notice.Leading >= max(e.term, 1):
 		e.leader, e.term = conn, d.Notice.Leading
-		up.Hello = &feed.Hello{Cluster: d.Notice.Cluster, Term: e.term, Since: e.version, Registration: e.Registration}
+		e.Binding, e.Since = d.Notice.Binding, e.version
+		up.Hello = &feed.Hello{Term: e.term, Registration: e.Registration}
 		configs = slices.Collect(maps.Values(e.configs))
 	case d.Update != nil:
 		if e.version = d.Update.Delta.Version; e.herald {

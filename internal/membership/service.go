@@ -52,9 +52,11 @@ type service struct {
 	planner *plan.Planner
 	term    uint64
 	// notice is the frame that every stream is to have been sent.
-	notice   *[]byte
-	streams  map[*stream]struct{}
-	sessions map[cluster.NodeName]*stream
+	notice *[]byte
+	// announced is what that frame says.
+	announced feed.Notice
+	streams   map[*stream]struct{}
+	sessions  map[cluster.NodeName]*stream
 	// updates are kept by the version that they start from.
 	updates map[cluster.MapVersion]*update
 	stopped bool
@@ -171,6 +173,8 @@ func (s *service) apply(u *group.Update) error {
 		// Every member refuses the same changes, so they stay equal.
 		if refusal = state.Apply(c); refusal != nil {
 			s.logger.Error("a committed change does not apply", "base", c.Base, "error", refusal)
+		} else {
+			s.noteLocked(c)
 		}
 	}
 	if u.Restore {
@@ -181,7 +185,7 @@ func (s *service) apply(u *group.Update) error {
 	if !sameTerm {
 		s.leadLocked(u.Leading)
 	}
-	if !sameTerm || u.Roster.Version != s.roster.Version {
+	if !sameTerm || u.Roster.Version != s.roster.Version || state.Binding() != s.announced.Binding || state.Placed() != s.announced.Placed {
 		s.roster = u.Roster
 		s.announceLocked()
 	}
@@ -246,9 +250,10 @@ func (s *service) leadLocked(term uint64) {
 }
 
 func (s *service) announceLocked() {
-	frame := feed.Encode(&feed.Down{Notice: &feed.Notice{
-		Cluster: s.state.Cluster(), Leading: s.term, RosterVersion: s.roster.Version, Members: s.roster.Addresses(),
-	}})
+	s.announced = feed.Notice{
+		Binding: s.state.Binding(), Placed: s.state.Placed(), Leading: s.term, RosterVersion: s.roster.Version, Members: s.roster.Addresses(),
+	}
+	frame := feed.Encode(&feed.Down{Notice: &s.announced})
 	s.notice = &frame
 	for c := range s.streams {
 		c.wake.Raise()

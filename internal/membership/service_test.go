@@ -226,7 +226,10 @@ func TestOperatorCalls(t *testing.T) {
 func TestNodeOfAnotherCluster(t *testing.T) {
 	r := startRig(t)
 	stranger := startNode(t, 9, "other", r.members[0].Peers)
-	wantError(t, <-stranger.ended, `belongs to cluster "other"`)
+	eventually(t, "the node says why it stays out", func() bool { return strings.Contains(stranger.Refusal(), `belongs to cluster "other"`) })
+	if len(stranger.ended) > 0 {
+		t.Errorf("the node has ended: %v", <-stranger.ended)
+	}
 	if s := r.await("there is a leader", func(s *admin.Status) bool { return s.Current }); len(s.Nodes) != 4 || stranger.Map() != nil {
 		t.Errorf("the stranger got in: %+v", s.Nodes)
 	}

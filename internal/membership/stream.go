@@ -133,12 +133,8 @@ func (s *service) beginSessionLocked(now time.Duration, c *stream, h *feed.Hello
 	switch {
 	case s.term == 0 || h.Term != s.term:
 		return group.ErrNotLeader
-	case h.Cluster != s.state.Cluster():
-		return fmt.Errorf("this is cluster %q, not %q", s.state.Cluster(), h.Cluster)
 	case peer.Node == "" || peer.Run == 0:
 		return errors.New("a node needs a name and a run ID")
-	case h.Since > s.state.Version():
-		return fmt.Errorf("the node has version %d of the map, and this leader only %d: it has been deposed, or most members have lost their disks", h.Since, s.state.Version())
 	}
 	if err := s.planner.Register(now, h.Registration); err != nil {
 		return err
@@ -148,7 +144,7 @@ func (s *service) beginSessionLocked(now time.Duration, c *stream, h *feed.Hello
 		s.endSessionLocked(older, fmt.Errorf("node %s has registered again, from %s", peer.Node, h.Registration.Address))
 	}
 	s.sessions[peer.Node] = c
-	c.peer, c.version = peer, h.Since
+	c.peer, c.version = peer, h.Registration.Since
 	s.concernLocked(peer.Node, s.planner.Concerns(peer.Node)...)
 	c.stale.Raise()
 	return nil
@@ -227,7 +223,10 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 		c.probed = false
 		return func() []byte { return probe }
 	case c.inSession() && c.concerned:
-		down := &feed.Down{Preview: s.state.Preview(c.peer.Node, c.concerns), Heartbeat: s.heartbeatLocked()}
+		down := &feed.Down{Heartbeat: s.heartbeatLocked()}
+		if s.state.Placed() {
+			down.Preview = s.state.Preview(c.peer.Node, c.concerns)
+		}
 		c.concerned, c.concerns = false, nil
 		return func() []byte { return feed.Encode(down) }
 	}

@@ -54,7 +54,7 @@ func (n *node) clusterID() cluster.ID {
 	if v := n.health.newest.Load(); v != nil {
 		return v.Cluster
 	}
-	return n.folder.Cluster()
+	return n.folder.Binding().Cluster
 }
 
 // awaitMap turns the cluster's own traffic away until the node has a map. The operator gets an answer all the same.

@@ -27,11 +27,12 @@ type Options struct {
 	Network *transport.Network
 	// Addresses are members of the service. One that runs is enough to find the others.
 	Addresses []string
-	// Cluster is empty if the node's folder has none yet.
-	Cluster cluster.ID
-	// Adopt is called once, before registering, when Cluster was empty.
-	Adopt        func(cluster.ID) error
+	// Binding is what the node's folder has. Bind stores another, before the node acts under it.
+	Binding      cluster.Binding
+	Bind         func(cluster.Binding) error
 	Registration cluster.Registration
+	// Memos is called for every registration, and must not block.
+	Memos func() []cluster.Memo
 	// Health is called for every heartbeat, and must not block.
 	Health func() cluster.Health
 	// TryDisk makes one small synced write. It is called after a stall, from one
@@ -55,14 +56,14 @@ type Agent struct {
 	workers sync.WaitGroup
 	fail    context.CancelCauseFunc
 
-	// adoption is held while Adopt runs, and guards options.Cluster.
-	adoption      sync.Mutex
-	adoptionError error
+	// acting is held while Bind or OnMap runs, and to change binding.
+	acting  sync.Mutex
+	binding atomic.Pointer[cluster.Binding]
 
-	mu            sync.Mutex
-	links         map[string]*link
-	rosterVersion uint64
-	// leader is the link that claims the highest term, or nil.
+	mu      sync.Mutex
+	links   map[string]*link
+	rosters rosters
+	// leader is the link that outranks all others that claim to lead, or nil.
 	leader    *link
 	heartbeat time.Duration
 	// askedAt is when a client last asked for the map.
@@ -85,14 +86,17 @@ const firstHeartbeat = 100 * time.Millisecond
 // New returns an agent that does nothing until Run is called.
 func New(o Options) *Agent {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	return &Agent{
+	a := &Agent{
+		rosters: rosters{own: o.Addresses},
 		options: o, trial: trial{due: wake.New()}, newMap: wake.New(), links: map[string]*link{}, heartbeat: firstHeartbeat,
 		reports: map[cluster.ShardID]cluster.Report{}, unsent: map[cluster.ShardID]struct{}{},
 	}
+	a.binding.Store(&o.Binding)
+	return a
 }
 
-// Run returns nil when ctx ends. It returns an error if the service belongs to
-// another cluster or Adopt fails; it outlasts every other failure.
+// Run returns nil when ctx ends. It returns an error if Bind fails. It outlasts
+// every other failure, and whatever answers at the members' addresses.
 func (a *Agent) Run(ctx context.Context) error {
 	if len(a.options.Addresses) == 0 {
 		return errors.New("no address of the membership service was given")
@@ -134,7 +138,7 @@ func (a *Agent) deliverMaps(ctx context.Context) {
 			delivered, changed = m.Version, d.Shards
 		}
 		if view, changed := early.merge(m, changed, previews); view != nil && (newer || len(previews) > 0) {
-			a.options.OnMap(view, changed)
+			a.act(view, changed)
 		}
 	}
 }
@@ -182,55 +186,14 @@ func (a *Agent) linkToLocked(ctx context.Context, addresses []string) {
 	}
 }
 
-// chooseLeaderLocked follows the highest term, since a leader that is paused or
-// cut off does not say that it has stopped.
 func (a *Agent) chooseLeaderLocked() {
 	a.leader = nil
 	for _, l := range a.links {
-		if l.leading > 0 && (a.leader == nil || l.leading > a.leader.leading) {
+		if l.leading > 0 && (a.leader == nil || l.outranks(a.leader)) {
 			a.leader = l
 		}
 	}
 	a.nudgeLocked()
-}
-
-// clusterID returns the node's cluster, and adopts heard if it has none.
-func (a *Agent) clusterID(heard cluster.ID) (cluster.ID, error) {
-	a.adoption.Lock()
-	defer a.adoption.Unlock()
-	if a.options.Cluster == "" {
-		a.options.Cluster = heard
-		if err := a.options.Adopt(heard); err != nil {
-			a.adoptionError = fmt.Errorf("join cluster %q: %w", heard, err)
-			a.fail(a.adoptionError)
-		}
-	}
-	return a.options.Cluster, a.adoptionError
-}
-
-func (a *Agent) noticed(ctx context.Context, l *link, n *feed.Notice) error {
-	id, err := a.clusterID(n.Cluster)
-	if err != nil {
-		return err
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if l.stranger = n.Cluster != id; l.stranger {
-		err := fmt.Errorf("this node's folder belongs to cluster %q, but the membership service at %s belongs to cluster %q", id, l.address, n.Cluster)
-		// One stray process at a member's address must not stop every node.
-		strangers := slices.DeleteFunc(slices.Collect(maps.Values(a.links)), func(l *link) bool { return !l.stranger })
-		if 2*len(strangers) > len(a.links) {
-			a.fail(err)
-		}
-		return err
-	}
-	if n.RosterVersion > a.rosterVersion && len(n.Members) > 0 {
-		a.rosterVersion = n.RosterVersion
-		a.linkToLocked(ctx, n.Members)
-	}
-	l.cluster, l.leading = id, n.Leading
-	a.chooseLeaderLocked()
-	return nil
 }
 
 func (a *Agent) updated(u *feed.Update) error {
@@ -287,10 +250,7 @@ func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
 			return nil, wait
 		}
 		l.session = l.leading
-		up.Hello = &feed.Hello{Cluster: l.cluster, Term: l.session, Registration: a.options.Registration}
-		if m := a.Map(); m != nil {
-			up.Hello.Since = m.Version
-		}
+		up.Hello = &feed.Hello{Term: l.session, Registration: a.registration()}
 		up.Reports = slices.Collect(maps.Values(a.reports))
 	} else {
 		for shard := range a.unsent {

@@ -41,9 +41,11 @@ type link struct {
 
 	// The agent's mutex guards the rest.
 	connected bool
-	cluster   cluster.ID
-	stranger  bool
-	clock     *reading
+	// binding is the one in the member's last notice. Only the reader changes it.
+	binding cluster.Binding
+	// foreign says that it is another cluster's, and stranger that that cluster has data.
+	foreign, stranger bool
+	clock             *reading
 	// leading is the term that the member claims, and session the one that it was greeted in.
 	leading    uint64
 	session    uint64
@@ -118,9 +120,13 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 		case (down.Update != nil || down.Preview != nil) && !known:
 			err = errors.New("a map came before the cluster's ID")
 		case down.Update != nil:
-			err = l.agent.updated(down.Update)
+			if err = l.admit(&down.Update.Delta); err == nil {
+				err = l.agent.updated(down.Update)
+			}
 		case down.Preview != nil:
-			err = l.agent.previewed(down.Preview)
+			if err = l.admit(down.Preview); err == nil {
+				err = l.agent.previewed(down.Preview)
+			}
 		case down.Clock != 0 && known:
 			l.agent.clocked(l, time.UnixMilli(down.Clock))
 		case down.Refusal != "":

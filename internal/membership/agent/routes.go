@@ -107,8 +107,9 @@ func (r relay) Status(ctx context.Context) *admin.Status {
 		ours.Membership, ours.Problem = theirs.Membership, theirs.Problem
 		return ours
 	}
+	refusal := r.Refusal()
 	for _, address := range all {
-		ours.Membership = append(ours.Membership, admin.ServiceMember{Name: address, Address: address, State: admin.ServiceDown})
+		ours.Membership = append(ours.Membership, admin.ServiceMember{Name: address, Address: address, State: admin.ServiceDown, Problem: refusal})
 	}
 	ours.Problem = admin.Unreachable
 	return ours

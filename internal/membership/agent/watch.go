@@ -1,5 +1,7 @@
 package agent
 
+import "cmp"
+
 // InContact reports whether the node has a stream to a member that leads.
 func (a *Agent) InContact() bool {
 	a.mu.Lock()
@@ -12,7 +14,7 @@ func (a *Agent) InContact() bool {
 func (a *Agent) Refusal() string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.refusal
+	return cmp.Or(a.strangersLocked(), a.refusal)
 }
 
 // Troubles counts the replicas whose last report was of damage, and of an alarm.

@@ -42,9 +42,7 @@ type Up struct {
 
 // Hello starts a session. The node's reports follow, all of them.
 type Hello struct {
-	Cluster      cluster.ID           `json:"cluster"`
 	Term         uint64               `json:"term"`
-	Since        cluster.MapVersion   `json:"since"`
 	Registration cluster.Registration `json:"registration"`
 }
 
@@ -58,8 +56,8 @@ type Down struct {
 	Clock  int64   `json:"clock,omitempty"`
 	Notice *Notice `json:"notice,omitempty"`
 	Update *Update `json:"update,omitempty"`
-	// Preview has only the changes that concern the node. One follows every accepted
-	// Hello. An Update will repeat it, perhaps much later, and may also overtake it.
+	// Preview has only the changes that concern the node. Once the shards are placed, one follows
+	// every accepted Hello. An Update will repeat it, perhaps much later, and may also overtake it.
 	Preview *cluster.Delta `json:"preview,omitempty"`
 	// Refusal ends the session. The node may say hello again.
 	Refusal string `json:"refusal,omitempty"`
@@ -69,7 +67,10 @@ type Down struct {
 
 // Notice is what a member says about itself.
 type Notice struct {
-	Cluster cluster.ID `json:"cluster"`
+	Binding cluster.Binding `json:"binding"`
+	// Placed says that the cluster has given its shards to nodes. Until then no map
+	// is sent, so that no folder is bound to a cluster which a rebuild may replace.
+	Placed bool `json:"placed"`
 	// Leading is the term in which it leads, or zero.
 	Leading       uint64   `json:"leading"`
 	RosterVersion uint64   `json:"roster_version"`

@@ -20,7 +20,7 @@ func sampleUpdate(shards int) *Down {
 }
 
 var sampleHello = &Up{
-	Hello:   &Hello{Cluster: "c", Term: 2, Registration: cluster.Registration{Peer: cluster.Peer{Node: "n", Run: 7}, Runs: []cluster.RunID{1<<64 - 1, 7}}},
+	Hello:   &Hello{Term: 2, Registration: cluster.Registration{Peer: cluster.Peer{Node: "n", Run: 7}, Runs: []cluster.RunID{1<<64 - 1, 7}}},
 	Reports: []cluster.Report{{Shard: 1, Holdings: &cluster.Holdings{Log: []cluster.Span{{First: 1, Last: 2}}}}},
 	Health:  cluster.Health{Leaving: true},
 }

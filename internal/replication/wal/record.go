@@ -29,10 +29,10 @@ const (
 	kindMark
 	// kindReach raises a shard's reach to the number in its payload.
 	kindReach
-	// kindMemo replaces a shard's memo.
-	kindMemo
 	// kindLoss drops the span of entries in its payload, which could not be read back.
 	kindLoss
+	// kindMemo replaces a shard's memo.
+	kindMemo
 )
 
 const (

@@ -152,25 +152,22 @@ func (f *Folder) LogDir() string { return f.path("log") }
 // ShardsDir is the folder of the shards' databases.
 func (f *Folder) ShardsDir() string { return f.path("shards") }
 
-// Cluster returns the cluster that the folder belongs to, or "" if none yet.
-func (f *Folder) Cluster() cluster.ID {
+// Binding says which cluster the folder belongs to, if any yet.
+func (f *Folder) Binding() cluster.Binding {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.id.Cluster
+	return f.id.Binding
 }
 
-// SetCluster binds the folder to a cluster for good, and refuses any other.
-func (f *Folder) SetCluster(id cluster.ID) error {
+// Bind stores b. The folder belongs to its first cluster for good, and refuses any other.
+func (f *Folder) Bind(b cluster.Binding) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.id.Cluster == id {
-		return nil
-	}
-	if f.id.Cluster != "" {
-		return fmt.Errorf("data folder %q belongs to cluster %q, not to %q", f.dir, f.id.Cluster, id)
+	if f.id.Cluster != "" && f.id.Cluster != b.Cluster {
+		return fmt.Errorf("data folder %q belongs to cluster %q, not to %q", f.dir, f.id.Cluster, b.Cluster)
 	}
 	next := f.id
-	next.Cluster = id
+	next.Binding = b
 	return f.storeLocked(next)
 }
 

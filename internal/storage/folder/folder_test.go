@@ -62,14 +62,14 @@ func TestRunsAreListedUntilTheirWritesAreLost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewCrashableMem()
 			f, first := start(t, fs, true)
-			must(t, errors.Join(f.SetCluster("c"), c.harm(fs, f), f.Close()))
+			must(t, errors.Join(f.Bind(cluster.Binding{Cluster: "c"}), c.harm(fs, f), f.Close()))
 			// This start makes a new log, and crashes before it begins its run.
 			f, err := Open(fs, testDir, "n1")
 			must(t, err)
 			must(t, durable.ReplaceFile(fs, f.LogDir()+"/segment", nil))
 			f, runs := start(t, fs.CrashClone(vfs.CrashCloneCfg{}), c.logIntact)
-			if slices.Contains(runs, first[0]) != c.kept || f.Cluster() != "c" {
-				t.Fatalf("runs %v after %v, cluster %q", runs, first, f.Cluster())
+			if slices.Contains(runs, first[0]) != c.kept || f.Binding().Cluster != "c" {
+				t.Fatalf("runs %v after %v, cluster %q", runs, first, f.Binding().Cluster)
 			}
 		})
 	}
@@ -90,7 +90,7 @@ func TestPowerLossAtEveryFileOperation(t *testing.T) {
 	for range 3 {
 		var f *Folder
 		f, promised = start(t, errorfs.Wrap(mem, errorfs.InjectorFunc(crash)), true)
-		must(t, errors.Join(crash(errorfs.Op{}), f.SetCluster("c"), f.Close()))
+		must(t, errors.Join(crash(errorfs.Op{}), f.Bind(cluster.Binding{Cluster: "c"}), f.Close()))
 	}
 }
 
@@ -98,9 +98,9 @@ func TestRefusals(t *testing.T) {
 	fs, path := vfs.NewMem(), testDir+"/"+identityFile
 	f, _ := start(t, fs, true)
 	refused(t, fs, "n1", "another node using it")
-	must(t, f.SetCluster("c"))
-	if err := f.SetCluster("d"); err == nil || f.Cluster() != "c" {
-		t.Fatalf("the folder moved to cluster %q, error %v", f.Cluster(), err)
+	must(t, f.Bind(cluster.Binding{Cluster: "c"}))
+	if err := f.Bind(cluster.Binding{Cluster: "d"}); err == nil || f.Binding().Cluster != "c" {
+		t.Fatalf("the folder moved to cluster %q, error %v", f.Binding().Cluster, err)
 	}
 	must(t, f.Close())
 	refused(t, fs, "n2", `belongs to node "n1", not to "n2"`)
@@ -127,7 +127,7 @@ func TestForeignFolderIsLeftAlone(t *testing.T) {
 }
 
 func FuzzDecodeIdentity(f *testing.F) {
-	seed, err := identity{Node: "n1", Cluster: "c", Runs: []cluster.RunID{1 << 63}}.encode()
+	seed, err := identity{Node: "n1", Binding: cluster.Binding{Cluster: "c"}, Runs: []cluster.RunID{1 << 63}}.encode()
 	must(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

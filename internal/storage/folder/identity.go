@@ -20,8 +20,8 @@ var errDamaged = errors.New("it is damaged")
 
 // identity is what a folder says about itself.
 type identity struct {
-	Node    cluster.NodeName `json:"node"`
-	Cluster cluster.ID       `json:"cluster"`
+	Node cluster.NodeName `json:"node"`
+	cluster.Binding
 	// Runs lists the runs whose writes the folder still has, oldest first.
 	Runs []cluster.RunID `json:"runs"`
 }

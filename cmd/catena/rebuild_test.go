@@ -1,0 +1,250 @@
+package main
+
+import (
+	"archive/zip"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/catena"
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/check/testcluster"
+)
+
+// realms is enough partitions to reach each of a small cluster's shards.
+const realms = 12
+
+// site is a cluster in which each realm has been paid 7 gold for each round.
+type site struct {
+	shell
+	*testcluster.Cluster
+	rounds int
+}
+
+func newSite(t *testing.T, nodes int) *site {
+	c, s := smallCluster(t, nodes)
+	return &site{shell: s, Cluster: c}
+}
+
+// pay makes the payments of a round, or replays them.
+func (s *site) pay(round int) {
+	s.Helper()
+	for i := range realms {
+		s.prints(fmt.Sprintln(7*round), "add", fmt.Sprint("realm", i), "gold", "7", "--id", fmt.Sprint("round", round))
+	}
+	s.rounds = max(s.rounds, round)
+}
+
+// rewrite replaces a text in the processes' names, addresses and command lines.
+func (s *site) rewrite(from, to string) {
+	for _, p := range s.All() {
+		p.Name, p.Address, p.Dir = strings.ReplaceAll(p.Name, from, to), strings.ReplaceAll(p.Address, from, to), strings.ReplaceAll(p.Dir, from, to)
+		for i := 1; i < len(p.Args); i++ {
+			p.Args[i] = strings.ReplaceAll(p.Args[i], from, to)
+		}
+	}
+	s.cluster = s.Address()
+}
+
+// move gives processes another IP address. They keep their ports, which are reserved.
+func (s *site) move(ip string, processes ...*testcluster.Process) {
+	l, err := net.Listen("tcp", ip+":0")
+	if err != nil {
+		s.Skipf("this machine has no second loopback address: %v", err)
+	}
+	s.must(l.Close())
+	for _, p := range processes {
+		s.rewrite(p.Address, strings.Replace(p.Address, "127.0.0.1", ip, 1))
+	}
+}
+
+func (s *site) wipe(processes ...*testcluster.Process) {
+	testcluster.Kill(processes...)
+	for _, p := range processes {
+		s.must(os.RemoveAll(p.Dir))
+	}
+}
+
+func (s *site) startEach(processes ...*testcluster.Process) {
+	for _, p := range processes {
+		s.must(p.Start())
+	}
+}
+
+// awaitStatus polls as an operator would, through the nodes.
+func (s *site) awaitStatus(what string, holds func(*admin.Status) bool) *admin.Status {
+	s.Helper()
+	status, err := s.Wait(s.ctx, func(status *admin.Status) error {
+		if !holds(status) {
+			return errors.New("waited in vain until " + what + ": " + status.Problem)
+		}
+		return nil
+	})
+	s.must(err)
+	return status
+}
+
+func (s *site) awaitReports(nodes int) {
+	s.Helper()
+	s.awaitStatus("the nodes have reported", func(status *admin.Status) bool { return status.Rebuild != nil && len(status.Rebuild.Reported) == nodes })
+	if out := s.ok("status"); !strings.Contains(out, "catena rebuild-membership --nodes") {
+		s.Errorf("the status does not name the command:\n%s", out)
+	}
+}
+
+// checkIntact requires every payment once, whole chains that agree, new writes, and a backup.
+func (s *site) checkIntact() {
+	s.Helper()
+	s.must(s.WaitWhole(s.ctx))
+	s.pay(s.rounds)
+	s.pay(s.rounds + 1)
+	s.ok("verify")
+	s.ok("backup", filepath.Join(s.TempDir(), "backup"))
+	s.fails(failure, "no node asks for a rebuild", "rebuild-membership", "--nodes", "3")
+	s.must(s.Crashed())
+}
+
+func TestRebuildAfterTwoOfThreeHostsAreLost(t *testing.T) {
+	s := newSite(t, 3)
+	s.pay(1)
+	id, nodes, members := s.status().Cluster, s.Nodes(), s.Members()
+	s.wipe(nodes[1], members[1], nodes[2], members[2])
+	nodes[0].Kill()
+	s.wipe(members[0])
+	s.move("127.0.0.2", nodes[1], members[1], nodes[2], members[2])
+	s.rewrite("node2", "node4")
+	s.rewrite("node3", "node5")
+	// The new nodes come first, and must not be taken for a new cluster's.
+	s.startEach(slices.Concat(members, nodes[1:])...)
+	s.awaitStatus("the new nodes are up", func(status *admin.Status) bool { return len(status.Nodes) == 2 })
+	s.startEach(nodes[0])
+
+	s.awaitReports(1)
+	s.fails(failure, "also name node2, node3", "rebuild-membership", "--nodes", "1")
+	s.ok("rebuild-membership", "--nodes", "3", "--destroyed", "node2,node3")
+	s.checkIntact()
+	s.ok("remove", "node2")
+	s.ok("remove", "node3")
+	if status := s.status(); status.Cluster != id || status.Problem != "" {
+		t.Errorf("cluster %q is now %q, and says %q", id, status.Cluster, status.Problem)
+	}
+}
+
+func TestRebuildUnderRunningNodesAfterAllMembersAreEmptied(t *testing.T) {
+	s := newSite(t, 4)
+	s.pay(1)
+	client, err := catena.NewClient(s.Address(), nil)
+	s.must(err)
+	defer client.Close()
+	read := func() {
+		t.Helper()
+		_, err := client.Get(s.ctx, "realm0", "gold")
+		s.must(err)
+	}
+	read()
+	// The second time, the nodes have a generation to pass.
+	for range 2 {
+		s.wipe(s.Members()...)
+		s.startEach(s.Members()...)
+		s.awaitReports(4)
+		s.pay(s.rounds + 1)
+		s.ok("rebuild-membership", "--nodes", "4")
+		s.checkIntact()
+		read()
+	}
+	s.KillAll()
+	s.must(s.StartAll())
+	s.checkIntact()
+}
+
+func TestRebuildAfterAllMembersGoBackToAnOlderCopy(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run("nodes restart="+strconv.FormatBool(restart), func(t *testing.T) {
+			s := newSite(t, 5)
+			s.pay(1)
+			copies := t.TempDir()
+			testcluster.Kill(s.Members()...)
+			for _, m := range s.Members() {
+				s.must(os.CopyFS(filepath.Join(copies, m.Name), os.DirFS(m.Dir)))
+			}
+			s.startEach(s.Members()...)
+			s.must(s.WaitWhole(s.ctx))
+			s.ok("drain", "node1")
+			s.ok("drain", "node2")
+			s.pay(2)
+
+			if s.wipe(s.Members()...); restart {
+				s.KillAll()
+			}
+			for _, m := range s.Members() {
+				s.must(os.CopyFS(m.Dir, os.DirFS(filepath.Join(copies, m.Name))))
+			}
+			s.must(s.StartAll())
+			s.awaitReports(5)
+			s.fails(failure, "orders nothing", "drain", "node3")
+			s.ok("rebuild-membership", "--nodes", "5")
+			s.checkIntact()
+		})
+	}
+}
+
+func TestRebuildAfterEveryProcessMovesToANewAddress(t *testing.T) {
+	s := newSite(t, 3)
+	s.pay(1)
+	s.KillAll()
+	s.move("127.0.0.2", s.All()...)
+	s.must(s.StartAll())
+	s.awaitStatus("the status names the way out", func(status *admin.Status) bool { return strings.Contains(status.Problem, "catena rebuild-membership") })
+
+	s.wipe(s.Members()...)
+	s.startEach(s.Members()...)
+	s.awaitReports(3)
+	s.ok("rebuild-membership", "--nodes", "3")
+	s.checkIntact()
+}
+
+func TestRebuildNamesTheShardsThatAStoppedNodeHolds(t *testing.T) {
+	s := newSite(t, 5)
+	s.pay(1)
+	before := s.status()
+	// This node is in some chains, and not in all.
+	late := slices.MinFunc(before.Nodes, func(a, b admin.Node) int { return a.Replicas - b.Replicas }).Name
+	s.KillAll()
+	s.wipe(s.Members()...)
+	s.startEach(slices.DeleteFunc(s.All(), func(p *testcluster.Process) bool { return p.Name == string(late) })...)
+	s.awaitReports(4)
+	s.ok("rebuild-membership", "--nodes", "5", "--stopped", string(late), "--timeout", "1s")
+	s.awaitStatus("exactly the other shards take writes", func(status *admin.Status) bool {
+		return len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, func(shard admin.Shard) bool {
+			held := slices.ContainsFunc(before.Shards[shard.ID].Members, func(m admin.Member) bool { return m.Node == late })
+			return shard.Available == held || slices.Contains(shard.WaitsFor, late) != held
+		})
+	})
+	s.must(s.StartAll())
+	s.checkIntact()
+}
+
+// The folder is that of node1 of three, with four shards, killed after the first round.
+func TestRebuildFromAFolderOfRelease020(t *testing.T) {
+	s := newSite(t, 3)
+	s.wipe(s.All()...)
+	folder, err := zip.OpenReader("testdata/node-0.2.0.zip")
+	s.must(err)
+	defer folder.Close()
+	s.must(os.CopyFS(s.Nodes()[0].Dir, folder))
+	s.rounds = 1
+	s.startEach(append(s.Members(), s.Nodes()[0])...)
+	s.awaitReports(1)
+	s.ok("rebuild-membership", "--nodes", "3", "--stopped", "node2", "--destroyed", "node3", "--timeout", "1s")
+	s.awaitStatus("every shard waits for the stopped node", func(status *admin.Status) bool {
+		return len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, func(shard admin.Shard) bool { return !slices.Contains(shard.RecoversWithout, "node2") })
+	})
+	s.must(s.StartAll())
+	s.checkIntact()
+}

@@ -1,0 +1,50 @@
+# Rebuilding the membership service from the nodes
+
+## The problem
+
+Outside checks of 0.2.0 left good copies that nothing could serve, in three ways: two of three hosts lost, all members' folders lost or old, and every process at a new address. Empty members also founded a second cluster, at which every running node exited. The hard part is that nodes did not store their configurations, and a chain that was left behind looks as complete as the last one.
+
+## Where the rebuild happens
+
+| Option | Why not, or why |
+|---|---|
+| An offline tool reads the nodes' folders and writes a member's | The folders are on many machines, and the nodes would have to stop |
+| `catena membership --rebuild` founds the Raft group with the old cluster's ID | It must learn that ID before founding, a flag that is left in a unit file is a hazard, and it does nothing for members that a supervisor has already restarted empty |
+| **One Raft entry replaces the state, in whatever group is running** | Chosen. The group's code did not change. Empty members found a group as before, the nodes ask it to let them in, and the operator's command turns it into their cluster |
+
+So the group's ID and the cluster's can differ. A member names no cluster until it has placed shards, and sends no map until then either. My first design bound an empty node at the first word from any member. On paper the two replacement hosts then joined the accidental cluster before the operator had typed anything.
+
+## Generations
+
+A separate generation field would have touched every comparison, message and stored position. It is the high part of the epoch and of the map's version instead, in decimal so that people can read it. Nothing in `chain`, the store or the client changed, apart from one line that starts a map afresh.
+
+Two rebuilds that hear disjoint nodes can take the same generation. A clock would have settled that only nearly. Each rebuild draws a number, and a node with the same generation and another number halts the service.
+
+## Storing configurations
+
+A file of its own would have added two syncs and a rename to each failover. A memo is a log record instead, written before the replica sees the configuration and never waited for: the history record follows it in the same log. I first planned to put it in the history record. That record goes when a copy is erased, and the erased node may be the only link between an old chain and a new one.
+
+## When to vouch
+
+I planted three rules, and ran the scripted cases and 30,000 seeds on each.
+
+| Rule | Scripted cases that fail | Seeds that fail |
+|---|---|---|
+| Any member of the newest chain found will do | 4 | 6, with a committed entry lost |
+| Every member of it has reported or been declared gone | 2 | 6, with a committed entry lost |
+| Wait only for nodes that some memo names | 4 | 349, of which the first ones stay down |
+| **Every member has reported with its disk, or else wait for all absent nodes** | 0 | 0 |
+
+The second was the rule that I was given as a minimum. It fails when A is gone: B and C then look complete, while D and E are merely stopped.
+
+I first designed a survey stage before the seal, and then saw that listing every absent node as a member of the last open epoch makes the ordinary recovery do the waiting, with its messages, `destroyed`, `recover --without` and `accept-loss`. The proof only narrows that list.
+
+## What the simulator found
+
+- A member of the newest chain that had never heard of it was not asked, so it did not count as a witness, and the shard stayed down within f failures (seed 138206 at the time).
+- An empty node could be admitted by one service and then bound by a late map from another. It stayed in the first session for good.
+- A chain that is published onto nodes which are all lost before it opens cannot be told from one that opened. The shard then waits for `accept-loss`, and the simulator counts that as beyond f.
+
+## What I left
+
+A service from an old copy is caught by comparing epochs, members and versions. A history of leaderships in the state would also catch one that has already reused those numbers. No check helps while only old nodes are up, so I documented the limit instead. The simulator lets such a service plan only once it has heard a node that knows better.
