@@ -43,7 +43,7 @@ func (r *rig) set(change func(*fault.Switches), processes ...*process) {
 	for _, p := range processes {
 		s := r.switches[p.Name]
 		change(s)
-		r.about(p, func(state *supervised) { state.mayStop = state.mayStop || s.DiskFull || s.DiskBroken })
+		r.about(p, func(state *supervised) { state.mayStop = state.mayStop || s.DiskBroken })
 		r.must(s.Write(controlFile(&p.Command)))
 	}
 	for _, p := range processes {
@@ -55,7 +55,9 @@ func (r *rig) set(change func(*fault.Switches), processes ...*process) {
 
 // restore ends every fault of the processes, and brings them back if they are away.
 func (r *rig) restore(processes ...*process) {
-	r.set(func(s *fault.Switches) { *s = fault.Switches{Self: s.Self, Volatile: s.Volatile, Resets: s.Resets} }, processes...)
+	r.set(func(s *fault.Switches) {
+		*s = fault.Switches{Self: s.Self, Volatile: s.Volatile, Resets: s.Resets, DiskSize: s.DiskSize}
+	}, processes...)
 	for _, p := range processes {
 		p.Resume()
 		var err error

@@ -190,7 +190,7 @@ func (r *rig) startCluster() {
 
 func (r *rig) prepare(c *launch.Command) {
 	isNode := c.Rack != ""
-	s := &fault.Switches{Self: c.Address, Volatile: r.volatile && isNode}
+	s := &fault.Switches{Self: c.Address, Volatile: r.volatile && isNode, DiskSize: int64(r.diskSize)}
 	r.must(s.Write(controlFile(c)))
 	c.Env = append(c.Env, fault.Variable+"="+controlFile(c))
 	r.switches[c.Name] = s

@@ -66,6 +66,7 @@ var Scenarios = []Scenario{
 	{"overload", "nodes of one core are offered ten times their peak, and small nodes a flood of large values", overload},
 	{"links", "links are reset and cut, and replies are lost", links},
 	{"disks", "disks fill up, break, flip bits and go back in time", disks},
+	{"disk-full", "disks fill with data, or are filled by another program", diskFull},
 	{"last-disk", "a chain fails member by member, and the last one loses its disk", lastDisk},
 	{"retry", "one ID is repeated after each kind of repair, and after its expiry", retry},
 	{"mixed", "all kinds of fault, at random", mixed},
@@ -87,6 +88,8 @@ type trial struct {
 	rate float64
 	// volatile disks can lose their unsynced writes, and are slower for it.
 	volatile bool
+	// diskSize, if set, gives each node a disk of that size.
+	diskSize bytesize.Size
 	// oneCore pins each node to a core of its own.
 	oneCore bool
 	script  func(*rig)
