@@ -124,7 +124,9 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	debug.FreeOSMemory()
-	n.stores, err = store.NewEnv(store.Options{FS: n.storeFS, Memory: n.budget.stores, MayMerge: n.space.MayMerge, Fatal: n.fatal, Logger: n.logger})
+	n.stores, err = store.NewEnv(store.Options{
+		FS: n.storeFS, Memory: n.budget.stores, FlushAfter: n.budget.flushAfter, MayMerge: n.space.MayMerge, Fatal: n.fatal, Logger: n.logger,
+	})
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 		return false
 	}
 	s.applied.position = e.Position
+	s.env.intake.bytes.Add(int64(len(e.Payload)))
 	if kind == entryChecksum {
 		s.freeze()
 		d := s.db.Load()

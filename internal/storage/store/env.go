@@ -26,6 +26,9 @@ type Options struct {
 	FS vfs.FS
 	// Memory is one budget for the tables, caches and databases of all shards.
 	Memory int64
+	// FlushAfter is about how many bytes of entries the shards apply between two flushes of one of them, if it is not zero.
+	// Flushes are paced to keep up with that, since the log has to copy the entries that they leave behind.
+	FlushAfter int64
 	// Fatal is told, from any goroutine, that the disk has failed. The node must stop.
 	Fatal func(error)
 	// MayMerge reports whether so many merges fit on the disk at once. If it is nil, they do.
@@ -41,6 +44,7 @@ type Env struct {
 	logger *slog.Logger
 	shards atomic.Int64
 	large  largeCounts
+	intake intake
 
 	pool       *arena.Pool
 	memory     memory
@@ -78,13 +82,14 @@ func NewEnv(o Options) (*Env, error) {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	e := &Env{fs: o.FS, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
+	e.intake.flushAfter = o.FlushAfter
 	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
 	var err error
 	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
 		return nil, err
 	}
 	tables := handles.New(o.FS, disk.HoldsData)
-	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.memory.pace, o.Logger, o.Fatal)
+	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.pace, o.Logger, o.Fatal)
 	e.disk.LimitMerges(o.MayMerge)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0))))

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"example.com/catena/internal/storage/store/disk"
 )
 
 // A generation of this size asks for a flush, which bounds the time that one takes.
@@ -97,20 +95,6 @@ func (m *memory) setStarved(s *Shard, starved bool) {
 func (m *memory) hasRoom(s *Shard) bool {
 	limit := m.changeLimit()
 	return m.dirty() <= limit/5*3 || s.use.dirty()*m.count.Load() <= limit/4
-}
-
-// pace is the rate that would write all changes in a few seconds. A backlog so
-// raises it, and each shard's turn comes about that often whatever the load.
-// There is no limit once the changes press on the budget.
-func (m *memory) pace() float64 {
-	const seconds, least = 5, 24 << 20
-	if m.dirty() > m.changeLimit()/2 {
-		return disk.Urgent
-	}
-	if m.dirty() > m.changeLimit()/3 {
-		return 0
-	}
-	return max(float64(m.dirty())/seconds, least)
 }
 
 func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.limit }

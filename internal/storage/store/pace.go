@@ -1,0 +1,57 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/storage/store/disk"
+)
+
+const (
+	// longestRound is the most time in which every shard should get its turn to flush.
+	longestRound = 10 * time.Second
+	// leastPace is in bytes a second.
+	leastPace = 24 << 20
+	// intakeWindow is the time over which the rate of entries is measured.
+	intakeWindow = 500 * time.Millisecond
+)
+
+// pace is the rate at which each shard is flushed once in a round. In an even
+// stream of flushes, the shards hold half of a round's changes. A backlog so raises
+// the rate. There is no limit once the changes press on the budget.
+func (e *Env) pace() float64 {
+	m := &e.memory
+	if m.dirty() > m.changeLimit()/2 {
+		return disk.Urgent
+	}
+	if m.dirty() > m.changeLimit()/3 {
+		return 0
+	}
+	return max(2*float64(m.dirty())/e.intake.round(time.Now()).Seconds(), leastPace)
+}
+
+// intake measures how fast a node's shards apply entries.
+type intake struct {
+	flushAfter int64
+	// bytes counts the entries since the window began.
+	bytes atomic.Int64
+
+	mu    sync.Mutex
+	began time.Time
+	// perSecond is the rate in the window before.
+	perSecond float64
+}
+
+// round returns the time in which flushAfter bytes of entries come, or longestRound if that is less.
+func (in *intake) round(now time.Time) time.Duration {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if elapsed := now.Sub(in.began); elapsed >= intakeWindow {
+		in.began, in.perSecond = now, float64(in.bytes.Swap(0))/elapsed.Seconds()
+	}
+	if in.flushAfter == 0 || in.perSecond*longestRound.Seconds() <= float64(in.flushAfter) {
+		return longestRound
+	}
+	return time.Duration(float64(in.flushAfter) / in.perSecond * float64(time.Second))
+}
