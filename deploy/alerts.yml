@@ -50,13 +50,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} turns calls away"
           description: "The status page shows the hottest shards."
-      - alert: CatenaDiskAlmostFull
-        expr: catena_disk_free_bytes / catena_disk_size_bytes < 0.1
+      - alert: CatenaDiskFull
+        expr: catena_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full"
+          description: "Its chains refuse writes that add data. Delete data, or add space or a node."
+      - alert: CatenaDiskFillsSoon
+        expr: catena_disk_low == 1 and catena_disk_full == 0 and predict_linear(catena_disk_room_bytes[1h], 6 * 3600) < 0
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is over 90% full"
-          description: "A node stops when a write fails. Add nodes or space."
+          summary: "At this rate the disk of {{ $labels.instance }} is full within six hours"
 
       - alert: CatenaShardsDegraded
         expr: max(catena_cluster_shards{condition="degraded"}) > 0
@@ -77,6 +83,13 @@ groups:
         annotations:
           summary: "Membership member {{ $labels.member }} is down"
           description: "Start it or replace it before any other member restarts."
+      - alert: CatenaDiskLow
+        expr: catena_disk_low == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full"
+          description: "Delete data, or add space or a node."
       - alert: CatenaDiskStalled
         expr: catena_disk_stall_seconds > 10
         labels: {severity: ticket}

@@ -110,7 +110,7 @@ func CompareNames[S ~string](a, b S) int {
 	return cmp.Or(cmp.Compare(stem(a), stem(b)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }
 
-// Summary counts the shards that work, in one sentence.
+// Summary counts the shards that work, in a sentence or two.
 func (s *Status) Summary() string {
 	if len(s.Shards) == 0 {
 		return "Nothing is known about the shards yet."
@@ -119,8 +119,13 @@ func (s *Status) Summary() string {
 	if !s.Current {
 		start = "As last known, of"
 	}
-	return fmt.Sprintf("%s %d shards, %d take writes and %d are whole, with %d replicas.",
-		start, len(s.Shards), len(s.Shards)-len(groups[Unavailable]), len(groups[Whole]), s.Settings.Replicas)
+	full := s.OutOfRoom()
+	summary := fmt.Sprintf("%s %d shards, %d take writes and %d are whole, with %d replicas.",
+		start, len(s.Shards), len(s.Shards)-len(groups[Unavailable])-full, len(groups[Whole]), s.Settings.Replicas)
+	if full > 0 {
+		summary += fmt.Sprintf(" For want of disk space, %d can take no more data.", full)
+	}
+	return summary
 }
 
 // Findings says what is wrong and what the cluster waits for, the worst first.
@@ -137,6 +142,7 @@ func (s *Status) Findings() []string {
 		f.recovery(s)
 		f.keptCopies(s)
 		f.nodes(s.Racks())
+		f.disks(s)
 		f.shards(changing, "holds writes back while its chain changes", "hold writes back while their chains change")
 		f.shards(groups[LastCopy], "has only one full copy", "have only one full copy")
 		f.shards(groups[Degraded], "takes writes, but lacks a full copy", "take writes, but lack a full copy")

@@ -82,7 +82,8 @@ type Node struct {
 	State    cluster.NodeState `json:"state"`
 	Draining bool              `json:"draining"`
 	// Replicas counts the chains that the node is a member of.
-	Replicas int `json:"replicas"`
+	Replicas int  `json:"replicas"`
+	Disk     Disk `json:"disk,omitzero"`
 	// Problem says in plain words why the node is not up or not used.
 	Problem string `json:"problem,omitempty"`
 }

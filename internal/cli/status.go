@@ -121,8 +121,8 @@ func (w statusWriter) nodes() {
 		if n.PID != 0 {
 			pid = n.PID
 		}
-		return []any{n.Name, n.Address, n.Rack, pid, n.Replicas, remark(n.State, n.Draining, "draining"), n.Problem}
-	}, "NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "STATE")
+		return []any{n.Name, n.Address, n.Rack, pid, n.Replicas, n.Disk, remark(n.State, n.Draining, "draining"), n.Problem}
+	}, "NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "DISK", "STATE")
 }
 
 func (w statusWriter) shards() {

@@ -65,7 +65,7 @@ func (s *service) describe(leading bool) *admin.Status {
 		d := details[n.Name]
 		n.PID, n.Dir, n.Draining = d.PID, d.Dir, d.Draining
 		if status.Current {
-			n.Problem = d.Why
+			n.Problem, n.Disk = d.Why, admin.DescribeDisk(&d.Disk)
 		}
 	}
 	if !status.Current {

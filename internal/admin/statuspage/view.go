@@ -19,6 +19,7 @@ const (
 	mostRows    = 10
 	mostChains  = 16
 	mostHottest = 10
+	mostDisks   = 10
 )
 
 // view is what the template shows.
@@ -32,6 +33,7 @@ type view struct {
 	Legend        []count
 	Hottest       []*shard
 	Troubles      rows[*node]
+	Disks         rows[*admin.Node]
 	Joiners       rows[joiner]
 	StandIns      int
 	Chains        rows[*shard]
@@ -110,6 +112,7 @@ type joiner struct {
 func newView(o *admin.Overview, query url.Values) *view {
 	v := &view{Overview: o, all: query.Has("all")}
 	v.addShards(v.addNodes())
+	v.addDisks()
 	v.addJoiners()
 	v.addChains(query)
 	v.judge()
@@ -125,10 +128,14 @@ func (v *view) judge() {
 		v.Verdict, v.Tone = "No word from the membership service", "bad"
 	case len(stuck) > 0:
 		v.Verdict, v.Tone = "Some shards take no writes", "bad"
+	case s.OutOfRoom() > 0:
+		v.Verdict, v.Tone = "Out of disk space", "bad"
 	case len(changing) > 0:
 		v.Verdict, v.Tone = "Chains are changing", "warn"
 	case len(groups[admin.LastCopy])+len(groups[admin.Degraded]) > 0:
 		v.Verdict, v.Tone = "Serving, with copies missing", "warn"
+	case len(s.NodesWithDisk(cluster.DiskLow)) > 0:
+		v.Verdict, v.Tone = "Serving, but low on disk space", "warn"
 	case len(s.Findings()) > 0:
 		v.Verdict, v.Tone = "Serving, with all copies", "note"
 	default:
@@ -166,6 +173,20 @@ func (v *view) addNodes() map[cluster.NodeName]string {
 	slices.SortStableFunc(troubles, func(a, b *node) int { return slices.Index(order, a.Class) - slices.Index(order, b.Class) })
 	v.Troubles = limit(v, troubles, mostRows)
 	return classes
+}
+
+// addDisks lists the disks with the least room first.
+func (v *view) addDisks() {
+	var nodes []*admin.Node
+	for i := range v.Status.Nodes {
+		if n := &v.Status.Nodes[i]; n.Disk.Size > 0 {
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b *admin.Node) int {
+		return cmp.Or(cmp.Compare(b.Disk.State, a.Disk.State), cmp.Compare(a.Disk.Room, b.Disk.Room))
+	})
+	v.Disks = limit(v, nodes, mostDisks)
 }
 
 // describeNode takes a node's own word on its disk, which holds even while the service is away.

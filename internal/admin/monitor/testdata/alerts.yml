@@ -35,3 +35,20 @@ tests:
       - {eval_time: 20m, alertname: CatenaErrorsLogged, exp_alerts: []}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="CatenaErrorsLogged"})', eval_time: 6m, exp_samples: [{value: 1}]}
+  - name: a disk that fills pages before it is full, and one that is merely low does not
+    interval: 1m
+    input_series:
+      - {series: 'catena_disk_room_bytes{instance="filling"}', values: 1000-10x30}
+      - {series: 'catena_disk_room_bytes{instance="steady"}', values: 1000x30}
+      - {series: 'catena_disk_low{instance="filling"}', values: 1x30}
+      - {series: 'catena_disk_low{instance="steady"}', values: 1x30}
+      - {series: 'catena_disk_full{instance="filling"}', values: 0x20 1x10}
+      - {series: 'catena_disk_full{instance="steady"}', values: 0x30}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing",severity="page"}
+        eval_time: 15m
+        exp_samples: [{labels: 'ALERTS{alertname="CatenaDiskFillsSoon",alertstate="firing",instance="filling",severity="page"}', value: 1}]
+      - expr: ALERTS{alertstate="firing",severity="page"}
+        eval_time: 25m
+        exp_samples: [{labels: 'ALERTS{alertname="CatenaDiskFull",alertstate="firing",instance="filling",severity="page"}', value: 1}]
+      - {expr: 'count(ALERTS{alertname="CatenaDiskLow",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 2}]}

@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// Disk is the disk of a node's data folder, as the node last described it. The zero value is unknown.
+type Disk struct {
+	State cluster.DiskState `json:"state"`
+	Size  uint64            `json:"size_bytes"`
+	Free  uint64            `json:"free_bytes"`
+	// Room is how much more data the node can take. It is less than Free by what the node must keep for its work.
+	Room uint64 `json:"room_bytes"`
+}
+
+// DescribeDisk converts a node's account.
+func DescribeDisk(d *cluster.Disk) Disk {
+	shown := Disk{State: d.State, Size: uint64(d.Size), Free: uint64(d.Free)}
+	if d.State < cluster.DiskFull {
+		shown.Room = uint64(max(d.Room, 0))
+	}
+	return shown
+}
+
+// Used is the bytes that are not free.
+func (d Disk) Used() uint64 { return d.Size - min(d.Free, d.Size) }
+
+func (d Disk) String() string {
+	if d.Size == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%d%% of %s, room for %s", 100*d.Used()/d.Size, humanize.IBytes(d.Size), humanize.IBytes(d.Room))
+}
+
+// NodesWithDisk lists the nodes that are not down and whose disk is in one of the states.
+func (s *Status) NodesWithDisk(states ...cluster.DiskState) (names []cluster.NodeName) {
+	for _, n := range s.Nodes {
+		if n.State != cluster.NodeDown && slices.Contains(states, n.Disk.State) {
+			names = append(names, n.Name)
+		}
+	}
+	slices.SortFunc(names, CompareNames)
+	return names
+}
+
+// OutOfRoom counts the available shards that refuse growing writes, because a member's disk is full.
+func (s *Status) OutOfRoom() (shards int) {
+	full := map[cluster.NodeName]bool{}
+	for _, name := range s.NodesWithDisk(cluster.DiskFull, cluster.DiskOverfull, cluster.DiskExhausted) {
+		full[name] = true
+	}
+	for _, shard := range s.Shards {
+		if shard.Available && slices.ContainsFunc(shard.Members, func(m Member) bool { return full[m.Node] }) {
+			shards++
+		}
+	}
+	return shards
+}
+
+func (f *findings) disks(s *Status) {
+	about := func(state cluster.DiskState, condition, advice string) {
+		switch names := s.NodesWithDisk(state); len(names) {
+		case 0:
+		case 1:
+			f.add(fmt.Sprintf("the disk of %s is %s: %s", names[0], condition, advice))
+		default:
+			f.add(fmt.Sprintf("the disks of %s are %s: %s", Some(names), condition, advice))
+		}
+	}
+	const remedy = "delete data, or add space or a node"
+	about(cluster.DiskExhausted, "full, with no reserve left even for deletes", "free some space there")
+	about(cluster.DiskOverfull, "so full that deletes of single keys wait for merges", "delete by prefix, or add space or a node")
+	about(cluster.DiskFull, "full", remedy)
+	about(cluster.DiskLow, "nearly full", remedy)
+}
