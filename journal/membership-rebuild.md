@@ -24,6 +24,8 @@ Two rebuilds that hear disjoint nodes can take the same generation. A clock woul
 
 A file of its own would have added two syncs and a rename to each failover. A memo is a log record instead, written before the replica sees the configuration and never waited for: the history record follows it in the same log. I first planned to put it in the history record. That record goes when a copy is erased, and the erased node may be the only link between an old chain and a new one.
 
+In `simulate --drill --nodes 240`, whose log models the memos, the longest waits after the four losses were 327, 348, 348 and 326 ms at 0.2.0, and 347, 347, 347 and 308 ms with memos. I did not time a failover on real processes, since the machine was shared. A rebuild of 64 shards on three nodes, under 5,000 trades a second, took 0.55 s. No trade failed, the longest wait was 220 ms, and the audit passed.
+
 ## When to vouch
 
 I planted three rules, and ran the scripted cases and 30,000 seeds on each.

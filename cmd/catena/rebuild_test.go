@@ -28,6 +28,7 @@ type site struct {
 }
 
 func newSite(t *testing.T, nodes int) *site {
+	t.Parallel()
 	c, s := smallCluster(t, nodes)
 	return &site{shell: s, Cluster: c}
 }

@@ -188,10 +188,11 @@ func (p *Planner) usableNodes() int {
 }
 
 func (p *Planner) explainRecovery(s *shard, e *Explanation) {
-	if s.record.Unsure {
-		e.note("the rebuilt membership service cannot tell which of its chains was the last")
-	} else {
+	switch {
+	case !s.record.Unsure:
 		e.note("no full member stayed up")
+	case s.record.Config.Recovery.Assembly == nil:
+		e.note("the rebuilt membership service cannot tell which of its chains was the last")
 	}
 	if a := s.record.Config.Recovery.Assembly; a != nil {
 		if n := p.node(a.Assembler.Node); p.assembled(s) {
