@@ -34,6 +34,8 @@ so `discard` erases only the kept copies.
   for the end of history. The order now also strikes that run from the record.
 - **A dead end** (2 of 30,000 seeds). The assembler waited for `--min-copies` nodes, the only other node
   had an alarm, and `discard` refused a sealed shard. It is now allowed once the copy is assembled.
+- **Another dead end** (1 of 120,000). A node had an alarm about an assembly that never opened, the assembler
+  was then destroyed, and the alarm kept the only good copy from assembling. A new seal now lifts such alarms.
 
 One more came from reading: an alarm ends when the folder no longer lists its run, and damage to the log
 causes that while the entries stay. A node therefore stays late under its alarm, and is checked again.

@@ -196,9 +196,14 @@ func (w *world) shardsOf(n *node) []*shard {
 	return slices.DeleteFunc(slices.Clone(w.shards), func(s *shard) bool { return !s.involves(n) })
 }
 
+// covers reports whether the contract covers the loss of n's copy of each of the shards.
+func (w *world) covers(n *node, shards []*shard) bool {
+	return !slices.ContainsFunc(shards, func(s *shard) bool { return !s.tolerates(n, &w.settings) }) && (!w.operating || w.witnessed(n))
+}
+
 // countLoss counts the loss of n's copy against each of the shards, unless one cannot bear it.
 func (w *world) countLoss(n *node, shards []*shard) bool {
-	if slices.ContainsFunc(shards, func(s *shard) bool { return !s.tolerates(n, &w.settings) }) || w.operating && !w.witnessed(n) {
+	if !w.covers(n, shards) {
 		w.logf("the fault is left out, since it is beyond the contract")
 		return false
 	}

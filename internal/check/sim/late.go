@@ -78,7 +78,7 @@ func (w *world) giveUpRack(n *node, length time.Duration) {
 func (w *world) recoverWithout(n *node) {
 	w.order(func(p *plan.Planner) (*plan.Change, error) {
 		shards := w.shardsOf(n)
-		if slices.ContainsFunc(shards, func(s *shard) bool { return !s.tolerates(n, &w.settings) }) {
+		if !w.covers(n, shards) {
 			return nil, nil
 		}
 		change := unlessRefused(p.RecoverWithout([]string{string(n.name)}))
@@ -97,6 +97,8 @@ func unlessRefused(change *plan.Change, _ error) *plan.Change { return change }
 type leftOutWrite struct {
 	node *node
 	at   cluster.Position
+	// seal is that recovery's. An earlier epoch whose table reaches the disk late may still drop the write as uncommitted.
+	seal cluster.Epoch
 	// lostRuns is the node's, when the write was found.
 	lostRuns uint32
 }
@@ -114,7 +116,7 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 	}
 	for _, a := range r.Alarms {
 		n := w.byName[a.Node]
-		if len(s.givenUp) == 0 {
+		if len(s.givenUp) == 0 && !n.declaredDestroyed {
 			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {
@@ -160,16 +162,16 @@ func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
 		}
 		for _, e := range stored.log {
 			if len(e.Payload) > 0 && e.Seq >= history.Start() && !history.Has(e.Position) {
-				s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, n.lostRuns})
+				s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, r.Config.Epoch, n.lostRuns})
 			}
 		}
 	}
 }
 
 // checkKept fails if p is about to lose a write that a recovery left out.
-func (p *process) checkKept(s *shard, loses func(cluster.Position) bool) {
+func (p *process) checkKept(s *shard, loses func(leftOutWrite) bool) {
 	for _, l := range s.leftOut {
-		if l.node == p.node && l.lostRuns == p.node.lostRuns && loses(l.at) {
+		if l.node == p.node && l.lostRuns == p.node.lostRuns && loses(l) {
 			p.failf("%v gives up %v of shard %d, which a recovery left out, with no order from the operator", p.peer, l.at, s.id)
 		}
 	}

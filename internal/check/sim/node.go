@@ -23,6 +23,8 @@ type node struct {
 	// lostRuns counts the runs of the whole world up to the last time that this disk was lost.
 	lostRuns  uint32
 	destroyed bool
+	// declaredDestroyed is set once the operator has said so, rightly or not.
+	declaredDestroyed bool
 
 	isolation, diskStall, databaseStall period
 	// During a shortage the disk has only so much room.

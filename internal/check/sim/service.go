@@ -168,6 +168,9 @@ func (w *world) commitChange(change *plan.Change) {
 	}
 	w.observeChange(change)
 	for _, n := range change.Nodes {
+		if n.Destroyed {
+			w.byName[n.Name].declaredDestroyed = true
+		}
 		if w.trace != nil {
 			w.logf("the service records %+v", *n)
 		}

@@ -155,6 +155,17 @@ func (s *shard) missedByAssembly(n *node) bool {
 		indexOf(s.record.LastOpen, n.Node) >= 0 && !slices.Contains(recovery.Assembly.Sources, n.Peer)
 }
 
+// forgetLateMembers prepares a seal. That recovery starts again from the last open epoch, and
+// decides afresh which of its members are late. Their alarms were about a history that never opened,
+// and would keep the best copy from being the assembler. Under RecoverWithout, wouldLose takes their place.
+func (r *ShardRecord) forgetLateMembers() {
+	lateMember := func(name cluster.NodeName) bool {
+		return slices.Contains(r.Config.Late, name) && indexOf(r.LastOpen, name) >= 0
+	}
+	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return lateMember(a.Node) && !a.Discard && len(r.Without) > 0 })
+	r.setLate(slices.DeleteFunc(slices.Clone(r.Late), func(l LateNode) bool { return lateMember(l.Node) && !r.alarmed(l.Node) }))
+}
+
 func (r *ShardRecord) setLate(late []LateNode) {
 	r.Late, r.Config.Late = late, nil
 	for _, l := range late {

@@ -15,10 +15,7 @@ func (p *Planner) seal(s *shard) {
 		asked = append(asked, n.Node)
 	}
 	next.Config.Recovery = &cluster.Recovery{Asked: asked}
-	// This recovery starts again from the last open epoch, and decides afresh which of its members are late.
-	next.setLate(slices.DeleteFunc(slices.Clone(next.Late), func(l LateNode) bool {
-		return indexOf(next.LastOpen, l.Node) >= 0 && !next.alarmed(l.Node)
-	}))
+	next.forgetLateMembers()
 	p.set(s, next)
 }
 
