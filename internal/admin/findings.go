@@ -153,11 +153,7 @@ func (s *Status) Findings() []string {
 	default:
 		f.add(Unreachable)
 	}
-	for _, m := range s.Membership {
-		if m.State != ServiceUp {
-			f.add(because(fmt.Sprintf("membership member %s is %s", m.Name, m.State), m.Problem))
-		}
-	}
+	f.members(s.Membership)
 	return f
 }
 
@@ -214,6 +210,26 @@ func (f *findings) nodes(racks []Rack) {
 			f.add(because(fmt.Sprintf("node %s is %s", names[0], state), nodes[0].Problem))
 		} else if len(nodes) > 1 {
 			f.add(fmt.Sprintf("%d nodes are %s: %s", len(nodes), state, Some(names)))
+		}
+	}
+}
+
+func (f *findings) members(members []ServiceMember) {
+	for i, m := range members {
+		alike := func(other ServiceMember) bool { return other.State == m.State && other.Problem == m.Problem }
+		if m.State == ServiceUp || m.Problem != "" && slices.ContainsFunc(members[:i], alike) {
+			continue
+		}
+		names := []string{m.Name}
+		for _, other := range members[i+1:] {
+			if m.Problem != "" && alike(other) {
+				names = append(names, other.Name)
+			}
+		}
+		if len(names) == 1 {
+			f.add(because(fmt.Sprintf("membership member %s is %s", m.Name, m.State), m.Problem))
+		} else {
+			f.add(because(fmt.Sprintf("membership members %s are %s", Some(names), m.State), m.Problem))
 		}
 	}
 }

@@ -33,3 +33,12 @@ func TestTheOfferedCommandNamesWhatTheShardsWaitFor(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersThatWaitForTheSameShareAFinding(t *testing.T) {
+	s := Status{Membership: []ServiceMember{
+		{Name: "a", State: ServiceWaiting, Problem: "for c"}, {Name: "b", State: ServiceWaiting, Problem: "for c"}, {Name: "c", State: ServiceDown},
+	}}
+	if got, want := s.Findings()[1:], []string{"membership members a, b are waiting: for c", "membership member c is down"}; !slices.Equal(got, want) {
+		t.Errorf("the findings are %q", got)
+	}
+}
