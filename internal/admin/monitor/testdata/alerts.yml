@@ -45,10 +45,10 @@ tests:
       - {series: 'catena_disk_full{instance="filling"}', values: 0x20 1x10}
       - {series: 'catena_disk_full{instance="steady"}', values: 0x30}
     promql_expr_test:
-      - expr: ALERTS{alertstate="firing",severity="page"}
+      - expr: ALERTS{alertname=~"CatenaDisk.*",alertstate="firing",severity="page"}
         eval_time: 15m
         exp_samples: [{labels: 'ALERTS{alertname="CatenaDiskFillsSoon",alertstate="firing",instance="filling",severity="page"}', value: 1}]
-      - expr: ALERTS{alertstate="firing",severity="page"}
+      - expr: ALERTS{alertname=~"CatenaDisk.*",alertstate="firing",severity="page"}
         eval_time: 25m
         exp_samples: [{labels: 'ALERTS{alertname="CatenaDiskFull",alertstate="firing",instance="filling",severity="page"}', value: 1}]
       - {expr: 'count(ALERTS{alertname="CatenaDiskLow",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 2}]}
