@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	leastDead = 64 << 10
 	// Dead bytes are left to the ordinary merges until they exceed what is written in this many surveys.
 	busySurveys = 4
+	// This many samples in so many bytes are enough to tell that far fewer are dead.
+	roughSamples = 32
 	// reclaimPace is the bytes a second that a node writes to get space back.
 	reclaimPace = 96 << 20
 )
@@ -68,7 +71,10 @@ func (r *reclaimer) survey(ctx context.Context) {
 		return
 	}
 	step := size / surveySamples
-	samples := r.tables.Sample(r.db, []byte{Apart}, step)
+	if rough := busy / roughSamples; rough > step && r.deadBytes(rough) < busy/2 {
+		return
+	}
+	samples := r.tables.Sample(r.db, []byte{Apart}, step, runtime.Gosched)
 	ranges, dead := deadRanges(samples, oneIn, int(max(r.shared.baseSize/step, 1)))
 	freed := int64(dead) * step
 	if freed >= worthwhile && freed < busy {
@@ -77,6 +83,16 @@ func (r *reclaimer) survey(ctx context.Context) {
 	if r.settledSize = size; freed >= worthwhile {
 		r.compact(ctx, ranges)
 	}
+}
+
+// deadBytes estimates them from one sample in every step.
+func (r *reclaimer) deadBytes(step int64) (dead int64) {
+	for _, s := range r.tables.Sample(r.db, []byte{Apart}, step, runtime.Gosched) {
+		if s.Dead {
+			dead += step
+		}
+	}
+	return dead
 }
 
 func (r *reclaimer) compact(ctx context.Context, ranges []pebble.KeyRange) {

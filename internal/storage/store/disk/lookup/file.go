@@ -20,8 +20,14 @@ import (
 // rowFormat is the only format of table that a lookup reads.
 const rowFormat = sstable.TableFormatPebblev4
 
+// fileID lets an idle Buffer name a file without keeping its blocks in memory. None is used twice.
+type fileID uint64
+
+var lastFileID atomic.Uint64
+
 // file is an open table, and the map of its blocks.
 type file struct {
+	id       fileID
 	checksum block.ChecksumType
 	// filter has a zero handle if there is none.
 	filter  part
@@ -40,8 +46,17 @@ type file struct {
 
 // part is a block that is kept in memory if there is room.
 type part struct {
-	handle block.Handle
-	kept   atomic.Pointer[[]byte]
+	handle  block.Handle
+	kept    atomic.Pointer[[]byte]
+	loading atomic.Bool
+}
+
+// content returns the block if it is in memory.
+func (p *part) content() []byte {
+	if kept := p.kept.Load(); kept != nil {
+		return *kept
+	}
+	return nil
 }
 
 // index is a block that lists the data blocks with keys up to last.
@@ -59,7 +74,7 @@ func openFile(t *table) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{disk: disk}
+	f := &file{id: fileID(lastFileID.Add(1)), disk: disk}
 	if err := f.survey(t); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
@@ -194,6 +209,17 @@ type Buffer struct {
 	bytes      []byte
 	rows       rowblk.Iter
 	candidates []candidate
+	// passing says that the reads will not be repeated, so that no block is worth keeping for them.
+	passing bool
+
+	// Unless from is zero, rows is at a block that has all of that file's keys from first through last.
+	// A call's keys come in order and often belong together, so the next one may need no read.
+	from        fileID
+	first, last []byte
+}
+
+func (b *Buffer) holds(f *file, key []byte) bool {
+	return b.from == f.id && bytes.Compare(b.first, key) <= 0 && bytes.Compare(key, b.last) <= 0
 }
 
 // Size returns about the bytes that b holds on to.
@@ -201,6 +227,7 @@ func (b *Buffer) Size() int { return cap(b.bytes) }
 
 // start points rows at a block, which may be nil, and reports whether it can be read.
 func (b *Buffer) start(content []byte, data bool) bool {
+	b.from = 0
 	if content == nil {
 		return false
 	}

@@ -109,12 +109,12 @@ func (ts *Tables) current(db *pebble.DB) *view {
 	v := new(view)
 	// Level 0 is listed from oldest to newest, and its tables may overlap.
 	for _, info := range slices.Backward(levels[0]) {
-		v.layers = append(v.layers, []*table{ts.tableLocked(&info)})
+		v.layers = append(v.layers, []*table{ts.tableLocked(&info, 0)})
 	}
-	for _, level := range levels[1:] {
+	for above, level := range levels[1:] {
 		var layer []*table
 		for i := range level {
-			layer = append(layer, ts.tableLocked(&level[i]))
+			layer = append(layer, ts.tableLocked(&level[i], above+1))
 		}
 		if len(layer) > 0 {
 			v.layers = append(v.layers, layer)
@@ -124,14 +124,16 @@ func (ts *Tables) current(db *pebble.DB) *view {
 	return v
 }
 
-func (ts *Tables) tableLocked(info *pebble.SSTableInfo) *table {
+func (ts *Tables) tableLocked(info *pebble.SSTableInfo, level int) *table {
 	if t := ts.known[info.FileNum]; t != nil {
+		t.moveTo(level)
 		return t
 	}
 	t := &table{
 		tables: ts, number: info.FileNum, first: info.Smallest.UserKey, last: info.Largest.UserKey,
 		endsBefore: info.Largest.IsExclusiveSentinel(), retired: info.Virtual,
 	}
+	t.moveTo(level)
 	// A virtual table is part of a file, and its end is not announced.
 	if !info.Virtual {
 		ts.known[info.FileNum] = t
@@ -148,7 +150,7 @@ func (ts *Tables) Get(db *pebble.DB, key []byte, b *Buffer) ([]byte, Result) {
 	candidates := b.candidates[:0]
 	defer func() { clear(candidates); b.candidates = candidates }()
 	for _, layer := range v.layers {
-		if c := candidateIn(layer, key); c.table != nil {
+		if c := candidateIn(layer, key, b); c.table != nil {
 			candidates = append(candidates, c)
 		}
 	}
@@ -178,14 +180,17 @@ type candidate struct {
 }
 
 // candidateIn returns the zero value if no table of the layer has the key in its range.
-func candidateIn(layer []*table, key []byte) candidate {
+func candidateIn(layer []*table, key []byte, b *Buffer) candidate {
 	i := sort.Search(len(layer), func(i int) bool { return layer[i].reaches(key) })
 	if i == len(layer) || bytes.Compare(key, layer[i].first) < 0 {
 		return candidate{}
 	}
 	c := candidate{table: layer[i], file: layer[i].file()}
-	if c.file != nil {
-		c.filter = c.table.keep(c.file, &c.file.filter, forFilter)
+	if c.file == nil {
+		return c
+	}
+	if c.filter = c.file.filter.content(); c.filter == nil && !b.passing {
+		c.filter = c.table.keep(c.file, &c.file.filter, c.table.filterRank())
 	}
 	return c
 }

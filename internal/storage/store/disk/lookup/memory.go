@@ -14,13 +14,15 @@ const (
 )
 
 // Memory is the room that a node's lookups have for filters and indexes.
-// What has been let in stays while its table is read at all: with more tables
-// than room, taking turns would cost a read each time and gain nothing.
+// What has been let in stays while its table is read at all, unless a more useful block needs
+// its place: with more tables than room, taking turns would cost a read each time and gain nothing.
 type Memory struct {
 	limit int64
 	used  atomic.Int64
 	// nextSweep is in Unix nanoseconds.
 	nextSweep atomic.Int64
+	// lastRank is at least the rank of every filter that is kept. It changes under mu.
+	lastRank atomic.Int64
 
 	mu   sync.Mutex
 	open map[*table]struct{}
@@ -29,21 +31,49 @@ type Memory struct {
 // NewMemory returns room for limit bytes.
 func NewMemory(limit int64) *Memory { return &Memory{limit: limit, open: map[*table]struct{}{}} }
 
-// purpose is the eighths of the room that may be full when a block is let in.
-type purpose int64
+// rank orders blocks by the reads that a byte of them saves, the most first. A filter's rank is
+// its level: any level's filters save about a read in each lookup, and the deeper level's are several times larger.
+type rank int64
 
-// A missing index costs a read in one layer, and a missing filter two in each.
-const (
-	forIndex  purpose = 7
-	forFilter purpose = 8
-)
+// indexRank counts on an index being a tenth of a filter's size.
+func indexRank(level rank) rank { return max(level-2, 0) }
 
-func (m *Memory) take(size int64, use purpose) bool {
-	if m.used.Load()+size > m.limit/8*int64(use) {
-		m.sweepSoon()
-		return false
+// take reports whether a block may be kept. Filters of a later rank make way for it.
+func (m *Memory) take(size int64, r rank) bool {
+	for m.used.Load()+size > m.limit {
+		if m.sweepSoon(); size > m.limit || r >= rank(m.lastRank.Load()) || !m.dropFilterAfter(r) {
+			return false
+		}
 	}
 	m.used.Add(size)
+	return true
+}
+
+// noteFilter follows the keeping of a filter, and its table's move to another level.
+func (m *Memory) noteFilter(r rank) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lastRank.Store(max(m.lastRank.Load(), int64(r)))
+}
+
+// dropFilterAfter frees a filter of the last rank, and reports whether that comes after r.
+func (m *Memory) dropFilterAfter(r rank) bool {
+	var (
+		last     *table
+		lastRank rank
+	)
+	m.mu.Lock()
+	for t := range m.open {
+		if f := t.open.Load(); f != nil && f.filter.kept.Load() != nil && t.filterRank() > lastRank {
+			last, lastRank = t, t.filterRank()
+		}
+	}
+	m.lastRank.Store(int64(lastRank))
+	m.mu.Unlock()
+	if lastRank <= r {
+		return false
+	}
+	last.dropFilter()
 	return true
 }
 

@@ -7,15 +7,28 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestMemoryIsBoundedAndGivenBack(t *testing.T) {
-	must := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
+func must(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
 	}
-	o := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true}
+}
+
+const keys = 10000
+
+func key(n int) []byte { return fmt.Appendf(nil, "key-%05d", n) }
+
+// fixture is a database whose first layer has all keys. It counts the reads of its lookups.
+type fixture struct {
+	*Tables
+	db    *pebble.DB
+	reads int
+}
+
+func newFixture(t *testing.T, m *Memory) *fixture {
+	o := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true, DisableAutomaticCompactions: true}
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.Levels[0] = pebble.LevelOptions{
 		BlockSize: 256, IndexBlockSize: 1024, FilterPolicy: Filter{},
@@ -23,25 +36,89 @@ func TestMemoryIsBoundedAndGivenBack(t *testing.T) {
 	}
 	o.EnsureDefaults()
 	db, err := pebble.Open("db", o)
-	must(err)
-	defer func() { must(db.Close()) }()
-	const keys, room = 10000, 32 << 10
-	key := func(n int) []byte { return fmt.Appendf(nil, "key-%05d", n) }
-	for n := range keys {
-		must(db.Set(key(n), key(-n), pebble.NoSync))
-	}
-	must(db.Flush())
-
-	m := NewMemory(room)
-	m.nextSweep.Store(1 << 62)
-	tables := NewTables(o.FS, "db", o.MakeReaderOptions(), m)
-	readAll := func() {
-		var b Buffer
-		for n := range keys {
-			if value, result := tables.Get(db, key(n), &b); result != Found || string(value) != string(key(-n)) {
-				t.Fatalf("key %d: %q with result %d", n, value, result)
-			}
+	must(t, err)
+	t.Cleanup(func() { must(t, db.Close()) })
+	f := &fixture{db: db}
+	counted := errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			f.reads++
 		}
+		return nil
+	}))
+	m.nextSweep.Store(1 << 62)
+	f.Tables = NewTables(counted, "db", o.MakeReaderOptions(), m)
+	f.addLayer(t, 1)
+	return f
+}
+
+// addLayer writes one key in every step.
+func (f *fixture) addLayer(t *testing.T, step int) {
+	for n := 0; n < keys; n += step {
+		must(t, f.db.Set(key(n), key(-n), pebble.NoSync))
+	}
+	must(t, f.db.Flush())
+	f.Changed()
+}
+
+// read looks up one key in every step, and returns how many blocks that took.
+func (f *fixture) read(t *testing.T, step int) int {
+	before := f.reads
+	var b Buffer
+	for n := 0; n < keys; n += step {
+		if value, result := f.Get(f.db, key(n), &b); result != Found || string(value) != string(key(-n)) {
+			t.Fatalf("key %d: %q with result %d", n, value, result)
+		}
+	}
+	return f.reads - before
+}
+
+func TestNeighboursShareARead(t *testing.T) {
+	if reads := newFixture(t, NewMemory(1<<20)).read(t, 1); reads > keys/4 {
+		t.Errorf("%d keys in a row took %d reads", keys, reads)
+	}
+}
+
+func TestASampleKeepsNoFilter(t *testing.T) {
+	f := newFixture(t, NewMemory(1<<20))
+	f.addLayer(t, 2)
+	if samples := f.Sample(f.db, []byte{0xff}, 1<<10, func() {}); len(samples) < 100 {
+		t.Fatalf("there are %d samples", len(samples))
+	}
+	if used := f.memory.used.Load(); used >= keys/2*filterBitsPerKey/8 {
+		t.Errorf("%d bytes are kept", used)
+	}
+}
+
+func TestDeepFiltersMakeWayForThoseOfLevel0(t *testing.T) {
+	const layers, step = 10, 37
+	f := newFixture(t, NewMemory(1<<20))
+	f.read(t, step)
+	// The table moves to the last level with its filter, and the memory is full.
+	must(t, f.db.Compact(t.Context(), key(0), key(keys), false))
+	f.Changed()
+	f.read(t, step)
+	f.memory.limit = f.memory.used.Load()
+	for range layers {
+		f.addLayer(t, 20)
+	}
+	f.read(t, step)
+	if reads := f.read(t, step); reads > 2*keys/step {
+		t.Errorf("%d lookups took %d reads", keys/step, reads)
+	}
+	if used := f.memory.used.Load(); used > f.memory.limit {
+		t.Errorf("%d of %d bytes are used", used, f.memory.limit)
+	}
+	if f.Close(); f.memory.used.Load() != 0 {
+		t.Errorf("%d bytes are left", f.memory.used.Load())
+	}
+}
+
+func TestMemoryIsBoundedAndGivenBack(t *testing.T) {
+	const room = 32 << 10
+	m := NewMemory(room)
+	tables := newFixture(t, m)
+	readAll := func() {
+		tables.read(t, 1)
 		if used := m.used.Load(); used < room/2 || used > room {
 			t.Fatalf("%d of %d bytes are used", used, room)
 		}

@@ -21,8 +21,8 @@ type Sample struct {
 }
 
 // Sample looks at one byte in every step of the tables before end, and returns what it
-// found in the order of the keys. It passes over what only Pebble can read.
-func (ts *Tables) Sample(db *pebble.DB, end []byte, step int64) []Sample {
+// found in the order of the keys. It passes over what only Pebble can read, and calls pause before each look.
+func (ts *Tables) Sample(db *pebble.DB, end []byte, step int64, pause func()) []Sample {
 	v := ts.current(db)
 	levels, err := db.SSTables(pebble.WithKeyRangeFilter([]byte{}, end))
 	if v == nil || err != nil {
@@ -32,15 +32,14 @@ func (ts *Tables) Sample(db *pebble.DB, end []byte, step int64) []Sample {
 	for _, info := range slices.Concat(levels...) {
 		sizes[info.FileNum] = int64(info.Size)
 	}
-	var (
-		samples []Sample
-		b       Buffer
-	)
+	var samples []Sample
+	b := Buffer{passing: true}
 	at := rand.Int64N(step)
 	for depth, layer := range v.layers {
 		for _, t := range layer {
 			size := sizes[t.number]
 			for ; at < size; at += step {
+				pause()
 				if s := t.sample(float64(at)/float64(size), &b); s.Key != nil {
 					s.Dead = s.Dead || shadowed(v.layers[:depth], s.Key, &b)
 					samples = append(samples, s)
@@ -57,7 +56,7 @@ func (ts *Tables) Sample(db *pebble.DB, end []byte, step int64) []Sample {
 func shadowed(layers [][]*table, key []byte, b *Buffer) bool {
 	signed := sign(xxh3.Hash(key))
 	for _, layer := range layers {
-		c := candidateIn(layer, key)
+		c := candidateIn(layer, key, b)
 		if c.file == nil {
 			continue
 		}

@@ -18,7 +18,9 @@ type table struct {
 	// endsBefore says that last is the end of a deleted range, and so not part of the table.
 	endsBefore bool
 
-	open atomic.Pointer[file]
+	// level changes when Pebble moves the table down.
+	level atomic.Int64
+	open  atomic.Pointer[file]
 	// used says that a lookup has come since the last sweep.
 	used atomic.Bool
 
@@ -34,24 +36,10 @@ func (t *table) reaches(key []byte) bool {
 }
 
 func (t *table) get(f *file, key []byte, b *Buffer) ([]byte, Result) {
-	i := sort.Search(len(f.indexes), func(i int) bool { return bytes.Compare(key, f.indexes[i].last) <= 0 })
-	if i == len(f.indexes) {
-		return nil, deeper
-	}
-	index := t.keep(f, &f.indexes[i].part, forIndex)
-	if index == nil {
-		index = f.read(f.indexes[i].handle, &b.bytes)
-	}
-	if !b.start(index, false) {
-		return nil, Unsure
-	}
-	entry := b.rows.SeekGE(key, 0)
-	if entry == nil {
-		return nil, deeper
-	}
-	handle, n := block.DecodeHandle(entry.InPlaceValue())
-	if n == 0 || !b.start(f.read(handle, &b.bytes), true) {
-		return nil, Unsure
+	if !b.holds(f, key) {
+		if result := t.load(f, key, b); result != Found {
+			return nil, result
+		}
 	}
 	row := b.rows.SeekGE(key, 0)
 	if row == nil || !bytes.Equal(row.K.UserKey, key) {
@@ -65,6 +53,35 @@ func (t *table) get(f *file, key []byte, b *Buffer) ([]byte, Result) {
 	default:
 		return nil, Unsure
 	}
+}
+
+// load reads the block of rows that would have the key into b.
+func (t *table) load(f *file, key []byte, b *Buffer) Result {
+	i := sort.Search(len(f.indexes), func(i int) bool { return bytes.Compare(key, f.indexes[i].last) <= 0 })
+	if i == len(f.indexes) {
+		return deeper
+	}
+	index := f.indexes[i].content()
+	if index == nil && !b.passing {
+		index = t.keep(f, &f.indexes[i].part, indexRank(t.filterRank()))
+	}
+	if index == nil {
+		index = f.read(f.indexes[i].handle, &b.bytes)
+	}
+	if !b.start(index, false) {
+		return Unsure
+	}
+	entry := b.rows.SeekGE(key, 0)
+	if entry == nil {
+		return deeper
+	}
+	b.first, b.last = append(b.first[:0], key...), append(b.last[:0], entry.K.UserKey...)
+	handle, n := block.DecodeHandle(entry.InPlaceValue())
+	if n == 0 || !b.start(f.read(handle, &b.bytes), true) {
+		return Unsure
+	}
+	b.from = f.id
+	return Found
 }
 
 // file returns the open file, or nil if only Pebble can read the table.
@@ -87,18 +104,32 @@ func (t *table) file() *file {
 	return t.open.Load()
 }
 
-// keep returns a part of f from memory. It returns nil if there is no room for it, or it cannot be read.
-func (t *table) keep(f *file, p *part, use purpose) []byte {
-	if kept := p.kept.Load(); kept != nil {
-		return *kept
+func (t *table) filterRank() rank { return rank(t.level.Load()) }
+
+// moveTo notes the table's level.
+func (t *table) moveTo(level int) {
+	if t.level.Swap(int64(level)) != int64(level) && t.open.Load() != nil {
+		t.tables.memory.noteFilter(rank(level))
 	}
+}
+
+// keep reads a part of f into memory. It returns nil if there is no room for it, or it cannot be read.
+// It does so too while another lookup is reading it, since going without is quicker than to wait.
+func (t *table) keep(f *file, p *part, r rank) []byte {
 	memory, size := t.tables.memory, int64(p.handle.Length)
-	if size == 0 || !memory.take(size, use) {
+	if size == 0 || p.loading.Load() || !memory.take(size, r) {
 		return nil
 	}
+	if p.loading.Swap(true) {
+		memory.give(size)
+		return nil
+	}
+	defer p.loading.Store(false)
 	var buffer []byte
 	content := f.read(p.handle, &buffer)
-	if use == forIndex {
+	if p == &f.filter {
+		defer memory.noteFilter(r)
+	} else {
 		content = shrink(content)
 	}
 	if content == nil && t.open.Load() == f {
@@ -113,6 +144,19 @@ func (t *table) keep(f *file, p *part, use purpose) []byte {
 	}
 	memory.give(size)
 	return content
+}
+
+func (t *table) dropFilter() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f := t.open.Load()
+	if f == nil {
+		return
+	}
+	if filter := f.filter.kept.Swap(nil); filter != nil {
+		f.size -= int64(len(*filter))
+		t.tables.memory.give(int64(len(*filter)))
+	}
 }
 
 // shut frees the table's memory and closes its file, until the next lookup.
