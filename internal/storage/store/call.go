@@ -170,6 +170,10 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			if err != nil {
 				w.reply = appendFailure(w.reply[:0], err)
 			}
+			if call.fetch != nil {
+				call.fetch.release()
+				call.fetch = nil
+			}
 			if reply(call, w.reply); enough() {
 				return used
 			}

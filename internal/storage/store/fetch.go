@@ -32,6 +32,8 @@ type fetch struct {
 	partition []byte
 	// names holds the bytes of the keys, since the caller may reuse the request's.
 	names []byte
+	// stored is the key being read.
+	stored []byte
 
 	// The first rowsRead rows and pagesRead pages have been read; the others are wanted.
 	rows                []fetchedRow
@@ -43,6 +45,26 @@ type fetch struct {
 	// charge is what the call adds to Parked.
 	charge int
 	failed bool
+}
+
+// fetchPool spares a node with a small heap most of its collections, since nearly every call on cold data needs a fetch.
+var fetchPool = sync.Pool{New: func() any { return new(fetch) }}
+
+func newFetch(db *database, base flushCount) *fetch {
+	f := fetchPool.Get().(*fetch)
+	f.db, f.base = db, base
+	return f
+}
+
+// release ends the fetch of a call that has been answered.
+func (f *fetch) release() {
+	const mostRows, mostNames = 16, 1 << 10
+	if cap(f.rows) > mostRows || cap(f.names) > mostNames {
+		return
+	}
+	clear(f.rows)
+	*f = fetch{names: f.names[:0], stored: f.stored[:0], rows: f.rows[:0]}
+	fetchPool.Put(f)
 }
 
 type fetchedRow struct {
@@ -136,10 +158,10 @@ func (f *fetch) readRows(r *disk.Reader) error {
 	wanted = slices.CompactFunc(wanted, func(a, b fetchedRow) bool { return a.key.Equal(&b.key) })
 	f.rows = f.rows[:f.rowsRead+len(wanted)]
 	f.rowsRead = len(f.rows)
-	key := make([]byte, 0, 64)
 	for i := range wanted {
 		row := &wanted[i]
-		key = rows.AppendStored(key[:0], row.key.Space, f.partition, row.key.Name)
+		f.stored = rows.AppendStored(f.stored[:0], row.key.Space, f.partition, row.key.Name)
+		key := f.stored
 		stored, err := r.Get(key)
 		if stored != nil {
 			err = readRow(f.db.disk, key, stored, row.content && f.size <= maxFetch, func(v wire.Value, partial bool) {

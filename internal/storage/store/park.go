@@ -42,7 +42,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		return errTooMuch
 	}
 	if v.fetch == nil {
-		v.fetch = &fetch{db: s.db.Load(), base: s.flushed, names: make([]byte, 0, 128), rows: make([]fetchedRow, 0, min(len(r.ops), 4))}
+		v.fetch = newFetch(s.db.Load(), s.flushed)
 	}
 	f := v.fetch
 	f.partition = f.keep(r.Partition)
