@@ -105,6 +105,23 @@ func TestOneNodeIsEnoughAndNoChildOutlivesUp(t *testing.T) {
 	}
 }
 
+func TestUpEndsWhenNoNodeOfAnOldClusterStarts(t *testing.T) {
+	port := freePorts(t, 6)
+	s := newShell(t, launch.Loopback(port))
+	args := []string{"up", "--dir", t.TempDir(), "--port", strconv.Itoa(port), "--nodes", "3", "--shards", "2", "--memory", "768MiB"}
+	up := s.start(s.command(args...))
+	up.await("ready")
+	up.signal(syscall.SIGTERM)
+	up.exits(0)
+
+	cmd := s.command(args...)
+	cmd.Env = append(cmd.Env, "CATENA_COPY_RATE=1")
+	up = s.start(cmd)
+	up.await("catena: --copy-rate is 1")
+	up.exits(failure)
+	s.must(launch.CheckPorts(port, 6))
+}
+
 func TestUpSaysWhyAChildCouldNotStart(t *testing.T) {
 	port := freePorts(t, 6)
 	s := newShell(t, launch.Loopback(port))

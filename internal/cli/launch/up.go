@@ -158,26 +158,29 @@ func (l *launcher) supervise(ctx context.Context, isNew bool, onReady func(strin
 			ready <- struct{}{}
 		}
 	})
-	// A new cluster needs every process to start. An old one may do with fewer.
-	needsAll := isNew
-	for {
+	for starting := true; ; {
 		select {
 		case <-ctx.Done():
 			l.say("stopping")
 			return nil
 		case <-ready:
-			needsAll = false
+			starting = false
 			l.say("ready: %d shards with %d replicas each take writes at %s", l.plan.Shards, l.plan.Replicas, l.nodes[0].Address)
 			if onReady != nil {
 				go onReady(l.nodes[0].Address)
 			}
 		case p := <-l.ended:
-			if needsAll {
+			// A new cluster needs every process to start. An old one may do with fewer, but not with none of a kind.
+			if starting && (isNew || allEnded(l.nodes) || allEnded(l.members)) {
 				return fmt.Errorf("%s ended (%v) before the cluster was ready. %s ends with:\n%s", p.Name, p.State(), p.Log, p.LogTail(5))
 			}
 			l.say("%s ended (%v); its log is %s. To restart it:\n  %s", p.Name, p.State(), p.Log, &p.Command)
 		}
 	}
+}
+
+func allEnded(processes []*Process) bool {
+	return !slices.ContainsFunc(processes, func(p *Process) bool { return p.State() == nil })
 }
 
 // awaitWrites reports whether every shard took a write before ctx ended.
