@@ -108,6 +108,11 @@ func (s *site) checkIntact() {
 	s.ok("verify")
 	s.ok("backup", filepath.Join(s.TempDir(), "backup"))
 	s.fails(failure, "no node asks for a rebuild", "rebuild-membership", "--nodes", "3")
+	// A follower passes these on to the leader.
+	for _, m := range s.Members() {
+		s.ok("undrain", s.Nodes()[0].Name, "--cluster", m.Address)
+		s.ok("wait", "--for", "20s", "--cluster", m.Address)
+	}
 	s.must(s.Crashed())
 }
 

@@ -76,7 +76,7 @@ func (s *service) otherLeader(members []group.Sighting) *admin.Client {
 	if i < 0 || members[i].Address == s.options.Advertise {
 		return nil
 	}
-	return admin.NewRelay(&s.options.Network, []string{members[i].Address}, s.group.Cluster())
+	return admin.NewRelay(&s.options.Network, []string{members[i].Address}, s.clusterID())
 }
 
 func (s *service) execute(ctx context.Context, path string, r admin.Request, excused []string) (err error) {

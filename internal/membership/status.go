@@ -76,11 +76,6 @@ func (s *service) describe(leading bool) *admin.Status {
 		status.Cluster, status.Nodes, status.Shards = s.clusterIDLocked(), []admin.Node{}, []admin.Shard{}
 		return status
 	}
-	if need := planner.NeedsRebuild(); need != nil {
-		status.Rebuild = &admin.RebuildNeed{Reason: need.Reason, Reported: need.Reported, Absent: need.Absent}
-		status.Nodes, status.Shards = []admin.Node{}, []admin.Shard{}
-		return status
-	}
 	status.Ready, status.Whole = true, true
 	for i := range status.Shards {
 		shard := &status.Shards[i]
