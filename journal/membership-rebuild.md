@@ -47,6 +47,18 @@ I first designed a survey stage before the seal, and then saw that listing every
 - An empty node could be admitted by one service and then bound by a late map from another. It stayed in the first session for good.
 - A chain that is published onto nodes which are all lost before it opens cannot be told from one that opened. The shard then waits for `accept-loss`, and the simulator counts that as beyond f.
 
+## Copies that were kept under an alarm
+
+The first version forgot them, so the recovery after a rebuild overwrote or erased the only record of writes that `recover --without` had left out.
+
+| Option | Why not, or why |
+|---|---|
+| The node stores its alarm | A late node that has not come back yet has none to store |
+| The memos list each chain's late nodes | It changes the log's format, and misses the alarms that a replica raises itself |
+| **After a rebuild, every copy is checked as a late node's is** | Chosen. It costs an alarm for a failed head's writes that never committed |
+
+A write that is older than the epoch table cannot be checked, and now counts as left out. Of the first 6,534 seeds, ten sealed for ever, since a damaged copy was late but could never be a source. One of 100,000 then showed that `discard` was accepted while the chain's only full member was dead, and erased the last copy of the older writes.
+
 ## What I left
 
 A service from an old copy is caught by comparing epochs, members and versions. A history of leaderships in the state would also catch one that has already reused those numbers. No check helps while only old nodes are up, so I documented the limit instead. The simulator lets such a service plan only once it has heard a node that knows better.

@@ -1,5 +1,7 @@
 package cluster
 
+import "slices"
+
 // Memo is what a node keeps of the configurations that it has had for a shard.
 // The membership service is checked against the memos, and can be rebuilt from them.
 //
@@ -34,6 +36,11 @@ func (m Memo) After(c *Config) (Memo, bool) {
 		next.Sealed = c.Epoch
 	}
 	return next, next.Highest != m.Highest || next.Opened != m.Opened
+}
+
+// HoldsCopies reports whether the node has a copy of any shard.
+func (r *Registration) HoldsCopies() bool {
+	return slices.ContainsFunc(r.Memos, func(m Memo) bool { return m.Held })
 }
 
 // LastOpened returns the newest epoch that has opened, or zero if that is not known.

@@ -54,9 +54,9 @@ func (c *shardCopy) entry(seq cluster.Seq) (cluster.Entry, bool) {
 	return c.log[seq], c.log[seq].Epoch != 0
 }
 
-// lostAt returns the entry at p, if a bad block has taken it.
+// lostAt returns the entry at p, if a bad block has taken it and the copy has not been mended since.
 func (c *shardCopy) lostAt(p cluster.Position) (cluster.Entry, bool) {
-	for i := 0; c != nil && i < len(c.lost); i++ {
+	for i := 0; c != nil && c.damaged && i < len(c.lost); i++ {
 		if c.lost[i].Position == p {
 			return c.lost[i], true
 		}

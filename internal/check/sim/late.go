@@ -116,7 +116,7 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 	}
 	for _, a := range r.Alarms {
 		n := w.byName[a.Node]
-		if len(s.givenUp) == 0 && !n.declaredDestroyed {
+		if len(s.givenUp) == 0 && !n.declaredDestroyed && !w.doubtedByRebuild(s, n, a) {
 			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {
@@ -125,6 +125,23 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 			w.answerAlarm(s, n)
 		}
 	}
+}
+
+// doubtedByRebuild reports whether a rebuilt service, which cannot tell a write that was left
+// out from one that never committed, may have cause for the alarm.
+func (w *world) doubtedByRebuild(s *shard, n *node, a plan.Alarm) bool {
+	stored := n.disk.copyOf(s)
+	switch {
+	case w.counts[Rebuilds] == 0:
+		return false
+	case a.Discard || !n.kept(a.Run) || stored == nil || stored.damaged || w.counts[TrimmedTables] > 0:
+		return true
+	}
+	return slices.ContainsFunc(stored.log, func(e cluster.Entry) bool { return len(e.Payload) > 0 && !s.hasCommitted(e.Position) })
+}
+
+func (s *shard) hasCommitted(at cluster.Position) bool {
+	return at.Seq <= s.committed() && s.position(at.Seq) == at
 }
 
 // answerAlarm has the operator discard a kept copy in a while.
@@ -171,7 +188,8 @@ func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
 // checkKept fails if p is about to lose a write that a recovery left out.
 func (p *process) checkKept(s *shard, loses func(leftOutWrite) bool) {
 	for _, l := range s.leftOut {
-		if l.node == p.node && l.lostRuns == p.node.lostRuns && loses(l) {
+		// A later recovery may have taken the write in, if the first never opened an epoch.
+		if l.node == p.node && l.lostRuns == p.node.lostRuns && !s.hasCommitted(l.at) && loses(l) {
 			p.failf("%v gives up %v of shard %d, which a recovery left out, with no order from the operator", p.peer, l.at, s.id)
 		}
 	}

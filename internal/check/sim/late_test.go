@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
 )
 
@@ -29,6 +30,24 @@ func (s script) outvote(index int) (late *node) {
 		}
 	}
 	return members[index]
+}
+
+// leaveOutWrite has the operator go on without the one node that has the last write, which so leaves the history.
+func (s script) leaveOutWrite(order func(*plan.Planner, *node) (*plan.Change, error)) (late *node, lost cluster.Position) {
+	late = s.outvote(1)
+	s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+	lost = s.position(s.committed())
+	s.history, s.missing, s.givenUp = s.history[:s.committed()-1], 1, []*node{late}
+	s.order(func(p *plan.Planner) (*plan.Change, error) { return order(p, late) })
+	s.runFor(30 * time.Second)
+	return late, lost
+}
+
+func (s script) requireKept(n *node, write cluster.Position) {
+	stored := n.disk.copyOf(s.shard)
+	s.require(stored != nil, "the copy is erased")
+	e, _ := stored.entry(write.Seq)
+	s.require(e.Position == write && slices.Contains(s.explain().KeptBy, n.name), "the write is not kept under an alarm")
 }
 
 func (s script) explain() plan.Explanation { return s.service.leader.planner.Explain(s.id) }
@@ -59,13 +78,7 @@ func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
 			t.Run(fmt.Sprint(name, nodes), func(t *testing.T) {
 				play(t, nodes, 3, func(s script) {
 					s.alarmTime = time.Minute
-					late := s.outvote(1)
-					s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-					// The operator's risk comes true, so the last write leaves the history.
-					lost := s.position(s.committed())
-					s.history, s.missing, s.givenUp = s.history[:s.committed()-1], 1, []*node{late}
-					s.order(func(p *plan.Planner) (*plan.Change, error) { return order(p, late) })
-					s.runFor(30 * time.Second)
+					late, lost := s.leaveOutWrite(order)
 					for round := range 3 {
 						s.write()
 						s.depose()
@@ -76,14 +89,30 @@ func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
 							late.disk.runs = nil
 						}
 						s.runFor(5 * time.Second)
-						e, _ := late.disk.copyOf(s.shard).entry(lost.Seq)
-						s.require(e.Position == lost && slices.Contains(s.explain().KeptBy, late.name), "the write is not kept under an alarm")
+						s.requireKept(late, lost)
 					}
 					s.runFor(time.Minute)
 				})
 			})
 		}
 	}
+}
+
+func TestAKeptCopyIsNotDiscardedWhileItMayBeTheLast(t *testing.T) {
+	play(t, 3, 3, func(s script) {
+		s.alarmTime = time.Minute
+		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		s.start(late)
+		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+		members := s.members()
+		for _, n := range members {
+			s.outage(n, true, 20*time.Second)
+		}
+		s.runFor(15 * time.Second)
+		_, err := s.service.leader.planner.Discard(late.name, nil)
+		s.require(err != nil, "the only copy that is up may be discarded")
+		s.runFor(2 * time.Minute)
+	})
 }
 
 func TestLateNodeThatComesDuringTheRecoveryLosesNothing(t *testing.T) {

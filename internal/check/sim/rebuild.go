@@ -205,8 +205,7 @@ func (w *world) observeChange(change *plan.Change) {
 	w.counts[Rebuilds]++
 	w.stateLost, w.rolledBack = false, false
 	for _, s := range w.shards {
-		// A rebuild forgets the alarms.
-		s.config, s.leftOut = &cluster.Config{}, nil
+		s.config = &cluster.Config{}
 	}
 	// A machine may have been destroyed just after it reported.
 	for _, n := range w.nodes {

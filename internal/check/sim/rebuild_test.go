@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -135,6 +136,42 @@ func TestRebuildDoesNotServeAChainThatItKnowsToBeOld(t *testing.T) {
 		s.rebuildFrom(2)
 		s.requireWaitFor()
 	})
+}
+
+// A rebuild forgets which nodes were late or had alarms.
+func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
+	for _, fate := range []string{"alarmed", "alarmed and stopped", "never checked", "older than the epoch table"} {
+		for _, nodes := range []int{3, 4} {
+			t.Run(fmt.Sprint(fate, nodes), func(t *testing.T) {
+				play(t, nodes, 3, func(s script) {
+					s.alarmTime = 10 * time.Minute
+					if fate == "older than the epoch table" {
+						s.limits.Epochs = 1
+					}
+					late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+					if fate != "never checked" {
+						s.start(late)
+						s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+					}
+					s.writeAbsorbed(2)
+					s.outage(s.members()[0], true, tick)
+					s.runFor(time.Minute)
+					s.write()
+
+					// The chain has mended the old disks.
+					s.oldDisks = false
+					survivors := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == late && fate == "alarmed and stopped" })
+					s.loseEverything(false, survivors...)
+					s.rebuildFrom(len(survivors))
+					s.write()
+					s.start(late)
+					s.runFor(time.Minute)
+					s.requireKept(late, lost)
+					s.runFor(s.alarmTime)
+				})
+			})
+		}
+	}
 }
 
 func TestOldServiceHaltsForGoodAndItsOrdersAreRefusedAfterARebuild(t *testing.T) {

@@ -74,7 +74,7 @@ func (p *process) checkDrop(s *shard, at cluster.Position, h cluster.History) {
 	}
 	p.counts[DroppedEntries]++
 	p.checkKept(s, func(l leftOutWrite) bool { return l.at == at && h.Promised >= l.seal })
-	if at.Seq <= s.committed() && s.position(at.Seq) == at && s.history[at.Seq-1].in <= h.Promised {
+	if s.hasCommitted(at) && s.history[at.Seq-1].in <= h.Promised {
 		p.failf("%v drops the committed entry %v of shard %d in epoch %d", p.peer, at, s.id, h.Promised)
 	}
 }

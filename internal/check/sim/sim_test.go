@@ -8,7 +8,7 @@ import (
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
 	var total Counts
-	for seed := range uint64(1500) {
+	for seed := range uint64(2500) {
 		result := Run(Options{Seed: seed})
 		if result.Err != nil {
 			t.Fatalf("go run ./cmd/simulate --trace --seed %d: %v", seed, result.Err)
@@ -16,7 +16,7 @@ func TestFixedSeeds(t *testing.T) {
 		total.Add(result.Counts)
 	}
 	for counter, n := range total {
-		if n < 100 {
+		if n < 170 {
 			t.Errorf("the seeds reach only %d %v", n, Counter(counter))
 		}
 	}

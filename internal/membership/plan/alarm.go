@@ -59,6 +59,16 @@ func (p *Planner) alarmedShards(n *node) (shards []*shard) {
 	return shards
 }
 
+// hasFullCopy reports whether a node in contact has all of the shard's history.
+// Otherwise a kept copy may be the last that has the older writes.
+func (p *Planner) hasFullCopy(s *shard) bool {
+	if recovery := s.record.Config.Recovery; recovery != nil {
+		return p.assembled(s) && p.node(recovery.Assembly.Assembler.Node).status.contact
+	}
+	t := p.triage(s)
+	return t.hasFull(s)
+}
+
 // Discard has a node erase the copies that it keeps under an alarm, so that it
 // can hold those shards again. Unless only is nil, it applies to that shard alone.
 func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change, error) {
@@ -75,8 +85,8 @@ func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change
 		return nil, fmt.Errorf("node %q keeps no copy under an alarm", name)
 	}
 	for _, s := range shards {
-		if s.record.Config.Recovery != nil && !p.assembled(s) {
-			return nil, fmt.Errorf("shard %d is being recovered, and may need the copy on node %q: wait until it takes writes", s.id, name)
+		if !p.hasFullCopy(s) {
+			return nil, fmt.Errorf("shard %d has no full copy on a node that is up, and may need the copy on node %q: wait until it takes writes", s.id, name)
 		}
 	}
 	for _, s := range shards {

@@ -35,7 +35,7 @@ func (p *Planner) admit(r *cluster.Registration) error {
 	case theirs.Cluster != "" && theirs.Generation < ours.Generation:
 		// Its memos are final only once it refuses the orders of the earlier service.
 		return fmt.Errorf("the node has not stored generation %d yet", ours.Generation)
-	case ours.Generation > 0 && p.state.nodes.get(r.Node) == nil && slices.ContainsFunc(r.Memos, func(m cluster.Memo) bool { return m.Held }):
+	case ours.Generation > 0 && p.state.nodes.get(r.Node) == nil && r.HoldsCopies():
 		return fmt.Errorf("the rebuild of the membership service was not told of node %q, so its copies may have writes that the chains lack: "+
 			"save its folder, and start it with an empty one", r.Node)
 	}

@@ -204,14 +204,14 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	}
 	t := p.tally(s)
 	_, obstacle := p.assemble(s, t)
-	if obstacle != noObstacle && p.explainNoRoom(s, t, e) {
-		return
-	}
 	absent := slices.Clone(t.unreported)
 	for _, c := range t.pieces {
 		if !c.from.usable() {
 			absent = append(absent, c.from)
 		}
+	}
+	if obstacle != noObstacle && e.noteNoRoom(t, absent) {
+		return
 	}
 	switch obstacle {
 	case noObstacle:

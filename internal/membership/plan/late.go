@@ -8,7 +8,8 @@ import (
 )
 
 // LateNode is a node that a recovery went on without, on an operator's word. If
-// the other members' disks were old copies, it alone has the newest writes.
+// the other members' disks were old copies, it alone has the newest writes. After
+// a rebuild of the service, any node may have been such a one.
 type LateNode struct {
 	Node cluster.NodeName `json:"node"`
 	// Table is the history that the recovery chose. The seal owns all that follows its end.
@@ -85,6 +86,8 @@ func (p *Planner) lateNodes(s *shard, t *tally, a *cluster.Assembly) (late []Lat
 		case r.barred(n.Node):
 		case i >= 0:
 			doubtful = r.wouldLose(t.pieces[i], history)
+		case r.Rebuilt:
+			doubtful = true
 		case indexOf(r.LastOpen, n.Node) < 0:
 			doubtful = r.AcceptLoss
 		case !s.damaged(n):
@@ -102,17 +105,17 @@ func (p *Planner) lateNodes(s *shard, t *tally, a *cluster.Assembly) (late []Lat
 // without a member: the opening entry which it left behind outranks that member's writes.
 func (r *ShardRecord) wouldLose(c piece, history cluster.EpochTable) bool {
 	_, lost := leftOut(c.Holdings, history)
-	return lost && len(r.Without) > 0 && indexOf(r.LastOpen, c.from.Node) >= 0
+	return lost && (r.Rebuilt || len(r.Without) > 0 && indexOf(r.LastOpen, c.from.Node) >= 0)
 }
 
-// leftOut returns the last write in h, and whether history lacks it. A log does
-// not tell which of its entries were committed, so any entry but an opening counts.
+// leftOut returns the last write in h, and whether history may lack it. A log does not tell which of its
+// entries were committed, so any entry but an opening counts. So does one that is too old for history to speak of.
 func leftOut(h *cluster.Holdings, history cluster.EpochTable) (cluster.Position, bool) {
 	last := h.Last
-	for slices.Contains(h.Table, last) {
+	for slices.Contains(h.Table, last) && !history.Has(last) {
 		last = cluster.Position{Epoch: h.Table.Owner(last.Seq - 1), Seq: last.Seq - 1}
 	}
-	return last, last.Epoch != 0 && last.Seq >= history.Start() && !history.Has(last)
+	return last, last.Epoch != 0 && !history.Has(last)
 }
 
 // checkLate lets in each late node that has reported, or raises an alarm for it. The node stays
@@ -148,21 +151,21 @@ func (p *Planner) admitLate(s *shard, n *node) {
 }
 
 // missedByAssembly reports whether n has come while the recovery that went on
-// without it is still under way. A new seal can then take its writes in.
+// without it is still under way. A new seal can then take its writes in, unless its copy is damaged.
 func (s *shard) missedByAssembly(n *node) bool {
 	recovery := s.record.Config.Recovery
-	return recovery != nil && recovery.Assembly != nil &&
+	return recovery != nil && recovery.Assembly != nil && !s.damaged(n) &&
 		indexOf(s.record.LastOpen, n.Node) >= 0 && !slices.Contains(recovery.Assembly.Sources, n.Peer)
 }
 
 // forgetLateMembers prepares a seal. That recovery starts again from the last open epoch, and
 // decides afresh which of its members are late. Their alarms were about a history that never opened,
-// and would keep the best copy from being the assembler. Under RecoverWithout, wouldLose takes their place.
+// and would keep the best copy from being the assembler. Under RecoverWithout and after a rebuild, wouldLose takes their place.
 func (r *ShardRecord) forgetLateMembers() {
 	lateMember := func(name cluster.NodeName) bool {
 		return slices.Contains(r.Config.Late, name) && indexOf(r.LastOpen, name) >= 0
 	}
-	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return lateMember(a.Node) && !a.Discard && len(r.Without) > 0 })
+	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return lateMember(a.Node) && !a.Discard && (r.Rebuilt || len(r.Without) > 0) })
 	r.setLate(slices.DeleteFunc(slices.Clone(r.Late), func(l LateNode) bool { return lateMember(l.Node) && !r.alarmed(l.Node) }))
 }
 

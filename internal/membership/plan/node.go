@@ -168,8 +168,10 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 // return. Any other must wait until the holder has gone.
 func (p *Planner) checkClaim(n *node, r cluster.Registration) error {
 	successor := slices.Contains(r.Runs, n.Run)
+	// A rebuild knows no run of the nodes that it was told of.
+	sameFolder := slices.Contains(r.Runs, n.record.Run) || n.record.Run == 0 && r.HoldsCopies()
 	switch {
-	case n.record.Removed && slices.Contains(r.Runs, n.record.Run):
+	case n.record.Removed && sameFolder:
 		return fmt.Errorf("node %q was removed from the cluster: it can join again only with an empty folder", r.Node)
 	case n.Run == 0 || r.Run == n.Run || successor:
 		return nil

@@ -205,7 +205,7 @@ func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback
 	if len(asked) == 0 {
 		ask(fallback)
 	}
-	r := &ShardRecord{Unsure: true}
+	r := &ShardRecord{Unsure: true, Rebuilt: true}
 	for _, m := range asked[:min(len(asked), p.settings.Replicas)] {
 		r.Home = append(r.Home, m.Node)
 	}

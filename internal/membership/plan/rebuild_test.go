@@ -65,6 +65,27 @@ func TestRebuildRefusals(t *testing.T) {
 	}
 }
 
+func TestANodeThatWasRemovedAfterARebuildCannotBringItsCopiesBack(t *testing.T) {
+	state := NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2})
+	p := NewPlanner(state, Options{}, 0)
+	commit := func(c *Change, err error) {
+		t.Helper()
+		if err != nil || state.Apply(c) != nil {
+			t.Fatalf("a command fails: %v", err)
+		}
+		p = NewPlanner(state, Options{}, 0)
+	}
+	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 2))
+	commit(p.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7))
+	commit(p.Remove("b"))
+	if err := p.Register(0, survivor("b", state.Binding(), 2)); err == nil || !strings.Contains(err.Error(), "was removed") {
+		t.Errorf("with its folder it gets the error %v", err)
+	}
+	if err := p.Register(0, survivor("b", cluster.Binding{}, 0)); err != nil {
+		t.Errorf("with an empty folder it gets the error %v", err)
+	}
+}
+
 func TestRebuiltServiceTurnsAwayNodesThatItCannotTrust(t *testing.T) {
 	state := NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2})
 	old := cluster.Binding{Cluster: "old", Generation: 4}

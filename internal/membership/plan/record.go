@@ -41,6 +41,9 @@ type ShardRecord struct {
 	// Unsure is set from a rebuild of the service until it knows the last open epoch.
 	// LastOpen then lists all the nodes that may have been in it.
 	Unsure bool `json:"unsure,omitempty"`
+	// Rebuilt is set from a rebuild of the service until an epoch opens. The service has
+	// forgotten which nodes were late or had alarms, so it checks every copy.
+	Rebuilt bool `json:"rebuilt,omitempty"`
 	// Late has the nodes of Config.Late, with the history that each is to be checked against.
 	Late []LateNode `json:"late,omitempty"`
 }

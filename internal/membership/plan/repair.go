@@ -215,7 +215,8 @@ func (p *Planner) open(s *shard) {
 	tail := len(config.FullMembers()) - 1
 	if !config.Open && tail >= 0 && s.claim(s.members[tail], config.Members[tail].Peer).WantOpen {
 		p.edit(s, func(r *ShardRecord) {
-			r.Config.Open, r.LastOpen, r.Unsure, r.AcceptLoss, r.Without = true, nil, false, false, nil
+			r.Config.Open, r.LastOpen = true, nil
+			r.Unsure, r.Rebuilt, r.AcceptLoss, r.Without = false, false, false, nil
 		})
 	}
 }

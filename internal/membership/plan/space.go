@@ -165,16 +165,10 @@ func (s *shard) explainRefusals(e *Explanation) {
 	}
 }
 
-// explainNoRoom names the full disks that a recovery waits for, and reports whether that is all
+// noteNoRoom names the full disks that a recovery waits for, and reports whether that is all
 // to be said. Their data is still there, so nobody may be told to accept its loss.
-func (p *Planner) explainNoRoom(s *shard, t *tally, e *Explanation) bool {
-	waiting := slices.Clone(t.unreported)
-	for _, c := range t.pieces {
-		if !c.from.usable() {
-			waiting = append(waiting, c.from)
-		}
-	}
-	waiting = slices.DeleteFunc(waiting, func(n *node) bool { return !n.outOfRoom() })
+func (e *Explanation) noteNoRoom(t *tally, absent []*node) bool {
+	waiting := slices.DeleteFunc(slices.Clone(absent), func(n *node) bool { return !n.outOfRoom() })
 	if len(waiting) > 0 {
 		e.note("the disk of %s is full: free some space on it, and start the node if it is down", e.waitFor(waiting...))
 	}
