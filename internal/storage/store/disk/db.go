@@ -120,6 +120,9 @@ type DB struct {
 	written atomic.Int64
 	// batchFiles numbers the files of batches.
 	batchFiles atomic.Uint64
+	// replacing is held while Pebble takes a Replace in. Its iterators
+	// lose the old tables a moment before they see the new ones.
+	replacing sync.RWMutex
 }
 
 // Open opens the database in dir. failed is told of errors in background work.

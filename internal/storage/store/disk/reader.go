@@ -48,6 +48,12 @@ func (d *DB) Read(use func(*Reader) error) error {
 // ReadOneState is Read with a slower reader, whose reads all see the same batches.
 func (d *DB) ReadOneState(use func(*Reader) error) error {
 	return d.Read(func(r *Reader) error {
+		d.replacing.RLock()
+		err := r.needIterator()
+		d.replacing.RUnlock()
+		if err != nil {
+			return err
+		}
 		r.oneState = true
 		return use(r)
 	})

@@ -32,6 +32,8 @@ func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
 // Replace puts what build writes in place of all keys from start up to end,
 // atomically and durably. The files that lie within that range are deleted
 // unread. It shares the compactions' turns, and their pace unless it is urgent.
+//
+// Meanwhile, only ReadOneState is sure to find a key that is written again.
 func (d *DB) Replace(ctx context.Context, start, end []byte, urgent bool, build func(*Batch) error) error {
 	if err := d.shared.turns.running.Acquire(ctx, 1); err != nil {
 		return err
@@ -44,6 +46,8 @@ func (d *DB) Replace(ctx context.Context, start, end []byte, urgent bool, build 
 		return polite, cmp.Or(ctx.Err(), err)
 	}}
 	return b.commit(build, func() error {
+		d.replacing.Lock()
+		defer d.replacing.Unlock()
 		_, err := d.db.IngestAndExcise(ctx, b.paths, nil, nil, pebble.KeyRange{Start: start, End: end})
 		return err
 	})

@@ -1,0 +1,50 @@
+package disk
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// whileChanging calls look again and again, while change is called for so many rounds.
+func whileChanging(t *testing.T, rounds int, change func(round int) error, look func() error) {
+	var done atomic.Bool
+	var lookers sync.WaitGroup
+	for range 2 {
+		lookers.Go(func() {
+			for ; !done.Load(); runtime.Gosched() {
+				if err := look(); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	defer lookers.Wait()
+	defer done.Store(true)
+	for round := 0; round < rounds && !t.Failed(); round++ {
+		must(t, change(round))
+	}
+}
+
+func (d *DB) lacks(key []byte) error {
+	return d.ReadOneState(func(r *Reader) error {
+		value, err := r.Get(key)
+		if err == nil && value == nil {
+			return errors.New("a reader did not find " + string(key))
+		}
+		return err
+	})
+}
+
+func TestAKeyThatIsWrittenAgainIsNeverMissing(t *testing.T) {
+	d, key := openTestDB(t, vfs.NewMem(), Create, 1<<20), []byte{Apart, '1'}
+	write := func(b *Batch) error { return b.Set(key, []byte("value")) }
+	must(t, d.Write(write))
+	replace := func(int) error { return d.Replace(t.Context(), key, after(key), true, write) }
+	whileChanging(t, 1000, replace, func() error { return d.lacks(key) })
+}
