@@ -75,10 +75,14 @@ func Run(ctx context.Context, o Options) error {
 	alive, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	n := &node{Options: o, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop}
-	// A start may wait for disk space without end, and has no roles to hand over.
-	started := context.AfterFunc(ctx, func() { stop(nil) })
-	err = n.start(alive)
-	if !started() {
+	// A start may wait for disk space without end, or in a database that has met a fatal error.
+	started := make(chan error, 1)
+	go func() { started <- n.start(alive) }()
+	select {
+	case err = <-started:
+	case <-alive.Done():
+		err = context.Cause(alive)
+	case <-ctx.Done():
 		return nil
 	}
 	if err != nil {

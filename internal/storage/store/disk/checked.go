@@ -26,7 +26,33 @@ const (
 // It also opens only tables of the versions above. No checksum covers the version
 // of a table of rows, and Pebble would read the blocks as another format's: it
 // would return wrong values, or panic.
-type checkedFS struct{ vfs.FS }
+type checkedFS struct {
+	vfs.FS
+	fatal func(error)
+}
+
+func (c checkedFS) OpenDir(name string) (vfs.File, error) {
+	f, err := c.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return checkedDir{f, name, c.fatal}, nil
+}
+
+// checkedDir does not return from a failed sync. Pebble would panic if it had just moved a marker file.
+type checkedDir struct {
+	vfs.File
+	name  string
+	fatal func(error)
+}
+
+func (d checkedDir) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.fatal(fmt.Errorf("sync the folder %s: %w", d.name, err))
+		select {}
+	}
+	return nil
+}
 
 func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := c.FS.Open(name, options...)

@@ -78,7 +78,7 @@ type Sizes struct {
 // NewShared makes the caches. fatal is told when Pebble cannot go on.
 func NewShared(fs vfs.FS, sizes Sizes, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
 	return &Shared{
-		fs: checkedFS{fs}, logger: logger, fatal: fatal,
+		fs: checkedFS{fs, fatal}, logger: logger, fatal: fatal,
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
 		flushes:  newPacer(pace), compactions: newPacer(pace), turns: newTurns(),
