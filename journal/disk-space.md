@@ -25,6 +25,8 @@ A move by choice must leave its target short of `low`, while a node sheds shards
 
 **Deletes filled the disk.** I had guessed that the slack would cover them, and 790,000 deletes of 200-byte values did pass. With 4.6 million values of 30 bytes, 1,000 deleters used up the slack, the merges' room and the reserve in 6 s. No merge could run after that, so the node stayed exhausted for good. I had lifted the limit on unflushed changes on a full disk, so that reads would not wait for a flush that cannot be written. Now it is lifted only while a flush is failing. Merges for dead data also start within 2.5 s on a full disk, and single deletes stop before they reach the merges' room. The same run then deleted all keys in 45 s without a refusal.
 
+**A refusal outran the replacement.** A head heard of a full member a few milliseconds before the membership service had replaced it, and ended the calls of that moment with `DISK_FULL`, although a spare had room. The scenario `disks` met that now and then. A member now asks its heads for a pause of 2 s first, in which calls wait as they do in a failover. The member keeps that time, so a new head of a chain that has long been full does not pause again. The price is that deletes wait too, once for each time that a disk becomes full.
+
 **A start that waits could not be stopped,** since a node took no signal until it had started.
 
 ## Known limits

@@ -41,6 +41,8 @@ func (s *DiskState) UnmarshalText(text []byte) error {
 // Disk is a node's account of its disk, in bytes. The zero value says that nothing is known.
 type Disk struct {
 	State DiskState `json:",omitempty"`
+	// JustFilled says that the disk has become full so lately that other nodes may yet take this one's place.
+	JustFilled bool `json:"-"`
 	// Size and Free are those of the file system.
 	Size, Free int64
 	// Room is how much data the node can still take. It is negative once the node is past that.

@@ -17,6 +17,9 @@ import (
 // room sends a limit to the heads of its chains. As the room shrinks, the limit
 // lets less be on its way, so that little arrives after the last word. A node
 // with plenty of room sends nothing.
+//
+// A refusal for want of room ends the client's call. So when a disk has just become
+// full, the head holds its writes back instead, while that member may still be replaced.
 
 const (
 	// limitKind starts a message with a limit. No chain message starts with it.
@@ -33,11 +36,21 @@ const (
 // limit is what one node allows each of its chains. The zero value allows everything.
 type limit struct {
 	state cluster.DiskState
-	// windowBits is the logarithm of the bytes that a head may have in flight.
+	// windowBits is the logarithm of the bytes that a head may have in flight, or zero for none.
 	windowBits byte
 }
 
+func (l limit) window() int {
+	if l.windowBits == 0 {
+		return 0
+	}
+	return 1 << l.windowBits
+}
+
 func limitFor(d *cluster.Disk, copies int64) limit {
+	if d.JustFilled {
+		return limit{state: d.State}
+	}
 	window := d.Room / (windowsInRoom * max(copies, 1))
 	if window >= maxShare && d.State < cluster.DiskFull {
 		return limit{}
@@ -94,7 +107,7 @@ func (ls *limits) over(members []cluster.Member, share int) (shortage store.Shor
 		if !limited {
 			continue
 		}
-		if window = min(window, 1<<l.windowBits); l.state > shortage.State {
+		if window = min(window, l.window()); l.state > shortage.State {
 			shortage = store.Shortage{State: l.state, Node: members[i].Node}
 		}
 	}

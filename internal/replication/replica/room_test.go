@@ -62,6 +62,27 @@ func TestAHeadFollowsTheDiskOfEveryMember(t *testing.T) {
 	refused("third", "a")
 }
 
+func TestAWriteWaitsWhileAFullMemberMayBeReplaced(t *testing.T) {
+	r := newRig(t)
+	a, full, spare := r.soleCopy(), r.start("b"), r.start("c")
+	client := a.connect()
+	full.Measured(&cluster.Disk{State: cluster.DiskExhausted, JustFilled: true})
+	r.open(2, a.as(cluster.Full), full.as(cluster.StandIn))
+	held := client.call(put("second", "key", 10))
+	a.inside((*replica).step)
+	r.open(3, a.as(cluster.Full), spare.as(cluster.StandIn))
+	client.expect(held, wire.Applied)
+
+	spare.Measured(&cluster.Disk{State: cluster.DiskFull, JustFilled: true})
+	r.open(4, a.as(cluster.Full), spare.as(cluster.StandIn))
+	held = client.call(put("third", "key", 10))
+	spare.Measured(&cluster.Disk{State: cluster.DiskFull})
+	a.Tick()
+	if o, _ := client.expect(held, wire.Retryable); o.Reason != wire.ReasonDiskFull {
+		t.Fatalf("with no relief, the write ended with %+v", o)
+	}
+}
+
 func TestALimitNarrowsWithTheRoomAndLapses(t *testing.T) {
 	peer := cluster.Peer{Node: "b", Run: 1}
 	members := []cluster.Member{{Peer: peer}}

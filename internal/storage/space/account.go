@@ -44,6 +44,8 @@ const (
 	measureEvery = 100 * time.Millisecond
 	// inFlightFor is how long writes may still arrive after the disk has become full.
 	inFlightFor = time.Second
+	// reliefWithin is how long the membership service may take to replace a member whose disk has become full.
+	reliefWithin = 2 * time.Second
 	// A failed write or claim is remembered for this long, which is more than the pause before it is tried again.
 	failureLasts = 3 * time.Second
 )
@@ -234,6 +236,7 @@ func (a *Account) balanceLocked() {
 	due := max(d.Room, slack) / 32
 	logged := a.dueAfter - a.untilDue.Swap(due)
 	a.dueAfter, d.State = due, a.judgeLocked(d, logged)
+	d.JustFilled = d.State >= cluster.DiskFull && time.Since(a.fullSince) < reliefWithin
 	a.disk.Store(d)
 }
 

@@ -91,6 +91,20 @@ func TestRoomCountsAllThatIsPromised(t *testing.T) {
 	r.expect("after a delete", 10, cluster.DiskOK)
 }
 
+func TestADiskHasJustFilledOnlyForAWhile(t *testing.T) {
+	r := newRig(t)
+	for range 2 {
+		r.taken.Store(0)
+		roomy := r.look()
+		r.fillToTheLastByte()
+		first := r.look()
+		r.fullSince = r.fullSince.Add(-reliefWithin)
+		if later := r.look(); roomy.JustFilled || !first.JustFilled || later.JustFilled {
+			t.Fatalf("with room the disk is %+v, then %+v, and later %+v", roomy, first, later)
+		}
+	}
+}
+
 func TestDeletesLeaveMergesTheirRoom(t *testing.T) {
 	r := newRig(t)
 	r.survey.Shards = map[cluster.ShardID]int64{0: 10 * mib}
