@@ -56,6 +56,13 @@ func (l *workload) audit() error {
 			group.Go(func() error { return l.insist(l.clients[1], largeRead(p, key)) })
 		}
 	}
+	for _, p := range l.crowds { // a page holds only some of their groups
+		for i := range crowdGroups {
+			span := catena.Prefix(groupPrefix(i))
+			read := &call{Kind: readCall, Partition: p.name, Looks: []look{{Start: span.Start, End: span.End}}}
+			group.Go(func() error { return l.insist(l.clients[1], read) })
+		}
+	}
 	return group.Wait()
 }
 

@@ -34,6 +34,7 @@ const (
 	promiseSnapshot   = "a read sees one snapshot"
 	promiseRealTime   = "the order respects real time"
 	promiseTyped      = "a valid call has one of the documented outcomes"
+	promiseRoom       = "a full disk turns away only new writes, as retryable"
 	promiseSettlement = "Resolve settles an ID"
 )
 
@@ -117,6 +118,9 @@ func (k *checker) checkOutcome(c *call) {
 	if !reused && !slices.Contains(allowed, c.Reply.Outcome) {
 		k.fail(promiseTyped, "%v", c)
 	}
+	if c.Reply.Reason == diskFull && (c.Kind == readCall || c.Reply.Outcome != retryable && c.Reply.Outcome != unknown) {
+		k.fail(promiseRoom, "%v", c)
+	}
 	if c.Reply.Outcome == tooOld && (!c.Expiring || c.End < c.Expiry-int64(clockSlack)) {
 		k.fail(promiseWindow, "too old within the window: %v", c)
 	}
@@ -142,6 +146,7 @@ func (c *call) mayHaveRun() bool {
 // It returns nil if they had no effect on the data and tell nothing about it.
 func (k *checker) fateOf(calls []*call) *fate {
 	slices.SortFunc(calls, func(a, b *call) int { return cmp.Compare(a.End, b.End) })
+	k.checkFree(calls)
 	f := &fate{start: math.MaxInt64, end: math.MaxInt64, calls: calls}
 	if i := slices.IndexFunc(calls, (*call).final); i >= 0 {
 		f.reply, f.end, f.reported = calls[i].Reply, calls[i].End, true
@@ -170,6 +175,16 @@ func (k *checker) fateOf(calls []*call) *fate {
 	return f
 }
 
+// checkFree demands that an ID counts as used only after a call that may have used it.
+func (k *checker) checkFree(calls []*call) {
+	for _, c := range calls {
+		used := func(other *call) bool { return other.mayHaveRun() && other.Start < c.End }
+		if c.Reply.Reason == idReused && !slices.ContainsFunc(calls, used) {
+			k.fail(promiseReuse, "no call can have used the ID up: %v", calls)
+		}
+	}
+}
+
 func (k *checker) checkReplays(f *fate) {
 	originals := 0
 	for _, c := range f.calls {
@@ -180,6 +195,8 @@ func (k *checker) checkReplays(f *fate) {
 			return
 		case late && c.Reply.Outcome == conflict && c.Kind == commitCall:
 			k.fail(promiseFinal, "a conflict instead of a replay: %v", f.calls)
+		case late && c.Reply.Reason == diskFull:
+			k.fail(promiseRoom, "turned away instead of replayed: %v", f.calls)
 		case c.final() && !c.Reply.Replay:
 			originals++
 			if late || originals > 1 {

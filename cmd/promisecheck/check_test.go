@@ -124,6 +124,14 @@ func TestPlantedDefectsAreFound(t *testing.T) {
 		{"expired ID runs", promiseWindow, func(s sample) { s["silent"].Expiry = 40e9 }},
 		{"ID forgotten early", promiseWindow, func(s sample) { s["too old"].Expiry = 100e9 }},
 		{"named ID forgotten", promiseWindow, func(s sample) { s["replay"].Reply = reply{Outcome: tooOld} }},
+		{"full disk hides an outcome", promiseRoom, func(s sample) { s["replay"].Reply = reply{Outcome: retryable, Reason: diskFull} }},
+		{"full disk stops a read", promiseRoom, func(s sample) { s["old read"].Reply = reply{Outcome: retryable, Reason: diskFull} }},
+		{"full disk refuses for good", promiseRoom, func(s sample) { s["refusal"].Reply.Reason = diskFull }},
+		{"full disk had an effect", promiseNoEffect, func(s sample) { s["move"].Reply = reply{Outcome: retryable, Reason: diskFull} }},
+		{"full disk uses an ID up", promiseReuse, func(s sample) {
+			s["late"].Reply = reply{Outcome: retryable, Reason: diskFull}
+			s["other body"] = write("late", 9).at(41, 42, s["reuse"].Reply)
+		}},
 		{"untyped error", promiseTyped, func(s sample) { s["late"].Reply.Outcome = "UNTYPED" }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -182,6 +182,12 @@ func (c *cluster) tool(args ...string) ([]byte, error) {
 	return output, err
 }
 
+// verify demands that each shard's replicas are equal, and makes them read all their data.
+func (c *cluster) verify() error {
+	_, err := c.tool("verify")
+	return err
+}
+
 type processStatus struct {
 	Name, State string
 	PID         int
@@ -189,6 +195,7 @@ type processStatus struct {
 }
 
 type status struct {
+	Version           int64
 	Current, Whole    bool
 	Nodes, Membership []processStatus
 	Shards            []shardStatus

@@ -20,8 +20,16 @@ type nemesis struct {
 	random *rand.Rand
 }
 
-// run deals the episodes like a deck of cards, until the time is up.
-func (n *nemesis) run(until time.Time) error {
+// deck returns the episodes that the options ask for.
+func (n *nemesis) deck() []step {
+	if n.load.options.Disk > 0 {
+		return []step{n.fillWithData, n.fillWithData, n.clutterOne, n.clutterAll, n.starve}
+	}
+	folders := []step{n.harmFiles, n.harmFiles, n.blackoutWithHarm, n.blackoutWithHarm,
+		n.loseService, n.rollBackService, n.loseServiceInRepair, n.loseServiceAndDisks}
+	if n.load.options.Folders {
+		return slices.Concat(folders, folders, []step{n.blackoutWithLateNode})
+	}
 	episodes := []func() error{
 		n.crash, n.crash, n.terminate, n.pause, n.pause, n.flap, n.longAbsence, n.crashMost,
 		n.loseLeader, n.loseQuorum, n.damageMember, n.damageNodes, n.damageNodes,
@@ -32,6 +40,12 @@ func (n *nemesis) run(until time.Time) error {
 	if n.network != nil {
 		episodes = append(episodes, n.isolate, n.split, n.isolateAndCrash, n.fray)
 	}
+	return append(episodes, folders...)
+}
+
+// run deals the episodes like a deck of cards, until the time is up.
+func (n *nemesis) run(until time.Time) error {
+	episodes := n.deck()
 	for {
 		for _, i := range n.random.Perm(len(episodes)) {
 			if time.Now().After(until) || n.ctx.Err() != nil {
@@ -364,8 +378,9 @@ func (n *nemesis) blackoutWithLateNode() error {
 		return err
 	}
 	late, hurt := chain[:1], chain[1:]
+	absence := func() error { time.Sleep(n.load.options.Late); return nil }
 	return steps(n.prepare(hurt...), n.send(syscall.SIGKILL, n.everyone()...), rollBack(hurt...),
-		n.restart(100, without(n.everyone(), late)...), n.wait(12000), n.restart(1, late...), n.healed)
+		n.restart(100, without(n.everyone(), late)...), absence, n.wait(12000), n.restart(1, late...), n.healed)
 }
 
 // leaveOne demands that nothing is acknowledged with fewer than --min-copies nodes.
@@ -403,8 +418,7 @@ func rollBack(hurt ...*process) step {
 	}
 }
 
-// keepOldFolders makes the folder that each process will go back to. It is empty, or a copy
-// taken while the process is frozen, as a disk's snapshot would be.
+// keepOldFolders makes the folder that each process will go back to. It is empty, or a copy.
 func (n *nemesis) keepOldFolders(processes []*process) error {
 	for _, p := range processes {
 		var err error
@@ -412,15 +426,25 @@ func (n *nemesis) keepOldFolders(processes []*process) error {
 			n.load.logf("will be wiped: %v", p)
 			err = os.Mkdir(p.dir+".old", 0o755)
 		} else {
-			n.load.logf("will be rolled back to now: %v", p)
-			signalAll(syscall.SIGSTOP, p)
-			time.Sleep(30 * time.Millisecond) // for system calls in progress
-			err = os.CopyFS(p.dir+".old", os.DirFS(p.dir))
-			signalAll(syscall.SIGCONT, p)
+			err = n.keepCopies(p)()
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// keepCopies copies each folder while its process is frozen, as a disk's snapshot would.
+func (n *nemesis) keepCopies(processes ...*process) step {
+	return func() (err error) {
+		for _, p := range processes {
+			n.load.logf("copied as it is now: %v", p)
+			signalAll(syscall.SIGSTOP, p)
+			time.Sleep(30 * time.Millisecond) // for system calls in progress
+			err = errors.Join(err, os.CopyFS(p.dir+".old", os.DirFS(p.dir)))
+			signalAll(syscall.SIGCONT, p)
+		}
+		return err
+	}
 }

@@ -28,6 +28,7 @@ const (
 	aborted   = "ABORTED" // Update returned its function's own error
 
 	cancelled = "CANCELLED"
+	diskFull  = "DISK_FULL"
 	idReused  = "ID_REUSED"
 )
 

@@ -115,6 +115,7 @@ func (m *limits) json(route jsonRoute) {
 		{"/v1/commit", start + `, "id": "j", "opps": []}`, http.StatusBadRequest, `"message"`},
 		{"/v1/commit", start + `, "ops": [{"key": "k", "put": "v"}]}`, http.StatusOK, invalid},
 		{"/v1/commit", start + `, "id": "j", "ops": [{"key_bytes": "/w==", "put_bytes": "/gA="}]}`, http.StatusOK, applied},
+		{"/v1/commit", start + `, "id": "k", "ops": [{"key": "k", "add": -5, "floor": null}]}`, http.StatusBadRequest, "ops[0].floor"},
 		{"/v1/read", start + `, "get_bytes": ["/w=="]}`, http.StatusOK, `"/gA="`},
 		{"/v1/commit", start + `, "id": "k", "ops": [{"key": "k", "add": "9007199254740993"}]}`, http.StatusOK, `"9007199254740993"`},
 	} {

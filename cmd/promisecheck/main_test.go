@@ -14,7 +14,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldForLargeValues(t *testing.T) {
-	runOwn(t, &options{Seed: 2, Duration: 10 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Large: 2, Burst: 100})
+	runOwn(t, &options{Seed: 2, Duration: 10 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Large: 2, Burst: 100, Saves: 1, Crowds: 1})
 }
 
 func runOwn(t *testing.T, o *options) {

@@ -36,13 +36,18 @@ func (s state) between(start, end string) []item {
 }
 
 func (s *state) remove(key string) {
-	*s = slices.DeleteFunc(*s, func(it item) bool { return it.Key == key })
+	if i := s.index(key); i < len(*s) && (*s)[i].Key == key {
+		*s = slices.Delete(*s, i, i+1)
+	}
 }
 
 func (s *state) set(it item) {
-	if !strings.HasPrefix(it.Key, receiptPrefix) {
-		s.remove(it.Key)
-		*s = slices.Insert(*s, s.index(it.Key), it)
+	switch i := s.index(it.Key); {
+	case strings.HasPrefix(it.Key, receiptPrefix):
+	case i < len(*s) && (*s)[i].Key == it.Key:
+		(*s)[i] = it
+	default:
+		*s = slices.Insert(*s, i, it)
 	}
 }
 

@@ -46,7 +46,10 @@ type workload struct {
 	clients    []goRoute
 	partitions []*partition
 	archive    []*partition // those of partitions that follow the busy ones
-	large      []*partition // the last of partitions
+	large      []*partition // this and the next three are also among partitions
+	saves      []*partition
+	crowds     []*partition
+	ballast    []*partition
 	lullEnd    atomic.Int64 // no worker begins a step before this time
 	tags       atomic.Int64
 	suspect    atomic.Pointer[string] // the node that was last stopped, and so may be out of date
@@ -76,13 +79,23 @@ func newWorkload(o *options, h *history, addresses []string, window time.Duratio
 	for i := range busyPartitions + max(0, o.Archive)*archivePartitionsPerMiB {
 		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, i), receipts: i%2 == 0, archived: i >= busyPartitions})
 	}
-	small := len(l.partitions)
-	for i := 0; o.Large > 0 && i < largePartitions; i++ {
-		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, "large-", i), receipts: i%2 == 0})
-	}
-	l.archive, l.large = l.partitions[busyPartitions:small], l.partitions[small:]
+	l.archive = l.partitions[busyPartitions:]
+	l.large = l.addPartitions("large-", largePartitions*min(o.Large, 1), true)
+	l.saves = l.addPartitions("saves-", savePartitions*min(o.Saves, 1), true)
+	l.crowds = l.addPartitions("crowd-", o.Crowds, true)
+	l.ballast = l.addPartitions("ballast-", ballastPartitions*min(o.Disk, 1), false)
 	l.suspect.Store(&addresses[0])
 	return l, nil
+}
+
+// addPartitions adds a family of partitions. If it has receipts, every other one does.
+func (l *workload) addPartitions(family string, count int, receipts bool) []*partition {
+	var added []*partition
+	for i := range count {
+		added = append(added, &partition{name: fmt.Sprint(l.prefix, family, i), receipts: receipts && i%2 == 0})
+	}
+	l.partitions = append(l.partitions, added...)
+	return added
 }
 
 func (l *workload) dial(addresses string, spread bool) (goRoute, error) {
@@ -118,10 +131,15 @@ func (l *workload) run(ctx context.Context) error {
 	var group sync.WaitGroup
 	// The archive has workers of its own, so that the other partitions stay as busy as without it.
 	archivists := min(len(l.archive), (l.options.Workers+1)/2)
-	for i := range l.options.Workers + archivists + l.options.Large {
+	firstSaver := l.options.Workers + archivists + l.options.Large
+	for i := range firstSaver + l.options.Saves + l.options.Crowds {
 		w := &worker{workload: l, random: rand.New(rand.NewPCG(l.options.Seed, uint64(i+1)))}
 		step := w.step
 		switch {
+		case i >= firstSaver+l.options.Saves:
+			step = w.stepCrowd
+		case i >= firstSaver:
+			step = w.stepSaves
 		case i >= l.options.Workers+archivists:
 			step = w.stepLarge
 		case i == l.options.Workers:
@@ -226,7 +244,7 @@ func (w *worker) callOn(p *partition) {
 	case n < 58:
 		w.revisit()
 	case n < 64:
-		w.scanAll(p)
+		w.scanWhole(p, w.scan(p), w.timeout())
 	default:
 		w.read(w.route(), p)
 	}
@@ -248,6 +266,19 @@ func (w *worker) newCommit(p *partition) *call {
 	b := w.body(p, w.chance(80))
 	b.Guards = w.guards(p)
 	c.Bodies = []*body{b}
+	return c
+}
+
+// commitOf returns a new write of these operations, between the count and its seal.
+func (w *worker) commitOf(p *partition, ops ...op) *call {
+	c, tag := w.newWrite(commitCall, p), w.tags.Add(1)
+	c.Bodies = []*body{{Tag: tag, Ops: slices.Concat([]op{unbounded(countKey, 1)}, ops, []op{p.seal(tag)})}}
+	return c
+}
+
+// named gives c an ID that never expires.
+func (w *worker) named(c *call) *call {
+	c.ID, c.Expiring, c.Expiry = fmt.Sprint("id-", w.tags.Add(1)), false, 0
 	return c
 }
 
@@ -350,10 +381,11 @@ func (w *worker) read(r route, p *partition) {
 	}
 }
 
-func (w *worker) scanAll(p *partition) {
-	ctx, cancel := context.WithTimeout(context.Background(), w.timeout())
+// scanWhole reads all of l's range by ScanAll.
+func (w *worker) scanWhole(p *partition, l look, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	route, l := pick(w, w.clients), w.scan(p)
+	route := pick(w, w.clients)
 	c := &call{Kind: readCall, Via: route.label + "-scanall", Partition: p.name, Start: w.now()}
 	items, err := route.client.ScanAll(ctx, p.name, l.span())
 	l.Limit, l.Items = 0, itemsOf(items)
