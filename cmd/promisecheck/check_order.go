@@ -94,6 +94,11 @@ func (k *checker) observations(line timeline, c *call) []*event {
 		return events
 	case c.Kind == commitCall && c.Reply.Outcome == conflict:
 		e.explains = func(s state) bool { return earns(s, c.Bodies, c.Reply) }
+	case c.Kind == readCall && c.Reply.Outcome == conflict && !c.Versioned: // ScanAll makes its own guards
+		if !line.disturbs(c) {
+			k.fail(promiseSnapshot, "no write during the call changed the range of %s", show(c))
+		}
+		return nil
 	case c.Kind == readCall && c.Reply.Outcome == conflict:
 		e.explains = func(s state) bool { return s.guard(c.Guards).same(c.Reply) }
 	case c.Kind == readCall && c.Reply.Outcome == applied && !c.Versioned:
@@ -107,6 +112,17 @@ func (k *checker) observations(line timeline, c *call) []*event {
 		return nil
 	}
 	return []*event{e}
+}
+
+// disturbs reports whether a commit that changed the scan's range can have happened during it.
+func (line timeline) disturbs(scan *call) bool {
+	for i, f := range line.commits {
+		l := &scan.Looks[0]
+		if f.start < scan.End && f.end > scan.Start && !slices.Equal(line.states[i].answer(l), line.states[i+1].answer(l)) {
+			return true
+		}
+	}
+	return false
 }
 
 // place gives each event the earliest position that it can have. That leaves the most
