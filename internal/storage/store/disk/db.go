@@ -120,9 +120,9 @@ type DB struct {
 	written atomic.Int64
 	// batchFiles numbers the files of batches.
 	batchFiles atomic.Uint64
-	// replacing is held while Pebble takes a Replace in. Its iterators
-	// lose the old tables a moment before they see the new ones.
-	replacing sync.RWMutex
+	// ingesting is held while Pebble takes a batch in. It lists the new tables,
+	// and drops those that they replace, a moment before its iterators see them.
+	ingesting sync.Mutex
 }
 
 // Open opens the database in dir. failed is told of errors in background work.

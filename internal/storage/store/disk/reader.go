@@ -45,12 +45,12 @@ func (d *DB) Read(use func(*Reader) error) error {
 	return err
 }
 
-// ReadOneState is Read with a slower reader, whose reads all see the same batches.
+// ReadOneState is Read with a slower reader, whose reads all see the same whole batches. It may wait for one.
 func (d *DB) ReadOneState(use func(*Reader) error) error {
 	return d.Read(func(r *Reader) error {
-		d.replacing.RLock()
+		d.ingesting.Lock()
 		err := r.needIterator()
-		d.replacing.RUnlock()
+		d.ingesting.Unlock()
 		if err != nil {
 			return err
 		}

@@ -18,9 +18,9 @@ type Table struct{ First, Last []byte }
 // Tables returns the tables with keys from start up to end, level by level and
 // in order within a level. A Reader that is made later sees all of them.
 func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
+	d.ingesting.Lock()
 	levels, err := d.db.SSTables(pebble.WithKeyRangeFilter(start, end))
-	// A batch may be in Pebble a moment before it has told the lookups.
-	d.tables.Changed()
+	d.ingesting.Unlock()
 	for _, level := range levels {
 		for i := range level {
 			tables = append(tables, Table{bytes.Clone(level[i].Smallest.UserKey), bytes.Clone(level[i].Largest.UserKey)})
@@ -46,8 +46,6 @@ func (d *DB) Replace(ctx context.Context, start, end []byte, urgent bool, build 
 		return polite, cmp.Or(ctx.Err(), err)
 	}}
 	return b.commit(build, func() error {
-		d.replacing.Lock()
-		defer d.replacing.Unlock()
 		_, err := d.db.IngestAndExcise(ctx, b.paths, nil, nil, pebble.KeyRange{Start: start, End: end})
 		return err
 	})

@@ -48,3 +48,18 @@ func TestAKeyThatIsWrittenAgainIsNeverMissing(t *testing.T) {
 	replace := func(int) error { return d.Replace(t.Context(), key, after(key), true, write) }
 	whileChanging(t, 1000, replace, func() error { return d.lacks(key) })
 }
+
+// Otherwise a collection would take a new pack's values for dead, since it could not yet see their rows.
+func TestAListedTableCanBeRead(t *testing.T) {
+	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	write := func(round int) error {
+		return d.Write(func(b *Batch) error { return b.Set(append([]byte{Apart}, testKey(round)...), []byte("value")) })
+	}
+	whileChanging(t, 300, write, func() error {
+		tables, err := d.Tables([]byte{Apart}, []byte{Apart + 1})
+		if err != nil || len(tables) == 0 {
+			return err
+		}
+		return d.lacks(tables[len(tables)-1].Last)
+	})
+}
