@@ -167,7 +167,7 @@ func TestVerdictLastsUntilForgotten(t *testing.T) {
 }
 
 // scribble flips a bit in the first entry of a log that is open.
-func scribble(t *testing.T, l *Log) {
+func scribble(t *testing.T, l *Log) (again func()) {
 	l.mu.Lock()
 	f := l.segments[0]
 	l.mu.Unlock()
@@ -175,14 +175,30 @@ func scribble(t *testing.T, l *Log) {
 	must(t, err)
 	for r := range records(data, f.salt) {
 		if r.kind == kindEntry {
-			h, err := l.fs.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified)
-			must(t, err)
-			_, err = h.WriteAt([]byte{r.Payload[0] ^ 1}, int64(r.offset+headerSize))
-			must(t, errors.Join(err, h.Sync(), h.Close()))
-			return
+			flip := func() {
+				h, err := l.fs.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified)
+				must(t, err)
+				r.Payload[0] ^= 1
+				_, err = h.WriteAt(r.Payload[:1], int64(r.offset+headerSize))
+				must(t, errors.Join(err, h.Sync(), h.Close()))
+			}
+			flip()
+			return flip
 		}
 	}
 	t.Fatal("the first segment has no entry")
+	return nil
+}
+
+func TestAVerdictThatRelease020RecordedStands(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	l := mustOpen(t, testOptions(mem, nil))
+	l.mu.Lock()
+	err := l.awaitLocked(l.noteLocked(kindDamageFound, 0, nil))
+	l.mu.Unlock()
+	must(t, err)
+	salvaged(t, mem.CrashClone(vfs.CrashCloneCfg{}), "after a crash")
+	must(t, l.Close())
 }
 
 func TestIdleLogConfirmsItsLastRound(t *testing.T) {

@@ -57,8 +57,8 @@ func FuzzOpen(f *testing.F) {
 		for _, id := range l.Shards() {
 			_, spans := l.Shard(id).Held()
 			for _, span := range spans {
-				if got, err := l.Read(id, span, 1000); len(got) == 0 && len(l.Shard(id).Losses()) == 0 {
-					t.Errorf("span %v is held, but a read gives nothing, no loss and error %v", span, err)
+				if got, err := l.Read(id, span, 1000); err != nil || len(got) == 0 && len(l.Shard(id).Losses()) == 0 {
+					t.Errorf("span %v is held, but a read gives %d entries and the error %v, or no loss", span, len(got), err)
 				}
 			}
 		}

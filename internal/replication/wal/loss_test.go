@@ -89,9 +89,14 @@ func TestABadBlockCostsOnlyTheShardThatNeedsIt(t *testing.T) {
 			}
 			runs, err := l.findRuns(0, from(1))
 			must(t, err)
+			toggle, named := func() {}, ""
 			switch path := l.path(runs[0].file); {
 			case is("flipped"):
-				scribble(t, l)
+				flip := scribble(t, l)
+				// The keeper may recycle or remove the file.
+				if named = "entry 1.1 of shard 0"; is("reader") {
+					toggle = flip
+				}
 			case is("removed"):
 				must(t, mem.Remove(path))
 			default:
@@ -107,10 +112,19 @@ func TestABadBlockCostsOnlyTheShardThatNeedsIt(t *testing.T) {
 				t.Fatalf("got %d entries and %v", len(entries), err)
 			}
 			first := cluster.Span{First: 1, Last: 1}
-			if losses := l.Shard(0).Losses(); len(losses) != 1 || losses[0].Span != first || !errors.Is(losses[0].Cause, ErrDamaged) {
+			if losses := l.Shard(0).Losses(); len(losses) != 1 || losses[0].Span != first || !errors.Is(losses[0].Cause, ErrDamaged) ||
+				!strings.Contains(losses[0].Cause.Error(), named) {
 				t.Fatalf("the losses are %v", losses)
 			}
 			must(t, syncAll(l))
+			// The loss must outlast a crash, and not depend on Open finding the damage by itself.
+			toggle()
+			crashed := mustOpen(t, testOptions(mem.CrashClone(vfs.CrashCloneCfg{}), nil))
+			toggle()
+			if crashed.Damaged() || crashed.Shard(0).Floor() != 1 || len(heldBy(crashed, 0)) > 0 {
+				t.Fatalf("after a crash, damaged is %v, and shard 0 holds %v above the floor %d", crashed.Damaged(), heldBy(crashed, 0), crashed.Shard(0).Floor())
+			}
+			must(t, crashed.Close())
 			for range 3 {
 				entries, err := l.Read(1, first, 1)
 				if must(t, err); len(entries) != 1 || l.Damaged() || l.Shard(0).Floor() != 1 || len(heldBy(l, 0)) > 0 {

@@ -109,7 +109,10 @@ func TestRefusals(t *testing.T) {
 	must(t, err)
 	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte("format 1"), []byte("format 2"), 1)))
 	refused(t, fs, "n1", `format version "2"`)
-	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte(`"c"`), []byte(`"b"`), 1)))
+	for _, path := range []string{path, testDir + "/" + identityCopy} {
+		must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte(`"c"`), []byte(`"b"`), 1)))
+	}
+	refused(t, fs, "n1", "checksum")
 	must(t, fs.Remove(testDir+"/"+identityCopy))
 	refused(t, fs, "n1", "checksum")
 	edited := "\ufeff" + strings.ReplaceAll(string(data), "\n", "\r\n\r\n")

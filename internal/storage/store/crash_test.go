@@ -23,6 +23,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/disk"
 )
 
@@ -244,9 +245,15 @@ func TestFlippedBitsAndLostFiles(t *testing.T) {
 }
 
 func TestColdReadOfCorruptBlockDamagesShard(t *testing.T) {
+	for place, size := range map[string]int{"in its row": packs.Least - 1, "in a pack": 20000} {
+		t.Run(place, func(t *testing.T) { readCorruptValue(t, size) })
+	}
+}
+
+func readCorruptValue(t *testing.T, size int) {
 	fs := vfs.NewMem()
 	r := openReplica(t, newEnv(t, fs, 8<<20), "s")
-	r.write(put("a", bytes.Repeat([]byte("x"), 20000)), put("b", nil))
+	r.write(put("a", bytes.Repeat([]byte("x"), size)), put("b", nil))
 	r.flush()
 	good := r.snapshot()
 	check(t, r.Close())
@@ -261,7 +268,7 @@ func TestColdReadOfCorruptBlockDamagesShard(t *testing.T) {
 		t.Fatalf("got %+v, and damaged is %v", o, r.Damaged())
 	}
 	r.install(bytes.NewReader(good))
-	if r.reopen(); r.Damaged() || len(r.get("a").Bytes) != 20000 {
+	if r.reopen(); r.Damaged() || len(r.get("a").Bytes) != size {
 		t.Fatal("the snapshot did not repair the shard")
 	}
 }
