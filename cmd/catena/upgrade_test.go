@@ -1,0 +1,91 @@
+package main
+
+import (
+	"archive/zip"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/cli/launch"
+)
+
+// oldPort is the first of the cluster in cluster-0.2.0.zip, whose members' folders hold their addresses.
+const oldPort = 30860
+
+// unpackRelease020 returns a folder with what testdata/cluster-0.2.0.sh has made.
+func unpackRelease020(s shell) string {
+	archive, err := zip.OpenReader("testdata/cluster-0.2.0.zip")
+	s.must(err)
+	defer archive.Close()
+	dir := s.TempDir()
+	s.must(os.CopyFS(dir, archive))
+	return dir
+}
+
+// awaitOldPorts lets runs of the tests on one machine take turns.
+func awaitOldPorts(s shell) {
+	for {
+		guard, err := net.Listen("tcp", launch.Loopback(oldPort-1))
+		if err == nil {
+			s.Cleanup(func() { _ = guard.Close() })
+			return
+		}
+		s.must(s.ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func checkOldIDs(s shell) {
+	s.prints("12\n", "add", "realm-1", "gold", "7", "--expiring-id", "01980000-0000-7000-8000-000000000001")
+	for realm := 1; realm <= 6; realm++ {
+		s.prints("5\n", "add", "realm-"+strconv.Itoa(realm), "gold", "5", "--id", "order")
+	}
+}
+
+func sortedLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
+
+func TestAKilledClusterOfRelease020OpensWhole(t *testing.T) {
+	s := newShell(t, launch.Loopback(oldPort))
+	awaitOldPorts(s)
+	dir := filepath.Join(unpackRelease020(s), "cluster")
+	var want strings.Builder
+	for realm, gold := range []int{112, 105, 105, 105, 105, 105} {
+		name := fmt.Sprint("realm-", realm+1)
+		fmt.Fprintf(&want, `{"partition":%q,"key":"ann/save","value":"%30000s"}`+"\n", name, name+" ann")
+		fmt.Fprintf(&want, `{"partition":%q,"key":"dee/save","value":"%20000s"}`+"\n", name, name+" dee")
+		fmt.Fprintf(&want, `{"partition":%q,"key":"gold","counter":"%d"}`+"\n", name, gold)
+	}
+	// The second start is on what the first has made of the folders.
+	for range 2 {
+		up := s.start(s.command("up", "--dir", dir, "--memory", "1GiB"))
+		up.await("ready")
+		checkOldIDs(s)
+		s.prints("105\n", "add", "realm-2", "gold", "100", "--id", "late-order")
+		if got := sortedLines(s.ok("export")); !slices.Equal(got, sortedLines(want.String())) {
+			t.Fatalf("the keys are %.70q", got)
+		}
+		s.ok("wait", "--timeout", patience.String())
+		s.ok("verify")
+		up.signal(syscall.SIGTERM)
+		up.exits(0)
+	}
+}
+
+func TestABackupOfRelease020Restores(t *testing.T) {
+	_, s := smallCluster(t, 3)
+	dir := unpackRelease020(s)
+	want, err := os.ReadFile(filepath.Join(dir, "backup.jsonl"))
+	s.must(err)
+	s.ok("restore", filepath.Join(dir, "backup"))
+	checkOldIDs(s)
+	if got := sortedLines(s.ok("export")); !slices.Equal(got, sortedLines(string(want))) {
+		t.Fatalf("the keys are %.70q", got)
+	}
+}
