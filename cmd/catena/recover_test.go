@@ -102,6 +102,24 @@ func TestALateNodeKeepsTheWriteThatARecoveryLeftOut(t *testing.T) {
 	s.ok("verify")
 }
 
+func TestAKeptCopyOutlastsARebuildOfTheMembershipService(t *testing.T) {
+	t.Parallel()
+	c, shell := restartWithOldCopies(t)
+	s := &site{shell: shell, Cluster: c}
+	s.ok(s.offer(c, "recover --without node3")...)
+	s.ok("put", "realm", "other", "value")
+	s.startEach(c.Process("node3"))
+	s.offer(c, "discard node3")
+
+	s.wipe(c.Members()...)
+	s.startEach(c.Members()...)
+	s.ok("rebuild-membership", "--nodes", "3")
+	s.prints("value\n", "get", "realm", "other")
+	s.ok(s.offer(c, "discard node3")...)
+	s.must(c.WaitWhole(s.ctx))
+	s.ok("verify")
+}
+
 func (s shell) fetch(url string) string {
 	s.Helper()
 	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, url, nil)

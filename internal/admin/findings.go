@@ -116,7 +116,7 @@ func (s *Status) Summary() string {
 		return "Nothing is known about the shards yet."
 	}
 	groups, start := s.ByCondition(), "Of"
-	if !s.Current {
+	if !s.Current || s.Rebuild != nil {
 		start = "As last known, of"
 	}
 	full := s.OutOfRoom()
@@ -126,6 +126,15 @@ func (s *Status) Summary() string {
 		summary += fmt.Sprintf(" For want of disk space, %d can take no more data.", full)
 	}
 	return summary
+}
+
+// lastResort names the rebuild, unless most members are running and so have a better command to offer.
+func (s *Status) lastResort() string {
+	running := slices.DeleteFunc(slices.Clone(s.Membership), func(m ServiceMember) bool { return m.State == ServiceDown })
+	if 2*len(running) > len(s.Membership) {
+		return ""
+	}
+	return orRebuild
 }
 
 // Findings says what is wrong and what the cluster waits for, the worst first.
@@ -149,9 +158,9 @@ func (s *Status) Findings() []string {
 		f.shards(groups[Moving], "is moving, with all its copies", "are moving, with all their copies")
 		f.shards(slices.DeleteFunc(groups[Whole], func(s *Shard) bool { return s.Problem == "" }), "is whole, with a warning", "are whole, with a warning")
 	case len(s.Shards) == 0:
-		f.add("the membership service is unreachable or has no quorum, and this process has had no map from it yet" + orRebuild)
+		f.add("the membership service is unreachable or has no quorum, and this process has had no map from it yet" + s.lastResort())
 	default:
-		f.add(Unreachable)
+		f.add(noQuorum + s.lastResort())
 	}
 	f.members(s.Membership)
 	return f

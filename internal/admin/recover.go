@@ -34,7 +34,11 @@ func (s *Status) KeptCopies() map[cluster.NodeName][]cluster.ShardID {
 // recovery offers the one command that ends every wait for an absent node's report.
 func (f *findings) recovery(s *Status) {
 	awaited := map[cluster.NodeName]bool{}
+	risk := "That loses nothing, unless the other nodes' folders are older copies, such as restored snapshots"
 	for _, shard := range s.Shards {
+		if shard.Unsure && len(shard.RecoversWithout) > 0 {
+			risk = "That can lose acknowledged writes, since a shard's last chain may be among the absent nodes"
+		}
 		for _, node := range shard.RecoversWithout {
 			awaited[node] = true
 		}
@@ -57,8 +61,7 @@ func (f *findings) recovery(s *Status) {
 		}
 		without = append(without, names...)
 	}
-	f.add("if those nodes cannot be started soon, the shards can go on without them. That loses nothing, unless the other nodes' folders " +
-		"are older copies, such as restored snapshots: " + RecoverCommand(without))
+	f.add("if those nodes cannot be started soon, the shards can go on without them. " + risk + ": " + RecoverCommand(without))
 }
 
 // RecoverCommand returns the command line that goes on without these nodes, racks or members.

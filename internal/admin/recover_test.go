@@ -42,3 +42,12 @@ func TestMembersThatWaitForTheSameShareAFinding(t *testing.T) {
 		t.Errorf("the findings are %q", got)
 	}
 }
+
+func TestARebuildIsNamedOnlyWhenMostMembersAreDown(t *testing.T) {
+	for second, want := range map[ServiceState]bool{ServiceWaiting: false, ServiceDown: true} {
+		s := Status{Membership: []ServiceMember{{State: ServiceWaiting}, {State: second}, {State: ServiceDown}}}
+		if text := strings.Join(s.Findings(), "\n"); strings.Contains(text, "rebuild-membership") != want {
+			t.Errorf("with a second member that is %s, the findings are:\n%s", second, text)
+		}
+	}
+}

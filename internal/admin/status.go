@@ -14,9 +14,12 @@ import (
 const StatusPath = "/v1/status"
 
 // Unreachable is the problem of a status that is not current.
-const Unreachable = "the membership service is unreachable or has no quorum, so this is the last known state; healthy chains carry on, but none can be repaired" + orRebuild
+const Unreachable = noQuorum + orRebuild
 
-const orRebuild = ". If most members are lost for good or have new addresses, start all members with empty folders and run `catena rebuild-membership`"
+const (
+	noQuorum  = "the membership service is unreachable or has no quorum, so this is the last known state; healthy chains carry on, but none can be repaired"
+	orRebuild = ". If most members are lost for good or have new addresses, start all members with empty folders and run `catena rebuild-membership`"
+)
 
 // Status describes a cluster.
 type Status struct {
@@ -35,7 +38,7 @@ type Status struct {
 	Membership []ServiceMember `json:"membership"`
 	Nodes      []Node          `json:"nodes"`
 	Shards     []Shard         `json:"shards"`
-	// Rebuild is set, and the nodes and shards are left out, while the service waits to be rebuilt.
+	// Rebuild is set while the service waits to be rebuilt. Only a node then lists nodes and shards, as it last knew them.
 	Rebuild *RebuildNeed `json:"rebuild,omitempty"`
 }
 
@@ -106,6 +109,8 @@ type Shard struct {
 	WaitsFor []cluster.NodeName `json:"waits_for,omitempty"`
 	// RecoversWithout lists the absent nodes that Client.RecoverWithout would end the wait for.
 	RecoversWithout []cluster.NodeName `json:"recovers_without,omitempty"`
+	// Unsure is set while a rebuilt service cannot tell which chain was the last. It may be among the absent nodes.
+	Unsure bool `json:"unsure,omitempty"`
 	// KeptBy lists the nodes that keep a copy with writes which the chain lacks.
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 }

@@ -81,7 +81,7 @@ func (s *service) describe(leading bool) *admin.Status {
 		shard := &status.Shards[i]
 		e := planner.Explain(shard.ID)
 		shard.Available, shard.Whole, shard.Problem, shard.WaitsFor = e.Available, e.Whole, e.Problem, e.WaitsFor
-		shard.RecoversWithout, shard.KeptBy = e.RecoversWithout, e.KeptBy
+		shard.RecoversWithout, shard.Unsure, shard.KeptBy = e.RecoversWithout, e.Unsure, e.KeptBy
 		status.Ready, status.Whole = status.Ready && e.Available, status.Whole && e.Whole
 	}
 	return status

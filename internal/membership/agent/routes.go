@@ -100,6 +100,10 @@ func (r relay) Status(ctx context.Context) *admin.Status {
 	defer cancel()
 	theirs, err := client.Status(ctx)
 	ours := admin.Describe(r.Map())
+	if err == nil && theirs.Rebuild != nil && len(ours.Shards) > 0 {
+		// The chains carry on meanwhile, and a backup must be able to find their heads.
+		theirs.Cluster, theirs.Settings, theirs.Nodes, theirs.Shards = ours.Cluster, ours.Settings, ours.Nodes, ours.Shards
+	}
 	if err == nil && (theirs.Current || theirs.Version >= ours.Version) {
 		return theirs
 	}

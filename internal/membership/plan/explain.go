@@ -21,6 +21,8 @@ type Explanation struct {
 	WaitsFor []cluster.NodeName `json:"waits_for,omitempty"`
 	// RecoversWithout lists the nodes that RecoverWithout would end the wait for.
 	RecoversWithout []cluster.NodeName `json:"recovers_without,omitempty"`
+	// Unsure is set if those nodes may hold a later chain than any that has reported.
+	Unsure bool `json:"unsure,omitempty"`
 	// KeptBy lists the nodes that keep a copy under an alarm.
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 }
@@ -192,6 +194,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	case !s.record.Unsure:
 		e.note("no full member stayed up")
 	case s.record.Config.Recovery.Assembly == nil:
+		e.Unsure = true
 		e.note("the rebuilt membership service cannot tell which of its chains was the last")
 	}
 	if a := s.record.Config.Recovery.Assembly; a != nil {
