@@ -41,6 +41,8 @@ The second was the rule that I was given as a minimum. It fails when A is gone: 
 
 I first designed a survey stage before the seal, and then saw that listing every absent node as a member of the last open epoch makes the ordinary recovery do the waiting, with its messages, `destroyed`, `recover --without` and `accept-loss`. The proof only narrows that list.
 
+The last rule was still too weak. If A comes back from a copy that was made in epoch 5, then A, B and C all report with their disks, and the shard served a value from before an acknowledged write. That is one failure. The limit was documented, and the simulator left the case out, until the independent check ran it on real processes. No folder can show that it is a copy, so the proof now needs members that have not restarted, and the simulator has no such exception. It costs a `recover --without` after a power cut that loses the service and leaves a node dark. In 10,000 seeds the memos vouch for 689 shards, against 2,542 before. Neither rule fails one of those seeds, so only the scripted case guards this.
+
 ## What the simulator found
 
 - A member of the newest chain that had never heard of it was not asked, so it did not count as a witness, and the shard stayed down within f failures (seed 138206 at the time).

@@ -221,9 +221,9 @@ func TestRebuildNamesTheShardsThatAStoppedNodeHolds(t *testing.T) {
 	before := s.status()
 	// This node is in some chains, and not in all.
 	late := slices.MinFunc(before.Nodes, func(a, b admin.Node) int { return a.Replicas - b.Replicas }).Name
-	s.KillAll()
 	s.wipe(s.Members()...)
-	s.startEach(slices.DeleteFunc(s.All(), func(p *testcluster.Process) bool { return p.Name == string(late) })...)
+	testcluster.Kill(slices.DeleteFunc(s.Nodes(), func(p *testcluster.Process) bool { return p.Name != string(late) })...)
+	s.startEach(s.Members()...)
 	s.awaitReports(4)
 	s.ok("rebuild-membership", "--nodes", "5", "--stopped", string(late), "--timeout", "1s")
 	s.awaitStatus("exactly the other shards take writes", func(status *admin.Status) bool {
@@ -232,6 +232,25 @@ func TestRebuildNamesTheShardsThatAStoppedNodeHolds(t *testing.T) {
 			return shard.Available == held || slices.Contains(shard.WaitsFor, late) != held
 		})
 	})
+	s.must(s.StartAll())
+	s.checkIntact()
+}
+
+// No folder shows that it is an older copy, so nodes that have restarted cannot prove that their chain was the last.
+func TestRebuildAfterAPowerCutWaitsForAStoppedNodeOrTheOperator(t *testing.T) {
+	s := newSite(t, 5)
+	s.pay(1)
+	late := slices.MinFunc(s.status().Nodes, func(a, b admin.Node) int { return a.Replicas - b.Replicas }).Name
+	s.KillAll()
+	s.wipe(s.Members()...)
+	s.startEach(slices.DeleteFunc(s.All(), func(p *testcluster.Process) bool { return p.Name == string(late) })...)
+	s.awaitReports(4)
+	s.ok("rebuild-membership", "--nodes", "5", "--stopped", string(late), "--timeout", "1s")
+	s.awaitStatus("every shard waits for the stopped node", func(status *admin.Status) bool {
+		return len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, func(shard admin.Shard) bool { return !slices.Contains(shard.RecoversWithout, late) })
+	})
+	s.ok("recover", "--without", string(late))
+	s.pay(1)
 	s.must(s.StartAll())
 	s.checkIntact()
 }

@@ -215,11 +215,10 @@ func (w *world) countLoss(n *node, shards []*shard) bool {
 
 // swapDisk restarts n with another disk, if the contract covers that.
 func (w *world) swapDisk(n *node, other disk, length time.Duration) bool {
-	shards, old := w.shardsOf(n), len(other.runs) > 0
-	if old && w.stoppedNodes || !w.countLoss(n, shards) {
+	shards := w.shardsOf(n)
+	if !w.countLoss(n, shards) {
 		return false
 	}
-	w.oldDisks = w.oldDisks || old
 	w.counts[LostDisks]++
 	w.outage(n, true, length)
 	w.logf("%s gets a disk with the runs %x", n.name, other.runs)

@@ -19,9 +19,6 @@ type disaster struct {
 	oldState []byte
 	// operating is set once the operator watches for a service to rebuild.
 	operating bool
-	// No folder can show that it is an old copy, so the contract does not cover a
-	// rebuild that meets both old disks and stopped nodes.
-	oldDisks, stoppedNodes bool
 }
 
 // strikeService loses all members' folders, or puts older ones back. Machines may go with them.
@@ -162,7 +159,7 @@ func (w *world) rebuild(l *leader, patient bool) *plan.Change {
 		case slices.Contains(need.Reported, n.name):
 		case n.destroyed || n.disk.binding.Cluster == "":
 			a.Destroyed = append(a.Destroyed, n.name)
-		case patient || w.oldDisks:
+		case patient:
 			return nil
 		default:
 			// A node that is merely out of reach is named too, since its chains must be safe even so.
@@ -171,9 +168,6 @@ func (w *world) rebuild(l *leader, patient bool) *plan.Change {
 	}
 	change, err := l.planner.Rebuild(a, w.random.Uint32())
 	w.logf("the operator rebuilds the service with %+v (%v)", a, err)
-	if err == nil && len(a.Stopped) > 0 {
-		w.stoppedNodes = true
-	}
 	return change
 }
 

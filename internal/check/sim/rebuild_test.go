@@ -56,18 +56,23 @@ func (s script) requireWaitFor(nodes ...*node) {
 
 // If epoch 5 was A, B, C and epoch 6 is A, D, E, then B and C alone look complete.
 func TestRebuildIsNotFooledByAChainThatWasLeftBehind(t *testing.T) {
-	for _, fateOfA := range []string{"stopped", "destroyed", "emptied", "running", "without memos"} {
+	for _, fateOfA := range []string{"stopped", "destroyed", "emptied", "running", "rolled back", "without memos"} {
 		t.Run(fateOfA, func(t *testing.T) {
 			play(t, 5, 3, func(s script) {
 				s.write()
 				old := s.members()
 				a, survivors := old[0], old[1:]
+				s.runFor(tick)
+				image := a.disk.clone()
 				s.leaveBehind(survivors...)
 				newcomers := slices.DeleteFunc(s.members(), func(n *node) bool { return n == a })
 				switch fateOfA {
 				case "destroyed", "emptied":
 					s.wipe(a)
 					a.destroyed = fateOfA == "destroyed"
+				case "rolled back":
+					s.require(s.swapDisk(a, image, forever), "the script goes beyond the contract")
+					survivors = old
 				case "running", "without memos":
 					survivors = old
 				}
@@ -109,13 +114,21 @@ func TestRebuildSeesThroughAnErasedCopy(t *testing.T) {
 	})
 }
 
-func TestRebuildVouchesForAChainThatHasReportedInFull(t *testing.T) {
+func TestRebuildVouchesForAChainThatHasStayedUp(t *testing.T) {
 	play(t, 5, 3, func(s script) {
 		s.write()
-		s.runFor(tick)
-		s.loseEverything(false, s.members()...)
+		s.runFor(time.Second)
+		for _, n := range s.nodes {
+			if !slices.Contains(s.members(), n) {
+				s.stop(n, true)
+			}
+		}
+		s.loseState(false)
+		s.elect()
 		s.rebuildFrom(3)
+		s.await("an open epoch", func() bool { return s.config.Open })
 		s.write()
+		s.require(s.counts[ProvenShards] == 1, "the memos proved nothing")
 		s.require(s.counter(s.committed()) == 2 && s.config.Epoch.Generation() == 1, "the shard did not carry on")
 	})
 }
@@ -158,11 +171,13 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 					s.runFor(time.Minute)
 					s.write()
 
-					// The chain has mended the old disks.
-					s.oldDisks = false
 					survivors := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == late && fate == "alarmed and stopped" })
 					s.loseEverything(false, survivors...)
 					s.rebuildFrom(len(survivors))
+					if fate == "alarmed and stopped" {
+						s.requireWaitFor(late)
+						s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{string(late.name)}) })
+					}
 					s.write()
 					s.start(late)
 					s.runFor(time.Minute)

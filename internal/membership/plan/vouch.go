@@ -47,15 +47,16 @@ func newestChain(memos []memo) (newest cluster.Memo) {
 // the newest chain is the last that opened.
 //
 // Before a later epoch can open, a member of that chain logs a later configuration
-// or a seal. So the proof needs the word of every member, and its disk: a lost
-// one may have been the only link to a chain among the absent nodes.
+// or a seal. So the proof needs the word of every member, and none may have restarted.
+// A lost disk may have been the only link to a chain among the absent nodes, and so may
+// one that is now an older copy, which nothing in its folder shows.
 func (p *Planner) vouch(s *shard) {
 	if !s.record.Unsure {
 		return
 	}
 	chain, generation := newestChain(s.memos), p.state.binding.Generation
 	stayed := func(member cluster.Member) bool {
-		return p.node(member.Node).hasDisk(member.Run) && slices.ContainsFunc(s.memos, func(m memo) bool {
+		return p.node(member.Node).Peer == member.Peer && slices.ContainsFunc(s.memos, func(m memo) bool {
 			return m.from == member.Node && m.Epoch == chain.Epoch && (m.Sealed == 0 || m.Sealed.Generation() == generation)
 		})
 	}
