@@ -7,11 +7,11 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// LateNode is a node that a recovery went on without, on an operator's word. If
-// the other members' disks were old copies, it alone has the newest writes. After
-// a rebuild of the service, any node may have been such a one.
-type LateNode struct {
-	Node cluster.NodeName `json:"node"`
+// LateNodes are those that one recovery went on without, on an operator's word. If
+// the other members' disks were old copies, they alone have the newest writes. After
+// a rebuild of the service, any node may have been among them.
+type LateNodes struct {
+	Nodes []cluster.NodeName `json:"nodes"`
 	// Table is the history that the recovery chose. The seal owns all that follows its end.
 	Table cluster.EpochTable `json:"table"`
 }
@@ -76,16 +76,16 @@ func (p *Planner) dispensable(s *shard) []*node {
 }
 
 // lateNodes returns those that may hold acknowledged writes which the assembly leaves out.
-func (p *Planner) lateNodes(s *shard, t *tally, a *cluster.Assembly) (late []LateNode) {
+func (p *Planner) lateNodes(s *shard, t *tally, a *cluster.Assembly) LateNodes {
 	r := s.record
-	history := a.History(r.Config.Epoch)
+	late := LateNodes{Table: a.History(r.Config.Epoch)}
 	for _, n := range p.lookUp(r.Config.Recovery.Asked) {
 		i := slices.IndexFunc(t.pieces, func(c piece) bool { return c.from == n })
 		doubtful := false
 		switch {
 		case r.barred(n.Node):
 		case i >= 0:
-			doubtful = r.wouldLose(t.pieces[i], history)
+			doubtful = r.wouldLose(t.pieces[i], late.Table)
 		case r.Rebuilt:
 			doubtful = true
 		case indexOf(r.LastOpen, n.Node) < 0:
@@ -94,7 +94,7 @@ func (p *Planner) lateNodes(s *shard, t *tally, a *cluster.Assembly) (late []Lat
 			doubtful = !t.survivor || len(r.Without) > 0
 		}
 		if doubtful {
-			late = append(late, LateNode{n.Node, history})
+			late.Nodes = append(late.Nodes, n.Node)
 		}
 	}
 	return late
@@ -122,8 +122,7 @@ func leftOut(h *cluster.Holdings, history cluster.EpochTable) (cluster.Position,
 // late under the alarm. That ends as soon as the folder stops vouching for its run, as after
 // damage to the log, and whatever the node still holds must then be checked again.
 func (p *Planner) checkLate(s *shard) {
-	for _, late := range s.record.Late {
-		n := p.node(late.Node)
+	for _, n := range p.lookUp(s.record.Config.Late) {
 		holdings := s.claim(n, n.Peer).Holdings
 		if n.gone() && n.record.Removed {
 			p.admitLate(s, n)
@@ -131,7 +130,7 @@ func (p *Planner) checkLate(s *shard) {
 		if holdings == nil || n.gone() || s.record.alarmed(n.Node) {
 			continue
 		}
-		switch last, lost := leftOut(holdings, late.Table); {
+		switch last, lost := leftOut(holdings, s.record.historyFor(n.Node)); {
 		case !lost:
 			p.admitLate(s, n)
 		case !s.missedByAssembly(n):
@@ -145,9 +144,12 @@ func (p *Planner) checkLate(s *shard) {
 }
 
 func (p *Planner) admitLate(s *shard, n *node) {
-	p.edit(s, func(r *ShardRecord) {
-		r.setLate(slices.DeleteFunc(slices.Clone(r.Late), func(l LateNode) bool { return l.Node == n.Node }))
-	})
+	p.edit(s, func(r *ShardRecord) { r.forgetLate(func(name cluster.NodeName) bool { return name == n.Node }) })
+}
+
+// historyFor returns what a late node's copy is to be checked against.
+func (r *ShardRecord) historyFor(name cluster.NodeName) cluster.EpochTable {
+	return r.Late[slices.IndexFunc(r.Late, func(l LateNodes) bool { return slices.Contains(l.Nodes, name) })].Table
 }
 
 // missedByAssembly reports whether n has come while the recovery that went on
@@ -166,12 +168,22 @@ func (r *ShardRecord) forgetLateMembers() {
 		return slices.Contains(r.Config.Late, name) && indexOf(r.LastOpen, name) >= 0
 	}
 	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return lateMember(a.Node) && !a.Discard && (r.Rebuilt || len(r.Without) > 0) })
-	r.setLate(slices.DeleteFunc(slices.Clone(r.Late), func(l LateNode) bool { return lateMember(l.Node) && !r.alarmed(l.Node) }))
+	r.forgetLate(func(name cluster.NodeName) bool { return lateMember(name) && !r.alarmed(name) })
 }
 
-func (r *ShardRecord) setLate(late []LateNode) {
-	r.Late, r.Config.Late = late, nil
+func (r *ShardRecord) forgetLate(forget func(cluster.NodeName) bool) {
+	late := slices.Clone(r.Late)
+	for i := range late {
+		late[i].Nodes = slices.DeleteFunc(slices.Clone(late[i].Nodes), forget)
+	}
+	r.setLate(late)
+}
+
+func (r *ShardRecord) setLate(late []LateNodes) {
+	r.Late, r.Config.Late = nil, nil
 	for _, l := range late {
-		r.Config.Late = append(r.Config.Late, l.Node)
+		if len(l.Nodes) > 0 {
+			r.Late, r.Config.Late = append(r.Late, l), append(r.Config.Late, l.Nodes...)
+		}
 	}
 }

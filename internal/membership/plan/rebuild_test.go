@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -83,6 +85,31 @@ func TestANodeThatWasRemovedAfterARebuildCannotBringItsCopiesBack(t *testing.T) 
 	}
 	if err := p.Register(0, survivor("b", cluster.Binding{}, 0)); err != nil {
 		t.Errorf("with an empty folder it gets the error %v", err)
+	}
+}
+
+// Every absent node is late for every shard, and Raft cannot carry a change of any size.
+func TestLateNodesShareOneCopyOfTheHistory(t *testing.T) {
+	state := NewState("new", cluster.Settings{Shards: 1, Replicas: 3, MinCopies: 2})
+	p, attestation := NewPlanner(state, Options{}, 0), Attestation{Nodes: 31}
+	for i := range 30 {
+		attestation.Destroyed = append(attestation.Destroyed, cluster.NodeName(fmt.Sprint("n", i)))
+	}
+	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 1))
+	change, err := p.Rebuild(attestation, 7)
+	if err != nil || state.Apply(change) != nil {
+		t.Fatalf("the rebuild fails: %v", err)
+	}
+	p = NewPlanner(state, Options{}, 0)
+	a, end := survivor("a", state.Binding(), 1), cluster.Position{Epoch: 1, Seq: 4242}
+	if err := p.Register(0, a); err != nil {
+		t.Fatal(err)
+	}
+	p.Report(0, a.Peer, cluster.Report{Epoch: state.Shard(0).Config.Epoch, Holdings: &cluster.Holdings{Table: cluster.EpochTable{end}, Last: end, Database: end}})
+	record := p.Plan(0).Shards[0]
+	text, err := json.Marshal(record.Late)
+	if copies := strings.Count(string(text), "4242"); err != nil || len(record.Config.Late) != 30 || copies != 1 {
+		t.Errorf("%d late nodes have %d copies of the history (%v)", len(record.Config.Late), copies, err)
 	}
 }
 

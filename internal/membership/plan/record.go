@@ -45,7 +45,7 @@ type ShardRecord struct {
 	// forgotten which nodes were late or had alarms, so it checks every copy.
 	Rebuilt bool `json:"rebuilt,omitempty"`
 	// Late has the nodes of Config.Late, with the history that each is to be checked against.
-	Late []LateNode `json:"late,omitempty"`
+	Late []LateNodes `json:"late,omitempty"`
 }
 
 // Alarm says that a copy has writes which the chain lacks. It keeps the node out

@@ -54,7 +54,7 @@ func (p *Planner) recover(s *shard) {
 	late := p.lateNodes(s, t, assembly)
 	p.edit(s, func(r *ShardRecord) {
 		r.Config.Recovery = &cluster.Recovery{Asked: recovery.Asked, Assembly: assembly}
-		r.setLate(slices.Concat(r.Late, late))
+		r.setLate(append(slices.Clip(r.Late), late))
 	})
 }
 
