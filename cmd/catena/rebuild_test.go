@@ -160,6 +160,7 @@ func TestRebuildUnderRunningNodesAfterAllMembersAreEmptied(t *testing.T) {
 		s.startEach(s.Members()...)
 		s.awaitReports(4)
 		s.pay(s.rounds + 1)
+		s.ok("backup", filepath.Join(t.TempDir(), "backup"))
 		s.ok("rebuild-membership", "--nodes", "4")
 		s.checkIntact()
 		read()
@@ -270,6 +271,9 @@ func TestRebuildFromAFolderOfRelease020(t *testing.T) {
 	s.awaitStatus("every shard waits for the stopped node", func(status *admin.Status) bool {
 		return len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, func(shard admin.Shard) bool { return !slices.Contains(shard.RecoversWithout, "node2") })
 	})
+	if out := s.ok("status"); strings.Contains(out, "loses nothing") || !strings.Contains(out, "can lose acknowledged writes") {
+		t.Errorf("the status understates the risk of going on:\n%s", out)
+	}
 	s.must(s.StartAll())
 	s.checkIntact()
 }
