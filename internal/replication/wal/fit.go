@@ -29,7 +29,14 @@ func (l *Log) Fit(bytes int64) {
 		}
 	}
 	// Segments go only when a new one begins, which an idle log would never get to.
-	if !l.leaveEarly && !l.closing && l.oversizedLocked() {
+	if l.oversizedLocked() {
+		l.leaveEarlyLocked()
+	}
+}
+
+// leaveEarlyLocked has a new segment begun after the next round.
+func (l *Log) leaveEarlyLocked() {
+	if !l.leaveEarly && !l.closing {
 		l.leaveEarly = true
 		l.noteLocked(kindMark, 0, nil)
 	}

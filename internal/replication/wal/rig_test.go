@@ -205,6 +205,12 @@ func (r *rig) step() error {
 			return err
 		}
 		return r.now.allows(got)
+	case n < 168:
+		// Fit does this to a log that is larger than the rig's.
+		r.log.mu.Lock()
+		r.log.leaveEarlyLocked()
+		r.log.mu.Unlock()
+		fallthrough
 	default:
 		return syncAll(r.log)
 	}
