@@ -23,8 +23,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/packs"
 )
 
 // history is a log with the digest of the state after each part of it, found by replay.
