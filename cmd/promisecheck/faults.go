@@ -26,7 +26,7 @@ func (n *nemesis) deck() []step {
 		return []step{n.fillWithData, n.fillWithData, n.clutterOne, n.clutterAll, n.starve}
 	}
 	folders := []step{n.harmFiles, n.harmFiles, n.blackoutWithHarm, n.blackoutWithHarm,
-		n.loseService, n.rollBackService, n.loseServiceInRepair, n.loseServiceAndDisks}
+		n.loseService, n.rollBackService, n.loseServiceInRepair, n.loseServiceWithOldDisk, n.loseServiceAndDisks}
 	if n.load.options.Folders {
 		return slices.Concat(folders, folders, []step{n.blackoutWithLateNode})
 	}

@@ -32,7 +32,20 @@ func (n *nemesis) loseServiceInRepair() error {
 	behind, late := nodes[:tolerated], nodes[tolerated:][:1+n.random.IntN(tolerated)]
 	return steps(n.healed, n.send(syscall.SIGKILL, behind...), n.wait([]int{500, 5000}[n.random.IntN(2)]),
 		n.send(syscall.SIGKILL, n.everyone()...), wipe(n.members...), n.restart(100, without(n.everyone(), late)...),
-		n.rebuild("--stopped", late), n.wait(3000), n.restart(300, late...), n.healed)
+		n.rebuild("--stopped", late), n.wait(3000), n.restart(300, late...), n.healed, n.discardKept)
+}
+
+// loseServiceWithOldDisk brings a whole chain back as it once was. Its one member that knew of
+// the later chain has an older folder, and the others that did come late.
+func (n *nemesis) loseServiceWithOldDisk() error {
+	chain, err := n.chain()
+	if err != nil {
+		return err
+	}
+	late := without(n.nodes, chain)
+	return steps(n.keepCopies(chain[0]), n.send(syscall.SIGKILL, chain[1:]...), n.serving("with f nodes down"), n.wait(5000),
+		n.send(syscall.SIGKILL, n.everyone()...), wipe(n.members...), rollBack(chain[0]), n.restart(100, without(n.everyone(), late)...),
+		n.rebuild("--stopped", late), n.wait(3000), n.restart(300, late...), n.healed, n.discardKept)
 }
 
 // loseServiceAndDisks is the loss of hosts that had both members and nodes.
@@ -44,6 +57,18 @@ func (n *nemesis) loseServiceAndDisks() error {
 	}
 	return steps(n.healed, n.send(syscall.SIGKILL, down...), wipe(n.members...), wipe(lost...), n.restart(100, without(down, lost)...),
 		n.rebuild("--destroyed", lost), n.serving("after a rebuild without up to f disks"), n.restart(300, lost...), n.healed)
+}
+
+// discardKept follows the manual for a head that failed with writes in flight, and keeps them after a
+// rebuild. Its node would otherwise be no spare for that shard. The history shows any that was acknowledged.
+func (n *nemesis) discardKept() error {
+	for _, p := range n.nodes {
+		keeps := func(s shardStatus) bool { return slices.Contains(s.KeptBy, p.name) }
+		if err := n.attend(func(s shardStatus) bool { return !keeps(s) }, keeps, "discard", p.name)(); err != nil {
+			return err
+		}
+	}
+	return n.healed()
 }
 
 // rebuild repeats the command of docs/membership-rebuild.md until the nodes have reported and it
