@@ -166,3 +166,64 @@ A fourth model listed the promises again, and ran the checker at 5ce157d without
 - Seeds 201, 203 and 205 never started, since a run of the tests held their port.
 - On a cluster of its own, under recorded load, it upgraded from de290b1 twice, stopped nodes 14 times during a compaction, and flipped bits in large values six times. No answer was wrong, and only the damaged replicas were rebuilt.
 - `catena verify` printed only that the replicas agreed, after one had met damage and been rebuilt. It now says why it repeated a comparison.
+
+## Full disks, damaged files and rebuilds
+
+A fifth model listed the promises of the release after 0.2.0, and extended the checker from the documents. It read the implementation only after it had reproduced the violation below, and only the recovery and its tests.
+
+| Promise | Added check |
+|---|---|
+| `DISK_FULL` is retryable, has no effect, follows the look-up of the ID and leaves the ID free | The model, for every call. IDs that were turned away are used again once there is room, half of them with another body |
+| Reads, replays, deletes, Resolve, failovers and restarts go on when data fills the disks; deleting it lets writes resume | `--disk`: each is demanded on 48 partitions, before and after a crash, a freeze or a blackout |
+| A full member is replaced; nodes start on disks that another program has filled | One disk is filled, or all. In a third episode the reserve is taken too, and only right answers are demanded |
+| No time stands in for a late node | Two members come back from old or empty folders, and the third 35 to 47 s later. It was at most 12 s, which the old grace of 30 s would have passed |
+| Running nodes serve while the service is lost or old; a rebuild keeps data and IDs, and clients carry on | The members' folders are emptied or rolled back: under running nodes, in a blackout during a repair with `--stopped` nodes, with `--destroyed` ones, and beside a rolled-back node |
+| A damaged file is one failure, and never gives an older answer | One file on each of 1 or 2 stopped nodes is flipped, cut, removed or put back, also in a blackout. `verify` must then pass |
+| Values of 4 KiB or more stay right while they are collected | `--saves`. In a trial of 60 s a node flushed 7,849 of them, about 240 MB, and its databases ended at 50 MB |
+| Scans are right after many deletes; `ScanAll` is one snapshot, and conflicts only if its range was written | `--crowds`. Before, no `ScanAll` under load had a second page |
+| `null` is an error that names the field, and leaves the ID free | The limits check |
+
+**Still not checked here:** unreadable blocks, damage to a member's files, dark members, new addresses, seeds of another cluster, `import`, backups on a full disk, limits on open files, DNS and certificates. That a shard waits beyond f. That space is back within two minutes on a disk that is not full.
+
+### What it found
+
+**A rebuild lost an acknowledged write after one failure.** Reading the documents side by side showed it: the guarantees count a rolled-back disk as one failure, and the page on rebuilds listed an exception. On real processes: put `old` on A, B, C, and copy A's folder. Kill B and C, and put `new` on A, D, E. Kill everything, empty the members' folders, start A from the copy with B and C, and rebuild with `--stopped D,E`. Reads gave `old`. At 5acadb1, D and E erased their copies when they returned; by 4166e2a they kept them under an alarm. The shard now waits, and reads give `new`. [The rebuild's journal](membership-rebuild.md#when-to-vouch) has the rule. The checker's episode for this fails on the build before the fix, and passes after it.
+
+**The checker was wrong once.** Seed 304 reported a `ScanAll` that ended with `ErrConflict`, which the API reference allows. The model had taken it for the failure of a caller's guard. It now demands a write to the range during the call, and the saved history of 610,514 calls passes. The error said "starved by writers" after a single run that had met the deadline.
+
+Four statements of the guarantees were untrue, and are corrected: that only a full disk ends a call early; that addresses of different clusters are always an error; that deletes and Resolve always go on when a disk is full (seed 305 had 1,411 Resolves turned away); and that running nodes keep serving without the service, which holds only for healthy chains.
+
+As a control, `Scan` in the place of `ScanAll` gave 92 violations in 60 s.
+
+### Runs
+
+On 16 shared cores and a RAM disk, mostly three at once.
+
+| Build | Seed | Flags | Minutes | Calls | Result |
+|---|---|---|---|---|---|
+| 5acadb1, with the checker as it was | 301 | | 3 | 1,190,781 | Passed |
+| 5acadb1 | 302 | `--folders --archive 64` | 4 | 908,081 | Passed |
+| | 303 | `--disk 400` | 3 | 659,727 | Passed |
+| | 304 | `--large 4 --archive 256` | 4 | 610,514 | The checker's error above |
+| | 305 | `--disk 400` | 4 | 1,186,898 | Passed |
+| | 306 | | 4 | 986,791 | Passed |
+| | 307 | `--folders --large 3 --archive 64` | 4 | 825,439 | Passed |
+| Working tree near 4166e2a | 308 | `--disk 400 --large 1` | 3 | 561,667 | Passed |
+| f4bf878, with the fix | 311 | | 4 | 689,369 | Passed |
+| | 312 | `--folders --large 3 --archive 64` | 4 | 614,915 | Passed |
+| | 313 | `--disk 400` | 4 | 708,704 | Passed |
+| ca1f4ff | 331 | | 4 | 813,821 | Passed |
+| | 332 | `--folders --large 3 --archive 64` | 3 | 403,562 | Passed |
+| | 333 | `--disk 400` | 3 | 550,321 | Passed |
+
+With a run of 100 s of the new rebuild episode alone, these had 49 rebuilds, 75 damaged files, 6 late nodes, 24 times that data filled every shard, 728,068 answers of `DISK_FULL` and 3,253 scans of several pages. Writes resumed at most 17 s after the deletes. With `--large`, nodes of 128 MiB peaked at 131 to 148 MiB, and without at 115.
+
+To repeat the check, in about 12 minutes:
+
+```sh
+go build -o bin/ ./cmd/catena ./cmd/promisecheck
+check="bin/promisecheck --binary bin/catena --dir /dev/shm/promisecheck"
+$check --seed 341 --duration 4m
+$check --seed 342 --duration 3m --folders --large 3 --archive 64
+unshare -Urm $check --seed 343 --duration 3m --disk 400
+```
