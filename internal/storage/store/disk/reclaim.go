@@ -2,7 +2,6 @@ package disk
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"time"
 
@@ -74,7 +73,7 @@ func (r *reclaimer) survey(ctx context.Context) {
 	if rough := busy / roughSamples; rough > step && r.deadBytes(rough) < busy/2 {
 		return
 	}
-	samples := r.tables.Sample(r.db, []byte{Apart}, step, runtime.Gosched)
+	samples := r.tables.Sample(r.db, []byte{Apart}, step, giveWay)
 	ranges, dead := deadRanges(samples, oneIn, int(max(r.shared.baseSize/step, 1)))
 	freed := int64(dead) * step
 	if freed >= worthwhile && freed < busy {
@@ -87,7 +86,7 @@ func (r *reclaimer) survey(ctx context.Context) {
 
 // deadBytes estimates them from one sample in every step.
 func (r *reclaimer) deadBytes(step int64) (dead int64) {
-	for _, s := range r.tables.Sample(r.db, []byte{Apart}, step, runtime.Gosched) {
+	for _, s := range r.tables.Sample(r.db, []byte{Apart}, step, giveWay) {
 		if s.Dead {
 			dead += step
 		}

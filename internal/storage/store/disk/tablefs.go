@@ -3,7 +3,6 @@ package disk
 import (
 	"bufio"
 	"errors"
-	"runtime"
 	"strings"
 	"time"
 
@@ -64,7 +63,7 @@ func newTableFile(f vfs.File, pause pauser) vfs.File {
 func (f *tableFile) Write(b []byte) (int, error) {
 	if f.unyielded += len(b); f.unyielded >= yieldEvery && f.polite {
 		f.unyielded = 0
-		runtime.Gosched()
+		giveWay()
 	}
 	for f.unpaused += len(b); f.unpaused >= paceStep; f.unpaused -= paceStep {
 		var err error
