@@ -1,0 +1,106 @@
+# Large values
+
+## The problem
+On Kestrel's shape a trade brings 1/30 of a save, which is 1,733 bytes for each of three replicas. Earlier profiles of
+659e095 put it at 22,500 disk bytes: 6,400 of log, 5,300 of flushes and 10,700 of merges. Without saves, merges wrote at
+most 220. A save lies among its player's counters, so every merge of those rewrote it. [kestrel-shape.md](kestrel-shape.md)
+has the benchmark and its reference commit, caca7e7.
+
+I took three things from the earlier experiments. A key prefix for saves gains nothing. A file of values at each flush
+gives about 15,000 bytes. Leaving saves in the log gives less still, but takes them out of the database, which the brief forbids.
+
+## The options
+| Way | Writes of a save on each replica | |
+|---|---|---|
+| A. Packs: values under keys in commit order, and a collector of our own | Log, pack | Kept: 6b41161 |
+| B. Pebble's value separation, in 2.1.7 | Log, level 0, blob file | Built: 7c4061e, removed by the next commit |
+| C. Pebble's main branch, which can ingest blob files | Log, blob file | Not built. The module proxy refused that version, and a store should not rest on an unreleased format |
+| D. A second Pebble, whose own flushes separate values | Log, blob file | Not built. Two databases cannot change in one step, and its memtable would hold each save a second time |
+
+A and B ran alternately, three times each, on the disk of an idle Zen 3 machine: 500 realms, each save overwritten once,
+and steps of 14 s at 15,000, 30,000 and 50,000 trades/s. The live data was 11.0 GB on all replicas.
+
+| At 50,000 trades/s | A | B |
+|---|---|---|
+| p99, ms | 4.5, 4.9, 36.9 | 6.9, 4.8, 6.5 |
+| p99 at 30,000 | 43.0, 3.8, 5.9 | 4.5, 4.9, 4.2 |
+| Databases, GB | 13.8, 13.8, 13.8 | 21.5, 21.4, 21.5 |
+| Disk bytes a trade | 8,810, 8,910, 9,310 | 9,310, 8,580, 9,190 |
+| CPU µs a trade | 130, 135, 132 | 143, 135, 139 |
+
+**B had the better p99 in these short runs,** and the same bytes. But it was not paying its way. Its saves were still in
+level 0 or dead in blob files, and it was at 1.95 times the live data and growing, where the limit is 1.5. Pebble learns
+that a value is dead only when a merge brings both rows together, which on this shape takes very long. B also needs
+columnar tables, which turns off the look-ups that cold data depends on. So A stayed. I did not find the cause of its slow steps.
+
+## Naming
+A value's key is its commit's version and its row's key. No commit writes a key twice, so the key is its place in the
+commit, and the row needs no pointer beyond the version that it has anyway. Every replica gives a value the same name, and a
+history of changes can find it from the same two things.
+
+A restore and the upgrade bring old versions in the order of their keys. Under their own versions their packs would all
+overlap, and Pebble would merge them. They take the last stored version with the next serial instead. That keeps
+"packs never overlap" without an exception, so a flush and a collection can never touch the same range.
+
+## Knowing what is dead
+| Way | Why not |
+|---|---|
+| Look up the old row at each flush | Any small write or delete may kill a save, so every flushed counter would cost a read. A deleted prefix has no rows to look at |
+| An index of large values in memory | 32 bytes each. With values of 4 KiB that is 600 MB for a node of 75 GB |
+| Sample 16 values of each pack, and check whole only the packs that are chosen | Kept. It has no state, so a crash or a snapshot needs nothing |
+
+## Choosing packs
+A model of one shard (20,000 saves, flushes of 900) gave these bytes copied for each byte flushed. A pack's worth is
+its dead bytes over its live ones, times a power of its age.
+
+| Traffic | Waste allowed | Power 0 | 0.25 | 0.5 | 1 |
+|---|---|---|---|---|---|
+| Uniform | 1/3 | 1.17 | 1.18 | 1.23 | 1.41 |
+| Long visits, Zipf realms | 1/3 | 1.08 | 0.66 | **0.51** | 0.57 |
+| Short visits | 1/3 | 1.13 | 0.63 | 0.72 | 1.11 |
+| Long visits | 1/4 | 1.33 | 0.86 | 0.68 | 0.77 |
+
+I kept the square root and a third. Saves are 70% of a player, so a third keeps rows, packs and log under 1.5 times the live data.
+
+## Two races that I missed
+A second engineer found both by reading, and each has a test. Pebble lists an ingested table a moment before its iterators
+see it. So a census could judge a new value by its row's old state and **collect a live save**, and a read during a
+collection could call a sound replica damaged. I had seen the same gap between Pebble and our own look-ups, closed it, and
+taken Pebble itself for atomic. One lock around an ingestion closes both.
+
+## Memory
+A flushed save used to stay in the row cache, where the next save made it dead and set off an eviction of everything
+around it. It now leaves at its flush unless its key is being read, and one that is replaced before its flush is freed at once.
+
+## What was tried for the p99 on a disk
+Single runs of 25 s, with 750 realms, on a Zen 5 machine whose other cores were busy.
+
+| Change | Result | Kept |
+|---|---|---|
+| Pace flushes by the log's speed | At 150,000 trades/s in memory, 4.6% of the CPU went to copying saves to the log's spills, a third write. Afterwards, on the disk at 60,000, there were no spills | Yes |
+| Start writing tables every 256 or 128 KiB, not 1 MiB, with packs of 4 MiB | p99 at 80,000: 11.5 and 14.9 ms, against 10.3 and 10.3 | No |
+| With that, four small entries in flight, not two | 10.9 ms | No |
+| A block cache of 16 MiB, to shorten garbage collection | Marking still took 23 to 37 ms, against 29 to 51 | No |
+| No collection until the heap's limit | p99 at 60,000: 8.9 and 10.2 ms, against 9.3 | No |
+
+**Wrong guess: discards.** A's slow steps were those in which it deleted packs, so I blamed the file system's discards. Deleting
+192 MB at once held a sync for 9 to 18 ms. But in a trace of the block device under load, a pack's discard took 1 to 6 ms, and no request took over 6.1.
+
+**A quiet log is slow to grow back.** It shrinks on an idle cluster, and fills each new segment with zeros. A jump from
+nothing to 60,000 or 70,000 trades/s doubles the log's bytes for about 12 s, and the two runs that began so had a p99 of 90 and 150 ms. That is left.
+
+## What stands in the way
+On the disk, the device. At 80,000 trades/s the three replicas write 850 to 900 MB/s to one disk of about 1 GB/s, and 60% of
+that is the log. The log's writer is in a write or a sync for 70 to 83% of the time.
+
+With the files in memory, messages. This is one node at 150,000 trades/s, at 6b41161, under a real-time priority that keeps its idle threads spinning:
+
+| Share of CPU, % | |
+|---|---|
+| Writing to sockets; reading from them | 21; 15 |
+| The scheduler | 8 |
+| Applying; executing and answering reads | 8; 8 |
+| Flushes; collection | 5; 3 |
+| Reads from the database, nearly all logins | 3 |
+| The log's writer; its spills, now gone | 4; 5 |
+| Merges | Under 1.5 |
