@@ -17,6 +17,7 @@ tests:
         eval_time: 9m
         exp_samples: [{labels: 'ALERTS{alertname="CatenaNoMembershipLeader",alertstate="firing",severity="page"}', value: 1}]
   - name: a kept copy pages at once
+    interval: 1m
     input_series:
       - {series: 'catena_cluster_kept_copies{instance="a",node="n1"}', values: 0 2}
     promql_expr_test:
