@@ -75,11 +75,65 @@ The first four are within the noise, so I kept the one that writes least. The ru
 
 Two mistakes cost a run each. Deeper layers have more filters, which crowded the indexes out of memory and doubled the reads; indexes are now kept with their common prefixes left out. And Pebble fills a block to 90% before it ends it, so a counter stored just before a 75 kB saved game shared that game's block. The benchmark keeps saves apart and would never have shown it.
 
-## What stands in the way
+## What stood in the way of the peak
 
 With shards of 4 GB the profile is flat, and its largest part is compaction: Pebble's merge costs the same for a counter of 20 bytes as for a row of 200, on all three replicas. PostgreSQL stores a player as one row, where this workload has ten keys. Twice its CPU efficiency would take packed rows, which is the third way above, or replicas that copy the head's compactions instead of repeating them.
 
 Large values are rewritten by every compaction. Pebble can keep them in files of their own, but only with columnar tables, which `lookup` does not read.
+
+## Third attempt: the p99
+
+The peak passed 150,000 trades a second, but only 60,000 kept a p99 of 10 ms. These runs had 12 cores for the servers and the files in memory. For most of them other work saturated the machine, so the first findings rest on counts and on Go's execution traces.
+
+| Cause | How it showed | Change | Result |
+|---|---|---|---|
+| The filters' memory went to whoever asked first: deep levels, and the survey for dead data, which also reads replicas that serve nothing. New layers of level 0 then had no filter | 28 of 32 MB were filters, and one node made nine reads a trade for 4 s | Deep filters make way for shallow ones and for indexes. A survey keeps nothing, and on a busy database first takes a rough sample. Neighbouring keys share a block's read | 3.57, 4.25 and 3.44 reads a trade before; 2.40, 2.40 and 2.48 after |
+| Each parked call allocated about 1 KB | 11 collections a second in a backlog, and 170 of 1,140 MB allocated | Fetches are used again | Parking allocates 50 to 65 MB in the same 4 s. It was not timed alone |
+| `runtime.Gosched` gives way to little. The thread takes the same merge back before it polls the network or steals work. Two merges, a flush and the collector can so hold all four threads | From the scheduler's order of queues. Calm traces showed no background step near 10 ms | `giveWay` naps for 50 µs if no thread is idle | Below |
+
+The first two together, at 120,000 trades a second on a machine that was calming down: p99 27 ms against 40, and 61 µs a trade against 65, in one pair.
+
+**Ways to give way.** One cluster, with the way switched between steps of 6 to 8 s. The figures are p99s in ms. The first step after the load is left out: it had 19 ms at 120,000 with `Gosched`, and 76 ms at 150,000 with naps.
+
+| Way | 120,000/s | 150,000/s |
+|---|---|---|
+| `Gosched` | 10.8, 12.2, 12.2, 11.7 | 47.9 |
+| A nap, but none when a database lags or memory is short (kept) | Not run | 7.9, 17.7, 14.1, 24.6 |
+| A nap always | 5.1, 6.0, 6.1, 7.2 | 11.2, 12.9, 10.4 |
+| Up to four naps, always | One run at 100,000/s on the saturated machine: 115 ms, and the whole run took far longer | |
+
+Napping always is better in the steady state. I did not keep it, because runs with it took longer in all, load included (91 s against 72, on the saturated machine), and I had no calm run left to check its peak. It is the next thing to try.
+
+The kept way against `Gosched`, in alternating runs of fresh clusters:
+
+| Case | `Gosched` | Naps |
+|---|---|---|
+| Cold, 150,000/s: p99, ms | 16.8, 16.9, 122.9 | 6.9, 18.8, 1140.1 |
+| The same: worst 10 s | 20.1, 19.1, 139.3 | 7.4, 23.7, 1140.1 |
+| In memory, 6 s: peak, trades/s | 1,106,000, 841,000, 835,000 | 1,079,000, 899,000, 836,000 |
+| `kestrel --realms 300`, 100,000/s for 8 s: p99, ms | 3.8, 3.3, 3.6 | 3.8, 3.6 |
+| The same: CPU µs a trade | 83, 81, 83 | 84, 83 |
+
+Only the first cold pair had a calm machine throughout. Other work came back during the second, and the load average was 37 in the third. So 150,000 is within reach, but not shown to hold.
+
+Naps wake threads more often. At 120,000/s, napping always cost a tenth more CPU.
+
+**What stands in the way.** At 150,000/s the servers use 8.6 of 12 cores, so a burst of merges leaves little room. That run had a p99 of 8.3 ms, and 10.9 in its worst 10 s, while it was profiled:
+
+| Part | Share of CPU, % |
+|---|---|
+| Look-ups, of which reading blocks is 12 | 27 |
+| Merges | 23 |
+| Applying | 13 |
+| Flushes | 10 |
+| Executing and parking | 8 |
+| Reading connections and passing entries on | 6 |
+| Eviction | 3 |
+
+- A follower starts to merge at 24 layers, and lags at 28. From then on no merge on the node gives way. That happened every few seconds at 150,000/s, and throughout the first seconds after the load.
+- The heap is collected three or four times a second. Marking takes 6 to 10 ms and one of the four threads.
+
+**Wrong guesses.** I expected long steps in sorts, or in the opening of new tables. On a calm machine few steps passed 2 ms, and none of these passed 5. I also expected the gate's weighing of large values to be dead now that they lie in packs. But the IDs of one millisecond are one value, which only the size of a flush bounds, so it stays.
 
 ## Resident memory
 
