@@ -114,7 +114,7 @@ The kept way against `Gosched`, in alternating runs of fresh clusters:
 | `kestrel --realms 300`, 100,000/s for 8 s: p99, ms | 3.8, 3.3, 3.6 | 3.8, 3.6 |
 | The same: CPU µs a trade | 83, 81, 83 | 84, 83 |
 
-Only the first cold pair had a calm machine throughout. Other work came back during the second, and the load average was 37 in the third. So 150,000 is within reach, but not shown to hold.
+Only the first cold pair had a calm machine throughout. Other work came back during the second, and the load average was 37 and 44 in the third, where the run with naps fell to 142,000/s and 148,000 calls failed. So 150,000 is within reach, but not shown to hold.
 
 Naps wake threads more often. At 120,000/s, napping always cost a tenth more CPU.
 
