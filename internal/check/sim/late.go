@@ -116,7 +116,7 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 	}
 	for _, a := range r.Alarms {
 		n := w.byName[a.Node]
-		if len(s.givenUp) == 0 && !n.declaredDestroyed && !w.doubtedByRebuild(s, n, a) {
+		if len(s.givenUp) == 0 && !n.declaredDestroyed && !w.doubtedByRebuild(r, n, a) {
 			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {
@@ -129,13 +129,20 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 
 // doubtedByRebuild reports whether a rebuilt service, which cannot tell a write that was left
 // out from one that never committed, may have cause for the alarm.
-func (w *world) doubtedByRebuild(s *shard, n *node, a plan.Alarm) bool {
+func (w *world) doubtedByRebuild(r *plan.ShardRecord, n *node, a plan.Alarm) bool {
+	s := w.shards[r.Config.Shard]
 	stored := n.disk.copyOf(s)
 	switch {
 	case w.counts[Rebuilds] == 0:
 		return false
-	case a.Discard || !n.kept(a.Run) || stored == nil || stored.damaged || w.counts[TrimmedTables] > 0:
+	case a.Discard || !n.kept(a.Run) || stored == nil || stored.damaged:
 		return true
+	}
+	// The history that the copy is checked against may no longer reach back to its last write.
+	for _, late := range r.Late {
+		if slices.Contains(late.Nodes, n.name) && max(stored.lastWrite(), 1) < late.Table.Start() {
+			return true
+		}
 	}
 	return slices.ContainsFunc(stored.log, func(e cluster.Entry) bool { return len(e.Payload) > 0 && !s.hasCommitted(e.Position) })
 }
@@ -172,7 +179,8 @@ func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
 	for _, name := range r.Without {
 		n := w.byName[name]
 		w.counts[LateNodes]++
-		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n })
+		// An earlier recovery's verdict stands where this history does not reach.
+		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n && l.at.Seq >= history.Start() })
 		stored := n.disk.copyOf(s)
 		if stored == nil || s.damagedAt(n) {
 			continue
@@ -193,4 +201,14 @@ func (p *process) checkKept(s *shard, loses func(leftOutWrite) bool) {
 			p.failf("%v gives up %v of shard %d, which a recovery left out, with no order from the operator", p.peer, l.at, s.id)
 		}
 	}
+}
+
+// lastWrite is the number of the copy's last entry that has a payload, or its database's position if that is later.
+func (c *shardCopy) lastWrite() cluster.Seq {
+	for _, e := range slices.Backward(c.log) {
+		if len(e.Payload) > 0 {
+			return max(e.Seq, c.database.Seq)
+		}
+	}
+	return c.database.Seq
 }

@@ -177,8 +177,11 @@ func (w *world) observeProofs(change *plan.Change) {
 		if w.service.state.Shard(r.Config.Shard).Unsure && !r.Unsure && !r.Config.Open {
 			w.counts[ProvenShards]++
 			// Nodes outside the last chain turn out to have had no acknowledged write of their own.
+			// What a recovery left out before the rebuild must still be kept.
 			s := w.shards[r.Config.Shard]
-			s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return !slices.Contains(r.Without, l.node.name) })
+			s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool {
+				return l.seal.Generation() == r.Config.Epoch.Generation() && !slices.Contains(r.Without, l.node.name)
+			})
 		}
 	}
 }
