@@ -30,14 +30,18 @@ func unpackRelease020(s shell) string {
 }
 
 // awaitOldPorts lets runs of the tests on one machine take turns.
-func awaitOldPorts(s shell) {
+// It comes before newShell, so that the wait takes nothing from the test's own time.
+func awaitOldPorts(t *testing.T) {
+	deadline := time.Now().Add(3 * patience)
 	for {
 		guard, err := net.Listen("tcp", launch.Loopback(oldPort-1))
 		if err == nil {
-			s.Cleanup(func() { _ = guard.Close() })
+			t.Cleanup(func() { _ = guard.Close() })
 			return
 		}
-		s.must(s.ctx.Err())
+		if time.Now().After(deadline) {
+			t.Fatalf("the old cluster's ports stay taken: %v", err)
+		}
 		time.Sleep(100 * time.Millisecond)
 	}
 }
@@ -52,8 +56,8 @@ func checkOldIDs(s shell) {
 func sortedLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
 
 func TestAKilledClusterOfRelease020OpensWhole(t *testing.T) {
+	awaitOldPorts(t)
 	s := newShell(t, launch.Loopback(oldPort))
-	awaitOldPorts(s)
 	dir := filepath.Join(unpackRelease020(s), "cluster")
 	var want strings.Builder
 	for realm, gold := range []int{112, 105, 105, 105, 105, 105} {

@@ -182,7 +182,8 @@ func TestACutManifestGivesOneStateOrNone(t *testing.T) {
 	manifest, err := durable.ReadFile(fs, path)
 	must(t, err)
 	for length := range len(manifest) + 1 {
-		must(t, durable.ReplaceFile(fs, path, manifest[:length]))
+		// Under the race detector, a MemFS garbles the bytes that it was given.
+		must(t, durable.ReplaceFile(fs, path, bytes.Clone(manifest[:length])))
 		d, err := s.Open("db", Inspect, func(error) {})
 		if err == nil && d.CheckSequence() != nil {
 			err = errors.Join(d.CheckSequence(), d.Close())
