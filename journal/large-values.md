@@ -7,7 +7,7 @@ most 220. A save lies among its player's counters, so every merge of those rewro
 has the benchmark and its reference commit, caca7e7.
 
 I took three things from the earlier experiments. A key prefix for saves gains nothing. A file of values at each flush
-gives about 15,000 bytes. Leaving saves in the log gives less still, but takes them out of the database, which the brief forbids.
+gives about 15,000 bytes. Leaving saves in the log gives less still, but takes them out of the database, which the design rules out.
 
 ## The options
 | Way | Writes of a save on each replica | |
@@ -63,7 +63,7 @@ its dead bytes over its live ones, times a power of its age.
 I kept the square root and a third. Saves are 70% of a player, so a third keeps rows, packs and log under 1.5 times the live data.
 
 ## Two races that I missed
-A second engineer found both by reading, and each has a test. Pebble lists an ingested table a moment before its iterators
+A later reading of the code found both, and each has a test. Pebble lists an ingested table a moment before its iterators
 see it. So a census could judge a new value by its row's old state and **collect a live save**, and a read during a
 collection could call a sound replica damaged. I had seen the same gap between Pebble and our own look-ups, closed it, and
 taken Pebble itself for atomic. One lock around an ingestion closes both.

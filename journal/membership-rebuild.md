@@ -37,7 +37,7 @@ I planted three rules, and ran the scripted cases and 30,000 seeds on each.
 | Wait only for nodes that some memo names | 4 | 349, of which the first ones stay down |
 | **Every member has reported with its disk, or else wait for all absent nodes** | 0 | 0 |
 
-The second was the rule that I was given as a minimum. It fails when A is gone: B and C then look complete, while D and E are merely stopped.
+The second was the least that the requirements allowed. It fails when A is gone: B and C then look complete, while D and E are merely stopped.
 
 I first designed a survey stage before the seal, and then saw that listing every absent node as a member of the last open epoch makes the ordinary recovery do the waiting, with its messages, `destroyed`, `recover --without` and `accept-loss`. The proof only narrows that list.
 

@@ -20,8 +20,8 @@ reads back from its log, runs out of credit and trims its table, which at the re
 a fault at one of their nodes within a few round trips.
 
 **The failure budget is tracked for each shard.** A disk is lost only if the losses since the chain was last whole, plus the members
-that it has been short of, stay within f. Two rolled-back disks are allowed only when the recovery grace period is endless, since a
-member that stays away past it is a third failure.
+that it has been short of, stay within f. Two rolled-back disks were at first allowed only when the recovery grace period was endless, which
+[hid a loss of writes](late-nodes.md). The grace and that exception are gone.
 
 Not modelled: Raft itself (the service is one state with leaders that come, go and lose proposals), the bytes of the log and
 of Pebble, and ID expiry. Failures beyond the contract have one scripted test and no random ones.
