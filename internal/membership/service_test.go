@@ -227,11 +227,11 @@ func TestNodeOfAnotherCluster(t *testing.T) {
 	r := startRig(t)
 	stranger := startNode(t, 9, "other", r.members[0].Peers)
 	eventually(t, "the node says why it stays out", func() bool { return strings.Contains(stranger.Refusal(), `belongs to cluster "other"`) })
-	if len(stranger.ended) > 0 {
-		t.Errorf("the node has ended: %v", <-stranger.ended)
-	}
 	if s := r.await("there is a leader", func(s *admin.Status) bool { return s.Current }); len(s.Nodes) != 4 || stranger.Map() != nil {
 		t.Errorf("the stranger got in: %+v", s.Nodes)
+	}
+	if len(stranger.ended) > 0 {
+		t.Errorf("the node has ended: %v", <-stranger.ended)
 	}
 }
 
