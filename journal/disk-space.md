@@ -29,6 +29,21 @@ A move by choice must leave its target short of `low`, while a node sheds shards
 
 **A start that waits could not be stopped,** since a node took no signal until it had started.
 
+## Members of the membership service
+
+Members had no reserve at first, and exited at the first write that found no space. The deployment guide puts each on a node's host, so whatever filled the nodes' disks also took away their failovers.
+
+A member now opens the same account as a node, with no databases in its books, and writes through the same file system. None of its writes counts as a table's, so each may take the whole reserve and then waits. Sharing the node's reserve was not an option, since a member may have no node beside it. A smaller reserve would save little: a start and a compaction each write a second copy of a log of up to 8 MiB.
+
+By hand, with a node and a member on each of three `tmpfs` mounts of 200 MiB, all filled to the last byte: two failovers and a restart of everything took one or two of each member's 32 pieces. A failover of 16 shards added 12 kB to the log.
+
+The reserve adds 32 MiB to each member of a test cluster. A member was listening 29 and 32 ms after its start with it, and 33 and 44 ms without.
+
+Two things were missing from the first version, which only swapped the file system:
+
+- A member that waited for space still answered questions, so status called it `up`. It now says that it waits whenever its account is exhausted and a write is under way.
+- Raft keeps its answers in memory until the write returns. At 25 heartbeats a second, a wait of days would have used up the memory. A waiting member now drops pre-votes, and heartbeats that bring no new term. This came from reading the code, and the growth was not measured.
+
 ## Known limits
 
 - With another program taking every freed byte between restarts, each restart cost about 2 MiB of the reserve, and the 14th found too little to catch up.

@@ -67,7 +67,7 @@ type ServiceMember struct {
 // ServiceState is the condition of a ServiceMember.
 type ServiceState string
 
-// A waiting member has just started, and must hear from the others before it takes part.
+// A waiting member must hear from the others after a start, or needs space on its disk, before it takes part.
 const (
 	ServiceUp      ServiceState = "up"
 	ServiceWaiting ServiceState = "waiting"

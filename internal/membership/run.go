@@ -23,11 +23,7 @@ import (
 	"example.com/catena/internal/base/fault/faultfs"
 	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/membership/group"
 )
-
-// snapshotAfter bounds the log that a restart replays.
-const snapshotAfter = 8 << 20
 
 // Run is one member of the service. It returns nil when ctx ends.
 func Run(ctx context.Context, o Options) error {
@@ -44,16 +40,19 @@ func Run(ctx context.Context, o Options) error {
 
 func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	logger := o.Logger.With("member", o.Name)
-	g, err := group.Open(group.Options{
-		Name: o.Name, Dir: o.Dir, Address: o.Advertise, Peers: o.Peers, Settings: o.settings(),
-		SnapshotAfter: snapshotAfter, FS: faultfs.Wrap(vfs.Default, o.Dir), Network: &o.Network, Logger: logger,
-	})
+	// Whatever ends the member must also end a write that waits for space.
+	alive, stop := context.WithCancel(ctx)
+	defer stop()
+	parts, running := errgroup.WithContext(alive)
+	g, err := openGroup(running, o, faultfs.Wrap(vfs.Default, o.Dir), logger)
 	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
 		return err
 	}
 	defer g.Close()
 
-	parts, running := errgroup.WithContext(ctx)
 	s := newService(o, g, logger)
 	mux := http.NewServeMux()
 	g.Routes(mux)

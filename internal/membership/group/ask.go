@@ -42,7 +42,7 @@ type Answer struct {
 	Settings cluster.Settings `json:"settings"`
 	standing
 	Leading bool `json:"leading"`
-	// Waiting, if not empty, says which answers it needs before it can take part.
+	// Waiting, if not empty, says what it needs before it can take part: answers, or space on its disk.
 	Waiting string `json:"waiting,omitempty"`
 	// Fresh says that an entry proposed after the question arrived is committed.
 	Fresh bool `json:"fresh,omitempty"`
@@ -76,6 +76,9 @@ func (g *Group) answer() *Answer {
 	defer g.mu.Unlock()
 	a.standing = g.disk.standing()
 	a.Waiting, a.Leading = g.waitingFor, g.node != nil && g.node.BasicStatus().RaftState == raft.StateLeader
+	if g.waitsForSpace() {
+		a.Waiting = "its disk is full; free some space on it"
+	}
 	return a
 }
 

@@ -10,6 +10,7 @@ import (
 	"math"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -66,6 +67,8 @@ type disk struct {
 	hard   raftpb.HardState
 	// rosters holds the snapshot's roster, and then those in the log.
 	rosters []loggedRoster
+	// writes counts the changes to the folder that are under way.
+	writes atomic.Int32
 
 	mu  sync.Mutex
 	now standing
@@ -141,6 +144,8 @@ func (d *disk) save(hard raftpb.HardState, entries []raftpb.Entry, snapshot raft
 	if hard == d.hard && len(entries) == 0 {
 		return nil
 	}
+	d.writes.Add(1)
+	defer d.writes.Add(-1)
 	if _, err := d.file.Write(appendProgress(nil, hard, entries)); err != nil {
 		return err
 	}
@@ -227,6 +232,8 @@ func (d *disk) compact(index uint64, members raftpb.ConfState, data []byte) erro
 
 // rewrite replaces the file atomically, and keeps it open.
 func (d *disk) rewrite(c *contents) error {
+	d.writes.Add(1)
+	defer d.writes.Add(-1)
 	path := filepath.Join(d.dir, logName)
 	file, err := d.fs.Create(path+durable.TempSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {

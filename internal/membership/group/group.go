@@ -74,6 +74,8 @@ type Options struct {
 	FS            vfs.FS
 	Network       *transport.Network
 	Logger        *slog.Logger
+	// OutOfSpace, if not nil, reports whether a write to FS is likely to wait for space.
+	OutOfSpace func() bool
 }
 
 // Update is one step of the committed log. Its parts apply in the order of the fields.

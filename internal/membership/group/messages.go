@@ -118,7 +118,7 @@ func (g *Group) step(messages []raftpb.Message, sender string) {
 	for i := range messages {
 		m := &messages[i]
 		g.unseated = g.unseated || m.To > g.id
-		if m.To == g.id && g.heedsLocked(m) {
+		if m.To == g.id && g.heedsLocked(m) && !g.pilesUpLocked(m) {
 			if g.addresses[m.From] == "" {
 				g.addresses[m.From] = sender
 			}
