@@ -24,7 +24,29 @@ func (p *Planner) noteAlarms(s *shard) {
 	if !slices.Equal(alarms, s.record.Alarms) {
 		p.edit(s, func(r *ShardRecord) { r.Alarms = alarms })
 	}
+	p.confirmDiscards(s)
 	p.orderDiscards(s)
+}
+
+// confirmDiscards lets unwanted copies go once a node with a full copy has been heard since the
+// operator's word. A node counts as in contact for a while after its death, so contact is not enough.
+func (p *Planner) confirmDiscards(s *shard) {
+	if !slices.ContainsFunc(s.record.Alarms, func(a Alarm) bool { return a.Unwanted && !a.Discard }) {
+		return
+	}
+	full := p.fullCopies(s)
+	if !slices.ContainsFunc(full, func(n *node) bool { return n.heardAt > s.unwantedAt }) {
+		for _, n := range full {
+			p.await(s, n)
+		}
+		return
+	}
+	p.edit(s, func(r *ShardRecord) {
+		r.Alarms = slices.Clone(r.Alarms)
+		for i, a := range r.Alarms {
+			r.Alarms[i].Discard = a.Discard || a.Unwanted
+		}
+	})
 }
 
 // orderDiscards passes on an operator's word to erase a copy. A member of the last
@@ -59,14 +81,19 @@ func (p *Planner) alarmedShards(n *node) (shards []*shard) {
 	return shards
 }
 
-// hasFullCopy reports whether a node in contact has all of the shard's history.
-// Otherwise a kept copy may be the last that has the older writes.
-func (p *Planner) hasFullCopy(s *shard) bool {
-	if recovery := s.record.Config.Recovery; recovery != nil {
-		return p.assembled(s) && p.node(recovery.Assembly.Assembler.Node).status.contact
+// fullCopies returns the nodes in contact that have all of the shard's history.
+// Without one, a kept copy may be the last that has the older writes.
+func (p *Planner) fullCopies(s *shard) (nodes []*node) {
+	config := &s.record.Config
+	if config.Recovery != nil && p.assembled(s) {
+		nodes = append(nodes, p.node(config.Recovery.Assembly.Assembler.Node))
 	}
-	t := p.triage(s)
-	return t.hasFull(s)
+	for i, m := range config.FullMembers() {
+		if c := p.condition(s, s.members[i], m); c == sound || c.ailing() {
+			nodes = append(nodes, s.members[i])
+		}
+	}
+	return slices.DeleteFunc(nodes, func(n *node) bool { return !n.status.contact })
 }
 
 // Discard has a node erase the copies that it keeps under an alarm, so that it
@@ -85,14 +112,15 @@ func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change
 		return nil, fmt.Errorf("node %q keeps no copy under an alarm", name)
 	}
 	for _, s := range shards {
-		if !p.hasFullCopy(s) {
+		if len(p.fullCopies(s)) == 0 {
 			return nil, fmt.Errorf("shard %d has no full copy on a node that is up, and may need the copy on node %q: wait until it takes writes", s.id, name)
 		}
 	}
 	for _, s := range shards {
+		s.unwantedAt = p.now
 		p.edit(s, func(r *ShardRecord) {
 			r.Alarms = slices.Clone(r.Alarms)
-			r.Alarms[slices.IndexFunc(r.Alarms, func(a Alarm) bool { return a.Node == name })].Discard = true
+			r.Alarms[slices.IndexFunc(r.Alarms, func(a Alarm) bool { return a.Node == name })].Unwanted = true
 		})
 	}
 	return p.change(), nil

@@ -101,12 +101,15 @@ func (p *Planner) Explain(id cluster.ShardID) Explanation {
 		}
 	}
 	for _, a := range s.record.Alarms {
-		if a.Discard {
+		switch {
+		case a.Discard:
 			e.note("%s is to discard its copy", a.Node)
-			continue
+		case a.Unwanted:
+			e.note("%s is to discard its copy once a node with a full copy answers", a.Node)
+		default:
+			e.KeptBy = append(e.KeptBy, a.Node)
+			e.note("%s keeps its copy and stays out: %s", a.Node, a.Reason)
 		}
-		e.KeptBy = append(e.KeptBy, a.Node)
-		e.note("%s keeps its copy and stays out: %s", a.Node, a.Reason)
 	}
 	return e
 }

@@ -53,7 +53,10 @@ type ShardRecord struct {
 type Alarm struct {
 	cluster.Peer
 	Reason string `json:"reason"`
-	// Discard is an operator's word that the copy is to be erased, which ends the alarm.
+	// Unwanted is an operator's word that the copy is to be erased.
+	Unwanted bool `json:"unwanted,omitempty"`
+	// Discard is set once a node with a full copy has answered after that word.
+	// The copy is then erased, which ends the alarm.
 	Discard bool `json:"discard,omitempty"`
 }
 

@@ -37,6 +37,8 @@ type shard struct {
 	// awayAt says since when each home node has not been a full member. Only a
 	// promotion clears it, so flapping does not restart the grace period.
 	awayAt map[cluster.NodeName]time.Duration
+	// unwantedAt is when an operator last asked this leader to discard a copy.
+	unwantedAt time.Duration
 }
 
 type report struct {
