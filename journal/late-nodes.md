@@ -39,3 +39,15 @@ so `discard` erases only the kept copies.
 
 One more came from reading: an alarm ends when the folder no longer lists its run, and damage to the log
 causes that while the entries stay. A node therefore stays late under its alarm, and is checked again.
+
+## What a million seeds found
+
+Five seeds failed over left-out writes. None lost one.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 821716, 768081 | The planner took a node that had registered, and not yet reported, for one whose copy was gone. It forgot the order to discard. The node's report then raised the alarm again, for a copy that it had erased meanwhile | A missing report counts only after the session's first heartbeat. The server hands over a registration and its reports under one lock, which hid this |
+| 257420 | The check was wrong. It told a lost disk by the count of runs, and no process started between two losses, so it expected an empty disk to keep a write | The loss of a disk itself ends the duty |
+| 556984, 911143 | The check was wrong. A node that the operator had given up came back and answered the seal. Its disk was then swapped for an old copy with a write that had been discarded. The recovery had not done without it, and could not know of the swap | Such a node is passed over while the service still reckons with the run that answered. Every other node that was given up is checked as before |
+
+For the first I considered ending a discard only on a report of the erasure. A new leader would never hear that report.

@@ -223,6 +223,9 @@ func (w *world) swapDisk(n *node, other disk, length time.Duration) bool {
 	w.outage(n, true, length)
 	w.logf("%s gets a disk with the runs %x", n.name, other.runs)
 	n.disk, n.lostRuns = other, w.runs
+	for _, s := range w.shards {
+		s.forgetLeftOut(n)
+	}
 	for _, s := range shards {
 		w.checkCopies(s)
 	}

@@ -99,8 +99,26 @@ type leftOutWrite struct {
 	at   cluster.Position
 	// seal is that recovery's. An earlier epoch whose table reaches the disk late may still drop the write as uncommitted.
 	seal cluster.Epoch
-	// lostRuns is the node's, when the write was found.
-	lostRuns uint32
+}
+
+// forgetLeftOut releases n from keeping its left-out writes.
+func (s *shard) forgetLeftOut(n *node) {
+	s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n })
+}
+
+// sealAnswer says that a run has reported its holdings under an epoch.
+type sealAnswer struct {
+	peer  cluster.Peer
+	epoch cluster.Epoch
+}
+
+// heardLostDisk reports whether the recovery has n's answer, from a disk that n has lost since.
+// It then does not do without n, and what n has now is an old copy that nobody has been told of.
+func (w *world) heardLostDisk(s *shard, r *plan.ShardRecord, n *node) bool {
+	return !slices.Contains(r.Config.Late, n.name) && slices.ContainsFunc(w.service.state.Delta(0).Nodes, func(known cluster.Node) bool {
+		answer := sealAnswer{cluster.Peer{Node: n.name, Run: known.Run}, r.Config.Epoch}
+		return known.Name == n.name && !n.kept(known.Run) && slices.Contains(s.answers, answer)
+	})
 }
 
 // observeRecord follows the operator's orders and the alarms. It runs before s.config changes.
@@ -120,7 +138,7 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {
-			s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n })
+			s.forgetLeftOut(n)
 		} else {
 			w.answerAlarm(s, n)
 		}
@@ -182,12 +200,12 @@ func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
 		// An earlier recovery's verdict stands where this history does not reach.
 		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n && l.at.Seq >= history.Start() })
 		stored := n.disk.copyOf(s)
-		if stored == nil || s.damagedAt(n) {
+		if stored == nil || s.damagedAt(n) || w.heardLostDisk(s, r, n) {
 			continue
 		}
 		for _, e := range stored.log {
 			if len(e.Payload) > 0 && e.Seq >= history.Start() && !history.Has(e.Position) {
-				s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, r.Config.Epoch, n.lostRuns})
+				s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, r.Config.Epoch})
 			}
 		}
 	}
@@ -197,7 +215,7 @@ func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
 func (p *process) checkKept(s *shard, loses func(leftOutWrite) bool) {
 	for _, l := range s.leftOut {
 		// A later recovery may have taken the write in, if the first never opened an epoch.
-		if l.node == p.node && l.lostRuns == p.node.lostRuns && !s.hasCommitted(l.at) && loses(l) {
+		if l.node == p.node && !s.hasCommitted(l.at) && loses(l) {
 			p.failf("%v gives up %v of shard %d, which a recovery left out, with no order from the operator", p.peer, l.at, s.id)
 		}
 	}

@@ -128,3 +128,58 @@ func TestLateNodeThatComesDuringTheRecoveryLosesNothing(t *testing.T) {
 		s.require(s.counter(s.replicaAt(s.members()[0]).applied.Seq) == 4 && s.counts[KeptCopies] == 0, "the late node's write was not taken in")
 	})
 }
+
+// keepWrite leaves a late node running, with a write under an alarm that the operator has yet to answer.
+func (s script) keepWrite() (late *node) {
+	s.alarmTime = time.Minute
+	late, _ = s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+	s.start(late)
+	s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+	return late
+}
+
+func TestADiscardOutlastsARegistrationThatIsAheadOfItsReports(t *testing.T) {
+	play(t, 3, 3, func(s script) {
+		late := s.keepWrite()
+		news := s.hold(func(e envelope) bool { return e.delta != nil && e.to == late })
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
+		s.await("the order", func() bool { return len(s.config.Discard) > 0 })
+		leader := s.service.leader
+		s.require(leader.planner.Register(s.now+leader.skew, late.latest.registration()) == nil, "the node cannot register again")
+		if change := leader.planner.Plan(s.now + leader.skew); change != nil {
+			s.commitChange(change)
+		}
+		s.require(len(s.config.Discard) == 1, "the order is forgotten while the copy is still there")
+		s.release(news)
+		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+	})
+}
+
+func TestALeftOutWriteGoesWithItsDisk(t *testing.T) {
+	play(t, 4, 3, func(s script) {
+		late := s.outvote(1)
+		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+		s.history, s.missing, s.losses = s.history[:s.committed()-1], 0, nil
+		// No process starts between the two losses of the disk.
+		s.require(s.swapDisk(late, late.disk.clone(), forever), "the script goes beyond the contract")
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+		s.runFor(30 * time.Second)
+		s.require(len(s.leftOut) == 1, "no write is left out")
+		s.wipe(late)
+		s.require(len(s.leftOut) == 0, "an empty disk must keep a write")
+		s.start(late)
+	})
+}
+
+func TestARecoveryDoesNotDoWithoutANodeThatHasAnswered(t *testing.T) {
+	playUnsettled(t, 3, 3, func(s script) {
+		late := s.outvote(1)
+		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+		record := s.service.state.Shard(s.id)
+		s.require(!s.heardLostDisk(s.shard, record, late), "a silent node counts as heard")
+		answered := s.byName[record.LastOpen[0].Node]
+		s.require(!s.heardLostDisk(s.shard, record, answered), "a disk that is still there counts as lost")
+		s.require(s.swapDisk(answered, answered.image.clone(), forever), "the script goes beyond the contract")
+		s.require(s.heardLostDisk(s.shard, record, answered), "the answer from the lost disk is overlooked")
+	})
+}

@@ -31,6 +31,8 @@ type shard struct {
 	givenUp []*node
 	// leftOut has the writes on their disks that a recovery did not take in.
 	leftOut []leftOutWrite
+	// answers has the reports of holdings that nodes have sent.
+	answers []sealAnswer
 }
 
 type committed struct {

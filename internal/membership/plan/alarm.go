@@ -13,7 +13,7 @@ func (p *Planner) noteAlarms(s *shard) {
 	alarms := slices.DeleteFunc(slices.Clone(s.record.Alarms), func(a Alarm) bool {
 		n := p.node(a.Node)
 		report, hasCopy := s.report(n)
-		return n.gone() || n.session > 0 && (!n.hasDisk(a.Run) || a.Discard && (!hasCopy || report.Erased))
+		return n.gone() || n.session > 0 && (!n.hasDisk(a.Run) || a.Discard && (n.listedCopies && !hasCopy || report.Erased))
 	})
 	for _, r := range s.reports {
 		known := slices.ContainsFunc(alarms, func(a Alarm) bool { return a.Node == r.from.Node })

@@ -18,6 +18,9 @@ type node struct {
 	unsaved bool
 	// session counts the registrations with this leader.
 	session int
+	// listedCopies is set by a session's first heartbeat, which comes with or after a report
+	// of every copy. Until then a missing report does not show that a copy is gone.
+	listedCopies bool
 
 	health cluster.Health
 	status status
@@ -157,6 +160,7 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	p.noteMemos(n, r.Memos)
 	n.Registration, n.Memos = r, nil
 	n.session++
+	n.listedCopies = false
 	p.judge(n)
 	p.save(n)
 	p.touchNode(n)
@@ -207,6 +211,12 @@ func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Heal
 	}
 	if err := p.Halted(); err != nil {
 		return err
+	}
+	if !n.listedCopies {
+		n.listedCopies = true
+		for _, s := range p.alarmedShards(n) {
+			p.touch(s)
+		}
 	}
 	p.hear(n)
 	p.noteHiccups(n, &h)
