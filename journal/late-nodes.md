@@ -51,3 +51,5 @@ Five seeds failed over left-out writes. None lost one.
 | 556984, 911143 | The check was wrong. A node that the operator had given up came back and answered the seal. Its disk was then swapped for an old copy with a write that had been discarded. The recovery had not done without it, and could not know of the swap | Such a node is passed over while the service still reckons with the run that answered. Every other node that was given up is checked as before |
 
 For the first I considered ending a discard only on a report of the erasure. A new leader would never hear that report.
+
+The exemption at first counted an answer once it was sent. With a planted fault that marks no node as late, it then missed seed 1459, whose answer had gone to an earlier leader. It now counts only answers that reached the latest leader. Three planted faults (admit a late node unchecked, mark none as late, switch off `wouldLose`) fail 354, 338 and 62 of 4,000 seeds, as many as under the old checks.

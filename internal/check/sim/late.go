@@ -112,6 +112,14 @@ type sealAnswer struct {
 	epoch cluster.Epoch
 }
 
+// deliverReport hands a report to the leader. An answer that was only sent does not count as heard.
+func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Report) {
+	l.planner.Report(now, p.peer, report)
+	if s := p.shards[report.Shard]; report.Holdings != nil {
+		s.answers = append(s.answers, sealAnswer{p.peer, report.Epoch})
+	}
+}
+
 // heardLostDisk reports whether the recovery has n's answer, from a disk that n has lost since.
 // It then does not do without n, and what n has now is an old copy that nobody has been told of.
 func (w *world) heardLostDisk(s *shard, r *plan.ShardRecord, n *node) bool {

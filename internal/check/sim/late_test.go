@@ -181,5 +181,8 @@ func TestARecoveryDoesNotDoWithoutANodeThatHasAnswered(t *testing.T) {
 		s.require(!s.heardLostDisk(s.shard, record, answered), "a disk that is still there counts as lost")
 		s.require(s.swapDisk(answered, answered.image.clone(), forever), "the script goes beyond the contract")
 		s.require(s.heardLostDisk(s.shard, record, answered), "the answer from the lost disk is overlooked")
+		s.depose()
+		s.elect()
+		s.require(!s.heardLostDisk(s.shard, record, answered), "an answer to an earlier leader counts as heard")
 	})
 }

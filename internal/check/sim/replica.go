@@ -233,9 +233,6 @@ func (r *replica) Report(report cluster.Report) {
 		r.logf("reports %s", describeReport(report))
 	}
 	r.checkReport(report)
-	if report.Holdings != nil {
-		r.shard.answers = append(r.shard.answers, sealAnswer{r.peer, report.Epoch})
-	}
 	r.report = &report
 	r.sendReport(report)
 }

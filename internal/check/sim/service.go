@@ -60,6 +60,9 @@ func (w *world) elect() {
 	l := &leader{skew: w.upTo(time.Minute)}
 	l.planner = plan.NewPlanner(w.service.state, w.planner, w.now+l.skew)
 	w.service.leader = l
+	for _, s := range w.shards {
+		s.answers = nil
+	}
 }
 
 func (w *world) restoreFromSnapshot() {
@@ -317,7 +320,7 @@ func (p *process) sendReport(report cluster.Report) {
 		return
 	}
 	p.tell(&report, func(s *session, now time.Duration) {
-		s.leader.planner.Report(now, p.peer, report)
+		p.deliverReport(s.leader, now, report)
 		p.planSoon(s.leader)
 	})
 }

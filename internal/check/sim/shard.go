@@ -31,7 +31,7 @@ type shard struct {
 	givenUp []*node
 	// leftOut has the writes on their disks that a recovery did not take in.
 	leftOut []leftOutWrite
-	// answers has the reports of holdings that nodes have sent.
+	// answers has the reports of holdings that have reached the latest leader.
 	answers []sealAnswer
 }
 

@@ -168,7 +168,7 @@ func (p *process) takeFrame(s *session, hello bool, health cluster.Health, repor
 		p.failf("the heartbeat of %v is refused: %v", p.peer, err)
 	}
 	for _, r := range reports {
-		planner.Report(now, p.peer, r)
+		p.deliverReport(s.leader, now, r)
 	}
 	s.asked = true
 	if p.queueUpdate(); hello || planner.HasWork() {
