@@ -83,14 +83,39 @@ Single runs of 25 s, with 750 realms, on a Zen 5 machine whose other cores were 
 | A block cache of 16 MiB, to shorten garbage collection | Marking still took 23 to 37 ms, against 29 to 51 | No |
 | No collection until the heap's limit | p99 at 60,000: 8.9 and 10.2 ms, against 9.3 | No |
 
-**Wrong guess: discards.** A's slow steps were those in which it deleted packs, so I blamed the file system's discards. Deleting
-192 MB at once held a sync for 9 to 18 ms. But in a trace of the block device under load, a pack's discard took 1 to 6 ms, and no request took over 6.1.
+**Discards are not proven either way.** A's slow steps came while it deleted packs, and B deleted nothing. On this machine,
+a trace of the block device under load showed a pack's discard taking 1 to 6 ms, and no request over 6.1. On an idle Zen 3 machine,
+each deletion of 16 MiB held a sync for 4 to 7.5 ms. Truncating the file by 1 MiB at a time held none for over 1.2 ms.
 
 **A quiet log is slow to grow back.** It shrinks on an idle cluster, and fills each new segment with zeros. A jump from
 nothing to 60,000 or 70,000 trades/s doubles the log's bytes for about 12 s, and the two runs that began so had a p99 of 90 and 150 ms. That is left.
 
+## Against the reference
+The reference, packs (725288a) and PostgreSQL ran in turn on the disk of one idle Zen 3 machine, with 750 realms and each save
+overwritten twice. Half the size was chosen so that the reference would fit the disk. The sitting was cut off at its hour, before the third long run of the last two.
+
+| p99, ms | Steps of 10 s | Runs of 120 s, with their worst 10 s | Disk bytes a trade; use over live data |
+|---|---|---|---|
+| Reference | 6.1 at 10,000; 7.2 at 15,000; 6.0 at 20,000; 139 at 30,000; 1,694 at 42,000; 12.5 at 50,000 | 510 at 20,000; 200 at 15,000; 216 at 11,000 | 23,900 to 36,700; 2.6 to 2.9 |
+| Packs | 6.5 at 40,000; 22 at 50,000; 5.8 at 60,000; 8.2 at 70,000; 13 at 80,000; 12 at 90,000 | 352 at 70,000; 553 at 53,000 | 10,700 to 11,000; 1.67 |
+| PostgreSQL | 184 at 5,000; 17 at 10,000; 19 at 15,000; 30 at 20,000; 23 at 30,000; overloaded at 40,000 | 18 at 5,000; 13 at 3,000 | Not measured; 1.24 |
+
+**Nothing held for 120 s, so there is no score and no ratio.** Short steps flattered, as I had been told they would, and I tuned on runs of 25 s.
+The gets kept 3 to 7 ms in the long runs, so the stalls are in writes. The reference has them at a fifth of the rate, so they are not the disk's bandwidth.
+In both long runs of packs the debt fell by 3 GB or more, so merges left over from the load were deleting files. The next things to do:
+
+1. Trace the block device through a run of 120 s on a machine that shows the stalls.
+2. If they are discards, free a table by truncating it in steps, once no reader has it open and no checkpoint links to it. Or write new packs over dead ones.
+3. Rule out the log's growing back after the benchmark's rest.
+
+The same shape with the page cache limited was not run.
+
+Small trades lost nothing. In turn with 659e095, three runs each: the peak in memory was 954,000, 978,000 and 948,000 against 875,000, 988,000
+and 777,000, and the p99 at 400,000 was 7.1, 8.3 and 8.4 ms against 8.6, 8.3 and 10.0. On cold data, in steps of 6 s, the p99 was
+22, 14 and 14 ms against 21, 27 and 27 at 100,000, and 74, 36 and 12 against 39, 42 and 59 at 150,000. There it took up to 29% more CPU.
+
 ## What stands in the way
-On the disk, the device. At 80,000 trades/s the three replicas write 850 to 900 MB/s to one disk of about 1 GB/s, and 60% of
+On the disk, those stalls, and then the device. At 80,000 trades/s the three replicas write 850 to 900 MB/s to one disk of about 1 GB/s, and 60% of
 that is the log. The log's writer is in a write or a sync for 70 to 83% of the time.
 
 With the files in memory, messages. This is one node at 150,000 trades/s, at 6b41161, under a real-time priority that keeps its idle threads spinning:

@@ -28,7 +28,10 @@ func TestScanAllTakesARangeWhoseGuardsNoRequestCouldCheckAtOnce(t *testing.T) {
 	p := newPartition()
 	name := func(i int) string { return fmt.Sprintf("%06d%s", i, strings.Repeat("k", 1000)) }
 	fillCounters(t, p, keys, name)
-	items, err := client.ScanAll(t.Context(), p, catena.Range{})
+	// With the race detector, 80 MB can take longer than a call's default time.
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	items, err := client.ScanAll(ctx, p, catena.Range{})
 	if err != nil || len(items) != keys {
 		t.Fatalf("got %d keys, and %v", len(items), err)
 	}
@@ -37,7 +40,7 @@ func TestScanAllTakesARangeWhoseGuardsNoRequestCouldCheckAtOnce(t *testing.T) {
 			t.Fatalf("item %d is %.6s", i, item.Key)
 		}
 	}
-	_, err = client.Update(t.Context(), p, func(run *catena.Run) error {
+	_, err = client.Update(ctx, p, func(run *catena.Run) error {
 		_, err := run.Scan(catena.Range{}, 0)
 		run.DeletePrefix("")
 		return err
