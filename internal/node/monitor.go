@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/admin/statuspage"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/storage/diskmeter"
 )
 
 // monitorRoutes adds all that people and monitoring systems watch the node by.
@@ -90,6 +91,7 @@ func (n *node) collect(s monitor.Scrape) {
 	s.Gauge("node_memory_budget_bytes", "The node's --memory.", float64(n.Memory))
 	s.Flag("node_tables_full", "Whether some replica refuses entries until a flush has ended.", n.stores.Starved())
 	n.collectDisk(s, health.DiskWait)
+	n.collectWork(s)
 	n.collectReplicas(s)
 	n.collectCalls(s)
 }
@@ -109,6 +111,19 @@ func (n *node) collectDisk(s monitor.Scrape, wait time.Duration) {
 	_, reads := n.storeFS.Reads.Counts()
 	s.Counter("disk_reads_total", "Reads of the databases' files.", float64(reads))
 	n.collectSpace(s)
+}
+
+func (n *node) collectWork(s monitor.Scrape) {
+	log := n.log.Meter()
+	for work, bytes := range map[string]uint64{
+		"log": log.Records.Load(), "log_padding": log.Padding.Load(), "log_zeros": log.Zeros.Load(), "spills": n.logFS.WrittenFor(diskmeter.Spills),
+		"rows": n.storeFS.WrittenFor(diskmeter.Rows), "packs": n.storeFS.WrittenFor(diskmeter.Packs), "merges": n.storeFS.WrittenFor(diskmeter.Merges),
+		"collection": n.storeFS.WrittenFor(diskmeter.Collection), "catch_up": n.storeFS.WrittenFor(diskmeter.CatchUp),
+	} {
+		s.Counter("disk_work_bytes_total", "Bytes written to disk for one kind of work.", float64(bytes), "work", work)
+	}
+	s.Metric(log.WriteTimes)
+	s.Metric(log.SyncTimes)
 }
 
 func (n *node) collectReplicas(s monitor.Scrape) {

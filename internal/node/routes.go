@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/steal"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/gateway"
@@ -75,10 +76,13 @@ func (n *node) serveStats(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	cores := steal.Read()
 	transport.WriteJSON(w, cluster.Stats{
-		CPUSeconds:   time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
-		DiskBytes:    n.logFS.Written() + n.storeFS.Written(),
-		PeerWrites:   n.mesh.Writes(),
-		MemoryBudget: uint64(n.Memory),
+		CPUSeconds:    time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		DiskBytes:     n.logFS.Written() + n.storeFS.Written(),
+		PeerWrites:    n.mesh.Writes(),
+		MemoryBudget:  uint64(n.Memory),
+		CoreSeconds:   cores.AllSeconds,
+		StolenSeconds: cores.StolenSeconds,
 	})
 }

@@ -30,6 +30,9 @@ func (s Scrape) Histogram(name, help string, count uint64, sum float64, atMost m
 	s.add(prometheus.NewConstHistogram(describe(name, help, nil), count, sum, atMost))
 }
 
+// Metric adds one that its owner keeps, under the name that it has.
+func (s Scrape) Metric(m prometheus.Metric) { s.out <- m }
+
 func (s Scrape) add(m prometheus.Metric, err error) {
 	if err != nil {
 		m = prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)

@@ -120,6 +120,7 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 	if old == nil {
 		f.size = uint32(roundUp(int(size), f.block))
 		err = writeZeros(f.handle, f.size)
+		l.meter.Zeros.Add(uint64(f.size))
 	}
 	if err == nil {
 		err = durable.SyncDir(l.fs, l.dir)

@@ -75,6 +75,7 @@ type Log struct {
 	fatal         func(error)
 	workers       sync.WaitGroup
 	witness       witness
+	meter         *Meter
 
 	synced atomic.Uint64
 	// end is the number of bytes logged and synced.
@@ -134,6 +135,7 @@ func Open(o Options) (*Log, error) {
 		shards:      map[cluster.ShardID]*Shard{},
 		notified:    func() {},
 		witness:     newWitness(o.FS, o.Dir),
+		meter:       newMeter(),
 	}
 	l.target, l.flushAfter = o.SizeCap, o.FlushAfter
 	l.work.L, l.chores.L, l.progress.L = &l.mu, &l.mu, &l.mu

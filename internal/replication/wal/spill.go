@@ -3,10 +3,9 @@ package wal
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/diskmeter"
 )
 
 // spiller copies unabsorbed entries out of the segments that are evicted. It
@@ -69,7 +68,7 @@ func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
 // With ErrDamaged it returns the tracks of the runs before the bad one.
 func (p *spiller) write(spill *file, id cluster.ShardID, runs index) (tracks []*track, err error) {
 	l := p.log
-	if spill.handle, err = l.fs.Create(l.path(spill), vfs.WriteCategoryUnspecified); err != nil {
+	if spill.handle, err = l.fs.Create(l.path(spill), diskmeter.Spills); err != nil {
 		return nil, err
 	}
 	spill.block = bypassCache(spill.handle)

@@ -87,11 +87,17 @@ func (l *Log) writeRound(next *round) (*round, error) {
 	l.mu.Lock()
 	r := l.swapLocked(next)
 	l.mu.Unlock()
+	began := time.Now()
 	if err := r.write(); err != nil {
 		return r, err
 	}
-	if err := r.file.handle.SyncData(); err != nil || next.file == r.file {
+	written := time.Now()
+	if err := r.file.handle.SyncData(); err != nil {
 		return r, err
+	}
+	l.meter.countRound(r, written.Sub(began), time.Since(written))
+	if next.file == r.file {
+		return r, nil
 	}
 	return r, r.file.close()
 }

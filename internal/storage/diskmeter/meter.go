@@ -41,40 +41,37 @@ func (s *Stall) Sample(started, finished uint64, step time.Duration) time.Durati
 type Meter struct {
 	vfs.FS
 	Reads, Writes Progress
-	written       atomic.Uint64
+	written       [len(works)]atomic.Uint64
 }
 
-// Written counts the bytes written.
-func (m *Meter) Written() uint64 { return m.written.Load() }
-
-func (m *Meter) open(p *Progress, open func() (vfs.File, error)) (vfs.File, error) {
+func (m *Meter) open(p *Progress, c vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	p.started.Add(1)
 	defer p.finished.Add(1)
 	f, err := open()
 	if err != nil {
 		return nil, err
 	}
-	return &file{f, m}, nil
+	return &file{f, m, &m.written[workIndex(c)]}, nil
 }
 
 // Create implements vfs.FS.
 func (m *Meter) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return m.open(&m.Writes, func() (vfs.File, error) { return m.FS.Create(name, c) })
+	return m.open(&m.Writes, c, func() (vfs.File, error) { return m.FS.Create(name, c) })
 }
 
 // Open implements vfs.FS.
 func (m *Meter) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	return m.open(&m.Reads, func() (vfs.File, error) { return m.FS.Open(name, opts...) })
+	return m.open(&m.Reads, Other, func() (vfs.File, error) { return m.FS.Open(name, opts...) })
 }
 
 // OpenReadWrite implements vfs.FS.
 func (m *Meter) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	return m.open(&m.Writes, func() (vfs.File, error) { return m.FS.OpenReadWrite(name, c, opts...) })
+	return m.open(&m.Writes, c, func() (vfs.File, error) { return m.FS.OpenReadWrite(name, c, opts...) })
 }
 
 // OpenDir implements vfs.FS.
 func (m *Meter) OpenDir(name string) (vfs.File, error) {
-	return m.open(&m.Writes, func() (vfs.File, error) { return m.FS.OpenDir(name) })
+	return m.open(&m.Writes, Other, func() (vfs.File, error) { return m.FS.OpenDir(name) })
 }
 
 // Unwrap implements vfs.FS.
@@ -82,7 +79,8 @@ func (m *Meter) Unwrap() vfs.FS { return m.FS }
 
 type file struct {
 	vfs.File
-	meter *Meter
+	meter   *Meter
+	written *atomic.Uint64
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
@@ -113,7 +111,7 @@ func (f *file) SyncData() error {
 
 // writing starts a write, and returns the counter that finishes it.
 func (f *file) writing(bytes int) *atomic.Uint64 {
-	f.meter.written.Add(uint64(bytes))
+	f.written.Add(uint64(bytes))
 	f.meter.Writes.started.Add(1)
 	return &f.meter.Writes.finished
 }

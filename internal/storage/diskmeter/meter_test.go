@@ -54,3 +54,20 @@ func TestAMeterFinishesWhatItStarts(t *testing.T) {
 		t.Errorf("%d reads started and %d finished", started, finished)
 	}
 }
+
+func TestAMeterCountsEachKindOfWorkApart(t *testing.T) {
+	m := &Meter{FS: vfs.NewMem()}
+	for work, size := range map[vfs.DiskWriteCategory]int{Rows: 1, Packs: 20, "pebble-manifest": 300} {
+		f, err := m.Create(string(work), work)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := f.Write(make([]byte, size)); err != nil || f.Close() != nil {
+			t.Fatal(err)
+		}
+	}
+	got := [...]uint64{m.WrittenFor(Rows), m.WrittenFor(Packs), m.WrittenFor(Other), m.WrittenFor(Merges), m.Written()}
+	if want := [...]uint64{1, 20, 300, 0, 321}; got != want {
+		t.Errorf("counted %v, want %v", got, want)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/space"
 )
 
@@ -19,13 +20,15 @@ import (
 type Batch struct {
 	db    *DB
 	pause pauser
-	paths []string
-	file  *sstable.Writer
+	// rowWork and packWork are what the files below Apart, and those from there on, count as.
+	rowWork, packWork vfs.DiskWriteCategory
+	paths             []string
+	file              *sstable.Writer
 }
 
 // Write makes the change that build describes, durably, unless either fails.
 func (d *DB) Write(build func(*Batch) error) error {
-	b := &Batch{db: d, pause: d.pauseFlush}
+	b := &Batch{db: d, pause: d.pauseFlush, rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
 	defer d.gate.poked.Raise()
 	return b.commit(build, func() error { return d.db.Ingest(context.Background(), b.paths) })
 }
@@ -66,13 +69,16 @@ func (b *Batch) EndFile() error {
 	return file.Close()
 }
 
-func (b *Batch) needFile() error {
+func (b *Batch) needFile(first []byte) error {
 	if b.file != nil {
 		return nil
 	}
-	o := b.db.options
+	o, work := b.db.options, b.rowWork
+	if len(first) > 0 && first[0] >= Apart {
+		work = b.packWork
+	}
 	path := o.FS.PathJoin(b.db.dir, fmt.Sprint(batchPrefix, b.db.batchFiles.Add(1)))
-	f, err := o.FS.Create(path, vfs.WriteCategoryUnspecified)
+	f, err := o.FS.Create(path, work)
 	if err != nil {
 		return err
 	}
@@ -88,7 +94,7 @@ func (b *Batch) Set(key, value []byte) error {
 		b.db.gate.wrote(len(value))
 		b.db.written.Add(int64(len(key) + len(value)))
 	}
-	if err := b.needFile(); err != nil {
+	if err := b.needFile(key); err != nil {
 		return err
 	}
 	return b.file.Set(key, value)
@@ -96,7 +102,7 @@ func (b *Batch) Set(key, value []byte) error {
 
 // Delete deletes a key.
 func (b *Batch) Delete(key []byte) error {
-	if err := b.needFile(); err != nil {
+	if err := b.needFile(key); err != nil {
 		return err
 	}
 	return b.file.Delete(key)
@@ -104,7 +110,7 @@ func (b *Batch) Delete(key []byte) error {
 
 // DeleteRange deletes the keys from start up to end. It keeps both slices.
 func (b *Batch) DeleteRange(start, end []byte) error {
-	if err := b.needFile(); err != nil {
+	if err := b.needFile(start); err != nil {
 		return err
 	}
 	return b.file.DeleteRange(start, end)

@@ -6,6 +6,8 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/catena/internal/storage/diskmeter"
 )
 
 // Apart is the first byte from which keys lie in tables that overlap no other.
@@ -39,7 +41,7 @@ func (d *DB) Replace(ctx context.Context, start, end []byte, urgent bool, build 
 		return err
 	}
 	defer d.shared.turns.running.Release(1)
-	b := &Batch{db: d, pause: func() (polite bool, err error) {
+	b := &Batch{db: d, rowWork: diskmeter.Collection, packWork: diskmeter.Collection, pause: func() (polite bool, err error) {
 		if polite = true; !urgent {
 			polite, err = d.pauseCompaction()
 		}

@@ -14,6 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"example.com/catena/internal/storage/diskmeter"
 )
 
 const (
@@ -129,7 +131,7 @@ func Receive(ctx context.Context, fs vfs.FS, dir string, r io.Reader) error {
 }
 
 func receiveFile(ctx context.Context, fs vfs.FS, path string, r io.Reader, size uint64, buffer []byte) error {
-	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	f, err := fs.Create(path, diskmeter.CatchUp)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,39 @@
+package wal
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Meter has a log's running totals, for monitoring.
+type Meter struct {
+	// Records, Padding and Zeros divide the bytes written to segments. Padding is what
+	// fills a round's first and last block, and Zeros prepare a new segment.
+	Records, Padding, Zeros atomic.Uint64
+	// WriteTimes and SyncTimes observe the two steps of each round.
+	WriteTimes, SyncTimes prometheus.Histogram
+}
+
+// Meter returns the log's running totals.
+func (l *Log) Meter() *Meter { return l.meter }
+
+func newMeter() *Meter {
+	times := func(name, help string) prometheus.Histogram {
+		return prometheus.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBucketsRange(25e-6, 2, 30)})
+	}
+	return &Meter{
+		WriteTimes: times("catena_log_write_duration_seconds", "Time that a round of the log took to write."),
+		SyncTimes:  times("catena_log_sync_duration_seconds", "Time that a round of the log took to sync."),
+	}
+}
+
+// countRound notes a round that has been written and synced.
+func (m *Meter) countRound(r *round, write, sync time.Duration) {
+	records := int(r.end() - r.start)
+	m.Records.Add(uint64(records))
+	m.Padding.Add(uint64(roundUp(r.size(), r.file.block) - records))
+	m.WriteTimes.Observe(write.Seconds())
+	m.SyncTimes.Observe(sync.Seconds())
+}
