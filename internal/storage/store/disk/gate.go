@@ -68,6 +68,9 @@ type gate struct {
 	// ended is signalled by the end of the compaction, and roomy after each.
 	ended, roomy wake.Flag
 
+	// running is held by run.
+	running sync.Mutex
+
 	// measuring keeps an older depth from being stored after a newer.
 	measuring sync.Mutex
 	// depth is that of level 0, and delay what its layers have cost the reads since it was last shallow.
@@ -144,6 +147,8 @@ func (g *gate) setDebt(debt int64) { g.turns.debt.Add(debt - g.debt.Swap(debt)) 
 
 // run starts compactions until ctx ends.
 func (g *gate) run(ctx context.Context, db *pebble.DB) {
+	g.running.Lock()
+	defer g.running.Unlock()
 	for ctx.Err() == nil {
 		due := g.due(db)
 		if depth := g.depth.Load(); due && g.compact(ctx, db) {
@@ -159,6 +164,25 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// order has a range compacted, and waits until that is done, or until both ctx and run have ended.
+//
+// Pebble remembers the compaction that it has picked even after its order is withdrawn,
+// and panics if it is then told to start. So no order is withdrawn while run may tell it.
+func (g *gate) order(ctx context.Context, db *pebble.DB, keys pebble.KeyRange) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	standing, withdraw := context.WithCancel(context.WithoutCancel(ctx))
+	defer withdraw()
+	stop := context.AfterFunc(ctx, func() {
+		g.running.Lock()
+		defer g.running.Unlock()
+		withdraw()
+	})
+	defer stop()
+	return db.Compact(standing, keys.Start, keys.End, false)
 }
 
 // due reports whether Pebble may choose a compaction. It leaves a level 0 of under compactAt layers alone.

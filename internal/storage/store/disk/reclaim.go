@@ -100,7 +100,7 @@ func (r *reclaimer) compact(ctx context.Context, ranges []pebble.KeyRange) {
 	r.gate.poked.Raise()
 	for _, keys := range ranges {
 		// Pebble reports a compaction's failure as a background error too.
-		if r.db.Compact(ctx, keys.Start, keys.End, false) != nil {
+		if r.gate.order(ctx, r.db, keys) != nil {
 			r.settledSize = 0
 			return
 		}

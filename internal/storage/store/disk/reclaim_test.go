@@ -2,8 +2,14 @@ package disk
 
 import (
 	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -102,5 +108,37 @@ func TestASurveyLeavesAloneWhatIsNotWorthACompaction(t *testing.T) {
 	for range 2 {
 		writeEach(t, d, fill)
 		expectNone("the writes go on")
+	}
+}
+
+// The gate and the reclaimer run as Open starts them, but with no wait for a survey.
+func TestADatabaseClosesDuringAReclaim(t *testing.T) {
+	failed := func(err error) { t.Error(err) }
+	for round := range 150 {
+		s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+		dbs := make([]*DB, 16)
+		for i := range dbs {
+			d, err := s.Open(fmt.Sprint("db", i), Create, failed)
+			must(t, err)
+			for range 2 {
+				must(t, d.Write(func(b *Batch) error { return fill(b, 0) }))
+			}
+			dbs[i] = d
+		}
+		for _, d := range dbs {
+			d.stopGate()
+			ctx, cancel := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { d.gate.run(ctx, d.db) })
+			running.Go(func() { (&reclaimer{DB: d}).compact(ctx, []pebble.KeyRange{{Start: []byte{}, End: []byte{Apart}}}) })
+			d.stopGate = func() { cancel(); running.Wait() }
+		}
+		time.Sleep(time.Duration(round%10) * 30 * time.Microsecond)
+		var closing sync.WaitGroup
+		for _, d := range dbs {
+			closing.Go(func() { must(t, d.Close()) })
+		}
+		closing.Wait()
+		s.Close()
 	}
 }
