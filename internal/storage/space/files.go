@@ -2,6 +2,7 @@ package space
 
 import (
 	"errors"
+	"io"
 	"os"
 	"syscall"
 
@@ -70,6 +71,19 @@ func (s files) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
 
 func (s files) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	return s.open(name, func() (vfs.File, error) { return s.FS.OpenReadWrite(name, c, opts...) })
+}
+
+func (s files) ReuseForWrite(oldname, newname string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return s.open(newname, func() (vfs.File, error) { return s.FS.ReuseForWrite(oldname, newname, c) })
+}
+
+// Lock makes the file if there is none.
+func (s files) Lock(name string) (lock io.Closer, err error) {
+	err = s.account.insist(name, func() (err error) {
+		lock, err = s.FS.Lock(name)
+		return err
+	})
+	return lock, err
 }
 
 // Link and Rename add no more than a name, so they wait even if that is a table's.
