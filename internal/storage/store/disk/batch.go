@@ -38,10 +38,7 @@ func (b *Batch) commit(build func(*Batch) error, ingest func() error) error {
 	if err = cmp.Or(err, b.EndFile()); err != nil {
 		return errors.Join(err, b.discard())
 	}
-	b.db.ingesting.Lock()
-	defer b.db.ingesting.Unlock()
-	defer b.db.tables.Changed()
-	if err = ingest(); space.RanOut(err) {
+	if err = b.db.change(ingest); space.RanOut(err) {
 		// Only a sync fails so here, and then the batch must not be tried again.
 		return errors.New("ingest a batch: " + err.Error())
 	}

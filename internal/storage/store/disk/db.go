@@ -107,10 +107,9 @@ const (
 
 // DB is one database. It is safe for concurrent use, with one Write at a time.
 type DB struct {
-	db      *pebble.DB
+	state
 	options *pebble.Options
 	dir     string
-	tables  *lookup.Tables
 	shared  *Shared
 	gate    *gate
 	// stopGate returns once the gate starts no more compactions.
@@ -120,9 +119,6 @@ type DB struct {
 	written atomic.Int64
 	// batchFiles numbers the files of batches.
 	batchFiles atomic.Uint64
-	// ingesting is held while Pebble takes a batch in. It lists the new tables,
-	// and drops those that they replace, a moment before its iterators see them.
-	ingesting sync.Mutex
 }
 
 // Open opens the database in dir. failed is told of errors in background work.

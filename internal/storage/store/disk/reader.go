@@ -10,8 +10,9 @@ import (
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
-// Reader sees at least every Batch that was written before it was made. It
-// belongs to one goroutine, and the bytes that it returns are valid until its next use.
+// Reader sees at least every Batch that was written, or that any read had seen, before it
+// was made. Each read sees whole batches, and none waits for a batch. A Reader belongs
+// to one goroutine, and the bytes that it returns are valid until its next use.
 type Reader struct {
 	db     *DB
 	buffer lookup.Buffer
@@ -21,8 +22,6 @@ type Reader struct {
 	passed uint64
 	// cost is what its reads took in each layer.
 	cost int64
-	// oneState says that every read goes through it.
-	oneState bool
 }
 
 // A reader that has held a larger block than this is not used again.
@@ -33,7 +32,7 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 // Read calls use with a reader.
 func (d *DB) Read(use func(*Reader) error) error {
 	r := readers.Get().(*Reader)
-	r.db, r.cost, r.oneState = d, 0, false
+	r.db, r.cost = d, 0
 	err := use(r)
 	d.gate.read(r.cost)
 	if r.it != nil {
@@ -45,23 +44,9 @@ func (d *DB) Read(use func(*Reader) error) error {
 	return err
 }
 
-// ReadOneState is Read with a slower reader, whose reads all see the same whole batches. It may wait for one.
-func (d *DB) ReadOneState(use func(*Reader) error) error {
-	return d.Read(func(r *Reader) error {
-		d.ingesting.Lock()
-		err := r.needIterator()
-		d.ingesting.Unlock()
-		if err != nil {
-			return err
-		}
-		r.oneState = true
-		return use(r)
-	})
-}
-
 func (r *Reader) needIterator() (err error) {
 	if r.it == nil {
-		r.it, err = r.db.db.NewIter(nil)
+		r.it, err = r.db.newIterator()
 		r.passed = 0
 	}
 	return err
@@ -70,10 +55,8 @@ func (r *Reader) needIterator() (err error) {
 // Get returns a key's value, or nil.
 func (r *Reader) Get(key []byte) ([]byte, error) {
 	r.cost += lookupCost
-	if !r.oneState {
-		if value, result := r.db.tables.Get(r.db.db, key, &r.buffer); result != lookup.Unsure {
-			return value, nil
-		}
+	if value, result := r.db.tables.Get(r.db.db, key, &r.buffer); result != lookup.Unsure {
+		return value, nil
 	}
 	if err := r.needIterator(); err != nil {
 		return nil, err

@@ -20,12 +20,12 @@ type Table struct{ First, Last []byte }
 // Tables returns the tables with keys from start up to end, level by level and
 // in order within a level. A Reader that is made later sees all of them.
 func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
-	d.ingesting.Lock()
-	levels, err := d.db.SSTables(pebble.WithKeyRangeFilter(start, end))
-	d.ingesting.Unlock()
+	levels, err := d.tables.List(d.db)
 	for _, level := range levels {
 		for i := range level {
-			tables = append(tables, Table{bytes.Clone(level[i].Smallest.UserKey), bytes.Clone(level[i].Largest.UserKey)})
+			if first, last := level[i].Smallest.UserKey, level[i].Largest.UserKey; bytes.Compare(first, end) < 0 && bytes.Compare(last, start) >= 0 {
+				tables = append(tables, Table{bytes.Clone(first), bytes.Clone(last)})
+			}
 		}
 	}
 	return tables, err
@@ -34,8 +34,6 @@ func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
 // Replace puts what build writes in place of all keys from start up to end,
 // atomically and durably. The files that lie within that range are deleted
 // unread. It shares the compactions' turns, and their pace unless it is urgent.
-//
-// Meanwhile, only ReadOneState is sure to find a key that is written again.
 func (d *DB) Replace(ctx context.Context, start, end []byte, urgent bool, build func(*Batch) error) error {
 	if err := d.shared.turns.running.Acquire(ctx, 1); err != nil {
 		return err

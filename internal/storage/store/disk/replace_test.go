@@ -31,10 +31,13 @@ func whileChanging(t *testing.T, rounds int, change func(round int) error, look 
 	}
 }
 
+// lacks looks for a key both by a lookup and by a scan.
 func (d *DB) lacks(key []byte) error {
-	return d.ReadOneState(func(r *Reader) error {
+	return d.Read(func(r *Reader) error {
 		value, err := r.Get(key)
-		if err == nil && value == nil {
+		scanned := false
+		err = errors.Join(err, r.Scan(key, after(key), func(_, _ []byte) (bool, error) { scanned = true; return false, nil }))
+		if err == nil && (value == nil || !scanned) {
 			return errors.New("a reader did not find " + string(key))
 		}
 		return err

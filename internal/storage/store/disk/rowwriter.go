@@ -131,7 +131,7 @@ func (w *RowWriter) finishBefore(key []byte) {
 // mayRead keeps a cold or slow disk from holding up the flush, and with it the shard's writes.
 func (w *RowWriter) mayRead() bool {
 	if w.stored == nil && w.err == nil {
-		w.stored, w.err = w.batch.db.db.NewIter(nil)
+		w.stored, w.err = w.batch.db.newIterator()
 	}
 	return w.err == nil && w.stored.Stats().InternalStats.BlockReadDuration < w.mostReading
 }

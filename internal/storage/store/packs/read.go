@@ -12,33 +12,25 @@ import (
 // the value has been collected, use gets nil.
 func Read(db *disk.DB, row []byte, p *Pointer, use func([]byte)) error {
 	name := p.shelf.appendName(make([]byte, 0, 64), row)
-	found := false
-	get := func(r *disk.Reader) error {
+	return db.Read(func(r *disk.Reader) error {
 		value, err := r.Get(name)
-		if found = value != nil; found && len(value) != p.Size {
+		switch {
+		case err != nil:
+			return err
+		case value == nil:
+			// A value is collected only after its row has changed, and the row never points to it again.
+			live, err := isLive(r, name)
+			if err != nil {
+				return err
+			}
+			if live {
+				return fmt.Errorf("a large value is missing: %w", disk.ErrCorrupt)
+			}
+		case len(value) != p.Size:
 			return malformed("a large value")
 		}
-		if found {
-			use(value)
-		}
-		return err
-	}
-	if err := db.Read(get); err != nil || found {
-		return err
-	}
-	// Only one state of both the row and the packs tells a collection from a loss.
-	return db.ReadOneState(func(r *disk.Reader) error {
-		if err := get(r); err != nil || found {
-			return err
-		}
-		live, err := isLive(r, name)
-		if live {
-			return fmt.Errorf("a large value is missing: %w", disk.ErrCorrupt)
-		}
-		if err == nil {
-			use(nil)
-		}
-		return err
+		use(value)
+		return nil
 	})
 }
 

@@ -50,12 +50,17 @@ type Tables struct {
 
 	mu    sync.Mutex
 	known map[pebble.TableNum]*table
+	// held keeps the view, even once some of its files are gone.
+	held bool
 }
 
 // view is the tables at one moment. It never changes.
 type view struct {
 	// A layer's tables are in order and do not overlap. The newest layer comes first.
 	layers [][]*table
+	// levels and err are what Pebble answered when it was asked for the tables.
+	levels [][]pebble.SSTableInfo
+	err    error
 }
 
 // NewTables follows the database in dir.
@@ -63,10 +68,19 @@ func NewTables(fs vfs.FS, dir string, options sstable.ReaderOptions, memory *Mem
 	return &Tables{fs: fs, dir: dir, options: options, memory: memory, known: map[pebble.TableNum]*table{}}
 }
 
+// Hold keeps lookups and lists to the tables that db has now, until Changed.
+func (ts *Tables) Hold(db *pebble.DB) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.currentLocked(db)
+	ts.held = true
+}
+
 // Changed must be called after the database has gained tables. Every lookup that begins later sees them.
 func (ts *Tables) Changed() {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
+	ts.held = false
 	ts.view.Store(nil)
 }
 
@@ -75,7 +89,9 @@ func (ts *Tables) Deleted(number pebble.TableNum) {
 	ts.mu.Lock()
 	t := ts.known[number]
 	delete(ts.known, number)
-	ts.view.Store(nil)
+	if !ts.held {
+		ts.view.Store(nil)
+	}
 	ts.mu.Unlock()
 	if t != nil {
 		t.retire()
@@ -92,21 +108,31 @@ func (ts *Tables) Close() {
 	clear(ts.known)
 }
 
-// current returns the view, or nil if the database cannot list its tables.
+// List returns the tables that a lookup sees, by level. They must not be changed.
+func (ts *Tables) List(db *pebble.DB) ([][]pebble.SSTableInfo, error) {
+	v := ts.current(db)
+	return v.levels, v.err
+}
+
 func (ts *Tables) current(db *pebble.DB) *view {
 	if v := ts.view.Load(); v != nil {
 		return v
 	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
+	return ts.currentLocked(db)
+}
+
+func (ts *Tables) currentLocked(db *pebble.DB) *view {
 	if v := ts.view.Load(); v != nil {
 		return v
 	}
 	levels, err := db.SSTables()
+	v := &view{levels: levels, err: err}
+	defer ts.view.Store(v)
 	if err != nil {
-		return nil
+		return v
 	}
-	v := new(view)
 	// Level 0 is listed from oldest to newest, and its tables may overlap.
 	for _, info := range slices.Backward(levels[0]) {
 		v.layers = append(v.layers, []*table{ts.tableLocked(&info, 0)})
@@ -120,7 +146,6 @@ func (ts *Tables) current(db *pebble.DB) *view {
 			v.layers = append(v.layers, layer)
 		}
 	}
-	ts.view.Store(v)
 	return v
 }
 
@@ -144,7 +169,7 @@ func (ts *Tables) tableLocked(info *pebble.SSTableInfo, level int) *table {
 // Get looks a key up in db, which must be the database that ts follows. The value is valid until b is used again.
 func (ts *Tables) Get(db *pebble.DB, key []byte, b *Buffer) ([]byte, Result) {
 	v := ts.current(db)
-	if v == nil {
+	if v.err != nil {
 		return nil, Unsure
 	}
 	candidates := b.candidates[:0]

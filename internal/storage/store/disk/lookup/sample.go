@@ -24,13 +24,11 @@ type Sample struct {
 // found in the order of the keys. It passes over what only Pebble can read, and calls pause before each look.
 func (ts *Tables) Sample(db *pebble.DB, end []byte, step int64, pause func()) []Sample {
 	v := ts.current(db)
-	levels, err := db.SSTables(pebble.WithKeyRangeFilter([]byte{}, end))
-	if v == nil || err != nil {
-		return nil
-	}
 	sizes := map[pebble.TableNum]int64{}
-	for _, info := range slices.Concat(levels...) {
-		sizes[info.FileNum] = int64(info.Size)
+	for _, info := range slices.Concat(v.levels...) {
+		if bytes.Compare(info.Smallest.UserKey, end) < 0 {
+			sizes[info.FileNum] = int64(info.Size)
+		}
 	}
 	var samples []Sample
 	b := Buffer{passing: true}
