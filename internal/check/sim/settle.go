@@ -20,6 +20,8 @@ func (w *world) settle() {
 	for _, n := range w.nodes {
 		w.start(n)
 	}
+	// By then every destroyed machine has its successor.
+	w.after(patience/4, w.retireRacks)
 	deadline := w.now + patience
 	for {
 		// The service may yet move a replica, which starts the checks afresh.

@@ -104,6 +104,7 @@ func (s *shard) damagedAt(n *node) bool {
 func (w *world) observeConfig(c *cluster.Config) {
 	s := w.shards[c.Shard]
 	w.checkConfig(s, c)
+	w.checkRacks(s, c)
 	if c.Epoch > s.config.Epoch {
 		if w.counts[Epochs]++; w.drill != nil {
 			w.drill.noteEpoch(s)

@@ -49,7 +49,7 @@ func (p *Planner) spread(nodes []*node) (moved bool) {
 		racks[n.Rack], hosts[n.Host] = true, true
 	}
 	for _, s := range p.shards {
-		crowded := distinct(s.home, func(n *node) string { return n.Rack }) < min(len(s.home), len(racks)) ||
+		crowded := distinct(s.home, rackOf) < min(len(s.home), len(racks)) ||
 			distinct(s.home, func(n *node) string { return n.Host }) < min(len(s.home), len(hosts))
 		for _, from := range s.home {
 			if !from.record.Draining && !from.outOfRoom() && !crowded || !p.settled(s) {

@@ -22,14 +22,13 @@ func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*Change, error) {
 // Drain moves all of a node's shards elsewhere, and gives it no new ones.
 func (p *Planner) Drain(name cluster.NodeName) (*Change, error) {
 	return p.editNode(name, func(n *node, r *NodeRecord) error {
-		left := 0
-		for _, o := range p.ring {
-			if o != n && o.Run != 0 && !o.record.Draining && !o.gone() {
-				left++
-			}
+		left := slices.DeleteFunc(slices.Clone(p.ring), func(o *node) bool { return o == n || !o.stays() })
+		if len(left) < p.settings.Replicas {
+			return fmt.Errorf("draining node %q would leave %d nodes for chains of %d: add a node first", name, len(left), p.settings.Replicas)
 		}
-		if left < p.settings.Replicas {
-			return fmt.Errorf("draining node %q would leave %d nodes for chains of %d: add a node first", name, left, p.settings.Replicas)
+		if p.narrow(left) {
+			return fmt.Errorf("draining node %q would leave only %s, and a chain needs two racks: add a node in another rack, "+
+				"or remove nodes until the cluster has two racks", name, rackPhrase(left[0]))
 		}
 		r.Draining = true
 		return nil
@@ -50,7 +49,7 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 		needs := 0
 		for _, id := range n.shards {
 			s := p.shards[id].record
-			if indexOf(s.Config.Members, name) >= 0 || s.barred(name) || !s.Config.Whole(p.settings.Replicas) && slices.Contains(s.holders(), name) {
+			if indexOf(s.Config.Members, name) >= 0 || s.barred(name) || !p.whole(p.shards[id]) && slices.Contains(s.holders(), name) {
 				needs++
 			}
 		}

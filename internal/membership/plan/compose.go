@@ -45,7 +45,7 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 	// With nobody to take its place, a slow member is better than a short chain.
 	// So is a cut one, for as long as the cut may be mere slowness.
 	for i, m := range config.Members {
-		if !t.of[i].ailing() || d.has(m.Node) || len(d.members) >= p.settings.Replicas {
+		if !t.of[i].ailing() || d.has(m.Node) || !d.short() {
 			continue
 		}
 		p.retry(s, p.options.Heartbeat)
@@ -84,6 +84,9 @@ func (d *draft) add(peer cluster.Peer, role cluster.Role) {
 
 func (d *draft) has(name cluster.NodeName) bool { return indexOf(d.members, name) >= 0 }
 
+// short reports whether the chain lacks a member or a rack.
+func (d *draft) short() bool { return len(d.members) < d.p.settings.Replicas || d.narrow() }
+
 // urgent reports whether the chain is down to one full copy or none. Then it
 // waits for no grace period, back-off or throttle.
 func (d *draft) urgent() bool { return countFull(d.members) < min(2, d.p.settings.Replicas) }
@@ -103,11 +106,11 @@ func (d *draft) fill() {
 		if m.Role == cluster.Full {
 			surplus = countFull(d.members) > replicas
 		}
-		if surplus && !d.s.record.isHome(m.Node) {
+		if surplus && !d.s.record.isHome(m.Node) && !d.spans(m) {
 			d.members = slices.DeleteFunc(d.members, func(o cluster.Member) bool { return o == m })
 		}
 	}
-	for len(d.members) < replicas {
+	for d.short() {
 		n := d.spare()
 		if n == nil {
 			return
@@ -174,12 +177,16 @@ func (p *Planner) doubts(s *shard, n *node) bool {
 // TLS handshakes while the chain waits, and a rack's loss would have every machine make hundreds at once.
 const linkWorth = 4
 
-// spare picks a stand-in. A doubtful node is taken only to avoid a short chain.
+// spare picks a stand-in, from another rack if the chain needs one. A doubtful
+// node is taken only to avoid a short chain.
 func (d *draft) spare() *node {
 	p, s := d.p, d.s
 	others := p.nodesOf(d.members)
+	if p.racks.lackSecond && p.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
+		return nil
+	}
 	return p.pick(others, s.named, func(n *node) (cost, bool) {
-		if !d.eligible(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
+		if p.narrowWith(n, others) || !d.eligible(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
 			return cost{}, false
 		}
 		c := cost{conflict: conflict(n, others), fit: p.fit(s, n), load: 2 * (n.load.members + n.courted)}

@@ -13,6 +13,8 @@
 //     and its run ID to have caught up, or assembled the shard under a seal, or
 //     belongs to a shard that has never been open.
 //   - An epoch has at least MinCopies members, and opens only while it is current.
+//   - With three racks or more and a MinCopies of two or more, an epoch is
+//     published, opens and counts as whole only with members in two racks.
 //   - A copy is dropped only while its chain is whole, or after Planner.Discard.
 //   - History is cut short only after Planner.AcceptLoss or Planner.RecoverWithout.
 //   - A node that a recovery went on without joins no chain of that shard, and

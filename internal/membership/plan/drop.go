@@ -35,3 +35,19 @@ func (p *Planner) dropCopies(s *shard) {
 		p.edit(s, func(r *ShardRecord) { r.Config.Drop, r.Former = drop, former })
 	}
 }
+
+// keepCopies takes back the orders to erase copies, and remembers who may still have one.
+func (p *Planner) keepCopies(s *shard) {
+	if len(s.record.Config.Drop) == 0 {
+		return
+	}
+	p.edit(s, func(r *ShardRecord) {
+		r.Former = slices.Clone(r.Former)
+		for _, peer := range r.Config.Drop {
+			if indexOf(r.Former, peer.Node) < 0 {
+				r.Former = append(r.Former, cluster.Member{Peer: peer, Role: cluster.Joiner})
+			}
+		}
+		r.Config.Drop = nil
+	})
+}

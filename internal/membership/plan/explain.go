@@ -14,8 +14,14 @@ import (
 type Explanation struct {
 	// Available is set if the shard takes writes, as far as the service knows.
 	Available bool `json:"available"`
-	// Whole is set if it also has all its full members and no joiner.
+	// Whole is set if it also has all its full members, in enough racks, and no joiner.
 	Whole bool `json:"whole"`
+	// Crowded is set if its members span fewer racks than the cluster has for them.
+	Crowded bool `json:"crowded,omitempty"`
+	// OneRack is set if its full members share a rack, although it needs two.
+	OneRack bool `json:"one_rack,omitempty"`
+	// NeedsRack is set while no node of a second rack can join.
+	NeedsRack bool `json:"needs_rack,omitempty"`
 	// Problem is empty if there is nothing to say.
 	Problem  string             `json:"problem,omitempty"`
 	WaitsFor []cluster.NodeName `json:"waits_for,omitempty"`
@@ -90,6 +96,7 @@ func (p *Planner) Explain(id cluster.ShardID) Explanation {
 	case config.Epoch == 0:
 		wanted := max(cmp.Or(p.options.FirstNodes, p.settings.Replicas), p.settings.MinCopies)
 		e.note("not placed yet: %d nodes are up, and %d are expected", len(p.welcomeNodes()), wanted)
+		p.explainWaitForRack(s, p.welcomeNodes(), &e)
 	case config.Recovery != nil:
 		p.explainRecovery(s, &e)
 	default:
@@ -163,7 +170,8 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 		}
 	}
 	s.explainRefusals(e)
-	e.Whole = e.Available && r.Config.Whole(p.settings.Replicas)
+	p.explainRacks(s, &t, e)
+	e.Whole = e.Available && p.whole(s)
 	if !r.Config.Open {
 		e.note("epoch %d is not open yet", r.Config.Epoch)
 	}
@@ -203,6 +211,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	if a := s.record.Config.Recovery.Assembly; a != nil {
 		if n := p.node(a.Assembler.Node); p.assembled(s) {
 			e.note("%s has a full copy again, and waits for the %d nodes of min-copies", n.Node, p.settings.MinCopies)
+			p.explainWaitForRack(s, []*node{n}, e)
 		} else {
 			e.note("%s is assembling a copy up to entry %v", e.waitFor(n), a.End)
 		}

@@ -41,10 +41,10 @@ func (p *Planner) improve(s *shard, members []cluster.Member) {
 	p.steps = append(p.steps, step{s, s.record.Config.Epoch, p.now, entrants})
 }
 
-// exposed reports whether s has too few copies to wait for a turn.
+// exposed reports whether s has too few copies or racks to wait for a turn.
 func (p *Planner) exposed(s *shard) bool {
 	config := &s.record.Config
-	return len(config.Members) < p.settings.Replicas || len(config.FullMembers()) < min(2, p.settings.Replicas)
+	return len(config.Members) < p.settings.Replicas || len(config.FullMembers()) < min(2, p.settings.Replicas) || p.narrow(s.members)
 }
 
 // pace ends the steps that are over or stuck, and gives their turns to others.

@@ -87,7 +87,7 @@ func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *no
 
 // suits reports whether n may become a home of s beside others.
 func (p *Planner) suits(s *shard, n *node, others []*node) bool {
-	return n.welcome() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !n.partedFrom(others)
+	return n.welcome() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !n.partedFrom(others) && !p.narrowWith(n, others)
 }
 
 // pickHome returns the best further home of s beside others.
@@ -123,8 +123,9 @@ func (p *Planner) placeFirst() {
 	if len(p.shards[0].home) > 0 || len(p.calling()) > 0 {
 		return
 	}
-	nodes := len(p.welcomeNodes())
-	if nodes < p.settings.MinCopies || p.now-p.arrivalAt < p.quietBeforePlacing(nodes) {
+	welcome := p.welcomeNodes()
+	nodes := len(welcome)
+	if nodes < p.settings.MinCopies || p.narrow(welcome) || p.now-p.arrivalAt < p.quietBeforePlacing(nodes) {
 		return
 	}
 	width := min(nodes, p.settings.Replicas)
@@ -161,13 +162,15 @@ func (p *Planner) quietBeforePlacing(nodes int) time.Duration {
 	return 10 * p.options.Patience
 }
 
-// rehome replaces the home nodes that are not coming back, and fills a short home.
+// rehome replaces the home nodes that are not coming back, fills a short home, and
+// gives the last place of a narrow one to another rack.
 func (p *Planner) rehome(s *shard) {
 	home := s.home
 	for i := range max(len(home), p.settings.Replicas) {
 		others := home
 		if i < len(home) {
-			if !p.abandoned(s, home[i]) {
+			yields := i == p.settings.Replicas-1 && p.narrow(home)
+			if !p.abandoned(s, home[i]) && !yields {
 				continue
 			}
 			others = without(home, home[i])
@@ -189,6 +192,10 @@ func (p *Planner) rehome(s *shard) {
 
 // heir prefers a node that is in the chain already, and so has some or all of the data.
 func (p *Planner) heir(s *shard, others []*node) *node {
+	// Nothing can be copied before a second rack is back, and that may bring the old home back too.
+	if p.racks.lackSecond {
+		return nil
+	}
 	for _, n := range s.members {
 		if p.suits(s, n, others) && p.fit(s, n) != noFit {
 			return n
@@ -199,7 +206,7 @@ func (p *Planner) heir(s *shard, others []*node) *node {
 	}
 	// A disk may never pass its trial, and a slow copy is better than a gap for good.
 	for _, n := range s.members {
-		if n.health.Unproven && n.usable() && !n.record.Draining && !slices.Contains(others, n) && !s.record.alarmed(n.Node) {
+		if n.health.Unproven && n.usable() && !n.record.Draining && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !p.narrowWith(n, others) {
 			return n
 		}
 	}

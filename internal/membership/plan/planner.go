@@ -34,6 +34,7 @@ type Planner struct {
 	ring   []*node
 	random *rand.Rand
 	shards []*shard
+	racks  racks
 	// mark tells the current pick's marked nodes from those of earlier ones.
 	mark int
 
@@ -88,6 +89,7 @@ func (p *Planner) Plan(now time.Duration) *Change {
 	if p.now >= p.sweepAt {
 		p.sweepAt = p.now + p.options.Heartbeat/10
 		p.sweep()
+		p.surveyRacks()
 		p.wake()
 		p.placeFirst()
 	}
@@ -133,6 +135,7 @@ func (p *Planner) sync() {
 		p.touch(s)
 	}
 	p.changed = p.changed[:0]
+	p.surveyRacks()
 }
 
 // change collects what differs from the state. Nodes go in the same Change as

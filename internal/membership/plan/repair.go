@@ -85,13 +85,18 @@ func (p *Planner) severOne(s *shard, t *triage) bool {
 		if len(others) == 0 || t.onlySoundFull(s, i) {
 			continue
 		}
+		// A chain may be unable to go on without its one member in a second rack.
+		spared := 1
+		if p.narrow(without(s.members, n)) {
+			spared = 0
+		}
 		// Among equals the later member goes: a joiner before a full one, and the head last.
-		if rank := []int{len(others), n.guilt(), i}; slices.Compare(rank, worst) > 0 {
+		if rank := []int{len(others), spared, n.guilt(), i}; slices.Compare(rank, worst) > 0 {
 			worst, parting = rank, [2]*node{n, others[0]}
 		}
 	}
 	if worst != nil {
-		t.of[worst[2]] = severed
+		t.of[worst[len(worst)-1]] = severed
 		t.partings = append(t.partings, parting)
 	}
 	return worst != nil
@@ -128,12 +133,17 @@ func (p *Planner) repair(s *shard) {
 		p.found(s)
 	case faulty != 0:
 		p.replace(s, &t)
-	case config.Open && !slices.Contains(t.of, unheard):
+	case (config.Open || p.narrow(s.members)) && !slices.Contains(t.of, unheard):
 		// A member that the leader cannot reach would not learn of a planned change.
 		p.improve(s, p.compose(s, &t))
-		if s.record.Config.Whole(p.settings.Replicas) {
+		if p.whole(s) {
 			p.dropCopies(s)
 		}
+	}
+	if p.narrow(s.members) {
+		// An epoch can be narrow if it is older than the cluster's third rack.
+		p.keepCopies(s)
+		return
 	}
 	p.open(s)
 }
@@ -185,13 +195,18 @@ func (p *Planner) giveUp(s *shard, t *triage) {
 	p.seal(s)
 }
 
-// publish starts an epoch with these members, if they are new, enough, and have
-// all answered since the last fault was declared.
+// publish starts an epoch with these members, if they are new, enough, in enough racks,
+// and have all answered since the last fault was declared.
 func (p *Planner) publish(s *shard, members []cluster.Member) {
-	if len(members) < p.settings.Replicas {
+	narrow := p.narrow(p.nodesOf(members))
+	if narrow && p.racks.lackSecond {
+		// surveyRacks has the shard decided again.
+		return
+	}
+	if len(members) < p.settings.Replicas || narrow {
 		p.retry(s, p.options.Heartbeat)
 	}
-	if len(members) < p.settings.MinCopies || slices.Equal(members, s.record.Config.Members) {
+	if len(members) < p.settings.MinCopies || narrow || slices.Equal(members, s.record.Config.Members) {
 		return
 	}
 	silent := slices.DeleteFunc(p.nodesOf(members), func(n *node) bool { return p.answered(s, n) })

@@ -129,7 +129,7 @@ func (d *draft) relieve() {
 	if rest.urgent() || slices.ContainsFunc(without(nodes, nodes[i]), (*node).lowOnRoom) {
 		return
 	}
-	if len(rest.members) < p.settings.Replicas {
+	if rest.short() {
 		n := rest.spare()
 		if n == nil || !n.welcome() || p.doubts(d.s, n) || p.fit(d.s, n) != roomy {
 			return

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+)
+
+// checkRacks sees that no chain within one rack is published, opened or taken for
+// whole in a cluster of three racks. The service can count only the racks in its map.
+func (w *world) checkRacks(s *shard, c *cluster.Config) {
+	if w.cluster.MinCopies < 2 || len(c.Members) == 0 {
+		return
+	}
+	rack := w.byName[c.Members[0].Node].rack
+	if slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return w.byName[m.Node].rack != rack }) {
+		return
+	}
+	racks := map[string]bool{}
+	for _, n := range w.service.state.Delta(0).Nodes {
+		racks[n.Rack] = true
+	}
+	switch {
+	case len(racks) < 3:
+	case c.Epoch != s.config.Epoch || c.Open && !s.config.Open:
+		w.failf("the service lets rack %s commit alone, in a cluster of %d racks: %s", rack, len(racks), describeConfig(c))
+	case len(c.Drop) > 0:
+		w.failf("the service has copies dropped for a chain in rack %s alone: %s", rack, describeConfig(c))
+	}
+}
+
+// retireRacks has the operator remove the destroyed machines if only one rack is
+// left, since a cluster that still lists three would wait for a second for good.
+func (w *world) retireRacks() {
+	living := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.destroyed })
+	if slices.ContainsFunc(living, func(n *node) bool { return n.rack != living[0].rack }) {
+		return
+	}
+	for _, n := range w.nodes {
+		if n.destroyed && n.rack != living[0].rack {
+			w.order(func(p *plan.Planner) (*plan.Change, error) { return p.Remove(n.name) })
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// A write that only one rack holds is lost with that rack. So where min-copies asks
+// for two copies, a chain needs members in two racks, and waits until it has them.
+// A cluster of two racks is exempt, since it would stop with either.
+const racksForRule = 3
+
+// racks is what the leader knows of the cluster's racks. Nodes that name none share one.
+type racks struct {
+	// needTwo is set while the rule applies. A rack counts until its last node
+	// is removed, so no failure lifts the rule.
+	needTwo bool
+	// lackSecond is set while it applies, and no two racks have a usable node.
+	lackSecond bool
+	// wanted is how many racks a chain spans when all is well.
+	wanted int
+}
+
+// surveyRacks has every shard decided again if the racks have changed, since
+// a chain may be waiting for a node that it does not name.
+func (p *Planner) surveyRacks() {
+	inMap := func(n *node) bool { return n.session > 0 || p.listed(n.Node) != nil }
+	needTwo := p.settings.MinCopies >= 2 && countRacks(p.ring, racksForRule, inMap) == racksForRule
+	next := racks{
+		needTwo:    needTwo,
+		lackSecond: needTwo && countRacks(p.ring, 2, (*node).usable) < 2,
+		wanted:     countRacks(p.ring, p.settings.Replicas, (*node).stays),
+	}
+	if next.needTwo != p.racks.needTwo || next.lackSecond != p.racks.lackSecond {
+		for _, s := range p.shards {
+			p.touch(s)
+		}
+	}
+	p.racks = next
+}
+
+// countRacks counts, up to limit, the racks of the nodes that count.
+func countRacks(nodes []*node, limit int, counts func(*node) bool) int {
+	seen := make([]string, 0, maxReplicas)
+	for _, n := range nodes {
+		if len(seen) == limit {
+			break
+		}
+		if !slices.Contains(seen, n.Rack) && counts(n) {
+			seen = append(seen, n.Rack)
+		}
+	}
+	return len(seen)
+}
+
+// stays reports whether the node is meant to hold shards, now or when it is back.
+func (n *node) stays() bool { return n.Run != 0 && !n.record.Draining && !n.gone() }
+
+func rackOf(n *node) string { return n.Rack }
+
+// narrow reports whether the nodes are all in one rack, although a chain needs two.
+func (p *Planner) narrow(nodes []*node) bool {
+	return p.racks.needTwo && len(nodes) > 0 && !slices.ContainsFunc(nodes, func(n *node) bool { return n.Rack != nodes[0].Rack })
+}
+
+// narrowWith reports whether others are narrow, and would still be with n.
+func (p *Planner) narrowWith(n *node, others []*node) bool {
+	return p.narrow(others) && n.Rack == others[0].Rack
+}
+
+// whole reports whether s can do without any copy outside its chain.
+func (p *Planner) whole(s *shard) bool {
+	return s.record.Config.Whole(p.settings.Replicas) && !p.narrow(s.members)
+}
+
+func (d *draft) narrow() bool { return d.p.narrow(d.p.nodesOf(d.members)) }
+
+// spans reports whether m gives the chain its second rack, for new writes or for the full copies.
+func (d *draft) spans(m cluster.Member) bool {
+	members := slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool {
+		return m.Role == cluster.Full && o.Role != cluster.Full
+	})
+	nodes := d.p.nodesOf(members)
+	return !d.p.narrow(nodes) && d.p.narrow(without(nodes, d.p.node(m.Node)))
+}
+
+// explainRacks says where the copies of a chain are, if that is in too few racks.
+func (p *Planner) explainRacks(s *shard, t *triage, e *Explanation) {
+	e.Crowded = distinct(s.members, rackOf) < min(len(s.members), p.racks.wanted)
+	if full := s.fullNodes(); len(full) > 1 && p.narrow(full) {
+		e.OneRack = true
+		e.note("all its full copies are in %s", rackPhrase(full[0]))
+	}
+	left := slices.Clone(s.members)
+	for i, c := range t.of {
+		if c.fault() {
+			left = without(left, s.members[i])
+		}
+	}
+	p.explainWaitForRack(s, left, e)
+}
+
+// explainWaitForRack says so if these nodes cannot form a chain for want of a second
+// rack. Too few nodes are the plainer reason, so it leaves that case to others.
+func (p *Planner) explainWaitForRack(s *shard, nodes []*node, e *Explanation) {
+	if !p.narrow(nodes) || p.usableNodes() < p.settings.MinCopies {
+		return
+	}
+	d := draft{p: p, s: s}
+	widens := func(n *node) bool { return !p.narrowWith(n, nodes) && d.eligible(n, nodes) }
+	if p.racks.lackSecond || !slices.ContainsFunc(p.ring, widens) {
+		e.NeedsRack = true
+		e.note("a chain needs two racks, and no node outside %s can join: start one in another rack", rackPhrase(nodes[0]))
+	}
+}
+
+func rackPhrase(n *node) string { return "rack " + cmp.Or(n.Rack, "(unnamed)") }
