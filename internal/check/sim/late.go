@@ -138,11 +138,12 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 		}
 	}
 	if now, was := r.Config.Recovery, s.config.Recovery; now != nil && now.Assembly != nil && (was == nil || was.Assembly == nil) {
+		s.everForced = s.everForced || slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool { return w.byName[m.Node].declaredDestroyed })
 		w.noteLeftOut(s, r)
 	}
 	for _, a := range r.Alarms {
 		n := w.byName[a.Node]
-		if len(s.givenUp) == 0 && !n.declaredDestroyed && !w.doubtedByRebuild(r, n, a) {
+		if len(s.givenUp) == 0 && !s.everForced && !w.doubtedByRebuild(r, n, a) {
 			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {

@@ -29,6 +29,8 @@ type shard struct {
 	missing int
 	// givenUp has the nodes that the operator has ever let a recovery do without.
 	givenUp []*node
+	// everForced is set once a recovery may have rested on an operator's word of another kind.
+	everForced bool
 	// leftOut has the writes on their disks that a recovery did not take in.
 	leftOut []leftOutWrite
 	// answers has the reports of holdings that have reached the latest leader.

@@ -7,14 +7,16 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// LateNodes are those that one recovery went on without, on an operator's word. If
-// the other members' disks were old copies, they alone have the newest writes. After
-// a rebuild of the service, any node may have been among them.
+// LateNodes are those that were silent in one forced recovery, or had writes which it left
+// out. Any of them may have the only copy of acknowledged writes.
 type LateNodes struct {
 	Nodes []cluster.NodeName `json:"nodes"`
 	// Table is the history that the recovery chose. The seal owns all that follows its end.
+	// A later forced recovery that keeps less of that history moves the end back.
 	Table cluster.EpochTable `json:"table"`
 }
+
+func (l LateNodes) seal() cluster.Epoch { return l.Table[len(l.Table)-1].Epoch }
 
 // RecoverWithout lets the shards that wait for these nodes go on without them.
 // A name that no node has stands for the absent nodes of that rack. If the
@@ -75,37 +77,30 @@ func (p *Planner) dispensable(s *shard) []*node {
 	return slices.DeleteFunc(t.silent, (*node).usable)
 }
 
-// lateNodes returns those that may hold acknowledged writes which the assembly leaves out.
-func (p *Planner) lateNodes(s *shard, t *tally, a *cluster.Assembly) LateNodes {
-	r := s.record
-	late := LateNodes{Table: a.History(r.Config.Epoch)}
-	for _, n := range p.lookUp(r.Config.Recovery.Asked) {
-		i := slices.IndexFunc(t.pieces, func(c piece) bool { return c.from == n })
-		doubtful := false
-		switch {
-		case r.barred(n.Node):
-		case i >= 0:
-			doubtful = r.wouldLose(t.pieces[i], late.Table)
-		case r.Rebuilt:
-			doubtful = true
-		case indexOf(r.LastOpen, n.Node) < 0:
-			doubtful = r.AcceptLoss
-		case !s.damaged(n):
-			doubtful = !t.survivor || len(r.Without) > 0
-		}
-		if doubtful {
-			late.Nodes = append(late.Nodes, n.Node)
+// force records that the assembly rests on an operator's word. Versions go on in a new era,
+// and every node that was asked is late, unless its piece shows that the history has all its writes.
+func (r *ShardRecord) force(pieces []piece) {
+	seal, recovery := r.Config.Epoch, r.Config.Recovery
+	if !r.forced() {
+		r.ForcedAt, r.Config.Era = seal, r.Config.Era.Next(seal)
+	}
+	history := recovery.Assembly.History(seal)
+	late := slices.Clone(r.Late)
+	for i, l := range late {
+		if fork := l.Table.Fork(history); fork < l.Table[len(l.Table)-1].Seq {
+			late[i].Table = l.Table.Branch(cluster.Position{Epoch: l.seal(), Seq: fork})
 		}
 	}
-	return late
+	nodes := slices.DeleteFunc(slices.Clone(recovery.Asked), func(name cluster.NodeName) bool {
+		return r.barred(name) || slices.ContainsFunc(pieces, func(c piece) bool { return c.from.Node == name && !c.exceeds(history) })
+	})
+	r.setLate(append(late, LateNodes{Nodes: nodes, Table: history}))
 }
 
-// wouldLose reports whether history lacks a write of c that may have been acknowledged.
-// That is possible even though c has reported, once an earlier attempt has gone on
-// without a member: the opening entry which it left behind outranks that member's writes.
-func (r *ShardRecord) wouldLose(c piece, history cluster.EpochTable) bool {
+// exceeds reports whether the piece may have a write that history lacks.
+func (c piece) exceeds(history cluster.EpochTable) bool {
 	_, lost := leftOut(c.Holdings, history)
-	return lost && (r.Rebuilt || len(r.Without) > 0 && indexOf(r.LastOpen, c.from.Node) >= 0)
+	return lost
 }
 
 // leftOut returns the last write in h, and whether history may lack it. A log does not tell which of its
@@ -160,15 +155,14 @@ func (s *shard) missedByAssembly(n *node) bool {
 		indexOf(s.record.LastOpen, n.Node) >= 0 && !slices.Contains(recovery.Assembly.Sources, n.Peer)
 }
 
-// forgetLateMembers prepares a seal. That recovery starts again from the last open epoch, and
-// decides afresh which of its members are late. Their alarms were about a history that never opened,
-// and would keep the best copy from being the assembler. Under RecoverWithout and after a rebuild, wouldLose takes their place.
-func (r *ShardRecord) forgetLateMembers() {
-	lateMember := func(name cluster.NodeName) bool {
-		return slices.Contains(r.Config.Late, name) && indexOf(r.LastOpen, name) >= 0
+// forgetUnopenedVerdicts prepares a seal. If the last recovery was forced and never opened an epoch, this one asks the same
+// nodes, and decides afresh which are late. Their alarms would keep the best copy from being the assembler.
+func (r *ShardRecord) forgetUnopenedVerdicts() {
+	unopened := func(name cluster.NodeName) bool {
+		return r.forced() && slices.ContainsFunc(r.Late, func(l LateNodes) bool { return l.seal() >= r.ForcedAt && slices.Contains(l.Nodes, name) })
 	}
-	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return lateMember(a.Node) && !a.Discard && (r.Rebuilt || len(r.Without) > 0) })
-	r.forgetLate(func(name cluster.NodeName) bool { return lateMember(name) && !r.alarmed(name) })
+	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return unopened(a.Node) && !a.Discard })
+	r.forgetLate(func(name cluster.NodeName) bool { return unopened(name) && !r.alarmed(name) })
 }
 
 func (r *ShardRecord) forgetLate(forget func(cluster.NodeName) bool) {

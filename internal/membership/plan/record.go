@@ -44,6 +44,8 @@ type ShardRecord struct {
 	// Rebuilt is set from a rebuild of the service until an epoch opens. The service has
 	// forgotten which nodes were late or had alarms, so it checks every copy.
 	Rebuilt bool `json:"rebuilt,omitempty"`
+	// ForcedAt is the seal at which a recovery last came to rest on an operator's word. See forced.
+	ForcedAt cluster.Epoch `json:"forced_at,omitzero"`
 	// Late has the nodes of Config.Late, with the history that each is to be checked against.
 	Late []LateNodes `json:"late,omitempty"`
 }
@@ -67,6 +69,10 @@ func (r *ShardRecord) lastOpen() []cluster.Member {
 	}
 	return r.LastOpen
 }
+
+// forced reports whether a recovery since the last open epoch has rested on an operator's word. Later seals
+// are then in doubt too, whoever answers: the opening entry that it left behind outranks the writes that it left out.
+func (r *ShardRecord) forced() bool { return r.ForcedAt > r.Config.LastOpened() }
 
 func (r *ShardRecord) isHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
 
@@ -109,12 +115,17 @@ func (r *ShardRecord) Concerned() []cluster.NodeName {
 // next returns the record of the following epoch. With no members it is a seal.
 func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 	next := *r
-	next.Config = cluster.Config{Shard: r.Config.Shard, Epoch: r.Config.Epoch + 1, Follows: r.Config.LastOpened(), Members: members, Late: r.Config.Late}
+	next.Config = cluster.Config{
+		Shard: r.Config.Shard, Epoch: r.Config.Epoch + 1, Follows: r.Config.LastOpened(), Era: r.Config.Era, Members: members, Late: r.Config.Late,
+	}
 	next.LastOpen = r.lastOpen()
 	next.Former = slices.Clone(r.Former)
 	left := slices.Clone(r.Config.Members)
 	for _, p := range r.Config.Drop {
 		left = append(left, cluster.Member{Peer: p, Role: cluster.Joiner})
+	}
+	if recovery := r.Config.Recovery; recovery != nil && recovery.Assembly != nil {
+		left = append(left, cluster.Member{Peer: recovery.Assembly.Assembler, Role: cluster.Joiner})
 	}
 	for _, m := range left {
 		i := indexOf(next.Former, m.Node)

@@ -15,7 +15,7 @@ func (p *Planner) seal(s *shard) {
 		asked = append(asked, n.Node)
 	}
 	next.Config.Recovery = &cluster.Recovery{Asked: asked}
-	next.forgetLateMembers()
+	next.forgetUnopenedVerdicts()
 	p.set(s, next)
 }
 
@@ -51,10 +51,11 @@ func (p *Planner) recover(s *shard) {
 		p.retry(s, p.options.Patience/4)
 		return
 	}
-	late := p.lateNodes(s, t, assembly)
 	p.edit(s, func(r *ShardRecord) {
 		r.Config.Recovery = &cluster.Recovery{Asked: recovery.Asked, Assembly: assembly}
-		r.setLate(append(slices.Clip(r.Late), late))
+		if t.forced {
+			r.force(t.pieces)
+		}
 	})
 }
 
@@ -96,6 +97,8 @@ type tally struct {
 	disks []piece
 	// survivor is set if one of those has not restarted since.
 	survivor bool
+	// forced is set if going on from these answers rests on an operator's word, and so may lose acknowledged writes.
+	forced bool
 	// silent lists the members of that epoch that are not accounted for, by a
 	// report or by an operator's word.
 	silent []*node
@@ -131,6 +134,8 @@ func (p *Planner) tally(s *shard) *tally {
 	if s.record.Unsure {
 		p.weighUnsure(s, t)
 	}
+	r, destroyed := s.record, !t.survivor && slices.ContainsFunc(p.nodesOf(lastOpen), (*node).gone)
+	t.forced = r.forced() || r.AcceptLoss || len(r.Without) > 0 || r.Rebuilt || destroyed
 	return t
 }
 
@@ -165,7 +170,7 @@ func (p *Planner) assemble(s *shard, t *tally) (*cluster.Assembly, obstacle) {
 	if reach(sources, best.Table, best.Last.Seq).Seq < best.Last.Seq {
 		return nil, gap
 	}
-	if a := order(s, sources, best.Table, best.Last); a != nil {
+	if a := t.order(s, sources, best.Table, best.Last); a != nil {
 		return a, noObstacle
 	}
 	return nil, noAssembler
@@ -180,17 +185,18 @@ func (p *Planner) salvage(s *shard, t *tally) *cluster.Assembly {
 	best := highest(sources)
 	end := reach(sources, best.Table, best.Last.Seq)
 	table := slices.DeleteFunc(slices.Clone(best.Table), func(opening cluster.Position) bool { return opening.Seq > end.Seq })
-	return order(s, sources, table, end)
+	return t.order(s, sources, table, end)
 }
 
-// order picks the assembler that has the least to fetch.
-func order(s *shard, sources []piece, table cluster.EpochTable, end cluster.Position) *cluster.Assembly {
+// order picks the assembler that has the least to fetch. An assembler drops the entries
+// that are not on the history, so in a forced recovery it must have no such write.
+func (t *tally) order(s *shard, sources []piece, table cluster.EpochTable, end cluster.Position) *cluster.Assembly {
 	a := &cluster.Assembly{Table: table, End: end}
 	history := a.History(s.record.Config.Epoch)
 	var best []uint64
 	for _, c := range sources {
 		a.Sources = append(a.Sources, c.from.Peer)
-		if !c.databaseOn(table, end.Seq) || s.record.barred(c.from.Node) || s.record.wouldLose(c, history) {
+		if !c.databaseOn(table, end.Seq) || s.record.barred(c.from.Node) || t.forced && c.exceeds(history) {
 			continue
 		}
 		lacks := end.Seq - reach([]piece{c}, table, end.Seq).Seq

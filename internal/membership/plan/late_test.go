@@ -1,0 +1,181 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// A node leaves its chain with writes that the others then lose, since their folders come back as older copies.
+// It is absent when the operator goes on without the stand-in, so its copy is the only record of those writes.
+func TestRecoverWithoutKeepsTheCopyOfAFormerMember(t *testing.T) {
+	w := newWorld(t, 6, 6, 1, Options{StandInGrace: 10 * time.Second})
+	chain := w.chain(0)
+	former, restored, older := chain[2], chain[:2], w.committed[0]
+	w.run(time.Second)
+	w.kill(former)
+	w.run(time.Second)
+	standIn := w.chain(0)[2]
+	w.kill(w.chain(0)...)
+	for _, m := range restored {
+		m.copies[0].prefix = older
+		w.start(m)
+	}
+	w.wantWaiting(20*time.Second, "may be only on", standIn)
+
+	// The operator's word gives up what the older copies lack.
+	w.committed[0] = older
+	w.commit(w.planner.RecoverWithout([]string{string(standIn.Node)}))
+	w.awaitWrites(10 * time.Second)
+	t.Logf("%s has %d acknowledged entries, history resumes after %d, and the late nodes are %v", former.Node, former.copies[0].prefix, older, w.config(0).Late)
+	w.run(30 * time.Second)
+
+	w.start(former)
+	w.run(5 * time.Second)
+	w.want(former.copies[0] != nil, "the only copy of acknowledged entries was erased, with no alarm")
+	w.want(w.state.Shard(0).barred(former.Node), "the copy is not protected")
+}
+
+// A recovery goes on from an older copy, without the node that has the newest writes. Its head logs an
+// opening entry and restarts, so the shard is sealed again. The absent node returns in time to report.
+func TestASecondSealKeepsTheCopyOfALateNode(t *testing.T) {
+	for name, goOn := range map[string]func(*Planner, cluster.NodeName) (*Change, error){
+		"recover --without": func(p *Planner, n cluster.NodeName) (*Change, error) { return p.RecoverWithout([]string{string(n)}) },
+		"destroyed":         (*Planner).DeclareDestroyed,
+		"accept-loss":       func(p *Planner, _ cluster.NodeName) (*Change, error) { return p.AcceptLoss(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 3, 1, Options{})
+			chain := w.chain(0)
+			restored, holder, acknowledged := chain[:2], chain[2], w.committed[0]
+			w.kill(chain...)
+			for _, m := range restored {
+				m.copies[0].prefix = acknowledged / 2
+				w.start(m)
+			}
+			w.wantWaiting(20*time.Second, "may be only on", holder)
+			w.committed[0] = acknowledged / 2
+			w.commit(goOn(w.planner, holder.Node))
+			w.await(10*time.Second, "a new epoch", func() bool { return len(w.config(0).Members) > 0 })
+			w.want(!w.config(0).Open && slices.Contains(w.config(0).Late, holder.Node), "the record is %+v", w.state.Shard(0))
+			head, opening := w.chain(0)[0], cluster.Position{Epoch: w.config(0).Epoch, Seq: acknowledged/2 + 1}
+
+			w.kill(restored...)
+			for _, m := range restored {
+				w.start(m)
+			}
+			w.start(holder)
+			w.await(10*time.Second, "a second seal", func() bool { return w.config(0).Recovery != nil })
+			// The model's own reports know nothing of opening entries.
+			report := cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{Table: cluster.EpochTable{at(1), opening},
+				Database: at(opening.Seq - 1), Log: []cluster.Span{{First: opening.Seq, Last: opening.Seq}}, Last: opening}}
+			w.report(head, report)
+			report.Holdings = &cluster.Holdings{Table: cluster.EpochTable{at(1)}, Log: []cluster.Span{{First: 1, Last: acknowledged}}, Last: at(acknowledged)}
+			w.report(holder, report)
+			w.await(10*time.Second, "a second assembly", func() bool { return w.config(0).Recovery.Assembly != nil })
+
+			if a := w.config(0).Recovery.Assembly; !a.Table.Has(at(acknowledged)) {
+				w.want(w.state.Shard(0).barred(holder.Node), "history ends at %v, and the only copy of the entries up to %v is not protected", a.End, at(acknowledged))
+			}
+		})
+	}
+}
+
+// A node that has the only good copy answers the seal of an accept-loss, and is cut off
+// before the assembly is ordered. The recovery goes on without it, so its copy must be kept.
+func TestAcceptLossKeepsTheCopyOfANodeThatReportedAndLeft(t *testing.T) {
+	for name, reportsFirst := range map[string]bool{"cut off before the seal": false, "cut off after its report": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 6, 6, 1, Options{StandInGrace: 10 * time.Second})
+			chain := w.chain(0)
+			dark, emptied, holder := chain[0], chain[1], chain[2]
+			w.kill(chain...)
+			emptied.wipe()
+			w.start(emptied)
+			w.start(holder)
+			w.wantWaiting(20*time.Second, "the newest writes may be only on", dark)
+			acknowledged := w.committed[0]
+
+			if !reportsFirst {
+				w.isolate(holder)
+			}
+			w.commit(w.planner.AcceptLoss(0))
+			w.run(100 * ms)
+			w.isolate(holder)
+			w.awaitWrites(10 * time.Second)
+			t.Logf("%d entries were acknowledged, history resumes at %d, and the late nodes are %v", acknowledged, w.committed[0], w.config(0).Late)
+			w.run(30 * time.Second)
+
+			holder.isolated, holder.registered = false, false
+			w.run(5 * time.Second)
+			w.want(holder.copies[0] != nil, "the only copy of %d acknowledged entries was erased, with no alarm", acknowledged)
+			w.want(w.state.Shard(0).barred(holder.Node), "the copy is not protected")
+		})
+	}
+}
+
+// Two forced recoveries go on without one node. The first has all its writes, and the second does not.
+func TestALateNodeIsCheckedAgainstEveryForcedRecovery(t *testing.T) {
+	w := newWorld(t, 6, 6, 1, Options{})
+	chain := w.chain(0)
+	late := chain[2]
+	w.kill(chain...)
+	w.start(chain[0])
+	w.start(chain[1])
+	w.wantWaiting(20*time.Second, "may be only on", late)
+	w.commit(w.planner.RecoverWithout([]string{string(late.Node)}))
+	w.awaitWrites(10 * time.Second)
+
+	chain = w.chain(0)
+	w.kill(chain...)
+	for _, m := range chain {
+		m.wipe()
+		w.start(m)
+	}
+	w.wantWaiting(20*time.Second, "accept the loss")
+	w.commit(w.planner.AcceptLoss(0))
+	w.awaitWrites(10 * time.Second)
+	w.start(late)
+	w.run(time.Second)
+	w.report(late, cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{Table: cluster.EpochTable{at(1)}, Last: at(late.copies[0].prefix)}})
+	w.run(time.Second)
+	w.want(w.state.Shard(0).alarmed(late.Node), "the only copy of the first writes has no alarm: %+v", w.state.Shard(0))
+}
+
+// The log of a replica with a damaged database may be the only record of the newest writes.
+func TestAForcedRecoveryKeepsTheLogOfADamagedMember(t *testing.T) {
+	w := newWorld(t, 5, 5, 1, Options{})
+	chain := w.chain(0)
+	w.kill(chain...)
+	chain[0].copies[0].damaged = true
+	chain[1].wipe()
+	chain[2].wipe()
+	for _, m := range chain {
+		w.start(m)
+	}
+	w.wantWaiting(20*time.Second, "accept the loss")
+	w.commit(w.planner.AcceptLoss(0))
+	w.awaitWrites(10 * time.Second)
+	w.want(w.state.Shard(0).alarmed(chain[0].Node), "the damaged copy has no alarm: %+v", w.state.Shard(0))
+}
+
+func TestOnlyAForcedRecoveryBeginsAnEra(t *testing.T) {
+	w := newWorld(t, 6, 6, 1, Options{})
+	for era, goOn := range []func(*machine){
+		w.start,
+		func(m *machine) { w.commit(w.planner.RecoverWithout([]string{string(m.Node)})) },
+		func(m *machine) { w.commit(w.planner.DeclareDestroyed(m.Node)) },
+		func(*machine) { w.commit(w.planner.AcceptLoss(0)) },
+	} {
+		chain := w.chain(0)
+		w.kill(chain...)
+		w.start(chain[0])
+		w.start(chain[1])
+		w.wantWaiting(20*time.Second, "may be only on", chain[2])
+		goOn(chain[2])
+		w.settle(6 * time.Minute)
+		w.want(w.config(0).Era == cluster.Era(era), "recovery %d ends in era %d", era, w.config(0).Era)
+	}
+}
