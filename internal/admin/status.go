@@ -4,6 +4,7 @@
 package admin
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -53,12 +54,27 @@ func (s *Status) HeadAddress(shard cluster.ShardID) string {
 	return ""
 }
 
+// Releases says how many of the nodes run each release, as far as that is known.
+func (s *Status) Releases() (counted []string) {
+	counts := map[string]int{}
+	for _, n := range s.Nodes {
+		if n.Release != "" {
+			counts[n.Release]++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		counted = append(counted, fmt.Sprintf("%s on %d of %d nodes", name, counts[name], len(s.Nodes)))
+	}
+	return counted
+}
+
 // ServiceMember is one process of the membership service.
 type ServiceMember struct {
 	Name    string       `json:"name"`
 	Address string       `json:"address"`
 	PID     int          `json:"pid,omitzero"`
 	Dir     string       `json:"dir"`
+	Release string       `json:"release,omitempty"`
 	Leader  bool         `json:"leader"`
 	State   ServiceState `json:"state"`
 	Problem string       `json:"problem,omitempty"`
@@ -68,10 +84,12 @@ type ServiceMember struct {
 type ServiceState string
 
 // A waiting member must hear from the others after a start, or needs space on its disk, before it takes part.
+// An incompatible one is running, but speaks another protocol than the process that answered.
 const (
-	ServiceUp      ServiceState = "up"
-	ServiceWaiting ServiceState = "waiting"
-	ServiceDown    ServiceState = "down"
+	ServiceUp           ServiceState = "up"
+	ServiceWaiting      ServiceState = "waiting"
+	ServiceDown         ServiceState = "down"
+	ServiceIncompatible ServiceState = "incompatible"
 )
 
 // Node is one storage node.
@@ -84,6 +102,8 @@ type Node struct {
 	Dir      string            `json:"dir"`
 	State    cluster.NodeState `json:"state"`
 	Draining bool              `json:"draining"`
+	// Release is that of the node's latest run. It is empty if the answering process does not know it.
+	Release string `json:"release,omitempty"`
 	// Replicas counts the chains that the node is a member of.
 	Replicas int  `json:"replicas"`
 	Disk     Disk `json:"disk,omitzero"`

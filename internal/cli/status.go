@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -65,10 +66,13 @@ func writeStatus(out io.Writer, o *admin.Overview, all bool) error {
 	if o.Status.Cluster != "" {
 		w.row("Cluster ID: " + o.Status.Cluster)
 	}
+	if releases := o.Status.Releases(); len(releases) > 0 {
+		w.row("Releases: " + strings.Join(releases, ", "))
+	}
 	w.row()
-	w.row("MEMBERSHIP", "ADDRESS", "STATE")
+	w.row("MEMBERSHIP", "ADDRESS", "RELEASE", "STATE")
 	for _, m := range o.Status.Membership {
-		w.row(m.Name, m.Address, remark(m.State, m.Leader, "leader"))
+		w.row(m.Name, m.Address, cmp.Or(m.Release, "-"), remark(m.State, m.Leader, "leader"))
 	}
 	w.nodes()
 	w.shards()
@@ -121,8 +125,8 @@ func (w statusWriter) nodes() {
 		if n.PID != 0 {
 			pid = n.PID
 		}
-		return []any{n.Name, n.Address, n.Rack, pid, n.Replicas, n.Disk, remark(n.State, n.Draining, "draining"), n.Problem}
-	}, "NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "DISK", "STATE")
+		return []any{n.Name, n.Address, n.Rack, pid, n.Replicas, n.Disk, cmp.Or(n.Release, "-"), remark(n.State, n.Draining, "draining"), n.Problem}
+	}, "NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "DISK", "RELEASE", "STATE")
 }
 
 func (w statusWriter) shards() {

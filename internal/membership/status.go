@@ -31,10 +31,15 @@ func (s *service) Status(ctx context.Context) *admin.Status {
 		return m.Leading && m.Address == s.options.Advertise
 	}))
 	for _, m := range members {
-		member := admin.ServiceMember{Name: cmp.Or(m.Name, m.Address), Address: m.Address, PID: m.PID, Dir: m.Dir, Leader: m.Leading, State: admin.ServiceUp}
-		if !m.Reached {
+		member := admin.ServiceMember{
+			Name: cmp.Or(m.Name, m.Address), Address: m.Address, PID: m.PID, Dir: m.Dir, Release: m.Release, Leader: m.Leading, State: admin.ServiceUp,
+		}
+		switch {
+		case m.Incompatible != "":
+			member.State, member.Problem, member.Release = admin.ServiceIncompatible, m.Incompatible, ""
+		case !m.Reached:
 			member.State = admin.ServiceDown
-		} else if m.Waiting != "" {
+		case m.Waiting != "":
 			member.State, member.Problem = admin.ServiceWaiting, m.Waiting
 		}
 		status.Membership = append(status.Membership, member)
@@ -63,7 +68,7 @@ func (s *service) describe(leading bool) *admin.Status {
 	for i := range status.Nodes {
 		n := &status.Nodes[i]
 		d := details[n.Name]
-		n.PID, n.Dir, n.Draining = d.PID, d.Dir, d.Draining
+		n.PID, n.Dir, n.Release, n.Draining = d.PID, d.Dir, d.Release, d.Draining
 		if status.Current {
 			n.Problem, n.Disk = d.Why, admin.DescribeDisk(&d.Disk)
 		}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/agent"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/mesh"
@@ -102,7 +103,7 @@ func Run(ctx context.Context, o Options) error {
 	go func() { stop(n.agent.Run(alive)) }()
 	go n.watch(alive)
 	go n.narrate(alive)
-	n.logger.Info("node started", "run", n.self, "address", o.Advertise, "memory", o.Memory)
+	n.logger.Info("node started", "run", n.self, "address", o.Advertise, "memory", o.Memory, "release", release.Name())
 
 	select {
 	case <-alive.Done():
@@ -138,7 +139,7 @@ func (n *node) start(ctx context.Context) error {
 	n.agent = agent.New(agent.Options{
 		Network: &n.Network, Addresses: n.Membership, Binding: n.folder.Binding(), Bind: n.folder.Bind, Memos: n.log.Memos,
 		Registration: cluster.Registration{
-			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Runs: runs,
+			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Release: release.Name(), Runs: runs,
 		},
 		Health: n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
 	})

@@ -10,6 +10,7 @@ type Registration struct {
 	Host    string
 	PID     int
 	Dir     string
+	Release string
 	// Runs lists the runs whose writes the folder still has, this one included.
 	Runs []RunID
 

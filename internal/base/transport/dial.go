@@ -40,7 +40,9 @@ type requestKey struct{}
 func (p pool) RoundTrip(req *http.Request) (*http.Response, error) {
 	waiting, done := context.WithCancel(req.Context())
 	defer done()
-	return p.Transport.RoundTrip(req.WithContext(context.WithValue(req.Context(), requestKey{}, waiting)))
+	req = req.WithContext(context.WithValue(req.Context(), requestKey{}, waiting))
+	nameRelease(req)
+	return p.Transport.RoundTrip(req)
 }
 
 func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {

@@ -49,8 +49,7 @@ func statusLine(conn net.Conn) string {
 const getRoot = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"
 
 const (
-	getInternal = "GET /internal/link HTTP/1.1\r\nHost: localhost\r\n\r\n"
-	postCommit  = "POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
+	postCommit = "POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
 )
 
 func TestAConnectionOverTheLimitWaitsForAnother(t *testing.T) {
@@ -88,7 +87,7 @@ func TestClientsLeaveRoomForServersAndForQuestions(t *testing.T) {
 		t.Fatalf("a question got %q and %v; want an answer, and then the end of its connection", answer, err)
 	}
 	for range 2 {
-		expect(send(t, address, getInternal), "200")
+		expect(send(t, address, "GET "+wirePath("/internal/link")+" HTTP/1.1\r\nHost: localhost\r\n\r\n"), "200")
 	}
 	_, _ = io.WriteString(holder, postCommit)
 	expect(holder, "200")

@@ -76,7 +76,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 
 // Server returns a server of HTTP/1.1 and HTTP/2 for a listener from Listen.
 func (n *Network) Server(h http.Handler) *http.Server {
-	h = admit(h)
+	h = refuseOtherProtocols(admit(h))
 	if n.Secure() {
 		h = authorize(h)
 	}
@@ -105,7 +105,7 @@ func (l *serverLog) Write(line []byte) (int, error) {
 // URL names a path on a process, for a client from HTTPClient.
 func (n *Network) URL(address, path string) string {
 	if n.Secure() {
-		return "https://" + address + path
+		return "https://" + address + wirePath(path)
 	}
-	return "http://" + address + path
+	return "http://" + address + wirePath(path)
 }

@@ -16,7 +16,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// protocol names the version of every stream format.
+// protocol names the version of the frames, and of the streams that clients and commands open.
+// What servers say to each other has a number of its own, release.Protocol.
 const protocol = "catena/1"
 
 // ClusterHeader carries the ID of the cluster that the caller means to reach.
@@ -30,6 +31,7 @@ func (n *Network) Dial(ctx context.Context, address, path string, header http.He
 		return nil, err
 	}
 	maps.Copy(req.Header, header)
+	nameRelease(req)
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", protocol)
 	conn, err := n.dial(ctx, address)
@@ -103,6 +105,11 @@ type StatusError struct {
 
 func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.Code) }
 
+// Is matches ErrOtherProtocol.
+func (e *StatusError) Is(target error) bool {
+	return target == ErrOtherProtocol && e.Code == http.StatusUpgradeRequired
+}
+
 // ResponseError returns a *StatusError with the start of the response's body.
 func ResponseError(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
@@ -110,7 +117,9 @@ func ResponseError(resp *http.Response) error {
 	if message == "Client sent an HTTP request to an HTTPS server." {
 		message = "the server uses TLS; pass --tls-ca, --tls-cert and --tls-key, or catena.TLS in Go"
 	}
-	return &StatusError{resp.StatusCode, message}
+	e := &StatusError{resp.StatusCode, message}
+	explainUnnumbered(resp, e)
+	return e
 }
 
 // bufferedConn first returns the bytes that were read along with the handshake.

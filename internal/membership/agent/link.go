@@ -41,6 +41,8 @@ type link struct {
 
 	// The agent's mutex guards the rest.
 	connected bool
+	// incompatible names both releases if the latest dial was refused for its protocol.
+	incompatible string
 	// binding is the one in the member's last notice. Only the reader changes it.
 	binding cluster.Binding
 	// foreign says that it is another cluster's, and stranger that that cluster has data.
@@ -59,7 +61,10 @@ func (l *link) run(running, linked context.Context) {
 		began := time.Now()
 		err := l.stream(running, linked)
 		a.mu.Lock()
-		l.connected, l.leading, l.session = false, 0, 0
+		l.connected, l.leading, l.session, l.incompatible = false, 0, 0, ""
+		if errors.Is(err, transport.ErrOtherProtocol) {
+			l.incompatible = errors.Unwrap(err).Error()
+		}
 		a.chooseLeaderLocked()
 		a.mu.Unlock()
 		if time.Since(began) > silenceLimit {
@@ -90,7 +95,7 @@ func (l *link) stream(running, linked context.Context) error {
 		return err
 	}
 	l.agent.mu.Lock()
-	l.connected = true
+	l.connected, l.incompatible = true, ""
 	l.agent.mu.Unlock()
 	open, hangUp := context.WithCancel(linked)
 	context.AfterFunc(open, func() { _ = conn.Close() })

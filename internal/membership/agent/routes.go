@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -111,12 +113,26 @@ func (r relay) Status(ctx context.Context) *admin.Status {
 		ours.Membership, ours.Problem = theirs.Membership, theirs.Problem
 		return ours
 	}
-	refusal := r.Refusal()
-	for _, address := range all {
-		ours.Membership = append(ours.Membership, admin.ServiceMember{Name: address, Address: address, State: admin.ServiceDown, Problem: refusal})
+	ours.Membership, ours.Problem = r.unreached(all), admin.Unreachable
+	if slices.ContainsFunc(ours.Membership, func(m admin.ServiceMember) bool { return m.State == admin.ServiceIncompatible }) {
+		ours.Problem = strings.Join(ours.Findings(), ". ")
 	}
-	ours.Problem = admin.Unreachable
 	return ours
+}
+
+// unreached describes the members by what the node's own links have found.
+func (r relay) unreached(addresses []string) (members []admin.ServiceMember) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	refusal := cmp.Or(r.strangersLocked(), r.refusal)
+	for _, address := range addresses {
+		member := admin.ServiceMember{Name: address, Address: address, State: admin.ServiceDown, Problem: refusal}
+		if l := r.links[address]; l != nil && l.incompatible != "" {
+			member.State, member.Problem = admin.ServiceIncompatible, l.incompatible
+		}
+		members = append(members, member)
+	}
+	return members
 }
 
 func (r relay) Call(ctx context.Context, path string, request admin.Request) error {

@@ -14,7 +14,17 @@ func (a *Agent) InContact() bool {
 func (a *Agent) Refusal() string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return cmp.Or(a.strangersLocked(), a.refusal)
+	return cmp.Or(a.strangersLocked(), a.incompatibleLocked(), a.refusal)
+}
+
+// incompatibleLocked names both releases if the node has no leader, and a member speaks another protocol.
+func (a *Agent) incompatibleLocked() (reason string) {
+	if a.leader == nil {
+		for _, l := range a.links {
+			reason = max(reason, l.incompatible)
+		}
+	}
+	return reason
 }
 
 // Troubles counts the replicas whose last report was of damage, and of an alarm.

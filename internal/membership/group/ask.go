@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -37,6 +39,7 @@ type Answer struct {
 	Address string `json:"address"`
 	PID     int    `json:"pid"`
 	Dir     string `json:"dir"`
+	Release string `json:"release"`
 	// Peers and Settings repeat its flags.
 	Peers    []string         `json:"peers"`
 	Settings cluster.Settings `json:"settings"`
@@ -71,7 +74,10 @@ func (g *Group) Routes(mux *http.ServeMux) {
 
 func (g *Group) answer() *Answer {
 	o := &g.options
-	a := &Answer{Format: wireFormat, Name: o.Name, Address: o.Address, PID: os.Getpid(), Dir: o.Dir, Peers: o.Peers, Settings: o.Settings}
+	a := &Answer{
+		Format: wireFormat, Name: o.Name, Address: o.Address, PID: os.Getpid(), Dir: o.Dir, Release: release.Name(),
+		Peers: o.Peers, Settings: o.Settings,
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a.standing = g.disk.standing()
@@ -84,6 +90,7 @@ func (g *Group) answer() *Answer {
 
 func (g *Group) ask(ctx context.Context, address, path string, timeout time.Duration) (*Answer, error) {
 	body, err := g.post(ctx, address, path, nil, timeout)
+	g.noteProtocol(address, err)
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +109,18 @@ func (g *Group) ask(ctx context.Context, address, path string, timeout time.Dura
 	}
 	g.lastHeard[address] = a
 	return a, nil
+}
+
+// noteProtocol remembers whether a member refused the latest question for its protocol.
+func (g *Group) noteProtocol(address string, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !errors.Is(err, transport.ErrOtherProtocol) {
+		delete(g.incompatible, address)
+	} else if g.incompatible[address] != err.Error() {
+		g.incompatible[address] = err.Error()
+		g.options.Logger.Error("a member runs another release", "address", address, "reason", err)
+	}
 }
 
 func decodeAnswer(body []byte) (*Answer, error) {
@@ -151,6 +170,8 @@ type Sighting struct {
 	// Answer is the last that the member gave. It has only the address if there was none.
 	Answer
 	Reached bool
+	// Incompatible, if not empty, says that it speaks another protocol, and names both releases.
+	Incompatible string
 }
 
 // Survey asks every member how it is. At most one is shown as leading: the one
@@ -168,7 +189,7 @@ func (g *Group) Survey(ctx context.Context) []Sighting {
 	defer g.mu.Unlock()
 	for i, address := range addresses {
 		s := &sightings[i]
-		s.Address = address
+		s.Address, s.Incompatible = address, g.incompatible[address]
 		if a := g.lastHeard[address]; a != nil {
 			s.Answer = *a
 		}

@@ -134,6 +134,7 @@ type Group struct {
 	waitingFor    string
 	excused       map[string]bool
 	lastHeard     map[string]*Answer
+	incompatible  map[string]string
 	lastComplaint string
 }
 
@@ -158,7 +159,7 @@ func Open(o Options) (*Group, error) {
 		options: o, disk: d, client: o.Network.HTTPClient(), tick: tick, waitingFor: "starting",
 		updates: make(chan Update, 16), wake: wake.New(),
 		addresses: map[uint64]string{}, outboxes: map[uint64]*outbox{}, freshEntries: map[string]wake.Flag{},
-		excused: map[string]bool{}, lastHeard: map[string]*Answer{},
+		excused: map[string]bool{}, lastHeard: map[string]*Answer{}, incompatible: map[string]string{},
 	}, nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -109,11 +110,12 @@ func (m *member) deafen(deaf bool) {
 func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := m.world
 	time.Sleep(time.Millisecond)
+	path := strings.Replace(r.URL.Path, fmt.Sprintf("/%d/", release.Protocol), "/", 1)
 	w.mu.Lock()
-	lost := w.blocked(m.address, r.URL.Host, r.URL.Path)
+	lost := w.blocked(m.address, r.URL.Host, path)
 	var mux *http.ServeMux
 	if i := slices.IndexFunc(w.members, func(m *member) bool { return m.address == r.URL.Host }); i >= 0 {
-		if to := w.members[i]; !to.deaf || r.URL.Path != messagesPath {
+		if to := w.members[i]; !to.deaf || path != messagesPath {
 			mux = to.mux
 		}
 	}
@@ -126,7 +128,7 @@ func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, errors.New("connection refused")
 	}
 	answer := httptest.NewRecorder()
-	mux.ServeHTTP(answer, r)
+	(&transport.Network{Insecure: true}).Server(mux).Handler.ServeHTTP(answer, r)
 	time.Sleep(time.Millisecond)
 	return answer.Result(), nil
 }

@@ -74,6 +74,7 @@ func (p *Planner) adopt(r *NodeRecord) {
 	if n.session == 0 {
 		n.Registration = cluster.Registration{
 			Peer: cluster.Peer{Node: r.Name, Run: r.Run}, Address: r.Address, Rack: r.Rack, Host: r.Host, PID: r.PID, Dir: r.Dir,
+			Release: r.Release,
 		}
 	}
 	if ordered {
@@ -103,7 +104,7 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 	r := n.record
 	if n.status.contact || n.session > 0 && n.Run != r.Run {
 		r.Node = mapNode(&n.Registration)
-		r.PID, r.Dir, r.Destroyed, r.Removed = n.PID, n.Dir, false, false
+		r.PID, r.Dir, r.Release, r.Destroyed, r.Removed = n.PID, n.Dir, n.Release, false, false
 	}
 	switch {
 	case r.Name == "" || r.Removed:

@@ -11,6 +11,7 @@ import (
 type NodeRecord struct {
 	cluster.Node
 	PID      int    `json:"pid"`
+	Release  string `json:"release,omitempty"`
 	Dir      string `json:"dir"`
 	Draining bool   `json:"draining,omitempty"`
 	// Destroyed is an operator's word that the disk is gone. It lasts until the

@@ -47,7 +47,7 @@ var source = cluster.Peer{Node: "source"}
 
 // clientOf returns a client for which handler is the source.
 func clientOf(t *testing.T, handler http.Handler) *Client {
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(new(transport.Network).Server(handler).Handler)
 	t.Cleanup(server.Close)
 	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{source.Node: {Address: server.Listener.Addr().String()}}}
 	return NewClient("self", nil, new(transport.Network), func() *cluster.Map { return m })

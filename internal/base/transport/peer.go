@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"golang.org/x/time/rate"
+
+	"example.com/catena/internal/base/release"
+)
+
+// Every path that is only for servers starts with peerRoot. On the wire the
+// protocol's number follows. It is in the path, and not in a header, so that a
+// server which knows of no numbers finds no handler, and acts on nothing.
+const peerRoot = "/internal/"
+
+// releaseHeader names the release of each side of a call between servers.
+const releaseHeader = "Catena-Release"
+
+// unnumbered describes a server of protocol 1.
+const unnumbered = "an older release that does not give its name (server protocol 1)"
+
+var ownPeerRoot = peerRoot + strconv.Itoa(release.Protocol) + "/"
+
+// ErrOtherProtocol is matched by the *StatusError of a call to a server whose protocol differs.
+var ErrOtherProtocol = errors.New("the server's protocol differs")
+
+// wirePath returns a handler's path as it is sent.
+func wirePath(path string) string {
+	if rest, ok := strings.CutPrefix(path, peerRoot); ok {
+		return ownPeerRoot + rest
+	}
+	return path
+}
+
+// nameRelease introduces the caller if the request is for a peer.
+func nameRelease(req *http.Request) {
+	if strings.HasPrefix(req.URL.Path, peerRoot) {
+		req.Header = req.Header.Clone()
+		req.Header.Set(releaseHeader, release.Name())
+	}
+}
+
+// refuseOtherProtocols lets only servers of this protocol reach the paths for peers.
+func refuseOtherProtocols(h http.Handler) http.Handler {
+	peers := http.StripPrefix(strings.TrimSuffix(ownPeerRoot, "/"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.URL.Path, r.URL.RawPath = peerRoot+r.URL.Path[1:], ""
+		h.ServeHTTP(w, r)
+	}))
+	complaints := &rate.Sometimes{Interval: complainEvery}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(r.URL.Path, peerRoot) {
+			h.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set(releaseHeader, release.Name())
+		if strings.HasPrefix(r.URL.Path, ownPeerRoot) {
+			peers.ServeHTTP(w, r)
+			return
+		}
+		reason := mismatch(describeCaller(r), describeRelease(release.Name(), release.Protocol))
+		complaints.Do(func() { slog.Error("refused a server of another release", "from", r.RemoteAddr, "reason", reason) })
+		http.Error(w, reason, http.StatusUpgradeRequired)
+	})
+}
+
+func describeCaller(r *http.Request) string {
+	first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, peerRoot), "/")
+	number, err := strconv.Atoi(first)
+	if err != nil {
+		return unnumbered
+	}
+	return describeRelease(r.Header.Get(releaseHeader), number)
+}
+
+func describeRelease(name string, protocol int) string {
+	return fmt.Sprintf("release %.64s (server protocol %d)", name, protocol)
+}
+
+func mismatch(caller, called string) string {
+	return fmt.Sprintf("the calling server runs %s, and the called one runs %s; "+
+		"they cannot work together, so stop all servers and start them with one release", caller, called)
+}
+
+// explainUnnumbered rewrites the answer of a server that knows no path with a number in it.
+func explainUnnumbered(resp *http.Response, e *StatusError) {
+	forPeer := resp.Request != nil && strings.HasPrefix(resp.Request.URL.Path, ownPeerRoot)
+	if forPeer && e.Code == http.StatusNotFound && resp.Header.Get(releaseHeader) == "" {
+		e.Code, e.Message = http.StatusUpgradeRequired, mismatch(describeRelease(release.Name(), release.Protocol), unnumbered)
+	}
+}
