@@ -5,6 +5,7 @@ package fault
 import (
 	"bytes"
 	"io"
+	"log"
 	"net"
 	"os"
 	"sync"
@@ -80,6 +81,7 @@ type conn struct {
 	queue                       []packet // a pump runs while this is not empty
 	queued                      int
 	sendErr                     error
+	loss                        float64
 }
 
 // NetConn returns the connection underneath.
@@ -94,7 +96,25 @@ func newConn(raw net.Conn, peer string, greeted bool) *conn {
 	c := &conn{Conn: raw, greeted: greeted}
 	c.peer.Store(&peer)
 	conns.Store(c, nil)
+	c.applyLoss()
 	return c
+}
+
+// applyLoss gives the socket the loss that the switches have for its peer.
+func (c *conn) applyLoss() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var share float64
+	if s := Current(); s.LossPeers.Has(*c.peer.Load()) {
+		share = s.Loss
+	}
+	if share == c.loss {
+		return
+	}
+	c.loss = share
+	if err := dropPackets(c.Conn, share); err != nil {
+		log.Fatalf("drop packets: %v", err)
+	}
 }
 
 func (c *conn) Read(p []byte) (n int, err error) {
@@ -138,6 +158,7 @@ func (c *conn) readGreeting() error {
 	b = b[:b[0]]
 	_, err := io.ReadFull(c.Conn, b)
 	c.peer.Store(new(string(b)))
+	c.applyLoss()
 	return err
 }
 

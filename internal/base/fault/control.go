@@ -29,6 +29,11 @@ func Set(s Switches) {
 		return
 	}
 	close(old.Changed)
+	if s.Loss > 0 || old.Loss > 0 {
+		for c := range conns.Range {
+			c.(*conn).applyLoss()
+		}
+	}
 	if s.Resets > old.Resets {
 		resetConns(s.ResetPeers)
 	}

@@ -35,12 +35,15 @@ type Switches struct {
 	CutIn, CutOut Peers
 	// NetDelay is added to everything that the process sends.
 	NetDelay time.Duration
+	// Loss is the share of the packets from LossPeers that the kernel drops, so that TCP must resend them.
+	Loss      float64
+	LossPeers Peers
 	// Each rise of Resets resets the connections with ResetPeers.
 	Resets     int
 	ResetPeers Peers
 
-	// SyncDelay is added before each sync.
-	SyncDelay time.Duration
+	// SyncDelay is added before each sync, and ReadDelay before each read of a file.
+	SyncDelay, ReadDelay time.Duration
 	// StallDatabase blocks writes to the databases, and StallDisk all file operations.
 	StallDatabase, StallDisk bool
 	// DiskFull fails whatever needs new space, and DiskBroken every write and sync.

@@ -26,6 +26,7 @@ const shortRate = 1000
 // load is the reference trade or Kestrel's traffic, through a client with default settings.
 type load struct {
 	*bench.Bench
+	senders []*catena.Client
 	// peak is zero unless it was measured.
 	peak float64
 	// hit marks the realms whose chains the current fault touches.
@@ -44,8 +45,8 @@ func (r *rig) startLoad(client *catena.Client) {
 	workload.Realms, workload.Players = r.realms, r.players
 	var err error
 	// Each entry gets a goroutine. A single one falls behind on cores that it shares with the nodes.
-	senders := slices.Repeat([]*catena.Client{client}, 4)
-	l.Bench, err = bench.New(bench.Config{Workload: workload, Clients: senders, Observe: func(c bench.Call) {
+	l.senders = slices.Repeat([]*catena.Client{client}, 4)
+	l.Bench, err = bench.New(bench.Config{Workload: workload, Clients: l.senders, Observe: func(c bench.Call) {
 		if !c.Trade {
 			return
 		}
@@ -67,7 +68,7 @@ func (r *rig) startLoad(client *catena.Client) {
 		r.awaitWhole()
 		r.rest()
 	}
-	rate = cmp.Or(rate, max(1, l.peak/2))
+	rate = cmp.Or(rate, max(1, l.peak*cmp.Or(r.ofPeak, 0.5)))
 	r.say("offering %.0f trades/s to %d realms of %d players", rate, r.realms, r.players)
 	ctx, cancel := context.WithCancel(r.ctx)
 	done := make(chan struct{})

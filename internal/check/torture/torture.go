@@ -34,7 +34,7 @@ type Options struct {
 	Kestrel      bool          `help:"Run disk-stall or join on the data and traffic of catena bench kestrel."`
 	Seed         uint64        `default:"1" help:"Seed for the choice of faults and calls."`
 	Rate         float64       `help:"Trades a second (default: half of the peak, which is measured first)."`
-	Duration     time.Duration `default:"30m" help:"Length of the scenario mixed."`
+	Duration     time.Duration `default:"30m" help:"Length of the scenario mixed, and of the trials of slow that have no faulty node."`
 	StandInGrace time.Duration `help:"Replace the scenario's grace period for stand-ins."`
 	Out          string        `type:"path" default:"torture-out" help:"Folder for pictures, logs and the data of the clusters."`
 	Binary       string        `type:"existingfile" help:"A catena program built with -tags faults (default: build it)."`
@@ -59,6 +59,7 @@ type Scenario struct {
 var Scenarios = []Scenario{
 	{"crash", "a head, a middle and a tail are killed, and then go silent", crash},
 	{"disk-stall", "a node's database stalls, and then its whole disk", diskStall},
+	{"slow", "a node's syncs, reads or packets are slow, it loses packets, or it is starved of CPU; and all are", slow},
 	{"rack-flap", "a rack vanishes and returns, and at last stays away", rackFlap},
 	{"join", "a replica copies a large shard, and then loses its source", join},
 	{"power-loss", "everything dies and loses unsynced writes, also with old and empty disks", powerLoss},
@@ -84,8 +85,8 @@ type trial struct {
 	realms, players int
 	// kestrel gives the load the shape of `catena bench kestrel`.
 	kestrel bool
-	// rate replaces half of the peak.
-	rate float64
+	// rate, or else the share ofPeak, replaces half of the peak.
+	rate, ofPeak float64
 	// volatile disks can lose their unsynced writes, and are slower for it.
 	volatile bool
 	// diskSize, if set, gives each node a disk of that size.

@@ -59,6 +59,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) admitRead(offset int64, length int) error {
+	time.Sleep(fault.Current().ReadDelay)
 	_ = f.disk.admit(f.name, reads)
 	bad := fault.Current().BadBlock
 	if bad.Inode == 0 || offset >= bad.Offset+4096 || offset+int64(length) <= bad.Offset {
