@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Starts a fresh local cluster on fixed cores, runs benchmarks on other cores,
 # and prints one line for each. Then it prints each node's peak memory and the
-# size of its databases. Linux only.
+# size of its databases, and last the score of each run of Kestrel's shape. Linux only.
 #
 #   scripts/measure.sh "--memory 20GiB" "trade --p99 10ms" "read"
 #   NODE_CORES=4 scripts/measure.sh "--nodes 3 --shards 15 --memory 12GiB" \
@@ -10,13 +10,19 @@
 # The first argument holds the flags of `catena up`, and each other one the
 # arguments of `catena bench`. Settings: CATENA (the binary), SERVER_CORES
 # (0-11), LOAD_CORES (12-19), PORT (7400), TMPDIR (the disk to test), and
-# NODE_CORES, which gives each node that many cores of its own, from core 0 on.
+# NODE_CORES, which gives each node that many cores of its own, from the first of
+# SERVER_CORES on. KEEP names a folder for the benchmarks' JSON, and PROBE=1
+# times a bare sync beside them.
 # With RESTART=1 it ends by killing every process, and times how long it takes
 # until every shard takes writes again.
 set -euo pipefail
 
 catena=${CATENA:-catena}
 port=${PORT:-7400}
+server_cores=${SERVER_CORES:-0-11}
+load_cores=${LOAD_CORES:-12-19}
+here=$(dirname "$0")
+status=0
 dir=$(mktemp -d)
 read -ra flags <<<"$1"
 shift
@@ -24,7 +30,7 @@ shift
 
 start() {
   : >"$dir/up.log"
-  taskset -c "${SERVER_CORES:-0-11}" "$catena" up --dir "$dir/data" --port "$port" "${flags[@]}" >>"$dir/up.log" 2>&1 &
+  taskset -c "$server_cores" "$catena" up --dir "$dir/data" --port "$port" "${flags[@]}" >>"$dir/up.log" 2>&1 &
   up=$!
   until grep -q ^ready "$dir/up.log"; do
     kill -0 "$up" || { cat "$dir/up.log" >&2; exit 1; }
@@ -45,7 +51,13 @@ crash() {
 
 nodes() { "$catena" status --json | python3 -c 'import json, sys; print(*(n["pid"] for n in json.load(sys.stdin)["nodes"]))'; }
 
-trap 'crash; rm -rf "$dir"' EXIT
+clean_up() {
+  for pid in ${bench:-} ${probe:-}; do kill "$pid" 2>/dev/null || true; done
+  crash 2>/dev/null
+  rm -rf "$dir"
+}
+
+trap clean_up EXIT
 trap 'exit 1' INT TERM
 start
 
@@ -54,32 +66,32 @@ if [[ -d $dir/data/certs ]]; then
   export CATENA_TLS_CA=$dir/data/certs/ca.crt CATENA_TLS_CERT=$dir/data/certs/admin.crt CATENA_TLS_KEY=$dir/data/certs/admin.key
 fi
 if [[ ${NODE_CORES:-} ]]; then
-  first=0
+  first=${server_cores%%[-,]*}
   for pid in $(nodes); do
     taskset -apc "$first-$((first + NODE_CORES - 1))" "$pid" >/dev/null
     first=$((first + NODE_CORES))
   done
 fi
 
+touch "$dir/syncs"
+if [[ ${PROBE:-} ]]; then
+  taskset -c "$load_cores" "$here/sync-probe.py" "$dir/probe" >"$dir/syncs" &
+  probe=$!
+fi
+
+results=()
 for run in "$@"; do
   read -ra args <<<"$run"
   echo "$run:"
-  taskset -c "${LOAD_CORES:-12-19}" "$catena" bench "${args[@]}" --json >"$dir/result.json" 2>"$dir/bench.log" || tail -n 3 "$dir/bench.log" >&2
-  python3 - "$dir/result.json" <<'PY'
-import json, sys
-result = json.load(open(sys.argv[1]))
-names = dict(rate="applied_per_s", p50="p50_ms", p99="p99_ms", worst10s="worst_window_p99_ms", max="max_ms", errors="errors",
-             cpu_us="server_cpu_us_per_trade", cores="server_cores", load_cores="client_cores", disk="disk_bytes_per_trade", writes="peer_writes_per_trade", audit="audit")
-for step in result.get("earlier_steps", []) + [result]:
-    print(" ", *(f"{name}={round(step[key], 2) if isinstance(step[key], float) else step[key]}" for name, key in names.items() if key in step))
-    for name, call in step["calls"].items() if len(step["calls"]) > 1 else []:
-        print(f"    {name}: rate={call['applied_per_s']:.0f} p50={call['p50_ms']:.2f} p99={call['p99_ms']:.2f} worst10s={call['worst_window_p99_ms']:.2f}")
-    if storage := step.get("storage"):
-        figures = storage.pop("disk", {}) | storage
-        print("   ", *(f"{key[:-5]}mb={value / 1e6:.0f}" if key.endswith("_bytes") else f"{key}={value}" for key, value in figures.items()))
-for step in result.get("search", {}).get("steps", [])[1:]:
-    print(f"    tried {step['offered_per_s']:.0f}/s for {step['duration_s']:.0f} s: p99={step['p99_ms']:.2f},", step.get("miss", "held"))
-PY
+  result=$dir/result${#results[@]}.json
+  results+=("$result")
+  taskset -c "$load_cores" "$catena" bench "${args[@]}" --json >"$result" 2>"$dir/bench.log" &
+  bench=$!
+  wait "$bench" || { status=1; tail -n 3 "$dir/bench.log" >&2; }
+  bench=
+  [[ -s $result ]] || exit 1
+  [[ -z ${KEEP:-} ]] || cp "$result" "$KEEP"
+  "$here/summarize.py" full "$result"
 done
 
 echo "peak memory of each node, MiB: $(for pid in $(nodes); do awk '/^VmHWM/ { print int($2 / 1024) }' "/proc/$pid/status"; done | xargs)"
@@ -90,3 +102,5 @@ if [[ ${RESTART:-} ]]; then
   start
   echo "every shard took writes $(($(date +%s%3N) - began)) ms after the restart"
 fi
+"$here/summarize.py" scores "$dir/syncs" "${results[@]}"
+exit "$status"

@@ -32,6 +32,14 @@ func TestBenchKestrel(t *testing.T) {
 	if second.Storage.FewestOverwrites < 2 || second.Storage.OverwritesPerSave > first.Storage.OverwritesPerSave {
 		t.Errorf("the first run left %+v, and the second found %+v", first.Storage, second.Storage)
 	}
+	waves := decode[bench.Report](s, s.ok(small("--dataset k --lasting-saves --rate 300 --duration 2s --wave-every 1s --wave-length 200ms --wave-rate 200")...))
+	if f := waves.Calls["wave"]; f.P50 == 0 || f.Failed != 0 || waves.WaveP99 == 0 || waves.Verdict == "" {
+		t.Errorf("the waves' saves are %+v, in %+v", f, waves.Summary)
+	}
+	if w := waves.Work; w == nil || w.BytesPerTrade["log"] == 0 || w.BytesPerTrade["log_padding"] == 0 || w.LogSync.P99 == 0 {
+		t.Errorf("the work is %+v", w)
+	}
+	s.fails(usage, "must be more than --wave-length", small("--wave-every 1s")...)
 	s.fails(failure, `has "--realms 3 --players 40 --inventory 100 --save-size 52000"`, small("--dataset k --inventory 5")...)
 	s.ok("put", "bench-k-2", "p7/inv/042", strings.Repeat("x", 200))
 	s.fails(failure, "p7/inv/042 holds a value that was never written", small("--dataset k")...)

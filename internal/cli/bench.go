@@ -20,7 +20,7 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Validate(command *kong.Context) error {
-	return refuseZero(command, "rate", "p99", "in-flight", "timeout")
+	return refuseZero(command, "rate", "p99", "in-flight", "online", "timeout")
 }
 
 type benchTradeCommand struct {

@@ -65,6 +65,8 @@ type Bench struct {
 	// content and witness are nil unless the players have Kestrel's shape.
 	content *content
 	witness *witness
+	// limit is the p99 that the trades must keep for a rate to hold.
+	limit time.Duration
 
 	mutex sync.Mutex
 	// flaw is the first wrong answer that a call got.
@@ -84,7 +86,7 @@ func New(c Config) (*Bench, error) {
 	if c.HotKey {
 		c.Realms = 1
 	}
-	b := &Bench{config: c, blob: make([]byte, largestSave)}
+	b := &Bench{config: c, blob: make([]byte, largestSave), limit: usualLimit}
 	b.world = newWorld("bench-"+cmp.Or(c.Dataset, strings.ToLower(rand.Text()[:6]))+"-", c.Realms, c.Players, c.Kestrel)
 	if c.Kestrel != nil {
 		b.content = newContent(b.world.prefix, c.Kestrel)

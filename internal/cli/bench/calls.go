@@ -29,6 +29,8 @@ type slot struct {
 	floors floors
 	stamp  stamp
 	login  login
+	// inWave says that the call was sent during a wave of saves.
+	inWave bool
 
 	// The times are since the phase started.
 	intended, ended time.Duration
@@ -51,18 +53,15 @@ func newSlot(w *worker) *slot {
 // draw chooses the slot's next call.
 func (s *slot) draw(intended time.Duration) {
 	w := s.worker
-	s.intended, s.kind = intended, kind(w.phase.kinds.draw(w.random.Uint64()))
+	s.intended, s.kind, s.inWave = intended, kind(w.kinds.draw(w.random.Uint64())), w.phase.inWave.Load()
 	realm := w.picker.realm(w.random, intended)
 	switch {
 	case s.kind == kindRetry && s.previous.version != 0:
 		s.trade = s.previous.trade
 	case s.kind.isTrade():
 		s.kind, s.trade = kindTrade, w.picker.trade(w.random, realm)
-	case s.kind == kindLogin:
-		s.trade = trade{realm: realm}
-		s.trade.buyer, s.login = w.picker.online.startLogin(realm)
-	case w.picker.online != nil:
-		s.trade = trade{realm: realm, buyer: w.picker.online.player(realm, w.picker.player(w.random))}
+	case w.config.Kestrel != nil:
+		s.drawKestrel(realm)
 	default:
 		s.trade = trade{realm: realm, buyer: w.picker.player(w.random)}
 	}
@@ -104,7 +103,7 @@ func saveKey(player int) string { return "save/" + strconv.Itoa(player) }
 
 func (s *slot) sendTxn(t *catena.Txn) error {
 	w := s.worker
-	if w.config.Via == ViaAsync {
+	if w.config.Via == ViaAsync || s.kind == kindWave {
 		return w.client.CommitAsync(w.phase.calls, t, s.onResult)
 	}
 	s.committed(w.client.Commit(w.phase.calls, t))

@@ -19,9 +19,12 @@ const (
 // overwrites before it, with itself, and its lower half is random.
 type stamp uint64
 
+// mixedSize, in a stamp, says that the save's size follows from the random half.
+const mixedSize stamp = 1 << 63
+
 func newStamp(overwrites uint32) stamp { return stamp(overwrites)<<32 | stamp(rand.Uint32()) }
 
-func (s stamp) overwrites() uint32 { return uint32(s >> 32) }
+func (s stamp) overwrites() uint32 { return uint32(s &^ mixedSize >> 32) }
 
 // content makes inventories and saves. Each is a stretch of random bytes whose
 // start depends on its owner, so that making or checking one costs one pass over it.
@@ -34,7 +37,7 @@ type content struct {
 
 func newContent(prefix string, k *Kestrel) *content {
 	c := &content{seed: xxh3.HashString(prefix), inventory: k.Inventory, saveSize: k.SaveSize}
-	c.noise = make([]byte, noiseStarts+max(k.SaveSize, k.Inventory*inventoryValueSize))
+	c.noise = make([]byte, noiseStarts+max(k.SaveSize, largestSave, k.Inventory*inventoryValueSize))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(c.noise) // it never fails
 	return c
 }
@@ -54,15 +57,25 @@ func (c *content) inventoryValue(realm, player, field int) []byte {
 	return all[(field-firstInventoryField)*inventoryValueSize:][:inventoryValueSize]
 }
 
+func (c *content) sizeOf(s stamp) int {
+	if s&mixedSize == 0 {
+		return c.saveSize
+	}
+	// Whole numbers keep the size the same on every machine. Each doubling is equally likely.
+	const doublings = 10
+	least := smallestSave << (int(uint32(s)>>20) % doublings)
+	return least + int(uint32(s))%least
+}
+
 func (c *content) appendSave(to []byte, realm, player int, s stamp) []byte {
-	return append(binary.LittleEndian.AppendUint64(to, uint64(s)), c.stretch(realm, player, uint64(s), c.saveSize-stampSize)...)
+	return append(binary.LittleEndian.AppendUint64(to, uint64(s)), c.stretch(realm, player, uint64(s), c.sizeOf(s)-stampSize)...)
 }
 
 // stampOf reports whether value is one whole save of this player, and which.
 func (c *content) stampOf(value []byte, realm, player int) (stamp, bool) {
-	if len(value) != c.saveSize {
+	if len(value) < stampSize {
 		return 0, false
 	}
 	s := binary.LittleEndian.Uint64(value)
-	return stamp(s), bytes.Equal(value[stampSize:], c.stretch(realm, player, s, c.saveSize-stampSize))
+	return stamp(s), bytes.Equal(value[stampSize:], c.stretch(realm, player, s, c.sizeOf(stamp(s))-stampSize))
 }

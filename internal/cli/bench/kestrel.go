@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -14,12 +15,15 @@ import (
 type Kestrel struct {
 	Inventory      int           `default:"100" help:"Inventory keys of 200 bytes for each player."`
 	SaveSize       int           `default:"52000" help:"Bytes in a player's save."`
-	Online         float64       `default:"0.1" help:"Share of each realm that is online (an assumption)."`
+	Online         float64       `placeholder:"SHARE" help:"Share of each realm that is online (default: 0.1, an assumption, or 0.5 with --lasting-saves)."`
 	GetsPerTrade   float64       `default:"2" help:"Gets of an online player's gold for each trade (an assumption)."`
 	TradesPerSave  float64       `default:"30" help:"Trades for each save of an online player, or 0 for no saves (an assumption)."`
 	TradesPerLogin float64       `default:"180" help:"Trades for each login, which reads a whole offline player, or 0 for no logins (an assumption)."`
+	LastingSaves   bool          `help:"Let the online players of all realms save in turn, so that few saves are overwritten before their flush."`
+	Waves          Waves         `embed:"" prefix:"wave-"`
 	Age            int           `placeholder:"N" help:"Before measuring, overwrite each save until it has been overwritten N times."`
-	BulkP99        time.Duration `default:"50ms" name:"bulk-p99" env:"CATENA_BULK_P99" help:"With --p99, the p99 that logins and saves must keep."`
+	BulkP99        time.Duration `default:"50ms" name:"bulk-p99" env:"CATENA_BULK_P99" help:"The p99 that logins and saves must keep for a rate to hold."`
+	InMemory       bool          `help:"The nodes' files are in memory, so a rate holds only if it does in every 10 s."`
 	MostGrowth     float64       `default:"0.1" help:"How far the databases and their compaction debt may grow and still count as level, as a share of their size."`
 }
 
@@ -36,7 +40,7 @@ func DefaultKestrel() Workload {
 	return Workload{
 		Population: Population{Realms: 1500, Players: 100, RealmSkew: 0.8, Via: ViaAsync}, Gets: 1,
 		Kestrel: &Kestrel{
-			Inventory: 100, SaveSize: 52_000, Online: 0.1, GetsPerTrade: 2, TradesPerSave: 30, TradesPerLogin: 180,
+			Inventory: 100, SaveSize: 52_000, GetsPerTrade: 2, TradesPerSave: 30, TradesPerLogin: 180,
 			BulkP99: 50 * time.Millisecond, MostGrowth: 0.1,
 		},
 	}
@@ -48,10 +52,10 @@ func (k *Kestrel) check(players int) error {
 		within("--online", k.Online, 0, 1), within("--gets-per-trade", k.GetsPerTrade, 0, mostPerTrade),
 		checkInterval("--trades-per-save", k.TradesPerSave), checkInterval("--trades-per-login", k.TradesPerLogin),
 		within("--age", k.Age, 0, mostAge), within("--bulk-p99", k.BulkP99, time.Microsecond, longestRecorded),
-		within("--most-growth", k.MostGrowth, 0, math.Inf(1)),
+		within("--most-growth", k.MostGrowth, 0, math.Inf(1)), k.Waves.check(),
 	)
 	if online := k.online(players); err == nil && (online < 2 || online >= players) {
-		return fmt.Errorf("--online %v leaves %d of a realm's %d --players online; at least two must be, and one must not", k.Online, online, players)
+		return fmt.Errorf("--online %v leaves %d of a realm's %d --players online; at least two must be, and one must not", k.onlineShare(), online, players)
 	}
 	return err
 }
@@ -64,8 +68,50 @@ func checkInterval(flag string, trades float64) error {
 	return within(flag, trades, 1/mostPerTrade, mostPerTrade)
 }
 
+// A save lasts if a flush comes before its player's next turn, and a node flushes after
+// some 13,000 saves. So lasting saves need more players online than a tenth of a data set that fits one machine.
+const (
+	usualOnline   = 0.1
+	lastingOnline = 0.5
+)
+
+func (k *Kestrel) onlineShare() float64 {
+	if k.LastingSaves {
+		return cmp.Or(k.Online, lastingOnline)
+	}
+	return cmp.Or(k.Online, usualOnline)
+}
+
 // online is how many of a realm's players are online.
-func (k *Kestrel) online(players int) int { return int(math.Round(k.Online * float64(players))) }
+func (k *Kestrel) online(players int) int { return int(math.Round(k.onlineShare() * float64(players))) }
+
+// loginChoice is how many offline players a login chooses from. If saves took turns and players
+// also came back in order, the saves would die in the order of their writing, and leave nothing to collect.
+func (k *Kestrel) loginChoice(players int) int {
+	if !k.LastingSaves {
+		return 1
+	}
+	return max((players-k.online(players))*3/4, 1)
+}
+
+// drawKestrel chooses the player of a get, a save or a login, given a realm that is as likely as a trade's.
+func (s *slot) drawKestrel(realm int) {
+	w, t := s.worker, trade{realm: realm}
+	online, lasting := w.picker.online, w.config.Kestrel.LastingSaves
+	switch {
+	case s.kind == kindLogin:
+		if lasting {
+			// All realms have equally many saves, so their visits are equally long.
+			t.realm = w.random.IntN(w.config.Realms)
+		}
+		t.buyer, s.login = online.startLogin(t.realm, w.random)
+	case s.kind.isSave() && lasting:
+		t.realm, t.buyer = online.nextAutosave()
+	default:
+		t.buyer = online.player(realm, w.picker.player(w.random))
+	}
+	s.trade = t
+}
 
 // addShares gives the other kinds their weights beside trades of weight 1.
 func (k *Kestrel) addShares(shares []float64) {
@@ -82,8 +128,10 @@ func (k *Kestrel) addShares(shares []float64) {
 func (s *slot) sendKestrel() error {
 	w, realm, player := s.worker, s.trade.realm, s.trade.buyer
 	switch s.kind {
-	case kindSave:
-		s.stamp = w.witness.nextStamp(realm, player)
+	case kindSave, kindWave:
+		if s.stamp = w.witness.nextStamp(realm, player); s.kind == kindWave {
+			s.stamp |= mixedSize
+		}
 		w.save = w.content.appendSave(w.save[:0], realm, player, s.stamp)
 		return s.sendTxn(w.txn.Reset(w.Partition(realm)).Put(w.world.key(player, saveField), w.save))
 	case kindLogin:
@@ -122,7 +170,7 @@ func (s *slot) settleKestrel(outcome catena.Outcome) error {
 	switch {
 	case s.kind == kindLogin:
 		w.picker.online.finishLogin(s.trade.realm, s.login)
-	case s.kind == kindSave:
+	case s.kind.isSave():
 		return w.witness.saved(s.trade.realm, s.trade.buyer, s.stamp, s.result.Version, s.err)
 	case s.kind == kindTrade && outcome == catena.Applied:
 		return w.witness.traded(&s.trade, s.result.Version, s.result.Counters)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -143,7 +144,7 @@ func TestTheAuditAcceptsANewerSaveOnlyAfterAnUnknownOutcome(t *testing.T) {
 func TestOnlyOnlinePlayersPlayAndOnlyOfflineOnesLogIn(t *testing.T) {
 	b := smallKestrel(t)
 	w := b.newWorkers(&phase{kinds: newAliasTable(b.config.shares()), started: time.Now()})[0]
-	queue := slices.Clone(b.picker.online.ring[:10])
+	queue := slices.Clone(b.picker.online.windows[0].ring[:10])
 	var drawn [kinds]float64
 	for s := newSlot(w); drawn[kindTrade] < 1_000_000; {
 		s.draw(0)
@@ -166,6 +167,87 @@ func TestOnlyOnlinePlayersPlayAndOnlyOfflineOnesLogIn(t *testing.T) {
 	}
 }
 
+func TestLastingSavesLieFarApartAndAVisitHasSeveral(t *testing.T) {
+	workload := DefaultKestrel()
+	workload.Realms, workload.Kestrel.LastingSaves, workload.Kestrel.GetsPerTrade = 20, true, 0
+	b := unanswered(t, Config{Workload: workload}, time.Second)
+	w := b.newWorkers(&phase{kinds: newAliasTable(b.config.shares()), started: time.Now()})[0]
+	w.source.Seed(1, 1)
+	const online = 20 * 50
+	var saves, soon, visits, fullVisits int
+	lastSave, inVisit := map[trade]int{}, map[trade]int{}
+	for s := newSlot(w); saves < 60*online; {
+		s.draw(0)
+		switch s.kind {
+		case kindLogin:
+			b.picker.online.finishLogin(s.trade.realm, s.login)
+			if count, returns := inVisit[s.trade]; returns {
+				if visits++; count >= 4 {
+					fullVisits++
+				}
+			}
+			inVisit[s.trade] = 0
+		case kindSave:
+			if last, again := lastSave[s.trade]; again && saves-last < online*9/10 {
+				soon++
+			}
+			if _, counted := inVisit[s.trade]; counted {
+				inVisit[s.trade]++
+			}
+			lastSave[s.trade] = saves
+			saves++
+		}
+	}
+	if soon > saves/100 || visits < online || fullVisits < visits*95/100 {
+		t.Errorf("%d of %d saves came early, and %d of %d visits had four or more", soon, saves, fullVisits, visits)
+	}
+}
+
+func TestASaveOfAWaveHasItsOwnSizeAndIsCheckedWhole(t *testing.T) {
+	c := smallKestrel(t).content
+	least, most := largestSave, 0
+	for i := range uint32(500) {
+		written := 3<<32 | stamp(i*2654435761) | mixedSize
+		save := c.appendSave(nil, 1, 7, written)
+		least, most = min(least, len(save)), max(most, len(save))
+		found, whole := c.stampOf(save, 1, 7)
+		_, cut := c.stampOf(save[:len(save)-1], 1, 7)
+		save[len(save)-1]++
+		if _, changed := c.stampOf(save, 1, 7); found != written || found.overwrites() != 3 || !whole || cut || changed {
+			t.Fatalf("the save %x was found as %x; whole %t, cut %t, changed %t", written, found, whole, cut, changed)
+		}
+	}
+	if least < smallestSave || least > 2*smallestSave || most < largestSave/2 || most > largestSave {
+		t.Errorf("the sizes are from %d to %d", least, most)
+	}
+}
+
+func TestWorkIsWhatTheNodesDidBetweenTheSamples(t *testing.T) {
+	const text = `# TYPE catena_disk_used_bytes gauge
+catena_disk_used_bytes{by="log"} 1
+# TYPE catena_disk_work_bytes_total counter
+catena_disk_work_bytes_total{work="log"} %d
+# TYPE catena_log_sync_duration_seconds histogram
+catena_log_sync_duration_seconds_bucket{le="0.001"} %d
+catena_log_sync_duration_seconds_bucket{le="0.003"} %d
+catena_log_sync_duration_seconds_bucket{le="+Inf"} %[3]d
+`
+	samples := make([]storageSample, 2)
+	for i, values := range [][]any{{1000, 500, 500}, {9000, 550, 600}} {
+		if err := parseStorage(strings.NewReader(fmt.Sprintf(text, values...)), &samples[i]); err != nil {
+			t.Fatal(err)
+		}
+		samples[i].taken = time.Unix(2*int64(i), 0)
+	}
+	w := workBetween(samples).summary(10)
+	if w.BytesPerTrade["log"] != 400 || w.LogRoundsPerS != 50 || w.LogSync != (Times{1, 2.96, 2.996}) {
+		t.Errorf("the work is %+v", w)
+	}
+	if slices.Reverse(samples); workBetween(samples) != nil {
+		t.Error("totals that began again were used")
+	}
+}
+
 func TestSavesDoNotCompress(t *testing.T) {
 	c := smallKestrel(t).content
 	var saves []byte
@@ -182,11 +264,23 @@ func TestSavesDoNotCompress(t *testing.T) {
 	}
 }
 
-func TestTheScoreNeedsEveryWindowEveryKindAndLevelStorage(t *testing.T) {
+func TestTheScoreNeedsEveryKindLevelStorageAndInMemoryEveryWindow(t *testing.T) {
 	slowWindow := func(k kind, wait time.Duration) func(*Measurement) {
 		return func(m *Measurement) {
 			slow := new(tally)
 			slow.window(1).record(wait)
+			for range 200 {
+				slow.window(0).record(time.Millisecond)
+			}
+			m.include(kindNames[k], slow)
+		}
+	}
+	slowRun := func(k kind, wait time.Duration, answered bool) func(*Measurement) {
+		return func(m *Measurement) {
+			slow := new(tally)
+			for range 20 {
+				slow.window(1).count(wait, answered)
+			}
 			m.include(kindNames[k], slow)
 		}
 	}
@@ -197,6 +291,11 @@ func TestTheScoreNeedsEveryWindowEveryKindAndLevelStorage(t *testing.T) {
 		{func(*Measurement) {}, ""},
 		{slowWindow(kindTrade, 11*time.Millisecond), "trade: the p99 is above 10ms in some 10s"},
 		{slowWindow(kindRead, 11*time.Millisecond), "read: the p99 is above 10ms in some 10s"},
+		{slowRun(kindTrade, 11*time.Millisecond, true), "trade: the p99 is above 10ms"},
+		{slowRun(kindRead, 11*time.Millisecond, true), "read: the p99 is above 10ms"},
+		{slowRun(kindSave, 51*time.Millisecond, true), "save: the p99 is above 50ms"},
+		{slowRun(kindWave, time.Minute, true), ""},
+		{slowRun(kindWave, 0, false), "wave: its saves may wait, but more than 1% failed"},
 		{slowWindow(kindSave, 49*time.Millisecond), ""},
 		{slowWindow(kindSave, 51*time.Millisecond), "save: the p99 is above 50ms in some 10s"},
 		{slowWindow(kindLogin, 51*time.Millisecond), "login: the p99 is above 50ms in some 10s"},
@@ -208,8 +307,16 @@ func TestTheScoreNeedsEveryWindowEveryKindAndLevelStorage(t *testing.T) {
 		m := measured("a-", Phase{Rate: 100, Duration: 20 * time.Second}, calls{1000, 0, time.Millisecond, catena.Applied})
 		m.Storage = &storageRecord{LiveBytes: 1e9, MostGrowth: 0.1, Samples: slices.Repeat([]storageSample{{DatabaseBytes: 1e9}}, 4)}
 		c.spoil(m)
-		if got := (goal{10 * time.Millisecond, DefaultKestrel().Kestrel}).miss(m, true); got != c.want {
-			t.Errorf("got %q, want %q", got, c.want)
+		workload := DefaultKestrel()
+		for _, inMemory := range []bool{true, false} {
+			want := c.want
+			if !inMemory && strings.HasSuffix(want, "in some 10s") {
+				want = ""
+			}
+			workload.Kestrel.InMemory = inMemory
+			if got := workload.goal(usualLimit).miss(m, true); got != want {
+				t.Errorf("with InMemory %t: got %q, want %q", inMemory, got, want)
+			}
 		}
 	}
 }

@@ -23,7 +23,8 @@ type Measurement struct {
 	Cost       cost          `json:"cost"`
 	// Tallies has the kinds of call that occurred.
 	Tallies map[string]*tally `json:"tallies"`
-	// Storage is set for Kestrel's shape.
+	// Goal and Storage are set for Kestrel's shape.
+	Goal    *goal          `json:"goal,omitempty"`
 	Storage *storageRecord `json:"storage,omitempty"`
 }
 
@@ -116,6 +117,8 @@ func (m *Measurement) merge(other *Measurement) error {
 		ServerCPUSeconds: mean(m.Cost.ServerCPUSeconds, other.Cost.ServerCPUSeconds),
 		DiskBytes:        mean(m.Cost.DiskBytes, other.Cost.DiskBytes),
 		PeerWrites:       mean(m.Cost.PeerWrites, other.Cost.PeerWrites),
+		ClientStolen:     max(m.Cost.ClientStolen, other.Cost.ClientStolen),
+		ServerStolen:     max(m.Cost.ServerStolen, other.Cost.ServerStolen),
 		NodesMissing:     max(m.Cost.NodesMissing, other.Cost.NodesMissing),
 	}
 	if m.Storage != nil {

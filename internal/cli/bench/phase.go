@@ -45,6 +45,7 @@ type phase struct {
 	started   time.Time
 	endsAfter atomic.Int64
 	recorders []*recorder
+	inWave    atomic.Bool
 }
 
 func (p *phase) now() time.Duration { return time.Since(p.started) }
@@ -61,6 +62,11 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	workers := b.newWorkers(p)
 	p.started = time.Now()
 	var working, helping sync.WaitGroup
+	if waves := b.config.waves(); waves != nil {
+		w := b.newWorker(p, 0, waveInFlight)
+		w.kinds = newAliasTable([]float64{kindWave: 1})
+		working.Go(func() { w.sendWaves(waves) })
+	}
 	for i, w := range workers {
 		working.Go(func() {
 			if gap := float64(time.Second) / (p.Rate * b.config.callsPerUnit()); p.Rate > 0 {
@@ -89,7 +95,7 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	var samples []storageSample
 	watch, stopWatching := context.WithCancel(ctx)
 	if servers != nil && b.config.Kestrel != nil {
-		helping.Go(func() { samples = servers.watchStorage(watch, p.end()-p.WarmUp) })
+		helping.Go(func() { samples = b.watchStorage(watch, p.end()-p.WarmUp) })
 	}
 	if !sleep.For(ctx, p.end()-p.now()) {
 		p.endsAfter.Store(int64(min(p.now(), p.end())))
@@ -102,7 +108,7 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	b.keepSamples(workers)
 	m := b.measure(p, cost)
 	if b.config.Kestrel != nil {
-		m.Storage = b.recordStorage(samples)
+		m.Storage, m.Goal = b.recordStorage(samples), b.config.goal(b.limit)
 	}
 	return m
 }
@@ -124,16 +130,21 @@ func (b *Bench) newWorkers(p *phase) []*worker {
 	workers := make([]*worker, min(max(count, len(b.config.Clients)), inFlight))
 	for i := range workers {
 		if i < cores {
-			p.recorders = append(p.recorders, new(recorder))
+			p.recorders = append(p.recorders, &recorder{splitByWaves: b.config.waves() != nil})
 		}
-		w := &worker{
-			caller: caller{Bench: b, number: i}, phase: p, client: b.client(i), recorder: p.recorders[i%cores],
-			limit: (inFlight + i) / len(workers), wake: wake.New(),
-		}
-		w.source.Seed(rand.Uint64(), rand.Uint64())
-		w.random, workers[i] = rand.New(&w.source), w
+		workers[i] = b.newWorker(p, i, (inFlight+i)/len(workers))
 	}
 	return workers
+}
+
+func (b *Bench) newWorker(p *phase, number, limit int) *worker {
+	w := &worker{
+		caller: caller{Bench: b, number: number}, phase: p, kinds: p.kinds, client: b.client(number),
+		recorder: p.recorders[number%len(p.recorders)], limit: limit, wake: wake.New(),
+	}
+	w.source.Seed(rand.Uint64(), rand.Uint64())
+	w.random = rand.New(&w.source)
+	return w
 }
 
 func (b *Bench) showProgress(ctx context.Context, p *phase) {

@@ -69,7 +69,7 @@ func newPicker(w *Workload) *picker {
 	p, active := &picker{Workload: w, realms: zipf(w.Realms, w.RealmSkew)}, w.Players
 	if w.Kestrel != nil {
 		active = w.Kestrel.online(w.Players)
-		p.online = newOnline(w.Realms, w.Players, active)
+		p.online = newOnline(w.Realms, w.Players, active, w.Kestrel.loginChoice(w.Players))
 	}
 	p.players = zipf(active, w.PlayerSkew)
 	return p

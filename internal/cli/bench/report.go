@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,9 @@ import (
 
 // AuditOK is a Report's Audit if it passed.
 const AuditOK = "ok"
+
+// VerdictHolds is the Verdict of a rate that held.
+const VerdictHolds = "holds"
 
 // Report is the result of a benchmark.
 type Report struct {
@@ -50,10 +54,15 @@ type Summary struct {
 	ServerCores     float64 `json:"server_cores"`
 	ClientCores     float64 `json:"client_cores"`
 	NodesMissing    int     `json:"nodes_missing"`
+	// These are shares of the cores' time that a virtual machine's host withheld. Of the servers, the worst counts.
+	ServerStolen float64 `json:"server_cpu_stolen"`
+	ClientStolen float64 `json:"client_cpu_stolen"`
 
 	// Calls has the figures of each kind of call.
 	Calls map[string]Figures `json:"calls"`
-	// Storage is set for Kestrel's shape.
+	// The rest is set for Kestrel's shape. Verdict is VerdictHolds, or says why the offered rate does not hold.
+	Verdict string   `json:"verdict,omitempty"`
+	Work    *Work    `json:"work,omitempty"`
 	Storage *Storage `json:"storage,omitempty"`
 }
 
@@ -66,6 +75,8 @@ type Figures struct {
 	P999           float64 `json:"p999_ms"`
 	Max            float64 `json:"max_ms"`
 	WorstWindowP99 float64 `json:"worst_window_p99_ms"`
+	WaveP99        float64 `json:"wave_p99_ms,omitempty"`
+	CalmP99        float64 `json:"calm_p99_ms,omitempty"`
 	Shed           int64   `json:"shed"`
 	Unknown        int64   `json:"unknown"`
 	Failed         int64   `json:"failed"`
@@ -79,6 +90,7 @@ func (t *tally) figures(seconds float64) Figures {
 		AppliedPerS: round(float64(t.Applied) / seconds), RefusedPerS: round(float64(t.Refused) / seconds),
 		P50: round(t.millis(all, 0.5)), P99: round(t.millis(all, 0.99)), P999: round(t.millis(all, 0.999)),
 		Max: round(t.Longest.Seconds() * 1000), Shed: t.Shed, Unknown: t.Unknown, Failed: t.Failed,
+		WaveP99: round(t.millis(&t.InWaves, 0.99)), CalmP99: round(t.millis(&t.Calm, 0.99)),
 	}
 	for i := range t.Windows {
 		f.WorstWindowP99 = max(f.WorstWindowP99, round(t.millis(&t.Windows[i], 0.99)))
@@ -96,12 +108,19 @@ func (m *Measurement) Summary() Summary {
 		ServerCPUMicros: each(m.Cost.ServerCPUSeconds * 1e6), ClientCPUMicros: each(m.Cost.ClientCPUSeconds * 1e6),
 		DiskBytes: each(m.Cost.DiskBytes), PeerWrites: each(m.Cost.PeerWrites), NodesMissing: m.Cost.NodesMissing,
 		ServerCores: round(m.Cost.ServerCPUSeconds / seconds), ClientCores: round(m.Cost.ClientCPUSeconds / seconds),
+		ServerStolen: round(m.Cost.ServerStolen), ClientStolen: round(m.Cost.ClientStolen),
 		Calls: map[string]Figures{}, Storage: m.Storage.summary(),
 	}
 	for name, t := range m.Tallies {
 		s.Calls[name] = t.figures(seconds)
 	}
 	s.GetsPerS = round(s.Calls[kindNames[kindRead]].AppliedPerS * float64(m.Gets))
+	if m.Storage != nil {
+		s.Work = m.Storage.Work.summary(float64(main.answered()) / seconds)
+	}
+	if m.Goal != nil && m.Rate > 0 {
+		s.Verdict = cmp.Or(m.Goal.miss(m, true), VerdictHolds)
+	}
 	return s
 }
 
@@ -154,8 +173,18 @@ func (r Result) writeText(w io.Writer) {
 		fmt.Fprintf(w, "\tnot counting %d of the nodes, which were away or restarted\n", r.NodesMissing)
 	}
 	fmt.Fprintf(w, "load:\t%.1f cores\n", r.ClientCores)
+	fmt.Fprintf(w, "stolen CPU:\t%.1f%% of the worst server's, and %.1f%% of the load's\n", 100*r.ServerStolen, 100*r.ClientStolen)
+	if r.Work != nil {
+		r.Work.writeText(w)
+	}
 	if r.Storage != nil {
 		r.Storage.writeText(w)
+	}
+	if r.WaveP99 > 0 {
+		fmt.Fprintf(w, "waves:\tthe trades' p99 is %.2f ms in them, and %.2f ms outside\n", r.WaveP99, r.CalmP99)
+	}
+	if r.Verdict != "" {
+		fmt.Fprintf(w, "verdict:\t%s\n", r.Verdict)
 	}
 	for _, name := range kindNames {
 		if t := r.Measurement.Tallies[name]; t != nil && t.errors() > 0 {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ func (b *Bench) Execute(ctx context.Context, s Schedule) (*Report, error) {
 	if err := b.prepare(ctx, s); err != nil {
 		return nil, err
 	}
+	b.limit = cmp.Or(s.P99, usualLimit)
 	r, phase := &Report{Audit: AuditOK}, Phase{s.Rate, s.WarmUp, s.Duration}
 	switch {
 	case len(s.Steps) > 0:
@@ -55,7 +57,7 @@ func (b *Bench) Execute(ctx context.Context, s Schedule) (*Report, error) {
 		b.say("running for %v, after %v of warm-up", s.Duration, s.WarmUp)
 		r.Measurement = b.Run(ctx, phase)
 	default:
-		search := searcher{say: b.say, goal: goal{s.P99, b.config.Kestrel}, callsPerUnit: b.config.callsPerUnit()}
+		search := searcher{say: b.say, goal: *b.config.goal(s.P99), callsPerUnit: b.config.callsPerUnit()}
 		search.run = func(p Phase) *Measurement {
 			b.rest(ctx, s.Duration)
 			return b.Run(ctx, p)

@@ -50,7 +50,7 @@ type searcher struct {
 
 // find bisects with short trials, and then confirms a rate with full phases.
 func (s *searcher) find(ctx context.Context, full Phase) *Measurement {
-	s.LimitMillis = s.goal.limit.Seconds() * 1000
+	s.LimitMillis = s.goal.Limit.Seconds() * 1000
 	length := min(full.Duration, max(shortestTrial, full.Duration/trialsInFull))
 	trial := Phase{WarmUp: min(full.WarmUp, length/4), Duration: length}
 	m, _ := s.step(Phase{WarmUp: min(full.WarmUp, length), Duration: length}, false)
@@ -64,7 +64,7 @@ func (s *searcher) find(ctx context.Context, full Phase) *Measurement {
 		}
 		m, held := s.step(trial, false)
 		// One hiccup can spoil so short a step, and would cap the whole search.
-		if !held && m.holds(0.5, s.goal.limit) {
+		if !held && m.holds(0.5, s.goal.Limit) {
 			_, held = s.step(trial, false)
 		}
 		if held {

@@ -24,7 +24,7 @@ func TestTheSearchEndsOnARateThatHeldForTheFullDuration(t *testing.T) {
 		{"far worse in the long run", func(p Phase, _ int) bool { return p.Rate > 61_000 || p.Duration == full.Duration && p.Rate > 23_000 }, 20_500, 23_000},
 		{"never", func(Phase, int) bool { return true }, 0, 0},
 	} {
-		s := searcher{say: func(string, ...any) {}, goal: goal{limit: 10 * time.Millisecond}, callsPerUnit: 1}
+		s := searcher{say: func(string, ...any) {}, goal: goal{Limit: 10 * time.Millisecond}, callsPerUnit: 1}
 		s.run = func(p Phase) *Measurement {
 			quick, tail := calls{98, p.WarmUp, time.Millisecond, catena.Applied}, calls{2, p.WarmUp, time.Millisecond, catena.Applied}
 			if p.Rate == 0 {

@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/steal"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -38,7 +39,8 @@ func (s *Servers) Close() { s.http.CloseIdleConnections() }
 
 // usage is the running totals at one moment.
 type usage struct {
-	ownCPU time.Duration
+	ownCPU   time.Duration
+	ownCores steal.Times
 	// nodes has nil for each node that did not answer.
 	nodes []*cluster.Stats
 }
@@ -49,7 +51,7 @@ const statsTimeout = time.Second
 func (s *Servers) usage(ctx context.Context) usage {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // it fails only for wrong arguments
-	u := usage{ownCPU: time.Duration(own.Utime.Nano() + own.Stime.Nano())}
+	u := usage{ownCPU: time.Duration(own.Utime.Nano() + own.Stime.Nano()), ownCores: steal.Read()}
 	if s == nil {
 		return u
 	}
@@ -90,12 +92,15 @@ type cost struct {
 	ServerCPUSeconds float64 `json:"server_cpu_s"`
 	DiskBytes        float64 `json:"disk_bytes"`
 	PeerWrites       float64 `json:"peer_writes"`
+	// These are the share of its cores' time that the host withheld from this process, and from the node that lost most.
+	ClientStolen float64 `json:"client_stolen"`
+	ServerStolen float64 `json:"server_stolen"`
 	// NodesMissing counts the nodes that are left out, because they did not answer or their totals started again.
 	NodesMissing int `json:"nodes_missing"`
 }
 
 func (u usage) since(before usage) cost {
-	c := cost{ClientCPUSeconds: (u.ownCPU - before.ownCPU).Seconds()}
+	c := cost{ClientCPUSeconds: (u.ownCPU - before.ownCPU).Seconds(), ClientStolen: u.ownCores.ShareSince(before.ownCores)}
 	for i, now := range u.nodes {
 		then := before.nodes[i]
 		if now == nil || then == nil || now.CPUSeconds < then.CPUSeconds || now.DiskBytes < then.DiskBytes || now.PeerWrites < then.PeerWrites {
@@ -105,6 +110,11 @@ func (u usage) since(before usage) cost {
 		c.ServerCPUSeconds += now.CPUSeconds - then.CPUSeconds
 		c.DiskBytes += float64(now.DiskBytes - then.DiskBytes)
 		c.PeerWrites += float64(now.PeerWrites - then.PeerWrites)
+		c.ServerStolen = max(c.ServerStolen, coresOf(now).ShareSince(coresOf(then)))
 	}
 	return c
+}
+
+func coresOf(s *cluster.Stats) steal.Times {
+	return steal.Times{StolenSeconds: s.StolenSeconds, AllSeconds: s.CoreSeconds}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,11 @@ type storageSample struct {
 	// These count the large values that the nodes have applied and flushed, where they export that.
 	LargeApplied float64 `json:"large_values_applied,omitempty"`
 	LargeFlushed float64 `json:"large_values_flushed,omitempty"`
+
+	// These are used up by recordStorage.
+	taken     time.Time
+	work      diskWork
+	liveBytes float64
 }
 
 // sampleStorage reports false unless every node gave its metrics.
@@ -30,10 +36,12 @@ func (s *Servers) sampleStorage(ctx context.Context) (sum storageSample, complet
 		if node == nil {
 			return sum, false
 		}
-		sum = storageSample{
-			sum.DatabaseBytes + node.DatabaseBytes, sum.LogBytes + node.LogBytes, sum.DebtBytes + node.DebtBytes,
-			sum.LargeApplied + node.LargeApplied, sum.LargeFlushed + node.LargeFlushed,
-		}
+		sum.DatabaseBytes += node.DatabaseBytes
+		sum.LogBytes += node.LogBytes
+		sum.DebtBytes += node.DebtBytes
+		sum.LargeApplied += node.LargeApplied
+		sum.LargeFlushed += node.LargeFlushed
+		sum.work.add(&node.work, 1)
 	}
 	return sum, true
 }
@@ -57,8 +65,9 @@ func parseStorage(metrics io.Reader, s *storageSample) error {
 		return total
 	}
 	*s = storageSample{
-		sum(used, "database"), sum(used, "log"), sum("catena_compaction_debt_bytes", ""),
-		sum("catena_large_values_applied_total", ""), sum("catena_large_values_flushed_total", ""),
+		DatabaseBytes: sum(used, "database"), LogBytes: sum(used, "log"), DebtBytes: sum("catena_compaction_debt_bytes", ""),
+		LargeApplied: sum("catena_large_values_applied_total", ""), LargeFlushed: sum("catena_large_values_flushed_total", ""),
+		work: parseWork(families),
 	}
 	return nil
 }
@@ -71,10 +80,12 @@ const (
 )
 
 // watchStorage samples at once, then at even steps, and once more when ctx ends.
-func (s *Servers) watchStorage(ctx context.Context, length time.Duration) (samples []storageSample) {
+func (b *Bench) watchStorage(ctx context.Context, length time.Duration) (samples []storageSample) {
 	take := func() {
-		sample, complete := s.sampleStorage(context.WithoutCancel(ctx))
+		taken := time.Now()
+		sample, complete := b.config.Servers.sampleStorage(context.WithoutCancel(ctx))
 		if complete {
+			sample.taken, sample.liveBytes = taken, b.liveBytes()
 			samples = append(samples, sample)
 		}
 	}
@@ -108,7 +119,7 @@ func (s *Servers) awaitQuiet(ctx context.Context, limit time.Duration) {
 
 // storageRecord is what a measurement of Kestrel's shape saw of the stored data.
 type storageRecord struct {
-	// LiveBytes are the keys and values of the benchmark, times the number of replicas.
+	// LiveBytes are the keys and values of the benchmark, times the number of replicas. It is a mean over the second half.
 	LiveBytes  float64 `json:"live_bytes"`
 	MostGrowth float64 `json:"most_growth"`
 	// Overwrites and FewestOverwrites count from the load to the end of the measurement.
@@ -116,15 +127,27 @@ type storageRecord struct {
 	Overwrites       int64           `json:"overwrites"`
 	FewestOverwrites uint32          `json:"fewest_overwrites"`
 	Samples          []storageSample `json:"samples"`
+	Work             *diskWork       `json:"work,omitempty"`
 }
 
 func (b *Bench) recordStorage(samples []storageSample) *storageRecord {
 	r := &storageRecord{MostGrowth: b.config.Kestrel.MostGrowth, Saves: int64(len(b.witness.players)), Samples: samples}
 	r.Overwrites, r.FewestOverwrites = b.witness.overwrites()
-	if b.config.Servers != nil {
-		r.LiveBytes = float64(b.world.realmBytes) * float64(b.config.Realms*b.config.Servers.replicas)
+	r.Work = workBetween(samples)
+	late := samples[len(samples)/2:]
+	for _, s := range late {
+		r.LiveBytes += s.liveBytes
+	}
+	if len(late) > 0 {
+		r.LiveBytes = math.Round(r.LiveBytes / float64(len(late)))
+	} else if b.config.Servers != nil {
+		r.LiveBytes = b.liveBytes()
 	}
 	return r
+}
+
+func (b *Bench) liveBytes() float64 {
+	return float64(b.world.realmBytes*int64(b.config.Realms)+b.witness.extraBytes()) * float64(b.config.Servers.replicas)
 }
 
 // merge keeps the samples of r, since every run saw the whole cluster.

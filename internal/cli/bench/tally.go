@@ -56,6 +56,9 @@ type tally struct {
 	Longest    time.Duration `json:"longest_ns"`
 	FirstError string        `json:"first_error,omitempty"`
 	Windows    []waits       `json:"windows"`
+	// InWaves and Calm divide the same calls, if there are waves of saves.
+	InWaves waits `json:"in_waves,omitzero"`
+	Calm    waits `json:"calm,omitzero"`
 }
 
 func (t *tally) window(i int) *waits {
@@ -68,6 +71,8 @@ func (t *tally) window(i int) *waits {
 func (t *tally) merge(other *tally) {
 	t.add(other.counts)
 	t.Longest, t.FirstError = max(t.Longest, other.Longest), cmp.Or(t.FirstError, other.FirstError)
+	t.InWaves.merge(&other.InWaves)
+	t.Calm.merge(&other.Calm)
 	for i := range other.Windows {
 		t.window(i).merge(&other.Windows[i])
 	}
@@ -119,6 +124,14 @@ func (w *waits) record(wait time.Duration) {
 	_ = w.answers().RecordValue(min(wait, longestRecorded).Microseconds()) // it is in range
 }
 
+func (w *waits) count(wait time.Duration, answered bool) {
+	if answered {
+		w.record(wait)
+	} else {
+		w.Misses++
+	}
+}
+
 func (w *waits) merge(other *waits) {
 	if w.Misses += other.Misses; other.Micros.Histogram != nil {
 		w.Misses += w.answers().Merge(other.Micros.Histogram)
@@ -127,7 +140,10 @@ func (w *waits) merge(other *waits) {
 
 // quantile is forever if it falls among the misses, and zero if there were no calls.
 func (w *waits) quantile(q float64) time.Duration {
-	answered := float64(w.answers().TotalCount())
+	var answered float64
+	if w.Micros.Histogram != nil {
+		answered = float64(w.Micros.TotalCount())
+	}
 	switch rank := math.Ceil(q * (answered + float64(w.Misses))); {
 	case rank > answered:
 		return forever
@@ -140,8 +156,9 @@ func (w *waits) quantile(q float64) time.Duration {
 
 // recorder takes the calls of one worker, or of a few.
 type recorder struct {
-	mutex   sync.Mutex
-	tallies [kinds]tally
+	mutex        sync.Mutex
+	tallies      [kinds]tally
+	splitByWaves bool
 	// all includes the warm-up.
 	all counts
 	// longest is the longest wait that has ended since the last call of progress.
@@ -161,12 +178,16 @@ func (r *recorder) record(s *slot, outcome catena.Outcome, begin, end time.Durat
 		return
 	}
 	t.Longest = max(t.Longest, wait)
-	window := t.window(int((s.intended - begin) / windowLength))
+	t.window(int((s.intended-begin)/windowLength)).count(wait, answered)
+	switch {
+	case s.inWave:
+		t.InWaves.count(wait, answered)
+	case r.splitByWaves:
+		t.Calm.count(wait, answered)
+	}
 	if answered {
-		window.record(wait)
 		return
 	}
-	window.Misses++
 	if t.count(outcome); t.FirstError == "" {
 		t.FirstError = s.err.Error()
 	}

@@ -181,6 +181,17 @@ func (w *witness) overwrites() (total int64, fewest uint32) {
 	return total, fewest
 }
 
+// extraBytes returns by how much the saves exceed their size at the load, in all.
+func (w *witness) extraBytes() (extra int64) {
+	for i := range w.players {
+		s := &w.players[i]
+		s.mutex.Lock()
+		extra += int64(w.content.sizeOf(stamp(s.digests[saveField])) - w.content.saveSize)
+		s.mutex.Unlock()
+	}
+	return extra
+}
+
 // youngerThan returns, in random order, the players whose saves have been
 // overwritten fewer times than this. Each is realm*players + player.
 func (w *witness) youngerThan(overwrites int) (young []int) {

@@ -24,6 +24,7 @@ const (
 type worker struct {
 	caller
 	phase    *phase
+	kinds    aliasTable
 	client   *catena.Client
 	random   *rand.Rand
 	recorder *recorder

@@ -108,6 +108,14 @@ func (w *Workload) Check() error {
 
 var datasetName = regexp.MustCompile(`^[\w.-]{0,64}$`)
 
+// waves returns nil if there are none.
+func (w *Workload) waves() *Waves {
+	if w.Kestrel == nil || w.Kestrel.Waves.Every == 0 {
+		return nil
+	}
+	return &w.Kestrel.Waves
+}
+
 // shape describes the data that the workload needs.
 func (w *Workload) shape() string {
 	shape := fmt.Sprintf("--realms %d --players %d", w.Realms, w.Players)
@@ -135,12 +143,15 @@ const (
 	kindSave
 	kindDelete
 	kindLogin
+	// kindWave is a save of a wave.
+	kindWave
 	kinds
 )
 
 func (k kind) isTrade() bool { return k == kindTrade || k == kindRetry }
+func (k kind) isSave() bool  { return k == kindSave || k == kindWave }
 
-var kindNames = [kinds]string{"trade", "retry", "read", "scan", "save", "delete", "login"}
+var kindNames = [kinds]string{"trade", "retry", "read", "scan", "save", "delete", "login", "wave"}
 
 // shares returns how often each kind is drawn.
 func (w *Workload) shares() []float64 {
