@@ -27,6 +27,7 @@ func diskStall(o *Options) []trial {
 		{name: "cached", Settings: halfEach, players: sized(o, 100, 10), script: stallOneNode},
 		{name: "cold", Settings: halfEach, players: sized(o, 4000, 500), memory: sized(o, 256*bytesize.MiB, 128*bytesize.MiB), script: stallOneNode},
 		{name: "no-spare", Settings: launch.Settings{Nodes: 3, Shards: 40}, players: sized(o, 100, 10), memory: 256 * bytesize.MiB, script: rideOutStalls},
+		{name: "erasing", Settings: launch.Settings{Nodes: 4, Shards: 1}, players: 10, rate: 1000, script: rejoinWhileErasing},
 	}
 }
 

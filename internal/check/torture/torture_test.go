@@ -42,7 +42,7 @@ func TestBadOptionsAreNamed(t *testing.T) {
 		want     string
 	}{
 		{"earthquake", Options{}, `no scenario "earthquake"`},
-		{"disk-stall", Options{Trial: "warm"}, `no trial "warm", only ["cached" "cold" "no-spare"]`},
+		{"disk-stall", Options{Trial: "warm"}, `no trial "warm", only ["cached" "cold" "no-spare" "erasing"]`},
 		{"crash", Options{Kestrel: true}, `only for the scenarios ["disk-stall" "join"]`},
 		{"crash", Options{Rate: -1}, "--rate"},
 	} {

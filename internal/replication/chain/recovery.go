@@ -56,9 +56,10 @@ func (r *Replica) report() {
 	if r.seal.taken && r.seal.holdings == nil && r.log.historySynced() && r.snapshot.state != installing {
 		r.seal.holdings = r.holdings()
 	}
-	// A joiner that is still replaying would hold back its mark once promoted.
+	// A joiner that is still replaying would hold back its mark once promoted. One
+	// that has applied nothing may have no database yet, and could not serve.
 	if !r.caughtUp && r.isMember() && r.role != cluster.Full {
-		r.caughtUp = r.isOpen() && r.gapless(r.commit) && !r.behind()
+		r.caughtUp = r.isOpen() && r.gapless(r.commit) && !r.behind() && r.applied.Seq > 0
 	}
 	assembled := r.seal.assembling && r.gapless(r.seal.end)
 	now := cluster.Report{

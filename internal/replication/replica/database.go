@@ -1,11 +1,8 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -13,98 +10,122 @@ import (
 // Making a database takes a dozen syncs, which a failover would wait for, and
 // memory that a stand-in would never use.
 
-// creation is a database that is being made in the background.
-type creation struct {
-	done chan struct{}
-	// db is nil after a failure, which stops the node.
-	db *store.Shard
-}
-
-// openExisting returns nil if the copy has never had a database. logged says that
-// the log knows the shard, and floor is the last entry for which it relies on the database.
-func (r *replica) openExisting(logged bool, floor cluster.Seq) (*store.Shard, error) {
-	listed := r.set.catalog.has(r.shard)
-	if listed && logged || floor > 0 {
-		if err := r.set.Stores.Expect(r.dir, floor); err != nil {
-			return nil, err
+// load starts the copy that an earlier run left, and then calls done. After a failure the node stops instead.
+func (r *replica) load(done func()) {
+	f := &r.folder
+	f.start("open", func() error {
+		if err := f.load(r.set.Log.Shard(r.shard)); err != nil {
+			return err
 		}
-	}
-	if _, err := r.set.FS.Stat(r.dir); !listed && errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	db, err := r.openDatabase()
-	if err == nil && db.Durable().Seq < floor {
-		// A read may have failed for Expect, and not for Open.
-		db.Condemn()
-	}
-	return db, err
-}
-
-func (r *replica) openDatabase() (*store.Shard, error) {
-	db, err := r.set.Stores.Open(r.dir, r.shard, r.inbox.wake)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.set.catalog.set(r.shard, true); err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	return db, nil
-}
-
-// wantStore starts to make the database unless that has been done, and returns
-// a channel that is closed once it is there. A later step attaches it.
-func (r *replica) wantStore() <-chan struct{} {
-	if r.creation != nil {
-		return r.creation.done
-	}
-	c := &creation{done: make(chan struct{}), db: r.store}
-	if r.creation = c; c.db != nil {
-		close(c.done)
-		return c.done
-	}
-	go func() {
-		defer r.inbox.wake()
-		defer close(c.done)
-		var err error
-		if c.db, err = r.openDatabase(); err != nil {
-			r.set.Fatal(fmt.Errorf("open shard %d: %w", r.shard, err))
-		}
-	}()
-	return c.done
-}
-
-// hasStore reports whether the copy has a database, and attaches one that has just been made.
-func (r *replica) hasStore() bool {
-	if r.store == nil && r.creation != nil {
-		select {
-		case <-r.creation.done:
-			r.store = r.creation.db
-			r.shared.Store(r.store)
-		default:
-		}
-	}
-	return r.store != nil
-}
-
-// awaitStore blocks until the copy has a database. It returns false if the node is stopping for the lack of one.
-func (r *replica) awaitStore() bool {
-	<-r.wantStore()
-	return r.hasStore()
-}
-
-// settleStore is hasStore after any creation has ended.
-func (r *replica) settleStore() bool { return r.store != nil || r.creation != nil && r.awaitStore() }
-
-// eraseStore deletes the database, if there is one.
-func (r *replica) eraseStore() error {
-	if !r.settleStore() {
+		db := f.db
+		r.inbox.do(func() {
+			r.begin(db)
+			done()
+		})
 		return nil
+	})
+}
+
+// begin starts a copy from what the log holds, and from db unless that is nil.
+func (r *replica) begin(db *store.Shard) {
+	log := r.set.Log.Shard(r.shard)
+	log.Notify(func() { r.set.fromLog.add(r) })
+	history, spans := log.Held()
+	disk := chain.Disk{History: history, Log: spans}
+	if db != nil {
+		disk.Database, disk.Damaged = db.Durable(), db.Damaged()
 	}
+	if disk.Damaged {
+		r.logger.Error("the database is damaged; the replica will be rebuilt")
+	}
+	log.Absorbed(disk.Database.Seq)
+	r.holding = holding{log: log, usesFolder: db != nil, absorbed: disk.Database, damaged: disk.Damaged}
+	r.chain = chain.New(r.shard, r.set.Self, disk, host{r})
+	r.attach(db)
+	r.hasCopy.Store(true)
+	r.set.open.Add(1)
+}
+
+// wantStore has a database made, unless the copy has one or has asked for one.
+func (r *replica) wantStore() {
+	if r.usesFolder {
+		return
+	}
+	r.usesFolder = true
+	f, asker := &r.folder, r.chain
+	f.start("open", func() error {
+		// An erase that failed has stopped the node, and left its database here.
+		if r.set.ctx.Err() != nil {
+			return nil
+		}
+		if err := f.open(); err != nil {
+			return err
+		}
+		db := f.db
+		r.finish(asker, func() { r.attach(db) })
+		return nil
+	})
+}
+
+// attach gives the copy its store, and the configuration that has waited for one.
+func (r *replica) attach(db *store.Shard) {
+	r.store = db
+	r.shared.Store(db)
+	if r.waiting != nil {
+		r.configure(r.waiting)
+	}
+}
+
+// eraseCopy ends the copy at once, so that another can begin while the database is
+// being deleted. The log disowns that first, since it has no epoch table any more.
+func (r *replica) eraseCopy() {
+	r.hasCopy.Store(false)
 	r.shared.Store(nil)
-	err := r.store.Erase()
-	r.refuse(r.store.Warmed(), wrongNode)
-	if err != nil {
-		return err
+	r.setStuck(false)
+	r.set.open.Add(-1)
+	r.discardSnapshot()
+	f, log, usedFolder := &r.folder, r.log, r.usesFolder
+	if usedFolder {
+		log.Disown(true)
 	}
-	return r.set.catalog.set(r.shard, false)
+	erased := log.Erase()
+	r.lastTicket.Store(uint64(erased))
+	r.holding = holding{}
+	r.set.running.Go(func() {
+		r.set.Log.Await(erased)
+		r.inbox.do(func() { r.reportErased(erased) })
+	})
+	if !usedFolder {
+		return
+	}
+	f.start("erase", func() error {
+		db := f.db
+		if db == nil {
+			return nil
+		}
+		r.set.Log.Await(erased)
+		err := f.erase(log)
+		parked := db.Warmed()
+		r.inbox.do(func() { r.refuse(parked, wrongNode) })
+		return err
+	})
+}
+
+// reportErased follows the sync of an erase. A copy that has begun since reports for itself.
+func (r *replica) reportErased(erased chain.Ticket) {
+	r.logger.Info("copy erased")
+	if r.chain == nil && chain.Ticket(r.lastTicket.Load()) == erased {
+		r.set.Report(cluster.Report{Shard: r.shard, Erased: true})
+	}
+}
+
+func (r *replica) close() {
+	r.noteReplay(false)
+	r.discardSnapshot()
+	r.folder.start("close", func() error {
+		if err := r.folder.close(); err != nil {
+			r.logger.Error("close the database", "error", err)
+		}
+		return nil
+	})
 }

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"fmt"
+	"context"
 	"log/slog"
 	"math"
 	"strconv"
@@ -22,7 +22,6 @@ import (
 type replica struct {
 	set    *Set
 	shard  cluster.ShardID
-	dir    string
 	logger *slog.Logger
 
 	inbox      inbox
@@ -48,8 +47,7 @@ type replica struct {
 	catchUp   catchUp
 	// replayingSince is zero unless the replica counts among the set's replays.
 	replayingSince time.Time
-	// copies are the goroutines that write snapshots into dir.
-	copies sync.WaitGroup
+	folder         folder
 
 	holding
 }
@@ -58,9 +56,13 @@ type replica struct {
 type holding struct {
 	chain *chain.Replica
 	log   *wal.Shard
-	// store is nil while the copy is only a log. A full member always has one.
-	store    *store.Shard
-	creation *creation
+	// store is nil while the copy is only a log, and while a job makes or replaces
+	// its database. A full member always has one.
+	store *store.Shard
+	// usesFolder says that the copy has a database, or has asked for one.
+	usesFolder bool
+	// waiting is a configuration that makes the replica a full member, until it has a store.
+	waiting *cluster.Config
 
 	// What the chain has been told.
 	synced   chain.Ticket
@@ -71,14 +73,15 @@ type holding struct {
 	flushTarget cluster.Seq // of the last flush that the log asked for
 	// unflushedSince is the last tick that found all entries absorbed, or asked for a flush.
 	unflushedSince time.Duration
-	snapshot       snapshotCopy
-	erase          bool // the chain has ordered it
+	// endSnapshot is set while a snapshot is on its way, or staged.
+	endSnapshot context.CancelFunc
+	erase       bool // the chain has ordered it
 }
 
 func newReplica(s *Set, shard cluster.ShardID) *replica {
 	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
-	r.dir = s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10))
 	r.inbox.woken = wake.New()
+	r.folder = folder{set: s, shard: shard, dir: s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10)), wake: r.inbox.wake}
 	return r
 }
 
@@ -127,42 +130,25 @@ func (r *replica) withChain(event func(*chain.Replica)) {
 	})
 }
 
-// open loads the replica's copy, or starts an empty one.
+// open starts an empty copy, unless the replica has one.
 func (r *replica) open() {
 	if r.erase {
 		r.settle()
 	}
-	if r.chain != nil {
-		return
+	if r.chain == nil {
+		r.begin(nil)
 	}
-	log := r.set.Log.Shard(r.shard)
-	log.Notify(func() { r.set.fromLog.add(r) })
-	history, spans := log.Held()
-	db, err := r.openExisting(history.Promised > 0, log.Floor())
-	if err != nil {
-		r.set.Fatal(fmt.Errorf("open shard %d: %w", r.shard, err))
-		return
-	}
-	disk := chain.Disk{History: history, Log: spans}
-	if db != nil {
-		disk.Database, disk.Damaged = db.Durable(), db.Damaged()
-	}
-	if disk.Damaged {
-		r.logger.Error("the database is damaged; the replica will be rebuilt")
-	}
-	log.Absorbed(disk.Database.Seq)
-	r.holding = holding{store: db, log: log, absorbed: disk.Database, damaged: disk.Damaged}
-	r.chain = chain.New(r.shard, r.set.Self, disk, host{r})
-	r.shared.Store(db)
-	r.hasCopy.Store(true)
-	r.set.open.Add(1)
 }
 
 func (r *replica) configure(c *cluster.Config) {
 	if r.chain == nil || r.erase {
 		return
 	}
-	if i := c.Index(r.set.Self); i >= 0 && c.Members[i].Role == cluster.Full && !r.awaitStore() {
+	r.waiting = nil
+	if i := c.Index(r.set.Self); i >= 0 && c.Members[i].Role == cluster.Full && r.store == nil {
+		// The service replaces a member that takes too long over its epoch.
+		r.waiting = c
+		r.wantStore()
 		return
 	}
 	r.introduce(c)
@@ -223,7 +209,7 @@ func (r *replica) step() {
 	if r.chain.Serving() && !r.chain.IsHead() {
 		r.loan.allowance = applySlice
 	}
-	if r.hasStore() {
+	if r.store != nil {
 		r.pollStore()
 	}
 	if r.forward(); !r.serving() {
@@ -291,33 +277,8 @@ func (r *replica) turnAway() {
 
 // settle ends a pass, and carries out an order to erase.
 func (r *replica) settle() {
-	if r.turnAway(); !r.erase {
-		return
-	}
-	r.hasCopy.Store(false)
-	r.setStuck(false)
-	r.set.open.Add(-1)
-	r.snapshot.discard()
-	r.copies.Wait()
-	// The database goes first: a crash must not leave it without its epoch table.
-	if err := r.eraseStore(); err != nil {
-		r.set.Fatal(fmt.Errorf("erase shard %d: %w", r.shard, err))
-	}
-	r.immediate.send(nil, r.shard)
-	r.lastTicket.Store(uint64(r.log.Erase()))
-	r.holding = holding{}
-	r.set.Report(cluster.Report{Shard: r.shard, Erased: true})
-	r.logger.Info("copy erased")
-}
-
-func (r *replica) close() {
-	r.noteReplay(false)
-	r.snapshot.discard()
-	r.copies.Wait()
-	if !r.settleStore() {
-		return
-	}
-	if err := r.store.Close(); err != nil {
-		r.logger.Error("close the database", "error", err)
+	r.turnAway()
+	if r.erase {
+		r.eraseCopy()
 	}
 }

@@ -1,8 +1,8 @@
 // Package replica runs a node's replicas. Each has a chain state machine, a
 // store, and a goroutine that takes all that has arrived as one batch and
-// carries out the effects. That goroutine waits for no disk and no socket,
-// except when it opens, replaces or erases its database. While it is idle,
-// others may do short work in its place (see Visitor).
+// carries out the effects. That goroutine waits for no disk and no socket: it
+// starts jobs (see folder), whose ends are events. While it is idle, others may
+// do short work in its place (see Visitor).
 package replica
 
 import (
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -98,13 +99,12 @@ func Start(ctx context.Context, o Options) (*Set, error) {
 			shards = append(shards, cluster.ShardID(id))
 		}
 	}
+	slices.Sort(shards)
+	shards = slices.Compact(shards)
 	opened := make(chan struct{}, len(shards))
 	for _, id := range shards {
 		r := s.getOrStart(id)
-		r.inbox.do(func() {
-			r.open()
-			opened <- struct{}{}
-		})
+		r.inbox.do(func() { r.load(func() { opened <- struct{}{} }) })
 	}
 	// Once the node has registered, its chains' writes would wait for this.
 	for range shards {

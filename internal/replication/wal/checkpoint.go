@@ -15,9 +15,12 @@ type holdings struct {
 	// reach is the highest entry that the shard's copy must have even if the log
 	// does not. It falls only when a new History drops that entry.
 	reach cluster.Seq
-	// memo stays when the rest is erased.
-	memo cluster.Memo
+	// memo and disowned stay when the rest is erased.
+	memo     cluster.Memo
+	disowned bool
 }
+
+func (h *holdings) erased() holdings { return holdings{memo: h.memo, disowned: h.disowned} }
 
 // setHistory drops the entries that are not on the new table.
 func (h *holdings) setHistory(history cluster.History) {
@@ -88,6 +91,11 @@ func (c *checkpoint) encode() []byte {
 	}
 	for id, h := range c.shards {
 		b = appendMemo(appendNumbers(b, uint64(id), uint64(h.reach)), h.memo)
+	}
+	for id, h := range c.shards {
+		if h.disowned {
+			b = appendNumbers(b, uint64(id))
+		}
 	}
 	return b
 }
@@ -163,10 +171,16 @@ func decodeCheckpoint(payload []byte) (*checkpoint, error) {
 		c.shards[id] = &holdings{history: d.history(), index: d.index(c.files)}
 	}
 	// A checkpoint of release 0.2.0 ends here.
-	for d.More() && d.Err() == nil {
+	for n := len(c.shards); n > 0 && d.More() && d.Err() == nil; n-- {
 		h, reach := c.shards[cluster.ShardID(d.uint32())], cluster.Seq(d.Uvarint())
 		if d.require(h != nil); h != nil {
 			h.reach, h.memo = reach, d.memo()
+		}
+	}
+	for d.More() && d.Err() == nil {
+		h := c.shards[cluster.ShardID(d.uint32())]
+		if d.require(h != nil); h != nil {
+			h.disowned = true
 		}
 	}
 	return c, d.finish()

@@ -165,13 +165,13 @@ func (l *Log) ForgetDamage() error {
 	return l.awaitLocked(l.noteLocked(kindDamageForgotten, 0, nil))
 }
 
-// Shards lists, in order, the shards that have a History or an entry.
+// Shards lists, in order, the shards that have a History, an entry or a disowned database.
 func (l *Log) Shards() []cluster.ShardID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var ids []cluster.ShardID
 	for id, s := range l.shards {
-		if !s.empty() {
+		if !s.empty() || s.disowned {
 			ids = append(ids, id)
 		}
 	}

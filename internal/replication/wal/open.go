@@ -116,7 +116,10 @@ func (c *checkpoint) replay(f *file, r *record) error {
 		h.reach = max(h.reach, cluster.Seq(d.Uvarint()))
 		return d.finish()
 	case kindErase:
-		*h = holdings{memo: h.memo}
+		*h = h.erased()
+	case kindDisown:
+		h.disowned = d.bool()
+		return d.finish()
 	case kindMemo:
 		h.memo = d.memo()
 		return d.finish()

@@ -33,6 +33,8 @@ const (
 	kindLoss
 	// kindMemo replaces a shard's memo.
 	kindMemo
+	// kindDisown says whether the shard's database is that of an erased copy.
+	kindDisown
 )
 
 const (

@@ -39,6 +39,8 @@ func (l *Log) salvage(found []*file) (*checkpoint, uint64, error) {
 	}
 	for _, h := range state.shards {
 		h.index = h.index.onTable(h.history.Table)
+		// The record that took this back may be lost, and the database be a new one.
+		h.disowned = false
 	}
 	state.damaged = true
 	return state, found[len(found)-1].number + 1, nil

@@ -80,7 +80,7 @@ func (s *Shard) Erase() chain.Ticket {
 	s.log.mu.Lock()
 	defer s.log.mu.Unlock()
 	s.absorbed, s.losses = 0, nil
-	s.replaceLocked(holdings{memo: s.memo})
+	s.replaceLocked(s.erased())
 	return s.noteLocked(kindErase, nil)
 }
 

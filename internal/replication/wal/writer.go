@@ -131,7 +131,7 @@ func (l *Log) beginSegmentLocked(f *file) {
 	l.filling.reset(f, l.ticket)
 	c := checkpoint{damaged: l.damaged, shards: map[cluster.ShardID]*holdings{}}
 	for id, s := range l.shards {
-		if s.forgotten() {
+		if s.forgotten() && !s.disowned {
 			continue
 		}
 		c.shards[id] = &s.holdings

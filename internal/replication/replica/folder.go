@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/store"
+)
+
+// folder is a shard's place on the disk, which outlasts the replica's copies.
+// All that changes it is a job. Jobs run one at a time, in order, and never under
+// the replica's lock: a stalled disk holds up only the jobs that follow.
+//
+// The replica owns the store from the event that ends a job which opened it,
+// until it starts a job that replaces, erases or closes it.
+type folder struct {
+	set   *Set
+	shard cluster.ShardID
+	dir   string
+	wake  func()
+
+	// lastJob is closed when the newest job has ended. It is for the replica's owner.
+	lastJob chan struct{}
+
+	// The rest is for jobs.
+
+	// db is nil while no database is open.
+	db     *store.Shard
+	staged *store.Snapshot
+}
+
+// start queues a job. An error stops the node, and what says what the job does to the shard.
+func (f *folder) start(what string, job func() error) {
+	before, done := f.lastJob, make(chan struct{})
+	f.lastJob = done
+	f.set.running.Go(func() {
+		defer close(done)
+		if before != nil {
+			<-before
+		}
+		if err := job(); err != nil {
+			f.set.Fatal(fmt.Errorf("%s shard %d: %w", what, f.shard, err))
+		}
+	})
+}
+
+// load opens the database that an earlier run left, if there is one.
+func (f *folder) load(log *wal.Shard) error {
+	if log.Disowned() {
+		if err := f.open(); err != nil {
+			return err
+		}
+		return f.erase(log)
+	}
+	// floor is the last entry for which the log relies on the database.
+	listed, floor := f.set.catalog.has(f.shard), log.Floor()
+	if history, _ := log.Held(); listed && history.Promised > 0 || floor > 0 {
+		if err := f.set.Stores.Expect(f.dir, floor); err != nil {
+			return err
+		}
+	}
+	if _, err := f.set.FS.Stat(f.dir); !listed && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	err := f.open()
+	if err == nil && f.db.Durable().Seq < floor {
+		// A read may have failed for Expect, and not for Open.
+		f.db.Condemn()
+	}
+	return err
+}
+
+// open makes the database if need be.
+func (f *folder) open() (err error) {
+	if f.db, err = f.set.Stores.Open(f.dir, f.shard, f.wake); err != nil {
+		return err
+	}
+	return f.set.catalog.set(f.shard, true)
+}
+
+// erase deletes the open database, which log has durably disowned. The log must
+// take that back before the folder gets another, which a start would delete too.
+func (f *folder) erase(log *wal.Shard) error {
+	db := f.db
+	f.db = nil
+	if err := db.Erase(); err != nil {
+		return err
+	}
+	if err := f.set.catalog.set(f.shard, false); err != nil {
+		return err
+	}
+	f.set.Log.Await(log.Disown(false))
+	return nil
+}
+
+func (f *folder) close() error {
+	if f.db == nil {
+		return nil
+	}
+	return f.db.Close()
+}
