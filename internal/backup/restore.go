@@ -105,25 +105,18 @@ func (r *restore) any(stage store.Stage) bool {
 	return slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Stage == stage })
 }
 
-// A restored cluster's versions start at least versionGap above the backup's,
-// which at a million commits a second on one shard the old cluster reaches after
-// eight years. A random jump, over a versionShare-th of the numbers that are
-// left, keeps two restores of one backup apart. Neither needs a clock.
-const (
-	versionGap   = 1 << 48
-	versionShare = 32
-)
-
+// firstStep starts the versions a gap above the backup's, which the old cluster takes years to cross.
+// A random jump, over a share of the numbers that are left, keeps two restores of one backup apart. Neither needs a clock.
 func (m *Manifest) firstStep() (*store.RestoreStep, error) {
 	step := &store.RestoreStep{Kind: store.BeginRestore, Backup: m.Checksum}
 	for _, f := range m.Shards {
 		// A shard may inherit from several. Below the edge of any of them, an unknown ID may have run.
 		step.Version, step.Edge = max(step.Version, f.Version), max(step.Edge, f.Edge)
 	}
-	if step.Version > math.MaxInt64-versionGap*versionShare {
+	if step.Version > math.MaxInt64-cluster.VersionGap*cluster.VersionShare {
 		return nil, fmt.Errorf("the backup's versions reach %d, which leaves no room for another restore; use export and import", step.Version)
 	}
-	step.Version += versionGap + rand.N((wire.Version(math.MaxInt64)-step.Version)/versionShare)
+	step.Version += cluster.VersionGap + rand.N((wire.Version(math.MaxInt64)-step.Version)/cluster.VersionShare)
 	return step, nil
 }
 

@@ -64,6 +64,9 @@ func (r *Replica) epoch() cluster.Epoch {
 	return r.config.Epoch
 }
 
+// Era returns the era in which a replica that is Leading must issue versions.
+func (r *Replica) Era() cluster.Era { return r.config.Era }
+
 // Configure gives the replica the newest configuration of its shard, which it
 // keeps. One from an epoch before any that the replica has seen is ignored.
 func (r *Replica) Configure(c *cluster.Config) {

@@ -47,8 +47,11 @@ func (s *Shard) applyPayload(payload []byte) (entryKind, error) {
 	if err := header.decode(&d); err != nil {
 		return 0, err
 	}
-	if header.kind == entryHorizon {
+	switch header.kind {
+	case entryHorizon:
 		s.applied.horizon = header.horizon
+	case entryEra:
+		s.applied.horizon, s.applied.era, s.applied.version = header.horizon, header.era, max(s.applied.version, header.version)
 	}
 	if header.kind == entryRestore {
 		s.clock = header.clock

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
@@ -24,6 +25,7 @@ const (
 	entryHorizon                // transactions behind a new horizon
 	entryChecksum
 	entryRestore // a RestoreStep
+	entryEra     // as entryHorizon, and the first in an era
 )
 
 // ChecksumPayload returns the payload of an entry that makes each replica
@@ -36,6 +38,9 @@ type entryHeader struct {
 	// clock is the head's wall clock. It guides caching and decides nothing.
 	clock   ids.Millis
 	horizon ids.Horizon
+	// version is the one after which the era goes on.
+	era     cluster.Era
+	version wire.Version
 }
 
 // clockAt is never negative, since a header stores it without a sign.
@@ -43,8 +48,11 @@ func clockAt(wall time.Time) ids.Millis { return ids.Millis(max(wall.UnixMilli()
 
 func (h *entryHeader) append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, entryFormat, byte(h.kind)), uint64(h.clock))
-	if h.kind == entryHorizon {
+	switch h.kind {
+	case entryHorizon:
 		b = h.horizon.Append(b)
+	case entryEra:
+		b = binary.AppendUvarint(binary.AppendUvarint(h.horizon.Append(b), uint64(h.era)), uint64(h.version))
 	}
 	return b
 }
@@ -57,6 +65,9 @@ func (h *entryHeader) decode(d *wire.Decoder) error {
 	switch h.kind {
 	case entryHorizon:
 		h.horizon.Decode(d)
+	case entryEra:
+		h.horizon.Decode(d)
+		h.era, h.version = cluster.Era(d.Uvarint()), wire.Version(d.Uvarint())
 	case entryTransactions, entryChecksum, entryRestore:
 	default:
 		d.Fail()

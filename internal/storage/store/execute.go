@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/txn"
@@ -18,6 +20,8 @@ type Clock struct {
 	Mono time.Duration
 	// Window is how long expiring IDs are remembered.
 	Window time.Duration
+	// Era is that of the head's configuration.
+	Era cluster.Era
 }
 
 // An entry ends once it has passed fullEntry. So does one whose replies have, since they are held until it commits.
@@ -61,8 +65,14 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 	s.clock = clockAt(now.Wall)
 	x.header = entryHeader{kind: entryTransactions, clock: s.clock}
 	x.oldest = s.clock - ids.Millis(now.Window.Milliseconds())
-	if s.usable() && o.ticker.Advance(&o.horizon, s.clock-ids.Millis(now.Doubt.Milliseconds()), now.Mono, now.Window) {
+	advanced := s.usable() && o.ticker.Advance(&o.horizon, s.clock-ids.Millis(now.Doubt.Milliseconds()), now.Mono, now.Window)
+	switch {
+	case now.Era > o.era:
+		x.enterEra(now.Era)
+	case advanced:
 		x.header.kind, x.header.horizon = entryHorizon, o.horizon
+	}
+	if advanced {
 		x.start()
 	}
 	enough := func() bool {
@@ -73,10 +83,19 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 	return x.payload, used
 }
 
+// enterEra moves the versions above those of any lost history. That is logged only
+// with something else, so a shard that has recorded nothing can still take a restore.
+func (x *execution) enterEra(era cluster.Era) {
+	o := &x.overlay
+	o.version = wire.Version(era.Resume(o.era, uint64(o.version), rand.Uint64()))
+	x.header.kind, x.header.horizon, x.header.era, x.header.version = entryEra, o.horizon, era, o.version
+}
+
 // start begins the payload, which stays empty if nothing is recorded.
 func (x *execution) start() {
 	if x.payload == nil {
 		x.payload, x.layer = x.header.append(make([]byte, 0, x.expected)), x.overlay.open()
+		x.overlay.era = max(x.overlay.era, x.header.era)
 	}
 }
 

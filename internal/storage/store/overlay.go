@@ -6,6 +6,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
@@ -18,8 +19,9 @@ import (
 type overlay struct {
 	// A layer is nil unless it has an entry that is not applied, or being made.
 	older, newer *layer
-	// version and horizon are as of the last entry executed.
+	// version, era and horizon are as of the last entry executed.
 	version wire.Version
+	era     cluster.Era
 	horizon ids.Horizon
 	ticker  ids.Ticker
 }
@@ -67,7 +69,7 @@ func (o *overlay) begin(applied *meta) {
 		o.older, o.newer = o.newer, nil
 	}
 	if o.older == nil {
-		o.version, o.horizon = applied.version, applied.horizon
+		o.version, o.era, o.horizon = applied.version, applied.era, applied.horizon
 	}
 }
 

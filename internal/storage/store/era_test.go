@@ -1,0 +1,63 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+)
+
+func TestVersionsJumpOnceInAnEra(t *testing.T) {
+	replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 64<<20), "head", "follower")
+	head, follower := replicas[0], replicas[1]
+	head.write(put("kept", []byte("x")))
+	head.clock.Era = 2
+	if o := head.write(add("gold", -1)); o.Status != wire.Refused {
+		t.Fatalf("the era's first request ends as %+v", o)
+	}
+	first := head.write(add("gold", 1)).Version
+	if first <= 2*cluster.VersionGap || first >= 3*cluster.VersionGap {
+		t.Fatalf("era 2 starts at version %d", first)
+	}
+	follower.catchUp(head.log)
+	if head.checksum() != follower.checksum() {
+		t.Error("the replicas differ")
+	}
+	follower.clock = head.clock
+	for _, r := range replicas {
+		r.chill()
+		if next := r.write(add("gold", 1)).Version; next != first+1 || r.get("kept").Version != 1 {
+			t.Errorf("version %d follows %d, and an older key has %d", next, first, r.get("kept").Version)
+		}
+	}
+}
+
+func TestAnEraIsEnteredAgainIfItsEntryDidNotCommit(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
+	r.write(add("gold", 1))
+	r.clock.Era = 1
+	r.Execute([]Call{{Request: commitAt(r.clock.Wall, 99, add("gold", 1)).Append(nil)}}, r.clock, func(*Call, []byte) {})
+	r.DropUncommitted()
+	if version := r.write(add("gold", 1)).Version; version <= cluster.VersionGap {
+		t.Errorf("era 1 starts at version %d", version)
+	}
+}
+
+func TestAnIdleShardTakesARestoreInAnyEra(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
+	r.clock.Era = 1
+	if payload, _ := r.Execute(nil, r.clock, nil); payload != nil {
+		t.Fatal("a tick is logged")
+	}
+	for _, step := range []RestoreStep{{Kind: BeginRestore, Backup: "b", Version: 1 << 55}, {Kind: FinishRestore, Backup: "b"}} {
+		r.commitPayload(step.Payload(time.Now()))
+	}
+	first := r.write(add("gold", 1)).Version
+	r.chill()
+	if next := r.write(add("gold", 1)).Version; first <= 1<<55 || next != first+1 || r.Origin().Stage != Restored {
+		t.Errorf("the versions are %d and %d, and the origin is %+v", first, next, r.Origin())
+	}
+}
