@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ type call struct {
 	name string
 	// perTrade is how many there are for each trade.
 	perTrade float64
+	// skewed says that realms are chosen by their weights, and not evenly.
+	skewed bool
 	// limit is the p99 that the score needs.
 	limit time.Duration
 	// A connection sends up to batch at a time, and lets them gather for linger, which spares the server.
@@ -28,20 +31,22 @@ const kindsOfCall = 4
 
 // The trades come first.
 var calls = [kindsOfCall]call{
-	{"trade", 1, 10 * time.Millisecond, 512, time.Millisecond, (*lane).trade},
-	{"get", 2, 10 * time.Millisecond, 1024, 2 * time.Millisecond, (*lane).get},
-	{"save", 1.0 / 30, 50 * time.Millisecond, 32, 2 * time.Millisecond, (*lane).save},
-	{"login", 1.0 / 180, 50 * time.Millisecond, 4, 0, (*lane).login},
+	{"trade", 1, true, 10 * time.Millisecond, 512, time.Millisecond, (*lane).trade},
+	{"get", 2, true, 10 * time.Millisecond, 1024, 2 * time.Millisecond, (*lane).get},
+	{"save", 1.0 / 30, false, 50 * time.Millisecond, 32, 2 * time.Millisecond, (*lane).save},
+	{"login", 1.0 / 180, false, 50 * time.Millisecond, 4, 0, (*lane).login},
 }
 
 // A lane owns some of a shard's realms. It has one connection for each kind of
 // call, so that no trade waits in line behind a save or a login.
 type lane struct {
-	model       *model
-	connections [kindsOfCall]pgKestrel
-	realms      []int32
+	model          *model
+	connections    [kindsOfCall]pgKestrel
+	waveConnection pgKestrel
+	realms         []int32
 	// weights are the running sums of the realms' Zipf weights.
-	weights []float64
+	weights   []float64
+	autosaves atomic.Int64
 
 	// These belong to the goroutine that trades.
 	trades, expected []trade
@@ -55,6 +60,28 @@ func (l *lane) weight() float64 {
 	return l.weights[len(l.weights)-1]
 }
 
+// share returns the lane's part of all calls of a kind.
+func (l *lane) share(skewed bool) float64 {
+	if skewed {
+		return l.weight()
+	}
+	return float64(len(l.realms)) / float64(realms)
+}
+
+// realmWeights add up to 1.
+func realmWeights() []float64 {
+	var sum float64
+	weights := make([]float64, realms)
+	for i := range weights {
+		weights[i] = math.Pow(float64(i+1), -realmSkew)
+		sum += weights[i]
+	}
+	for i := range weights {
+		weights[i] /= sum
+	}
+	return weights
+}
+
 func (l *lane) pickRealm() int32 {
 	i, _ := slices.BinarySearch(l.weights, rand.Float64()*l.weight())
 	return l.realms[i]
@@ -64,7 +91,7 @@ func (l *lane) pickRealm() int32 {
 func (l *lane) trade(c pgKestrel, n int) {
 	m := l.model
 	l.trades = slices.Grow(l.trades[:0], n)[:n]
-	fill(l.trades, func() (int32, int32) { return m.pickParties(l.pickRealm()) })
+	fill(l.trades, func() (int32, int32) { return m.presence[l.pickRealm()].pickParties() })
 	l.expected = append(l.expected[:0], l.trades...)
 	keys := keysOf(l.trades)
 	state := make(map[int32]record, len(keys))
@@ -88,7 +115,7 @@ func (l *lane) trade(c pgKestrel, n int) {
 func (l *lane) get(c pgKestrel, n int) {
 	keys, floors := make([]int32, n), make([]int, n)
 	for i := range keys {
-		keys[i] = l.model.pickOnline(l.pickRealm())
+		keys[i], _ = l.model.presence[l.pickRealm()].pickParties()
 		floors[i] = l.model.players[keys[i]].gold.floor()
 	}
 	found := c.gold(keys)
@@ -100,21 +127,34 @@ func (l *lane) get(c pgKestrel, n int) {
 	}
 }
 
-func (l *lane) save(c pgKestrel, n int) {
-	keys := make([]int32, n)
-	for i := range keys {
-		keys[i] = l.model.pickOnline(l.pickRealm())
+func (l *lane) save(c pgKestrel, n int) { l.autosave(c, n, 0) }
+
+// autosave overwrites the saves of the n players whose turn it is. It passes those whose last save is still in flight.
+func (l *lane) autosave(c pgKestrel, n int, flags uint64) {
+	m, keys := l.model, make([]int32, 0, n)
+	for len(keys) < n {
+		realm := l.realms[l.autosaves.Add(1)%int64(len(l.realms))]
+		k := m.presence[realm].nextAutosave()
+		if busy := m.players[k].saving.Swap(true); !busy {
+			keys = append(keys, k)
+		}
 	}
-	l.overwrite(c, keys)
+	l.overwrite(c, keys, flags)
+	for _, k := range keys {
+		m.players[k].saving.Store(false)
+	}
 }
 
-func (l *lane) overwrite(c pgKestrel, keys []int32) {
+// overwrite adds flags to each stamp.
+func (l *lane) overwrite(c pgKestrel, keys []int32, flags uint64) {
 	saves := make([][]byte, len(keys))
 	for i, k := range keys {
 		p := &l.model.players[k]
 		p.overwrites++
-		saves[i] = l.model.save(k, uint64(p.overwrites))
-		p.save.send(uint64(p.overwrites))
+		stamp := uint64(p.overwrites) | flags
+		saves[i] = l.model.save(k, stamp)
+		p.save.send(stamp)
+		p.extraBytes.Store(int64(len(saves[i]) - saveSize))
 	}
 	c.putSaves(keys, saves)
 	for _, k := range keys {
@@ -124,15 +164,13 @@ func (l *lane) overwrite(c pgKestrel, keys []int32) {
 
 // login brings players online once they have been read.
 func (l *lane) login(c pgKestrel, n int) {
-	m, keys, entering := l.model, make([]int32, n), map[int32]int{}
+	m, keys := l.model, make([]int32, n)
 	for i := range keys {
-		realm := l.pickRealm()
-		keys[i] = m.key(realm, m.logins[realm].Load(), onlinePlayers+entering[realm])
-		entering[realm]++
+		keys[i] = m.presence[l.realms[rand.IntN(len(l.realms))]].startLogin()
 	}
 	c.readPlayers(m, keys)
-	for realm, count := range entering {
-		m.logins[realm].Add(int64(count))
+	for _, k := range keys {
+		m.presence[k/kestrelPlayers].finishLogin()
 	}
 }
 
@@ -152,26 +190,30 @@ type kestrel struct {
 	shards []pgKestrel
 	lanes  []*lane
 	pids   []string
+	// syncs is the output of scripts/sync-probe.py, or empty.
+	syncs string
 }
 
 // openKestrel gives each realm to the lane that has the least traffic so far.
-func openKestrel(port, shards, lanesPerShard int, pids []string) *kestrel {
-	k := &kestrel{model: newModel(), pids: pids}
+func openKestrel(port, shards, lanesPerShard int, pids []string, syncs string) *kestrel {
+	k := &kestrel{model: newModel(), pids: pids, syncs: syncs}
 	for shard := range shards {
 		p := openPostgres(port+10*shard, true)
 		k.shards = append(k.shards, p.connectKestrel())
 		must(k.shards[shard].Exec(ctx, pgKestrelSchema))
 		for range lanesPerShard {
-			l := &lane{model: k.model}
+			l := &lane{model: k.model, waveConnection: p.connectKestrel()}
 			for i := range l.connections {
 				l.connections[i] = p.connectKestrel()
 			}
 			k.lanes = append(k.lanes, l)
 		}
 	}
+	weights := realmWeights()
+	traffic := func(l *lane) float64 { return l.share(true) + l.share(false) }
 	for realm := range int32(realms) {
-		l := slices.MinFunc(k.lanes, func(a, b *lane) int { return cmp.Compare(a.weight(), b.weight()) })
-		l.realms, l.weights = append(l.realms, realm), append(l.weights, l.weight()+math.Pow(float64(realm+1), -realmSkew))
+		l := slices.MinFunc(k.lanes, func(a, b *lane) int { return cmp.Compare(traffic(a), traffic(b)) })
+		l.realms, l.weights = append(l.realms, realm), append(l.weights, l.weight()+weights[realm])
 	}
 	return k
 }
@@ -207,7 +249,7 @@ func (k *kestrel) overwriteAll() {
 			keys := slices.DeleteFunc(l.keys(), func(key int32) bool { return !slices.Contains(part, int(key%kestrelPlayers)) })
 			rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 			for batch := range slices.Chunk(keys, 16) {
-				l.overwrite(l.connections[0], batch)
+				l.overwrite(l.connections[0], batch, 0)
 			}
 		})
 		each(k.shards, pgKestrel.vacuum)

@@ -11,13 +11,14 @@ import (
 	"sync/atomic"
 )
 
-// Kestrel's shape, with the defaults of `catena bench kestrel`.
+// Kestrel's shape, with the defaults of `catena bench kestrel --lasting-saves`.
 const (
 	kestrelPlayers     = 100 // per realm
-	onlinePlayers      = 10
+	onlinePlayers      = 50
 	inventoryRows      = 100
 	inventoryValueSize = 200
 	saveSize           = 52_000
+	largestSave        = 1 << 20
 	realmSkew          = 0.8
 
 	stampSize   = 8
@@ -65,19 +66,21 @@ func (h *history) allows(floor int, digest uint64) bool {
 	return h.sent-floor >= len(h.digests)
 }
 
-// A player is what the peer should hold. Only the player's lane changes record and overwrites.
+// A player is what the peer should hold. Only the player's lane changes record, and only who has set saving changes overwrites.
 type player struct {
 	record            record
 	gold, whole, save history
 	overwrites        int
+	saving            atomic.Bool
+	// extraBytes is by how much the last save exceeds saveSize.
+	extraBytes atomic.Int64
 }
 
 // A model is what the driver knows of Kestrel's data. Players are indexed by key.
 type model struct {
 	players []player
-	// The online players of a realm are a window of ring. It starts at the realm's number of logins.
-	ring   []int
-	logins []atomic.Int64
+	// presence is indexed by realm.
+	presence []presence
 	// Inventories and saves are stretches of noise, whose start depends on their owner.
 	noise []byte
 	seed  maphash.Seed
@@ -85,10 +88,13 @@ type model struct {
 
 func newModel() *model {
 	m := &model{
-		players: make([]player, realms*kestrelPlayers), ring: rand.Perm(kestrelPlayers), logins: make([]atomic.Int64, realms),
-		noise: make([]byte, noiseStarts+saveSize), seed: maphash.MakeSeed(),
+		players: make([]player, realms*kestrelPlayers), presence: make([]presence, realms),
+		noise: make([]byte, noiseStarts+largestSave), seed: maphash.MakeSeed(),
 	}
 	must(rand.NewChaCha8([32]byte{}).Read(m.noise))
+	for realm := range m.presence {
+		m.presence[realm].start(int32(realm))
+	}
 	for k := range m.players {
 		p := &m.players[k]
 		p.record = newRecord()
@@ -99,20 +105,6 @@ func newModel() *model {
 		p.save.acknowledge()
 	}
 	return m
-}
-
-// key returns the player of this rank in the realm's window. The rank onlinePlayers is the next to log in.
-func (m *model) key(realm int32, logins int64, rank int) int32 {
-	return realm*kestrelPlayers + int32(m.ring[(int(logins)+rank)%kestrelPlayers])
-}
-
-func (m *model) pickOnline(realm int32) int32 {
-	return m.key(realm, m.logins[realm].Load(), rand.IntN(onlinePlayers))
-}
-
-func (m *model) pickParties(realm int32) (buyer, seller int32) {
-	logins, rank := m.logins[realm].Load(), rand.IntN(onlinePlayers)
-	return m.key(realm, logins, rank), m.key(realm, logins, (rank+1+rand.IntN(onlinePlayers-1))%onlinePlayers)
 }
 
 func (m *model) sendRecord(k int32) {
@@ -134,9 +126,22 @@ func (m *model) inventoryValue(k int32, slot int16) []byte {
 	return m.stretch(k, math.MaxUint64)[int(slot)*inventoryValueSize:][:inventoryValueSize]
 }
 
+// mixedSize, in a stamp, gives the save a size from 1 KiB to largestSave. Each doubling is equally likely.
+const mixedSize = 1 << 63
+
+func (m *model) sizeOf(k int32, stamp uint64) int {
+	if stamp&mixedSize == 0 {
+		return saveSize
+	}
+	random := maphash.Comparable(m.seed, [3]uint64{uint64(k), stamp})
+	least := uint64(1024) << (random >> 32 % 10)
+	return int(least + random%least)
+}
+
 // save starts with a stamp, which counts the overwrites.
 func (m *model) save(k int32, stamp uint64) []byte {
-	return append(le.AppendUint64(make([]byte, 0, saveSize), stamp), m.stretch(k, stamp)[:saveSize-stampSize]...)
+	size := m.sizeOf(k, stamp)
+	return append(le.AppendUint64(make([]byte, 0, size), stamp), m.stretch(k, stamp)[:size-stampSize]...)
 }
 
 // A whole player is read as rows. Those of the inventory have the slots from 0.
@@ -165,8 +170,8 @@ func (r *reading) add(slot int16, v []byte) error {
 	case slot == recordSlot:
 		sound = p.whole.allows(r.recordFloor, maphash.Bytes(m.seed, v))
 	case slot == saveSlot:
-		sound = len(v) == saveSize && p.save.allows(r.saveFloor, le.Uint64(v)) &&
-			bytes.Equal(v[stampSize:], m.stretch(r.k, le.Uint64(v))[:saveSize-stampSize])
+		sound = len(v) >= stampSize && p.save.allows(r.saveFloor, le.Uint64(v)) &&
+			bytes.Equal(v[stampSize:], m.stretch(r.k, le.Uint64(v))[:m.sizeOf(r.k, le.Uint64(v))-stampSize])
 	default:
 		sound = bytes.Equal(v, m.inventoryValue(r.k, slot))
 	}

@@ -11,15 +11,14 @@ import (
 
 // The search follows that of `catena bench kestrel`.
 const (
-	kestrelWarmUp = 20 * time.Second
-	trialsInFull  = 12
+	trialsInFull = 12
 	// The trials, and then the full steps, end when the bounds are this close.
 	closeEnough, confirmedEnough = 1.05, 1.12
 	lowestRate, firstTrialRate   = 100, 20_000
 )
 
 // runKestrel loads the data, and runs each argument on it: a rate of trades, or "score".
-func runKestrel(k *kestrel, age int, length time.Duration, args []string) {
+func runKestrel(k *kestrel, age int, full phase, args []string) {
 	rates := make([]float64, len(args))
 	for i, arg := range args {
 		var err error
@@ -31,7 +30,7 @@ func runKestrel(k *kestrel, age int, length time.Duration, args []string) {
 	k.load(age)
 	fmt.Printf("loaded %d realms in %.0f s\n", realms, time.Since(began).Seconds())
 	for i, arg := range args {
-		full := phase{rate: rates[i], warmUp: min(kestrelWarmUp, length/6), length: length, full: true}
+		full.rate = rates[i]
 		var result *step
 		if arg == "score" {
 			result = score(full, func(p phase) *step {
@@ -43,7 +42,7 @@ func runKestrel(k *kestrel, age int, length time.Duration, args []string) {
 			result = k.measure(full)
 		}
 		k.audit()
-		fmt.Printf("postgres-kestrel shards=%d run=%s %s audit=ok\n", len(k.shards), arg, result)
+		fmt.Printf("%spostgres-kestrel shards=%d run=%s audit=ok %s\n", result.details(), len(k.shards), arg, result)
 		if arg == "score" && result.miss != "" {
 			log.Fatal("no rate that was tried held")
 		}
@@ -73,7 +72,7 @@ func score(full phase, measure func(phase) *step) *step {
 // bisectWithTrials doubles the rate until a short step fails, and then bisects.
 func bisectWithTrials(full phase, measure func(phase) *step) (good float64) {
 	length := min(full.length, max(2*time.Second, full.length/trialsInFull))
-	trial := phase{rate: firstTrialRate, warmUp: length / 4, length: length}
+	trial := phase{rate: firstTrialRate, warmUp: length / 4, length: length, inMemory: full.inMemory}
 	// The first step only warms the caches.
 	measure(trial)
 	for bad := math.Inf(1); bad > closeEnough*good && bad > 2*lowestRate; trial.rate = math.Round(min((good+bad)/2, max(2*good, trial.rate))) {

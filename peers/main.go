@@ -48,12 +48,21 @@ func main() {
 	flag.IntVar(&realms, "realms", realms, "number of realms")
 	lanes := flag.Int("lanes", 1, "lanes of each shard, for postgres-kestrel")
 	age := flag.Int("age", 0, "times to overwrite every save first, for postgres-kestrel")
+	full := phase{full: true}
+	flag.DurationVar(&full.warmUp, "warm-up", 10*time.Second, "time before each measurement, for postgres-kestrel")
+	flag.DurationVar(&full.waveEvery, "wave-every", 0, "time between waves of saves, for postgres-kestrel")
+	flag.BoolVar(&full.inMemory, "in-memory", false, "a rate must hold in every 10 s, for postgres-kestrel")
+	syncs := flag.String("syncs", "", "output of a running sync-probe.py, for postgres-kestrel")
 	flag.Parse()
 	if *name == "postgres-kestrel" {
 		if min(*count, *lanes) < 1 || *count**lanes > realms || *length < time.Second {
 			log.Fatal("postgres-kestrel needs a shard, a lane, a realm for each lane, and a time of at least 1s")
 		}
-		runKestrel(openKestrel(*port, *count, *lanes, strings.Fields(*pids)), *age, *length, flag.Args())
+		if full.waveEvery != 0 && full.waveEvery <= waveLength {
+			log.Fatalf("the time between waves must be more than their %v", waveLength)
+		}
+		full.length = *length
+		runKestrel(openKestrel(*port, *count, *lanes, strings.Fields(*pids), *syncs), *age, full, flag.Args())
 		return
 	}
 	open, ok := peers[*name]

@@ -1,15 +1,22 @@
 #!/usr/bin/env bash
 # Installs, starts, loads, measures and stops one peer. See README.md.
 #   ./run.sh PEER SHARDS LANES,CONNS,BATCH,RATE...
-#   ./run.sh postgres-kestrel SHARDS score|RATE...
+#   ./run.sh postgres-kestrel SHARDS[,SHARDS...] score|RATE...
 set -euo pipefail
 cd "$(dirname "$0")"
 
 peer=${1:?usage: run.sh PEER SHARDS LANES,CONNS,BATCH,RATE...}
 shards=${2:-1}
 root=${PEERS_DIR:?set PEERS_DIR to a scratch folder on the disk to test}
-if [[ $peer == postgres-kestrel ]]; then # the sizes of `catena bench kestrel`, and of its cluster
-  : "${REALMS:=1500}" "${TIME:=120s}" "${BUFFERS_MIB:=4096}" "${DRIVER_CORES:=12-19}" "${LIMIT:=3600}"
+if [[ $shards == *,* ]]; then # each number gets a fresh cluster, and the results are repeated at the end
+  output=$(mktemp)
+  trap 'rm -f "$output"' EXIT
+  for count in ${shards//,/ }; do ./run.sh "$peer" "$count" "${@:3}" | tee -a "$output" || echo "the run with $count shards failed" >&2; done
+  grep "^$peer shards=" "$output"
+  exit
+fi
+if [[ $peer == postgres-kestrel ]]; then # the sizes of scripts/kestrel.sh
+  : "${REALMS:=500}" "${AGE:=1}" "${TIME:=120s}" "${BUFFERS_MIB:=4096}" "${DRIVER_CORES:=12-15}" "${LIMIT:=3600}"
 fi
 wal_mib=${WAL_MIB:-3500}
 server_cores=${SERVER_CORES:-0-11}
@@ -25,6 +32,7 @@ as=() # prefix that runs a server as another user
 mkdir -p "$root/env"
 data=$(mktemp -d "$root/data.XXXXXX")
 stop() {
+  [[ -z ${probe:-} ]] || kill "$probe" || true
   if ((${#pids[@]})); then
     exec 2>/dev/null # the shell would announce each killed server
     kill -"$stop_signal" "${pids[@]}" || true
@@ -127,8 +135,16 @@ fi
 
 "install_$family"
 for ((i = 0; i < shards; i++)); do "start_$family" $((base_port + 10 * i)); done
+kestrel=(-lanes "${LANES:-1}" -age "${AGE:-0}" -warm-up "${WARM_UP:-10s}" -wave-every "${WAVE_EVERY:-0}")
+if [[ $(stat -f -c %T "$data") == tmpfs ]]; then
+  kestrel+=(-in-memory)
+elif [[ $peer == postgres-kestrel ]]; then
+  taskset -c "$driver_cores" ../scripts/sync-probe.py "$data/probe" >"$data/syncs" &
+  probe=$!
+  kestrel+=(-syncs "$data/syncs")
+fi
 GOGC=400 timeout "${LIMIT:-540}" taskset -c "$driver_cores" "$data/driver" -peer "$peer" -shards "$shards" \
   -dir "$data" -port "$base_port" -pids "${pids[*]}" -time "${TIME:-20s}" -realms "${REALMS:-1000}" \
-  -lanes "${LANES:-1}" -age "${AGE:-0}" "${@:3}" ||
+  "${kestrel[@]}" "${@:3}" ||
   { tail -n 5 "$data/$base_port.log" >&2; exit 1; }
 echo "data on disk: $(du -sh "$data" 2>/dev/null | cut -f1)"
