@@ -159,7 +159,7 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			used++
 			err := r.err
 			if err == nil {
-				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, fetch: s.validFetch(call)}
+				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, operations: len(r.ops), fetch: s.validFetch(call)}
 				err = run(r)
 			}
 			if err != nil && errors.Is(err, errCold) {

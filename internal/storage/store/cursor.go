@@ -68,7 +68,7 @@ func (c *diskCursor) next() error {
 			c.name, c.liveSize = name, c.liveSize+len(name)+len(c.value.Bytes)+rowOverhead
 			return nil
 		}
-		if v.passedDeleted = true; !hidden {
+		if v.outdated = true; !hidden {
 			c.dead++
 		} else if c.at = wire.PrefixEnd(prefix); c.at == nil {
 			c.endDeadRun(name)
@@ -88,6 +88,7 @@ func (c *diskCursor) refresh(name []byte) bool {
 	}
 	k, table := c.view.partition.Key(rows.Data, name), c.view.shard.rows
 	if table.Get(&k, false, &c.spare) && (c.spare.Kind == wire.Missing || c.spare.Version != c.value.Version) {
+		c.view.outdated = c.view.outdated || c.content
 		table.Get(&k, c.content, &c.value)
 	}
 	return c.value.Kind != wire.Missing
@@ -132,6 +133,7 @@ func (c *diskCursor) turnPage() (bool, error) {
 		c.endDeadRun(start)
 		return false, errCold
 	}
+	c.page.usedAfter = c.view.fetch.trips
 	c.rest = wire.NewDecoder(c.page.rows)
 	return true, nil
 }
@@ -161,13 +163,8 @@ var noNames = []byte{0}
 
 // dropDeadPages frees the pages that gaps have made needless.
 func (v *view) dropDeadPages() {
-	f := v.fetch
-	f.pages = slices.DeleteFunc(f.pages, func(p *page) bool {
+	v.fetch.dropPages(func(p *page) bool {
 		start, end, _ := v.outsideGaps(p.start, p.end)
-		needless := !wire.Before(start, end)
-		if needless {
-			f.size, f.pagesRead = f.size-len(p.rows), f.pagesRead-1
-		}
-		return needless
+		return !wire.Before(start, end)
 	})
 }

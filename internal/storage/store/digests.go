@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -30,6 +31,8 @@ type digests struct {
 	partitions map[string][]digest
 	count      int
 	unusedFor  int
+	// floor is the highest rank that has been evicted. It only rises, so a digest that is not used again falls behind.
+	floor int
 }
 
 type digest struct {
@@ -38,6 +41,10 @@ type digest struct {
 	// reach is the last end of this and all earlier ranges, which may overlap. As with end, empty is no end.
 	reach []byte
 	stale bool
+	keys  int
+	// rank is the floor at the last use, plus about the keys that that call would have to sum without the digests.
+	// So a long scan keeps its progress through a great many small guards between two attempts.
+	rank int
 }
 
 // firstAfter returns the place of the first digest that starts after name.
@@ -45,25 +52,29 @@ func firstAfter(list []digest, name []byte) int {
 	return sort.Search(len(list), func(i int) bool { return bytes.Compare(list[i].start, name) > 0 })
 }
 
-func (d *digests) holds(partition []byte, guard *wire.Op) bool {
+func (d *digests) holds(partition []byte, guard *wire.Op, operations int) bool {
 	list := d.partitions[string(partition)]
 	for i := firstAfter(list, guard.Key) - 1; i >= 0 && bytes.Equal(list[i].start, guard.Key); i-- {
 		if g := &list[i]; !g.stale && g.sum == guard.Digest && bytes.Equal(g.end, guard.Value) {
-			d.unusedFor = 0
+			d.unusedFor, g.rank = 0, max(g.rank, d.floor+g.keys*operations)
 			return true
 		}
 	}
 	return false
 }
 
-func (d *digests) add(partition []byte, guard *wire.Op) {
-	if d.count == 0 || d.count >= maxDigests {
+func (d *digests) add(partition []byte, guard *wire.Op, keys, operations int) {
+	if d.count == 0 {
 		*d = digests{partitions: map[string][]digest{}}
+	} else if d.count >= maxDigests {
+		d.evict()
 	}
 	list := d.partitions[string(partition)]
 	before := len(list)
 	list = slices.DeleteFunc(list, func(g digest) bool { return g.stale })
-	list = slices.Insert(list, firstAfter(list, guard.Key), digest{start: bytes.Clone(guard.Key), end: bytes.Clone(guard.Value), sum: guard.Digest})
+	list = slices.Insert(list, firstAfter(list, guard.Key), digest{
+		start: bytes.Clone(guard.Key), end: bytes.Clone(guard.Value), sum: guard.Digest, keys: keys, rank: d.floor + keys*operations,
+	})
 	reach := list[0].end
 	for i := range list {
 		if end := list[i].end; len(reach) > 0 && wire.Before(reach, end) {
@@ -72,6 +83,31 @@ func (d *digests) add(partition []byte, guard *wire.Op) {
 		list[i].reach = reach
 	}
 	d.partitions[string(partition)], d.count, d.unusedFor = list, d.count+len(list)-before, 0
+}
+
+// evict drops a quarter of the digests: the stale ones, and then those of the lowest rank.
+// A reach that is left too long costs apply only a few comparisons.
+func (d *digests) evict() {
+	sound := make([]*digest, 0, d.count)
+	for _, list := range d.partitions {
+		for i := range list {
+			if !list[i].stale {
+				sound = append(sound, &list[i])
+			}
+		}
+	}
+	slices.SortFunc(sound, func(a, b *digest) int { return cmp.Compare(b.rank, a.rank) })
+	d.count = min(len(sound), maxDigests/4*3)
+	for _, g := range sound[d.count:] {
+		g.stale, d.floor = true, max(d.floor, g.rank)
+	}
+	for partition, list := range d.partitions {
+		if list = slices.DeleteFunc(list, func(g digest) bool { return g.stale }); len(list) > 0 {
+			d.partitions[partition] = slices.Clone(list)
+		} else {
+			delete(d.partitions, partition)
+		}
+	}
 }
 
 // apply must see every change to the applied state.
@@ -103,20 +139,11 @@ func (d *digests) apply(changes []change) {
 
 // seesApplied reports whether the call sees a guard's range just as the applied state has it.
 func (v *view) seesApplied(guard *wire.Op) bool {
-	if !v.uncommitted {
-		return true
-	}
-	o := &v.shard.overlay
-	for _, l := range [...]*layer{o.older, o.newer} {
-		if l != nil && !l.cuts.Empty() {
-			return false
-		}
-	}
-	return len(o.changed(v.partition.Name, guard.Key, guard.Value)) == 0
+	return !v.uncommitted || !v.shard.overlay.touches(v.partition.Name, guard.Key, guard.Value)
 }
 
 func (v *view) knownToHold(guard *wire.Op) bool {
-	return guard.Code == wire.OpRangeIs && v.shard.digests.holds(v.partition.Name, guard) && v.seesApplied(guard)
+	return guard.Code == wire.OpRangeIs && v.shard.digests.holds(v.partition.Name, guard, v.operations) && v.seesApplied(guard)
 }
 
 // Recall implements txn.RangeMemory.
@@ -132,8 +159,12 @@ func (v *view) Recall(guard *wire.Op) (holds bool, _ error) {
 
 // Remember implements txn.RangeMemory.
 func (v *view) Remember(guard *wire.Op, keys int) {
-	if keys >= leastWatchedKeys && v.seesApplied(guard) {
-		v.shard.digests.add(v.partition.Name, guard)
+	switch {
+	case keys < leastWatchedKeys:
+	case v.seesApplied(guard):
+		v.shard.digests.add(v.partition.Name, guard, keys, v.operations)
 		v.summed += keys
+	default:
+		v.unsettled = true
 	}
 }

@@ -42,6 +42,8 @@ type fetch struct {
 	expiring            *expiringID
 
 	size, trips int
+	// frugal says that no page is read on a guess.
+	frugal bool
 	// charge is what the call adds to Parked.
 	charge int
 	failed bool
@@ -72,6 +74,19 @@ type fetchedRow struct {
 	value wire.Value
 	// content says that the value's bytes were asked for, and partial that they were left out.
 	content, partial bool
+	// needed says that a run has stopped for the bytes.
+	needed bool
+}
+
+// wish ranks what is asked of a row.
+func (r *fetchedRow) wish() int {
+	switch {
+	case r.needed:
+		return 2
+	case r.content:
+		return 1
+	}
+	return 0
 }
 
 // page is every stored row from start up to end (empty: no end), each as a name
@@ -85,6 +100,8 @@ type page struct {
 	limit      int64
 	budget     int
 	rows       []byte
+	// usedAfter is the last trip after which the call used the page.
+	usedAfter int
 }
 
 // expiringID is the search for one ID.
@@ -145,15 +162,9 @@ func (d *database) fetchAll(calls []Call) error {
 
 func (f *fetch) readRows(r *disk.Reader) error {
 	wanted := f.rows[f.rowsRead:]
-	// A named ID comes first, before size can run out, and of two wishes for one key the larger.
+	// Of two wishes for one key the larger comes first, and is kept.
 	slices.SortFunc(wanted, func(a, b fetchedRow) int {
-		order := cmp.Or(cmp.Compare(b.key.Space, a.key.Space), bytes.Compare(a.key.Name, b.key.Name))
-		if order != 0 || a.content == b.content {
-			return order
-		} else if a.content {
-			return -1
-		}
-		return 1
+		return cmp.Or(cmp.Compare(a.key.Space, b.key.Space), bytes.Compare(a.key.Name, b.key.Name), cmp.Compare(b.wish(), a.wish()))
 	})
 	wanted = slices.CompactFunc(wanted, func(a, b fetchedRow) bool { return a.key.Equal(&b.key) })
 	f.rows = f.rows[:f.rowsRead+len(wanted)]
@@ -164,7 +175,7 @@ func (f *fetch) readRows(r *disk.Reader) error {
 		key := f.stored
 		stored, err := r.Get(key)
 		if stored != nil {
-			err = readRow(f.db.disk, key, stored, row.content && f.size <= maxFetch, func(v wire.Value, partial bool) {
+			err = readRow(f.db.disk, key, stored, row.needed || row.content && f.size <= maxFetch, func(v wire.Value, partial bool) {
 				row.value, row.partial = v, partial
 				row.value.Bytes = bytes.Clone(v.Bytes)
 			})

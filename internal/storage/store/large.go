@@ -11,8 +11,10 @@ import (
 )
 
 // isLarge reports whether a value of this length belongs in a pack, given its stored key.
-func isLarge(key []byte, length int) bool {
-	return length >= packs.Least && rows.Space(key[0]) == rows.Data
+func isLarge(key []byte, length int) bool { return isLargeValue(rows.Space(key[0]), length) }
+
+func isLargeValue(space rows.Space, length int) bool {
+	return length >= packs.Least && space == rows.Data
 }
 
 // largeCounts are a node's figures on large values.
@@ -30,7 +32,7 @@ func (e *Env) LargeValues() (applied, flushed uint64) {
 
 // put applies a change to a row.
 func (s *Shard) put(k *rows.Key, v *wire.Value) {
-	if len(v.Bytes) >= packs.Least && k.Space == rows.Data {
+	if isLargeValue(k.Space, len(v.Bytes)) {
 		s.env.large.applied.Add(1)
 	}
 	s.rows.Put(k, v)

@@ -188,6 +188,20 @@ func (o *overlay) hiding(partition, name []byte, version wire.Version) ([]byte, 
 	return nil, false
 }
 
+// touches reports whether a write or a deleted prefix falls into a range.
+func (o *overlay) touches(partition, start, end []byte) bool {
+	for _, l := range [...]*layer{o.older, o.newer} {
+		for i := 0; l != nil && i < len(l.changes); i++ {
+			c := &l.changes[i]
+			if c.key.Space == rows.Data && bytes.Equal(c.key.Partition, partition) && wire.Before(c.key.Name, end) &&
+				(bytes.Compare(c.key.Name, start) >= 0 || c.value.Kind == deletedPrefix && bytes.HasPrefix(start, c.key.Name)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // changed returns in order the names of the data rows written in a range.
 func (o *overlay) changed(partition, start, end []byte) (names [][]byte) {
 	for _, l := range [...]*layer{o.older, o.newer} {

@@ -33,13 +33,10 @@ func (s *Shard) validFetch(call *Call) *fetch {
 // park lists all that the call may need and memory lacks, so that one trip to
 // the disk is enough. What earlier trips read is kept, so each makes progress.
 func (s *Shard) park(call *Call, r *request, v *view) error {
-	if v.lacking != nil && v.fetch != nil && v.fetch.size > maxFetch {
-		// Deleted rows are gone from the pages after a flush.
-		if v.passedDeleted {
-			s.flushNow()
-			return errBusy
+	if v.fetch != nil && v.fetch.size > maxFetch {
+		if err := v.makeRoom(); err != nil {
+			return err
 		}
-		return errTooMuch
 	}
 	if v.fetch == nil {
 		v.fetch = newFetch(s.db.Load(), s.flushed)
@@ -47,6 +44,9 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	f := v.fetch
 	f.partition = f.keep(r.Partition)
 	v.dropDeadPages()
+	if v.lackingValue != nil {
+		f.readAgain(v.lackingValue)
+	}
 	if r.Kind != wire.KindRead {
 		v.wantID(r)
 	}
@@ -71,6 +71,14 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	s.pins[f.base]++
 	s.parking = append(s.parking, parked)
 	return nil
+}
+
+// readAgain asks for the bytes of a row that was read without them. It must come before any other wish.
+func (f *fetch) readAgain(row *fetchedRow) {
+	last := &f.rows[f.rowsRead-1]
+	*row, *last = *last, *row
+	*last = fetchedRow{key: last.key, content: true, needed: true}
+	f.rowsRead--
 }
 
 func (v *view) wantID(r *request) {
@@ -102,7 +110,7 @@ func (v *view) wantOperands(op *wire.Op) {
 func (v *view) wantPage(op *wire.Op) {
 	f, content := v.fetch, op.Code == wire.OpScan
 	start, end, _ := v.outsideGaps(op.Key, op.Value)
-	if !wire.Before(start, end) || f.pageAt(start, content) != nil {
+	if f.frugal || !wire.Before(start, end) || f.pageAt(start, content) != nil {
 		return
 	}
 	p := &page{start: f.keep(start), end: f.keep(end), content: content, budget: firstPageSize}

@@ -8,10 +8,7 @@ import (
 	"example.com/catena/internal/storage/store/rows"
 )
 
-var (
-	errCold    = errors.New("the call needs the disk")
-	errTooMuch = errors.New("the request has to read more than 48 MiB of keys and values")
-)
+var errCold = errors.New("the call needs the disk")
 
 // view is one partition as one call sees it. It is the txn.State that joins the layers.
 type view struct {
@@ -23,8 +20,14 @@ type view struct {
 	fetch *fetch
 	// lacking is the page for want of which Scan returned errCold.
 	lacking *page
-	// passedDeleted says that Scan met rows that are on the disk but deleted.
-	passedDeleted bool
+	// lackingValue is the row for want of whose bytes Get did.
+	lackingValue *fetchedRow
+	// outdated says that Scan met rows or values which the next flush takes off the disk.
+	outdated bool
+	// unsettled says that a range which held was not remembered, because of the overlay.
+	unsettled bool
+	// operations counts the call's guards and operations.
+	operations int
 	// summed counts the keys of the ranges that the call has added to the digests.
 	summed int
 }
@@ -65,7 +68,8 @@ func (v *view) get(k *rows.Key, content bool, value *wire.Value) error {
 		return nil
 	}
 	if content && row.partial {
-		return errTooMuch
+		v.lackingValue = row
+		return errCold
 	}
 	*value = row.value
 	return nil
@@ -129,7 +133,7 @@ func (v *view) Scan(start, end []byte, content bool, visit func([]byte, *wire.Va
 			return nil
 		}
 		if bytes.Equal(name, stored.name) {
-			v.passedDeleted = v.passedDeleted || value.Kind == wire.Missing
+			v.outdated = v.outdated || value.Kind == wire.Missing
 			if err := stored.next(); err != nil {
 				return err
 			}

@@ -14,7 +14,7 @@ const (
 
 // Read checks the guards, runs the queries and appends the reply to b, which
 // must be empty. version is the newest commit in the state. Scans share the
-// room that the gets leave, and stop early when it is used up.
+// room that the gets leave. One stops early when its next key does not fit, and those after it do not start.
 func (e *Executor) Read(b []byte, state State, guards, queries []wire.Op, version wire.Version) ([]byte, error) {
 	e.begin(state, version)
 	ok, err := e.run(guards, wire.Conflict)
@@ -64,6 +64,9 @@ func (e *Executor) roomForScans(queries []wire.Op, room int) (int, error) {
 	return room, nil
 }
 
+// leastKey comes before every other key.
+var leastKey = []byte{0}
+
 // appendPage appends the result of a scan, and returns the room that is left.
 func appendPage(b []byte, state State, op *wire.Op, room int) ([]byte, int, error) {
 	var (
@@ -72,8 +75,23 @@ func appendPage(b []byte, state State, op *wire.Op, room int) ([]byte, int, erro
 		last  []byte
 		count int64
 	)
+	// A look at the first key of each further range could take far more from the disk than the reply holds.
+	if room <= 0 {
+		if end.Next = op.Key; len(op.Key) == 0 {
+			end.Next = leastKey
+		}
+		if !wire.Before(end.Next, op.Value) {
+			end.Next = nil
+		}
+		end.Digest = sum.Digest()
+		return end.Append(b), room, nil
+	}
 	err := state.Scan(op.Key, op.Value, true, func(key []byte, v *wire.Value) bool {
-		if (count == op.N && op.N > 0) || 2+len(key)+valueOverhead+len(v.Bytes) > room {
+		enough := count == op.N && op.N > 0
+		if enough || 2+len(key)+valueOverhead+len(v.Bytes) > room {
+			if !enough {
+				room = 0
+			}
 			// Ending just after the last key keeps what the digest covers small.
 			if end.Next = key; count > 0 {
 				end.Next = append(last[:len(last):len(last)], 0)
