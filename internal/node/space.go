@@ -18,7 +18,7 @@ import (
 const logsInDisk = 8
 
 func (n *node) newAccount(ctx context.Context) *space.Account {
-	return space.New(ctx, space.Options{FS: faultfs.Wrap(vfs.Default, n.Dir), Dir: n.Dir, IsTable: store.IsTable, Logger: n.logger})
+	return space.New(ctx, space.Options{FS: faultfs.Wrap(vfs.Default, n.Dir), Dir: n.Dir, IsTable: store.IsTable, IsCopy: store.IsCopy, Logger: n.logger})
 }
 
 // fitLogToDisk lowers the log's limits, which follow the memory, to what a small disk can bear.

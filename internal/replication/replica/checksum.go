@@ -22,14 +22,13 @@ func (s *Set) ProposeChecksum(ctx context.Context, shard cluster.ShardID) (clust
 	return at, nil
 }
 
-// Checksum returns the newest checksum that the shard's replica has finished.
-func (s *Set) Checksum(shard cluster.ShardID) (at cluster.Position, sum [16]byte) {
+// Checksum returns the newest checksum that the shard's replica has finished, or why it could not.
+func (s *Set) Checksum(shard cluster.ShardID) (at cluster.Position, sum [16]byte, _ error) {
 	if db := s.Store(shard); db != nil {
-		if at, sum, ok := db.Checksum(); ok {
-			return at, sum
-		}
+		c := db.Checksum()
+		return c.At, c.Sum, c.Err
 	}
-	return at, sum
+	return at, sum, nil
 }
 
 // Condemn marks a shard's database as damaged, if its newest checksum is the
@@ -40,7 +39,7 @@ func (s *Set) Condemn(shard cluster.ShardID, at cluster.Position) {
 		return
 	}
 	r.withChain(func(*chain.Replica) {
-		if newest, _ := s.Checksum(shard); newest == at && r.store != nil {
+		if newest, _, err := s.Checksum(shard); err == nil && newest == at && r.store != nil {
 			r.store.Condemn()
 		}
 	})

@@ -30,7 +30,7 @@ const (
 // Replicas are a node's replicas.
 type Replicas interface {
 	ProposeChecksum(context.Context, cluster.ShardID) (cluster.Position, error)
-	Checksum(cluster.ShardID) (at cluster.Position, sum [16]byte)
+	Checksum(cluster.ShardID) (at cluster.Position, sum [16]byte, _ error)
 	Condemn(cluster.ShardID, cluster.Position)
 }
 
@@ -50,6 +50,8 @@ type Verifier struct {
 type checksum struct {
 	At  cluster.Position
 	Sum string
+	// Failure says why there is no sum.
+	Failure string `json:",omitempty"`
 }
 
 // Routes adds the verifier's paths to mux.
@@ -68,8 +70,12 @@ func (v *Verifier) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+checksumPath, func(w http.ResponseWriter, r *http.Request) {
 		var shard cluster.ShardID
 		if transport.Number(w, r, "shard", &shard) {
-			at, sum := v.Replicas.Checksum(shard)
-			transport.WriteJSON(w, checksum{at, hex.EncodeToString(sum[:])})
+			at, sum, err := v.Replicas.Checksum(shard)
+			if err != nil {
+				transport.WriteJSON(w, checksum{At: at, Failure: err.Error()})
+			} else {
+				transport.WriteJSON(w, checksum{At: at, Sum: hex.EncodeToString(sum[:])})
+			}
 		}
 	})
 	mux.HandleFunc("POST "+condemnPath, func(w http.ResponseWriter, r *http.Request) {
@@ -145,6 +151,9 @@ func (v *Verifier) await(ctx context.Context, node cluster.NodeName, shard clust
 		var got checksum
 		if err := errors.Join(json.NewDecoder(body).Decode(&got), body.Close()); err != nil {
 			return "", err
+		}
+		if got.At == at && got.Failure != "" {
+			return "", errors.New(got.Failure)
 		}
 		if got.At == at {
 			return got.Sum, nil

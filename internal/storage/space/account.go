@@ -56,7 +56,9 @@ type Options struct {
 	Dir string
 	// IsTable tells the files whose writers can give up and try again later.
 	IsTable func(name string) bool
-	Logger  *slog.Logger
+	// IsCopy, if set, tells the files and folders of temporary copies, whose makers can give up.
+	IsCopy func(name string) bool
+	Logger *slog.Logger
 }
 
 // Survey is what a node's databases take.

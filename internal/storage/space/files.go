@@ -16,10 +16,11 @@ func RanOut(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 
 // Files returns a file system in which an operation that finds no space is given some of the reserve.
 //
-// Tables may take only half of that, and then fail. Everything else is small
-// and cannot be left half done, so it may take all, and then waits for space. To
-// the rest of the node that is a stalled disk. A sync is never repeated, since
-// the kernel may have dropped what it could not write.
+// Tables may take only half of that, and then fail. Temporary copies may take all,
+// and then fail, since they would otherwise wait for what they hold themselves.
+// Everything else is small and cannot be left half done, so it may take all, and
+// then waits for space. To the rest of the node that is a stalled disk. A sync is
+// never repeated, since the kernel may have dropped what it could not write.
 func (a *Account) Files() vfs.FS { return files{a.FS, a} }
 
 // insist repeats an operation on the named file for as long as it may.
@@ -38,11 +39,14 @@ func (a *Account) insist(name string, op func() error) error {
 			continue
 		}
 		a.noteRanOut()
-		if !table && !waited {
+		if table || a.IsCopy != nil && a.IsCopy(name) {
+			return err
+		}
+		if !waited {
 			waited = true
 			a.Logger.Error("the disk is full and the reserve is used up; waiting for space", "file", name)
 		}
-		if table || !sleep.For(a.ctx, measureEvery) {
+		if !sleep.For(a.ctx, measureEvery) {
 			return err
 		}
 	}
@@ -86,7 +90,7 @@ func (s files) Lock(name string) (lock io.Closer, err error) {
 	return lock, err
 }
 
-// Link and Rename add no more than a name, so they wait even if that is a table's.
+// Link and Rename add no more than a name, so they go by the folder, even if the name is a table's.
 func (s files) Link(oldname, newname string) error {
 	return s.account.insist(s.PathDir(newname), func() error { return s.FS.Link(oldname, newname) })
 }

@@ -32,8 +32,8 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 	s.env.intake.bytes.Add(int64(len(e.Payload)))
 	if kind == entryChecksum {
 		s.freeze()
-		d := s.db.Load()
-		d.enqueue(d.startChecksum)
+		d, at := s.db.Load(), e.Position
+		d.enqueue(func() error { d.startChecksum(at); return nil })
 	} else {
 		s.overlay.retire()
 	}

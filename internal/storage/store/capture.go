@@ -27,9 +27,11 @@ type Capture struct {
 	// Restoring says that the shard has only part of a backup.
 	Restoring bool
 
-	db    *database
-	dir   string
+	db  *database
+	dir string
+	// taken is closed once the checkpoint is made, or has failed with err.
 	taken chan struct{}
+	err   error
 }
 
 // Capture keeps the applied state. It returns at once: the flush and the
@@ -43,11 +45,11 @@ func (s *Shard) Capture() *Capture {
 	}
 	s.freeze()
 	d.enqueue(func() error {
-		err := d.disk.Checkpoint(c.dir)
-		if err == nil {
-			close(c.taken)
+		defer close(c.taken)
+		if c.err = d.disk.Checkpoint(c.dir); c.err != nil {
+			d.failCopy(c.err)
 		}
-		return err
+		return nil
 	})
 	return c
 }
@@ -97,6 +99,9 @@ func (c *Capture) Scan(wanted Selection, visit func(*Record) error, interrupt fu
 		return errGone
 	}
 	defer d.leave()
+	if c.err != nil {
+		return c.err
+	}
 	defer context.AfterFunc(d.ctx, interrupt)()
 	var refused error
 	pass := func(r *Record) bool {
@@ -116,7 +121,7 @@ func (c *Capture) Scan(wanted Selection, visit func(*Record) error, interrupt fu
 		})
 	})
 	if err != nil {
-		d.fail(err)
+		d.failCopy(err)
 		return err
 	}
 	return refused

@@ -21,58 +21,60 @@ const (
 // checksumMemory is the part of the budget for which one more checksum may run.
 const checksumMemory = 128 << 20
 
-// checksum is the last digest computed, and the means to stop the one under way.
-type checksum struct {
-	at     cluster.Position
-	sum    wire.Digest
-	done   bool
-	cancel context.CancelFunc
+// Checksum is the digest of the rows, IDs and counters at an entry made by
+// ChecksumPayload. Equal states give equal digests, however they were flushed.
+type Checksum struct {
+	At  cluster.Position
+	Sum wire.Digest
+	// Err says why there is no digest.
+	Err error
 }
 
-// Checksum returns the last digest that was completed: that of the rows, IDs and
-// counters at an entry made by ChecksumPayload. Equal states give equal digests,
-// however they were flushed. Such an entry stops the work for the one before
-// it. Checksum may be called from any goroutine.
-func (s *Shard) Checksum() (at cluster.Position, sum [16]byte, ok bool) {
+// Checksum returns the last checksum that has ended, or the zero value. A checksum
+// entry stops the work for the one before it. It may be called from any goroutine.
+func (s *Shard) Checksum() Checksum {
 	d := s.db.Load()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.checksum.at, d.checksum.sum, d.checksum.done
+	return d.checksum
 }
 
 // startChecksum is the task that follows the flush of a checksum entry. It reads
 // a checkpoint, which no later flush changes and no cache stands in front of.
-func (d *database) startChecksum() error {
+func (d *database) startChecksum(at cluster.Position) {
 	e := d.shard.env
 	dir := e.scratchDir(d.shard.dir)
-	if err := d.disk.Checkpoint(dir); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.mu.Lock()
-	if d.checksum.cancel != nil {
-		d.checksum.cancel()
+	if d.stopChecksum != nil {
+		d.stopChecksum()
 	}
-	d.checksum.cancel = cancel
+	d.stopChecksum = cancel
 	d.mu.Unlock()
+	err := d.disk.Checkpoint(dir)
 	// The running task keeps the count above zero, so shut is still waiting.
 	d.users.Go(func() {
 		defer cancel()
-		err := e.inspect(dir, func(db *disk.DB, m meta) error {
-			sum, err := e.digest(ctx, db, m.horizon.Edge)
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			if err == nil && ctx.Err() == nil {
-				d.checksum.at, d.checksum.sum, d.checksum.done = m.position, sum, true
-			}
-			return err
-		})
-		if err := errors.Join(err, e.fs.RemoveAll(dir)); err != nil {
-			d.fail(err)
+		c := Checksum{At: at, Err: err}
+		if c.Err == nil {
+			c.Err = e.inspect(dir, func(db *disk.DB, m meta) (err error) {
+				if m.position != at {
+					return corrupt("the position of a checkpoint")
+				}
+				c.Sum, err = e.digest(ctx, db, m.horizon.Edge)
+				return err
+			})
 		}
+		if err := errors.Join(c.Err, e.fs.RemoveAll(dir)); err != nil {
+			d.failCopy(err)
+		}
+		d.mu.Lock()
+		if ctx.Err() == nil {
+			d.checksum = c
+		}
+		d.mu.Unlock()
 		d.shard.wake()
 	})
-	return nil
 }
 
 func (e *Env) digest(ctx context.Context, db *disk.DB, edge ids.Millis) (wire.Digest, error) {

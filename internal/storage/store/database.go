@@ -45,7 +45,9 @@ type database struct {
 	durable cluster.Position
 	// flushWaiters ask the owner to flush, and are closed when that is done.
 	flushWaiters []chan struct{}
-	checksum     checksum
+	// checksum is the last that has ended, and stopChecksum stops the one under way.
+	checksum     Checksum
+	stopChecksum context.CancelFunc
 }
 
 func (s *Shard) openDatabase(number int) (*database, meta, error) {

@@ -221,13 +221,11 @@ func (r *replica) checksum() (sum [16]byte) {
 	return r.awaitChecksum(position)
 }
 
-func (r *replica) awaitChecksum(position cluster.Position) (sum [16]byte) {
-	r.until(func() bool {
-		at, s, ok := r.Checksum()
-		sum = s
-		return (ok && at == position) || r.Damaged()
-	})
-	return sum
+func (r *replica) awaitChecksum(position cluster.Position) [16]byte {
+	r.until(func() bool { return r.Checksum().At == position || r.Damaged() })
+	c := r.Checksum()
+	check(r.t, c.Err)
+	return c.Sum
 }
 
 func (r *replica) snapshot() []byte { return must(r.trySnapshot()) }

@@ -52,7 +52,7 @@ func (d *database) checkpoint(dir string) (names []string, err error) {
 		names, err = d.shard.env.fs.List(dir)
 	}
 	if err != nil {
-		d.fail(err)
+		d.failCopy(err)
 	}
 	return names, err
 }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"cmp"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -49,6 +51,20 @@ func (s *Shard) Restrict(shortage Shortage) { s.shortage = shortage }
 
 // IsTable reports whether the store can do without writing this file for now.
 func IsTable(path string) bool { return disk.HoldsData(path) || disk.IsBatch(path) }
+
+// IsCopy reports whether path is the folder of a checkpoint or of a snapshot being received, or a file in one.
+func IsCopy(path string) bool {
+	return strings.HasPrefix(filepath.Base(path), scratchPrefix) || strings.HasPrefix(filepath.Base(filepath.Dir(path)), scratchPrefix)
+}
+
+// failCopy deals with an error in making or reading a checkpoint. Want of space harms only the one who asked for it.
+func (d *database) failCopy(err error) {
+	if space.RanOut(err) {
+		d.shard.env.logger.Warn("the disk has no space or no inodes for a checkpoint", "shard", d.shard.id, "cause", err)
+		return
+	}
+	d.fail(err)
+}
 
 // writeAgainAfter is the pause after a write that found no space.
 const writeAgainAfter = time.Second
