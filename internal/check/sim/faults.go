@@ -40,6 +40,7 @@ func init() {
 		{"database stall", 1, func(w *world, n *node, length time.Duration) {
 			n.databaseStall = n.databaseStall.extended(w.now, length)
 		}},
+		{"stuck replica", 2, (*world).stickReplica},
 		{"full disks", 2, (*world).fillDisks},
 		{"empty disk", 2, func(w *world, n *node, length time.Duration) { w.swapDisk(n, disk{}, length) }},
 		{"old disk", 3, (*world).rollBack},

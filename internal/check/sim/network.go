@@ -87,7 +87,7 @@ func (w *world) encode(m *chain.Message) []byte {
 
 func (p *process) receive(from cluster.Peer, id cluster.ShardID, data []byte) {
 	r := p.replica(id)
-	if r == nil {
+	if r == nil || r.stuck.covers(p.now) {
 		return
 	}
 	if err := p.inbox.Decode(data); err != nil {

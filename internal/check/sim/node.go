@@ -160,6 +160,11 @@ func (p *process) configure(c *cluster.Config) {
 		p.node.disk.copies = append(p.node.disk.copies, stored)
 		r = p.open(stored)
 	}
+	if r.stuck.covers(p.now) {
+		r.waiting = c
+		return
+	}
+	r.waiting = nil
 	if p.trace != nil {
 		r.logf("learns of epoch %d, open %v", c.Epoch, c.Open)
 	}

@@ -23,6 +23,9 @@ type replica struct {
 	table cluster.EpochTable
 
 	isTouched, erased bool
+	// waiting is the newest configuration that came while the replica was stuck.
+	stuck   period
+	waiting *cluster.Config
 
 	applied  cluster.Position
 	flushing bool
@@ -65,6 +68,9 @@ func (r *replica) later(delay time.Duration, do func()) {
 
 func (r *replica) flushChain() {
 	r.isTouched = false
+	if r.stuck.covers(r.now) {
+		return
+	}
 	r.chain.Flush()
 	if !r.erased {
 		r.observeCommit()

@@ -27,14 +27,19 @@ func play(t *testing.T, nodes, replicas int, steps func(s script)) {
 	})
 }
 
-func playUnsettled(t *testing.T, nodes, replicas int, steps func(s script)) {
-	t.Helper()
-	w := newWorld(settings{
-		cluster: cluster.Settings{Shards: 1, Replicas: replicas, MinCopies: min(replicas, 2)}, nodeCount: nodes, racks: nodes,
+// calmSettings have no chance in them.
+func calmSettings(nodes, replicas, shards int) settings {
+	return settings{
+		cluster: cluster.Settings{Shards: shards, Replicas: replicas, MinCopies: min(replicas, 2)}, nodeCount: nodes, racks: nodes,
 		planner: plan.Options{FirstNodes: nodes, StandInGrace: 20 * time.Second},
 		limits:  chain.Limits{Message: 1 << 10, InFlight: 1 << 20, Backlog: 1 << 20, ReadAhead: 1 << 10, Epochs: 128},
 		hop:     ms, sync: ms, flush: forever, copy: 20 * ms, raft: ms, notice: 200 * ms, room: 1 << 20, window: 100,
-	}, rand.New(rand.NewPCG(1, 0)), nil)
+	}
+}
+
+func playUnsettled(t *testing.T, nodes, replicas int, steps func(s script)) {
+	t.Helper()
+	w := newWorld(calmSettings(nodes, replicas, 1), rand.New(rand.NewPCG(1, 0)), nil)
 	s := script{w, w.shards[0]}
 	if err := w.attempt(func() {
 		s.await("a whole chain", func() bool { return w.unsettled() == nil && s.leading() })

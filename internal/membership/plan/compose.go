@@ -33,13 +33,8 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 			d.add(m.Peer, m.Role)
 		}
 	}
-	if countFull(d.members) == 0 {
-		for i, m := range config.FullMembers() {
-			if t.of[i].ailing() {
-				d.add(m.Peer, m.Role)
-			}
-		}
-	}
+	d.keepFull(t, condition.ailing)
+	d.keepFull(t, func(c condition) bool { return c == stuck })
 	d.fill()
 	d.relieve()
 	// With nobody to take its place, a slow member is better than a short chain.
@@ -54,6 +49,18 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 		}
 	}
 	return d.finish()
+}
+
+// keepFull falls back on the full members in such a condition, if the draft has none.
+func (d *draft) keepFull(t *triage, such func(condition) bool) {
+	if countFull(d.members) > 0 {
+		return
+	}
+	for i, m := range d.s.record.Config.FullMembers() {
+		if such(t.of[i]) {
+			d.add(m.Peer, m.Role)
+		}
+	}
 }
 
 // found gives a shard that has never been open a fresh chain.
@@ -130,7 +137,7 @@ func (d *draft) eligible(n *node, others []*node) bool {
 
 // admits reports whether a home node joins now.
 func (d *draft) admits(n *node) bool {
-	if !n.usable() || n.record.Draining || n.status.held && !d.urgent() || d.shuns(n) {
+	if !n.usable() || n.record.Draining || n.status.held && !d.urgent() || d.shuns(n) || d.s.wasStuck(n) {
 		return false
 	}
 	if d.eligible(n, d.p.nodesOf(d.members)) && !d.p.doubts(d.s, n) {
@@ -189,11 +196,17 @@ func (d *draft) spare() *node {
 		if p.narrowWith(n, others) || !d.eligible(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
 			return cost{}, false
 		}
+		// A short chain is better than one that does not open.
+		if s.wasStuck(n) && len(others) >= p.settings.MinCopies && !p.narrow(others) {
+			return cost{}, false
+		}
 		c := cost{conflict: conflict(n, others), fit: p.fit(s, n), load: 2 * (n.load.members + n.courted)}
 		if !p.answered(s, n) {
 			c.unheard = 1
 		}
 		switch {
+		case s.wasStuck(n):
+			c.doubt = 3
 		case p.doubts(s, n) || n.outOfRoom():
 			c.doubt = 2
 		case !n.welcome() || s.damaged(n) || n.health.DiskWait >= p.options.Stall/2 || n.partedFrom(others):

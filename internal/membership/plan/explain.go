@@ -143,6 +143,7 @@ var faultWords = [...]string{
 	stalled: "has a stalled disk",
 	leaving: "is shutting down",
 	severed: "is cut off from another member",
+	stuck:   "has not taken the epoch",
 	damaged: "has a damaged database",
 	failed:  "is down",
 	lost:    "has restarted or lost its copy",

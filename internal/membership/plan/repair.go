@@ -19,6 +19,8 @@ const (
 	stalled
 	leaving
 	severed
+	// stuck has not taken the epoch.
+	stuck
 	damaged
 	failed
 	// lost is a run that can never serve in this chain again.
@@ -56,6 +58,8 @@ func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
 		return unheard
 	case m.Role == cluster.Full && s.damaged(n):
 		return damaged
+	case p.stuck(s, n):
+		return stuck
 	case n.status.stalled:
 		return stalled
 	case n.status.leaving:
@@ -110,7 +114,7 @@ func (t *triage) onlySoundFull(s *shard, i int) bool {
 // hasFull reports whether a full member can carry the chain into a new epoch.
 func (t *triage) hasFull(s *shard) bool {
 	full := t.of[:len(s.record.Config.FullMembers())]
-	return slices.ContainsFunc(full, func(c condition) bool { return c == sound || c.ailing() })
+	return slices.ContainsFunc(full, func(c condition) bool { return c == sound || c.ailing() || c == stuck })
 }
 
 // repair takes the next step for a shard that is not sealed.
@@ -126,6 +130,7 @@ func (p *Planner) repair(s *shard) {
 		s.faultAt, s.courting = p.now, nil
 	}
 	s.faulty = faulty
+	p.noteStuck(s, &t)
 
 	config := &s.record.Config
 	switch {

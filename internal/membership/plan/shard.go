@@ -34,6 +34,8 @@ type shard struct {
 	faultAt time.Duration
 	// courting lists the stand-ins that were asked for a heartbeat since then.
 	courting []*node
+	// missed lists the runs that were stuck in an epoch, until they move again.
+	missed []missedEpoch
 	// awayAt says since when each home node has not been a full member. Only a
 	// promotion clears it, so flapping does not restart the grace period.
 	awayAt map[cluster.NodeName]time.Duration

@@ -1,0 +1,33 @@
+package sim
+
+import "time"
+
+// stickReplica stops one of n's replicas, while the node goes on with its heartbeats and
+// its other chains. The loss of another member then asks it to take an epoch.
+func (w *world) stickReplica(n *node, length time.Duration) {
+	if len(n.latest.replicas) == 0 {
+		return
+	}
+	r := pick(w.random, n.latest.replicas...)
+	length += w.upTo(4 * w.planner.Patience)
+	r.stick(length)
+	if members := r.shard.config.Members; len(members) > 0 && w.chance(0.5) {
+		w.outage(w.byName[pick(w.random, members...).Node], false, w.upTo(length))
+	}
+}
+
+// stick makes the replica lose its messages, and leave its configurations and effects for later.
+func (r *replica) stick(length time.Duration) {
+	r.logf("is stuck for %v", length)
+	r.stuck = r.stuck.extended(r.now, length)
+	r.later(length, r.comeLoose)
+}
+
+func (r *replica) comeLoose() {
+	if r.stuck.covers(r.now) {
+		return
+	}
+	if r.touch(); r.waiting != nil {
+		r.configure(r.waiting)
+	}
+}

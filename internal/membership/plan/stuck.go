@@ -1,0 +1,88 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// An epoch opens only once every member has taken it, which a replica shows by
+// reporting under it. One that does not holds its chain up, however well its node
+// looks. It is replaced in that chain alone, and its node keeps its other places.
+
+// foundingPatience is how many times longer a shard that has never been open
+// waits. Its members make their databases first, all of a node's at once.
+const foundingPatience = 10
+
+// missedEpoch is one that a run was stuck in.
+type missedEpoch struct {
+	peer  cluster.Peer
+	epoch cluster.Epoch
+	at    time.Duration
+}
+
+// took reports whether the member at index i has taken the current epoch.
+func (s *shard) took(i int) bool {
+	config := &s.record.Config
+	return s.claim(s.members[i], config.Members[i].Peer).Epoch == config.Epoch
+}
+
+// stuck reports whether n, which is in contact, has had its time to take the epoch of s.
+// While no member has taken it, the cause is not one member's.
+func (p *Planner) stuck(s *shard, n *node) bool {
+	if s.record.Config.Open || !n.listedCopies || s.took(slices.Index(s.members, n)) {
+		return false
+	}
+	taken := false
+	for i := range s.members {
+		taken = taken || s.took(i)
+	}
+	limit := s.stretch(p.patience()) + p.hiccupLeeway
+	if s.record.lastOpen() == nil {
+		limit *= foundingPatience
+	}
+	if !taken || p.until(s, s.epochAt+limit) {
+		return false
+	}
+	// Reports come before heartbeats, so only a later heartbeat shows that there was none.
+	due := max(s.epochAt, n.steadyAt, p.lastOpening(n, s.epochAt)) + limit
+	if n.heardAt < due && !p.until(s, due) {
+		p.await(s, n)
+	}
+	return n.heardAt >= due
+}
+
+// lastOpening returns when a chain of n last opened an epoch that was published by then.
+// A node that is merely busy keeps working those off.
+func (p *Planner) lastOpening(n *node, publishedBy time.Duration) (at time.Duration) {
+	for _, id := range n.shards {
+		if s := p.shards[id]; s.record.Config.Open && s.epochAt <= publishedBy && slices.Contains(s.members, n) {
+			at = max(at, s.stepAt)
+		}
+	}
+	return at
+}
+
+// noteStuck remembers the stuck members, and forgets the runs that have moved since.
+// One without a copy has nothing to report under, so it is tried again after a while.
+func (p *Planner) noteStuck(s *shard, t *triage) {
+	s.missed = slices.DeleteFunc(s.missed, func(m missedEpoch) bool {
+		n := p.node(m.peer.Node)
+		r, reported := s.report(n)
+		if n.Peer != m.peer || r.Epoch >= m.epoch {
+			return true
+		}
+		return (!reported || r.Erased) && !p.until(s, m.at+p.options.MaxBackoff)
+	})
+	for i, n := range s.members {
+		if t.of[i] == stuck && !s.wasStuck(n) {
+			s.missed = append(s.missed, missedEpoch{n.Peer, s.record.Config.Epoch, p.now})
+		}
+	}
+}
+
+// wasStuck reports whether n would probably hold up another epoch of s.
+func (s *shard) wasStuck(n *node) bool {
+	return slices.ContainsFunc(s.missed, func(m missedEpoch) bool { return m.peer == n.Peer })
+}
