@@ -24,7 +24,9 @@ type health struct {
 	newest   atomic.Pointer[agent.View]
 	member   atomic.Bool // of any chain
 	leaving  atomic.Bool
+	slow     atomic.Bool // in the newest map
 	diskWait atomic.Int64
+	pace     atomic.Pointer[cluster.Pace]
 	// neighbours counts the peers that share a chain with the node.
 	neighbours atomic.Int64
 
@@ -63,12 +65,15 @@ func (n *node) onMap(v *agent.View, changed []*cluster.Config) {
 	}
 	delete(neighbours, n.self)
 	n.mesh.SetNeighbours(neighbours)
+	h.slow.Store(v.Node(n.self.Node).State == cluster.NodeSlow)
+	n.mesh.SetOnTrial(h.slow.Load())
 	h.neighbours.Store(int64(len(neighbours)))
 	h.member.Store(len(h.chains) > 0)
 }
 
 func (n *node) currentHealth() cluster.Health {
-	return cluster.Health{DiskWait: time.Duration(n.health.diskWait.Load()), Cut: n.mesh.Cut(), Leaving: n.health.leaving.Load()}
+	h := &n.health
+	return cluster.Health{DiskWait: time.Duration(h.diskWait.Load()), Cut: n.mesh.Cut(), Leaving: h.leaving.Load(), Pace: h.pace.Load()}
 }
 
 // watch drives the time-outs and samples the disk. It counts ticks, not time,
@@ -76,15 +81,26 @@ func (n *node) currentHealth() cluster.Health {
 func (n *node) watch(ctx context.Context) {
 	ticker := time.NewTicker(mesh.TickEvery)
 	defer ticker.Stop()
+	go n.exercise(ctx)
 	var log, reads, writes diskmeter.Stall
-	for {
+	var pace paceMeter
+	for elapsed := time.Duration(0); ; elapsed += mesh.TickEvery {
 		select {
-		case <-ticker.C:
+		case due := <-ticker.C:
+			pace.lags.Add(time.Since(due))
 		case <-ctx.Done():
 			return
 		}
+		if silence := n.agent.Silence(); silence > 0 {
+			n.mesh.SetSilence(silence)
+		}
 		n.mesh.Tick()
-		n.replicas.Tick()
+		if elapsed%cluster.Tick == 0 {
+			n.replicas.Tick()
+		}
+		if time.Since(pace.at) >= paceEvery-mesh.TickEvery/2 {
+			n.health.pace.Store(n.readPace(&pace))
+		}
 
 		wait := log.Sample(uint64(n.replicas.LastTicket()), uint64(n.log.Synced()), mesh.TickEvery)
 		started, finished := n.storeFS.Reads.Counts()
@@ -94,7 +110,9 @@ func (n *node) watch(ctx context.Context) {
 		if stalled := writes.Sample(started, finished, mesh.TickEvery); n.stores.Starved() {
 			wait = max(wait, stalled)
 		}
-		if was := n.health.diskWait.Swap(int64(wait)); was > 0 || wait > mesh.TickEvery {
+		// Many disks may stall at once, so a long stall is told of less often.
+		was := time.Duration(n.health.diskWait.Swap(int64(wait)))
+		if max(was, wait) >= cluster.Tick && (wait < cluster.Stall/2 || wait%cluster.Tick == 0) {
 			n.agent.Nudge()
 		}
 	}
@@ -108,7 +126,7 @@ func (n *node) handOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	// The pause after the last chain lets the replicas turn their clients away.
-	for member := true; member && ctx.Err() == nil; time.Sleep(mesh.TickEvery) {
+	for member := true; member && ctx.Err() == nil; time.Sleep(cluster.Tick) {
 		member = n.health.member.Load()
 	}
 }

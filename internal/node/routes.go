@@ -4,8 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"syscall"
-	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
@@ -71,14 +69,9 @@ func (n *node) awaitMap(next http.Handler) http.Handler {
 }
 
 func (n *node) serveStats(w http.ResponseWriter, _ *http.Request) {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
 	cores := steal.Read()
 	transport.WriteJSON(w, cluster.Stats{
-		CPUSeconds:    time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		CPUSeconds:    cpuTime().Seconds(),
 		DiskBytes:     n.logFS.Written() + n.storeFS.Written(),
 		PeerWrites:    n.mesh.Writes(),
 		MemoryBudget:  uint64(n.Memory),

@@ -35,6 +35,8 @@ type Health struct {
 	Cut []Peer
 	// Leaving asks for the node's roles to be handed over before it stops.
 	Leaving bool
+	// Pace is nil until the node has measured it. It is never changed.
+	Pace *Pace `json:",omitempty"`
 }
 
 // NodeState is the service's view of a node.
@@ -43,6 +45,7 @@ type NodeState string
 // The states of a node.
 const (
 	NodeUp      NodeState = "up"
+	NodeSlow    NodeState = "slow"
 	NodeStalled NodeState = "stalled"
 	NodeDown    NodeState = "down"
 )

@@ -9,10 +9,9 @@ import (
 	"example.com/catena/internal/membership"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
-	"example.com/catena/internal/replication/mesh"
 )
 
-const tick = mesh.TickEvery
+const tick = cluster.Tick
 
 // serverDefaults returns what a member of the service uses if it is given only the cluster's size.
 func serverDefaults(nodes, shards int) (cluster.Settings, plan.Options, error) {

@@ -46,7 +46,7 @@ type updates struct {
 
 type neighbour struct {
 	other *process
-	// quiet counts ticks without a byte from the other.
+	// quiet counts the mesh's ticks without a byte from the other.
 	quiet int
 }
 
@@ -90,7 +90,7 @@ func (p *process) tickStream() {
 	for i := range p.neighbours {
 		n := &p.neighbours[i]
 		wasSilent := n.quiet >= mesh.SilentTicks
-		if n.quiet++; !p.blocked(link{n.other.node, p.node}, tick) && n.other.findNeighbour(p) >= 0 {
+		if n.quiet += int(tick / mesh.TickEvery); !p.blocked(link{n.other.node, p.node}, tick) && n.other.findNeighbour(p) >= 0 {
 			n.quiet = min(n.quiet, 0)
 		}
 		if wasSilent != (n.quiet >= mesh.SilentTicks) {

@@ -51,6 +51,7 @@ type Agent struct {
 	options Options
 	mirror  mirror
 	clock   atomic.Pointer[reading]
+	silence atomic.Int64
 	trial   trial
 	newMap  wake.Flag
 	workers sync.WaitGroup

@@ -116,6 +116,9 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 		if err == nil && known && down.Heartbeat > 0 {
 			l.agent.paced(down.Heartbeat)
 		}
+		if err == nil && known && down.Silence > 0 {
+			l.agent.silence.Store(int64(down.Silence))
+		}
 		switch {
 		case err != nil:
 		case down.Probe:

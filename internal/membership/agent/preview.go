@@ -15,6 +15,21 @@ type View struct {
 	// Map joins the two when it is first called. That takes time in proportion
 	// to the cluster, and most views are replaced before anyone asks.
 	Map func() *cluster.Map
+
+	// early are the previews' nodes, and whole is the map, which may be nil.
+	early []cluster.Node
+	whole *cluster.Map
+}
+
+// Node returns what Map would say of a node, without the cost of Map.
+func (v *View) Node(name cluster.NodeName) cluster.Node {
+	if i := slices.IndexFunc(v.early, func(n cluster.Node) bool { return n.Name == name }); i >= 0 {
+		return v.early[i]
+	}
+	if v.whole == nil {
+		return cluster.Node{}
+	}
+	return v.whole.Nodes[name]
 }
 
 // ahead merges previews with the map, so that the node is never given a shard's
@@ -60,7 +75,7 @@ func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*clu
 	case m == nil:
 		return nil, changed
 	default:
-		return &View{m.Cluster, m.Settings, func() *cluster.Map { return m }}, changed
+		return &View{m.Cluster, m.Settings, func() *cluster.Map { return m }, nil, m}, changed
 	}
 	d := &cluster.Delta{Cluster: a.last.Cluster, Version: version + 1, Settings: a.last.Settings}
 	for _, n := range a.nodes {
@@ -73,7 +88,7 @@ func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*clu
 		joined := m.With(d)
 		joined.Version = version
 		return joined
-	})}, changed
+	}), d.Nodes, m}, changed
 }
 
 func (a *ahead) take(p *cluster.Delta) (news []*cluster.Config) {

@@ -1,6 +1,12 @@
 package agent
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
+
+// Silence returns how long a neighbour may be silent before the leader wants to know, or zero until one has said.
+func (a *Agent) Silence() time.Duration { return time.Duration(a.silence.Load()) }
 
 // InContact reports whether the node has a stream to a member that leads.
 func (a *Agent) InContact() bool {

@@ -46,10 +46,12 @@ type Hello struct {
 	Registration cluster.Registration `json:"registration"`
 }
 
-// Down is a message from a member. Besides Heartbeat and NotLeader, one of its fields is set.
+// Down is a message from a member. Besides Heartbeat, Silence and NotLeader, one of its fields is set.
 type Down struct {
 	// Heartbeat, if not zero, is the longest gap that the node may leave between messages.
 	Heartbeat time.Duration `json:"heartbeat_ns,omitempty"`
+	// Silence, if not zero, is how long a neighbour may be silent before the node reports that.
+	Silence time.Duration `json:"silence_ns,omitempty"`
 	// Probe asks for a heartbeat now.
 	Probe bool `json:"probe,omitempty"`
 	// Clock is a ping. It has the member's time, in Unix milliseconds.

@@ -38,7 +38,9 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return
 		}
-		if len(message) > 0 {
+		if shard == echoShard {
+			m.hearEcho(from, message)
+		} else if len(message) > 0 {
 			receiver.Deliver(from, shard, message)
 		} else if l := (*m.links.Load())[from]; l != nil {
 			l.promised.Store(uint32(shard))

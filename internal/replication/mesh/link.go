@@ -24,7 +24,7 @@ const (
 	maxRedial = 200 * time.Millisecond
 	// After this much silence the stream is made anew. TCP's own retransmission
 	// backs off for many seconds, which would outlast the cut that caused it.
-	redialTicks = 20
+	redialTicks = 40
 	// A link with fewer bytes than this waiting keeps up. They may be frames sent for later.
 	drained = 16 << 10
 )
@@ -44,9 +44,12 @@ type link struct {
 	refused   atomic.Bool // the last dial showed that the run is gone
 	// promised is what the peer's beat said, if one came since the last tick. See beat.
 	promised atomic.Uint32
+	quality  quality
 
 	// Guarded by the mesh's mutex.
 	neighbour  bool
+	witness    bool // see SetOnTrial
+	silent     bool // quiet was at the limit in the last tick
 	leftSilent bool // it was silent when it ceased to be a neighbour
 	quiet      int  // ticks in which the peer has owed a byte; negative while it is excused
 	excuses    bool // the peer has sent a beat with a promise, so it honours ours
@@ -119,11 +122,11 @@ func (l *link) setNeighbour(neighbour bool) {
 	switch {
 	case neighbour == l.neighbour:
 	case neighbour:
-		if l.quiet = -NewcomerTicks; l.leftSilent {
+		if l.quiet, l.silent = -NewcomerTicks, false; l.leftSilent {
 			l.redial()
 		}
 	default:
-		l.leftSilent = l.quiet >= SilentTicks/2
+		l.leftSilent = l.quiet >= l.mesh.silentTicks/2
 	}
 	l.neighbour = neighbour
 }
@@ -194,6 +197,8 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 	defer hangUp()
 	l.streaming.Store(true)
 	defer l.streaming.Store(false)
+	l.quality.setStream(conn)
+	defer l.quality.setStream(nil)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	// The peer writes nothing here, so a read returns only when the stream is dead.
 	go func() {

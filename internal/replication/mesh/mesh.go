@@ -28,18 +28,20 @@ const Path = "/internal/link"
 
 const (
 	// TickEvery is how often Tick must be called.
-	TickEvery = 50 * time.Millisecond
-	// A neighbour is cut off after this many ticks without a byte from it.
+	TickEvery = cluster.Tick / 2
+	// A neighbour is cut off after this many ticks without a byte from it, until SetSilence says otherwise.
 	// Counting ticks rather than time means that a node which was itself paused
 	// accuses nobody.
-	SilentTicks = 4
+	SilentTicks = 8
+	// A busy link can leave two ticks between bytes.
+	leastSilentTicks = 3
 	// An idle link has a turn at least once in this many ticks. A cut of that link alone is found so much later.
-	// The beat after a lost one must come before the limit on silence, since TCP alone resends too late.
-	longestRound = SilentTicks - 1
+	// The beat after a lost one must come before the limit on silence, since older kernels resend too late.
+	longestRound = SilentTicks - 2
 	// A new neighbour may hear of the chain later than we did.
-	NewcomerTicks = 10
+	NewcomerTicks = 20
 	// A link to a peer that is no neighbour is closed after this long unused.
-	unusedTicks = 200
+	unusedTicks = 400
 )
 
 // Options connect a mesh to its node.
@@ -71,6 +73,7 @@ type Receiver interface {
 type Mesh struct {
 	Options
 	ctx    context.Context
+	began  time.Time
 	writes atomic.Uint64
 
 	// links is replaced as a whole, under mu, so that Send takes no lock.
@@ -78,11 +81,13 @@ type Mesh struct {
 	mu    sync.Mutex
 	// ticks counts the calls of Tick, and round is how many pass between a link's turns.
 	ticks, round int
+	silentTicks  int
+	onTrial      bool
 }
 
 // New returns a mesh whose links last until ctx ends.
 func New(ctx context.Context, o Options) *Mesh {
-	m := &Mesh{Options: o, ctx: ctx}
+	m := &Mesh{Options: o, ctx: ctx, began: time.Now(), silentTicks: SilentTicks}
 	m.links.Store(&map[cluster.Peer]*link{})
 	return m
 }
@@ -109,13 +114,20 @@ func (m *Mesh) SetNeighbours(peers map[cluster.Peer]bool) {
 	}
 }
 
+// SetSilence says how long a neighbour may be silent before it is cut off.
+func (m *Mesh) SetSilence(d time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.silentTicks = max(int(d/TickEvery), leastSilentTicks)
+}
+
 // Cut lists the neighbours that are silent or refuse connections.
 func (m *Mesh) Cut() []cluster.Peer {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var cut []cluster.Peer
 	for p, l := range *m.links.Load() {
-		if l.neighbour && (l.quiet >= SilentTicks || l.refused.Load()) {
+		if l.neighbour && (l.silent || l.refused.Load()) {
 			cut = append(cut, p)
 		}
 	}
@@ -132,9 +144,11 @@ func (m *Mesh) Tick() {
 	m.mu.Lock()
 	m.ticks++
 	for p, l := range *m.links.Load() {
-		wasSilent := l.quiet >= SilentTicks
+		wasSilent := l.silent
 		l.tick(&out)
-		changed = changed || l.neighbour && wasSilent != (l.quiet >= SilentTicks)
+		l.sendEcho(&out)
+		l.silent = l.quiet >= m.silentTicks
+		changed = changed || l.neighbour && wasSilent != l.silent
 		if l.unused > unusedTicks {
 			l.close()
 			m.editLinks(func(links map[cluster.Peer]*link) { delete(links, p) })

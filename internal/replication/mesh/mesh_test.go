@@ -193,7 +193,7 @@ func TestEveryPromiseIsKeptAndSomeNeighbourExpectsAByteInEachTick(t *testing.T) 
 	random := rand.New(rand.NewPCG(1, 0))
 	for neighbours := 1; neighbours <= 9; neighbours++ {
 		for _, load := range []float64{0, 0.1, 0.5, 1} {
-			const ticks = 400
+			const ticks = 420 // a whole number of rounds
 			busy := map[[2]int]bool{}
 			promises := beats(t, neighbours, ticks, func(i, tick int) bool {
 				busy[[2]int{i, tick}] = random.Float64() < load

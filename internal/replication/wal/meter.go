@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/catena/internal/base/gauge"
 )
 
 // Meter has a log's running totals, for monitoring.
@@ -14,6 +16,8 @@ type Meter struct {
 	Records, Padding, Zeros atomic.Uint64
 	// WriteTimes and SyncTimes observe the two steps of each round.
 	WriteTimes, SyncTimes prometheus.Histogram
+	// Rounds has both steps together, for the node's pace.
+	Rounds gauge.Waits
 }
 
 // Meter returns the log's running totals.
@@ -34,6 +38,7 @@ func (m *Meter) countRound(r *round, write, sync time.Duration) {
 	records := int(r.end() - r.start)
 	m.Records.Add(uint64(records))
 	m.Padding.Add(uint64(roundUp(r.size(), r.file.block) - records))
+	m.Rounds.Add(write + sync)
 	m.WriteTimes.Observe(write.Seconds())
 	m.SyncTimes.Observe(sync.Seconds())
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/gauge"
 )
 
 // Progress counts one kind of operation.
@@ -42,7 +44,16 @@ type Meter struct {
 	vfs.FS
 	Reads, Writes Progress
 	written       [len(works)]atomic.Uint64
+	// ReadTimes has the reads at an offset, which are those that calls wait for.
+	ReadTimes gauge.Waits
+	read      atomic.Uint64
 }
+
+// BytesRead counts the bytes of the reads in ReadTimes.
+func (m *Meter) BytesRead() uint64 { return m.read.Load() }
+
+// origin lets a read be timed with the monotonic clock alone, which is the cheaper half of time.Now.
+var origin = time.Now()
 
 func (m *Meter) open(p *Progress, c vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	p.started.Add(1)
@@ -86,7 +97,11 @@ type file struct {
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	f.meter.Reads.started.Add(1)
 	defer f.meter.Reads.finished.Add(1)
-	return f.File.ReadAt(p, offset)
+	began := time.Since(origin)
+	n, err := f.File.ReadAt(p, offset)
+	f.meter.ReadTimes.Add(time.Since(origin) - began)
+	f.meter.read.Add(uint64(n))
+	return n, err
 }
 
 func (f *file) Write(p []byte) (int, error) {

@@ -1,0 +1,43 @@
+package cluster
+
+import "time"
+
+// Tick is how often a node looks at its replicas' time-outs.
+const Tick = 50 * time.Millisecond
+
+// Gauge is one way in which a node can be slow.
+type Gauge int
+
+// The gauges. A node that is slow in one seems slow in later ones too, so the first is the cause.
+const (
+	// Lag is how long the process is kept from running.
+	Lag Gauge = iota
+	// Loss is the share of packets that are lost on most of the node's links.
+	Loss
+	// Trip is the round trip on most of the node's links.
+	Trip
+	// Sync is how long a round of the log takes.
+	Sync
+	// Read is how long a read of a database's file takes.
+	Read
+	Gauges
+)
+
+// String returns the gauge's name in status and metrics.
+func (g Gauge) String() string { return [...]string{"cpu", "loss", "network", "sync", "read"}[g] }
+
+// Range sums up a gauge's last few readings. They are in seconds, but for Loss.
+type Range struct {
+	// Known is set if there has been a reading lately.
+	Known bool `json:"k,omitempty"`
+	// Least is zero until there have been enough readings to show a lasting condition.
+	Least float32 `json:"l,omitempty"`
+	Most  float32 `json:"m,omitempty"`
+}
+
+// Pace is how quickly a node has done its work in about the last second, and how much work that was.
+type Pace struct {
+	Of [Gauges]Range
+	// DiskLoad is the bytes read and written in a second, and CPULoad the share of its cores that the node used.
+	DiskLoad, CPULoad float32
+}

@@ -1,0 +1,36 @@
+package transport
+
+import (
+	"net"
+	"syscall"
+	"time"
+)
+
+// resendAfter is the least time after which TCP sends a lost packet again. The system's 200 ms are as long as a
+// failure may take to find. Kernels refuse less than two of their ticks, of which the longest are 10 ms.
+const resendAfter = 20 * time.Millisecond
+
+// Packets counts what a connection has sent.
+type Packets struct {
+	// Lost counts those that were sent again, and then did not arrive twice. It can fall.
+	Sent, Lost int64
+}
+
+// control runs f on the socket under conn, if there is one that is open.
+func control(conn net.Conn, f func(fd int)) {
+	for {
+		switch c := conn.(type) {
+		case syscall.Conn:
+			if raw, err := c.SyscallConn(); err == nil {
+				_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+			}
+			return
+		case *bufferedConn:
+			conn = c.Conn
+		case interface{ NetConn() net.Conn }:
+			conn = c.NetConn()
+		default:
+			return
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"syscall"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/gauge"
+)
+
+// paceEvery is the period of one reading.
+const paceEvery = 200 * time.Millisecond
+
+// paceMeter works out the node's pace. Only watch uses it.
+type paceMeter struct {
+	lags              gauge.Waits
+	of                [cluster.Gauges]gauge.Recent
+	diskLoad, cpuLoad gauge.Recent
+
+	// The totals at the last reading.
+	at    time.Time
+	bytes uint64
+	cpu   time.Duration
+}
+
+// readPace ends a period.
+func (n *node) readPace(m *paceMeter) *cluster.Pace {
+	trip, loss, linked := n.mesh.Quality()
+	m.of[cluster.Lag].Note(m.lags.Take())
+	m.of[cluster.Loss].Note(loss, linked)
+	m.of[cluster.Trip].Note(trip.Seconds(), linked)
+	m.of[cluster.Sync].Note(n.log.Meter().Rounds.Take())
+	m.of[cluster.Read].Note(n.storeFS.ReadTimes.Take())
+
+	now, bytes, cpu := time.Now(), n.logFS.Written()+n.storeFS.Written()+n.storeFS.BytesRead(), cpuTime()
+	period := now.Sub(m.at).Seconds()
+	m.diskLoad.Note(float64(bytes-m.bytes)/period, true)
+	m.cpuLoad.Note((cpu-m.cpu).Seconds()/period/float64(runtime.GOMAXPROCS(0)), true)
+	m.at, m.bytes, m.cpu = now, bytes, cpu
+
+	pace := &cluster.Pace{DiskLoad: m.diskLoad.Mean(), CPULoad: m.cpuLoad.Mean()}
+	for g := range m.of {
+		pace.Of[g] = m.of[g].Range()
+	}
+	return pace
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// exercise keeps the disk's gauges going while the node has lost its chains for being slow.
+func (n *node) exercise(ctx context.Context) {
+	ticker := time.NewTicker(paceEvery / 4)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if !n.health.slow.Load() || n.health.member.Load() {
+			continue
+		}
+		began := time.Now()
+		if n.tryDisk() == nil {
+			n.log.Meter().Rounds.Add(time.Since(began))
+			n.tryRead()
+		}
+	}
+}
