@@ -17,6 +17,14 @@ groups:
         annotations:
           summary: "{{ $value }} shards have only one full copy"
           description: "One more failure makes them unavailable. Restart nothing that runs."
+      - alert: CatenaShardsInOneRack
+        # Longer than the grace period, after which a stand-in of another rack takes a full copy.
+        expr: max(catena_cluster_shards{condition="one_rack"}) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have all their full copies in one rack"
+          description: "The loss of that rack can lose writes. Start the nodes of the other racks, with their folders."
       - alert: CatenaNoMembershipLeader
         expr: absent(catena_membership_leader == 1)
         for: 1m
@@ -70,6 +78,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} shards still lack a full copy"
+      - alert: CatenaShardsCrowded
+        expr: max(catena_cluster_crowded_shards) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards span fewer racks than they should"
+          description: "They spread by themselves once every rack has a node that is up and has room."
       - alert: CatenaNodesDown
         expr: sum by (rack) (max by (rack, node) (catena_cluster_node_state{state="down"})) > 0
         for: 5m

@@ -17,13 +17,14 @@ const (
 	Whole       Condition = iota
 	Moving                // it has all its full copies, and a joiner
 	Degraded              // it lacks a full copy
+	OneRack               // its full copies share a rack, and it needs two
 	LastCopy              // it has one full copy, and should have more
 	Unavailable           // it takes no writes
 	conditions
 )
 
 func (c Condition) String() string {
-	return [...]string{"whole", "moving", "degraded", "last_copy", "unavailable"}[c]
+	return [...]string{"whole", "moving", "degraded", "one_rack", "last_copy", "unavailable"}[c]
 }
 
 // Condition returns the shard's condition in a cluster with so many replicas.
@@ -33,6 +34,8 @@ func (s *Shard) Condition(replicas int) Condition {
 		return Unavailable
 	case s.Whole:
 		return Whole
+	case s.OneRack:
+		return OneRack
 	case full >= replicas:
 		return Moving
 	case full == 1:
@@ -46,11 +49,12 @@ func (s *Shard) fullMembers() []Member {
 }
 
 // Split divides unavailable shards. Those that are changing have enough full
-// members and wait for none of them, so they need only a new epoch, and no operator.
+// members and wait for none of them nor for a rack, so they need only a new epoch, and no operator.
 func (s *Status) Split(unavailable []*Shard) (stuck, changing []*Shard) {
 	for _, shard := range unavailable {
 		full := shard.fullMembers()
-		if len(full) < s.Settings.MinCopies || slices.ContainsFunc(full, func(m Member) bool { return slices.Contains(shard.WaitsFor, m.Node) }) {
+		awaited := func(m Member) bool { return slices.Contains(shard.WaitsFor, m.Node) }
+		if len(full) < s.Settings.MinCopies || shard.NeedsRack || slices.ContainsFunc(full, awaited) {
 			stuck = append(stuck, shard)
 		} else {
 			changing = append(changing, shard)
@@ -71,7 +75,7 @@ func (s *Status) ByCondition() (groups [conditions][]*Shard) {
 // Troubled lists the shards of which there is something to say, the worst first.
 func (s *Status) Troubled() (shards []*Shard) {
 	groups := s.ByCondition()
-	groups[Whole] = slices.DeleteFunc(groups[Whole], func(shard *Shard) bool { return shard.Problem == "" })
+	groups[Whole] = slices.DeleteFunc(groups[Whole], func(shard *Shard) bool { return shard.Problem == "" && !shard.Crowded })
 	for _, group := range slices.Backward(groups[:]) {
 		shards = append(shards, group...)
 	}
@@ -154,8 +158,10 @@ func (s *Status) Findings() []string {
 		f.disks(s)
 		f.shards(changing, "holds writes back while its chain changes", "hold writes back while their chains change")
 		f.shards(groups[LastCopy], "has only one full copy", "have only one full copy")
+		f.shards(groups[OneRack], "has its full copies in one rack", "have their full copies in one rack")
 		f.shards(groups[Degraded], "takes writes, but lacks a full copy", "take writes, but lack a full copy")
 		f.shards(groups[Moving], "is moving, with all its copies", "are moving, with all their copies")
+		f.shards(s.Crowded(), "spans fewer racks than it should", "span fewer racks than they should")
 		f.shards(slices.DeleteFunc(groups[Whole], func(s *Shard) bool { return s.Problem == "" }), "is whole, with a warning", "are whole, with a warning")
 	case len(s.Shards) == 0:
 		f.add("the membership service is unreachable or has no quorum, and this process has had no map from it yet" + s.lastResort())

@@ -121,9 +121,10 @@ type Shard struct {
 	Open bool `json:"open"`
 	// Available says that it is open and none of its members is known to have failed.
 	Available bool `json:"available"`
-	// Whole says that it is open with all its full members and no joiner.
+	// Whole says that it is open with all its full members, in enough racks, and no joiner.
 	Whole  bool `json:"whole"`
 	Sealed bool `json:"sealed"`
+	Spread
 	// Problem says in plain words what the shard waits for, if anything.
 	Problem  string             `json:"problem,omitempty"`
 	WaitsFor []cluster.NodeName `json:"waits_for,omitempty"`

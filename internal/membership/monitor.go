@@ -52,6 +52,7 @@ func (s *service) collect(scrape monitor.Scrape) {
 	for condition, shards := range status.ByCondition() {
 		scrape.Gauge("cluster_shards", "Shards in this condition.", float64(len(shards)), "condition", admin.Condition(condition).String())
 	}
+	scrape.Gauge("cluster_crowded_shards", "Shards that have all their full copies, in fewer racks than they should.", float64(len(status.Crowded())))
 	kept := status.KeptCopies()
 	for _, n := range status.Nodes {
 		scrape.Gauge("cluster_kept_copies", "Copies that the node keeps because they have writes which their chains lack.",

@@ -132,10 +132,14 @@ func (v *view) judge() {
 		v.Verdict, v.Tone = "Out of disk space", "bad"
 	case len(changing) > 0:
 		v.Verdict, v.Tone = "Chains are changing", "warn"
+	case len(groups[admin.OneRack]) > 0:
+		v.Verdict, v.Tone = "Serving, with full copies in one rack", "warn"
 	case len(groups[admin.LastCopy])+len(groups[admin.Degraded]) > 0:
 		v.Verdict, v.Tone = "Serving, with copies missing", "warn"
 	case len(s.NodesWithDisk(cluster.DiskLow)) > 0:
 		v.Verdict, v.Tone = "Serving, but low on disk space", "warn"
+	case len(s.Crowded()) > 0:
+		v.Verdict, v.Tone = "Serving, from too few racks", "note"
 	case len(s.Findings()) > 0:
 		v.Verdict, v.Tone = "Serving, with all copies", "note"
 	default:
@@ -143,7 +147,7 @@ func (v *view) judge() {
 	}
 	labels := [...]string{
 		admin.Whole: "whole", admin.Moving: "moving", admin.Degraded: "short of a full copy",
-		admin.LastCopy: "with one full copy", admin.Unavailable: "unavailable",
+		admin.OneRack: "in one rack", admin.LastCopy: "with one full copy", admin.Unavailable: "unavailable",
 	}
 	for condition, shards := range groups {
 		v.Legend = append(v.Legend, count{admin.Condition(condition).String(), labels[condition], len(shards)})

@@ -16,6 +16,19 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 9m
         exp_samples: [{labels: 'ALERTS{alertname="CatenaNoMembershipLeader",alertstate="firing",severity="page"}', value: 1}]
+  - name: chains in one rack page after the grace period, and crowded ones get a ticket
+    interval: 1m
+    input_series:
+      - {series: 'catena_cluster_shards{instance="a",condition="one_rack"}', values: 4x20 0x50}
+      - {series: 'catena_cluster_crowded_shards{instance="a"}', values: 9x70}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"CatenaShards.*",alertstate="firing"}', eval_time: 6m, exp_samples: []}
+      - expr: ALERTS{alertname=~"CatenaShards.*",alertstate="firing"}
+        eval_time: 11m
+        exp_samples: [{labels: 'ALERTS{alertname="CatenaShardsInOneRack",alertstate="firing",severity="page"}', value: 1}]
+      - expr: ALERTS{alertname=~"CatenaShards.*",alertstate="firing"}
+        eval_time: 61m
+        exp_samples: [{labels: 'ALERTS{alertname="CatenaShardsCrowded",alertstate="firing",severity="ticket"}', value: 1}]
   - name: a kept copy pages at once
     interval: 1m
     input_series:

@@ -1,0 +1,42 @@
+# A chain needs two racks
+
+## The problem
+
+An outside check of d587147 stopped two of three racks while the membership service kept its quorum. The third rack's nodes stood in for the others and took writes. After the grace period they filled their gaps, and the chains counted as whole. The loss of that rack then took 5,757 of 9,063 acknowledged trades.
+
+Racks were only a cost in the choice of a node. `min-copies` counted disks, and three disks in one rack passed.
+
+## The rule
+
+In a cluster of three racks or more with a `min-copies` of two or more, no epoch whose members share one rack is published, opened or taken for whole. Repairs, moves, recoveries and first chains all end in one function, so the refusal is there. The rest is there so that a chain does not wait needlessly: the spare is taken from another rack, a surplus member stays while it is the second rack, a home never lies in one rack, and a cut costs the member that the chain can do without.
+
+Joiners count, since they log every new write. Older writes were in two racks when they were acknowledged, and those copies stay until the chain is whole.
+
+## Options
+
+These were weighed by argument. Only the chosen ones were built.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| Which racks count | Those with a live node | That is the fault: the failure lifts the rule |
+| | Those with a disk not declared destroyed | `destroyed` is the usual way to hasten a rebuild, and would turn the rule off unnoticed |
+| | Those in the map (chosen) | Only `remove` lifts the rule, and that is a decision about the cluster's shape |
+| How many a chain needs | As many as `min-copies` | With three of each, the loss of one rack would stop everything |
+| | Two (chosen) | It survives any one rack |
+| Two racks | The same rule | The loss of either would stop all writes, so two would be worse than one |
+| An open chain in one rack, from an earlier release or from before the third rack | Seal it | It stops reads too, and makes joiners of all but one member, for no further copy |
+| | Give it a member of another rack at once (chosen) | New writes are safe after one epoch. The copy is throttled as usual, because a new rack's first node may be owed every shard |
+| When old copies go | Once the chain spans all the racks that it could | A rack that is full of old copies could never get room for the new ones |
+| | Once it is whole in two (chosen) | A chain in two racks of three is still shown, as crowded |
+
+If no node of another rack is up, an open chain in one rack goes on until its next fault, since a healthy chain does not ask the service. It is not whole, keeps its old copies, and pages. A restart of any member ends it, so none outlasts an upgrade of the nodes.
+
+A chain that is short of nodes looks for one at every heartbeat. That would have each of thousands of waiting shards search all nodes, so the leader notes instead whether two racks have a usable node, and decides all shards again when that changes.
+
+## What a rebuilt service knows
+
+It learns racks only from the nodes that report. The absent ones count as one more rack until they return or are removed. So one absent rack of three keeps the rule, and two do not.
+
+## Evidence
+
+EVIDENCE
