@@ -39,4 +39,12 @@ It learns racks only from the nodes that report. The absent ones count as one mo
 
 ## Evidence
 
-EVIDENCE
+| Check | d587147 | With the rule |
+|---|---|---|
+| Real processes: six nodes in three racks, and two racks killed | The write is acknowledged | It waits, and says why. One node of a second rack ends the wait, and later writes outlive the first rack |
+| The simulator's check of racks | 115 of 5,000 seeds fail | None of 50,000 |
+| Nine nodes that d587147 left with whole chains in one rack, started with this build | | The shards wait for a second rack, and then spread over all three with their data |
+
+The first version of the test on real processes put `--timeout` before the command. It took the usage error for a write that was held back, which showed when d587147 got past that step. It now requires a retryable or an unknown outcome.
+
+The simulator's operator needed one new step. When destroyed machines leave one living rack of three, it removes them, as the docs say.

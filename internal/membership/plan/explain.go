@@ -211,8 +211,10 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	}
 	if a := s.record.Config.Recovery.Assembly; a != nil {
 		if n := p.node(a.Assembler.Node); p.assembled(s) {
-			e.note("%s has a full copy again, and waits for the %d nodes of min-copies", n.Node, p.settings.MinCopies)
-			p.explainWaitForRack(s, []*node{n}, e)
+			e.note("%s has a full copy again", n.Node)
+			if p.explainWaitForRack(s, []*node{n}, e); !e.NeedsRack {
+				e.note("it waits for the %d nodes of min-copies", p.settings.MinCopies)
+			}
 		} else {
 			e.note("%s is assembling a copy up to entry %v", e.waitFor(n), a.End)
 		}
