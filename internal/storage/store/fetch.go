@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -102,6 +103,8 @@ type page struct {
 	rows       []byte
 	// usedAfter is the last trip after which the call used the page.
 	usedAfter int
+	// next, if set, is a page of the one key past the limit, without its large value.
+	next *page
 }
 
 // expiringID is the search for one ID.
@@ -193,6 +196,7 @@ func (f *fetch) readRows(r *disk.Reader) error {
 
 // readPages reads the first wanted page, and as many others as would fill a reply.
 func (f *fetch) readPages(r *disk.Reader) error {
+	first := f.pagesRead
 	for before := f.size; f.pagesRead < len(f.pages) && f.size-before < wire.MaxMessage; f.pagesRead++ {
 		p := f.pages[f.pagesRead]
 		if err := p.read(f.db.disk, r, f.partition); err != nil {
@@ -201,6 +205,12 @@ func (f *fetch) readPages(r *disk.Reader) error {
 		f.size += len(p.rows)
 	}
 	f.pages = f.pages[:f.pagesRead]
+	for _, p := range f.pages[first:] {
+		if p.next != nil {
+			f.pages, f.size = append(f.pages, p.next), f.size+len(p.next.rows)
+		}
+	}
+	f.pagesRead = len(f.pages)
 	return nil
 }
 
@@ -229,13 +239,22 @@ func (p *page) read(db *disk.DB, r *disk.Reader, partition []byte) error {
 			p.end = bytes.Clone(name)
 			return false, nil
 		}
+		if p.limit > 0 && count == p.limit && packs.IsPointer(stored) {
+			p.end = bytes.Clone(name)
+			p.next = &page{start: p.end, end: append(bytes.Clone(name), 0)}
+			return false, p.next.add(db, key, name, stored)
+		}
 		count++
-		return true, readRow(db, key, stored, p.content, func(v wire.Value, _ bool) {
-			if !p.content {
-				v.Bytes = nil
-			}
-			p.rows = v.Append(wire.AppendBytes(p.rows, name))
-		})
+		return true, p.add(db, key, name, stored)
+	})
+}
+
+func (p *page) add(db *disk.DB, key, name, stored []byte) error {
+	return readRow(db, key, stored, p.content, func(v wire.Value, _ bool) {
+		if !p.content {
+			v.Bytes = nil
+		}
+		p.rows = v.Append(wire.AppendBytes(p.rows, name))
 	})
 }
 

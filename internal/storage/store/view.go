@@ -97,9 +97,9 @@ func (v *view) verdict(space rows.Space, id []byte) ([]byte, error) {
 
 // Scan implements txn.State. It merges the names that memory may have added
 // with the pages read from the disk; where both have a name, memory is newer.
-func (v *view) Scan(start, end []byte, content bool, visit func([]byte, *wire.Value) bool) error {
+func (v *view) Scan(start, end []byte, contents int64, visit func([]byte, *wire.Value) bool) error {
 	applied := v.shard.rows.Added(v.partition.Name, start)
-	stored := diskCursor{view: v, at: start, deadFrom: start, end: end, content: content, changed: applied.Changed}
+	stored := diskCursor{view: v, at: start, deadFrom: start, end: end, content: contents > 0, changed: applied.Changed}
 	if err := stored.next(); err != nil {
 		return err
 	}
@@ -122,15 +122,19 @@ func (v *view) Scan(start, end []byte, content bool, visit func([]byte, *wire.Va
 		value := &stored.value
 		if changed {
 			value = &stored.spare
-			if err := v.Get(name, content, value); err != nil {
+			if err := v.Get(name, stored.content, value); err != nil {
 				return err
 			}
 			if applied.Skip(name); len(uncommitted) > 0 && bytes.Equal(uncommitted[0], name) {
 				uncommitted = uncommitted[1:]
 			}
 		}
-		if value.Kind != wire.Missing && !visit(name, value) {
-			return nil
+		if value.Kind != wire.Missing {
+			if !visit(name, value) {
+				return nil
+			}
+			contents--
+			stored.content = contents > 0
 		}
 		if bytes.Equal(name, stored.name) {
 			v.outdated = v.outdated || value.Kind == wire.Missing

@@ -68,7 +68,7 @@ func (e *Executor) sumRange(op *wire.Op) (sum rangeSum, whole bool, _ error) {
 	size, start := 0, op.Key
 	for more := true; more; {
 		more = false
-		err := e.state.Scan(start, op.Value, false, func(key []byte, v *wire.Value) bool {
+		err := e.state.Scan(start, op.Value, 0, func(key []byte, v *wire.Value) bool {
 			if prefix, deleted := e.deletedPrefix(key); deleted {
 				start = wire.PrefixEnd(prefix)
 				more = start != nil

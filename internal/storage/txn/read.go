@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 
 	"example.com/catena/internal/base/wire"
 )
@@ -86,7 +88,7 @@ func appendPage(b []byte, state State, op *wire.Op, room int) ([]byte, int, erro
 		end.Digest = sum.Digest()
 		return end.Append(b), room, nil
 	}
-	err := state.Scan(op.Key, op.Value, true, func(key []byte, v *wire.Value) bool {
+	err := state.Scan(op.Key, op.Value, cmp.Or(op.N, math.MaxInt64), func(key []byte, v *wire.Value) bool {
 		enough := count == op.N && op.N > 0
 		if enough || 2+len(key)+valueOverhead+len(v.Bytes) > room {
 			if !enough {

@@ -23,14 +23,15 @@ var (
 )
 
 // State is one partition, unchanging for the length of a call. An error from it
-// ends the call, which returns that error and has no effect. Unless content is
-// set, a value's Bytes may be left out. Bytes stay valid until the call's
+// ends the call, which returns that error and has no effect. Unless its content is
+// asked for, a value's Bytes may be left out. Bytes stay valid until the call's
 // results have been used.
 type State interface {
 	// Get sets v to the key's value. A missing key has the zero value.
 	Get(key []byte, content bool, v *wire.Value) error
 	// Scan visits the keys from start up to end (empty: no end) in order, until visit returns false.
-	Scan(start, end []byte, content bool, visit func(key []byte, v *wire.Value) bool) error
+	// Only the first so many contents are needed.
+	Scan(start, end []byte, contents int64, visit func(key []byte, v *wire.Value) bool) error
 }
 
 // Write is a key's final value in a transaction. Its kind is Missing for a delete.
