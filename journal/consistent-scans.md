@@ -25,3 +25,18 @@ The client still sends all guards each time. Pages grow by a 64th of what was re
 | 2 million | 2.6 s | 14.9 s | 292 ms | 3.9 s | 4.7 s | 31 ms |
 
 The report that began this had over 100 s for 2 million keys, which these short keys did not reproduce. `Scan` of 2 million was slower after than before, but the store's scans had been reworked in between and the load varied; with only this change it took 2.8 s, and `ScanAll` 3.1 s. With `--memory 768MiB` the two took 3.6 s and 4.9 s.
+
+## Calls that ended as invalid, or never
+
+The limit of 48 MiB counted all that had been read for a call, and the memo of guards was emptied when it was full. Outside checks found three calls that failed through this, and a reading of the code found four more.
+
+| Call | Cause | Now |
+|---|---|---|
+| A commit with many range guards | A prefix delete in flight in any partition kept every guard from being remembered | Only a change within the guard's range does, and the call is then retryable |
+| A small scan after saves had shrunk | The disk still had the large values | The shard flushes, and the call is retryable |
+| A large scan beside small guards | The 2,001st guard emptied the memo | A quarter is evicted, by rank |
+| Gets under a deleted prefix; guards after one that fails | Values that were read on a guess used up the limit | At the limit, the call drops what it has not used, and reads only what stops it |
+| Many scans in one read | Each looked at its first value after the reply was full | They do not start |
+| Many scans with limits | Each read the large value of the key after its limit | Only that key's name is read |
+
+Evicting the least recently used would still lose a scan's progress to 2,000 small guards between two attempts. A guard's rank is its keys times its call's operations, on top of a floor that rises with each eviction, so an abandoned scan ages out. Scans of one size that together have more than 2,000 guards on one replica can still evict each other.

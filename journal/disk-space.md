@@ -44,6 +44,12 @@ Two things were missing from the first version, which only swapped the file syst
 - A member that waited for space still answered questions, so status called it `up`. It now says that it waits whenever its account is exhausted and a write is under way.
 - Raft keeps its answers in memory until the write returns. At 25 heartbeats a second, a wait of days would have used up the memory. A waiting member now drops pre-votes, and heartbeats that bring no new term. This came from reading the code, and the growth was not measured.
 
+## No inodes
+
+The reserve served every operation that makes a file but two: reusing a file, and taking a lock. Pebble makes a lock file in each checkpoint that it opens, so `verify` or `export` stopped a node whose disk had no inode left.
+
+Covering those was not enough. A checkpoint takes about six inodes and the reserve has 32, and a backup captures all shards before it reads any. In a test, 16 captures used the reserve up and waited for good, with the flushes queued behind them. A checkpoint now fails instead, and only its caller is told. Treating its files as tables would have been simpler, but flushes take the tables' half of the reserve first, and backups of a full disk would then always fail.
+
 ## Known limits
 
 - With another program taking every freed byte between restarts, each restart cost about 2 MiB of the reserve, and the 14th found too little to catch up.

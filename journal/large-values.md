@@ -66,7 +66,7 @@ I kept the square root and a third. Saves are 70% of a player, so a third keeps 
 A later reading of the code found both, and each has a test. Pebble lists an ingested table a moment before its iterators
 see it. So a census could judge a new value by its row's old state and **collect a live save**, and a read during a
 collection could call a sound replica damaged. I had seen the same gap between Pebble and our own look-ups, closed it, and
-taken Pebble itself for atomic. One lock around an ingestion closes both.
+taken Pebble itself for atomic. One lock around an ingestion closed both, but [a third race](ingestion-gap.md) lay in the same gap.
 
 ## Memory
 A flushed save used to stay in the row cache, where the next save made it dead and set off an eviction of everything
