@@ -1,8 +1,10 @@
 # A benchmark of Kestrel's shape
 
-**The reference for this shape is commit caca7e7** (caca7e793c02ac08878623f83c977dbb9005fe44), which added
-`catena bench kestrel`. Nothing in it is tuned for large values. Beside the benchmark, its storage differs from 659e095
-by two metrics, a check at start-up, a share-out of open files, and compactions that give deleted data's space back.
+**The reference for this shape is commit 2ca34e6**, which added [lasting saves](#saves-that-last) and `scripts/kestrel.sh`. It
+has no tuning beyond d587147's. Its storage differs from that by counters, and by three bug fixes (94c454e, d12c591, fc9c931).
+
+The first reference was caca7e7, which added `catena bench kestrel` and had nothing tuned for large values. The figures
+before the section on lasting saves are of that commit.
 
 ## The problem
 The headline was for a million small players in memory. Kestrel's have 75 KB each, and save and log in beside their
@@ -74,3 +76,46 @@ in two runs, so the choice could not be checked there.
 
 Ageing at full speed outran autovacuum, and left the tables at 1.92 times the live data. With a vacuum after each tenth
 they stay at 1.24. The stored function was not tried, since it was slower on the reference trade.
+
+
+## Saves that last
+With 500 realms on a disk, 63% of the saves died before their flush, and a trade wrote 10,300 bytes. Twelve machines at
+Kestrel's own rate wrote 17,200. A node flushes after 768 MiB of log, which is about 13,000 saves at any rate, and only
+5,000 players were online. So a player's saves must lie more than 13,000 saves apart, and the disk has no room for more players.
+
+| Option | Verdict |
+|---|---|
+| One save a visit | Not built. Nothing would die soon after its flush, where five of Kestrel's six saves do |
+| More players online, and saves at random | Not built. By arithmetic a fifth still die with 25,000 online, and more in the hot realms |
+| Smaller flushes | Not built. It would measure another product |
+| Half of the players online, who save in turn over all realms | Chosen. Two saves of a player lie 25,000 apart, as under a game's timer |
+
+Logins then have to be even over the realms too, or a visit to a hot realm would end before its first save. Trades and gets
+stay skewed. With turns and a fixed ring, every save would die in the order of its writing, and whole packs would fall away
+with nothing to collect. So a login picks at random among the offline players.
+
+The price is that five times as many players trade, and that a login finds its player less cold. A store that flushes half
+as often would defeat the turns at 500 realms, and the report's share would show it.
+
+The reference with 500 realms and files in memory, for 20 s each, at a load average of 110. Only the bytes mean anything:
+
+| Trades/s | Saves dead before their flush | Bytes a trade | Log | Padding | Zeros | Packs | Collection | Rows |
+|---|---|---|---|---|---|---|---|---|
+| 40,000 | 0% | 14,700 | 6,010 | 410 | 460 | 5,530 | 2,030 | 270 |
+| 114,000, overloaded | 3% | 14,100 | 5,960 | 80 | 440 | 5,140 | 2,200 | 230 |
+
+The roofline is the log's 6,000, and collection. The zeros are the log's regrowth after the rest before each rate. The share
+is the saves applied less those flushed, so it swings by one flush: a run of 240,000 trades straight after a rest showed 58%.
+
+## The rule on a disk
+Six direct writers with no Catena gave a bare sync a wait over 10 ms in 25 of 48 periods of 10 s at 650 MB/s. A rule for every
+10 s therefore scored the disk's luck. On a disk the whole run's p99 now counts, and the script times a bare sync beside it.
+In memory nothing but the product can stall, and the old rule stays.
+
+## Waves
+A wave's saves go through the trades' own clients, since a game server sends both. They fall due at a fixed rate, so that a quicker
+store does not get a harder wave, and wait rather than being shed. They overwrite the players' real saves, with a size that follows from
+the stamp, so logins and the audit check them with no further code. In a first run at 30,000 trades/s, on the crowded machine, the
+trades' p99 was 194 ms in the waves and 56 outside.
+
+PostgreSQL's driver has the same turns, waves and rule. Its number of shards above was chosen in memory, so `run.sh` now takes a list, to choose it on the disk.

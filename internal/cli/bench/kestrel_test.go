@@ -144,7 +144,10 @@ func TestTheAuditAcceptsANewerSaveOnlyAfterAnUnknownOutcome(t *testing.T) {
 func TestOnlyOnlinePlayersPlayAndOnlyOfflineOnesLogIn(t *testing.T) {
 	b := smallKestrel(t)
 	w := b.newWorkers(&phase{kinds: newAliasTable(b.config.shares()), started: time.Now()})[0]
-	queue := slices.Clone(b.picker.online.windows[0].ring[:10])
+	queue := make([]int, 10)
+	for rank := range queue {
+		queue[rank] = b.picker.online.player(0, rank)
+	}
 	var drawn [kinds]float64
 	for s := newSlot(w); drawn[kindTrade] < 1_000_000; {
 		s.draw(0)

@@ -20,11 +20,13 @@ type online struct {
 }
 
 // A window's positions only rise, and are taken modulo the length of the ring.
+// Trades and gets read it without the mutex, which would bounce between all workers' cores.
 type window struct {
-	mutex sync.Mutex
 	// ring is shuffled, so that a login does not read the keys beside the last one's.
-	ring  []int
-	first int64
+	ring  []atomic.Int32
+	first atomic.Int64
+
+	mutex sync.Mutex
 	// next is where the window starts once the logins in flight have ended.
 	next int64
 	// saver is the position whose turn it is to save.
@@ -37,7 +39,11 @@ type login int64
 func newOnline(realms, players, size, choice int) *online {
 	o := &online{size: size, choice: choice, windows: make([]window, realms)}
 	for i := range o.windows {
-		o.windows[i].ring = rand.Perm(players)
+		ring := make([]atomic.Int32, players)
+		for position, player := range rand.Perm(players) {
+			ring[position].Store(int32(player))
+		}
+		o.windows[i].ring = ring
 	}
 	return o
 }
@@ -49,19 +55,21 @@ func (o *online) lock(realm int) *window {
 	return w
 }
 
-func (w *window) at(position int64) *int { return &w.ring[position%int64(len(w.ring))] }
+func (w *window) place(position int64) *atomic.Int32 { return &w.ring[position%int64(len(w.ring))] }
+func (w *window) at(position int64) int              { return int(w.place(position).Load()) }
 
 // player returns the online player of this rank. Rank 0 has been online longest.
 func (o *online) player(realm, rank int) int {
-	player, _ := o.pair(realm, rank, rank)
-	return player
+	w := &o.windows[realm]
+	return w.at(w.first.Load() + int64(rank))
 }
 
-// pair is like player, but takes both from one position of the window, so that they differ if the ranks do.
+// pair takes two different ranks, and returns two different players. It looks again if a login moves one meanwhile.
 func (o *online) pair(realm, rankA, rankB int) (a, b int) {
-	w := o.lock(realm)
-	defer w.mutex.Unlock()
-	return *w.at(w.first + int64(rankA)), *w.at(w.first + int64(rankB))
+	for a == b {
+		a, b = o.player(realm, rankA), o.player(realm, rankB)
+	}
+	return a, b
 }
 
 // nextAutosave goes round all realms and their online players, so that a player
@@ -70,24 +78,25 @@ func (o *online) nextAutosave() (realm, player int) {
 	realm = int(o.autosaves.Add(1) % int64(len(o.windows)))
 	w := o.lock(realm)
 	defer w.mutex.Unlock()
-	if w.saver++; w.saver < w.first || w.saver >= w.first+int64(o.size) {
-		w.saver = w.first
+	w.saver++
+	if first := w.first.Load(); w.saver < first || w.saver >= first+int64(o.size) {
+		w.saver = first
 	}
-	return realm, *w.at(w.saver)
+	return realm, w.at(w.saver)
 }
 
 func (o *online) startLogin(realm int, random *rand.Rand) (player int, l login) {
 	w := o.lock(realm)
 	defer w.mutex.Unlock()
 	beyond := w.next + int64(o.size)
-	entering, chosen := w.at(beyond), w.at(beyond+random.Int64N(int64(o.choice)))
-	*entering, *chosen = *chosen, *entering
+	entering, chosen := w.place(beyond), w.place(beyond+random.Int64N(int64(o.choice)))
+	entering.Store(chosen.Swap(entering.Load()))
 	w.next++
-	return *entering, login(w.next)
+	return w.at(beyond), login(w.next)
 }
 
 func (o *online) finishLogin(realm int, l login) {
 	w := o.lock(realm)
 	defer w.mutex.Unlock()
-	w.first = max(w.first, int64(l))
+	w.first.Store(max(w.first.Load(), int64(l)))
 }

@@ -118,7 +118,7 @@ func (b *Bench) newWorkers(p *phase) []*worker {
 	var count, inFlight int
 	switch {
 	case b.config.Via != ViaAsync:
-		inFlight = cmp.Or(b.config.InFlight, defaultCallers)
+		inFlight = cmp.Or(b.config.InFlight, max(defaultCallers, len(b.config.Clients)))
 		count = inFlight
 	case p.Rate == 0:
 		inFlight = cmp.Or(b.config.InFlight, peakInFlight)

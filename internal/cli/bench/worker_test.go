@@ -72,3 +72,12 @@ func TestDrawingAndAccountingForATradeAllocatesNothing(t *testing.T) {
 		t.Errorf("%v allocations for each of %d trades", allocations, w.recorder.all.Applied)
 	}
 }
+
+func TestEveryClientGetsABlockingCaller(t *testing.T) {
+	workload := Reference()
+	workload.Via = ViaBlocking
+	b := &Bench{config: Config{Workload: workload, Clients: make([]*catena.Client, 1000)}}
+	if callers := len(b.newWorkers(new(phase))); callers != 1000 {
+		t.Errorf("1000 clients have %d callers", callers)
+	}
+}

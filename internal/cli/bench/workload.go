@@ -40,7 +40,7 @@ type Population struct {
 	HotSpot      float64       `placeholder:"SHARE" help:"Share of the calls that go to one realm, which keeps changing."`
 	HotSpotEvery time.Duration `default:"5s" help:"How often the hot spot moves."`
 	Via          Via           `default:"async" enum:"async,blocking,update,grpc,json" help:"How to call: ${enum}."`
-	InFlight     int           `placeholder:"N" help:"Most calls in progress. With --via other than async, the number of callers (default: 65536 at the peak, or 256 callers)."`
+	InFlight     int           `placeholder:"N" help:"Most calls in progress. With --via other than async, the number of callers (default: 65536 at the peak, or 256 callers and at least one for each client)."`
 	Dataset      string        `placeholder:"NAME" help:"Load the players under this name, or carry on with them if an earlier benchmark has."`
 }
 
