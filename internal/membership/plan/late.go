@@ -110,6 +110,10 @@ func leftOut(h *cluster.Holdings, history cluster.EpochTable) (cluster.Position,
 	for slices.Contains(h.Table, last) && !history.Has(last) {
 		last = cluster.Position{Epoch: h.Table.Owner(last.Seq - 1), Seq: last.Seq - 1}
 	}
+	// The copy's own table may have been trimmed, and then says nothing of the writes in its database.
+	if last.Epoch == 0 {
+		last = h.Database
+	}
 	return last, last.Epoch != 0 && !history.Has(last)
 }
 

@@ -185,6 +185,10 @@ func (p *Planner) salvage(s *shard, t *tally) *cluster.Assembly {
 	best := highest(sources)
 	end := reach(sources, best.Table, best.Last.Seq)
 	table := slices.DeleteFunc(slices.Clone(best.Table), func(opening cluster.Position) bool { return opening.Seq > end.Seq })
+	// The end may be a database that is older than the table reaches. An assembler takes only a snapshot that is on its table.
+	if len(table) == 0 && end.Seq > 0 {
+		table = cluster.EpochTable{end}
+	}
 	return t.order(s, sources, table, end)
 }
 
@@ -220,6 +224,7 @@ func reachable(pieces []piece) []piece {
 }
 
 // reach returns how far, up to limit, the pieces cover table's history without a gap.
+// An assembler can log only the entries that the table speaks of.
 func reach(pieces []piece, table cluster.EpochTable, limit cluster.Seq) cluster.Position {
 	var end cluster.Position
 	var spans []cluster.Span
@@ -229,7 +234,7 @@ func reach(pieces []piece, table cluster.EpochTable, limit cluster.Seq) cluster.
 		}
 		shared := c.sharedWith(table, limit)
 		for _, span := range c.Log {
-			spans = append(spans, cluster.Span{First: span.First, Last: min(span.Last, shared)})
+			spans = append(spans, cluster.Span{First: max(span.First, table.Start()), Last: min(span.Last, shared)})
 		}
 	}
 	slices.SortFunc(spans, func(a, b cluster.Span) int { return cmp.Compare(a.First, b.First) })
