@@ -22,7 +22,7 @@ func TestAnEraResumesAboveEveryEarlierHistory(t *testing.T) {
 			}
 			era = era.Next(generation.FirstEpoch())
 			from := states[random.IntN(len(states))]
-			last := era.Resume(from.era, from.last, random.Uint64())
+			last := Issuer{Era: era}.Resume(Issuer{Era: from.era}, from.last, random.Uint64())
 			if last <= highest {
 				t.Fatalf("seed %d: era %d resumes %+v at %d, and %d was issued", seed, era, from, last, highest)
 			}
@@ -36,7 +36,7 @@ func TestVersionsOutlastAThousandRebuilds(t *testing.T) {
 	era, last := Era(5000), uint64(1)
 	for generation := Generation(1); generation <= 1000; generation++ {
 		next := Era(0).Next(generation.FirstEpoch())
-		resumed := next.Resume(era, last, uint64(generation))
+		resumed := Issuer{Era: next}.Resume(Issuer{Era: era}, last, uint64(generation))
 		if resumed <= last || resumed > math.MaxInt64 {
 			t.Fatalf("generation %d goes from %d to %d", generation, last, resumed)
 		}

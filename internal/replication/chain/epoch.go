@@ -64,8 +64,10 @@ func (r *Replica) epoch() cluster.Epoch {
 	return r.config.Epoch
 }
 
-// Era returns the era in which a replica that is Leading must issue versions.
-func (r *Replica) Era() cluster.Era { return r.config.Era }
+// Issuer names a replica that is Leading, for the versions that it issues.
+func (r *Replica) Issuer() cluster.Issuer {
+	return cluster.Issuer{Era: r.config.Era, Epoch: r.config.Epoch}
+}
 
 // Configure gives the replica the newest configuration of its shard, which it
 // keeps. One from an epoch before any that the replica has seen is ignored.

@@ -84,7 +84,7 @@ func (r *replica) propose() bool {
 	if n := len(w.spare); n > 0 {
 		p.answers, w.spare = w.spare[n-1], w.spare[:n-1]
 	}
-	clock := store.Clock{Wall: time.Now(), Mono: r.set.now(), Window: r.set.settings.Load().IDWindow, Era: r.chain.Era()}
+	clock := store.Clock{Wall: time.Now(), Mono: r.set.now(), Window: r.set.settings.Load().IDWindow, Issuer: r.chain.Issuer()}
 	if doubt := r.set.ClockDoubt; doubt != nil {
 		clock.Doubt = doubt(clock.Wall)
 	}

@@ -50,8 +50,8 @@ func (s *Shard) applyPayload(payload []byte) (entryKind, error) {
 	switch header.kind {
 	case entryHorizon:
 		s.applied.horizon = header.horizon
-	case entryEra:
-		s.applied.horizon, s.applied.era, s.applied.version = header.horizon, header.era, max(s.applied.version, header.version)
+	case entryIssuer:
+		s.applied.horizon, s.applied.issuer, s.applied.version = header.horizon, header.issuer, max(s.applied.version, header.version)
 	}
 	if header.kind == entryRestore {
 		s.clock = header.clock

@@ -25,7 +25,7 @@ const (
 	entryHorizon                // transactions behind a new horizon
 	entryChecksum
 	entryRestore // a RestoreStep
-	entryEra     // as entryHorizon, and the first in an era
+	entryIssuer  // as entryHorizon, and the first of a new head
 )
 
 // ChecksumPayload returns the payload of an entry that makes each replica
@@ -38,8 +38,8 @@ type entryHeader struct {
 	// clock is the head's wall clock. It guides caching and decides nothing.
 	clock   ids.Millis
 	horizon ids.Horizon
-	// version is the one after which the era goes on.
-	era     cluster.Era
+	// version is the one after which the issuer goes on.
+	issuer  cluster.Issuer
 	version wire.Version
 }
 
@@ -51,8 +51,8 @@ func (h *entryHeader) append(b []byte) []byte {
 	switch h.kind {
 	case entryHorizon:
 		b = h.horizon.Append(b)
-	case entryEra:
-		b = binary.AppendUvarint(binary.AppendUvarint(h.horizon.Append(b), uint64(h.era)), uint64(h.version))
+	case entryIssuer:
+		b = binary.AppendUvarint(appendIssuer(h.horizon.Append(b), h.issuer), uint64(h.version))
 	}
 	return b
 }
@@ -65,14 +65,22 @@ func (h *entryHeader) decode(d *wire.Decoder) error {
 	switch h.kind {
 	case entryHorizon:
 		h.horizon.Decode(d)
-	case entryEra:
+	case entryIssuer:
 		h.horizon.Decode(d)
-		h.era, h.version = cluster.Era(d.Uvarint()), wire.Version(d.Uvarint())
+		h.issuer, h.version = decodeIssuer(d), wire.Version(d.Uvarint())
 	case entryTransactions, entryChecksum, entryRestore:
 	default:
 		d.Fail()
 	}
 	return d.Err()
+}
+
+func appendIssuer(b []byte, i cluster.Issuer) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(i.Era)), uint64(i.Epoch))
+}
+
+func decodeIssuer(d *wire.Decoder) cluster.Issuer {
+	return cluster.Issuer{Era: cluster.Era(d.Uvarint()), Epoch: cluster.Epoch(d.Uvarint())}
 }
 
 // fingerprint stands for a request's body. A verdict is one, followed by the encoded outcome.

@@ -20,8 +20,8 @@ type Clock struct {
 	Mono time.Duration
 	// Window is how long expiring IDs are remembered.
 	Window time.Duration
-	// Era is that of the head's configuration.
-	Era cluster.Era
+	// Issuer is the head's era and epoch.
+	Issuer cluster.Issuer
 }
 
 // An entry ends once it has passed fullEntry. So does one whose replies have, since they are held until it commits.
@@ -67,8 +67,8 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 	x.oldest = s.clock - ids.Millis(now.Window.Milliseconds())
 	advanced := s.usable() && o.ticker.Advance(&o.horizon, s.clock-ids.Millis(now.Doubt.Milliseconds()), now.Mono, now.Window)
 	switch {
-	case now.Era > o.era:
-		x.enterEra(now.Era)
+	case now.Issuer.Follows(o.issuer):
+		x.resumeVersions(now.Issuer)
 	case advanced:
 		x.header.kind, x.header.horizon = entryHorizon, o.horizon
 	}
@@ -83,19 +83,21 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 	return x.payload, used
 }
 
-// enterEra moves the versions above those of any lost history. That is logged only
-// with something else, so a shard that has recorded nothing can still take a restore.
-func (x *execution) enterEra(era cluster.Era) {
+// resumeVersions moves the versions above all that earlier heads can have issued. That is logged
+// only with something else, so a shard that has recorded nothing can still take a restore.
+func (x *execution) resumeVersions(issuer cluster.Issuer) {
 	o := &x.overlay
-	o.version = wire.Version(era.Resume(o.era, uint64(o.version), rand.Uint64()))
-	x.header.kind, x.header.horizon, x.header.era, x.header.version = entryEra, o.horizon, era, o.version
+	o.version = wire.Version(issuer.Resume(o.issuer, uint64(o.version), rand.Uint64()))
+	x.header.kind, x.header.horizon, x.header.issuer, x.header.version = entryIssuer, o.horizon, issuer, o.version
 }
 
 // start begins the payload, which stays empty if nothing is recorded.
 func (x *execution) start() {
 	if x.payload == nil {
 		x.payload, x.layer = x.header.append(make([]byte, 0, x.expected)), x.overlay.open()
-		x.overlay.era = max(x.overlay.era, x.header.era)
+		if x.header.kind == entryIssuer {
+			x.overlay.issuer = x.header.issuer
+		}
 	}
 }
 

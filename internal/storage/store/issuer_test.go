@@ -14,7 +14,7 @@ func TestVersionsJumpOnceInAnEra(t *testing.T) {
 	replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 64<<20), "head", "follower")
 	head, follower := replicas[0], replicas[1]
 	head.write(put("kept", []byte("x")))
-	head.clock.Era = 2
+	head.clock.Issuer.Era = 2
 	if o := head.write(add("gold", -1)); o.Status != wire.Refused {
 		t.Fatalf("the era's first request ends as %+v", o)
 	}
@@ -38,7 +38,7 @@ func TestVersionsJumpOnceInAnEra(t *testing.T) {
 func TestAnEraIsEnteredAgainIfItsEntryDidNotCommit(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
 	r.write(add("gold", 1))
-	r.clock.Era = 1
+	r.clock.Issuer.Era = 1
 	r.Execute([]Call{{Request: commitAt(r.clock.Wall, 99, add("gold", 1)).Append(nil)}}, r.clock, func(*Call, []byte) {})
 	r.DropUncommitted()
 	if version := r.write(add("gold", 1)).Version; version <= cluster.VersionGap {
@@ -46,9 +46,30 @@ func TestAnEraIsEnteredAgainIfItsEntryDidNotCommit(t *testing.T) {
 	}
 }
 
+// A forced recovery can bring back what a failed head never committed, in place of what its successors did.
+func TestHeadsOfDifferentEpochsIssueDifferentVersions(t *testing.T) {
+	replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 64<<20), "first", "second", "third")
+	first := replicas[0]
+	first.clock.Issuer.Epoch = 1
+	if version := first.write(add("gold", 1)).Version; version != 1 {
+		t.Errorf("a new shard starts at version %d", version)
+	}
+	shared, highest := first.log, wire.Version(0)
+	for i, r := range replicas {
+		r.catchUp(shared)
+		r.clock.Issuer.Epoch = cluster.Epoch(i + 1)
+		version := r.write(add("gold", 1)).Version
+		r.chill()
+		if next := r.write(add("gold", 1)).Version; version <= highest || next != version+1 {
+			t.Errorf("epoch %d issues %d and %d, after %d", i+1, version, next, highest)
+		}
+		highest = version + 1<<20
+	}
+}
+
 func TestAnIdleShardTakesARestoreInAnyEra(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
-	r.clock.Era = 1
+	r.clock.Issuer.Era = 1
 	if payload, _ := r.Execute(nil, r.clock, nil); payload != nil {
 		t.Fatal("a tick is logged")
 	}

@@ -69,21 +69,21 @@ type meta struct {
 	position cluster.Position
 	// version is the number of the last commit.
 	version wire.Version
-	// era is the one that version belongs to.
-	era     cluster.Era
+	// issuer is the last head that has recorded anything.
+	issuer  cluster.Issuer
 	horizon ids.Horizon
 	origin  Origin
 }
 
-// eraTag precedes a stored era. No Stage has that number, so it cannot be the start of an origin.
-const eraTag = 0xff
+// issuerTag precedes a stored issuer. No Stage has that number, so it cannot be the start of an origin.
+const issuerTag = 0xff
 
 func (m *meta) append(b []byte) []byte {
 	for _, n := range [...]uint64{uint64(m.shard), uint64(m.position.Epoch), uint64(m.position.Seq), uint64(m.version)} {
 		b = binary.AppendUvarint(b, n)
 	}
-	if b = m.horizon.Append(b); m.era != 0 {
-		b = binary.AppendUvarint(append(b, eraTag), uint64(m.era))
+	if b = m.horizon.Append(b); m.issuer != (cluster.Issuer{}) {
+		b = appendIssuer(append(b, issuerTag), m.issuer)
 	}
 	return m.origin.append(b)
 }
@@ -94,8 +94,8 @@ func (m *meta) decode(b []byte) error {
 	m.position = cluster.Position{Epoch: cluster.Epoch(d.Uvarint()), Seq: cluster.Seq(d.Uvarint())}
 	m.version = wire.Version(d.Uvarint())
 	m.horizon.Decode(&d)
-	if ahead := d; ahead.More() && ahead.Byte() == eraTag {
-		m.era = cluster.Era(ahead.Uvarint())
+	if ahead := d; ahead.More() && ahead.Byte() == issuerTag {
+		m.issuer = decodeIssuer(&ahead)
 		d = ahead
 	}
 	if m.origin.decode(&d); d.Err() != nil {

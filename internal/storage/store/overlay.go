@@ -19,9 +19,9 @@ import (
 type overlay struct {
 	// A layer is nil unless it has an entry that is not applied, or being made.
 	older, newer *layer
-	// version, era and horizon are as of the last entry executed.
+	// version, issuer and horizon are as of the last entry executed.
 	version wire.Version
-	era     cluster.Era
+	issuer  cluster.Issuer
 	horizon ids.Horizon
 	ticker  ids.Ticker
 }
@@ -69,7 +69,7 @@ func (o *overlay) begin(applied *meta) {
 		o.older, o.newer = o.newer, nil
 	}
 	if o.older == nil {
-		o.version, o.era, o.horizon = applied.version, applied.era, applied.horizon
+		o.version, o.issuer, o.horizon = applied.version, applied.issuer, applied.horizon
 	}
 }
 
