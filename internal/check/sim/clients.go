@@ -105,6 +105,7 @@ func (r *replica) takeWrite(id requestID) {
 	}
 	counter := r.shard.counter(r.applied.Seq) + uint32(len(r.writes)) + 1
 	at := r.touch().Propose(encodeWrite(id, counter, pick(r.random, 0, 8, 40)))
+	r.shard.stamps[at] = r.nextStamp()
 	r.writes = append(r.writes, pendingWrite{id, at})
 }
 

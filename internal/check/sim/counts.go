@@ -27,6 +27,7 @@ const (
 	Erasures
 	LateNodes
 	KeptCopies
+	LostHistories
 	Halts
 	Rebuilds
 	ProvenShards
@@ -38,7 +39,7 @@ var counterNames = [counters]string{
 	"entries fetched by assemblers",
 	"committed entries", "writes answered", "retries answered", "reads answered", "uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
-	"nodes that a recovery did without", "copies kept under an alarm",
+	"nodes that a recovery did without", "copies kept under an alarm", "recoveries that lost acknowledged writes",
 	"halts of an old service", "rebuilds of the service", "shards that memos vouch for",
 }
 

@@ -55,6 +55,12 @@ func init() {
 
 func (w *world) injectFaults() {
 	w.faulty = true
+	w.startFaults()
+	w.runFor(w.faultTime)
+}
+
+// startFaults strikes again and again, until faulty is cleared.
+func (w *world) startFaults() {
 	gap := w.faultGap / time.Duration(1+len(w.nodes)/50)
 	var loop func()
 	loop = func() {
@@ -64,7 +70,6 @@ func (w *world) injectFaults() {
 		}
 	}
 	w.after(pick(w.random, 0, 2*tick, 2*tick)+w.upTo(2*w.faultGap), loop)
-	w.runFor(w.faultTime)
 }
 
 func (w *world) strike(n *node) {
@@ -220,17 +225,22 @@ func (w *world) swapDisk(n *node, other disk, length time.Duration) bool {
 	if !w.countLoss(n, shards) {
 		return false
 	}
-	w.counts[LostDisks]++
 	w.outage(n, true, length)
+	w.replaceDisk(n, other)
+	for _, s := range shards {
+		w.checkCopies(s)
+	}
+	return true
+}
+
+// replaceDisk gives a stopped node another disk.
+func (w *world) replaceDisk(n *node, other disk) {
+	w.counts[LostDisks]++
 	w.logf("%s gets a disk with the runs %x", n.name, other.runs)
 	n.disk, n.lostRuns = other, w.runs
 	for _, s := range w.shards {
 		s.forgetLeftOut(n)
 	}
-	for _, s := range shards {
-		w.checkCopies(s)
-	}
-	return true
 }
 
 // rollBack puts an old image back. One taken in the same run is the hardest to see through.

@@ -138,12 +138,16 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 		}
 	}
 	if now, was := r.Config.Recovery, s.config.Recovery; now != nil && now.Assembly != nil && (was == nil || was.Assembly == nil) {
-		s.everForced = s.everForced || slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool { return w.byName[m.Node].declaredDestroyed })
+		s.forced = s.forced || w.restsOnWord(r)
+		s.everForced = s.everForced || s.forced && !r.Rebuilt
 		w.noteLeftOut(s, r)
+		if s.forced && s.beyond {
+			w.followAssembly(s, r)
+		}
 	}
 	for _, a := range r.Alarms {
 		n := w.byName[a.Node]
-		if len(s.givenUp) == 0 && !s.everForced && !w.doubtedByRebuild(r, n, a) {
+		if len(s.givenUp) == 0 && !s.everForced && !s.beyond && !w.doubtedByRebuild(r, n, a) {
 			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {
@@ -185,7 +189,7 @@ func (w *world) answerAlarm(s *shard, n *node) {
 			if !slices.Contains(p.Explain(s.id).KeptBy, n.name) {
 				return nil, nil
 			}
-			if w.faulty && !s.tolerates(n, &w.settings) {
+			if w.faulty && !s.beyond && !s.tolerates(n, &w.settings) {
 				return nil, errors.New("the chain cannot spare the copy yet")
 			}
 			change, err := p.Discard(n.name, &s.id)

@@ -27,6 +27,8 @@ type replica struct {
 	stuck   period
 	waiting *cluster.Config
 
+	// observed is the last commit point that was checked. The one that a run starts with may be of a lost history.
+	observed cluster.Seq
 	applied  cluster.Position
 	flushing bool
 	// snapshotJob is the copy under way or staged, or zero.
@@ -38,7 +40,7 @@ type replica struct {
 }
 
 func (p *process) open(c *shardCopy) *replica {
-	r := &replica{process: p, shard: c.shard, stored: c, applied: c.database}
+	r := &replica{process: p, shard: c.shard, stored: c, observed: c.database.Seq, applied: c.database}
 	if p.timed {
 		r.chain = chain.New(c.shard.id, p.peer, c.recovered(), r)
 	} else {

@@ -11,6 +11,10 @@ import (
 // entries. It runs before anyone can act on them.
 func (r *replica) observeCommit() {
 	s, progress := r.shard, r.chain.Progress()
+	if progress.Commit == r.observed {
+		return
+	}
+	r.observed = progress.Commit
 	for seq := s.committed() + 1; seq <= progress.Commit; seq++ {
 		e, logged := r.stored.entry(seq)
 		if !logged {
@@ -41,6 +45,7 @@ func (r *replica) record(e cluster.Entry) {
 		if counter++; result != counter {
 			r.failf("entry %v of shard %d was executed against another history: counter %d, not %d", e.Position, s.id, result, counter)
 		}
+		r.checkVersion(e.Position)
 		if s.seqOf[id-1] = e.Seq; r.drill != nil {
 			r.drill.noteWrite(s, id, r.config.Epoch)
 		}
@@ -49,7 +54,8 @@ func (r *replica) record(e cluster.Entry) {
 		r.logf("commits %v", e.Position)
 	}
 	r.counts[Commits]++
-	s.history = append(s.history, committed{e, r.config.Epoch, counter})
+	c := committed{e, r.config.Epoch, counter, s.position(e.Seq - 1)}
+	s.history, s.everCommitted[e.Position] = append(s.history, c), &c
 }
 
 // checkAppend sees a lost commit at once: a later epoch gives its number to another entry.
@@ -94,6 +100,7 @@ func (r *replica) checkApply(e cluster.Entry) {
 }
 
 func (r *replica) checkInstall() {
+	r.checkKept(r.shard, func(l leftOutWrite) bool { return l.at.Seq <= r.stored.database.Seq })
 	switch {
 	case r.staged == nil || r.installing:
 		r.failf("%v installs a snapshot of shard %d that is not staged", r.peer, r.shard.id)
@@ -120,7 +127,7 @@ func (r *replica) checkRead(read pendingRead) {
 }
 
 func (r *replica) checkReport(report cluster.Report) {
-	if report.Alarm != "" {
+	if report.Alarm != "" && !r.shard.beyond {
 		r.failf("%v raises an alarm for shard %d within the contract: %s", r.peer, r.shard.id, report.Alarm)
 	}
 	if report.Damaged && !r.stored.damaged {
@@ -154,6 +161,9 @@ func (w *world) checkConfig(s *shard, c *cluster.Config) {
 
 // checkCopies sees that nothing but the failures so far has cost a committed entry a copy.
 func (w *world) checkCopies(s *shard) {
+	if s.beyond {
+		return
+	}
 	var copies []*shardCopy
 	for _, n := range w.nodes {
 		if c := n.disk.copyOf(s); c != nil {

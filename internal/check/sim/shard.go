@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -11,10 +12,16 @@ type shard struct {
 	id cluster.ShardID
 	// config is the newest that the service has published.
 	config *cluster.Config
+	// epochAt is when its epoch began, and opened has the members of the last that opened.
+	epochAt time.Duration
+	opened  []cluster.Member
 	// unopened has the members of each chain since the last that opened.
 	unopened [][]cluster.Member
 	// history holds the committed entries, from number one.
 	history []committed
+	// everCommitted also has those of the histories that were lost.
+	everCommitted map[cluster.Position]*committed
+	versions
 	// seqOf gives each request's entry, from request one, or zero.
 	seqOf []cluster.Seq
 
@@ -29,8 +36,10 @@ type shard struct {
 	missing int
 	// givenUp has the nodes that the operator has ever let a recovery do without.
 	givenUp []*node
-	// everForced is set once a recovery may have rested on an operator's word of another kind.
-	everForced bool
+	// beyond is set once the faults have left the contract.
+	beyond bool
+	// forced is set from a recovery that may rest on an operator's word until an epoch opens, and everForced for good.
+	forced, everForced bool
 	// leftOut has the writes on their disks that a recovery did not take in.
 	leftOut []leftOutWrite
 	// answers has the reports of holdings that have reached the latest leader.
@@ -42,6 +51,14 @@ type committed struct {
 	// in is the epoch that committed the entry.
 	in      cluster.Epoch
 	counter uint32
+	follows cluster.Position
+}
+
+func newShard(id cluster.ShardID) *shard {
+	return &shard{
+		id: id, config: &cluster.Config{}, everCommitted: map[cluster.Position]*committed{},
+		versions: versions{stamps: map[cluster.Position]stamp{}, issued: map[uint64]cluster.Position{}},
+	}
 }
 
 func (s *shard) committed() cluster.Seq { return cluster.Seq(len(s.history)) }
@@ -82,7 +99,7 @@ func (s *shard) with(n *node) []*node {
 // tolerates reports whether the contract covers the loss of n's disk on top of the
 // failures so far. There may be f. A node that is late, by however long, is not one.
 func (s *shard) tolerates(n *node, settings *settings) bool {
-	return len(s.with(n))+s.missing < settings.cluster.Replicas
+	return !s.beyond && len(s.with(n))+s.missing < settings.cluster.Replicas
 }
 
 // whole reports whether the chain is whole in fact, and not only in the service's eyes.
@@ -108,6 +125,7 @@ func (w *world) observeConfig(c *cluster.Config) {
 	w.checkConfig(s, c)
 	w.checkRacks(s, c)
 	if c.Epoch > s.config.Epoch {
+		s.epochAt = w.now
 		if w.counts[Epochs]++; w.drill != nil {
 			w.drill.noteEpoch(s)
 		}
@@ -128,7 +146,8 @@ func (w *world) observeConfig(c *cluster.Config) {
 	}
 	s.config = c
 	if c.Open {
-		s.unopened = nil
+		s.unopened, s.opened, s.forced = nil, c.Members, false
+		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return s.hasCommitted(l.at) })
 	} else if len(c.Members) > 0 {
 		s.unopened = append(s.unopened, c.Members)
 	}

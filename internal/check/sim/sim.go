@@ -9,7 +9,7 @@
 //
 // Drill runs a fixed script in the same world, and times the repairs.
 //
-// Disks are lost only within the contract: see shard.tolerates.
+// Until then disks are lost only within the contract: see shard.tolerates. Some runs go on beyond it: see exceedContract.
 package sim
 
 import (
@@ -50,6 +50,9 @@ func Run(o Options) Result {
 		w.startClients()
 		w.injectFaults()
 		w.settle()
+		if w.chance(0.4) {
+			w.exceedContract()
+		}
 	})
 	return Result{Counts: w.counts, Elapsed: w.now, Err: err}
 }
@@ -86,7 +89,7 @@ func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 	w := &world{settings: s, random: random, trace: trace, byName: map[cluster.NodeName]*node{}, cuts: map[link]period{}}
 	w.logf("%+v", s)
 	for id := range s.cluster.Shards {
-		w.shards = append(w.shards, &shard{id: cluster.ShardID(id), config: &cluster.Config{}})
+		w.shards = append(w.shards, newShard(cluster.ShardID(id)))
 	}
 	w.startService()
 	for range s.nodeCount {

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+)
+
+// Some runs end beyond the contract: so many disks are lost or old that shards go on only
+// on an operator's word, and without acknowledged writes. Two promises are left. A node that was asked keeps
+// such writes until the operator discards them, and no version that the lost history issued comes again.
+
+// exceedContract strikes a settled cluster a few times, among the usual faults, and lets it settle again.
+func (w *world) exceedContract() {
+	w.logf("the faults go beyond the contract")
+	for _, s := range w.shards {
+		s.beyond = true
+	}
+	w.faulty, w.faultTime = true, w.faultTime/2
+	w.faultGap *= pick[time.Duration](w.random, 1, 4)
+	w.startClients()
+	w.startFaults()
+	w.forceRecoveries()
+	for round := range pick(w.random, 1, 2, 3) {
+		for _, n := range w.nodes {
+			// An image from an earlier round takes a disk back into a history that has been lost since.
+			if round == 0 || w.chance(0.5) {
+				n.image = n.disk.clone()
+			}
+		}
+		w.runFor(w.upTo(w.faultLength) + tick)
+		// This node may leave its chains, and so be a former member with writes that the images lack.
+		if w.chance(0.5) {
+			w.outage(pick(w.random, w.nodes...), true, w.darkness())
+			w.runFor(w.upTo(w.faultLength) + 6*tick)
+		}
+		w.ruinDisks()
+		w.runFor(w.faultTime)
+	}
+	w.settle()
+}
+
+// darkness draws an absence that may end at any step of a recovery, or outlast several.
+func (w *world) darkness() time.Duration {
+	return w.upTo(pick(w.random, w.faultTime, w.faultTime, 4*w.faultTime))
+}
+
+// ruinDisks cuts all power. One member of each chain keeps its disk, so that the loss can be
+// noticed, and mostly stays dark. The other disks may come back empty or old.
+func (w *world) ruinDisks() {
+	ruined := func(m cluster.Member) bool { return !w.byName[m.Node].kept(m.Run) }
+	if w.stateLost || slices.ContainsFunc(w.shards, func(s *shard) bool { return !s.config.Open || slices.ContainsFunc(s.config.Members, ruined) }) {
+		return
+	}
+	var spared []*node
+	for _, s := range w.shards {
+		isSpared := func(m cluster.Member) bool { return slices.Contains(spared, w.byName[m.Node]) }
+		if !slices.ContainsFunc(s.config.Members, isSpared) {
+			spared = append(spared, w.byName[pick(w.random, s.config.Members...).Node])
+		}
+	}
+	w.logf("fault: power cut that ruins disks")
+	w.failService(nil, tick)
+	for _, n := range w.nodes {
+		switch {
+		case n.latest.dead:
+		case slices.Contains(spared, n):
+			w.outage(n, true, pick(w.random, tick, w.darkness(), w.darkness(), w.darkness()))
+		default:
+			w.outage(n, true, w.upTo(2*tick))
+			if w.chance(0.9) {
+				w.replaceDisk(n, pick(w.random, disk{}, n.image.clone(), n.image.clone()))
+			}
+		}
+	}
+}
+
+// forceRecoveries has an impatient operator end the wait of any shard whose last chain has stopped.
+func (w *world) forceRecoveries() {
+	w.after(w.upTo(8*tick), w.forceRecoveries)
+	s := pick(w.random, w.shards...)
+	w.order(func(p *plan.Planner) (*plan.Change, error) {
+		running := slices.ContainsFunc(s.opened, func(m cluster.Member) bool { return w.process(m.Peer) != nil })
+		if running || s.config.Recovery == nil || s.config.Recovery.Assembly != nil {
+			return nil, nil
+		}
+		absent, waited := p.Explain(s.id).RecoversWithout, w.now-s.epochAt
+		switch {
+		case len(absent) > 0 && w.chance(0.4):
+			return unlessRefused(p.RecoverWithout([]string{string(pick(w.random, absent...))})), nil
+		case len(absent) > 0 && w.chance(0.6):
+			return unlessRefused(p.DeclareDestroyed(pick(w.random, absent...))), nil
+		case waited < 2*w.planner.Patience:
+		case !w.service.state.Shard(s.id).AcceptLoss:
+			return unlessRefused(p.AcceptLoss(s.id)), nil
+		case !w.faulty && waited > patience/4:
+			// Every node may have writes that it must keep, so that none can assemble a copy.
+			s.epochAt = w.now
+			w.start(w.addNode())
+		}
+		return nil, nil
+	})
+}
+
+// restsOnWord reports whether an operator's word may stand in for something in the recovery that r orders.
+func (w *world) restsOnWord(r *plan.ShardRecord) bool {
+	destroyed := slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool { return w.byName[m.Node].declaredDestroyed })
+	return destroyed || r.AcceptLoss || r.Rebuilt || len(r.Without) > 0
+}
+
+// followAssembly makes the history that of a forced recovery, and notes who has the acknowledged writes that it lacks.
+func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
+	before := s.history
+	s.adopt(r.Config.Recovery.Assembly, r.Config.Epoch)
+	lost := slices.DeleteFunc(slices.Clone(before), func(c committed) bool { return s.hasCommitted(c.Position) })
+	if !slices.ContainsFunc(lost, func(c committed) bool { return len(c.Payload) > 0 }) {
+		return
+	}
+	w.logf("shard %d loses the entries from %v on", s.id, lost[0].Position)
+	w.counts[LostHistories]++
+	for _, name := range r.Config.Recovery.Asked {
+		n := w.byName[name]
+		stored := n.disk.copyOf(s)
+		if stored == nil || w.heardLostDisk(s, r, n) {
+			continue
+		}
+		absorbed := slices.IndexFunc(lost, func(c committed) bool { return c.Position == stored.database })
+		for i, c := range lost {
+			if e, _ := stored.entry(c.Seq); len(c.Payload) > 0 && (e.Position == c.Position || i <= absorbed) {
+				s.leftOut = append(s.leftOut, leftOutWrite{n, c.Position, r.Config.Epoch})
+			}
+		}
+	}
+}
+
+// adopt replaces the history with the committed entries that lead to the assembly's end. They may be of one that was lost before.
+func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
+	last := a.End
+	for last.Seq > 0 && s.everCommitted[last] == nil {
+		last = cluster.Position{Epoch: a.Table.Owner(last.Seq - 1), Seq: last.Seq - 1}
+	}
+	history := make([]committed, last.Seq)
+	clear(s.seqOf)
+	for ; last.Seq > 0; last = s.everCommitted[last].follows {
+		c := *s.everCommitted[last]
+		if c.in = seal; s.hasCommitted(last) {
+			c.in = s.history[last.Seq-1].in
+		}
+		if history[last.Seq-1] = c; len(c.Payload) > 0 {
+			id, _ := decodeWrite(c.Payload)
+			s.seqOf[id-1] = last.Seq
+		}
+	}
+	s.history = history
+}
