@@ -53,3 +53,5 @@ Five seeds failed over left-out writes. None lost one.
 For the first I considered ending a discard only on a report of the erasure. A new leader would never hear that report.
 
 The exemption at first counted an answer once it was sent. With a planted fault that marks no node as late, it then missed seed 1459, whose answer had gone to an earlier leader. It now counts only answers that reached the latest leader. Three planted faults (admit a late node unchecked, mark none as late, switch off `wouldLose`) fail 354, 338 and 62 of 4,000 seeds, as many as under the old checks.
+
+Later checks found that each kind of operator's word had holes of its own: see [forced recoveries](forced-recoveries.md).
