@@ -179,3 +179,27 @@ func TestOnlyAForcedRecoveryBeginsAnEra(t *testing.T) {
 		w.want(w.config(0).Era == cluster.Era(era), "recovery %d ends in era %d", era, w.config(0).Era)
 	}
 }
+
+func TestADatabaseBelowATrimmedTableCountsAsWrites(t *testing.T) {
+	opening := cluster.Position{Epoch: 5, Seq: 52}
+	h := &cluster.Holdings{Table: cluster.EpochTable{opening}, Database: opening, Last: opening}
+	if _, lost := leftOut(h, cluster.EpochTable{{Epoch: 8, Seq: 1}}); !lost {
+		t.Error("an empty history passes for one with the database's writes")
+	}
+}
+
+func TestASalvageBelowATrimmedTableEndsOnItsOwnTable(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	s, database := w.planner.shards[0], cluster.Position{Epoch: 9, Seq: 26}
+	answers := &tally{forced: true, pieces: []piece{
+		{s.members[0], &cluster.Holdings{}},
+		{s.members[1], &cluster.Holdings{
+			Table: cluster.EpochTable{{Epoch: 9, Seq: 19}}, Database: database, Log: []cluster.Span{{First: 27, Last: 27}}, Last: cluster.Position{Epoch: 9, Seq: 27},
+		}},
+		{s.members[2], &cluster.Holdings{
+			Table: cluster.EpochTable{{Epoch: 11, Seq: 33}}, Log: []cluster.Span{{First: 33, Last: 39}}, Last: cluster.Position{Epoch: 11, Seq: 39},
+		}},
+	}}
+	a := w.planner.salvage(s, answers)
+	w.want(a != nil && a.End == database && a.History(20).Has(a.End), "the assembly is %+v", a)
+}
