@@ -119,3 +119,18 @@ the stamp, so logins and the audit check them with no further code. In a first r
 trades' p99 was 194 ms in the waves and 56 outside.
 
 PostgreSQL's driver has the same turns, waves and rule. Its number of shards above was chosen in memory, so `run.sh` now takes a list, to choose it on the disk.
+
+## What the generator can offer
+Against a throwaway server that answered at once, with no logins, at a load average of 60 or more:
+
+| Its cores | Offered | Answered | Its CPU µs a trade | p99, ms |
+|---|---|---|---|---|
+| 4 | 150,000 | 150,000 | 20 | 15 |
+| 4 | 350,000 | 236,000 | 17 | Overloaded |
+| 8 | 150,000 | 150,000 | 37 | 4.1 |
+| 8 | 350,000 | 349,000 | 21 | 12 |
+
+So 350,000 needs eight cores or more. The p99s include waits for cores that others were using. In a profile against real nodes, about half of the time was the client's.
+
+1,000 clients with one blocking caller each ran, but made only 3,200 small trades/s on four crowded cores. The clients' watchers took 30% of
+the generator's CPU, and polls of the map and their new connections about as much. That is the client's to mend, and the benchmark does not hide it.
