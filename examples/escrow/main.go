@@ -46,10 +46,10 @@ func run(ctx context.Context, client *catena.Client, id string, out io.Writer) e
 		}
 	}
 	left, err := trade.Recover(ctx, client, alice.Realm)
-	if err != nil {
-		return err
-	}
 	fmt.Fprintf(out, "finished %d trades of earlier runs\n", left)
+	if err != nil {
+		fmt.Fprintln(out, "left for a later run:", err)
+	}
 
 	sold, err := trade.Run(ctx, client, &trade.Trade{ID: id, Buyer: alice, Seller: bob, Item: "sword", Price: 100})
 	if err != nil {

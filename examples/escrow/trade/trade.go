@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"unicode/utf8"
 
 	"example.com/catena"
 )
@@ -58,15 +59,39 @@ func (t *Trade) step(name string) catena.ID {
 	return catena.NamedID(fmt.Sprintf("trade %q %q %s", t.Buyer.Realm, t.ID, name))
 }
 
+// check refuses a trade that could be opened but not finished, since its price would stay in escrow.
+func (t *Trade) check() error {
+	if t.Price < 0 {
+		return fmt.Errorf("the price %d is negative", t.Price)
+	}
+	for _, field := range []struct{ name, text string }{
+		{"trade's ID", t.ID}, {"item", t.Item},
+		{"buyer's realm", t.Buyer.Realm}, {"buyer's name", t.Buyer.Name},
+		{"seller's realm", t.Seller.Realm}, {"seller's name", t.Seller.Name},
+	} {
+		// The record is JSON, which would change any other bytes.
+		if field.text == "" || !utf8.ValidString(field.text) {
+			return fmt.Errorf("the %s, %q, is empty or is not UTF-8", field.name, field.text)
+		}
+	}
+	// A key for stock is longer than the one for gold, and a partition has the limit of a key.
+	for _, name := range []string{t.Seller.Realm, t.Seller.Stock(t.Item), t.Buyer.Stock(t.Item)} {
+		if len(name) > catena.MaxKeySize {
+			return fmt.Errorf("the name %.40q... is over the limit of %d bytes", name, catena.MaxKeySize)
+		}
+	}
+	// Step 2's ID is the longest.
+	if id := t.step("decide").String(); len(id) > catena.MaxIDSize {
+		return fmt.Errorf("the request ID %s is over the limit of %d bytes", id, catena.MaxIDSize)
+	}
+	return nil
+}
+
 // Run carries a trade out, and reports whether the item was sold. After an
 // error, run it again or leave it to Recover.
 func Run(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
-	if t.Price < 0 {
-		return false, fmt.Errorf("the price %d is negative", t.Price)
-	}
-	// Step 2's ID is the longest. If it were over the limit, the price would be stuck in escrow.
-	if id := t.step("decide").String(); len(id) > catena.MaxIDSize {
-		return false, fmt.Errorf("the request ID %s is over the limit of %d bytes", id, catena.MaxIDSize)
+	if err := t.check(); err != nil {
+		return false, err
 	}
 	record, err := json.Marshal(t)
 	if err != nil {
@@ -76,31 +101,46 @@ func Run(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
 	if opened, err := applied(s.Commit(ctx, open)); !opened {
 		return false, err
 	}
-	return finish(ctx, s, t)
+	return finish(ctx, s, t, record)
 }
 
-func finish(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
+func finish(ctx context.Context, s Store, t *Trade, record []byte) (sold bool, _ error) {
 	decide := catena.NewTxn(t.Seller.Realm).WithID(t.step("decide")).Spend(t.Seller.Stock(t.Item), 1).Add(t.Seller.Gold(), t.Price)
 	sold, err := applied(s.Commit(ctx, decide))
+	if errors.Is(err, catena.ErrInvalid) {
+		// The seller cannot be asked, however often we try.
+		return cancel(ctx, s, t, record)
+	}
 	if err != nil {
 		return false, err
 	}
-	return sold, settle(ctx, s, t, sold)
+	return sold, settle(ctx, s, t, record, sold)
 }
 
 // Cancel settles an open trade without asking the seller. If the seller has
 // sold already, that stands. If not, Resolve sees to it that they never will.
 func Cancel(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
-	sold, err := applied(s.Resolve(ctx, t.Seller.Realm, t.step("decide")))
+	record, err := json.Marshal(t)
 	if err != nil {
 		return false, err
 	}
-	return sold, settle(ctx, s, t, sold)
+	return cancel(ctx, s, t, record)
+}
+
+func cancel(ctx context.Context, s Store, t *Trade, record []byte) (sold bool, _ error) {
+	sold, err := applied(s.Resolve(ctx, t.Seller.Realm, t.step("decide")))
+	// No request can ever have run in a partition, or under an ID, that is not valid.
+	impossible := errors.Is(err, catena.ErrInvalid) && !errors.Is(err, catena.ErrWrongCluster)
+	if err != nil && !impossible {
+		return false, err
+	}
+	return sold, settle(ctx, s, t, record, sold)
 }
 
 // settle needs no named ID: the record exists once, so only one attempt can find it.
-func settle(ctx context.Context, s Store, t *Trade, sold bool) error {
-	txn := catena.NewTxn(t.Buyer.Realm).Require(catena.Exists(Pending + t.ID)).Delete(Pending + t.ID)
+// It is refused if the record is of another trade, whose price or seller may differ.
+func settle(ctx context.Context, s Store, t *Trade, record []byte, sold bool) error {
+	txn := catena.NewTxn(t.Buyer.Realm).Require(catena.ValueIs(Pending+t.ID, record)).Delete(Pending + t.ID)
 	if sold {
 		txn.Add(t.Buyer.Stock(t.Item), 1)
 	} else {
@@ -113,22 +153,33 @@ func settle(ctx context.Context, s Store, t *Trade, sold bool) error {
 	return err
 }
 
-// Recover finishes the pending trades of a realm's buyers, and returns how many there were.
+// Recover finishes the pending trades of a realm's buyers, and returns how many it finished.
+// One that fails does not hold up the others, and the error names each.
 func Recover(ctx context.Context, s Store, realm string) (finished int, _ error) {
+	var failures []error
 	for item, err := range s.Scan(ctx, realm, catena.Prefix(Pending)) {
-		var t Trade
-		if err == nil {
-			err = json.Unmarshal(item.Bytes, &t)
-		}
-		if err == nil {
-			_, err = finish(ctx, s, &t)
-		}
 		if err != nil {
-			return finished, err
+			return finished, errors.Join(append(failures, err)...)
 		}
-		finished++
+		if err := recoverOne(ctx, s, realm, item); err != nil {
+			failures = append(failures, fmt.Errorf("%q: %w", item.Key, err))
+		} else {
+			finished++
+		}
 	}
-	return finished, nil
+	return finished, errors.Join(failures...)
+}
+
+func recoverOne(ctx context.Context, s Store, realm string, pending catena.Item) error {
+	var t Trade
+	if err := json.Unmarshal(pending.Bytes, &t); err != nil {
+		return err
+	}
+	if t.Buyer.Realm != realm || Pending+t.ID != pending.Key {
+		return errors.New("the record belongs under another realm or key")
+	}
+	_, err := finish(ctx, s, &t, pending.Bytes)
+	return err
 }
 
 // applied turns the two final outcomes into an answer. Any other decides nothing, and stays an error.
