@@ -19,8 +19,10 @@ type call struct {
 	kind     wire.Kind
 	// inDoubt says that an attempt may have arrived whose outcome is not known.
 	inDoubt bool
-	request []byte
-	id      ID
+	// deliberate is the field of that name in wire.Request.
+	deliberate bool
+	request    []byte
+	id         ID
 
 	// A call with neither callback is a blocking one, whose caller waits on finished.
 	onResult   func(Result, error)
@@ -65,7 +67,7 @@ func (k *call) blocking() bool { return k.onResult == nil && k.onSnapshot == nil
 // start checks and encodes a request, and queues the call. After an error the call is gone.
 func (c *Client) start(ctx context.Context, k *call, b *body, now time.Time) error {
 	request := wire.Request{
-		Kind: k.kind, Partition: view(b.partition), Name: view(k.id.name), Expiring: k.id.uuid,
+		Kind: k.kind, Deliberate: k.deliberate, Partition: view(b.partition), Name: view(k.id.name), Expiring: k.id.uuid,
 		Guards: b.guards, Ops: b.ops,
 	}
 	if err := request.Check(); err != nil {

@@ -96,6 +96,9 @@ func NewClient(addresses string, options *Options) (*Client, error) {
 	if c.options.Timeout < 0 {
 		return nil, fmt.Errorf("the timeout %v is negative", c.options.Timeout)
 	}
+	if pin := c.options.ClusterID; pin != "" && strings.TrimSpace(pin) == "" {
+		return nil, fmt.Errorf("the cluster ID %q is blank", pin)
+	}
 	c.options.Timeout = cmp.Or(c.options.Timeout, DefaultTimeout)
 	if c.options.Network == nil {
 		c.options.Network = &transport.Network{}

@@ -37,8 +37,8 @@ func (c *Client) CommitAsync(ctx context.Context, t *Txn, done func(Result, erro
 // returned or would have, or else cancels the ID for good and returns
 // ErrRefused with ReasonCancelled. After ErrUnknown, call it again.
 func (c *Client) Resolve(ctx context.Context, partition string, id ID) (Result, error) {
-	if id.IsZero() {
-		return Result{}, invalid(id, "there is no ID to resolve")
+	if err := id.check(); err != nil {
+		return Result{}, err
 	}
 	// Failing to ask must not read as "the write did not happen".
 	return c.write(ctx, &Txn{body: body{partition: partition}, id: id, inDoubt: true}, wire.KindResolve)
@@ -68,12 +68,12 @@ func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind
 	if t.id.IsZero() {
 		t.id = expiringIDAt(now)
 	}
-	switch {
-	case t.flaw != "":
+	if t.flaw != "" {
 		return invalid(t.id, t.flaw)
-	case t.id == NamedID(""):
-		return invalid(t.id, "the request ID is empty")
 	}
-	k.kind, k.id, k.inDoubt = kind, t.id, t.inDoubt
+	if err := t.id.check(); err != nil {
+		return err
+	}
+	k.kind, k.id, k.inDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
 	return c.start(ctx, k, &t.body, now)
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // ID makes a write take effect once, however often and from wherever it is
-// sent. IDs are unique within a partition. The zero ID is no ID.
+// sent. IDs are unique within a partition. The zero ID is no ID, and a call
+// that is given it is invalid.
 type ID struct {
 	kind idKind
 	name string
@@ -30,6 +31,17 @@ const (
 // NamedID returns an ID of the caller's choice, such as "order-8812", of 1 to
 // 128 bytes. The cluster remembers it for good.
 func NamedID(name string) ID { return ID{kind: namedID, name: name} }
+
+// emptyID stands for an ID that the caller meant to give and left unset.
+var emptyID = NamedID("")
+
+// check refuses an ID that the caller left unset.
+func (id ID) check() error {
+	if id.IsZero() || id == emptyID {
+		return invalid(id, "the request ID is empty: it is the zero ID, or has no name")
+	}
+	return nil
+}
 
 // ExpiringID returns the ID for a UUID of version 7. The cluster remembers it
 // for its id-window, counted from the time in the UUID.

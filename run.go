@@ -43,6 +43,9 @@ func (r *Run) Delete(key string) { r.txn.Delete(key) }
 // DeletePrefix is Txn.DeletePrefix.
 func (r *Run) DeletePrefix(prefix string) { r.txn.DeletePrefix(prefix) }
 
+// ClearPartition is Txn.ClearPartition.
+func (r *Run) ClearPartition() { r.txn.ClearPartition() }
+
 // Move is Txn.Move.
 func (r *Run) Move(from, to string) { r.txn.Move(from, to) }
 

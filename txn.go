@@ -23,7 +23,8 @@ const (
 )
 
 // Txn is a list of operations on one partition, which Commit runs in order,
-// all or none. Its methods copy their arguments and return the Txn.
+// all or none. It needs at least one operation or guard. Its methods copy their
+// arguments and return the Txn.
 //
 // A Txn is one request with one ID, so committing it again replays the first
 // outcome. Reset makes it a new request and keeps its buffers. It is not safe
@@ -35,6 +36,9 @@ type Txn struct {
 	isRun bool
 	// inDoubt says that an earlier Commit of this ID ended unknown.
 	inDoubt bool
+	// meant says that the caller chose a body which unset values would also make.
+	// blankPrefix says that a prefix was empty, which no other choice excuses.
+	meant, blankPrefix bool
 	// flaw says why the request is invalid, where its encoding does not show it.
 	flaw string
 }
@@ -56,8 +60,12 @@ func (t *Txn) Reset(partition string) *Txn {
 	return t
 }
 
-// WithID sets the request ID. Without one, t gets an expiring ID.
+// WithID sets the request ID. Without this call, t gets an expiring ID. The
+// zero ID makes the request invalid, since a repeat would not be recognised.
 func (t *Txn) WithID(id ID) *Txn {
+	if id.IsZero() {
+		id = emptyID
+	}
 	t.id, t.inDoubt = id, t.inDoubt && id == t.id
 	return t
 }
@@ -90,9 +98,16 @@ func (t *Txn) SetCounter(key string, n int64) *Txn {
 // Delete removes key, if it exists.
 func (t *Txn) Delete(key string) *Txn { return t.add(&wire.Op{Code: wire.OpDelete, Key: view(key)}) }
 
-// DeletePrefix removes every key that starts with prefix. The empty prefix is the whole partition.
+// DeletePrefix removes every key that starts with prefix. An empty prefix makes the request invalid.
 func (t *Txn) DeletePrefix(prefix string) *Txn {
+	t.blankPrefix = t.blankPrefix || prefix == ""
 	return t.add(&wire.Op{Code: wire.OpDeletePrefix, Key: view(prefix)})
+}
+
+// ClearPartition removes every key of the partition. Its request IDs stay.
+func (t *Txn) ClearPartition() *Txn {
+	t.meant = true
+	return t.add(&wire.Op{Code: wire.OpDeletePrefix})
 }
 
 // Move renames a key. It is refused if from is missing or to exists.
@@ -130,6 +145,8 @@ func (t *Txn) Guard(conditions ...Condition) *Txn {
 	t.guards = appendConditions(t.guards, conditions)
 	return t
 }
+
+func (t *Txn) isEmpty() bool { return len(t.guards)+len(t.ops) == 0 }
 
 func (t *Txn) add(op *wire.Op) *Txn {
 	t.ops = op.Append(t.ops)

@@ -27,9 +27,10 @@ func (c *Client) Update(ctx context.Context, partition string, fn func(*Run) err
 // UpdateWithID is Update under the caller's ID, so that it can be repeated
 // from any process. If the ID has an outcome already, that is returned,
 // whatever fn does now. Otherwise an error from fn cancels the ID for good.
+// The zero ID is invalid, and fn does not run.
 func (c *Client) UpdateWithID(ctx context.Context, partition string, id ID, fn func(*Run) error) (Result, error) {
-	if id.IsZero() {
-		return c.Update(ctx, partition, fn)
+	if err := id.check(); err != nil {
+		return Result{}, err
 	}
 	u := update{client: c, partition: partition, id: id, shared: true}
 	return u.loop(ctx, fn)
@@ -124,6 +125,8 @@ func (u *update) once(ctx context.Context, fn func(*Run) error) (_ Result, confl
 
 func (u *update) commit(ctx context.Context, run *Run) (_ Result, conflict bool, err error) {
 	run.txn.WithID(u.id).AsRun().inDoubt = u.inDoubt
+	// A function that has decided to do nothing has that decision recorded.
+	run.txn.meant = run.txn.meant || run.txn.isEmpty()
 	result, err := u.client.Commit(ctx, &run.txn)
 	e, failed := errors.AsType[*Error](err)
 	switch {

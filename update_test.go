@@ -25,10 +25,16 @@ func buy(run *Run) error {
 
 func counter(n int64) wire.Value { return wire.Value{Kind: wire.Counter, Version: 3, Counter: n} }
 
+// beginUpdate calls Update for the zero ID.
 func beginUpdate(t *testing.T, id ID, fn func(*Run) error) (*pending, *fakeNode) {
 	f := newFakeCluster(t, 1, 1)
 	c := f.client(nil)
-	return begin(t, func(ctx context.Context) (Result, error) { return c.UpdateWithID(ctx, "p", id, fn) }), f.nodes[0]
+	return begin(t, func(ctx context.Context) (Result, error) {
+		if id.IsZero() {
+			return c.Update(ctx, "p", fn)
+		}
+		return c.UpdateWithID(ctx, "p", id, fn)
+	}), f.nodes[0]
 }
 
 func TestRunsShareOneID(t *testing.T) {

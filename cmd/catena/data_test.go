@@ -118,7 +118,7 @@ func testScans(s shell) {
 func testTransactions(s shell) {
 	const trade = `{"partition": "txns", "ops": [
 		{"key": "bob/gold", "add": 60},
-		{"key": "alice/gold", "add": -60, "floor": 0}]}`
+		{"key": "alice/gold", "spend": 60}]}`
 	file := filepath.Join(s.TempDir(), "trade.json")
 	s.must(os.WriteFile(file, []byte("\ufeff\r\n"+strings.ReplaceAll(trade, "\n", "\r\n")), 0o600))
 	s.ok("add", "txns", "alice/gold", "100")

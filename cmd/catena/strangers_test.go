@@ -74,8 +74,9 @@ func TestNothingGoesToAnotherCluster(t *testing.T) {
 		commit := func(node, pin string) (named string, _ error) {
 			ctx, call := connect.NewClientContext(right.ctx)
 			call.RequestHeader().Set("Catena-Cluster", pin)
+			check := &api.Operation{Subject: &api.Operation_Key{Key: "k"}, Action: &api.Operation_Exists{Exists: true}}
 			_, err := api.NewCatenaClient(http.DefaultClient, "http://"+node, protocol).
-				Commit(ctx, &api.CommitRequest{Partition: "p", RequestId: &api.CommitRequest_Id{Id: "pinned"}})
+				Commit(ctx, &api.CommitRequest{Partition: "p", RequestId: &api.CommitRequest_Id{Id: "pinned"}, Ops: []*api.Operation{check}})
 			return call.ResponseHeader().Get("Catena-Cluster"), err
 		}
 		if named, err := commit(ours.Nodes()[0].Address, id); err != nil || named != id {

@@ -83,7 +83,7 @@ func testReaders(s shell, c *testcluster.Cluster) {
 		if connect.CodeOf(commit) != connect.CodePermissionDenied || connect.CodeOf(resolve) != connect.CodePermissionDenied {
 			s.Errorf("a reader's commit got %v, and its resolve %v", commit, resolve)
 		}
-		if r, err := gateway.Read(s.ctx, &api.ReadRequest{Partition: "roles", Guards: []*api.Operation{add}}); r.GetOutcome() != api.Outcome_INVALID {
+		if r, err := gateway.Read(s.ctx, &api.ReadRequest{Partition: "roles", Guards: []*api.Operation{add}}); api.Failure[*api.ReadResponse](err).GetOutcome() != api.Outcome_INVALID {
 			s.Errorf("a change among a read's guards got %v, %v", r, err)
 		}
 		if r, err := gateway.Read(s.ctx, &api.ReadRequest{Partition: "roles", Get: []string{"gold"}}); err != nil || r.GetItems()[0].GetCounter() != 5 {

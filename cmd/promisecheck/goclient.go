@@ -105,6 +105,7 @@ type writer interface {
 	Spend(key string, n int64)
 	Delete(key string)
 	DeletePrefix(prefix string)
+	ClearPartition()
 	Move(from, to string)
 	Require(conditions ...catena.Condition)
 }
@@ -117,6 +118,7 @@ func (w txnWriter) AddWithin(key string, n, lo, hi int64) { w.txn.AddWithin(key,
 func (w txnWriter) Spend(key string, n int64)             { w.txn.Spend(key, n) }
 func (w txnWriter) Delete(key string)                     { w.txn.Delete(key) }
 func (w txnWriter) DeletePrefix(prefix string)            { w.txn.DeletePrefix(prefix) }
+func (w txnWriter) ClearPartition()                       { w.txn.ClearPartition() }
 func (w txnWriter) Move(from, to string)                  { w.txn.Move(from, to) }
 func (w txnWriter) Require(all ...catena.Condition)       { w.txn.Require(all...) }
 
@@ -133,7 +135,11 @@ func addOp(w writer, o op) {
 	case "delete":
 		w.Delete(o.Key)
 	case "delete_prefix":
-		w.DeletePrefix(o.Key)
+		if o.Key == "" {
+			w.ClearPartition()
+		} else {
+			w.DeletePrefix(o.Key)
+		}
 	case "move_to":
 		w.Move(o.Key, o.To)
 	default:

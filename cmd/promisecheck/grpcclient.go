@@ -37,10 +37,14 @@ func exchange[In, Out proto.Message](ctx context.Context, c *call, request In, m
 		c.Reply = reply{Outcome: "NOT_IN_SCHEMA", Op: -1, Message: err.Error()}
 		return
 	}
-	response, err := method(ctx, request)
+	success, err := method(ctx, request)
+	response, code := proto.Message(success), connect.Code(0)
 	if err != nil {
+		response, code = detailOf(err), connect.CodeOf(err)
+	}
+	if response == nil {
 		c.Reply = reply{Outcome: unknown, Op: -1, Message: err.Error()}
-		if code := connect.CodeOf(err); code == connect.CodeInvalidArgument && connect.IsWireError(err) {
+		if code == connect.CodeInvalidArgument && connect.IsWireError(err) {
 			c.Reply.Outcome = invalid
 		}
 		return
@@ -51,5 +55,26 @@ func exchange[In, Out proto.Message](ctx context.Context, c *call, request In, m
 		c.Reply = reply{Outcome: "UNREADABLE", Op: -1, Message: fmt.Sprint(response)}
 		return
 	}
+	if code != codeOf[answer.Outcome] {
+		c.Reply = reply{Outcome: "WRONG_STATUS", Op: -1, Message: fmt.Sprint(code, " ", response)}
+		return
+	}
 	answer.record(c)
+}
+
+// codeOf has the documented gRPC code of each outcome but applied, whose code is zero.
+var codeOf = map[string]connect.Code{
+	refused: connect.CodeFailedPrecondition, conflict: connect.CodeAborted, invalid: connect.CodeInvalidArgument,
+	retryable: connect.CodeUnavailable, unknown: connect.CodeUnknown, tooOld: connect.CodeOutOfRange,
+}
+
+// detailOf returns the response in an error, or nil.
+func detailOf(err error) proto.Message {
+	if response := api.Failure[*api.CommitResponse](err); response != nil {
+		return response
+	}
+	if response := api.Failure[*api.ReadResponse](err); response != nil {
+		return response
+	}
+	return nil
 }

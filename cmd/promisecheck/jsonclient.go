@@ -29,6 +29,8 @@ type jsonItem struct {
 
 type jsonReply struct {
 	Outcome, Reason, Message string
+	// Code is set if the node turned the request away before it ran.
+	Code string
 
 	Op       *int
 	Version  uint64 `json:",string"`
@@ -44,18 +46,28 @@ type jsonReply struct {
 	}
 }
 
+// statusOf has the documented HTTP status of each outcome.
+var statusOf = map[string]int{
+	applied: http.StatusOK, refused: http.StatusUnprocessableEntity, conflict: http.StatusConflict, invalid: http.StatusBadRequest,
+	retryable: http.StatusServiceUnavailable, unknown: http.StatusInternalServerError, tooOld: http.StatusGone,
+}
+
 func (j jsonRoute) name() string { return j.url("") }
 
 func (j jsonRoute) send(ctx context.Context, c *call) {
 	status, text, err := j.post(ctx, "/v1/"+c.Kind, []byte(show(requestOf(c))))
 	var answer jsonReply
-	switch {
-	case status == http.StatusBadRequest:
-		c.Reply = reply{Outcome: invalid, Op: -1, Message: string(text)}
-	case err != nil || status != http.StatusOK:
+	switch unreadable := json.Unmarshal(text, &answer); {
+	case err != nil, answer.Outcome == "" && status != http.StatusOK && status != http.StatusBadRequest:
 		c.Reply = reply{Outcome: unknown, Op: -1, Message: fmt.Sprint(status, err)}
-	case json.Unmarshal(text, &answer) != nil:
+	case unreadable != nil:
 		c.Reply = reply{Outcome: "UNREADABLE", Op: -1, Message: string(text)}
+	case answer.Code != "" && status == http.StatusBadRequest:
+		c.Reply = reply{Outcome: invalid, Op: -1, Message: string(text)}
+	case answer.Code != "":
+		c.Reply = reply{Outcome: answer.Outcome, Op: -1, Message: string(text)}
+	case status != statusOf[answer.Outcome]:
+		c.Reply = reply{Outcome: "WRONG_STATUS", Op: -1, Message: fmt.Sprint(status, " ", string(text))}
 	default:
 		answer.record(c)
 	}
@@ -150,7 +162,7 @@ func toJSON(ops []op) []object {
 				fields["floor"], fields["ceiling"] = o.Floor, o.Ceiling
 			}
 		case "spend":
-			fields["add"], fields["floor"] = -o.N, 0
+			fields[o.Kind] = o.N
 		case "delete", "exists":
 			fields[o.Kind] = true
 		case "absent":
@@ -160,7 +172,9 @@ func toJSON(ops []op) []object {
 		case "version_is":
 			fields[o.Kind] = strconv.FormatUint(o.Version, 10)
 		case "delete_prefix":
-			fields = object{o.Kind: o.Key}
+			if fields = (object{o.Kind: o.Key}); o.Key == "" {
+				fields = object{"clear_partition": true}
+			}
 		case "range_is":
 			fields = object{o.Kind: object{"start": o.Page.Start, "end": o.Page.coveredEnd(), "digest": o.Page.Digest}}
 		}

@@ -29,7 +29,7 @@ func (l *workload) checkLimits() error {
 	m.names()
 	m.sizes()
 	m.json(l.jsonAt(l.addresses[0]))
-	m.commit("a delete of the partition", applied, m.txn().DeletePrefix(""))
+	m.commit("a delete of the partition", applied, m.txn().ClearPartition())
 	return errors.Join(m.failures...)
 }
 
@@ -69,6 +69,9 @@ func (m *limits) names() {
 	m.commit("an empty partition", badRequest, catena.NewTxn("").Put("k", nil))
 	id := catena.NamedID("kept")
 	m.commit("a negative price", badRequest, m.txn().WithID(id).Spend("n", -1))
+	m.commit("an empty prefix", badRequest, m.txn().WithID(id).DeletePrefix(""))
+	m.commit("an empty commit", badRequest, m.txn().WithID(id))
+	m.commit("the zero ID", badRequest, m.txn().WithID(catena.ID{}).Delete("k"))
 	m.commit("the ID of an invalid request", applied, m.txn().WithID(id).Spend("n", 999))
 	m.commit("a second spending of the same 999", refused+" BELOW_FLOOR", m.txn().Spend("n", 1))
 
@@ -113,7 +116,8 @@ func (m *limits) json(route jsonRoute) {
 	}{
 		{"/v1/commit", start, http.StatusBadRequest, `"code"`},
 		{"/v1/commit", start + `, "id": "j", "opps": []}`, http.StatusBadRequest, `"message"`},
-		{"/v1/commit", start + `, "ops": [{"key": "k", "put": "v"}]}`, http.StatusOK, invalid},
+		{"/v1/commit", start + `, "ops": [{"key": "k", "put": "v"}]}`, http.StatusBadRequest, invalid},
+		{"/v1/commit", start + `, "id": "j", "ops": [{"key": "k", "spend": -1}]}`, http.StatusBadRequest, "negative"},
 		{"/v1/commit", start + `, "id": "j", "ops": [{"key_bytes": "/w==", "put_bytes": "/gA="}]}`, http.StatusOK, applied},
 		{"/v1/commit", start + `, "id": "k", "ops": [{"key": "k", "add": -5, "floor": null}]}`, http.StatusBadRequest, "ops[0].floor"},
 		{"/v1/read", start + `, "get_bytes": ["/w=="]}`, http.StatusOK, `"/gA="`},

@@ -27,7 +27,9 @@ type commands struct {
 	Put     putCommand     `cmd:"" group:"Data" help:"Store a value."`
 	Get     getCommand     `cmd:"" group:"Data" help:"Print a value."`
 	Add     addCommand     `cmd:"" group:"Data" help:"Add to a counter, and print its new value."`
+	Spend   spendCommand   `cmd:"" group:"Data" help:"Take an amount from a counter unless it has less, and print its new value."`
 	Delete  deleteCommand  `cmd:"" group:"Data" help:"Delete a key, or all keys with a prefix."`
+	Clear   clearCommand   `cmd:"" group:"Data" help:"Delete every key of a partition."`
 	Scan    scanCommand    `cmd:"" group:"Data" help:"Print keys and their values, in order."`
 	Txn     txnCommand     `cmd:"" group:"Data" help:"Commit a transaction that is given as JSON."`
 	Resolve resolveCommand `cmd:"" group:"Data" help:"Print the outcome of a request ID, or cancel the ID for good."`

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
@@ -22,9 +25,14 @@ type clusterFlags struct {
 	transport.Network `embed:""`
 }
 
-// AfterApply lets an ID come from a file, with its line end.
-func (f *clusterFlags) AfterApply() error {
+// AfterApply lets an ID come from a file, with its line end. It refuses one
+// that is given and empty, as from an unset variable, rather than drop the pin.
+func (f *clusterFlags) AfterApply(command *kong.Context) error {
 	f.ClusterID = cluster.ID(strings.TrimSpace(string(f.ClusterID)))
+	given := slices.ContainsFunc(command.Flags(), func(flag *kong.Flag) bool { return flag.Name == "cluster-id" && flag.Set })
+	if given && f.ClusterID == "" {
+		return errors.New("--cluster-id or CATENA_CLUSTER_ID is empty; give the ID that `catena status` prints, or leave it unset")
+	}
 	return nil
 }
 

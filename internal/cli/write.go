@@ -42,7 +42,7 @@ func (c *putCommand) Run(ctx context.Context, console *Console) (err error) {
 
 type addCommand struct {
 	keyArgs `embed:""`
-	N       amount  `arg:"" help:"The amount, which may be negative."`
+	N       amount  `arg:"" help:"The amount, which may be negative. To pay a price, use spend."`
 	Min     *amount `env:"-" placeholder:"M" help:"Refuse if the result would be less than this."`
 	Max     *amount `env:"-" placeholder:"M" help:"Refuse if the result would be more than this."`
 
@@ -57,17 +57,32 @@ func (c *addCommand) Run(ctx context.Context, console *Console) error {
 	if c.Max != nil {
 		ceiling = int64(*c.Max)
 	}
-	result, err := c.commit(ctx, catena.NewTxn(c.Partition).AddWithin(c.Key, int64(c.N), floor, ceiling))
+	return console.printCounter(c.commit(ctx, catena.NewTxn(c.Partition).AddWithin(c.Key, int64(c.N), floor, ceiling)))
+}
+
+type spendCommand struct {
+	keyArgs `embed:""`
+	N       amount `arg:"" help:"The amount, which may not be negative."`
+
+	writeFlags `embed:""`
+}
+
+func (c *spendCommand) Run(ctx context.Context, console *Console) error {
+	return console.printCounter(c.commit(ctx, catena.NewTxn(c.Partition).Spend(c.Key, int64(c.N))))
+}
+
+// printCounter prints the new value of a write's one counter, or returns its error.
+func (c *Console) printCounter(result catena.Result, err error) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(console.Out, result.Counters[0])
+	_, err = fmt.Fprintln(c.Out, result.Counters[0])
 	return err
 }
 
 type deleteCommand struct {
 	keyArgs `embed:""`
-	Prefix  bool `env:"-" help:"Delete every key that starts with <key>."`
+	Prefix  bool `env:"-" help:"Delete every key that starts with <key>, which may not be empty."`
 
 	writeFlags `embed:""`
 }
@@ -80,6 +95,17 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		t.Delete(c.Key)
 	}
 	_, err := c.commit(ctx, t)
+	return err
+}
+
+type clearCommand struct {
+	Partition string `arg:"" help:"The partition, such as a realm."`
+
+	writeFlags `embed:""`
+}
+
+func (c *clearCommand) Run(ctx context.Context) error {
+	_, err := c.commit(ctx, catena.NewTxn(c.Partition).ClearPartition())
 	return err
 }
 

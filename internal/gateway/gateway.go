@@ -1,8 +1,9 @@
 // Package gateway serves the calls of the schema in proto/ as gRPC and as JSON
 // over HTTP, by making them through the Go client.
 //
-// A request that can be decoded and is permitted always gets a response with a
-// typed outcome. Any other gets a protocol error, and then nothing has happened.
+// Only an applied write or an answered read is a success. Any other outcome is
+// an error that carries the response. A request that cannot be decoded or is not
+// permitted gets a bare error, and then nothing has happened.
 // No content type is accepted that a web page can send without a preflight.
 package gateway
 
@@ -35,9 +36,9 @@ func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory 
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
 	route := func(short, procedure string, h http.Handler) {
-		h = explainMisuse(checkCluster(own, room.admit(h)))
-		mux.Handle(short, h)
-		mux.Handle(procedure, h)
+		h = checkCluster(own, room.admit(h))
+		mux.Handle(short, explainMisuse(plainFailures(h)))
+		mux.Handle(procedure, explainMisuse(h))
 	}
 	route("/v1/commit", api.CatenaCommitProcedure, connect.NewUnaryHandlerSimple(api.CatenaCommitProcedure, s.Commit, options))
 	route("/v1/read", api.CatenaReadProcedure, connect.NewUnaryHandlerSimple(api.CatenaReadProcedure, s.Read, options))
@@ -87,9 +88,9 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 		err = s.client.CommitAsync(ctx, txn, func(r catena.Result, err error) { done <- CommitResponse(r, err) })
 	}
 	if err != nil {
-		return CommitResponse(catena.Result{}, err), nil
+		return conclude(CommitResponse(catena.Result{}, err))
 	}
-	return <-done, nil
+	return conclude(<-done)
 }
 
 func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
@@ -104,9 +105,9 @@ func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespo
 		})
 	}
 	if err != nil {
-		return readResponse(req, catena.Snapshot{}, err), nil
+		return conclude(readResponse(req, catena.Snapshot{}, err))
 	}
-	return <-done, nil
+	return conclude(<-done)
 }
 
 func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.CommitResponse, error) {
@@ -118,7 +119,7 @@ func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.Com
 		err = errNoID
 	}
 	if err != nil {
-		return CommitResponse(catena.Result{}, err), nil
+		return conclude(CommitResponse(catena.Result{}, err))
 	}
-	return CommitResponse(s.client.Resolve(ctx, req.GetPartition(), id)), nil
+	return conclude(CommitResponse(s.client.Resolve(ctx, req.GetPartition(), id)))
 }

@@ -9,6 +9,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"unicode/utf8"
+
+	"connectrpc.com/connect"
 
 	"example.com/catena"
 	"example.com/catena/api"
@@ -38,9 +41,13 @@ func TestRequestsAreCheckedBeforeTheyAreSent(t *testing.T) {
 		status           int
 		want             string
 	}{
-		{"/v1/commit", json, commit(""), 200, `"RETRYABLE"`},
-		{api.CatenaCommitProcedure, json + "; charset=UTF-8", "\uFEFF\r\n" + commit("") + "\r\n\r\n", 200, `"RETRYABLE"`},
-		{"/v1/resolve", json, `{"partition":"p","id":"i"}`, 200, `"UNKNOWN"`},
+		{"/v1/commit", json, commit(""), 503, `"RETRYABLE"`},
+		{api.CatenaCommitProcedure, json + "; charset=UTF-8", "\uFEFF\r\n" + commit("") + "\r\n\r\n", 503, `"RETRYABLE"`},
+		{"/v1/resolve", json, `{"partition":"p","id":"i"}`, 500, `"outcome":"UNKNOWN"`},
+		{"/v1/read", json, `{"partition":"p","get":["k"]}`, 503, `{"outcome":"RETRYABLE"`},
+		{"/v1/commit", json, "{", 400, `"outcome":"INVALID"`},
+		{"/v1/commit", "application/xml", commit(""), 415, ""},
+		{"/v1/commit", json, commit(`{"key":"k","spend":-1000}`), 400, "negative"},
 		{"/v1/commit", "", commit(""), 415, "application/json"},
 		{"/v1/commit", "text/plain", commit(""), 415, "application/json"},
 		{"/v1/commit", "multipart/form-data", commit(""), 415, "application/json"},
@@ -52,20 +59,20 @@ func TestRequestsAreCheckedBeforeTheyAreSent(t *testing.T) {
 		{"/v1/commit", json, commit(`{"key":"k","add":1,"put":"v"}`), 400, "put"},
 		{"/v1/commit", json, commit(`{"key":"k","add":1.5}`), 400, "add"},
 		{"/v1/commit", json, commit(`{"key":"k","put":"` + strings.Repeat("v", maxBody) + `"}`), 429, "larger than"},
-		{"/v1/commit", json, `{"partition":"p"}`, 200, "needs an id or an expiring_id"},
-		{"/v1/resolve", json, `{"partition":"p"}`, 200, "needs an id or an expiring_id"},
-		{"/v1/commit", json, `{"partition":"p","id":""}`, 200, "ID is empty"},
-		{"/v1/commit", json, `{"partition":"p","expiring_id":""}`, 200, "ID is empty"},
-		{"/v1/commit", json, `{"partition":"p","expiring_id":"order-1"}`, 200, "not a UUID"},
+		{"/v1/commit", json, `{"partition":"p"}`, 400, "needs an id or an expiring_id"},
+		{"/v1/resolve", json, `{"partition":"p"}`, 400, "needs an id or an expiring_id"},
+		{"/v1/commit", json, `{"partition":"p","id":""}`, 400, "ID is empty"},
+		{"/v1/commit", json, `{"partition":"p","expiring_id":""}`, 400, "ID is empty"},
+		{"/v1/commit", json, `{"partition":"p","expiring_id":"order-1"}`, 400, "not a UUID"},
 		{"/v1/commit", json, `{"partition":"p","id":"a","expiring_id":"b"}`, 400, "expiring_id"},
-		{"/v1/commit", json, `{"id":"i"}`, 200, "partition is empty"},
-		{"/v1/commit", json, commit(`{"key":"k"}`), 200, "operation 0: there is no action"},
-		{"/v1/commit", json, commit(`{"put":"v"}`), 200, "key is empty"},
-		{"/v1/commit", json, commit(`{"key":"k","delete":false}`), 200, "must be true"},
-		{"/v1/commit", json, commit(`{"key":"k","set_counter":1,"floor":0}`), 200, "only an add"},
-		{"/v1/commit", json, commit(`{"key":"k","delete_prefix":""}`), 200, "takes no key"},
-		{"/v1/commit", json, commit(`{"range_is":{}}`), 200, "digest has 0 bytes"},
-		{"/v1/read", json, `{"partition":"p","guards":[{"key":"k","add":1}]}`, 200, "guard 0: a guard must be a condition"},
+		{"/v1/commit", json, `{"id":"i"}`, 400, "partition is empty"},
+		{"/v1/commit", json, commit(`{"key":"k"}`), 400, "operation 0: there is no action"},
+		{"/v1/commit", json, commit(`{"put":"v"}`), 400, "key is empty"},
+		{"/v1/commit", json, commit(`{"key":"k","delete":false}`), 400, "must be true"},
+		{"/v1/commit", json, commit(`{"key":"k","set_counter":1,"floor":0}`), 400, "only an add"},
+		{"/v1/commit", json, commit(`{"key":"k","delete_prefix":""}`), 400, "takes no key"},
+		{"/v1/commit", json, commit(`{"range_is":{}}`), 400, "digest has 0 bytes"},
+		{"/v1/read", json, `{"partition":"p","guards":[{"key":"k","add":1}]}`, 400, "guard 0: a guard must be a condition"},
 	} {
 		req := httptest.NewRequestWithContext(t.Context(), http.MethodPost, c.path, strings.NewReader(c.body))
 		req.Header.Set("Content-Type", c.kind)
@@ -83,7 +90,7 @@ func TestOnlyAWriterWrites(t *testing.T) {
 			req := httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, strings.NewReader("{}"))
 			req.Header.Set("Content-Type", "application/json")
 			req.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{Subject: pkix.Name{OrganizationalUnit: []string{role.Unit()}}}}}
-			w, want := httptest.NewRecorder(), http.StatusOK
+			w, want := httptest.NewRecorder(), http.StatusBadRequest
 			if role == transport.Reader && path != "/v1/read" {
 				want = http.StatusForbidden
 			}
@@ -134,4 +141,30 @@ func FuzzDocument(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestAnOutageIsAnErrorInEveryProtocol(t *testing.T) {
+	server := httptest.NewUnstartedServer(closedGateway(t))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithGRPCWeb(), connect.WithProtoJSON()} {
+		stub := api.NewCatenaClient(server.Client(), server.URL, protocol)
+		_, err := stub.Read(t.Context(), &api.ReadRequest{Partition: "p", Get: []string{"k"}})
+		if connect.CodeOf(err) != connect.CodeUnavailable || api.Failure[*api.ReadResponse](err).GetOutcome() != api.Outcome_RETRYABLE {
+			t.Errorf("a read got %v", err)
+		}
+		_, err = stub.Resolve(t.Context(), &api.ResolveRequest{Partition: "p", RequestId: &api.ResolveRequest_Id{Id: "i"}})
+		if connect.CodeOf(err) != connect.CodeUnknown || api.Failure[*api.CommitResponse](err).GetOutcome() != api.Outcome_UNKNOWN {
+			t.Errorf("a resolve got %v", err)
+		}
+	}
+}
+
+func TestARefusalOfTheLongestKeyFitsInTrailers(t *testing.T) {
+	refusal := &catena.Error{Outcome: catena.Refused, Reason: catena.ReasonBelowFloor, Key: strings.Repeat("\x00é", catena.MaxKeySize/3)}
+	got := CommitResponse(catena.Result{}, refusal).GetMessage()
+	if len(got) > 1024 || !utf8.ValidString(got) || !strings.HasPrefix(got, "refused") || !strings.HasSuffix(got, "below floor") {
+		t.Errorf("the message has %d bytes: %s", len(got), got)
+	}
 }

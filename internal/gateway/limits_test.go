@@ -20,6 +20,12 @@ func post(h http.Handler, kind, encoding string, body io.Reader) *httptest.Respo
 	return w
 }
 
+// isRetryable tells a call that was let in, and met the closed client, from one that found no room.
+func isRetryable(w *httptest.ResponseRecorder, cause error) bool {
+	body := w.Body.String()
+	return w.Code == http.StatusServiceUnavailable && strings.Contains(body, `"outcome":"RETRYABLE"`) && strings.Contains(body, cause.Error())
+}
+
 func put(size int) []byte {
 	return []byte(`{"partition":"p","id":"i","ops":[{"key":"k","put":"` + strings.Repeat("v", size) + `"}]}`)
 }
@@ -31,10 +37,10 @@ func TestBodiesInProgressAreBounded(t *testing.T) {
 	if _, err := packer.Write(large); err != nil || packer.Close() != nil {
 		t.Fatal(err)
 	}
-	expect := func(want int, encoding string, body []byte) {
+	expect := func(want error, encoding string, body []byte) {
 		t.Helper()
-		if w := post(h, "application/json", encoding, bytes.NewReader(body)); w.Code != want {
-			t.Errorf("a body of %d bytes got %d, want %d: %s", len(body), w.Code, want, w.Body)
+		if w := post(h, "application/json", encoding, bytes.NewReader(body)); !isRetryable(w, want) {
+			t.Errorf("a body of %d bytes got %d, want %q: %s", len(body), w.Code, want, w.Body)
 		}
 	}
 
@@ -50,15 +56,15 @@ func TestBodiesInProgressAreBounded(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	expect(http.StatusServiceUnavailable, "", large)
-	expect(http.StatusServiceUnavailable, "gzip", packed.Bytes())
-	expect(http.StatusOK, "", put(100))
+	expect(errFull, "", large)
+	expect(errFull, "gzip", packed.Bytes())
+	expect(catena.ErrClosed, "", put(100))
 
 	_ = sender.Close()
 	<-ended
 	for range 5 {
-		expect(http.StatusOK, "", large)
-		expect(http.StatusOK, "gzip", packed.Bytes())
+		expect(catena.ErrClosed, "", large)
+		expect(catena.ErrClosed, "gzip", packed.Bytes())
 	}
 }
 
@@ -73,7 +79,7 @@ func TestASmallBodyCannotDecodeToAHugeRequest(t *testing.T) {
 		}
 	}
 	commas := `{"partition":"p","id":"i","ops":[{"key":"k","put":"\"` + strings.Repeat(",", 1<<20) + `"}]}`
-	if w := post(h, "application/json", "", strings.NewReader(commas)); w.Code != http.StatusOK {
+	if w := post(h, "application/json", "", strings.NewReader(commas)); !isRetryable(w, catena.ErrClosed) {
 		t.Errorf("commas in a string got %d: %s", w.Code, w.Body)
 	}
 }

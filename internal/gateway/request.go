@@ -22,7 +22,10 @@ func Txn(req *api.CommitRequest) (*catena.Txn, error) {
 	if err != nil {
 		return nil, err
 	}
-	txn := catena.NewTxn(req.GetPartition()).WithID(id).Guard(conditions...)
+	txn := catena.NewTxn(req.GetPartition()).Guard(conditions...)
+	if !id.IsZero() {
+		txn.WithID(id)
+	}
 	if req.GetUpdate() {
 		txn.AsRun()
 	}
@@ -119,7 +122,7 @@ func checkShape(op *api.Operation) error {
 	}
 	switch action := op.GetAction().(type) {
 	case nil:
-		return errors.New("there is no action, such as put or add")
+		return errors.New("there is no action, such as put, add or spend, or it was given no value")
 	case *api.Operation_Delete:
 		if !action.Delete {
 			return errors.New("delete must be true")
@@ -127,6 +130,13 @@ func checkShape(op *api.Operation) error {
 	case *api.Operation_DeletePrefix, *api.Operation_DeletePrefixBytes:
 		if op.GetSubject() != nil {
 			return errors.New("delete_prefix takes no key")
+		}
+	case *api.Operation_ClearPartition:
+		if !action.ClearPartition {
+			return errors.New("clear_partition must be true")
+		}
+		if op.GetSubject() != nil {
+			return errors.New("clear_partition takes no key")
 		}
 	case *api.Operation_RangeIs:
 		if op.GetSubject() != nil {
@@ -153,8 +163,12 @@ func addOperation(txn *catena.Txn, op *api.Operation) error {
 		txn.SetCounter(key, action.SetCounter)
 	case *api.Operation_Add:
 		txn.AddWithin(key, action.Add, valueOr(op.Floor, catena.NoFloor), valueOr(op.Ceiling, catena.NoCeiling))
+	case *api.Operation_Spend:
+		txn.Spend(key, action.Spend)
 	case *api.Operation_Delete:
 		txn.Delete(key)
+	case *api.Operation_ClearPartition:
+		txn.ClearPartition()
 	case *api.Operation_DeletePrefix, *api.Operation_DeletePrefixBytes:
 		txn.DeletePrefix(either(op.GetDeletePrefix(), op.GetDeletePrefixBytes()))
 	case *api.Operation_MoveTo, *api.Operation_MoveToBytes:

@@ -19,7 +19,7 @@ func CommitResponse(r catena.Result, err error) *api.CommitResponse {
 			Outcome: api.Outcome_APPLIED, Replay: r.Replay, Version: uint64(r.Version), Counters: slices.Clone(r.Counters),
 		}
 	}
-	resp := &api.CommitResponse{Outcome: api.Outcome_UNKNOWN, Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
+	resp := &api.CommitResponse{Outcome: api.Outcome_UNKNOWN, Message: messageOf(err)}
 	if e, ok := errors.AsType[*catena.Error](err); ok {
 		resp.Outcome, resp.Reason, resp.Replay = api.Outcome(e.Outcome), api.Reason(e.Reason), e.Replay
 		if e.Op >= 0 {
@@ -27,6 +27,19 @@ func CommitResponse(r catena.Result, err error) *api.CommitResponse {
 		}
 	}
 	return resp
+}
+
+// maxMessage keeps a failure within the 8 KiB of trailers that gRPC libraries accept.
+// The message is in them three times, escaped or in base64.
+const maxMessage = 1000
+
+// messageOf cuts the middle out of a long message, which is where it quotes a key.
+func messageOf(err error) string {
+	text := strings.ToValidUTF8(err.Error(), "\uFFFD")
+	if len(text) > maxMessage {
+		text = strings.ToValidUTF8(text[:maxMessage/2]+"..."+text[len(text)-maxMessage/2:], "")
+	}
+	return text
 }
 
 // readResponse copies all that it needs out of s.

@@ -14,7 +14,7 @@ const (
 	OpPut          OpCode = iota + 1 // Value
 	OpSetCounter                     // N
 	OpDelete                         //
-	OpDeletePrefix                   // Key is the prefix, and may be empty
+	OpDeletePrefix                   // Key is the prefix; an empty one clears the partition
 	OpMove                           // Value is the target key
 	OpAdd                            // N, Min, Max
 )

@@ -36,8 +36,11 @@ func (u *UUID) Millis() int64 { return int64(binary.BigEndian.Uint64(u[:]) >> 16
 
 // Request is one call.
 type Request struct {
-	Kind      Kind
-	Partition []byte
+	Kind Kind
+	// Deliberate vouches for a body that unset values would also make; see CheckIntent.
+	// It is outside the body, so a request's fingerprint does not depend on it.
+	Deliberate bool
+	Partition  []byte
 	// Name is the caller's own ID. A write without one has an expiring ID.
 	Name     []byte
 	Expiring UUID
@@ -48,9 +51,16 @@ type Request struct {
 	Ops []byte
 }
 
+// deliberateBit shares the first byte of a write with its kind.
+const deliberateBit = 0x80
+
 // Append encodes r.
 func (r *Request) Append(b []byte) []byte {
-	b = AppendBytes(append(b, byte(r.Kind)), r.Partition)
+	first := byte(r.Kind)
+	if r.Deliberate {
+		first |= deliberateBit
+	}
+	b = AppendBytes(append(b, first), r.Partition)
 	if r.Kind != KindRead {
 		if b = AppendBytes(b, r.Name); len(r.Name) == 0 {
 			b = append(b, r.Expiring[:]...)
@@ -62,14 +72,15 @@ func (r *Request) Append(b []byte) []byte {
 // Decode reads a request, leaving its operations encoded.
 func (r *Request) Decode(b []byte) error {
 	d := NewDecoder(b)
-	*r = Request{Kind: Kind(d.Byte()), Partition: d.Bytes()}
+	first := d.Byte()
+	*r = Request{Kind: Kind(first &^ deliberateBit), Deliberate: first&deliberateBit != 0, Partition: d.Bytes()}
 	if r.Kind != KindRead {
 		if r.Name = d.Bytes(); len(r.Name) == 0 {
 			copy(r.Expiring[:], d.Fixed(uint64(len(r.Expiring))))
 		}
 	}
 	r.Guards, r.Ops = d.Bytes(), d.Rest()
-	if r.Kind < KindCommit || r.Kind > KindRead {
+	if r.Kind < KindCommit || r.Kind > KindRead || r.Kind == KindRead && r.Deliberate {
 		d.Fail()
 	}
 	return d.Err()
@@ -94,6 +105,8 @@ func (r *Request) Parse(ops []Op) (_ []Op, guards int, err error) {
 			op.Decode(&d)
 			if err = d.Err(); err == nil {
 				err = op.check(r.Kind, part == 0)
+			} else if op.Code == 0 {
+				err = errors.New("the condition was never set")
 			}
 			if err != nil {
 				return ops[:start], 0, fmt.Errorf("%s %d: %w", [...]string{"guard", "operation"}[part], len(ops)-1-first, err)
@@ -111,6 +124,24 @@ func (r *Request) Check() error {
 	var few [8]Op
 	_, _, err := r.Parse(few[:0])
 	return err
+}
+
+// CheckIntent refuses a commit that looks as if a value in the caller's program
+// was never set. It takes what Parse returned. Only a head calls it, and only for
+// an ID with no outcome, since an ID that is recorded with such a body must replay.
+func (r *Request) CheckIntent(ops []Op, guards int) error {
+	if r.Deliberate || r.Kind == KindResolve {
+		return nil
+	}
+	if len(ops) == 0 {
+		return errors.New("the commit has no operations and no guards")
+	}
+	for i := guards; i < len(ops); i++ {
+		if ops[i].Code == OpDeletePrefix && len(ops[i].Key) == 0 {
+			return fmt.Errorf("operation %d: the prefix is empty; to delete every key, use ClearPartition, clear_partition or `catena clear`", i-guards)
+		}
+	}
+	return nil
 }
 
 func (r *Request) checkHeader() error {

@@ -41,7 +41,7 @@ var (
 	queries  = []Op{{Code: OpGet, Key: key}, {Code: OpScan, Key: key, Value: []byte("l"), N: 5}}
 	requests = []Request{
 		{Kind: KindCommit, Partition: []byte("p"), Name: []byte("id"), Guards: encode(conditions...), Ops: encode(changes...)},
-		{Kind: KindUpdate, Partition: []byte("p"), Expiring: testUUID, Ops: encode(conditions...)},
+		{Kind: KindUpdate, Deliberate: true, Partition: []byte("p"), Expiring: testUUID, Ops: encode(conditions...)},
 		{Kind: KindResolve, Partition: []byte("p"), Expiring: testUUID},
 		{Kind: KindRead, Partition: []byte("p"), Guards: encode(conditions...), Ops: encode(queries...)},
 	}

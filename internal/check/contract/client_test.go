@@ -41,7 +41,7 @@ func TestPartitionsKeepKeysAndIDsApart(t *testing.T) {
 		names = append(names, names[len(names)-1]+"k")
 	}
 	for i, p := range names {
-		if r := commit(t, catena.NewTxn(p).WithID(catena.NamedID("k")).DeletePrefix("").Add("k", int64(i))); r.Replay {
+		if r := commit(t, catena.NewTxn(p).WithID(catena.NamedID("k")).ClearPartition().Add("k", int64(i))); r.Replay {
 			t.Fatalf("%q replayed another partition's ID", p)
 		}
 	}

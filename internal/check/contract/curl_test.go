@@ -19,7 +19,7 @@ var (
 	// A command runs to the first line end that is neither quoted nor escaped.
 	shellCommand = regexp.MustCompile(`^(?s:'[^']*'|"(?:\\.|[^"\\])*"|\\.|[^\n])*`)
 	// Data commands run too, since they may prepare what a curl command needs.
-	runnable = regexp.MustCompile(`^(curl|\S*catena (put|get|add|delete|scan)) `)
+	runnable = regexp.MustCompile(`^(curl|\S*catena (put|get|add|spend|delete|scan)) `)
 )
 
 // shellSteps finds the commands that talk to a cluster. Where a block has prompts, its other lines are output.

@@ -42,7 +42,7 @@ func TestScanAllTakesARangeWhoseGuardsNoRequestCouldCheckAtOnce(t *testing.T) {
 	}
 	_, err = client.Update(ctx, p, func(run *catena.Run) error {
 		_, err := run.Scan(catena.Range{}, 0)
-		run.DeletePrefix("")
+		run.ClearPartition()
 		return err
 	})
 	if err != nil {

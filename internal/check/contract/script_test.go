@@ -36,7 +36,7 @@ func holds(items string) step {
 	return step{"read", `{"scan":[{}]}`, `{"pages":[{"items":` + items + `,"next":null}]}`}
 }
 
-func tooBig(call, request string) step {
+func badRequest(call, request string) step {
 	return step{call, request, `{"outcome":"INVALID","reason":"BAD_REQUEST"}`}
 }
 
@@ -46,7 +46,7 @@ func scripts() map[string][]step {
 	x := func(n int) string { return strings.Repeat("x", n) }
 	large := func(key string) string { return `{"key":"` + key + `","put":"` + x(catena.MaxValueSize) + `"}` }
 	adds := strings.Repeat(`{"key":"n","add":1},`, catena.MaxOperations-1) + `{"key":"n","add":1}`
-	order := `{"id":"o","ops":[{"key":"n","add":-8,"floor":0}]}`
+	order := `{"id":"o","ops":[{"key":"n","spend":8}]}`
 	expiring := `{"expiring_id":"` + idAt(0) + `"`
 	return map[string][]step{
 		"changes": {
@@ -56,7 +56,7 @@ func scripts() map[string][]step {
 			holds(`[{"key":"a/3","counter":"1"},{"key":"a0","value":""},{"key":"d","counter":"-2"},{"key":"e","value":"x"}]`),
 			ops(`{"key":"d","put":"now bytes"},{"key":"e","delete":true}`, ok),
 			{"read", `{"get":["d","e"]}`, `{"items":[{"value":"now bytes"},{"key":"e","missing":true,"version":"0"}]}`},
-			ops(`{"delete_prefix":""}`, ok),
+			ops(`{"clear_partition":true}`, ok),
 			holds(`null`),
 		},
 		"refusals": {
@@ -69,6 +69,31 @@ func scripts() map[string][]step {
 			refused(`{"key":"b","move_to":"n"}`, "EXISTS", 0),
 			holds(`[{"key":"b","value":"text"},{"key":"n","counter":"5"}]`),
 			ops(`{"key":"n","add":-5,"floor":0,"ceiling":0},{"key":"n","add":"-9223372036854775808"}`, `{"counters":["0","-9223372036854775808"]}`),
+		},
+		"spending": {
+			seed,
+			badRequest("commit", `{"id":"o","ops":[{"key":"n","spend":-1000},{"key":"seller","add":-1000}]}`),
+			badRequest("commit", `{"id":"o","ops":[{"key":"n","spend":"-9223372036854775808"}]}`),
+			badRequest("commit", `{"id":"o","ops":[{"key":"n"}]}`),
+			badRequest("commit", `{"id":"o","ops":[{"key":"n","spend":9,"floor":-9}]}`),
+			refused(`{"key":"n","spend":6}`, "BELOW_FLOOR", 0),
+			refused(`{"key":"none","spend":1}`, "BELOW_FLOOR", 0),
+			refused(`{"key":"b","spend":1}`, "WRONG_KIND", 0),
+			{"commit", `{"id":"o","ops":[{"key":"n","add":-5,"floor":0}]}`, `{"counters":["0"],"replay":null}`},
+			{"commit", `{"id":"o","ops":[{"key":"n","spend":5}]}`, `{"counters":["0"],"replay":true}`},
+			ops(`{"key":"n","spend":0}`, `{"counters":["0"]}`),
+		},
+		"unset values": {
+			seed,
+			badRequest("commit", `{"id":"o"}`),
+			badRequest("commit", `{"id":"o","ops":[],"guards":[],"update":true}`),
+			badRequest("commit", `{"id":"o","ops":[{"delete_prefix":""}]}`),
+			badRequest("commit", `{"id":"o","ops":[{"delete_prefix_bytes":""}],"update":true}`),
+			badRequest("commit", `{"id":"o","ops":[{"clear_partition":true},{"key":"n","add":1},{"delete_prefix":""}]}`),
+			badRequest("commit", `{"id":"o","ops":[{"clear_partition":false}]}`),
+			badRequest("commit", `{"id":"o","ops":[{"key":"b","clear_partition":true}]}`),
+			holds(`[{"key":"b","value":"text"},{"key":"n","counter":"5"}]`),
+			{"commit", `{"id":"o","guards":[{"key":"b","exists":true}]}`, `{"outcome":"APPLIED","replay":null}`},
 		},
 		"conditions": {
 			seed,
@@ -128,12 +153,12 @@ func scripts() map[string][]step {
 			ops(adds, ok),
 			{"read", `{"get":["n","a"]}`, `{"items":[{"counter":"1000"},{"value":"` + x(catena.MaxValueSize) + `"}]}`},
 			{"read", `{"scan":[{}]}`, `{"pages":[{"items":[{"key":"a"}],"next":"a\u0000"}]}`},
-			tooBig("read", `{"get":["a","b"]}`),
-			tooBig("read", `{"get":["`+x(catena.MaxKeySize+1)+`"]}`),
-			tooBig("commit", `{"id":"`+x(catena.MaxIDSize+1)+`"}`),
-			tooBig("commit", `{"ops":[{"key":"k","put":"`+x(catena.MaxValueSize+1)+`"}]}`),
-			tooBig("commit", `{"ops":[`+adds+`,{"key":"n","add":1}]}`),
-			tooBig("commit", `{"ops":[`+large("c")+`,`+large("d")+`]}`),
+			badRequest("read", `{"get":["a","b"]}`),
+			badRequest("read", `{"get":["`+x(catena.MaxKeySize+1)+`"]}`),
+			badRequest("commit", `{"id":"`+x(catena.MaxIDSize+1)+`"}`),
+			badRequest("commit", `{"ops":[{"key":"k","put":"`+x(catena.MaxValueSize+1)+`"}]}`),
+			badRequest("commit", `{"ops":[`+adds+`,{"key":"n","add":1}]}`),
+			badRequest("commit", `{"ops":[`+large("c")+`,`+large("d")+`]}`),
 		},
 	}
 }
@@ -193,7 +218,29 @@ func viaJSON(ctx context.Context, call string, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	return io.ReadAll(resp.Body)
+	reply, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	if want := signs[outcomeIn(reply)].status; resp.StatusCode != want {
+		return reply, fmt.Errorf("the status is %d, not %d", resp.StatusCode, want)
+	}
+	return reply, nil
+}
+
+// signs has the HTTP status and the gRPC code of the outcomes that a healthy cluster gives.
+var signs = map[string]struct {
+	status int
+	code   connect.Code
+}{
+	"APPLIED": {200, 0}, "REFUSED": {422, connect.CodeFailedPrecondition}, "CONFLICT": {409, connect.CodeAborted},
+	"INVALID": {400, connect.CodeInvalidArgument}, "TOO_OLD": {410, connect.CodeOutOfRange},
+}
+
+func outcomeIn(reply []byte) string {
+	var fields struct{ Outcome string }
+	_ = json.Unmarshal(reply, &fields) // no outcome fits no status
+	return fields.Outcome
 }
 
 func viaGRPC() caller {
@@ -212,15 +259,27 @@ func viaGRPC() caller {
 	}
 }
 
-func invoke[Q, R proto.Message](ctx context.Context, rpc func(context.Context, Q) (R, error), req Q, document []byte) ([]byte, error) {
+type response interface {
+	*api.CommitResponse | *api.ReadResponse
+	proto.Message
+}
+
+func invoke[Q proto.Message, R response](ctx context.Context, rpc func(context.Context, Q) (R, error), req Q, document []byte) ([]byte, error) {
 	if err := gateway.Unmarshal(document, req); err != nil {
 		return nil, err
 	}
 	resp, err := rpc(ctx, req)
+	var code connect.Code
 	if err != nil {
-		return nil, err
+		if resp, code = api.Failure[R](err), connect.CodeOf(err); resp == nil {
+			return nil, err
+		}
 	}
-	return gateway.Marshal(resp)
+	reply, err := gateway.Marshal(resp)
+	if want := signs[outcomeIn(reply)].code; err == nil && code != want {
+		err = fmt.Errorf("the code is %v, not %v", code, want)
+	}
+	return reply, err
 }
 
 func parse(t *testing.T, document []byte) (v any) {

@@ -140,7 +140,7 @@ func (r *rig) counterOf(o *order) catena.Value {
 // commitUnseen gets the orders committed without their callers hearing of it.
 func (r *rig) commitUnseen(head *process, orders []*order) {
 	// A connection could not be opened without replies.
-	_, err := r.client.Commit(r.ctx, catena.NewTxn(orderPartition))
+	_, err := r.client.Commit(r.ctx, catena.NewTxn(orderPartition).Require(catena.Absent("nothing")))
 	r.must(err)
 	r.set(func(s *fault.Switches) { s.CutOut = clients }, head)
 	r.sleep(100 * time.Millisecond)

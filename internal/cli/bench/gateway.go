@@ -51,15 +51,15 @@ func (b *Bench) connectGateways() error {
 
 func (c *caller) commitThroughGateway(ctx context.Context, t *trade) (catena.Result, error) {
 	resp, err := c.gateways[c.number%len(c.gateways)].Commit(ctx, c.request(t))
-	switch {
-	case err != nil:
+	if failure := api.Failure[*api.CommitResponse](err); failure != nil {
+		return catena.Result{}, &catena.Error{
+			Outcome: catena.Outcome(failure.GetOutcome()), Reason: catena.Reason(failure.GetReason()), Op: -1, ID: t.id, Message: failure.GetMessage(),
+		}
+	}
+	if err != nil {
 		// The next call tries another node.
 		c.number++
 		return catena.Result{}, &catena.Error{Outcome: catena.Unknown, Op: -1, ID: t.id, Message: err.Error()}
-	case resp.GetOutcome() != api.Outcome_APPLIED:
-		return catena.Result{}, &catena.Error{
-			Outcome: catena.Outcome(resp.GetOutcome()), Reason: catena.Reason(resp.GetReason()), Op: -1, ID: t.id, Message: resp.GetMessage(),
-		}
 	}
 	return catena.Result{ID: t.id, Version: catena.Version(resp.GetVersion()), Replay: resp.GetReplay()}, nil
 }
@@ -67,15 +67,14 @@ func (c *caller) commitThroughGateway(ctx context.Context, t *trade) (catena.Res
 // request is the trade of build, in the schema's form.
 func (c *caller) request(t *trade) *api.CommitRequest {
 	add := func(key string, n int64) *api.Operation {
-		op := &api.Operation{Subject: &api.Operation_Key{Key: key}, Action: &api.Operation_Add{Add: n}}
-		if n < 0 {
-			op.Floor = new(int64(0))
-		}
-		return op
+		return &api.Operation{Subject: &api.Operation_Key{Key: key}, Action: &api.Operation_Add{Add: n}}
+	}
+	spend := func(key string, n int64) *api.Operation {
+		return &api.Operation{Subject: &api.Operation_Key{Key: key}, Action: &api.Operation_Spend{Spend: n}}
 	}
 	buyer, seller := &c.world.keys[t.buyer], &c.world.keys[t.seller]
 	req := &api.CommitRequest{Partition: c.Partition(t.realm), RequestId: &api.CommitRequest_Id{Id: t.id.String()}, Ops: []*api.Operation{
-		add(buyer[goldField], -t.price), add(seller[goldField], t.price), add(seller[t.item], -1), add(buyer[t.item], 1),
+		spend(buyer[goldField], t.price), add(seller[goldField], t.price), spend(seller[t.item], 1), add(buyer[t.item], 1),
 		{Subject: &api.Operation_Key{Key: buyer[receiptField]}, Action: &api.Operation_PutBytes{PutBytes: c.receipt.fill(t.receiptSeed)}},
 	}}
 	if t.id.IsExpiring() {

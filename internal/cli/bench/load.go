@@ -136,7 +136,7 @@ func (b *Bench) age(ctx context.Context) error {
 // Clean deletes all of the Bench's data.
 func (b *Bench) Clean(ctx context.Context) error {
 	return b.inParallel(ctx, "cleaning up", b.config.Realms, func(ctx context.Context, realm int) error {
-		_, err := b.client(realm).Commit(ctx, catena.NewTxn(b.Partition(realm)).DeletePrefix(""))
+		_, err := b.client(realm).Commit(ctx, catena.NewTxn(b.Partition(realm)).ClearPartition())
 		return err
 	})
 }

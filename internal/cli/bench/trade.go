@@ -74,8 +74,11 @@ type caller struct {
 // build returns the reference trade, as one general commit.
 func (c *caller) build(t *trade) *catena.Txn {
 	buyer, seller := &c.world.keys[t.buyer], &c.world.keys[t.seller]
-	return c.txn.Reset(c.Partition(t.realm)).WithID(t.id).
-		Spend(buyer[goldField], t.price).Add(seller[goldField], t.price).
+	c.txn.Reset(c.Partition(t.realm))
+	if !t.id.IsZero() {
+		c.txn.WithID(t.id)
+	}
+	return c.txn.Spend(buyer[goldField], t.price).Add(seller[goldField], t.price).
 		Spend(seller[t.item], 1).Add(buyer[t.item], 1).
 		Put(buyer[receiptField], c.receipt.fill(t.receiptSeed))
 }

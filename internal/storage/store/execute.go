@@ -117,6 +117,11 @@ func (x *execution) run(r *request) error {
 		return errTooOld
 	case expiring && at > x.clock+ids.Millis(ids.MaxAhead.Milliseconds()):
 		return errClockAhead
+	}
+	if err := r.CheckIntent(r.ops, r.guards); err != nil {
+		return err
+	}
+	switch {
 	case x.shortage.bars(r):
 		return x.shortage
 	case r.Kind == wire.KindResolve:

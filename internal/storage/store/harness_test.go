@@ -269,7 +269,7 @@ func encodeOps(ops []wire.Op) (b []byte) {
 }
 
 func commitAt(at time.Time, n uint64, ops ...wire.Op) *wire.Request {
-	return &wire.Request{Kind: wire.KindCommit, Partition: []byte("p"), Expiring: uuidAt(at, n), Ops: encodeOps(ops)}
+	return &wire.Request{Kind: wire.KindCommit, Deliberate: true, Partition: []byte("p"), Expiring: uuidAt(at, n), Ops: encodeOps(ops)}
 }
 
 func readOf(ops ...wire.Op) *wire.Request {

@@ -95,7 +95,7 @@ func (w *workload) guards(p partitionModel) (b []byte) {
 
 // write draws a new write, or an old one, or an old ID with a new body.
 func (w *workload) write(m model, now time.Time) *wire.Request {
-	r := &wire.Request{Kind: pick(w, wire.KindCommit, wire.KindCommit, wire.KindUpdate), Partition: w.partition()}
+	r := &wire.Request{Kind: pick(w, wire.KindCommit, wire.KindCommit, wire.KindUpdate), Deliberate: true, Partition: w.partition()}
 	switch {
 	case len(w.sent) > 0 && w.oneIn(4):
 		old := w.sent[len(w.sent)-1-w.IntN(1+w.IntN(len(w.sent)))]

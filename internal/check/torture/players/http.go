@@ -36,7 +36,12 @@ func newHTTPCaller(addresses []string) *httpCaller {
 
 func (*httpCaller) name() string { return "json" }
 
-func (c *httpCaller) post(ctx context.Context, path string, request, response proto.Message) error {
+type response interface {
+	proto.Message
+	GetOutcome() api.Outcome
+}
+
+func (c *httpCaller) post(ctx context.Context, path string, request proto.Message, response response) error {
 	body, err := protojson.Marshal(request)
 	if err != nil {
 		return err
@@ -55,13 +60,18 @@ func (c *httpCaller) post(ctx context.Context, path string, request, response pr
 		return err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode >= http.StatusInternalServerError {
-		return transport.ResponseError(resp)
-	}
 	if body, err = io.ReadAll(resp.Body); err != nil {
 		return err
 	}
-	if err := protojson.Unmarshal(body, response); err != nil {
+	err = protojson.Unmarshal(body, response)
+	// A node that turns a request away before it runs does not answer with a response.
+	if err != nil && resp.StatusCode >= http.StatusInternalServerError {
+		return fmt.Errorf("%s answered %s: %q", path, resp.Status, body)
+	}
+	outcome := response.GetOutcome()
+	troubled := outcome == api.Outcome_RETRYABLE || outcome == api.Outcome_UNKNOWN
+	if err != nil || (resp.StatusCode == http.StatusOK) != (outcome == api.Outcome_APPLIED) ||
+		(resp.StatusCode >= http.StatusInternalServerError) != troubled {
 		return fmt.Errorf("%w: %s answered %s: %q", errMalformed, path, resp.Status, body)
 	}
 	return nil
