@@ -101,7 +101,8 @@ func (n *node) collectDisk(s monitor.Scrape, wait time.Duration) {
 	for by, bytes := range map[string]uint64{"log": n.logFS.Written(), "database": n.storeFS.Written()} {
 		s.Counter("disk_written_bytes_total", "Bytes written to disk.", float64(bytes), "by", by)
 	}
-	for by, bytes := range map[string]int64{"log": n.logSize.measure(n.folder.LogDir()), "database": n.storeSize.measure(n.folder.ShardsDir())} {
+	databases, log := n.diskUse.measure(n.folder)
+	for by, bytes := range map[string]int64{"log": log, "database": databases} {
 		s.Gauge("disk_used_bytes", "Space that the node's files take.", float64(bytes), "by", by)
 	}
 	s.Gauge("compaction_debt_bytes", "Estimate of the bytes that the databases have yet to compact or collect.", float64(n.stores.CompactionDebt()))
@@ -117,7 +118,7 @@ func (n *node) collectWork(s monitor.Scrape) {
 	log := n.log.Meter()
 	for work, bytes := range map[string]uint64{
 		"log": log.Records.Load(), "log_padding": log.Padding.Load(), "log_zeros": log.Zeros.Load(), "spills": n.logFS.WrittenFor(diskmeter.Spills),
-		"rows": n.storeFS.WrittenFor(diskmeter.Rows), "packs": n.storeFS.WrittenFor(diskmeter.Packs), "merges": n.storeFS.WrittenFor(diskmeter.Merges),
+		"rows": n.storeFS.WrittenFor(diskmeter.Rows), "drafts": n.logFS.WrittenFor(diskmeter.Packs), "packs": n.storeFS.WrittenFor(diskmeter.Packs), "merges": n.storeFS.WrittenFor(diskmeter.Merges),
 		"collection": n.storeFS.WrittenFor(diskmeter.Collection), "catch_up": n.storeFS.WrittenFor(diskmeter.CatchUp),
 	} {
 		s.Counter("disk_work_bytes_total", "Bytes written to disk for one kind of work.", float64(bytes), "work", work)

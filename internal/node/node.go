@@ -54,7 +54,7 @@ type node struct {
 	agent          *agent.Agent
 	health         health
 
-	logSize, storeSize folderSize
+	diskUse diskUse
 }
 
 // Run serves until ctx ends or the disk fails. After an error the caller must
@@ -130,7 +130,8 @@ func (n *node) start(ctx context.Context) error {
 	}
 	debug.FreeOSMemory()
 	n.stores, err = store.NewEnv(store.Options{
-		FS: n.storeFS, Memory: n.budget.stores, FlushAfter: n.budget.flushAfter, MayMerge: n.space.MayMerge, Fatal: n.fatal, Logger: n.logger,
+		FS: n.storeFS, Memory: n.budget.stores, FlushAfter: n.budget.flushAfter, MayMerge: n.space.MayMerge, Drafts: n.log.Drafts,
+		Fatal: n.fatal, Logger: n.logger,
 	})
 	if err != nil {
 		return err

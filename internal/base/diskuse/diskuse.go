@@ -7,11 +7,15 @@ import (
 	"syscall"
 )
 
-// Allocated counts a file with several links once. Files come and go
-// during the walk, so it passes over those that it cannot examine.
-func Allocated(dir string) (total int64) {
+// Allocated is Counter.Allocated for one folder.
+func Allocated(dir string) int64 { return Counter{}.Allocated(dir) }
+
+// Counter counts a file with several links once, in the first folder that it meets it in.
+type Counter map[uint64]bool
+
+// Allocated passes over the files that it cannot examine, since they come and go during the walk.
+func (seen Counter) Allocated(dir string) (total int64) {
 	const blockSize = 512
-	seen := map[uint64]bool{}
 	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 		var stat syscall.Stat_t
 		err := syscall.Stat(path, &stat)

@@ -4,6 +4,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/storage/store"
 )
 
 // host carries out the chain's effects on the real log, store and network.
@@ -26,7 +27,11 @@ func (h host) Report(report cluster.Report) {
 
 func (h host) Append(e cluster.Entry) chain.Ticket {
 	h.set.Space.Logged(len(e.Payload))
-	return h.issued(h.log.Append(e))
+	if !h.chain.Serving() {
+		// A joiner may never apply the entry, and gets others out of order.
+		return h.issued(h.log.Append(e))
+	}
+	return h.issued(h.log.AppendDrafting(e, store.ValuesToDraft(e.Payload)))
 }
 
 func (h host) SaveHistory(history cluster.History) chain.Ticket {

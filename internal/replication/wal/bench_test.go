@@ -67,7 +67,7 @@ func (f *feeder) fill(b *testing.B, bytes int) {
 		for range (1 << 20) / (len(f.payload) + headerSize) {
 			f.append()
 		}
-		must(b, syncAll(f.log))
+		must(b, f.log.awaitAll())
 	}
 }
 
@@ -113,7 +113,7 @@ func BenchmarkRound(b *testing.B) {
 				before := cpuTime(b)
 				for b.Loop() {
 					f.append()
-					must(b, syncAll(l))
+					must(b, l.awaitAll())
 				}
 				b.ReportMetric(float64((cpuTime(b)-before).Microseconds())/float64(b.N), "cpu-µs/round")
 			})

@@ -68,8 +68,24 @@ func appendSpan(b []byte, s cluster.Span) []byte {
 	return appendNumbers(b, uint64(s.First), uint64(s.Last-s.First))
 }
 
+// The flags of a file in a checkpoint.
+const (
+	flagSpill = 1 << iota
+	flagScarred
+	flagDrafts
+	allFlags = 1<<iota - 1
+)
+
 func appendFile(b []byte, f *file) []byte {
-	return appendNumbers(b, f.number, f.salt, bit(f.spill)|bit(f.scarred)<<1, uint64(f.size), uint64(f.used), uint64(f.valid))
+	flags := flagSpill*bit(f.spill) | flagScarred*bit(f.scarred) | flagDrafts*bit(len(f.drafts) > 0)
+	b = appendNumbers(b, f.number, f.salt, flags, uint64(f.size), uint64(f.used), uint64(f.valid))
+	if len(f.drafts) > 0 {
+		b = appendNumbers(b, uint64(f.drafted), uint64(len(f.drafts)))
+	}
+	for _, id := range f.drafts {
+		b = appendNumbers(b, uint64(id))
+	}
+	return b
 }
 
 // encode needs every track to have its table.
@@ -142,9 +158,16 @@ func (d *decoder) span() cluster.Span {
 }
 
 func (d *decoder) file() *file {
-	number, salt, flags := d.Uvarint(), d.Uvarint(), d.upTo(3)
-	id := fileID{number: number, salt: salt, spill: flags&1 != 0}
-	return &file{fileID: id, scarred: flags&2 != 0, size: d.uint32(), used: d.uint32(), valid: d.uint32()}
+	number, salt, flags := d.Uvarint(), d.Uvarint(), d.upTo(allFlags)
+	id := fileID{number: number, salt: salt, spill: flags&flagSpill != 0}
+	f := &file{fileID: id, scarred: flags&flagScarred != 0, size: d.uint32(), used: d.uint32(), valid: d.uint32()}
+	if flags&flagDrafts != 0 {
+		f.drafted = int64(d.upTo(math.MaxInt64))
+		for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
+			f.drafts = append(f.drafts, draftID(d.Uvarint()))
+		}
+	}
+	return f
 }
 
 func (d *decoder) index(files []*file) index {

@@ -75,7 +75,7 @@ func (f tearingFile) WriteAt(b []byte, offset int64) (int, error) {
 	rng := rand.New(rand.NewPCG(uint64(payloadSum(b)), 0))
 	for at := 0; at < len(b); at += sector {
 		if rng.IntN(3) > 0 {
-			if _, err := f.raw.WriteAt(b[at:at+sector], offset+int64(at)); err != nil {
+			if _, err := f.raw.WriteAt(b[at:min(at+sector, len(b))], offset+int64(at)); err != nil {
 				return 0, err
 			}
 		}

@@ -227,7 +227,7 @@ func TestSalvageRevivesNothingThatACheckpointOmits(t *testing.T) {
 		if busy.Append(sized(seq, 1000)); seq == 200 {
 			s.Absorbed(1)
 		}
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 	}
 	must(t, errors.Join(l.Close(), mem.Remove(l.path(l.spare))))
 	l = mustOpen(t, testOptions(mem, nil))

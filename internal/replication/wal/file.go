@@ -46,6 +46,9 @@ type file struct {
 	used, valid uint32
 	// base is the number of bytes logged before this segment.
 	base int64
+	// drafts are those that the segment's records refer to, and drafted is their bytes there.
+	drafts  []draftID
+	drafted int64
 	// handle is open until the file's last round, and belongs to its writer.
 	handle vfs.File
 	// block is the size of the handle's blocks.
@@ -57,6 +60,17 @@ type file struct {
 
 func newFile(number uint64, spill bool) *file {
 	return &file{fileID: fileID{number: number, salt: rand.Uint64(), spill: spill}}
+}
+
+// logged returns the bytes of the segment's entries, wherever they lie.
+func (f *file) logged() int64 { return int64(f.used) + f.drafted }
+
+// weight returns the room on the disk that the segment keeps in use.
+func (f *file) weight() int64 { return int64(f.size) + f.drafted }
+
+// loggedBefore returns about how many bytes were logged before a record of the segment.
+func (f *file) loggedBefore(offset uint32) int64 {
+	return f.base + int64(offset) + f.drafted*int64(offset)/int64(max(f.used, offset, 1))
 }
 
 func (f *file) close() error {
@@ -150,7 +164,7 @@ var errUnreadable = fmt.Errorf("%w: a block cannot be read", ErrDamaged)
 func (l *Log) load(f *file, n uint32, buf []byte) ([]byte, error) {
 	h, err := l.fs.Open(l.path(f))
 	if err != nil {
-		return buf[:0], blame(f, err)
+		return buf[:0], blame(f.name(), err)
 	}
 	block := bypassCache(h)
 	blocks := roundUp(int(n), block)
@@ -170,7 +184,7 @@ func (l *Log) load(f *file, n uint32, buf []byte) ([]byte, error) {
 			step, read, err = block, read&^(block-1), nil
 		case durable.Unreadable(err):
 			clear(part)
-			unreadable, read, err = blame(f, err), len(part), nil
+			unreadable, read, err = blame(f.name(), err), len(part), nil
 		case read%block != 0:
 			// Direct I/O may refuse to look past an end that is inside a block.
 			err = io.EOF
@@ -183,18 +197,18 @@ func (l *Log) load(f *file, n uint32, buf []byte) ([]byte, error) {
 	return buf[:min(got, int(n))], cmp.Or(err, h.Close(), unreadable)
 }
 
-// blame turns the error of a read of f into damage, if it speaks of the file rather than the system.
-func blame(f *file, err error) error {
+// blame turns the error of a read of a file into damage, if it speaks of the file rather than the system.
+func blame(name string, err error) error {
 	switch {
 	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist):
-		return damage(f, "the file is missing or cut short")
+		return fmt.Errorf("%w: %s: the file is missing or cut short", ErrDamaged, name)
 	case durable.Unreadable(err):
 		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	return err
 }
 
-// listFiles returns the log's files, with their sizes.
+// listFiles returns the log's segments and spills, with their sizes, and notes its drafts.
 func (l *Log) listFiles() ([]*file, error) {
 	names, err := l.fs.List(l.dir)
 	if err != nil {
@@ -205,6 +219,9 @@ func (l *Log) listFiles() ([]*file, error) {
 		id, ours, err := parseName(name)
 		if err != nil {
 			return nil, err
+		}
+		if draft, ok := parseDraftName(name); ok {
+			l.drafts.all[draft] = true
 		}
 		if !ours {
 			continue
@@ -220,12 +237,19 @@ func (l *Log) listFiles() ([]*file, error) {
 	return files, nil
 }
 
-func (l *Log) removeFiles(files []*file) error {
-	if len(files) == 0 {
+func (l *Log) removeFiles(files []*file, drafts ...draftID) error {
+	var paths []string
+	for _, f := range files {
+		paths = append(paths, l.path(f))
+	}
+	for _, id := range drafts {
+		paths = append(paths, l.draftPath(id))
+	}
+	if len(paths) == 0 {
 		return nil
 	}
-	for _, f := range files {
-		if err := l.fs.Remove(l.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, path := range paths {
+		if err := l.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -62,7 +62,7 @@ func (l *Log) Quiet(now time.Time) bool {
 func (l *Log) oversizedLocked() bool {
 	var total int64
 	for _, f := range slices.Concat(l.segments, l.pinned) {
-		total += int64(f.size)
+		total += f.weight()
 	}
 	if total <= 2*l.target || l.spare == nil {
 		return false

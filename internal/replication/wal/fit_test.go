@@ -35,7 +35,7 @@ func TestAnIdleLogGivesBackOnlyWhatIsAbsorbed(t *testing.T) {
 		t.Fatal("a flush is wanted with plenty of room")
 	}
 	l.Fit(0)
-	must(t, syncAll(l))
+	must(t, l.awaitAll())
 	if _, spans := s.Held(); !s.WantsFlush() || spans[0].First != 1 {
 		t.Fatalf("on a full disk the log holds %v, and WantsFlush is %v", spans, s.WantsFlush())
 	}

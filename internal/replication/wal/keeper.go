@@ -33,7 +33,10 @@ func (l *Log) unlocked(f func() error) error {
 }
 
 func (l *Log) tidyLocked(p *spiller) error {
-	dead, needsSpare := l.takeDeadLocked(), l.spare == nil
+	if err := l.prepareDraftsLocked(); err != nil {
+		return err
+	}
+	dead, deadDrafts, needsSpare := l.takeDeadLocked(), l.takeDeadDraftsLocked(), l.spare == nil
 	// This covers the records that made the files dead, and the checkpoint
 	// of the segment that the spare will follow.
 	l.keeperAwaits = l.ticket
@@ -41,7 +44,7 @@ func (l *Log) tidyLocked(p *spiller) error {
 		return err
 	}
 	if !needsSpare {
-		return l.unlocked(func() error { return l.removeFiles(dead) })
+		return l.unlocked(func() error { return l.removeFiles(dead, deadDrafts...) })
 	}
 	number, size := l.filling.file.number+1, l.nextSegmentSizeLocked()
 	var old, spare *file
@@ -60,7 +63,7 @@ func (l *Log) tidyLocked(p *spiller) error {
 		return err
 	}
 	l.offerSpareLocked(spare)
-	if err := l.unlocked(func() error { return l.removeFiles(dead) }); err != nil {
+	if err := l.unlocked(func() error { return l.removeFiles(dead, deadDrafts...) }); err != nil {
 		return err
 	}
 	return l.evictLocked(p)
@@ -115,7 +118,7 @@ func (l *Log) evictLocked(p *spiller) error {
 	for l.err == nil && len(l.segments) > 2 {
 		total := 2 * l.fullSegmentLocked()
 		for _, f := range l.segments {
-			total += int64(f.size)
+			total += f.weight()
 		}
 		if total <= l.target {
 			break

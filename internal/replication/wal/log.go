@@ -18,9 +18,11 @@
 //  5. An entry is forgotten only if it is absorbed, off its shard's epoch table,
 //     erased, or damaged. The size cap moves the others to spill files.
 //  6. After a failed write or sync, no further ticket is synced.
+//  7. A record that refers to a draft is written only after those bytes of the draft are synced.
 package wal
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"slices"
@@ -113,6 +115,9 @@ type Log struct {
 	spare    *file
 	// others holds the spills and the evicted segments.
 	others []*file
+	drafts drafts
+	// draftBuffer belongs to the writer.
+	draftBuffer *bufio.Writer
 	// pinned holds files that the newest checkpoint needs although no run does.
 	pinned    []*file
 	hasChores bool
@@ -134,6 +139,8 @@ func Open(o Options) (*Log, error) {
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
 		notified:    func() {},
+		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}},
+		draftBuffer: bufio.NewWriterSize(nil, chunkSize),
 		witness:     newWitness(o.FS, o.Dir),
 		meter:       newMeter(),
 	}
@@ -212,6 +219,13 @@ func (l *Log) Await(t chain.Ticket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	_ = l.awaitLocked(t)
+}
+
+// awaitAll waits until every ticket so far is synced.
+func (l *Log) awaitAll() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.awaitLocked(l.ticket)
 }
 
 // awaitLocked waits until t is synced.

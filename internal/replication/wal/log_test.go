@@ -57,7 +57,7 @@ func TestRealDiskFromEmptyToHugePayloads(t *testing.T) {
 		want = append(want, sized(cluster.Seq(i+1), size))
 		l.Shard(9).Append(want[i])
 		requireEntries(t, l, 9, want)
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 	}
 	must(t, l.Close())
 	l = mustOpen(t, o)
@@ -81,7 +81,7 @@ func TestRealDiskSpillsAndSalvages(t *testing.T) {
 	for seq := range cluster.Seq(60) {
 		want = append(want, sized(seq+1, 3001))
 		s.Append(want[seq])
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 	}
 	must(t, l.Close())
 	if _, spills := diskUse(t, l); spills == 0 {
@@ -151,7 +151,7 @@ func TestLargePayloadsAreReadAndWrittenWithoutACopyInTheRound(t *testing.T) {
 			t.Errorf("the round's buffer has %d bytes", copied)
 		}
 		requireEntries(t, l, 0, want)
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 	}
 	must(t, l.Close())
 	l = mustOpen(t, o)
@@ -179,7 +179,7 @@ func TestSizeCapSpillsAndFlushRequests(t *testing.T) {
 	for seq := cluster.Seq(1); seq <= count; seq++ {
 		busy.Append(sized(seq, 200))
 		busy.Absorbed(seq)
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 		if busy.WantsFlush() || seq == 80 && idle.WantsFlush() || seq == 150 && !idle.WantsFlush() {
 			t.Fatalf("after %d entries, busy wants %v and idle wants %v", seq, busy.WantsFlush(), idle.WantsFlush())
 		}
@@ -209,7 +209,7 @@ func TestIndexDoesNotGrowWithEntries(t *testing.T) {
 		s.Append(sized(half+seq, 0))
 		s.Append(sized(seq, 0))
 		if seq%1000 == 0 {
-			must(t, syncAll(l))
+			must(t, l.awaitAll())
 		}
 	}
 	must(t, l.Close())
@@ -257,13 +257,13 @@ func TestASpillLoadsOnlyTheStartOfASegmentThatOverran(t *testing.T) {
 	want := []cluster.Entry{sized(1, 100), sized(2, 8*size)}
 	for _, e := range want {
 		s.Append(e)
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 	}
 	// These end the segment that has the large entry.
 	for seq := cluster.Seq(3); seq < 10; seq++ {
 		want = append(want, sized(seq, size))
 		s.Append(want[seq-1])
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 	}
 	p := &spiller{log: l}
 	l.mu.Lock()

@@ -69,7 +69,7 @@ func evict(t *testing.T, l *Log) {
 	busy.Absorbed(1 << 40)
 	for seq := cluster.Seq(1); oldest() == first; seq++ {
 		busy.Append(sized(seq, 10000))
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 	}
 }
 
@@ -116,7 +116,7 @@ func TestABadBlockCostsOnlyTheShardThatNeedsIt(t *testing.T) {
 				!strings.Contains(losses[0].Cause.Error(), named) {
 				t.Fatalf("the losses are %v", losses)
 			}
-			must(t, syncAll(l))
+			must(t, l.awaitAll())
 			// The loss must outlast a crash, and not depend on Open finding the damage by itself.
 			toggle()
 			crashed := mustOpen(t, testOptions(mem.CrashClone(vfs.CrashCloneCfg{}), nil))

@@ -48,7 +48,7 @@ func (l *Log) start() error {
 	if err := l.writeNow(); err != nil {
 		return err
 	}
-	if err := l.removeFiles(garbage); err != nil {
+	if err := l.removeFiles(garbage, l.takeDeadDraftsLocked()...); err != nil {
 		return err
 	}
 	spare, err := l.prepareSegment(number+1, size, nil)
@@ -79,7 +79,7 @@ func (l *Log) adopt(state *checkpoint, found []*file) []*file {
 	var logged int64
 	for _, f := range state.files {
 		if !f.spill {
-			f.base, logged = logged, logged+int64(f.used)
+			f.base, logged = logged, logged+f.logged()
 			l.segments = append(l.segments, f)
 		}
 	}
@@ -105,6 +105,13 @@ func (c *checkpoint) replay(f *file, r *record) error {
 	}
 	d := newDecoder(r.Payload)
 	switch r.kind {
+	case kindHollow:
+		s, err := decodeShell(r.Payload)
+		if err != nil {
+			return err
+		}
+		f.refer(s.draft, s.Size)
+		fallthrough
 	case kindEntry:
 		if !h.index.has(r.Position) {
 			h.index.add(f, r)

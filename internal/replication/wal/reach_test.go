@@ -34,7 +34,7 @@ func TestTheFloorIsWhatOnlyTheDatabaseHas(t *testing.T) {
 	l.Shard(1).Absorbed(1000)
 	for seq := cluster.Seq(1); seq <= 200; seq++ {
 		l.Shard(1).Append(sized(seq, 1000))
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 	}
 	expect(5, "after a trim")
 

@@ -26,6 +26,7 @@ type reader struct {
 	log    *Log
 	file   *file
 	handle vfs.File
+	drafts draftReader
 	// loaded is the start of the file, if the caller has it in memory.
 	loaded []byte
 	// When the reader was made, the file's records reached end, and were
@@ -36,7 +37,7 @@ type reader struct {
 func (l *Log) newReader(f *file) *reader {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := &reader{log: l, file: f, onDisk: f.used, end: f.used}
+	r := &reader{log: l, file: f, drafts: draftReader{log: l}, onDisk: f.used, end: f.used}
 	for _, round := range [...]*round{l.filling, l.writing} {
 		if round != nil && round.file == f {
 			r.onDisk, r.end = round.base, max(r.end, round.end())
@@ -46,7 +47,7 @@ func (l *Log) newReader(f *file) *reader {
 }
 
 // readRun appends some of a run's first entries, and returns what is left of the
-// budget. It overdraws the budget only for the very first entry.
+// budget. It overdraws the budget only for the very first entry, or for the values of a last one.
 func (r *reader) readRun(
 	id cluster.ShardID, part run, budget int, entries []cluster.Entry,
 ) ([]cluster.Entry, int, error) {
@@ -55,14 +56,14 @@ func (r *reader) readRun(
 	if err != nil {
 		return nil, 0, err
 	}
-	count, total, end := 0, 0, uint64(0)
+	count, total, end, spent := 0, 0, uint64(0), false
 	for ; count < len(slots)/slotSize; count++ {
 		offset, size := slotAt(slots, count)
 		if uint64(offset) < end || size < headerSize || uint64(offset)+uint64(size) > uint64(r.end) {
 			return nil, 0, damage(r.file, "a table has a bad slot")
 		}
 		if total+int(size) > budget && count+len(entries) > 0 {
-			budget = 0
+			spent = true
 			break
 		}
 		total, end = total+int(size), uint64(offset)+uint64(size)
@@ -77,12 +78,33 @@ func (r *reader) readRun(
 		want := cluster.Position{Epoch: part.epoch, Seq: part.First + cluster.Seq(i)}
 		var rec record
 		if !rec.decode(data[:size], r.file.salt, offset) ||
-			rec.kind != kindEntry || rec.shard != id || rec.Position != want {
+			rec.kind != kindEntry && rec.kind != kindHollow || rec.shard != id || rec.Position != want {
 			return nil, 0, damage(r.file, fmt.Sprintf("entry %v of shard %d fails its check", want, id))
 		}
-		entries, data = append(entries, rec.Entry), data[size:]
+		if budget -= int(size); rec.kind == kindHollow {
+			if rec.Payload, err = r.fill(&rec); err != nil {
+				return nil, 0, err
+			}
+			budget -= len(rec.Payload)
+		}
+		if entries, data = append(entries, rec.Entry), data[size:]; budget <= 0 {
+			break
+		}
 	}
-	return entries, budget - total, nil
+	if spent {
+		budget = 0
+	}
+	return entries, budget, nil
+}
+
+// fill returns the whole payload of a hollow record. Its values can be read only once they are written.
+func (r *reader) fill(rec *record) ([]byte, error) {
+	if rec.end() > r.onDisk {
+		if err := r.log.awaitAll(); err != nil {
+			return nil, err
+		}
+	}
+	return r.drafts.fill(r.file, rec.Payload)
 }
 
 func (l *Log) readSlots(r run, count int) ([]byte, error) {
@@ -142,7 +164,7 @@ func (r *reader) readAt(b []byte, offset uint32) (err error) {
 	if err == nil {
 		_, err = r.handle.ReadAt(b, int64(offset))
 	}
-	return blame(r.file, err)
+	return blame(r.file.name(), err)
 }
 
 // copyUnwritten fills the end of b from the rounds, and returns the rest of b.
@@ -165,7 +187,7 @@ func (r *reader) copyUnwritten(b []byte, offset int) []byte {
 
 func (r *reader) close() error {
 	if r.handle == nil {
-		return nil
+		return r.drafts.close()
 	}
-	return r.handle.Close()
+	return errors.Join(r.handle.Close(), r.drafts.close())
 }

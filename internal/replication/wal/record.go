@@ -35,6 +35,8 @@ const (
 	kindMemo
 	// kindDisown says whether the shard's database is that of an erased copy.
 	kindDisown
+	// kindHollow is an entry whose large values lie in a draft.
+	kindHollow
 )
 
 const (

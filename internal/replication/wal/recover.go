@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/catena/internal/base/cluster"
 )
 
 const (
@@ -120,20 +122,34 @@ func (l *Log) verify(state *checkpoint, sizes map[fileID]uint32) error {
 	queue := make(chan *file, len(state.files))
 	budget := int64(verifyBudget)
 	for _, f := range slices.Concat(spills, segments) {
-		if budget -= int64(f.used); budget >= 0 {
+		if budget -= f.logged(); budget >= 0 {
 			queue <- f
 		}
 	}
 	close(queue)
 	var group errgroup.Group
-	for range min(verifyWorkers, runtime.GOMAXPROCS(0)) {
-		group.Go(func() error { return l.verifyFiles(queue) })
+	lost := make([][]record, min(verifyWorkers, runtime.GOMAXPROCS(0)))
+	for i := range lost {
+		group.Go(func() (err error) {
+			lost[i], err = l.verifyFiles(queue)
+			return err
+		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	// A draft is one shard's, and may be a part of its database, so damage there costs only that shard.
+	for _, r := range slices.Concat(lost...) {
+		if h := state.shards[r.shard]; h != nil && h.index.has(r.Position) {
+			h.lose(cluster.Span{First: r.Seq, Last: r.Seq})
+		}
+	}
+	return err
 }
 
-func (l *Log) verifyFiles(queue <-chan *file) (err error) {
+// verifyFiles returns the hollow records whose values are missing or wrong, without their payloads.
+func (l *Log) verifyFiles(queue <-chan *file) (lost []record, err error) {
 	var data []byte
+	drafts := draftReader{log: l}
+	defer func() { err = errors.Join(err, drafts.close()) }()
 	for f := range queue {
 		data, err = l.load(f, f.used, data)
 		if errors.Is(err, errUnreadable) {
@@ -142,15 +158,24 @@ func (l *Log) verifyFiles(queue <-chan *file) (err error) {
 			continue
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		valid := 0
 		for r := range records(data, f.salt) {
-			valid += r.size()
+			if valid += r.size(); r.kind != kindHollow {
+				continue
+			}
+			switch err := drafts.parts(f, r.Payload, func([]byte) {}); {
+			case err == nil || errors.Is(err, errUnreadable):
+			case errors.Is(err, ErrDamaged):
+				lost = append(lost, record{shard: r.shard, Entry: cluster.Entry{Position: r.Position}})
+			default:
+				return nil, err
+			}
 		}
 		if valid != int(f.valid) {
-			return ErrDamaged
+			return nil, ErrDamaged
 		}
 	}
-	return nil
+	return lost, nil
 }

@@ -44,12 +44,6 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func syncAll(l *Log) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.awaitLocked(l.ticket)
-}
-
 // inspect opens a log, reads all of it and closes it.
 func inspect(fs vfs.FS) (m model, damaged bool, err error) {
 	l, err := Open(testOptions(fs, func(error) {}))
@@ -71,6 +65,8 @@ type rig struct {
 	rng      *rand.Rand
 	now      model
 	absorbed [modelShards]cluster.Seq
+	// drafting has parts of most entries put in drafts.
+	drafting bool
 
 	mu  sync.Mutex
 	log *Log
@@ -147,7 +143,12 @@ func (r *rig) append(id cluster.ShardID, seq cluster.Seq) {
 		if old := s.entries[seq]; old == nil || old.absorbed.Load() {
 			s.entries[seq] = e
 		}
-	}, func(s *Shard) chain.Ticket { return s.Append(entryAt(id, p)) })
+	}, func(s *Shard) chain.Ticket {
+		if r.drafting {
+			return s.AppendDrafting(entryAt(id, p), valuesAt(id, p))
+		}
+		return s.Append(entryAt(id, p))
+	})
 }
 
 func (r *rig) openEpoch(id cluster.ShardID, at cluster.Seq) {
@@ -212,7 +213,7 @@ func (r *rig) step() error {
 		r.log.mu.Unlock()
 		fallthrough
 	default:
-		return syncAll(r.log)
+		return r.log.awaitAll()
 	}
 	return nil
 }

@@ -28,6 +28,11 @@ type round struct {
 	base, start uint32
 	lent        []loan
 	lentBytes   int
+	// extensions go to drafts, and have drafted bytes in all.
+	extensions []extension
+	drafted    int
+	// logged is the number of bytes logged up to the round's end, once it is being written.
+	logged int64
 	// The round has the tickets above after, up to last.
 	after, last chain.Ticket
 	// shards lists those that wait for one of the tickets.

@@ -25,7 +25,9 @@ type Shard struct {
 	holdings
 	absorbed cluster.Seq
 	losses   []Loss
-	wake     func()
+	// drafts is oldest first, and the last takes new values.
+	drafts []*draft
+	wake   func()
 	// ticket is the last one that the shard was given.
 	ticket chain.Ticket
 }
@@ -41,22 +43,26 @@ func (s *Shard) Notify(wake func()) {
 // Append logs e, in place of any entry with its sequence number. The payload
 // must not change until the ticket is synced.
 func (s *Shard) Append(e cluster.Entry) chain.Ticket {
-	l := s.log
 	r := record{kind: kindEntry, shard: s.id, Entry: e}
 	sum := payloadSum(e.Payload)
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
 	if s.index.has(e.Position) {
 		return s.noteLocked(kindMark, nil)
 	}
-	t := l.addLocked(&r, sum)
+	return s.appendLocked(&r, sum)
+}
+
+func (s *Shard) appendLocked(r *record, sum uint32) chain.Ticket {
+	l := s.log
+	t := l.addLocked(r, sum)
 	if l.err != nil {
 		return t
 	}
 	f := l.filling.file
-	s.index.add(f, &r)
-	if e.Seq > s.absorbed && s.flushDue.Load() == never {
-		s.setFlushDueLocked(f.base + int64(r.offset) + l.flushAfter)
+	s.index.add(f, r)
+	if r.Seq > s.absorbed && s.flushDue.Load() == never {
+		s.setFlushDueLocked(f.loggedBefore(r.offset) + l.flushAfter)
 	}
 	return s.watchLocked(t)
 }
@@ -160,7 +166,7 @@ func (s *Shard) findFlushDueLocked() {
 		if r.file.spill {
 			due = 0
 		} else {
-			due = min(due, r.file.base+int64(offset)+s.log.flushAfter)
+			due = min(due, r.file.loggedBefore(offset)+s.log.flushAfter)
 		}
 	}
 	s.setFlushDueLocked(due)

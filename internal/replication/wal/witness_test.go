@@ -14,7 +14,7 @@ func TestAnOlderCopyOfTheLogIsDamaged(t *testing.T) {
 		old := mem.CrashClone(vfs.CrashCloneCfg{})
 		l := mustOpen(t, testOptions(mem, nil))
 		l.Shard(0).Append(sized(1, 10))
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 		if copied != "before there was one" {
 			old = mem.CrashClone(vfs.CrashCloneCfg{})
 		}
@@ -23,7 +23,7 @@ func TestAnOlderCopyOfTheLogIsDamaged(t *testing.T) {
 			l = mustOpen(t, testOptions(mem, nil))
 		}
 		l.Shard(0).Append(sized(2, 10))
-		must(t, syncAll(l))
+		must(t, l.awaitAll())
 		l.mu.Lock()
 		synced := l.syncedTo
 		l.mu.Unlock()

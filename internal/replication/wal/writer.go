@@ -16,6 +16,8 @@ const (
 	// overrunSegments is how many segments' worth one segment may take while
 	// the next is not ready. Then the writer waits for the keeper.
 	overrunSegments = 2
+	// draftedSegments is how many segments' worth one segment may have in drafts. It is evicted as a whole.
+	draftedSegments = 3
 )
 
 // addLocked puts r in the filling round and sets its offset. If the log has
@@ -23,7 +25,7 @@ const (
 func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
 	l.ticket++
 	fill := l.filling
-	if fill.size()+r.size() > maxBacklog {
+	if fill.size()+fill.drafted+r.size() > maxBacklog {
 		l.failLocked(errors.New("more than 1 GiB is waiting for the disk"))
 	}
 	if l.err != nil {
@@ -87,6 +89,9 @@ func (l *Log) writeRound(next *round) (*round, error) {
 	l.mu.Lock()
 	r := l.swapLocked(next)
 	l.mu.Unlock()
+	if err := l.extendDrafts(r); err != nil {
+		return r, err
+	}
 	began := time.Now()
 	if err := r.write(); err != nil {
 		return r, err
@@ -107,8 +112,9 @@ func (l *Log) swapLocked(next *round) *round {
 	r.last = l.ticket
 	l.writing, l.filling = r, next
 	f.used, f.valid = r.end(), r.end()
+	r.logged = f.base + f.logged()
 	// Leave early enough that the next round is unlikely to grow the file.
-	full := f.used+max(f.used-r.start, f.size/32) > f.size
+	full := f.used+max(f.used-r.start, f.size/32) > f.size || f.drafted > draftedSegments*int64(f.size)
 	f.size = max(f.size, f.used)
 	if l.spare != nil && (full && len(r.shards) > 0 || l.leaveEarly && !l.closing) {
 		spare := l.spare
@@ -125,7 +131,7 @@ func (l *Log) swapLocked(next *round) *round {
 // are still in memory and then a checkpoint.
 func (l *Log) beginSegmentLocked(f *file) {
 	if n := len(l.segments); n > 0 {
-		f.base = l.segments[n-1].base + int64(l.segments[n-1].used)
+		f.base = l.segments[n-1].base + l.segments[n-1].logged()
 	}
 	l.segments = append(l.segments, f)
 	l.filling.reset(f, l.ticket)
@@ -152,6 +158,7 @@ func (l *Log) beginSegmentLocked(f *file) {
 func (l *Log) finishLocked(r *round, wake []func()) []func() {
 	l.writing, l.unconfirmed = nil, r.matters
 	clear(r.lent)
+	clear(r.extensions)
 	if l.awaited > l.Synced() {
 		l.progress.Broadcast()
 	}
@@ -160,7 +167,7 @@ func (l *Log) finishLocked(r *round, wake []func()) []func() {
 		l.syncedTo = place{r.file.number, r.end()}
 		l.witness.moved.Raise()
 	}
-	end := r.file.base + int64(r.end())
+	end := r.logged
 	if before := l.end.Swap(end); end > l.flushDue {
 		l.flushDue = never
 		for _, s := range l.shards {

@@ -107,8 +107,8 @@ func TestRefusals(t *testing.T) {
 
 	data, err := durable.ReadFile(fs, path)
 	must(t, err)
-	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte("format 1"), []byte("format 2"), 1)))
-	refused(t, fs, "n1", `format version "2"`)
+	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte("format 2"), []byte("format 3"), 1)))
+	refused(t, fs, "n1", `format version "3"`)
 	for _, path := range []string{path, testDir + "/" + identityCopy} {
 		must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte(`"c"`), []byte(`"b"`), 1)))
 	}

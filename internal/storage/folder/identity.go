@@ -13,7 +13,9 @@ import (
 
 const (
 	formatPrefix  = "catena node folder, format "
-	formatVersion = "1"
+	formatVersion = "2"
+	// The log of a folder in this version lacks some kinds of record, and is otherwise the same.
+	earlierVersion = "1"
 )
 
 var errDamaged = errors.New("it is damaged")
@@ -47,8 +49,8 @@ func decodeIdentity(data []byte) (identity, error) {
 	if len(lines) == 0 || !strings.HasPrefix(lines[0], formatPrefix) {
 		return id, fmt.Errorf("%w, or not a Catena node's", errDamaged)
 	}
-	if version := lines[0][len(formatPrefix):]; version != formatVersion {
-		return id, fmt.Errorf("it has format version %q, and this build reads only version %s", version, formatVersion)
+	if version := lines[0][len(formatPrefix):]; version != formatVersion && version != earlierVersion {
+		return id, fmt.Errorf("it has format version %q, and this build reads only versions %s and %s", version, earlierVersion, formatVersion)
 	}
 	if len(lines) != 3 || lines[2] != checksum([]byte(lines[1])) {
 		return id, fmt.Errorf("%w: the checksum does not match", errDamaged)

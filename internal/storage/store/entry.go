@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"
 	"example.com/catena/internal/storage/txn"
 )
@@ -28,13 +29,20 @@ const (
 	entryIssuer  // as entryHorizon, and the first of a new head
 )
 
+// hasLargeValues is a bit beside the kind. It spares the log a search of all other entries.
+const (
+	hasLargeValues = 0x80
+	kindAt         = 1
+)
+
 // ChecksumPayload returns the payload of an entry that makes each replica
 // compute a digest of its state at that entry. See Shard.Checksum.
 func ChecksumPayload() []byte { return []byte{entryFormat, byte(entryChecksum), 0} }
 
 // entryHeader precedes an entry's transactions.
 type entryHeader struct {
-	kind entryKind
+	kind           entryKind
+	hasLargeValues bool
 	// clock is the head's wall clock. It guides caching and decides nothing.
 	clock   ids.Millis
 	horizon ids.Horizon
@@ -61,7 +69,8 @@ func (h *entryHeader) decode(d *wire.Decoder) error {
 	if format := d.Byte(); format != entryFormat {
 		return fmt.Errorf("its format is %d, and this version knows only format %d", format, entryFormat)
 	}
-	h.kind, h.clock = entryKind(d.Byte()), ids.Millis(d.Uvarint())
+	kind := d.Byte()
+	h.kind, h.hasLargeValues, h.clock = entryKind(kind&^hasLargeValues), kind&hasLargeValues != 0, ids.Millis(d.Uvarint())
 	switch h.kind {
 	case entryHorizon:
 		h.horizon.Decode(d)
@@ -131,7 +140,9 @@ func appendTransaction(b []byte, record *ids.Record, result *txn.Result) []byte 
 		b = wire.AppendBytes(append(b, byte(w.Value.Kind)), w.Key)
 		switch w.Value.Kind {
 		case wire.Bytes:
-			b = wire.AppendBytes(b, w.Value.Bytes)
+			if b = wire.AppendBytes(b, w.Value.Bytes); len(w.Value.Bytes) >= packs.Least {
+				b[kindAt] |= hasLargeValues
+			}
 		case wire.Counter:
 			b = binary.AppendVarint(b, w.Value.Counter)
 		}

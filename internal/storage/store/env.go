@@ -12,9 +12,11 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/handles"
+	"example.com/catena/internal/storage/store/packs"
 )
 
 // MinMemory is the least budget that an Env accepts.
@@ -33,6 +35,9 @@ type Options struct {
 	Fatal func(error)
 	// MayMerge reports whether so many merges fit on the disk at once. If it is nil, they do.
 	MayMerge func(merges int64) bool
+	// Drafts lends a flush the files that hold large values of a shard's entries, up to one that it has applied.
+	// None is lent twice. If it is nil, there are none.
+	Drafts func(shard cluster.ShardID, through cluster.Seq) (drafts []packs.Draft, done func())
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -45,6 +50,7 @@ type Env struct {
 	shards atomic.Int64
 	large  largeCounts
 	intake intake
+	drafts func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func())
 
 	pool       *arena.Pool
 	memory     memory
@@ -81,7 +87,10 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	e := &Env{fs: o.FS, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
+	if o.Drafts == nil {
+		o.Drafts = func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func()) { return nil, func() {} }
+	}
+	e := &Env{fs: o.FS, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
 	e.intake.flushAfter = o.FlushAfter
 	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
 	var err error

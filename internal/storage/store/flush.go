@@ -99,7 +99,9 @@ func (d *database) flush(g *generation) error {
 		return err
 	}
 	defer slots.Release(1)
-	if err := d.write(func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
+	drafts, done := d.shard.env.drafts(d.shard.id, g.meta.position.Seq)
+	defer done()
+	if err := d.write(drafts, func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
 		return err
 	}
 	d.mu.Lock()

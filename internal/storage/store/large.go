@@ -59,7 +59,7 @@ func (d *database) startPacks() (err error) {
 }
 
 // write makes one atomic change: what build writes, and the large values that it adds to the writer. Only a task may call it.
-func (d *database) write(build func(*disk.Batch) error) error {
+func (d *database) write(drafts []packs.Draft, build func(*disk.Batch) error) error {
 	var (
 		count int
 		size  int64
@@ -67,7 +67,7 @@ func (d *database) write(build func(*disk.Batch) error) error {
 	before := d.writer
 	err := d.disk.Write(func(b *disk.Batch) (err error) {
 		if err = build(b); err == nil {
-			count, size, err = d.writer.packs.Write(b)
+			count, size, err = d.writer.packs.Write(b, drafts)
 		}
 		return err
 	})

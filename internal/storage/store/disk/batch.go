@@ -66,23 +66,31 @@ func (b *Batch) EndFile() error {
 	return file.Close()
 }
 
-func (b *Batch) needFile(first []byte) error {
+func (b *Batch) needFile() error {
 	if b.file != nil {
 		return nil
 	}
-	o, work := b.db.options, b.rowWork
-	if len(first) > 0 && first[0] >= Apart {
-		work = b.packWork
-	}
-	path := o.FS.PathJoin(b.db.dir, fmt.Sprint(batchPrefix, b.db.batchFiles.Add(1)))
-	f, err := o.FS.Create(path, work)
+	f, err := b.create(b.rowWork)
 	if err != nil {
 		return err
 	}
-	f = vfs.NewSyncingFile(newTableFile(f, b.pause), vfs.SyncingFileOptions{BytesPerSync: syncEvery})
-	b.paths = append(b.paths, path)
-	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), o.MakeWriterOptions(0, b.db.db.TableFormat()))
+	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), b.db.options.MakeWriterOptions(0, b.db.db.TableFormat()))
 	return nil
+}
+
+func (b *Batch) nextPath() string {
+	return b.db.options.FS.PathJoin(b.db.dir, fmt.Sprint(batchPrefix, b.db.batchFiles.Add(1)))
+}
+
+// create adds an empty file to the batch.
+func (b *Batch) create(work vfs.DiskWriteCategory) (vfs.File, error) {
+	path := b.nextPath()
+	f, err := b.db.options.FS.Create(path, work)
+	if err != nil {
+		return nil, err
+	}
+	b.paths = append(b.paths, path)
+	return vfs.NewSyncingFile(newTableFile(f, b.pause), vfs.SyncingFileOptions{BytesPerSync: syncEvery}), nil
 }
 
 // Set writes a key.
@@ -91,7 +99,7 @@ func (b *Batch) Set(key, value []byte) error {
 		b.db.gate.wrote(len(value))
 		b.db.written.Add(int64(len(key) + len(value)))
 	}
-	if err := b.needFile(key); err != nil {
+	if err := b.needFile(); err != nil {
 		return err
 	}
 	return b.file.Set(key, value)
@@ -99,7 +107,7 @@ func (b *Batch) Set(key, value []byte) error {
 
 // Delete deletes a key.
 func (b *Batch) Delete(key []byte) error {
-	if err := b.needFile(key); err != nil {
+	if err := b.needFile(); err != nil {
 		return err
 	}
 	return b.file.Delete(key)
@@ -107,7 +115,7 @@ func (b *Batch) Delete(key []byte) error {
 
 // DeleteRange deletes the keys from start up to end. It keeps both slices.
 func (b *Batch) DeleteRange(start, end []byte) error {
-	if err := b.needFile(start); err != nil {
+	if err := b.needFile(); err != nil {
 		return err
 	}
 	return b.file.DeleteRange(start, end)

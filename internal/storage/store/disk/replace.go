@@ -14,8 +14,11 @@ import (
 // Such tables are never merged, and only Replace gives their space back.
 const Apart = 'v'
 
-// Table is the bounds of one file's keys.
-type Table struct{ First, Last []byte }
+// Table is the bounds of one file's keys, and its length.
+type Table struct {
+	First, Last []byte
+	Size        int64
+}
 
 // Tables returns the tables with keys from start up to end, level by level and
 // in order within a level. A Reader that is made later sees all of them.
@@ -24,7 +27,7 @@ func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
 	for _, level := range levels {
 		for i := range level {
 			if first, last := level[i].Smallest.UserKey, level[i].Largest.UserKey; bytes.Compare(first, end) < 0 && bytes.Compare(last, start) >= 0 {
-				tables = append(tables, Table{bytes.Clone(first), bytes.Clone(last)})
+				tables = append(tables, Table{bytes.Clone(first), bytes.Clone(last), int64(level[i].Size)})
 			}
 		}
 	}

@@ -34,7 +34,7 @@ func choose(packs []usage) (from, to int) {
 		live, waste := int64(0), int64(-fileWaste)
 		for last := first; last < len(packs); last++ {
 			p := &packs[last]
-			if live, waste = live+p.live, waste+p.dead+fileWaste; live > fullPack && last > first {
+			if live, waste = live+p.live, waste+p.dead+fileWaste; live > FullPack && last > first {
 				break
 			}
 			age := float64(packs[len(packs)-1].newest-p.newest) + 1

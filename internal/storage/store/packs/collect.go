@@ -96,6 +96,7 @@ type census struct {
 
 type pack struct {
 	first, last []byte
+	fileSize    int64
 	// checked says that every value was looked up, and live lists those that were alive.
 	checked bool
 	live    []item
@@ -136,7 +137,7 @@ func takeCensus(ctx context.Context, db *disk.DB) (*census, error) {
 	}
 	n := &census{db: db, packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
 	for i, table := range tables {
-		n.packs[i] = pack{first: table.First, last: table.Last}
+		n.packs[i] = pack{first: table.First, last: table.Last, fileSize: table.Size}
 		if err := n.survey(ctx, i, sample); err != nil {
 			return nil, err
 		}
@@ -159,6 +160,17 @@ func sample(items []item) (chosen []item) {
 		}
 	}
 	return chosen
+}
+
+// unlisted estimates the bytes of a pack that belong to none of its values. A draft has some, where a value died before its flush.
+func unlisted(fileSize int64, items []item) int64 {
+	// A name stands in its block, in the index and in the list.
+	const copiesOfName, perValue, perFile = 3, 64, 8 << 10
+	fileSize -= perFile
+	for _, v := range items {
+		fileSize -= int64(v.size + copiesOfName*len(v.name) + perValue)
+	}
+	return max(fileSize, 0)
 }
 
 // check looks up every value of some packs.
@@ -185,10 +197,10 @@ func (n *census) survey(ctx context.Context, i int, pick func([]item) []item) er
 	if err != nil {
 		return err
 	}
+	u := usage{newest: last.version, dead: unlisted(p.fileSize, items)}
 	if p.checked = pick == nil; !p.checked {
 		items = pick(items)
 	}
-	u := usage{newest: last.version}
 	err = n.db.Read(func(r *disk.Reader) error {
 		for _, v := range items {
 			live, err := isLive(r, v.name)
@@ -219,30 +231,30 @@ func (n *census) rewrite(ctx context.Context, from, to int, urgent bool) error {
 	}
 	end := append(slices.Clone(n.packs[to-1].last), 0)
 	err := n.db.Replace(ctx, n.packs[from].first, end, urgent, func(batch *disk.Batch) error {
-		b := builder{batch: batch}
-		return n.db.Read(func(r *disk.Reader) error {
-			for _, v := range kept {
-				value, err := r.Get(v.name)
-				if err == nil && len(value) != v.size {
-					err = malformed("a large value")
-				}
-				if err == nil {
-					err = b.add(v.name, value)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return b.endPack()
-		})
+		return n.db.Read(func(r *disk.Reader) error { return writePacks(batch, stored(r, kept)) })
 	})
 	if len(kept) == 0 {
 		n.packs, n.usage = slices.Delete(n.packs, from, to), slices.Delete(n.usage, from, to)
 		return err
 	}
 	live, _ := total(n.usage[from:to])
-	merged := pack{kept[0].name, append(slices.Clone(kept[len(kept)-1].name), 0), true, kept}
+	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, true, kept}
 	n.packs = slices.Replace(n.packs, from, to, merged)
 	n.usage = slices.Replace(n.usage, from, to, usage{live: live, newest: n.usage[to-1].newest})
 	return err
+}
+
+// stored returns the items as values that r reads.
+func stored(r *disk.Reader, items []item) []pending {
+	values := make([]pending, len(items))
+	for i, v := range items {
+		values[i] = pending{item: v, read: func(*[]byte) ([]byte, error) {
+			content, err := r.Get(v.name)
+			if err == nil && len(content) != v.size {
+				err = malformed("a large value")
+			}
+			return content, err
+		}}
+	}
+	return values
 }

@@ -3,7 +3,8 @@
 // in the same database under a name that follows the order of commits.
 //
 // A pack is one table of such values, which ends with a list of them. Each
-// flush appends packs, and the Collector replaces those that are mostly dead.
+// flush appends packs, made of the log's drafts where it can, and the Collector
+// replaces those that are mostly dead.
 //
 // Invariants:
 //
@@ -27,8 +28,8 @@ const (
 	Space = disk.Apart
 	// Least is the size from which a value goes to a pack. It is that of a block, so a read of one costs no other.
 	Least = 4 << 10
-	// fullPack is the size at which a pack ends.
-	fullPack = 16 << 20
+	// FullPack is the size at which a pack ends.
+	FullPack = 16 << 20
 )
 
 // shelf is the part of a name that orders values. It is the version of the
@@ -100,38 +101,6 @@ func (p *Pointer) Decode(stored []byte) error {
 }
 
 func malformed(what string) error { return fmt.Errorf("%s is malformed: %w", what, disk.ErrCorrupt) }
-
-// builder writes values, in the order of their names, as a series of packs.
-type builder struct {
-	batch *disk.Batch
-	// These are of the pack that is being written. last is the name of its last value.
-	list, last []byte
-	size       int
-}
-
-func (b *builder) add(name, value []byte) error {
-	if b.size+len(value) > fullPack {
-		if err := b.endPack(); err != nil {
-			return err
-		}
-	}
-	b.list = binary.AppendUvarint(wire.AppendBytes(b.list, name), uint64(len(value)))
-	b.last = append(b.last[:0], name...)
-	b.size += len(value)
-	return b.batch.Set(name, value)
-}
-
-// endPack writes the list under the table's last key, where a reader of the table's bounds finds it.
-func (b *builder) endPack() error {
-	if len(b.list) == 0 {
-		return nil
-	}
-	if err := b.batch.Set(append(b.last, 0), b.list); err != nil {
-		return err
-	}
-	b.list, b.size = b.list[:0], 0
-	return b.batch.EndFile()
-}
 
 // item is one value in a pack's list.
 type item struct {

@@ -2,10 +2,13 @@ package packs
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/disk/blocks"
 )
 
 // Content gives a value's bytes when they are wanted. It may put them in buffer, which it may grow.
@@ -18,9 +21,12 @@ type Writer struct {
 	pending []pending
 }
 
+// pending is a value that a batch is to store.
 type pending struct {
-	name    []byte
-	content Content
+	item
+	read func(buffer *[]byte) ([]byte, error)
+	// drafted is where the draft that is being considered has it, or zero.
+	drafted blocks.Place
 }
 
 // NewWriter continues behind the packs that db has.
@@ -39,12 +45,13 @@ func (w *Writer) Add(row []byte, version wire.Version, size int, content Content
 	if version <= w.last.version {
 		p.shelf = shelf{w.last.version, w.last.serial + 1}
 	}
-	w.pending = append(w.pending, pending{p.shelf.appendName(nil, row), content})
+	read := func(buffer *[]byte) ([]byte, error) { return content(buffer), nil }
+	w.pending = append(w.pending, pending{item: item{p.shelf.appendName(nil, row), size}, read: read})
 	return p
 }
 
-// Write ends the batch's file, and writes the values that were added. It returns their number and size.
-func (w *Writer) Write(batch *disk.Batch) (count int, size int64, err error) {
+// Write stores the values that were added, and returns their number and size. drafts are oldest first.
+func (w *Writer) Write(batch *disk.Batch, drafts []Draft) (count int, size int64, err error) {
 	values := w.pending
 	if w.pending = nil; len(values) == 0 {
 		return 0, 0, nil
@@ -53,17 +60,86 @@ func (w *Writer) Write(batch *disk.Batch) (count int, size int64, err error) {
 	if w.last, _, _, err = splitName(values[len(values)-1].name); err != nil {
 		return 0, 0, err
 	}
-	if err := batch.EndFile(); err != nil {
-		return 0, 0, err
-	}
-	var buffer []byte
-	b := builder{batch: batch}
-	for _, v := range values {
-		value := v.content(&buffer)
-		size += int64(len(value))
-		if err := b.add(v.name, value); err != nil {
+	rest := values
+	for i := range drafts {
+		n := drafts[i].mark(rest)
+		if err := drafts[i].finish(batch, rest[:n]); err != nil {
 			return 0, 0, err
 		}
+		rest = rest[n:]
 	}
-	return len(values), size, b.endPack()
+	all, _ := sizes(values)
+	return len(values), all, writePacks(batch, rest)
 }
+
+// mark notes where the draft has each of the values, and returns how many there are up to the last of those.
+func (d *Draft) mark(values []pending) (n int) {
+	for _, v := range d.Values {
+		i, found := slices.BinarySearchFunc(values, v.Name, func(p pending, name []byte) int { return bytes.Compare(p.name, name) })
+		if found {
+			values[i].drafted, n = v.Place, max(n, i+1)
+		}
+	}
+	return n
+}
+
+// finish makes the draft a pack of the values, by adding those that it lacks.
+// If it would then be mostly other bytes than those that it saves, they all go to new packs.
+func (d *Draft) finish(batch *disk.Batch, values []pending) error {
+	if all, drafted := sizes(values); 2*drafted >= int64(d.Size)+all-drafted {
+		err := batch.ContinueApart(d.Path, d.Size, func(f *disk.ApartFile) error { return fill(f, values) })
+		if !errors.Is(err, disk.ErrNoLink) {
+			return err
+		}
+	}
+	for i := range values {
+		values[i].drafted = blocks.Place{}
+	}
+	return writePacks(batch, values)
+}
+
+func sizes(values []pending) (all, drafted int64) {
+	for _, v := range values {
+		if all += int64(v.size); v.drafted.Size > 0 {
+			drafted += int64(v.size)
+		}
+	}
+	return all, drafted
+}
+
+// writePacks writes values, which are in the order of their names, as a series of new packs.
+func writePacks(batch *disk.Batch, values []pending) error {
+	for len(values) > 0 {
+		n, size := 1, values[0].size
+		for ; n < len(values) && size+values[n].size <= FullPack; n++ {
+			size += values[n].size
+		}
+		if err := batch.WriteApart(func(f *disk.ApartFile) error { return fill(f, values[:n]) }); err != nil {
+			return err
+		}
+		values = values[n:]
+	}
+	return nil
+}
+
+// fill gives a pack its values, and then their list. That has the last key, where a reader of the table's bounds finds it.
+func fill(f *disk.ApartFile, values []pending) error {
+	var list, buffer []byte
+	for _, v := range values {
+		list = binary.AppendUvarint(wire.AppendBytes(list, v.name), uint64(v.size))
+		if v.drafted.Size > 0 {
+			f.Keep(v.name, v.drafted)
+			continue
+		}
+		content, err := v.read(&buffer)
+		if err != nil {
+			return err
+		}
+		if err := f.Set(v.name, content); err != nil {
+			return err
+		}
+	}
+	return f.Set(listKey(values[len(values)-1].name), list)
+}
+
+func listKey(lastName []byte) []byte { return append(slices.Clone(lastName), 0) }

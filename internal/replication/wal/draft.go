@@ -1,0 +1,211 @@
+package wal
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/storage/diskmeter"
+	"example.com/catena/internal/storage/store/disk/blocks"
+	"example.com/catena/internal/storage/store/packs"
+)
+
+// A large value is written once. The log puts it in a draft, a file of its shard
+// in the form of a pack, and the flush gives that same file to the database.
+// A draft is only a saving: an entry that finds none is logged whole, and a
+// flush that is lent none writes the values from memory.
+
+// spareDrafts is how many empty drafts the keeper has ready, once a shard has wanted one.
+const spareDrafts = 8
+
+// draftID is drawn at random.
+type draftID uint64
+
+var draftPattern = regexp.MustCompile(`^v` + formatVersion + `-([0-9a-f]{16})\.draft$`)
+
+func (id draftID) name() string { return fmt.Sprintf("v%s-%016x.draft", formatVersion, uint64(id)) }
+
+func parseDraftName(name string) (draftID, bool) {
+	m := draftPattern.FindStringSubmatch(name)
+	if m == nil {
+		return 0, false
+	}
+	id, _ := strconv.ParseUint(m[1], 16, 64) // the pattern allows nothing else
+	return draftID(id), true
+}
+
+func (l *Log) draftPath(id draftID) string { return l.fs.PathJoin(l.dir, id.name()) }
+
+// draft is one that this run has written to, and that no flush has had.
+type draft struct {
+	id   draftID
+	used uint32
+	// ticket is the last one that wrote to it.
+	ticket chain.Ticket
+	values []draftedValue
+}
+
+type draftedValue struct {
+	packs.Drafted
+	entry cluster.Position
+}
+
+// drafts is the log's account of those files. Log.mu guards it.
+type drafts struct {
+	// all has every one that exists. One that is neither spare nor lent lasts as long as a segment refers to it.
+	all   map[draftID]bool
+	lent  map[draftID]bool
+	spare []draftID
+	// wanted says that spares are to be kept.
+	wanted bool
+}
+
+// AppendDrafting is Append for an entry with these large values, which it puts in a draft if it can.
+func (s *Shard) AppendDrafting(e cluster.Entry, values []packs.Value) chain.Ticket {
+	if len(values) > 0 {
+		if t, ok := s.appendHollow(hollow(s.id, e, values), values); ok {
+			return t
+		}
+	}
+	return s.Append(e)
+}
+
+func (s *Shard) appendHollow(h *hollowed, values []packs.Value) (_ chain.Ticket, ok bool) {
+	l := s.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil || s.index.has(h.Position) {
+		return 0, false
+	}
+	d := s.draftLocked(h.size)
+	if d == nil {
+		return 0, false
+	}
+	h.address(d.id, d.used)
+	l.filling.addBlocks(d, h)
+	l.filling.file.refer(d.id, h.size)
+	for i, frame := range h.frames {
+		place := blocks.Place{Offset: d.used, Size: uint32(frame.Size())}
+		d.values = append(d.values, draftedValue{packs.Drafted{Name: values[i].Name, Place: place}, h.Position})
+		d.used = place.End()
+	}
+	d.ticket = s.appendLocked(&h.record, h.sum)
+	return d.ticket, true
+}
+
+// draftLocked returns the draft to which the filling round can add so many bytes, or nil.
+func (s *Shard) draftLocked(size uint32) *draft {
+	l := s.log
+	if n := len(s.drafts); n > 0 && s.drafts[n-1].used+size <= l.fullDraft() {
+		if d := s.drafts[n-1]; l.filling.takes(d.id) {
+			return d
+		}
+		return nil
+	}
+	if !l.drafts.wanted {
+		l.drafts.wanted = true
+		l.callKeeperLocked()
+	}
+	if len(l.drafts.spare) == 0 || !l.filling.takes(l.drafts.spare[0]) {
+		return nil
+	}
+	d := &draft{id: l.drafts.spare[0]}
+	s.drafts, l.drafts.spare = append(s.drafts, d), l.drafts.spare[1:]
+	l.callKeeperLocked()
+	return d
+}
+
+func (l *Log) fullDraft() uint32 { return min(packs.FullPack, 2*l.segmentSize) }
+
+// Drafts lends the drafts that have values of a shard's entries up to one that its database has
+// applied, oldest first. They take no more values, and stay until done is called. It waits for the disk.
+func (l *Log) Drafts(id cluster.ShardID, through cluster.Seq) (lent []packs.Draft, done func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.shardLocked(id)
+	var ids []draftID
+	var last chain.Ticket
+	for len(s.drafts) > 0 && s.drafts[0].values[0].entry.Seq <= through {
+		d := s.drafts[0]
+		s.drafts = slices.Delete(s.drafts, 0, 1)
+		next := packs.Draft{Path: l.draftPath(d.id), Size: uint32(roundUp(int(d.used), blockSize))}
+		for _, v := range d.values {
+			// The entries that are held are on the epoch table, as the applied ones are. A dropped entry may have had the same names.
+			if v.entry.Seq <= through && s.index.has(v.entry) {
+				next.Values = append(next.Values, v.Drafted)
+			}
+		}
+		lent, ids, last = append(lent, next), append(ids, d.id), d.ticket
+		l.drafts.lent[d.id] = true
+	}
+	if l.awaitLocked(last) != nil {
+		lent = nil
+	}
+	return lent, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, id := range ids {
+			delete(l.drafts.lent, id)
+		}
+	}
+}
+
+// refer notes that one of the segment's records has so many bytes in a draft.
+func (f *file) refer(id draftID, size uint32) {
+	if f.drafted += int64(size); !slices.Contains(f.drafts, id) {
+		f.drafts = append(f.drafts, id)
+	}
+}
+
+// takeDeadDraftsLocked takes out the drafts that nothing needs once all tickets are synced.
+func (l *Log) takeDeadDraftsLocked() (dead []draftID) {
+	needed := map[draftID]bool{}
+	for _, f := range slices.Concat(l.segments, l.pinned) {
+		for _, id := range f.drafts {
+			needed[id] = true
+		}
+	}
+	for id := range l.drafts.all {
+		if !needed[id] && !l.drafts.lent[id] && !slices.Contains(l.drafts.spare, id) {
+			dead = append(dead, id)
+			delete(l.drafts.all, id)
+		}
+	}
+	for _, s := range l.shards {
+		s.drafts = slices.DeleteFunc(s.drafts, func(d *draft) bool { return !l.drafts.all[d.id] })
+	}
+	return dead
+}
+
+// prepareDraftsLocked makes spares, whose names are durable before any record refers to them.
+func (l *Log) prepareDraftsLocked() error {
+	if !l.drafts.wanted || len(l.drafts.spare) == spareDrafts {
+		return nil
+	}
+	made := make([]draftID, spareDrafts-len(l.drafts.spare))
+	err := l.unlocked(func() error {
+		for i := range made {
+			made[i] = draftID(rand.Uint64())
+			f, err := l.fs.Create(l.draftPath(made[i]), diskmeter.Packs)
+			if err != nil {
+				return err
+			}
+			if err := f.Close(); err != nil {
+				return err
+			}
+		}
+		return durable.SyncDir(l.fs, l.dir)
+	})
+	if err != nil {
+		return err
+	}
+	for _, id := range made {
+		l.drafts.all[id], l.drafts.spare = true, append(l.drafts.spare, id)
+	}
+	return nil
+}

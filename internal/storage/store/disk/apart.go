@@ -1,0 +1,90 @@
+package disk
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/storage/store/disk/blocks"
+)
+
+// ApartFile is a table of a batch with keys from Apart on, and one block for each. Keys come in rising order.
+type ApartFile struct {
+	file  vfs.File
+	end   uint32
+	index blocks.Index
+}
+
+// WriteApart ends the batch's file, and adds the one that build describes.
+func (b *Batch) WriteApart(build func(*ApartFile) error) error {
+	if err := b.EndFile(); err != nil {
+		return err
+	}
+	f, err := b.create(b.packWork)
+	if err != nil {
+		return err
+	}
+	return (&ApartFile{file: f}).write(build)
+}
+
+// ErrNoLink says that a file cannot be shared with the database, as when it lies on another file system.
+var ErrNoLink = errors.New("the file cannot be linked into the database")
+
+// ContinueApart is WriteApart for a file that has synced blocks already, in its
+// first size bytes. Those never change, and the file keeps its present name too.
+func (b *Batch) ContinueApart(path string, size uint32, build func(*ApartFile) error) error {
+	if err := b.EndFile(); err != nil {
+		return err
+	}
+	fs, own := b.db.options.FS, b.nextPath()
+	if err := fs.Link(path, own); err != nil {
+		return errors.Join(ErrNoLink, err)
+	}
+	b.paths = append(b.paths, own)
+	f, err := fs.OpenReadWrite(own, b.packWork)
+	if err != nil {
+		return err
+	}
+	f = newTableFile(continued{f, io.NewOffsetWriter(f, int64(size))}, b.pause)
+	return (&ApartFile{file: f, end: size}).write(build)
+}
+
+// continued is a file whose writes begin at some offset.
+type continued struct {
+	vfs.File
+	rest io.Writer
+}
+
+func (c continued) Write(p []byte) (int, error) { return c.rest.Write(p) }
+
+func (f *ApartFile) write(build func(*ApartFile) error) (err error) {
+	defer func() { err = errors.Join(err, f.file.Close()) }()
+	if err := build(f); err != nil {
+		return err
+	}
+	ending, err := f.index.Ending(f.end)
+	if err != nil {
+		return err
+	}
+	if _, err := f.file.Write(ending); err != nil {
+		return err
+	}
+	return f.file.Sync()
+}
+
+// Set writes a value. It keeps the key.
+func (f *ApartFile) Set(key, value []byte) error {
+	frame := blocks.NewFrame(key, value)
+	for _, part := range [...][]byte{frame.Before, frame.Value, frame.After} {
+		if _, err := f.file.Write(part); err != nil {
+			return err
+		}
+	}
+	f.Keep(key, blocks.Place{Offset: f.end, Size: uint32(frame.Size())})
+	f.end += uint32(frame.Size())
+	return nil
+}
+
+// Keep lists a block that the file has already. It keeps the key.
+func (f *ApartFile) Keep(key []byte, p blocks.Place) { f.index.Add(key, p) }

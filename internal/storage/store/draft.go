@@ -1,0 +1,48 @@
+package store
+
+import (
+	"unsafe"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/rows"
+)
+
+// worthDrafting is how many bytes of large values an entry needs for the log to put them in a draft.
+// That takes a sync of its own, which costs the disk about as much as writing so many again.
+const worthDrafting = 32 << 10
+
+// ValuesToDraft returns the large values in an entry's payload, in order, or none if they are not worth a draft.
+func ValuesToDraft(payload []byte) (values []packs.Value) {
+	d := wire.NewDecoder(payload)
+	var header entryHeader
+	if len(payload) < worthDrafting || header.decode(&d) != nil || !header.hasLargeValues {
+		return nil
+	}
+	w := takeScratch()
+	defer w.release()
+	var row []byte
+	size := 0
+	for d.More() {
+		if w.changes, _ = decodeTransaction(&d, w.changes[:0]); d.Err() != nil {
+			return nil
+		}
+		for i := range w.changes {
+			if c := &w.changes[i]; c.key.Space == rows.Data && len(c.value.Bytes) >= packs.Least {
+				row = rows.AppendStored(row[:0], c.key.Space, c.key.Partition, c.key.Name)
+				start := offsetIn(payload, c.value.Bytes)
+				values = append(values, packs.Value{Name: packs.Name(row, c.value.Version), Start: start, End: start + len(c.value.Bytes)})
+				size += len(c.value.Bytes)
+			}
+		}
+	}
+	if size < worthDrafting {
+		return nil
+	}
+	return values
+}
+
+// offsetIn returns where in whole its part begins.
+func offsetIn(whole, part []byte) int {
+	return int(uintptr(unsafe.Pointer(&part[0])) - uintptr(unsafe.Pointer(&whole[0])))
+}
