@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 )
 
 // routes is one version of the cluster's map, with the lanes, which all versions
@@ -18,8 +19,6 @@ type routes struct {
 }
 
 const (
-	// largeRequest is the size from which a write is in the class largeWrites.
-	largeRequest = 32 << 10
 	// maxShards and maxReaders bound what a bad map can make the client allocate.
 	maxShards  = 1 << 16
 	maxReaders = 8
@@ -45,7 +44,7 @@ func (r *routes) laneOf(partition string, k *call) *lane {
 		place = int(reads) + rand.IntN(readers)
 	case k.isRead():
 		place = int(reads)
-	case len(k.request) >= largeRequest:
+	case len(k.request) >= wire.BulkRequest:
 		place = int(largeWrites)
 	}
 	return r.lanes[int(cluster.ShardOf(partition, len(r.chart.Shards)))*r.perShard+place]

@@ -38,3 +38,6 @@ func AppendAnswer(b []byte, tag Tag, reply []byte) []byte {
 
 // DecodeAnswer reads what AppendAnswer wrote.
 func DecodeAnswer(d *Decoder) (tag Tag, reply []byte) { return Tag(d.Uvarint()), d.Bytes() }
+
+// BulkRequest is the size from which a write travels apart from the smaller ones, so that it holds none of them up.
+const BulkRequest = 32 << 10

@@ -112,7 +112,7 @@ func (v *Visitor) submit(shard cluster.ShardID, f frame) {
 	}
 	small, large := f.split(s.share())
 	if len(small.body) > 0 {
-		v.enqueue(r, &r.writes.queue, small)
+		v.enqueue(r, r.queueFor(small), small)
 	}
 	if len(large.body) > 0 && !s.large.join(r, large) {
 		large.refuse(shard, overloaded)

@@ -126,7 +126,7 @@ func (l *largeWrites) advanceLocked() {
 // beginLocked sets taken only once the frame is queued, or the owner could think that it was done with it.
 func (l *largeWrites) beginLocked(w largeWrite) bool {
 	r := w.to
-	accepted, _ := r.writes.queue.push(w.frame, math.MaxInt)
+	accepted, _ := r.writes.bulk.queue.push(w.frame, math.MaxInt)
 	if accepted {
 		r.turn.bytes, l.underWay, l.moving = len(w.body), l.underWay+len(w.body), l.moving+1
 		r.turn.taken.Store(true)
@@ -152,7 +152,7 @@ func (r *replica) settleTurn() {
 
 // holdsLargeWrite reports whether the turn's frame may still be in the head's pipeline.
 func (r *replica) holdsLargeWrite() bool {
-	if r.writes.queue.hasLarge() {
+	if r.writes.bulk.queue.hasLarge() {
 		return true
 	}
 	if !r.serving() || !r.chain.IsHead() {

@@ -62,7 +62,9 @@ func TestAStalledHeadHoldsOnlySoManyAnswers(t *testing.T) {
 	b.LinkReset(a.Self)
 	c.expectCount(first, 1, true)
 	r.until("the head has drained its queue", func() (idle bool) {
-		a.inside(func(r *replica) { idle = len(r.writes.proposed) == 0 && r.writes.queue.bytes == 0 })
+		a.inside(func(r *replica) {
+			idle = len(r.writes.proposed) == 0 && r.writes.queue.bytes+r.writes.bulk.queue.bytes == 0
+		})
 		return idle
 	})
 	c.expectCount(c.call(increment("next")), 2, false)
@@ -103,7 +105,9 @@ func TestAStalledHeadHoldsOnlySoMuchOverlay(t *testing.T) {
 	b.LinkReset(a.Self)
 	c.expect(first, wire.Applied)
 	r.until("the head has applied all that it took", func() (idle bool) {
-		a.inside(func(r *replica) { idle = r.store.OverlaySize() == 0 && r.writes.queue.bytes == 0 })
+		a.inside(func(r *replica) {
+			idle = r.store.OverlaySize() == 0 && r.writes.queue.bytes+r.writes.bulk.queue.bytes == 0
+		})
 		return idle
 	})
 }

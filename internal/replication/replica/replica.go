@@ -180,6 +180,7 @@ func (r *replica) tick() {
 	r.tendStore(r.set.now())
 	stale := r.set.now() - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)
+	r.refuseQueued(&r.writes.bulk.queue, stale, overloaded)
 	r.refuseQueued(&r.reads.queue, stale, overloaded)
 }
 

@@ -63,6 +63,8 @@ type Set struct {
 	open     atomic.Int64 // replicas that have a copy
 	settings atomic.Pointer[cluster.Settings]
 	fromLog  logVisitor
+	// smallWriteAt is when a head last took writes that are not bulk.
+	smallWriteAt atomic.Int64
 
 	catalog    *catalog
 	turnedAway TurnedAway

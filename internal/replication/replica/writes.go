@@ -29,6 +29,7 @@ const (
 // writes is the head's pipeline: queued, ready to run, and proposed.
 type writes struct {
 	queue    queue
+	bulk     bulkWrites
 	ready    []store.Call
 	proposed []proposal
 	spare    []answers
@@ -70,11 +71,13 @@ func (r *replica) propose() bool {
 	if len(w.ready) > 0 && !r.loan.afford(maxBatch) {
 		return false
 	}
+	had, now := len(w.ready), r.set.now()
 	if queued := w.queue.await(least); queued > 0 && !r.waitingForDisk() && r.loan.afford(queued) {
-		had := len(w.ready)
 		w.ready = r.takeCalls(w.ready, &w.queue, least, r.set.batch())
-		r.meter.writes.Add(uint64(len(w.ready) - had))
+		r.set.smallWriteAt.Store(int64(now))
 	}
+	w.ready = r.takeBulk(w.ready, now)
+	r.meter.writes.Add(uint64(len(w.ready) - had))
 	if len(w.ready) == 0 && !w.ticked {
 		return false
 	}
@@ -84,7 +87,7 @@ func (r *replica) propose() bool {
 	if n := len(w.spare); n > 0 {
 		p.answers, w.spare = w.spare[n-1], w.spare[:n-1]
 	}
-	clock := store.Clock{Wall: time.Now(), Mono: r.set.now(), Window: r.set.settings.Load().IDWindow, Issuer: r.chain.Issuer()}
+	clock := store.Clock{Wall: time.Now(), Mono: now, Window: r.set.settings.Load().IDWindow, Issuer: r.chain.Issuer()}
 	if doubt := r.set.ClockDoubt; doubt != nil {
 		clock.Doubt = doubt(clock.Wall)
 	}
@@ -167,5 +170,6 @@ func (r *replica) stepDown() {
 		w.proposed[i].answers.sendInstead(r.shard, unknown)
 	}
 	w.proposed, w.held = nil, 0
-	w.ready = r.refuse(r.takeCalls(w.ready, &w.queue, 1, math.MaxInt), wrongNode)
+	w.ready = r.takeCalls(w.ready, &w.queue, 1, math.MaxInt)
+	w.ready = r.refuse(r.takeCalls(w.ready, &w.bulk.queue, 1, math.MaxInt), wrongNode)
 }

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+// A bulk write, such as a saved game, costs every member a sync of its own, and
+// the entries behind it wait while it travels. So bulk writes have a queue of their own.
+// While the node has small writes too, a head takes them in spaced batches (journal/write-once.md).
+const (
+	// bulkPause is the time between two such batches, and mostBulk the size of one.
+	bulkPause = 10 * time.Millisecond
+	mostBulk  = 1 << 20
+	// smallWritesLinger is how long after a small write the node counts as having them.
+	smallWritesLinger = 2 * bulkPause
+)
+
+// bulkWrites is a head's queue of them.
+type bulkWrites struct {
+	queue queue
+	// next is the earliest time for another batch, and alarm wakes the replica then.
+	next     time.Duration
+	alarm    *time.Timer
+	alarmSet time.Duration
+}
+
+// queueFor returns the queue for a frame of writes, by its first call. A client does not mix the two kinds.
+func (r *replica) queueFor(f frame) *queue {
+	d := wire.NewDecoder(f.body)
+	if _, _, request := wire.DecodeCall(&d); len(request) >= wire.BulkRequest {
+		return &r.writes.bulk.queue
+	}
+	return &r.writes.queue
+}
+
+// takeBulk appends a batch of bulk writes to calls, if one is due.
+func (r *replica) takeBulk(calls []store.Call, now time.Duration) []store.Call {
+	b := &r.writes.bulk
+	queued := b.queue.await(1)
+	if queued == 0 || r.waitingForDisk() {
+		return calls
+	}
+	if now < b.next && now < time.Duration(r.set.smallWriteAt.Load())+smallWritesLinger {
+		r.wakeForBulk(now)
+		return calls
+	}
+	if !r.loan.afford(queued) {
+		return calls
+	}
+	b.next = now + bulkPause
+	calls = r.takeCalls(calls, &b.queue, 1, min(r.set.share(), mostBulk))
+	if b.queue.await(1) > 0 {
+		r.inbox.wake()
+	}
+	return calls
+}
+
+func (r *replica) wakeForBulk(now time.Duration) {
+	switch b := &r.writes.bulk; {
+	case b.alarm == nil:
+		b.alarm, b.alarmSet = time.AfterFunc(b.next-now, r.inbox.wake), b.next
+	case b.alarmSet != b.next:
+		b.alarm.Reset(b.next - now)
+		b.alarmSet = b.next
+	}
+}
