@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/store/disk/blocks"
@@ -41,37 +42,21 @@ func (r *round) addBlocks(d *draft, h *hollowed) {
 	e.frames, e.place.Size, r.drafted = append(e.frames, h.frames...), e.place.Size+h.size, r.drafted+int(h.size)
 }
 
-// extendDrafts makes a round's values durable. It starts every write before it waits for any.
+// extendDrafts writes a round's values, and starts their syncs. wait returns once all have ended.
+// They run side by side, and beside the segment's, so that the disk can serve them with one flush.
 //
 // Drafts go through the page cache, since the database will read them.
-func (l *Log) extendDrafts(r *round) (err error) {
-	handles := make([]vfs.File, 0, mostExtensions)
-	defer func() {
-		for _, f := range handles {
-			err = errors.Join(err, f.Close())
-		}
-	}()
+func (l *Log) extendDrafts(r *round) (wait func() error) {
+	var syncs errgroup.Group
 	for i := range r.extensions {
 		f, err := l.fs.OpenReadWrite(l.draftPath(r.extensions[i].id), diskmeter.Packs)
 		if err != nil {
-			return err
+			return func() error { return errors.Join(err, syncs.Wait()) }
 		}
-		handles = append(handles, f)
-		if err := r.extensions[i].write(f, l.draftBuffer); err != nil {
-			return err
-		}
-		if len(r.extensions) > 1 {
-			if _, err := f.SyncTo(0); err != nil {
-				return err
-			}
-		}
+		err = r.extensions[i].write(f, l.draftBuffer)
+		syncs.Go(func() error { return errors.Join(err, f.SyncData(), f.Close()) })
 	}
-	for _, f := range handles {
-		if err := f.SyncData(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return syncs.Wait
 }
 
 var zeroBlock [blockSize]byte

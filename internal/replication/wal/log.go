@@ -18,7 +18,8 @@
 //  5. An entry is forgotten only if it is absorbed, off its shard's epoch table,
 //     erased, or damaged. The size cap moves the others to spill files.
 //  6. After a failed write or sync, no further ticket is synced.
-//  7. A record that refers to a draft is written only after those bytes of the draft are synced.
+//  7. A round is synced only once its bytes in drafts are too. So only the last
+//     round can have a record whose values were never written.
 package wal
 
 import (

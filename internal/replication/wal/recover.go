@@ -39,7 +39,11 @@ func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
 		if data, err = l.load(f, f.size, data); err != nil {
 			return nil, 0, err
 		}
-		state, err := replaySegment(f, data, sizes)
+		whole, err := l.secureLastRound(f, data)
+		if err != nil {
+			return nil, 0, err
+		}
+		state, err := replaySegment(f, data[:whole], sizes)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -54,6 +58,38 @@ func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
 		return nil, 0, ErrDamaged
 	}
 	return emptyState(), 1, nil
+}
+
+// secureLastRound returns where the segment's last round is torn for want of a value, or else the
+// length of data. It syncs the values before that, which a killed process may have left in the page cache.
+func (l *Log) secureLastRound(f *file, data []byte) (whole int, err error) {
+	var last []record
+	var start uint32
+	for r := range records(data, f.salt) {
+		if r.synced > start {
+			last, start = last[:0], r.synced
+		}
+		if r.kind == kindHollow {
+			last = append(last, *r)
+		}
+	}
+	drafts := draftReader{log: l}
+	defer func() { err = errors.Join(err, drafts.close()) }()
+	for _, r := range last {
+		switch err := drafts.parts(f, r.Payload, func([]byte) {}); {
+		case errors.Is(err, errUnreadable):
+			// Nothing says that it was never written, so the entry counts as lost when it is read.
+		case errors.Is(err, ErrDamaged):
+			return int(r.offset), nil
+		case err != nil:
+			return 0, err
+		default:
+			if err := drafts.handle.Sync(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(data), nil
 }
 
 // replaySegment returns nil if f's first round was never written, or is torn.

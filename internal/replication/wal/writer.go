@@ -89,15 +89,14 @@ func (l *Log) writeRound(next *round) (*round, error) {
 	l.mu.Lock()
 	r := l.swapLocked(next)
 	l.mu.Unlock()
-	if err := l.extendDrafts(r); err != nil {
-		return r, err
-	}
 	began := time.Now()
-	if err := r.write(); err != nil {
-		return r, err
-	}
+	draftsSynced := l.extendDrafts(r)
+	err := r.write()
 	written := time.Now()
-	if err := r.file.handle.SyncData(); err != nil {
+	if err == nil {
+		err = r.file.handle.SyncData()
+	}
+	if err := errors.Join(err, draftsSynced()); err != nil {
 		return r, err
 	}
 	l.meter.countRound(r, written.Sub(began), time.Since(written))
