@@ -224,7 +224,9 @@ func (r *replica) checksum() (sum [16]byte) {
 func (r *replica) awaitChecksum(position cluster.Position) [16]byte {
 	r.until(func() bool { return r.Checksum().At == position || r.Damaged() })
 	c := r.Checksum()
-	check(r.t, c.Err)
+	if !r.Damaged() {
+		check(r.t, c.Err)
+	}
 	return c.Sum
 }
 
