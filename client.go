@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/setting"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wake"
 )
@@ -85,16 +86,15 @@ type Client struct {
 // addresses, which are HOST:PORT with commas between them. It does not touch
 // the network until the first call. The options may be nil.
 func NewClient(addresses string, options *Options) (*Client, error) {
-	seeds := strings.Split(addresses, ",")
-	for i := range seeds {
-		seeds[i] = strings.TrimSpace(seeds[i])
-		if _, port, err := net.SplitHostPort(seeds[i]); err != nil || port == "" || strings.Contains(seeds[i], "/") {
-			return nil, fmt.Errorf("the cluster address %q is not HOST:PORT", seeds[i])
-		}
+	seeds, err := setting.Addresses(addresses)
+	if err != nil {
+		return nil, fmt.Errorf("the cluster's addresses: %w", err)
 	}
 	c := &Client{started: time.Now(), options: *cmp.Or(options, &Options{}), links: map[endpoint]*link{}}
-	if c.options.Timeout < 0 {
-		return nil, fmt.Errorf("the timeout %v is negative", c.options.Timeout)
+	if timeout := c.options.Timeout; timeout < 0 {
+		return nil, fmt.Errorf("the timeout %v is negative", timeout)
+	} else if timeout > 0 && timeout < 100*time.Microsecond {
+		return nil, fmt.Errorf("no call ends within the timeout %v; give it a unit, like 10 * time.Second", timeout)
 	}
 	if pin := c.options.ClusterID; pin != "" && strings.TrimSpace(pin) == "" {
 		return nil, fmt.Errorf("the cluster ID %q is blank", pin)

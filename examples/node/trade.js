@@ -17,7 +17,7 @@ const tls = env.CATENA_TLS_CA
 const nodes = (env.CATENA_CLUSTER ?? "127.0.0.1:7400").split(",").map((address) =>
   createClient(
     Catena,
-    createGrpcTransport({ baseUrl: `${tls ? "https" : "http"}://${address}`, nodeOptions: tls, defaultTimeoutMs: 5000 }),
+    createGrpcTransport({ baseUrl: `${tls ? "https" : "http"}://${address.trim()}`, nodeOptions: tls, defaultTimeoutMs: 5000 }),
   ),
 );
 

@@ -53,6 +53,13 @@ type backupCommand struct {
 	folderFlags `embed:""`
 }
 
+func (c *backupCommand) Validate() error {
+	if c.Rate > 0 && c.Rate < 10*bytesize.KiB {
+		return fmt.Errorf("--rate is %v bytes a second; give it a unit, like 200MiB", c.Rate)
+	}
+	return nil
+}
+
 func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 	return c.run(console, "backed up", func(o backup.Options) (m *backup.Manifest, err error) {
 		err = c.withHeads(ctx, func(heads *backup.Cluster) error {

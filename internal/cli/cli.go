@@ -89,7 +89,7 @@ func hideServerFlags(k *kong.Kong) error {
 
 // Main runs the command in args, and returns the exit code.
 func Main(ctx context.Context, args []string, console *Console) int {
-	parser := kong.Must(new(commands),
+	parser := kong.Must(new(commands), append(strictValues(),
 		kong.Name("catena"),
 		kong.Description("Catena is a chain-replicated transactional key-value store. Start with `catena up`."),
 		kong.DefaultEnvars("CATENA"),
@@ -100,12 +100,12 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		kong.Writers(console.Out, console.Err),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(console),
-	)
+	)...)
 	kongplete.Complete(parser)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	command, err := parser.Parse(allowNegativeNumbers(parser.Model, args))
+	command, err := parse(parser, args, console)
 	if err != nil {
 		console.note("catena: %v\nAdd --help to see the usage.", err)
 		return exitUsage

@@ -13,6 +13,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/setting"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -36,14 +37,19 @@ func (f *clusterFlags) AfterApply(command *kong.Context) error {
 	return nil
 }
 
+// addresses is empty for a list that connect refuses.
 func (f *clusterFlags) addresses() []string {
-	return strings.Split(strings.Join(strings.Fields(f.Cluster), ""), ",")
+	addresses, _ := setting.Addresses(f.Cluster)
+	return addresses
 }
 
 // connect returns a client, which the caller closes.
 func (f *clusterFlags) connect(options catena.Options) (*catena.Client, error) {
 	if err := f.Check(); err != nil {
 		return nil, err
+	}
+	if f.Timeout == 0 {
+		return nil, usage(errors.New("--timeout must be more than zero"))
 	}
 	options.Timeout, options.Network, options.ClusterID = f.Timeout, &f.Network, string(f.ClusterID)
 	client, err := catena.NewClient(f.Cluster, &options)

@@ -30,8 +30,8 @@ type nodeCommand struct {
 	Log          logging.Options `embed:""`
 }
 
-func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
-	return serve(c.Log, console, func() error { return node.Run(ctx, c.Options) })
+func (c *nodeCommand) Run(ctx context.Context, console *Console, ignored ignoredVariables) error {
+	return serve(c.Log, ignored, console, func() error { return node.Run(ctx, c.Options) })
 }
 
 type membershipCommand struct {
@@ -39,18 +39,25 @@ type membershipCommand struct {
 	Log                logging.Options `embed:""`
 }
 
-func (c *membershipCommand) Run(ctx context.Context, console *Console) error {
-	return serve(c.Log, console, func() error { return membership.Run(ctx, c.Options) })
+func (c *membershipCommand) Validate(command *kong.Context) error {
+	return refuseZero(command, "stand-in-grace", "failure-timeout")
+}
+
+func (c *membershipCommand) Run(ctx context.Context, console *Console, ignored ignoredVariables) error {
+	return serve(c.Log, ignored, console, func() error { return membership.Run(ctx, c.Options) })
 }
 
 // serve runs a server with its log on standard error.
-func serve(log logging.Options, console *Console, run func() error) error {
+func serve(log logging.Options, ignored ignoredVariables, console *Console, run func() error) error {
 	if err := log.Start(console.Err); err != nil {
 		return err
 	}
 	if log.LogFormat == "json" {
 		// The error that ends the server must be a record too.
 		console.Err = logging.Lines{Level: slog.LevelError, Message: "stopped by an error"}
+	}
+	if len(ignored) > 0 {
+		slog.Warn("these variables are not settings, and have no effect", "variables", []string(ignored))
 	}
 	if err := run(); err != nil {
 		return err

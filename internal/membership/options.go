@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/setting"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/plan"
@@ -52,12 +53,11 @@ func (o *Options) complete() error {
 	o.Advertise = cmp.Or(o.Advertise, o.Listen)
 	o.Name = cmp.Or(o.Name, o.Advertise)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	o.Peers = slices.Sorted(slices.Values(o.Peers))
-	for _, peer := range o.Peers {
-		if _, _, err := net.SplitHostPort(peer); err != nil {
-			return fmt.Errorf("--peers: %w", err)
-		}
+	peers, err := setting.Addresses(strings.Join(o.Peers, ","))
+	if err != nil {
+		return fmt.Errorf("--peers: %w", err)
 	}
+	o.Peers = slices.Sorted(slices.Values(peers))
 	switch {
 	case o.Dir == "":
 		return errors.New("--dir is empty")

@@ -165,10 +165,10 @@ func (n *node) start(ctx context.Context) error {
 func (n *node) openDisk() (runs []cluster.RunID, err error) {
 	fs := n.space.Files()
 	n.logFS, n.storeFS = &diskmeter.Meter{FS: fs}, &diskmeter.Meter{FS: fs}
-	n.self.Node = cluster.NodeName(n.Name)
-	if n.folder, err = folder.Open(fs, n.Dir, n.self.Node); err != nil {
+	if n.folder, err = folder.Open(fs, n.Dir, cluster.NodeName(n.Name)); err != nil {
 		return nil, err
 	}
+	n.self.Node = n.folder.Node()
 	if err := n.fitLogToDisk(); err != nil {
 		return nil, err
 	}

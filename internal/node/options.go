@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
 
 	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/setting"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -53,18 +56,22 @@ func (o *Options) complete() (err error) {
 		o.Memory = DefaultMemory()
 	}
 	o.MaxClients = int(o.Memory / clientMemory)
-	if o.Host == "" {
+	if cluster.PlaceName(o.Host) == "" {
 		if o.Host, err = os.Hostname(); err != nil {
 			return fmt.Errorf("pass --host, since the host name is unknown: %w", err)
 		}
 	}
+	o.Rack, o.Host = cluster.PlaceName(o.Rack), cluster.PlaceName(o.Host)
+	if o.Membership, err = setting.Addresses(strings.Join(o.Membership, ",")); err != nil {
+		return fmt.Errorf("--membership: %w", err)
+	}
 	if o.Advertise == "" {
 		o.Advertise = o.Listen
 	}
-	host, _, err := net.SplitHostPort(o.Advertise)
-	switch {
-	case err != nil:
-		return fmt.Errorf("the node's address: %w", err)
+	if err := setting.CheckAddress(o.Advertise); err != nil {
+		return fmt.Errorf("--listen or --advertise: %w", err)
+	}
+	switch host, _, _ := net.SplitHostPort(o.Advertise); {
 	case host == "" || net.ParseIP(host).IsUnspecified():
 		return fmt.Errorf("others cannot connect to %q; pass --advertise with this machine's address", o.Advertise)
 	case o.Name == "":

@@ -53,7 +53,8 @@ func (p *Planner) RecoverWithout(names []string) (*Change, error) {
 func (p *Planner) absentNodes(name string) ([]*node, error) {
 	named := []*node{p.listed(cluster.NodeName(name))}
 	if named[0] == nil {
-		named = slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return name == "" || n.Rack != name || p.listed(n.Node) == nil })
+		rack := cluster.PlaceName(name)
+		named = slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return rack == "" || n.Rack != rack || p.listed(n.Node) == nil })
 	}
 	if len(named) == 0 {
 		return nil, fmt.Errorf("there is no node or rack named %q", name)

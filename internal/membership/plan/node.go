@@ -73,8 +73,9 @@ func (p *Planner) adopt(r *NodeRecord) {
 	}
 	if n.session == 0 {
 		n.Registration = cluster.Registration{
-			Peer: cluster.Peer{Node: r.Name, Run: r.Run}, Address: r.Address, Rack: r.Rack, Host: r.Host, PID: r.PID, Dir: r.Dir,
-			Release: r.Release,
+			Peer: cluster.Peer{Node: r.Name, Run: r.Run}, Address: r.Address, PID: r.PID, Dir: r.Dir, Release: r.Release,
+			// A folder may hold records with any spelling.
+			Rack: cluster.PlaceName(r.Rack), Host: cluster.PlaceName(r.Host),
 		}
 	}
 	if ordered {
@@ -106,6 +107,7 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 		r.Node = mapNode(&n.Registration)
 		r.PID, r.Dir, r.Release, r.Destroyed, r.Removed = n.PID, n.Dir, n.Release, false, false
 	}
+	r.Rack, r.Host = cluster.PlaceName(r.Rack), cluster.PlaceName(r.Host)
 	switch {
 	case r.Name == "" || r.Removed:
 	case n.status.down:
@@ -142,6 +144,9 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 		return errors.New("a node must register with a name and a run ID")
 	}
 	if err := p.admit(&r); err != nil {
+		return err
+	}
+	if err := p.checkRackName(&r); err != nil {
 		return err
 	}
 	n := p.node(r.Node)

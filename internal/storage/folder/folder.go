@@ -20,6 +20,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/setting"
 )
 
 const (
@@ -110,7 +111,8 @@ func (f *Folder) load(name cluster.NodeName) error {
 	if err != nil {
 		return err
 	}
-	if id.Node != name {
+	// A folder keeps its name, even one that was read with a comment or quotes around it.
+	if id.Node != name && setting.Clean(string(id.Node)) != string(name) {
 		return fmt.Errorf("it belongs to node %q, not to %q", id.Node, name)
 	}
 
@@ -157,6 +159,13 @@ func (f *Folder) Binding() cluster.Binding {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.id.Binding
+}
+
+// Node returns the name that the folder has had since its first start.
+func (f *Folder) Node() cluster.NodeName {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.id.Node
 }
 
 // Bind stores b. The folder belongs to its first cluster for good, and refuses any other.

@@ -1,0 +1,38 @@
+package cluster
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"example.com/catena/internal/base/setting"
+)
+
+// PlaceName returns the one spelling of a rack's or a host's name. Two spellings
+// would count as two places, and a chain would seem spread while it is not.
+func PlaceName(written string) string {
+	visible := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Cf, r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, written)
+	return setting.Clean(strings.Join(strings.Fields(visible), " "))
+}
+
+var placeWord = regexp.MustCompile(`\pL+|\d+`)
+
+// LookAlike reports whether two results of PlaceName may mean one place: they
+// differ only in punctuation, in leading zeros, or in what follows a #.
+func LookAlike(a, b string) bool {
+	return strings.HasPrefix(a, b+" #") || strings.HasPrefix(b, a+" #") || slices.Equal(placeWords(a), placeWords(b))
+}
+
+func placeWords(name string) []string {
+	words := placeWord.FindAllString(name, -1)
+	for i, word := range words {
+		words[i] = strings.TrimLeft(word, "0")
+	}
+	return words
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+)
+
+// strictValues replaces those of kong's decoders that would misread a value in silence.
+func strictValues() []kong.Option {
+	options := []kong.Option{kong.PostBuild(checkPathsAndLists)}
+	for _, kind := range []reflect.Kind{reflect.Int, reflect.Int32, reflect.Int64, reflect.Uint, reflect.Uint16, reflect.Uint32, reflect.Uint64, reflect.Float64} {
+		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeNumber)))
+	}
+	return options
+}
+
+var (
+	groupedDigits = regexp.MustCompile(`^-?\d{1,3}(_\d{3})+$`)
+	// thousands is what a list's comma leaves of 10,000, or 1.000 as much of the world writes a thousand.
+	thousands = regexp.MustCompile(`^(0\d\d|[1-9]\d{0,2}\.000)$`)
+)
+
+// decodeNumber reads decimal numbers only, where kong would read 010 as eight and let NaN pass every limit.
+func decodeNumber(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("number")
+	if err != nil {
+		return err
+	}
+	text := strings.TrimSpace(token.String())
+	if groupedDigits.MatchString(text) {
+		text = strings.ReplaceAll(text, "_", "")
+	}
+	bits := target.Type().Bits()
+	switch {
+	case target.CanInt():
+		var n int64
+		n, err = strconv.ParseInt(text, 10, bits)
+		target.SetInt(n)
+	case target.CanUint():
+		var n uint64
+		n, err = strconv.ParseUint(text, 10, bits)
+		target.SetUint(n)
+	default:
+		n, err := strconv.ParseFloat(text, bits)
+		if err != nil || math.IsNaN(n) || math.IsInf(n, 0) || thousands.MatchString(text) {
+			return fmt.Errorf("%q is not a plain number; write it like 25000 or 0.5", text)
+		}
+		target.SetFloat(n)
+	}
+	if errors.Is(err, strconv.ErrRange) || err != nil && target.CanUint() && negativeNumber.MatchString(text) {
+		return fmt.Errorf("%s is out of range", text)
+	} else if err != nil {
+		return fmt.Errorf("%q is not a whole number; write it in digits alone, like 1200", text)
+	}
+	return nil
+}
+
+var spacedComma = regexp.MustCompile(`\s*,\s*`)
+
+// checkPathsAndLists refuses an empty path, which kong would make the current
+// folder, and takes the spaces from beside a list's commas.
+func checkPathsAndLists(k *kong.Kong) error {
+	for _, flag := range flagsUnder(k.Model.Node) {
+		isPath, isList := flag.Tag.Type == "path", flag.IsSlice() && flag.Tag.Sep == ','
+		if !isPath && !isList {
+			continue
+		}
+		next := flag.Mapper
+		flag.Mapper = kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+			text, isText := ctx.Scan.Peek().Value.(string)
+			switch {
+			case isText && isPath && text == "":
+				return errors.New("the path is empty")
+			case isText && isList:
+				token := ctx.Scan.Pop()
+				ctx.Scan.PushTyped(spacedComma.ReplaceAllString(strings.TrimSpace(text), ","), token.Type)
+			}
+			return next.Decode(ctx, target)
+		})
+	}
+	return nil
+}
+
+// flagsUnder returns the flags of a command and of all those below it.
+func flagsUnder(command *kong.Node) (flags []*kong.Flag) {
+	flags = append(flags, command.Flags...)
+	for _, child := range command.Children {
+		flags = append(flags, flagsUnder(child)...)
+	}
+	return flags
+}
