@@ -91,6 +91,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes of rack {{ $labels.rack }} are down"
+      - alert: CatenaNodeSlow
+        expr: max by (node, cause) (catena_cluster_node_slow) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.node }} is much slower than its peers: {{ $labels.cause }}"
+          description: "Other nodes take its place where they can. It returns by itself once it is well."
       - alert: CatenaMemberDown
         expr: max by (member) (catena_cluster_member_up) == 0
         for: 5m

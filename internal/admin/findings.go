@@ -215,7 +215,7 @@ func (f *findings) nodes(racks []Rack) {
 			byState[n.State] = append(byState[n.State], n)
 		}
 	}
-	for _, state := range []cluster.NodeState{cluster.NodeDown, cluster.NodeStalled} {
+	for _, state := range []cluster.NodeState{cluster.NodeDown, cluster.NodeStalled, cluster.NodeSlow} {
 		nodes := byState[state]
 		names := make([]cluster.NodeName, len(nodes))
 		for i, n := range nodes {

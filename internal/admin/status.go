@@ -107,6 +107,8 @@ type Node struct {
 	// Replicas counts the chains that the node is a member of.
 	Replicas int  `json:"replicas"`
 	Disk     Disk `json:"disk,omitzero"`
+	// SlowCause is set for a slow node, if that is known: "cpu", "loss", "network", "sync" or "read".
+	SlowCause string `json:"slow_cause,omitempty"`
 	// Problem says in plain words why the node is not up or not used.
 	Problem string `json:"problem,omitempty"`
 }

@@ -72,7 +72,7 @@ func (c *waitCommand) settled(s *admin.Status) error {
 	serving := 0
 	for _, n := range s.Nodes {
 		switch {
-		case n.Replicas > 0 && n.State != cluster.NodeUp:
+		case n.Replicas > 0 && !n.State.Works():
 			return fmt.Errorf("the node %s is %s", n.Name, n.State)
 		case n.Replicas > 0:
 			serving++

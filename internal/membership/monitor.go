@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/monitor"
@@ -36,6 +37,15 @@ func (s *service) standing() (leading bool, version cluster.MapVersion) {
 	return s.term != 0, version
 }
 
+func (s *service) limits() (silence, stall time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.planner == nil {
+		return 0, 0
+	}
+	return s.planner.Limits()
+}
+
 // collect describes the cluster only on the leader, so that no sum counts it twice.
 func (s *service) collect(scrape monitor.Scrape) {
 	leading, version := s.standing()
@@ -53,11 +63,17 @@ func (s *service) collect(scrape monitor.Scrape) {
 		scrape.Gauge("cluster_shards", "Shards in this condition.", float64(len(shards)), "condition", admin.Condition(condition).String())
 	}
 	scrape.Gauge("cluster_crowded_shards", "Shards that have all their full copies, in fewer racks than they should.", float64(len(status.Crowded())))
+	silence, stall := s.limits()
+	for of, limit := range map[string]time.Duration{"silence": silence, "stall": stall} {
+		scrape.Gauge("cluster_failure_timeout_seconds", "How long a node may be silent, or its disk stalled, at present.", limit.Seconds(), "of", of)
+	}
 	kept := status.KeptCopies()
 	for _, n := range status.Nodes {
 		scrape.Gauge("cluster_kept_copies", "Copies that the node keeps because they have writes which their chains lack.",
 			float64(len(kept[n.Name])), "node", string(n.Name))
-		for _, state := range []cluster.NodeState{cluster.NodeUp, cluster.NodeStalled, cluster.NodeDown} {
+		scrape.Flag("cluster_node_slow", "Whether the node is much slower than its peers, and for what cause.", n.SlowCause != "",
+			"node", string(n.Name), "cause", n.SlowCause)
+		for _, state := range []cluster.NodeState{cluster.NodeUp, cluster.NodeSlow, cluster.NodeStalled, cluster.NodeDown} {
 			scrape.Flag("cluster_node_state", "Whether the service sees the node in this state.", n.State == state,
 				"node", string(n.Name), "rack", n.Rack, "state", string(state))
 		}

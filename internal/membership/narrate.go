@@ -41,7 +41,7 @@ func logNodes(logger *slog.Logger, was, now *admin.Status) {
 	}
 	for _, n := range now.Nodes {
 		switch old := before[n.Name]; {
-		case old.State == n.State && old.PID == n.PID:
+		case old.State == n.State && old.PID == n.PID && old.SlowCause == n.SlowCause:
 		case n.State == cluster.NodeUp:
 			logger.Info("node is up", "node", n.Name, "rack", n.Rack, "address", n.Address, "pid", n.PID)
 		default:

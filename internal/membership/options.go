@@ -32,7 +32,8 @@ type Options struct {
 
 	Nodes          int           `help:"Wait for this many nodes before the first placement (default: until nodes stop arriving)."`
 	StandInGrace   time.Duration `help:"How long a failed node may stay away before its copies are rebuilt elsewhere." default:"5m"`
-	FailureTimeout time.Duration `help:"How long a node may be silent before it can be declared failed (default: 250ms, and more during an overload)."`
+	FailureTimeout time.Duration `help:"How long a node or a link may be silent, or a disk stalled, before it is replaced. An overload lengthens it (default: 100ms to 250ms, following the cluster's own delays)."`
+	SlowFrom       time.Duration `help:"The least lasting delay for which a node can be replaced as slow. It must also be four times that of its peers." default:"10ms"`
 
 	transport.Network `embed:""`
 
@@ -44,8 +45,12 @@ func (o *Options) settings() cluster.Settings {
 	return cluster.Settings{Shards: o.Shards, Replicas: o.Replicas, MinCopies: o.MinCopies, IDWindow: o.IDWindow}
 }
 
-func (o *Options) planning() plan.Options {
-	return plan.Options{FirstNodes: o.Nodes, StandInGrace: o.StandInGrace, Silence: o.FailureTimeout}
+// Planning returns the options of a leader's planner.
+func (o *Options) Planning() plan.Options {
+	return plan.Options{
+		FirstNodes: o.Nodes, StandInGrace: o.StandInGrace,
+		Detection: plan.Detection{Silence: o.FailureTimeout, Stall: o.FailureTimeout, SlowFrom: o.SlowFrom},
+	}
 }
 
 // complete fills in the defaults that depend on other flags, and checks the result.
@@ -73,8 +78,8 @@ func (o *Options) complete() error {
 		return fmt.Errorf("--id-window is %s; it must be positive", o.IDWindow)
 	case o.Nodes < 0:
 		return fmt.Errorf("--nodes is %d; it must not be negative", o.Nodes)
-	case min(o.StandInGrace, o.FailureTimeout) < 0:
-		return errors.New("--stand-in-grace and --failure-timeout must not be negative")
+	case min(o.StandInGrace, o.FailureTimeout, o.SlowFrom) < 0:
+		return errors.New("--stand-in-grace, --failure-timeout and --slow-from must not be negative")
 	}
 	return errors.Join(plan.CheckSettings(o.settings()), o.CheckServer(o.Advertise))
 }

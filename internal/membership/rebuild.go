@@ -20,7 +20,7 @@ func (s *service) noteLocked(c *plan.Change) {
 	s.logger.Warn("the service is rebuilt from the nodes' folders", "cluster", c.Rebuild.Cluster, "generation", c.Rebuild.Generation)
 	clear(s.updates)
 	if s.planner != nil {
-		s.planner = plan.NewPlanner(s.state, s.options.planning(), s.now())
+		s.planner = plan.NewPlanner(s.state, s.options.Planning(), s.now())
 	}
 	for _, session := range s.sessions {
 		s.endSessionLocked(session, errors.New("the service has been rebuilt"))

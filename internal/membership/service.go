@@ -245,7 +245,7 @@ func (s *service) leadLocked(term uint64) {
 		s.logger.Info("no longer leading")
 		return
 	}
-	s.planner = plan.NewPlanner(s.state, s.options.planning(), s.now())
+	s.planner = plan.NewPlanner(s.state, s.options.Planning(), s.now())
 	s.logger.Info("leading", "term", term, "cluster", s.state.Cluster(), "version", s.state.Version())
 }
 

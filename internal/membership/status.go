@@ -59,7 +59,7 @@ func (s *service) describe(leading bool) *admin.Status {
 	status.Current = leading && s.planner != nil
 	planner := s.planner
 	if !status.Current {
-		planner = plan.NewPlanner(s.state, s.options.planning(), s.now())
+		planner = plan.NewPlanner(s.state, s.options.Planning(), s.now())
 	}
 	details := map[cluster.NodeName]plan.NodeInfo{}
 	for _, n := range planner.Nodes() {
@@ -70,6 +70,7 @@ func (s *service) describe(leading bool) *admin.Status {
 		d := details[n.Name]
 		n.PID, n.Dir, n.Release, n.Draining = d.PID, d.Dir, d.Release, d.Draining
 		if status.Current {
+			n.SlowCause = d.SlowCause
 			n.Problem, n.Disk = d.Why, admin.DescribeDisk(&d.Disk)
 		}
 	}

@@ -175,9 +175,12 @@ func (s *service) write(c *stream, closed <-chan struct{}) {
 
 func (s *service) ping() []byte {
 	s.mu.Lock()
-	heartbeat := s.heartbeatLocked()
+	down := &feed.Down{Clock: time.Now().UnixMilli(), Heartbeat: s.heartbeatLocked()}
+	if s.planner != nil {
+		down.Silence = s.planner.ReportAfter()
+	}
 	s.mu.Unlock()
-	return feed.Encode(&feed.Down{Clock: time.Now().UnixMilli(), Heartbeat: heartbeat})
+	return feed.Encode(down)
 }
 
 // heartbeatLocked returns the interval to tell the nodes, or zero unless this member leads. It counts
@@ -186,7 +189,7 @@ func (s *service) heartbeatLocked() time.Duration {
 	if s.term == 0 {
 		return 0
 	}
-	return s.options.planning().HeartbeatEvery(max(s.state.NodeCount(), len(s.sessions)))
+	return s.options.Planning().HeartbeatEvery(max(s.state.NodeCount(), len(s.sessions)))
 }
 
 // send may be called from several goroutines, since each frame is one write.

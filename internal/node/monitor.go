@@ -49,7 +49,7 @@ func (n *node) ready(context.Context) error {
 		return fmt.Errorf("the membership service has turned this node away: %s", refusal)
 	case m == nil || m.Nodes[n.self.Node].Run != n.self.Run:
 		return errors.New("the membership service has not admitted this node yet")
-	case m.Nodes[n.self.Node].State != cluster.NodeUp:
+	case !m.Nodes[n.self.Node].State.Works():
 		return fmt.Errorf("the membership service counts this node as %s", m.Nodes[n.self.Node].State)
 	case len(health.Cut) > 0 && len(health.Cut) >= int(n.health.neighbours.Load()) && !n.agent.InContact():
 		return errors.New("the node hears neither the membership service nor any neighbour")
@@ -92,6 +92,7 @@ func (n *node) collect(s monitor.Scrape) {
 	s.Flag("node_tables_full", "Whether some replica refuses entries until a flush has ended.", n.stores.Starved())
 	n.collectDisk(s, health.DiskWait)
 	n.collectWork(s)
+	collectPace(s, health.Pace)
 	n.collectReplicas(s)
 	n.collectCalls(s)
 }

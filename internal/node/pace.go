@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/gauge"
 )
@@ -15,14 +16,14 @@ const paceEvery = 200 * time.Millisecond
 
 // paceMeter works out the node's pace. Only watch uses it.
 type paceMeter struct {
-	lags              gauge.Waits
-	of                [cluster.Gauges]gauge.Recent
-	diskLoad, cpuLoad gauge.Recent
+	lags                         gauge.Waits
+	of                           [cluster.Gauges]gauge.Recent
+	writeLoad, readLoad, cpuLoad gauge.Recent
 
 	// The totals at the last reading.
-	at    time.Time
-	bytes uint64
-	cpu   time.Duration
+	at            time.Time
+	written, read uint64
+	cpu           time.Duration
 }
 
 // readPace ends a period.
@@ -34,17 +35,27 @@ func (n *node) readPace(m *paceMeter) *cluster.Pace {
 	m.of[cluster.Sync].Note(n.log.Meter().Rounds.Take())
 	m.of[cluster.Read].Note(n.storeFS.ReadTimes.Take())
 
-	now, bytes, cpu := time.Now(), n.logFS.Written()+n.storeFS.Written()+n.storeFS.BytesRead(), cpuTime()
+	now, written, read, cpu := time.Now(), n.logFS.Written()+n.storeFS.Written(), n.storeFS.BytesRead(), cpuTime()
 	period := now.Sub(m.at).Seconds()
-	m.diskLoad.Note(float64(bytes-m.bytes)/period, true)
+	m.writeLoad.Note(float64(written-m.written)/period, true)
+	m.readLoad.Note(float64(read-m.read)/period, true)
 	m.cpuLoad.Note((cpu-m.cpu).Seconds()/period/float64(runtime.GOMAXPROCS(0)), true)
-	m.at, m.bytes, m.cpu = now, bytes, cpu
+	m.at, m.written, m.read, m.cpu = now, written, read, cpu
 
-	pace := &cluster.Pace{DiskLoad: m.diskLoad.Mean(), CPULoad: m.cpuLoad.Mean()}
+	pace := &cluster.Pace{WriteLoad: m.writeLoad.Mean(), ReadLoad: m.readLoad.Mean(), CPULoad: m.cpuLoad.Mean()}
 	for g := range m.of {
 		pace.Of[g] = m.of[g].Range()
 	}
 	return pace
+}
+
+func collectPace(s monitor.Scrape, pace *cluster.Pace) {
+	for g := range cluster.Gauges {
+		if pace != nil && pace.Of[g].Known {
+			s.Gauge("node_slowness", "What the node is compared with its peers by: a lasting wait in seconds, or the share of packets lost.",
+				float64(pace.Of[g].Least), "cause", g.String())
+		}
+	}
 }
 
 func cpuTime() time.Duration {

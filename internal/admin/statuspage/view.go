@@ -173,7 +173,7 @@ func (v *view) addNodes() map[cluster.NodeName]string {
 		}
 		v.Racks = append(v.Racks, shown)
 	}
-	order := []string{"stalled", "silent", "down", "cut", "draining", "up"}
+	order := []string{"stalled", "silent", "down", "cut", "slow", "draining", "up"}
 	slices.SortStableFunc(troubles, func(a, b *node) int { return slices.Index(order, a.Class) - slices.Index(order, b.Class) })
 	v.Troubles = limit(v, troubles, mostRows)
 	return classes

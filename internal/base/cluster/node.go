@@ -50,6 +50,9 @@ const (
 	NodeDown    NodeState = "down"
 )
 
+// Works reports whether a node in this state carries its chains.
+func (s NodeState) Works() bool { return s == NodeUp || s == NodeSlow }
+
 // Node is a node as the map shows it.
 type Node struct {
 	Name    NodeName  `json:"name"`

@@ -38,6 +38,6 @@ type Range struct {
 // Pace is how quickly a node has done its work in about the last second, and how much work that was.
 type Pace struct {
 	Of [Gauges]Range
-	// DiskLoad is the bytes read and written in a second, and CPULoad the share of its cores that the node used.
-	DiskLoad, CPULoad float32
+	// WriteLoad and ReadLoad are in bytes a second, and CPULoad is the share of its cores that the node used.
+	WriteLoad, ReadLoad, CPULoad float32
 }

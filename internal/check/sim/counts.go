@@ -31,6 +31,7 @@ const (
 	Halts
 	Rebuilds
 	ProvenShards
+	SlowNodes
 	counters
 )
 
@@ -40,7 +41,7 @@ var counterNames = [counters]string{
 	"committed entries", "writes answered", "retries answered", "reads answered", "uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
 	"nodes that a recovery did without", "copies kept under an alarm", "recoveries that lost acknowledged writes",
-	"halts of an old service", "rebuilds of the service", "shards that memos vouch for",
+	"halts of an old service", "rebuilds of the service", "shards that memos vouch for", "nodes found slow",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -34,7 +34,7 @@ func TestDrillMeetsItsTargets(t *testing.T) {
 			t.Errorf("%s: %d shards were affected, with %d new epochs", s.Name, len(s.Waits), s.Epochs)
 		case s.Target > 0 && s.Wait(100) > s.Target:
 			t.Errorf("%s: a shard waited %v, and the target is %v", s.Name, s.Wait(100), s.Target)
-		case away && s.Waits[0] < mesh.SilentTicks*mesh.TickEvery:
+		case away && s.Waits[0] < 3*mesh.TickEvery:
 			t.Errorf("%s: a shard waited only %v, in which no failure can be noticed", s.Name, s.Waits[0])
 		case !away && (s.Whole == 0 || s.Whole > 30*time.Second):
 			t.Errorf("%s: whole after %v", s.Name, s.Whole)

@@ -37,6 +37,7 @@ func init() {
 		{"service is not heard", 2, func(w *world, n *node, length time.Duration) { n.deaf = n.deaf.extended(w.now, length) }},
 		{"broken session", 1, func(_ *world, n *node, _ time.Duration) { n.latest.disconnect() }},
 		{"disk stall", 2, func(w *world, n *node, length time.Duration) { n.diskStall = n.diskStall.extended(w.now, length) }},
+		{"slow node", 3, (*world).slowDown},
 		{"database stall", 1, func(w *world, n *node, length time.Duration) {
 			n.databaseStall = n.databaseStall.extended(w.now, length)
 		}},

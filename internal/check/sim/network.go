@@ -70,7 +70,7 @@ func (r *replica) Send(to cluster.Peer, m *chain.Message) {
 		target.after(w.upTo(pick(w.random, 10*w.hop, w.faultLength)), receive)
 		return
 	}
-	arrival := max(w.now+w.around(w.hop), r.lastArrival[target])
+	arrival := max(w.now+w.slowedBy(r.node, cluster.Trip)+w.around(w.hop), r.lastArrival[target])
 	r.lastArrival[target] = arrival
 	target.after(arrival-w.now, receive)
 }

@@ -27,6 +27,7 @@ type node struct {
 	declaredDestroyed bool
 
 	isolation, diskStall, databaseStall period
+	slow                                slowness
 	// During a shortage the disk has only so much room.
 	shortage period
 	room     int64
@@ -137,7 +138,7 @@ func (p *process) tick() {
 }
 
 func (p *process) diskDelay(mean time.Duration) time.Duration {
-	return p.node.diskStall.remaining(p.now) + p.around(mean)
+	return p.node.diskStall.remaining(p.now) + p.slowedBy(p.node, cluster.Sync) + p.around(mean)
 }
 
 func (p *process) replica(id cluster.ShardID) *replica {

@@ -17,8 +17,8 @@ const tick = cluster.Tick
 func serverDefaults(nodes, shards int) (cluster.Settings, plan.Options, error) {
 	var o membership.Options
 	_, err := kong.Must(&o).Parse([]string{"--dir=unused", "--listen=unused", "--peers=unused"})
-	return cluster.Settings{Shards: shards, Replicas: o.Replicas, MinCopies: o.MinCopies, IDWindow: o.IDWindow},
-		plan.Options{FirstNodes: nodes, StandInGrace: o.StandInGrace, Silence: o.FailureTimeout}, err
+	o.Nodes = nodes
+	return cluster.Settings{Shards: shards, Replicas: o.Replicas, MinCopies: o.MinCopies, IDWindow: o.IDWindow}, o.Planning(), err
 }
 
 // electionTime draws how long two followers are without a leader: until the

@@ -171,6 +171,9 @@ func (w *world) commitChange(change *plan.Change) {
 	}
 	w.observeChange(change)
 	for _, n := range change.Nodes {
+		if n.State == cluster.NodeSlow {
+			w.counts[SlowNodes]++
+		}
 		if n.Destroyed {
 			w.byName[n.Name].declaredDestroyed = true
 		}
@@ -296,7 +299,7 @@ func (p *process) disconnect() {
 }
 
 func (p *process) health() cluster.Health {
-	h := cluster.Health{Leaving: p.leaving}
+	h := cluster.Health{Leaving: p.leaving, Pace: p.pace()}
 	if len(p.unsynced) > 0 {
 		h.DiskWait = p.now - p.syncStarted
 	}

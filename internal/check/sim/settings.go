@@ -75,14 +75,13 @@ func drawSettings(r *rand.Rand, o Options) settings {
 	s.cluster = cluster.Settings{
 		Shards: cmp.Or(o.Shards, pick(r, 1, 1, 2, 3)), Replicas: replicas, MinCopies: min(pick(r, 1, 2, 2, 3), replicas),
 	}
-	s.planner = plan.Options{
-		Silence: pick(r, 120*ms, 250*ms), Stall: pick(r, 100*ms, 250*ms), Patience: pick(r, 200*ms, 500*ms),
-		StandInGrace: pick(r, 100*ms, 700*ms, 3000*ms),
-		Backoff:      pick(r, 20*ms, 200*ms), MaxBackoff: 800 * ms, FirstNodes: pick(r, 0, s.nodeCount, s.nodeCount, s.nodeCount),
-		Rebuilds: pick(r, 1, 2),
-		// The lower rates make heartbeats as rare as those of thousands of nodes.
-		HeartbeatRate: pick(r, 0, 0, 4*s.nodeCount, s.nodeCount),
-	}
+	// The order of the draws is part of what a seed means.
+	s.planner.Silence, s.planner.Stall, s.planner.Patience = pick(r, 120*ms, 250*ms), pick(r, 100*ms, 250*ms), pick(r, 200*ms, 500*ms)
+	s.planner.StandInGrace = pick(r, 100*ms, 700*ms, 3000*ms)
+	s.planner.Backoff, s.planner.MaxBackoff = pick(r, 20*ms, 200*ms), 800*ms
+	s.planner.FirstNodes, s.planner.Rebuilds = pick(r, 0, s.nodeCount, s.nodeCount, s.nodeCount), pick(r, 1, 2)
+	// The lower rates make heartbeats as rare as those of thousands of nodes.
+	s.planner.HeartbeatRate = pick(r, 0, 0, 4*s.nodeCount, s.nodeCount)
 	for len(s.faultKinds) == 0 {
 		for kind := range faults {
 			for range pick(r, 0, 0, 1, 3) * faults[kind].weight {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type stream struct {
 	nudged     bool
 	// interval is the gap between heartbeats that the leader last named.
 	interval time.Duration
+	// silentTicks is the limit on silence that it last named, if any.
+	silentTicks int
 	// frames counts those sent, so that each cancels the timer of the one before.
 	frames           int
 	nextPing, downAt time.Duration
@@ -47,7 +50,8 @@ type updates struct {
 type neighbour struct {
 	other *process
 	// quiet counts the mesh's ticks without a byte from the other.
-	quiet int
+	quiet  int
+	silent bool
 }
 
 // enqueue returns how long packets take to get through the leader's machine.
@@ -72,7 +76,7 @@ func (p *process) setNeighbours() {
 			continue
 		}
 		for _, m := range r.config.Members {
-			n := neighbour{p.byName[m.Node].latest, -mesh.NewcomerTicks}
+			n := neighbour{other: p.byName[m.Node].latest, quiet: -mesh.NewcomerTicks}
 			if i := p.findNeighbour(n.other); i >= 0 {
 				n = p.neighbours[i]
 			}
@@ -89,11 +93,11 @@ func (p *process) setNeighbours() {
 func (p *process) tickStream() {
 	for i := range p.neighbours {
 		n := &p.neighbours[i]
-		wasSilent := n.quiet >= mesh.SilentTicks
+		wasSilent := n.silent
 		if n.quiet += int(tick / mesh.TickEvery); !p.blocked(link{n.other.node, p.node}, tick) && n.other.findNeighbour(p) >= 0 {
 			n.quiet = min(n.quiet, 0)
 		}
-		if wasSilent != (n.quiet >= mesh.SilentTicks) {
+		if n.silent = n.quiet >= cmp.Or(p.silentTicks, mesh.SilentTicks); n.silent != wasSilent {
 			p.nudge()
 		}
 	}
@@ -105,7 +109,10 @@ func (p *process) tickStream() {
 	}
 	if p.now >= p.nextPing {
 		p.nextPing += feed.PingEvery
-		p.sendPaced(func() {})
+		if l := p.service.leader; l != nil {
+			ticks := int(l.planner.ReportAfter() / mesh.TickEvery)
+			p.sendPaced(func() { p.silentTicks = ticks })
+		}
 	}
 }
 
@@ -133,7 +140,7 @@ func (p *process) sendUp() {
 	}
 	var health cluster.Health
 	for _, n := range p.neighbours {
-		if n.quiet >= mesh.SilentTicks {
+		if n.silent {
 			health.Cut = append(health.Cut, n.other.peer)
 		}
 	}

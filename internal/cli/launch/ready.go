@@ -9,7 +9,6 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
@@ -56,7 +55,7 @@ func Ready(s *admin.Status, nodes []*Process) error {
 	}
 	for _, p := range nodes {
 		known := func(n admin.Node) bool {
-			return string(n.Name) == p.Name && n.PID == p.PID() && n.State == cluster.NodeUp
+			return string(n.Name) == p.Name && n.PID == p.PID() && n.State.Works()
 		}
 		if p.State() == nil && !slices.ContainsFunc(s.Nodes, known) {
 			return fmt.Errorf("%s is not up yet", p.Name)

@@ -35,7 +35,7 @@ func (p *Planner) confirmDiscards(s *shard) {
 		return
 	}
 	full := p.fullCopies(s)
-	if !slices.ContainsFunc(full, func(n *node) bool { return n.heardAt > s.unwantedAt }) {
+	if !slices.ContainsFunc(full, func(n *node) bool { return n.health.HeardAt() > s.unwantedAt }) {
 		for _, n := range full {
 			p.await(s, n)
 		}
@@ -93,7 +93,7 @@ func (p *Planner) fullCopies(s *shard) (nodes []*node) {
 			nodes = append(nodes, s.members[i])
 		}
 	}
-	return slices.DeleteFunc(nodes, func(n *node) bool { return !n.status.contact })
+	return slices.DeleteFunc(nodes, func(n *node) bool { return !n.inContact() })
 }
 
 // Discard has a node erase the copies that it keeps under an alarm, so that it

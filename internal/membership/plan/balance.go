@@ -9,7 +9,10 @@ import (
 // the throttle allows, and reports whether it changed any. Every step lowers the
 // conflicts or evens a load without raising them, so the steps come to an end.
 func (p *Planner) balance() bool {
-	nodes := p.welcomeNodes()
+	welcome := p.welcomeNodes()
+	// A node that keeps failing would take back the shards that have just left it. Nothing tells when that is over.
+	nodes := slices.DeleteFunc(welcome, func(n *node) bool { return p.detector.Chronic(n.health) })
+	p.unbalanced = p.unbalanced || len(nodes) < len(welcome)
 	moved := p.spread(nodes)
 	moved = p.level(nodes) || moved
 	return p.turn() || moved

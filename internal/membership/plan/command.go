@@ -11,7 +11,7 @@ import (
 // good. Its shards are rebuilt without a grace period, and no recovery waits for it.
 func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*Change, error) {
 	return p.editNode(name, func(n *node, r *NodeRecord) error {
-		if !n.status.down {
+		if !n.health.State.Down() {
 			return fmt.Errorf("node %q is not down: stop it, and wait until the status shows that", name)
 		}
 		r.Destroyed = true
@@ -61,7 +61,7 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 			return fmt.Errorf("%d shards still need the copies on node %q: wait until it is drained", needs, name)
 		case needs > 0:
 			return fmt.Errorf("%d shards still need the copies on node %q: drain it, or declare its disk destroyed", needs, name)
-		case !r.Draining && !n.status.down:
+		case !r.Draining && !n.health.State.Down():
 			return fmt.Errorf("node %q is in service: drain it first", name)
 		}
 		*r = NodeRecord{Node: cluster.Node{Name: name, Run: n.Run, State: cluster.NodeDown}, Removed: true}
@@ -103,7 +103,7 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 	}
 	for i, m := range s.record.Config.FullMembers() {
 		n := s.members[i]
-		if c := p.condition(s, n, m); c != lost && c != damaged && !n.status.down {
+		if c := p.condition(s, n, m); c != lost && c != damaged && !n.health.State.Down() {
 			return nil, fmt.Errorf("shard %d has lost nothing: node %q has a full copy", id, m.Node)
 		}
 	}

@@ -37,6 +37,7 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 	d.keepFull(t, func(c condition) bool { return c == stuck })
 	d.fill()
 	d.relieve()
+	d.dropSlow()
 	// With nobody to take its place, a slow member is better than a short chain.
 	// So is a cut one, for as long as the cut may be mere slowness.
 	for i, m := range config.Members {
@@ -67,7 +68,7 @@ func (d *draft) keepFull(t *triage, such func(condition) bool) {
 func (p *Planner) found(s *shard) {
 	// The first placement probes every node at once, so answers may be slow. Without
 	// the wait, the few nodes that speak most often would be given all chains.
-	late := func(n *node) bool { return n.asked && !n.closed && !n.status.failed && !n.status.absent }
+	late := func(n *node) bool { return n.health.Expected() }
 	if s.record.Config.Epoch == 0 && slices.ContainsFunc(s.home, late) {
 		p.retry(s, p.round())
 		return
@@ -137,7 +138,7 @@ func (d *draft) eligible(n *node, others []*node) bool {
 
 // admits reports whether a home node joins now.
 func (d *draft) admits(n *node) bool {
-	if !n.usable() || n.record.Draining || n.status.held && !d.urgent() || d.shuns(n) || d.s.wasStuck(n) {
+	if !n.usable() || n.record.Draining || n.health.Held && !d.urgent() || d.shuns(n) || d.s.wasStuck(n) {
 		return false
 	}
 	if d.eligible(n, d.p.nodesOf(d.members)) && !d.p.doubts(d.s, n) {
@@ -177,7 +178,7 @@ func (p *Planner) hasRoom(s *shard, n *node) bool {
 // doubts reports whether n may have failed along with a member of s. Machines
 // often fail together, and the leader knows it only of those that it has asked.
 func (p *Planner) doubts(s *shard, n *node) bool {
-	return !p.answered(s, n) && (n.accused || p.ignores(n) || s.faulty != 0 && len(s.courting) > 0 && p.now >= s.faultAt+p.round())
+	return !p.answered(s, n) && (n.health.Accused() || p.detector.Ignores(n.health) || s.faulty != 0 && len(s.courting) > 0 && p.now >= s.faultAt+p.round())
 }
 
 // linkWorth is what a stand-in's link to a member saves, in halves of a replica's load. A new one costs two
@@ -209,7 +210,7 @@ func (d *draft) spare() *node {
 			c.doubt = 3
 		case p.doubts(s, n) || n.outOfRoom():
 			c.doubt = 2
-		case !n.welcome() || s.damaged(n) || n.health.DiskWait >= p.options.Stall/2 || n.partedFrom(others):
+		case !n.welcome() || s.damaged(n) || n.health.DiskWait() >= p.options.Stall/2 || n.partedFrom(others):
 			c.doubt = 1
 		}
 		// An earlier stand-in has pieces of the gap, and a neighbour has the links.

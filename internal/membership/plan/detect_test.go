@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 // The waits below are in the model's time, which is the planner's share of a client's wait.
@@ -299,7 +300,7 @@ func TestARepairWaitsOnlyUntilAllHaveAnswered(t *testing.T) {
 	w := newWorld(t, 5, 5, 16, Options{})
 	victim, epoch := w.chain(0)[1], w.config(0).Epoch
 	w.kill(victim)
-	w.await(time.Second, "the failure is declared", func() bool { return w.planner.nodes[victim.Node].status.failed })
+	w.await(time.Second, "the failure is declared", func() bool { return w.planner.nodes[victim.Node].is(detect.Failed) })
 	w.now += ms
 	for _, m := range w.machines {
 		if m != victim {

@@ -1,6 +1,6 @@
-// Package plan makes every decision of the membership service: who has failed,
-// which nodes hold a shard, when an epoch opens, and how a shard that lost all
-// its full members is recovered. It is pure and deterministic: it has no
+// Package plan makes every decision of the membership service: which nodes hold a
+// shard, when an epoch opens, and how a shard that lost all its full members is
+// recovered. Package detect tells it who has failed. It is pure and deterministic: it has no
 // goroutine, clock or I/O, and no result depends on the order of a map. Nothing
 // in it is safe for concurrent use.
 //

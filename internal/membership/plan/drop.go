@@ -15,11 +15,11 @@ func (p *Planner) dropCopies(s *shard) {
 	keeps := func(n *node) bool { return slices.Contains(s.members, n) || r.isHome(n.Node) || r.barred(n.Node) }
 	former := slices.DeleteFunc(slices.Clone(r.Former), func(m cluster.Member) bool {
 		n := p.node(m.Node)
-		return n.gone() || slices.Contains(s.members, n) || n.status.contact && !keeps(n)
+		return n.gone() || slices.Contains(s.members, n) || n.inContact() && !keeps(n)
 	})
 	drop := slices.DeleteFunc(slices.Clone(r.Config.Drop), func(peer cluster.Peer) bool {
 		n := p.node(peer.Node)
-		return n.gone() || n.status.contact || keeps(n)
+		return n.gone() || n.inContact() || keeps(n)
 	})
 	s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.Erased || r.stale() })
 	for _, report := range s.reports {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 // Explanation says how a shard is doing.
@@ -40,6 +41,8 @@ type NodeInfo struct {
 	Replicas int `json:"replicas"`
 	// Why says what keeps the node out of chains, if anything does.
 	Why string `json:"why,omitempty"`
+	// SlowCause names the gauge by which a slow node was found so, if there is one.
+	SlowCause string `json:"slow_cause,omitempty"`
 	// Disk is the node's last account of it.
 	Disk cluster.Disk `json:"disk"`
 }
@@ -49,7 +52,7 @@ func (p *Planner) Nodes() []NodeInfo {
 	var infos []NodeInfo
 	for _, v := range p.state.nodes.after(0) {
 		if n := p.nodes[v.Record.Name]; n != nil && !v.Record.Removed {
-			infos = append(infos, NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n), Disk: n.disk})
+			infos = append(infos, NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n), SlowCause: n.slowCause(), Disk: n.disk})
 		}
 	}
 	slices.SortFunc(infos, func(a, b NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
@@ -60,24 +63,26 @@ func (p *Planner) why(n *node) string {
 	switch {
 	case n.gone():
 		return "its disk was declared destroyed"
-	case n.status.failed:
+	case n.is(detect.Failed):
 		return "neither the service nor its neighbours can reach it"
-	case !n.status.contact:
+	case !n.inContact():
 		return "it is not in contact with the service"
 	case n.outOfRoom():
 		return whyNoRoom(&n.disk)
-	case n.status.stalled:
-		return fmt.Sprintf("its disk has not answered for %v", n.health.DiskWait.Round(10*time.Millisecond))
-	case n.status.leaving:
+	case n.is(detect.Stalled):
+		return fmt.Sprintf("its disk has not answered for %v", n.health.DiskWait().Round(10*time.Millisecond))
+	case n.is(detect.Leaving):
 		return "it is shutting down"
 	case n.record.Draining && n.load.members > 0:
 		return "it is being drained"
 	case n.record.Draining:
 		return "it is drained, and can be removed"
-	case n.status.held && n.health.Unproven:
+	case n.is(detect.Slow):
+		return whySlow(n.health.Cause())
+	case n.health.Held && n.health.Unproven():
 		return "its disk has stalled, and it joins no chain until that is quick again"
-	case n.status.held:
-		return fmt.Sprintf("it has failed lately, and joins no chain for %v", (n.heldTill - p.now).Round(100*time.Millisecond))
+	case n.health.Held:
+		return fmt.Sprintf("it has failed lately, and joins no chain for %v", p.detector.HeldFor(n.health).Round(100*time.Millisecond))
 	case n.lowOnRoom():
 		return whyNoRoom(&n.disk)
 	}
@@ -154,7 +159,7 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 	e.Available = r.Config.Open
 	for i, m := range r.Config.Members {
 		switch n, c := s.members[i], t.of[i]; {
-		case c == unheard && n.status.down:
+		case c == unheard && n.health.State.Down():
 			e.Available = false
 			e.note("%s %s", e.waitFor(n), faultWords[failed])
 		case c == unheard:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 // node is the leader's view of one node name.
@@ -22,18 +23,14 @@ type node struct {
 	// of every copy. Until then a missing report does not show that a copy is gone.
 	listedCopies bool
 
-	health cluster.Health
-	status status
-	hearing
-	suspicion
+	health *detect.Node
+	awaiting
 	space
-	// lateness is that of its heartbeats. pauses are its brief silences, and
-	// hiccups its stalls and cuts that have ended.
-	lateness, pauses, hiccups lateness
 	// welcomeAt is when the node last became welcome, and entering counts the
 	// planned epochs that bring it into a chain and have not opened.
-	welcomeAt time.Duration
-	entering  int
+	welcomeAt  time.Duration
+	wasWelcome bool
+	entering   int
 
 	// shards lists, sorted, the shards whose records name the node.
 	shards []cluster.ShardID
@@ -55,7 +52,7 @@ type load struct {
 func (p *Planner) node(name cluster.NodeName) *node {
 	n := p.nodes[name]
 	if n == nil {
-		n = &node{}
+		n = &node{health: p.detector.Add(name)}
 		n.Node = name
 		p.nodes[name] = n
 		p.ring = slices.Insert(p.ring, p.random.IntN(len(p.ring)+1), n)
@@ -77,10 +74,11 @@ func (p *Planner) adopt(r *NodeRecord) {
 			// A folder may hold records with any spelling.
 			Rack: cluster.PlaceName(r.Rack), Host: cluster.PlaceName(r.Host),
 		}
+		p.detector.Recall(n.health, cluster.Node{Run: n.Run, Rack: n.Rack, State: r.State})
 	}
 	if ordered {
-		p.judge(n)
-		p.touchNode(n)
+		p.detector.Judge(n.health)
+		p.noteState(n)
 	}
 	p.save(n)
 }
@@ -103,17 +101,19 @@ func (p *Planner) touchNode(n *node) {
 // wantedRecord returns what the state should say of n, and whether that is news.
 func (n *node) wantedRecord() (NodeRecord, bool) {
 	r := n.record
-	if n.status.contact || n.session > 0 && n.Run != r.Run {
+	if n.inContact() || n.session > 0 && n.Run != r.Run {
 		r.Node = mapNode(&n.Registration)
 		r.PID, r.Dir, r.Release, r.Destroyed, r.Removed = n.PID, n.Dir, n.Release, false, false
 	}
 	r.Rack, r.Host = cluster.PlaceName(r.Rack), cluster.PlaceName(r.Host)
 	switch {
 	case r.Name == "" || r.Removed:
-	case n.status.down:
+	case n.health.State.Down():
 		r.State = cluster.NodeDown
-	case n.status.stalled:
+	case n.is(detect.Stalled):
 		r.State = cluster.NodeStalled
+	case n.is(detect.Slow):
+		r.State = cluster.NodeSlow
 	}
 	return r, r != n.record
 }
@@ -124,14 +124,14 @@ func mapNode(r *cluster.Registration) cluster.Node {
 
 // gone reports whether the node is known to have nothing left.
 func (n *node) gone() bool {
-	return (n.record.Destroyed || n.record.Removed) && n.Run == n.record.Run && !n.status.contact
+	return (n.record.Destroyed || n.record.Removed) && n.Run == n.record.Run && !n.inContact()
 }
 
 // usable reports whether the node can carry a chain right now.
-func (n *node) usable() bool { return n.status.contact && !n.status.stalled && !n.status.leaving }
+func (n *node) usable() bool { return n.is(detect.Up) || n.is(detect.Slow) }
 
 // welcome reports whether the node may be given shards to keep.
-func (n *node) welcome() bool { return n.usable() && !n.status.held && !n.record.Draining }
+func (n *node) welcome() bool { return n.usable() && !n.health.Held && !n.record.Draining }
 
 // hasDisk reports whether the node's folder still has what that run wrote.
 func (n *node) hasDisk(run cluster.RunID) bool { return slices.Contains(n.Runs, run) }
@@ -153,21 +153,15 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	if err := p.checkClaim(n, r); err != nil {
 		return err
 	}
-	if r.Run != n.Run {
-		if n.session > 0 && !n.failed && !n.health.Leaving {
-			p.strike(n, 0)
-		}
-		n.health, n.cuts, n.closed, n.failed, n.lateness = cluster.Health{}, nil, true, false, lateness{}
-	}
 	if n.Run == 0 {
 		p.arrivalAt = p.now
 	}
-	p.hear(n)
+	p.heard(n)
 	p.noteMemos(n, r.Memos)
 	n.Registration, n.Memos = r, nil
 	n.session++
 	n.listedCopies = false
-	p.judge(n)
+	p.detector.Register(n.health, n.Run, n.Rack)
 	p.save(n)
 	p.touchNode(n)
 	return nil
@@ -187,7 +181,7 @@ func (p *Planner) checkClaim(n *node, r cluster.Registration) error {
 		return nil
 	case n.hasDisk(r.Run):
 		return fmt.Errorf("node %q has been started again since this run, at %q", r.Node, n.Address)
-	case n.failed || n.gone() || n.status.absent:
+	case n.gone() || n.health.State.Gone():
 		return nil
 	}
 	return fmt.Errorf("the name %q is in use by process %d at %q, with another folder", r.Node, n.PID, n.Address)
@@ -224,11 +218,8 @@ func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Heal
 			p.touch(s)
 		}
 	}
-	p.hear(n)
-	p.noteHiccups(n, &h)
-	p.noteCuts(n, h.Cut)
-	n.health = cluster.Health{DiskWait: h.DiskWait, Unproven: h.Unproven, Leaving: h.Leaving}
-	p.judge(n)
+	p.heard(n)
+	p.detector.Heartbeat(n.health, h)
 	return nil
 }
 
@@ -237,8 +228,7 @@ func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Heal
 func (p *Planner) Disconnected(now time.Duration, peer cluster.Peer) {
 	p.advance(now)
 	if n := p.registered(peer); n != nil {
-		n.closed, n.dueAt = true, min(n.dueAt, p.now)
-		p.judge(n)
+		p.detector.Disconnected(n.health)
 	}
 }
 

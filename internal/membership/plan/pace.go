@@ -51,7 +51,7 @@ func (p *Planner) exposed(s *shard) bool {
 func (p *Planner) pace() {
 	p.steps = slices.DeleteFunc(p.steps, func(st step) bool {
 		config := &st.shard.record.Config
-		if config.Epoch == st.epoch && !config.Open && p.now-st.at < p.options.Patience+p.hiccupLeeway {
+		if config.Epoch == st.epoch && !config.Open && p.now-st.at < p.options.Patience+p.detector.Leeway() {
 			return false
 		}
 		for _, n := range st.entrants {

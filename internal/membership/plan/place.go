@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 const (
@@ -206,7 +207,7 @@ func (p *Planner) heir(s *shard, others []*node) *node {
 	}
 	// A disk may never pass its trial, and a slow copy is better than a gap for good.
 	for _, n := range s.members {
-		if n.health.Unproven && n.usable() && !n.record.Draining && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !p.narrowWith(n, others) {
+		if (n.health.Unproven() || n.is(detect.Slow)) && n.usable() && !n.record.Draining && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !p.narrowWith(n, others) {
 			return n
 		}
 	}
@@ -217,7 +218,9 @@ func (p *Planner) heir(s *shard, others []*node) *node {
 func (p *Planner) abandoned(s *shard, n *node) bool {
 	members := s.record.Config.Members
 	if isFull(members, n.Node) {
-		delete(s.awayAt, n.Node)
+		if !p.detector.Chronic(n.health) {
+			delete(s.awayAt, n.Node)
+		}
 		return false
 	}
 	if n.gone() || n.record.Draining || s.record.alarmed(n.Node) {

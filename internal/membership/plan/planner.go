@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 // Planner is one leader's view of the cluster. Each leadership needs a new one.
@@ -20,9 +21,9 @@ type Planner struct {
 	// synced is the version of the state that the views below reflect.
 	synced cluster.MapVersion
 
-	// now starts at zero and leaves out the time for which the leader was paused.
-	now      time.Duration
-	callerAt time.Duration
+	detector *detect.Detector
+	// now is the detector's clock.
+	now time.Duration
 
 	// behind, if not empty, says how a node has shown that the state is out of date.
 	behind string
@@ -44,8 +45,6 @@ type Planner struct {
 	changed []*shard
 	unsaved []*node
 
-	// probes lists the nodes to ask for a heartbeat.
-	probes []*node
 	// steps are the planned epochs under way, and queue the shards that wait for a turn.
 	steps []step
 	queue []*shard
@@ -53,11 +52,6 @@ type Planner struct {
 	sweepAt, balanceAt time.Duration
 	arrivalAt          time.Duration
 	unbalanced         bool
-	// slowNodes counts the nodes whose disks have stalled lately.
-	slowNodes int
-	// leeway is added to the time-outs while most nodes are late, and hiccupLeeway
-	// to those for stalls and cuts.
-	leeway, hiccupLeeway time.Duration
 }
 
 // NewPlanner starts a leadership. Times are read from any monotonic clock.
@@ -67,10 +61,10 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		settings: state.Settings(),
 		behind:   state.behind,
 		options:  options.WithDefaults(),
-		callerAt: now,
 		nodes:    map[cluster.NodeName]*node{},
 		random:   rand.New(rand.NewPCG(uint64(state.version), 0)),
 	}
+	p.detector = p.newDetector(now)
 	for i := range p.settings.Shards {
 		p.shards = append(p.shards, &shard{id: cluster.ShardID(i), record: &ShardRecord{}})
 	}
@@ -88,7 +82,7 @@ func (p *Planner) Plan(now time.Duration) *Change {
 	}
 	if p.now >= p.sweepAt {
 		p.sweepAt = p.now + p.options.Heartbeat/10
-		p.sweep()
+		p.detector.Sweep()
 		p.surveyRacks()
 		p.wake()
 		p.placeFirst()
@@ -101,21 +95,14 @@ func (p *Planner) Plan(now time.Duration) *Change {
 		s.dirty = false
 		p.decide(s)
 	}
-	if p.unbalanced && p.now >= p.balanceAt && len(p.queue) == 0 && !p.overloaded() {
+	if p.unbalanced && p.now >= p.balanceAt && len(p.queue) == 0 && !p.detector.Overloaded() {
 		p.unbalanced, p.balanceAt = false, p.now+p.options.Patience/4
 		p.balance()
 	}
 	return p.change()
 }
 
-// advance moves the planner's clock. A long gap between calls means that the
-// leader itself was not listening, so it must not count as anyone's silence.
-func (p *Planner) advance(now time.Duration) {
-	if now > p.callerAt {
-		p.now += min(now-p.callerAt, 2*p.options.Heartbeat)
-		p.callerAt = now
-	}
-}
+func (p *Planner) advance(now time.Duration) { p.now = p.detector.Advance(now) }
 
 // sync brings the views in line with the state, whether the last Change was
 // applied or lost.

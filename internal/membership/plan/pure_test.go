@@ -9,19 +9,24 @@ import (
 	"testing"
 )
 
-// TestPackageIsPure keeps out goroutines, clocks, I/O and unseeded randomness.
+// TestPackagesArePure keeps out goroutines, clocks, I/O and unseeded randomness.
 // TestSameEventsGiveSameChanges covers the order of maps.
-func TestPackageIsPure(t *testing.T) {
+func TestPackagesArePure(t *testing.T) {
+	checkPurity(t, ".")
+	checkPurity(t, "../detect")
+}
+
+func checkPurity(t *testing.T, dir string) {
 	imports := []string{
 		"cmp", "encoding/json", "errors", "fmt", "math", "math/bits", "math/rand/v2", "slices", "sort", "strings", "time",
-		"example.com/catena/internal/base/cluster",
+		"example.com/catena/internal/base/cluster", "example.com/catena/internal/membership/detect",
 	}
 	only := map[string][]string{
 		"time": {"Duration", "Millisecond", "Second", "Minute"},
 		"rand": {"Rand", "New", "NewPCG"},
 		"fmt":  {"Errorf", "Sprintf"},
 	}
-	pkg, err := build.ImportDir(".", 0)
+	pkg, err := build.ImportDir(dir, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +36,7 @@ func TestPackageIsPure(t *testing.T) {
 		}
 	}
 	for _, name := range pkg.GoFiles {
-		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
+		file, err := parser.ParseFile(token.NewFileSet(), dir+"/"+name, nil, 0)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -16,7 +16,7 @@ import (
 var seeds = flag.Int("seeds", 100, "how many seeds TestRandomFaults runs")
 
 // stormOptions are short, so that a storm outlasts each grace period.
-var stormOptions = Options{StandInGrace: 4 * time.Second, MaxBackoff: 2 * time.Second}
+var stormOptions = Options{StandInGrace: 4 * time.Second, Detection: Detection{MaxBackoff: 2 * time.Second}}
 
 // storm throws random faults at a cluster, heals them, and lets it settle.
 func storm(t testing.TB, seed int) *world {

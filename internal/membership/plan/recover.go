@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 // seal fences the shard under a new number, and asks everyone who may hold a piece.
@@ -68,13 +69,13 @@ func (p *Planner) assembled(s *shard) bool {
 func (p *Planner) watchAssembly(s *shard, a *cluster.Assembly) {
 	n := p.node(a.Assembler.Node)
 	claim := s.claim(n, a.Assembler)
-	if claim.Assembled && n.status.contact && !claim.Damaged && !s.record.alarmed(n.Node) {
+	if claim.Assembled && n.inContact() && !claim.Damaged && !s.record.alarmed(n.Node) {
 		p.publish(s, p.around(s, a.Assembler))
 		return
 	}
 	missing := func(peer cluster.Peer) bool {
 		source := p.node(peer.Node)
-		return source.Peer != peer || source.status.failed || source.status.absent || source.status.stalled ||
+		return source.Peer != peer || source.health.State.Gone() || source.is(detect.Stalled) ||
 			s.damaged(source) || source == n && s.record.alarmed(n.Node)
 	}
 	stalled := claim.AssemblyStuck || slices.ContainsFunc(a.Sources, missing)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 // condition is what a member is worth to its chain.
@@ -52,17 +53,17 @@ func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
 	switch {
 	case n.Peer != m.Peer || n.gone() || s.record.alarmed(m.Node):
 		return lost
-	case n.status.failed || n.status.absent && p.missedStep(s, n):
+	case n.is(detect.Failed) || n.health.State.Gone() && p.missedStep(s, n):
 		return failed
-	case !n.status.contact:
+	case !n.inContact():
 		return unheard
 	case m.Role == cluster.Full && s.damaged(n):
 		return damaged
 	case p.stuck(s, n):
 		return stuck
-	case n.status.stalled:
+	case n.is(detect.Stalled):
 		return stalled
-	case n.status.leaving:
+	case n.is(detect.Leaving):
 		return leaving
 	}
 	return sound
@@ -71,7 +72,7 @@ func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
 // missedStep reports whether an absent member may not know the configuration.
 // It then holds its chain up although its neighbours can reach it.
 func (p *Planner) missedStep(s *shard, n *node) bool {
-	return !s.record.Config.Open || s.stepAt > 0 && n.heardAt < s.stepAt+p.options.Heartbeat
+	return !s.record.Config.Open || s.stepAt > 0 && n.health.HeardAt() < s.stepAt+p.options.Heartbeat
 }
 
 // severOne picks one end of a cut between sound members, and reports whether
@@ -95,7 +96,7 @@ func (p *Planner) severOne(s *shard, t *triage) bool {
 			spared = 0
 		}
 		// Among equals the later member goes: a joiner before a full one, and the head last.
-		if rank := []int{len(others), spared, n.guilt(), i}; slices.Compare(rank, worst) > 0 {
+		if rank := []int{len(others), spared, n.health.Guilt(), i}; slices.Compare(rank, worst) > 0 {
 			worst, parting = rank, [2]*node{n, others[0]}
 		}
 	}
@@ -174,7 +175,7 @@ func (p *Planner) replace(s *shard, t *triage) {
 	p.publish(s, p.compose(s, t))
 	for _, parting := range t.partings {
 		if !slices.Contains(s.members, parting[0]) {
-			p.part(parting[0], parting[1])
+			p.detector.Part(parting[0].health, parting[1].health)
 		}
 	}
 }
@@ -184,7 +185,7 @@ func (p *Planner) hopeFor(n *node) time.Duration {
 	if n.session == 0 {
 		return p.patience()
 	}
-	return n.dueAt + max(p.options.Silence, p.patience()/2)
+	return n.health.DueAt() + max(p.options.Silence, p.patience()/2)
 }
 
 // giveUp seals a chain with no full member to be had. One that is merely out of
@@ -192,7 +193,7 @@ func (p *Planner) hopeFor(n *node) time.Duration {
 func (p *Planner) giveUp(s *shard, t *triage) {
 	full := t.of[:len(s.record.Config.FullMembers())]
 	if slices.Contains(full, unheard) || slices.Contains(full, failed) {
-		witness := slices.ContainsFunc(p.nodesOf(s.record.lastOpen()), func(n *node) bool { return n.status.contact })
+		witness := slices.ContainsFunc(p.nodesOf(s.record.lastOpen()), func(n *node) bool { return n.inContact() })
 		if !witness || p.until(s, s.faultAt+p.patience()) {
 			return
 		}

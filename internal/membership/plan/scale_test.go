@@ -5,10 +5,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/membership/detect"
 )
 
 // rare makes the heartbeats of a small model as rare as those of 2,500 nodes.
-func rare(nodes int) Options { return Options{HeartbeatRate: nodes} }
+func rare(nodes int) Options { return Options{Detection: Detection{HeartbeatRate: nodes}} }
 
 func TestRareHeartbeatsHardlySlowARepair(t *testing.T) {
 	for _, racks := range []int{3, 4} {
@@ -35,7 +37,7 @@ func TestAccusedNodeThatAnswersIsNotTakenForFailed(t *testing.T) {
 	chain[0].cannotSee = []*machine{chain[1]}
 	for range 300 {
 		w.step()
-		w.want(!w.planner.nodes[chain[1].Node].status.failed, "it has failed at %v", w.now)
+		w.want(!w.planner.nodes[chain[1].Node].is(detect.Failed), "it has failed at %v", w.now)
 	}
 	w.want(w.longest <= 500*ms, "the cut held a chain up for %v", w.longest)
 }
@@ -81,7 +83,7 @@ func TestStarvedNodesStopEvictingEachOther(t *testing.T) {
 	w.want(w.places(w.machines[23]) == 0, "a silent node is still in its chains")
 	w.machines[23].isolated = false
 	t.Logf("whole after %v", w.settle(3*time.Second))
-	w.run(latenessMemory)
+	w.run(5 * time.Second)
 	w.longest = 0
 	w.isolate(w.machines[0])
 	w.run(time.Second)

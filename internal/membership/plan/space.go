@@ -107,7 +107,7 @@ func (p *Planner) roomyHome(s *shard, others []*node) *node {
 
 // outgrown reports whether a home node that lacks a full copy has no room for one, while another node has.
 func (p *Planner) outgrown(s *shard, n *node) bool {
-	if !n.status.contact || p.fit(s, n) != noFit {
+	if !n.inContact() || p.fit(s, n) != noFit {
 		return false
 	}
 	p.retry(s, p.options.Patience)
@@ -173,6 +173,6 @@ func (e *Explanation) noteNoRoom(t *tally, absent []*node) bool {
 		e.note("the disk of %s is full: free some space on it, and start the node if it is down", e.waitFor(waiting...))
 	}
 	// A node that is merely silent may have died with a full disk, and the usual advice on silent nodes holds.
-	inContact := slices.ContainsFunc(waiting, func(n *node) bool { return n.status.contact })
+	inContact := slices.ContainsFunc(waiting, func(n *node) bool { return n.inContact() })
 	return inContact || len(waiting) > 0 && (len(t.silent) == 0 || t.survivor)
 }

@@ -38,7 +38,7 @@ func (p *Planner) stuck(s *shard, n *node) bool {
 	for i := range s.members {
 		taken = taken || s.took(i)
 	}
-	limit := s.stretch(p.patience()) + p.hiccupLeeway
+	limit := s.stretch(p.patience()) + p.detector.Leeway()
 	if s.record.lastOpen() == nil {
 		limit *= foundingPatience
 	}
@@ -46,11 +46,11 @@ func (p *Planner) stuck(s *shard, n *node) bool {
 		return false
 	}
 	// Reports come before heartbeats, so only a later heartbeat shows that there was none.
-	due := max(s.epochAt, n.steadyAt, p.lastOpening(n, s.epochAt)) + limit
-	if n.heardAt < due && !p.until(s, due) {
+	due := max(s.epochAt, n.health.SteadyAt(), p.lastOpening(n, s.epochAt)) + limit
+	if n.health.HeardAt() < due && !p.until(s, due) {
 		p.await(s, n)
 	}
-	return n.heardAt >= due
+	return n.health.HeardAt() >= due
 }
 
 // lastOpening returns when a chain of n last opened an epoch that was published by then.

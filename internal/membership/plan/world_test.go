@@ -31,6 +31,8 @@ type machine struct {
 	registered bool
 	// unproven is set while its disk fails the trial.
 	unproven bool
+	// pace, if set, gives its heartbeats one.
+	pace     func() *cluster.Pace
 	probed   bool
 	beatAt   time.Duration
 	lastSaid cluster.Health
@@ -278,6 +280,9 @@ func (w *world) beat(m *machine) {
 
 func (w *world) health(m *machine) cluster.Health {
 	h := cluster.Health{Leaving: m.leaving, Unproven: m.unproven}
+	if m.pace != nil {
+		h.Pace = m.pace()
+	}
 	if m.stalledAt > 0 {
 		h.DiskWait = w.now - m.stalledAt
 	}

@@ -21,8 +21,8 @@ const (
 	echoShard cluster.ShardID = math.MaxUint32
 	// lossMemory is how many earlier packets count in a link's loss. With fewer, one lost packet would be a high rate.
 	lossMemory = 200
-	// An echo describes its link for this long.
-	echoLasts = time.Second
+	// An echo describes its link for this long: over two rounds, but too briefly for one late echo to pass for a lasting condition.
+	echoLasts = 400 * time.Millisecond
 	// witnesses is how many links a node on trial goes on measuring.
 	witnesses = 5
 )
@@ -47,6 +47,8 @@ type quality struct {
 	conn       net.Conn
 	counted    transport.Packets
 	sent, lost float64
+	// broken is set by a silence. What TCP resends during one is no lasting loss.
+	broken bool
 }
 
 func (m *Mesh) clock() time.Duration { return time.Since(m.began) }
@@ -69,7 +71,10 @@ func (q *quality) next(now time.Duration, turn bool) (e echo, due bool) {
 	packets, kept := transport.CountPackets(q.conn), lossMemory/max(q.sent, lossMemory)
 	q.sent = q.sent*kept + float64(max(packets.Sent-q.counted.Sent, 0))
 	q.lost = q.lost*kept + float64(packets.Lost-q.counted.Lost)
-	q.counted, q.last.Answer = packets, false
+	if q.broken || now-q.heardAt >= echoLasts {
+		q.sent, q.lost = 0, 0
+	}
+	q.counted, q.last.Answer, q.broken = packets, false, false
 	e = echo{Clock: now, Loss: float32(q.lossLocked())}
 	if q.heardAt > 0 {
 		e.Returned = q.last.Clock + now - q.heardAt
@@ -80,6 +85,7 @@ func (q *quality) next(now time.Duration, turn bool) (e echo, due bool) {
 func (q *quality) hear(now time.Duration, e echo) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.broken = q.broken || now-q.heardAt >= echoLasts
 	if q.last, q.heardAt, q.trip = e, now, 0; e.Returned > 0 {
 		q.trip = max(now-e.Returned, 1)
 	}

@@ -81,3 +81,14 @@ func TestTheLeaderSetsTheLimitOnSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWasResentDuringACutIsNoLoss(t *testing.T) {
+	conn, _ := net.Pipe()
+	for silence, want := range map[time.Duration]float32{echoLasts / 2: 0.1, echoLasts: 0} {
+		q := &quality{conn: conn, heardAt: time.Second, sent: lossMemory, lost: lossMemory / 10}
+		q.hear(time.Second+silence, echo{})
+		if e, _ := q.next(time.Second+silence, true); e.Loss != want {
+			t.Errorf("after %v without an echo the loss is %v", silence, e.Loss)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package detect
+
+import "time"
+
+// backoff keeps a node that fails again and again out for longer each time.
+type backoff struct {
+	strikes        int
+	struckAt       time.Duration
+	hold, heldTill time.Duration
+}
+
+// HeldFor returns what is left of n's back-off.
+func (d *Detector) HeldFor(n *Node) time.Duration { return max(n.heldTill-d.now, 0) }
+
+// Chronic reports whether n has failed so often in a row that its back-off can grow no more.
+// It should then not be counted on, even while it is up.
+func (d *Detector) Chronic(n *Node) bool {
+	return n.strikes > 1 && n.hold >= d.longestHold() && !d.forgiven(n)
+}
+
+func (d *Detector) longestHold() time.Duration { return d.options.MaxBackoff / 3 }
+
+func (d *Detector) forgiven(n *Node) bool {
+	return d.now-max(n.struckAt, n.heldTill) > 4*d.options.MaxBackoff
+}
+
+// strike counts a failure. The first in a while costs only floor, so that a
+// restarted node rejoins at once. One during a hold only prolongs that hold: a
+// disk that flickers for some seconds has failed once, not a dozen times. One
+// in an overload may be no fault of the node's, and is not held against it.
+func (d *Detector) strike(n *Node, floor time.Duration) {
+	if d.now < n.heldTill {
+		n.heldTill = d.now + n.hold
+		return
+	}
+	if d.forgiven(n) || d.Overloaded() {
+		n.strikes = 0
+	}
+	n.strikes++
+	n.struckAt = d.now
+	if n.strikes == 1 {
+		n.hold = floor
+	} else {
+		n.hold = min(max(2*n.hold, d.options.Backoff, floor), d.options.MaxBackoff)
+	}
+	n.heldTill = d.now + n.hold
+}

@@ -1,0 +1,158 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// LinkState is how one node's way to another is doing.
+type LinkState int
+
+const (
+	// Sound is a link of which there is no complaint.
+	Sound LinkState = iota
+	// Silent has been reported, but either end may have failed, or it may be a hiccup.
+	Silent
+	// Cut has stayed silent while both ends were heard.
+	Cut
+)
+
+// Link is a link's state, and for a silent one what would make it a cut.
+type Link struct {
+	State LinkState
+	// ProvenAt is when it will have been silent for long enough. Awaits must be heard after that.
+	ProvenAt time.Duration
+	Awaits   *Node
+}
+
+// links is what a node says of its neighbours, and they of it.
+type links struct {
+	// cuts lists the neighbours that this node cannot reach.
+	cuts []cut
+	// accused is set while a steady neighbour cannot reach this node.
+	accused bool
+	// quarrels counts the cuts, either way, between this node and live ones.
+	quarrels int
+	// parted lists the nodes from which a cut has separated this one lately, oldest first.
+	parted []cut
+}
+
+type cut struct {
+	to    *Node
+	run   cluster.RunID
+	since time.Duration
+	// early is how much sooner it was reported than Options.Silence would have had it.
+	early time.Duration
+}
+
+// Accused reports whether a steady neighbour cannot reach the node.
+func (n *Node) Accused() bool { return n.accused }
+
+func (d *Detector) noteCuts(n *Node, peers []cluster.Peer) {
+	var cuts []cut
+	news := false
+	for _, peer := range peers {
+		to := d.byName[peer.Node]
+		if to == nil || to == n || to.peer != peer {
+			continue
+		}
+		c, known := n.cutTo(to)
+		if !known {
+			c, news = cut{to: to, run: peer.Run, since: d.now, early: reportAfter(d.options.Silence) - d.ReportAfter()}, true
+		}
+		cuts = append(cuts, c)
+	}
+	news = news || len(cuts) != len(n.cuts)
+	if n.cuts = cuts; news {
+		d.cluster.Changed(n.peer.Node)
+	}
+}
+
+func (n *Node) cutTo(to *Node) (cut, bool) {
+	for _, c := range n.cuts {
+		if c.to == to && c.run == to.peer.Run {
+			return c, true
+		}
+	}
+	return cut{}, false
+}
+
+// weighCuts works out who is accused.
+func (d *Detector) weighCuts() {
+	for _, n := range d.nodes {
+		n.accused, n.quarrels = false, 0
+		if len(n.parted) > 0 && d.now-n.parted[0].since >= d.cluster.PartedFor {
+			n.parted = n.parted[1:]
+			d.cluster.Changed(n.peer.Node)
+		}
+	}
+	for _, n := range d.nodes {
+		if len(n.cuts) == 0 || !n.State.InContact() {
+			continue
+		}
+		// A node that has just come back still lists the neighbours it lost.
+		if steady := n.steadyAt + 2*d.options.Heartbeat; n.heardAt < steady {
+			if d.now >= steady {
+				d.Ask(n)
+			}
+			continue
+		}
+		for _, c := range n.cuts {
+			if c.run != c.to.peer.Run {
+				continue
+			}
+			c.to.accused = true
+			if c.to.State.InContact() {
+				n.quarrels++
+				c.to.quarrels++
+			}
+		}
+	}
+}
+
+// Link returns the state of a's way to b. To be a cut, a silence must go on for proof after both its report and from.
+func (d *Detector) Link(a, b *Node, from, proof time.Duration) Link {
+	c, listed := a.cutTo(b)
+	if !listed {
+		return Link{}
+	}
+	since := max(c.since, a.steadyAt, b.steadyAt, from)
+	l := Link{State: Silent, ProvenAt: max(since, c.since+c.early) + proof + d.hiccupLeeway, Awaits: a}
+	if b.heardAt <= since {
+		l.Awaits = b
+	} else if a.heardAt >= l.ProvenAt {
+		l.State = Cut
+	}
+	return l
+}
+
+// Guilt ranks the two ends of a cut. Either report may be wrong, but a node
+// with a bad network, or one that complains wrongly, has trouble with others too.
+func (n *Node) Guilt() int { return n.quarrels + len(n.parted) }
+
+// Part records that n was taken out of a chain for its cut from other. They may
+// then stop being neighbours, and nobody would report the cut any more.
+func (d *Detector) Part(n, other *Node) {
+	for _, pair := range [][2]*Node{{n, other}, {other, n}} {
+		a, b := pair[0], pair[1]
+		a.parted = append(slices.DeleteFunc(a.parted, func(c cut) bool { return c.to == b }), cut{to: b, since: d.now})
+	}
+	if d.now >= n.heldTill {
+		d.strike(n, d.options.Patience)
+		d.Judge(n)
+	}
+}
+
+// PartedFrom reports whether a cut has lately separated n from other.
+func (n *Node) PartedFrom(other *Node) bool {
+	return slices.ContainsFunc(n.parted, func(c cut) bool { return c.to == other })
+}
+
+// Apart reports whether n and other are believed not to reach each other right now.
+func (n *Node) Apart(other *Node) bool {
+	_, out := n.cutTo(other)
+	_, in := other.cutTo(n)
+	return out || in || n.Held && n.PartedFrom(other)
+}

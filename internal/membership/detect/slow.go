@@ -1,0 +1,159 @@
+package detect
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// A node is slow if the best of its last readings of some gauge is far above the worst of most peers'. A common
+// cause raises the peers' readings too, and first, since one bad reading is enough for that. Only peers with about as
+// much work count, so the members of a hot shard are compared with each other. And a peer's lasting readings are
+// remembered, so evictions that only move a load around soon raise the limit above it.
+const (
+	// A node is compared with at least leastPeers and at most mostPeers, which are looked for among searchFor nodes.
+	leastPeers, mostPeers, searchFor = 2, 32, 256
+	// A slow node is well once it has stayed under wellShare of the limit for wellFor.
+	wellShare = 2.0 / 3
+	wellFor   = time.Second
+)
+
+// work is what makes a gauge rise on a sound node.
+type work struct {
+	of func(*cluster.Pace) float32
+	// Any load up to light explains nothing. A peer must have share of a heavier one.
+	light, share float64
+}
+
+var (
+	// A chain's members all write the same, but its head needs more CPU than the others.
+	syncWork = &work{func(p *cluster.Pace) float32 { return p.WriteLoad }, 8 << 20, 0.5}
+	readWork = &work{func(p *cluster.Pace) float32 { return p.WriteLoad + p.ReadLoad }, 8 << 20, 0.5}
+	cpuWork  = &work{func(p *cluster.Pace) float32 { return p.CPULoad }, 0.5, 0.8}
+	workOf   = [cluster.Gauges]*work{cluster.Lag: cpuWork, cluster.Loss: cpuWork, cluster.Trip: cpuWork, cluster.Sync: syncWork, cluster.Read: readWork}
+)
+
+// pace is how a node compares with its peers.
+type pace struct {
+	// lasting has each gauge's lasting readings, and load the work behind it.
+	lasting, load [cluster.Gauges]peak
+
+	// overAt is since when some gauge has been over its limit, or zero.
+	overAt time.Duration
+	slow   bool
+	// suspects are the gauges in which a slow node has to show that it is well, and illAt is when it last failed to.
+	suspects [cluster.Gauges]bool
+	illAt    time.Duration
+	cause    *Cause
+}
+
+// Cause says why a node is slow.
+type Cause struct {
+	Gauge cluster.Gauge
+	// Own is the node's reading, and Peers one that most of its peers stay under.
+	Own, Peers float64
+}
+
+// Cause returns why a node was last found slow. It is nil until a gauge has shown that to this leader.
+func (n *Node) Cause() *Cause { return n.cause }
+
+func (n *Node) reading(g cluster.Gauge) cluster.Range {
+	if n.health.Pace == nil || !n.State.InContact() {
+		return cluster.Range{}
+	}
+	return n.health.Pace.Of[g]
+}
+
+// notePace takes the pace of n's new health.
+func (d *Detector) notePace(n *Node) {
+	p := n.health.Pace
+	for g, r := range p.Of {
+		n.lasting[g].note(d.now, float64(r.Least), usualMemory)
+		n.load[g].note(d.now, float64(workOf[g].of(p)), usualMemory)
+	}
+	d.noteWrites(n, p.WriteLoad)
+	n.usualDisk.noteUsual(d.now, seconds(max(p.Of[cluster.Sync].Most, p.Of[cluster.Read].Most)), busyStall*d.options.Stall)
+
+	for g := range cluster.Gauges {
+		if !d.ails(n, g, p.Of[g]) {
+			continue
+		}
+		// Every peer gets the time to tell of the same trouble.
+		if n.overAt = cmp.Or(n.overAt, d.now); n.slow || d.now-n.overAt >= d.heartbeatEvery() {
+			n.slow, n.suspects[g], n.illAt = true, true, d.now
+		}
+		return
+	}
+	n.overAt = 0
+	if n.State == Stalled {
+		n.illAt = d.now
+	}
+	if n.slow && n.State.InContact() && d.now-max(n.illAt, n.steadyAt) >= wellFor {
+		n.slow, n.suspects, n.cause = false, [cluster.Gauges]bool{}, nil
+	}
+}
+
+// ails reports whether r makes n slow or keeps it so, and notes the cause.
+func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
+	// One percent of lost packets shows in the p99 about as 10 ms do, so the gauges have one floor.
+	own, floor := float64(r.Least), (d.options.SlowFrom + d.busyFor(n)/margin).Seconds()
+	if n.suspects[g] {
+		own = float64(r.Most) / wellShare
+	}
+	if own <= floor {
+		return false
+	}
+	peers, comparable := d.peersReading(n, g)
+	limit := max(floor, margin*peers)
+	if !comparable || own <= limit || d.rackShares(n, g, limit) {
+		return false
+	}
+	n.cause = &Cause{g, float64(r.Most), peers}
+	if float64(r.Least) > limit {
+		n.cause.Own = float64(r.Least)
+	}
+	return true
+}
+
+// peersReading returns what two thirds of n's peers stay under, if enough of them have a reading.
+func (d *Detector) peersReading(n *Node, g cluster.Gauge) (reading float64, ok bool) {
+	w, load := workOf[g], n.load[g].left(d.now)
+	var readings []float64
+	for i := 1; i < min(len(d.nodes), searchFor) && len(readings) < mostPeers; i++ {
+		// Nodes that were added together may share a rack, so a large cluster is sampled evenly.
+		peer := d.nodes[(n.index+i*max(len(d.nodes)/searchFor, 1))%len(d.nodes)]
+		if r := peer.reading(g); r.Known && max(peer.load[g].left(d.now), w.light) >= w.share*load {
+			readings = append(readings, max(float64(r.Most), peer.lasting[g].left(d.now)))
+		}
+	}
+	if len(readings) < leastPeers {
+		return 0, false
+	}
+	slices.Sort(readings)
+	return readings[len(readings)-1-len(readings)/3], true
+}
+
+// rackShares reports whether most other nodes of n's rack are over the limit too. The rack may
+// be far away by design, and its copies would otherwise end up in fewer racks.
+func (d *Detector) rackShares(n *Node, g cluster.Gauge, limit float64) bool {
+	mates, over := 0, 0
+	for _, o := range d.nodes {
+		if r := o.reading(g); o != n && o.rack == n.rack && r.Known {
+			if mates++; float64(r.Most) > wellShare*limit {
+				over++
+			}
+		}
+	}
+	return 2*over > mates
+}
+
+// suspectDisk has a stalled node show that its disk is quick, which it would seem to be once it has lost its chains.
+func (d *Detector) suspectDisk(n *Node) {
+	if n.health.Pace != nil {
+		n.slow, n.suspects[cluster.Sync], n.suspects[cluster.Read] = true, true, true
+	}
+}
+
+func seconds(s float32) time.Duration { return time.Duration(float64(s) * float64(time.Second)) }

@@ -1,0 +1,61 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
+)
+
+// dropSlow lets a stand-in take a slow member's place. The chain works meanwhile, so this is no
+// fault: it waits for a sound node, and never leaves fewer than two full copies, or one rack of them.
+func (d *draft) dropSlow() {
+	p := d.p
+	for _, m := range slices.Backward(slices.Clone(d.members)) {
+		if !p.node(m.Node).is(detect.Slow) {
+			continue
+		}
+		// Another node may become free at any time, which would not have the shard decided again.
+		p.retry(d.s, p.options.Patience/4)
+		rest := draft{p: p, s: d.s, members: slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool { return o == m })}
+		if countFull(rest.members) < 2 || m.Role == cluster.Full && d.spans(m) {
+			continue
+		}
+		if rest.short() {
+			n := rest.spare()
+			if n == nil || !n.welcome() || n.outOfRoom() || p.doubts(d.s, n) {
+				continue
+			}
+			rest.add(n.Peer, cluster.StandIn)
+		}
+		if !rest.short() {
+			d.members = rest.members
+		}
+	}
+}
+
+func (n *node) slowCause() string {
+	if c := n.health.Cause(); c != nil && n.is(detect.Slow) {
+		return c.Gauge.String()
+	}
+	return ""
+}
+
+// whySlow takes a nil cause too.
+func whySlow(c *detect.Cause) string {
+	if c == nil {
+		return "it has been slow or stalled, and joins no chain until it is quick again"
+	}
+	if c.Gauge == cluster.Loss {
+		return fmt.Sprintf("it loses %.1f%% of its packets, and its peers at most %.1f%%", 100*c.Own, 100*c.Peers)
+	}
+	what := [...]string{
+		cluster.Lag: "its waits for a CPU", cluster.Trip: "its round trips to other nodes", cluster.Sync: "its disk's syncs", cluster.Read: "its disk's reads",
+	}[c.Gauge]
+	rounded := func(seconds float64) time.Duration {
+		return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond / 10)
+	}
+	return fmt.Sprintf("%s take %v, and its peers' at most %v", what, rounded(c.Own), rounded(c.Peers))
+}
