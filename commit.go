@@ -74,6 +74,6 @@ func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind
 	if err := t.id.check(); err != nil {
 		return err
 	}
-	k.kind, k.id, k.inDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
+	k.Kind, k.id, k.InDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
 	return c.start(ctx, k, &t.body, now)
 }

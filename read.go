@@ -18,7 +18,7 @@ func (c *Client) Read(ctx context.Context, q *Query) (Snapshot, error) {
 	<-k.finished
 	defer k.release()
 	// A value that the caller keeps must not pin the connection's whole buffer.
-	k.reply = bytes.Clone(k.reply)
+	k.Reply = bytes.Clone(k.Reply)
 	var s Snapshot
 	err := k.snapshot(&s)
 	return s, err
@@ -33,7 +33,7 @@ func (c *Client) ReadAsync(ctx context.Context, q *Query, done func(Snapshot, er
 }
 
 func (c *Client) startRead(ctx context.Context, k *call, q *Query) error {
-	k.kind = wire.KindRead
+	k.Kind = wire.KindRead
 	return c.start(ctx, k, &q.body, time.Now())
 }
 

@@ -92,30 +92,6 @@ func TestNoFailureAfterAnAttemptMayHaveArrived(t *testing.T) {
 	}
 }
 
-func TestDoubtOutlastsTheAttempts(t *testing.T) {
-	for _, first := range []wire.Outcome{wrongNode, overloaded, unknown} {
-		f := newFakeCluster(t, 1, 1)
-		c := f.client(nil)
-		p := beginCommit(t, c, put("p"))
-		// Hold the lane back, so that the call ends between attempts.
-		a := f.nodes[0].next()
-		l := c.routes.Load().lanes[smallWrites]
-		l.mu.Lock()
-		l.flow.resumeAt = maxWait
-		l.mu.Unlock()
-		a.answer(first)
-		for landed := false; !landed; time.Sleep(time.Millisecond) {
-			l.mu.Lock()
-			landed = l.waiting.Len() == 1
-			l.mu.Unlock()
-		}
-		p.cancel()
-		if p.expect(Outcome(first.Status)); !errors.Is(p.err, context.Canceled) {
-			t.Errorf("%v does not wrap the context's error", p.err)
-		}
-	}
-}
-
 func TestATxnRemembersItsUnknownOutcome(t *testing.T) {
 	f := newFakeCluster(t, 1, 1)
 	c, txn := f.client(nil), put("p")
@@ -197,18 +173,6 @@ func TestTheTimeoutNamesWhatWasMissing(t *testing.T) {
 	}
 }
 
-func TestAnotherClustersMapIsRefused(t *testing.T) {
-	f := newFakeCluster(t, 1, 1)
-	f.nodes[0].always(applied)
-	c := f.client(nil)
-	beginCommit(t, c, put("p")).expect(Applied)
-	other := *f.delta.Load()
-	other.Cluster, other.Version = "other", 99
-	if err := c.learn(&other); err == nil || c.routes.Load().chart.Cluster != "test" {
-		t.Fatalf("error %v", err)
-	}
-}
-
 func TestAStalledShardIsBoundedAndBlocksNoOther(t *testing.T) {
 	f := newFakeCluster(t, 1, 2)
 	stalled, healthy := partitionOn(0, 2), partitionOn(1, 2)
@@ -226,34 +190,13 @@ func TestAStalledShardIsBoundedAndBlocksNoOther(t *testing.T) {
 	for value := make([]byte, 1000); err == nil; accepted++ {
 		err = y.commit(t.Context(), c, NewTxn(stalled).Put("k", value))
 	}
-	if e, _ := errors.AsType[*Error](err); e.Outcome != Retryable || e.Reason != ReasonOverloaded || accepted > maxWindow/1000 {
+	if e, _ := errors.AsType[*Error](err); e.Outcome != Retryable || e.Reason != ReasonOverloaded || accepted > (2<<20)/1000 {
 		t.Fatalf("after %d calls: %v", accepted, err)
 	}
 	beginCommit(t, c, put(healthy)).expect(Applied)
 	c.Close()
 	if ended := y.outcomes[Unknown].Load() + y.outcomes[Retryable].Load(); ended != int64(accepted) {
 		t.Fatalf("%d of %d calls had ended when Close returned", ended, accepted)
-	}
-}
-
-func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
-	async := func(Result, error) {}
-	for name, c := range map[string]struct {
-		call call
-		held int
-		want bool
-	}{
-		"late":       {call{onResult: async}, 3 * maxWindow, true},
-		"fresh":      {call{onResult: async, halfTime: time.Minute}, 3 * maxWindow, false},
-		"no backlog": {call{onResult: async}, leastLimit, false},
-		"blocking":   {call{}, 3 * maxWindow, false},
-		"in doubt":   {call{onResult: async, inDoubt: true}, 3 * maxWindow, false},
-	} {
-		l := lane{flow: newFlow(maxWindow)}
-		l.flow.held, c.call.ctx, c.call.deadline = c.held, t.Context(), time.Hour
-		if l.hopeless(&c.call, time.Second) != c.want {
-			t.Errorf("%s: want %v", name, c.want)
-		}
 	}
 }
 

@@ -58,7 +58,7 @@ const (
 func (u *update) loop(ctx context.Context, fn func(*Run) error) (Result, error) {
 	if _, ok := ctx.Deadline(); !ok {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, u.client.options.Timeout)
+		ctx, cancel = context.WithTimeout(ctx, u.client.timeout)
 		defer cancel()
 	}
 	var lost lostRuns

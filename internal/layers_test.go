@@ -8,7 +8,7 @@ import (
 )
 
 // layers are this folder's subfolders, from the bottom up.
-var layers = []string{"base", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"}
+var layers = []string{"base", "dispatch", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"}
 
 func TestNoPackageImportsAHigherLayer(t *testing.T) {
 	out, err := exec.Command("go", "list", "-tags", "faults", "-f", `{{if .GoFiles}}{{.ImportPath}} {{join .Imports " "}}{{end}}`, "./...").Output()

@@ -1,4 +1,4 @@
-package catena
+package dispatch
 
 import (
 	"errors"
@@ -6,19 +6,6 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
 )
-
-// ErrWrongCluster is the cause of a call's error when the client's addresses
-// belong to different clusters, or lead only to another than the client's own.
-// The outcome is Invalid, or Unknown if an attempt may have reached the client's own cluster.
-var ErrWrongCluster = seeds.ErrWrongCluster
-
-// ClusterID returns the ID of the client's cluster, which Options.ClusterID
-// takes. Without that option it is empty until a call has reached the cluster.
-func (c *Client) ClusterID() string {
-	c.poller.mu.Lock()
-	defer c.poller.mu.Unlock()
-	return string(c.poller.cluster)
-}
 
 // search is the poller's questions to the seeds. It gives the client its cluster
 // once, and later explains why no node of that cluster answers. The poller's mutex guards it.
@@ -35,7 +22,7 @@ type search struct {
 
 // lostLocked reports whether the client is out of touch with every node.
 func (p *poller) lostLocked(now instant) bool {
-	return p.client.routes.Load() == nil || p.unansweredSince != 0 && now-p.unansweredSince >= searchAfter
+	return p.owner.routes.Load() == nil || p.unansweredSince != 0 && now-p.unansweredSince >= searchAfter
 }
 
 // wrongCluster returns an error if the client's cluster does not answer, and another does in its place.
@@ -55,7 +42,7 @@ func (p *poller) searchLocked(now instant) {
 	}
 	p.searching, p.searchedAt = true, now
 	want := p.cluster
-	p.client.running.Go(func() {
+	p.owner.running.Go(func() {
 		p.survey(want)
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -66,19 +53,19 @@ func (p *poller) searchLocked(now instant) {
 func (p *poller) survey(want cluster.ID) {
 	// A client keeps connections to a few nodes only, however many seeds it has.
 	defer p.http.CloseIdleConnections()
-	s := seeds.Ask(p.client.life, p.http, p.client.options.Network.URL, p.seeds, want)
+	s := seeds.Ask(p.owner.life, p.http, p.owner.options.Network.URL, p.seeds, want)
 	defer s.Close()
 	id, err := s.Verdict()
 	if p.heed(id, err); id != "" {
 		for address := range s.Addresses(id) {
 			p.mu.Lock()
-			p.startPollLocked(address, p.client.now())
+			p.startPollLocked(address, p.owner.now())
 			p.mu.Unlock()
 			break
 		}
 	}
 	// A slow seed may yet contradict the others, or be the one of the right cluster.
-	if id != "" || errors.Is(err, ErrWrongCluster) {
+	if id != "" || errors.Is(err, seeds.ErrWrongCluster) {
 		p.heed(s.FinalVerdict())
 	}
 }
@@ -97,9 +84,9 @@ func (p *poller) heed(id cluster.ID, err error) {
 	switch {
 	case mismatch != nil && mismatch.Want == "":
 		// This is final. If the right seeds died, a later survey would find the wrong one unopposed.
-		p.client.stop(mismatch)
+		p.owner.stop(mismatch)
 	case mismatch != nil && mismatch.Final():
-		for _, k := range p.client.unrouted.takeAll() {
+		for _, k := range p.owner.unrouted.takeAll() {
 			k.giveUp(mismatch, "")
 		}
 	case err != nil:
@@ -108,4 +95,11 @@ func (p *poller) heed(id cluster.ID, err error) {
 		err = errors.New("no node has joined a cluster yet")
 		p.lastError.Store(&err)
 	}
+}
+
+// ClusterID is empty until the seeds have named the cluster, unless it is pinned.
+func (d *Dispatcher) ClusterID() cluster.ID {
+	d.poller.mu.Lock()
+	defer d.poller.mu.Unlock()
+	return d.poller.cluster
 }

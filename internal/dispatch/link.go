@@ -1,4 +1,4 @@
-package catena
+package dispatch
 
 import (
 	"context"
@@ -38,10 +38,10 @@ type endpoint struct {
 // first has calls, and after a failure only while one still does.
 type link struct {
 	endpoint
-	client *Client
-	life   context.Context
-	end    context.CancelFunc
-	wake   wake.Flag
+	owner *Dispatcher
+	life  context.Context
+	end   context.CancelFunc
+	wake  wake.Flag
 	// holders counts the lanes that send here. The client's mutex guards it.
 	holders int
 
@@ -68,9 +68,9 @@ const (
 	silencePerByte = time.Microsecond
 )
 
-func newLink(c *Client, to endpoint) *link {
-	n := &link{endpoint: to, client: c, wake: wake.New()}
-	n.life, n.end = context.WithCancel(c.life)
+func newLink(d *Dispatcher, to endpoint) *link {
+	n := &link{endpoint: to, owner: d, wake: wake.New()}
+	n.life, n.end = context.WithCancel(d.life)
 	return n
 }
 
@@ -81,7 +81,7 @@ func (n *link) add(l *lane) {
 	first := len(n.ready) == 1
 	if !n.started {
 		n.started = true
-		n.client.running.Go(n.run)
+		n.owner.running.Go(n.run)
 	}
 	n.mu.Unlock()
 	if first {
@@ -105,11 +105,11 @@ func (n *link) run() {
 		case <-n.life.Done():
 			return
 		}
-		began := n.client.now()
+		began := n.owner.now()
 		err := n.session()
 		n.lastError.Store(&err)
 		n.takeReady(nil)
-		for _, l := range n.client.routes.Load().lanes {
+		for _, l := range n.owner.routes.Load().lanes {
 			l.disconnected(n)
 		}
 		if instant(n.heardAt.Load())-began > maxRedial {
@@ -123,10 +123,10 @@ func (n *link) run() {
 
 // session connects, and returns when the connection has failed and its last answer is settled.
 func (n *link) session() error {
-	routes := n.client.routes.Load()
+	routes := n.owner.routes.Load()
 	dialing, cancel := context.WithTimeout(n.life, dialTimeout)
 	header := http.Header{transport.ClusterHeader: {string(routes.chart.Cluster)}}
-	conn, err := n.client.options.Network.Dial(dialing, n.address, wire.ClientPath, header)
+	conn, err := n.owner.options.Network.Dial(dialing, n.address, wire.ClientPath, header)
 	cancel()
 	if err != nil {
 		return err
@@ -157,14 +157,14 @@ func (n *link) write(ctx context.Context, conn net.Conn) error {
 	var b []byte
 	for {
 		lanes = n.takeReady(lanes)
-		now := n.client.now()
+		now := n.owner.now()
 		for i, l := range lanes {
 			if b = l.pull(b, n, now); len(b) >= frameTarget || len(b) > 0 && i == len(lanes)-1 {
 				n.unheard.Add(int64(len(b)))
 				if _, err := conn.Write(b); err != nil {
 					return err
 				}
-				b, now = b[:0], n.client.now()
+				b, now = b[:0], n.owner.now()
 			}
 		}
 		select {
@@ -179,7 +179,7 @@ func (n *link) write(ctx context.Context, conn net.Conn) error {
 func (n *link) read(conn net.Conn, lanes []*lane) error {
 	frames := transport.NewFrameReader(hearing{conn, n})
 	var run []answer
-	var done []*call
+	var done []*Call
 	for {
 		_, body, err := frames.Next()
 		if err != nil {
@@ -203,7 +203,7 @@ func (n *link) read(conn net.Conn, lanes []*lane) error {
 			done, run = current.settle(run, done, now), run[:0]
 		}
 		for _, k := range done {
-			k.finish()
+			k.Finish()
 		}
 		if done = done[:0]; d.Err() != nil {
 			return errors.New("the node sent a malformed frame")
@@ -226,7 +226,7 @@ func (h hearing) Read(p []byte) (int, error) {
 }
 
 func (n *link) heard() {
-	n.heardAt.Store(int64(n.client.now()))
+	n.heardAt.Store(int64(n.owner.now()))
 	n.unheard.Store(0)
 }
 

@@ -1,4 +1,4 @@
-package catena
+package dispatch
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ import (
 // poller fetches the map. Each poll runs on its own and asks a node that has
 // no poll outstanding, so a silent node delays nothing.
 type poller struct {
-	client    *Client
+	owner     *Dispatcher
 	seeds     []string
 	http      *http.Client
 	lastError atomic.Pointer[error]
@@ -103,7 +103,7 @@ func (p *poller) startPollLocked(address string, now instant) {
 	p.asking[address], p.polledAt, p.unansweredSince = true, now, cmp.Or(p.unansweredSince, now)
 	p.polls++
 	id := p.cluster
-	p.client.running.Go(func() {
+	p.owner.running.Go(func() {
 		err := p.poll(address, id)
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -127,7 +127,7 @@ func (p *poller) choose(w *worry) (string, bool) {
 	var all []string
 	var favourite string
 	var best uint64
-	if r := p.client.routes.Load(); r != nil {
+	if r := p.owner.routes.Load(); r != nil {
 		for _, node := range r.chart.Nodes {
 			if p.asking[node.Address] || !r.chart.IsHerald(node.Name) {
 				continue
@@ -154,14 +154,14 @@ func (p *poller) choose(w *worry) (string, bool) {
 }
 
 func (p *poller) poll(address string, id cluster.ID) error {
-	ctx, cancel := context.WithTimeout(p.client.life, pollTimeout)
+	ctx, cancel := context.WithTimeout(p.owner.life, pollTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.client.options.Network.URL(address, cluster.MapPath), nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.owner.options.Network.URL(address, cluster.MapPath), nil)
 	if err != nil {
 		return err
 	}
 	req.Header.Set(transport.ClusterHeader, string(id))
-	known := p.client.routes.Load()
+	known := p.owner.routes.Load()
 	if known != nil {
 		req.URL.RawQuery = fmt.Sprint("since=", known.chart.Version)
 	}
@@ -178,12 +178,12 @@ func (p *poller) poll(address string, id cluster.ID) error {
 	defer p.decoding.Unlock()
 	// After a large failure the polls in progress all bring the same megabytes.
 	// If this one has more, the next poll fetches only that.
-	if p.client.routes.Load() != known {
+	if p.owner.routes.Load() != known {
 		return nil
 	}
 	var delta cluster.Delta
 	if err := json.Unmarshal(body, &delta); err != nil {
 		return fmt.Errorf("the answer is not a Catena map: %w", err)
 	}
-	return p.client.learn(&delta)
+	return p.owner.learn(&delta)
 }

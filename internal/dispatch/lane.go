@@ -1,4 +1,4 @@
-package catena
+package dispatch
 
 import (
 	"context"
@@ -16,20 +16,20 @@ import (
 // node's link pulls them when it can write, so a call counts as sent only if
 // it was handed to an open connection.
 type lane struct {
-	client *Client
-	shard  cluster.ShardID
+	owner *Dispatcher
+	shard cluster.ShardID
 	// An attempt's tag is its number times stride, plus index. No tag is used
 	// twice, so the answer to an abandoned attempt matches nothing.
 	index, stride uint64
 
 	mu      sync.Mutex
 	link    *link // nil while the shard has no member
-	waiting ring.Queue[*call]
+	waiting ring.Queue[*Call]
 	// sent has the attempts from number firstSent on, with nil for those that are over.
-	sent      ring.Queue[*call]
+	sent      ring.Queue[*Call]
 	firstSent uint64
 	// shed has the calls that the next tick ends.
-	shed []*call
+	shed []*Call
 	flow flow
 
 	// quietSince is when the lane began to wait for its next final answer. It is
@@ -53,27 +53,27 @@ const (
 )
 
 // add accepts a call, or returns why not.
-func (l *lane) add(k *call, now instant) *Error {
+func (l *lane) add(k *Call, now instant) *Failure {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case l.closed:
-		return k.unanswered(ReasonDeadline, context.Cause(l.client.life), "")
-	case !l.flow.mayHold() && !k.blocking():
-		return k.unanswered(ReasonOverloaded, nil, "the client's queue for this shard is full")
+		return &Failure{Reason: wire.ReasonDeadline, Cause: context.Cause(l.owner.life)}
+	case !l.flow.mayHold() && !k.Blocking:
+		return errFull
 	}
 	l.hold(k, now)
 	return nil
 }
 
 // adopt takes over a call that the client has accepted already.
-func (l *lane) adopt(k *call, now instant) {
+func (l *lane) adopt(k *Call, now instant) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.hold(k, now)
 }
 
-func (l *lane) hold(k *call, now instant) {
+func (l *lane) hold(k *Call, now instant) {
 	l.waiting.PushBack(k)
 	l.flow.held += k.cost()
 	if l.quietSince == 0 {
@@ -81,7 +81,7 @@ func (l *lane) hold(k *call, now instant) {
 	}
 	if !l.watched {
 		l.watched = true
-		l.client.watcher.add(l)
+		l.owner.watcher.add(l)
 	}
 	if l.waiting.Len()*gatherFraction >= l.sent.Len() {
 		l.schedule(now)
@@ -114,7 +114,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 			b = transport.BeginFrame(b, l.shard)
 		}
 		tag := wire.Tag((l.firstSent+uint64(l.sent.Len()))*l.stride + l.index)
-		b = wire.AppendCall(b, tag, k.deadline-now, k.request)
+		b = wire.AppendCall(b, tag, k.deadline-now, k.Request)
 		l.sent.PushBack(k)
 		l.flow.inFlight += k.cost()
 	}
@@ -128,9 +128,9 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 // hopeless reports whether a call is not worth sending. In a standing queue
 // every call would otherwise be sent just before its deadline, and the node
 // would work only for callers who have gone.
-func (l *lane) hopeless(k *call, now instant) bool {
+func (l *lane) hopeless(k *Call, now instant) bool {
 	standing := l.flow.held > 2*l.flow.limit()
-	return k.overdue(now) != nil || standing && now > k.halfTime && !k.blocking() && !k.inDoubt
+	return k.overdue(now) != nil || standing && now > k.halfTime && !k.Blocking && !k.InDoubt
 }
 
 // answer is a reply to the attempt with that number.
@@ -140,7 +140,7 @@ type answer struct {
 }
 
 // settle takes answers, and appends the calls that they finish to done.
-func (l *lane) settle(answers []answer, done []*call, now instant) []*call {
+func (l *lane) settle(answers []answer, done []*Call, now instant) []*Call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	before := len(done)
@@ -152,12 +152,12 @@ func (l *lane) settle(answers []answer, done []*call, now instant) []*call {
 		k := l.land(int(i))
 		// A full disk lasts, and calls that waited for it would hold up the deletes behind them.
 		if status, reason := wire.Peek(a.reply); status == wire.Retryable && reason != wire.ReasonDiskFull || status == wire.Unknown {
-			k.inDoubt = k.inDoubt || status == wire.Unknown
+			k.InDoubt = k.InDoubt || status == wire.Unknown
 			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
 			l.flow.turnedAway(now, reason == wire.ReasonOverloaded)
 			l.waiting.PushFront(k)
 		} else {
-			k.reply, done = a.reply, append(done, k)
+			k.Reply, done = a.reply, append(done, k)
 			l.flow.served(k.cost())
 		}
 	}
@@ -172,7 +172,7 @@ func (l *lane) settle(answers []answer, done []*call, now instant) []*call {
 }
 
 // land ends the attempt at position i of sent, and returns its call.
-func (l *lane) land(i int) *call {
+func (l *lane) land(i int) *Call {
 	k := *l.sent.At(i)
 	*l.sent.At(i) = nil
 	l.flow.inFlight -= k.cost()
@@ -191,7 +191,7 @@ func (l *lane) recall() {
 	for i := l.sent.Len() - 1; i >= 0; i-- {
 		if *l.sent.At(i) != nil {
 			k := l.land(i)
-			k.inDoubt = true
+			k.InDoubt = true
 			l.waiting.PushFront(k)
 		}
 	}
@@ -225,7 +225,7 @@ func (l *lane) disconnected(from *link) {
 }
 
 // close refuses further calls, and returns those that the lane had.
-func (l *lane) close() []*call {
+func (l *lane) close() []*Call {
 	l.mu.Lock()
 	l.closed = true
 	l.mu.Unlock()
@@ -233,7 +233,7 @@ func (l *lane) close() []*call {
 }
 
 // takeAll empties the lane, and returns the calls that it had.
-func (l *lane) takeAll() (left []*call) {
+func (l *lane) takeAll() (left []*Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.recall()
@@ -254,7 +254,7 @@ type laneReport struct {
 	misrouted bool
 	inFlight  bool
 	calls     int
-	overdue   []*call
+	overdue   []*Call
 }
 
 // tick does all that depends on time. A lane that reports dropped gets no more ticks until its next call.
@@ -282,7 +282,7 @@ func (l *lane) tick(now instant, mayDrop, thorough bool) laneReport {
 func (l *lane) sweep(now instant, thorough bool) {
 	for i := range l.sent.Len() {
 		if k := *l.sent.At(i); k != nil && k.overdue(now) != nil {
-			l.land(i).inDoubt = true
+			l.land(i).InDoubt = true
 			l.shed = append(l.shed, k)
 		} else if k != nil && !thorough {
 			break
@@ -304,8 +304,8 @@ func (l *lane) sweep(now instant, thorough bool) {
 // explain says what the lane's calls were waiting for, given its link.
 func (l *lane) explain(to *link) string {
 	switch {
-	case l == l.client.unrouted:
-		return "no node gave the cluster's map" + because(l.client.poller.lastError.Load())
+	case l == l.owner.unrouted:
+		return "no node gave the cluster's map" + because(l.owner.poller.lastError.Load())
 	case to == nil:
 		return fmt.Sprintf("shard %d has no serving member", l.shard)
 	default:

@@ -1,4 +1,4 @@
-package catena
+package dispatch
 
 import (
 	"fmt"
@@ -25,107 +25,107 @@ const (
 )
 
 // enqueue gives a call to its lane.
-func (c *Client) enqueue(partition string, k *call, now instant) *Error {
-	r := c.routes.Load()
+func (d *Dispatcher) enqueue(partition string, k *Call, now instant) *Failure {
+	r := d.routes.Load()
 	if r == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if r = c.routes.Load(); r == nil {
-			return c.unrouted.add(k, now)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if r = d.routes.Load(); r == nil {
+			return d.unrouted.add(k, now)
 		}
 	}
 	return r.laneOf(partition, k).add(k, now)
 }
 
-func (r *routes) laneOf(partition string, k *call) *lane {
+func (r *routes) laneOf(partition string, k *Call) *lane {
 	place := int(smallWrites)
 	switch readers := r.perShard - int(reads); {
-	case k.isRead() && readers > 1:
+	case k.Kind == wire.KindRead && readers > 1:
 		place = int(reads) + rand.IntN(readers)
-	case k.isRead():
+	case k.Kind == wire.KindRead:
 		place = int(reads)
-	case len(k.request) >= wire.BulkRequest:
+	case len(k.Request) >= wire.BulkRequest:
 		place = int(largeWrites)
 	}
 	return r.lanes[int(cluster.ShardOf(partition, len(r.chart.Shards)))*r.perShard+place]
 }
 
 // learn applies a delta of the map, and redirects the calls whose node has changed.
-func (c *Client) learn(d *cluster.Delta) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	old := c.routes.Load()
+func (d *Dispatcher) learn(delta *cluster.Delta) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	old := d.routes.Load()
 	first := old == nil
 	switch {
-	case c.life.Err() != nil:
+	case d.life.Err() != nil:
 		return ErrClosed
-	case d.Cluster == "" || d.Settings.Shards < 1 || d.Settings.Shards > maxShards:
-		return fmt.Errorf("the map of cluster %q, with %d shards, is not valid", d.Cluster, d.Settings.Shards)
+	case delta.Cluster == "" || delta.Settings.Shards < 1 || delta.Settings.Shards > maxShards:
+		return fmt.Errorf("the map of cluster %q, with %d shards, is not valid", delta.Cluster, delta.Settings.Shards)
 	case first:
-		old = c.newRoutes(d.Settings)
-	case d.Cluster != old.chart.Cluster || d.Settings.Shards != len(old.chart.Shards):
-		return fmt.Errorf("the node belongs to cluster %q, not %q", d.Cluster, old.chart.Cluster)
-	case d.Version <= old.chart.Version:
+		old = d.newRoutes(delta.Settings)
+	case delta.Cluster != old.chart.Cluster || delta.Settings.Shards != len(old.chart.Shards):
+		return fmt.Errorf("the node belongs to cluster %q, not %q", delta.Cluster, old.chart.Cluster)
+	case delta.Version <= old.chart.Version:
 		return nil
 	}
-	r := &routes{chart: old.chart.With(d), lanes: old.lanes, perShard: old.perShard}
-	c.routes.Store(r)
+	r := &routes{chart: old.chart.With(delta), lanes: old.lanes, perShard: old.perShard}
+	d.routes.Store(r)
 	// A repair brings many small deltas, so the lanes of other shards are left alone.
-	moved := first || len(d.Removed) > 0 ||
-		slices.ContainsFunc(d.Nodes, func(n cluster.Node) bool { return n.Address != old.chart.Nodes[n.Name].Address })
-	now := c.now()
+	moved := first || len(delta.Removed) > 0 ||
+		slices.ContainsFunc(delta.Nodes, func(n cluster.Node) bool { return n.Address != old.chart.Nodes[n.Name].Address })
+	now := d.now()
 	var left []*link
 	for i, l := range r.lanes {
 		if shard := i / r.perShard; moved || r.chart.Shards[shard] != old.chart.Shards[shard] {
-			left = append(left, l.retarget(c.holdLinkLocked(r, i), now))
+			left = append(left, l.retarget(d.holdLinkLocked(r, i), now))
 		}
 	}
 	for _, n := range left {
-		c.releaseLinkLocked(n)
+		d.releaseLinkLocked(n)
 	}
 	if first {
-		for _, k := range c.unrouted.close() {
-			r.laneOf(string(k.decoded().Partition), k).adopt(k, now)
+		for _, k := range d.unrouted.close() {
+			r.laneOf(string(k.Decoded().Partition), k).adopt(k, now)
 		}
 	}
 	return nil
 }
 
 // holdLinkLocked returns the link for the lane at an index, or nil if it has nowhere to send.
-func (c *Client) holdLinkLocked(r *routes, index int) *link {
+func (d *Dispatcher) holdLinkLocked(r *routes, index int) *link {
 	to, ok := r.endpointOf(index)
 	if !ok {
 		return nil
 	}
-	n := c.links[to]
+	n := d.links[to]
 	if n == nil {
-		n = newLink(c, to)
-		c.links[to] = n
+		n = newLink(d, to)
+		d.links[to] = n
 	}
 	n.holders++
 	return n
 }
 
-func (c *Client) releaseLinkLocked(n *link) {
+func (d *Dispatcher) releaseLinkLocked(n *link) {
 	if n == nil {
 		return
 	}
 	if n.holders--; n.holders == 0 {
 		n.end()
-		delete(c.links, n.endpoint)
+		delete(d.links, n.endpoint)
 	}
 }
 
-func (c *Client) newRoutes(settings cluster.Settings) *routes {
+func (d *Dispatcher) newRoutes(settings cluster.Settings) *routes {
 	r := &routes{perShard: int(reads) + 1}
-	if c.options.SpreadReads {
+	if d.options.SpreadReads {
 		r.perShard = int(reads) + min(max(settings.Replicas, 1), maxReaders)
 	}
 	// The least budgets of one class add up to about maxBudget.
 	least := min(max(maxBudget/settings.Shards, 256<<10), maxWindow)
 	r.lanes = make([]*lane, settings.Shards*r.perShard)
 	for i := range r.lanes {
-		l := &lane{client: c, shard: cluster.ShardID(i / r.perShard), index: uint64(i), stride: uint64(len(r.lanes))}
+		l := &lane{owner: d, shard: cluster.ShardID(i / r.perShard), index: uint64(i), stride: uint64(len(r.lanes))}
 		if l.flow = newFlow(least); i%r.perShard == int(largeWrites) {
 			l.flow = newFlow(8 * least)
 		}

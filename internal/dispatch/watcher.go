@@ -1,4 +1,4 @@
-package catena
+package dispatch
 
 import (
 	"fmt"
@@ -12,8 +12,8 @@ import (
 // which ends back-offs and overdue calls, and it asks for the map when they
 // wait too long. It sleeps while the client is idle.
 type watcher struct {
-	client *Client
-	wake   wake.Flag
+	owner *Dispatcher
+	wake  wake.Flag
 	// sweepAt is when the lanes next look at every call.
 	sweepAt instant
 
@@ -44,13 +44,13 @@ func (w *watcher) run() {
 	for {
 		select {
 		case <-w.wake:
-		case <-w.client.life.Done():
+		case <-w.owner.life.Done():
 			return
 		}
 		for lanes = w.tick(lanes); len(lanes) > 0; lanes = w.tick(lanes) {
 			select {
 			case <-ticker.C:
-			case <-w.client.life.Done():
+			case <-w.owner.life.Done():
 				return
 			}
 		}
@@ -65,7 +65,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 	lanes, w.added = append(lanes, w.added...), w.added[:0]
 	w.mu.Unlock()
 
-	now, busy := w.client.now(), lanes[:0]
+	now, busy := w.owner.now(), lanes[:0]
 	thorough := now >= w.sweepAt
 	if thorough {
 		w.sweepAt = now
@@ -89,13 +89,13 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 			w.endOverdue(report.overdue, l.explain(report.link), now)
 		}
 	}
-	w.client.poller.consider(&trouble, now)
+	w.owner.poller.consider(&trouble, now)
 	return busy
 }
 
 // endOverdue finishes calls. If another cluster has taken the place of the client's, that is their cause.
-func (w *watcher) endOverdue(calls []*call, detail string, now instant) {
-	mismatch := w.client.poller.wrongCluster(now)
+func (w *watcher) endOverdue(calls []*Call, detail string, now instant) {
+	mismatch := w.owner.poller.wrongCluster(now)
 	for _, k := range calls {
 		cause := k.overdue(now)
 		if mismatch != nil && cause != nil {

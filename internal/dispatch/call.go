@@ -1,0 +1,90 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"example.com/catena/internal/base/wire"
+)
+
+// Call is one request on its way. It belongs to one lane from the time it is
+// accepted until that lane hands it to exactly one goroutine, which finishes it.
+type Call struct {
+	Kind wire.Kind
+	// InDoubt says that an attempt may have arrived whose outcome is not known.
+	InDoubt bool
+	// Blocking says that a goroutine waits for the call. That bounds the number
+	// of such calls, so they are neither turned away nor shed.
+	Blocking bool
+	// Request is an encoded wire.Request.
+	Request []byte
+	// Finish gives the call back, with a Reply or a Failure. It must not block.
+	Finish func()
+
+	Reply   []byte
+	Failure *Failure
+
+	ctx      context.Context
+	deadline instant
+	// halfTime is halfway from the start of the call to its deadline.
+	halfTime instant
+}
+
+// Failure is why a call ended without a final answer.
+type Failure struct {
+	Reason wire.Reason
+	// Cause, if there is one, is the error of the context or of the Dispatcher.
+	Cause  error
+	Detail string
+}
+
+var (
+	errFull = &Failure{Reason: wire.ReasonOverloaded, Detail: "the client's queue for this shard is full"}
+	errShed = &Failure{Reason: wire.ReasonOverloaded, Detail: "the call spent half of its time in the client's queue"}
+)
+
+const (
+	// callOverhead stands for a call's memory beside its request.
+	callOverhead = 128
+	// maxWait keeps sums of instants from overflowing.
+	maxWait = 100 * 365 * 24 * time.Hour
+)
+
+// Start accepts a call, which then ends by the context's deadline or else the
+// timeout. If it returns a failure, nothing was sent and Finish is not called.
+func (d *Dispatcher) Start(ctx context.Context, partition string, k *Call, now time.Time) *Failure {
+	if err := ctx.Err(); err != nil {
+		return &Failure{Reason: wire.ReasonDeadline, Cause: err}
+	}
+	wait, at := d.options.Timeout, now.Sub(d.started)
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = deadline.Sub(now)
+	}
+	wait = min(wait, maxWait)
+	k.ctx, k.deadline, k.halfTime = ctx, at+wait, at+wait/2
+	return d.enqueue(partition, k, at)
+}
+
+// Decoded returns the call's request.
+func (k *Call) Decoded() (r wire.Request) {
+	_ = r.Decode(k.Request) // the client encoded it
+	return r
+}
+
+func (k *Call) cost() int { return len(k.Request) + callOverhead }
+
+// overdue returns why the call must end now, or nil.
+func (k *Call) overdue(now instant) error {
+	if now >= k.deadline {
+		return context.DeadlineExceeded
+	}
+	return k.ctx.Err()
+}
+
+// giveUp finishes a call for a cause, or without one because it was shed.
+func (k *Call) giveUp(cause error, detail string) {
+	if k.Failure = errShed; cause != nil {
+		k.Failure = &Failure{Reason: wire.ReasonDeadline, Cause: cause, Detail: detail}
+	}
+	k.Finish()
+}

@@ -1,0 +1,105 @@
+// Package dispatch carries the Go client's calls to the right nodes. It finds the
+// cluster, follows its map, batches calls and sends them again. It sees requests
+// and replies only in their encoded form.
+//
+// Its invariants:
+//   - Every attempt at a call carries the same bytes.
+//   - A call is marked as in doubt once an attempt may have arrived unanswered.
+//   - Each accepted call is finished exactly once.
+//   - A shard's calls wait in that shard's own bounded queue, so a stalled
+//     shard holds up no other.
+//   - With no call in progress, no timer runs and nothing is sent.
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wake"
+)
+
+// ErrClosed is the cause of the failures after Close.
+var ErrClosed = errors.New("the client is closed")
+
+// Options are catena.Options, checked and with the defaults filled in.
+type Options struct {
+	Seeds       []string
+	Cluster     cluster.ID
+	Timeout     time.Duration
+	SpreadReads bool
+	Network     Network
+}
+
+// Network is catena.Network.
+type Network interface {
+	Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error)
+	HTTPClient() *http.Client
+	URL(address, path string) string
+}
+
+// Dispatcher serves one client. It is safe for concurrent use.
+type Dispatcher struct {
+	options Options
+	started time.Time
+	// life ends at Close, or when the seeds disagree. Every goroutine stops then, and is counted in running.
+	life    context.Context
+	end     context.CancelCauseFunc
+	running sync.WaitGroup
+
+	watcher watcher
+	poller  poller
+
+	// routes is nil until the first map arrives. Calls wait in unrouted until then.
+	routes   atomic.Pointer[routes]
+	unrouted *lane
+	// mu orders changes of routes, and guards links. Locks are taken in the order dispatcher, lane, and then link or watcher.
+	mu    sync.Mutex
+	links map[endpoint]*link
+}
+
+// New does not touch the network. The first call does.
+func New(options Options) *Dispatcher {
+	d := &Dispatcher{started: time.Now(), options: options, links: map[endpoint]*link{}}
+	d.life, d.end = context.WithCancelCause(context.Background())
+	d.unrouted = &lane{owner: d, flow: newFlow(unroutedBudget)}
+	d.poller = poller{owner: d, seeds: options.Seeds, http: options.Network.HTTPClient(), taste: maphash.MakeSeed(), asking: map[string]bool{}}
+	d.poller.cluster = options.Cluster
+	d.watcher = watcher{owner: d, wake: wake.New()}
+	d.running.Go(d.watcher.run)
+	return d
+}
+
+// Close finishes the calls in progress, and returns when every goroutine has ended.
+func (d *Dispatcher) Close() {
+	d.stop(ErrClosed)
+	d.running.Wait()
+	d.poller.http.CloseIdleConnections()
+}
+
+// stop ends the calls in progress, and all later ones, for a cause.
+func (d *Dispatcher) stop(cause error) {
+	d.mu.Lock()
+	d.end(cause)
+	lanes := []*lane{d.unrouted}
+	if r := d.routes.Load(); r != nil {
+		lanes = append(lanes, r.lanes...)
+	}
+	d.mu.Unlock()
+	for _, l := range lanes {
+		for _, k := range l.close() {
+			k.giveUp(cause, "")
+		}
+	}
+}
+
+// instant is a time since the client started, on the monotonic clock.
+type instant = time.Duration
+
+func (d *Dispatcher) now() instant { return time.Since(d.started) }

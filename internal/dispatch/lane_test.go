@@ -1,0 +1,75 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+)
+
+// newUnconnected returns a dispatcher that has no seed to ask.
+func newUnconnected(t *testing.T, spreadReads bool) *Dispatcher {
+	d := New(Options{Timeout: time.Minute, SpreadReads: spreadReads, Network: &transport.Network{}})
+	t.Cleanup(d.Close)
+	return d
+}
+
+// newHeldLane returns a lane whose link never runs, and which no watcher ticks.
+func newHeldLane(t *testing.T) *lane {
+	d := newUnconnected(t, false)
+	l := &lane{owner: d, stride: 1, flow: newFlow(maxWindow), link: newLink(d, endpoint{}), watched: true}
+	l.link.started = true
+	return l
+}
+
+func TestDoubtOutlastsTheAttempts(t *testing.T) {
+	for _, first := range []wire.Outcome{
+		{Status: wire.Retryable, Reason: wire.ReasonWrongNode}, {Status: wire.Retryable, Reason: wire.ReasonOverloaded}, {Status: wire.Unknown},
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		l, k := newHeldLane(t), &Call{Request: []byte("r"), Finish: func() {}, ctx: ctx, deadline: time.Hour, halfTime: time.Hour}
+		l.add(k, time.Second)
+		if len(l.pull(nil, l.link, time.Second)) == 0 || len(l.settle([]answer{{0, first.Append(nil)}}, nil, time.Second)) > 0 {
+			t.Fatalf("the call was not sent, or %+v finished it", first)
+		}
+		cancel()
+		l.owner.watcher.endOverdue(l.tick(time.Second, false, true).overdue, "", time.Second)
+		if k.InDoubt != (first.Status == wire.Unknown) || k.Failure == nil || !errors.Is(k.Failure.Cause, context.Canceled) {
+			t.Errorf("after %+v the call ended with %+v; in doubt: %v", first, k.Failure, k.InDoubt)
+		}
+	}
+}
+
+func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
+	for name, c := range map[string]struct {
+		call Call
+		held int
+		want bool
+	}{
+		"late":       {Call{}, 3 * maxWindow, true},
+		"fresh":      {Call{halfTime: time.Minute}, 3 * maxWindow, false},
+		"no backlog": {Call{}, leastLimit, false},
+		"blocking":   {Call{Blocking: true}, 3 * maxWindow, false},
+		"in doubt":   {Call{InDoubt: true}, 3 * maxWindow, false},
+	} {
+		l := lane{flow: newFlow(maxWindow)}
+		l.flow.held, c.call.ctx, c.call.deadline = c.held, t.Context(), time.Hour
+		if l.hopeless(&c.call, time.Second) != c.want {
+			t.Errorf("%s: want %v", name, c.want)
+		}
+	}
+}
+
+func TestAnotherClustersMapIsRefused(t *testing.T) {
+	d, settings := newUnconnected(t, false), cluster.Settings{Shards: 1, Replicas: 1}
+	if err := d.learn(&cluster.Delta{Cluster: "test", Version: 1, Settings: settings}); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.learn(&cluster.Delta{Cluster: "other", Version: 99, Settings: settings}); err == nil || d.routes.Load().chart.Cluster != "test" {
+		t.Fatalf("error %v", err)
+	}
+}
