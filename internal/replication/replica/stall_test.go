@@ -60,7 +60,8 @@ func (r *rig) standInWhileErasing(a, b *testNode) *stall {
 	r.until("b has caught up", func() bool { return b.report.Load().CaughtUp })
 	s := b.stall(anyOperation)
 	b.drop(3)
-	r.until("the erase is held up", s.reached.Load)
+	// The snapshot's cleanup can reach the stall too, and an order that the next epoch overtakes is void.
+	r.until("the erase is held up", func() bool { return b.Store(0) == nil && s.reached.Load() })
 	r.open(4, a.as(cluster.Full), b.as(cluster.StandIn))
 	r.write(a, "during")
 	return s
