@@ -182,3 +182,30 @@ func BenchmarkGet(b *testing.B) {
 			func(r *replica, calls []Call) { r.executeAll(calls, reply) })
 	})
 }
+
+// BenchmarkColdLogin reads whole players of Kestrel's shape from the disk, under eight layers of trades and some in memory.
+func BenchmarkColdLogin(b *testing.B) {
+	if b.N == 1 {
+		return
+	}
+	const layers, entriesInLayer = 8, 100
+	n := newBenchNode(b, scenario{shards: 4, realms: 20, players: 100, memory: 2 << 30})
+	reply, trades := wantApplied(b), make([]Call, tradesPerEntry)
+	for _, r := range n.replicas {
+		n.market.loadInventories(r)
+		for range layers + 1 {
+			r.flush()
+			for range entriesInLayer {
+				n.market.draw(trades, r.clock.Wall)
+				r.executeAll(trades, reply)
+			}
+		}
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	cpu := cpuTime()
+	for i := range b.N {
+		n.replicas[i%len(n.replicas)].executeAll([]Call{n.market.drawLogin()}, reply)
+	}
+	b.ReportMetric(float64(cpuTime()-cpu)/float64(b.N), "cpu-ns/login")
+}

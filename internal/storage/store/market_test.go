@@ -84,6 +84,26 @@ func (m *market) load(r *replica) {
 	}
 }
 
+// loadInventories gives every player a save and a hundred more keys.
+func (m *market) loadInventories(r *replica) {
+	item, save := make([]byte, 200), make([]byte, 52_000)
+	for _, realm := range m.realms {
+		for p := range m.keys {
+			ops := []wire.Op{put(fmt.Sprintf("p%d/save", p), save)}
+			for i := range 100 {
+				ops = append(ops, put(fmt.Sprintf("p%d/inv/%03d", p, i), item))
+			}
+			r.executeAll([]Call{{Request: m.encode(nil, realm, r.clock.Wall, encodeOps(ops))}}, func(*Call, []byte) {})
+		}
+	}
+}
+
+func (m *market) drawLogin() Call {
+	prefix := fmt.Appendf(nil, "p%d/", m.IntN(len(m.keys)))
+	m.ops = (&wire.Op{Code: wire.OpScan, Key: prefix, Value: wire.PrefixEnd(prefix)}).Append(m.ops[:0])
+	return Call{Request: (&wire.Request{Kind: wire.KindRead, Partition: m.realm(), Ops: m.ops}).Append(nil)}
+}
+
 func (m *market) realm() []byte { return m.realms[m.IntN(len(m.realms))] }
 
 func (m *market) trade() [5]wire.Op {
