@@ -21,6 +21,8 @@ type diskCursor struct {
 	at   []byte
 	page *page
 	rest wire.Decoder
+	// touched counts the rows of rest whose places in memory have been touched.
+	touched int
 	// liveSize is about the bytes of the rows that it has stopped at.
 	liveSize int
 
@@ -43,6 +45,10 @@ func (c *diskCursor) next() error {
 			}
 			continue
 		}
+		if c.changed && c.touched == 0 {
+			c.touch()
+		}
+		c.touched--
 		name := c.rest.Bytes()
 		if c.value.Decode(&c.rest); len(name) == 0 {
 			c.dead += c.value.Counter
@@ -76,6 +82,19 @@ func (c *diskCursor) next() error {
 			return nil
 		}
 	}
+}
+
+// touch prepares refresh for the next rows of the page.
+func (c *diskCursor) touch() {
+	var (
+		hashes [touchAhead]uint64
+		value  wire.Value
+	)
+	for rest := c.rest; rest.More() && c.touched < len(hashes); c.touched++ {
+		hashes[c.touched] = c.view.partition.Hash(rows.Data, rest.Bytes())
+		value.Decode(&rest)
+	}
+	c.view.shard.rows.Touch(hashes[:c.touched])
 }
 
 // rowOverhead is about what a row takes in a page beside its name and its bytes.
@@ -134,7 +153,7 @@ func (c *diskCursor) turnPage() (bool, error) {
 		return false, errCold
 	}
 	c.page.usedAfter = c.view.fetch.trips
-	c.rest = wire.NewDecoder(c.page.rows)
+	c.rest, c.touched = wire.NewDecoder(c.page.rows), 0
 	return true, nil
 }
 

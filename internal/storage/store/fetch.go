@@ -62,6 +62,11 @@ func newFetch(db *database, base flushCount) *fetch {
 // release ends the fetch of a call that has been answered.
 func (f *fetch) release() {
 	const mostRows, mostNames = 16, 1 << 10
+	for _, p := range f.pages {
+		if p.buffer != nil {
+			pageBuffers.Put(p.buffer)
+		}
+	}
 	if cap(f.rows) > mostRows || cap(f.names) > mostNames {
 		return
 	}
@@ -101,6 +106,8 @@ type page struct {
 	limit      int64
 	budget     int
 	rows       []byte
+	// buffer, if set, holds rows, and goes back to pageBuffers when the call has been answered.
+	buffer *[]byte
 	// usedAfter is the last trip after which the call used the page.
 	usedAfter int
 	// next, if set, is a page of the one key past the limit, without its large value.
@@ -221,17 +228,23 @@ func (p *page) read(db *disk.DB, r *disk.Reader, partition []byte) error {
 		end = slices.Concat(prefix, p.end)
 	}
 	var count int64
-	// The rows grow in a buffer that is used again, and are then copied once.
+	// The rows grow in a buffer that is used again. They keep it if they are worth its size, and are otherwise copied.
 	buffer := pageBuffers.Get().(*[]byte)
 	p.rows = (*buffer)[:0]
 	defer func() {
 		p.notePassed(r)
-		if cap(p.rows) <= 2*firstPageSize {
-			*buffer, p.rows = p.rows, bytes.Clone(p.rows)
+		if cap(p.rows) > 2*firstPageSize {
+			return
+		}
+		if *buffer = p.rows; len(p.rows) >= cap(p.rows)/2 {
+			p.buffer = buffer
+		} else {
+			p.rows = bytes.Clone(p.rows)
 			pageBuffers.Put(buffer)
 		}
 	}()
-	return r.Scan(slices.Concat(prefix, p.start), end, func(key, stored []byte) (bool, error) {
+	forget := func() { p.rows, count = p.rows[:0], 0 }
+	return r.ScanShort(slices.Concat(prefix, p.start), end, forget, func(key, stored []byte) (bool, error) {
 		p.notePassed(r)
 		name := key[len(prefix):]
 		// One row past the limit tells the scan that there is more.

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/store/disk/blocks"
+	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
 // A table ends with its format's version, in 32 bits, and a magic number in 64.
@@ -64,6 +66,9 @@ func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	}
 	if err := checkVersion(f); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), f.Close())
+	}
+	if slices.Contains(options, vfs.OpenOption(lookup.OwnChecks{})) {
+		return f, nil
 	}
 	return checkedTable{f, name}, nil
 }
@@ -121,8 +126,7 @@ func (t checkedTable) ReadAt(p []byte, offset int64) (int, error) {
 	if n < largeBlock || n < len(p) {
 		return n, err
 	}
-	content, trailer := p[:n-block.TrailerLen], p[n-block.TrailerLen:]
-	if sums := (block.Checksummer{Type: block.ChecksumTypeCRC32c}); sums.Checksum(content, trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
+	if !blocks.Intact(p) {
 		return 0, fmt.Errorf("%s: the block at %d fails its check: %w", t.name, offset, ErrCorrupt)
 	}
 	return n, err

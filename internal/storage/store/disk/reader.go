@@ -90,6 +90,30 @@ func (r *Reader) Scan(start, end []byte, visit func(key, value []byte) (more boo
 	return r.it.Error()
 }
 
+// A scanner that holds more than this is not used again.
+const maxIdleScanner = 256 << 10
+
+var scanners = sync.Pool{New: func() any { return new(lookup.Scanner) }}
+
+// ScanShort is a quicker Scan for ranges of a few blocks. If it meets anything
+// unusual it calls forget, and then visits the keys from start on again.
+func (r *Reader) ScanShort(start, end []byte, forget func(), visit func(key, value []byte) (more bool, err error)) (err error) {
+	s := scanners.Get().(*lookup.Scanner)
+	result := r.db.tables.Scan(r.db.db, start, end, s, func(key, value []byte) (more bool) {
+		more, err = visit(key, value)
+		return more && err == nil
+	})
+	if s.Size() <= maxIdleScanner {
+		scanners.Put(s)
+	}
+	if result == lookup.Unsure {
+		forget()
+		return r.Scan(start, end, visit)
+	}
+	r.cost += scanCost
+	return err
+}
+
 // Passed returns how many stored keys the scans have stepped over since the last
 // call. It counts tombstones and replaced values too.
 func (r *Reader) Passed() int64 {

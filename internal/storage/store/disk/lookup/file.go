@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/storage/store/disk/blocks"
 )
 
 // rowFormat is the only format of table that a lookup reads.
@@ -27,8 +29,7 @@ var lastFileID atomic.Uint64
 
 // file is an open table, and the map of its blocks.
 type file struct {
-	id       fileID
-	checksum block.ChecksumType
+	id fileID
 	// filter has a zero handle if there is none.
 	filter  part
 	indexes []index
@@ -68,9 +69,15 @@ type index struct {
 // itemOverhead is about what an index or a deleted range takes beside its keys.
 const itemOverhead = 64
 
+// OwnChecks tells a file system that the reader checks every block of rows itself, and may read several at once.
+type OwnChecks struct{}
+
+// Apply implements vfs.OpenOption.
+func (OwnChecks) Apply(vfs.File) {}
+
 func openFile(t *table) (*file, error) {
 	ts := t.tables
-	disk, err := ts.fs.Open(ts.fs.PathJoin(ts.dir, fmt.Sprintf("%s.sst", t.number)), vfs.RandomReadsOption)
+	disk, err := ts.fs.Open(ts.fs.PathJoin(ts.dir, fmt.Sprintf("%s.sst", t.number)), vfs.RandomReadsOption, OwnChecks{})
 	if err != nil {
 		return nil, err
 	}
@@ -100,10 +107,9 @@ func (f *file) survey(t *table) (err error) {
 	if err != nil {
 		return err
 	}
-	if layout.Format != rowFormat || len(layout.ValueBlock) > 0 {
+	if layout.Format != rowFormat || len(layout.ValueBlock) > 0 || r.BlockReader().ChecksumType() != block.ChecksumTypeCRC32c {
 		return errors.ErrUnsupported
 	}
-	f.checksum = r.BlockReader().ChecksumType()
 	f.filter.handle, _ = layout.FilterByName("fullfilter." + Filter{}.Name())
 	if err := f.listDeleted(r); err != nil {
 		return err
@@ -169,21 +175,40 @@ func (f *file) listDeleted(r *sstable.Reader) error {
 	return err
 }
 
+// deletedAfter returns the deleted ranges that end after the key.
+func (f *file) deletedAfter(key []byte) []pebble.KeyRange {
+	return f.deleted[sort.Search(len(f.deleted), func(i int) bool { return bytes.Compare(key, f.deleted[i].End) < 0 }):]
+}
+
 func (f *file) deletes(key []byte) bool {
-	i := sort.Search(len(f.deleted), func(i int) bool { return bytes.Compare(key, f.deleted[i].End) < 0 })
-	return i < len(f.deleted) && bytes.Compare(f.deleted[i].Start, key) <= 0
+	rest := f.deletedAfter(key)
+	return len(rest) > 0 && bytes.Compare(rest[0].Start, key) <= 0
+}
+
+func (f *file) deletesAny(start, end []byte) bool {
+	rest := f.deletedAfter(start)
+	return len(rest) > 0 && bytes.Compare(rest[0].Start, end) < 0
 }
 
 // read returns a block, in buffer. It returns nil unless the block is intact and not compressed.
 func (f *file) read(h block.Handle, buffer *[]byte) []byte {
-	size := int(h.Length) + block.TrailerLen
-	b := slices.Grow((*buffer)[:0], size)[:size]
-	*buffer = b
-	if !f.readAt(b, h.Offset) || block.ValidateChecksum(f.checksum, b, h) != nil ||
-		block.CompressionIndicator(b[h.Length]) != block.NoCompressionIndicator {
+	size := int(sizeOf(h))
+	if *buffer = slices.Grow((*buffer)[:0], size)[:size]; !f.readAt(*buffer, h.Offset) {
 		return nil
 	}
-	return b[:h.Length]
+	return intact(*buffer)
+}
+
+// sizeOf returns the length of a block with its trailer.
+func sizeOf(h block.Handle) uint64 { return h.Length + block.TrailerLen }
+
+// intact returns a block without its trailer, or nil if it is damaged or compressed.
+func intact(b []byte) []byte {
+	content, trailer := b[:len(b)-block.TrailerLen], b[len(b)-block.TrailerLen:]
+	if block.CompressionIndicator(trailer[0]) != block.NoCompressionIndicator || !blocks.Intact(b) {
+		return nil
+	}
+	return content
 }
 
 // readAt reports whether it filled b.
@@ -228,10 +253,14 @@ func (b *Buffer) Size() int { return cap(b.bytes) }
 // start points rows at a block, which may be nil, and reports whether it can be read.
 func (b *Buffer) start(content []byte, data bool) bool {
 	b.from = 0
+	return start(&b.rows, content, data)
+}
+
+func start(rows *rowblk.Iter, content []byte, data bool) bool {
 	if content == nil {
 		return false
 	}
 	c := pebble.DefaultComparer
-	b.rows.SetHasValuePrefix(data)
-	return b.rows.Init(c.Compare, c.ComparePointSuffixes, c.Split, content, sstable.NoTransforms) == nil
+	rows.SetHasValuePrefix(data)
+	return rows.Init(c.Compare, c.ComparePointSuffixes, c.Split, content, sstable.NoTransforms) == nil
 }

@@ -1,10 +1,11 @@
-// Package lookup finds single keys in the tables of a Pebble database.
+// Package lookup finds single keys and short ranges in the tables of a Pebble database.
 //
 // Pebble's iterator reads a block in every layer that may have a key, the last
 // level always among them, and each block that it reads pushes another out of
 // its cache. Rows are cached above this package, so those blocks are seldom
 // read twice. A lookup here keeps only filters and indexes in memory, stops at
 // the newest layer that has the key, and reads that one block into a buffer.
+// A scan reads into buffers too, and takes adjacent blocks at once.
 //
 // It answers only the plain case. Whatever else it meets (a deleted range, a
 // table in another format, a file that is gone, a failed read, a bad checksum)
@@ -204,9 +205,14 @@ type candidate struct {
 	lacking uint64
 }
 
+// firstReaching returns the place of the layer's first table that does not end before the key.
+func firstReaching(layer []*table, key []byte) int {
+	return sort.Search(len(layer), func(i int) bool { return layer[i].reaches(key) })
+}
+
 // candidateIn returns the zero value if no table of the layer has the key in its range.
 func candidateIn(layer []*table, key []byte, b *Buffer) candidate {
-	i := sort.Search(len(layer), func(i int) bool { return layer[i].reaches(key) })
+	i := firstReaching(layer, key)
 	if i == len(layer) || bytes.Compare(key, layer[i].first) < 0 {
 		return candidate{}
 	}

@@ -45,18 +45,26 @@ func (t *table) get(f *file, key []byte, b *Buffer) ([]byte, Result) {
 	if row == nil || !bytes.Equal(row.K.UserKey, key) {
 		return nil, deeper
 	}
-	switch row.Kind() {
+	if result := resultOf(&row.K); result != Found {
+		return nil, result
+	}
+	return row.InPlaceValue(), Found
+}
+
+// resultOf returns what a row says about its key.
+func resultOf(key *pebble.InternalKey) Result {
+	switch key.Kind() {
 	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
-		return row.InPlaceValue(), Found
+		return Found
 	case pebble.InternalKeyKindDelete:
-		return nil, Absent
+		return Absent
 	default:
-		return nil, Unsure
+		return Unsure
 	}
 }
 
-// load reads the block of rows that would have the key into b.
-func (t *table) load(f *file, key []byte, b *Buffer) Result {
+// loadIndex points b at the index that would list the key's block.
+func (t *table) loadIndex(f *file, key []byte, b *Buffer) Result {
 	i := sort.Search(len(f.indexes), func(i int) bool { return bytes.Compare(key, f.indexes[i].last) <= 0 })
 	if i == len(f.indexes) {
 		return deeper
@@ -70,6 +78,14 @@ func (t *table) load(f *file, key []byte, b *Buffer) Result {
 	}
 	if !b.start(index, false) {
 		return Unsure
+	}
+	return Found
+}
+
+// load reads the block of rows that would have the key into b.
+func (t *table) load(f *file, key []byte, b *Buffer) Result {
+	if result := t.loadIndex(f, key, b); result != Found {
+		return result
 	}
 	entry := b.rows.SeekGE(key, 0)
 	if entry == nil {
