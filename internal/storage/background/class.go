@@ -1,0 +1,101 @@
+package background
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"example.com/catena/internal/base/sleep"
+)
+
+const (
+	// step is how many bytes a job handles between two pauses: well under a millisecond of work.
+	step = 128 << 10
+	// lookEvery is how many it handles before it lets calls have its processor. Go would leave them waiting for 10 ms.
+	lookEvery = 16 << 10
+	// catchUp is how much lost time a class may make up for, since a sleep may last a millisecond too long.
+	catchUp = 2 * time.Millisecond
+	// fullBoost is the boost at a pressure of one.
+	fullBoost = 256
+)
+
+// Need is what a class asks for.
+type Need struct {
+	// PerSecond is the rate, in bytes, that its work takes in any case.
+	PerSecond float64
+	// Pressure is its debt, as a part of that at which calls have to wait.
+	Pressure float64
+}
+
+// boost is 1.4 at a quarter of the pressure, 4 at half and 23 at three quarters.
+func (n Need) boost() float64 {
+	p := min(max(n.Pressure, 0), 1)
+	return math.Pow(fullBoost, p*p)
+}
+
+// Steady returns a need that never changes.
+func Steady(perSecond float64) func() Need { return func() Need { return Need{PerSecond: perSecond} } }
+
+// Class is one kind of work. Its jobs share its rate.
+type Class struct {
+	scheduler *Scheduler
+	need      func() Need
+	// due is when the bytes so far are paid for. The scheduler's mutex guards it.
+	due time.Time
+}
+
+// NewClass adds a class. need is called at every step of its jobs, so it must be quick.
+func (s *Scheduler) NewClass(need func() Need) *Class {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &Class{scheduler: s, need: need}
+	s.classes = append(s.classes, c)
+	return c
+}
+
+// Job is a piece of work that one goroutine at a time does.
+type Job struct {
+	class *Class
+	ctx   context.Context
+	// unpaid counts the bytes since the last pause, and untilLook those before the next look at the processors.
+	unpaid, untilLook int
+	looks             tally
+	boost             float64
+}
+
+// NewJob returns a job that gives up when ctx ends.
+func (c *Class) NewJob(ctx context.Context) *Job {
+	return &Job{class: c, ctx: ctx, untilLook: lookEvery, boost: c.need().boost()}
+}
+
+// Spend notes bytes of work, and returns when the job may go on. An error says why it must not.
+func (j *Job) Spend(bytes int) error {
+	if j.untilLook -= bytes; j.untilLook <= 0 {
+		j.untilLook = int(lookEvery * j.boost)
+		j.looks.add(GiveWay())
+	}
+	if j.unpaid += bytes; j.unpaid < step {
+		return nil
+	}
+	if wait := j.pay(time.Now()); wait > 0 {
+		sleep.For(j.ctx, wait)
+	}
+	return context.Cause(j.ctx)
+}
+
+// pay returns how long the job has to wait for its unpaid bytes.
+func (j *Job) pay(now time.Time) time.Duration {
+	c, s, need := j.class, j.class.scheduler, j.class.need()
+	j.boost = need.boost()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reviseLocked(now)
+	s.looks = tally{s.looks.all + j.looks.all, s.looks.bad + j.looks.bad}
+	if earliest := now.Add(-catchUp); c.due.Before(earliest) {
+		c.due = earliest
+	}
+	rate := (need.PerSecond + s.allowance/float64(max(s.sharers, 1))) * j.boost
+	c.due = c.due.Add(time.Duration(float64(j.unpaid) / rate * float64(time.Second)))
+	j.unpaid, j.looks = 0, tally{}
+	return c.due.Sub(now)
+}
