@@ -103,7 +103,7 @@ func (n *node) collectDisk(s monitor.Scrape, wait time.Duration) {
 		s.Counter("disk_written_bytes_total", "Bytes written to disk.", float64(bytes), "by", by)
 	}
 	databases, log := n.diskUse.measure(n.folder)
-	for by, bytes := range map[string]int64{"log": log, "database": databases} {
+	for by, bytes := range map[string]int64{"log": log, "database": databases, "spare": n.space.Spares.Bytes()} {
 		s.Gauge("disk_used_bytes", "Space that the node's files take.", float64(bytes), "by", by)
 	}
 	s.Gauge("compaction_debt_bytes", "Estimate of the bytes that the databases have yet to compact or collect.", float64(n.stores.CompactionDebt()))

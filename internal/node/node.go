@@ -21,6 +21,7 @@ import (
 	"example.com/catena/internal/replication/mesh"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/folder"
 	"example.com/catena/internal/storage/space"
@@ -45,6 +46,7 @@ type node struct {
 
 	logFS, storeFS *diskmeter.Meter
 	space          *space.Account
+	scheduler      *background.Scheduler
 	folder         *folder.Folder
 	log            *wal.Log
 	stores         *store.Env
@@ -123,15 +125,17 @@ func (n *node) start(ctx context.Context) error {
 	// The log is checked a whole segment at a time. That memory must be back with
 	// the system before the replay fills the tables.
 	debug.SetMemoryLimit(n.budget.total / 2)
+	n.scheduler = background.NewScheduler()
 	n.space = n.newAccount(ctx)
 	runs, err := n.openDisk()
 	if err != nil {
 		return err
 	}
 	debug.FreeOSMemory()
+	go n.space.Spares.Run(ctx)
 	n.stores, err = store.NewEnv(store.Options{
 		FS: n.storeFS, Memory: n.budget.stores, FlushAfter: n.budget.flushAfter, MayMerge: n.space.MayMerge, Drafts: n.log.Drafts,
-		Fatal: n.fatal, Logger: n.logger,
+		Spares: n.space.Spares, Fatal: n.fatal, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -169,11 +173,12 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 		return nil, err
 	}
 	n.self.Node = n.folder.Node()
+	n.space.Spares.Find()
 	if err := n.fitLogToDisk(); err != nil {
 		return nil, err
 	}
 	n.log, err = wal.Open(wal.Options{
-		FS: n.logFS, Dir: n.folder.LogDir(), SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, Fatal: n.fatal,
+		FS: n.logFS, Dir: n.folder.LogDir(), TakeSpare: n.space.Spares.Take, SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, Fatal: n.fatal,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)

@@ -10,15 +10,28 @@ import (
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault/faultfs"
+	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/space"
+	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store"
 )
 
 // logsInDisk says what part of the disk the log may take, and what part of the free space it aims at.
 const logsInDisk = 8
 
+// segmentsInData says what part of its databases' size an idle node keeps in spare segments, for the next load.
+const segmentsInData = 8
+
 func (n *node) newAccount(ctx context.Context) *space.Account {
-	return space.New(ctx, space.Options{FS: faultfs.Wrap(vfs.Default, n.Dir), Dir: n.Dir, IsTable: store.IsTable, IsCopy: store.IsCopy, Logger: n.logger})
+	pool := spares.New(spares.Options{FS: faultfs.Wrap(vfs.Default, n.Dir), Dir: n.Dir, KindOf: kindOf, Scheduler: n.scheduler})
+	return space.New(ctx, space.Options{FS: pool.Files(), Dir: n.Dir, IsTable: store.IsTable, IsCopy: store.IsCopy, Spares: pool, Logger: n.logger})
+}
+
+func kindOf(path string) spares.Kind {
+	if store.IsTable(path) {
+		return spares.Table
+	}
+	return wal.KindOf(path)
 }
 
 // fitLogToDisk lowers the log's limits, which follow the memory, to what a small disk can bear.
@@ -55,6 +68,17 @@ func (n *node) measured(d *cluster.Disk) {
 	// While flushes find no space, Free is zero. That lifts their limit, so that reads do not wait for them.
 	n.stores.Fit(part)
 	n.stores.SetFull(d.State >= cluster.DiskFull)
+	n.space.Spares.Limit(spareLimits(d))
+}
+
+func spareLimits(d *cluster.Disk) (l spares.Limits) {
+	if d.State == cluster.DiskOK {
+		l.Most = d.Free / logsInDisk
+	}
+	for _, size := range d.Shards {
+		l.Lasting += size / segmentsInData
+	}
+	return l
 }
 
 func (n *node) logDisk(d *cluster.Disk) {

@@ -65,7 +65,7 @@ func parseStorage(metrics io.Reader, s *storageSample) error {
 		return total
 	}
 	*s = storageSample{
-		DatabaseBytes: sum(used, "database"), LogBytes: sum(used, "log"), DebtBytes: sum("catena_compaction_debt_bytes", ""),
+		DatabaseBytes: sum(used, "database") + sum(used, "spare"), LogBytes: sum(used, "log"), DebtBytes: sum("catena_compaction_debt_bytes", ""),
 		LargeApplied: sum("catena_large_values_applied_total", ""), LargeFlushed: sum("catena_large_values_flushed_total", ""),
 		work: parseWork(families),
 	}

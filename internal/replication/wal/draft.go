@@ -20,7 +20,7 @@ import (
 // A draft is only a saving: an entry that finds none is logged whole, and a
 // flush that is lent none writes the values from memory.
 
-// spareDrafts is how many empty drafts the keeper has ready, once a shard has wanted one.
+// spareDrafts is how many unused drafts the keeper has ready, once a shard has wanted one.
 const spareDrafts = 8
 
 // draftID is drawn at random.
@@ -43,8 +43,9 @@ func (l *Log) draftPath(id draftID) string { return l.fs.PathJoin(l.dir, id.name
 
 // draft is one that this run has written to, and that no flush has had.
 type draft struct {
-	id   draftID
-	used uint32
+	id draftID
+	// size is the length of the spare that it was made of, or zero.
+	used, size uint32
 	// ticket is the last one that wrote to it.
 	ticket chain.Ticket
 	values []draftedValue
@@ -60,7 +61,9 @@ type drafts struct {
 	// all has every one that exists. One that is neither spare nor lent lasts as long as a segment refers to it.
 	all   map[draftID]bool
 	lent  map[draftID]bool
-	spare []draftID
+	spare []*draft
+	// longest is about the most that a draft has held lately. A flush cuts off the rest of its file.
+	longest uint32
 	// wanted says that spares are to be kept.
 	wanted bool
 }
@@ -94,6 +97,7 @@ func (s *Shard) appendHollow(h *hollowed, values []packs.Value) (_ chain.Ticket,
 		d.values = append(d.values, draftedValue{packs.Drafted{Name: values[i].Name, Place: place}, h.Position})
 		d.used = place.End()
 	}
+	l.drafts.longest = max(l.drafts.longest, d.used)
 	d.ticket = s.appendLocked(&h.record, h.sum)
 	return d.ticket, true
 }
@@ -101,7 +105,7 @@ func (s *Shard) appendHollow(h *hollowed, values []packs.Value) (_ chain.Ticket,
 // draftLocked returns the draft to which the filling round can add so many bytes, or nil.
 func (s *Shard) draftLocked(size uint32) *draft {
 	l := s.log
-	if n := len(s.drafts); n > 0 && s.drafts[n-1].used+size <= l.fullDraft() {
+	if n := len(s.drafts); n > 0 && s.drafts[n-1].used+size <= l.roomOf(s.drafts[n-1]) {
 		if d := s.drafts[n-1]; l.filling.takes(d.id) {
 			return d
 		}
@@ -111,16 +115,25 @@ func (s *Shard) draftLocked(size uint32) *draft {
 		l.drafts.wanted = true
 		l.callKeeperLocked()
 	}
-	if len(l.drafts.spare) == 0 || !l.filling.takes(l.drafts.spare[0]) {
+	if len(l.drafts.spare) == 0 || !l.filling.takes(l.drafts.spare[0].id) {
 		return nil
 	}
-	d := &draft{id: l.drafts.spare[0]}
+	d := l.drafts.spare[0]
+	l.drafts.longest -= l.drafts.longest / spareDrafts
 	s.drafts, l.drafts.spare = append(s.drafts, d), l.drafts.spare[1:]
 	l.callKeeperLocked()
 	return d
 }
 
 func (l *Log) fullDraft() uint32 { return min(packs.FullPack, 2*l.segmentSize) }
+
+// roomOf ends a draft where its spare does, unless that is short, since an append makes each sync write metadata too.
+func (l *Log) roomOf(d *draft) uint32 {
+	if d.size < l.fullDraft()/2 {
+		return l.fullDraft()
+	}
+	return d.size
+}
 
 // Drafts lends the drafts that have values of a shard's entries up to one that its database has
 // applied, oldest first. They take no more values, and stay until done is called. It waits for the disk.
@@ -170,8 +183,11 @@ func (l *Log) takeDeadDraftsLocked() (dead []draftID) {
 			needed[id] = true
 		}
 	}
+	for _, d := range l.drafts.spare {
+		needed[d.id] = true
+	}
 	for id := range l.drafts.all {
-		if !needed[id] && !l.drafts.lent[id] && !slices.Contains(l.drafts.spare, id) {
+		if !needed[id] && !l.drafts.lent[id] {
 			dead = append(dead, id)
 			delete(l.drafts.all, id)
 		}
@@ -187,11 +203,16 @@ func (l *Log) prepareDraftsLocked() error {
 	if !l.drafts.wanted || len(l.drafts.spare) == spareDrafts {
 		return nil
 	}
-	made := make([]draftID, spareDrafts-len(l.drafts.spare))
+	made, size := make([]*draft, spareDrafts-len(l.drafts.spare)), min(int64(l.drafts.longest), int64(l.fullDraft()), l.target/(2*spareDrafts))
 	err := l.unlocked(func() error {
 		for i := range made {
-			made[i] = draftID(rand.Uint64())
-			f, err := l.fs.Create(l.draftPath(made[i]), diskmeter.Packs)
+			made[i] = &draft{id: draftID(rand.Uint64())}
+			// A record has the checksum of each of its values, so no stale block can pass for one.
+			path := l.draftPath(made[i].id)
+			if made[i].size = uint32(l.takeSpare(path, size)); made[i].size > 0 {
+				continue
+			}
+			f, err := l.fs.Create(path, diskmeter.Packs)
 			if err != nil {
 				return err
 			}
@@ -204,8 +225,17 @@ func (l *Log) prepareDraftsLocked() error {
 	if err != nil {
 		return err
 	}
-	for _, id := range made {
-		l.drafts.all[id], l.drafts.spare = true, append(l.drafts.spare, id)
+	for _, d := range made {
+		l.drafts.all[d.id], l.drafts.spare = true, append(l.drafts.spare, d)
 	}
 	return nil
+}
+
+// shedDraftsLocked has the spares that take space replaced by some that suit a lower target.
+func (l *Log) shedDraftsLocked() {
+	before := len(l.drafts.spare)
+	l.drafts.spare = slices.DeleteFunc(l.drafts.spare, func(d *draft) bool { return d.size > 0 })
+	if len(l.drafts.spare) < before {
+		l.callKeeperLocked()
+	}
 }

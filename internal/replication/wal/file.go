@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"unsafe"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/spares"
 )
 
 const (
@@ -73,6 +75,9 @@ func (f *file) loggedBefore(offset uint32) int64 {
 	return f.base + int64(offset) + f.drafted*int64(offset)/int64(max(f.used, offset, 1))
 }
 
+// reusable reports whether f is a segment with no known bad part.
+func (f *file) reusable() bool { return !f.spill && !f.scarred && f.valid == f.used }
+
 func (f *file) close() error {
 	handle := f.handle
 	f.handle = nil
@@ -107,6 +112,21 @@ func parseName(name string) (fileID, bool, error) {
 	return fileID{number: number, salt: salt, spill: m[3] == "spill"}, true, errors.Join(numberErr, saltErr)
 }
 
+// KindOf says what a file of a log can be used for once it is dead.
+func KindOf(path string) spares.Kind {
+	switch filepath.Ext(path) {
+	case ".draft":
+		return spares.Table
+	case ".spill":
+		return spares.Waste
+	case ".log":
+		if namePattern.MatchString(filepath.Base(path)) {
+			return spares.Segment
+		}
+	}
+	return spares.Other
+}
+
 // alignedBuffer returns an empty buffer that suits direct I/O, if capacity is whole blocks.
 func alignedBuffer(capacity int) []byte {
 	b := make([]byte, capacity+maxBlockSize)
@@ -118,7 +138,7 @@ func (l *Log) path(f *file) string { return l.fs.PathJoin(l.dir, f.name()) }
 
 // prepareSegment returns a segment that durably exists and whose blocks have
 // all been written before, so that syncing a round changes no metadata. It
-// recycles old unless that is nil.
+// recycles old, or if that is nil, a spare. The salt tells its records from the stale ones.
 func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, err error) {
 	f := newFile(number, false)
 	if old != nil {
@@ -126,15 +146,17 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 			return nil, err
 		}
 		f.size = old.size
+	} else {
+		f.size = uint32(l.takeSpare(l.path(f), int64(size)) / maxBlockSize * maxBlockSize)
 	}
 	if f.handle, err = l.fs.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
 	f.block = bypassCache(f.handle)
-	if old == nil {
+	if start := f.size; start < size {
 		f.size = uint32(roundUp(int(size), f.block))
-		err = writeZeros(f.handle, f.size)
-		l.meter.Zeros.Add(uint64(f.size))
+		err = writeZeros(f.handle, start, f.size)
+		l.meter.Zeros.Add(uint64(f.size - start))
 	}
 	if err == nil {
 		err = durable.SyncDir(l.fs, l.dir)
@@ -145,9 +167,9 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 	return f, nil
 }
 
-func writeZeros(h vfs.File, size uint32) error {
+func writeZeros(h vfs.File, start, size uint32) error {
 	zeros := alignedBuffer(int(min(size, chunkSize)))
-	for at := uint32(0); at < size; at += chunkSize {
+	for at := start; at < size; at += chunkSize {
 		if _, err := h.WriteAt(zeros[:min(size-at, chunkSize)], int64(at)); err != nil {
 			return err
 		}
@@ -238,18 +260,21 @@ func (l *Log) listFiles() ([]*file, error) {
 }
 
 func (l *Log) removeFiles(files []*file, drafts ...draftID) error {
-	var paths []string
-	for _, f := range files {
-		paths = append(paths, l.path(f))
-	}
-	for _, id := range drafts {
-		paths = append(paths, l.draftPath(id))
-	}
-	if len(paths) == 0 {
+	if len(files)+len(drafts) == 0 {
 		return nil
 	}
-	for _, path := range paths {
-		if err := l.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, f := range files {
+		remove := l.fs.Remove
+		if !f.spill && !f.reusable() {
+			// That keeps it from becoming a spare.
+			remove = l.fs.RemoveAll
+		}
+		if err := remove(l.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for _, id := range drafts {
+		if err := l.fs.Remove(l.draftPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -19,6 +19,9 @@ func (l *Log) Fit(bytes int64) {
 		// Powers of two keep the target from changing with every measurement.
 		target = min(1<<(bits.Len64(uint64(max(bytes, leastTarget)))-1), l.sizeCap)
 	}
+	if target < l.target {
+		l.shedDraftsLocked()
+	}
 	if target != l.target {
 		l.target, l.flushAfter = target, l.mostUnflushed
 		if target < l.sizeCap {

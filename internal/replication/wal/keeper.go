@@ -48,9 +48,7 @@ func (l *Log) tidyLocked(p *spiller) error {
 	}
 	number, size := l.filling.file.number+1, l.nextSegmentSizeLocked()
 	var old, spare *file
-	fits := func(f *file) bool {
-		return !f.spill && !f.scarred && f.valid == f.used && f.size >= size && f.size <= 2*size
-	}
+	fits := func(f *file) bool { return f.reusable() && f.size >= size && f.size <= 2*size }
 	if i := slices.IndexFunc(dead, fits); i >= 0 {
 		old = dead[i]
 		dead = slices.Delete(dead, i, i+1)

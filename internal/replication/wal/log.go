@@ -53,10 +53,12 @@ const (
 	maxBacklog = 1 << 30
 )
 
-// Options configure a log. All are required.
+// Options configure a log. All but TakeSpare are required.
 type Options struct {
 	FS  vfs.FS
 	Dir string
+	// TakeSpare gives path to a dead file of about that size, and returns its length, or zero if it has none.
+	TakeSpare func(path string, size int64) int64
 	// SizeCap is the room for segments, in bytes. Spill files come on top.
 	SizeCap int64
 	// FlushAfter is how many bytes may follow a shard's oldest unabsorbed
@@ -69,9 +71,10 @@ type Options struct {
 
 // Log is an open log. Any goroutine may call its methods.
 type Log struct {
-	fs      vfs.FS
-	dir     string
-	sizeCap int64
+	fs        vfs.FS
+	dir       string
+	takeSpare func(string, int64) int64
+	sizeCap   int64
 	// mostUnflushed is Options.FlushAfter.
 	mostUnflushed int64
 	segmentSize   uint32
@@ -133,10 +136,13 @@ func Open(o Options) (*Log, error) {
 	if o.FS == nil || o.Dir == "" || o.SizeCap <= 0 || o.FlushAfter <= 0 || o.Fatal == nil {
 		return nil, errors.New("a log needs FS, Dir, Fatal, and a positive SizeCap and FlushAfter")
 	}
+	if o.TakeSpare == nil {
+		o.TakeSpare = func(string, int64) int64 { return 0 }
+	}
 	// A spill holds this much of a segment in memory.
 	segmentSize := max(min(o.SizeCap/32, o.FlushAfter/4, maxSegmentSize), blockSize)
 	l := &Log{
-		fs: o.FS, dir: o.Dir, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
+		fs: o.FS, dir: o.Dir, takeSpare: o.TakeSpare, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
 		notified:    func() {},

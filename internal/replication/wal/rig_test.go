@@ -65,6 +65,8 @@ type rig struct {
 	rng      *rand.Rand
 	now      model
 	absorbed [modelShards]cluster.Seq
+	// configure, if set, changes the options of each start.
+	configure func(*Options)
 	// drafting has parts of most entries put in drafts.
 	drafting bool
 
@@ -106,7 +108,11 @@ func (r *rig) open(fs vfs.FS, fatal func(error)) error {
 	possible := r.possibleLocked()
 	r.log = nil
 	r.mu.Unlock()
-	l, err := Open(testOptions(fs, fatal))
+	o := testOptions(fs, fatal)
+	if r.configure != nil {
+		r.configure(&o)
+	}
+	l, err := Open(o)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wake"
+	"example.com/catena/internal/storage/spares"
 )
 
 const (
@@ -58,6 +59,8 @@ type Options struct {
 	IsTable func(name string) bool
 	// IsCopy, if set, tells the files and folders of temporary copies, whose makers can give up.
 	IsCopy func(name string) bool
+	// Spares count as free space, since they yield to any write. It may be nil.
+	Spares *spares.Pool
 	Logger *slog.Logger
 }
 
@@ -180,7 +183,7 @@ func (a *Account) measure(b Books) error {
 		// A quota, or a lack of inodes, does not show in the free space.
 		free = 0
 	}
-	free -= a.reserve.refill(min(size/partsInDisk, maxReserve), free)
+	free += a.Spares.Bytes() - a.reserve.refill(min(size/partsInDisk, maxReserve), free)
 
 	a.mu.Lock()
 	a.size, a.free, a.unwritten = size, free, unwritten

@@ -14,7 +14,7 @@ import (
 // RanOut reports whether err is for want of space.
 func RanOut(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// Files returns a file system in which an operation that finds no space is given some of the reserve.
+// Files returns a file system in which an operation that finds no space is given the spare files, and then some of the reserve.
 //
 // Tables may take only half of that, and then fail. Temporary copies may take all,
 // and then fail, since they would otherwise wait for what they hold themselves.
@@ -35,7 +35,7 @@ func (a *Account) insist(name string, op func() error) error {
 		if table {
 			keep = pieces / 2
 		}
-		if a.reserve.giveUp(keep) {
+		if a.Spares.Yield() || a.reserve.giveUp(keep) {
 			continue
 		}
 		a.noteRanOut()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/handles"
@@ -38,6 +39,8 @@ type Options struct {
 	// Drafts lends a flush the files that hold large values of a shard's entries, up to one that it has applied.
 	// None is lent twice. If it is nil, there are none.
 	Drafts func(shard cluster.ShardID, through cluster.Seq) (drafts []packs.Draft, done func())
+	// Spares has files to write tables over. It may be nil.
+	Spares *spares.Pool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -100,6 +103,7 @@ func NewEnv(o Options) (*Env, error) {
 	tables := handles.New(o.FS, disk.HoldsData)
 	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.pace, o.Logger, o.Fatal)
 	e.disk.LimitMerges(o.MayMerge)
+	e.disk.Reuse(o.Spares)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0))))
 	e.flushTurn, e.upgradeTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)

@@ -58,7 +58,7 @@ func TestAFlushWaitsForSpace(t *testing.T) {
 	var failures atomic.Int64
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		// The second file of the flush fails, when the first is complete.
-		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, "batch-2") {
+		if full.Load() && op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, "batch-2") {
 			failures.Add(1)
 			return syscall.ENOSPC
 		}

@@ -190,6 +190,27 @@ func (d *disk) RemoveAll(name string) error {
 	return nil
 }
 
+// Truncate shortens a file, which is durable once that file is synced.
+func (d *disk) Truncate(name string, size int64) error {
+	if err := d.admit(name, writes); err != nil {
+		return err
+	}
+	if d.undo == nil {
+		return os.Truncate(name, size)
+	}
+	n, err := d.undo.open(name)
+	if err != nil {
+		return err
+	}
+	defer d.undo.close(n)
+	info, err := n.handle.Stat()
+	if err != nil {
+		return err
+	}
+	_, err = d.undo.write(n, size, int(info.Size()-size), func() (int, error) { return 0, n.handle.Truncate(size) })
+	return err
+}
+
 func (d *disk) List(dir string) ([]string, error) {
 	_ = d.admit(dir, reads)
 	return d.FS.List(dir)

@@ -2,7 +2,7 @@ package disk
 
 import (
 	"errors"
-	"io"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,12 +16,14 @@ type ApartFile struct {
 	index blocks.Index
 }
 
-// WriteApart ends the batch's file, and adds the one that build describes.
-func (b *Batch) WriteApart(build func(*ApartFile) error) error {
+// WriteApart ends the batch's file, and adds the one that build describes, of about that size.
+func (b *Batch) WriteApart(size int64, build func(*ApartFile) error) error {
 	if err := b.EndFile(); err != nil {
 		return err
 	}
-	f, err := b.create(b.packWork)
+	var expected atomic.Int64
+	expected.Store(size)
+	f, err := b.create(b.packWork, &expected)
 	if err != nil {
 		return err
 	}
@@ -32,7 +34,7 @@ func (b *Batch) WriteApart(build func(*ApartFile) error) error {
 var ErrNoLink = errors.New("the file cannot be linked into the database")
 
 // ContinueApart is WriteApart for a file that has synced blocks already, in its
-// first size bytes. Those never change, and the file keeps its present name too.
+// first size bytes. Those never change, whatever follows them is lost, and the file keeps its present name too.
 func (b *Batch) ContinueApart(path string, size uint32, build func(*ApartFile) error) error {
 	if err := b.EndFile(); err != nil {
 		return err
@@ -46,17 +48,9 @@ func (b *Batch) ContinueApart(path string, size uint32, build func(*ApartFile) e
 	if err != nil {
 		return err
 	}
-	f = newTableFile(continued{f, io.NewOffsetWriter(f, int64(size))}, b.pause)
+	f = b.db.newTableFile(f, own, int64(size), b.pause)
 	return (&ApartFile{file: f, end: size}).write(build)
 }
-
-// continued is a file whose writes begin at some offset.
-type continued struct {
-	vfs.File
-	rest io.Writer
-}
-
-func (c continued) Write(p []byte) (int, error) { return c.rest.Write(p) }
 
 func (f *ApartFile) write(build func(*ApartFile) error) (err error) {
 	defer func() { err = errors.Join(err, f.file.Close()) }()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -70,7 +71,7 @@ func (b *Batch) needFile() error {
 	if b.file != nil {
 		return nil
 	}
-	f, err := b.create(b.rowWork)
+	f, err := b.create(b.rowWork, &b.db.flushedSizes[min(len(b.paths), 1)])
 	if err != nil {
 		return err
 	}
@@ -82,15 +83,14 @@ func (b *Batch) nextPath() string {
 	return b.db.options.FS.PathJoin(b.db.dir, fmt.Sprint(batchPrefix, b.db.batchFiles.Add(1)))
 }
 
-// create adds an empty file to the batch.
-func (b *Batch) create(work vfs.DiskWriteCategory) (vfs.File, error) {
+// create adds a file to the batch, as createTable makes it.
+func (b *Batch) create(work vfs.DiskWriteCategory, size *atomic.Int64) (vfs.File, error) {
 	path := b.nextPath()
-	f, err := b.db.options.FS.Create(path, work)
-	if err != nil {
+	f, err := b.db.createTable(path, work, size, b.pause)
+	if b.paths = append(b.paths, path); err != nil {
 		return nil, err
 	}
-	b.paths = append(b.paths, path)
-	return vfs.NewSyncingFile(newTableFile(f, b.pause), vfs.SyncingFileOptions{BytesPerSync: syncEvery}), nil
+	return vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncEvery}), nil
 }
 
 // Set writes a key.

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"log/slog"
 	"syscall"
 	"testing"
 
@@ -22,7 +21,7 @@ func TestAFolderThatCannotBeSyncedIsFatalAndNoPanic(t *testing.T) {
 			}
 			return nil
 		}))
-		s := NewShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), func(err error) { ended <- err })
+		s := newTestShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func(err error) { ended <- err })
 		d, err := s.Open("db", Create, func(err error) { t.Error(err) })
 		must(t, err)
 		// After a fatal error the call does not return, so the database cannot be closed.

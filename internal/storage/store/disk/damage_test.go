@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -61,7 +60,7 @@ func (dt *damagedTable) try(t *testing.T, offset int, flips byte) error {
 	_, err = f.Write(content)
 	must(t, errors.Join(err, f.Close()))
 
-	s := NewShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	s := newTestShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func(err error) { t.Error(err) })
 	defer s.Close()
 	d, err := s.Open("db", Existing, func(error) {})
 	must(t, err)
@@ -121,7 +120,7 @@ func TestDamageToALargeBlockIsFoundWithoutASearch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMem()
-			s := NewShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+			s := newTestShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func(err error) { t.Error(err) })
 			defer s.Close()
 			d, err := s.Open("db", Create, func(error) {})
 			must(t, err)
@@ -169,7 +168,7 @@ func newestTable(t *testing.T, fs vfs.FS) string {
 // A manifest may lose its end, and so take the database back. It must not make look-ups and scans disagree.
 func TestACutManifestGivesOneStateOrNone(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	s := NewShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	s := newTestShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func(err error) { t.Error(err) })
 	defer s.Close()
 	for _, mode := range []Mode{Create, Existing} {
 		d, err := s.Open("db", mode, func(error) {})

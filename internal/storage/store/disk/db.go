@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/storage/space"
+	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
@@ -52,6 +53,7 @@ const (
 // Shared is what the databases of one node have in common.
 type Shared struct {
 	fs      vfs.FS
+	spares  *spares.Pool
 	logger  *slog.Logger
 	fatal   func(error)
 	blocks  *pebble.Cache
@@ -119,6 +121,9 @@ type DB struct {
 	written atomic.Int64
 	// batchFiles numbers the files of batches.
 	batchFiles atomic.Uint64
+	// mergedSize is the length of the last table that a merge wrote, and flushedSizes of the last batch's first two. The next are much alike.
+	mergedSize   atomic.Int64
+	flushedSizes [2]atomic.Int64
 }
 
 // Open opens the database in dir. failed is told of errors in background work.
@@ -130,7 +135,7 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	}
 	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize, s.turns)}
 	d.options = s.options(mode)
-	d.options.FS = &tableFS{s.fs, d.pauseCompaction, d.pauseDeletion}
+	d.options.FS = &tableFS{s.fs, d}
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
@@ -144,7 +149,6 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 		// The operation that met the corruption returns it too.
 		DataCorruption: func(pebble.DataCorruptionInfo) {},
 		TableDeleted: func(info pebble.TableDeleteInfo) {
-			defer d.pauseDeletion(time.Now())
 			d.tables.Deleted(pebble.TableNum(info.FileNum))
 		},
 	}

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"runtime"
 	"testing"
 
@@ -14,7 +13,7 @@ import (
 
 func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 	failed := func(err error) { t.Error(err) }
-	s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+	s := newTestShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, failed)
 	defer s.Close()
 	release := make(chan struct{})
 	s.compactions = newPacer(func() float64 {
@@ -45,7 +44,7 @@ func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 
 func TestCloseAbandonsACompaction(t *testing.T) {
 	failed := func(err error) { t.Error(err) }
-	s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+	s := newTestShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, failed)
 	defer s.Close()
 	d, err := s.Open("db", Create, failed)
 	must(t, err)
@@ -106,7 +105,7 @@ func TestLayersAreMergedWhenTheySlowReads(t *testing.T) {
 
 func TestDatabasesTakeTurnsToCompact(t *testing.T) {
 	failed := func(err error) { t.Error(err) }
-	s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+	s := newTestShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, failed)
 	defer s.Close()
 	must(t, s.turns.running.Acquire(t.Context(), compactionTurns()))
 	var databases []*DB

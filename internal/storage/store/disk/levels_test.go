@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"testing"
@@ -18,7 +17,7 @@ import (
 func TestLookupsThroughManyLevelsAndVirtualTables(t *testing.T) {
 	for seed := range uint64(3) {
 		failed := func(err error) { t.Error(err) }
-		s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+		s := newTestShared(vfs.NewMem(), Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, failed)
 		s.baseSize = 8 << 10
 		d, err := s.Open("db", Create, failed)
 		must(t, err)

@@ -25,9 +25,13 @@ func must(t *testing.T, err error) {
 	}
 }
 
+func newTestShared(fs vfs.FS, sizes Sizes, fatal func(error)) *Shared {
+	return NewShared(fs, sizes, func() float64 { return 0 }, slog.New(slog.DiscardHandler), fatal)
+}
+
 func openTestDB(t *testing.T, fs vfs.FS, mode Mode, lookupSize int64) *DB {
 	failed := func(err error) { t.Error(err) }
-	s := NewShared(fs, Sizes{Blocks: 1 << 20, Lookups: lookupSize}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+	s := newTestShared(fs, Sizes{Blocks: 1 << 20, Lookups: lookupSize}, failed)
 	d, err := s.Open("db", mode, failed)
 	must(t, err)
 	t.Cleanup(func() {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"example.com/catena/internal/storage/background"
 )
 
 // paceStep is how much is written between two pauses: well under a millisecond of work.
@@ -63,11 +65,4 @@ func (d *DB) pauseCompaction() (bool, error) {
 	return true, nil
 }
 
-// pauseDeletion follows the removal or last close of a file. Where freed blocks
-// are discarded, the log's syncs wait meanwhile, so a merge's inputs go one by one.
-func (d *DB) pauseDeletion(began time.Time) {
-	const factor, least, most = 10, time.Millisecond / 2, 100 * time.Millisecond
-	if took := time.Since(began); took > least && !d.closing.Load() {
-		time.Sleep(min(factor*took, most))
-	}
-}
+func giveWay() { background.GiveWay() }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -115,7 +114,7 @@ func TestASurveyLeavesAloneWhatIsNotWorthACompaction(t *testing.T) {
 func TestADatabaseClosesDuringAReclaim(t *testing.T) {
 	failed := func(err error) { t.Error(err) }
 	for round := range 150 {
-		s := NewShared(vfs.NewMem(), Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func() float64 { return 0 }, slog.New(slog.DiscardHandler), failed)
+		s := newTestShared(vfs.NewMem(), Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, failed)
 		dbs := make([]*DB, 16)
 		for i := range dbs {
 			d, err := s.Open(fmt.Sprint("db", i), Create, failed)

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"example.com/catena/internal/storage/spares"
 )
 
 // batchPrefix starts the name of a file that is being written for ingestion.
@@ -20,6 +22,9 @@ func IsBatch(path string) bool { return strings.HasPrefix(filepath.Base(path), b
 // LimitMerges has merges run one at a time unless fit says that the disk has
 // room for so many. It must be called before any database is opened.
 func (s *Shared) LimitMerges(fit func(merges int64) bool) { s.turns.fit = fit }
+
+// Reuse has tables written over the pool's files. It must be called before any database is opened.
+func (s *Shared) Reuse(pool *spares.Pool) { s.spares = pool }
 
 // SetFull says whether writes are being refused for want of space.
 func (s *Shared) SetFull(full bool) { s.full.Store(full) }

@@ -3,12 +3,16 @@ package disk
 import (
 	"bufio"
 	"errors"
+	"io"
+	"slices"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/background"
+	"example.com/catena/internal/storage/spares"
 )
 
 const (
@@ -22,77 +26,106 @@ const (
 // manifestMarker starts the name of the empty file that says which manifest counts.
 const manifestMarker = "marker.manifest."
 
-// tableFS paces and buffers the writing of tables, which are written from start to end and then synced.
+// tableFS gives Pebble's compactions their files.
 type tableFS struct {
 	vfs.FS
-	pause   pauser
-	removed func(began time.Time)
-}
-
-func (t *tableFS) Remove(name string) error {
-	defer t.removed(time.Now())
-	return t.FS.Remove(name)
+	db *DB
 }
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if HoldsData(name) {
+		return t.db.createTable(name, category, &t.db.mergedSize, t.db.pauseCompaction)
+	}
 	// Pebble points at a new manifest before it has synced that file's name.
 	if strings.HasPrefix(t.PathBase(name), manifestMarker) {
 		if err := durable.SyncDir(t.FS, t.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
-	f, err := t.FS.Create(name, category)
-	if err != nil || !HoldsData(name) {
-		return f, err
-	}
-	return newTableFile(f, t.pause), nil
+	return t.FS.Create(name, category)
 }
 
+// createTable makes a file for a table, of a spare if one has about that size. It later sets size to the table's own.
+func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.Int64, pause pauser) (f vfs.File, err error) {
+	if s := d.shared; s.spares.Take(path, size.Load()) > 0 {
+		f, err = s.fs.OpenReadWrite(path, work)
+	} else {
+		f, err = s.fs.Create(path, work)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t := d.newTableFile(f, path, 0, pause)
+	t.size = size
+	return t, nil
+}
+
+// tableFile paces and buffers the writing of a table, which goes from start to end and is then synced.
+//
+// It writes whole buffers until that sync, since the kernel would read a spare's page before it changed a part of it.
 type tableFile struct {
 	vfs.File
-	buffer              *bufio.Writer
+	path   string
+	spares *spares.Pool
+	buffer *bufio.Writer
+	end    int64
+	// size, unless nil, is given end by a sync.
+	size                *atomic.Int64
 	pause               pauser
 	polite              bool
 	unyielded, unpaused int
 }
 
-func newTableFile(f vfs.File, pause pauser) vfs.File {
-	return &tableFile{File: f, buffer: bufio.NewWriterSize(f, tableBuffer), pause: pause, polite: true}
+func (d *DB) newTableFile(f vfs.File, path string, start int64, pause pauser) *tableFile {
+	buffer := bufio.NewWriterSize(io.NewOffsetWriter(f, start), tableBuffer)
+	return &tableFile{File: f, path: path, spares: d.shared.spares, buffer: buffer, end: start, pause: pause, polite: true}
+}
+
+func (f *tableFile) spend(bytes int) (err error) {
+	if f.unyielded += bytes; f.unyielded >= yieldEvery && f.polite {
+		f.unyielded = 0
+		background.GiveWay()
+	}
+	for f.unpaused += bytes; f.unpaused >= paceStep && err == nil; f.unpaused -= paceStep {
+		f.polite, err = f.pause()
+	}
+	return err
 }
 
 func (f *tableFile) Write(b []byte) (int, error) {
-	if f.unyielded += len(b); f.unyielded >= yieldEvery && f.polite {
-		f.unyielded = 0
-		giveWay()
-	}
-	for f.unpaused += len(b); f.unpaused >= paceStep; f.unpaused -= paceStep {
-		var err error
-		if f.polite, err = f.pause(); err != nil {
+	for part := range slices.Chunk(b, tableBuffer) {
+		if err := f.spend(len(part)); err != nil {
+			return 0, err
+		}
+		if _, err := f.buffer.Write(part); err != nil {
 			return 0, err
 		}
 	}
-	return f.buffer.Write(b)
+	f.end += int64(len(b))
+	return len(b), nil
 }
 
-func (f *tableFile) Sync() error {
+// finish cuts off what a spare held before. A table is read from its end, so the old one would otherwise pass for this one.
+func (f *tableFile) finish(sync func() error) error {
 	if err := f.buffer.Flush(); err != nil {
 		return err
 	}
-	return f.File.Sync()
-}
-
-func (f *tableFile) SyncData() error {
-	if err := f.buffer.Flush(); err != nil {
+	if err := f.spares.Cut(f.path, f.end, f.spend); err != nil {
 		return err
 	}
-	return f.File.SyncData()
+	if f.size != nil {
+		f.size.Store(f.end)
+	}
+	return sync()
 }
 
+func (f *tableFile) Sync() error     { return f.finish(f.File.Sync) }
+func (f *tableFile) SyncData() error { return f.finish(f.File.SyncData) }
+
+// SyncTo only starts the writing of what has left the buffer.
 func (f *tableFile) SyncTo(length int64) (bool, error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
+	_, err := f.File.SyncTo(length)
+	return false, err
 }
 
 func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }

@@ -22,7 +22,7 @@ func Name(row []byte, version wire.Version) []byte {
 // A flush that adds the index has stored those values without writing them again.
 type Draft struct {
 	Path string
-	// Size is the file's length. Nothing more is written to it.
+	// Size is the length of what the log has written, which is all that it will. Stale bytes may follow.
 	Size uint32
 	// Values are committed and synced. The file may have others.
 	Values []Drafted

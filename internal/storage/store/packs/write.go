@@ -114,7 +114,7 @@ func writePacks(batch *disk.Batch, values []pending) error {
 		for ; n < len(values) && size+values[n].size <= FullPack; n++ {
 			size += values[n].size
 		}
-		if err := batch.WriteApart(func(f *disk.ApartFile) error { return fill(f, values[:n]) }); err != nil {
+		if err := batch.WriteApart(int64(size), func(f *disk.ApartFile) error { return fill(f, values[:n]) }); err != nil {
 			return err
 		}
 		values = values[n:]
