@@ -9,8 +9,8 @@ import (
 // A generation of this size asks for a flush, which bounds the time that one takes.
 const maxGeneration = 96 << 20
 
-// evictStep bounds the chunks that one call evicts, to about half a millisecond of work.
-const evictStep = 32
+// evictStep bounds the chunks that one call evicts, to about 150 µs of work. Other shards may be waiting for the thread.
+const evictStep = 8
 
 // When memory is short, a replica that has served no call for a whole
 // generation keeps a cache this many times smaller than the others'.

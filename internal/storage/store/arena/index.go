@@ -9,22 +9,29 @@ const (
 
 	segmentSlots = ChunkSize / 8
 	segmentFull  = segmentSlots * 11 / 16
+	// segmentSparse is the most that two halves may hold when they are joined.
+	segmentSparse = segmentSlots * 6 / 16
 )
 
 // Index maps hashes to Refs; the caller compares keys. It is an extendible
 // hash table: the top bits of a hash choose a segment of one chunk, which is
-// probed linearly. It grows by splitting one segment, so no insert pauses for long.
+// probed linearly. It grows by splitting one segment and shrinks by joining two, so no call pauses for long.
 type Index struct {
 	pool *Pool
 	// directory has 1<<depth elements, or none while the index has no memory.
-	directory []*segment
+	directory []segment
 	depth     uint8
 	segments  int
 	count     int
 }
 
+// segment lies in the directory itself, so that a probe waits for memory once less.
 type segment struct {
 	slots *[segmentSlots]uint64
+	*segmentState
+}
+
+type segmentState struct {
 	chunk Ref
 	count int32
 	// depth is how many top bits its hashes share.
@@ -40,9 +47,9 @@ func (x *Index) Len() int { return x.count }
 // Size returns the bytes of the index's chunks.
 func (x *Index) Size() int64 { return int64(x.segments) * ChunkSize }
 
-func home(hash uint64) uint64                { return hash >> refBits % segmentSlots }
-func slotOf(hash uint64, r Ref) uint64       { return hash&^refMask | uint64(r)>>3 }
-func (x *Index) holder(hash uint64) *segment { return x.directory[hash>>(64-x.depth)] }
+func home(hash uint64) uint64               { return hash >> refBits % segmentSlots }
+func slotOf(hash uint64, r Ref) uint64      { return hash&^refMask | uint64(r)>>3 }
+func (x *Index) holder(hash uint64) segment { return x.directory[hash>>(64-x.depth)] }
 
 // Probe walks the Refs that may have been inserted under one hash. It is valid until the index changes.
 type Probe struct {
@@ -96,7 +103,7 @@ func (x *Index) Touch(hashes []uint64) (sink uint64) {
 // Insert adds r under hash.
 func (x *Index) Insert(hash uint64, r Ref) {
 	if x.directory == nil {
-		x.directory = []*segment{x.newSegment(0)}
+		x.directory = []segment{x.newSegment(0)}
 	}
 	for x.holder(hash).count >= segmentFull {
 		x.split(hash)
@@ -105,7 +112,7 @@ func (x *Index) Insert(hash uint64, r Ref) {
 	x.count++
 }
 
-func (s *segment) insert(slot uint64) {
+func (s segment) insert(slot uint64) {
 	at := home(slot)
 	for s.slots[at] != 0 {
 		at = (at + 1) % segmentSlots
@@ -114,41 +121,70 @@ func (s *segment) insert(slot uint64) {
 	s.count++
 }
 
-func (x *Index) newSegment(depth uint8) *segment {
+func (x *Index) newSegment(depth uint8) segment {
 	chunk := x.pool.Take()
-	s := &segment{slots: (*[segmentSlots]uint64)(unsafe.Pointer(x.pool.At(chunk))), chunk: chunk, depth: depth}
+	s := segment{(*[segmentSlots]uint64)(unsafe.Pointer(x.pool.At(chunk))), &segmentState{chunk: chunk, depth: depth}}
 	clear(s.slots[:])
 	x.segments++
 	return s
 }
 
+func (x *Index) freeSegment(s segment) {
+	x.pool.Free(s.chunk)
+	x.segments--
+}
+
+// install makes s the holder of all hashes that share its top bits with this one.
+func (x *Index) install(s segment, hash uint64) {
+	width := 1 << (x.depth - s.depth)
+	first := int(hash>>(64-x.depth)) &^ (width - 1)
+	for i := range width {
+		x.directory[first+i] = s
+	}
+}
+
 func (x *Index) split(hash uint64) {
 	old := x.holder(hash)
 	if old.depth == x.depth {
-		doubled := make([]*segment, 2*len(x.directory))
+		doubled := make([]segment, 2*len(x.directory))
 		for i := range doubled {
 			doubled[i] = x.directory[i/2]
 		}
 		x.directory = doubled
 		x.depth++
 	}
-	halves := [2]*segment{x.newSegment(old.depth + 1), x.newSegment(old.depth + 1)}
+	halves := [2]segment{x.newSegment(old.depth + 1), x.newSegment(old.depth + 1)}
 	for _, slot := range old.slots {
 		if slot != 0 {
 			halves[slot>>(63-old.depth)&1].insert(slot)
 		}
 	}
-	width := 1 << (x.depth - old.depth)
-	first := int(hash>>(64-x.depth)) &^ (width - 1)
-	for i := range width {
-		x.directory[first+i] = halves[2*i/width]
+	bit := uint64(1) << (63 - old.depth)
+	x.install(halves[0], hash&^bit)
+	x.install(halves[1], hash|bit)
+	x.freeSegment(old)
+}
+
+// join undoes the splits that led to a hash's segment, while both halves are mostly empty.
+func (x *Index) join(hash uint64) {
+	for s := x.holder(hash); s.depth > 0 && s.count <= segmentSparse; {
+		other := x.holder(hash ^ 1<<(64-s.depth))
+		if other.depth != s.depth || s.count+other.count > segmentSparse {
+			return
+		}
+		for _, slot := range other.slots {
+			if slot != 0 {
+				s.insert(slot)
+			}
+		}
+		s.depth--
+		x.install(s, hash)
+		x.freeSegment(other)
 	}
-	x.pool.Free(old.chunk)
-	x.segments--
 }
 
 // find returns the place of r, which must have been inserted under hash.
-func (s *segment) find(hash uint64, r Ref) uint64 {
+func (s segment) find(hash uint64, r Ref) uint64 {
 	at := home(hash)
 	for s.slots[at] != slotOf(hash, r) {
 		if s.slots[at] == 0 {
@@ -177,34 +213,17 @@ func (x *Index) Delete(hash uint64, r Ref) {
 	}
 	s.slots[hole] = 0
 	s.count--
-	x.count--
-}
-
-// Shrink rebuilds an index that has become mostly empty.
-func (x *Index) Shrink() {
-	if x.count > 0 && (x.segments == 1 || x.count > x.segments*segmentSlots/8) {
-		return
+	if x.count--; x.count == 0 {
+		x.Free()
+	} else {
+		x.join(hash)
 	}
-	small := NewIndex(x.pool)
-	x.eachSegment(func(s *segment) {
-		for _, slot := range s.slots {
-			if slot != 0 {
-				small.Insert(slot, Ref(slot&refMask<<3))
-			}
-		}
-	})
-	x.Free()
-	*x = small
 }
 
 // Free empties the index.
 func (x *Index) Free() {
-	x.eachSegment(func(s *segment) { x.pool.Free(s.chunk) })
-	*x = NewIndex(x.pool)
-}
-
-func (x *Index) eachSegment(visit func(*segment)) {
 	for i := 0; i < len(x.directory); i += 1 << (x.depth - x.directory[i].depth) {
-		visit(x.directory[i])
+		x.freeSegment(x.directory[i])
 	}
+	*x = NewIndex(x.pool)
 }

@@ -49,7 +49,6 @@ func TestIndexAgainstList(t *testing.T) {
 		} else {
 			x.Delete(it.hash, it.ref)
 			*it, items = items[len(items)-1], items[:len(items)-1]
-			x.Shrink()
 		}
 		if has(&x, old.hash, old.ref) {
 			t.Fatalf("%+v is still there", old)

@@ -15,14 +15,21 @@ type cached struct {
 // Release turns the oldest generation into cache. It must be on disk. If memory
 // is short it is the first to be evicted, so rows that are only written push out none that are read.
 func (t *Table) Release(short bool) {
-	t.dropSpills(t.generations[0])
+	t.spills = append(t.spills, t.generations[0].spills...)
 	t.enqueueOldest(short)
 }
 
-// dropSpills frees a generation's large values at once, unless their keys are
+// spillsInStep is how many large values take about as long to drop as a chunk does to evict.
+const spillsInStep = 16
+
+// dropSpills frees some of the released large values, unless their keys are
 // being read. Each would take the room of a thousand counters, and saves only one read.
-func (t *Table) dropSpills(g *Generation) {
-	for _, ref := range g.spills {
+func (t *Table) dropSpills() {
+	step := t.spills[:min(len(t.spills), spillsInStep)]
+	if t.spills = t.spills[len(step):]; len(t.spills) == 0 {
+		t.spills = nil
+	}
+	for _, ref := range step {
 		r := recordAt(t.pool, ref)
 		if r.kind != spilled || r.marks&(markRead|markReplaced) == markRead {
 			continue
@@ -30,10 +37,10 @@ func (t *Table) dropSpills(g *Generation) {
 		if r.marks&markReplaced == 0 {
 			t.index.Delete(r.hash(), ref)
 			r.marks |= markReplaced
-			g.deadSize += r.footprint()
+			t.deadSize += r.footprint()
 		}
 		freed := r.freeSpill(t.pool)
-		g.spillSize, g.deadSize = g.spillSize-freed, g.deadSize-freed
+		t.cacheSize, t.deadSize = t.cacheSize-freed, t.deadSize-freed
 	}
 }
 
@@ -42,20 +49,18 @@ func (t *Table) enqueueOldest(short bool) {
 	t.generations[0] = nil
 	t.generations = t.generations[1:]
 	g.leaves.log.Free(t.pool)
-	chunks := make([]cached, len(g.log.Spans))
 	for i, span := range g.log.Spans {
-		chunks[i].span = span
-	}
-	if short {
-		t.queue = append(chunks, t.queue...)
-	} else {
-		t.queue = append(t.queue, chunks...)
+		if short {
+			t.queue.PushFront(cached{span: g.log.Spans[len(g.log.Spans)-1-i]})
+		} else {
+			t.queue.PushBack(cached{span: span})
+		}
 	}
 	t.cacheSize += g.log.Size() + g.spillSize
 	t.deadSize += g.deadSize + g.cutsSize
 	if !g.cuts.Empty() {
 		t.enqueueFilled(0)
-		t.queue = append(t.queue, cached{cuts: &Cuts{g.cuts.partitions}, cutsSize: g.cutsSize})
+		t.queue.PushBack(cached{cuts: &Cuts{g.cuts.partitions}, cutsSize: g.cutsSize})
 		t.cacheSize += g.cutsSize
 	}
 }
@@ -63,23 +68,32 @@ func (t *Table) enqueueOldest(short bool) {
 // enqueueFilled moves all but keep of filling's chunks to the queue.
 func (t *Table) enqueueFilled(keep int) {
 	for spans := &t.filling.Spans; len(*spans) > keep; *spans = append((*spans)[:0], (*spans)[1:]...) {
-		t.queue = append(t.queue, cached{span: (*spans)[0]})
+		t.queue.PushBack(cached{span: (*spans)[0]})
 		t.cacheSize += arena.ChunkSize
 	}
 }
 
-// Wasteful reports whether most of the cache is dead, so that it should be evicted though memory is not short.
-func (t *Table) Wasteful() bool { return 2*t.deadSize > t.cacheSize+4*arena.ChunkSize }
+// Wasteful reports whether the cache should be evicted though memory is not short:
+// most of it is dead, or it has large values to drop.
+func (t *Table) Wasteful() bool {
+	return len(t.spills) > 0 || 2*t.deadSize > t.cacheSize+4*arena.ChunkSize
+}
 
 // Evict frees the cache's oldest chunk, and reports whether there was one. Rows
 // that have been read lately move to the young end. While an eighth of the cache is
 // dead, so do all that were ever read, since copying eight rows costs far less than reading one again.
 // While it is Wasteful, all do.
+//
+// The large values of released generations go before any chunk, which may hold their records.
 func (t *Table) Evict() bool {
-	if len(t.queue) == 0 {
+	if len(t.spills) > 0 {
+		t.dropSpills()
+		return true
+	}
+	if t.queue.Len() == 0 {
 		t.enqueueFilled(0)
 	}
-	if len(t.queue) == 0 {
+	if t.queue.Len() == 0 {
 		t.doorman = doorman{}
 		return false
 	}
@@ -91,9 +105,7 @@ func (t *Table) Evict() bool {
 	default:
 		needed = markUsed
 	}
-	oldest := t.queue[0]
-	t.queue[0] = cached{}
-	t.queue = t.queue[1:]
+	oldest := t.queue.PopFront()
 	if oldest.cuts != nil {
 		t.cuts.forget(oldest.cuts)
 		t.cacheSize -= oldest.cutsSize
@@ -123,7 +135,6 @@ func (t *Table) Evict() bool {
 	t.pool.Free(oldest.span.Start)
 	t.cacheSize -= arena.ChunkSize
 	t.enqueueFilled(1)
-	t.index.Shrink()
 	return true
 }
 

@@ -23,7 +23,7 @@ type Generation struct {
 	// groups is keyed by the stored form of a space and a partition.
 	groups map[string]*group
 	last   *group
-	// leaves holds the groups' sets of added names. Only the owner uses it.
+	// leaves holds the groups' lists and sets of names. Only the owner adds to it.
 	leaves leafSpace
 	// gaps is by partition. Only the oldest generation has any, so each release drops them all.
 	gaps map[string][]Gap
@@ -38,7 +38,7 @@ type Generation struct {
 // group lists the records of one space and partition. A key whose value outgrew its record has several.
 type group struct {
 	prefix string
-	refs   []arena.Ref
+	refs   arena.List
 	added  added
 }
 
@@ -70,8 +70,7 @@ func (g *Generation) add(k *Key, v *wire.Value) (arena.Ref, *record) {
 			g.groupsSize += groupOverhead + int64(len(prefix))
 		}
 	}
-	g.last.refs = append(g.last.refs, ref)
-	g.groupsSize += refOverhead
+	g.last.refs.Append(g.pool, &g.leaves.log, ref)
 	g.noteSpill(ref, r)
 	g.hasOldVersions = g.hasOldVersions || (v.Version <= g.after && k.Space == Data)
 	return ref, r
@@ -145,7 +144,7 @@ func (g *Generation) Each(visit func(Row) error) error {
 		if Space(group.prefix[0]) == Data {
 			cuts = g.cuts.partitions[group.prefix[keyHeader:]]
 		}
-		order = sortRecords(g.pool, order[:0], group.refs)
+		order = sortRecords(g.pool, order[:0], &group.refs)
 		var previous []byte
 		for i := range order {
 			r := recordAt(g.pool, order[i].ref)
@@ -171,20 +170,19 @@ type sortKey struct {
 }
 
 // sortRecords orders one group's records by name, the newest first among equals.
-func sortRecords(p *arena.Pool, order []sortKey, refs []arena.Ref) []sortKey {
-	if len(refs) == 0 {
-		return order
-	}
-	shared := recordAt(p, refs[0]).name()
-	for _, ref := range refs {
-		name, n := recordAt(p, ref).name(), 0
+func sortRecords(p *arena.Pool, order []sortKey, refs *arena.List) []sortKey {
+	// hi is set only to touch the record. Nothing here waits for it, so the processor loads many at once.
+	refs.Each(p, func(ref arena.Ref) { order = append(order, sortKey{hi: uint64(recordAt(p, ref).keySize), ref: ref}) })
+	shared := recordAt(p, order[0].ref).name()
+	for _, k := range order {
+		name, n := recordAt(p, k.ref).name(), 0
 		for n < len(shared) && n < len(name) && name[n] == shared[n] {
 			n++
 		}
 		shared = shared[:n]
 	}
-	for _, ref := range refs {
-		order = append(order, keyOf(recordAt(p, ref).name()[len(shared):], ref))
+	for i, k := range order {
+		order[i] = keyOf(recordAt(p, k.ref).name()[len(shared):], k.ref)
 	}
 	slices.SortFunc(order, func(a, b sortKey) int {
 		if a.hi != b.hi {

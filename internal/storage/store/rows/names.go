@@ -25,26 +25,27 @@ const removal arena.Ref = 1
 type added struct {
 	nameSet
 	// pending has the changes that the set has yet to take, in their order.
-	pending []arena.Ref
+	pending arena.List
 }
 
-func (a *added) empty() bool { return len(a.leaves) == 0 && len(a.pending) == 0 }
+func (a *added) empty() bool { return len(a.leaves) == 0 && a.pending.Len() == 0 }
 
 func (a *added) change(space *leafSpace, ref arena.Ref) {
-	if a.pending = append(a.pending, ref); len(a.pending) == maxFirstPending || len(a.pending) == maxPending && len(a.leaves) > 0 {
+	a.pending.Append(space.pool, &space.log, ref)
+	if n := a.pending.Len(); n == maxFirstPending || n == maxPending && len(a.leaves) > 0 {
 		a.catchUp(space)
 	}
 }
 
 func (a *added) catchUp(space *leafSpace) {
-	for _, ref := range a.pending {
+	a.pending.Each(space.pool, func(ref arena.Ref) {
 		if ref&removal == 0 {
 			a.add(space, ref)
 		} else {
 			a.remove(space.pool, recordAt(space.pool, ref&^removal).name())
 		}
-	}
-	a.pending = a.pending[:0]
+	})
+	a.pending.Reset()
 }
 
 // dataGroup returns the group of a partition's data rows, or nil.

@@ -51,8 +51,8 @@ func TestAddedListsExactlyTheLiveNames(t *testing.T) {
 					t.Fatalf("from %q got %d names, want %d", name, len(got), len(want))
 				}
 			}
-			if group := table.active().dataGroup(k.Partition); group != nil && len(group.added.pending) >= maxFirstPending {
-				t.Fatalf("a scan would have %d names to put in order", len(group.added.pending))
+			if group := table.active().dataGroup(k.Partition); group != nil && group.added.pending.Len() >= maxFirstPending {
+				t.Fatalf("a scan would have %d names to put in order", group.added.pending.Len())
 			}
 		}
 		if table.Free(); pool.Used() != 0 {

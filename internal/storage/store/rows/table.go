@@ -16,6 +16,7 @@
 package rows
 
 import (
+	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/arena"
 )
@@ -34,7 +35,9 @@ type Table struct {
 
 	// filling takes rows that were read from disk or spared by Evict.
 	filling arena.Log
-	queue   []cached
+	queue   ring.Queue[cached]
+	// spills has the released records whose large values may have to be dropped.
+	spills  []arena.Ref
 	doorman doorman
 	// cacheSize counts the queue, and the spills of filling.
 	cacheSize int64
@@ -207,12 +210,12 @@ func (t *Table) Free() {
 // FreeCache gives back all but the generations, which a flush may be reading. Only Sizes and Free may follow.
 func (t *Table) FreeCache() {
 	t.enqueueFilled(0)
-	for _, c := range t.queue {
-		if c.cuts == nil {
+	for t.queue.Len() > 0 {
+		if c := t.queue.PopFront(); c.cuts == nil {
 			eachRecord(t.pool, c.span, func(_ arena.Ref, r *record) { r.freeSpill(t.pool) })
 			t.pool.Free(c.span.Start)
 		}
 	}
 	t.index.Free()
-	t.queue, t.cacheSize, t.doorman = nil, 0, doorman{}
+	t.queue, t.spills, t.cacheSize, t.doorman = ring.Queue[cached]{}, nil, 0, doorman{}
 }
