@@ -18,7 +18,7 @@ type Call struct {
 	Origin   any
 	Tag      wire.Tag
 	Deadline time.Duration
-	// Request is an encoded wire.Request, not yet checked. A parked call has its own copy.
+	// Request is an encoded wire.Request, not yet checked. A parked call has its own copy, until its reply.
 	Request []byte
 
 	// fetch is set once the call has been parked.
@@ -170,11 +170,11 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			if err != nil {
 				w.reply = appendFailure(w.reply[:0], err)
 			}
-			if call.fetch != nil {
+			if reply(call, w.reply); call.fetch != nil {
 				call.fetch.release()
-				call.fetch = nil
+				call.Request, call.fetch = nil, nil
 			}
-			if reply(call, w.reply); enough() {
+			if enough() {
 				return used
 			}
 		}

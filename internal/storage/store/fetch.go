@@ -31,8 +31,8 @@ type fetch struct {
 	// base is a flush that every read is sure to have seen.
 	base      flushCount
 	partition []byte
-	// names holds the bytes of the keys, since the caller may reuse the request's.
-	names []byte
+	// request and names hold the bytes of the call and of its keys, since the caller may reuse its own.
+	request, names []byte
 	// stored is the key being read.
 	stored []byte
 
@@ -61,17 +61,17 @@ func newFetch(db *database, base flushCount) *fetch {
 
 // release ends the fetch of a call that has been answered.
 func (f *fetch) release() {
-	const mostRows, mostNames = 16, 1 << 10
+	const mostRows, mostBytes = 16, 1 << 10
 	for _, p := range f.pages {
 		if p.buffer != nil {
 			pageBuffers.Put(p.buffer)
 		}
 	}
-	if cap(f.rows) > mostRows || cap(f.names) > mostNames {
+	if cap(f.rows) > mostRows || max(cap(f.request), cap(f.names)) > mostBytes {
 		return
 	}
 	clear(f.rows)
-	*f = fetch{names: f.names[:0], stored: f.stored[:0], rows: f.rows[:0]}
+	*f = fetch{request: f.request[:0], names: f.names[:0], stored: f.stored[:0], rows: f.rows[:0]}
 	fetchPool.Put(f)
 }
 

@@ -16,6 +16,8 @@ const (
 	leastGroup, largestGroup, groupsInBatch = 4, 32, 4
 	// callOverhead is about what a parked call takes beside its request and its data.
 	callOverhead = 1024
+	// keptParking is the most calls for which a shard keeps room between two batches.
+	keptParking = 128
 )
 
 // Parked returns how many calls wait for the disk, and the bytes that they held
@@ -62,7 +64,8 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 
 	parked := *call
 	if parked.fetch = f; call.fetch == nil {
-		parked.Request = bytes.Clone(call.Request)
+		f.request = append(f.request, call.Request...)
+		parked.Request = f.request
 	}
 	f.trips++
 	f.charge = callOverhead + len(call.Request) + f.size
@@ -143,7 +146,7 @@ func (s *Shard) dispatchParked() {
 	}
 	d := s.db.Load()
 	size := min(max(len(s.parking)/groupsInBatch, leastGroup), largestGroup)
-	for group := range slices.Chunk(s.parking, size) {
+	for group := range slices.Chunk(slices.Clone(s.parking), size) {
 		if !d.enter() {
 			s.handBack(group, false)
 			continue
@@ -157,7 +160,10 @@ func (s *Shard) dispatchParked() {
 			s.handBack(group, err == nil)
 		})
 	}
-	s.parking = nil
+	clear(s.parking)
+	if s.parking = s.parking[:0]; cap(s.parking) > keptParking {
+		s.parking = nil
+	}
 }
 
 // handBack makes calls ready for Warmed, from any goroutine.
@@ -166,8 +172,8 @@ func (s *Shard) handBack(calls []Call, fetched bool) {
 		calls[i].fetch.failed = !fetched
 	}
 	s.warmed.Lock()
-	first := len(s.warmed.calls) == 0
-	s.warmed.calls = append(s.warmed.calls, calls...)
+	first := len(s.warmed.groups) == 0
+	s.warmed.groups = append(s.warmed.groups, calls)
 	s.warmed.Unlock()
 	if first {
 		s.wake()
@@ -178,8 +184,9 @@ func (s *Shard) handBack(calls []Call, fetched bool) {
 // Read again, once, or to be dropped. After the next Poll they may have to be parked anew.
 func (s *Shard) Warmed() []Call {
 	s.warmed.Lock()
-	calls := s.warmed.calls
-	s.warmed.calls = nil
+	calls := slices.Concat(s.warmed.groups...)
+	clear(s.warmed.groups)
+	s.warmed.groups = s.warmed.groups[:0]
 	s.warmed.Unlock()
 	for i := range calls {
 		f := calls[i].fetch

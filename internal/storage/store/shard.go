@@ -46,7 +46,7 @@ type Shard struct {
 	parking []Call
 	warmed  struct {
 		sync.Mutex
-		calls []Call
+		groups [][]Call
 	}
 }
 

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,55 +94,85 @@ type borrowed struct{ vfs.File }
 
 func (borrowed) Close() error { return nil }
 
+// survey reads only what lies at the table's end. Pebble's own list of the blocks would take a read for each index.
 func (f *file) survey(t *table) (err error) {
 	readable, err := sstable.NewSimpleReadable(borrowed{f.disk})
 	if err != nil {
 		return err
 	}
+	size := readable.Size()
 	r, err := sstable.NewReader(context.Background(), readable, t.tables.options)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
-	layout, err := r.Layout()
+	format, _ := r.TableFormat()
+	if format != rowFormat || r.Attributes.Has(sstable.AttributeValueBlocks) || r.BlockReader().ChecksumType() != block.ChecksumTypeCRC32c {
+		return errors.ErrUnsupported
+	}
+	properties, err := r.ReadPropertiesBlock(context.Background(), nil)
 	if err != nil {
 		return err
 	}
-	if layout.Format != rowFormat || len(layout.ValueBlock) > 0 || r.BlockReader().ChecksumType() != block.ChecksumTypeCRC32c {
-		return errors.ErrUnsupported
+	f.rowsSize = properties.DataSize
+	// The footer has the kind of checksum and two handles, which NewReader has checked.
+	footer := make([]byte, format.FooterSize())
+	if !f.readAt(footer, uint64(size)-uint64(len(footer))) {
+		return pebble.ErrCorruption
 	}
-	f.filter.handle, _ = layout.FilterByName("fullfilter." + Filter{}.Name())
-	if err := f.listDeleted(r); err != nil {
+	names, n := block.DecodeHandle(footer[1:])
+	top, _ := block.DecodeHandle(footer[1+n:])
+	if err := cmp.Or(f.findNamed(names), f.listDeleted(r)); err != nil {
 		return err
 	}
-	if f.deletedSize = layout.RangeDel.Length; len(layout.Data) > 0 {
-		last := layout.Data[len(layout.Data)-1]
-		f.rowsSize = last.Offset + last.Length
+	if r.Attributes.Has(sstable.AttributeTwoLevelIndex) {
+		return f.divide(top)
 	}
-	f.indexes = make([]index, len(layout.Index))
-	for i, handle := range layout.Index {
-		f.indexes[i].handle, f.indexes[i].last = handle, t.last
-	}
-	if layout.TopIndex.Length == 0 {
-		return nil
-	}
-	return f.divide(layout.TopIndex)
+	f.indexes = []index{{part: part{handle: top}, last: t.last}}
+	return nil
 }
 
-// divide gives each index its last key, from the index of indexes.
+// findNamed takes the filter and the size of the deleted ranges from the block that names them.
+func (f *file) findNamed(names block.Handle) error {
+	content := f.read(names, new([]byte))
+	if content == nil {
+		return pebble.ErrCorruption
+	}
+	entries, err := rowblk.NewRawIter(bytes.Compare, content)
+	if err != nil {
+		return err
+	}
+	for more := entries.First(); more; more = entries.Next() {
+		switch handle, _ := block.DecodeHandle(entries.Value()); string(entries.Key().UserKey) {
+		case "fullfilter." + Filter{}.Name():
+			f.filter.handle = handle
+		case "rocksdb.range_del2":
+			f.deletedSize = handle.Length
+		}
+	}
+	return entries.Close()
+}
+
+// divide lists the indexes, from the index of indexes.
 func (f *file) divide(top block.Handle) error {
 	var b Buffer
 	if !b.start(f.read(top, &b.bytes), false) {
 		return pebble.ErrCorruption
 	}
-	entry := b.rows.First()
-	for i := range f.indexes {
-		if entry == nil {
+	count, keysSize := 0, 0
+	for entry := b.rows.First(); entry != nil; entry = b.rows.Next() {
+		count, keysSize = count+1, keysSize+len(entry.K.UserKey)
+	}
+	// A search waits less for keys that lie together.
+	keys := make([]byte, 0, keysSize)
+	f.indexes, f.size = make([]index, 0, count), f.size+int64(count*itemOverhead+keysSize)
+	for entry := b.rows.First(); entry != nil; entry = b.rows.Next() {
+		handle, n := block.DecodeHandle(entry.InPlaceValue())
+		if n == 0 {
 			return pebble.ErrCorruption
 		}
-		f.indexes[i].last = bytes.Clone(entry.K.UserKey)
-		f.size += itemOverhead + int64(len(entry.K.UserKey))
-		entry = b.rows.Next()
+		keys = append(keys, entry.K.UserKey...)
+		f.indexes = append(f.indexes, index{part: part{handle: handle}, last: keys[len(keys)-len(entry.K.UserKey):]})
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -59,18 +60,19 @@ func (Filter) NewWriter(pebble.FilterType) pebble.FilterWriter { return new(filt
 
 // filterWriter keeps the hashes in chunks, so that it never copies them as it grows.
 type filterWriter struct {
-	chunks [][]uint64
+	chunks []*[chunkKeys]uint64
 	count  int
 }
 
 const chunkKeys = 1024
 
+var chunkPool = sync.Pool{New: func() any { return new([chunkKeys]uint64) }}
+
 func (w *filterWriter) AddKey(key []byte) {
 	if w.count%chunkKeys == 0 {
-		w.chunks = append(w.chunks, make([]uint64, 0, chunkKeys))
+		w.chunks = append(w.chunks, chunkPool.Get().(*[chunkKeys]uint64))
 	}
-	last := &w.chunks[len(w.chunks)-1]
-	*last = append(*last, xxh3.Hash(key))
+	w.chunks[w.count/chunkKeys][w.count%chunkKeys] = xxh3.Hash(key)
 	w.count++
 }
 
@@ -79,12 +81,13 @@ func (w *filterWriter) Finish(b []byte) []byte {
 	b = slices.Grow(b, size)
 	filter := b[len(b):][:size]
 	clear(filter)
-	for _, chunk := range w.chunks {
-		for _, hash := range chunk {
+	for i, chunk := range w.chunks {
+		for _, hash := range chunk[:min(chunkKeys, w.count-i*chunkKeys)] {
 			s := sign(hash)
 			word := s.word(filter)
 			binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|s.bits)
 		}
+		chunkPool.Put(chunk)
 	}
 	*w = filterWriter{}
 	return b[:len(b)+size]
