@@ -61,7 +61,11 @@ func expiringIDAt(now time.Time) ID {
 
 // ParseExpiringID reads a UUID of version 7, in the form that String writes.
 func ParseExpiringID(text string) (ID, error) {
-	raw, err := hex.DecodeString(strings.ReplaceAll(text, "-", ""))
+	digits := make([]byte, 0, 2*len(wire.UUID{}))
+	for group := range strings.SplitSeq(text, "-") {
+		digits = append(digits, group...)
+	}
+	raw, err := hex.AppendDecode(make([]byte, 0, len(wire.UUID{})), digits)
 	if err != nil || len(raw) != len(wire.UUID{}) {
 		return ID{}, fmt.Errorf("the expiring ID %.64q is not a UUID", text)
 	}
@@ -82,6 +86,9 @@ func (id ID) String() string {
 	if id.kind != expiringID {
 		return id.name
 	}
-	u := id.uuid
-	return fmt.Sprintf("%x-%x-%x-%x-%x", u[:4], u[4:6], u[6:8], u[8:10], u[10:])
+	u, text := id.uuid[:], make([]byte, 0, 36)
+	for _, group := range [...][]byte{u[:4], u[4:6], u[6:8], u[8:10]} {
+		text = append(hex.AppendEncode(text, group), '-')
+	}
+	return string(hex.AppendEncode(text, u[10:]))
 }

@@ -22,14 +22,17 @@ func TestBench(t *testing.T) {
 	c, _ := smallCluster(t, 3)
 	for line, kinds := range map[string]string{
 		"trade --realm-skew 1 --hot-spot 0.3 --hot-spot-every 50ms --refusals 0.3 --retries 0.3 --named-ids": "trade retry",
-		"trade --hot-key --rate 1000":                     "trade",
-		"trade --via blocking --clients 4":                "trade",
-		"trade --via update --refusals 0.2 --retries 0.2": "trade retry",
-		"trade --via grpc --refusals 0.2 --retries 0.2":   "trade retry",
-		"trade --via json --named-ids":                    "trade",
-		"read --spread --gets 3":                          "read",
-		"read --via blocking":                             "read",
-		"mix --scans 0.1 --saves 0.1 --deletes 0.1":       "trade read scan save delete",
+		"trade --hot-key --rate 1000":                           "trade",
+		"trade --via blocking --clients 4":                      "trade",
+		"trade --via update --refusals 0.2 --retries 0.2":       "trade retry",
+		"trade --via stream --refusals 0.2 --retries 0.2":       "trade retry",
+		"trade --via batch --batch 7 --named-ids":               "trade",
+		"trade --via json-batch --refusals 0.2 --in-flight 100": "trade",
+		"trade --via grpc --refusals 0.2 --retries 0.2":         "trade retry",
+		"trade --via json --named-ids":                          "trade",
+		"read --spread --gets 3":                                "read",
+		"read --via blocking":                                   "read",
+		"mix --scans 0.1 --saves 0.1 --deletes 0.1":             "trade read scan save delete",
 	} {
 		t.Run(line, func(t *testing.T) {
 			s := newShell(t, c.Address())

@@ -2,7 +2,8 @@
 // over HTTP, by making them through the Go client.
 //
 // Only an applied write or an answered read is a success. Any other outcome is
-// an error that carries the response. A request that cannot be decoded or is not
+// an error that carries the response, or a failure among a batch's answers.
+// A request that cannot be decoded or is not
 // permitted gets a bare error, and then nothing has happened.
 // No content type is accepted that a web page can send without a preflight.
 package gateway
@@ -26,7 +27,7 @@ const maxBody = 2 * catena.MaxRequestSize
 // Routes serves each call under its gRPC name, and under a short one such as /v1/commit. own returns the node's cluster.
 // Calls in progress may hold about twice memory in bytes, or two of the greatest bodies if that is more.
 func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory int) {
-	s, room := service{c}, &room{limit: int64(max(memory, maxBody+smallCall))}
+	s, room := service{c}, &room{limit: int64(max(memory, maxBody+maxBatch*batchedOverhead+smallCall))}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxBody),
 		// Compressing a small response costs more than the call.
@@ -43,6 +44,9 @@ func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory 
 	route("/v1/commit", api.CatenaCommitProcedure, connect.NewUnaryHandlerSimple(api.CatenaCommitProcedure, s.Commit, options))
 	route("/v1/read", api.CatenaReadProcedure, connect.NewUnaryHandlerSimple(api.CatenaReadProcedure, s.Read, options))
 	route("/v1/resolve", api.CatenaResolveProcedure, connect.NewUnaryHandlerSimple(api.CatenaResolveProcedure, s.Resolve, options))
+	route("/v1/batch", api.CatenaBatchProcedure, connect.NewUnaryHandlerSimple(api.CatenaBatchProcedure, s.Batch, options))
+	streams := newStreams(s, room, connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, options))
+	mux.Handle(api.CatenaStreamProcedure, explainMisuse(checkCluster(own, streams)))
 }
 
 // explainMisuse answers the usual mistakes with curl, which connect refuses without a word.
@@ -65,8 +69,6 @@ func explainMisuse(next http.Handler) http.Handler {
 // bounded for each shard, however many requests the HTTP server lets in.
 type service struct{ client *catena.Client }
 
-var _ api.CatenaHandler = service{}
-
 // mayWrite checks the caller's role, since the node's client has a higher one.
 func mayWrite(ctx context.Context) error {
 	if err := transport.Require(ctx, transport.Writer); err != nil {
@@ -79,47 +81,61 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 	if err := mayWrite(ctx); err != nil {
 		return nil, err
 	}
-	txn, err := Txn(req)
-	if err == nil && req.GetRequestId() == nil {
-		err = errNoID
-	}
 	done := make(chan *api.CommitResponse, 1)
-	if err == nil {
-		err = s.client.CommitAsync(ctx, txn, func(r catena.Result, err error) { done <- CommitResponse(r, err) })
-	}
-	if err != nil {
-		return conclude(CommitResponse(catena.Result{}, err))
-	}
+	s.commit(ctx, req, new(catena.Txn), func(r catena.Result, err error) { done <- CommitResponse(r, err) })
 	return conclude(<-done)
 }
 
+// commit calls done exactly once, perhaps before it returns. It builds the request in txn, which may then be reused.
+func (s service) commit(ctx context.Context, req *api.CommitRequest, txn *catena.Txn, done func(catena.Result, error)) {
+	err := buildTxn(txn, req)
+	if err == nil && req.GetRequestId() == nil {
+		err = errNoID
+	}
+	if err == nil {
+		err = s.client.CommitAsync(ctx, txn, done)
+	}
+	if err != nil {
+		done(catena.Result{}, err)
+	}
+}
+
 func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
-	q, err := query(req)
 	done := make(chan *api.ReadResponse, 1)
+	s.read(ctx, req, claimOf(ctx).grow, func(r *api.ReadResponse) { done <- r })
+	return conclude(<-done)
+}
+
+// read calls done as commit does. First it asks fits for room for an answer of that size.
+func (s service) read(ctx context.Context, req *api.ReadRequest, fits func(size int64) bool, done func(*api.ReadResponse)) {
+	q, err := query(req)
 	if err == nil {
 		err = s.client.ReadAsync(ctx, q, func(s catena.Snapshot, err error) {
-			if err == nil && !claimOf(ctx).grow(sizeOf(s)) {
-				s, err = catena.Snapshot{}, &catena.Error{Outcome: catena.Retryable, Reason: catena.ReasonOverloaded, Op: -1, Message: errFull.Error()}
+			if err == nil && !fits(sizeOf(s)) {
+				s, err = catena.Snapshot{}, noRoom(catena.Retryable)
 			}
-			done <- readResponse(req, s, err)
+			done(readResponse(req, s, err))
 		})
 	}
 	if err != nil {
-		return conclude(readResponse(req, catena.Snapshot{}, err))
+		done(readResponse(req, catena.Snapshot{}, err))
 	}
-	return conclude(<-done)
 }
 
 func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.CommitResponse, error) {
 	if err := mayWrite(ctx); err != nil {
 		return nil, err
 	}
+	return conclude(CommitResponse(s.resolve(ctx, req)))
+}
+
+func (s service) resolve(ctx context.Context, req *api.ResolveRequest) (catena.Result, error) {
 	id, err := requestID(req, req.GetRequestId() != nil)
 	if err == nil && id.IsZero() {
 		err = errNoID
 	}
 	if err != nil {
-		return conclude(CommitResponse(catena.Result{}, err))
+		return catena.Result{}, err
 	}
-	return conclude(CommitResponse(s.client.Resolve(ctx, req.GetPartition(), id)))
+	return s.client.Resolve(ctx, req.GetPartition(), id)
 }

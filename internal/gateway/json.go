@@ -5,15 +5,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
 
+var byteOrderMark = []byte("\uFEFF")
+
 // Unmarshal reads a request from JSON. It refuses an unknown field, or a null, by name.
 func Unmarshal(document []byte, into proto.Message) error {
-	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
+	document = bytes.TrimPrefix(document, byteOrderMark)
 	if len(bytes.TrimSpace(document)) == 0 {
 		return errors.New("the JSON document is empty")
 	}
@@ -46,6 +50,59 @@ func Marshal(m proto.Message) ([]byte, error) {
 // jsonCodec replaces connect's codec of that name, which ignores unknown fields.
 type jsonCodec string
 
-func (c jsonCodec) Name() string                     { return string(c) }
-func (jsonCodec) Marshal(m any) ([]byte, error)      { return Marshal(m.(proto.Message)) }
-func (jsonCodec) Unmarshal(data []byte, m any) error { return Unmarshal(data, m.(proto.Message)) }
+func (c jsonCodec) Name() string                { return string(c) }
+func (jsonCodec) Marshal(m any) ([]byte, error) { return Marshal(m.(proto.Message)) }
+
+func (jsonCodec) Unmarshal(data []byte, m any) error {
+	if b, ok := m.(*batch); ok {
+		return b.splitJSON(data)
+	}
+	return Unmarshal(data, m.(proto.Message))
+}
+
+var errNotCalls = errors.New(`the JSON document must be {"calls": [...]}, with no other field`)
+
+func (b *batch) splitJSON(document []byte) error {
+	b.isJSON = true
+	// A name that is repeated, or text that is not UTF-8, is the fault of one call.
+	d := jsontext.NewDecoder(bytes.NewBuffer(bytes.TrimPrefix(document, byteOrderMark)), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if err := expectToken(d, '{'); err != nil {
+		return err
+	}
+	if d.PeekKind() == '"' {
+		if name, err := d.ReadToken(); err != nil || name.String() != "calls" {
+			return errNotCalls
+		}
+		if err := expectToken(d, '['); err != nil {
+			return err
+		}
+		for d.PeekKind() != ']' {
+			call, err := d.ReadValue()
+			if err != nil {
+				return fmt.Errorf("JSON: %w", err)
+			}
+			if err := b.add(bytes.Clone(call)); err != nil {
+				return err
+			}
+		}
+		_, _ = d.ReadToken() // it is the bracket
+	}
+	if err := expectToken(d, '}'); err != nil {
+		return err
+	}
+	if _, err := d.ReadToken(); err != io.EOF {
+		return errNotCalls
+	}
+	return nil
+}
+
+func expectToken(d *jsontext.Decoder, kind jsontext.Kind) error {
+	token, err := d.ReadToken()
+	switch {
+	case err != nil && err != io.EOF:
+		return fmt.Errorf("JSON: %w", err)
+	case token.Kind() != kind:
+		return errNotCalls
+	}
+	return nil
+}

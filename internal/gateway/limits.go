@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/catena"
 )
@@ -23,6 +21,9 @@ const (
 
 	// callOverhead stands for a call's memory beside its bodies.
 	callOverhead = 2 << 10
+	// batchedOverhead is the same for a call among many, and itemOverhead for a key in an answer.
+	batchedOverhead = 512
+	itemOverhead    = 64
 	// Calls of up to smallCall bytes have room that larger ones cannot take.
 	smallCall = 64 << 10
 	// maxInflation is the most by which gzip can expand a body.
@@ -45,12 +46,14 @@ type room struct {
 	used  atomic.Int64
 }
 
-// claim is one call's share of the room, and its request's body.
+// fairShare is how much one request of many calls should hold. It shrinks as
+// the room fills, so those that hold on to theirs leave some for the next.
+func (room *room) fairShare() int64 { return max((room.limit-room.used.Load())/8, smallCall/2) }
+
+// claim is one request's part of the room. It is not safe for concurrent use.
 type claim struct {
-	io.ReadCloser
-	room      *room
-	inflation int64
-	held      int64
+	room *room
+	held int64
 }
 
 type claimKey struct{}
@@ -64,23 +67,24 @@ func (room *room) admit(next http.Handler) http.Handler {
 		_ = deadlines.SetReadDeadline(now.Add(bodyTimeout))
 		_ = deadlines.SetWriteDeadline(now.Add(callTimeout))
 
-		c := &claim{ReadCloser: r.Body, room: room, inflation: 1}
-		if r.Header.Get("Content-Encoding") == "gzip" || r.Header.Get("Grpc-Encoding") == "gzip" {
-			c.inflation = maxInflation
-		}
-		defer func() { room.used.Add(-c.held) }()
+		c := &claim{room: room}
+		defer func() { c.shrink(c.held) }()
 		r = r.WithContext(context.WithValue(r.Context(), claimKey{}, c))
-		r.Body = c
+		chargeBody(r, c.grow)
 		next.ServeHTTP(w, r)
 	})
 }
 
-// grow takes n more bytes, and reports whether there was room for them.
+// grow is take for a single call, which always fits an empty room.
 func (c *claim) grow(n int64) bool {
 	if c.held == 0 {
 		n += callOverhead
 	}
-	n = min(n, maxBody-c.held)
+	return c.take(min(n, maxBody-c.held))
+}
+
+// take adds n bytes, and reports whether there was room for them.
+func (c *claim) take(n int64) bool {
 	limit := c.room.limit
 	if c.held+n <= smallCall {
 		limit *= 2
@@ -93,21 +97,47 @@ func (c *claim) grow(n int64) bool {
 	return true
 }
 
-func (c *claim) Read(p []byte) (int, error) {
-	n, err := c.ReadCloser.Read(p)
-	if n > 0 && !c.grow(int64(n)*c.inflation) {
+func (c *claim) shrink(n int64) {
+	c.held -= n
+	c.room.used.Add(-n)
+}
+
+// chargedBody fails unless charge finds room for the most that its bytes can expand to.
+type chargedBody struct {
+	io.ReadCloser
+	inflation int64
+	charge    func(n int64) bool
+}
+
+func chargeBody(r *http.Request, charge func(n int64) bool) {
+	body := &chargedBody{r.Body, 1, charge}
+	for _, header := range [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
+		if r.Header.Get(header) == "gzip" {
+			body.inflation = maxInflation
+		}
+	}
+	r.Body = body
+}
+
+func (b *chargedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 && !b.charge(int64(n)*b.inflation) {
 		return 0, connect.NewError(connect.CodeUnavailable, errFull)
 	}
 	return n, err
 }
 
+func noRoom(outcome catena.Outcome) error {
+	return &catena.Error{Outcome: outcome, Reason: catena.ReasonOverloaded, Op: -1, Message: errFull.Error()}
+}
+
 func sizeOf(s catena.Snapshot) (size int64) {
 	for _, v := range s.Values {
-		size += int64(len(v.Bytes))
+		size += int64(itemOverhead + len(v.Bytes))
 	}
 	for _, page := range s.Pages {
 		for _, item := range page.Items {
-			size += int64(len(item.Key) + len(item.Bytes))
+			size += int64(itemOverhead + len(item.Key) + len(item.Bytes))
 		}
 	}
 	return size
@@ -126,24 +156,4 @@ func jsonElements(document []byte) (count int) {
 		}
 	}
 	return count
-}
-
-// protoCodec replaces connect's, to count a request's fields before it decodes
-// them. The schema's requests repeat fields only at the top.
-type protoCodec struct{}
-
-func (protoCodec) Name() string                  { return "proto" }
-func (protoCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
-
-func (protoCodec) Unmarshal(data []byte, m any) error {
-	for rest, count := data, 0; len(rest) > 0; count++ {
-		_, _, n := protowire.ConsumeField(rest)
-		if n < 0 {
-			return protowire.ParseError(n)
-		}
-		if rest = rest[n:]; count > maxElements {
-			return errTooManyElements
-		}
-	}
-	return proto.Unmarshal(data, m.(proto.Message))
 }

@@ -14,15 +14,20 @@ var errNoID = invalid(errors.New("a write needs an id or an expiring_id"))
 
 // Txn converts a request. If that has no ID, neither has the Txn yet. The error is a *catena.Error.
 func Txn(req *api.CommitRequest) (*catena.Txn, error) {
+	txn := new(catena.Txn)
+	return txn, buildTxn(txn, req)
+}
+
+func buildTxn(txn *catena.Txn, req *api.CommitRequest) error {
 	id, err := requestID(req, req.GetRequestId() != nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	conditions, err := guards(req.GetGuards())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	txn := catena.NewTxn(req.GetPartition()).Guard(conditions...)
+	txn.Reset(req.GetPartition()).Guard(conditions...)
 	if !id.IsZero() {
 		txn.WithID(id)
 	}
@@ -31,10 +36,10 @@ func Txn(req *api.CommitRequest) (*catena.Txn, error) {
 	}
 	for i, op := range req.GetOps() {
 		if err := addOperation(txn, op); err != nil {
-			return nil, invalid(fmt.Errorf("operation %d: %w", i, err))
+			return invalid(fmt.Errorf("operation %d: %w", i, err))
 		}
 	}
-	return txn, nil
+	return nil
 }
 
 func query(req *api.ReadRequest) (*catena.Query, error) {

@@ -166,7 +166,7 @@ func scripts() map[string][]step {
 type caller func(ctx context.Context, call string, request []byte) (reply []byte, err error)
 
 func TestScripts(t *testing.T) {
-	for door, call := range map[string]caller{"JSON": viaJSON, "gRPC": viaGRPC()} {
+	for door, call := range map[string]caller{"JSON": viaJSON, "gRPC": viaGRPC(), "JSON batch": viaJSONBatch, "stream": viaStream()} {
 		for name, steps := range scripts() {
 			t.Run(door+"/"+name, func(t *testing.T) {
 				t.Parallel()
@@ -243,10 +243,14 @@ func outcomeIn(reply []byte) string {
 	return fields.Outcome
 }
 
-func viaGRPC() caller {
+func newStub() api.CatenaClient {
 	h2 := &http.Transport{Protocols: new(http.Protocols)}
 	h2.Protocols.SetUnencryptedHTTP2(true)
-	stub := api.NewCatenaClient(&http.Client{Transport: h2}, "http://"+address, connect.WithGRPC())
+	return api.NewCatenaClient(&http.Client{Transport: h2}, "http://"+address, connect.WithGRPC())
+}
+
+func viaGRPC() caller {
+	stub := newStub()
 	return func(ctx context.Context, call string, request []byte) ([]byte, error) {
 		switch call {
 		case "commit":

@@ -31,7 +31,7 @@ type Config struct {
 	Workload
 	// Clients share the load. There is at least one.
 	Clients []*catena.Client
-	// Servers, if set, are asked what each phase cost them. The ways ViaGRPC and ViaJSON need them.
+	// Servers, if set, are asked what each phase cost them. The ways through gRPC and JSON need them.
 	Servers *Servers
 	// SkipCost leaves the Servers unasked.
 	SkipCost bool
@@ -94,7 +94,7 @@ func New(c Config) (*Bench, error) {
 	}
 	b.picker, b.ledger = newPicker(&b.config.Workload), newLedger(c.Realms, c.Players)
 	_, _ = rand.Read(b.blob) // it never fails
-	if c.Via == ViaGRPC || c.Via == ViaJSON {
+	if c.Via.usesGateway() {
 		return b, b.connectGateways()
 	}
 	return b, nil

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -89,6 +90,11 @@ func (s *slot) send() error {
 		return s.sendTxn(w.txn.Reset(w.Partition(t.realm)).Put(saveKey(t.buyer), w.blob[start:start+size]))
 	case kindDelete:
 		return s.sendTxn(w.txn.Reset(w.Partition(t.realm)).Delete(saveKey(t.buyer)))
+	}
+	if w.config.Via.batches() {
+		t.id = cmp.Or(t.id, catena.NewExpiringID())
+		w.outgoing = append(w.outgoing, s)
+		return nil
 	}
 	if w.config.Via != ViaAsync {
 		s.committed(w.commit(w.phase.calls, t))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,10 +25,14 @@ func (b *Bench) connectGateways() error {
 	if servers == nil || len(servers.addresses) == 0 {
 		return errors.New("there is no node to call")
 	}
-	for _, address := range servers.addresses {
+	sets := 1
+	if b.config.Via.batches() {
+		sets = len(b.config.Clients)
+	}
+	for _, address := range slices.Repeat(servers.addresses, sets) {
 		t := &http.Transport{Protocols: new(http.Protocols), MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute, DisableCompression: true}
 		protocol := connect.WithProtoJSON()
-		if b.config.Via == ViaGRPC {
+		if b.config.Via != ViaJSON && b.config.Via != ViaJSONBatch {
 			protocol = connect.WithGRPC()
 			t.Protocols.SetHTTP2(true)
 			t.Protocols.SetUnencryptedHTTP2(true)
@@ -43,8 +48,11 @@ func (b *Bench) connectGateways() error {
 				return err
 			}
 		}
-		client := seeds.Pin(&http.Client{Transport: t, Timeout: gatewayTimeout}, servers.cluster)
-		b.gateways = append(b.gateways, api.NewCatenaClient(client, servers.network.URL(address, ""), protocol))
+		client := &http.Client{Transport: t}
+		if b.config.Via != ViaStream {
+			client.Timeout = gatewayTimeout
+		}
+		b.gateways = append(b.gateways, api.NewCatenaClient(seeds.Pin(client, servers.cluster), servers.network.URL(address, ""), protocol))
 	}
 	return nil
 }
@@ -52,33 +60,53 @@ func (b *Bench) connectGateways() error {
 func (c *caller) commitThroughGateway(ctx context.Context, t *trade) (catena.Result, error) {
 	resp, err := c.gateways[c.number%len(c.gateways)].Commit(ctx, c.request(t))
 	if failure := api.Failure[*api.CommitResponse](err); failure != nil {
-		return catena.Result{}, &catena.Error{
-			Outcome: catena.Outcome(failure.GetOutcome()), Reason: catena.Reason(failure.GetReason()), Op: -1, ID: t.id, Message: failure.GetMessage(),
-		}
+		return catena.Result{}, t.failed(failure)
 	}
 	if err != nil {
 		// The next call tries another node.
 		c.number++
-		return catena.Result{}, &catena.Error{Outcome: catena.Unknown, Op: -1, ID: t.id, Message: err.Error()}
+		return catena.Result{}, t.lost(err)
 	}
-	return catena.Result{ID: t.id, Version: catena.Version(resp.GetVersion()), Replay: resp.GetReplay()}, nil
+	return t.applied(resp), nil
+}
+
+func (t *trade) applied(resp *api.CommitResponse) catena.Result {
+	return catena.Result{ID: t.id, Version: catena.Version(resp.GetVersion()), Replay: resp.GetReplay()}
+}
+
+// failure is a CommitResponse or a CallFailure.
+type failure interface {
+	GetOutcome() api.Outcome
+	GetReason() api.Reason
+	GetMessage() string
+}
+
+func (t *trade) failed(f failure) error {
+	return &catena.Error{Outcome: catena.Outcome(f.GetOutcome()), Reason: catena.Reason(f.GetReason()), Op: -1, ID: t.id, Message: f.GetMessage()}
+}
+
+// lost is the error of a trade that got no outcome.
+func (t *trade) lost(cause error) error {
+	return &catena.Error{Outcome: catena.Unknown, Op: -1, ID: t.id, Message: cause.Error()}
 }
 
 // request is the trade of build, in the schema's form.
-func (c *caller) request(t *trade) *api.CommitRequest {
+func (b *Bench) request(t *trade) *api.CommitRequest {
 	add := func(key string, n int64) *api.Operation {
 		return &api.Operation{Subject: &api.Operation_Key{Key: key}, Action: &api.Operation_Add{Add: n}}
 	}
 	spend := func(key string, n int64) *api.Operation {
 		return &api.Operation{Subject: &api.Operation_Key{Key: key}, Action: &api.Operation_Spend{Spend: n}}
 	}
-	buyer, seller := &c.world.keys[t.buyer], &c.world.keys[t.seller]
-	req := &api.CommitRequest{Partition: c.Partition(t.realm), RequestId: &api.CommitRequest_Id{Id: t.id.String()}, Ops: []*api.Operation{
+	buyer, seller := &b.world.keys[t.buyer], &b.world.keys[t.seller]
+	req := &api.CommitRequest{Partition: b.Partition(t.realm), Ops: []*api.Operation{
 		spend(buyer[goldField], t.price), add(seller[goldField], t.price), spend(seller[t.item], 1), add(buyer[t.item], 1),
-		{Subject: &api.Operation_Key{Key: buyer[receiptField]}, Action: &api.Operation_PutBytes{PutBytes: c.receipt.fill(t.receiptSeed)}},
+		{Subject: &api.Operation_Key{Key: buyer[receiptField]}, Action: &api.Operation_PutBytes{PutBytes: new(receipt).fill(t.receiptSeed)}},
 	}}
 	if t.id.IsExpiring() {
 		req.RequestId = &api.CommitRequest_ExpiringId{ExpiringId: t.id.String()}
+	} else {
+		req.RequestId = &api.CommitRequest_Id{Id: t.id.String()}
 	}
 	return req
 }

@@ -46,6 +46,8 @@ type phase struct {
 	endsAfter atomic.Int64
 	recorders []*recorder
 	inWave    atomic.Bool
+	// pipes has one for each client and node, if the trades go in batches.
+	pipes []*pipe
 }
 
 func (p *phase) now() time.Duration { return time.Since(p.started) }
@@ -60,6 +62,7 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	p := &phase{Phase: spec, kinds: newAliasTable(shares), trading: shares[kindTrade] > 0, calls: context.WithoutCancel(ctx)}
 	p.endsAfter.Store(int64(p.WarmUp + cmp.Or(p.Duration, forever)))
 	workers := b.newWorkers(p)
+	defer b.openPipes(p)()
 	p.started = time.Now()
 	var working, helping sync.WaitGroup
 	if waves := b.config.waves(); waves != nil {
@@ -117,7 +120,7 @@ func (b *Bench) newWorkers(p *phase) []*worker {
 	cores := runtime.GOMAXPROCS(0)
 	var count, inFlight int
 	switch {
-	case b.config.Via != ViaAsync:
+	case b.config.Via.blocks():
 		inFlight = cmp.Or(b.config.InFlight, max(defaultCallers, len(b.config.Clients)))
 		count = inFlight
 	case p.Rate == 0:

@@ -35,6 +35,9 @@ type worker struct {
 	free            []*slot
 	inFlight, limit int
 	collected       []*slot
+	// outgoing has the trades for the next pipe, and flushes chooses that.
+	outgoing []*slot
+	flushes  int
 
 	// The client's goroutines hand slots back through ended, and raise wake when it stops being empty.
 	mutex sync.Mutex
@@ -54,6 +57,7 @@ func (w *worker) closedLoop() {
 				break
 			}
 		}
+		w.flush()
 		w.collect(w.inFlight == w.limit)
 	}
 }
@@ -79,6 +83,7 @@ func (w *worker) openLoop(first, gap float64) {
 				s.committed(catena.Result{}, err)
 			}
 		}
+		w.flush()
 		w.collect(w.inFlight == w.limit)
 	}
 }

@@ -11,14 +11,22 @@ import (
 // Via is the way that calls reach the cluster.
 type Via string
 
-// All but ViaAsync block, with one goroutine for each call in flight.
+// The ways. Those that block have one goroutine for each call in flight.
 const (
 	ViaAsync    Via = "async"
 	ViaBlocking Via = "blocking"
 	ViaUpdate   Via = "update"
 	ViaGRPC     Via = "grpc"
 	ViaJSON     Via = "json"
+	// These send many calls in a message: the first two over gRPC.
+	ViaStream    Via = "stream"
+	ViaBatch     Via = "batch"
+	ViaJSONBatch Via = "json-batch"
 )
+
+func (v Via) batches() bool     { return v == ViaStream || v == ViaBatch || v == ViaJSONBatch }
+func (v Via) blocks() bool      { return v != ViaAsync && !v.batches() }
+func (v Via) usesGateway() bool { return v == ViaGRPC || v == ViaJSON || v.batches() }
 
 // Workload says what to ask of the cluster.
 type Workload struct {
@@ -39,8 +47,9 @@ type Population struct {
 	PlayerSkew   float64       `default:"${player_skew=0.99}" help:"Zipf exponent for choosing a player in a realm."`
 	HotSpot      float64       `placeholder:"SHARE" help:"Share of the calls that go to one realm, which keeps changing."`
 	HotSpotEvery time.Duration `default:"5s" help:"How often the hot spot moves."`
-	Via          Via           `default:"async" enum:"async,blocking,update,grpc,json" help:"How to call: ${enum}."`
-	InFlight     int           `placeholder:"N" help:"Most calls in progress. With --via other than async, the number of callers (default: 65536 at the peak, or 256 callers and at least one for each client)."`
+	Via          Via           `default:"async" enum:"async,blocking,update,grpc,json,stream,batch,json-batch" help:"How to call: ${enum}."`
+	Batch        int           `placeholder:"N" help:"With --via stream, batch or json-batch, the most calls in one message (default: 1000). A message never waits to fill."`
+	InFlight     int           `placeholder:"N" help:"Most calls in progress. With --via blocking, update, grpc or json, the number of callers (default: 65536 at the peak, or 256 callers and at least one for each client)."`
 	Dataset      string        `placeholder:"NAME" help:"Load the players under this name, or carry on with them if an earlier benchmark has."`
 }
 
@@ -72,6 +81,7 @@ const (
 	mostPlayersInRealm = 1_000_000
 	mostPlayers        = 1_000_000_000
 	mostInFlight       = 1 << 20
+	mostBatch          = 1000
 	mostGets           = 1000
 	mostSkew           = 4
 )
@@ -81,7 +91,7 @@ func (w *Workload) Check() error {
 	err := errors.Join(
 		within("--realms", w.Realms, 1, mostPlayers/max(w.Players, 1)), within("--players", w.Players, 2, mostPlayersInRealm),
 		within("--realm-skew", w.RealmSkew, 0, mostSkew), within("--player-skew", w.PlayerSkew, 0, mostSkew),
-		within("--in-flight", w.InFlight, 0, mostInFlight), within("--hot-spot", w.HotSpot, 0, 1),
+		within("--in-flight", w.InFlight, 0, mostInFlight), within("--hot-spot", w.HotSpot, 0, 1), within("--batch", w.Batch, 0, mostBatch),
 		within("--refusals", w.Refusals, 0, 1), within("--retries", w.Retries, 0, 0.99),
 		within("--reads", w.Reads, 0, 1), within("--scans", w.Scans, 0, 1),
 		within("--saves", w.Saves, 0, 1), within("--deletes", w.Deletes, 0, 1),
@@ -100,6 +110,8 @@ func (w *Workload) Check() error {
 		return fmt.Errorf("--dataset is %q; it must be at most 64 letters, digits, dots, hyphens and underscores", w.Dataset)
 	case (w.total() > 0 || w.Kestrel != nil) && w.Via != ViaAsync && w.Via != ViaBlocking:
 		return fmt.Errorf("--via %s runs only trades", w.Via)
+	case w.Batch != 0 && !w.Via.batches():
+		return fmt.Errorf("--batch has no effect with --via %s", w.Via)
 	case w.Reads > 0:
 		return within("--gets", w.Gets, 1, mostGets)
 	}

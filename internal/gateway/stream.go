@@ -1,0 +1,218 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.com/catena/api"
+	"example.com/catena/internal/base/wake"
+)
+
+const (
+	// A stream takes no calls while answers of this cost wait for its caller.
+	maxUnsent = 1 << 20
+	// answersTarget is the cost at which a message of answers is cut. Most gRPC libraries accept 4 MiB.
+	answersTarget = 1 << 20
+)
+
+var errStopping = connect.NewError(connect.CodeUnavailable, errors.New("the node is stopping; the calls without an answer were not made"))
+
+// streams admits the requests for Stream, as room.admit does the others.
+type streams struct {
+	service service
+	room    *room
+	next    http.Handler
+	// patience is how long a message may take to arrive once it has begun, or to leave.
+	patience time.Duration
+	// serving ends when the HTTP server shuts down, which would otherwise wait for idle streams.
+	serving context.Context
+	stop    context.CancelFunc
+	watch   sync.Once
+}
+
+func newStreams(s service, room *room, next http.Handler) *streams {
+	all := &streams{service: s, room: room, next: next, patience: bodyTimeout}
+	all.serving, all.stop = context.WithCancel(context.Background())
+	return all
+}
+
+// stream is an exchange whose calls keep coming. When it holds its share of the room it
+// stops reading, so HTTP/2's flow control holds back a caller that floods it or takes no answers.
+type stream struct {
+	*exchange
+	all *streams
+	// freed is raised when answers have left.
+	freed wake.Flag
+	// receiving and sending run out when a message takes too long.
+	receiving, sending *time.Timer
+
+	// The exchange's mutex guards the rest. arriving is the charge for the message that is being received.
+	arriving int64
+	// deadlines is nil once the handler has returned.
+	deadlines *http.ResponseController
+}
+
+type streamKey struct{}
+
+func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if server, ok := r.Context().Value(http.ServerContextKey).(*http.Server); ok {
+		all.watch.Do(func() { server.RegisterOnShutdown(all.stop) })
+	}
+	s := &stream{exchange: newExchange(all.service, &claim{room: all.room}), all: all, freed: wake.New(), deadlines: http.NewResponseController(w)}
+	stopReading := func() { s.cut((*http.ResponseController).SetReadDeadline) }
+	s.receiving = stoppedTimer(stopReading)
+	s.sending = stoppedTimer(func() { s.cut((*http.ResponseController).SetWriteDeadline) })
+	defer context.AfterFunc(all.serving, stopReading)()
+	defer s.release()
+	r = r.WithContext(context.WithValue(r.Context(), streamKey{}, s))
+	chargeBody(r, s.charge)
+	all.next.ServeHTTP(w, r)
+}
+
+func stoppedTimer(f func()) *time.Timer {
+	t := time.AfterFunc(time.Hour, f)
+	t.Stop()
+	return t
+}
+
+// cut makes reads or writes fail. Setting a deadline for each message instead would cost more than a small message.
+func (s *stream) cut(setDeadline func(*http.ResponseController, time.Time) error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.deadlines != nil {
+		_ = setDeadline(s.deadlines, time.Unix(1, 0)) // it fails only on a connection that is closed already
+	}
+}
+
+func (s *stream) release() {
+	s.receiving.Stop()
+	s.sending.Stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deadlines = nil
+	s.claim.shrink(s.claim.held)
+}
+
+// serveStream answers every call that it has made before it returns, whatever ends the stream.
+func serveStream(ctx context.Context, conn *connect.BidiStream[batch, api.Answers]) error {
+	s := ctx.Value(streamKey{}).(*stream)
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	sent := make(chan error, 1)
+	go func() { sent <- s.sendAll(conn.Send, abandon) }()
+	err := s.receiveAll(ctx, conn.Receive)
+	s.close()
+	if failure := <-sent; failure != nil {
+		return failure
+	}
+	// What ends the stream is sent too, and the caller may not take that either.
+	s.sending.Reset(s.all.patience)
+	return err
+}
+
+func (s *stream) receiveAll(ctx context.Context, receive func() (*batch, error)) error {
+	for ctx.Err() == nil {
+		for !s.mayReceive() {
+			<-s.freed
+		}
+		b, err := receive()
+		s.receiving.Stop()
+		switch {
+		case s.all.serving.Err() != nil:
+			return errStopping
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case !s.admit(b):
+			return connect.NewError(connect.CodeUnavailable, errFull)
+		}
+		s.start(ctx, b)
+	}
+	return ctx.Err()
+}
+
+func (s *stream) mayReceive() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.claim.held < s.claim.room.fairShare() && s.unsent < maxUnsent
+}
+
+// charge takes room for bytes of the message that is arriving.
+func (s *stream) charge(n int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.arriving == 0 {
+		s.receiving.Reset(s.all.patience)
+	}
+	return s.chargeLocked(min(s.arriving+n, maxBody))
+}
+
+// admit turns the charge for a message into the cost of its calls.
+func (s *stream) admit(b *batch) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.chargeLocked(b.cost) {
+		return false
+	}
+	s.arriving = 0
+	return true
+}
+
+// chargeLocked makes arriving the total. If the room is full, it waits for as long as the stream's own calls can free some.
+func (s *stream) chargeLocked(total int64) bool {
+	if total <= s.arriving {
+		s.claim.shrink(s.arriving - total)
+	}
+	for total > s.arriving && !s.claim.take(total-s.arriving) {
+		if s.claim.held == s.arriving {
+			return false
+		}
+		s.mu.Unlock()
+		<-s.freed
+		s.mu.Lock()
+	}
+	s.arriving = total
+	return true
+}
+
+// sendAll sends whatever gathered during its last send. After a failure it
+// abandons the calls in progress, and drops their answers.
+func (s *stream) sendAll(send func(*api.Answers) error, abandon func()) (err error) {
+	var message api.Answers
+	for taken := s.await(nil); len(taken) > 0; taken = s.await(taken) {
+		var cost int64
+		for i, a := range taken {
+			message.Answers, cost = append(message.Answers, a.Answer), cost+a.cost
+			if i+1 < len(taken) && cost+taken[i+1].cost <= answersTarget {
+				continue
+			}
+			if err == nil {
+				s.sending.Reset(s.all.patience)
+				err = send(&message)
+				s.sending.Stop()
+			}
+			if err != nil {
+				abandon()
+			}
+			s.free(cost)
+			clear(message.Answers)
+			message.Answers, cost = message.Answers[:0], 0
+		}
+	}
+	return err
+}
+
+func (s *stream) free(cost int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent -= cost
+	s.claim.shrink(cost)
+	s.freed.Raise()
+}
