@@ -72,6 +72,11 @@ func (c countingFile) Write(b []byte) (int, error) {
 	return c.File.Write(b)
 }
 
+func (c countingFile) WriteAt(b []byte, offset int64) (int, error) {
+	c.written.Add(int64(len(b)))
+	return c.File.WriteAt(b, offset)
+}
+
 func newBenchNode(b *testing.B, s scenario) *benchNode {
 	n := &benchNode{market: newMarket(s.realms, s.players, s.zipf), written: new(atomic.Int64)}
 	dir := b.TempDir()

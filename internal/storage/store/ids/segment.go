@@ -19,17 +19,19 @@ const slotHeader = 8
 // Space is that of an expiring ID's rows.Key, whose hash it is indexed under.
 const Space rows.Space = 't'
 
-// segment is a log of records, whose index is built when it is first searched.
+// segment is a log of records, whose index is built as searches need it.
 type segment struct {
 	pool           *arena.Pool
 	log            arena.Log
 	count          int
 	oldest, newest Millis
+	// newestThrough has, for each span but the last, the newest time in it and in those before.
+	newestThrough []Millis
 
 	index arena.Index
-	// indexed counts the records in the index; the first of the others is at offset in span.
-	indexed, span int
-	offset        arena.Ref
+	// The index has the spans from first through last, up to next. That is zero before the first search.
+	first, last int
+	next        arena.Ref
 }
 
 func newSegment(p *arena.Pool) *segment { return &segment{pool: p, index: arena.NewIndex(p)} }
@@ -45,6 +47,9 @@ func (s *segment) add(at Millis, encoded []byte) {
 	slot := s.pool.Bytes(s.log.Append(s.pool, slotHeader+len(encoded)), slotHeader+len(encoded))
 	binary.LittleEndian.PutUint64(slot, uint64(at)<<16|uint64(len(encoded)))
 	copy(slot[slotHeader:], encoded)
+	if len(s.newestThrough) < len(s.log.Spans)-1 {
+		s.newestThrough = append(s.newestThrough, s.newest)
+	}
 	if s.count == 0 {
 		s.oldest, s.newest = at, at
 	}
@@ -60,10 +65,10 @@ func read(p *arena.Pool, ref arena.Ref) (at Millis, encoded []byte, next arena.R
 }
 
 func (s *segment) find(at Millis, id *rows.Key) []byte {
-	if at < s.oldest || at > s.newest {
+	if s.count == 0 || at < s.oldest || at > s.newest {
 		return nil
 	}
-	s.catchUp()
+	s.catchUp(at)
 	probe := s.index.Probe(id.Hash)
 	for ref := probe.Next(); ref != 0; ref = probe.Next() {
 		_, encoded, _ := read(s.pool, ref)
@@ -74,19 +79,32 @@ func (s *segment) find(at Millis, id *rows.Key) []byte {
 	return nil
 }
 
-func (s *segment) catchUp() {
+// catchUp indexes every record that may have this time. A new head is asked
+// only for the last few of the IDs that it has applied, so it leaves the others alone.
+func (s *segment) catchUp(at Millis) {
+	spans := s.log.Spans
+	if s.next == 0 {
+		s.first, s.last = len(spans)-1, len(spans)-1
+		s.next = spans[s.last].Start
+	}
+	for s.indexAll(arena.Span{Start: s.next, End: spans[s.last].End}); s.last < len(spans)-1; s.last++ {
+		s.indexAll(spans[s.last+1])
+	}
+	s.next = spans[s.last].End
+	for ; s.first > 0 && s.newestThrough[s.first-1] >= at; s.first-- {
+		s.indexAll(spans[s.first-1])
+	}
+}
+
+func (s *segment) indexAll(span arena.Span) {
 	var r Record
-	for ; s.indexed < s.count; s.indexed++ {
-		if span := s.log.Spans[s.span]; span.Start+s.offset == span.End {
-			s.span, s.offset = s.span+1, 0
-		}
-		start := s.log.Spans[s.span].Start
-		_, encoded, next := read(s.pool, start+s.offset)
+	for ref := span.Start; ref < span.End; {
+		_, encoded, next := read(s.pool, ref)
 		d := wire.NewDecoder(encoded)
 		r.Decode(&d)
 		partition := rows.NewPartition(r.Partition)
-		s.index.Insert(partition.Hash(Space, r.ID), start+s.offset)
-		s.offset = next - start
+		s.index.Insert(partition.Hash(Space, r.ID), ref)
+		ref = next
 	}
 }
 
