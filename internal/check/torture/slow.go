@@ -36,6 +36,7 @@ func slow(o *Options) []trial {
 			script: func(r *rig) {
 				r.sleep(sized(o, observed, 0))
 				r.calm.From, r.calm.To = max(r.calm.From, r.line.Now()-5*time.Second), r.line.Now()
+				r.sleep(2 * timeline.Tick)
 				script(r)
 			},
 		}
