@@ -24,7 +24,7 @@ const (
 	Stalled
 	// Leaving has asked for its roles to be handed over.
 	Leaving
-	// Slow works, but much more slowly than its peers. A stalled node becomes slow, until it has shown that it is not.
+	// Slow works, but much more slowly than its peers. After a stall or a brief silence a node is slow, until it has shown that it is not.
 	Slow
 	Up
 )
@@ -115,7 +115,7 @@ func (d *Detector) enter(n *Node, state State) {
 			d.strike(n, 0)
 		}
 	case Stalled:
-		if d.suspectDisk(n); !troubled {
+		if n.suspect(cluster.Sync, cluster.Read); !troubled {
 			d.strike(n, 0)
 		}
 	case Slow:

@@ -75,6 +75,10 @@ func (d *Detector) hear(n *Node) {
 		// It must learn that it was evicted before it is let back in, or it would
 		// keep its old links, which wait for TCP's back-off.
 		n.heldTill = max(n.heldTill, d.now+d.options.Backoff)
+		// When a long delay sets in, it first looks like a silence.
+		if !n.closed && d.now-n.dueAt < brief {
+			n.suspect(cluster.Lag, cluster.Trip)
+		}
 	}
 	n.heardAt, n.dueAt = d.now, d.now+d.heartbeatEvery()
 	n.closed, n.failed, n.asked = false, false, false

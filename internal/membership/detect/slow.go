@@ -149,10 +149,13 @@ func (d *Detector) rackShares(n *Node, g cluster.Gauge, limit float64) bool {
 	return 2*over > mates
 }
 
-// suspectDisk has a stalled node show that its disk is quick, which it would seem to be once it has lost its chains.
-func (d *Detector) suspectDisk(n *Node) {
-	if n.health.Pace != nil {
-		n.slow, n.suspects[cluster.Sync], n.suspects[cluster.Read] = true, true, true
+// suspect has a node that lost its chains show that it is quick, which it would seem to be without them.
+func (n *Node) suspect(gauges ...cluster.Gauge) {
+	if n.health.Pace == nil {
+		return
+	}
+	for _, g := range gauges {
+		n.slow, n.suspects[g] = true, true
 	}
 }
 

@@ -46,7 +46,7 @@ func (n *node) slowCause() string {
 // whySlow takes a nil cause too.
 func whySlow(c *detect.Cause) string {
 	if c == nil {
-		return "it has been slow or stalled, and joins no chain until it is quick again"
+		return "it has held up its chains, and joins none until it has been quick for a second"
 	}
 	if c.Gauge == cluster.Loss {
 		return fmt.Sprintf("it loses %.1f%% of its packets, and its peers at most %.1f%%", 100*c.Own, 100*c.Peers)

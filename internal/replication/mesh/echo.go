@@ -130,8 +130,7 @@ func (m *Mesh) SetOnTrial(onTrial bool) {
 	m.onTrial = onTrial
 	chosen := 0
 	for _, l := range *m.links.Load() {
-		_, _, measured := l.quality.read(m.clock())
-		if l.witness = onTrial && measured && chosen < witnesses; l.witness {
+		if l.witness = onTrial && l.streaming.Load() && chosen < witnesses; l.witness {
 			chosen++
 		}
 	}
