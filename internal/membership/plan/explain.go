@@ -256,5 +256,9 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	if len(absent) > 0 {
 		e.note("%s may have what is missing", e.waitFor(absent...))
 	}
+	if s.record.AcceptLoss && len(t.expected) == 0 && p.salvage(s, t) == nil && p.blank(s) == nil {
+		e.note("the loss is accepted, but no node that is up is free to drop its copy: start one with an empty folder")
+		return
+	}
 	e.note("bring back a disk that has the data, or accept the loss")
 }

@@ -203,3 +203,17 @@ func TestASalvageBelowATrimmedTableEndsOnItsOwnTable(t *testing.T) {
 	a := w.planner.salvage(s, answers)
 	w.want(a != nil && a.End == database && a.History(20).Has(a.End), "the assembly is %+v", a)
 }
+
+func TestAnAcceptedLossAsksForANodeIfEveryCopyMustBeKept(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	w.kill(w.machines...)
+	for _, m := range w.machines {
+		*m.copies[0] = replica{log: []cluster.Span{{First: 10, Last: w.committed[0]}}}
+		w.start(m)
+	}
+	w.wantWaiting(20*time.Second, "accept the loss")
+	w.commit(w.planner.AcceptLoss(0))
+	w.wantWaiting(20*time.Second, "start one with an empty folder")
+	w.add("rack0")
+	w.await(10*time.Second, "three alarms", func() bool { return len(w.planner.Explain(0).KeptBy) == 3 })
+}
