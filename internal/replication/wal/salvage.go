@@ -9,16 +9,22 @@ import "errors"
 // A position names one entry for good, so an intact entry is never wrong. But
 // the History that dropped it, or that covered it, may be lost. So a shard
 // keeps the entries that are on its newest intact History.
-func (l *Log) salvage(found []*file) (*checkpoint, uint64, error) {
-	state := emptyState()
+func (l *Log) salvage(found []*file) (_ *checkpoint, _ uint64, err error) {
+	state, values := emptyState(), salvagedValues{draftReader{log: l}, map[draftID]bool{}}
+	defer func() { err = errors.Join(err, values.close()) }()
 	var data []byte
 	for _, f := range found {
-		var err error
 		data, err = l.load(f, f.size, data)
 		if f.scarred = errors.Is(err, errUnreadable); err != nil && !f.scarred {
 			return nil, 0, err
 		}
 		for r := range records(data, f.salt) {
+			f.used, f.valid = r.end(), f.valid+uint32(r.size())
+			if err := values.secure(f, r); errors.Is(err, ErrDamaged) {
+				continue
+			} else if err != nil {
+				return nil, 0, err
+			}
 			if r.kind == kindCheckpoint {
 				err = state.narrow(r.Payload)
 			} else {
@@ -27,7 +33,6 @@ func (l *Log) salvage(found []*file) (*checkpoint, uint64, error) {
 			if err != nil {
 				return nil, 0, damage(f, err.Error())
 			}
-			f.used, f.valid = r.end(), f.valid+uint32(r.size())
 		}
 		if f.used == 0 {
 			continue
@@ -44,6 +49,24 @@ func (l *Log) salvage(found []*file) (*checkpoint, uint64, error) {
 	}
 	state.damaged = true
 	return state, found[len(found)-1].number + 1, nil
+}
+
+// salvagedValues checks the parts of entries that lie in drafts.
+type salvagedValues struct {
+	draftReader
+	synced map[draftID]bool
+}
+
+// secure returns ErrDamaged if r lacks a value. Otherwise it syncs those, which a killed process may have left in the page cache.
+func (v *salvagedValues) secure(f *file, r *record) error {
+	if r.kind != kindHollow {
+		return nil
+	}
+	if err := v.parts(f, r.Payload, func([]byte) {}); err != nil || v.synced[v.id] {
+		return err
+	}
+	v.synced[v.id] = true
+	return v.handle.Sync()
 }
 
 // narrow takes the histories of a checkpoint, and drops the entries that it does not list.
