@@ -39,4 +39,6 @@ The limit of 48 MiB counted all that had been read for a call, and the memo of g
 | Many scans in one read | Each looked at its first value after the reply was full | They do not start |
 | Many scans with limits | Each read the large value of the key after its limit | Only that key's name is read |
 
-Evicting the least recently used would still lose a scan's progress to 2,000 small guards between two attempts. A guard's rank is its keys times its call's operations, on top of a floor that rises with each eviction, so an abandoned scan ages out. Scans of one size that together have more than 2,000 guards on one replica can still evict each other.
+Evicting the least recently used would still lose a scan's progress to 2,000 small guards between two attempts. A guard's rank is its keys times its call's operations, on top of a floor that rises with each eviction, so an abandoned scan ages out.
+
+Rank does not help among equals. Eight scans of 999 guards each, taking turns, had not one answer after 40 attempts each. So one scan that has had to give way is favoured: its guards are not evicted until it ends or stays away, and then the next one is.

@@ -159,8 +159,10 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			used++
 			err := r.err
 			if err == nil {
-				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, operations: len(r.ops), fetch: s.validFetch(call)}
-				err = run(r)
+				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, user: user{operations: len(r.ops)}, fetch: s.validFetch(call)}
+				if err = run(r); err == nil {
+					s.digests.answered(w.view.user.scan)
+				}
 			}
 			if err != nil && errors.Is(err, errCold) {
 				if err = s.park(call, r, &w.view); err == nil {

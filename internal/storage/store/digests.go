@@ -3,8 +3,11 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sort"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/rows"
@@ -21,6 +24,9 @@ const (
 	// sums another range. Its progress is kept, so the client's next attempt goes on from there.
 	keysInOneGo  = 50_000
 	bytesInOneGo = maxFetch / 2
+	// A scan stays favoured while others give way so often between two of its
+	// attempts, or between an answer and the request for its next page.
+	favourForAttempt, favourForPage = 256, 4
 )
 
 // digests remembers range guards that hold in the applied state, until a change
@@ -33,6 +39,21 @@ type digests struct {
 	unusedFor  int
 	// floor is the highest rank that has been evicted. It only rises, so a digest that is not used again falls behind.
 	floor int
+	// favoured is the scan whose digests are never evicted. So it ends however many equals it
+	// has, and then one of those takes over. favourLeft is how often others may give way before that.
+	favoured   scanID
+	favourLeft int
+}
+
+// scanID is the same for all attempts and pages of a consistent scan, since they begin with the same range guard.
+type scanID uint64
+
+// user is a call that uses digests.
+type user struct {
+	// scan is zero until the call has met a range guard.
+	scan scanID
+	// operations counts its guards and operations.
+	operations int
 }
 
 type digest struct {
@@ -45,6 +66,8 @@ type digest struct {
 	// rank is the floor at the last use, plus about the keys that that call would have to sum without the digests.
 	// So a long scan keeps its progress through a great many small guards between two attempts.
 	rank int
+	// scan is the last that used it, or the favoured one.
+	scan scanID
 }
 
 // firstAfter returns the place of the first digest that starts after name.
@@ -52,28 +75,50 @@ func firstAfter(list []digest, name []byte) int {
 	return sort.Search(len(list), func(i int) bool { return bytes.Compare(list[i].start, name) > 0 })
 }
 
-func (d *digests) holds(partition []byte, guard *wire.Op, operations int) bool {
+func (d *digests) holds(partition []byte, guard *wire.Op, by user) bool {
 	list := d.partitions[string(partition)]
 	for i := firstAfter(list, guard.Key) - 1; i >= 0 && bytes.Equal(list[i].start, guard.Key); i-- {
 		if g := &list[i]; !g.stale && g.sum == guard.Digest && bytes.Equal(g.end, guard.Value) {
-			d.unusedFor, g.rank = 0, max(g.rank, d.floor+g.keys*operations)
+			d.unusedFor, g.rank = 0, max(g.rank, d.floor+g.keys*by.operations)
+			if !d.favours(g) {
+				g.scan = by.scan
+			}
 			return true
 		}
 	}
 	return false
 }
 
-func (d *digests) add(partition []byte, guard *wire.Op, keys, operations int) {
+func (d *digests) favours(g *digest) bool { return d.favourLeft > 0 && g.scan == d.favoured }
+
+// gaveWay notes that a scan must come again.
+func (d *digests) gaveWay(scan scanID) {
+	if d.favourLeft--; d.favourLeft <= 0 || scan == d.favoured {
+		d.favoured, d.favourLeft = scan, favourForAttempt
+	}
+}
+
+// answered notes that a call of a scan has ended. It may have been the last.
+func (d *digests) answered(scan scanID) {
+	if scan == d.favoured {
+		d.favourLeft = min(d.favourLeft, favourForPage)
+	}
+}
+
+func (d *digests) add(partition []byte, guard *wire.Op, keys int, by user) {
 	if d.count == 0 {
 		*d = digests{partitions: map[string][]digest{}}
 	} else if d.count >= maxDigests {
 		d.evict()
 	}
+	if by.scan == d.favoured {
+		d.favourLeft = favourForAttempt
+	}
 	list := d.partitions[string(partition)]
 	before := len(list)
 	list = slices.DeleteFunc(list, func(g digest) bool { return g.stale })
 	list = slices.Insert(list, firstAfter(list, guard.Key), digest{
-		start: bytes.Clone(guard.Key), end: bytes.Clone(guard.Value), sum: guard.Digest, keys: keys, rank: d.floor + keys*operations,
+		start: bytes.Clone(guard.Key), end: bytes.Clone(guard.Value), sum: guard.Digest, keys: keys, rank: d.floor + keys*by.operations, scan: by.scan,
 	})
 	reach := list[0].end
 	for i := range list {
@@ -96,7 +141,13 @@ func (d *digests) evict() {
 			}
 		}
 	}
-	slices.SortFunc(sound, func(a, b *digest) int { return cmp.Compare(b.rank, a.rank) })
+	worth := func(g *digest) int {
+		if d.favours(g) {
+			return math.MaxInt
+		}
+		return g.rank
+	}
+	slices.SortFunc(sound, func(a, b *digest) int { return cmp.Compare(worth(b), worth(a)) })
 	d.count = min(len(sound), maxDigests/4*3)
 	for _, g := range sound[d.count:] {
 		g.stale, d.floor = true, max(d.floor, g.rank)
@@ -143,7 +194,13 @@ func (v *view) seesApplied(guard *wire.Op) bool {
 }
 
 func (v *view) knownToHold(guard *wire.Op) bool {
-	return guard.Code == wire.OpRangeIs && v.shard.digests.holds(v.partition.Name, guard, v.operations) && v.seesApplied(guard)
+	if guard.Code != wire.OpRangeIs {
+		return false
+	}
+	if v.user.scan == 0 {
+		v.user.scan = scanID(xxh3.HashSeed(guard.Digest[:], xxh3.HashSeed(guard.Key, xxh3.Hash(v.partition.Name))))
+	}
+	return v.shard.digests.holds(v.partition.Name, guard, v.user) && v.seesApplied(guard)
 }
 
 // Recall implements txn.RangeMemory.
@@ -152,6 +209,7 @@ func (v *view) Recall(guard *wire.Op) (holds bool, _ error) {
 	case v.knownToHold(guard):
 		return true, nil
 	case v.summed >= keysInOneGo, v.summed > 0 && v.fetch != nil && v.fetch.size >= bytesInOneGo:
+		v.shard.digests.gaveWay(v.user.scan)
 		return false, errBusy
 	}
 	return false, nil
@@ -162,7 +220,7 @@ func (v *view) Remember(guard *wire.Op, keys int) {
 	switch {
 	case keys < leastWatchedKeys:
 	case v.seesApplied(guard):
-		v.shard.digests.add(v.partition.Name, guard, keys, v.operations)
+		v.shard.digests.add(v.partition.Name, guard, keys, v.user)
 		v.summed += keys
 	default:
 		v.unsettled = true

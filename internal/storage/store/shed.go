@@ -16,6 +16,7 @@ func (v *view) makeRoom() error {
 		v.shard.flushNow()
 		return errBusy
 	case v.summed > 0, v.unsettled:
+		v.shard.digests.gaveWay(v.user.scan)
 		return errBusy
 	}
 	return errTooMuch

@@ -26,8 +26,7 @@ type view struct {
 	outdated bool
 	// unsettled says that a range which held was not remembered, because of the overlay.
 	unsettled bool
-	// operations counts the call's guards and operations.
-	operations int
+	user      user
 	// summed counts the keys of the ranges that the call has added to the digests.
 	summed int
 }
