@@ -147,7 +147,7 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 	}
 	for _, a := range r.Alarms {
 		n := w.byName[a.Node]
-		if len(s.givenUp) == 0 && !s.everForced && !s.beyond && !w.doubtedByRebuild(r, n, a) {
+		if len(s.givenUp) == 0 && !w.doubted(r, n, a) {
 			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {
@@ -158,15 +158,18 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 	}
 }
 
-// doubtedByRebuild reports whether a rebuilt service, which cannot tell a write that was left
-// out from one that never committed, may have cause for the alarm.
-func (w *world) doubtedByRebuild(r *plan.ShardRecord, n *node, a plan.Alarm) bool {
+// doubted reports whether there may be cause for the alarm. After a rebuild or a forced
+// recovery, the service cannot tell a write that was left out from one that never committed.
+func (w *world) doubted(r *plan.ShardRecord, n *node, a plan.Alarm) bool {
 	s := w.shards[r.Config.Shard]
 	stored := n.disk.copyOf(s)
 	switch {
-	case w.counts[Rebuilds] == 0:
+	case w.counts[Rebuilds] == 0 && !s.everForced:
 		return false
 	case a.Discard || !n.kept(a.Run) || stored == nil || stored.damaged:
+		return true
+	case s.beyond:
+		// The history may since have returned to the one that the copy has.
 		return true
 	}
 	// The history that the copy is checked against may no longer reach back to its last write.

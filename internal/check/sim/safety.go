@@ -127,7 +127,8 @@ func (r *replica) checkRead(read pendingRead) {
 }
 
 func (r *replica) checkReport(report cluster.Report) {
-	if report.Alarm != "" && !r.shard.beyond {
+	mayHaveLost := r.shard.beyond && (r.shard.everForced || r.counts[Rebuilds] > 0)
+	if report.Alarm != "" && !mayHaveLost {
 		r.failf("%v raises an alarm for shard %d within the contract: %s", r.peer, r.shard.id, report.Alarm)
 	}
 	if report.Damaged && !r.stored.damaged {

@@ -9,6 +9,19 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
+// removeSpare damages the log, and costs it no record.
+func removeSpare(t *testing.T, fs vfs.FS) {
+	names, err := fs.List(testDir)
+	must(t, err)
+	spare := ""
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			spare = max(spare, name)
+		}
+	}
+	must(t, fs.Remove(fs.PathJoin(testDir, spare)))
+}
+
 // A replica does not log again what its log holds, and counts as a copy of it.
 func TestSalvageHoldsNoEntryWhoseValueIsLost(t *testing.T) {
 	fs := vfs.NewMem()
@@ -20,16 +33,7 @@ func TestSalvageHoldsNoEntryWhoseValueIsLost(t *testing.T) {
 	drafts, _ := l.Drafts(0, 1)
 	must(t, l.Close())
 	rewrite(t, fs, drafts[0].Path, func([]byte) []byte { return nil })
-	// The loss of the spare is damage.
-	names, err := fs.List(testDir)
-	must(t, err)
-	spare := ""
-	for _, name := range names {
-		if strings.HasSuffix(name, ".log") {
-			spare = max(spare, name)
-		}
-	}
-	must(t, fs.Remove(fs.PathJoin(testDir, spare)))
+	removeSpare(t, fs)
 
 	l, _ = openDrafting(t, fs)
 	defer func() { must(t, l.Close()) }()
