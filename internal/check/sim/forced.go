@@ -153,5 +153,14 @@ func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
 			s.seqOf[id-1] = last.Seq
 		}
 	}
-	s.history = history
+	s.history, s.cutAt = history, seal
+}
+
+// committedAt returns the entry that r may take for committed at a position, or nil. A replica
+// that has slept through a forced recovery may still hear of the commits that were lost in it.
+func (r *replica) committedAt(at cluster.Position) *committed {
+	if s := r.shard; s.hasCommitted(at) || r.config != nil && r.config.Epoch < s.cutAt {
+		return s.everCommitted[at]
+	}
+	return nil
 }

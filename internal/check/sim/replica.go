@@ -106,7 +106,11 @@ func (r *replica) startFlush() {
 	r.later(r.node.databaseStall.remaining(r.now)+r.diskDelay(mean), func() {
 		r.flushing = false
 		if !r.stored.damaged {
-			r.absorb(r.shard.position(r.applied.Seq - pick(r.random, 0, min(r.applied.Seq, 1))))
+			last := r.applied
+			if pick(r.random, 0, min(last.Seq, 1)) == 1 {
+				last = r.shard.everCommitted[last].follows
+			}
+			r.absorb(last)
 			r.startFlush()
 		}
 	})

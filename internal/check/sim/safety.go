@@ -15,6 +15,9 @@ func (r *replica) observeCommit() {
 		return
 	}
 	r.observed = progress.Commit
+	if r.committedAt(cluster.Position{Epoch: r.table.Owner(progress.Commit), Seq: progress.Commit}) != nil {
+		return
+	}
 	for seq := s.committed() + 1; seq <= progress.Commit; seq++ {
 		e, logged := r.stored.entry(seq)
 		if !logged {
@@ -86,13 +89,13 @@ func (p *process) checkDrop(s *shard, at cluster.Position, h cluster.History) {
 }
 
 func (r *replica) checkApply(e cluster.Entry) {
-	s := r.shard
+	s, c := r.shard, r.committedAt(e.Position)
 	switch {
 	case r.stored.damaged || r.installing:
 		r.failf("%v applies %v of shard %d to a database that is damaged or being replaced", r.peer, e.Position, s.id)
 	case e.Seq != r.applied.Seq+1:
 		r.failf("%v applies %v of shard %d after %v", r.peer, e.Position, s.id, r.applied)
-	case e.Seq > s.committed() || s.position(e.Seq) != e.Position || !bytes.Equal(e.Payload, s.history[e.Seq-1].Payload):
+	case c == nil || !bytes.Equal(e.Payload, c.Payload):
 		r.failf("%v applies %v of shard %d, which is not a committed entry", r.peer, e.Position, s.id)
 	case !r.stored.history.Table.Has(e.Position):
 		r.failf("%v applies %v of shard %d, which is not on its durable table", r.peer, e.Position, s.id)

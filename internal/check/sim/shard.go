@@ -38,6 +38,8 @@ type shard struct {
 	givenUp []*node
 	// beyond is set once the faults have left the contract.
 	beyond bool
+	// cutAt is the seal of the last recovery that replaced the history.
+	cutAt cluster.Epoch
 	// forced is set from a recovery that may rest on an operator's word until an epoch opens, and everForced for good.
 	forced, everForced bool
 	// leftOut has the writes on their disks that a recovery did not take in.

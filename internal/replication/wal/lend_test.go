@@ -87,7 +87,7 @@ func TestALentDraftOutlastsItsSegments(t *testing.T) {
 }
 
 func TestAStartSyncsTheValuesThatAKilledProcessLeft(t *testing.T) {
-	for name, harm := range map[string]func(*testing.T, vfs.FS){"intact": func(*testing.T, vfs.FS) {}, "damaged": removeSpare} {
+	for name, harm := range map[string]func(*testing.T, vfs.FS){"intact": func(*testing.T, vfs.FS) {}, "damaged": misnameSpare} {
 		t.Run(name, func(t *testing.T) {
 			mem := vfs.NewCrashableMem()
 			var killing atomic.Bool

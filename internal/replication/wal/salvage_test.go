@@ -9,8 +9,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// removeSpare damages the log, and costs it no record.
-func removeSpare(t *testing.T, fs vfs.FS) {
+// misnameSpare damages the log, so that only a salvage reads its records, and costs it none.
+func misnameSpare(t *testing.T, fs vfs.FS) {
 	names, err := fs.List(testDir)
 	must(t, err)
 	spare := ""
@@ -19,7 +19,7 @@ func removeSpare(t *testing.T, fs vfs.FS) {
 			spare = max(spare, name)
 		}
 	}
-	must(t, fs.Remove(fs.PathJoin(testDir, spare)))
+	must(t, fs.Rename(fs.PathJoin(testDir, spare), fs.PathJoin(testDir, newFile(99, false).name())))
 }
 
 // A replica does not log again what its log holds, and counts as a copy of it.
@@ -33,7 +33,7 @@ func TestSalvageHoldsNoEntryWhoseValueIsLost(t *testing.T) {
 	drafts, _ := l.Drafts(0, 1)
 	must(t, l.Close())
 	rewrite(t, fs, drafts[0].Path, func([]byte) []byte { return nil })
-	removeSpare(t, fs)
+	misnameSpare(t, fs)
 
 	l, _ = openDrafting(t, fs)
 	defer func() { must(t, l.Close()) }()
