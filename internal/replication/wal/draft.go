@@ -89,8 +89,8 @@ func (s *Shard) appendHollow(h *hollowed, values []packs.Value) (_ chain.Ticket,
 	if d == nil {
 		return 0, false
 	}
-	h.address(d.id, d.used)
 	l.filling.addBlocks(d, h)
+	h.address(d.id, d.used)
 	l.filling.file.refer(d.id, h.size)
 	for i, frame := range h.frames {
 		place := blocks.Place{Offset: d.used, Size: uint32(frame.Size())}

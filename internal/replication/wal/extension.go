@@ -1,25 +1,23 @@
 package wal
 
 import (
-	"bufio"
 	"errors"
-	"io"
 	"slices"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/store/disk/blocks"
 )
 
-// mostExtensions bounds the drafts in one round. Each takes a sync, for which every shard waits.
+// mostExtensions bounds the drafts in one round. Each takes a thread and a buffer.
 const mostExtensions = 16
 
-// extension is what one round adds to a draft.
+// extension is what one round adds to a draft. It begins a new block of the disk, so it changes no synced one.
 type extension struct {
 	id     draftID
-	place  blocks.Place
+	offset uint32
 	frames []blocks.Frame
 }
 
@@ -32,45 +30,54 @@ func (r *round) takes(id draftID) bool {
 	return len(r.extensions) < mostExtensions || r.findExtension(id) >= 0
 }
 
-// addBlocks puts an entry's values at the end of d.
+// addBlocks puts an entry's values at d.used, which it may first raise.
 func (r *round) addBlocks(d *draft, h *hollowed) {
 	i := r.findExtension(d.id)
 	if i < 0 {
-		i, r.extensions = len(r.extensions), append(r.extensions, extension{id: d.id, place: blocks.Place{Offset: d.used}})
+		d.used = uint32(roundUp(int(d.used), r.file.block))
+		i, r.extensions = len(r.extensions), append(r.extensions, extension{id: d.id, offset: d.used})
 	}
-	e := &r.extensions[i]
-	e.frames, e.place.Size, r.drafted = append(e.frames, h.frames...), e.place.Size+h.size, r.drafted+int(h.size)
+	r.extensions[i].frames, r.drafted = append(r.extensions[i].frames, h.frames...), r.drafted+int(h.size)
 }
 
-// extendDrafts writes a round's values, and starts their syncs. wait returns once all have ended.
-// They run side by side, and beside the segment's, so that the disk can serve them with one flush.
-//
-// Drafts go through the page cache, since the database will read them.
+// extendDrafts starts to make a round's values durable. wait returns once they are.
+// The drafts are synced side by side, and beside the segment, so that the disk can serve all with one flush.
 func (l *Log) extendDrafts(r *round) (wait func() error) {
-	var syncs errgroup.Group
+	var all errgroup.Group
 	for i := range r.extensions {
-		f, err := l.fs.OpenReadWrite(l.draftPath(r.extensions[i].id), diskmeter.Packs)
-		if err != nil {
-			return func() error { return errors.Join(err, syncs.Wait()) }
-		}
-		err = r.extensions[i].write(f, l.draftBuffer)
-		syncs.Go(func() error { return errors.Join(err, f.SyncData(), f.Close()) })
+		all.Go(func() error { return l.extend(&r.extensions[i]) })
 	}
-	return syncs.Wait
+	return all.Wait
 }
 
-var zeroBlock [blockSize]byte
+var draftBuffers = sync.Pool{New: func() any { return (*[chunkSize]byte)(alignedBuffer(chunkSize)[:chunkSize]) }}
 
-// write fills the last block with zeros. Otherwise the kernel might read it first.
-func (e *extension) write(f vfs.File, w *bufio.Writer) error {
-	w.Reset(io.NewOffsetWriter(f, int64(e.place.Offset)))
-	// Flush reports any failure.
-	for _, frame := range e.frames {
-		_, _ = w.Write(frame.Before)
-		_, _ = w.Write(frame.Value)
-		_, _ = w.Write(frame.After)
+// extend opens the draft anew, so that the log keeps no file open for each shard.
+func (l *Log) extend(e *extension) (err error) {
+	f, err := l.fs.OpenReadWrite(l.draftPath(e.id), diskmeter.Packs)
+	if err != nil {
+		return err
 	}
-	end := int(e.place.End())
-	_, _ = w.Write(zeroBlock[:roundUp(end, blockSize)-end])
-	return w.Flush()
+	defer func() { err = errors.Join(err, f.Close()) }()
+	buffer := draftBuffers.Get().(*[chunkSize]byte)
+	defer draftBuffers.Put(buffer)
+	block, offset, filled := bypassCache(f), e.offset, 0
+	for _, frame := range e.frames {
+		for _, part := range [...][]byte{frame.Before, frame.Value, frame.After} {
+			for len(part) > 0 {
+				if filled == chunkSize {
+					if err := writeBlocks(f, block, buffer[:], offset); err != nil {
+						return err
+					}
+					offset, filled = offset+chunkSize, 0
+				}
+				n := copy(buffer[filled:], part)
+				filled, part = filled+n, part[n:]
+			}
+		}
+	}
+	if err := writeBlocks(f, block, buffer[:filled], offset); err != nil {
+		return err
+	}
+	return f.SyncData()
 }

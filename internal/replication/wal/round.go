@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -114,14 +116,14 @@ var pieces = sync.Pool{New: func() any { return (*[pieceSize]byte)(alignedBuffer
 
 func (r *round) write() error {
 	if len(r.lent) == 0 {
-		return r.writeBlocks(r.buf, r.base)
+		return writeBlocks(r.file.handle, r.file.block, r.buf, r.base)
 	}
 	piece := pieces.Get().(*[pieceSize]byte)
 	defer pieces.Put(piece)
 	for offset := r.base; offset < r.end(); offset += pieceSize {
 		b := piece[:min(pieceSize, r.end()-offset)]
 		r.copyTo(b, offset)
-		if err := r.writeBlocks(b, offset); err != nil {
+		if err := writeBlocks(r.file.handle, r.file.block, b, offset); err != nil {
 			return err
 		}
 	}
@@ -129,9 +131,9 @@ func (r *round) write() error {
 }
 
 // writeBlocks fills the last block of b with zeros, and writes whole blocks.
-func (r *round) writeBlocks(b []byte, offset uint32) error {
-	blocks := b[:roundUp(len(b), r.file.block)]
+func writeBlocks(f vfs.File, block int, b []byte, offset uint32) error {
+	blocks := b[:roundUp(len(b), block)]
 	clear(blocks[len(b):])
-	_, err := r.file.handle.WriteAt(blocks, int64(offset))
+	_, err := f.WriteAt(blocks, int64(offset))
 	return err
 }
