@@ -1,28 +1,12 @@
 // Sells Bob's sword to Alice over gRPC.
 //
 //   npm ci && npm run generate && node trade.js [ORDER-ID]
-//
-// Like the catena command, it reads CATENA_CLUSTER, and for a cluster with TLS
-// CATENA_TLS_CA, CATENA_TLS_CERT and CATENA_TLS_KEY.
-import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Code, ConnectError, createClient } from "@connectrpc/connect";
-import { createGrpcTransport } from "@connectrpc/connect-node";
-import { Catena, CommitResponseSchema, Outcome, Reason } from "./gen/catena/v1/catena_pb.js";
-
-const { env } = process;
-const tls = env.CATENA_TLS_CA
-  ? { ca: readFileSync(env.CATENA_TLS_CA), cert: readFileSync(env.CATENA_TLS_CERT), key: readFileSync(env.CATENA_TLS_KEY) }
-  : undefined;
-const nodes = (env.CATENA_CLUSTER ?? "127.0.0.1:7400").split(",").map((address) =>
-  createClient(
-    Catena,
-    createGrpcTransport({ baseUrl: `${tls ? "https" : "http"}://${address.trim()}`, nodeOptions: tls, defaultTimeoutMs: 5000 }),
-  ),
-);
+import { Code, ConnectError } from "@connectrpc/connect";
+import { nodes, op } from "./cluster.js";
+import { CommitResponseSchema, Outcome, Reason } from "./gen/catena/v1/catena_pb.js";
 
 const partition = "node-shop";
-const op = (key, kind, value) => ({ subject: { case: "key", value: key }, action: { case: kind, value } });
 const finalCodes = [Code.PermissionDenied, Code.InvalidArgument, Code.FailedPrecondition];
 
 // commit sends the same request to one node after another until its outcome is

@@ -22,17 +22,19 @@ func TestTrade(t *testing.T) {
 	for _, secure := range []bool{false, true} {
 		c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 4, Shards: 4}, TLS: secure})
 		n := c.Certs().Network(transport.Writer)
-		trade := func(order, want string) {
-			cmd := exec.CommandContext(t.Context(), "node", "trade.js", order)
+		run := func(script, argument, want string) {
+			cmd := exec.CommandContext(t.Context(), "node", script, argument)
 			cmd.Env = append(os.Environ(), "CATENA_CLUSTER="+c.Address(), "CATENA_TLS_CA="+n.CA, "CATENA_TLS_CERT="+n.Cert, "CATENA_TLS_KEY="+n.Key)
 			if out, err := cmd.CombinedOutput(); err != nil || string(out) != want {
 				t.Errorf("with TLS %t got %v and\n%swant\n%s", secure, err, out, want)
 			}
 		}
-		trade("order-1", "order-1: sold; Alice has 50 gold and Bob 100\n")
+		run("trade.js", "order-1", "order-1: sold; Alice has 50 gold and Bob 100\n")
+		run("stream.js", "1500", "1500 of 1500 players got a potion\n")
 		c.Nodes()[0].Kill()
-		trade("order-1", "order-1: sold earlier; Alice has 50 gold and Bob 100\n")
-		trade("order-2", "order-2: refused at operation 0: BELOW_FLOOR\n")
+		run("stream.js", "3000", "2000 of 3000 players got a potion\n")
+		run("trade.js", "order-1", "order-1: sold earlier; Alice has 50 gold and Bob 100\n")
+		run("trade.js", "order-2", "order-2: refused at operation 0: BELOW_FLOOR\n")
 		c.Close()
 	}
 }

@@ -19,6 +19,8 @@ const (
 	maxUnsent = 1 << 20
 	// answersTarget is the cost at which a message of answers is cut. Most gRPC libraries accept 4 MiB.
 	answersTarget = 1 << 20
+	// idleTimeout frees the connection of a caller that sends no more.
+	idleTimeout = 10 * time.Minute
 )
 
 var errStopping = connect.NewError(connect.CodeUnavailable, errors.New("the node is stopping; the calls without an answer were not made"))
@@ -121,6 +123,7 @@ func (s *stream) receiveAll(ctx context.Context, receive func() (*batch, error))
 		for !s.mayReceive() {
 			<-s.freed
 		}
+		s.receiving.Reset(idleTimeout)
 		b, err := receive()
 		s.receiving.Stop()
 		switch {

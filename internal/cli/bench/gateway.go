@@ -58,7 +58,7 @@ func (b *Bench) connectGateways() error {
 }
 
 func (c *caller) commitThroughGateway(ctx context.Context, t *trade) (catena.Result, error) {
-	resp, err := c.gateways[c.number%len(c.gateways)].Commit(ctx, c.request(t))
+	resp, err := c.gateways[c.number%len(c.gateways)].Commit(ctx, newTradeMessage().fill(c.world, t).GetCommit())
 	if failure := api.Failure[*api.CommitResponse](err); failure != nil {
 		return catena.Result{}, t.failed(failure)
 	}
@@ -90,23 +90,41 @@ func (t *trade) lost(cause error) error {
 	return &catena.Error{Outcome: catena.Unknown, Op: -1, ID: t.id, Message: cause.Error()}
 }
 
-// request is the trade of build, in the schema's form.
-func (b *Bench) request(t *trade) *api.CommitRequest {
-	add := func(key string, n int64) *api.Operation {
-		return &api.Operation{Subject: &api.Operation_Key{Key: key}, Action: &api.Operation_Add{Add: n}}
+// tradeMessage is the trade of build, in the schema's form. It is made once, and filled in for one trade after another.
+type tradeMessage struct {
+	call     *api.Call
+	named    api.CommitRequest_Id
+	expiring api.CommitRequest_ExpiringId
+	keys     [5]api.Operation_Key
+	pay      api.Operation_Spend
+	earn     api.Operation_Add
+	receipt  receipt
+}
+
+func newTradeMessage() *tradeMessage {
+	m := new(tradeMessage)
+	m.call = &api.Call{Request: &api.Call_Commit{Commit: &api.CommitRequest{Ops: []*api.Operation{
+		{Subject: &m.keys[0], Action: &m.pay},
+		{Subject: &m.keys[1], Action: &m.earn},
+		{Subject: &m.keys[2], Action: &api.Operation_Spend{Spend: 1}},
+		{Subject: &m.keys[3], Action: &api.Operation_Add{Add: 1}},
+		{Subject: &m.keys[4], Action: &api.Operation_PutBytes{PutBytes: m.receipt[:]}},
+	}}}}
+	return m
+}
+
+func (m *tradeMessage) fill(w *world, t *trade) *api.Call {
+	buyer, seller := &w.keys[t.buyer], &w.keys[t.seller]
+	for i, key := range [...]string{buyer[goldField], seller[goldField], seller[t.item], buyer[t.item], buyer[receiptField]} {
+		m.keys[i].Key = key
 	}
-	spend := func(key string, n int64) *api.Operation {
-		return &api.Operation{Subject: &api.Operation_Key{Key: key}, Action: &api.Operation_Spend{Spend: n}}
-	}
-	buyer, seller := &b.world.keys[t.buyer], &b.world.keys[t.seller]
-	req := &api.CommitRequest{Partition: b.Partition(t.realm), Ops: []*api.Operation{
-		spend(buyer[goldField], t.price), add(seller[goldField], t.price), spend(seller[t.item], 1), add(buyer[t.item], 1),
-		{Subject: &api.Operation_Key{Key: buyer[receiptField]}, Action: &api.Operation_PutBytes{PutBytes: new(receipt).fill(t.receiptSeed)}},
-	}}
-	if t.id.IsExpiring() {
-		req.RequestId = &api.CommitRequest_ExpiringId{ExpiringId: t.id.String()}
+	m.pay.Spend, m.earn.Add = t.price, t.price
+	m.receipt.fill(t.receiptSeed)
+	req := m.call.GetCommit()
+	if req.Partition = w.partitions[t.realm]; t.id.IsExpiring() {
+		m.expiring.ExpiringId, req.RequestId = t.id.String(), &m.expiring
 	} else {
-		req.RequestId = &api.CommitRequest_Id{Id: t.id.String()}
+		m.named.Id, req.RequestId = t.id.String(), &m.named
 	}
-	return req
+	return m.call
 }

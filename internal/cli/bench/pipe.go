@@ -80,12 +80,21 @@ func (p *pipe) take() []*slot {
 	return slots
 }
 
-func (p *pipe) message(slots []*slot) *api.Calls {
-	calls := make([]*api.Call, len(slots))
+// composer makes one goroutine's messages. Each lasts until the next.
+type composer struct {
+	trades  []*tradeMessage
+	message api.Calls
+}
+
+func (c *composer) compose(w *world, slots []*slot) *api.Calls {
+	c.message.Calls = c.message.Calls[:0]
 	for i, s := range slots {
-		calls[i] = &api.Call{Request: &api.Call_Commit{Commit: p.request(&s.trade)}}
+		if i == len(c.trades) {
+			c.trades = append(c.trades, newTradeMessage())
+		}
+		c.message.Calls = append(c.message.Calls, c.trades[i].fill(w, &s.trade))
 	}
-	return &api.Calls{Calls: calls}
+	return &c.message
 }
 
 func (s *slot) answered(a *api.Answer) {
@@ -99,8 +108,9 @@ func (s *slot) answered(a *api.Answer) {
 var errStrayAnswer = errors.New("the answers do not match the calls")
 
 func (p *pipe) runBatches(ctx context.Context) {
+	var c composer
 	for slots := p.take(); len(slots) > 0; slots = p.take() {
-		resp, err := p.stub.Batch(ctx, p.message(slots))
+		resp, err := p.stub.Batch(ctx, c.compose(p.world, slots))
 		if err == nil && len(resp.GetAnswers()) != len(slots) {
 			err = errStrayAnswer
 			p.noteFlaw(err)
@@ -152,9 +162,9 @@ func (p *pipe) runStream(ctx context.Context, slots []*slot) {
 			}
 		}
 	})
-	for ; len(slots) > 0; slots = p.take() {
+	for c := new(composer); len(slots) > 0; slots = p.take() {
 		// The receiver learns why a send failed.
-		if message := p.message(slots); !sent.add(slots) || stream.Send(message) != nil {
+		if message := c.compose(p.world, slots); !sent.add(slots) || stream.Send(message) != nil {
 			break
 		}
 	}
