@@ -30,6 +30,9 @@ func (d *Detector) noteWrites(n *Node, rate float32) {
 	n.highRate.note(d.now, n.rate, writesMemory)
 }
 
+// Busy reports whether n writes enough to hold its own disk up.
+func (d *Detector) Busy(n *Node) bool { return n.rate > easyWrites }
+
 // busyFor returns the wait that n's own writes explain.
 func (d *Detector) busyFor(n *Node) time.Duration {
 	excess := max(n.highRate.left(d.now)-easyWrites, 0)

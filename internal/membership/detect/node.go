@@ -120,7 +120,7 @@ func (d *Detector) enter(n *Node, state State) {
 		}
 	case Slow:
 		if n.State == Up {
-			d.strike(n, 0)
+			d.strike(n, d.options.Patience)
 		}
 	default:
 	}

@@ -71,7 +71,12 @@ func (p *Planner) pace() {
 // mayReturn reports whether a node that needs only some log may enter one more
 // chain. It enters one at a time, so a node that turns out to be unfit stalls
 // only that one. The gaps that it may fill at once grow with the time that it has
-// been back, so that slow ones cannot keep the rest waiting for long.
+// been back, so that slow ones cannot keep the rest waiting for long. But if the
+// logs no longer reach back, each gap is a whole copy, and more would only swamp its disk.
 func (p *Planner) mayReturn(n *node) bool {
-	return n.entering == 0 && n.load.copying < p.options.Rebuilds+int((p.now-n.welcomeAt)/(p.options.Patience/2))
+	gaps := p.options.Rebuilds
+	if !p.detector.Busy(n.health) {
+		gaps += int((p.now - n.welcomeAt) / (p.options.Patience / 2))
+	}
+	return n.entering == 0 && n.load.copying < gaps
 }

@@ -157,3 +157,24 @@ func TestSlownessThatFollowsAShardEvictsFewNodes(t *testing.T) {
 	w.run(2 * time.Minute)
 	w.want(w.epochs() <= 200, "%d epochs", w.epochs())
 }
+
+func TestANodeThatReturnsToWholeCopiesTakesFewAtOnce(t *testing.T) {
+	w := calmWorld(t, 8, 40)
+	w.copyTime = 5 * time.Second
+	m := w.machines[0]
+	w.isolate(m)
+	w.run(20 * time.Second)
+	for _, r := range m.copies {
+		r.everFull = false
+	}
+	copying := paceOf(cluster.Sync, 0.001)
+	copying.WriteLoad = 150 << 20
+	m.isolated = false
+	setPace(copying, m)
+	most := 0
+	w.await(time.Minute, "every chain is whole", func() bool {
+		most = max(most, w.planner.nodes[m.Node].load.copying)
+		return !slices.ContainsFunc(w.planner.shards, func(s *shard) bool { return !s.record.Config.Whole(3) })
+	})
+	w.want(w.snapshots == 15 && most <= 3, "%d of %d copies at once", most, w.snapshots)
+}
