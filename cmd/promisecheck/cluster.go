@@ -74,9 +74,13 @@ func newCluster(o *options, dir string) *cluster {
 			"--nodes", fmt.Sprint(nodeCount), "--shards", fmt.Sprint(shards),
 			"--id-window", idWindow.String(), "--stand-in-grace", "3s"))
 	}
+	racks := nodeCount
+	if o.ThreeRacks {
+		racks = 3
+	}
 	for i := range nodeCount {
 		c.nodes = append(c.nodes, add("node", i+1, o.Port+i, "--membership", peers,
-			"--rack", fmt.Sprint("rack", i+1), "--host", fmt.Sprint("host", i+1), "--memory", fmt.Sprint(nodeMemory, "MiB")))
+			"--rack", fmt.Sprint("rack", i%racks+1), "--host", fmt.Sprint("host", i+1), "--memory", fmt.Sprint(nodeMemory, "MiB")))
 	}
 	return c
 }
@@ -174,7 +178,7 @@ func stop(signal syscall.Signal, processes ...*process) error {
 func (c *cluster) tool(args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	args = append(args, "--cluster", strings.Join(c.addresses(), ","))
+	args = slices.Concat(args[:1], []string{"--cluster", strings.Join(c.addresses(), ",")}, args[1:])
 	output, err := exec.CommandContext(ctx, c.binary, args...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("catena %s: %w: %s", args[0], err, output)

@@ -25,6 +25,9 @@ func (n *nemesis) deck() []step {
 	if n.load.options.Disk > 0 {
 		return []step{n.fillWithData, n.fillWithData, n.clutterOne, n.clutterAll, n.starve}
 	}
+	if n.load.options.Crashes {
+		return []step{n.crash, n.crash, n.flap, n.crashMost, n.blackout, n.blackout, n.blackoutTwice, n.longAbsence}
+	}
 	folders := []step{n.harmFiles, n.harmFiles, n.blackoutWithHarm, n.blackoutWithHarm,
 		n.loseService, n.rollBackService, n.loseServiceInRepair, n.loseServiceWithOldDisk, n.loseServiceAndDisks}
 	if n.load.options.Folders {
@@ -46,6 +49,9 @@ func (n *nemesis) deck() []step {
 // run deals the episodes like a deck of cards, until the time is up.
 func (n *nemesis) run(until time.Time) error {
 	episodes := n.deck()
+	if n.load.options.ThreeRacks && n.load.options.Disk == 0 {
+		episodes = append(episodes, slices.Repeat([]step{n.leaveOneRack}, 1+len(episodes)/4)...)
+	}
 	for {
 		for _, i := range n.random.Perm(len(episodes)) {
 			if time.Now().After(until) || n.ctx.Err() != nil {
@@ -343,13 +349,17 @@ func (n *nemesis) blackoutTwice() error {
 func (n *nemesis) blackoutWithAbsence() error {
 	nodes := n.choose(n.nodes, nodeCount)
 	away := nodes[0].name
-	goOn := n.attend(func(s shardStatus) bool { return s.Available },
-		func(s shardStatus) bool { return slices.Contains(s.RecoversWithout, away) }, "recover", "--without", away)
 	// The node may have logged writes that were in flight when the power went.
 	discard := n.attend(func(s shardStatus) bool { return s.Problem == "" },
 		func(s shardStatus) bool { return slices.Contains(s.KeptBy, away) }, "discard", away)
 	return steps(n.healed, n.send(syscall.SIGKILL, n.everyone()...), n.restart(100, slices.Concat(n.members, nodes[1:])...),
-		goOn, n.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), discard, n.healed)
+		n.goOnWithout(nodes[0]), n.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), discard, n.healed)
+}
+
+// goOnWithout ends the shards' wait for an absent node.
+func (n *nemesis) goOnWithout(away *process) step {
+	return n.attend(func(s shardStatus) bool { return s.Available },
+		func(s shardStatus) bool { return slices.Contains(s.RecoversWithout, away.name) }, "recover", "--without", away.name)
 }
 
 // attend runs a command whenever a shard's status calls for it, until all shards are done.
@@ -386,18 +396,40 @@ func (n *nemesis) blackoutWithLateNode() error {
 // leaveOne demands that nothing is acknowledged with fewer than --min-copies nodes.
 func (n *nemesis) leaveOne() error {
 	down := n.choose(n.nodes, nodeCount-1)
-	noWrites := func() error {
-		since := n.load.now()
+	return steps(n.send(syscall.SIGKILL, down[:2]...), n.wait(1000), n.send(syscall.SIGKILL, down[2:]...),
+		n.noWrites("with one node alive"), n.restart(300, down...))
+}
+
+// leaveOneRack demands that the two nodes of a rack acknowledge nothing by themselves, although they
+// are --min-copies. Then one node of a second rack must be enough, or the lone rack loses its disks.
+func (n *nemesis) leaveOneRack() error {
+	first := n.random.IntN(2)
+	lone := []*process{n.nodes[first], n.nodes[first+3]}
+	down := n.choose(without(n.nodes, lone), nodeCount-len(lone))
+	begin := []step{n.healed, n.send(syscall.SIGKILL, down[:2]...), n.serving("with f nodes down"), n.wait(2000),
+		n.send(syscall.SIGKILL, down[2]), n.noWrites("with one rack of three alive")}
+	if n.random.IntN(2) == 0 {
+		return steps(append(begin, n.restart(1, down[0]), n.serving("with one node of a second rack"), n.restart(300, down[1:]...))...)
+	}
+	return steps(append(begin, n.send(syscall.SIGKILL, lone...), wipe(lone...), n.restart(300, n.nodes...), n.healed)...)
+}
+
+// noWrites demands that no new write gets an outcome for some seconds.
+func (n *nemesis) noWrites(situation string) step {
+	return func() error {
+		since, tried := n.load.now(), 0
 		time.Sleep(3 * time.Second)
 		for _, c := range n.load.all() {
-			if c.Start > since && c.Kind != readCall && c.final() && !c.Reply.Replay {
-				return fmt.Errorf("a write was acknowledged with one node alive: %v", c)
+			if c.Start <= since || c.Kind == readCall {
+				continue
+			}
+			if tried++; c.final() && !c.Reply.Replay {
+				return fmt.Errorf("a write was acknowledged %s: %v", situation, c)
 			}
 		}
+		n.load.logf("none of %d writes was acknowledged %s", tried, situation)
 		return nil
 	}
-	return steps(n.send(syscall.SIGKILL, down[:2]...), n.wait(1000), n.send(syscall.SIGKILL, down[2:]...),
-		noWrites, n.restart(300, down...))
 }
 
 // prepare lets the processes' folders move on from old ones, and ends with whole chains.

@@ -73,6 +73,8 @@ func (w *worker) change(p *partition) op {
 		return unbounded(w.key(p, counterKeys), pick(w, []int64{math.MaxInt64, math.MinInt64}))
 	case n < 134:
 		return op{Kind: "add", Key: w.key(p, counterKeys), N: small - 10, Floor: -5, Ceiling: 60}
+	case n < 135:
+		return op{Kind: "spend", Key: w.key(p, counterKeys), N: math.MaxInt64}
 	case n < 146:
 		return op{Kind: "spend", Key: w.key(p, counterKeys), N: small}
 	case n < 168:

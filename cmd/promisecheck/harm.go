@@ -96,7 +96,7 @@ func (n *nemesis) chooseFile(dir string) (string, error) {
 		return "", err
 	}
 	kinds := slices.Sorted(maps.Keys(byKind))
-	for _, kind := range []string{".sst", ".log", "MANIFEST-"} {
+	for _, kind := range []string{".sst", ".log", ".draft", "MANIFEST-"} {
 		if byKind[kind] != nil {
 			kinds = append(kinds, slices.Repeat([]string{kind}, 6)...)
 		}

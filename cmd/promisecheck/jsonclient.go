@@ -64,9 +64,9 @@ func (j jsonRoute) send(ctx context.Context, c *call) {
 		c.Reply = reply{Outcome: "UNREADABLE", Op: -1, Message: string(text)}
 	case answer.Code != "" && status == http.StatusBadRequest:
 		c.Reply = reply{Outcome: invalid, Op: -1, Message: string(text)}
-	case answer.Code != "":
+	case answer.Code != "" && status != http.StatusOK:
 		c.Reply = reply{Outcome: answer.Outcome, Op: -1, Message: string(text)}
-	case status != statusOf[answer.Outcome]:
+	case answer.Code != "", status != statusOf[answer.Outcome]:
 		c.Reply = reply{Outcome: "WRONG_STATUS", Op: -1, Message: fmt.Sprint(status, " ", string(text))}
 	default:
 		answer.record(c)
@@ -154,15 +154,13 @@ func toJSON(ops []op) []object {
 		switch o.Kind {
 		case "put", "value_is":
 			fields[o.Kind] = string(expand(o.Value))
-		case "set_counter", "at_least", "at_most":
+		case "set_counter", "spend", "at_least", "at_most":
 			fields[o.Kind] = strconv.FormatInt(o.N, 10)
 		case "add":
 			fields["add"] = strconv.FormatInt(o.N, 10)
 			if o.Floor != math.MinInt64 {
 				fields["floor"], fields["ceiling"] = o.Floor, o.Ceiling
 			}
-		case "spend":
-			fields[o.Kind] = o.N
 		case "delete", "exists":
 			fields[o.Kind] = true
 		case "absent":

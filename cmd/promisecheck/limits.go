@@ -29,6 +29,7 @@ func (l *workload) checkLimits() error {
 	m.names()
 	m.sizes()
 	m.json(l.jsonAt(l.addresses[0]))
+	m.mistakes(l.clients[0], l.jsonAt(l.addresses[1%len(l.addresses)]), l.grpcAt(l.addresses[0]))
 	m.commit("a delete of the partition", applied, m.txn().ClearPartition())
 	return errors.Join(m.failures...)
 }
@@ -118,6 +119,10 @@ func (m *limits) json(route jsonRoute) {
 		{"/v1/commit", start + `, "id": "j", "opps": []}`, http.StatusBadRequest, `"message"`},
 		{"/v1/commit", start + `, "ops": [{"key": "k", "put": "v"}]}`, http.StatusBadRequest, invalid},
 		{"/v1/commit", start + `, "id": "j", "ops": [{"key": "k", "spend": -1}]}`, http.StatusBadRequest, "negative"},
+		{"/v1/commit", start + `, "id": "j", "ops": [{"key": "k"}]}`, http.StatusBadRequest, invalid},
+		{"/v1/commit", start + `, "id": "j", "ops": [{"delete_prefix": ""}]}`, http.StatusBadRequest, invalid},
+		{"/v1/commit", start + `, "id": "j", "ops": [{"delete_prefix_bytes": ""}]}`, http.StatusBadRequest, invalid},
+		{"/v1/commit", start + `, "id": "j", "ops": [{"clear_partition": false}]}`, http.StatusBadRequest, invalid},
 		{"/v1/commit", start + `, "id": "j", "ops": [{"key_bytes": "/w==", "put_bytes": "/gA="}]}`, http.StatusOK, applied},
 		{"/v1/commit", start + `, "id": "k", "ops": [{"key": "k", "add": -5, "floor": null}]}`, http.StatusBadRequest, "ops[0].floor"},
 		{"/v1/read", start + `, "get_bytes": ["/w=="]}`, http.StatusOK, `"/gA="`},

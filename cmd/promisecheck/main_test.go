@@ -10,11 +10,11 @@ import (
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runOwn(t, &options{Seed: 1, Duration: 20 * time.Second, Workers: 24, Pause: 30 * time.Millisecond, Archive: 16, Cuts: true})
+	runOwn(t, &options{Seed: 1, Duration: 20 * time.Second, Workers: 24, Pause: 30 * time.Millisecond, Archive: 16, Cuts: true, ThreeRacks: true})
 }
 
 func TestPromisesHoldForLargeValues(t *testing.T) {
-	runOwn(t, &options{Seed: 2, Duration: 10 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Large: 2, Burst: 100, Saves: 1, Crowds: 1})
+	runOwn(t, &options{Seed: 2, Duration: 10 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Large: 2, Burst: 100, Saves: 1, Crowds: 1, Forced: true})
 }
 
 func runOwn(t *testing.T, o *options) {

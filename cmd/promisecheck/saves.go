@@ -11,6 +11,8 @@ const (
 	savePartitions = 8 * shards
 	saveCount      = 32
 	savePrefix     = "s/"
+	// From this size in all, a write's values go to files beside the log.
+	drafted = 32 << 10
 )
 
 func (w *worker) saveKey() string { return fmt.Sprint(savePrefix, w.random.IntN(saveCount)) }
@@ -18,7 +20,7 @@ func (w *worker) saveKey() string { return fmt.Sprint(savePrefix, w.random.IntN(
 func (w *worker) saveValue() string {
 	size := 4096 + w.random.IntN(60<<10)
 	if w.chance(25) {
-		size = pick(w, []int{100, 4095, 4096, 4097})
+		size = pick(w, []int{100, 4095, 4096, 4097, drafted - 1, drafted, drafted + 1})
 	}
 	return fmt.Sprintf("v%d*%d", w.tags.Add(1), size)
 }
@@ -57,4 +59,16 @@ func (w *worker) stepSaves() {
 		read.Looks = []look{{Key: w.saveKey()}, {Key: w.saveKey()}}
 	}
 	w.do(w.route(), read, w.timeout())
+}
+
+// bytesPut returns the size of the values that c's first body puts, but for the smallest.
+func (c *call) bytesPut() (sum int) {
+	for _, b := range c.Bodies[:min(1, len(c.Bodies))] {
+		for _, o := range b.Ops {
+			if size, _ := sizeOf(o.Value); o.Kind == "put" {
+				sum += size
+			}
+		}
+	}
+	return sum
 }

@@ -1,0 +1,240 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/catena"
+)
+
+// forceRecoveries loses acknowledged writes in each way that an operator can.
+// No model could explain that, so it has partitions of its own and is not recorded.
+func (n *nemesis) forceRecoveries() error {
+	if !n.load.options.Forced {
+		return nil
+	}
+	var trails []*trail
+	for i := range 8 * shards {
+		trails = append(trails, &trail{client: n.load.clients[i%len(n.load.clients)].client,
+			partition: fmt.Sprint(n.load.prefix, "forced-", i), versions: map[catena.Version]bool{}})
+	}
+	ways := []string{"recover", "destroyed", "accept-loss", "rebuild-membership"}
+	for _, i := range n.random.Perm(len(ways)) {
+		if err := n.forceRecovery(ways[i], trails); err != nil {
+			return fmt.Errorf("a recovery forced by %s: %w", ways[i], err)
+		}
+	}
+	return nil
+}
+
+// forceRecovery brings f members of a chain back from old folders, and goes on without the
+// third, which alone has the newest writes. That one returns once the writes have been made again.
+func (n *nemesis) forceRecovery(way string, trails []*trail) error {
+	chain, err := n.chain()
+	if err != nil {
+		return err
+	}
+	absent, old := chain[0], chain[1:]
+	each := func(f func(*trail, context.Context) error) step {
+		return func() error {
+			ctx, cancel := context.WithTimeout(n.ctx, patience)
+			defer cancel()
+			var group errgroup.Group
+			for _, t := range trails {
+				group.Go(func() error { return f(t, ctx) })
+			}
+			return group.Wait()
+		}
+	}
+	var lost []*trail
+	findLost := func() error {
+		lost = slices.DeleteFunc(slices.Clone(trails), func(t *trail) bool { return !t.lost })
+		n.load.logf("%s lost writes in %d partitions", way, len(lost))
+		if len(lost) == 0 {
+			return errors.New("the run proves too little: no write was lost")
+		}
+		return nil
+	}
+	kept := func() error { return n.keptBy(absent, lost) }
+	loseService := func() error { return nil }
+	if way == "rebuild-membership" {
+		loseService = wipe(n.members...)
+	}
+	return steps(each((*trail).begin), n.keepCopies(old...), each((*trail).extend), n.healed,
+		n.send(syscall.SIGKILL, n.everyone()...), rollBack(old...), loseService, n.restart(50, without(n.everyone(), chain[:1])...),
+		n.force(way, absent), n.serving("after "+way), each((*trail).redo), findLost,
+		n.restart(1, absent), kept, n.wait(2000), n.send(syscall.SIGKILL, absent), n.restart(1, absent), n.serving("beside a kept copy"), kept,
+		n.discardKept, each((*trail).checkGuards))
+}
+
+// force gives the operator's word that the shards are to go on without a node.
+func (n *nemesis) force(way string, absent *process) step {
+	switch way {
+	case "recover":
+		return n.goOnWithout(absent)
+	case "destroyed":
+		return n.order(way, absent)
+	case "rebuild-membership":
+		return n.rebuild("--destroyed", []*process{absent})
+	}
+	return func() error {
+		accepted := map[int]bool{}
+		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+			s, err := n.status()
+			if err != nil || !s.Current {
+				continue
+			}
+			if !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !s.Available }) {
+				return nil
+			}
+			for id, shard := range s.Shards {
+				if slices.Contains(shard.RecoversWithout, absent.name) && !accepted[id] {
+					_, err := n.tool(way, fmt.Sprint(id))
+					accepted[id] = err == nil
+					n.load.logf("%s %d: %v", way, id, err)
+				}
+			}
+		}
+		text, _ := n.tool("status") // an error's text is as good
+		return fmt.Errorf("the shards did not recover:\n%s", text)
+	}
+}
+
+// keptBy demands that the status names p as the keeper of a copy, and that its folder has the lost saves.
+func (n *nemesis) keptBy(p *process, lost []*trail) error {
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		s, err := n.status()
+		if err == nil && s.Current && slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return slices.Contains(s.KeptBy, p.name) }) &&
+			slices.ContainsFunc(s.Nodes, func(l processStatus) bool { return l.PID == p.command.Process.Pid && l.State != "down" }) {
+			break
+		}
+		if time.Now().After(deadline) {
+			text, _ := n.tool("status") // an error's text is as good
+			return fmt.Errorf("%v has the only copy of acknowledged writes, but no alarm says so:\n%s", p, text)
+		}
+	}
+	// Frozen, it cannot move a value from a file that is yet to be searched to one that has been.
+	signalAll(syscall.SIGSTOP, p)
+	defer signalAll(syscall.SIGCONT, p)
+	time.Sleep(30 * time.Millisecond) // for system calls in progress
+	folder, missing := os.DirFS(p.dir), slices.Clone(lost)
+	err := fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := fs.ReadFile(folder, name)
+		missing = slices.DeleteFunc(missing, func(t *trail) bool { return bytes.Contains(content, t.doomedSave) })
+		return err
+	})
+	if err == nil && len(missing) > 0 {
+		err = fmt.Errorf("no file of %v still has the last save of %s, or of %d more", p, missing[0].partition, len(missing)-1)
+	}
+	return err
+}
+
+// A trail is the writes to one partition through all forced recoveries.
+type trail struct {
+	client    *catena.Client
+	partition string
+	// versions are all that a write was ever answered with, lost or not.
+	versions map[catena.Version]bool
+	// safe is the version of the last write before the old folders were copied.
+	safe catena.Version
+	// doomed are guards on each state since then, and doomedSave is the last save.
+	doomed     []catena.Condition
+	doomedSave []byte
+	newest     catena.Version
+	lost       bool
+	// stale are the guards that have seen a lost write.
+	stale []catena.Condition
+}
+
+const (
+	trailKey    = "t/step"
+	trailLength = 4
+)
+
+// write commits the step's value, which is the same in every round, so that only versions tell the rounds apart.
+func (t *trail) write(ctx context.Context, step int, save []byte) (catena.Version, error) {
+	txn := catena.NewTxn(t.partition).WithID(catena.NamedID(fmt.Sprint(len(t.versions)))).Put(trailKey, fmt.Append(nil, step))
+	if save != nil {
+		txn.Put("save", save)
+	}
+	result, err := t.client.Commit(ctx, txn)
+	if err == nil && t.versions[result.Version] {
+		err = fmt.Errorf("%s was given the version %d twice", t.partition, result.Version)
+	}
+	t.versions[result.Version] = true
+	return result.Version, err
+}
+
+func (t *trail) begin(ctx context.Context) (err error) {
+	t.safe, err = t.write(ctx, -1, nil)
+	return err
+}
+
+// extend makes the writes that may be lost, and notes the guards of a reader of each.
+func (t *trail) extend(ctx context.Context) (err error) {
+	t.doomed = nil
+	for step := range trailLength {
+		// A save is random to the last bit, so that it lies in its file as it is.
+		t.doomedSave = make([]byte, drafted+4096)
+		_, _ = rand.Read(t.doomedSave)
+		if t.newest, err = t.write(ctx, step, t.doomedSave); err != nil {
+			return err
+		}
+		span := catena.Prefix(trailKey)
+		snapshot, err := t.client.Read(ctx, catena.NewQuery(t.partition).Scan(span, 0))
+		if err != nil {
+			return err
+		}
+		t.doomed = append(t.doomed, catena.VersionIs(trailKey, t.newest), catena.RangeUnchanged(span, snapshot.Pages[0].Digest))
+	}
+	return nil
+}
+
+// redo finds out whether the writes were lost, and makes them again. At no step may a lost state come back.
+func (t *trail) redo(ctx context.Context) error {
+	value, err := t.client.Get(ctx, t.partition, trailKey)
+	if err != nil {
+		return err
+	}
+	if t.lost = value.Version != t.newest; t.lost {
+		if value.Version != t.safe {
+			return fmt.Errorf("%s came back at version %d, but its copies had %d or %d", t.partition, value.Version, t.safe, t.newest)
+		}
+		t.stale = append(t.stale, t.doomed...)
+	}
+	for step := range trailLength {
+		if _, err := t.write(ctx, step, nil); err != nil {
+			return err
+		}
+		if err := t.checkGuards(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkGuards demands that each guard that saw a lost write is a conflict, in a read and in a commit.
+func (t *trail) checkGuards(ctx context.Context) error {
+	for _, guard := range t.stale {
+		_, read := t.client.Read(ctx, catena.NewQuery(t.partition).Guard(guard).Get(trailKey))
+		_, commit := t.client.Commit(ctx, catena.NewTxn(t.partition).Guard(guard).Delete(trailKey))
+		if !errors.Is(read, catena.ErrConflict) || !errors.Is(commit, catena.ErrConflict) {
+			return fmt.Errorf("in %s, a guard that saw a lost write is no conflict: a read gave %v, and a commit %v",
+				t.partition, replyOf(catena.Result{}, read), replyOf(catena.Result{}, commit))
+		}
+	}
+	return nil
+}
