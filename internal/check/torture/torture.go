@@ -31,7 +31,7 @@ import (
 type Options struct {
 	Short        bool          `help:"Run the small version that go test runs."`
 	Trial        string        `help:"Run only the scenario's trial of this name."`
-	Kestrel      bool          `help:"Run disk-stall or join on the data and traffic of catena bench kestrel."`
+	Kestrel      bool          `help:"Run disk-stall, join or power-loss on the data and traffic of catena bench kestrel."`
 	Seed         uint64        `default:"1" help:"Seed for the choice of faults and calls."`
 	Rate         float64       `help:"Trades a second (default: half of the peak, which is measured first)."`
 	Duration     time.Duration `default:"30m" help:"Length of the scenario mixed, and of the trials of slow that have no faulty node."`
@@ -74,7 +74,7 @@ var Scenarios = []Scenario{
 }
 
 // onKestrel has the trial that replaces a scenario's own under Options.Kestrel.
-var onKestrel = map[string]func(*Options) []trial{"disk-stall": diskStallOnKestrel, "join": joinOnKestrel}
+var onKestrel = map[string]func(*Options) []trial{"disk-stall": diskStallOnKestrel, "join": joinOnKestrel, "power-loss": powerLossOnKestrel}
 
 // trial is one cluster's life. Zero fields take defaults.
 type trial struct {

@@ -43,7 +43,7 @@ func TestBadOptionsAreNamed(t *testing.T) {
 	}{
 		{"earthquake", Options{}, `no scenario "earthquake"`},
 		{"disk-stall", Options{Trial: "warm"}, `no trial "warm", only ["cached" "cold" "no-spare" "erasing"]`},
-		{"crash", Options{Kestrel: true}, `only for the scenarios ["disk-stall" "join"]`},
+		{"crash", Options{Kestrel: true}, `only for the scenarios ["disk-stall" "join" "power-loss"]`},
 		{"crash", Options{Rate: -1}, "--rate"},
 	} {
 		if err := Run(t.Context(), c.scenario, c.options, io.Discard); err == nil || !strings.Contains(err.Error(), c.want) {
