@@ -349,35 +349,46 @@ func (n *nemesis) blackoutTwice() error {
 func (n *nemesis) blackoutWithAbsence() error {
 	nodes := n.choose(n.nodes, nodeCount)
 	away := nodes[0].name
+	goOn := n.attend(func(s shardStatus) bool { return s.Available },
+		func(s shardStatus) bool { return slices.Contains(s.RecoversWithout, away) }, "recover", "--without", away)
 	// The node may have logged writes that were in flight when the power went.
 	discard := n.attend(func(s shardStatus) bool { return s.Problem == "" },
 		func(s shardStatus) bool { return slices.Contains(s.KeptBy, away) }, "discard", away)
 	return steps(n.healed, n.send(syscall.SIGKILL, n.everyone()...), n.restart(100, slices.Concat(n.members, nodes[1:])...),
-		n.goOnWithout(nodes[0]), n.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), discard, n.healed)
+		n.awaitDown(nodes[0]), goOn, n.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), discard, n.healed)
 }
 
-// goOnWithout ends the shards' wait for an absent node.
-func (n *nemesis) goOnWithout(away *process) step {
-	return n.attend(func(s shardStatus) bool { return s.Available },
-		func(s shardStatus) bool { return slices.Contains(s.RecoversWithout, away.name) }, "recover", "--without", away.name)
+// awaitDown waits until the service has missed p. A new leader at first reports the chains as they were.
+func (n *nemesis) awaitDown(p *process) step {
+	return func() error {
+		return n.awaitStatus(p.name+" is down", func(s status) bool {
+			return slices.ContainsFunc(s.Nodes, func(l processStatus) bool { return l.Name == p.name && l.State == "down" })
+		})
+	}
+}
+
+// awaitStatus waits for a current status for which holds is true.
+func (n *nemesis) awaitStatus(what string, holds func(status) bool) error {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if s, err := n.status(); err == nil && s.Current && holds(s) {
+			return nil
+		}
+	}
+	text, _ := n.tool("status") // an error's text is as good
+	return fmt.Errorf("waited %v until %s:\n%s", patience, what, text)
 }
 
 // attend runs a command whenever a shard's status calls for it, until all shards are done.
 func (n *nemesis) attend(done, callsForIt func(shardStatus) bool, command ...string) step {
 	return func() error {
-		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-			s, err := n.status()
-			switch {
-			case err != nil || !s.Current:
-			case slices.ContainsFunc(s.Shards, callsForIt):
+		return n.awaitStatus(fmt.Sprint("the shards settle with ", command), func(s status) bool {
+			if slices.ContainsFunc(s.Shards, callsForIt) {
 				_, err := n.tool(command...)
 				n.load.logf("%v: %v", command, err)
-			case !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !done(s) }):
-				return nil
+				return false
 			}
-		}
-		text, _ := n.tool("status") // an error's text is as good
-		return fmt.Errorf("the shards did not settle with %v:\n%s", command, text)
+			return !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !done(s) })
+		})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -70,65 +71,63 @@ func (n *nemesis) forceRecovery(way string, trails []*trail) error {
 	if way == "rebuild-membership" {
 		loseService = wipe(n.members...)
 	}
-	return steps(each((*trail).begin), n.keepCopies(old...), each((*trail).extend), n.healed,
+	return steps(each((*trail).begin), n.keepCopies(old...), n.healed, each((*trail).extend), n.healed,
 		n.send(syscall.SIGKILL, n.everyone()...), rollBack(old...), loseService, n.restart(50, without(n.everyone(), chain[:1])...),
 		n.force(way, absent), n.serving("after "+way), each((*trail).redo), findLost,
 		n.restart(1, absent), kept, n.wait(2000), n.send(syscall.SIGKILL, absent), n.restart(1, absent), n.serving("beside a kept copy"), kept,
 		n.discardKept, each((*trail).checkGuards))
 }
 
-// force gives the operator's word that the shards are to go on without a node.
+// force gives the operator's word that the shards are to go on without a node. If a chain changed
+// after the folders were copied, other nodes may prove the loss, and then only accept-loss will do.
 func (n *nemesis) force(way string, absent *process) step {
+	first := n.awaitDown(absent)
 	switch way {
-	case "recover":
-		return n.goOnWithout(absent)
 	case "destroyed":
-		return n.order(way, absent)
+		first = n.order(way, absent)
 	case "rebuild-membership":
-		return n.rebuild("--destroyed", []*process{absent})
+		first = n.rebuild("--destroyed", []*process{absent})
 	}
 	return func() error {
+		if err := first(); err != nil {
+			return err
+		}
+		// Each accept-loss begins the shard's recovery anew, so it is given once.
 		accepted := map[int]bool{}
-		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-			s, err := n.status()
-			if err != nil || !s.Current {
-				continue
-			}
-			if !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !s.Available }) {
-				return nil
-			}
+		return n.awaitStatus("the shards recover", func(s status) bool {
 			for id, shard := range s.Shards {
-				if slices.Contains(shard.RecoversWithout, absent.name) && !accepted[id] {
-					_, err := n.tool(way, fmt.Sprint(id))
+				switch waits := slices.Contains(shard.RecoversWithout, absent.name); {
+				case accepted[id]:
+				case waits && way == "recover":
+					_, err := n.tool(way, "--without", absent.name)
+					n.load.logf("recover --without %v: %v", absent, err)
+					return false
+				case waits && way == "accept-loss", strings.Contains(shard.Problem, "accept the loss"):
+					_, err := n.tool("accept-loss", fmt.Sprint(id))
+					n.load.logf("accept-loss %d: %v", id, err)
 					accepted[id] = err == nil
-					n.load.logf("%s %d: %v", way, id, err)
 				}
 			}
-		}
-		text, _ := n.tool("status") // an error's text is as good
-		return fmt.Errorf("the shards did not recover:\n%s", text)
+			return !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !s.Available })
+		})
 	}
 }
 
 // keptBy demands that the status names p as the keeper of a copy, and that its folder has the lost saves.
 func (n *nemesis) keptBy(p *process, lost []*trail) error {
-	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		s, err := n.status()
-		if err == nil && s.Current && slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return slices.Contains(s.KeptBy, p.name) }) &&
-			slices.ContainsFunc(s.Nodes, func(l processStatus) bool { return l.PID == p.command.Process.Pid && l.State != "down" }) {
-			break
-		}
-		if time.Now().After(deadline) {
-			text, _ := n.tool("status") // an error's text is as good
-			return fmt.Errorf("%v has the only copy of acknowledged writes, but no alarm says so:\n%s", p, text)
-		}
+	err := n.awaitStatus(p.name+" is said to keep the only copy of acknowledged writes", func(s status) bool {
+		return slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return slices.Contains(s.KeptBy, p.name) }) &&
+			slices.ContainsFunc(s.Nodes, func(l processStatus) bool { return l.PID == p.command.Process.Pid && l.State != "down" })
+	})
+	if err != nil {
+		return err
 	}
 	// Frozen, it cannot move a value from a file that is yet to be searched to one that has been.
 	signalAll(syscall.SIGSTOP, p)
 	defer signalAll(syscall.SIGCONT, p)
 	time.Sleep(30 * time.Millisecond) // for system calls in progress
 	folder, missing := os.DirFS(p.dir), slices.Clone(lost)
-	err := fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -148,12 +147,11 @@ type trail struct {
 	partition string
 	// versions are all that a write was ever answered with, lost or not.
 	versions map[catena.Version]bool
-	// safe is the version of the last write before the old folders were copied.
-	safe catena.Version
-	// doomed are guards on each state since then, and doomedSave is the last save.
-	doomed     []catena.Condition
+	// round has the version of the last write before the old folders were copied, and of each since.
+	round []catena.Version
+	// doomed has the guards on each of those later states, and doomedSave is the last save.
+	doomed     [][]catena.Condition
 	doomedSave []byte
-	newest     catena.Version
 	lost       bool
 	// stale are the guards that have seen a lost write.
 	stale []catena.Condition
@@ -178,19 +176,20 @@ func (t *trail) write(ctx context.Context, step int, save []byte) (catena.Versio
 	return result.Version, err
 }
 
-func (t *trail) begin(ctx context.Context) (err error) {
-	t.safe, err = t.write(ctx, -1, nil)
+func (t *trail) begin(ctx context.Context) error {
+	version, err := t.write(ctx, -1, nil)
+	t.round, t.doomed = []catena.Version{version}, nil
 	return err
 }
 
 // extend makes the writes that may be lost, and notes the guards of a reader of each.
-func (t *trail) extend(ctx context.Context) (err error) {
-	t.doomed = nil
+func (t *trail) extend(ctx context.Context) error {
 	for step := range trailLength {
 		// A save is random to the last bit, so that it lies in its file as it is.
 		t.doomedSave = make([]byte, drafted+4096)
 		_, _ = rand.Read(t.doomedSave)
-		if t.newest, err = t.write(ctx, step, t.doomedSave); err != nil {
+		version, err := t.write(ctx, step, t.doomedSave)
+		if err != nil {
 			return err
 		}
 		span := catena.Prefix(trailKey)
@@ -198,7 +197,8 @@ func (t *trail) extend(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		t.doomed = append(t.doomed, catena.VersionIs(trailKey, t.newest), catena.RangeUnchanged(span, snapshot.Pages[0].Digest))
+		t.round = append(t.round, version)
+		t.doomed = append(t.doomed, []catena.Condition{catena.VersionIs(trailKey, version), catena.RangeUnchanged(span, snapshot.Pages[0].Digest)})
 	}
 	return nil
 }
@@ -209,12 +209,11 @@ func (t *trail) redo(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if t.lost = value.Version != t.newest; t.lost {
-		if value.Version != t.safe {
-			return fmt.Errorf("%s came back at version %d, but its copies had %d or %d", t.partition, value.Version, t.safe, t.newest)
-		}
-		t.stale = append(t.stale, t.doomed...)
+	survived := slices.Index(t.round, value.Version)
+	if survived < 0 {
+		return fmt.Errorf("%s came back at version %d, but its copies had one of %d", t.partition, value.Version, t.round)
 	}
+	t.lost, t.stale = survived < trailLength, append(t.stale, slices.Concat(t.doomed[survived:]...)...)
 	for step := range trailLength {
 		if _, err := t.write(ctx, step, nil); err != nil {
 			return err
