@@ -128,7 +128,8 @@ func (n *nemesis) keptBy(p *process, lost []*trail) error {
 	time.Sleep(30 * time.Millisecond) // for system calls in progress
 	folder, missing := os.DirFS(p.dir), slices.Clone(lost)
 	err = fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		// What is in a spare file is about to be overwritten.
+		if err != nil || entry.IsDir() || strings.HasPrefix(name, "spare/") {
 			return err
 		}
 		content, err := fs.ReadFile(folder, name)

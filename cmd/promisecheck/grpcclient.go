@@ -33,8 +33,7 @@ func (g grpcRoute) send(ctx context.Context, c *call) {
 }
 
 func exchange[In, Out proto.Message](ctx context.Context, c *call, request In, method func(context.Context, In) (Out, error)) {
-	if err := protojson.Unmarshal([]byte(show(requestOf(c))), request); err != nil {
-		c.Reply = reply{Outcome: "NOT_IN_SCHEMA", Op: -1, Message: err.Error()}
+	if !encode(c, requestOf(c), request) {
 		return
 	}
 	success, err := method(ctx, request)
@@ -49,14 +48,28 @@ func exchange[In, Out proto.Message](ctx context.Context, c *call, request In, m
 		}
 		return
 	}
+	recordMessage(c, response, func(outcome string) bool { return code == codeOf[outcome] })
+}
+
+// encode fills in a message from its JSON form, or else ends c.
+func encode(c *call, fields object, message proto.Message) bool {
+	err := protojson.Unmarshal([]byte(show(fields)), message)
+	if err != nil {
+		c.Reply = reply{Outcome: "NOT_IN_SCHEMA", Op: -1, Message: err.Error()}
+	}
+	return err == nil
+}
+
+// recordMessage takes a response as c's reply, if the way in which it came fits its outcome.
+func recordMessage(c *call, response proto.Message, fits func(outcome string) bool) {
 	var answer jsonReply
 	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(response)
 	if err != nil || json.Unmarshal(text, &answer) != nil {
 		c.Reply = reply{Outcome: "UNREADABLE", Op: -1, Message: fmt.Sprint(response)}
 		return
 	}
-	if code != codeOf[answer.Outcome] {
-		c.Reply = reply{Outcome: "WRONG_STATUS", Op: -1, Message: fmt.Sprint(code, " ", response)}
+	if !fits(answer.Outcome) {
+		c.Reply = reply{Outcome: "WRONG_STATUS", Op: -1, Message: fmt.Sprint(response)}
 		return
 	}
 	answer.record(c)

@@ -29,7 +29,7 @@ func (l *workload) checkLimits() error {
 	m.names()
 	m.sizes()
 	m.json(l.jsonAt(l.addresses[0]))
-	m.mistakes(l.clients[0], l.jsonAt(l.addresses[1%len(l.addresses)]), l.grpcAt(l.addresses[0]))
+	m.mistakes(l.clients[0], l.jsonAt(l.addresses[1%len(l.addresses)]), l.grpcAt(l.addresses[0]), l.bundles[0], l.bundles[1])
 	m.commit("a delete of the partition", applied, m.txn().ClearPartition())
 	return errors.Join(m.failures...)
 }

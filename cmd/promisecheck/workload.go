@@ -44,6 +44,8 @@ type workload struct {
 	http       *http.Client
 	http2      *http.Client
 	clients    []goRoute
+	bundles    []*bundleRoute
+	endBundles context.CancelFunc
 	partitions []*partition
 	archive    []*partition // those of partitions that follow the busy ones
 	large      []*partition // this and the next three are also among partitions
@@ -75,6 +77,11 @@ func newWorkload(o *options, h *history, addresses []string, window time.Duratio
 			return nil, err
 		}
 		l.clients = append(l.clients, route)
+	}
+	life, end := context.WithCancel(context.Background())
+	l.endBundles = end
+	for i := range 2 * len(addresses) {
+		l.bundles = append(l.bundles, &bundleRoute{grpcRoute: l.grpcAt(addresses[i/2]), streams: i%2 == 1, history: h, life: life})
 	}
 	for i := range busyPartitions + max(0, o.Archive)*archivePartitionsPerMiB {
 		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, i), receipts: i%2 == 0, archived: i >= busyPartitions})
@@ -122,6 +129,7 @@ func (l *workload) close() {
 	for _, route := range l.clients {
 		route.client.Close()
 	}
+	l.endBundles()
 	l.http.CloseIdleConnections()
 	l.http2.CloseIdleConnections()
 }
@@ -193,6 +201,9 @@ func (w *worker) route() route {
 	if w.chance(15) {
 		return w.grpcAt(pick(w, w.addresses))
 	}
+	if w.chance(15) {
+		return pick(w, w.bundles)
+	}
 	return pick(w, w.clients)
 }
 
@@ -245,6 +256,8 @@ func (w *worker) callOn(p *partition) {
 		w.revisit()
 	case n < 64:
 		w.scanWhole(p, w.scan(p), w.timeout())
+	case n < 67:
+		w.bundle()
 	default:
 		w.read(w.route(), p)
 	}
