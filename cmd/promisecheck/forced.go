@@ -31,12 +31,19 @@ func (n *nemesis) forceRecoveries() error {
 	}
 	ways := []string{"recover", "destroyed", "accept-loss", "rebuild-membership"}
 	for _, i := range n.random.Perm(len(ways)) {
-		if err := n.forceRecovery(ways[i], trails); err != nil {
+		// A chain can move off the chosen nodes before the blackout, and then nothing is lost.
+		err := errNothingLost
+		for try := 0; try < 3 && errors.Is(err, errNothingLost); try++ {
+			err = n.forceRecovery(ways[i], trails)
+		}
+		if err != nil {
 			return fmt.Errorf("a recovery forced by %s: %w", ways[i], err)
 		}
 	}
 	return nil
 }
+
+var errNothingLost = errors.New("the run proves too little: no write was lost")
 
 // forceRecovery brings f members of a chain back from old folders, and goes on without the
 // third, which alone has the newest writes. That one returns once the writes have been made again.
@@ -62,7 +69,7 @@ func (n *nemesis) forceRecovery(way string, trails []*trail) error {
 		lost = slices.DeleteFunc(slices.Clone(trails), func(t *trail) bool { return !t.lost })
 		n.load.logf("%s lost writes in %d partitions", way, len(lost))
 		if len(lost) == 0 {
-			return errors.New("the run proves too little: no write was lost")
+			return steps(n.restart(1, absent), n.healed, func() error { return errNothingLost })
 		}
 		return nil
 	}
@@ -230,7 +237,12 @@ func (t *trail) redo(ctx context.Context) error {
 func (t *trail) checkGuards(ctx context.Context) error {
 	for _, guard := range t.stale {
 		_, read := t.client.Read(ctx, catena.NewQuery(t.partition).Guard(guard).Get(trailKey))
-		_, commit := t.client.Commit(ctx, catena.NewTxn(t.partition).Guard(guard).Delete(trailKey))
+		txn := catena.NewTxn(t.partition).WithID(catena.NamedID(rand.Text())).Guard(guard).Delete(trailKey)
+		_, commit := t.client.Commit(ctx, txn)
+		// A conflict that follows a lost attempt is reported as unknown. The ID tells if that attempt was applied.
+		for errors.Is(commit, catena.ErrUnknown) && ctx.Err() == nil {
+			_, commit = t.client.Commit(ctx, txn)
+		}
 		if !errors.Is(read, catena.ErrConflict) || !errors.Is(commit, catena.ErrConflict) {
 			return fmt.Errorf("in %s, a guard that saw a lost write is no conflict: a read gave %v, and a commit %v",
 				t.partition, replyOf(catena.Result{}, read), replyOf(catena.Result{}, commit))

@@ -86,8 +86,11 @@ func (n *nemesis) chooseFile(dir string) (string, error) {
 			return err
 		}
 		kind := strings.Trim(filepath.Base(name), "0123456789")
-		if strings.HasPrefix(name, "log/") {
+		switch filepath.Dir(name) {
+		case "log":
 			kind = filepath.Ext(name)
+		case "spare":
+			kind = "spare"
 		}
 		byKind[kind] = append(byKind[kind], name)
 		return nil
