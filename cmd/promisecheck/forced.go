@@ -239,11 +239,13 @@ func (t *trail) checkGuards(ctx context.Context) error {
 		_, read := t.client.Read(ctx, catena.NewQuery(t.partition).Guard(guard).Get(trailKey))
 		txn := catena.NewTxn(t.partition).WithID(catena.NamedID(rand.Text())).Guard(guard).Delete(trailKey)
 		_, commit := t.client.Commit(ctx, txn)
-		// A conflict that follows a lost attempt is reported as unknown. The ID tells if that attempt was applied.
-		for errors.Is(commit, catena.ErrUnknown) && ctx.Err() == nil {
-			_, commit = t.client.Commit(ctx, txn)
+		stopped := errors.Is(commit, catena.ErrConflict)
+		// A conflict that follows a lost attempt is reported as unknown. Resolve tells whether that attempt was applied.
+		if errors.Is(commit, catena.ErrUnknown) {
+			_, commit = t.client.Resolve(ctx, t.partition, txn.ID())
+			stopped = replyOf(catena.Result{}, commit).Reason == cancelled
 		}
-		if !errors.Is(read, catena.ErrConflict) || !errors.Is(commit, catena.ErrConflict) {
+		if !errors.Is(read, catena.ErrConflict) || !stopped {
 			return fmt.Errorf("in %s, a guard that saw a lost write is no conflict: a read gave %v, and a commit %v",
 				t.partition, replyOf(catena.Result{}, read), replyOf(catena.Result{}, commit))
 		}
