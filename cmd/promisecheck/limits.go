@@ -125,6 +125,8 @@ func (m *limits) json(route jsonRoute) {
 		{"/v1/commit", start + `, "id": "j", "ops": [{"clear_partition": false}]}`, http.StatusBadRequest, invalid},
 		{"/v1/commit", start + `, "id": "j", "ops": [{"key_bytes": "/w==", "put_bytes": "/gA="}]}`, http.StatusOK, applied},
 		{"/v1/commit", start + `, "id": "k", "ops": [{"key": "k", "add": -5, "floor": null}]}`, http.StatusBadRequest, "ops[0].floor"},
+		{"/v1/batch", `{"calls": [{"commit": ` + start + `, "id": "l", "ops": [{"key": "k", "spend": -1}]}}]}`, http.StatusOK, `"failure":{"outcome":"INVALID"`},
+		{"/v1/batch", `{"calls": [{"commit": ` + start + `, "id": "l", "ops": [{"key": "k", "spend": 1}]}}]}`, http.StatusOK, `"failure":{"outcome":"REFUSED"`},
 		{"/v1/read", start + `, "get_bytes": ["/w=="]}`, http.StatusOK, `"/gA="`},
 		{"/v1/commit", start + `, "id": "k", "ops": [{"key": "k", "add": "9007199254740993"}]}`, http.StatusOK, `"9007199254740993"`},
 	} {
