@@ -97,6 +97,15 @@ func BenchmarkReadAsync(b *testing.B) {
 	})
 }
 
+func BenchmarkSaveAsync(b *testing.B) {
+	c, realms := benchClient(b)
+	save := make([]byte, 52_000)
+	closedLoop(b, 16, func(next func(error)) func() error {
+		txn, done := NewTxn(realms[rand.IntN(len(realms))]).Put("p123/save", save), func(_ Result, err error) { next(err) }
+		return func() error { return c.CommitAsync(context.Background(), txn, done) }
+	})
+}
+
 func BenchmarkCommit(b *testing.B) {
 	for _, callers := range []int{1, 4096} {
 		b.Run(fmt.Sprint("callers=", callers), func(b *testing.B) {

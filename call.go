@@ -27,13 +27,24 @@ type call struct {
 	values   []Value
 }
 
-// maxPooledRequest keeps a large value's buffer from serving small calls for good.
-const maxPooledRequest = 16 << 10
+// Calls are reused with their buffers. Large ones have a pool of their own, or
+// every small call would come to hold a large buffer. The largest are not kept.
+const (
+	maxSmallRequest = 16 << 10
+	maxLargeRequest = 256 << 10
+)
 
-var calls sync.Pool
+var smallCalls, largeCalls sync.Pool
 
-func newCall() *call {
-	if k, ok := calls.Get().(*call); ok {
+func poolFor(size int) *sync.Pool {
+	if size > maxSmallRequest {
+		return &largeCalls
+	}
+	return &smallCalls
+}
+
+func newCall(b *body) *call {
+	if k, ok := poolFor(len(b.guards) + len(b.ops)).Get().(*call); ok {
 		return k
 	}
 	k := &call{finished: make(chan struct{}, 1)}
@@ -42,12 +53,12 @@ func newCall() *call {
 }
 
 func (k *call) release() {
-	if cap(k.Request) > maxPooledRequest {
+	if cap(k.Request) > maxLargeRequest {
 		k.Request = nil
 	}
 	clear(k.values)
 	*k = call{Call: dispatch.Call{Request: k.Request[:0], Finish: k.Finish}, finished: k.finished, counters: k.counters[:0], values: k.values[:0]}
-	calls.Put(k)
+	poolFor(cap(k.Request)).Put(k)
 }
 
 func (k *call) isRead() bool { return k.Kind == wire.KindRead }

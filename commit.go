@@ -28,7 +28,7 @@ func (c *Client) Commit(ctx context.Context, t *Txn) (Result, error) {
 // If it returns an error, such as ErrRetryable for a full queue, nothing was
 // sent and done is not called. Calls in progress together run in any order.
 func (c *Client) CommitAsync(ctx context.Context, t *Txn, done func(Result, error)) error {
-	k := newCall()
+	k := newCall(&t.body)
 	k.onResult = done
 	return c.startWrite(ctx, k, t, t.kind())
 }
@@ -52,11 +52,11 @@ func (t *Txn) kind() wire.Kind {
 }
 
 func (c *Client) write(ctx context.Context, t *Txn, kind wire.Kind) (Result, error) {
-	k := newCall()
+	k := newCall(&t.body)
 	if err := c.startWrite(ctx, k, t, kind); err != nil {
 		return Result{}, err
 	}
-	<-k.finished
+	c.dispatcher.Await(ctx, k.finished)
 	defer k.release()
 	result, err := k.result()
 	result.Counters = append([]int64(nil), result.Counters...)

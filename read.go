@@ -11,11 +11,11 @@ import (
 
 // Read answers q from one linearizable snapshot. It retries as Commit does.
 func (c *Client) Read(ctx context.Context, q *Query) (Snapshot, error) {
-	k := newCall()
+	k := newCall(&q.body)
 	if err := c.startRead(ctx, k, q); err != nil {
 		return Snapshot{}, err
 	}
-	<-k.finished
+	c.dispatcher.Await(ctx, k.finished)
 	defer k.release()
 	// A value that the caller keeps must not pin the connection's whole buffer.
 	k.Reply = bytes.Clone(k.Reply)
@@ -27,7 +27,7 @@ func (c *Client) Read(ctx context.Context, q *Query) (Snapshot, error) {
 // ReadAsync starts a Read, under the rules of CommitAsync. The slices in the
 // Snapshot are valid only until done returns.
 func (c *Client) ReadAsync(ctx context.Context, q *Query, done func(Snapshot, error)) error {
-	k := newCall()
+	k := newCall(&q.body)
 	k.onSnapshot = done
 	return c.startRead(ctx, k, q)
 }

@@ -28,6 +28,9 @@ type Call struct {
 	deadline instant
 	// halfTime is halfway from the start of the call to its deadline.
 	halfTime instant
+	sentAt   instant
+	// polled says that only a tick can tell whether the context has ended.
+	polled bool
 }
 
 // Failure is why a call ended without a final answer.
@@ -62,7 +65,23 @@ func (d *Dispatcher) Start(ctx context.Context, partition string, k *Call, now t
 	}
 	wait = min(wait, maxWait)
 	k.ctx, k.deadline, k.halfTime = ctx, at+wait, at+wait/2
+	k.polled = !k.Blocking && ctx.Done() != nil
 	return d.enqueue(partition, k, at)
+}
+
+// Await returns when a blocking call's Finish has sent on finished. It watches
+// the context meanwhile, which spares the watcher its ticks.
+func (d *Dispatcher) Await(ctx context.Context, finished <-chan struct{}) {
+	if cancelled := ctx.Done(); cancelled != nil {
+		select {
+		case <-finished:
+			return
+		case <-cancelled:
+			now := d.now()
+			d.watcher.tickBy(now, now)
+		}
+	}
+	<-finished
 }
 
 // Decoded returns the call's request.
@@ -72,6 +91,14 @@ func (k *Call) Decoded() (r wire.Request) {
 }
 
 func (k *Call) cost() int { return len(k.Request) + callOverhead }
+
+// due returns when the call next needs a tick.
+func (k *Call) due(now instant) instant {
+	if k.polled {
+		return now
+	}
+	return k.deadline
+}
 
 // overdue returns why the call must end now, or nil.
 func (k *Call) overdue(now instant) error {

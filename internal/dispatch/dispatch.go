@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wake"
 )
 
 // ErrClosed is the cause of the failures after Close.
@@ -71,8 +70,7 @@ func New(options Options) *Dispatcher {
 	d.unrouted = &lane{owner: d, flow: newFlow(unroutedBudget)}
 	d.poller = poller{owner: d, seeds: options.Seeds, http: options.Network.HTTPClient(), taste: maphash.MakeSeed(), asking: map[string]bool{}}
 	d.poller.cluster = options.Cluster
-	d.watcher = watcher{owner: d, wake: wake.New()}
-	d.running.Go(d.watcher.run)
+	d.watcher.start(d)
 	return d
 }
 

@@ -54,16 +54,32 @@ const (
 
 // add accepts a call, or returns why not.
 func (l *lane) add(k *Call, now instant) *Failure {
+	ready, failure := l.accept(k, now)
+	if ready != nil {
+		ready.send()
+	}
+	return failure
+}
+
+// accept also returns the link, if the caller must have it send.
+func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case l.closed:
-		return &Failure{Reason: wire.ReasonDeadline, Cause: context.Cause(l.owner.life)}
+		return nil, &Failure{Reason: wire.ReasonDeadline, Cause: context.Cause(l.owner.life)}
 	case !l.flow.mayHold() && !k.Blocking:
-		return errFull
+		return nil, errFull
 	}
 	l.hold(k, now)
-	return nil
+	if l.waiting.Len()*gatherFraction >= l.sent.Len() {
+		ready = l.enlist(now)
+	}
+	if l.link != nil {
+		l.link.count()
+	}
+	l.remind(now)
+	return ready, nil
 }
 
 // adopt takes over a call that the client has accepted already.
@@ -71,6 +87,7 @@ func (l *lane) adopt(k *Call, now instant) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.hold(k, now)
+	l.schedule(now)
 }
 
 func (l *lane) hold(k *Call, now instant) {
@@ -79,20 +96,53 @@ func (l *lane) hold(k *Call, now instant) {
 	if l.quietSince == 0 {
 		l.quietSince = now
 	}
+	w := &l.owner.watcher
 	if !l.watched {
 		l.watched = true
-		l.owner.watcher.add(l)
+		if w.add(l); l.link == nil {
+			// The call waits for a map, and a tick asks for one.
+			w.tickAt(now, now)
+		}
 	}
-	if l.waiting.Len()*gatherFraction >= l.sent.Len() {
-		l.schedule(now)
+	w.tickBy(k.due(now), now)
+}
+
+// enlist has the link pull at its next write, if there is anything to send.
+// It returns the link if no such write is planned yet.
+func (l *lane) enlist(now instant) *link {
+	if l.scheduled || l.link == nil || l.waiting.Len() == 0 || !l.flow.maySend(now) {
+		return nil
+	}
+	l.scheduled = true
+	if first := l.link.add(l); first {
+		return l.link
+	}
+	return nil
+}
+
+// schedule follows each change, and sees to the next write and the next tick.
+func (l *lane) schedule(now instant) {
+	if ready := l.enlist(now); ready != nil {
+		ready.wake.Raise()
+	}
+	l.remind(now)
+}
+
+func (l *lane) remind(now instant) {
+	if l.flow.held > 0 {
+		l.owner.watcher.tickBy(l.due(now), now)
 	}
 }
 
-func (l *lane) schedule(now instant) {
-	if !l.scheduled && l.link != nil && l.waiting.Len() > 0 && l.flow.maySend(now) {
-		l.scheduled = true
-		l.link.add(l)
+// due returns when a lane that has calls next needs a tick, apart from the calls' own needs.
+func (l *lane) due(now instant) instant {
+	heldBack := l.waiting.Len() > 0 && !l.scheduled
+	// Only frequent ticks tell a standing queue from bursts.
+	long := l.flow.held >= leastLimit
+	if heldBack || long || l.misrouted || len(l.shed) > 0 {
+		return now
 	}
+	return l.quietSince + worryAfter
 }
 
 // pull appends a frame of waiting calls to b, and counts them as sent.
@@ -103,7 +153,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		return b
 	}
 	l.scheduled = false
-	start := len(b)
+	start, sentBefore := len(b), l.sent.Len()
 	for l.waiting.Len() > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
 		k := l.waiting.PopFront()
 		if l.hopeless(k, now) {
@@ -115,13 +165,15 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		}
 		tag := wire.Tag((l.firstSent+uint64(l.sent.Len()))*l.stride + l.index)
 		b = wire.AppendCall(b, tag, k.deadline-now, k.Request)
+		k.sentAt = now
 		l.sent.PushBack(k)
 		l.flow.inFlight += k.cost()
 	}
 	if len(b) > start {
 		transport.EndFrame(b[start:])
-		l.schedule(now)
+		by.unanswered.Add(int64(l.sent.Len() - sentBefore))
 	}
+	l.schedule(now)
 	return b
 }
 
@@ -176,6 +228,7 @@ func (l *lane) land(i int) *Call {
 	k := *l.sent.At(i)
 	*l.sent.At(i) = nil
 	l.flow.inFlight -= k.cost()
+	l.link.unanswered.Add(-1)
 	return k
 }
 
@@ -215,12 +268,13 @@ func (l *lane) retarget(to *link, now instant) (from *link) {
 }
 
 // disconnected tells the lane that a link has lost its connection, or failed to make one.
-func (l *lane) disconnected(from *link) {
+func (l *lane) disconnected(from *link, now instant) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.link == from {
 		l.recall()
 		l.misrouted = true
+		l.remind(now)
 	}
 }
 
@@ -255,36 +309,49 @@ type laneReport struct {
 	inFlight  bool
 	calls     int
 	overdue   []*Call
+	// due is when the lane next needs a tick.
+	due instant
 }
 
 // tick does all that depends on time. A lane that reports dropped gets no more ticks until its next call.
-func (l *lane) tick(now instant, mayDrop, thorough bool) laneReport {
+func (l *lane) tick(now instant, thorough bool) laneReport {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.flow.measure(now)
 	if l.flow.held == 0 {
-		l.watched = !mayDrop
-		return laneReport{dropped: mayDrop}
+		l.watched = false
+		return laneReport{dropped: true}
 	}
 	report := laneReport{link: l.link, quiet: now - l.quietSince, misrouted: l.misrouted || l.link == nil}
 	report.inFlight, report.calls = l.sent.Len() > 0, l.sent.Len()+l.waiting.Len()
-	l.sweep(now, thorough)
+	report.due = l.sweep(now, thorough)
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {
 		l.flow.held -= k.cost()
 	}
 	l.schedule(now)
+	report.due = min(report.due, l.due(now))
 	return report
 }
 
 // sweep sheds overdue calls. Unless thorough it looks only at the front of each
 // queue, which is where they are when all calls have the same timeout.
-func (l *lane) sweep(now instant, thorough bool) {
+// It returns when the calls that are left next need a tick.
+func (l *lane) sweep(now instant, thorough bool) (due instant) {
+	due = never
 	for i := range l.sent.Len() {
-		if k := *l.sent.At(i); k != nil && k.overdue(now) != nil {
+		switch k := *l.sent.At(i); {
+		case k == nil:
+			continue
+		case k.overdue(now) != nil:
 			l.land(i).InDoubt = true
 			l.shed = append(l.shed, k)
-		} else if k != nil && !thorough {
+			continue
+		default:
+			due = min(due, k.due(now))
+		}
+		if !thorough {
+			due = now
 			break
 		}
 	}
@@ -294,11 +361,13 @@ func (l *lane) sweep(now instant, thorough bool) {
 		case k.overdue(now) != nil:
 			l.shed = append(l.shed, l.waiting.PopFront())
 		case thorough:
+			due = min(due, k.due(now))
 			l.waiting.PushBack(l.waiting.PopFront())
 		default:
-			return
+			return now
 		}
 	}
+	return due
 }
 
 // explain says what the lane's calls were waiting for, given its link.

@@ -37,7 +37,7 @@ func TestDoubtOutlastsTheAttempts(t *testing.T) {
 			t.Fatalf("the call was not sent, or %+v finished it", first)
 		}
 		cancel()
-		l.owner.watcher.endOverdue(l.tick(time.Second, false, true).overdue, "", time.Second)
+		l.owner.watcher.endOverdue(l.tick(time.Second, true).overdue, "", time.Second)
 		if k.InDoubt != (first.Status == wire.Unknown) || k.Failure == nil || !errors.Is(k.Failure.Cause, context.Canceled) {
 			t.Errorf("after %+v the call ended with %+v; in doubt: %v", first, k.Failure, k.InDoubt)
 		}

@@ -50,6 +50,12 @@ type link struct {
 	started bool
 	conn    net.Conn
 
+	writer writer
+	// unanswered counts the calls in flight, and roundTrip is about how long one takes.
+	unanswered, roundTrip atomic.Int64
+	// gathered counts the calls that have come since the last write, up to enoughCalls.
+	gathered atomic.Int64
+
 	// heardAt is when bytes last arrived, and unheard how many were written since.
 	heardAt, unheard atomic.Int64
 	// owedSince, which only the watcher uses, is when it first saw the present silence.
@@ -74,19 +80,16 @@ func newLink(d *Dispatcher, to endpoint) *link {
 	return n
 }
 
-// add asks the link to pull from l.
-func (n *link) add(l *lane) {
+// add asks the link to pull from l at its next write. If l is the first to ask, the caller must see to that write.
+func (n *link) add(l *lane) (first bool) {
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.ready = append(n.ready, l)
-	first := len(n.ready) == 1
 	if !n.started {
 		n.started = true
 		n.owner.running.Go(n.run)
 	}
-	n.mu.Unlock()
-	if first {
-		n.wake.Raise()
-	}
+	return len(n.ready) == 1
 }
 
 // takeReady swaps the list of ready lanes for the space of an old one.
@@ -110,7 +113,7 @@ func (n *link) run() {
 		n.lastError.Store(&err)
 		n.takeReady(nil)
 		for _, l := range n.owner.routes.Load().lanes {
-			l.disconnected(n)
+			l.disconnected(n, n.owner.now())
 		}
 		if instant(n.heardAt.Load())-began > maxRedial {
 			redial = minRedial
@@ -151,30 +154,6 @@ func (n *link) setConn(conn net.Conn) {
 	n.conn = conn
 }
 
-// write sends whatever the lanes gathered during the last write.
-func (n *link) write(ctx context.Context, conn net.Conn) error {
-	var lanes []*lane
-	var b []byte
-	for {
-		lanes = n.takeReady(lanes)
-		now := n.owner.now()
-		for i, l := range lanes {
-			if b = l.pull(b, n, now); len(b) >= frameTarget || len(b) > 0 && i == len(lanes)-1 {
-				n.unheard.Add(int64(len(b)))
-				if _, err := conn.Write(b); err != nil {
-					return err
-				}
-				b, now = b[:0], n.owner.now()
-			}
-		}
-		select {
-		case <-n.wake:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
 // read settles answers, taking a lane's lock once for each run of its answers.
 func (n *link) read(conn net.Conn, lanes []*lane) error {
 	frames := transport.NewFrameReader(hearing{conn, n})
@@ -201,6 +180,9 @@ func (n *link) read(conn net.Conn, lanes []*lane) error {
 		}
 		if len(run) > 0 {
 			done, run = current.settle(run, done, now), run[:0]
+		}
+		if len(done) > 0 {
+			n.timed(now - done[0].sentAt)
 		}
 		for _, k := range done {
 			k.Finish()

@@ -35,6 +35,8 @@ type poller struct {
 	asking   map[string]bool
 	polledAt instant
 	polls    int
+	// took is how long the last two polls that succeeded took.
+	took [2]time.Duration
 }
 
 const (
@@ -50,6 +52,11 @@ const (
 	// lasted searchAfter. So its connections do not grow with the cluster.
 	favourites  = 3
 	searchAfter = 250 * time.Millisecond
+
+	// When nodes are slow to give the map, polls are this many times as far apart as one takes, up to
+	// slowestPeriod. Otherwise an overload would have every client add polls to it, which cost more than its calls.
+	pollsApart    = 8
+	slowestPeriod = 500 * time.Millisecond
 
 	pollTimeout = 2 * time.Second
 	maxPolls    = 16
@@ -87,13 +94,18 @@ func (p *poller) consider(w *worry, now instant) {
 	if w.suspects != nil {
 		p.searchLocked(now)
 	}
-	if p.cluster == "" || p.polls > 0 && now-p.polledAt < period || len(p.asking) >= maxPolls {
+	if p.cluster == "" || p.polls > 0 && now-p.polledAt < max(period, p.leastPeriodLocked()) || len(p.asking) >= maxPolls {
 		return
 	}
 	address, ok := p.choose(w)
 	if ok {
 		p.startPollLocked(address, now)
 	}
+}
+
+// leastPeriodLocked goes by the quicker poll, so that one slow node does not delay a failover.
+func (p *poller) leastPeriodLocked() time.Duration {
+	return min(pollsApart*min(p.took[0], p.took[1]), slowestPeriod)
 }
 
 func (p *poller) startPollLocked(address string, now instant) {
@@ -110,6 +122,7 @@ func (p *poller) startPollLocked(address string, now instant) {
 		delete(p.asking, address)
 		if err == nil {
 			p.unansweredSince, p.mismatch = 0, nil
+			p.took = [...]time.Duration{p.took[1], p.owner.now() - now}
 			return
 		}
 		err = fmt.Errorf("%s: %w", address, err)

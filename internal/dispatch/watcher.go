@@ -2,81 +2,101 @@ package dispatch
 
 import (
 	"fmt"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"example.com/catena/internal/base/wake"
 )
 
-// watcher is the client's only clock: while any lane has calls it ticks them,
-// which ends back-offs and overdue calls, and it asks for the map when they
-// wait too long. It sleeps while the client is idle.
+// watcher is the client's clock. It ticks the lanes that have calls, which ends
+// back-offs and overdue calls, and it asks for the map when they wait too long.
+// Lanes say when they next need a tick: after worryAfter while all is well.
 type watcher struct {
 	owner *Dispatcher
-	wake  wake.Flag
 	// sweepAt is when the lanes next look at every call.
 	sweepAt instant
+	// dueAt is when timer fires, or never. Both change under mu.
+	dueAt atomic.Int64
+	timer *time.Timer
 
 	mu    sync.Mutex
 	added []*lane
 }
 
 const (
+	// Ticks fall on multiples of tickPeriod, so that lanes share them.
 	tickPeriod = 5 * time.Millisecond
 	// worryAfter is how long a lane may go without a final answer before the map is in doubt.
 	worryAfter = 50 * time.Millisecond
 	// Thorough sweeps are this far apart for each call in progress, which
 	// bounds the share of a core that they take however long the queues are.
 	sweepGapPerCall = 4 * time.Microsecond
+
+	never = instant(math.MaxInt64)
 )
+
+func (w *watcher) start(owner *Dispatcher) {
+	w.owner, w.timer = owner, time.NewTimer(never)
+	w.dueAt.Store(int64(never))
+	owner.running.Go(w.run)
+}
 
 func (w *watcher) add(l *lane) {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.added = append(w.added, l)
-	w.mu.Unlock()
-	w.wake.Raise()
+}
+
+// tickBy asks for the first tick after due, or the next one if that has passed.
+func (w *watcher) tickBy(due, now instant) {
+	if due < instant(w.dueAt.Load()) {
+		w.tickAt(max(due, now).Truncate(tickPeriod)+tickPeriod, now)
+	}
+}
+
+// tickAt plans a tick, unless one comes sooner. Each tick asks the lanes afresh when the next is due.
+func (w *watcher) tickAt(at, now instant) {
+	if at >= instant(w.dueAt.Load()) {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if at < instant(w.dueAt.Load()) {
+		w.dueAt.Store(int64(at))
+		w.timer.Reset(at - now)
+	}
 }
 
 func (w *watcher) run() {
-	var lanes []*lane
-	ticker := time.NewTicker(tickPeriod)
-	defer ticker.Stop()
-	for {
+	defer w.timer.Stop()
+	for lanes := []*lane(nil); ; lanes = w.tick(lanes) {
 		select {
-		case <-w.wake:
+		case <-w.timer.C:
 		case <-w.owner.life.Done():
 			return
-		}
-		for lanes = w.tick(lanes); len(lanes) > 0; lanes = w.tick(lanes) {
-			select {
-			case <-ticker.C:
-			case <-w.owner.life.Done():
-				return
-			}
 		}
 	}
 }
 
 // tick visits the lanes and those that were added, and returns the ones to visit again.
-// One that is idle at its first visit stays for a second, so quick calls cannot wake the watcher each time.
 func (w *watcher) tick(lanes []*lane) []*lane {
 	w.mu.Lock()
-	known := len(lanes)
 	lanes, w.added = append(lanes, w.added...), w.added[:0]
+	w.dueAt.Store(int64(never))
 	w.mu.Unlock()
 
-	now, busy := w.owner.now(), lanes[:0]
+	now, busy, due := w.owner.now(), lanes[:0], never
 	thorough := now >= w.sweepAt
 	if thorough {
 		w.sweepAt = now
 	}
 	var trouble worry
-	for i, l := range lanes {
-		report := l.tick(now, i < known, thorough)
+	for _, l := range lanes {
+		report := l.tick(now, thorough)
 		if report.dropped {
 			continue
 		}
-		if busy = append(busy, l); thorough {
+		if busy, due = append(busy, l), min(due, report.due); thorough {
 			w.sweepAt += time.Duration(report.calls) * sweepGapPerCall
 		}
 		if report.misrouted || report.quiet >= worryAfter {
@@ -90,6 +110,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		}
 	}
 	w.owner.poller.consider(&trouble, now)
+	w.tickBy(due, w.owner.now())
 	return busy
 }
 
