@@ -17,7 +17,9 @@ import (
 var (
 	// address is one node's.
 	address string
-	client  *catena.Client
+	// batchAddress is another's, since a node has room for only two of the greatest requests at once.
+	batchAddress string
+	client       *catena.Client
 )
 
 func TestMain(m *testing.M) {
@@ -47,7 +49,7 @@ func run(m *testing.M) error {
 		return err
 	}
 	defer cluster.Close()
-	address = cluster.Nodes()[0].Address
+	address, batchAddress = cluster.Nodes()[0].Address, cluster.Nodes()[1].Address
 	if client, err = catena.NewClient(address, &catena.Options{Timeout: time.Minute}); err != nil {
 		return err
 	}

@@ -243,14 +243,14 @@ func outcomeIn(reply []byte) string {
 	return fields.Outcome
 }
 
-func newStub() api.CatenaClient {
+func newStub(address string) api.CatenaClient {
 	h2 := &http.Transport{Protocols: new(http.Protocols)}
 	h2.Protocols.SetUnencryptedHTTP2(true)
 	return api.NewCatenaClient(&http.Client{Transport: h2}, "http://"+address, connect.WithGRPC())
 }
 
 func viaGRPC() caller {
-	stub := newStub()
+	stub := newStub(address)
 	return func(ctx context.Context, call string, request []byte) ([]byte, error) {
 		switch call {
 		case "commit":
