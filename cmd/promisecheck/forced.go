@@ -21,7 +21,8 @@ import (
 // forceRecoveries loses acknowledged writes in each way that an operator can.
 // No model could explain that, so it has partitions of its own and is not recorded.
 func (n *nemesis) forceRecoveries() error {
-	if !n.load.options.Forced {
+	// Putting a folder back would take its node off its small disk.
+	if !n.load.options.Forced || n.load.options.Disk > 0 {
 		return nil
 	}
 	var trails []*trail
