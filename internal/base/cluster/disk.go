@@ -49,6 +49,8 @@ type Disk struct {
 	Room int64
 	// Margin is the Room below which the disk is low.
 	Margin int64
+	// MergeLimit bounds what Room sets aside for a merge: a second copy of the largest shard, up to this size.
+	MergeLimit int64 `json:",omitempty"`
 	// Shards has what each copy takes, or has reserved.
 	Shards map[ShardID]int64 `json:",omitempty"`
 	// Refused lists, in order, the shards for whose copies there has lately been no space.

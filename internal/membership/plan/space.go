@@ -10,9 +10,10 @@ import (
 // space is what the leader knows of the room on a node's disk.
 type space struct {
 	disk cluster.Disk
-	// incoming is the bytes of the copies that the node is yet to get. It counts only while incomingKnown.
-	incoming      int64
-	incomingKnown bool
+	// incoming is the bytes of the copies that the node is yet to get. largest is the size of its largest
+	// copy, and largestSoon that with those. They count only while incomingKnown.
+	incoming, largest, largestSoon int64
+	incomingKnown                  bool
 }
 
 // fit says how well a shard would fit on a node. A higher one is worse.
@@ -57,6 +58,9 @@ func (s *shard) lacks(n *node) int64 {
 	return max(size-n.disk.Shards[s.id], 0)
 }
 
+// sizeOn returns the bytes that a full copy of s would take on n.
+func (s *shard) sizeOn(n *node) int64 { return n.disk.Shards[s.id] + s.lacks(n) }
+
 // expects reports whether n has or may be about to get a copy of s.
 func (s *shard) expects(n *node) bool {
 	return slices.Contains(s.home, n) || slices.Contains(s.members, n)
@@ -78,10 +82,15 @@ func (p *Planner) fit(s *shard, n *node) fit {
 		return roomy
 	}
 	if !n.incomingKnown {
-		n.incoming, n.incomingKnown = 0, true
+		n.incoming, n.largest, n.incomingKnown = 0, 0, true
+		for _, size := range n.disk.Shards {
+			n.largest = max(n.largest, size)
+		}
+		n.largestSoon = n.largest
 		for _, id := range n.shards {
 			if other := p.shards[id]; other.expects(n) {
 				n.incoming += other.lacks(n)
+				n.largestSoon = max(n.largestSoon, other.sizeOn(n))
 			}
 		}
 	}
@@ -89,10 +98,12 @@ func (p *Planner) fit(s *shard, n *node) fit {
 	if !s.expects(n) {
 		left -= s.lacks(n)
 	}
+	// A copy that becomes the node's largest also takes the room for its merge. It can be made without that.
+	merge := min(max(n.largestSoon, s.sizeOn(n)), n.disk.MergeLimit) - min(n.largest, n.disk.MergeLimit)
 	switch {
 	case left <= 0:
 		return noFit
-	case left < n.disk.Margin:
+	case left-merge < n.disk.Margin:
 		return tight
 	}
 	return roomy

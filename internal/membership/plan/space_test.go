@@ -118,6 +118,23 @@ func TestASmallNodeGetsOnlyWhatLeavesItRoom(t *testing.T) {
 	}
 }
 
+func TestAShardIsNotMovedToANodeThatCouldNotMergeIt(t *testing.T) {
+	w := newWorld(t, 3, 3, 12, Options{})
+	small := w.add("rack3")
+	if w.planner.Register(w.now, small.Registration) == nil {
+		small.registered = true
+	}
+	disks{small: shardSize + diskMargin}.run(w, 20*time.Second, func() {
+		disk := w.planner.nodes[small.Node].disk
+		disk.MergeLimit = 10 * shardSize
+		w.planner.ReportDisk(w.now, small.Peer, disk)
+		if w.chainsOf(small) > 0 {
+			t.Fatal("a node was given a copy whose merge would leave it low on room")
+		}
+	})
+	w.expectWhole()
+}
+
 func TestRepairsAvoidAFullNode(t *testing.T) {
 	w := newWorld(t, 5, 5, 10, Options{StandInGrace: time.Second})
 	d := disks{w.machines[0]: 0}

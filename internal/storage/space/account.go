@@ -218,7 +218,7 @@ func (a *Account) unpromisedLocked() int64 {
 
 // balanceLocked works the room out, and publishes it.
 func (a *Account) balanceLocked() {
-	d := &cluster.Disk{Size: a.size, Free: a.free, Shards: map[cluster.ShardID]int64{}}
+	d := &cluster.Disk{Size: a.size, Free: a.free, MergeLimit: maxMerge, Shards: map[cluster.ShardID]int64{}}
 	maps.Copy(d.Shards, a.survey.Shards)
 	maps.DeleteFunc(a.refused, func(_ cluster.ShardID, at time.Time) bool { return time.Since(at) > failureLasts })
 	d.Refused = slices.Sorted(maps.Keys(a.refused))
