@@ -154,7 +154,7 @@ func (r *streamRig) connection() *http.Client {
 
 type callerStream = connect.BidiStreamForClientSimple[api.Calls, api.Answers]
 
-func (r *streamRig) open(ctx context.Context) *callerStream {
+func (r *streamRig) dial(ctx context.Context) *callerStream {
 	s, err := api.NewCatenaClient(r.connection(), r.url, connect.WithGRPC()).Stream(ctx)
 	if err != nil {
 		r.t.Fatal(err)
@@ -197,7 +197,7 @@ func (r *streamRig) expect(s *callerStream, index uint64) {
 func TestEachCallOfAStreamHasItsOwnDeadline(t *testing.T) {
 	r := newStreamRig(t, time.Minute)
 	ctx, hangUp := context.WithCancel(t.Context())
-	s := r.open(ctx)
+	s := r.dial(ctx)
 	_ = s.Send(reads(100_000, 1))
 	r.expect(s, 1)
 	_ = s.Send(reads(1))
@@ -220,7 +220,7 @@ func TestCallersThatTakeNoAnswersHarmOnlyThemselves(t *testing.T) {
 	ctx, hangUp := context.WithCancel(t.Context())
 	var sent atomic.Int64
 	for range deaf {
-		go flood(r.open(ctx), &sent)
+		go flood(r.dial(ctx), &sent)
 	}
 	r.until("held back", func() bool {
 		before := sent.Load()
@@ -230,7 +230,7 @@ func TestCallersThatTakeNoAnswersHarmOnlyThemselves(t *testing.T) {
 	if used := r.room.used.Load(); used > r.room.limit {
 		t.Fatalf("the callers hold %d bytes", used)
 	}
-	s := r.open(t.Context())
+	s := r.dial(t.Context())
 	_ = s.Send(reads(slices.Repeat([]uint32{1}, maxBatch)...))
 	_ = s.CloseRequest()
 	for answers := 0; answers < maxBatch; {
@@ -248,13 +248,28 @@ func TestCallersThatTakeNoAnswersHarmOnlyThemselves(t *testing.T) {
 	r.untilEmpty()
 }
 
+func TestOpenStreamsAreBounded(t *testing.T) {
+	r := newStreamRig(t, time.Minute)
+	r.open.Store(r.room.limit/streamOverhead - 1)
+	last := r.dial(t.Context())
+	_ = last.Send(reads(1))
+	r.expect(last, 0)
+	surplus := r.dial(t.Context())
+	_ = surplus.Send(reads(1))
+	if _, err := surplus.Receive(); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Fatal(err)
+	}
+	_ = last.CloseRequest()
+	r.until("a place is free", func() bool { return r.open.Load() < r.room.limit/streamOverhead })
+}
+
 func TestAStreamThatStallsInAMessageIsCutOff(t *testing.T) {
 	r := newStreamRig(t, 200*time.Millisecond)
-	idle := r.open(t.Context())
+	idle := r.dial(t.Context())
 	_ = idle.Send(reads(1))
 	r.expect(idle, 0)
 
-	flood(r.open(t.Context()), new(atomic.Int64))
+	flood(r.dial(t.Context()), new(atomic.Int64))
 	r.untilEmpty()
 
 	body, sender := io.Pipe()
@@ -274,7 +289,7 @@ func TestAStreamThatStallsInAMessageIsCutOff(t *testing.T) {
 
 func TestAStreamEndsInOrderWhenTheNodeStops(t *testing.T) {
 	r := newStreamRig(t, time.Minute)
-	s := r.open(t.Context())
+	s := r.dial(t.Context())
 	_ = s.Send(reads(1, 2000))
 	r.expect(s, 0)
 	go func() { _ = r.server.Shutdown(t.Context()) }()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,8 @@ const (
 	maxUnsent = 1 << 20
 	// answersTarget is the cost at which a message of answers is cut. Most gRPC libraries accept 4 MiB.
 	answersTarget = 1 << 20
+	// streamOverhead stands for the memory of an open stream. Streams have as much for that as the room has for calls.
+	streamOverhead = 16 << 10
 	// idleTimeout frees the connection of a caller that sends no more.
 	idleTimeout = 10 * time.Minute
 )
@@ -30,6 +33,7 @@ type streams struct {
 	service service
 	room    *room
 	next    http.Handler
+	open    atomic.Int64
 	// patience is how long a message may take to arrive once it has begun, or to leave.
 	patience time.Duration
 	// serving ends when the HTTP server shuts down, which would otherwise wait for idle streams.
@@ -63,6 +67,11 @@ type stream struct {
 type streamKey struct{}
 
 func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer all.open.Add(-1)
+	if all.open.Add(1) > all.room.limit/streamOverhead {
+		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnavailable, errFull)) // the caller may have gone
+		return
+	}
 	if server, ok := r.Context().Value(http.ServerContextKey).(*http.Server); ok {
 		all.watch.Do(func() { server.RegisterOnShutdown(all.stop) })
 	}
