@@ -35,7 +35,11 @@ A chain that is short of nodes looks for one at every heartbeat. That would have
 
 ## What a rebuilt service knows
 
-It learns racks only from the nodes that report. The absent ones count as one more rack until they return or are removed. So one absent rack of three keeps the rule, and two do not.
+It learns racks only from the nodes that report. At first the absent ones counted as one more rack, so two absent racks of three lifted the rule. Counting each absent node as a rack kept the rule, but the simulator showed clusters that never had it waiting for a second rack. So each node stores the number of racks in its folder. Absent nodes each count as a rack only if that was three or more.
+
+## Nodes without a rack
+
+At first they shared a rack of their own. One machine that was set up without `--rack` then passed for the second rack of a chain, wherever it stood, and for the third of a cluster that had two. Now it counts for none, and takes a place in a chain only beside two racks.
 
 ## Evidence
 

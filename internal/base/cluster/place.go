@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,6 +20,20 @@ func PlaceName(written string) string {
 		return unicode.ToLower(r)
 	}, written)
 	return setting.Clean(strings.Join(strings.Fields(visible), " "))
+}
+
+// CountRacks returns how many racks a map's nodes name. After a rebuild the
+// racks of absent nodes are not known, so the count does not fall below the last.
+func CountRacks(nodes iter.Seq[Node], last int) int {
+	racks, least := map[string]bool{}, 0
+	for n := range nodes {
+		if n.Run == 0 {
+			least = last
+		} else if n.Rack != "" {
+			racks[n.Rack] = true
+		}
+	}
+	return max(len(racks), least)
 }
 
 var placeWord = regexp.MustCompile(`\pL+|\d+`)

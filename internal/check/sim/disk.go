@@ -12,6 +12,7 @@ type disk struct {
 	runs    []cluster.RunID
 	binding cluster.Binding
 	memos   []cluster.Memo
+	racks   int
 	copies  []*shardCopy
 }
 
@@ -38,7 +39,7 @@ func (d *disk) copyOf(s *shard) *shardCopy {
 }
 
 func (d *disk) clone() disk {
-	image := disk{runs: slices.Clone(d.runs), binding: d.binding, memos: d.memos}
+	image := disk{runs: slices.Clone(d.runs), binding: d.binding, memos: d.memos, racks: d.racks}
 	for _, c := range d.copies {
 		twin := *c
 		twin.log = slices.Clone(c.log)

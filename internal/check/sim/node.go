@@ -13,6 +13,8 @@ type node struct {
 	name cluster.NodeName
 	host string
 	rack string
+	// toldRacks is the number of racks in the last registration that a leader has had.
+	toldRacks int
 	// herald is set if clients ask the node for the map.
 	herald bool
 	disk   disk

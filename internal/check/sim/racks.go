@@ -8,7 +8,8 @@ import (
 )
 
 // checkRacks sees that no chain within one rack is published, opened or taken for
-// whole in a cluster of three racks. The service can count only the racks in its map.
+// whole in a cluster of three racks. The racks are the true ones of the nodes
+// in the service's map, unless no node that asked for the last rebuild knew of three.
 func (w *world) checkRacks(s *shard, c *cluster.Config) {
 	if w.cluster.MinCopies < 2 || len(c.Members) == 0 {
 		return
@@ -19,7 +20,9 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 	}
 	racks := map[string]bool{}
 	for _, n := range w.service.state.Delta(0).Nodes {
-		racks[n.Rack] = true
+		if n.Run != 0 || w.rebuildKnewRacks {
+			racks[w.byName[n.Name].rack] = true
+		}
 	}
 	switch {
 	case len(racks) < 3:
@@ -30,15 +33,27 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 	}
 }
 
+// rememberRacks is left out of drills, whose service never loses its state.
+func (p *process) rememberRacks(b cluster.Binding) {
+	if state := p.service.state; !p.timed && !p.stateLost && state.Binding() == b {
+		p.node.disk.racks = cluster.CountRacks(slices.Values(state.Delta(0).Nodes), p.node.disk.racks)
+	}
+}
+
 // retireRacks has the operator remove the destroyed machines if only one rack is
 // left, since a cluster that still lists three would wait for a second for good.
+// Any other cluster must settle without that.
 func (w *world) retireRacks() {
+	if w.cluster.MinCopies < 2 || w.racks < 3 {
+		return
+	}
 	living := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.destroyed })
 	if slices.ContainsFunc(living, func(n *node) bool { return n.rack != living[0].rack }) {
 		return
 	}
 	for _, n := range w.nodes {
-		if n.destroyed && n.rack != living[0].rack {
+		// A rebuilt service does not know the racks of absent nodes.
+		if n.destroyed && (n.rack != living[0].rack || w.rebuildKnewRacks) {
 			w.order(func(p *plan.Planner) (*plan.Change, error) { return p.Remove(n.name) })
 		}
 	}

@@ -19,6 +19,8 @@ type disaster struct {
 	oldState []byte
 	// operating is set once the operator watches for a service to rebuild.
 	operating bool
+	// rebuildKnewRacks is set if a node that asked for the last rebuild knew of three racks.
+	rebuildKnewRacks bool
 }
 
 // strikeService loses all members' folders, or puts older ones back. Machines may go with them.
@@ -167,6 +169,9 @@ func (w *world) rebuild(l *leader, patient bool) *plan.Change {
 		}
 	}
 	change, err := l.planner.Rebuild(a, w.random.Uint32())
+	if err == nil {
+		w.rebuildKnewRacks = slices.ContainsFunc(need.Reported, func(name cluster.NodeName) bool { return w.byName[name].toldRacks >= 3 })
+	}
 	w.logf("the operator rebuilds the service with %+v (%v)", a, err)
 	return change
 }

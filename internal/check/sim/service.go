@@ -266,6 +266,7 @@ func (p *process) register() {
 	}
 	registration := p.registration()
 	p.tell(nil, func(s *session, now time.Duration) {
+		p.node.toldRacks = registration.Racks
 		err := s.leader.planner.Register(now, registration)
 		p.logf("%v registers (%v)", p.peer, err)
 		if s.accepted, s.closed = err == nil, err != nil; s.accepted {
@@ -285,7 +286,7 @@ func (p *process) register() {
 func (p *process) registration() cluster.Registration {
 	return cluster.Registration{
 		Peer: p.peer, Address: string(p.node.name), Rack: p.node.rack, Host: p.node.host, Runs: slices.Clone(p.node.disk.runs),
-		Binding: p.node.disk.binding, Since: p.version, Memos: p.currentMemos(),
+		Binding: p.node.disk.binding, Since: p.version, Memos: p.currentMemos(), Racks: p.node.disk.racks,
 	}
 }
 
@@ -378,6 +379,7 @@ func (p *process) learn(delta *cluster.Delta, binding cluster.Binding) bool {
 	if !p.bind(binding) {
 		return false
 	}
+	p.rememberRacks(binding)
 	if p.versions == nil {
 		p.versions = map[cluster.ShardID]cluster.MapVersion{}
 	}

@@ -33,6 +33,8 @@ type Options struct {
 	Registration cluster.Registration
 	// Memos is called for every registration, and must not block.
 	Memos func() []cluster.Memo
+	// Racks may be nil.
+	Racks RackMemory
 	// Health is called for every heartbeat, and must not block.
 	Health func() cluster.Health
 	// TryDisk makes one small synced write. It is called after a stall, from one
@@ -110,6 +112,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	if a.options.TryDisk != nil {
 		// Nothing waits for this, since a stalled disk may never let it end.
 		go a.trial.run(running, a.options.TryDisk, a.Nudge)
+	}
+	if a.options.Racks != nil {
+		a.workers.Go(func() { a.rememberRacks(running, a.options.Racks) })
 	}
 	a.deliverMaps(running)
 	a.workers.Wait()

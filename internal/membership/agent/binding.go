@@ -131,6 +131,9 @@ func (a *Agent) act(v *View, changed []*cluster.Config) {
 func (a *Agent) registration() cluster.Registration {
 	r := a.options.Registration
 	r.Binding, r.Memos = *a.binding.Load(), a.options.Memos()
+	if a.options.Racks != nil {
+		r.Racks = a.options.Racks.Racks()
+	}
 	if m := a.Map(); m != nil {
 		r.Since = m.Version
 	}

@@ -28,7 +28,7 @@ func (p *Planner) Drain(name cluster.NodeName) (*Change, error) {
 		}
 		if p.narrow(left) {
 			return fmt.Errorf("draining node %q would leave only %s, and a chain needs two racks: add a node in another rack, "+
-				"or remove nodes until the cluster has two racks", name, rackPhrase(left[0]))
+				"or remove nodes until the cluster has two racks", name, rackPhrase(left))
 		}
 		r.Draining = true
 		return nil

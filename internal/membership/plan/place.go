@@ -164,14 +164,13 @@ func (p *Planner) quietBeforePlacing(nodes int) time.Duration {
 }
 
 // rehome replaces the home nodes that are not coming back, fills a short home, and
-// gives the last place of a narrow one to another rack.
+// gives a place in a narrow one to another rack.
 func (p *Planner) rehome(s *shard) {
 	home := s.home
 	for i := range max(len(home), p.settings.Replicas) {
 		others := home
 		if i < len(home) {
-			yields := i == p.settings.Replicas-1 && p.narrow(home)
-			if !p.abandoned(s, home[i]) && !yields {
+			if !p.abandoned(s, home[i]) && !p.yieldsPlace(home, i) {
 				continue
 			}
 			others = without(home, home[i])

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
@@ -12,7 +11,8 @@ import (
 // A cluster of two racks is exempt, since it would stop with either.
 const racksForRule = 3
 
-// racks is what the leader knows of the cluster's racks. Nodes that name none share one.
+// racks is what the leader knows of the cluster's racks. A node that names none
+// may stand in any, so it counts for none.
 type racks struct {
 	// needTwo is set while the rule applies. A rack counts until its last node
 	// is removed, so no failure lifts the rule.
@@ -21,16 +21,25 @@ type racks struct {
 	lackSecond bool
 	// wanted is how many racks a chain spans when all is well.
 	wanted int
+	// unknown counts the nodes that may each be a further rack. See NodeRecord.MayBeRack.
+	unknown int
 }
 
 // surveyRacks has every shard decided again if the racks have changed, since
 // a chain may be waiting for a node that it does not name.
 func (p *Planner) surveyRacks() {
-	inMap := func(n *node) bool { return n.session > 0 || p.listed(n.Node) != nil }
-	needTwo := p.settings.MinCopies >= 2 && countRacks(p.ring, racksForRule, inMap) == racksForRule
+	unknown := 0
+	for _, n := range p.ring {
+		if n.Run == 0 && n.record.MayBeRack {
+			unknown++
+		}
+	}
+	named := countRacks(p.ring, racksForRule, func(n *node) bool { return n.hasRack() && (n.session > 0 || p.listed(n.Node) != nil) })
+	needTwo := p.settings.MinCopies >= 2 && named+unknown >= racksForRule
 	next := racks{
 		needTwo:    needTwo,
-		lackSecond: needTwo && countRacks(p.ring, 2, (*node).usable) < 2,
+		lackSecond: needTwo && countRacks(p.ring, 2, func(n *node) bool { return n.hasRack() && n.usable() }) < 2,
+		unknown:    unknown,
 		wanted:     countRacks(p.ring, p.settings.Replicas, (*node).stays),
 	}
 	if next.needTwo != p.racks.needTwo || next.lackSecond != p.racks.lackSecond {
@@ -60,14 +69,28 @@ func (n *node) stays() bool { return n.Run != 0 && !n.record.Draining && !n.gone
 
 func rackOf(n *node) string { return n.Rack }
 
-// narrow reports whether the nodes are all in one rack, although a chain needs two.
+func (n *node) hasRack() bool { return n.Rack != "" }
+
+// narrow reports whether the nodes may all be in one rack, although a chain needs two.
 func (p *Planner) narrow(nodes []*node) bool {
-	return p.racks.needTwo && len(nodes) > 0 && !slices.ContainsFunc(nodes, func(n *node) bool { return n.Rack != nodes[0].Rack })
+	return p.racks.needTwo && len(nodes) > 0 && countRacks(nodes, 2, (*node).hasRack) < 2
 }
 
-// narrowWith reports whether others are narrow, and would still be with n.
+// narrowWith reports whether others lack a rack, and n would not give them one.
 func (p *Planner) narrowWith(n *node, others []*node) bool {
-	return p.narrow(others) && n.Rack == others[0].Rack
+	if !p.racks.needTwo || len(others) > 0 && !p.narrow(others) {
+		return false
+	}
+	return !n.hasRack() || slices.ContainsFunc(others, func(o *node) bool { return o.Rack == n.Rack })
+}
+
+// yieldsPlace reports whether the node at index i of a full home must make way for another rack.
+// One without a rack goes first, and otherwise the last.
+func (p *Planner) yieldsPlace(home []*node, i int) bool {
+	if len(home) != p.settings.Replicas || !p.narrow(home) {
+		return false
+	}
+	return !home[i].hasRack() || i == len(home)-1 && !slices.ContainsFunc(home, func(n *node) bool { return !n.hasRack() })
 }
 
 // whole reports whether s can do without any copy outside its chain.
@@ -91,7 +114,7 @@ func (p *Planner) explainRacks(s *shard, t *triage, e *Explanation) {
 	e.Crowded = distinct(s.members, rackOf) < min(len(s.members), p.racks.wanted)
 	if full := s.fullNodes(); len(full) > 1 && p.narrow(full) {
 		e.OneRack = true
-		e.note("all its full copies are in %s", rackPhrase(full[0]))
+		e.note("all its full copies are in %s", rackPhrase(full))
 	}
 	left := slices.Clone(s.members)
 	for i, c := range t.of {
@@ -112,8 +135,22 @@ func (p *Planner) explainWaitForRack(s *shard, nodes []*node, e *Explanation) {
 	widens := func(n *node) bool { return !p.narrowWith(n, nodes) && d.eligible(n, nodes) }
 	if p.racks.lackSecond || !slices.ContainsFunc(p.ring, widens) {
 		e.NeedsRack = true
-		e.note("a chain needs two racks, and no node outside %s can join: start one in another rack", rackPhrase(nodes[0]))
+		e.note("a chain needs two racks, and no node outside %s can join: start one in another rack", rackPhrase(nodes))
+		if p.racks.unknown > 0 {
+			e.note("each of the %d nodes that are absent since the rebuild counts as a rack, until it returns or is removed", p.racks.unknown)
+		}
 	}
 }
 
-func rackPhrase(n *node) string { return "rack " + cmp.Or(n.Rack, "(unnamed)") }
+// rackPhrase says where narrow nodes are.
+func rackPhrase(nodes []*node) string {
+	const rackless = "the nodes without --rack"
+	i := slices.IndexFunc(nodes, (*node).hasRack)
+	switch {
+	case i < 0:
+		return rackless
+	case distinct(nodes, rackOf) > 1:
+		return "rack " + nodes[i].Rack + " and " + rackless
+	}
+	return "rack " + nodes[i].Rack
+}

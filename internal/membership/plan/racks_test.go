@@ -211,3 +211,94 @@ func TestACutCostsAChainItsSpareMemberAndNotItsSecondRack(t *testing.T) {
 		w.want(w.span(id) == 2 && w.commitAt[id] == w.now, "shard %d: %+v", id, w.planner.Explain(id))
 	}
 }
+
+// A machine that was set up without its rack may stand in any of them.
+func TestANodeWithoutARackIsNoSecondRack(t *testing.T) {
+	for _, replicas := range []int{2, 3} {
+		w := emptyWorld(t, 6, shortGrace)
+		w.state = NewState("test", cluster.Settings{Shards: 6, Replicas: replicas, MinCopies: 2})
+		w.elect()
+		for _, rack := range []string{"", "", "", "rack0", "rack0", "rack1", "rack2"} {
+			w.add(rack)
+		}
+		expectTwoRacks := func() {
+			t.Helper()
+			w.rest(time.Minute)
+			w.settle(10 * time.Second)
+			for id := range cluster.ShardID(len(w.committed)) {
+				racks := map[string]bool{}
+				for _, m := range w.chain(id) {
+					racks[m.Rack] = true
+				}
+				delete(racks, "")
+				w.want(len(racks) >= 2, "shard %d is in the racks %v", id, racks)
+			}
+		}
+		expectTwoRacks()
+		w.kill(slices.Concat(w.rack("rack1"), w.rack("rack2"))...)
+		w.run(5 * time.Second)
+		before := slices.Clone(w.committed)
+		w.run(10 * time.Second)
+		for id := range cluster.ShardID(len(w.committed)) {
+			e := w.planner.Explain(id)
+			w.want(before[id] == w.committed[id] && !e.Available, "shard %d goes on: %+v", id, e)
+		}
+		w.startAll(slices.Concat(w.rack("rack1"), w.rack("rack2"))...)
+		expectTwoRacks()
+	}
+}
+
+func TestANodeWithoutARackIsNoThirdRack(t *testing.T) {
+	w := newWorld(t, 6, 2, 4, shortGrace)
+	unnamed := w.add("")
+	w.run(time.Second)
+	w.kill(append(w.rack("rack1"), unnamed)...)
+	w.run(5 * time.Second)
+	w.awaitSpan(1)
+}
+
+func TestChainsOnNodesWithoutRacksSpreadWhenRacksCome(t *testing.T) {
+	w := emptyWorld(t, 4, shortGrace)
+	for range 3 {
+		w.add("")
+	}
+	w.awaitSpan(1)
+	for _, rack := range []string{"rack0", "rack1", "rack2"} {
+		w.add(rack)
+	}
+	w.awaitSpan(3)
+}
+
+func TestARebuiltServiceTakesEachAbsentNodeForAPossibleRack(t *testing.T) {
+	for _, racks := range []int{2, 3} {
+		state := NewState("new", cluster.Settings{Shards: 1, Replicas: 3, MinCopies: 2})
+		p := NewPlanner(state, Options{}, 0)
+		expect := func(needTwo bool, c *Change, err error) {
+			t.Helper()
+			if err != nil || state.Apply(c) != nil {
+				t.Fatalf("a command fails: %v", err)
+			}
+			p = NewPlanner(state, Options{}, 0)
+			if p.Plan(0); p.narrow([]*node{p.node("a")}) != needTwo {
+				t.Fatalf("of %d racks, one is too little: %v, want %v", racks, !needTwo, needTwo)
+			}
+		}
+		a := survivor("a", cluster.Binding{Cluster: "old"}, 1)
+		a.Rack, a.Racks = "rack0", racks
+		_ = p.Register(0, a)
+		change, err := p.Rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{"b", "c"}}, 7)
+		expect(racks == 3, change, err)
+		change, err = p.Remove("b")
+		expect(false, change, err)
+	}
+}
+
+func TestFoldersWithoutANumberOfRacksKeepTheRuleIfOneRackIsAbsent(t *testing.T) {
+	callers := []caller{{Registration: &cluster.Registration{Rack: "rack0"}}, {Registration: &cluster.Registration{Rack: "rack1"}}}
+	if !mayHaveHadRule(callers) || mayHaveHadRule(callers[:1]) {
+		t.Error("two racks and absent nodes may be three racks, and one rack is not taken for three")
+	}
+	if callers[0].Racks = 2; mayHaveHadRule(callers) {
+		t.Error("the stored number is overruled")
+	}
+}

@@ -100,8 +100,11 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		change.Nodes = append(change.Nodes, &NodeRecord{Node: mapNode(c.Registration), PID: c.PID, Dir: c.Dir, Release: c.Release})
 	}
 	absent := slices.Concat(a.Stopped, a.Destroyed)
+	hadRule := mayHaveHadRule(callers)
 	for _, name := range absent {
-		change.Nodes = append(change.Nodes, &NodeRecord{Node: cluster.Node{Name: name, State: cluster.NodeDown}, Destroyed: slices.Contains(a.Destroyed, name)})
+		change.Nodes = append(change.Nodes, &NodeRecord{
+			Node: cluster.Node{Name: name, State: cluster.NodeDown}, MayBeRack: hadRule, Destroyed: slices.Contains(a.Destroyed, name),
+		})
 	}
 	memos := p.memosByShard(callers)
 	for id := range cluster.ShardID(p.settings.Shards) {
@@ -110,6 +113,18 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		change.Shards = append(change.Shards, r)
 	}
 	return change, nil
+}
+
+// mayHaveHadRule reports whether the cluster may have had enough racks for the rule of two.
+// If no folder has stored their number, the absent nodes are taken for one rack more than the callers have.
+func mayHaveHadRule(callers []caller) bool {
+	stored, named := 0, map[string]bool{}
+	for _, c := range callers {
+		if stored = max(stored, c.Racks); c.Rack != "" {
+			named[c.Rack] = true
+		}
+	}
+	return cmp.Or(stored, len(named)+1) >= racksForRule
 }
 
 // checkCallers sees that the callers are of one cluster, with the settings that the members were started with.

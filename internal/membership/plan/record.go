@@ -14,6 +14,9 @@ type NodeRecord struct {
 	Release  string `json:"release,omitempty"`
 	Dir      string `json:"dir"`
 	Draining bool   `json:"draining,omitempty"`
+	// MayBeRack is set on the nodes that were absent from the rebuild of a cluster of three
+	// racks or more. Until such a node has reported, it counts as a further rack.
+	MayBeRack bool `json:"may_be_rack,omitempty"`
 	// Destroyed is an operator's word that the disk is gone. It lasts until the
 	// node registers, and so can speak for itself.
 	Destroyed bool `json:"destroyed,omitempty"`

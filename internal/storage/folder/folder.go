@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,8 @@ type Folder struct {
 
 	mu sync.Mutex
 	id identity
+	// racks repeats that of id, for readers who cannot wait for a write.
+	racks atomic.Int64
 }
 
 // Open locks dir as the folder of the named node, and creates it if it is
@@ -143,6 +146,7 @@ func (f *Folder) storeLocked(id identity) error {
 		}
 	}
 	f.id = id
+	f.racks.Store(int64(id.Racks))
 	return nil
 }
 

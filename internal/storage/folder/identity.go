@@ -24,6 +24,8 @@ var errDamaged = errors.New("it is damaged")
 type identity struct {
 	Node cluster.NodeName `json:"node"`
 	cluster.Binding
+	// Racks is how many the cluster had in the last map.
+	Racks int `json:"racks,omitzero"`
 	// Runs lists the runs whose writes the folder still has, oldest first.
 	Runs []cluster.RunID `json:"runs"`
 }
