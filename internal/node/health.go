@@ -94,6 +94,7 @@ func (n *node) watch(ctx context.Context) {
 		if silence := n.agent.Silence(); silence > 0 {
 			n.mesh.SetSilence(silence)
 		}
+		n.rounds.Relieve()
 		n.mesh.Tick()
 		if elapsed%cluster.Tick == 0 {
 			n.replicas.Tick()

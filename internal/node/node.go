@@ -14,8 +14,10 @@ import (
 	"runtime/debug"
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/membership/agent"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/mesh"
@@ -43,6 +45,7 @@ type node struct {
 	budget budget
 	self   cluster.Peer
 	fatal  func(error)
+	rounds *rounds.Pool
 
 	logFS, storeFS *diskmeter.Meter
 	space          *space.Account
@@ -68,6 +71,11 @@ func Run(ctx context.Context, o Options) error {
 	if afforded := CoresFor(o.Memory); o.Cores > 0 || afforded < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cmp.Or(o.Cores, afforded))
 	}
+	pool, err := rounds.Start(runtime.GOMAXPROCS(0))
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
 	listener, err := o.Network.Listen(o.Listen)
 	if err != nil {
 		return err
@@ -77,7 +85,7 @@ func Run(ctx context.Context, o Options) error {
 	// The node outlives ctx by the time it takes to hand its roles over.
 	alive, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
-	n := &node{Options: o, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop}
+	n := &node{Options: o, rounds: pool, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop}
 	// A start may wait for disk space without end, or in a database that has met a fatal error.
 	started := make(chan error, 1)
 	go func() { started <- n.start(alive) }()
@@ -149,14 +157,16 @@ func (n *node) start(ctx context.Context) error {
 		Health: n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
 	})
 	n.mesh = mesh.New(ctx, mesh.Options{
-		Network: &n.Network, Self: n.self, Map: n.newestMap, QueueLimit: n.budget.link,
-		NewReceiver: func() mesh.Receiver { return n.replicas.NewVisitor() },
-		Reset:       func(p cluster.Peer) { n.replicas.LinkReset(p) }, CutChanged: n.agent.Nudge, Logger: n.logger,
+		Network: &n.Network, Rounds: n.rounds, Self: n.self, Map: n.newestMap, QueueLimit: n.budget.link,
+		Deliver: func(from cluster.Peer, shard cluster.ShardID, message []byte, in *buffer.Buffer) {
+			n.replicas.Deliver(from, shard, message, in)
+		},
+		Reset: func(p cluster.Peer) { n.replicas.LinkReset(p) }, CutChanged: n.agent.Nudge, Logger: n.logger,
 	})
 	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
-		QueueMemory: n.budget.queue, Send: n.mesh.Send, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
+		QueueMemory: n.budget.queue, Rounds: n.rounds, Peers: n.mesh, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
 		ClockDoubt: n.agent.ClockDoubt, Space: n.space,
 	})
 	if err != nil {
@@ -178,7 +188,8 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 		return nil, err
 	}
 	n.log, err = wal.Open(wal.Options{
-		FS: n.logFS, Dir: n.folder.LogDir(), TakeSpare: n.space.Spares.Take, SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, Fatal: n.fatal,
+		FS: n.logFS, Dir: n.folder.LogDir(), Rounds: n.rounds, TakeSpare: n.space.Spares.Take,
+		SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, Fatal: n.fatal,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)

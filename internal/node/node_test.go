@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/wal"
 )
 
@@ -22,7 +23,12 @@ func TestALogThatCannotBeReadHoldsUpNoChain(t *testing.T) {
 		}
 		return nil
 	}))
-	options := wal.Options{FS: fs, Dir: "log", SizeCap: 1 << 20, FlushAfter: 1 << 20, Fatal: func(err error) { t.Error(err) }}
+	pool, err := rounds.Start(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pool.Close()
+	options := wal.Options{FS: fs, Rounds: pool, Dir: "log", SizeCap: 1 << 20, FlushAfter: 1 << 20, Fatal: func(err error) { t.Error(err) }}
 	log, err := wal.Open(options)
 	if err != nil {
 		t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -55,8 +56,10 @@ var conns sync.Map // of every open *conn
 func resetConns(peers Peers) {
 	for key := range conns.Range {
 		if c := key.(*conn); peers.Has(*c.peer.Load()) {
-			if tcp, ok := c.Conn.(interface{ SetLinger(int) error }); ok {
-				_ = tcp.SetLinger(0)
+			if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil {
+				_ = raw.Control(func(fd uintptr) {
+					_ = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+				})
 			}
 			_ = c.Conn.Close()
 		}
@@ -71,6 +74,8 @@ type conn struct {
 	reading sync.Mutex
 	greeted bool
 	unread  []byte // read from the socket, and not yet delivered
+	// awaitsHealing says that a goroutine will tell the caller of TryRead of the cut's end.
+	awaitsHealing atomic.Bool
 
 	writing sync.Mutex
 
@@ -140,6 +145,32 @@ func (c *conn) Read(p []byte) (n int, err error) {
 		return 0, waitErr
 	}
 	return n, err
+}
+
+// TryRead is Read for a socket that is polled. It takes nothing during a cut, and calls again afterwards.
+func (c *conn) TryRead(p []byte, again func()) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	switch passes := func(s *State) bool { return !s.CutIn.Has(*c.peer.Load()) }; {
+	case !passes(Current()):
+		if !c.awaitsHealing.Swap(true) {
+			go func() {
+				if c.await(new(time.Time), passes) == nil {
+					c.awaitsHealing.Store(false)
+					again()
+				}
+			}()
+		}
+		return 0, nil
+	case len(c.unread) > 0:
+		n := copy(p, c.unread)
+		c.unread = c.unread[n:]
+		again()
+		return n, nil
+	}
+	return c.Conn.(interface {
+		TryRead([]byte, func()) (int, error)
+	}).TryRead(p, again)
 }
 
 func (c *conn) readGreeting() error {

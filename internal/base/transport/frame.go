@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 )
 
@@ -29,58 +30,95 @@ const (
 	maxChunk = 256 << 10
 )
 
+// chunks holds what has been read of a stream. A chunk takes many frames, and they
+// grow only on a stream that fills them in few reads, which keeps quiet ones small.
+type chunks struct {
+	unread []byte
+	size   int
+	// reuse has the chunks come from package buffer. Then held is that of unread.
+	reuse bool
+	held  *buffer.Buffer
+}
+
+// need is the length of the next frame with its header, or of the header if that has not come.
+func (c *chunks) need() (int, error) {
+	if len(c.unread) < frameHeader {
+		return frameHeader, nil
+	}
+	size := binary.LittleEndian.Uint32(c.unread)
+	if size > MaxFrame {
+		return 0, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, MaxFrame)
+	}
+	return frameHeader + int(size), nil
+}
+
+// cut takes the next frame, which has come whole and ends there.
+func (c *chunks) cut(end int) (cluster.ShardID, []byte) {
+	frame := c.unread[:end:end]
+	c.unread = c.unread[end:]
+	return cluster.ShardID(binary.LittleEndian.Uint32(frame[4:])), frame[frameHeader:]
+}
+
+// room returns the place for the next read.
+func (c *chunks) room(need int) []byte {
+	// A header alone cannot claim much memory: room grows with what has arrived.
+	if cap(c.unread) < min(need, maxChunk) || len(c.unread) == cap(c.unread) {
+		c.move(max(min(need, max(8*len(c.unread), maxChunk)), c.size, minChunk))
+	}
+	return c.unread[len(c.unread):cap(c.unread)]
+}
+
+func (c *chunks) move(size int) {
+	if !c.reuse {
+		c.unread = append(make([]byte, 0, size), c.unread...)
+		return
+	}
+	fresh, held := buffer.New(size)
+	c.unread = append(fresh, c.unread...)
+	c.held.Release()
+	c.held = held
+}
+
+// took notes a read into room.
+func (c *chunks) took(n int) {
+	c.unread = c.unread[:len(c.unread)+n]
+	if 8*n > c.size {
+		c.size = min(2*max(c.size, minChunk/2), maxChunk)
+	}
+}
+
 // FrameReader splits a stream into frames. It reads into chunks that it never
-// reuses, so a body stays valid for as long as anyone holds it. Chunks grow
-// only on a stream that fills them in one read, which keeps quiet ones small.
+// reuses, so a body stays valid for as long as anyone holds it.
 type FrameReader struct {
 	stream io.Reader
-	unread []byte
-	chunk  int
+	chunks chunks
 }
 
 // NewFrameReader reads from stream.
-func NewFrameReader(stream io.Reader) *FrameReader {
-	return &FrameReader{stream: stream, chunk: minChunk}
-}
+func NewFrameReader(stream io.Reader) *FrameReader { return &FrameReader{stream: stream} }
 
 // Next returns the next frame.
 func (r *FrameReader) Next() (cluster.ShardID, []byte, error) {
-	if err := r.fill(frameHeader); err != nil {
-		return 0, nil, err
+	c := &r.chunks
+	for failure := error(nil); ; {
+		switch need, err := c.need(); {
+		case err != nil:
+			return 0, nil, err
+		case len(c.unread) >= need:
+			shard, body := c.cut(need)
+			return shard, body, nil
+		case failure != nil:
+			return 0, nil, failure
+		default:
+			var n int
+			n, failure = r.stream.Read(c.room(need))
+			c.took(n)
+		}
 	}
-	size := binary.LittleEndian.Uint32(r.unread)
-	if size > MaxFrame {
-		return 0, nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, MaxFrame)
-	}
-	end := frameHeader + int(size)
-	if err := r.fill(end); err != nil {
-		return 0, nil, err
-	}
-	frame := r.unread[:end:end]
-	r.unread = r.unread[end:]
-	return cluster.ShardID(binary.LittleEndian.Uint32(frame[4:])), frame[frameHeader:], nil
 }
 
 // Buffered reports whether Next has a frame without reading.
 func (r *FrameReader) Buffered() bool {
-	return len(r.unread) >= frameHeader && uint64(len(r.unread)-frameHeader) >= uint64(binary.LittleEndian.Uint32(r.unread))
-}
-
-func (r *FrameReader) fill(need int) error {
-	for len(r.unread) < need {
-		// A header alone cannot claim much memory: room grows with what has arrived.
-		if cap(r.unread) < min(need, maxChunk) || len(r.unread) == cap(r.unread) {
-			room := min(need, max(8*len(r.unread), maxChunk))
-			r.unread = append(make([]byte, 0, max(room, r.chunk)), r.unread...)
-		}
-		n, err := r.stream.Read(r.unread[len(r.unread):cap(r.unread)])
-		r.unread = r.unread[:len(r.unread)+n]
-		if 8*n > r.chunk {
-			r.chunk = min(2*r.chunk, maxChunk)
-		}
-		if err != nil && len(r.unread) < need {
-			return err
-		}
-	}
-	return nil
+	need, err := r.chunks.need()
+	return err == nil && len(r.chunks.unread) >= need
 }

@@ -2,19 +2,20 @@ package transport
 
 import (
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/wake"
 )
 
 const (
 	// A buffer that has grown past this part of the limit is left to the garbage collector.
 	idleBuffersInLimit = 64
-	// maxDirect is the most that an Outbox writes itself: about 50 µs of work.
-	maxDirect = 128 << 10
+	// maxDirect is the most that a task writes itself: about 300 µs of work.
+	maxDirect = 1 << 20
 )
 
 // Sender queues frames from many goroutines for one stream. Whatever gathers
@@ -24,6 +25,7 @@ type Sender struct {
 	limit   int64
 	backlog atomic.Int64 // queued or being written
 	wake    wake.Flag
+	task    *rounds.Task
 
 	mu     sync.Mutex
 	queued []byte
@@ -41,52 +43,49 @@ func NewSender(limit int) *Sender {
 	return &Sender{limit: int64(limit), wake: wake.New()}
 }
 
+// NewSenderIn returns a sender whose frames a task of pool writes, once in a round. That
+// leaves to Run what the stream does not take at once, and all of a stream that is no TryWriter.
+func NewSenderIn(pool *rounds.Pool, limit int) *Sender {
+	s := NewSender(limit)
+	s.task = pool.NewTask(func(time.Time) { s.Flush() })
+	return s
+}
+
 // Send queues a frame whose body is what encode appends. It never blocks, and
 // returns false if the queue is full.
 func (s *Sender) Send(shard cluster.ShardID, encode func([]byte) []byte) bool {
-	return (*Outbox)(nil).Send(s, shard, encode)
+	queued := s.SendLater(shard, encode)
+	if s.task != nil {
+		s.task.Wake()
+	} else {
+		s.wake.Raise()
+	}
+	return queued
 }
 
-// Outbox holds back one goroutine's frames until Flush, which then makes one
-// write to each stream and wakes nobody. A nil Outbox holds nothing back.
-type Outbox struct{ senders []*Sender }
-
-// Later is an Outbox for any goroutine, and is never flushed. Its frames go
-// with the stream's next write, or at Sender.Hurry.
-var Later = new(Outbox)
-
-// Send is Sender.Send. The caller must not block until it has called Flush.
-func (o *Outbox) Send(s *Sender, shard cluster.ShardID, encode func([]byte) []byte) bool {
+// SendLater is Send for a frame that goes with the stream's next write, or at Flush.
+func (s *Sender) SendLater(shard cluster.ShardID, encode func([]byte) []byte) bool {
 	if s.backlog.Load() >= s.limit {
 		return false
 	}
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	start := len(s.queued)
 	s.queued = encode(BeginFrame(s.queued, shard))
 	EndFrame(s.queued[start:])
 	s.backlog.Add(int64(len(s.queued) - start))
-	s.mu.Unlock()
-	if o == nil {
-		s.Hurry()
-	} else if o != Later && !slices.Contains(o.senders, s) {
-		o.senders = append(o.senders, s)
-	}
 	return true
 }
 
-// Flush never blocks. What a stream does not take at once is left to its Run.
-func (o *Outbox) Flush() {
-	for _, s := range o.senders {
-		if !s.writeDirectly() {
-			s.Hurry()
-		}
+// Flush writes what is queued, as far as that takes no wait, and leaves the rest to Run.
+func (s *Sender) Flush() {
+	if s.Backlog() > 0 && !s.tryWrite() {
+		s.wake.Raise()
 	}
-	clear(o.senders)
-	o.senders = o.senders[:0]
 }
 
-// writeDirectly reports whether all that was queued has been written.
-func (s *Sender) writeDirectly() bool {
+// tryWrite reports whether all that was queued has been written.
+func (s *Sender) tryWrite() bool {
 	if s.Backlog() > maxDirect || !s.writing.TryLock() {
 		return false
 	}
@@ -98,11 +97,6 @@ func (s *Sender) writeDirectly() bool {
 		s.advance(TryWrite(s.stream, s.unsent))
 	}
 	return len(s.unsent) == 0
-}
-
-// Hurry has Run write what is queued.
-func (s *Sender) Hurry() {
-	s.wake.Raise()
 }
 
 // Backlog is the number of bytes that have not been written yet.

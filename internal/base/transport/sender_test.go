@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
-	"net"
 	"runtime"
 	"sync"
 	"testing"
@@ -27,22 +26,21 @@ func (s stingy) TryWrite(p []byte) int {
 func TestFramesArriveWholeAndInOrderWhoeverWritesThem(t *testing.T) {
 	const senders, each = 4, 2000
 	from, to := io.Pipe()
-	s := NewSender(1 << 30)
+	s := NewSenderIn(startRounds(t), 1<<30)
 	go func() { to.CloseWithError(s.Run(stingy{to, rand.New(rand.NewPCG(1, 2))}, t.Context().Done())) }()
 	var sending sync.WaitGroup
 	for shard := range cluster.ShardID(senders) {
 		sending.Go(func() {
-			var out Outbox
 			for i := range uint32(each) {
 				encode := func(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, i) }
 				if shard == 0 {
 					s.Send(shard, encode)
-				} else if out.Send(s, shard, encode); i%uint32(shard) == 0 {
-					out.Flush()
+				} else if s.SendLater(shard, encode); i%uint32(shard) == 0 {
+					s.Flush()
 				}
 				runtime.Gosched()
 			}
-			out.Flush()
+			s.Flush()
 		})
 	}
 	var next [senders]uint32
@@ -58,29 +56,14 @@ func TestFramesArriveWholeAndInOrderWhoeverWritesThem(t *testing.T) {
 }
 
 func TestFlushDoesNotWaitForAFullSocket(t *testing.T) {
-	var n Network
-	l, err := n.Listen("127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	var near, far net.Conn
-	if near, err = n.dial(t.Context(), l.Addr().String()); err == nil {
-		far, err = l.Accept()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer near.Close()
-	defer far.Close()
+	near, far := socketPair(t)
 	s := NewSender(1 << 20)
 	go func() { _ = s.Run(near, t.Context().Done()) }()
 
 	body := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 9999) }
-	var out Outbox
 	sent := 0
-	for ; out.Send(s, 0, func(b []byte) []byte { return append(b, body(sent)...) }); sent++ {
-		out.Flush()
+	for ; s.SendLater(0, func(b []byte) []byte { return append(b, body(sent)...) }); sent++ {
+		s.Flush()
 	}
 	frames := NewFrameReader(far)
 	for i := range sent {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -15,6 +16,9 @@ import (
 type socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// polled is set once a pool watches the socket, under changing. TCPConn is closed then.
+	polled   atomic.Pointer[polledSocket]
+	changing sync.Mutex
 
 	reading     sync.Mutex
 	read, write call
@@ -56,7 +60,10 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	s.read = call{buffer: p}
-	err := s.raw.Read(s.runRead)
+	return s.endRead(s.raw.Read(s.runRead))
+}
+
+func (s *socket) endRead(err error) (int, error) {
 	switch s.read.buffer = nil; {
 	case err != nil:
 		// Callers know a read's errors by this name.
@@ -64,6 +71,8 @@ func (s *socket) Read(p []byte) (int, error) {
 			op.Op = "read"
 		}
 		return 0, err
+	case s.read.errno == syscall.EAGAIN:
+		return 0, nil
 	case s.read.errno != 0:
 		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", s.read.errno)}
 	case s.read.n == 0:
@@ -74,7 +83,7 @@ func (s *socket) Read(p []byte) (int, error) {
 
 func (s *socket) TryWrite(p []byte) int {
 	s.write = call{buffer: p}
-	_ = s.raw.Control(s.runWrite) // a closed socket takes nothing
+	_ = s.rawConn().Control(s.runWrite) // a closed socket takes nothing
 	s.write.buffer = nil
 	return s.write.n
 }

@@ -142,6 +142,14 @@ func (c *bufferedConn) Close() error {
 
 func (c *bufferedConn) TryWrite(p []byte) int { return TryWrite(c.Conn, p) }
 
+func (c *bufferedConn) TryRead(p []byte, again func()) (int, error) {
+	if c.handshake.Buffered() > 0 {
+		again()
+		return c.handshake.Read(p)
+	}
+	return c.Conn.(tryReader).TryRead(p, again)
+}
+
 func (c *bufferedConn) Read(p []byte) (int, error) {
 	if c.handshake.Buffered() > 0 {
 		return c.handshake.Read(p)

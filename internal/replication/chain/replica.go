@@ -237,6 +237,10 @@ func (r *Replica) Uncommitted() (entries, bytes int) {
 	return int(r.last - r.applied.Seq), r.recent.bytes() - r.recent.bytesThrough(r.applied.Seq)
 }
 
+// Keeps reports whether the replica has the payload of an entry with this number
+// that it was sent or has proposed. It never takes one back that it has let go.
+func (r *Replica) Keeps(seq cluster.Seq) bool { return r.recent.get(seq) != nil }
+
 // Progress is a replica's state, for people to read.
 type Progress struct {
 	// Role is empty if the replica is not a member.

@@ -1,11 +1,11 @@
 package mesh
 
 import (
-	"context"
-	"io"
 	"net/http"
 	"strconv"
+	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 )
@@ -26,43 +26,30 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	defer conn.Close()
-	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
-
 	from := cluster.Peer{Node: cluster.NodeName(query.Get("node")), Run: cluster.RunID(run)}
-	frames := transport.NewFrameReader(hearingReader{conn, m, from})
-	receiver := m.NewReceiver()
-	defer receiver.Flush()
-	for {
-		shard, message, err := frames.Next()
-		if err != nil {
-			return
-		}
-		if shard == echoShard {
-			m.hearEcho(from, message)
-		} else if len(message) > 0 {
-			receiver.Deliver(from, shard, message)
-		} else if l := (*m.links.Load())[from]; l != nil {
-			l.promised.Store(uint32(shard))
-		}
-		if !frames.Buffered() {
-			receiver.Flush()
-		}
-	}
+	_ = transport.NewInlet(m.Rounds, conn, incoming{m, from}).Run(m.ctx) // the peer's end of the link deals with a failure
 }
 
-// hearingReader counts bytes rather than frames as a sign of life, since one
-// large frame on a slow link takes longer than the limit on silence.
-type hearingReader struct {
-	io.Reader
+// incoming is one peer's stream.
+type incoming struct {
 	mesh *Mesh
 	from cluster.Peer
 }
 
-func (r hearingReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	if l := (*r.mesh.links.Load())[r.from]; l != nil && n > 0 {
+// Heard counts bytes rather than frames as a sign of life, since one
+// large frame on a slow link takes longer than the limit on silence.
+func (s incoming) Heard(time.Time) {
+	if l := (*s.mesh.links.Load())[s.from]; l != nil {
 		l.heard.Store(true)
 	}
-	return n, err
+}
+
+func (s incoming) Frame(shard cluster.ShardID, message []byte, in *buffer.Buffer) {
+	if shard == echoShard {
+		s.mesh.hearEcho(s.from, message)
+	} else if len(message) > 0 {
+		s.mesh.Deliver(s.from, shard, message, in)
+	} else if l := (*s.mesh.links.Load())[s.from]; l != nil {
+		l.promised.Store(uint32(shard))
+	}
 }

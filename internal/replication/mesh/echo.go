@@ -98,11 +98,11 @@ func (q *quality) read(now time.Duration) (trip time.Duration, loss float64, ok 
 	return q.trip, max(q.lossLocked(), float64(q.last.Loss)), q.trip > 0 && now-q.heardAt < echoLasts
 }
 
-func (l *link) sendEcho(out *transport.Outbox) {
+func (l *link) sendEcho() {
 	turn := l.witness || l.neighbour && (l.mesh.ticks+l.turn)%l.mesh.round == 0
 	if e, due := l.quality.next(l.mesh.clock(), turn); due {
 		e.Answer = l.witness
-		out.Send(l.sender, echoShard, func(b []byte) []byte {
+		l.sender.SendLater(echoShard, func(b []byte) []byte {
 			b, _ = binary.Append(b, binary.LittleEndian, e) // it fails only for a type of no fixed size
 			return b
 		})

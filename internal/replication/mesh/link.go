@@ -60,19 +60,19 @@ type link struct {
 
 func newLink(m *Mesh, peer cluster.Peer) *link {
 	ctx, cancel := context.WithCancel(m.ctx)
-	l := &link{mesh: m, peer: peer, sender: transport.NewSender(m.QueueLimit), close: cancel}
+	l := &link{mesh: m, peer: peer, sender: transport.NewSenderIn(m.Rounds, m.QueueLimit), close: cancel}
 	go l.run(ctx)
 	return l
 }
 
-func (l *link) send(out *transport.Outbox, shard cluster.ShardID, encode func([]byte) []byte) {
+func (l *link) noteSent(queued bool) {
 	l.sent.Store(true)
-	if !out.Send(l.sender, shard, encode) {
+	if !queued {
 		l.lost.Store(true)
 	}
 }
 
-func (l *link) tick(out *transport.Outbox) {
+func (l *link) tick() {
 	sent, heard := l.sent.Swap(false), l.heard.Swap(false)
 	l.quiet++
 	if heard {
@@ -87,19 +87,15 @@ func (l *link) tick(out *transport.Outbox) {
 	if sent || heard || l.neighbour {
 		l.unused = 0
 	}
-	backlog := l.sender.Backlog()
-	if backlog > 0 {
-		l.sender.Hurry()
-	}
 	if !l.neighbour {
 		return
 	}
-	if backlog < drained {
+	if l.sender.Backlog() < drained {
 		if l.lost.Swap(false) {
 			l.mesh.Reset(l.peer)
 		}
 		if !sent && !excused {
-			l.beat(out)
+			l.beat()
 		}
 	}
 	if l.quiet > 0 && l.quiet%redialTicks == 0 && l.streaming.Load() {
@@ -108,11 +104,11 @@ func (l *link) tick(out *transport.Outbox) {
 }
 
 // beat sends an empty frame. In the place of a shard it says within how many ticks the next byte will follow.
-func (l *link) beat(out *transport.Outbox) {
+func (l *link) beat() {
 	if round := l.mesh.round; l.excuses {
 		l.resting = round - 1 - (l.mesh.ticks+l.turn)%round
 	}
-	out.Send(l.sender, cluster.ShardID(l.resting+1), func(b []byte) []byte { return b })
+	l.sender.SendLater(cluster.ShardID(l.resting+1), func(b []byte) []byte { return b })
 }
 
 // setNeighbour gives a peer that returns after a cut a new stream. The old one,

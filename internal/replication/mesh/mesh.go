@@ -19,7 +19,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -47,26 +49,19 @@ const (
 // Options connect a mesh to its node.
 type Options struct {
 	Network *transport.Network
+	Rounds  *rounds.Pool
 	Self    cluster.Peer
 	// Map returns the newest map, or nil.
 	Map func() *cluster.Map
 	// QueueLimit bounds the bytes waiting for one peer. Further messages are lost.
 	QueueLimit int
-	// NewReceiver is called for each incoming stream.
-	NewReceiver func() Receiver
+	// Deliver takes a message, which it may keep only if it holds the buffer. It must not block.
+	Deliver func(from cluster.Peer, shard cluster.ShardID, message []byte, in *buffer.Buffer)
 	// Reset says that messages to a peer may have been lost, and that the link works again.
 	Reset func(cluster.Peer)
 	// CutChanged says that Cut has a new answer.
 	CutChanged func()
 	Logger     *slog.Logger
-}
-
-// Receiver takes the messages of one stream. Its methods must not block.
-type Receiver interface {
-	// Deliver may keep the message.
-	Deliver(from cluster.Peer, shard cluster.ShardID, message []byte)
-	// Flush follows the messages that arrived together.
-	Flush()
 }
 
 // Mesh is a node's links.
@@ -92,10 +87,16 @@ func New(ctx context.Context, o Options) *Mesh {
 	return m
 }
 
-// Send queues a message, which is what encode appends. It never blocks. With
-// transport.Later, the message goes with the next other one, or at the next Tick.
-func (m *Mesh) Send(out *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
-	m.link(to).send(out, shard, encode)
+// Send queues a message, which is what encode appends. It never blocks.
+func (m *Mesh) Send(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
+	l := m.link(to)
+	l.noteSent(l.sender.Send(shard, encode))
+}
+
+// SendLater is Send for a message that goes with the next other one, or at the next Tick.
+func (m *Mesh) SendLater(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
+	l := m.link(to)
+	l.noteSent(l.sender.SendLater(shard, encode))
 }
 
 // Writes counts the writes to the links' sockets.
@@ -140,13 +141,13 @@ func byName(a, b cluster.Peer) int { return cmp.Compare(a.Node, b.Node) }
 // Tick keeps idle links audible, notes silent ones and closes unused ones.
 func (m *Mesh) Tick() {
 	changed := false
-	var out transport.Outbox
 	m.mu.Lock()
 	m.ticks++
 	for p, l := range *m.links.Load() {
 		wasSilent := l.silent
-		l.tick(&out)
-		l.sendEcho(&out)
+		l.tick()
+		l.sendEcho()
+		l.sender.Flush()
 		l.silent = l.quiet >= m.silentTicks
 		changed = changed || l.neighbour && wasSilent != l.silent
 		if l.unused > unusedTicks {
@@ -155,7 +156,7 @@ func (m *Mesh) Tick() {
 		}
 	}
 	m.mu.Unlock()
-	if out.Flush(); changed {
+	if changed {
 		m.CutChanged()
 	}
 }

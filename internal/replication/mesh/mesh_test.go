@@ -12,7 +12,9 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -24,21 +26,13 @@ type testNode struct {
 	reset      chan struct{}
 }
 
-// receiver passes messages on only when it is flushed.
-type receiver struct {
-	to   chan string
-	held []string
-}
-
-func (r *receiver) Deliver(from cluster.Peer, _ cluster.ShardID, message []byte) {
-	r.held = append(r.held, from.String()+string(message))
-}
-
-func (r *receiver) Flush() {
-	for _, message := range r.held {
-		r.to <- message
+func startRounds(t *testing.T) *rounds.Pool {
+	pool, err := rounds.Start(2)
+	if err != nil {
+		t.Fatal(err)
 	}
-	r.held = nil
+	t.Cleanup(pool.Close)
+	return pool
 }
 
 // pair starts two meshes that are each other's neighbours.
@@ -55,10 +49,13 @@ func pair(t *testing.T) (a, b *testNode) {
 		n := &testNode{delivered: make(chan string, 10), cutChanged: make(chan struct{}, 100), reset: make(chan struct{}, 100)}
 		n.Mesh = New(ctx, Options{
 			Network: network, Self: self, Map: func() *cluster.Map { return m }, QueueLimit: 1 << 20,
-			NewReceiver: func() Receiver { return &receiver{to: n.delivered} },
-			Reset:       func(cluster.Peer) { n.reset <- struct{}{} },
-			CutChanged:  func() { n.cutChanged <- struct{}{} },
-			Logger:      slog.New(slog.DiscardHandler),
+			Rounds: startRounds(t),
+			Deliver: func(from cluster.Peer, _ cluster.ShardID, message []byte, _ *buffer.Buffer) {
+				n.delivered <- from.String() + string(message)
+			},
+			Reset:      func(cluster.Peer) { n.reset <- struct{}{} },
+			CutChanged: func() { n.cutChanged <- struct{}{} },
+			Logger:     slog.New(slog.DiscardHandler),
 		})
 		server := network.Server(http.Handler(n.Mesh))
 		go func() { _ = server.Serve(l) }()
@@ -73,7 +70,7 @@ func pair(t *testing.T) (a, b *testNode) {
 }
 
 func say(from, to *testNode, text string) string {
-	from.Send(nil, to.Self, 7, func(b []byte) []byte { return append(b, text...) })
+	from.Send(to.Self, 7, func(b []byte) []byte { return append(b, text...) })
 	return <-to.delivered
 }
 
@@ -130,7 +127,7 @@ func TestNeighbourThatReturnsAfterSilenceGetsANewStream(t *testing.T) {
 }
 
 func TestANewNeighbourKeepsALinkThatWasAboutToClose(t *testing.T) {
-	m := New(t.Context(), Options{Map: func() *cluster.Map { return nil }, Reset: func(cluster.Peer) {}, Logger: slog.New(slog.DiscardHandler)})
+	m := New(t.Context(), Options{Rounds: startRounds(t), Map: func() *cluster.Map { return nil }, Reset: func(cluster.Peer) {}, Logger: slog.New(slog.DiscardHandler)})
 	peer := cluster.Peer{Node: "b", Run: 2}
 	for range 20000 {
 		m.SetNeighbours(nil)
@@ -147,7 +144,7 @@ func TestANewNeighbourKeepsALinkThatWasAboutToClose(t *testing.T) {
 func TestAMessageForLaterGoesWithTheNextOrAtATick(t *testing.T) {
 	a, b := pair(t)
 	later := func(text string) {
-		a.Send(transport.Later, b.Self, 7, func(b []byte) []byte { return append(b, text...) })
+		a.SendLater(b.Self, 7, func(b []byte) []byte { return append(b, text...) })
 	}
 	from := a.Self.String()
 	say(a, b, "connected")
@@ -232,7 +229,7 @@ func TestOneLostBeatIsNoCut(t *testing.T) {
 					far.heard.Store(true)
 					far.promised.Store(uint32(next))
 				}
-				if far.tick(nil); far.quiet >= SilentTicks {
+				if far.tick(); far.quiet >= SilentTicks {
 					t.Fatalf("neighbour %d lost the beat of tick %d, and saw a cut in tick %d", i, lost, tick)
 				}
 			}
@@ -246,7 +243,7 @@ func TestAPromiseDelaysTheCutByItsLengthAndNoMore(t *testing.T) {
 		for range NewcomerTicks {
 			a.Tick()
 		}
-		b.Send(nil, a.Self, promised, func(b []byte) []byte { return b })
+		b.Send(a.Self, promised, func(b []byte) []byte { return b })
 		say(b, a, "after the beat")
 		ticks := 0
 		for a.Tick(); len(a.Cut()) == 0; a.Tick() {

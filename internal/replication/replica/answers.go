@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
@@ -24,6 +24,7 @@ const answerFrame = 256 << 10
 type answers struct {
 	encoded []byte
 	runs    []run
+	calls   int
 }
 
 type run struct {
@@ -34,6 +35,7 @@ type run struct {
 func (a *answers) add(call *store.Call, reply []byte) {
 	c, start := call.Origin.(*client), len(a.encoded)
 	a.encoded = wire.AppendAnswer(a.encoded, call.Tag, reply)
+	a.calls++
 	if n := len(a.runs); n > 0 && a.runs[n-1].client == c && start-a.runs[n-1].start < answerFrame {
 		a.runs[n-1].end = len(a.encoded)
 		return
@@ -42,9 +44,9 @@ func (a *answers) add(call *store.Call, reply []byte) {
 }
 
 // send sends the answers and leaves a empty.
-func (a *answers) send(out *transport.Outbox, shard cluster.ShardID) {
+func (a *answers) send(shard cluster.ShardID) {
 	for _, r := range a.runs {
-		r.client.send(out, shard, func(b []byte) []byte { return append(b, a.encoded[r.start:r.end]...) })
+		r.client.send(shard, func(b []byte) []byte { return append(b, a.encoded[r.start:r.end]...) })
 	}
 	a.reset()
 }
@@ -52,7 +54,7 @@ func (a *answers) send(out *transport.Outbox, shard cluster.ShardID) {
 // sendInstead gives every call the one reply, and leaves a empty.
 func (a *answers) sendInstead(shard cluster.ShardID, reply []byte) {
 	for _, r := range a.runs {
-		r.client.send(nil, shard, func(b []byte) []byte {
+		r.client.send(shard, func(b []byte) []byte {
 			for d := wire.NewDecoder(a.encoded[r.start:r.end]); d.More(); {
 				tag, _ := wire.DecodeAnswer(&d)
 				b = wire.AppendAnswer(b, tag, reply)
@@ -65,7 +67,7 @@ func (a *answers) sendInstead(shard cluster.ShardID, reply []byte) {
 
 func (a *answers) reset() {
 	clear(a.runs)
-	a.encoded, a.runs = a.encoded[:0], a.runs[:0]
+	a.encoded, a.runs, a.calls = a.encoded[:0], a.runs[:0], 0
 	if cap(a.encoded) > 2*answerFrame {
 		a.encoded = nil
 	}
@@ -88,14 +90,14 @@ func (f frame) decode(calls []store.Call) []store.Call {
 
 // refuse gives every call in the frame the one reply.
 func (f frame) refuse(shard cluster.ShardID, reply []byte) {
-	f.client.send(nil, shard, func(b []byte) []byte {
+	f.client.send(shard, func(b []byte) []byte {
 		calls := 0
 		for d := wire.NewDecoder(f.body); d.More(); calls++ {
 			if tag, _, _ := wire.DecodeCall(&d); d.Err() == nil {
 				b = wire.AppendAnswer(b, tag, reply)
 			}
 		}
-		f.client.turnedAway.count(reply, calls)
+		f.client.set.turnedAway.count(reply, calls)
 		return b
 	})
 }
@@ -118,17 +120,18 @@ func (r *replica) refuseQueued(q *queue, t time.Duration, reply []byte) {
 }
 
 // takeCalls appends to calls those of q's oldest frames (see queue.take) that still have time left.
-func (r *replica) takeCalls(calls []store.Call, q *queue, least, most int) []store.Call {
+// The calls point into the frames, whose buffers join held.
+func (r *replica) takeCalls(calls []store.Call, held *buffer.Holds, q *queue, least, most int) []store.Call {
 	if r.frames = q.take(r.frames[:0], least, most); len(r.frames) == 0 {
 		return calls
 	}
-	had, kept, now := len(calls), len(calls), r.set.now()
+	had, kept := len(calls), len(calls)
 	for _, f := range r.frames {
-		calls = f.decode(calls)
+		calls, *held = f.decode(calls), append(*held, f.buffer)
 	}
 	clear(r.frames)
 	for i := kept; i < len(calls); i++ {
-		if calls[i].Deadline < now {
+		if calls[i].Deadline < r.now {
 			r.immediate.add(&calls[i], tooLate)
 			continue
 		}
@@ -139,7 +142,7 @@ func (r *replica) takeCalls(calls []store.Call, q *queue, least, most int) []sto
 	}
 	if kept == had {
 		// No work follows from these frames, so nothing else would bring us back for the next.
-		r.inbox.wake()
+		r.more = true
 	}
 	r.set.turnedAway.count(tooLate, len(calls)-kept)
 	clear(calls[kept:])

@@ -17,7 +17,7 @@ const MaxHold = maxQueueDelay * 4 / 5
 
 var errDeposed = errors.New("the node stopped being the head before the entry committed")
 
-// asHead runs task on the goroutine of a shard that this node leads, and waits
+// asHead runs task in a step of a shard that this node leads, and waits
 // until the task, or something that it set up, calls done.
 func (s *Set) asHead(ctx context.Context, shard cluster.ShardID, task func(r *replica, done func(error))) error {
 	notHead := fmt.Errorf("node %q is not the head of shard %d now", s.Self.Node, shard)
@@ -46,10 +46,10 @@ func (s *Set) asHead(ctx context.Context, shard cluster.ShardID, task func(r *re
 // proposeThen proposes an entry. It calls then with nil when that is the last
 // one applied, or with an error if the replica steps down first.
 func (r *replica) proposeThen(payload []byte, then func(error)) {
-	r.writes.proposed = append(r.writes.proposed, proposal{at: r.chain.Propose(payload), began: r.set.now(), then: then})
+	r.writes.proposed = append(r.writes.proposed, proposal{at: r.chain.Propose(payload), began: r.now, then: then})
 }
 
-// pause leaves writes in their queue until resume is called, once, on the replica's goroutine.
+// pause leaves writes in their queue until resume is called, once, in a step.
 func (r *replica) pause() (resume func()) {
 	r.writes.pauses++
 	return func() {

@@ -37,23 +37,19 @@ func (r *replica) queueFor(f frame) *queue {
 }
 
 // takeBulk appends a batch of bulk writes to calls, if one is due.
-func (r *replica) takeBulk(calls []store.Call, now time.Duration) []store.Call {
-	b := &r.writes.bulk
-	queued := b.queue.await(1)
-	if queued == 0 || r.waitingForDisk() {
+func (r *replica) takeBulk(calls []store.Call) []store.Call {
+	b, now := &r.writes.bulk, r.now
+	if b.queue.await(1) == 0 || r.waitingForDisk() {
 		return calls
 	}
 	if now < b.next && now < time.Duration(r.set.smallWriteAt.Load())+smallWritesLinger {
 		r.wakeForBulk(now)
 		return calls
 	}
-	if !r.loan.afford(queued) {
-		return calls
-	}
 	b.next = now + bulkPause
-	calls = r.takeCalls(calls, &b.queue, 1, min(r.set.share(), mostBulk))
+	calls = r.takeCalls(calls, &r.writes.buffers, &b.queue, 1, min(r.set.share(), mostBulk))
 	if b.queue.await(1) > 0 {
-		r.inbox.wake()
+		r.more = true
 	}
 	return calls
 }

@@ -9,7 +9,7 @@ import (
 func newJoiners(count int) (joiners []*replica) {
 	set := &Set{applyTurns: make(turns, 1)}
 	for range count {
-		joiners = append(joiners, &replica{set: set, inbox: inbox{woken: make(chan struct{}, 1)}})
+		joiners = append(joiners, &replica{set: set})
 	}
 	return joiners
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 )
@@ -30,15 +33,10 @@ type client struct {
 	hangUp context.CancelFunc
 	// forbidden, if set, is the reply to any write.
 	forbidden []byte
+	// heardAt is when its bytes last came.
+	heardAt atomic.Int64
 
-	turnedAway *TurnedAway
-}
-
-func (c *client) Read(p []byte) (int, error) {
-	if err := c.conn.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
-	}
-	return c.conn.Read(p)
+	set *Set
 }
 
 func (c *client) Write(p []byte) (int, error) {
@@ -52,8 +50,8 @@ func (c *client) TryWrite(p []byte) int { return transport.TryWrite(c.conn, p) }
 
 // send queues a frame of answers. A client that is cut off instead learns that
 // its calls' outcomes are unknown.
-func (c *client) send(out *transport.Outbox, shard cluster.ShardID, encode func([]byte) []byte) {
-	if !out.Send(c.sender, shard, encode) {
+func (c *client) send(shard cluster.ShardID, encode func([]byte) []byte) {
+	if !c.sender.Send(shard, encode) {
 		c.hangUp()
 	}
 }
@@ -66,31 +64,35 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, hangUp := context.WithCancel(s.ctx)
 	defer hangUp()
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	c := &client{conn: conn, sender: transport.NewSender(maxClientBacklog), hangUp: hangUp, turnedAway: &s.turnedAway}
+	c := &client{conn: conn, sender: transport.NewSenderIn(s.Rounds, maxClientBacklog), hangUp: hangUp, set: s}
+	c.Heard(time.Now())
 	if err := transport.Require(r.Context(), transport.Writer); err != nil {
 		c.forbidden = (&wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}).Append(nil)
 	}
+	inlet := transport.NewInlet(s.Rounds, conn, c)
 	go func() {
 		_ = c.sender.Run(c, ctx.Done())
 		hangUp()
 	}()
-	v := &Visitor{set: s, executes: true}
-	defer v.Flush()
-	for frames := transport.NewFrameReader(c); ; {
-		shard, body, err := frames.Next()
-		if err != nil {
-			return
-		}
-		if v.submit(shard, frame{client: c, body: body, arrived: s.now()}); !frames.Buffered() {
-			v.Flush()
-		}
+	go c.hangUpWhenIdle(ctx)
+	_ = inlet.Run(ctx) // the client finds out, and connects again
+}
+
+func (c *client) hangUpWhenIdle(ctx context.Context) {
+	for left := idleTimeout; left > 0 && sleep.For(ctx, left); {
+		left = time.Duration(c.heardAt.Load()) + idleTimeout - c.set.now()
 	}
+	c.hangUp()
+}
+
+func (c *client) Heard(now time.Time) { c.heardAt.Store(int64(now.Sub(c.set.started))) }
+
+func (c *client) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
+	c.set.submit(shard, frame{client: c, body: body, buffer: in, arrived: time.Duration(c.heardAt.Load())})
 }
 
 // submit queues a frame by the kind of its first call.
-func (v *Visitor) submit(shard cluster.ShardID, f frame) {
-	s := v.set
+func (s *Set) submit(shard cluster.ShardID, f frame) {
 	d := wire.NewDecoder(f.body)
 	_, _, first := wire.DecodeCall(&d)
 	if d.Err() != nil || f.overfull() {
@@ -107,24 +109,24 @@ func (v *Visitor) submit(shard cluster.ShardID, f frame) {
 		return
 	}
 	if isRead(first) {
-		v.enqueue(r, &r.reads.queue, f)
+		r.enqueue(&r.reads.queue, f)
 		return
 	}
 	small, large := f.split(s.share())
 	if len(small.body) > 0 {
-		v.enqueue(r, r.queueFor(small), small)
+		r.enqueue(r.queueFor(small), small)
 	}
 	if len(large.body) > 0 && !s.large.join(r, large) {
 		large.refuse(shard, overloaded)
 	}
 }
 
-func (v *Visitor) enqueue(r *replica, q *queue, f frame) {
-	switch accepted, wake := q.push(f, v.set.share()); {
+func (r *replica) enqueue(q *queue, f frame) {
+	switch accepted, wake := q.push(f, r.set.share()); {
 	case !accepted:
 		f.refuse(r.shard, overloaded)
 	case wake:
-		v.add(r)
+		r.inbox.wake()
 	}
 }
 

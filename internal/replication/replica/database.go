@@ -29,7 +29,7 @@ func (r *replica) load(done func()) {
 // begin starts a copy from what the log holds, and from db unless that is nil.
 func (r *replica) begin(db *store.Shard) {
 	log := r.set.Log.Shard(r.shard)
-	log.Notify(func() { r.set.fromLog.add(r) })
+	log.Notify(r.inbox.wake)
 	history, spans := log.Held()
 	disk := chain.Disk{History: history, Log: spans}
 	if db != nil {

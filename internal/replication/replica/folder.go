@@ -11,8 +11,8 @@ import (
 )
 
 // folder is a shard's place on the disk, which outlasts the replica's copies.
-// All that changes it is a job. Jobs run one at a time, in order, and never under
-// the replica's lock: a stalled disk holds up only the jobs that follow.
+// All that changes it is a job. Jobs run one at a time, in order, and never in
+// the replica's step: a stalled disk holds up only the jobs that follow.
 //
 // The replica owns the store from the event that ends a job which opened it,
 // until it starts a job that replaces, erases or closes it.
@@ -22,7 +22,7 @@ type folder struct {
 	dir   string
 	wake  func()
 
-	// lastJob is closed when the newest job has ended. It is for the replica's owner.
+	// lastJob is closed when the newest job has ended. It is for the replica's steps.
 	lastJob chan struct{}
 
 	// The rest is for jobs.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
 )
@@ -11,11 +10,11 @@ import (
 type host struct{ *replica }
 
 func (h host) Send(to cluster.Peer, m *chain.Message) {
-	out := h.loan.out
 	if m.Unhurried {
-		out = transport.Later
+		h.set.Peers.SendLater(to, h.shard, m.Append)
+	} else {
+		h.set.Peers.Send(to, h.shard, m.Append)
 	}
-	h.set.Send(out, to, h.shard, m.Append)
 }
 
 func (h host) Report(report cluster.Report) {
@@ -26,6 +25,12 @@ func (h host) Report(report cluster.Report) {
 }
 
 func (h host) Append(e cluster.Entry) chain.Ticket {
+	t := h.logEntry(e)
+	h.keepPayload(e.Seq, t)
+	return t
+}
+
+func (h host) logEntry(e cluster.Entry) chain.Ticket {
 	h.set.Space.Logged(len(e.Payload))
 	if !h.chain.Serving() {
 		// A joiner may never apply the entry, and gets others out of order.
@@ -48,7 +53,7 @@ func (h host) Apply(e cluster.Entry) bool {
 		h.wantStore()
 		return false
 	}
-	if !h.loan.afford(len(e.Payload)) {
+	if !h.mayApply(len(e.Payload)) {
 		return false
 	}
 	if !h.chain.Serving() && !h.mayCatchUp(len(e.Payload)) || !h.store.Apply(e) {
@@ -60,7 +65,7 @@ func (h host) Apply(e cluster.Entry) bool {
 
 func (h host) Erase() { h.erase = true }
 
-// finish runs event on the replica's goroutine, unless the copy that asked for
+// finish runs event in the replica's next step, unless the copy that asked for
 // the work has been erased by then: its successor counts its jobs afresh.
 func (r *replica) finish(asker *chain.Replica, event func()) {
 	r.withChain(func(c *chain.Replica) {

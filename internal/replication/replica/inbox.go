@@ -8,8 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wake"
+	"example.com/catena/internal/base/rounds"
 )
 
 // Peers' windows keep their messages far below this, unless they resend to a
@@ -18,12 +19,12 @@ const maxMessageBytes = 32 << 20
 
 // detach copies a body that may be kept for long. It would keep its whole chunk of the
 // stream in memory, so a few of one chain's messages would keep all other chains' too.
-func detach(body []byte) []byte {
+func detach(body []byte, in *buffer.Buffer) ([]byte, *buffer.Buffer) {
 	const mostOfAChunk = 128 << 10
 	if len(body) >= mostOfAChunk {
-		return body
+		return body, in
 	}
-	return bytes.Clone(body)
+	return bytes.Clone(body), nil
 }
 
 // events is what other goroutines have left for a replica.
@@ -34,26 +35,37 @@ type events struct {
 	tick     bool
 }
 
+// unusual reports whether there are other events than messages.
+func (e *events) unusual() bool { return e.tick || len(e.tasks) > 0 }
+
 type message struct {
 	from cluster.Peer
 	body []byte
+	// buffer is held for body.
+	buffer *buffer.Buffer
 }
 
 // inbox collects events. None of its methods blocks.
 type inbox struct {
-	woken wake.Flag
+	task *rounds.Task
 	// lingering says that the replica's entries stay in memory for longer than a tick.
 	lingering atomic.Bool
+
+	// storeNews says that the store has asked to be polled.
+	storeNews atomic.Bool
 
 	mu      sync.Mutex
 	pending events
 }
 
-func (in *inbox) wake() {
-	in.woken.Raise()
+func (in *inbox) wake() { in.task.Wake() }
+
+func (in *inbox) wakeForStore() {
+	in.storeNews.Store(true)
+	in.wake()
 }
 
-// do runs task on the replica's goroutine.
+// do runs task in the replica's next step.
 func (in *inbox) do(task func()) {
 	in.mu.Lock()
 	in.pending.tasks = append(in.pending.tasks, task)
@@ -61,18 +73,18 @@ func (in *inbox) do(task func()) {
 	in.wake()
 }
 
-// deliver leaves the wake to the caller.
-func (in *inbox) deliver(from cluster.Peer, body []byte) {
+func (in *inbox) deliver(from cluster.Peer, body []byte, b *buffer.Buffer) {
 	in.mu.Lock()
 	if in.pending.bytes < maxMessageBytes {
 		// A tick that the replica has not taken shows that it is held up.
 		if in.pending.tick || in.lingering.Load() {
-			body = detach(body)
+			body, b = detach(body, b)
 		}
-		in.pending.messages = append(in.pending.messages, message{from, body})
+		in.pending.messages = append(in.pending.messages, message{from, body, b.Hold()})
 		in.pending.bytes += len(body)
 	}
 	in.mu.Unlock()
+	in.wake()
 }
 
 // tick leaves the wake to the caller.
@@ -86,21 +98,6 @@ func (in *inbox) tick() {
 func (in *inbox) take(batch *events) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.swapLocked(batch)
-}
-
-// takeMessages is take, unless there are other events than messages.
-func (in *inbox) takeMessages(batch *events) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if len(in.pending.tasks) > 0 || in.pending.tick {
-		return false
-	}
-	in.swapLocked(batch)
-	return true
-}
-
-func (in *inbox) swapLocked(batch *events) {
 	clear(batch.tasks)
 	clear(batch.messages)
 	*batch, in.pending = in.pending, events{tasks: batch.tasks[:0], messages: batch.messages[:0]}
@@ -118,6 +115,8 @@ type frame struct {
 	client  *client
 	body    []byte
 	arrived time.Duration
+	// buffer is that of body. A queue holds it, and hands that hold on with the frame.
+	buffer *buffer.Buffer
 	// large says that the frame has a turn among the node's large writes.
 	large bool
 }
@@ -142,9 +141,10 @@ func (q *queue) push(f frame, limit int) (accepted, wake bool) {
 		case q.bytes-q.large >= limit || behind > maxQueueDelay:
 			return false, false
 		case behind > longQueueDelay:
-			f.body = detach(f.body)
+			f.body, f.buffer = detach(f.body, f.buffer)
 		}
 	}
+	f.buffer.Hold()
 	q.frames = append(q.frames, f)
 	q.countLocked(f, 1)
 	if q.wakeAt == math.MaxInt || !q.hasLocked(q.wakeAt) {

@@ -15,9 +15,9 @@ import (
 func TestAReplicaThatIsHeldUpKeepsNoChunkOfTheStream(t *testing.T) {
 	chunk := []byte("a message, and those of other chains")
 	var in inbox
-	in.deliver(cluster.Peer{}, chunk[:9])
+	in.deliver(cluster.Peer{}, chunk[:9], nil)
 	in.tick()
-	in.deliver(cluster.Peer{}, chunk[:9])
+	in.deliver(cluster.Peer{}, chunk[:9], nil)
 	var batch events
 	in.take(&batch)
 	prompt, late := batch.messages[0].body, batch.messages[1].body
@@ -56,17 +56,19 @@ func TestEntriesThatCannotCommitKeepFewChunksOfTheStream(t *testing.T) {
 		chunks = append(chunks, weak.Make(&chunk[0]))
 		return chunk
 	}))
+	held := func() (entries int) {
+		b.inside(func(r *replica) { entries, _ = r.chain.Uncommitted() })
+		return entries
+	}
+	r.until("b has applied the opening entry", func() bool { return held() == 0 })
 	client := a.connect()
 	for n := range entries {
-		client.sendAged(2*longestGather, time.Hour, increment("early"+strconv.Itoa(n)))
-		client.call(increment("late" + strconv.Itoa(n)))
-		r.until("b has another entry", func() (has bool) {
-			b.inside(func(r *replica) {
-				held, _ := r.chain.Uncommitted()
-				has = held > n
-			})
-			return has
+		// The head must find both together, or it could leave the second to gather more.
+		a.inside(func(*replica) {
+			client.sendAged(2*longestGather, time.Hour, increment("early"+strconv.Itoa(n)))
+			client.call(increment("late" + strconv.Itoa(n)))
 		})
+		r.until("b has another entry", func() bool { return held() > n })
 		b.Tick()
 		b.inside(func(*replica) {})
 		b.inside(func(*replica) {})

@@ -100,6 +100,8 @@ func (l *largeWrites) join(r *replica, f frame) bool {
 	if t.refused = l.waiting >= room; t.refused {
 		return false
 	}
+	// This hold is never released, so the frame may outlast the line.
+	f.buffer.Hold()
 	f.large, t.waits = true, true
 	l.line, l.waiting = append(l.line, largeWrite{f, r}), l.waiting+len(f.body)
 	l.advanceLocked()
@@ -167,7 +169,7 @@ func (r *replica) holdsLargeWrite() bool {
 
 // watchProgress keeps a head whose entries go nowhere out of the line.
 func (r *replica) watchProgress() {
-	t, now := &r.turn, r.set.now()
+	t, now := &r.turn, r.now
 	entries, _ := r.chain.Uncommitted()
 	if applied := r.chain.Progress().Applied; entries == 0 || applied != t.applied || !r.chain.IsHead() {
 		t.applied, t.movedAt = applied, now

@@ -55,13 +55,13 @@ func (m *manyChains) put(shard cluster.ShardID, sizes ...int) wire.Tag {
 		request := wire.Request{Kind: wire.KindCommit, Partition: []byte(partition), Name: fmt.Append(nil, m.tag), Ops: op.Append(nil)}
 		body = wire.AppendCall(body, m.tag, time.Hour, request.Append(nil))
 	}
-	v := &Visitor{set: m.node.Set, executes: true}
-	v.submit(shard, frame{client: m.client, body: body, arrived: m.node.now()})
-	v.Flush()
+	body, in := reused(body)
+	defer in.Release()
+	m.node.submit(shard, frame{client: m.client, body: body, buffer: in, arrived: m.node.now()})
 	return m.tag
 }
 
-// inside runs task on a replica's goroutine, and waits for it.
+// inside runs task in a step of a replica, and waits for it.
 func (m *manyChains) inside(shard cluster.ShardID, task func(*replica)) {
 	r, done := m.node.all()[shard], make(chan struct{})
 	r.inbox.do(func() {

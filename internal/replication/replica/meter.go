@@ -58,7 +58,7 @@ func (t tally) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// publish copies out the state that only the replica's goroutine may read.
+// publish copies out the state that only the replica's steps may read.
 func (r *replica) publish() {
 	m, now, progress := &r.meter, r.set.now(), r.chain.Progress()
 	m.mu.Lock()

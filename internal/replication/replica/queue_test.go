@@ -75,7 +75,7 @@ func TestAnswersReachTheirOwnClients(t *testing.T) {
 	for tag := range wire.Tag(calls) {
 		a.add(&store.Call{Origin: clients[tag/20%2].client, Tag: tag}, reply(tag))
 		if tag == calls/2-1 {
-			a.send(nil, 0)
+			a.send(0)
 		}
 	}
 	a.sendInstead(0, unknown)

@@ -24,13 +24,17 @@ func TestJoinersWaitWhileAHeadReplaysItsLog(t *testing.T) {
 		a.inside(func(r *replica) { replaying = !r.replayingSince.IsZero() })
 		return replaying
 	})
-	joiner := &replica{set: a.Set, inbox: inbox{woken: make(chan struct{}, 1)}}
+	joiner := &replica{set: a.Set}
+	gotTurn := func() bool {
+		joiner.inbox.take(&joiner.batch)
+		return len(joiner.batch.tasks) > 0
+	}
 	joiner.mayCatchUp(1)
-	if time.Sleep(grace); len(joiner.inbox.woken) > 0 {
+	if time.Sleep(grace); gotTurn() {
 		t.Error("a joiner got a turn during the replay")
 	}
 	close(readable)
-	r.until("the joiner gets its turn", func() bool { return len(joiner.inbox.woken) > 0 })
+	r.until("the joiner gets its turn", gotTurn)
 	c = a.connect()
 	if o, _ := c.expect(c.call(put("first", "key", 1)), wire.Applied); !o.Replay {
 		t.Fatal("the replay lost a write")

@@ -3,22 +3,19 @@ package replica
 import (
 	"context"
 	"log/slog"
-	"math"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wake"
+	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/store"
 )
 
 // replica is one shard on this node. Any goroutine may use the inbox, the two
-// queues, the meter, the turn and the atomic fields. The rest is for the holder of owner.
+// queues, the meter, the turn and the atomic fields. The rest is for its steps.
 type replica struct {
 	set    *Set
 	shard  cluster.ShardID
@@ -34,9 +31,7 @@ type replica struct {
 	meter      meter
 	turn       largeTurn
 
-	owner   sync.Mutex
-	loan    loan
-	out     transport.Outbox // of the replica's own goroutine
+	stepping
 	batch   events
 	message chain.Message // scratch
 
@@ -75,53 +70,20 @@ type holding struct {
 	unflushedSince time.Duration
 	// endSnapshot is set while a snapshot is on its way, or staged.
 	endSnapshot context.CancelFunc
+	kept        ring.Queue[keptPayload]
 	erase       bool // the chain has ordered it
 }
 
 func newReplica(s *Set, shard cluster.ShardID) *replica {
 	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
-	r.inbox.woken = wake.New()
-	r.folder = folder{set: s, shard: shard, dir: s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10)), wake: r.inbox.wake}
+	r.inbox.task = s.Rounds.NewTask(r.run)
+	r.folder = folder{set: s, shard: shard, dir: s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10)), wake: r.inbox.wakeForStore}
 	return r
-}
-
-func (r *replica) run() {
-	for {
-		select {
-		case <-r.inbox.woken:
-			r.pass()
-		case <-r.set.ctx.Done():
-			// Keeping the lock turns all visitors away.
-			r.owner.Lock()
-			r.close()
-			return
-		}
-	}
-}
-
-func (r *replica) pass() {
-	r.owner.Lock()
-	defer r.owner.Unlock()
-	r.inbox.take(&r.batch)
-	for _, task := range r.batch.tasks {
-		task()
-	}
-	if r.chain != nil && !r.erase {
-		r.catchUp.earn(r.batch.bytes)
-		r.receive()
-		if r.batch.tick {
-			r.tick()
-		}
-		r.step()
-	}
-	r.endCatchUp()
-	r.noteReplay(r.serving() && r.chain.Replaying())
-	r.settle()
 }
 
 func (r *replica) serving() bool { return r.chain != nil && !r.erase && r.chain.Serving() }
 
-// withChain runs an event on the replica's goroutine, if it then has a copy.
+// withChain runs an event in the replica's next step, if it then has a copy.
 func (r *replica) withChain(event func(*chain.Replica)) {
 	r.inbox.do(func() {
 		if r.chain != nil && !r.erase {
@@ -159,26 +121,14 @@ func (r *replica) configure(c *cluster.Config) {
 	}
 }
 
-func (r *replica) receive() {
-	m := &r.message
-	for _, in := range r.batch.messages {
-		if err := m.Decode(in.body); err != nil {
-			r.logger.Warn("message dropped", "from", in.from, "error", err)
-			continue
-		}
-		r.chain.Receive(in.from, m)
-		clear(m.Payloads)
-	}
-}
-
 func (r *replica) tick() {
 	r.chain.LimitBacklog(r.set.share())
 	r.chain.Tick()
 	r.publish()
 	r.watchProgress()
 	r.watchLingering()
-	r.tendStore(r.set.now())
-	stale := r.set.now() - 2*maxQueueDelay
+	r.tendStore(r.now)
+	stale := r.now - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)
 	r.refuseQueued(&r.writes.bulk.queue, stale, overloaded)
 	r.refuseQueued(&r.reads.queue, stale, overloaded)
@@ -190,50 +140,6 @@ func (r *replica) watchLingering() {
 	applied := r.chain.Progress().Applied
 	r.inbox.lingering.Store(applied < r.lastAtTick)
 	r.lastAtTick = applied + cluster.Seq(entries)
-}
-
-// step moves everything on as far as it can go. What others wait for goes first.
-func (r *replica) step() {
-	r.loan = loan{out: &r.out}
-	defer func() {
-		if r.out.Flush(); r.loan.unfinished {
-			r.inbox.wake()
-		}
-		r.loan = loan{}
-	}()
-	r.takeLosses()
-	if r.chain.Serving() {
-		r.forward()
-		r.out.Flush()
-	}
-	r.loan = loan{out: &r.out, allowance: math.MaxInt, overdraws: true}
-	if r.chain.Serving() && !r.chain.IsHead() {
-		r.loan.allowance = applySlice
-	}
-	if r.store != nil {
-		r.pollStore()
-	}
-	if r.forward(); !r.serving() {
-		return
-	}
-	r.serveReads()
-	r.immediate.send(&r.out, r.shard)
-	r.out.Flush()
-	if r.propose() {
-		r.forward()
-	}
-}
-
-// forward has the chain act on what it has heard, and answers what has committed.
-func (r *replica) forward() {
-	if synced := r.set.Log.Synced(); synced > r.synced && r.synced < chain.Ticket(r.lastTicket.Load()) {
-		r.synced = synced
-		r.chain.Synced(synced)
-	}
-	r.chain.Flush()
-	_, unapplied := r.chain.Uncommitted()
-	r.unapplied.Store(int64(unapplied))
-	r.answerCommitted()
 }
 
 func (r *replica) flushDue() bool { return r.absorbed.Seq >= r.flushTarget && r.log.WantsFlush() }
@@ -256,7 +162,7 @@ func (r *replica) pollStore() {
 	}
 	for _, call := range r.store.Warmed() {
 		if isRead(call.Request) {
-			r.reads.warmed = append(r.reads.warmed, call)
+			r.reads.ready = append(r.reads.ready, call)
 		} else {
 			r.writes.ready = append(r.writes.ready, call)
 		}
@@ -272,11 +178,11 @@ func (r *replica) turnAway() {
 	if gone || !r.chain.Serving() {
 		r.refuseReads()
 	}
-	r.immediate.send(r.loan.out, r.shard)
+	r.immediate.send(r.shard)
 	r.settleTurn()
 }
 
-// settle ends a pass, and carries out an order to erase.
+// settle ends a step, and carries out an order to erase.
 func (r *replica) settle() {
 	r.turnAway()
 	if r.erase {

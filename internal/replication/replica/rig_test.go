@@ -16,8 +16,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/bulk"
@@ -105,7 +107,10 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	}))
 	shards := filepath.Dir(r.shardDir(name))
 	r.must(durable.MakeDir(r.disk, shards))
-	log, err := wal.Open(wal.Options{FS: r.disk, Dir: filepath.Join(shards, "..", "log"), SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: cancel})
+	pool, err := rounds.Start(2)
+	r.must(err)
+	r.Cleanup(pool.Close)
+	log, err := wal.Open(wal.Options{FS: r.disk, Rounds: pool, Dir: filepath.Join(shards, "..", "log"), SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: cancel})
 	r.must(err)
 	stores, err := store.NewEnv(store.Options{FS: fs, Memory: 64 << 20, Fatal: cancel})
 	r.must(err)
@@ -121,17 +126,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 		Space: n.account(ctx),
 		Self:  self, FS: fs, Dir: shards, Log: log, Stores: stores, QueueMemory: r.queueMemory,
 		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
-		Send: func(_ *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
-			message := encode(nil)
-			if carry := r.carry.Load(); carry != nil {
-				message = (*carry)(to.Node, message)
-			}
-			if other := r.node(to.Node); !r.cut.Load() && message != nil {
-				v := other.NewVisitor()
-				v.Deliver(self, shard, message)
-				v.Flush()
-			}
-		},
+		Rounds: pool, Peers: carrier{r, self},
 		Report: func(report cluster.Report) { n.report.Store(&report) },
 		Fatal:  cancel, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -159,6 +154,33 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	defer r.mu.Unlock()
 	r.nodes[name] = n
 	return n, nil
+}
+
+// carrier takes one node's messages to the others.
+type carrier struct {
+	*rig
+	from cluster.Peer
+}
+
+func (c carrier) Send(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
+	message, in := reused(encode(nil))
+	defer in.Release()
+	if carry := c.carry.Load(); carry != nil {
+		message = (*carry)(to.Node, message)
+	}
+	if !c.cut.Load() && message != nil {
+		c.node(to.Node).Deliver(c.from, shard, message, in)
+	}
+}
+
+func (c carrier) SendLater(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
+	c.Send(to, shard, encode)
+}
+
+// reused copies a body into a buffer, as a stream does, so that a release which comes too early shows.
+func reused(body []byte) ([]byte, *buffer.Buffer) {
+	b, in := buffer.New(len(body))
+	return append(b, body...), in
 }
 
 func (r *rig) node(name cluster.NodeName) *testNode {
@@ -199,7 +221,7 @@ func (n *testNode) drop(epoch cluster.Epoch) {
 	n.configure(&cluster.Config{Epoch: epoch, Drop: []cluster.Peer{n.Self}})
 }
 
-// inside runs task on the replica's goroutine, and waits for it.
+// inside runs task in a step of the replica, and waits for it.
 func (n *testNode) inside(task func(*replica)) {
 	r, done := n.all()[0], make(chan struct{})
 	r.inbox.do(func() {
@@ -222,7 +244,7 @@ type testClient struct {
 
 func (n *testNode) connect() *testClient {
 	c := &testClient{node: n, replies: map[wire.Tag][]byte{}}
-	c.client = &client{sender: transport.NewSender(maxClientBacklog), hangUp: func() { c.hungUp.Store(true) }, turnedAway: &n.turnedAway}
+	c.client = &client{sender: transport.NewSender(maxClientBacklog), hangUp: func() { c.hungUp.Store(true) }, set: n.Set}
 	from, to := io.Pipe()
 	go func() { to.CloseWithError(c.sender.Run(to, n.rig.Context().Done())) }()
 	go func() {
@@ -251,9 +273,9 @@ func (c *testClient) sendAged(age, patience time.Duration, requests ...[]byte) w
 }
 
 func (c *testClient) submit(body []byte, age time.Duration) {
-	v := &Visitor{set: c.node.Set, executes: true}
-	v.submit(0, frame{client: c.client, body: body, arrived: c.node.now() - age})
-	v.Flush()
+	body, in := reused(body)
+	defer in.Release()
+	c.node.submit(0, frame{client: c.client, body: body, buffer: in, arrived: c.node.now() - age})
 }
 
 func (c *testClient) call(requests ...[]byte) wire.Tag { return c.sendAged(0, time.Hour, requests...) }

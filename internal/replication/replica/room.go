@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -138,9 +137,7 @@ func (s *Set) Measured(d *cluster.Disk) {
 
 func (s *Set) tell(head cluster.Peer, l limit) {
 	if head != s.Self {
-		var out transport.Outbox
-		s.Send(&out, head, 0, l.append)
-		out.Flush()
+		s.Peers.Send(head, 0, l.append)
 	}
 }
 

@@ -69,7 +69,7 @@ func TestAWriteWaitsWhileAFullMemberMayBeReplaced(t *testing.T) {
 	full.Measured(&cluster.Disk{State: cluster.DiskExhausted, JustFilled: true})
 	r.open(2, a.as(cluster.Full), full.as(cluster.StandIn))
 	held := client.call(put("second", "key", 10))
-	a.inside((*replica).step)
+	a.inside((*replica).advance)
 	r.open(3, a.as(cluster.Full), spare.as(cluster.StandIn))
 	client.expect(held, wire.Applied)
 

@@ -1,8 +1,7 @@
-// Package replica runs a node's replicas. Each has a chain state machine, a
-// store, and a goroutine that takes all that has arrived as one batch and
-// carries out the effects. That goroutine waits for no disk and no socket: it
-// starts jobs (see folder), whose ends are events. While it is idle, others may
-// do short work in its place (see Visitor).
+// Package replica runs a node's replicas. Each has a chain state machine, a store,
+// and a task in the node's rounds. A run of that task is a step, which takes all that
+// has arrived as one batch and carries out the effects. A step waits for no disk and
+// no socket: it starts jobs (see folder), whose ends are events.
 package replica
 
 import (
@@ -18,8 +17,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
@@ -39,13 +39,20 @@ type Options struct {
 	// QueueMemory bounds the bytes in each kind of queue, over all replicas.
 	QueueMemory int
 
-	Send   func(out *transport.Outbox, to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
+	Rounds *rounds.Pool
+	Peers  Peers
 	Report func(cluster.Report)
 	// ClockDoubt gives store.Clock.Doubt. If it is nil, the node's clock is trusted.
 	ClockDoubt func(now time.Time) time.Duration
 	// Fatal stops the node, by ending the context that Start was given.
 	Fatal  func(error)
 	Logger *slog.Logger
+}
+
+// Peers takes the messages for other nodes, as a mesh.Mesh does.
+type Peers interface {
+	Send(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
+	SendLater(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
 }
 
 // The bounds of one replica's share of QueueMemory.
@@ -62,7 +69,6 @@ type Set struct {
 	running  sync.WaitGroup
 	open     atomic.Int64 // replicas that have a copy
 	settings atomic.Pointer[cluster.Settings]
-	fromLog  logVisitor
 	// smallWriteAt is when a head last took writes that are not bulk.
 	smallWriteAt atomic.Int64
 
@@ -87,7 +93,6 @@ func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ctx: ctx, started: time.Now(), fetchTurns: newTurns(), applyTurns: newTurns()}
 	s.fetchRoom = make(slots, max(o.QueueMemory/fetchSize, 2))
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
-	o.Log.AfterNotify(s.fromLog.flush)
 	names, err := o.FS.List(o.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("list the shards' folders: %w", err)
@@ -147,8 +152,23 @@ func (s *Set) getOrStart(id cluster.ShardID) *replica {
 	replicas := maps.Clone(s.all())
 	replicas[id] = r
 	s.replicas.Store(&replicas)
-	s.running.Go(r.run)
+	s.running.Add(1)
+	context.AfterFunc(s.ctx, func() {
+		defer s.running.Done()
+		r.inbox.task.Stop()
+		r.close()
+	})
 	return r
+}
+
+// Deliver takes a limit or a chain message from a peer. One for a shard that the node has
+// not heard of is dropped; the replica will announce itself when it starts.
+func (s *Set) Deliver(from cluster.Peer, shard cluster.ShardID, message []byte, in *buffer.Buffer) {
+	if l, ok := decodeLimit(message); ok {
+		s.limits.note(from, l, s.now())
+	} else if r := s.all()[shard]; r != nil {
+		r.inbox.deliver(from, message, in)
+	}
 }
 
 // Configure hands the replicas their new configurations. Calls must not overlap.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store"
 )
@@ -13,7 +14,7 @@ const (
 	// An entry costs the same messages and syncs whatever its size. So only
 	// eagerEntries may be in flight however small they are; a further one must
 	// be worth fullBatch bytes of requests, or those of longestGather.
-	eagerEntries  = 2
+	eagerEntries  = 16
 	fullBatch     = 32 << 10
 	longestGather = 1500 * time.Microsecond
 	// maxBatch bounds the time for which one entry keeps a replica busy.
@@ -28,14 +29,18 @@ const (
 
 // writes is the head's pipeline: queued, ready to run, and proposed.
 type writes struct {
-	queue    queue
-	bulk     bulkWrites
-	ready    []store.Call
+	queue queue
+	bulk  bulkWrites
+	ready []store.Call
+	// buffers are those of ready.
+	buffers  buffer.Holds
 	proposed []proposal
 	spare    []answers
 	// held is the bytes of the answers in proposed. Replays and conflicts add to
 	// it, but not to their entry.
 	held int
+	// calls counts those answers.
+	calls int
 	// executing says that the store may hold uncommitted changes.
 	executing bool
 	// pauses counts the backups and restores that keep calls in the queue.
@@ -62,23 +67,20 @@ func (r *replica) propose() bool {
 	if !r.chain.Leading() || w.pauses > 0 {
 		return false
 	}
-	entries, bytes := r.chain.Uncommitted()
+	_, bytes := r.chain.Uncommitted()
 	shortage, window := r.headLimits()
 	if bytes >= window || max(w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() {
 		return false
 	}
-	least := leastBatch(entries)
-	if len(w.ready) > 0 && !r.loan.afford(maxBatch) {
-		return false
+	had, least := len(w.ready), leastBatch(len(w.proposed))
+	if w.queue.await(least) > 0 && !r.waitingForDisk() {
+		w.ready = r.takeCalls(w.ready, &w.buffers, &w.queue, least, r.set.batch())
+		r.set.smallWriteAt.Store(int64(r.now))
 	}
-	had, now := len(w.ready), r.set.now()
-	if queued := w.queue.await(least); queued > 0 && !r.waitingForDisk() && r.loan.afford(queued) {
-		w.ready = r.takeCalls(w.ready, &w.queue, least, r.set.batch())
-		r.set.smallWriteAt.Store(int64(now))
-	}
-	w.ready = r.takeBulk(w.ready, now)
+	w.ready = r.takeBulk(w.ready)
 	r.meter.writes.Add(uint64(len(w.ready) - had))
 	if len(w.ready) == 0 && !w.ticked {
+		w.buffers.Release()
 		return false
 	}
 	w.ticked = false
@@ -87,24 +89,27 @@ func (r *replica) propose() bool {
 	if n := len(w.spare); n > 0 {
 		p.answers, w.spare = w.spare[n-1], w.spare[:n-1]
 	}
-	clock := store.Clock{Wall: time.Now(), Mono: now, Window: r.set.settings.Load().IDWindow, Issuer: r.chain.Issuer()}
+	clock := store.Clock{Wall: r.wall, Mono: r.now, Window: r.set.settings.Load().IDWindow, Issuer: r.chain.Issuer()}
 	if doubt := r.set.ClockDoubt; doubt != nil {
 		clock.Doubt = doubt(clock.Wall)
 	}
 	w.executing = true
 	r.store.Restrict(shortage)
 	payload, used := r.store.Execute(w.ready, clock, p.answers.add)
-	w.ready = slices.Delete(w.ready, 0, used)
+	if w.ready = slices.Delete(w.ready, 0, used); len(w.ready) > 0 {
+		w.buffers = nil
+	}
+	w.buffers.Release()
 	proposing := len(payload) > 0 || len(p.answers.runs) > 0
 	if proposing {
 		p.at, p.began = r.chain.Propose(payload), clock.Mono
 		w.proposed, w.held = append(w.proposed, p), w.held+len(p.answers.encoded)
-		entries++
+		w.calls += p.answers.calls
 	} else {
 		w.spare = append(w.spare, p.answers)
 	}
-	if len(w.ready) > 0 || w.queue.await(leastBatch(entries)) > 0 {
-		r.inbox.wake()
+	if len(w.ready) > 0 || w.queue.await(leastBatch(len(w.proposed))) > 0 {
+		r.more = true
 	}
 	return proposing
 }
@@ -148,8 +153,9 @@ func (r *replica) committed(at cluster.Position) {
 		then(nil)
 	} else {
 		w.held -= len(w.proposed[0].answers.encoded)
-		w.proposed[0].answers.send(r.loan.out, r.shard)
-		r.meter.committed(r.set.now() - w.proposed[0].began)
+		w.calls -= w.proposed[0].answers.calls
+		w.proposed[0].answers.send(r.shard)
+		r.meter.committed(r.now - w.proposed[0].began)
 		w.spare = append(w.spare, w.proposed[0].answers)
 	}
 	w.proposed = slices.Delete(w.proposed, 0, 1)
@@ -169,7 +175,8 @@ func (r *replica) stepDown() {
 		}
 		w.proposed[i].answers.sendInstead(r.shard, unknown)
 	}
-	w.proposed, w.held = nil, 0
-	w.ready = r.takeCalls(w.ready, &w.queue, 1, math.MaxInt)
-	w.ready = r.refuse(r.takeCalls(w.ready, &w.bulk.queue, 1, math.MaxInt), wrongNode)
+	w.proposed, w.held, w.calls = nil, 0, 0
+	w.ready = r.takeCalls(w.ready, &w.buffers, &w.queue, 1, math.MaxInt)
+	w.ready = r.refuse(r.takeCalls(w.ready, &w.buffers, &w.bulk.queue, 1, math.MaxInt), wrongNode)
+	w.buffers.Release()
 }

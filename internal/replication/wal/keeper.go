@@ -70,7 +70,7 @@ func (l *Log) tidyLocked(p *spiller) error {
 func (l *Log) offerSpareLocked(f *file) {
 	l.spare = f
 	l.noteLocked(kindSuccessor, 0, appendFile(nil, f))
-	l.work.Signal()
+	l.callWriter()
 	l.progress.Broadcast()
 }
 

@@ -1,6 +1,6 @@
 // Package wal is a node's one log, which all its shards share.
 //
-// Shards add records to a buffer. One writer goroutine takes the buffer as a
+// Shards add records to a buffer. One writer, a task of the node's loops, takes the buffer as a
 // round, and makes it durable with one write and one sync while the next round
 // fills. One keeper goroutine prepares the next segment, and evicts the oldest
 // when the log is full. docs/formats-log.md describes the files.
@@ -34,6 +34,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -59,6 +60,8 @@ type Options struct {
 	Dir string
 	// TakeSpare gives path to a dead file of about that size, and returns its length, or zero if it has none.
 	TakeSpare func(path string, size int64) int64
+	// Rounds runs the writer until Close has returned.
+	Rounds *rounds.Pool
 	// SizeCap is the room for segments, in bytes. Spill files come on top.
 	SizeCap int64
 	// FlushAfter is how many bytes may follow a shard's oldest unabsorbed
@@ -82,6 +85,7 @@ type Log struct {
 	workers       sync.WaitGroup
 	witness       witness
 	meter         *Meter
+	writer        writer
 
 	synced atomic.Uint64
 	// end is the number of bytes logged and synced.
@@ -90,8 +94,8 @@ type Log struct {
 	mu sync.Mutex
 	// syncedTo is where the last synced round that matters ends.
 	syncedTo place
-	// work wakes the writer, chores the keeper, and progress those who wait for either.
-	work, chores, progress sync.Cond
+	// chores wakes the keeper, and progress those who wait for it or for the writer.
+	chores, progress sync.Cond
 	// err is why the log takes no more records.
 	err     error
 	closing bool
@@ -125,7 +129,6 @@ type Log struct {
 	// pinned holds files that the newest checkpoint needs although no run does.
 	pinned    []*file
 	hasChores bool
-	notified  func()
 	// damaged is the verdict that checkpoints carry.
 	damaged, damagedAtOpen bool
 }
@@ -133,8 +136,8 @@ type Log struct {
 // Open recovers the log in o.Dir, or creates one. All that the log holds is
 // durable when Open returns.
 func Open(o Options) (*Log, error) {
-	if o.FS == nil || o.Dir == "" || o.SizeCap <= 0 || o.FlushAfter <= 0 || o.Fatal == nil {
-		return nil, errors.New("a log needs FS, Dir, Fatal, and a positive SizeCap and FlushAfter")
+	if o.FS == nil || o.Dir == "" || o.Rounds == nil || o.SizeCap <= 0 || o.FlushAfter <= 0 || o.Fatal == nil {
+		return nil, errors.New("a log needs FS, Dir, Rounds, Fatal, and a positive SizeCap and FlushAfter")
 	}
 	if o.TakeSpare == nil {
 		o.TakeSpare = func(string, int64) int64 { return 0 }
@@ -145,18 +148,18 @@ func Open(o Options) (*Log, error) {
 		fs: o.FS, dir: o.Dir, takeSpare: o.TakeSpare, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
-		notified:    func() {},
 		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}},
 		draftBuffer: bufio.NewWriterSize(nil, chunkSize),
 		witness:     newWitness(o.FS, o.Dir),
 		meter:       newMeter(),
 	}
 	l.target, l.flushAfter = o.SizeCap, o.FlushAfter
-	l.work.L, l.chores.L, l.progress.L = &l.mu, &l.mu, &l.mu
+	l.chores.L, l.progress.L = &l.mu, &l.mu
 	if err := l.start(); err != nil {
 		return nil, fmt.Errorf("open the log in %q: %w", o.Dir, errors.Join(err, l.closeSegments()))
 	}
-	l.workers.Go(l.runWriter)
+	l.writer = writer{task: o.Rounds.NewTask(l.runWriter), next: new(round)}
+	l.callWriter()
 	l.workers.Go(l.runKeeper)
 	l.workers.Go(l.runWitness)
 	return l, nil
@@ -210,14 +213,6 @@ func (l *Log) shardLocked(id cluster.ShardID) *Shard {
 	return s
 }
 
-// AfterNotify sets a function that follows each group of calls to the shards'
-// Notify functions, on the same goroutine. The next round may be waiting for it.
-func (l *Log) AfterNotify(f func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.notified = f
-}
-
 // Synced returns the highest ticket that is durable. Tickets restart at each Open.
 func (l *Log) Synced() chain.Ticket { return chain.Ticket(l.synced.Load()) }
 
@@ -238,7 +233,7 @@ func (l *Log) awaitAll() error {
 // awaitLocked waits until t is synced.
 func (l *Log) awaitLocked(t chain.Ticket) error {
 	l.awaited = max(l.awaited, t)
-	l.work.Signal()
+	l.callWriter()
 	for l.Synced() < t {
 		if l.err != nil {
 			return l.err
@@ -255,7 +250,6 @@ func (l *Log) stopLocked(err error) bool {
 	}
 	l.err = err
 	close(l.witness.stopped)
-	l.work.Signal()
 	l.chores.Signal()
 	l.progress.Broadcast()
 	return true
@@ -289,6 +283,7 @@ func (l *Log) Close() error {
 		l.confirmer.Stop()
 	}
 	l.mu.Unlock()
+	l.writer.task.Stop()
 	l.workers.Wait()
 	if err == nil {
 		err = l.testify()

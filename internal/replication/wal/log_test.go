@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -219,27 +218,6 @@ func TestIndexDoesNotGrowWithEntries(t *testing.T) {
 	}
 	if len(s.index) > 2*len(l.segments) || inMemory*headerSize > int(l.filling.end()) {
 		t.Errorf("%d runs and %d slots for %d segments", len(s.index), inMemory, len(l.segments))
-	}
-}
-
-func TestOnlyABusyLogIsPaced(t *testing.T) {
-	for _, c := range []struct {
-		gap     time.Duration
-		tickets int
-		paced   bool
-	}{{100 * time.Microsecond, 1, false}, {time.Millisecond, 3, false}, {time.Millisecond, 5, true}} {
-		var p pacer
-		now := time.Unix(0, 0)
-		for range 1000 {
-			p.next(now, c.tickets)
-			now = now.Add(c.gap)
-		}
-		if p.next(now, c.tickets).After(now) != c.paced {
-			t.Errorf("%d tickets every %v: paced should be %v", c.tickets, c.gap, c.paced)
-		}
-		if later := now.Add(time.Second); p.next(later, 10).After(later) {
-			t.Error("a log that has been idle is paced")
-		}
 	}
 }
 

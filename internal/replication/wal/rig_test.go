@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -23,8 +24,17 @@ const (
 
 var effort = flag.Int("effort", 1, "multiplies the number of seeds")
 
+// testRounds has loops for all the logs that tests hold in a sync at once.
+var testRounds = sync.OnceValue(func() *rounds.Pool {
+	pool, err := rounds.Start(32)
+	if err != nil {
+		panic(err)
+	}
+	return pool
+})
+
 func testOptions(fs vfs.FS, fatal func(error)) Options {
-	return Options{FS: fs, Dir: testDir, SizeCap: testCap, FlushAfter: testCap / 2, Fatal: fatal}
+	return Options{FS: fs, Dir: testDir, Rounds: testRounds(), SizeCap: testCap, FlushAfter: testCap / 2, Fatal: fatal}
 }
 
 func mustOpen(t testing.TB, o Options) *Log {
@@ -32,6 +42,7 @@ func mustOpen(t testing.TB, o Options) *Log {
 	if o.Fatal == nil {
 		o.Fatal = func(err error) { t.Errorf("fatal: %v", err) }
 	}
+	o.Rounds = testRounds()
 	l, err := Open(o)
 	must(t, err)
 	return l

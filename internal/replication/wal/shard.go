@@ -32,7 +32,7 @@ type Shard struct {
 	ticket chain.Ticket
 }
 
-// Notify sets a function, which must not block, that is called after each
+// Notify sets a function, which must not block or call the log, that is called after each
 // round that synced a ticket of this shard, when WantsFlush turns true, and after a loss.
 func (s *Shard) Notify(wake func()) {
 	s.log.mu.Lock()
@@ -178,9 +178,6 @@ func (s *Shard) setFlushDueLocked(due int64) {
 	if !s.WantsFlush() {
 		s.log.flushDue = min(s.log.flushDue, due)
 	} else if !wanted && s.wake != nil {
-		go func(wake, notified func()) {
-			wake()
-			notified()
-		}(s.wake, s.log.notified)
+		s.wake()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -34,7 +35,7 @@ func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
 	r.synced = fill.start
 	fill.add(r, sum)
 	if r.offset == fill.start {
-		l.work.Signal()
+		l.callWriter()
 	}
 	return l.ticket
 }
@@ -43,45 +44,45 @@ func (l *Log) noteLocked(k kind, shard cluster.ShardID, payload []byte) chain.Ti
 	return l.addLocked(&record{kind: k, shard: shard, Entry: cluster.Entry{Payload: payload}}, payloadSum(payload))
 }
 
-func (l *Log) runWriter() {
-	next := new(round)
-	var wake []func()
-	var pace pacer
-	for l.awaitWork() {
-		start := time.Now()
-		done, err := l.writeRound(next)
-		l.mu.Lock()
-		if err != nil {
-			l.failLocked(err)
-		}
-		if l.err == nil {
-			wake = l.finishLocked(done, wake[:0])
-			l.scheduleConfirmationLocked()
-		} else {
-			wake = nil
-		}
-		l.mu.Unlock()
-		for _, f := range wake {
-			f()
-		}
-		time.Sleep(time.Until(pace.next(start, int(done.last-done.after))))
-		next = done
+// writer is the task that writes the rounds, and what belongs to it.
+type writer struct {
+	task *rounds.Task
+	// next takes the place of the filling round.
+	next *round
+	wake []func()
+}
+
+// callWriter has the filling round written once the node's other tasks have added to it, and have sent their messages.
+func (l *Log) callWriter() { l.writer.task.WakeLast() }
+
+func (l *Log) runWriter(time.Time) {
+	if !l.hasWork() {
+		return
+	}
+	w := &l.writer
+	var err error
+	w.task.Block(func() { w.next, err = l.writeRound(w.next) })
+	l.mu.Lock()
+	if err != nil {
+		l.failLocked(err)
+	}
+	if w.wake = w.wake[:0]; l.err == nil {
+		w.wake = l.finishLocked(w.next, w.wake)
+		l.scheduleConfirmationLocked()
+	}
+	l.mu.Unlock()
+	for _, f := range w.wake {
+		f()
 	}
 }
 
-// awaitWork waits until there is a round to write, or the log has stopped.
-func (l *Log) awaitWork() bool {
+// hasWork reports whether there is a round to write. Whatever changes that calls the writer.
+func (l *Log) hasWork() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.err == nil && l.ticket == l.filling.after {
-		l.work.Wait()
-	}
 	// The keeper may itself be waiting for a ticket before it makes the spare.
-	for l.err == nil && l.spare == nil && l.keeperAwaits <= l.Synced() &&
-		l.filling.start > overrunSegments*l.segmentSize {
-		l.work.Wait()
-	}
-	return l.err == nil
+	overrun := l.spare == nil && l.keeperAwaits <= l.Synced() && l.filling.start > overrunSegments*l.segmentSize
+	return l.err == nil && l.ticket != l.filling.after && !overrun
 }
 
 // writeRound makes the filling round durable and returns it. next takes its place.
@@ -182,7 +183,7 @@ func (l *Log) finishLocked(r *round, wake []func()) []func() {
 			wake = append(wake, s.wake)
 		}
 	}
-	return append(wake, l.notified)
+	return wake
 }
 
 // scheduleConfirmationLocked logs a mark if no round follows the last one for

@@ -14,7 +14,7 @@ func TestEveryMemberReadsWhatWasAnsweredThoughItLags(t *testing.T) {
 	a, b, c := r.start("a"), r.start("b"), r.start("c")
 	r.open(1, a.as(cluster.Full), b.as(cluster.Full), c.as(cluster.Full))
 	writer, readers := a.connect(), []*testClient{a.connect(), b.connect(), c.connect()}
-	for i, size := range []int{smallWork / 2, 2 * smallWork, 2 * applySlice, 2 * maxLag, 3 * smallWork} {
+	for i, size := range []int{500, 2000, 2 * stepBudget, 2 * maxLag, 3000} {
 		for j, reader := range readers {
 			id := strconv.Itoa(i) + "/" + strconv.Itoa(j)
 			writer.expect(writer.call(put(id+"/older", "key", size)), wire.Applied)
@@ -33,16 +33,13 @@ func TestAMemberThatNobodyReadsStaysNearItsChain(t *testing.T) {
 	a, b := r.start("a"), r.start("b")
 	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
 	writer := a.connect()
-	const size = 2 * smallWork
+	const size = 2000
 	for i := range 3 * maxLag / size {
 		writer.expect(writer.call(put(strconv.Itoa(i), "key", size)), wire.Applied)
 	}
-	// Its own goroutine would apply the rest, so this looks from outside.
-	tail := b.all()[0]
+	// A task would make it apply the rest, so this looks from outside.
 	r.until("the tail has applied all but its lag", func() bool {
-		tail.owner.Lock()
-		defer tail.owner.Unlock()
-		_, unapplied := tail.chain.Uncommitted()
+		unapplied := b.Unapplied()
 		return unapplied < maxLag
 	})
 }

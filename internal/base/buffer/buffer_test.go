@@ -1,0 +1,40 @@
+package buffer
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestBytesLastUntilTheLastRelease(t *testing.T) {
+	for _, size := range []int{0, 1, 4096, 4097, 1 << mostBits, 1<<mostBits + 1} {
+		b, first := New(size)
+		if len(b) != 0 || cap(b) < size {
+			t.Fatalf("asked for room for %d bytes, and got %d of %d", size, len(b), cap(b))
+		}
+		b = append(b, bytes.Repeat([]byte{7}, size)...)
+		held := Holds{first.Hold()}
+		first.Release()
+		other, _ := New(size)
+		if clear(other[:size]); bytes.Count(b, []byte{7}) != size {
+			t.Fatalf("%d bytes changed while they were held", size)
+		}
+		if held.Release(); poisons && first != nil && bytes.Count(b, []byte{poison}) != size {
+			t.Fatalf("%d bytes were released and not poisoned", size)
+		}
+	}
+}
+
+func TestABufferThatWasReleasedCannotBeUsed(t *testing.T) {
+	for name, use := range map[string]func(*Buffer){"hold": func(b *Buffer) { b.Hold() }, "release": (*Buffer).Release} {
+		t.Run(name, func(t *testing.T) {
+			defer func() {
+				if recover() == nil {
+					t.Error("it did not panic")
+				}
+			}()
+			_, b := New(1)
+			b.Release()
+			use(b)
+		})
+	}
+}

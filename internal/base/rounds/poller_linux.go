@@ -1,0 +1,148 @@
+package rounds
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller has the idle loops wait for one descriptor in Go's poller. If the sockets
+// were in that themselves, each of their packets would wake a thread.
+type poller struct {
+	// idle holds the bell, the clock, and sockets, which holds the watched sockets.
+	idle, sockets, bell, clock int
+	// file owns idle.
+	file *os.File
+	raw  syscall.RawConn
+
+	mu       sync.Mutex
+	watchers map[int32]func(readable, ended bool) // by socket; nil once closed
+	events   [256]unix.EpollEvent
+}
+
+func newPoller() (*poller, error) {
+	p := &poller{watchers: map[int32]func(bool, bool){}}
+	var errs [9]error
+	p.idle, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.sockets, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.bell, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	p.clock, errs[3] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	errs[4] = unix.EpollCtl(p.idle, unix.EPOLL_CTL_ADD, p.bell, edge(called))
+	errs[5] = unix.EpollCtl(p.idle, unix.EPOLL_CTL_ADD, p.clock, edge(ticked))
+	errs[6] = unix.EpollCtl(p.idle, unix.EPOLL_CTL_ADD, p.sockets, edge(heard))
+	errs[7] = unix.SetNonblock(p.idle, true)
+	p.file = os.NewFile(uintptr(p.idle), "rounds")
+	p.raw, errs[8] = p.file.SyscallConn()
+	if err := errors.Join(errs[:]...); err != nil {
+		p.close()
+		return nil, fmt.Errorf("set up the node's loops: %w", err)
+	}
+	return p, nil
+}
+
+// edge asks for an event at each change, so the bell and the clock need never be read.
+func edge(why cause) *unix.EpollEvent {
+	return &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(why)}
+}
+
+func (p *poller) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.watchers = nil
+	_ = p.file.Close()
+	for _, fd := range []int{p.sockets, p.bell, p.clock} {
+		_ = unix.Close(fd)
+	}
+}
+
+// must is for calls that fail only on a descriptor that is not open.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("rounds: %w", err))
+	}
+}
+
+func mustSucceed(errno unix.Errno) {
+	if errno != 0 {
+		must(errno)
+	}
+}
+
+// ready takes an epoll's events. It cannot block, and so does not tell the scheduler.
+func ready(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	mustSucceed(errno)
+	return events[:n]
+}
+
+func (p *poller) wait() (why cause) {
+	must(p.raw.Read(func(uintptr) bool {
+		var events [3]unix.EpollEvent
+		for _, e := range ready(p.idle, events[:]) {
+			why |= cause(e.Fd)
+		}
+		return why != 0
+	}))
+	return why
+}
+
+func (p *poller) call() {
+	one := uint64(1)
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(p.bell), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+	mustSucceed(errno)
+}
+
+// setClock replaces the time of the next tick.
+func (p *poller) setClock(after time.Duration) {
+	must(unix.TimerfdSettime(p.clock, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}, nil))
+}
+
+// heedSockets says whether bytes that arrive are to wake a loop.
+func (p *poller) heedSockets(heed bool) {
+	event := edge(heard)
+	if !heed {
+		event.Events = 0
+	}
+	must(unix.EpollCtl(p.idle, unix.EPOLL_CTL_MOD, p.sockets, event))
+}
+
+func (p *poller) poll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	const end = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	for n := len(p.events); n == len(p.events); {
+		events := ready(p.sockets, p.events[:])
+		n = len(events)
+		for _, e := range events {
+			p.watchers[e.Fd](e.Events&(unix.EPOLLIN|end) != 0, e.Events&end != 0)
+		}
+	}
+}
+
+func (p *poller) watch(fd int, changed func(readable, ended bool)) (stop func(), err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.watchers == nil {
+		return nil, net.ErrClosed
+	}
+	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)}
+	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd, event); err != nil {
+		return nil, err
+	}
+	p.watchers[event.Fd] = changed
+	return sync.OnceFunc(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.watchers != nil {
+			must(unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, fd, nil))
+			delete(p.watchers, event.Fd)
+		}
+	}), nil
+}

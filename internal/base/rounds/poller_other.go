@@ -1,0 +1,35 @@
+//go:build !linux
+
+package rounds
+
+import (
+	"errors"
+	"time"
+
+	"example.com/catena/internal/base/wake"
+)
+
+// poller watches no socket here, so each stream has a goroutine that reads it.
+type poller struct {
+	bell  wake.Flag
+	clock *time.Timer
+}
+
+func newPoller() (*poller, error) { return &poller{wake.New(), time.NewTimer(0)}, nil }
+
+func (p *poller) wait() cause {
+	select {
+	case <-p.bell:
+		return called
+	case <-p.clock.C:
+		return ticked
+	}
+}
+
+func (p *poller) close()                       { p.clock.Stop() }
+func (p *poller) call()                        { p.bell.Raise() }
+func (p *poller) setClock(after time.Duration) { p.clock.Reset(after) }
+func (p *poller) heedSockets(bool)             {}
+func (p *poller) poll()                        {}
+
+func (p *poller) watch(int, func(bool, bool)) (func(), error) { return nil, errors.ErrUnsupported }

@@ -1,0 +1,228 @@
+// Package rounds runs a node's tasks on a few loops. A task reads a stream, steps a
+// replica, writes a stream or writes the log. Waking a thread or sending a packet costs
+// as much as a whole trade, so a busy node does each of these once in a round, for all that has gathered.
+//
+// A round begins when a loop asks which sockets have bytes. Tasks then run in the order in which
+// they were woken, and one that is already due keeps its place. That alone makes a round read
+// every stream, then step every replica, and then write every stream.
+//
+// A node with few calls in progress begins a round as soon as a byte arrives. With more, a clock
+// begins them, and nothing else wakes a thread (see pace). Any free loop takes the next round, or
+// helps with a long one. So a task that is slow, or whose thread has lost its core, holds up only itself.
+package rounds
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/ring"
+)
+
+// helpAfter is how long a round runs before another loop is woken for the tasks that are left.
+// A short round is best left to one: the other would take as long to wake, and its caches are cold.
+const helpAfter = 200 * time.Microsecond
+
+// longestRun is how long a loop works before it lets other goroutines run. The
+// runtime would take its thread only after 10 ms, and in the middle of a task.
+const longestRun = 2 * time.Millisecond
+
+// Pool is a node's loops. Any goroutine may call its methods.
+type Pool struct {
+	cores   int
+	poller  *poller
+	calls   atomic.Int64
+	counted atomic.Uint64
+
+	mu sync.Mutex
+	// A task in due runs before any in last.
+	due, last ring.Queue[*Task]
+	loops     []*loop
+	// working counts the loops that will look at the queues soon.
+	working int
+	// called says that a loop has been woken, and has not begun to work yet.
+	called bool
+	began  time.Time
+	pace   pace
+	// period is zero unless the clock begins the rounds.
+	period time.Duration
+	closed bool
+	// alive counts the loops' goroutines. The last one closes the poller.
+	alive int
+}
+
+// loop is one goroutine's state, under the pool's lock.
+type loop struct {
+	// task is the one that it runs. Relieve sets seen, and the task's end clears it.
+	task     *Task
+	seen     bool
+	relieved bool
+}
+
+// Start returns a pool that keeps up to so many cores busy. It has one more loop, for a task that blocks.
+func Start(cores int) (*Pool, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	p := &Pool{cores: cores, poller: poller}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for range cores + 1 {
+		p.loops = append(p.loops, p.startLoopLocked())
+	}
+	return p, nil
+}
+
+func (p *Pool) startLoopLocked() *loop {
+	l := new(loop)
+	p.alive++
+	go func() {
+		for p.work(l, p.poller.wait()) {
+		}
+	}()
+	return l
+}
+
+// Close ends the loops. It does not wait for the tasks that are running, and no other starts.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.closed {
+		p.closed = true
+		p.poller.call()
+	}
+}
+
+// AddCalls changes the number of calls that the node has in progress, which sets the pace.
+func (p *Pool) AddCalls(n int) {
+	if n != 0 {
+		p.calls.Add(int64(n))
+	}
+}
+
+// Rounds counts those that have begun.
+func (p *Pool) Rounds() uint64 { return p.counted.Load() }
+
+// Relieve replaces each loop that has been in one task since the last call.
+// However many tasks take long, the others so wait for at most two calls.
+func (p *Pool) Relieve() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, l := range p.loops {
+		switch {
+		case l.task == nil || l.task.blocked || p.closed:
+		case l.seen:
+			l.relieved, p.loops[i] = true, p.startLoopLocked()
+			p.leaveLocked()
+		default:
+			l.seen = true
+		}
+	}
+}
+
+// work runs tasks until none is due. It reports whether the loop is to go on.
+func (p *Pool) work(l *loop, why cause) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	woke := time.Now()
+	p.working++
+	p.called = p.called && why&called == 0
+	// Without the clock, a loop that finds no other at work is in a new round.
+	for begin := why&^called != 0 || p.period == 0 && p.working == 1; !p.closed && !l.relieved; begin = false {
+		now := time.Now()
+		// When all loops are busy, none hears the clock or the sockets.
+		if begin || now.Sub(p.began) >= longestPeriod && p.hasTasksLocked() {
+			p.beginLocked(now)
+		}
+		t := p.takeLocked()
+		if t == nil {
+			p.working--
+			return true
+		}
+		if p.hasTasksLocked() && p.needsHelpLocked(now) {
+			p.callLocked()
+		}
+		l.task = t
+		p.mu.Unlock()
+		t.runOnce(now)
+		p.mu.Lock()
+		l.task, l.seen = nil, false
+		if t.endLocked(); now.Sub(woke) >= longestRun {
+			p.mu.Unlock()
+			runtime.Gosched()
+			p.mu.Lock()
+			woke = time.Now()
+		}
+	}
+	p.endLoopLocked()
+	return false
+}
+
+func (p *Pool) endLoopLocked() {
+	if p.alive--; p.alive == 0 {
+		p.poller.close()
+	} else if p.closed {
+		p.poller.call()
+	}
+}
+
+// beginLocked begins a round. It lets go of the lock meanwhile.
+func (p *Pool) beginLocked(now time.Time) {
+	p.counted.Add(1)
+	before := p.period
+	p.began, p.period = now, p.pace.next(now, int(p.calls.Load()))
+	if (before == 0) != (p.period == 0) {
+		p.poller.heedSockets(p.period == 0)
+	}
+	period := p.period
+	p.mu.Unlock()
+	if period > 0 {
+		p.poller.setClock(period)
+	}
+	p.poller.poll()
+	p.mu.Lock()
+	// What the last round left must not wait for ever behind newer tasks.
+	for p.last.Len() > 0 {
+		if t := p.last.PopFront(); t.wanted.Load() == dueLast {
+			t.queueLocked(dueNow)
+		}
+	}
+}
+
+func (p *Pool) hasTasksLocked() bool { return p.due.Len()+p.last.Len() > 0 }
+
+func (p *Pool) needsHelpLocked(now time.Time) bool {
+	return p.working < p.cores && now.Sub(p.began) >= helpAfter
+}
+
+// takeLocked passes over the places that tasks have left for earlier ones.
+func (p *Pool) takeLocked() *Task {
+	for p.due.Len() > 0 {
+		if t := p.due.PopFront(); t.startLocked(dueNow) {
+			return t
+		}
+	}
+	for p.last.Len() > 0 {
+		if t := p.last.PopFront(); t.startLocked(dueLast) {
+			return t
+		}
+	}
+	return nil
+}
+
+// callLocked wakes a loop, unless one is on its way.
+func (p *Pool) callLocked() {
+	if !p.called && !p.closed {
+		p.called = true
+		p.poller.call()
+	}
+}
+
+// leaveLocked says that a working loop will not look at the queues for a while.
+func (p *Pool) leaveLocked() {
+	if p.working--; p.working == 0 && p.hasTasksLocked() && p.period == 0 {
+		p.callLocked()
+	}
+}

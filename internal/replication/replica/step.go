@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"time"
+
+	"example.com/catena/internal/base/buffer"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
+)
+
+// These are bytes of entries, calls or answers. A KiB is up to 10 µs of work.
+const (
+	// stepBudget is about how much one step applies and reads, before other replicas get their turn.
+	stepBudget = 32 << 10
+	// A member whose state no call waits for applies once it is this far
+	// behind, or at the next tick. That is too little to slow its chain.
+	maxLag = minShare * 3 / 4
+)
+
+// stepping is what a step knows of itself.
+type stepping struct {
+	// wall and now are when it began.
+	wall time.Time
+	now  time.Duration
+	// budget is what it may still spend. Work of any size passes while some is left.
+	budget int
+	// more says that it has left work for which no event will come, and leftEntries that some of that is to apply.
+	more, leftEntries bool
+	// applying says that an earlier step has left entries to it, or that no entry is to wait any longer.
+	applying bool
+	// source is the buffer of the message that the chain is receiving.
+	source *buffer.Buffer
+	// counted is the replica's part in the calls that set the pace of the rounds.
+	counted int
+}
+
+// run is the replica's task. What a step leaves comes after the round's writes to streams.
+func (r *replica) run(now time.Time) {
+	if r.step(now, stepBudget) {
+		r.inbox.task.WakeLast()
+	}
+	calls := r.writes.calls + len(r.reads.confirming)
+	r.set.Rounds.AddCalls(calls - r.counted)
+	r.counted = calls
+}
+
+// step takes all events that have come, and moves everything on as far as the budget allows.
+// It executes at most one batch of writes. It reports whether it has left work.
+func (r *replica) step(now time.Time, budget int) (more bool) {
+	r.wall, r.now, r.budget, r.more, r.leftEntries = now, now.Sub(r.set.started), budget, false, false
+	r.inbox.take(&r.batch)
+	for _, task := range r.batch.tasks {
+		task()
+	}
+	r.applying = r.applying || r.batch.unusual()
+	if r.chain != nil && !r.erase {
+		r.catchUp.earn(r.batch.bytes)
+		r.receive()
+		if r.batch.tick {
+			r.tick()
+		}
+		r.advance()
+	}
+	r.applying = r.leftEntries && (r.applying || !r.mayLag())
+	if more = r.more || r.applying; !more {
+		r.endCatchUp()
+	}
+	r.noteReplay(r.serving() && r.chain.Replaying())
+	r.settle()
+	return more
+}
+
+func (r *replica) receive() {
+	m := &r.message
+	for _, in := range r.batch.messages {
+		if err := m.Decode(in.body); err != nil {
+			r.logger.Warn("message dropped", "from", in.from, "error", err)
+			continue
+		}
+		r.source = in.buffer
+		r.chain.Receive(in.from, m)
+		clear(m.Payloads)
+		in.buffer.Release()
+	}
+	r.source = nil
+	clear(r.batch.messages)
+}
+
+func (r *replica) advance() {
+	r.takeLosses()
+	if r.store != nil && (r.inbox.storeNews.Swap(false) || r.batch.unusual() || r.flushDue()) {
+		r.pollStore()
+	}
+	if r.forward(); !r.serving() {
+		return
+	}
+	if r.serveReads(); r.propose() {
+		r.forward()
+	}
+}
+
+// forward has the chain act on what it has heard, and answers what has committed.
+func (r *replica) forward() {
+	if synced := r.set.Log.Synced(); synced > r.synced && r.synced < chain.Ticket(r.lastTicket.Load()) {
+		r.synced = synced
+		r.chain.Synced(synced)
+	}
+	r.chain.Flush()
+	_, unapplied := r.chain.Uncommitted()
+	r.unapplied.Store(int64(unapplied))
+	r.answerCommitted()
+	r.releasePayloads()
+}
+
+// mayApply charges an entry to the budget, or notes that it was left. Unless a read
+// waits for it, that is for a later step, so that this one's messages and answers go first.
+func (r *replica) mayApply(size int) bool {
+	if r.budget <= 0 || !r.applying && len(r.reads.confirming) == 0 {
+		r.leftEntries = true
+		return false
+	}
+	r.budget -= size
+	return true
+}
+
+func (r *replica) mayLag() bool {
+	_, unapplied := r.chain.Uncommitted()
+	return r.chain.Serving() && !r.chain.IsHead() && !r.chain.Replaying() && len(r.reads.confirming) == 0 && unapplied < maxLag
+}
+
+// keptPayload holds the buffer of an entry that came from a peer. The log needs
+// it until its ticket is synced, and the chain until it has let go of the entry.
+type keptPayload struct {
+	buffer *buffer.Buffer
+	seq    cluster.Seq
+	ticket chain.Ticket
+}
+
+func (r *replica) keepPayload(seq cluster.Seq, t chain.Ticket) {
+	if r.source != nil {
+		r.kept.PushBack(keptPayload{r.source.Hold(), seq, t})
+	}
+}
+
+func (r *replica) releasePayloads() {
+	for r.kept.Len() > 0 && r.kept.At(0).ticket <= r.synced && !r.chain.Keeps(r.kept.At(0).seq) {
+		r.kept.PopFront().buffer.Release()
+	}
+}
