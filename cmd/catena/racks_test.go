@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -84,4 +86,33 @@ func TestOneRackOfTwoCarriesOn(t *testing.T) {
 	for _, partition := range partitions {
 		s.prints("6\n", "add", partition, "gold", "1")
 	}
+}
+
+func TestARebuiltServiceKeepsTheRuleWithoutTwoOfThreeRacks(t *testing.T) {
+	t.Parallel()
+	c, shell, partitions := rackCluster(t, 3)
+	s := &site{shell: shell, Cluster: c}
+	for _, p := range nodesIn(c, "rack1") {
+		s.awaitStatus("the folder knows the racks", func(*admin.Status) bool {
+			identity, _ := os.ReadFile(filepath.Join(p.Dir, "identity"))
+			return strings.Contains(string(identity), `"racks":3`)
+		})
+	}
+	s.KillAll()
+	s.wipe(s.Members()...)
+	s.startEach(slices.Concat(s.Members(), nodesIn(c, "rack1"))...)
+	s.awaitReports(2)
+	rebuild := []string{"rebuild-membership", "--nodes", "6", "--timeout", "1s"}
+	for _, p := range nodesIn(c, "rack2", "rack3") {
+		rebuild = append(rebuild, "--destroyed", p.Name)
+	}
+	s.ok(rebuild...)
+	s.awaitShards(c, func(shard admin.Shard) bool { return !shard.Available && shard.NeedsRack })
+	if code, _, _ := s.run("put", partitions[0], "alone", "1", "--timeout", "2s"); code != retryable && code != unknown {
+		t.Fatalf("with rack1 alone, a write exited with %d", code)
+	}
+	for _, p := range nodesIn(c, "rack2", "rack3") {
+		s.ok("remove", p.Name)
+	}
+	s.prints("6\n", "add", partitions[0], "gold", "1")
 }
