@@ -23,7 +23,6 @@
 package wal
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"slices"
@@ -124,8 +123,6 @@ type Log struct {
 	// others holds the spills and the evicted segments.
 	others []*file
 	drafts drafts
-	// draftBuffer belongs to the writer.
-	draftBuffer *bufio.Writer
 	// pinned holds files that the newest checkpoint needs although no run does.
 	pinned    []*file
 	hasChores bool
@@ -149,7 +146,6 @@ func Open(o Options) (*Log, error) {
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
 		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}},
-		draftBuffer: bufio.NewWriterSize(nil, chunkSize),
 		witness:     newWitness(o.FS, o.Dir),
 		meter:       newMeter(),
 	}
