@@ -218,12 +218,73 @@ On 16 shared cores and a RAM disk, mostly three at once.
 
 With a run of 100 s of the new rebuild episode alone, these had 49 rebuilds, 75 damaged files, 6 late nodes, 24 times that data filled every shard, 728,068 answers of `DISK_FULL` and 3,253 scans of several pages. Writes resumed at most 17 s after the deletes. With `--large`, nodes of 128 MiB peaked at 131 to 148 MiB, and without at 115.
 
-To repeat the check, in about 12 minutes:
+## Racks, forced recoveries, streams and drafts
+
+A sixth model compared the requirements and the guarantees after 0.3.0 with the tables above. The requirements' five promises were covered, but for syncs. It wrote the checks from the documents, and read the implementation only to explain a failure or to plant one.
+
+| Promise | Check | On d587147 |
+|---|---|---|
+| One rack of three acknowledges nothing, and one node of a second is enough | `--three-racks`: the other racks die in two steps. Then one node returns, or the lone rack's two disks are emptied | A write was acknowledged |
+| After a forced recovery no version repeats, and a version or range guard that saw a lost write fails | Before the record, `recover --without`, `destroyed`, `accept-loss` and a rebuild each lose writes. The same values are written again, and every old guard is tried after each | A version came twice, in 3 of 3 seeds |
+| A copy that was left out is kept | The absent node returns and restarts. The status must name it, and its files must still have the lost saves | Not reached |
+| Only an applied write or an answered read is a success | Every JSON and gRPC reply's status already had to fit its outcome. Now also each answer of a batch or a stream, and the command's exit codes | Not run |
+| `spend` never mints; empty prefixes, keys, IDs and commits are invalid, and leave the ID free | By Go, JSON, gRPC, a batch and a stream; empty prefixes by Go, JSON and the command. Under load, prices up to the largest number | The command has no `spend` |
+| A call in a batch or a stream keeps all promises, and gets its own answer, once | About 8% of a run's calls. The workers share one stream to each node | No such calls |
+| Values in drafts survive | `--saves` draws sizes around 32 KiB, damage favours drafts, and `--crashes` makes only crashes | No drafts |
+| Acknowledged writes are synced, saves too | `torture power-loss --kestrel`: 12 cuts with three replicas and 12 with one, some torn and some during a recovery. No node may find damage | |
+| A stalled database does not stop a shard | Signals and folders cannot stall one. It stays with `torture disk-stall --trial erasing` | |
+
+As a control, a build that did not sync its drafts had all 15 databases damaged by the first cut of the short `power-loss --kestrel`.
+
+**Still not checked here:** wrong clocks, a pinned cluster ID, a rollback of the members that nothing can detect, and the list of the last section. JSON batches get two fixed calls only.
+
+### What it found
+
+No run broke a guarantee.
+
+**A move to a small disk never ended.** A node sets room aside for a second copy of its largest shard, and the planner counted a new copy once. So a shard of 200 MB seemed to fit on 400 MiB, filled the disk, was taken off, and was sent again. On real processes that was 58 snapshots and 116 epochs in 15 s, and 51 snapshots at d587147. Since 51e45f3 the planner counts the merge too, and there were none. An error of the checker led to it: putting a folder back had moved four nodes off their small disks.
+
+**Each `accept-loss` begins the shard's recovery anew.** Given every 0.4 s, it was accepted over 200 times, and the shards stayed down for 90 s. Given once, it takes about a second. That is not fixed.
+
+**The checker was wrong in four more ways,** all in the forced recoveries:
+
+- It took a new leader's first status, which shows the old chains, for the end of the recovery. The older episode with an absent node had the same race.
+- It demanded service after a rebuild although a chain had changed since the copy. The folders then prove the loss, and the shard rightly waits for `accept-loss`.
+- It did not allow for a chain that moved off the chosen nodes, so that nothing was lost.
+- It demanded a conflict where the guarantees say unknown, and then repeated a `Txn` that stays in doubt. It now resolves the ID.
+
+### Runs
+
+On 16 shared cores and a RAM disk, two at once, at load averages of 20 to 70. Dead files are reused from cdce0f3 on, and drafts pass the page cache from eecd529 on.
+
+| Build | Seed | Flags | Minutes | Calls | Result |
+|---|---|---|---|---|---|
+| ebcfaaf, with the checker as it was | 401 | `--saves 16 --large 3 --archive 64` | 3 | 454,182 | Passed |
+| | 402 | `--disk 400 --saves 12 --large 1` | 3 | 502,197 | Passed |
+| ebcfaaf | 403 | `--three-racks --archive 16` | 0.7 | 224,010 | Passed, once it no longer repeated `accept-loss` |
+| cdce0f3 | 405 | `--no-forced --crashes --three-racks --saves 24 --large 2 --archive 64` | 3 | 465,741 | Passed |
+| | 406 | `--disk 400 --saves 16 --large 1` | 3 | 508,605 | Passed |
+| eecd529 | 404 | As 405, with the forced recoveries | 3 | 469,523 | Passed, after three starts that met the checker's errors |
+| | 407 | `--no-forced --folders --saves 16 --large 2 --archive 64` | 3 | 557,243 | Passed |
+| 8f2a1b8 | 408 | As 406, with the forced recoveries | | | Void: the nodes left their disks. It showed the endless move |
+| 72b22db | 409 | As 406 | 3 | 710,669 | Passed |
+| 51e45f3 | 410 | `--saves 12` | 3 | 827,610 | Passed |
+| | 411 | As 406 | 2 | 371,656 | Passed |
+
+From seed 404 on, each run had 7,000 to 21,000 applied answers for writes of 32 KiB or more. With `--large`, nodes of 128 MiB peaked at 125 to 140 MiB.
+
+`power-loss --kestrel` passed at ebcfaaf with seed 1 and at f86331c with seed 2, at 10,000 trades/s. Every shard took writes within 2.6 s of the restart. `disk-stall --trial erasing` passed at 51e45f3.
+
+To repeat the check, in about 11 minutes:
 
 ```sh
-go build -o bin/ ./cmd/catena ./cmd/promisecheck
-check="bin/promisecheck --binary bin/catena --dir /dev/shm/promisecheck"
-$check --seed 341 --duration 4m
-$check --seed 342 --duration 3m --folders --large 3 --archive 64
-unshare -Urm $check --seed 343 --duration 3m --disk 400
+CGO_ENABLED=0 go build -o bin/ ./cmd/catena ./cmd/promisecheck ./cmd/torture
+check="bin/promisecheck --binary bin/catena --dir /dev/shm/tmp/promisecheck"
+saves="--no-forced --saves 16 --large 2 --archive 64"
+( $check --port 19100 --seed 421 --duration 3m --saves 12 &&
+  $check --port 19100 --seed 422 --duration 3m --folders $saves ) > first.out 2>&1 & first=$!
+( $check --port 19200 --seed 423 --duration 150s --crashes --three-racks $saves &&
+  unshare -Urm $check --port 19200 --seed 424 --duration 2m --disk 400 --saves 16 --large 1 &&
+  bin/torture power-loss --kestrel --seed 3 --out /dev/shm/tmp/torture --first-port 20000 ) > second.out 2>&1 & second=$!
+wait $first; echo "first: $?"; wait $second; echo "second: $?"
 ```
