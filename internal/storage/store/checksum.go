@@ -12,12 +12,6 @@ import (
 	"example.com/catena/internal/storage/txn"
 )
 
-// A node's checksums together read checksumBytesPerSecond, pausing every checksumStep.
-const (
-	checksumBytesPerSecond = 64 << 20
-	checksumStep           = 64 << 10
-)
-
 // checksumMemory is the part of the budget for which one more checksum may run.
 const checksumMemory = 128 << 20
 
@@ -83,16 +77,14 @@ func (e *Env) digest(ctx context.Context, db *disk.DB, edge ids.Millis) (wire.Di
 	}
 	defer e.checksumSlots.Release(1)
 	var (
-		sum    txn.Sum
-		item   []byte
-		unpaid int
+		sum  txn.Sum
+		item []byte
+		job  = e.classes.checksums.NewJob(ctx)
 	)
 	err := db.Read(func(r *disk.Reader) error {
 		return scanContent(db, r, []byte{0}, contentEnd, func(key, value []byte) (bool, error) {
-			for unpaid += len(key) + len(value); unpaid > checksumStep; unpaid -= checksumStep {
-				if err := e.checksumRate.WaitN(ctx, checksumStep); err != nil {
-					return false, err
-				}
+			if err := job.Spend(len(key) + len(value)); err != nil {
+				return false, err
 			}
 			if space := rows.Space(key[0]); space != spaceStray && space != spaceTimely {
 				item = append(wire.AppendBytes(item[:0], key), value...)

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/disk"
@@ -41,6 +41,8 @@ type Options struct {
 	Drafts func(shard cluster.ShardID, through cluster.Seq) (drafts []packs.Draft, done func())
 	// Spares has files to write tables over. It may be nil.
 	Spares *spares.Pool
+	// Scheduler paces the background work. If it is nil, the Env has one of its own.
+	Scheduler *background.Scheduler
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -68,8 +70,8 @@ type Env struct {
 	// flushTurn is held by the one shard whose unhurried flush is under way.
 	flushTurn *semaphore.Weighted
 	// upgradeTurn is held by the one database that is moving values to packs.
-	upgradeTurn  *semaphore.Weighted
-	checksumRate *rate.Limiter
+	upgradeTurn *semaphore.Weighted
+	classes     classes
 	// checksumSlots bounds the checksums under way. They share one rate, and each holds a block of every layer.
 	checksumSlots *semaphore.Weighted
 }
@@ -90,6 +92,9 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
+	if o.Scheduler == nil {
+		o.Scheduler = background.NewScheduler()
+	}
 	if o.Drafts == nil {
 		o.Drafts = func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func()) { return nil, func() {} }
 	}
@@ -100,6 +105,7 @@ func NewEnv(o Options) (*Env, error) {
 	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
 		return nil, err
 	}
+	e.addClasses(o)
 	tables := handles.New(o.FS, disk.HoldsData)
 	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.pace, o.Logger, o.Fatal)
 	e.disk.LimitMerges(o.MayMerge)
@@ -107,7 +113,6 @@ func NewEnv(o Options) (*Env, error) {
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0))))
 	e.flushTurn, e.upgradeTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
-	e.checksumRate = rate.NewLimiter(checksumBytesPerSecond, checksumStep)
 	e.checksumSlots = semaphore.NewWeighted(max(1, o.Memory/checksumMemory))
 	return e, nil
 }

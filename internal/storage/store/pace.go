@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/disk"
 )
 
@@ -16,6 +17,18 @@ const (
 	// intakeWindow is the time over which the rate of entries is measured.
 	intakeWindow = 500 * time.Millisecond
 )
+
+// classes are the kinds of background work that the store does itself. Package disk has the merges'.
+type classes struct {
+	checksums *background.Class
+}
+
+func (e *Env) addClasses(o Options) {
+	add := o.Scheduler.NewClass
+	e.classes = classes{
+		checksums: add(background.Steady(leastPace)),
+	}
+}
 
 // pace is the rate at which each shard is flushed once in a round. In an even
 // stream of flushes, the shards hold half of a round's changes. A backlog so raises
