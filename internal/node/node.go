@@ -188,7 +188,7 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 		return nil, err
 	}
 	n.log, err = wal.Open(wal.Options{
-		FS: n.logFS, Dir: n.folder.LogDir(), Rounds: n.rounds, TakeSpare: n.space.Spares.Take,
+		FS: n.logFS, Dir: n.folder.LogDir(), Rounds: n.rounds, TakeSpare: n.space.Spares.Take, Scheduler: n.scheduler,
 		SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, Fatal: n.fatal,
 	})
 	if err != nil {

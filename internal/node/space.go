@@ -102,6 +102,7 @@ func (n *node) collectSpace(s monitor.Scrape) {
 	s.Gauge("disk_free_bytes", "Free space on the file system of the data folder.", float64(d.Free))
 	s.Gauge("disk_size_bytes", "Size of the file system of the data folder.", float64(d.Size))
 	s.Gauge("disk_room_bytes", "How much more data the node can take.", float64(max(d.Room, 0)))
+	s.Gauge("background_allowance_bytes", "Bytes a second that background work may take beyond what it needs.", n.scheduler.Allowance())
 	s.Flag("disk_low", "Whether the node is low on room, or has none.", d.State >= cluster.DiskLow)
 	s.Flag("disk_full", "Whether the node's chains refuse writes for want of room on it.", d.State >= cluster.DiskFull)
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 )
 
@@ -155,7 +157,7 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 	f.block = bypassCache(f.handle)
 	if start := f.size; start < size {
 		f.size = uint32(roundUp(int(size), f.block))
-		err = writeZeros(f.handle, start, f.size)
+		err = l.writeZeros(f.handle, start, f.size)
 		l.meter.Zeros.Add(uint64(f.size - start))
 	}
 	if err == nil {
@@ -167,12 +169,27 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 	return f, nil
 }
 
-func writeZeros(h vfs.File, start, size uint32) error {
-	zeros := alignedBuffer(int(min(size, chunkSize)))
+// zerosNeed has the next segment ready before the present one is full.
+func (l *Log) zerosNeed() background.Need {
+	const segmentsInSecond = 2
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	need := background.Need{PerSecond: segmentsInSecond * float64(l.segmentSize), Pressure: 1}
+	// A start and a stop wait for the segment.
+	if l.filling != nil && !l.closing {
+		f := l.filling.file
+		need.Pressure = float64(max(int64(f.used), f.drafted/draftedSegments)) / float64(f.size)
+	}
+	return need
+}
+
+func (l *Log) writeZeros(h vfs.File, start, size uint32) error {
+	zeros, job := alignedBuffer(int(min(size, chunkSize))), l.zeros.NewJob(context.Background())
 	for at := start; at < size; at += chunkSize {
 		if _, err := h.WriteAt(zeros[:min(size-at, chunkSize)], int64(at)); err != nil {
 			return err
 		}
+		_ = job.Spend(int(min(size-at, chunkSize))) // its context never ends
 	}
 	return h.Sync()
 }

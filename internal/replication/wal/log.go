@@ -35,6 +35,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/storage/background"
 )
 
 var (
@@ -53,7 +54,7 @@ const (
 	maxBacklog = 1 << 30
 )
 
-// Options configure a log. All but TakeSpare are required.
+// Options configure a log. All but TakeSpare and Scheduler are required.
 type Options struct {
 	FS  vfs.FS
 	Dir string
@@ -61,6 +62,8 @@ type Options struct {
 	TakeSpare func(path string, size int64) int64
 	// Rounds runs the writer until Close has returned.
 	Rounds *rounds.Pool
+	// Scheduler is told how long the rounds take, and paces the zeros of new segments.
+	Scheduler *background.Scheduler
 	// SizeCap is the room for segments, in bytes. Spill files come on top.
 	SizeCap int64
 	// FlushAfter is how many bytes may follow a shard's oldest unabsorbed
@@ -126,6 +129,7 @@ type Log struct {
 	// pinned holds files that the newest checkpoint needs although no run does.
 	pinned    []*file
 	hasChores bool
+	zeros     *background.Class
 	// damaged is the verdict that checkpoints carry.
 	damaged, damagedAtOpen bool
 }
@@ -139,6 +143,9 @@ func Open(o Options) (*Log, error) {
 	if o.TakeSpare == nil {
 		o.TakeSpare = func(string, int64) int64 { return 0 }
 	}
+	if o.Scheduler == nil {
+		o.Scheduler = background.NewScheduler()
+	}
 	// A spill holds this much of a segment in memory.
 	segmentSize := max(min(o.SizeCap/32, o.FlushAfter/4, maxSegmentSize), blockSize)
 	l := &Log{
@@ -147,8 +154,9 @@ func Open(o Options) (*Log, error) {
 		shards:      map[cluster.ShardID]*Shard{},
 		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}},
 		witness:     newWitness(o.FS, o.Dir),
-		meter:       newMeter(),
+		meter:       newMeter(o.Scheduler),
 	}
+	l.zeros = o.Scheduler.NewClass(l.zerosNeed)
 	l.target, l.flushAfter = o.SizeCap, o.FlushAfter
 	l.chores.L, l.progress.L = &l.mu, &l.mu
 	if err := l.start(); err != nil {
