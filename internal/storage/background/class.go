@@ -83,6 +83,9 @@ func (j *Job) Spend(bytes int) error {
 	return context.Cause(j.ctx)
 }
 
+// Write spends len(p), so that a job can pace a stream.
+func (j *Job) Write(p []byte) (int, error) { return len(p), j.Spend(len(p)) }
+
 // pay returns how long the job has to wait for its unpaid bytes.
 func (j *Job) pay(now time.Time) time.Duration {
 	c, s, need := j.class, j.class.scheduler, j.class.need()

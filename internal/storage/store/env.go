@@ -43,6 +43,8 @@ type Options struct {
 	Spares *spares.Pool
 	// Scheduler paces the background work. If it is nil, the Env has one of its own.
 	Scheduler *background.Scheduler
+	// CopyRate is the bytes a second at which nodes send snapshots when nothing else needs them.
+	CopyRate int64
 	// Logger may be nil.
 	Logger *slog.Logger
 }

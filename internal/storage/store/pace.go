@@ -20,13 +20,15 @@ const (
 
 // classes are the kinds of background work that the store does itself. Package disk has the merges'.
 type classes struct {
-	checksums *background.Class
+	checksums, sending, receiving *background.Class
 }
 
 func (e *Env) addClasses(o Options) {
 	add := o.Scheduler.NewClass
 	e.classes = classes{
 		checksums: add(background.Steady(leastPace)),
+		// A missing copy is a risk, so a busy node still gives copies half of their rate.
+		sending: add(background.Steady(float64(o.CopyRate) / 2)), receiving: add(background.Steady(float64(o.CopyRate) / 2)),
 	}
 }
 

@@ -29,7 +29,7 @@ func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) (err error) {
 	}
 	defer func() { err = errors.Join(err, e.fs.RemoveAll(dir)) }()
 	// Damage must not spread to the replica that gets the copy.
-	return ship.Send(ctx, e.fs, dir, names, w, func(path string) error {
+	return ship.Send(ctx, e.fs, dir, names, io.MultiWriter(w, e.classes.sending.NewJob(ctx)), func(path string) error {
 		if !d.enter() {
 			return errGone
 		}
@@ -84,7 +84,7 @@ func (s *Snapshot) receive(ctx context.Context, r io.Reader) error {
 	if err := durable.MakeDir(e.fs, s.dir); err != nil {
 		return err
 	}
-	if err := ship.Receive(ctx, e.fs, s.dir, r); err != nil {
+	if err := ship.Receive(ctx, e.fs, s.dir, io.TeeReader(r, e.classes.receiving.NewJob(ctx))); err != nil {
 		return err
 	}
 	if err := e.markComplete(s.dir); err != nil {
