@@ -108,6 +108,7 @@ func NewEnv(o Options) (*Env, error) {
 		return nil, err
 	}
 	e.addClasses(o)
+	e.large.ledger = packs.NewLedger(o.Scheduler)
 	tables := handles.New(o.FS, disk.HoldsData)
 	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, e.pace, o.Logger, o.Fatal)
 	e.disk.LimitMerges(o.MayMerge)
@@ -135,7 +136,7 @@ func (e *Env) OffHeap() int64 {
 func (e *Env) Starved() bool { return e.memory.starved.Load() > 0 }
 
 // CompactionDebt estimates the bytes that the databases have yet to compact or collect.
-func (e *Env) CompactionDebt() int64 { return e.disk.CompactionDebt() + e.large.debt.Load() }
+func (e *Env) CompactionDebt() int64 { return e.disk.CompactionDebt() + e.large.ledger.Debt() }
 
 // Close frees everything. Every shard must be closed, and every ReceiveSnapshot have returned.
 func (e *Env) Close() error {

@@ -20,8 +20,7 @@ func isLargeValue(space rows.Space, length int) bool {
 // largeCounts are a node's figures on large values.
 type largeCounts struct {
 	applied, flushed atomic.Uint64
-	// debt is the bytes that are due for collection.
-	debt atomic.Int64
+	ledger           *packs.Ledger
 }
 
 // LargeValues returns how many large values the node's shards have applied, and how many
@@ -43,7 +42,7 @@ func (d *database) startPacks() (err error) {
 	if d.writer.packs, err = packs.NewWriter(d.disk); err != nil {
 		return err
 	}
-	d.collector = packs.NewCollector(d.disk, &d.shard.env.large.debt)
+	d.collector = packs.NewCollector(d.disk, d.shard.env.large.ledger)
 	if err := d.whenItFits(d.beginUpgrade); err != nil {
 		return err
 	}

@@ -243,7 +243,7 @@ func TestACollectedValueIsToldFromALostOne(t *testing.T) {
 	}
 
 	r.chill()
-	check(t, r.db.Load().disk.Replace(t.Context(), []byte{packs.Space}, []byte{0xff}, true, func(*disk.Batch) error { return nil }))
+	check(t, r.db.Load().disk.Replace(t.Context(), []byte{packs.Space}, []byte{0xff}, r.env.classes.checksums, func(*disk.Batch) error { return nil }))
 	if o := r.outcome(readOf(wire.Op{Code: wire.OpGet, Key: []byte(saveKey(0))})); o.Status != wire.Retryable || !r.Damaged() {
 		t.Errorf("got %+v, and damaged is %v", o, r.Damaged())
 	}

@@ -20,7 +20,7 @@ import (
 // which affect only what earlier batches wrote.
 type Batch struct {
 	db    *DB
-	pause pauser
+	spend func(int) error
 	// rowWork and packWork are what the files below Apart, and those from there on, count as.
 	rowWork, packWork vfs.DiskWriteCategory
 	paths             []string
@@ -29,7 +29,7 @@ type Batch struct {
 
 // Write makes the change that build describes, durably, unless either fails.
 func (d *DB) Write(build func(*Batch) error) error {
-	b := &Batch{db: d, pause: d.pauseFlush, rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
+	b := &Batch{db: d, spend: paused(d.pauseFlush), rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
 	defer d.gate.poked.Raise()
 	return b.commit(build, func() error { return d.db.Ingest(context.Background(), b.paths) })
 }
@@ -86,7 +86,7 @@ func (b *Batch) nextPath() string {
 // create adds a file to the batch, as createTable makes it.
 func (b *Batch) create(work vfs.DiskWriteCategory, size *atomic.Int64) (vfs.File, error) {
 	path := b.nextPath()
-	f, err := b.db.createTable(path, work, size, b.pause)
+	f, err := b.db.createTable(path, work, size, b.spend)
 	if b.paths = append(b.paths, path); err != nil {
 		return nil, err
 	}

@@ -32,8 +32,8 @@ const (
 // turns is what the gates of one node share. Shards fill at about the same rate, so
 // their merges fall due together, and all at once they would take every core and much memory.
 type turns struct {
-	// running bounds the compactions under way.
-	running *semaphore.Weighted
+	// running bounds the compactions under way, and replacing the calls of Replace.
+	running, replacing *semaphore.Weighted
 	// heavy is held by the one whose values are large for this node, or by any while the disk is cramped.
 	heavy *semaphore.Weighted
 	// fit is the function given to LimitMerges, or nil.
@@ -47,7 +47,10 @@ type turns struct {
 func compactionTurns() int64 { return int64(max(2, runtime.GOMAXPROCS(0)/3)) }
 
 func newTurns() *turns {
-	return &turns{running: semaphore.NewWeighted(compactionTurns()), heavy: semaphore.NewWeighted(1)}
+	return &turns{
+		running: semaphore.NewWeighted(compactionTurns()), replacing: semaphore.NewWeighted(compactionTurns()),
+		heavy: semaphore.NewWeighted(1),
+	}
 }
 
 // gate decides when a database's compactions run, one at a time.

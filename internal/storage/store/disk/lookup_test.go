@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
@@ -24,6 +25,8 @@ func must(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+func unhurried() *background.Class { return background.NewScheduler().NewClass(background.Steady(0)) }
 
 func newTestShared(fs vfs.FS, sizes Sizes, fatal func(error)) *Shared {
 	return NewShared(fs, sizes, func() float64 { return 0 }, slog.New(slog.DiscardHandler), fatal)

@@ -66,3 +66,17 @@ func (d *DB) pauseCompaction() (bool, error) {
 }
 
 func giveWay() { background.GiveWay() }
+
+func paused(pause pauser) func(int) error {
+	polite, unyielded, unpaused := true, 0, 0
+	return func(bytes int) (err error) {
+		if unyielded += bytes; unyielded >= yieldEvery && polite {
+			unyielded = 0
+			giveWay()
+		}
+		for unpaused += bytes; unpaused >= paceStep && err == nil; unpaused -= paceStep {
+			polite, err = pause()
+		}
+		return err
+	}
+}

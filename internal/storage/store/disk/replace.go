@@ -2,11 +2,11 @@ package disk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/diskmeter"
 )
 
@@ -36,18 +36,13 @@ func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
 
 // Replace puts what build writes in place of all keys from start up to end,
 // atomically and durably. The files that lie within that range are deleted
-// unread. It shares the compactions' turns, and their pace unless it is urgent.
-func (d *DB) Replace(ctx context.Context, start, end []byte, urgent bool, build func(*Batch) error) error {
-	if err := d.shared.turns.running.Acquire(ctx, 1); err != nil {
+// unread.
+func (d *DB) Replace(ctx context.Context, start, end []byte, class *background.Class, build func(*Batch) error) error {
+	if err := d.shared.turns.replacing.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer d.shared.turns.running.Release(1)
-	b := &Batch{db: d, rowWork: diskmeter.Collection, packWork: diskmeter.Collection, pause: func() (polite bool, err error) {
-		if polite = true; !urgent {
-			polite, err = d.pauseCompaction()
-		}
-		return polite, cmp.Or(ctx.Err(), err)
-	}}
+	defer d.shared.turns.replacing.Release(1)
+	b := &Batch{db: d, rowWork: diskmeter.Collection, packWork: diskmeter.Collection, spend: class.NewJob(ctx).Spend}
 	return b.commit(build, func() error {
 		_, err := d.db.IngestAndExcise(ctx, b.paths, nil, nil, pebble.KeyRange{Start: start, End: end})
 		return err

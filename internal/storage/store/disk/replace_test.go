@@ -48,7 +48,7 @@ func TestAKeyThatIsWrittenAgainIsNeverMissing(t *testing.T) {
 	d, key := openTestDB(t, vfs.NewMem(), Create, 1<<20), []byte{Apart, '1'}
 	write := func(b *Batch) error { return b.Set(key, []byte("value")) }
 	must(t, d.Write(write))
-	replace := func(int) error { return d.Replace(t.Context(), key, after(key), true, write) }
+	replace := func(int) error { return d.Replace(t.Context(), key, after(key), unhurried(), write) }
 	whileChanging(t, 1000, replace, func() error { return d.lacks(key) })
 }
 

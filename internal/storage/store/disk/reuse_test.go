@@ -121,7 +121,7 @@ func TestStaleTablesNeverPassAsDataAfterAPowerCut(t *testing.T) {
 		if pool.Bytes() > 0 {
 			reused++
 		}
-		must(t, d.Replace(context.Background(), []byte{Apart}, []byte{Apart + 1}, true, func(b *Batch) error {
+		must(t, d.Replace(context.Background(), []byte{Apart}, []byte{Apart + 1}, unhurried(), func(b *Batch) error {
 			if round%2 == 0 {
 				return b.WriteApart(int64(count(round)*valueSize), fill)
 			}

@@ -36,7 +36,7 @@ func TestReadersSeeTheEarlierStateUntilAnIngestionHasEnded(t *testing.T) {
 		}
 	}
 	must(t, d.Write(func(b *Batch) error { return b.Set(testKey(1), []byte("old")) }))
-	b := &Batch{db: d, pause: d.pauseFlush}
+	b := &Batch{db: d, spend: paused(d.pauseFlush)}
 	must(t, b.commit(func(b *Batch) error {
 		return errors.Join(b.Set(testKey(1), []byte("new")), b.EndFile(), b.Set(apart, []byte("value")))
 	}, func() error {

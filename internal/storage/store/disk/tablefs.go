@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 )
 
@@ -34,7 +33,7 @@ type tableFS struct {
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if HoldsData(name) {
-		return t.db.createTable(name, category, &t.db.mergedSize, t.db.pauseCompaction)
+		return t.db.createTable(name, category, &t.db.mergedSize, paused(t.db.pauseCompaction))
 	}
 	// Pebble points at a new manifest before it has synced that file's name.
 	if strings.HasPrefix(t.PathBase(name), manifestMarker) {
@@ -46,7 +45,7 @@ func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 // createTable makes a file for a table, of a spare if one has about that size. It later sets size to the table's own.
-func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.Int64, pause pauser) (f vfs.File, err error) {
+func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.Int64, spend func(int) error) (f vfs.File, err error) {
 	if s := d.shared; s.spares.Take(path, size.Load()) > 0 {
 		f, err = s.fs.OpenReadWrite(path, work)
 	} else {
@@ -55,7 +54,7 @@ func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.I
 	if err != nil {
 		return nil, err
 	}
-	t := d.newTableFile(f, path, 0, pause)
+	t := d.newTableFile(f, path, 0, spend)
 	t.size = size
 	return t, nil
 }
@@ -70,26 +69,13 @@ type tableFile struct {
 	buffer *bufio.Writer
 	end    int64
 	// size, unless nil, is given end by a sync.
-	size                *atomic.Int64
-	pause               pauser
-	polite              bool
-	unyielded, unpaused int
+	size  *atomic.Int64
+	spend func(int) error
 }
 
-func (d *DB) newTableFile(f vfs.File, path string, start int64, pause pauser) *tableFile {
+func (d *DB) newTableFile(f vfs.File, path string, start int64, spend func(int) error) *tableFile {
 	buffer := bufio.NewWriterSize(io.NewOffsetWriter(f, start), tableBuffer)
-	return &tableFile{File: f, path: path, spares: d.shared.spares, buffer: buffer, end: start, pause: pause, polite: true}
-}
-
-func (f *tableFile) spend(bytes int) (err error) {
-	if f.unyielded += bytes; f.unyielded >= yieldEvery && f.polite {
-		f.unyielded = 0
-		background.GiveWay()
-	}
-	for f.unpaused += bytes; f.unpaused >= paceStep && err == nil; f.unpaused -= paceStep {
-		f.polite, err = f.pause()
-	}
-	return err
+	return &tableFile{File: f, path: path, spares: d.shared.spares, buffer: buffer, end: start, spend: spend}
 }
 
 func (f *tableFile) Write(b []byte) (int, error) {

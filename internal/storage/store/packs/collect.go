@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wake"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/disk"
 )
 
 const (
-	// Packs are rewritten while their waste is over this part of their live bytes, and at full speed over the second.
-	wasteInLive, urgentWasteInLive = 3, 2
+	// Packs are rewritten while their waste is over this part of their live bytes.
+	wasteInLive = 3
 	// On a disk that is nearly full, space is worth more copying.
 	crampedWasteInLive = 16
 	// A census follows a flush after censusDelay, or once the packs have grown by this part.
@@ -37,16 +38,16 @@ type Collector struct {
 	// grown is the bytes of packs added since the last census.
 	grown atomic.Int64
 
-	// collecting is held from a census to the last rewrite that relies on it, and guards debt.
+	// collecting is held from a census to the last rewrite that relies on it, and guards what follows.
 	collecting sync.Mutex
-	// debt is about the bytes that are due for collection. It is a part of allDebt.
-	debt    int64
-	allDebt *atomic.Int64
+	// live and debt are this database's parts of the ledger's.
+	live, debt int64
+	ledger     *Ledger
 }
 
-// NewCollector returns a collector that keeps the bytes which are due for collection added to debt.
-func NewCollector(db *disk.DB, debt *atomic.Int64) *Collector {
-	return &Collector{db: db, changed: wake.New(), allDebt: debt}
+// NewCollector returns a collector that has yet to Run.
+func NewCollector(db *disk.DB, ledger *Ledger) *Collector {
+	return &Collector{db: db, changed: wake.New(), ledger: ledger}
 }
 
 // Changed says that rows have changed on disk, and how many bytes of packs came with them.
@@ -55,13 +56,21 @@ func (c *Collector) Changed(added int64) {
 	c.changed.Raise()
 }
 
-func (c *Collector) setDebt(debt int64) {
-	c.allDebt.Add(debt - c.debt)
-	c.debt = debt
+func (c *Collector) enter(live, debt int64) {
+	c.ledger.live.Add(live - c.live)
+	c.ledger.debt.Add(debt - c.debt)
+	c.live, c.debt = live, debt
+}
+
+func (c *Collector) leave() {
+	c.collecting.Lock()
+	defer c.collecting.Unlock()
+	c.enter(0, 0)
 }
 
 // Run collects until ctx ends or the database fails.
 func (c *Collector) Run(ctx context.Context) error {
+	defer c.leave()
 	var size int64
 	// Nothing is known of what an earlier run left.
 	delayed := time.After(censusDelay)
@@ -106,7 +115,6 @@ type pack struct {
 func (c *Collector) Collect(ctx context.Context) (int64, error) {
 	c.collecting.Lock()
 	defer c.collecting.Unlock()
-	defer c.setDebt(0)
 	n, err := takeCensus(ctx, c.db)
 	for err == nil {
 		live, waste := total(n.usage)
@@ -118,13 +126,14 @@ func (c *Collector) Collect(ctx context.Context) (int64, error) {
 			from, to = choose(n.usage)
 		}
 		if from == to {
+			c.enter(live, 0)
 			return live, nil
 		}
-		c.setDebt(waste - allowed)
+		c.enter(live, waste-allowed)
 		if slices.ContainsFunc(n.packs[from:to], func(p pack) bool { return !p.checked }) {
 			err = n.check(ctx, from, to)
 		} else {
-			err = n.rewrite(ctx, from, to, waste > live/urgentWasteInLive)
+			err = n.rewrite(ctx, from, to, c.ledger.class)
 		}
 	}
 	return 0, err
@@ -224,13 +233,13 @@ func (n *census) survey(ctx context.Context, i int, pick func([]item) []item) er
 }
 
 // rewrite replaces checked packs with one of their live values, atomically.
-func (n *census) rewrite(ctx context.Context, from, to int, urgent bool) error {
+func (n *census) rewrite(ctx context.Context, from, to int, class *background.Class) error {
 	var kept []item
 	for _, p := range n.packs[from:to] {
 		kept = append(kept, p.live...)
 	}
 	end := append(slices.Clone(n.packs[to-1].last), 0)
-	err := n.db.Replace(ctx, n.packs[from].first, end, urgent, func(batch *disk.Batch) error {
+	err := n.db.Replace(ctx, n.packs[from].first, end, class, func(batch *disk.Batch) error {
 		return n.db.Read(func(r *disk.Reader) error { return writePacks(batch, stored(r, kept)) })
 	})
 	if len(kept) == 0 {
