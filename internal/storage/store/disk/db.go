@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/disk/lookup"
@@ -65,8 +66,9 @@ type Shared struct {
 	// baseSize is the size that the level below level 0 aims at.
 	baseSize int64
 
-	flushes, compactions, reclaims *pacer
-	turns                          *turns
+	flushes            *pacer
+	merges, reclaiming *background.Class
+	turns              *turns
 }
 
 // Sizes are a node's limits, in bytes.
@@ -78,13 +80,14 @@ type Sizes struct {
 }
 
 // NewShared makes the caches. fatal is told when Pebble cannot go on.
-func NewShared(fs vfs.FS, sizes Sizes, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
+func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
+	turns := newTurns()
 	return &Shared{
 		fs: checkedFS{fs, fatal}, logger: logger, fatal: fatal,
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
-		flushes:  newPacer(pace), compactions: newPacer(pace), turns: newTurns(),
-		reclaims: newPacer(func() float64 { return reclaimPace }),
+		flushes:  newPacer(pace), turns: turns,
+		merges: scheduler.NewClass(turns.mergesNeed), reclaiming: scheduler.NewClass(turns.reclaimingNeed),
 	}
 }
 
@@ -114,9 +117,11 @@ type DB struct {
 	dir     string
 	shared  *Shared
 	gate    *gate
-	// stopGate returns once the gate starts no more compactions.
+	// stopGate ends open, and returns once the gate starts no more compactions.
 	stopGate func()
-	closing  atomic.Bool
+	// open ends when Close begins.
+	open    context.Context
+	abandon context.CancelCauseFunc
 	// written is about the bytes of the batches since the last survey for dead data.
 	written atomic.Int64
 	// batchFiles numbers the files of batches.
@@ -134,6 +139,7 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 		}
 	}
 	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize, s.turns)}
+	d.open, d.abandon = context.WithCancelCause(context.Background())
 	d.options = s.options(mode)
 	d.options.FS = &tableFS{s.fs, d}
 	var once sync.Once
@@ -159,13 +165,12 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	if d.db, err = pebble.Open(dir, d.options); err != nil {
 		return nil, fmt.Errorf("open the database in %s: %w", dir, blameContent(err))
 	}
-	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	if mode != Inspect {
-		running.Go(func() { d.gate.run(ctx, d.db) })
-		running.Go(func() { d.reclaimRegularly(ctx) })
+		running.Go(func() { d.gate.run(d.open, d.db) })
+		running.Go(func() { d.reclaimRegularly(d.open) })
 	}
-	d.stopGate = func() { cancel(); running.Wait() }
+	d.stopGate = func() { d.abandon(errAbandoned); running.Wait() }
 	return d, nil
 }
 
@@ -211,7 +216,6 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 
 // Close abandons a compaction under way. Nothing else may be using the database.
 func (d *DB) Close() error {
-	d.closing.Store(true)
 	d.stopGate()
 	d.gate.setDepth(0)
 	d.gate.setDebt(0)

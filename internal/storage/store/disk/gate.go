@@ -13,11 +13,11 @@ import (
 )
 
 // Level 0 may be merged once it is compactAt layers deep, and is by deepAt.
-// From hurryAt that is done at full speed, and at stallAt it takes no more.
+// The pressure on merges then rises, and is full at hurryAt. At stallAt it takes no more.
 const (
 	compactAt = 6
 	deepAt    = 24
-	hurryAt   = 28
+	hurryAt   = 32
 	stallAt   = 40
 )
 
@@ -38,8 +38,8 @@ type turns struct {
 	heavy *semaphore.Weighted
 	// fit is the function given to LimitMerges, or nil.
 	fit func(merges int64) bool
-	// lagging counts the databases whose level 0 is hurryAt deep.
-	lagging atomic.Int64
+	// behind counts the databases whose level 0 is one layer past deepAt, two layers, and so on up to hurryAt or more.
+	behind [hurryAt - deepAt]atomic.Int64
 	// debt is the sum of the gates' debts.
 	debt atomic.Int64
 }
@@ -126,11 +126,13 @@ func (g *gate) weigh(layers int64) int64 {
 }
 
 func (g *gate) setDepth(depth int64) {
-	switch before := g.depth.Swap(depth); {
-	case before < hurryAt && depth >= hurryAt:
-		g.turns.lagging.Add(1)
-	case before >= hurryAt && depth < hurryAt:
-		g.turns.lagging.Add(-1)
+	g.turns.count(depth, 1)
+	g.turns.count(g.depth.Swap(depth), -1)
+}
+
+func (t *turns) count(depth, change int64) {
+	if depth > deepAt {
+		t.behind[min(depth, hurryAt)-deepAt-1].Add(change)
 	}
 }
 

@@ -3,11 +3,11 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/base/wake"
 )
 
@@ -16,9 +16,9 @@ func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 	s := newTestShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, failed)
 	defer s.Close()
 	release := make(chan struct{})
-	s.compactions = newPacer(func() float64 {
+	s.merges = background.NewScheduler().NewClass(func() background.Need {
 		<-release
-		return 0
+		return background.Need{}
 	})
 	source, err := s.Open("source", Create, failed)
 	must(t, err)
@@ -26,7 +26,7 @@ func TestOpenDoesNotWaitForACompaction(t *testing.T) {
 		// One large value would have the source merge at full speed, and leave the copy nothing to do.
 		must(t, source.Write(func(b *Batch) error {
 			for n := range 16 {
-				must(t, b.Set(testKey(n), make([]byte, paceStep/4)))
+				must(t, b.Set(testKey(n), make([]byte, 16<<10)))
 			}
 			return nil
 		}))
@@ -49,15 +49,15 @@ func TestCloseAbandonsACompaction(t *testing.T) {
 	d, err := s.Open("db", Create, failed)
 	must(t, err)
 	begun := wake.New()
-	s.compactions = newPacer(func() float64 {
-		for begun.Raise(); !d.closing.Load(); {
-			runtime.Gosched()
-		}
-		return 0
+	const valueSize = 64 << 10
+	s.merges = background.NewScheduler().NewClass(func() background.Need {
+		begun.Raise()
+		<-d.open.Done()
+		return background.Need{}
 	})
 	for layer := range deepAt + 2 {
 		must(t, d.Write(func(b *Batch) error {
-			return errors.Join(b.Set(testKey(0), nil), b.Set(testKey(1+layer), make([]byte, paceStep)))
+			return errors.Join(b.Set(testKey(0), nil), b.Set(testKey(1+layer), make([]byte, valueSize)))
 		}))
 	}
 	<-begun
@@ -70,7 +70,7 @@ func TestCloseAbandonsACompaction(t *testing.T) {
 	}
 	must(t, d.Read(func(r *Reader) error {
 		for layer := range deepAt + 2 {
-			if value, err := r.Get(testKey(1 + layer)); err != nil || len(value) != paceStep {
+			if value, err := r.Get(testKey(1 + layer)); err != nil || len(value) != valueSize {
 				return fmt.Errorf("key %d has %d bytes: %w", 1+layer, len(value), err)
 			}
 		}
@@ -118,12 +118,12 @@ func TestDatabasesTakeTurnsToCompact(t *testing.T) {
 		must(t, d.WaitForRoom(t.Context()))
 		databases = append(databases, d)
 	}
-	if lagging := s.turns.lagging.Load(); lagging != 2 {
+	if lagging := s.turns.behind[len(s.turns.behind)-1].Load(); lagging != 2 || s.turns.pressure() != 1 {
 		t.Fatalf("with no turn free, %d of 2 databases lag", lagging)
 	}
 	must(t, databases[1].Close())
 	s.turns.running.Release(1)
-	for s.turns.lagging.Load() > 0 {
+	for s.turns.pressure() > 0 {
 		<-databases[0].gate.roomy
 	}
 	must(t, databases[0].Close())

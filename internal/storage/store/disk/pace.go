@@ -45,26 +45,6 @@ func (d *DB) pauseFlush() (bool, error) {
 	return d.shared.flushes.pace() != Urgent, nil
 }
 
-// errAbandoned ends the compaction of a database that is closing. A joiner holds up its chain until then.
-var errAbandoned = errors.New("the database is closing")
-
-// pauseCompaction holds nothing back while a database has fallen behind, since that may be waiting for this one's turn.
-// Each layer makes reads dearer, so a compaction that gave way to them would never catch up.
-func (d *DB) pauseCompaction() (bool, error) {
-	if d.closing.Load() {
-		return false, errAbandoned
-	}
-	if d.shared.turns.lagging.Load() > 0 {
-		return false, nil
-	}
-	if d.gate.reclaiming.Load() {
-		d.shared.reclaims.pause()
-	} else {
-		d.shared.compactions.pause()
-	}
-	return true, nil
-}
-
 func giveWay() { background.GiveWay() }
 
 func paused(pause pauser) func(int) error {
@@ -79,4 +59,37 @@ func paused(pause pauser) func(int) error {
 		}
 		return err
 	}
+}
+
+// mergeWithin is about the time in which merges write as much as they have yet to take in.
+const mergeWithin = 20 * time.Second
+
+// errAbandoned ends the compaction of a database that is closing. A joiner holds up its chain until then.
+var errAbandoned = errors.New("the database is closing")
+
+// pressure follows the deepest level 0, since that database may be waiting for any other's turn.
+// Each layer makes reads dearer, so a compaction that always gave way to them would never catch up.
+func (t *turns) pressure() float64 {
+	for behind := len(t.behind); behind > 0; behind-- {
+		if t.behind[behind-1].Load() > 0 {
+			return float64(behind) / float64(len(t.behind))
+		}
+	}
+	return 0
+}
+
+func (t *turns) mergesNeed() background.Need {
+	return background.Need{PerSecond: float64(t.debt.Load()) / mergeWithin.Seconds(), Pressure: t.pressure()}
+}
+
+func (t *turns) reclaimingNeed() background.Need {
+	return background.Need{PerSecond: reclaimPace, Pressure: t.pressure()}
+}
+
+// compactionJob is for one table of the compaction under way.
+func (d *DB) compactionJob() *background.Job {
+	if d.gate.reclaiming.Load() {
+		return d.shared.reclaiming.NewJob(d.open)
+	}
+	return d.shared.merges.NewJob(d.open)
 }

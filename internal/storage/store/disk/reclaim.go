@@ -27,8 +27,8 @@ const (
 	busySurveys = 4
 	// This many samples in so many bytes are enough to tell that far fewer are dead.
 	roughSamples = 32
-	// reclaimPace is the bytes a second that a node writes to get space back.
-	reclaimPace = 96 << 20
+	// reclaimPace is the bytes a second that even a busy node writes to get space back.
+	reclaimPace = 64 << 20
 )
 
 // reclaimer compacts the ranges that hold much dead data. Pebble merges only

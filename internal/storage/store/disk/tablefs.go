@@ -33,7 +33,7 @@ type tableFS struct {
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if HoldsData(name) {
-		return t.db.createTable(name, category, &t.db.mergedSize, paused(t.db.pauseCompaction))
+		return t.db.createTable(name, category, &t.db.mergedSize, t.db.compactionJob().Spend)
 	}
 	// Pebble points at a new manifest before it has synced that file's name.
 	if strings.HasPrefix(t.PathBase(name), manifestMarker) {
