@@ -110,7 +110,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.addClasses(o)
 	e.large.ledger = packs.NewLedger(o.Scheduler)
 	tables := handles.New(o.FS, disk.HoldsData)
-	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, o.Scheduler, e.pace, o.Logger, o.Fatal)
+	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, o.Scheduler, e.classes.flushes, o.Logger, o.Fatal)
 	e.disk.LimitMerges(o.MayMerge)
 	e.disk.Reuse(o.Spares)
 	e.fetchers = startWorkers(fetchWorkers)

@@ -101,7 +101,7 @@ func (d *database) flush(g *generation) error {
 	defer slots.Release(1)
 	drafts, done := d.shard.env.drafts(d.shard.id, g.meta.position.Seq)
 	defer done()
-	if err := d.write(drafts, func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
+	if err := d.write(d.shard.env.classes.flushes, drafts, func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
 		return err
 	}
 	d.mu.Lock()

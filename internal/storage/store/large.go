@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"
@@ -58,13 +59,13 @@ func (d *database) startPacks() (err error) {
 }
 
 // write makes one atomic change: what build writes, and the large values that it adds to the writer. Only a task may call it.
-func (d *database) write(drafts []packs.Draft, build func(*disk.Batch) error) error {
+func (d *database) write(class *background.Class, drafts []packs.Draft, build func(*disk.Batch) error) error {
 	var (
 		count int
 		size  int64
 	)
 	before := d.writer
-	err := d.disk.Write(func(b *disk.Batch) (err error) {
+	err := d.disk.WriteAs(class, func(b *disk.Batch) (err error) {
 		if err = build(b); err == nil {
 			count, size, err = d.writer.packs.Write(b, drafts)
 		}

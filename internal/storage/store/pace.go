@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"example.com/catena/internal/storage/background"
-	"example.com/catena/internal/storage/store/disk"
 )
 
 const (
 	// longestRound is the most time in which every shard should get its turn to flush.
 	longestRound = 10 * time.Second
-	// leastPace is in bytes a second.
+	// leastPace is the bytes a second that work with no deadline needs.
 	leastPace = 24 << 20
 	// intakeWindow is the time over which the rate of entries is measured.
 	intakeWindow = 500 * time.Millisecond
@@ -20,31 +19,32 @@ const (
 
 // classes are the kinds of background work that the store does itself. Package disk has the merges'.
 type classes struct {
-	checksums, sending, receiving *background.Class
+	flushes, upgrade, checksums, sending, receiving *background.Class
 }
 
 func (e *Env) addClasses(o Options) {
 	add := o.Scheduler.NewClass
 	e.classes = classes{
-		checksums: add(background.Steady(leastPace)),
+		flushes: add(e.flushesNeed), upgrade: add(e.upgradeNeed), checksums: add(background.Steady(leastPace)),
 		// A missing copy is a risk, so a busy node still gives copies half of their rate.
 		sending: add(background.Steady(float64(o.CopyRate) / 2)), receiving: add(background.Steady(float64(o.CopyRate) / 2)),
 	}
 }
 
-// pace is the rate at which each shard is flushed once in a round. In an even
-// stream of flushes, the shards hold half of a round's changes. A backlog so raises
-// the rate. There is no limit once the changes press on the budget.
-func (e *Env) pace() float64 {
-	m := &e.memory
-	if m.dirty() > m.changeLimit()/2 {
-		return disk.Urgent
-	}
-	if m.dirty() > m.changeLimit()/3 {
-		return 0
-	}
-	return max(2*float64(m.dirty())/e.intake.round(time.Now()).Seconds(), leastPace)
+// flushesNeed is the rate at which each shard is flushed once in a round. In an even
+// stream of flushes, the shards hold half of a round's changes. A backlog so raises the rate.
+func (e *Env) flushesNeed() background.Need {
+	perSecond := 2 * float64(e.memory.dirty()) / e.intake.round(time.Now()).Seconds()
+	return background.Need{PerSecond: max(perSecond, leastPace), Pressure: e.memory.pressure()}
 }
+
+// upgradeNeed has the flushes' pressure, since a flush may be waiting for one of its steps.
+func (e *Env) upgradeNeed() background.Need {
+	return background.Need{PerSecond: leastPace, Pressure: e.memory.pressure()}
+}
+
+// pressure is one where hasRoom begins to refuse entries.
+func (m *memory) pressure() float64 { return float64(m.dirty()) / float64(m.changeLimit()/5*3) }
 
 // intake measures how fast a node's shards apply entries.
 type intake struct {

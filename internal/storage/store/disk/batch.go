@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/space"
 )
@@ -28,8 +29,11 @@ type Batch struct {
 }
 
 // Write makes the change that build describes, durably, unless either fails.
-func (d *DB) Write(build func(*Batch) error) error {
-	b := &Batch{db: d, spend: paused(d.pauseFlush), rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
+func (d *DB) Write(build func(*Batch) error) error { return d.WriteAs(d.shared.flushes, build) }
+
+// WriteAs is Write for other work than a flush.
+func (d *DB) WriteAs(class *background.Class, build func(*Batch) error) error {
+	b := &Batch{db: d, spend: class.NewJob(context.Background()).Spend, rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
 	defer d.gate.poked.Raise()
 	return b.commit(build, func() error { return d.db.Ingest(context.Background(), b.paths) })
 }

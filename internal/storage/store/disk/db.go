@@ -66,9 +66,8 @@ type Shared struct {
 	// baseSize is the size that the level below level 0 aims at.
 	baseSize int64
 
-	flushes            *pacer
-	merges, reclaiming *background.Class
-	turns              *turns
+	flushes, merges, reclaiming *background.Class
+	turns                       *turns
 }
 
 // Sizes are a node's limits, in bytes.
@@ -80,13 +79,13 @@ type Sizes struct {
 }
 
 // NewShared makes the caches. fatal is told when Pebble cannot go on.
-func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, pace Pace, logger *slog.Logger, fatal func(error)) *Shared {
+func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, flushes *background.Class, logger *slog.Logger, fatal func(error)) *Shared {
 	turns := newTurns()
 	return &Shared{
 		fs: checkedFS{fs, fatal}, logger: logger, fatal: fatal,
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
-		flushes:  newPacer(pace), turns: turns,
+		flushes:  flushes, turns: turns,
 		merges: scheduler.NewClass(turns.mergesNeed), reclaiming: scheduler.NewClass(turns.reclaimingNeed),
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/base/wake"
+	"example.com/catena/internal/storage/background"
 )
 
 func TestOpenDoesNotWaitForACompaction(t *testing.T) {

@@ -29,7 +29,7 @@ func must(t *testing.T, err error) {
 func unhurried() *background.Class { return background.NewScheduler().NewClass(background.Steady(0)) }
 
 func newTestShared(fs vfs.FS, sizes Sizes, fatal func(error)) *Shared {
-	return NewShared(fs, sizes, background.NewScheduler(), func() float64 { return 0 }, slog.New(slog.DiscardHandler), fatal)
+	return NewShared(fs, sizes, background.NewScheduler(), unhurried(), slog.New(slog.DiscardHandler), fatal)
 }
 
 func openTestDB(t *testing.T, fs vfs.FS, mode Mode, lookupSize int64) *DB {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
@@ -83,6 +84,8 @@ func (r *reclaimer) survey(ctx context.Context) {
 		r.compact(ctx, ranges)
 	}
 }
+
+func giveWay() { background.GiveWay() }
 
 // deadBytes estimates them from one sample in every step.
 func (r *reclaimer) deadBytes(step int64) (dead int64) {

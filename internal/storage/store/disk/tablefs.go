@@ -14,13 +14,8 @@ import (
 	"example.com/catena/internal/storage/spares"
 )
 
-const (
-	// tableBuffer saves system calls: Pebble writes a table 4 KiB at a time.
-	tableBuffer = 128 << 10
-	// yieldEvery is how many bytes a flush or compaction writes before it lets
-	// other goroutines run. The scheduler would leave them waiting for 10 ms.
-	yieldEvery = 16 << 10
-)
+// tableBuffer saves system calls: Pebble writes a table 4 KiB at a time.
+const tableBuffer = 128 << 10
 
 // manifestMarker starts the name of the empty file that says which manifest counts.
 const manifestMarker = "marker.manifest."
