@@ -61,6 +61,10 @@ func (s *Scheduler) Synced(took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reviseLocked(time.Now())
+	s.noteSyncLocked(took)
+}
+
+func (s *Scheduler) noteSyncLocked(took time.Duration) {
 	if s.quickest == 0 || took < s.quickest {
 		s.quickest = took
 	}
