@@ -58,7 +58,7 @@ func (r *replica) packSizes() (sizes []int) {
 	r.t.Helper()
 	r.flush()
 	d := r.db.Load()
-	must(d.collector.Collect(r.t.Context()))
+	check(r.t, d.collector.Collect(r.t.Context()))
 	var end []byte
 	for _, table := range must(d.disk.Tables([]byte{packs.Space}, []byte{0xff})) {
 		if table.First[0] != packs.Space || bytes.Compare(table.First, end) <= 0 {

@@ -1,0 +1,168 @@
+package packs
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/catena/internal/storage/background"
+	"example.com/catena/internal/storage/store/disk"
+)
+
+// probes is how many of a pack's values a census looks up.
+const probes = 16
+
+// census is a database's packs, in order, with what is known of each.
+type census struct {
+	db    *disk.DB
+	packs []pack
+	usage []usage
+}
+
+type pack struct {
+	first, last []byte
+	fileSize    int64
+	// live lists the values that were found alive. Unless all were checked, each has the size that it stands for.
+	checked bool
+	live    []item
+}
+
+func takeCensus(ctx context.Context, db *disk.DB) (*census, error) {
+	tables, err := listPacks(db)
+	if err != nil {
+		return nil, err
+	}
+	n := &census{db: db, packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
+	for i, table := range tables {
+		n.packs[i] = pack{first: table.First, last: table.Last, fileSize: table.Size}
+		if err := n.survey(ctx, i, false); err != nil {
+			return nil, err
+		}
+	}
+	return n, nil
+}
+
+// sample returns up to count values at even steps through the bytes of all, each with the size that it stands for.
+func sample(items []item, count int) (chosen []item) {
+	step := int(sizeOf(items))/count + 1
+	ahead := rand.IntN(step)
+	for _, v := range items {
+		if ahead -= v.size; ahead < 0 {
+			steps := (step - 1 - ahead) / step
+			chosen, ahead = append(chosen, item{bytes.Clone(v.name), steps * step}), ahead+steps*step
+		}
+	}
+	return chosen
+}
+
+// unlisted estimates the bytes of a pack that belong to none of its values. A draft has some, where a value died before its flush.
+func unlisted(fileSize int64, items []item) int64 {
+	// A name stands in its block, in the index and in the list.
+	const copiesOfName, perValue, perFile = 3, 64, 8 << 10
+	fileSize -= perFile
+	for _, v := range items {
+		fileSize -= int64(v.size + copiesOfName*len(v.name) + perValue)
+	}
+	return max(fileSize, 0)
+}
+
+// check looks up every value of some packs.
+func (n *census) check(ctx context.Context, from, to int) error {
+	for i := from; i < to; i++ {
+		if n.packs[i].checked {
+			continue
+		}
+		if err := n.survey(ctx, i, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// survey looks up all values of a pack, or a sample.
+func (n *census) survey(ctx context.Context, i int, all bool) error {
+	p := &n.packs[i]
+	items, err := readList(n.db, p.first, p.last)
+	if err != nil {
+		return err
+	}
+	last, _, _, err := splitName(p.last)
+	if err != nil {
+		return err
+	}
+	u := usage{newest: last.version, dead: unlisted(p.fileSize, items)}
+	if p.checked, p.live = all, nil; !all {
+		items = sample(items, probes)
+	}
+	p.live, err = keepLive(ctx, n.db, items)
+	u.live = sizeOf(p.live)
+	u.dead += sizeOf(items) - u.live
+	n.usage[i] = u
+	return err
+}
+
+// keepLive returns the items whose rows still point to them.
+func keepLive(ctx context.Context, db *disk.DB, items []item) (kept []item, err error) {
+	err = db.Read(func(r *disk.Reader) error {
+		for _, v := range items {
+			live, err := isLive(r, v.name)
+			if err != nil {
+				return err
+			}
+			if live {
+				kept = append(kept, v)
+			}
+			background.GiveWay()
+		}
+		return ctx.Err()
+	})
+	return kept, err
+}
+
+func sizeOf(items []item) (size int64) {
+	for _, v := range items {
+		size += int64(v.size)
+	}
+	return size
+}
+
+func liveIn(packs []pack) (live []item) {
+	for _, p := range packs {
+		live = append(live, p.live...)
+	}
+	return live
+}
+
+// rewrite replaces checked packs with one of their live values, atomically.
+func (n *census) rewrite(ctx context.Context, from, to int, class *background.Class) error {
+	kept := liveIn(n.packs[from:to])
+	end := append(slices.Clone(n.packs[to-1].last), 0)
+	err := n.db.Replace(ctx, n.packs[from].first, end, class, func(batch *disk.Batch) error {
+		return n.db.Read(func(r *disk.Reader) error { return writePacks(batch, stored(r, kept)) })
+	})
+	if len(kept) == 0 {
+		n.packs, n.usage = slices.Delete(n.packs, from, to), slices.Delete(n.usage, from, to)
+		return err
+	}
+	live, _ := total(n.usage[from:to])
+	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, true, kept}
+	n.packs = slices.Replace(n.packs, from, to, merged)
+	n.usage = slices.Replace(n.usage, from, to, usage{live: live, newest: n.usage[to-1].newest})
+	return err
+}
+
+// stored returns the items as values that r reads.
+func stored(r *disk.Reader, items []item) []pending {
+	values := make([]pending, len(items))
+	for i, v := range items {
+		values[i] = pending{item: v, read: func(*[]byte) ([]byte, error) {
+			content, err := r.Get(v.name)
+			if err == nil && len(content) != v.size {
+				err = malformed("a large value")
+			}
+			return content, err
+		}}
+	}
+	return values
+}
