@@ -61,6 +61,7 @@ type Job struct {
 	unpaid, untilLook int
 	looks             tally
 	boost             float64
+	spent             int64
 }
 
 // NewJob returns a job that gives up when ctx ends.
@@ -70,6 +71,7 @@ func (c *Class) NewJob(ctx context.Context) *Job {
 
 // Spend notes bytes of work, and returns when the job may go on. An error says why it must not.
 func (j *Job) Spend(bytes int) error {
+	j.spent += int64(bytes)
 	if j.untilLook -= bytes; j.untilLook <= 0 {
 		j.untilLook = int(lookEvery * j.boost)
 		j.looks.add(GiveWay())
@@ -82,6 +84,9 @@ func (j *Job) Spend(bytes int) error {
 	}
 	return context.Cause(j.ctx)
 }
+
+// Spent returns the bytes of the job so far.
+func (j *Job) Spent() int64 { return j.spent }
 
 // Write spends len(p), so that a job can pace a stream.
 func (j *Job) Write(p []byte) (int, error) { return len(p), j.Spend(len(p)) }

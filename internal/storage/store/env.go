@@ -73,6 +73,7 @@ type Env struct {
 	flushTurn *semaphore.Weighted
 	// upgradeTurn is held by the one database that is moving values to packs.
 	upgradeTurn *semaphore.Weighted
+	flushCost   flushCost
 	classes     classes
 	// checksumSlots bounds the checksums under way. They share one rate, and each holds a block of every layer.
 	checksumSlots *semaphore.Weighted

@@ -101,9 +101,11 @@ func (d *database) flush(g *generation) error {
 	defer slots.Release(1)
 	drafts, done := d.shard.env.drafts(d.shard.id, g.meta.position.Seq)
 	defer done()
-	if err := d.write(d.shard.env.classes.flushes, drafts, func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
+	job, frozen := d.shard.env.classes.flushes.NewJob(d.ctx), d.shard.use.frozen.Load()
+	if err := d.write(job, drafts, func(b *disk.Batch) error { return d.writer.write(b, g) }); err != nil {
 		return err
 	}
+	d.shard.env.flushCost.add(job.Spent(), frozen)
 	d.mu.Lock()
 	d.flushed++
 	d.durable = g.meta.position

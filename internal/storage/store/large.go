@@ -59,13 +59,13 @@ func (d *database) startPacks() (err error) {
 }
 
 // write makes one atomic change: what build writes, and the large values that it adds to the writer. Only a task may call it.
-func (d *database) write(class *background.Class, drafts []packs.Draft, build func(*disk.Batch) error) error {
+func (d *database) write(job *background.Job, drafts []packs.Draft, build func(*disk.Batch) error) error {
 	var (
 		count int
 		size  int64
 	)
 	before := d.writer
-	err := d.disk.WriteAs(class, func(b *disk.Batch) (err error) {
+	err := d.disk.WriteAs(job, func(b *disk.Batch) (err error) {
 		if err = build(b); err == nil {
 			count, size, err = d.writer.packs.Write(b, drafts)
 		}

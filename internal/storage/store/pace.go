@@ -34,7 +34,7 @@ func (e *Env) addClasses(o Options) {
 // flushesNeed is the rate at which each shard is flushed once in a round. In an even
 // stream of flushes, the shards hold half of a round's changes. A backlog so raises the rate.
 func (e *Env) flushesNeed() background.Need {
-	perSecond := 2 * float64(e.memory.dirty()) / e.intake.round(time.Now()).Seconds()
+	perSecond := 2 * float64(e.memory.dirty()) * e.flushCost.share() / e.intake.round(time.Now()).Seconds()
 	return background.Need{PerSecond: max(perSecond, leastPace), Pressure: e.memory.pressure()}
 }
 
@@ -43,8 +43,33 @@ func (e *Env) upgradeNeed() background.Need {
 	return background.Need{PerSecond: leastPace, Pressure: e.memory.pressure()}
 }
 
-// pressure is one where hasRoom begins to refuse entries.
-func (m *memory) pressure() float64 { return float64(m.dirty()) / float64(m.changeLimit()/5*3) }
+// pressure begins at a fifth of the budget, and is full at three fifths, where hasRoom refuses entries.
+func (m *memory) pressure() float64 {
+	fifth := float64(m.changeLimit()) / 5
+	return (float64(m.dirty()) - fifth) / (2 * fifth)
+}
+
+// flushCost is what the latest flushes wrote, and the memory that they freed.
+// They write little of it where the log has put the large values in drafts.
+type flushCost struct {
+	mu             sync.Mutex
+	written, freed int64
+}
+
+func (c *flushCost) add(written, freed int64) {
+	const flushesRemembered = 8
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.written += written - c.written/flushesRemembered
+	c.freed += freed - c.freed/flushesRemembered
+}
+
+// share counts the writing twice, since a flush also takes time to sort, sync and ingest.
+func (c *flushCost) share() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return min(float64(2*c.written+1)/float64(c.freed+1), 1)
+}
 
 // intake measures how fast a node's shards apply entries.
 type intake struct {

@@ -113,7 +113,7 @@ func (d *database) moveToPacks(from []byte) (next []byte, err error) {
 	if err != nil || len(keys) == 0 && next != nil {
 		return next, err
 	}
-	return next, d.write(d.shard.env.classes.upgrade, nil, func(b *disk.Batch) error {
+	return next, d.write(d.shard.env.classes.upgrade.NewJob(d.ctx), nil, func(b *disk.Batch) error {
 		for i, v := range values {
 			pointer := d.writer.packs.Add(keys[i], v.Version, len(v.Bytes), func(*[]byte) []byte { return v.Bytes })
 			if err := b.Set(keys[i], pointer.Append(nil)); err != nil {

@@ -29,11 +29,13 @@ type Batch struct {
 }
 
 // Write makes the change that build describes, durably, unless either fails.
-func (d *DB) Write(build func(*Batch) error) error { return d.WriteAs(d.shared.flushes, build) }
+func (d *DB) Write(build func(*Batch) error) error {
+	return d.WriteAs(d.shared.flushes.NewJob(context.Background()), build)
+}
 
-// WriteAs is Write for other work than a flush.
-func (d *DB) WriteAs(class *background.Class, build func(*Batch) error) error {
-	b := &Batch{db: d, spend: class.NewJob(context.Background()).Spend, rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
+// WriteAs is Write as a part of a job.
+func (d *DB) WriteAs(job *background.Job, build func(*Batch) error) error {
+	b := &Batch{db: d, spend: job.Spend, rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
 	defer d.gate.poked.Raise()
 	return b.commit(build, func() error { return d.db.Ingest(context.Background(), b.paths) })
 }
