@@ -209,13 +209,12 @@ func (l *Log) prepareDraftsLocked() error {
 			made[i] = &draft{id: draftID(rand.Uint64())}
 			// A record has the checksum of each of its values, so no stale block can pass for one.
 			path := l.draftPath(made[i].id)
-			if made[i].size = uint32(l.takeSpare(path, size)); made[i].size > 0 {
-				continue
-			}
-			f, err := l.fs.Create(path, diskmeter.Packs)
+			made[i].size = uint32(l.takeSpare(path, size))
+			f, err := l.fs.OpenReadWrite(path, diskmeter.Packs)
 			if err != nil {
 				return err
 			}
+			dropCache(f)
 			if err := f.Close(); err != nil {
 				return err
 			}
