@@ -10,14 +10,15 @@ import (
 	"example.com/catena/internal/storage/store/disk"
 )
 
-// probes is how many of a pack's values a census looks up.
-const probes = 16
+// deadProbes is how many of a pack's probes find a dead value when its waste is at the limit. So a tighter limit takes more probes.
+const deadProbes = 4
 
 // census is a database's packs, in order, with what is known of each.
 type census struct {
-	db    *disk.DB
-	packs []pack
-	usage []usage
+	db     *disk.DB
+	probes int
+	packs  []pack
+	usage  []usage
 }
 
 type pack struct {
@@ -28,12 +29,12 @@ type pack struct {
 	live    []item
 }
 
-func takeCensus(ctx context.Context, db *disk.DB) (*census, error) {
+func takeCensus(ctx context.Context, db *disk.DB, wasteInLive int64) (*census, error) {
 	tables, err := listPacks(db)
 	if err != nil {
 		return nil, err
 	}
-	n := &census{db: db, packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
+	n := &census{db: db, probes: deadProbes * int(wasteInLive+1), packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
 	for i, table := range tables {
 		n.packs[i] = pack{first: table.First, last: table.Last, fileSize: table.Size}
 		if err := n.survey(ctx, i, false); err != nil {
@@ -43,14 +44,18 @@ func takeCensus(ctx context.Context, db *disk.DB) (*census, error) {
 	return n, nil
 }
 
-// sample returns up to count values at even steps through the bytes of all, each with the size that it stands for.
+// sample divides the values' bytes into count steps, and returns the value at a random place in each, with the size
+// that it stands for. Even steps could fall in with a pattern among the dead ones.
 func sample(items []item, count int) (chosen []item) {
 	step := int(sizeOf(items))/count + 1
-	ahead := rand.IntN(step)
+	start, end, probe := 0, 0, rand.IntN(step)
 	for _, v := range items {
-		if ahead -= v.size; ahead < 0 {
-			steps := (step - 1 - ahead) / step
-			chosen, ahead = append(chosen, item{bytes.Clone(v.name), steps * step}), ahead+steps*step
+		size := 0
+		for end += v.size; probe < end; probe = start + rand.IntN(step) {
+			start, size = start+step, size+step
+		}
+		if size > 0 {
+			chosen = append(chosen, item{bytes.Clone(v.name), size})
 		}
 	}
 	return chosen
@@ -93,7 +98,7 @@ func (n *census) survey(ctx context.Context, i int, all bool) error {
 	}
 	u := usage{newest: last.version, dead: unlisted(p.fileSize, items)}
 	if p.checked, p.live = all, nil; !all {
-		items = sample(items, probes)
+		items = sample(items, n.probes)
 	}
 	p.live, err = keepLive(ctx, n.db, items)
 	u.live = sizeOf(p.live)

@@ -114,7 +114,7 @@ func (c *Collector) Collect(ctx context.Context) error {
 	defer c.collecting.Unlock()
 	for {
 		c.grown.Store(0)
-		n, err := takeCensus(ctx, c.db)
+		n, err := takeCensus(ctx, c.db, c.limit())
 		if err != nil {
 			return err
 		}
