@@ -37,6 +37,8 @@ type limits struct {
 	silence, stall time.Duration
 	// leeway is added to the time-outs while most nodes are late, and hiccupLeeway to those for stalls and cuts.
 	leeway, hiccupLeeway time.Duration
+	// strain is the wait that a cluster near its limit explains, or zero. See busy.go.
+	strain time.Duration
 	// stalledDisks counts the nodes whose disks have stalled lately.
 	stalledDisks int
 }
@@ -103,7 +105,8 @@ func (d *Detector) setLimits() {
 	d.hiccupLeeway = max(d.leeway, d.need(few, o.Silence, func(n *Node) peak { return n.hiccups })-o.Silence)
 
 	d.silence, d.stall = o.leastSilence, o.leastStall
-	if d.now < usualMemory/3 {
+	d.weighStrain(live)
+	if d.now < usualMemory/3 || d.strain > 0 {
 		d.silence, d.stall = o.Silence, o.Stall
 	}
 	// One node's troubles are its own, and must not excuse it.

@@ -55,7 +55,7 @@ type Node struct {
 	links
 	history
 	pace
-	writing
+	loading
 	backoff
 }
 

@@ -73,7 +73,7 @@ func (d *Detector) notePace(n *Node) {
 		n.lasting[g].note(d.now, float64(r.Least), usualMemory)
 		n.load[g].note(d.now, float64(workOf[g].of(p)), usualMemory)
 	}
-	d.noteWrites(n, p.WriteLoad)
+	d.noteLoad(n, p)
 	n.usualDisk.noteUsual(d.now, seconds(max(p.Of[cluster.Sync].Most, p.Of[cluster.Read].Most)), busyStall*d.options.Stall)
 
 	for g := range cluster.Gauges {
@@ -98,7 +98,7 @@ func (d *Detector) notePace(n *Node) {
 // ails reports whether r makes n slow or keeps it so, and notes the cause.
 func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	// One percent of lost packets shows in the p99 about as 10 ms do, so the gauges have one floor.
-	own, floor := float64(r.Least), (d.options.SlowFrom + d.busyFor(n)/margin).Seconds()
+	own, floor := float64(r.Least), max(d.options.SlowFrom+d.busyFor(n)/margin, d.strain).Seconds()
 	if n.suspects[g] {
 		own = float64(r.Most) / wellShare
 	}

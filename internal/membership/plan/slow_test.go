@@ -93,7 +93,12 @@ func TestNobodyIsToBlameFor(t *testing.T) {
 			setPace(loaded(cluster.Sync, 160<<20, 0.3), w.machines[1])
 		},
 		"a hot shard's head": func(w *world) { setPace(loaded(cluster.Lag, 10<<20, 1), w.chain(0)[0]) },
-		"a distant rack":     func(w *world) { setPace(paceOf(cluster.Trip, 0.03), w.rack("rack1")...) },
+		"an overload that the weakest machine feels most": func(w *world) {
+			setPace(paceOf(cluster.Trip, 0.014), w.machines...)
+			w.run(time.Second)
+			setPace(paceOf(cluster.Read, 0.12), w.machines[0])
+		},
+		"a distant rack": func(w *world) { setPace(paceOf(cluster.Trip, 0.03), w.rack("rack1")...) },
 		"a delay that nobody would notice": func(w *world) {
 			setPace(paceOf(cluster.Sync, 0.009), w.machines[0])
 		},
