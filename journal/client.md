@@ -14,7 +14,7 @@ Three consequences were not obvious at first:
 
 Five planted faults, each removing one place that records or respects doubt, were each caught by `retry_test.go` or `update_test.go`.
 
-## Batching without a timer
+## Batching on a busy lane
 
 The writer sends whatever gathered during its last write. On top of that, a lane with n calls in flight waits for n/16 more, or for any answer, before it wakes the writer. Client CPU in µs a call, two runs each, against a real cluster on 8 cores (`gatherFraction` set to 2^20 turns it off):
 
@@ -29,6 +29,45 @@ I expected most from the open loop and got little, probably because its pacer se
 
 Against fake nodes in the same process, on 4 cores in all (`go test -bench . -cpu 4 .`): 1.6 to 1.9 million asynchronous trades/s and 3.5 million gets/s with no allocation, and 800,000 trades/s from 4,096 blocking callers. Checking each request locally with the server's own parser takes 7% of that profile. It stays: a bad request gets a clear error even when the cluster is down, and never becomes "unknown" after a lost attempt.
 
+## Many clients with little to batch
+
+A client that makes a call every few milliseconds paid three times for each: a tick of its 5 ms clock, a wake-up of the link's goroutine, and a packet. The floor is the packet: one write, one read that finds the answer and one that finds nothing.
+
+The changes were switched on one at a time, with the load on 4 cores and three nodes of 4. Each figure is one run of 2 s, on a host whose other cores were busy, so differences under 10% are noise.
+
+| Change | 1,000 blocking clients: trades/s, p99 ms | 30 clients, 10,000 of Kestrel's trades/s: cores of load | The same at 60,000: cores, p99 ms |
+|---|---|---|---|
+| None | 43,000, 203 | 1.92 | 3.71, 10.6 |
+| Ticks only when a lane needs one | 56,000, 163 | 1.75 | |
+| And the caller writes on an idle link | 106,000, 20 | 1.55 | 3.72, 9.9 |
+| And polls back off | 117,000, 13 | | |
+| And a busy link pauses for a quarter of its round trip | | 1.75 | 3.29, 7.2 |
+
+- **Ticks.** Each lane says when it next needs one: after 50 ms while all is well, and at once for a back-off, a near deadline or a long queue. A blocking caller watches its own context. An asynchronous call with a context that can end still needs a tick every 5 ms.
+- **The caller writes** when a write is due, if the socket takes it at once. TLS cannot be written without waiting, so it gains nothing here. Writing also on a busy link whose pause is over took one client at 120,000 trades/s from 2.6 and 2.7 cores to 2.5 and 2.4.
+- **Polls made an overload last.** A client whose calls take 50 ms asks for the map every 20 ms, so 1,000 slow clients would add 50,000 HTTP requests a second. The first column's 43,000 probably includes that: with 8 cores for the load the same client did 101,000, and the new one 141,000. Polls are now eight times as far apart as the quicker of the last two took. Healthy nodes answer within a millisecond, so a failover is found as soon as before.
+- **The pause** ends at eight calls, so it costs a dense client next to nothing. Half a round trip did no better (3.57 cores, 8.5 ms). Go's timers can be 1 ms late in an idle process, so a call behind a slow one may wait that long.
+- **Large requests have a pool of their own.** A save of 52 KB went from 130 to 146 µs to 86 to 90, fake nodes included (`go test -bench Save .`).
+
+All together, in turn with the build before:
+
+| Load | Before | After |
+|---|---|---|
+| One trade at a time: p50 ms; cores of load | 0.56; 0.30 | 0.55; 0.21 |
+| Four callers on one client: the same | 0.69; 0.56 | 0.69; 0.42 |
+| One client's peak, trades/s | 915,000 | 946,000 |
+| 30 clients at 10,000: cores of load | 1.80 | 1.74 |
+| 30 clients at 60,000: cores; p99 ms | 3.67, 3.73; 10.2, 14.1 | 3.57, 3.50; 8.2, 9.3 |
+| One client at 120,000: cores | 2.82 | 2.69 |
+
+**Thirty clients gained only about 5%,** where I had expected a third. Each spreads 6,000 calls a second over six busy connections, so a pause of under 1 ms gathers little, and about half of the profile is still sockets. Sending gets and small writes over one connection would help, but a large reply would then hold up trades. That was not built.
+
+**An idle client costs nothing,** and did not poll before either. In 15 s, 200 idle clients in one process used 0.26 ms of CPU.
+
+**The load generator** offers 200,000 of Kestrel's trades/s from one client on 3.5 cores, so 300,000 needs five or six. Its profile is flat: system calls 15%, copies 8%, allocation and collection 3%, and no other function above 5%. Most of those are the first touch of a call, a slot or a player on another core.
+
+Moving the lanes, links and routing to `internal/dispatch` changed no benchmark by more than its noise. Against fake nodes an asynchronous trade took 4.3 and 4.9 µs before, and 4.2 and 4.6 after.
+
 ## Overload
 
 Five nodes shared one core, which a closed loop took to 135,000 reference trades/s. An open loop then offered a simpler trade as fast as it could, about 0.4 to 1.5 million a second.
@@ -41,4 +80,4 @@ Five nodes shared one core, which a closed loop took to 135,000 reference trades
 
 Standard protobuf JSON writes `bytes` as base64, which nobody can read. A codec that took plain strings for them would silently store the base64 text that standard Connect clients send. So each key and value is a pair of fields, text and `_bytes`, and the JSON stays standard. An operation is flat (`{"key": "gold", "add": -5, "floor": 0}`), so the key's pair exists once. Unknown fields are refused, because a misspelt `floor` would make gold.
 
-Either door carried about 22,000 trades/s from 256 callers, at about 250 µs of server CPU each. In a profile of JSON the handler was 16% of a node's time and decoding 6%; most of the rest was system calls and scheduling for unbatched requests, so I did not tune the codec.
+Either door carried about 22,000 trades/s from 256 callers, at about 250 µs of server CPU each. In a profile of JSON the handler was 16% of a node's time and decoding 6%; most of the rest was system calls and scheduling for unbatched requests, so I did not tune the codec. [Batches and streams](batches.md) are the answer to that.
