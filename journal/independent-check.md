@@ -244,7 +244,7 @@ No run broke a guarantee.
 
 **A move to a small disk never ended.** A node sets room aside for a second copy of its largest shard, and the planner counted a new copy once. So a shard of 200 MB seemed to fit on 400 MiB, filled the disk, was taken off, and was sent again. On real processes that was 58 snapshots and 116 epochs in 15 s, and 51 snapshots at d587147. Since 51e45f3 the planner counts the merge too, and there were none. An error of the checker led to it: putting a folder back had moved four nodes off their small disks.
 
-**Each `accept-loss` begins the shard's recovery anew.** Given every 0.4 s, it was accepted over 200 times, and the shards stayed down for 90 s. Given once, it takes about a second. That is not fixed.
+**Each `accept-loss` began the shard's recovery anew.** Given every 0.4 s, it was accepted over 200 times, and the shards stayed down for 90 s. Given once, it takes about a second. Now only the first call seals the shard. The simulator had missed it because its operator never repeated the call, and now it does. `recover --without` and `destroyed` never had the fault, and one test holds all three to the time and the epoch of a single call.
 
 **The checker was wrong in four more ways,** all in the forced recoveries:
 

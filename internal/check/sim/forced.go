@@ -87,18 +87,18 @@ func (w *world) forceRecoveries() {
 			return nil, nil
 		}
 		absent, waited := p.Explain(s.id).RecoversWithout, w.now-s.epochAt
+		accepted := w.service.state.Shard(s.id).AcceptLoss
 		switch {
 		case len(absent) > 0 && w.chance(0.4):
 			return unlessRefused(p.RecoverWithout([]string{string(pick(w.random, absent...))})), nil
 		case len(absent) > 0 && w.chance(0.6):
 			return unlessRefused(p.DeclareDestroyed(pick(w.random, absent...))), nil
-		case waited < 2*w.planner.Patience:
-		case !w.service.state.Shard(s.id).AcceptLoss:
-			return unlessRefused(p.AcceptLoss(s.id)), nil
-		case !w.faulty && waited > patience/4:
+		case accepted && !w.faulty && waited > patience/4:
 			// Every node may have writes that it must keep, so that none can assemble a copy.
 			s.epochAt = w.now
 			w.start(w.addNode())
+		case accepted || waited >= 2*w.planner.Patience:
+			return unlessRefused(p.AcceptLoss(s.id)), nil
 		}
 		return nil, nil
 	})

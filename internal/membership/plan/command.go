@@ -107,7 +107,10 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 			return nil, fmt.Errorf("shard %d has lost nothing: node %q has a full copy", id, m.Node)
 		}
 	}
-	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without = true, nil })
-	p.seal(s)
+	// The word holds until an epoch opens. Another seal would only void the reports and begin the wait for them anew.
+	if !s.record.AcceptLoss {
+		p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without = true, nil })
+		p.seal(s)
+	}
 	return p.change(), nil
 }

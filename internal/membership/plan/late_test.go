@@ -8,6 +8,13 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
+// forcingOrders are the ways in which an operator has shard 0 go on without an absent node.
+var forcingOrders = map[string]func(*Planner, cluster.NodeName) (*Change, error){
+	"recover --without": func(p *Planner, n cluster.NodeName) (*Change, error) { return p.RecoverWithout([]string{string(n)}) },
+	"destroyed":         (*Planner).DeclareDestroyed,
+	"accept-loss":       func(p *Planner, _ cluster.NodeName) (*Change, error) { return p.AcceptLoss(0) },
+}
+
 // A node leaves its chain with writes that the others then lose, since their folders come back as older copies.
 // It is absent when the operator goes on without the stand-in, so its copy is the only record of those writes.
 func TestRecoverWithoutKeepsTheCopyOfAFormerMember(t *testing.T) {
@@ -41,11 +48,7 @@ func TestRecoverWithoutKeepsTheCopyOfAFormerMember(t *testing.T) {
 // A recovery goes on from an older copy, without the node that has the newest writes. Its head logs an
 // opening entry and restarts, so the shard is sealed again. The absent node returns in time to report.
 func TestASecondSealKeepsTheCopyOfALateNode(t *testing.T) {
-	for name, goOn := range map[string]func(*Planner, cluster.NodeName) (*Change, error){
-		"recover --without": func(p *Planner, n cluster.NodeName) (*Change, error) { return p.RecoverWithout([]string{string(n)}) },
-		"destroyed":         (*Planner).DeclareDestroyed,
-		"accept-loss":       func(p *Planner, _ cluster.NodeName) (*Change, error) { return p.AcceptLoss(0) },
-	} {
+	for name, goOn := range forcingOrders {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3, 3, 1, Options{})
 			chain := w.chain(0)

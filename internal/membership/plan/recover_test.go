@@ -301,3 +301,34 @@ func TestReachIgnoresEntriesOfAnotherHistory(t *testing.T) {
 		t.Errorf("without a gap: %v", got)
 	}
 }
+
+// A script may give its order again and again until the shard is back. That must take no longer than one order does.
+func TestARepeatedOrderDoesNotDelayARecovery(t *testing.T) {
+	for name, order := range forcingOrders {
+		t.Run(name, func(t *testing.T) {
+			recoverIn := func(repeat bool) (time.Duration, cluster.Epoch) {
+				w := newWorld(t, 6, 6, 1, Options{})
+				chain := w.chain(0)
+				w.kill(chain...)
+				w.start(chain[0])
+				w.start(chain[1])
+				w.wantWaiting(20*time.Second, "may be only on", chain[2])
+				w.commit(order(w.planner, chain[2].Node))
+				took := w.await(10*time.Second, "an open epoch", func() bool {
+					if repeat {
+						// An order is refused once the shard has a full member again.
+						if c, err := order(w.planner, chain[2].Node); err == nil {
+							w.commit(c, nil)
+						}
+					}
+					return w.config(0).Open
+				})
+				return took, w.config(0).Epoch
+			}
+			once, epoch := recoverIn(false)
+			if repeated, last := recoverIn(true); repeated > once || last != epoch {
+				t.Errorf("one order opens epoch %d after %v, and a repeated one epoch %d after %v", epoch, once, last, repeated)
+			}
+		})
+	}
+}
