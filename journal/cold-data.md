@@ -148,3 +148,5 @@ At the peak on warm data, 9 to 15% of the servers' time went to one load: the sl
 ## Restart
 
 A restart loads no IDs; it replays a log of bounded size.
+
+Scans later left Pebble's iterator too: see [the store's CPU](store-cpu.md).
