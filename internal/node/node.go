@@ -10,12 +10,12 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"time"
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/membership/agent"
@@ -68,10 +68,9 @@ func Run(ctx context.Context, o Options) error {
 	if err := o.complete(); err != nil {
 		return err
 	}
-	if afforded := CoresFor(o.Memory); o.Cores > 0 || afforded < runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(cmp.Or(o.Cores, afforded))
-	}
-	pool, err := rounds.Start(runtime.GOMAXPROCS(0))
+	afforded := CoresFor(o.Memory)
+	cores.Use(cmp.Or(o.Cores, min(cores.Count(), afforded)), afforded)
+	pool, err := rounds.Start(cores.Count())
 	if err != nil {
 		return err
 	}

@@ -2,12 +2,12 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"syscall"
 	"time"
 
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/gauge"
 )
 
@@ -39,7 +39,7 @@ func (n *node) readPace(m *paceMeter) *cluster.Pace {
 	period := now.Sub(m.at).Seconds()
 	m.writeLoad.Note(float64(written-m.written)/period, true)
 	m.readLoad.Note(float64(read-m.read)/period, true)
-	m.cpuLoad.Note((cpu-m.cpu).Seconds()/period/float64(runtime.GOMAXPROCS(0)), true)
+	m.cpuLoad.Note((cpu-m.cpu).Seconds()/period/float64(cores.Count()), true)
 	m.at, m.written, m.read, m.cpu = now, written, read, cpu
 
 	pace := &cluster.Pace{WriteLoad: m.writeLoad.Mean(), ReadLoad: m.readLoad.Mean(), CPULoad: m.cpuLoad.Mean()}

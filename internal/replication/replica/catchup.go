@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"runtime"
 	"time"
+
+	"example.com/catena/internal/base/cores"
 )
 
 // A joiner logs every new write of its chain before that can commit, while it
@@ -45,7 +46,7 @@ func (s slots) take() (end func()) {
 // turns has one slot for each turn that may be under way.
 type turns slots
 
-func newTurns() turns { return make(turns, (runtime.GOMAXPROCS(0)+1)/2) }
+func newTurns() turns { return make(turns, (cores.Count()+1)/2) }
 
 // take waits for a turn. The next begins a rest after end has been called.
 func (t turns) take() (end func()) {

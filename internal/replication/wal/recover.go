@@ -2,12 +2,12 @@ package wal
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/cores"
 )
 
 const (
@@ -164,7 +164,7 @@ func (l *Log) verify(state *checkpoint, sizes map[fileID]uint32) error {
 	}
 	close(queue)
 	var group errgroup.Group
-	lost := make([][]record, min(verifyWorkers, runtime.GOMAXPROCS(0)))
+	lost := make([][]record, min(verifyWorkers, cores.Count()))
 	for i := range lost {
 		group.Go(func() (err error) {
 			lost[i], err = l.verifyFiles(queue)

@@ -4,30 +4,31 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"time"
+
+	"example.com/catena/internal/base/cores"
 )
 
 // nap only has to be long enough for the thread to look for other work.
 const nap = 50 * time.Microsecond
 
 // GiveWay lets calls go ahead of background work, and costs it no time while
-// a thread is idle. It reports whether any goroutine was waiting for a thread.
+// a core is idle. It reports whether any goroutine was waiting for a core.
 //
 // runtime.Gosched is not enough. A thread takes the same goroutine back before it polls
 // the network or takes work from other threads, so a few merges would leave calls waiting for 10 ms.
 func GiveWay() (crowded bool) {
 	samples := [...]metrics.Sample{
-		{Name: "/sched/gomaxprocs:threads"},
 		{Name: "/sched/goroutines/running:goroutines"},
 		{Name: "/sched/goroutines/runnable:goroutines"},
 	}
 	metrics.Read(samples[:])
-	threads, running, waiting := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	usable, running, waiting := uint64(cores.Count()), samples[0].Value.Uint64(), samples[1].Value.Uint64()
 	switch {
-	case threads == 1:
-		// The caller has the only thread, so every step would nap, and on a quiet node a nap lasts a millisecond.
+	case usable == 1:
+		// The caller has the only core, so every step would nap, and on a quiet node a nap lasts a millisecond.
 		runtime.Gosched()
-	case waiting > 0 || running >= threads:
+	case waiting > 0 || running >= usable:
 		time.Sleep(nap)
 	}
-	return waiting > 0
+	return waiting > 0 || running > usable
 }

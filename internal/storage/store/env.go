@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/arena"
@@ -115,7 +115,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.disk.LimitMerges(o.MayMerge)
 	e.disk.Reuse(o.Spares)
 	e.fetchers = startWorkers(fetchWorkers)
-	e.flushSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0))))
+	e.flushSlots = semaphore.NewWeighted(int64(max(2, cores.Count())))
 	e.flushTurn, e.upgradeTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	e.checksumSlots = semaphore.NewWeighted(max(1, o.Memory/checksumMemory))
 	return e, nil

@@ -2,13 +2,13 @@ package disk
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/wake"
 )
 
@@ -44,7 +44,7 @@ type turns struct {
 	debt atomic.Int64
 }
 
-func compactionTurns() int64 { return int64(max(2, runtime.GOMAXPROCS(0)/3)) }
+func compactionTurns() int64 { return int64(max(2, cores.Count()/3)) }
 
 func newTurns() *turns {
 	return &turns{
