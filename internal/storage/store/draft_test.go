@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/store/packs"
@@ -25,7 +26,9 @@ type loggingReplica struct {
 }
 
 func openLog(t *testing.T, fs vfs.FS) *wal.Log {
-	return must(wal.Open(wal.Options{FS: fs, Dir: "node/log", SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: func(err error) { t.Error(err) }}))
+	pool := must(rounds.Start(2))
+	t.Cleanup(pool.Close)
+	return must(wal.Open(wal.Options{FS: fs, Dir: "node/log", Rounds: pool, SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: func(err error) { t.Error(err) }}))
 }
 
 func openLogging(t *testing.T, fs vfs.FS) *loggingReplica {
