@@ -134,13 +134,18 @@ func (d *database) fail(err error) {
 // damage marks the database as damaged: at once in memory, and soon on disk.
 // It then stays as it is until it is replaced, and does no more work.
 func (d *database) damage(cause error) {
+	// Whoever sees the damage may close the database at once, and must then wait for the mark.
+	entered := d.enter()
 	if d.damaged.Swap(true) {
+		if entered {
+			d.leave()
+		}
 		return
 	}
 	d.cancel()
 	e := d.shard.env
 	e.logger.Error("the shard's database is damaged", "shard", d.shard.id, "cause", cause)
-	if !d.enter() {
+	if !entered {
 		return
 	}
 	go func() {
