@@ -102,4 +102,10 @@ One cluster on the disk at 70,000 trades/s, switched every 6 s:
 | Gets, tables evicted | 27, 18, 18 | 7.8, 8.3, 6.6 |
 | CPU µs a trade, evicted | 63, 59, 58 | 70, 71, 69 |
 
+That build's background work took the spare places for idle cores, and so seldom gave way. The kept one counts cores.
+
+**The price.** Where nothing waits for a disk, spare places gain nothing. With the files in memory at 160,000 trades/s, switched every
+4 s, the p99 was 8.6, 7.3, 8.0, 9.2 and 10.7 ms with four, and 8.4, 8.2, 9.8, 31 and 11.1 with eight. The saturated run of small players
+had 189 and 124 ms with eight. Its nodes have 256 MiB, and now get no spare place, since each takes a part of the heap.
+
 The other way is to read without waiting, and to poll. It would not help the syncs, and I did not build it.

@@ -72,7 +72,7 @@ type Shared struct {
 
 // Sizes are a node's limits, in bytes.
 type Sizes struct {
-	// Blocks is Pebble's cache, which serves scans. Lookups holds the filters and indexes that serve single keys.
+	// Blocks is Pebble's cache, which serves its iterators. Lookups holds the filters and indexes that serve calls.
 	Blocks, Lookups int64
 	// Tables is the memory that flushes come from. The levels are sized to suit them.
 	Tables int64
