@@ -31,6 +31,8 @@ Three nodes of 4 cores with 15 shards, files in memory, `trade --realms 100`, th
 | Stream, 4,000 in flight | 470,000 | 18 | 19 |
 | Stream, offered 300,000 for 30 s, from a driver that reuses its messages | 300,000 | 8.5, and 9.0 in the worst 10 s | 27 |
 
+With clocked rounds the stream at 300,000 took 22.5 µs a trade, at a p99 of 8.6 ms over 10 s. The batch took 27 µs, at 32 ms, so only the stream meets the limit of 10 ms.
+
 **The worst gap was decoding.** In the first version protobuf's library took 18% of a node's CPU at 100,000 trades/s, and two thirds of the one goroutine that reads a stream. Each `oneof` costs reflection and an allocation. `usualCommit` decodes short commits of the common operations into the same generated types, which it reuses, so the checks and the conversion exist once. It leaves everything else to the library, and a test compares the two on damaged input. `go test -bench Decode ./internal/gateway` gives 235 ns and no allocation, against 6,459 ns and 30, on busy cores. It is now 2.4% of a node. All rows above have it. Generating a decoder with vtprotobuf was the alternative, and was not built: it would add methods to the public `api` package, and still allocate.
 
 **The driver's own garbage was in the p99.** It went from 17 ms to 9.7 when the driver reused its messages. The first of those runs also had a profiler on one node.

@@ -60,6 +60,15 @@ All together, in turn with the build before:
 | 30 clients at 60,000: cores; p99 ms | 3.67, 3.73; 10.2, 14.1 | 3.57, 3.50; 8.2, 9.3 |
 | One client at 120,000: cores | 2.82 | 2.69 |
 
+Once the nodes ran in clocked rounds, and with 12 cores for the load that other work shared, in single runs of 4 to 5 s:
+
+| Load | Before | After | Target |
+|---|---|---|---|
+| 1,000 blocking clients: trades/s; p99 ms | 164,000; 15 | 183,000; 9.3 | 200,000: missed |
+| 30 clients at 150,000 of Kestrel's trades/s, on 30 realms: p99 ms; server µs a trade; cores of load | 13; 57; 7.8 | 10; 52; 7.7 | 200,000: not tried |
+
+So the large gain of the blocking clients holds only while they are short of CPU. Here neither side was: the nodes used 6.8 of their 12 cores, and 1,000 callers whose median wait is 5.3 ms cannot make 200,000 calls a second.
+
 **Thirty clients gained only about 5%,** where I had expected a third. Each spreads 6,000 calls a second over six busy connections, so a pause of under 1 ms gathers little, and about half of the profile is still sockets. Sending gets and small writes over one connection would help, but a large reply would then hold up trades. That was not built.
 
 **An idle client costs nothing,** and did not poll before either. In 15 s, 200 idle clients in one process used 0.26 ms of CPU.
