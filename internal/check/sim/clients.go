@@ -93,7 +93,7 @@ func (w *world) sendCall(s *shard, to *node, take func(*replica)) {
 // takeWrite does what the real head's executor does.
 func (r *replica) takeWrite(id requestID) {
 	// The requests and versions of a history that was lost are not known any more.
-	if !r.chain.Leading() || !r.shard.hasCommitted(r.applied) {
+	if !r.chain.Leading() || r.sleptThroughCut() && !r.shard.hasCommitted(r.applied) {
 		return
 	}
 	if seq := r.shard.seqOf[id-1]; seq != 0 && seq <= r.applied.Seq {

@@ -12,6 +12,9 @@ import (
 // The places of some steps in the script.
 const rackStep, leaderStep, drillSteps = 3, 5, 9
 
+// calmSilence is the lowest time-out. A cluster gets it only once it has been watched for a while, as it has by rackStep.
+const calmSilence = 100 * ms
+
 func runDrill(t *testing.T, o DrillOptions) (steps []Step) {
 	t.Helper()
 	if err := Drill(o, func(s Step) { steps = append(steps, s) }); err != nil {
@@ -28,13 +31,16 @@ func TestDrillMeetsItsTargets(t *testing.T) {
 	// Above 125 nodes heartbeats are spaced out, so failures are found by probes.
 	steps := runDrill(t, DrillOptions{Seed: 1, Nodes: 240, Shards: 480, PacketRate: 25000, LeaderDiesAfter: 100 * ms})
 	for i, s := range steps {
-		away := i%2 == 1
+		away, silence := i%2 == 1, calmSilence
+		if i < rackStep {
+			silence = mesh.SilentTicks * mesh.TickEvery
+		}
 		switch {
 		case len(s.Waits) == 0 || s.Epochs < len(s.Waits):
 			t.Errorf("%s: %d shards were affected, with %d new epochs", s.Name, len(s.Waits), s.Epochs)
 		case s.Target > 0 && s.Wait(100) > s.Target:
 			t.Errorf("%s: a shard waited %v, and the target is %v", s.Name, s.Wait(100), s.Target)
-		case away && s.Waits[0] < 3*mesh.TickEvery:
+		case away && s.Waits[0] < silence:
 			t.Errorf("%s: a shard waited only %v, in which no failure can be noticed", s.Name, s.Waits[0])
 		case !away && (s.Whole == 0 || s.Whole > 30*time.Second):
 			t.Errorf("%s: whole after %v", s.Name, s.Whole)

@@ -156,10 +156,13 @@ func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
 	s.history, s.cutAt = history, seal
 }
 
+// sleptThroughCut reports whether r is still in an epoch from before the last recovery that replaced the history.
+func (r *replica) sleptThroughCut() bool { return r.config != nil && r.config.Epoch < r.shard.cutAt }
+
 // committedAt returns the entry that r may take for committed at a position, or nil. A replica
 // that has slept through a forced recovery may still hear of the commits that were lost in it.
 func (r *replica) committedAt(at cluster.Position) *committed {
-	if s := r.shard; s.hasCommitted(at) || r.config != nil && r.config.Epoch < s.cutAt {
+	if s := r.shard; s.hasCommitted(at) || r.sleptThroughCut() {
 		return s.everCommitted[at]
 	}
 	return nil
