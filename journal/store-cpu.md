@@ -103,6 +103,9 @@ One cluster on the disk at 70,000 trades/s, switched every 6 s:
 | CPU µs a trade, evicted | 63, 59, 58 | 70, 71, 69 |
 
 That build's background work took the spare places for idle cores, and so seldom gave way. The kept one counts cores.
+With it, on a busier disk, cached tables gave the trades 47 and 48 ms against 22 and 18. Evicted ones gave 162, 45 and 825 against
+23, 105 and 216, and the gets 90, 16 and 28 against 8.6, 16 and 14. In the last three steps writes backed up with either setting, and
+11,238 calls failed in the one with four places. I did not find why. **So the target of 10 ms is not met.**
 
 **The price.** Where nothing waits for a disk, spare places gain nothing. With the files in memory at 160,000 trades/s, switched every
 4 s, the p99 was 8.6, 7.3, 8.0, 9.2 and 10.7 ms with four, and 8.4, 8.2, 9.8, 31 and 11.1 with eight. The saturated run of small players
