@@ -24,6 +24,7 @@ type poller struct {
 
 	mu       sync.Mutex
 	watchers map[int32]func(readable, ended bool) // by socket; nil once closed
+	census   census
 	events   [256]unix.EpollEvent
 }
 
@@ -113,14 +114,16 @@ func (p *poller) heedSockets(heed bool) {
 	must(unix.EpollCtl(p.idle, unix.EPOLL_CTL_MOD, p.sockets, event))
 }
 
-func (p *poller) poll() {
+func (p *poller) poll(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.census.advance(now)
 	const end = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	for n := len(p.events); n == len(p.events); {
 		events := ready(p.sockets, p.events[:])
 		n = len(events)
 		for _, e := range events {
+			p.census.counting[e.Fd] = struct{}{}
 			p.watchers[e.Fd](e.Events&(unix.EPOLLIN|end) != 0, e.Events&end != 0)
 		}
 	}

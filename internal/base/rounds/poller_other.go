@@ -11,11 +11,12 @@ import (
 
 // poller watches no socket here, so each stream has a goroutine that reads it.
 type poller struct {
-	bell  wake.Flag
-	clock *time.Timer
+	bell   wake.Flag
+	clock  *time.Timer
+	census census
 }
 
-func newPoller() (*poller, error) { return &poller{wake.New(), time.NewTimer(0)}, nil }
+func newPoller() (*poller, error) { return &poller{bell: wake.New(), clock: time.NewTimer(0)}, nil }
 
 func (p *poller) wait() cause {
 	select {
@@ -30,6 +31,6 @@ func (p *poller) close()                       { p.clock.Stop() }
 func (p *poller) call()                        { p.bell.Raise() }
 func (p *poller) setClock(after time.Duration) { p.clock.Reset(after) }
 func (p *poller) heedSockets(bool)             {}
-func (p *poller) poll()                        {}
+func (p *poller) poll(time.Time)               {}
 
 func (p *poller) watch(int, func(bool, bool)) (func(), error) { return nil, errors.ErrUnsupported }

@@ -12,6 +12,7 @@
 package rounds
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -133,7 +134,7 @@ func (p *Pool) work(l *loop, why cause) bool {
 	for begin := why&^called != 0 || p.period == 0 && p.working == 1; !p.closed && !l.relieved; begin = false {
 		now := time.Now()
 		// When all loops are busy, none hears the clock or the sockets.
-		if begin || now.Sub(p.began) >= longestPeriod && p.hasTasksLocked() {
+		if begin || now.Sub(p.began) >= cmp.Or(p.period, leastFullPeriod) && p.hasTasksLocked() {
 			p.beginLocked(now)
 		}
 		t := p.takeLocked()
@@ -172,7 +173,7 @@ func (p *Pool) endLoopLocked() {
 func (p *Pool) beginLocked(now time.Time) {
 	p.counted.Add(1)
 	before := p.period
-	p.began, p.period = now, p.pace.next(now, int(p.calls.Load()))
+	p.began, p.period = now, p.pace.next(now, int(p.calls.Load()), int(p.poller.census.counted.Load()))
 	if (before == 0) != (p.period == 0) {
 		p.poller.heedSockets(p.period == 0)
 	}
@@ -181,7 +182,7 @@ func (p *Pool) beginLocked(now time.Time) {
 	if period > 0 {
 		p.poller.setClock(period)
 	}
-	p.poller.poll()
+	p.poller.poll(now)
 	p.mu.Lock()
 	// What the last round left must not wait for ever behind newer tasks.
 	for p.last.Len() > 0 {

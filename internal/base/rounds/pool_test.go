@@ -140,14 +140,19 @@ func TestATaskThatAlwaysHasMoreStarvesNoOther(t *testing.T) {
 func TestOnlyManyCallsAreClocked(t *testing.T) {
 	var p pace
 	now := time.Unix(0, 0)
-	after := func(calls int) (period time.Duration) {
+	after := func(calls, streams int) (period time.Duration) {
 		for range 1000 {
 			now = now.Add(100 * time.Microsecond)
-			period = p.next(now, calls)
+			period = p.next(now, calls, streams)
 		}
 		return period
 	}
-	if lone, many, few := after(1), after(10000), after(3); lone != 0 || many != longestPeriod || few != 0 {
-		t.Errorf("the periods for 1, 10,000 and 3 calls are %v, %v and %v", lone, many, few)
+	for _, c := range []struct {
+		calls, streams int
+		want           time.Duration
+	}{{1, 1000, 0}, {10000, 1000, longestPeriod}, {10000, 5, leastFullPeriod}, {4, 5, 0}} {
+		if period := after(c.calls, c.streams); period != c.want {
+			t.Errorf("the period for %+v is %v", c, period)
+		}
 	}
 }
