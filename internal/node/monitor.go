@@ -88,6 +88,7 @@ func (n *node) collect(s monitor.Scrape) {
 	s.Flag("node_in_contact", "Whether the node has a stream to the membership leader.", n.agent.InContact())
 	s.Gauge("node_cut_neighbours", "Chain neighbours that the node cannot hear.", float64(len(health.Cut)))
 	s.Counter("node_peer_writes_total", "Writes to sockets that lead to other nodes.", float64(n.mesh.Writes()))
+	s.Counter("node_rounds_total", "Rounds in which the node has read its streams and stepped its replicas.", float64(n.rounds.Rounds()))
 	s.Gauge("node_memory_budget_bytes", "The node's --memory.", float64(n.Memory))
 	s.Flag("node_tables_full", "Whether some replica refuses entries until a flush has ended.", n.stores.Starved())
 	n.collectDisk(s, health.DiskWait)

@@ -1,4 +1,4 @@
-// Package buffer reuses the memory that streams are read into. Fresh memory must be
+// Package buffer reuses the memory that streams are read into and entries are made in. Fresh memory must be
 // zeroed, is in no cache, and brings the next garbage collection nearer.
 //
 // A buffer counts its holders, and is reused when the last has released it. Releasing
@@ -17,6 +17,9 @@ const (
 	leastBits = 12
 	mostBits  = 20
 )
+
+// Least is the size of the smallest buffer.
+const Least = 1 << leastBits
 
 // poison fills a released buffer in the builds that look for faults. As a number
 // or a length it is too large, so whatever reads it fails.

@@ -28,7 +28,7 @@ type stepping struct {
 	more, leftEntries bool
 	// applying says that an earlier step has left entries to it, or that no entry is to wait any longer.
 	applying bool
-	// source is the buffer of the message that the chain is receiving.
+	// source is the buffer of the message or proposal that the chain is being given.
 	source *buffer.Buffer
 	// counted is the replica's part in the calls that set the pace of the rounds.
 	counted int
@@ -128,7 +128,7 @@ func (r *replica) mayLag() bool {
 	return r.chain.Serving() && !r.chain.IsHead() && !r.chain.Replaying() && len(r.reads.confirming) == 0 && unapplied < maxLag
 }
 
-// keptPayload holds the buffer of an entry that came from a peer. The log needs
+// keptPayload holds the buffer of an entry. The log needs
 // it until its ticket is synced, and the chain until it has let go of the entry.
 type keptPayload struct {
 	buffer *buffer.Buffer

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
@@ -42,4 +45,67 @@ func TestAMemberThatNobodyReadsStaysNearItsChain(t *testing.T) {
 		unapplied := b.Unapplied()
 		return unapplied < maxLag
 	})
+}
+
+// stepByHand takes the replica off the rounds, and returns a function that runs one step.
+func (n *testNode) stepByHand() func(budget int) (more bool) {
+	r := n.all()[0]
+	r.inbox.task.Stop()
+	return func(budget int) bool { return r.step(time.Now(), budget) }
+}
+
+func TestReadsAreChargedToTheBudget(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c := a.connect()
+	const size, groups = 1000, 4
+	c.expect(c.call(put("id", "key", size)), wire.Applied)
+	step, rs := a.stepByHand(), &a.all()[0].reads
+	last := c.call(slices.Repeat([][]byte{get("key")}, groups*readGroup)...)
+	for len(rs.ready) == 0 {
+		if !step(size) {
+			t.Fatal("a step answered all reads, or says that it left none")
+		}
+	}
+	for left := groups - 1; left > 0; left-- {
+		if len(rs.ready) != left*readGroup || step(size) != (left > 1) {
+			t.Fatalf("%d reads are left, where %d groups should be", len(rs.ready), left)
+		}
+	}
+	c.expect(last, wire.Applied)
+}
+
+// A released buffer is poisoned under the race detector, and soon reused otherwise.
+func TestValuesOutlastTheReuseOfTheirBuffers(t *testing.T) {
+	r := newRig(t)
+	a, b, c := r.start("a"), r.start("b"), r.start("c")
+	r.open(1, a.as(cluster.Full), b.as(cluster.Full), c.as(cluster.Full))
+	const keys = 200
+	value := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 1+i*i) }
+	writer := a.connect()
+	for i := range keys {
+		// The move reads what the put has left in an entry that may not be applied yet.
+		name := strconv.Itoa(i)
+		writer.call(commit("put"+name, wire.Op{Code: wire.OpPut, Key: []byte("new" + name), Value: value(i)}))
+		writer.expect(writer.tag, wire.Applied)
+		writer.call(commit("move"+name, wire.Op{Code: wire.OpMove, Key: []byte("new" + name), Value: []byte(name)}))
+	}
+	for tag := range writer.tag {
+		writer.expect(tag+1, wire.Applied)
+	}
+	for _, n := range []*testNode{a, b, c} {
+		reader := n.connect()
+		for i := range keys {
+			_, rest := reader.expect(reader.call(get(strconv.Itoa(i))), wire.Applied)
+			var v wire.Value
+			if v.Decode(&rest); !bytes.Equal(v.Bytes, value(i)) {
+				t.Fatalf("%s has a wrong value for key %d", n.Self.Node, i)
+			}
+		}
+		r.until("every buffer is released", func() (released bool) {
+			n.inside(func(r *replica) { released = r.kept.Len()+len(r.writes.buffers)+len(r.reads.buffers) == 0 })
+			return released
+		})
+	}
 }

@@ -102,7 +102,10 @@ func (r *replica) propose() bool {
 	w.buffers.Release()
 	proposing := len(payload) > 0 || len(p.answers.runs) > 0
 	if proposing {
+		r.source = r.store.TakePayloadBuffer()
 		p.at, p.began = r.chain.Propose(payload), clock.Mono
+		r.source.Release()
+		r.source = nil
 		w.proposed, w.held = append(w.proposed, p), w.held+len(p.answers.encoded)
 		w.calls += p.answers.calls
 	} else {

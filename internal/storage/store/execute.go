@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
@@ -94,11 +95,28 @@ func (x *execution) resumeVersions(issuer cluster.Issuer) {
 // start begins the payload, which stays empty if nothing is recorded.
 func (x *execution) start() {
 	if x.payload == nil {
-		x.payload, x.layer = x.header.append(make([]byte, 0, x.expected)), x.overlay.open()
+		x.layer = x.overlay.open()
+		x.payload = x.header.append(x.newPayload())
 		if x.header.kind == entryIssuer {
 			x.overlay.issuer = x.header.issuer
 		}
 	}
+}
+
+// newPayload gives a small payload no buffer, of which it would leave most unused.
+func (x *execution) newPayload() (room []byte) {
+	if x.expected < buffer.Least/2 {
+		return make([]byte, 0, x.expected)
+	}
+	room, x.overlay.lastBuffer = buffer.New(x.expected)
+	x.layer.buffers = append(x.layer.buffers, x.overlay.lastBuffer.Hold())
+	return room
+}
+
+// TakePayloadBuffer returns the buffer of the payload that Execute has just made, with a hold for the caller.
+func (s *Shard) TakePayloadBuffer() (b *buffer.Buffer) {
+	b, s.overlay.lastBuffer = s.overlay.lastBuffer, nil
+	return b
 }
 
 func (x *execution) run(r *request) error {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
@@ -24,6 +25,8 @@ type overlay struct {
 	issuer  cluster.Issuer
 	horizon ids.Horizon
 	ticker  ids.Ticker
+	// lastBuffer is that of the last entry executed, until the caller takes it.
+	lastBuffer *buffer.Buffer
 }
 
 // layer is a small hash table with linear probing.
@@ -34,6 +37,8 @@ type layer struct {
 	// A slot has the top half of a hash above one more than a place in changes.
 	slots []uint64
 	cuts  rows.Cuts
+	// buffers are those of the payloads that changes and cuts point into.
+	buffers buffer.Holds
 }
 
 const (
@@ -65,6 +70,7 @@ func (s *Shard) OverlaySize() (bytes int) {
 
 // begin prepares for an entry.
 func (o *overlay) begin(applied *meta) {
+	o.lastBuffer = nil
 	if o.older == nil {
 		o.older, o.newer = o.newer, nil
 	}
@@ -90,6 +96,7 @@ func (o *overlay) retire() {
 	if l := o.older; l != nil {
 		if l.entries--; l.entries == 0 {
 			o.older = nil
+			l.buffers.Release()
 			if cap(l.changes) <= max(keptChanges, 8*len(l.changes)) {
 				l.reset()
 				layerPool.Put(l)
