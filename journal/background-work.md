@@ -1,0 +1,71 @@
+# Background work, and spare files
+
+## The problem
+Earlier measurements of d587147 found that it discarded about 250 MB/s at 60,000 trades/s, and that the log's syncs waited
+behind each discard. A throwaway that reused table files took the trades' p99 from 29.7 to 16.0 ms. Truncating in steps alone
+gained nothing. A review counted 18 throttles, of which none watched the log, and three vanished under pressure.
+
+## Spare files
+One pool serves tables, drafts and segments (a6ec842). It sits at the bottom of the file systems, so it sees every reader
+and every removal, and whichever of the log and the database drops a file's last name feeds it.
+
+| Question | Choice | Why not the other way |
+|---|---|---|
+| Who may hold a dead file? | The count of links, and of readers by inode | A list of checkpoints would miss a user's `cp -al`, and a name that a crash brought back |
+| A table is shorter than its spare | Cut it before the last sync | Padding keeps the blocks, but as waste that a collection must copy around |
+| A draft is longer than its spare | End the draft there, unless the spare is under half a pack | An append costs a metadata write in each round. Collection syncs once a file, so it regrows the short ones |
+| An idle log | Keeps its segments as spares, up to an eighth of the data | Keeping all would leave 1.5 GB on a node whose data was deleted. So a node with little data still regrows its log |
+| A start | Frees all spares | Their kind would have to be in their names, to save ten seconds of zeros |
+
+A table is read from its end, so a cut that is lost would bring the old table's index back. The test writes each pack over a
+sound one with the same keys, cuts the power around every sync, and fails if the cut is left out.
+
+## The scheduler
+A class's rate is (its need + its share of an allowance) × a boost. I first meant to share out only what the log leaves.
+But nearly all of this work is compulsory, and the allowance finds its limit by making syncs slow. So the need, spread evenly,
+carries a busy node, and the allowance serves a quiet one. At 60,000 trades/s and more on a disk it stayed at its least.
+
+| | Before | After |
+|---|---|---|
+| Rules that set a rate or a pause | 10: three pacers, the checksums' limiter, a pause after deletions, giving way, and four switches that lifted them | 1 |
+| Work with no limit | The log's zeros and deletions, received snapshots, erased shards | None |
+| Their constants | 13 | 19: 10 in the scheduler, 9 for needs and freeing |
+| Lines in the files that only pace | 161 | 414, of which 242 are the scheduler |
+
+So it is one mechanism, but not less code. The limits on how many flushes, merges and checksums run at once remain, since
+they bound memory. So do `--copy-rate`, which bounds the network, and the joiners' slots.
+
+**My first version was worse than the throttles.** I blame two things. It paced flushes by the memory that they free, as before. With drafts a
+flush writes a small part of that, so each was a burst, with the cuts of its drafts back to back. And its pressure began at no changes at all, so an
+ordinary load had a boost of four. d4544db changes both.
+
+## Each change
+Three nodes of 4 cores on the one disk of an otherwise idle machine, 500 realms with lasting saves, and the builds in turn.
+Figures compare only within a sitting. No run met 10 ms.
+
+| 90,000 trades/s for 60 s | Trades' p99, ms | A bare sync's p99 | Discards, MB/s | Disk use over live data |
+|---|---|---|---|---|
+| Drafts alone | 36, 50 | 8.2, 13.3 | 537, 533 | 1.60, 1.62 |
+| With spare files | 24, 23 | 2.9, 2.7 | 77, 89 | 1.73, 1.74 |
+| With the first scheduler too | 37, 28 | 8.4, 3.6 | 82, 85 | 1.77, 1.81 |
+
+A second sitting at that rate had a slower disk, on which every build was overloaded, with a p99 of 0.7 to 2.9 s. It showed only
+that drafts which bypass the page cache come with about 100 MB/s of reads from the disk.
+
+Spare files cost about 0.12 of the live data at this size, in the pool and in the unused ends of drafts. At 11 GB of live data the log
+is 0.29 and the rows that wait for a merge another 0.29. All three follow the memory and the rate, not the data, so I expect
+1.4 to 1.5 at three times the size. **That was not measured.**
+
+## Collection
+| Idea | Result |
+|---|---|
+| Copy blocks without decoding them | Not built. In a profile at 60,000 trades/s all collection was 4.1% of a node's CPU: 2.3 to rewrite, of which writing is 0.9, and 1.8 to look values up. Only a checksum and a copy could go |
+| A census only if 128 remembered values show deaths, or packs have grown | Kept. A flush of counters costs 128 look-ups, not 16 and a list for each pack, and deleted saves no longer wait 20 s |
+| Look every 10 s whether the disk has become nearly full | Kept. Before, dead saves under a third stayed until the next flush |
+| Probes at even steps | Failed a new test: with every sixth save deleted, a census of a full disk left 15% dead where the limit is 6%. They are now random within each step, and 68 a pack on such a disk |
+
+Collection wrote 1,300 to 1,500 bytes a trade in these runs of about a minute, against the model's 2,600. It had not settled, so that flatters.
+
+## What is left
+A flush ends in the middle of a draft and cuts off the rest, and I take that to be most of the remaining discards. Flushing a shard
+just as its draft fills would end them.
