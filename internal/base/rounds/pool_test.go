@@ -155,4 +155,8 @@ func TestOnlyManyCallsAreClocked(t *testing.T) {
 			t.Errorf("the period for %+v is %v", c, period)
 		}
 	}
+	after(10000, 1000)
+	if period := p.next(now.Add(time.Second), 1, 1000); period != 0 {
+		t.Errorf("after an idle second the period for a lone call is %v", period)
+	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/replication/chain"
@@ -22,6 +23,7 @@ type reads struct {
 	queue      queue
 	confirming []store.Call
 	round      chain.ReadRound
+	began      time.Duration // of the round
 	// ready have been confirmed, and may since have waited for the disk or for a
 	// step. Any later committed state is as good an answer, so they need no second round.
 	ready []store.Call
@@ -58,7 +60,7 @@ func (r *replica) confirmReads() {
 		return
 	}
 	if rs.confirming = r.takeCalls(rs.confirming, &rs.buffers, &rs.queue, 1, r.set.batch()); len(rs.confirming) > 0 {
-		rs.round = r.chain.Confirm()
+		rs.round, rs.began = r.chain.Confirm(), r.now
 		r.meter.reads.Add(uint64(len(rs.confirming)))
 		r.chain.Flush()
 	}

@@ -39,9 +39,21 @@ func (r *replica) run(now time.Time) {
 	if r.step(now, stepBudget) {
 		r.inbox.task.WakeLast()
 	}
-	calls := r.writes.calls + len(r.reads.confirming)
+	calls := r.callsInProgress()
 	r.set.Rounds.AddCalls(calls - r.counted)
 	r.counted = calls
+}
+
+// callsInProgress leaves out calls that are stuck. They gain nothing from the
+// clock, which would keep an idle node busy for as long as the chain cannot be repaired.
+func (r *replica) callsInProgress() (calls int) {
+	if w := &r.writes; len(w.proposed) > 0 && r.now-w.proposed[0].began < maxQueueDelay {
+		calls += w.calls
+	}
+	if rs := &r.reads; r.now-rs.began < maxQueueDelay {
+		calls += len(rs.confirming)
+	}
+	return calls
 }
 
 // step takes all events that have come, and moves everything on as far as the budget allows.
