@@ -2,6 +2,8 @@
 
 The node was designed around one guess: at these rates the cost is in messages, wake-ups and cache misses, not in bytes or logic. So a client frame holds calls for one shard and is handed on unparsed, a replica is one goroutine that takes all its events as a batch, and the head lets only two small entries be in flight, so that batches grow by themselves with the load. The first cluster reached 620,000 to 770,000 trades/s, but at 500,000 its p99 was 70 to 356 ms.
 
+[Rounds](rounds.md) have since replaced the visits, the log's pause and the limit of two entries.
+
 Unless a line says otherwise, the figures are for five nodes on twelve cores and one disk, with the load on eight other cores. They are single runs, made to steer; the performance page has the repeated ones.
 
 ## Flushes set the p99
