@@ -1,0 +1,72 @@
+# Writing a save once
+
+## The problem
+With saves that last, the reference (2ca34e6) writes 13,000 to 14,700 bytes for each trade. About 6,000 are the log, 5,300 are
+the same saves again in packs, and 1,500 to 2,300 are collection. The roofline is each save and entry once on three replicas, 6,000, and collection.
+
+The disks here take 1 to 3 GB/s, and that differs from host to host and from hour to hour. At 14,000 bytes a slow one is full at 70,000 trades/s.
+
+## The ways
+| Way | Verdict |
+|---|---|
+| Leave saves in the log, and point to them | Ruled out: the data must end in the database |
+| One database of values for the node, whose tables are the log's segments | Not built. It needs no extra sync, but pointers would differ between replicas. Snapshots would have to rewrite them, and one bad block would hit every shard |
+| Clone the log's blocks into the pack | Not built. ext4 cannot |
+| Send values down the chain ahead of their commit | Not built. It alone keeps trades from ever waiting for a value's sync. But a value is named by its version, which is not known until it is executed, and joiners and resends would need a second stream |
+| **Drafts:** each member takes the values out of an entry, appends them to a file of that shard as table blocks, and logs the rest. The flush adds an index and ingests that file | Kept. No message changes, and whatever goes wrong falls back to a second write |
+
+Pebble's writer cannot do this, since it holds each block back until the next key and wants keys in order. A block of one value
+takes 15 lines, and the index and footer 50. Pebble reads blocks wherever the index says that they are. So a flush can append the values that a draft lacks, and
+leave out those of dropped entries. All packs are now written so. That ties the store more closely to version 4 of Pebble's tables.
+
+**A dropped entry may have used the same name** as a committed one, with other bytes. So a flush is lent only the values
+of entries that the log still holds, at or before the flush's position. Comparing checksums instead would have cost a pass over every value.
+
+## Making a round durable
+A round now touches the segment and one draft for each shard that has a save in it. A bare test with three writers, and four saves a round:
+
+| Files | Median of a round, ms |
+|---|---|
+| One | 0.45, 0.52 |
+| Five, overwritten, side by side | 0.76, 0.89 |
+| Five, overwritten, one after the other | 1.8, 1.8 |
+| Five, appended to, side by side | 1.4, 1.4 |
+
+I built three forms. These are single runs on a crowded machine, whose bare sync had a p99 of 10 to 20 ms, so only the large steps mean much.
+
+| Form | Trades/s | Rounds a second, of three nodes | Trades' p99, ms |
+|---|---|---|---|
+| Drafts synced one after the other, and then the segment (d2dde04) | 60,000 | 110 | 184 |
+| All side by side, through the page cache (e08fdc1) | 60,000 | 342 | 64 |
+| Direct writes, appended | 50,000 | 682 | 61 |
+| Through the cache, over old files | 50,000 | 1,188 | 47 |
+| **Direct writes, over old files** (67cf10f) | 50,000 | 1,632 | 36 |
+| No drafts, on the same cluster, while its log grew | 50,000 | 1,568 | 45 |
+
+**Wrong guesses.**
+- I chose the first form because a valid record then proves its values, and expected a flush with nothing to write to be free. On a shared disk there is always something.
+  And a slow round gathers saves of more shards, which makes the next slower. Side by side, a start has to check the last round's values.
+- I let a round extend at most four drafts, and logged other entries whole. When rounds were slow, half of the values went that way, and the flush took few of the drafts.
+  That wrote 12,000 bytes a trade, just when the disk was short. The limit is now 16.
+- Direct writes were clearly better in that table. Later, with spare files and spare threads, they were not: 18 and 26 ms against 20 through the cache.
+  They make collection read from the disk, about 1,500 bytes a trade. They stayed because they never write a synced block again.
+
+## Fewer syncs
+A head takes saves at most every 10 ms while its node has small writes too (07a09a6). With 25 ms there were half as many syncs of drafts, 7,700 against 16,300 in a run,
+but the trades' p99 was 22 and 22 ms against 18 and 26, so 10 stayed.
+
+## What drafts gain by themselves
+67cf10f against the same with no drafts, in turn on the disk of an idle Zen 3 machine, with 300 realms and runs of 15 and 20 s. Both reuse files, and neither has the scheduler or rounds.
+
+| | No drafts | Drafts |
+|---|---|---|
+| Disk bytes a trade | 12,500 to 13,200 | **7,800 to 8,200** |
+| CPU µs a trade at 90,000/s | 76, 83, 79 | **61, 60, 60** |
+| Disk use over live data | 2.3 | 2.0 |
+| p99 at 60,000/s, ms | **10, 7, 6** | 32, 25, 32 |
+| p99 at 90,000/s | 274, 13, 41 | 45, 35, 29 |
+
+**So it is a trade-off, and on a quick disk at a moderate rate drafts lose.** A round ends with the slowest of its syncs, and each draft's begins only when
+its goroutine has a thread: 0.3 to 1 ms later at the median, and 2 to 10 at the p99. A sixth to a third of them were appends, for want of a spare file.
+When the disk is short of bandwidth they win: on the shared machine at 70,000/s, 26 and 18 ms against 829 and 30. I kept them for the bytes, the CPU and that case.
+
