@@ -35,9 +35,9 @@ carries a busy node, and the allowance serves a quiet one. At 60,000 trades/s an
 So it is one mechanism, but not less code. The limits on how many flushes, merges and checksums run at once remain, since
 they bound memory. So do `--copy-rate`, which bounds the network, and the joiners' slots.
 
-**My first version was worse than the throttles.** I blame two things. It paced flushes by the memory that they free, as before. With drafts a
+**My first version was worse than the throttles.** I blamed two things. It paced flushes by the memory that they free, as before. With drafts a
 flush writes a small part of that, so each was a burst, with the cuts of its drafts back to back. And its pressure began at no changes at all, so an
-ordinary load had a boost of four. d4544db changes both.
+ordinary load had a boost of four. d4544db changes both, and did not cure it.
 
 ## Each change
 Three nodes of 4 cores on the one disk of an otherwise idle machine, 500 realms with lasting saves, and the builds in turn.
@@ -51,6 +51,16 @@ Figures compare only within a sitting. No run met 10 ms.
 
 A second sitting at that rate had a slower disk, on which every build was overloaded, with a p99 of 0.7 to 2.9 s. It showed only
 that drafts which bypass the page cache come with about 100 MB/s of reads from the disk.
+
+| A third sitting, 55,000 trades/s for 30 s | Trades' p99, ms | A bare sync's p99; its longest | Disk use over live data |
+|---|---|---|---|
+| Spare files and the old throttles (b3bda70) | 28, 60, 28 | 4.9, 10.6, 5.3; 15, 87, 16 | 1.68, 1.67, 1.66 |
+| The scheduler and the new collector (b9f9130) | 33, 81, 95 | 8.5, 17.5, 6.6; 37, 153, 179 | 1.73, 1.78, 1.72 |
+
+**The scheduler has shown no gain, and was worse in all five pairs that were not overloaded.** The bare sync shares its long stalls, and one
+run of the throttles had such a stall too, so the device may be to blame. But its bytes may provoke them, and I did not find out.
+Suspects are that collection no longer shares the merges' turns, and that it now starts right after each flush. It also lets dead
+values wait, which costs 0.05 to 0.1 of the live data. Its effect with the files in memory was not measured.
 
 Spare files cost about 0.12 of the live data at this size, in the pool and in the unused ends of drafts. At 11 GB of live data the log
 is 0.29 and the rows that wait for a merge another 0.29. All three follow the memory and the rate, not the data, so I expect
