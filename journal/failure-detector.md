@@ -5,6 +5,7 @@
 A silent member stops its chain until it is replaced, so the time-out is nearly all of the
 longest wait. A short one also evicts nodes that were only paused. [Placement](placement.md)
 has the planner's rules and their times in a model. This page has real processes.
+[Slow nodes](slow-nodes.md) has what came later: shorter time-outs in a calm cluster, and a test of each rule.
 
 ## Four time-outs
 
@@ -98,4 +99,4 @@ every change sent to every node, and makes thousands answer at once.
 A disk capped at 10 operations a second has nothing waiting once its node has no chains, so the node was let back in, and stalled them again.
 A longer back-off would only space that out. The node now writes and syncs a small file until 16 writes in a row are quick. It keeps
 that state itself, so a new leader cannot forget it. On 120 machines the cap then cost one wait of 386 ms, against five or more of up to 1,129 ms.
-The trial does not read, so a disk that is slow only to read passes it. A restart also ends it.
+The trial does not read, so a disk that is slow only to read passes it. A restart also ends it. A node now also has to [match its peers](slow-nodes.md), in reads too.

@@ -1,0 +1,38 @@
+# The fault scenarios in earlier builds
+
+[Failures](../docs/failures.md#measured-times) has the present figures. These are from before [slow nodes](slow-nodes.md) were noticed,
+with fixed time-outs of 250 ms, and on a larger machine.
+
+Unless a row says otherwise, each figure is from one run of `go run ./cmd/torture SCENARIO` at commit a2a42d4, on an AMD EPYC (Zen 5) virtual machine. **All nodes, the membership service and the load shared 20 cores and one disk,** and other clusters ran beside `disks` and `mixed`. The load is the reference trade in an open loop, at half of the peak that the run measures first, unless a rate is given. A wait is timed at the client, from when the trade was due. A target is missed if any trade in its window was turned away. [Scale](../docs/scale.md) has the same faults on separate machines.
+
+| Scenario and load | Failure | Target | Measured |
+|---|---|---|---|
+| `crash`: 5 nodes, 16 shards, 272,000 trades/s | A head, a middle, a tail is killed | Longest wait 250 ms | Met: 198, 207 and 241 ms |
+| | Each is frozen | 500 ms | Met: 301, 335 and 319 ms |
+| | Each is cut off | 500 ms | Met: 340, 314 and 290 ms |
+| `disk-stall`, cached: 6 nodes, 80 shards, 447,000 trades/s | Writes to one node's databases stall for 2 s | p99 10 ms | Met: 9.2 ms |
+| | Its whole disk stalls for 2 s, and for 60 s | Longest wait 500 ms | Met: 393 and 386 ms |
+| | | Other chains within twice their p99 | **Missed:** 39 and 49 ms, against 12 |
+| `disk-stall`, cold: 40 million keys, nodes of 256 MiB, 187,000 trades/s | Database writes stall for 2 s | p99 10 ms | **Missed:** 24 ms, against 23 with no fault |
+| | The whole disk, for 2 s and for 60 s | Longest wait 500 ms | Met: 420 and 445 ms |
+| | | Other chains within twice their p99 | 51 ms: **missed**. 30 ms: met |
+| `rack-flap --rate 200000`: 120 nodes of 128 MiB, 4 racks, 600 shards. Two runs | 30 nodes vanish, five times | Writes within 1 s | **Missed:** 1.7 to 2.5 s, and 19,524 trades failed; p99 with no fault was 156 ms. The other run was overloaded before any fault: 2.5 to 4.8 s, and 2.3 million failed |
+| | | On three disks, and no snapshot | Met |
+| | They return | Whole in 30 s | **Missed:** 32 and 60 s |
+| | They stay away | An unattended rebuild | Met |
+| `rack-flap` at half of the peak, 451,000 trades/s (commit aa93529) | The same flaps | The same | **Missed:** 662 to 1,231 ms, and 7.1 s at a return; 189 snapshots; whole in 33 s. The run then filled its 74 GB of disk, and did not finish |
+| `join`: one shard, 5,000 trades/s | A new replica copies 5 GB | Full in 60 s, with a p99 of 10 ms | Met: 27 s and 6.7 ms |
+| | The source is killed halfway, on a link with 25 ms of delay | The join finishes | Met. The longest wait was 335 ms |
+| `power-loss`: 5 nodes, 255,000 trades/s | Everything dies and loses unsynced writes, whole or in part | Serving in 10 s | Met: 6.1 and 5.4 s |
+| | Again, with two of a chain's disks empty, and then old | The same | Met: 4.8 and 8.0 s |
+| `membership`: 5 nodes, 400,000 trades/s | The leader dies or freezes; no quorum for a minute; an empty disk; an old disk | Chains do not notice | No new epoch. p99 was 7.9 to 11 ms against 7.7, but 31 ms with the old disk: **missed** |
+| `overload`, trial `trades`: 3 nodes of one core | Ten times the peak for 30 s | 80% of the peak | Met: 106% of 110,000 trades/s |
+| | | Refusals have a p99 of 100 ms | Met: p99 16 ms. Most come from the client's own queue |
+| | | No eviction; 2 s later, p99 is within twice the calm one | Met: p99 64 against 78 ms |
+| `overload`, trial `large-values`: 6 nodes of 256 MiB with 80 replicas each | 1 MiB is written to every shard at once; again while a node is stopped; again as it returns | Within the memory budget | Met: 237 MiB |
+| `disks`, trial `large-block`: 4 nodes of 256 MiB, overloaded by 177,000 trades/s | Bits flip in a node's values of 2 MiB, and then in all its databases | Within the memory budget | Met, narrowly: 252 MiB |
+| `mixed`, seeds 4 and 9, at commit 5ce157d: 7 nodes of 256 MiB on 12 and 10 cores, data in memory | 71 and 67 rounds of random faults in 30 minutes | No violation | Met: 235 and 232 MiB. Both were overloaded for most of the time, and turned a fifth of 433,000 and 363,000 trades/s away |
+
+In every run that finished, no write was lost or doubled, no answer was wrong, and each node stayed within its memory budget.
+
+Runs differ, and so does the machine: the same cluster's peak was 544,000 trades/s in `crash` and 799,000 in `membership`. On a faster day, commit bba0672 took 86 to 113 ms for a kill and 757 to 1,216 ms in `rack-flap`. One build before bba0672 missed two targets of `overload`, with a p99 of 238 ms for refusals and 86 ms afterwards.
