@@ -31,6 +31,17 @@ Streams, replicas and the log are *tasks* in one queue, which a few loops take i
 
 So rounds buy CPU with latency. They save up to a fifth under load and nearly half at a low rate, and write a quarter as many packets between nodes. They add about a millisecond to the median, and callers who wait for each answer lose up to a fifth of their rate by that. I kept them because Kestrel's load is of the other kind, and since they also leave one step function, with no lock, for two.
 
+Against the reference (commit 2ca34e6), on twelve cores with the load on four, in turns of about 2 s. The right side also has the drafts, the reused files and the store's tuning.
+
+| Kestrel's shape | Reference: µs a trade; p99 ms | Commit b2de13c |
+|---|---|---|
+| 120,000/s | 66.8; 9.1 | 53.3; 8.1 (just before that commit) |
+| 160,000/s | 50.1; 41 | 42.6; 19 |
+| 200,000/s | 42.0; 38 | 35.7; 31 |
+| 30 clients, 70,000/s | 115; 14 | 81; 12 |
+
+**The target of 2.5 times the reference's rate is missed, and no higher rate was shown to hold.** In runs of 30 s, with 1 to 7% of the CPU stolen, 130,000, 160,000 and 190,000 trades/s had a p99 of 15, 19 and 25 ms. One earlier pair of runs at the first two rates had 580 and 800 ms, for reads as for writes, with no failed call. That did not come back in three more runs, and I did not find its cause.
+
 ## Each change alone
 
 On Kestrel's shape at 110,000 to 130,000 trades/s, unless the row says otherwise. Each is against the unchanged setting in the same run.
