@@ -7,8 +7,8 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
-// A bulk write, such as a saved game, costs every member a sync of its own, and
-// the entries behind it wait while it travels. So bulk writes have a queue of their own.
+// The entries behind a bulk write, such as a saved game, wait while it travels, and
+// in a draft it costs a sync of its own. So bulk writes have a queue of their own.
 // While the node has small writes too, a head takes them in spaced batches (journal/write-once.md).
 const (
 	// bulkPause is the time between two such batches, and mostBulk the size of one.

@@ -38,6 +38,8 @@ type Options struct {
 	Space  *space.Account
 	// QueueMemory bounds the bytes in each kind of queue, over all replicas.
 	QueueMemory int
+	// WriteOnce has full members put large values in the log's drafts.
+	WriteOnce bool
 
 	Rounds *rounds.Pool
 	Peers  Peers

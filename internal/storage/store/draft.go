@@ -9,7 +9,7 @@ import (
 )
 
 // worthDrafting is how many bytes of large values an entry needs for the log to put them in a draft.
-// That takes a sync of its own, which costs the disk about as much as writing so many again.
+// That takes a sync of its own, and whole blocks of the disk.
 const worthDrafting = 32 << 10
 
 // ValuesToDraft returns the large values in an entry's payload, in order, or none if they are not worth a draft.
