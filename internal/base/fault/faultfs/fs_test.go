@@ -6,8 +6,11 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -131,4 +134,40 @@ func TestDatabaseStallSparesTheLog(t *testing.T) {
 	}
 	fault.Set(fault.Switches{})
 	f.must(<-done)
+}
+
+// A volatile node is held to its memory budget, so the simulated disk must take none of it.
+func TestUnsyncedChangesAreUndoneWithoutHeap(t *testing.T) {
+	const size, step = 32 << 20, 1 << 20
+	for name, change := range map[string]func(f fixture, at int64) error{
+		"truncated":   func(f fixture, at int64) error { return f.Truncate(f.path("table"), at) },
+		"overwritten": func(f fixture, at int64) error { return f.put("table", at, strings.Repeat("n", step), false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, fault.Switches{Volatile: true})
+			random := make([]byte, size)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+			want := string(random)
+			f.must(f.put("table", 0, strings.Repeat("o", size), true))
+			f.must(f.put("table", 0, want, true))
+			f.syncDir()
+			before := liveHeap()
+			for at := int64(size - step); at >= 0; at -= step {
+				f.must(change(f, at))
+			}
+			if grown := liveHeap() - before; grown > step {
+				t.Errorf("the heap grew by %d bytes", grown)
+			}
+			if f.afterPowerOff(0)["table"] != want {
+				t.Error("the synced bytes did not come back")
+			}
+		})
+	}
+}
+
+func liveHeap() int64 {
+	runtime.GC()
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
 }

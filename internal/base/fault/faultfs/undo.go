@@ -3,7 +3,9 @@
 package faultfs
 
 import (
+	"bufio"
 	"errors"
+	"io"
 	"log"
 	"maps"
 	"math/rand/v2"
@@ -40,12 +42,13 @@ type inode struct {
 	opens   int
 	writes  []write // unsynced, oldest first
 	retired int     // counts the writes that came before those
+	attic   attic
 }
 
 type write struct {
 	offset, end int64
 	oldSize     int64
-	old         []byte // what it overwrote
+	old         *io.SectionReader // what it overwrote
 }
 
 func newUndoLog(trash string) *undoLog {
@@ -72,7 +75,7 @@ func (u *undoLog) open(name string) (*inode, error) {
 	defer u.mu.Unlock()
 	n := u.inodes[number]
 	if n == nil {
-		n = &inode{number: number, handle: handle}
+		n = &inode{number: number, handle: handle, attic: attic{dir: u.trash}}
 		u.inodes[number] = n
 	} else {
 		err = handle.Close()
@@ -92,6 +95,7 @@ func (u *undoLog) close(n *inode) {
 func (u *undoLog) forgetLocked(n *inode) {
 	delete(u.inodes, n.number)
 	_ = n.handle.Close()
+	n.attic.close()
 }
 
 func (u *undoLog) write(n *inode, offset int64, length int, op func() (int, error)) (int, error) {
@@ -102,8 +106,7 @@ func (u *undoLog) write(n *inode, offset int64, length int, op func() (int, erro
 		return 0, err
 	}
 	w := write{offset: offset, end: offset + int64(length), oldSize: info.Size()}
-	w.old = make([]byte, max(0, min(w.end, w.oldSize)-offset))
-	if _, err := n.handle.ReadAt(w.old, offset); err != nil {
+	if w.old, err = n.attic.keep(n.handle, offset, max(0, min(w.end, w.oldSize)-offset)); err != nil {
 		return 0, err
 	}
 	written, err := op()
@@ -127,6 +130,7 @@ func (u *undoLog) syncData(n *inode, op func() error) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if covered > n.retired {
+		n.attic.release(covered - n.retired)
 		n.writes, n.retired = slices.Delete(n.writes, 0, covered-n.retired), covered
 	}
 	return nil
@@ -229,16 +233,21 @@ func (u *undoLog) powerOff(tearSeed uint64) (writes, names int, err error) {
 
 func (n *inode) undo(surviving func(of int64) int64) error {
 	synced, size := n.writes[0].oldSize, n.writes[0].oldSize
+	old, buffer := bufio.NewReader(nil), make([]byte, sector)
 	for _, w := range slices.Backward(n.writes) {
 		size = max(size, w.end)
-		for at, old := w.offset, w.old; len(old) > 0; {
-			part := min(int64(len(old)), sector-at%sector)
+		old.Reset(w.old)
+		for at, end := w.offset, w.offset+w.old.Size(); at < end; {
+			part := buffer[:min(end-at, sector-at%sector)]
+			if _, err := io.ReadFull(old, part); err != nil {
+				return err
+			}
 			if surviving(1) == 0 {
-				if _, err := n.handle.WriteAt(old[:part], at); err != nil {
+				if _, err := n.handle.WriteAt(part, at); err != nil {
 					return err
 				}
 			}
-			at, old = at+part, old[part:]
+			at += int64(len(part))
 		}
 	}
 	return n.handle.Truncate(synced + surviving(size-synced))
