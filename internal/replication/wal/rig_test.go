@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"maps"
@@ -218,11 +219,7 @@ func (r *rig) step() error {
 	case n < 160 && id != 0:
 		r.absorb(id, near(5))
 	case n < 165:
-		got, err := observe(r.log)
-		if err != nil {
-			return err
-		}
-		return r.now.allows(got)
+		return r.compare()
 	case n < 168:
 		// Fit does this to a log that is larger than the rig's.
 		r.log.mu.Lock()
@@ -233,6 +230,15 @@ func (r *rig) step() error {
 		return r.log.awaitAll()
 	}
 	return nil
+}
+
+// compare checks the log against the model, or returns why the log has stopped. A stopped
+// log takes no entries, and if it holds none either, no read reports its failure.
+func (r *rig) compare() error {
+	got, err := observe(r.log)
+	r.log.mu.Lock()
+	defer r.log.mu.Unlock()
+	return cmp.Or(err, r.log.err, r.now.allows(got))
 }
 
 func (r *rig) steps(n int) error {
