@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -48,16 +50,19 @@ func (f *clusterFlags) withHeads(ctx context.Context, use func(*backup.Cluster) 
 }
 
 type backupCommand struct {
-	Rate bytesize.Size `env:"-" placeholder:"SIZE" help:"Read at most this much from the cluster each second, such as 200MiB (default: no limit)."`
+	Rate backupRate `env:"-" placeholder:"SIZE" help:"Read at most this much from the cluster each second, such as 200MiB (default: no limit)."`
 
 	folderFlags `embed:""`
 }
 
-func (c *backupCommand) Validate() error {
-	if c.Rate > 0 && c.Rate < 10*bytesize.KiB {
-		return fmt.Errorf("--rate is %v bytes a second; give it a unit, like 200MiB", c.Rate)
+// backupRate is a size. A small one with no unit was meant in some other unit than bytes.
+type backupRate bytesize.Size
+
+func (r *backupRate) UnmarshalText(text []byte) error {
+	if n, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil && n > 0 && n < int64(10*bytesize.KiB) {
+		return fmt.Errorf("that is %d bytes a second; give it a unit, like 200MiB", n)
 	}
-	return nil
+	return (*bytesize.Size)(r).UnmarshalText(text)
 }
 
 func (c *backupCommand) Run(ctx context.Context, console *Console) error {
