@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -82,7 +83,11 @@ type failure interface {
 }
 
 func (t *trade) failed(f failure) error {
-	return &catena.Error{Outcome: catena.Outcome(f.GetOutcome()), Reason: catena.Reason(f.GetReason()), Op: -1, ID: t.id, Message: f.GetMessage()}
+	e := &catena.Error{Outcome: catena.Outcome(f.GetOutcome()), Op: -1, ID: t.id}
+	// The node's message starts with the words for the outcome, and e adds those itself.
+	e.Message = strings.TrimPrefix(strings.TrimPrefix(f.GetMessage(), e.Error()), ": ")
+	e.Reason = catena.Reason(f.GetReason())
+	return e
 }
 
 // lost is the error of a trade that got no outcome.
