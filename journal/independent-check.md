@@ -279,12 +279,12 @@ To repeat the check, in about 11 minutes:
 
 ```sh
 CGO_ENABLED=0 go build -o bin/ ./cmd/catena ./cmd/promisecheck ./cmd/torture
-check="bin/promisecheck --binary bin/catena --dir /dev/shm/tmp/promisecheck"
+check="bin/promisecheck --binary bin/catena --dir /dev/shm/promisecheck"
 saves="--no-forced --saves 16 --large 2 --archive 64"
 ( $check --port 19100 --seed 421 --duration 3m --saves 12 &&
   $check --port 19100 --seed 422 --duration 3m --folders $saves ) > first.out 2>&1 & first=$!
 ( $check --port 19200 --seed 423 --duration 150s --crashes --three-racks $saves &&
   unshare -Urm $check --port 19200 --seed 424 --duration 2m --disk 400 --saves 16 --large 1 &&
-  bin/torture power-loss --kestrel --seed 3 --out /dev/shm/tmp/torture --first-port 20000 ) > second.out 2>&1 & second=$!
+  bin/torture power-loss --kestrel --seed 3 --out /dev/shm/torture --first-port 20000 ) > second.out 2>&1 & second=$!
 wait $first; echo "first: $?"; wait $second; echo "second: $?"
 ```

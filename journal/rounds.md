@@ -75,6 +75,8 @@ A write waits for about four rounds, so a clock costs 1 to 1.5 ms of the median.
 | **300 to 750 µs by the streams, reached at 12 calls** | 33,700, against 36,200 in its run | 252; 2.7, against 460; 1.2 with visits |
 | Always up to 1 ms | | 231; 4.1 |
 
+Calls that have waited for their chain for 500 ms do not count as in progress. At first they did, and with both peers stopped and no client left, a node took 19 to 22% of a core. It now takes 4%, as when idle.
+
 ## The roofline
 
 A profile of visits and of the first rounds, at 100,000 trades/s, before files were reused and the store was tuned:

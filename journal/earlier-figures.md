@@ -1,0 +1,67 @@
+# Earlier figures
+
+[The manual](../docs/performance.md) has each figure once. These are the runs of earlier builds, the commits behind its figures, and how those stood against the targets. Its hardware and commands apply. Release 0.2.0 is commit 659e095, and 0.3.0 is d587147.
+
+## Which commit gave which figure
+
+| Figure | Commit | Release |
+|---|---|---|
+| Against the peers, on the first host; the peak with data ten times the memory | 5ce157d | 0.2.0 |
+| A crowded host and an idle Zen 5 machine, at 10 ms | 5eeb24e | 0.2.0 |
+| The p99 right after 12 s at the peak | b48d96b | 0.2.0 |
+| Shards of 4 GB | 5fae7ba | 0.2.0 |
+| Reads from the disk itself | cfc103e | 0.2.0 |
+| TLS | Before 919ae8e | 0.2.0 |
+| The others of that release | bba0672 | 0.2.0 |
+| Small scans | 1b6e33f, and a build shortly before it for the last column | 0.3.0 |
+
+## Against the first version and the peers
+
+Commit 5ce157d and [the first working version](baseline.md), commit 9b059ac, ran alternately, three times each. The peers ran on another host of the same kind, with commit bba0672 between them.
+
+| | Trades/s at p99 ≤ 10 ms | Peak trades/s | CPU µs a trade at the peak |
+|---|---|---|---|
+| Catena, median | **436,000** | **1,049,000** | **10.4** |
+| Each run | 379,000, 436,000, 493,000 | 1,083,000, 1,049,000, 974,000 | 10.4, 10.4, 11.5 |
+| The first version, each run | 112,000, 110,000, 121,000 | 695,000, 730,000, 814,000 | 16.0, 14.5, 13.4 |
+| Commit bba0672, on the peers' host | 554,000, 593,000, 578,000 | 1,118,000, 1,132,000, 1,087,000 | 9.9, 9.6, 10.1 |
+| PostgreSQL, trades merged in the client | 90,000 (120,000 took 13.6 ms) | 347,000, 481,000 | 22.1, 20.1 |
+| PostgreSQL, stored function | 60,000 (75,000 took 10.7 ms) | | |
+| Valkey | 40,000 (60,000 took 10.7 ms) | 398,000, 421,000 | 28.9, 27.0 |
+| Catena's median against the first version's | 3.9 times | 1.44 times | 0.72 |
+| Against the best peer's best run | 4.8 times | 2.18 times | 0.52 |
+| Target | 500,000: **missed**. 5 times: **missed** in two of three | 900,000: met. 2 times: met | 13: met |
+
+PostgreSQL's limit lies between the two rates that were tried, so the first ratio is between 3.6 and 4.8. Alternating runs at 500,000 trades/s showed [no gap between Catena's two commits](commit-path.md#the-headline-from-host-to-host).
+
+A minute before Catena held only 180,000 trades/s on a crowded host, PostgreSQL held 90,000 there, and none of 100,000, 110,000 and 115,000. Its cores waited 12 s for the host's, and Catena's 229.
+
+## Ten minutes
+
+At 550,000 trades/s, the target was a p99 of 10 ms in each 10 s, with flat memory and level disk use.
+
+| Machine | p50 and p99, ms | Worst 10 s | Trades that failed | Highest memory of a node |
+|---|---|---|---|---|
+| Zen 5, with light work on other cores | 2.0 and 5.0 | 8.0 ms: met | 0 | 1.4 GiB |
+| Zen 3, on a crowded host: its cores waited 122 s for the host's in all | 5.1 and 1,073 | 1,263 ms: **missed** | 1.5 million of 330 million | 1.9 GiB |
+| Zen 3, on a crowded host: 447 s of such waits (commit 5eeb24e) | 7.6 and 586 | 2,194 ms: **missed** | 347,000 | 1.9 GiB |
+
+## The other targets
+
+| Case | Target | Result |
+|---|---|---|
+| The peak with data ten times the memory | 150,000 trades/s | Met: 187,000 to 202,000 |
+| | Twice PostgreSQL | **Missed:** 1.5 times |
+| The same with shards of 4 GB | 150,000 trades/s | **Missed** in two of three: 127,000, 150,000 and 132,000 |
+| Three replicas against one | 1.0 times | Met: 1.14 |
+| One shard | 200,000 trades/s, and 0.9 times one replica | Met: 373,000 and 1.01 |
+| One key | 100,000 trades/s | Met: 363,000 |
+| Three replicas against bare Pebble | 3 times | Met: 13 |
+| Linearizable gets | 1.5 million a second | Met: 2.2 million |
+| Gets of one hot shard | Scale with its replicas | **Missed:** 1.5 times with three |
+| One trade at a time | 1.5 times one sync (0.12 ms) and five hops (0.043 each), which is 0.50 ms | **Missed:** 0.78 ms |
+| A small scan | Three times one without the history | **Missed** by the first to pass rows on the disk whose deletes are not yet flushed: 0.27 s |
+| Large values | Do not slow small trades | **Missed:** a p99 of 10.1 ms against 5.7 |
+| A restart with 36 million IDs a node | 10 s | Met: 3.5 s |
+
+Streams and batches before the rounds are in [their own entry](batches.md#measurements).
