@@ -59,12 +59,9 @@ func (l *load) auditWithoutErrors() {
 	}
 }
 
-// patientService keeps a busy test machine from being taken for a failure, which does cost a copy.
-var patientService = []string{"--failure-timeout", "10s"}
-
 func TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{
-		Settings: launch.Settings{Nodes: 3, Shards: 8}, TLS: true, MemberFlags: patientService,
+		Settings: launch.Settings{Nodes: 3, Shards: 8}, TLS: true, MemberFlags: testcluster.PatientService,
 		// A node that shares one of three racks gets only a share of that rack's copies.
 		Prepare: func(c *launch.Command) {
 			if c.Name == "node4" {

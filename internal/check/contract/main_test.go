@@ -44,6 +44,8 @@ func run(m *testing.M) error {
 	defer cancel()
 	cluster, err := testcluster.Start(ctx, testcluster.Options{
 		Binary: binary, Dir: dir, FirstPort: 22000, Settings: launch.Settings{Nodes: 4, Shards: 4},
+		// A change of head has calls sent again, and their answers then differ from those of a first attempt.
+		MemberFlags: testcluster.PatientService,
 	})
 	if err != nil {
 		return err

@@ -45,6 +45,10 @@ type Options struct {
 	FirstPort int
 }
 
+// PatientService has the MemberFlags for a test that needs no node to be replaced. On a busy test
+// machine a node can wait for a core for half a second, and the defaults rightly replace such a node.
+var PatientService = []string{"--failure-timeout", "10s", "--slow-from", "10s"}
+
 // Cluster is a set of processes.
 type Cluster struct {
 	options Options
