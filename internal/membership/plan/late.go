@@ -18,6 +18,16 @@ type LateNodes struct {
 
 func (l LateNodes) seal() cluster.Epoch { return l.Table[len(l.Table)-1].Epoch }
 
+// partsFrom returns the first number at which a later recovery's history may differ from the Table. A history that
+// differs at its very start, in an epoch from before the seal, parted somewhere in what was trimmed from it.
+func (l LateNodes) partsFrom(history cluster.EpochTable) cluster.Seq {
+	fork := l.Table.Fork(history)
+	if fork == history.Start() && history[0].Epoch < l.seal() {
+		return l.Table.Start()
+	}
+	return fork
+}
+
 // RecoverWithout lets the shards that wait for these nodes go on without them.
 // A name that no node has stands for the absent nodes of that rack. If the
 // folders of all other members are old copies, acknowledged writes are left out.
@@ -88,7 +98,7 @@ func (r *ShardRecord) force(pieces []piece) {
 	history := recovery.Assembly.History(seal)
 	late := slices.Clone(r.Late)
 	for i, l := range late {
-		if fork := l.Table.Fork(history); fork < l.Table[len(l.Table)-1].Seq {
+		if fork := l.partsFrom(history); fork < l.Table[len(l.Table)-1].Seq {
 			late[i].Table = l.Table.Branch(cluster.Position{Epoch: l.seal(), Seq: fork})
 		}
 	}

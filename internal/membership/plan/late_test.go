@@ -220,3 +220,27 @@ func TestAnAcceptedLossAsksForANodeIfEveryCopyMustBeKept(t *testing.T) {
 	w.add("rack0")
 	w.await(10*time.Second, "three alarms", func() bool { return len(w.planner.Explain(0).KeptBy) == 3 })
 }
+
+// The second recovery goes on from disks of another history, whose table was trimmed above the place where the two part.
+func TestALateNodeIsCheckedAgainstAHistoryWithATrimmedTable(t *testing.T) {
+	position := func(epoch cluster.Epoch, seq cluster.Seq) cluster.Position {
+		return cluster.Position{Epoch: epoch, Seq: seq}
+	}
+	kept := &cluster.Holdings{Table: cluster.EpochTable{position(10, 1)}, Last: position(10, 9)}
+	for name, c := range map[string]struct {
+		opening cluster.Position
+		lost    bool
+	}{
+		"an older epoch, past the first recovery's end":   {position(6, 70), true},
+		"an older epoch, before the first recovery's end": {position(6, 15), true},
+		"an epoch that followed the first recovery":       {position(14, 70), false},
+	} {
+		assembly := &cluster.Assembly{Table: cluster.EpochTable{c.opening}, End: position(c.opening.Epoch, 80)}
+		r := &ShardRecord{Config: cluster.Config{Epoch: 20, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{"late"}, Assembly: assembly}}}
+		r.setLate([]LateNodes{{Nodes: []cluster.NodeName{"late"}, Table: cluster.EpochTable{position(10, 1), position(12, 21)}}})
+		r.force(nil)
+		if _, lost := leftOut(kept, r.historyFor("late")); lost != c.lost {
+			t.Errorf("%s: the writes count as left out: %v", name, lost)
+		}
+	}
+}
