@@ -72,9 +72,11 @@ func (p *Planner) spread(nodes []*node) (moved bool) {
 func (p *Planner) betterHome(s *shard, from *node) *node {
 	others := without(s.home, from)
 	if from.record.Draining {
-		if to := p.pickHome(s, others); to != nil && p.fit(s, to) != noFit {
+		if to := p.pickHome(s, others); to != nil && p.fit(s, to) < filling {
 			return to
 		}
+		// A node may gain room at any time, which would not have the homes balanced again.
+		p.unbalanced = true
 		return nil
 	}
 	to := p.roomyHome(s, others)

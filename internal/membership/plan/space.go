@@ -23,6 +23,8 @@ const (
 	// roomy leaves the disk short of being low. Only such a move is made by choice, so none is undone by the next.
 	roomy fit = iota
 	tight
+	// filling has room for the copy, but not for its merge, so the disk would be full. Only a repair is worth that.
+	filling
 	noFit
 )
 
@@ -103,6 +105,8 @@ func (p *Planner) fit(s *shard, n *node) fit {
 	switch {
 	case left <= 0:
 		return noFit
+	case left <= merge:
+		return filling
 	case left-merge < n.disk.Margin:
 		return tight
 	}

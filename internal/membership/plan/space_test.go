@@ -170,3 +170,31 @@ func TestNobodyIsToldToGiveUpTheDataOfAFullDisk(t *testing.T) {
 	w.run(5 * time.Second)
 	expect("while its log waits for space")
 }
+
+// The copy would fit, but its claim would fill the disk. The node would then leave the chain, get its room back, and join again.
+func TestADrainWaitsForANodeWithRoomForTheCopyAndItsMerge(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	small := w.add("rack3")
+	if w.planner.Register(w.now, small.Registration) == nil {
+		small.registered = true
+	}
+	run := func(room int64, each func()) {
+		disks{small: room}.run(w, 20*time.Second, func() {
+			disk := w.planner.nodes[small.Node].disk
+			disk.MergeLimit = 10 * shardSize
+			w.planner.ReportDisk(w.now, small.Peer, disk)
+			each()
+		})
+	}
+	run(shardSize*3/2, func() {})
+	w.commit(w.planner.Drain(w.machines[0].Node))
+	run(shardSize*3/2, func() {
+		if w.chainsOf(small) > 0 {
+			t.Fatal("a drain gave a node a copy that fills its disk")
+		}
+	})
+	run(shardSize*5/2, func() {})
+	if w.expectWhole(); w.chainsOf(small) != 1 || w.chainsOf(w.machines[0]) > 0 {
+		t.Errorf("with room for both, the chain is %v", w.config(0).Members)
+	}
+}
