@@ -163,6 +163,26 @@ Now a stuck head's turn still counts, and one more may begin only while all are 
 
 I thought of a patience that follows the recent turns' times, as TCP's does. It needs an estimate that a long partition would spoil, so I did not build it.
 
+## The simulated disk took the node's memory
+
+`mixed --seed 3` took a node of 256 MiB to 422 MiB at 8f2a1b8 and to 287 at e60f52c. At d587147 and 3a53aaf it stayed at 225. The suspects were the new scans, the gateway's streams and the pooled buffers. Four heap profiles cleared them: 64 to 87% of the live heap was in `faultfs`, which only a build for fault tests has. The run at 8f2a1b8 is not among the four.
+
+A volatile disk keeps what each unsynced change replaced, to put it back at a loss of power. It kept that in the heap. Since a6ec842 a node frees a dead file by truncating it in steps, with no sync, so every such file was read into memory whole. It stayed there until a folder was synced after its removal. A table that is written over a dead one did the same until its own sync. The profiles were all taken after the load had ended, when dead files are freed and little is synced.
+
+The replaced bytes now go to a file without a name (0c2689b). The scenario's budget, load and seed are the same, and so is what a loss of power undoes.
+
+| Option | Verdict |
+|---|---|
+| Sync a spare after each step | Not built. Real nodes would pay for syncs that only the simulation needs |
+| Treat a truncation as durable at once | Not built. It would hide a missing sync after a cut |
+| Subtract the kept bytes from the resident size | Not built. They would still take the heap's room from the node |
+
+| `mixed`, single runs on 7 cores of a busy machine | Trades/s offered | Highest resident size, MiB |
+|---|---|---|
+| Before, seed 3 | 88,000 | 262, with 142 MB of replaced bytes |
+| After, seed 3 | 63,000; 150,000 | 225; 227 |
+| After, seeds 4 and 5 | 103,000; 60,000 | 224; 224 |
+
 ## Still over the budget
 
 Twelve writers of values up to 4 MiB take nodes of 128 MiB to 191. Their profiles have no one cause: Pebble's blocks, a flush, a merge, scans and the gateway each hold two to ten values at a time, and the heap has room for about twelve.
