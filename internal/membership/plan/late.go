@@ -176,6 +176,12 @@ func (r *ShardRecord) forgetUnopenedVerdicts() {
 	unopened := func(name cluster.NodeName) bool {
 		return r.forced() && slices.ContainsFunc(r.Late, func(l LateNodes) bool { return l.seal() >= r.ForcedAt && slices.Contains(l.Nodes, name) })
 	}
+	// A node that was asked as a blank is no holder yet, although it may have turned out to have a copy.
+	for _, name := range r.Config.Late {
+		if unopened(name) && !slices.Contains(r.holders(), name) {
+			r.Former = append(slices.Clip(r.Former), cluster.Member{Peer: cluster.Peer{Node: name}, Role: cluster.Joiner})
+		}
+	}
 	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return unopened(a.Node) && !a.Discard })
 	r.forgetLate(func(name cluster.NodeName) bool { return unopened(name) && !r.alarmed(name) })
 }

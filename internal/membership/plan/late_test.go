@@ -244,3 +244,25 @@ func TestALateNodeIsCheckedAgainstAHistoryWithATrimmedTable(t *testing.T) {
 		}
 	}
 }
+
+// A node that is asked as a blank may turn out to have a copy, such as an old folder's. No chain has named it.
+func TestASealAsksEveryNodeWhoseVerdictItForgets(t *testing.T) {
+	w := newWorld(t, 6, 6, 1, Options{})
+	chain := w.chain(0)
+	w.kill(chain...)
+	w.wantWaiting(time.Minute, "is down", chain...)
+	w.commit(w.planner.AcceptLoss(0))
+	w.await(10*time.Second, "an assembly", func() bool { r := w.config(0).Recovery; return r != nil && r.Assembly != nil })
+	recovery := w.config(0).Recovery
+	keeper := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(recovery.Asked, m.Node) })]
+	s := w.planner.shards[0]
+	w.planner.edit(s, func(r *ShardRecord) {
+		r.Config.Recovery = &cluster.Recovery{Asked: append(slices.Clip(recovery.Asked), keeper.Node), Assembly: recovery.Assembly}
+		r.force(nil)
+		r.Alarms = []Alarm{{Peer: keeper.Peer}}
+	})
+	for range 2 {
+		w.planner.seal(s)
+		w.want(s.record.barred(keeper.Node) || slices.Contains(s.record.Config.Recovery.Asked, keeper.Node), "%s is forgotten: %+v", keeper.Node, s.record)
+	}
+}

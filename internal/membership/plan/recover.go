@@ -11,12 +11,12 @@ import (
 // seal fences the shard under a new number, and asks everyone who may hold a piece.
 func (p *Planner) seal(s *shard) {
 	next := s.record.next(nil)
+	next.forgetUnopenedVerdicts()
 	asked := next.holders()
 	if n := p.blank(s); n != nil && next.AcceptLoss {
 		asked = append(asked, n.Node)
 	}
 	next.Config.Recovery = &cluster.Recovery{Asked: asked}
-	next.forgetUnopenedVerdicts()
 	p.set(s, next)
 }
 
