@@ -266,3 +266,23 @@ func TestASealAsksEveryNodeWhoseVerdictItForgets(t *testing.T) {
 		w.want(s.record.barred(keeper.Node) || slices.Contains(s.record.Config.Recovery.Asked, keeper.Node), "%s is forgotten: %+v", keeper.Node, s.record)
 	}
 }
+
+// The log begins right after a database that its table does not speak of. Nothing shows that they are of one
+// history, and no other node would install that database, so the assembly would never end.
+func TestASalvageDoesNotGoOnFromADatabaseBelowTheTable(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	s, database := w.planner.shards[0], cluster.Position{Epoch: 29, Seq: 70}
+	log := &cluster.Holdings{
+		Table: cluster.EpochTable{{Epoch: 30, Seq: 71}}, Log: []cluster.Span{{First: 71, Last: 75}}, Last: cluster.Position{Epoch: 30, Seq: 75},
+	}
+	answers := &tally{forced: true, pieces: []piece{
+		{s.members[0], &cluster.Holdings{}},
+		{s.members[1], &cluster.Holdings{Table: cluster.EpochTable{{Epoch: 29, Seq: 60}}, Database: database, Last: database}},
+		{s.members[2], log},
+	}}
+	answers.disks = answers.pieces[2:]
+	a, _ := w.planner.assemble(s, answers)
+	w.want(a == nil, "the assembly is %+v", a)
+	a = w.planner.salvage(s, answers)
+	w.want(a != nil && a.End == database && a.History(40).Has(database), "the salvage is %+v", a)
+}

@@ -186,9 +186,9 @@ func (p *Planner) salvage(s *shard, t *tally) *cluster.Assembly {
 	best := highest(sources)
 	end := reach(sources, best.Table, best.Last.Seq)
 	table := slices.DeleteFunc(slices.Clone(best.Table), func(opening cluster.Position) bool { return opening.Seq > end.Seq })
-	// The end may be a database that is older than the table reaches. An assembler takes only a snapshot that is on its table.
-	if len(table) == 0 && end.Seq > 0 {
-		table = cluster.EpochTable{end}
+	// A database may be older than the table reaches. Nothing then shows that the later entries follow it, so it is the end.
+	if from := base(sources, best.Table, end.Seq); !canFetch(from, table) {
+		table, end = cluster.EpochTable{from}, from
 	}
 	return t.order(s, sources, table, end)
 }
@@ -198,9 +198,13 @@ func (p *Planner) salvage(s *shard, t *tally) *cluster.Assembly {
 func (t *tally) order(s *shard, sources []piece, table cluster.EpochTable, end cluster.Position) *cluster.Assembly {
 	a := &cluster.Assembly{Table: table, End: end}
 	history := a.History(s.record.Config.Epoch)
+	from := base(sources, table, end.Seq)
 	var best []uint64
 	for _, c := range sources {
 		a.Sources = append(a.Sources, c.from.Peer)
+		if c.Database.Seq < from.Seq && !canFetch(from, table) {
+			continue
+		}
 		if !c.databaseOn(table, end.Seq) || s.record.barred(c.from.Node) || t.forced && c.exceeds(history) {
 			continue
 		}
@@ -227,12 +231,9 @@ func reachable(pieces []piece) []piece {
 // reach returns how far, up to limit, the pieces cover table's history without a gap.
 // An assembler can log only the entries that the table speaks of.
 func reach(pieces []piece, table cluster.EpochTable, limit cluster.Seq) cluster.Position {
-	var end cluster.Position
+	end := base(pieces, table, limit)
 	var spans []cluster.Span
 	for _, c := range pieces {
-		if c.databaseOn(table, limit) && c.Database.Seq > end.Seq {
-			end = c.Database
-		}
 		shared := c.sharedWith(table, limit)
 		for _, span := range c.Log {
 			spans = append(spans, cluster.Span{First: max(span.First, table.Start()), Last: min(span.Last, shared)})
@@ -245,6 +246,21 @@ func reach(pieces []piece, table cluster.EpochTable, limit cluster.Seq) cluster.
 		}
 	}
 	return end
+}
+
+// base returns the newest database, up to limit, that table's history can be assembled from.
+func base(pieces []piece, table cluster.EpochTable, limit cluster.Seq) (newest cluster.Position) {
+	for _, c := range pieces {
+		if c.databaseOn(table, limit) && c.Database.Seq > newest.Seq {
+			newest = c.Database
+		}
+	}
+	return newest
+}
+
+// canFetch reports whether an assembler would take that database from another node. It installs only a snapshot that is on its table.
+func canFetch(database cluster.Position, table cluster.EpochTable) bool {
+	return database.Seq == 0 || table.Has(database)
 }
 
 // databaseOn reports whether the piece's database is a prefix of table's history.
