@@ -288,3 +288,24 @@ saves="--no-forced --saves 16 --large 2 --archive 64"
   bin/torture power-loss --kestrel --seed 3 --out /dev/shm/torture --first-port 20000 ) > second.out 2>&1 & second=$!
 wait $first; echo "first: $?"; wait $second; echo "second: $?"
 ```
+
+## The last fixes, and both ways of writing saves
+
+Drafts now need `--write-once`, so the default path had not been checked in its present form. These are the commands above at commit 0685073, all side by side on 32 shared cores, at load averages of up to 100. Each ran once.
+
+| Run | Calls | Result | Highest memory of a node, MiB |
+|---|---|---|---|
+| Seed 421 | 768,166 | Passed | 119 of 128 |
+| Seed 422, `--folders` | 497,437 | Passed | 139 |
+| Seed 423, `--crashes --three-racks` | 390,928 | Passed | 128 |
+| The same with `CATENA_WRITE_ONCE=true` | 374,487 | Passed | 141 |
+| Seed 424, `--disk 400` | 365,436 | Passed | 128 |
+| `power-loss --trial saves`, on the real disk | 21,863 | Passed | 224 of 256 |
+| `power-loss --trial saves-write-once`, on the real disk | 22,685 | Passed | 222 |
+| `power-loss --kestrel --seed 3`: three replicas and one, each both ways | | All four passed | |
+
+The runs that went past 128 MiB have `--large`, for which the budget is not promised. The variable does reach the checker's nodes: in two runs of 20 s at d2e31de, they had up to 87 drafts with it, and none without.
+
+**The upgrade,** at d2e31de. Builds of d587147 and of 659e095 each made a cluster of five nodes, with 4,000 saves of 52 KB, counters and 61,000 request IDs. Each cluster was killed twice with `kill -9`, the second time after a backup and 400 more saves. The new build opened both sets of folders, and restored both backups into another number of nodes and shards. Every export was equal, as were the versions of the saves and their counters. A hundred named IDs replayed their outcomes, 14 refusals among them, and `verify` passed.
+
+The `bench trade` of d587147 then ran against the new servers, and passed every audit. It had no error through the Go client, with named IDs, retries, refusals and `Update`, nor with applied trades over gRPC and JSON. Over those two it counts a refusal as an error, which is the change of statuses that the changelog's first two upgrade steps are for.
