@@ -302,7 +302,7 @@ Drafts now need `--write-once`, so the default path had not been checked in its 
 | Seed 424, `--disk 400` | 365,436 | Passed | 128 |
 | `power-loss --trial saves`, on the real disk | 21,863 | Passed | 224 of 256 |
 | `power-loss --trial saves-write-once`, on the real disk | 22,685 | Passed | 222 |
-| `power-loss --kestrel --seed 3`: three replicas and one, each both ways | | All four passed | |
+| `power-loss --kestrel --seed 3`: three replicas and one, each both ways | 214,462 | All four passed | 230 |
 
 The runs that went past 128 MiB have `--large`, for which the budget is not promised. The variable does reach the checker's nodes: in two runs of 20 s at d2e31de, they had up to 87 drafts with it, and none without.
 
