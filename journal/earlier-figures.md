@@ -65,3 +65,22 @@ At 550,000 trades/s, the target was a p99 of 10 ms in each 10 s, with flat memor
 | A restart with 36 million IDs a node | 10 s | Met: 3.5 s |
 
 Streams and batches before the rounds are in [their own entry](batches.md#measurements).
+
+## Kestrel's shape in 0.3.0
+
+[`catena bench kestrel`](../docs/cli.md#kestrels-shape) runs gets, saves and logins beside the trades, on players of 75 KB. A rate *holds* if trades and gets keep a p99 of 10 ms in every 10 s of 120 s, and saves and logins 50 ms. Each line is one run of 0.3.0, and the two in memory followed each other on one cluster:
+
+```sh
+NODE_CORES=4 scripts/measure.sh "--nodes 3 --shards 15 --memory 12GiB" "kestrel --age 2 --rate RATE"
+```
+
+| Files | Trades/s | p99, and its worst 10 s, ms | CPU µs a trade | Disk bytes a trade |
+|---|---|---|---|---|
+| In memory (`TMPDIR=/dev/shm`), on a Zen 5 machine with other work on it | 120,000: holds | 5.5, 7.2 | 73 | 12,200 |
+| | 150,000 | 23, 42 | 60 | 12,000 |
+| On the disk, with `--realms 750` | 53,000 | 211, 553 | 125 | 11,000 |
+| | 70,000 | 98, 352 | 100 | 10,700 |
+
+**No rate is known to hold on the disk.** Steps of 10 s there had a p99 of 5.8 ms at 60,000 trades/s and 8.2 at 70,000, but 22 at 50,000. Longer runs meet stalls of writes whose cause is not known. [PostgreSQL](../peers/README.md#kestrels-shape) held no rate on that disk either: its worst 10 s was 18 ms at 5,000 trades/s, and 13 at 3,000.
+
+From 48 to 58% of the saves were overwritten before their flush, which real players' would not be. Each of those would add a write to the database. At full size, databases and logs took 1.55 and 1.62 times the players' data. That includes the request IDs, which grow for `--id-window`.

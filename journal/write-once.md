@@ -68,5 +68,25 @@ but the trades' p99 was 22 and 22 ms against 18 and 26, so 10 stayed.
 
 **So it is a trade-off, and on a quick disk at a moderate rate drafts lose.** A round ends with the slowest of its syncs, and each draft's begins only when
 its goroutine has a thread: 0.3 to 1 ms later at the median, and 2 to 10 at the p99. A sixth to a third of them were appends, for want of a spare file.
-When the disk is short of bandwidth they win: on the shared machine at 70,000/s, 26 and 18 ms against 829 and 30. I kept them for the bytes, the CPU and that case.
+When the disk is short of bandwidth they win: on the shared machine at 70,000/s, 26 and 18 ms against 829 and 30. Those two runs without drafts were also filling a growing log with zeros, which flatters drafts.
+
+## The choice
+A second sitting had the rounds, the scheduler and spare threads, a fresh cluster for each way, 250 realms and runs of 12 s.
+
+| | No drafts | Drafts | Drafts from 256 KiB, and saves every 25 ms |
+|---|---|---|---|
+| p99 at 60,000/s, ms | **8.5, 7.1, 8.0** | 16, 9.8, 17 | 8.4, 72, 128 |
+| p99 at 100,000/s | **41, 15, 13** | 116, 35, 22 | 63, 31, 170 |
+| Bytes a trade at 100,000/s | 12,400 | 7,900 | 9,700 |
+| CPU µs a trade there | 53 to 60 | 51 to 58 | 50 to 55 |
+
+The score is the p99, so drafts became `--write-once`, off by default (d2e31de). **I chose on short runs, which had flattered before, and did so again.** In the
+last sitting, with 120 s and 500 realms, the default had a p99 of 408, 119 and 1,917 ms at 60,000/s, and a bare sync beside it 22 to 29. The reference had 5.5, 6.9 and 35 at 30,000/s.
+Drafts were not run for that long, and may well win there. That comparison comes first, and the scheduler against the old throttles ([background-work.md](background-work.md)) second.
+
+## What stands in the way
+- **A round waits for every draft in it,** although only that shard's entries need to. Marks for each shard would free the others. A start would then have to cut one shard's torn entries out of rounds that are otherwise whole.
+- **Waves are not held back.** One of 1,000 saves a second adds 465 MB/s to the one disk, and took the trades' p99 from 15 to 48 ms. A class of the scheduler would need to know
+  the usual rate of saves, or it would starve them on a disk whose syncs are always slow. I did not build it.
+- **In memory** the last sitting had 43 µs a trade at 150,000/s against the reference's 60, but a p99 of 8.9 ms against 7.0. No higher rate was run for it.
 
