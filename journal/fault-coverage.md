@@ -82,3 +82,50 @@ A second reading of every change to a test from 919ae8e to 5e3be74, by a model t
   the second and third had longest waits of 7 and 13 ms, against 268 ms for the first.
 - The simulator now sends a node only what concerns it. Six planted faults in recovery were each caught within 15,000 seeds, before
   and after that change. *Recovery takes the highest number, whatever its epoch* moved from seed 764 to 14,275, out of reach of `go test`.
+
+## The whole suite on 8 cores
+
+Every scenario ran at full size on three builds, each on a virtual machine of its own with 8 cores (AMD EPYC) and 24 GB of free disk.
+`slow` had its data in memory, and 3 minutes for its trials with no faulty node. `mixed` ran for 8 minutes. [Failures](../docs/failures.md#measured-times) has the last build's times.
+
+| Scenario | d2e31de | 88bf5bf | 0685073 |
+|---|---|---|---|
+| `crash`, `disk-stall`, `slow`, `power-loss` (also `--kestrel`), `membership`, `overload`, `disk-full`, `retry` | Passed | Passed | Passed |
+| `links`, `last-disk` | Passed | Not run | Passed |
+| `disks` | Passed | Only `failing` ran to its end, and passed | Passed |
+| `join` | **Failed** on that disk. Passed with 30 GB of memory as its disk | Passed in memory | Passed in memory |
+| `mixed`, seeds 1 and 3 | **Failed:** 284 and 275 MiB of 256, which was [the simulated disk's](memory.md) | Passed: 225 and 226 MiB | Passed: 227 and 225 MiB |
+| `rack-flap --rate 20000` | **Failed** to rebuild | **Failed** alike | Run only with `--stand-in-grace 40s`, and passed |
+
+No run lost or doubled a write, or gave a wrong answer.
+
+- **`join`** needed more disk than there was, and that showed a fault. The drain chose a node with room for the copy but not for its merge. The claim made it full, it left the
+  chain, had room, and joined again: 1,900 epochs in three minutes, with a p99 of 115 ms. A drain now waits for room (88bf5bf). A repair may still choose such a node, and I have not tested whether it loops.
+- **`rack-flap`** had a load average of 350 on its 8 cores. The membership service had 19 leaders in 14 minutes, and each began the five minutes of grace afresh. That is not fixed.
+  On 16 cores with data in memory and 40 s of grace, 455a072 had longest waits of 1.5 to 3.0 s, and was whole 4.1 s after the last return.
+  My very first run also failed, because the machine took its outgoing ports from 16384 up, and one was a node's. `--first-port 12000` avoids that.
+- **Comparisons of replicas** now give way to the load. They took most of `mixed`, which made only 18 or 19 rounds, and up to about three minutes each in `disks`, which is when the rig gives up.
+
+| Times that differed | d2e31de | 88bf5bf | 0685073 |
+|---|---|---|---|
+| `crash`, longest wait after a kill. At 455a072 it was 156 to 203 ms; I do not know why it rose | 317 to 496 ms | 268 to 276 ms | 293 to 302 ms |
+| `disk-stall`, cold, longest wait in the stall of 60 s | 906 ms at 56,000/s | 926 ms at 49,000/s | 5,836 ms at 64,000/s |
+| `overload`, share of the peak | 74% | 79% | 98% |
+| `slow`, syncs of 20 ms: p99 back after | Never, and no node was named | 0.9 s | 1.0 s |
+
+## A million seeds with forced recoveries
+
+At d2e31de, 93 of 5.3 million seeds failed. All but four were in the part of a run that goes beyond the contract, which had been run for only 60,000 seeds.
+
+| Seeds | For example | Cause | State |
+|---|---|---|---|
+| 5 | 1066894 | A second forced recovery chose a history whose table was trimmed above the fork. A late copy passed its check, and was erased | Fixed, 6e390de |
+| 10 | 16175207 | A node that was asked as a blank had a copy. The next seal forgot its alarm without asking it, and the copy was erased | Fixed, 6fd9e4a |
+| 15 | 15030633 | The only database lay just below the table, so no assembler would take it, and the shard never came back | Fixed, 0685073 |
+| 50 | 1060869 | Two rebuilds took one generation, so one position can name two entries. In the four that I read, histories were mixed, a copy was erased, or the shard stayed down | Open. It needs epochs that differ between such rebuilds |
+| 3 | 16111848 | Within the contract. A node reported under the seal, and then got an older folder with an unacknowledged write. The service let it in on that report | Open. The check excuses this only for a node that was never late, and I left it so |
+| 1 | 9144175 | Within the contract. After two rebuilds a shard asks for `accept-loss`, although a node has all its data | Open, cause not found |
+| 9 | 146096, 3104396, 15001191 | Stale reads, erased or left-over copies, and entries of a lost history that are applied under a seal. Some may be the checks' fault | Open, causes not found |
+
+At 0685073, **9 of the seeds 1 to 1,000,000 fail,** all beyond the contract. Six have two rebuilds in one generation: 307621, 494188, 657769, 823130, 847915 and 924535.
+The others are 146096, 905027 and 926442.
