@@ -90,3 +90,6 @@ Drafts were not run for that long, and may well win there. That comparison comes
   the usual rate of saves, or it would starve them on a disk whose syncs are always slow. I did not build it.
 - **In memory** the last sitting had 43 µs a trade at 150,000/s against the reference's 60, but a p99 of 8.9 ms against 7.0. No higher rate was run for it.
 
+
+One more sitting ran the reference and the default at the same 60,000/s, for 55 s. The host stole up to 39% of the CPU, so it settles nothing. The default had a p99 of 95 and 320 ms,
+and the reference 3,875 and 3,087 with failed calls, but twice the stolen time or more. One run of each passed its time limit.

@@ -81,7 +81,17 @@ func TestNoGuardFromALostHistoryHolds(t *testing.T) {
 				for kind, guard := range map[string]catena.Condition{
 					"version": catena.VersionIs("gold", lost.Values[0].Version), "range": lost.Pages[0].Unchanged(),
 				} {
-					if _, err := setGold(900, guard); !errors.Is(err, catena.ErrConflict) {
+					_, err := setGold(900, guard)
+					// A conflict is reported as unknown if the call had to be sent again. It must still not have applied.
+					for errors.Is(err, catena.ErrUnknown) {
+						doubt, _ := errors.AsType[*catena.Error](err)
+						_, err = client.Resolve(s.ctx, "realm", doubt.ID)
+						if settled, ok := errors.AsType[*catena.Error](err); !ok || settled.Reason != catena.ReasonCancelled {
+							t.Fatalf("a %s guard from the lost history resolves to %v", kind, err)
+						}
+						_, err = setGold(900, guard)
+					}
+					if !errors.Is(err, catena.ErrConflict) {
 						t.Fatalf("a %s guard from the lost history ends with %v", kind, err)
 					}
 				}
