@@ -20,7 +20,7 @@ func TestAnEraResumesAboveEveryEarlierHistory(t *testing.T) {
 			if generation < 8 && random.IntN(10) == 0 {
 				era, generation = 0, generation+1
 			}
-			era = era.Next(generation.FirstEpoch())
+			era = era.Next(Binding{Generation: generation, Rebuild: random.Uint32()}.FirstEpoch())
 			from := states[random.IntN(len(states))]
 			last := Issuer{Era: era}.Resume(Issuer{Era: from.era}, from.last, random.Uint64())
 			if last <= highest {
@@ -35,7 +35,7 @@ func TestAnEraResumesAboveEveryEarlierHistory(t *testing.T) {
 func TestVersionsOutlastAThousandRebuilds(t *testing.T) {
 	era, last := Era(5000), uint64(1)
 	for generation := Generation(1); generation <= 1000; generation++ {
-		next := Era(0).Next(generation.FirstEpoch())
+		next := Era(0).Next(Binding{Generation: generation, Rebuild: math.MaxUint32}.FirstEpoch())
 		resumed := Issuer{Era: next}.Resume(Issuer{Era: era}, last, uint64(generation))
 		if resumed <= last || resumed > math.MaxInt64 {
 			t.Fatalf("generation %d goes from %d to %d", generation, last, resumed)

@@ -11,9 +11,6 @@ type Generation uint64
 // JSON's numbers hold 9,000 generations exactly.
 const generationSpan = 1_000_000_000_000
 
-// FirstEpoch is the seal with which a rebuild begins each shard.
-func (g Generation) FirstEpoch() Epoch { return Epoch(g)*generationSpan + 1 }
-
 // FirstVersion is the version of the generation's first map.
 func (g Generation) FirstVersion() MapVersion { return MapVersion(g)*generationSpan + 1 }
 
@@ -34,6 +31,15 @@ type Binding struct {
 	// Rebuild is drawn by the rebuild that began the generation. Two rebuilds that
 	// heard different nodes can take the same generation, and this tells them apart.
 	Rebuild uint32 `json:"rebuild,omitzero"`
+}
+
+// A rebuild's epochs begin at one of epochStarts places in its generation, epochStride apart. The last leaves 100 billion epochs.
+const epochStarts, epochStride = 900_000_000, 1000
+
+// FirstEpoch is the seal with which the rebuild begins each shard. Its place follows from the
+// rebuild's random number, so two rebuilds of one generation do not give one position to two entries.
+func (b Binding) FirstEpoch() Epoch {
+	return Epoch(b.Generation)*generationSpan + Epoch(b.Rebuild%epochStarts)*epochStride + 1
 }
 
 // Allows says why a folder that has b must refuse the maps of a service that has next.

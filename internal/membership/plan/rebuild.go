@@ -109,7 +109,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	memos := p.memosByShard(callers)
 	for id := range cluster.ShardID(p.settings.Shards) {
 		r := p.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
-		r.Config.Shard, r.Config.Epoch = id, binding.Generation.FirstEpoch()
+		r.Config.Shard, r.Config.Epoch = id, binding.FirstEpoch()
 		change.Shards = append(change.Shards, r)
 	}
 	return change, nil
