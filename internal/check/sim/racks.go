@@ -7,8 +7,8 @@ import (
 	"example.com/catena/internal/membership/plan"
 )
 
-// checkRacks sees that no chain within one rack is published, opened or taken for
-// whole in a cluster of three racks. The racks are the true ones of the nodes
+// checkRacks sees that no chain within one rack is formed, opened or taken for whole in a
+// cluster of three racks. One that is open already may only be suspended. The racks are the true ones of the nodes
 // in the service's map, unless no node that asked for the last rebuild knew of three.
 func (w *world) checkRacks(s *shard, c *cluster.Config) {
 	if w.cluster.MinCopies < 2 || len(c.Members) == 0 {
@@ -26,7 +26,7 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 	}
 	switch {
 	case len(racks) < 3:
-	case c.Epoch != s.config.Epoch || c.Open && !s.config.Open:
+	case c.Open || c.Epoch != s.config.Epoch && !(s.config.Open && slices.Equal(c.Members, s.config.Members)):
 		w.failf("the service lets rack %s commit alone, in a cluster of %d racks: %s", rack, len(racks), describeConfig(c))
 	case len(c.Drop) > 0:
 		w.failf("the service has copies dropped for a chain in rack %s alone: %s", rack, describeConfig(c))

@@ -93,6 +93,14 @@ func (p *Planner) yieldsPlace(home []*node, i int) bool {
 	return !home[i].hasRack() || i == len(home)-1 && !slices.ContainsFunc(home, func(n *node) bool { return !n.hasRack() })
 }
 
+// suspend ends the open epoch of a narrow chain. The next has the same members, so
+// that they stay full, and is never opened. A member that hears of it stops the chain.
+func (p *Planner) suspend(s *shard) {
+	if s.record.Config.Open {
+		p.set(s, s.record.next(s.record.Config.Members))
+	}
+}
+
 // whole reports whether s can do without any copy outside its chain.
 func (p *Planner) whole(s *shard) bool {
 	return s.record.Config.Whole(p.settings.Replicas) && !p.narrow(s.members)

@@ -169,8 +169,23 @@ func TestChainsLeaveTheirOneRackWhenAThirdComes(t *testing.T) {
 	w.awaitSpan(2)
 }
 
+func TestChainsInOneRackStopForAThirdThatFailsAsItComes(t *testing.T) {
+	w := oneRackOfTwo(t)
+	third := w.add("rack2")
+	w.want(w.planner.Register(w.now, third.Registration) == nil, "the node is refused")
+	w.planner.Disconnected(w.now, third.Peer)
+	w.kill(third)
+	w.run(5 * time.Second)
+	for id := range cluster.ShardID(len(w.committed)) {
+		e := w.planner.Explain(id)
+		w.want(!e.Available && e.NeedsRack && w.now-w.commitAt[id] > 4*time.Second, "shard %d goes on in one rack: %+v", id, e)
+	}
+	w.startAll(third)
+	w.awaitSpan(2)
+}
+
 // The state is one that an earlier release could leave: three racks, and open chains in one of them.
-func TestAnOpenChainInOneRackIsNotWholeAndSpreads(t *testing.T) {
+func TestAnOpenChainInOneRackWaitsAndSpreads(t *testing.T) {
 	w := oneRackOfTwo(t)
 	w.commit(&Change{Format: Format, Base: w.state.version, Nodes: []*NodeRecord{
 		{Node: cluster.Node{Name: "far", Run: 1000, Rack: "rack2", State: cluster.NodeDown}},
@@ -180,6 +195,7 @@ func TestAnOpenChainInOneRackIsNotWholeAndSpreads(t *testing.T) {
 	for id := range cluster.ShardID(len(w.committed)) {
 		e := w.planner.Explain(id)
 		w.want(!e.Whole && e.OneRack && e.NeedsRack && len(w.config(id).Drop) == 0, "shard %d: %+v", id, e)
+		w.want(!e.Available && w.now-w.commitAt[id] > 4*time.Second, "shard %d goes on in one rack: %+v", id, e)
 	}
 	old := w.rack("rack1")
 	_, err := w.planner.Remove(old[0].Node)

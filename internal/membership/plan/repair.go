@@ -149,6 +149,7 @@ func (p *Planner) repair(s *shard) {
 	if p.narrow(s.members) {
 		// An epoch can be narrow if it is older than the cluster's third rack.
 		p.keepCopies(s)
+		p.suspend(s)
 		return
 	}
 	p.open(s)
