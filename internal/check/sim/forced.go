@@ -88,6 +88,8 @@ func (w *world) forceRecoveries() {
 		}
 		absent, waited := p.Explain(s.id).RecoversWithout, w.now-s.epochAt
 		accepted := w.service.state.Shard(s.id).AcceptLoss
+		// The word is about a node, and so counts for all its shards.
+		absent = slices.DeleteFunc(absent, func(name cluster.NodeName) bool { return w.servesUnsealed(w.byName[name]) })
 		switch {
 		case len(absent) > 0 && w.chance(0.4):
 			return unlessRefused(p.RecoverWithout([]string{string(pick(w.random, absent...))})), nil
@@ -101,6 +103,19 @@ func (w *world) forceRecoveries() {
 			return unlessRefused(p.AcceptLoss(s.id)), nil
 		}
 		return nil, nil
+	})
+}
+
+// servesUnsealed reports whether n is in the last open chain of a sealed shard, and all members of that are running and have
+// not had the seal. An operator who goes on without n has said that it is stopped, since such a chain answers whoever can reach it.
+func (w *world) servesUnsealed(n *node) bool {
+	return slices.ContainsFunc(w.shards, func(s *shard) bool {
+		ended := func(m cluster.Member) bool {
+			p := w.process(m.Peer)
+			return p == nil || p.replica(s.id) == nil || p.replica(s.id).chain.Progress().Epoch == s.config.Epoch
+		}
+		member := slices.ContainsFunc(s.opened, func(m cluster.Member) bool { return m.Node == n.name })
+		return s.config.Recovery != nil && member && !slices.ContainsFunc(s.opened, ended)
 	})
 }
 
@@ -159,10 +174,11 @@ func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
 // sleptThroughCut reports whether r is still in an epoch from before the last recovery that replaced the history.
 func (r *replica) sleptThroughCut() bool { return r.config != nil && r.config.Epoch < r.shard.cutAt }
 
-// committedAt returns the entry that r may take for committed at a position, or nil. A replica
-// that has slept through a forced recovery may still hear of the commits that were lost in it.
+// committedAt returns the entry that r may take for committed at a position, or nil. Until a replica
+// takes a table of the history that a forced recovery chose, it may apply the commits that were lost in it.
 func (r *replica) committedAt(at cluster.Position) *committed {
-	if s := r.shard; s.hasCommitted(at) || r.sleptThroughCut() {
+	s := r.shard
+	if s.hasCommitted(at) || len(r.table) > 0 && r.table[len(r.table)-1].Epoch < s.cutAt {
 		return s.everCommitted[at]
 	}
 	return nil

@@ -97,7 +97,7 @@ func unlessRefused(change *plan.Change, _ error) *plan.Change { return change }
 type leftOutWrite struct {
 	node *node
 	at   cluster.Position
-	// seal is that recovery's. An earlier epoch whose table reaches the disk late may still drop the write as uncommitted.
+	// seal is that recovery's.
 	seal cluster.Epoch
 }
 
@@ -120,12 +120,12 @@ func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Rep
 	}
 }
 
-// heardLostDisk reports whether the recovery has n's answer, from a disk that n has lost since.
-// It then does not do without n, and what n has now is an old copy that nobody has been told of.
+// heardLostDisk reports whether the recovery has n's answer from a disk that n has lost since, for
+// an older copy of it that lists the very run which answered. Nothing can tell those two apart.
 func (w *world) heardLostDisk(s *shard, r *plan.ShardRecord, n *node) bool {
-	return !slices.Contains(r.Config.Late, n.name) && slices.ContainsFunc(w.service.state.Delta(0).Nodes, func(known cluster.Node) bool {
+	return slices.ContainsFunc(w.service.state.Delta(0).Nodes, func(known cluster.Node) bool {
 		answer := sealAnswer{cluster.Peer{Node: n.name, Run: known.Run}, r.Config.Epoch}
-		return known.Name == n.name && !n.kept(known.Run) && slices.Contains(s.answers, answer)
+		return known.Name == n.name && !n.kept(known.Run) && slices.Contains(n.disk.runs, known.Run) && slices.Contains(s.answers, answer)
 	})
 }
 
@@ -227,14 +227,17 @@ func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
 	}
 }
 
-// checkKept fails if p is about to lose a write that a recovery left out.
-func (p *process) checkKept(s *shard, loses func(leftOutWrite) bool) {
+// giveUp follows p's loss of some writes on an order of that epoch. It fails if a recovery had left one out
+// by then. An order that is older than the recovery may still be on its way, and nothing can call it back.
+func (p *process) giveUp(s *shard, orderedIn cluster.Epoch, loses func(cluster.Position) bool) {
+	// A later recovery may have taken the write in, if the first never opened an epoch.
+	lost := func(l leftOutWrite) bool { return l.node == p.node && !s.hasCommitted(l.at) && loses(l.at) }
 	for _, l := range s.leftOut {
-		// A later recovery may have taken the write in, if the first never opened an epoch.
-		if l.node == p.node && !s.hasCommitted(l.at) && loses(l) {
+		if lost(l) && orderedIn >= l.seal {
 			p.failf("%v gives up %v of shard %d, which a recovery left out, with no order from the operator", p.peer, l.at, s.id)
 		}
 	}
+	s.leftOut = slices.DeleteFunc(s.leftOut, lost)
 }
 
 // lastWrite is the number of the copy's last entry that has a payload, or its database's position if that is later.

@@ -179,7 +179,10 @@ func TestARecoveryDoesNotDoWithoutANodeThatHasAnswered(t *testing.T) {
 		s.require(!s.heardLostDisk(s.shard, record, late), "a silent node counts as heard")
 		answered := s.byName[record.LastOpen[0].Node]
 		s.require(!s.heardLostDisk(s.shard, record, answered), "a disk that is still there counts as lost")
+		sameRun := answered.disk.clone()
 		s.require(s.swapDisk(answered, answered.image.clone(), forever), "the script goes beyond the contract")
+		s.require(!s.heardLostDisk(s.shard, record, answered), "a folder that can be told from the one that answered is excused")
+		s.replaceDisk(answered, sameRun)
 		s.require(s.heardLostDisk(s.shard, record, answered), "the answer from the lost disk is overlooked")
 		s.depose()
 		s.elect()

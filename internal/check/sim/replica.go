@@ -231,7 +231,7 @@ func (r *replica) DiscardSnapshot() {
 func (r *replica) Erase() {
 	r.logf("erases its copy")
 	r.counts[Erasures]++
-	r.checkKept(r.shard, func(leftOutWrite) bool { return true })
+	r.giveUp(r.shard, r.config.Epoch, func(cluster.Position) bool { return true })
 	r.erased = true
 	r.replicas = slices.DeleteFunc(r.replicas, func(other *replica) bool { return other == r })
 	r.node.disk.copies = slices.DeleteFunc(r.node.disk.copies, func(c *shardCopy) bool { return c == r.stored })

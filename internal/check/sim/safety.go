@@ -82,7 +82,7 @@ func (p *process) checkDrop(s *shard, at cluster.Position, h cluster.History) {
 		return
 	}
 	p.counts[DroppedEntries]++
-	p.checkKept(s, func(l leftOutWrite) bool { return l.at == at && h.Promised >= l.seal })
+	p.giveUp(s, h.Promised, func(write cluster.Position) bool { return write == at })
 	if s.hasCommitted(at) && s.history[at.Seq-1].in <= h.Promised {
 		p.failf("%v drops the committed entry %v of shard %d in epoch %d", p.peer, at, s.id, h.Promised)
 	}
@@ -103,7 +103,7 @@ func (r *replica) checkApply(e cluster.Entry) {
 }
 
 func (r *replica) checkInstall() {
-	r.checkKept(r.shard, func(l leftOutWrite) bool { return l.at.Seq <= r.stored.database.Seq })
+	r.giveUp(r.shard, r.config.Epoch, func(write cluster.Position) bool { return write.Seq <= r.stored.database.Seq })
 	switch {
 	case r.staged == nil || r.installing:
 		r.failf("%v installs a snapshot of shard %d that is not staged", r.peer, r.shard.id)

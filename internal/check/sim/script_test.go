@@ -39,7 +39,12 @@ func calmSettings(nodes, replicas, shards int) settings {
 
 func playUnsettled(t *testing.T, nodes, replicas int, steps func(s script)) {
 	t.Helper()
-	w := newWorld(calmSettings(nodes, replicas, 1), rand.New(rand.NewPCG(1, 0)), nil)
+	playWith(t, calmSettings(nodes, replicas, 1), steps)
+}
+
+func playWith(t *testing.T, chosen settings, steps func(s script)) {
+	t.Helper()
+	w := newWorld(chosen, rand.New(rand.NewPCG(1, 0)), nil)
 	s := script{w, w.shards[0]}
 	if err := w.attempt(func() {
 		s.await("a whole chain", func() bool { return w.unsettled() == nil && s.leading() })

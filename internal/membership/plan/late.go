@@ -85,7 +85,8 @@ func (p *Planner) dispensable(s *shard) []*node {
 	if t.survivor || len(t.disks) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(t.silent, (*node).usable)
+	// After a rebuild the whole last chain may be among them. Nothing would then have sealed it, so it must not be running unheard.
+	return slices.DeleteFunc(t.silent, func(n *node) bool { return n.usable() || s.record.Unsure && !n.inContact() && !n.health.State.Down() })
 }
 
 // force records that the assembly rests on an operator's word. Versions go on in a new era,
@@ -102,9 +103,13 @@ func (r *ShardRecord) force(pieces []piece) {
 			late[i].Table = l.Table.Branch(cluster.Position{Epoch: l.seal(), Seq: fork})
 		}
 	}
-	nodes := slices.DeleteFunc(slices.Clone(recovery.Asked), func(name cluster.NodeName) bool {
-		return r.barred(name) || slices.ContainsFunc(pieces, func(c piece) bool { return c.from.Node == name && !c.exceeds(history) })
-	})
+	r.Checked = Checked{Table: history.Trim(recovery.Assembly.End.Seq, checkedEpochs)}
+	nodes := slices.DeleteFunc(slices.Clone(recovery.Asked), r.barred)
+	for _, c := range pieces {
+		if i := slices.Index(nodes, c.from.Node); i >= 0 && !c.exceeds(history) {
+			nodes, r.Checked = slices.Delete(nodes, i, i+1), r.Checked.with(c.from.Peer)
+		}
+	}
 	r.setLate(append(late, LateNodes{Nodes: nodes, Table: history}))
 }
 
@@ -141,7 +146,7 @@ func (p *Planner) checkLate(s *shard) {
 			continue
 		}
 		switch last, lost := leftOut(holdings, s.record.historyFor(n.Node)); {
-		case !lost:
+		case !lost || s.record.Checked.precedes(holdings):
 			p.admitLate(s, n)
 		case !s.missedByAssembly(n):
 			reason := fmt.Sprintf("it has writes up to entry %v, which a recovery left out, and which may have been acknowledged", last)
@@ -154,7 +159,10 @@ func (p *Planner) checkLate(s *shard) {
 }
 
 func (p *Planner) admitLate(s *shard, n *node) {
-	p.edit(s, func(r *ShardRecord) { r.forgetLate(func(name cluster.NodeName) bool { return name == n.Node }) })
+	p.edit(s, func(r *ShardRecord) {
+		r.forgetLate(func(name cluster.NodeName) bool { return name == n.Node })
+		r.Checked = r.Checked.with(n.Peer)
+	})
 }
 
 // historyFor returns what a late node's copy is to be checked against.

@@ -64,6 +64,9 @@ func (p *Planner) node(name cluster.NodeName) *node {
 func (p *Planner) adopt(r *NodeRecord) {
 	n := p.node(r.Name)
 	ordered := r.Draining != n.record.Draining || r.Destroyed != n.record.Destroyed || r.Removed != n.record.Removed
+	if n.record.Destroyed && !r.Destroyed {
+		p.touchReported(n)
+	}
 	n.record = *r
 	if r.Removed && r.Run == n.Run {
 		n.session = 0
@@ -95,6 +98,15 @@ func (p *Planner) touchNode(n *node) {
 	p.unbalanced = true
 	for _, id := range n.shards {
 		p.touch(p.shards[id])
+	}
+}
+
+// touchReported has every shard decided again of which n has reported a copy. No record may name it any more.
+func (p *Planner) touchReported(n *node) {
+	for _, s := range p.shards {
+		if _, reported := s.report(n); reported {
+			p.touch(s)
+		}
 	}
 }
 
@@ -161,6 +173,7 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	n.Registration, n.Memos = r, nil
 	n.session++
 	n.listedCopies = false
+	p.noteFolder(n, r.Memos)
 	p.detector.Register(n.health, n.Run, n.Rack)
 	p.save(n)
 	p.touchNode(n)

@@ -151,6 +151,7 @@ func (p *Planner) decide(s *shard) {
 	if len(s.home) == 0 {
 		return
 	}
+	p.doubtFolders(s)
 	p.checkLate(s)
 	p.noteAlarms(s)
 	if s.record.Config.Recovery != nil {

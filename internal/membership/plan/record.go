@@ -52,6 +52,8 @@ type ShardRecord struct {
 	ForcedAt cluster.Epoch `json:"forced_at,omitzero"`
 	// Late has the nodes of Config.Late, with the history that each is to be checked against.
 	Late []LateNodes `json:"late,omitempty"`
+	// Checked is zero until a recovery has been forced.
+	Checked Checked `json:"checked,omitzero"`
 }
 
 // Alarm says that a copy has writes which the chain lacks. It keeps the node out

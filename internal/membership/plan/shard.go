@@ -17,6 +17,7 @@ type shard struct {
 	// home and members follow the record's lists. named is every node it names.
 	home, members, named []*node
 	reports              []report
+	folders              []folder
 	// memos are gathered only while the record is Unsure.
 	memos []memo
 

@@ -90,8 +90,9 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 		reported := slices.ContainsFunc(t.pieces, func(c piece) bool { return c.from == n })
 		return n.hasDisk(m.Run) && (reported || !s.record.Config.Asks(m.Node))
 	})
-	// The folders of release 0.2.0 have no memos, and a chain of this generation is known not to have opened.
-	if chain.Epoch == 0 || chain.Epoch.Generation() == s.record.Config.Epoch.Generation() {
+	// The folders of release 0.2.0 have no memos, so a copy may be of a later chain than any
+	// that they name. A chain of this generation is known not to have opened.
+	if chain.Epoch == 0 || chain.Epoch < end.Epoch || chain.Epoch.Generation() == s.record.Config.Epoch.Generation() {
 		witnessed = end.Seq > 0
 	}
 	if witnessed && end.Epoch >= chain.Opened {

@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+)
+
+// goOnAlone loses the service, and has it rebuilt and its shard forced from the survivor's folder alone.
+func (s script) goOnAlone(survivor *node) {
+	s.loseEverything(false, survivor)
+	s.rebuildFrom(1)
+	s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+	s.order(func(p *plan.Planner) (*plan.Change, error) {
+		return p.RecoverWithout([]string{string(s.explain().RecoversWithout[0])})
+	})
+}
+
+// Each of two nodes goes on after a rebuild that has not heard of the other's, and a third rebuild hears both.
+func TestTwoRebuildsThatHeardNoNodeInCommonShareNoEpoch(t *testing.T) {
+	calm := calmSettings(2, 2, 1)
+	calm.cluster.MinCopies, calm.alarmTime = 1, time.Hour
+	playWith(t, calm, func(s script) {
+		s.write()
+		s.runFor(tick)
+		s.beyond = true
+		written := map[*node]cluster.Position{}
+		for _, n := range s.nodes {
+			s.goOnAlone(n)
+			s.write()
+			written[n] = s.position(s.committed())
+		}
+		a, b := s.nodes[0], s.nodes[1]
+		s.require(written[a].Epoch.Generation() == written[b].Epoch.Generation(), "the rebuilds have heard of each other")
+		s.loseEverything(false, a, b)
+		s.rebuildFrom(2)
+		s.write()
+		s.runFor(10 * time.Second)
+		loser := a
+		if s.hasCommitted(written[a]) {
+			loser = b
+		}
+		s.requireKept(loser, written[loser])
+	})
+}
+
+// A machine starts on the wrong volume, the operator goes on from what is there, and then the right one is mounted.
+func TestAFolderThatAForcedRecoveryNeverSawIsChecked(t *testing.T) {
+	for name, spare := range map[string]int{"to rejoin": 0, "to be dropped": 1} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3+spare, 3, func(s script) {
+				s.alarmTime = time.Minute
+				late := s.outvote(1)
+				right, lost := late.disk.clone(), s.position(s.committed())
+				s.beyond = true
+				s.replaceDisk(late, disk{})
+				s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+				s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+				s.write()
+				s.start(late)
+				s.runFor(time.Minute)
+				s.require(len(s.config.Late) == 0, "the empty folder is not let in")
+				s.stop(late, false)
+				s.runFor(time.Minute)
+				s.replaceDisk(late, right)
+				s.start(late)
+				s.runFor(30 * time.Second)
+				s.requireKept(late, lost)
+				s.runFor(time.Minute)
+			})
+		})
+	}
+}
+
+func TestAFolderFromAfterAForcedRecoveryRaisesNoAlarm(t *testing.T) {
+	play(t, 3, 3, func(s script) {
+		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		s.start(late)
+		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+		s.write()
+		s.stop(late, true)
+		s.evicted(late)
+		// The folder shows neither that it has been checked nor that it has been a member since.
+		late.disk.runs, late.disk.memos = nil, nil
+		s.alarmTime = time.Hour
+		s.start(late)
+		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+	})
+}
+
+// Only a node that left long ago has stored a configuration, and every member of that is gone.
+func TestARebuildBelievesACopyThatIsNewerThanAllMemos(t *testing.T) {
+	play(t, 6, 2, func(s script) {
+		s.write()
+		first := s.members()
+		s.stop(first[0], true)
+		s.evicted(first[0])
+		s.leaveBehind(first[0])
+		s.leaveBehind(first[1])
+		for _, n := range s.nodes {
+			if s.stop(n, true); n != first[0] {
+				n.disk.memos = nil
+			}
+		}
+		first[0].disk.runs = nil
+		s.replaceDisk(first[1], disk{})
+		s.loseEverything(false, s.nodes...)
+		s.rebuildFrom(len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.disk.binding.Cluster == "" })))
+		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+		s.write()
+		s.require(s.counter(s.committed()) == 4, "the shard did not carry on from its last chain")
+	})
+}
+
+// The node has asked for the rebuild a moment ago, and its chain of one is still serving.
+func TestARebuiltServiceDoesNotGoOnWithoutANodeThatMayBeRunning(t *testing.T) {
+	calm := calmSettings(2, 2, 1)
+	calm.cluster.MinCopies = 1
+	playWith(t, calm, func(s script) {
+		s.write()
+		old, running := s.members()[0], s.members()[1]
+		s.stop(old, true)
+		s.evicted(old)
+		s.write()
+		s.loseState(false)
+		s.elect()
+		s.start(old)
+		s.rebuildFrom(2)
+		// The service has yet to hear from it, and the folder of the other is all that it knows.
+		running.mute = running.mute.extended(s.now, time.Minute)
+		s.await("the other's report", func() bool { return len(s.answers) > 0 })
+		_, err := s.service.leader.planner.RecoverWithout([]string{string(running.name)})
+		s.require(err != nil && len(s.explain().RecoversWithout) == 0, "the service offers to go on without it")
+	})
+}
+
+// No record names the node, so nothing else would have its shard decided again.
+func TestACopyIsDroppedWhenItsNodeOutlivesTheWordThatItIsDestroyed(t *testing.T) {
+	play(t, 4, 3, func(s script) {
+		spare := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return !slices.Contains(s.members(), n) })]
+		spare.mute = spare.mute.extended(s.now, 8*time.Second)
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(spare.name) })
+		s.await("the word", func() bool { return spare.declaredDestroyed })
+		s.service.leader.planner.Report(s.now+s.service.leader.skew, spare.latest.peer, cluster.Report{Shard: s.id})
+		s.await("the order to drop the copy", func() bool { return slices.Contains(s.config.Drop, spare.latest.peer) })
+	})
+}

@@ -1,0 +1,88 @@
+package plan
+
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// A forced recovery's verdict on a node holds only for the folder that answered. The node may
+// have been started on the wrong volume, and come back later with the only copy of the lost writes.
+// So any copy from before the recovery makes its node late, until that very folder has been checked.
+
+// checkedEpochs bounds the table that a shard keeps for good. A copy whose last write is older counts as left out.
+const checkedEpochs = 16
+
+// Checked is what a shard remembers of its last forced recovery.
+type Checked struct {
+	// Table is the end of the history that the recovery chose.
+	Table cluster.EpochTable `json:"table"`
+	// Runs has, for each node, a run whose folder had no write that the history lacks.
+	Runs []cluster.Peer `json:"runs,omitempty"`
+}
+
+func (c Checked) seal() cluster.Epoch { return c.Table[len(c.Table)-1].Epoch }
+
+// with returns c once peer's folder has been checked.
+func (c Checked) with(peer cluster.Peer) Checked {
+	c.Runs = append(slices.DeleteFunc(slices.Clone(c.Runs), func(old cluster.Peer) bool { return old.Node == peer.Node }), peer)
+	return c
+}
+
+func (c Checked) covers(n *node) bool {
+	return slices.ContainsFunc(c.Runs, func(peer cluster.Peer) bool { return peer.Node == n.Node && n.hasDisk(peer.Run) })
+}
+
+// precedes reports whether the copy has taken a table since the recovery, which only one that was let in does.
+func (c Checked) precedes(h *cluster.Holdings) bool {
+	return len(c.Table) > 0 && len(h.Table) > 0 && h.Table[len(h.Table)-1].Epoch > c.seal()
+}
+
+// folder says that a node had a copy of the shard when it registered. That is known
+// before any of its reports, and so before it can be given a place in the chain.
+type folder struct {
+	of      *node
+	session int
+	// memberIn is an epoch in which the folder was in the chain, or zero.
+	memberIn cluster.Epoch
+}
+
+func (f folder) stale() bool { return f.session != f.of.session }
+
+// noteFolder tells the shards of which n's new session has a copy.
+func (p *Planner) noteFolder(n *node, memos []cluster.Memo) {
+	for _, m := range memos {
+		if !m.Held || int(m.Shard) >= len(p.shards) {
+			continue
+		}
+		f, s := folder{of: n, session: n.session}, p.shards[m.Shard]
+		if i := indexOf(m.Members, n.Node); i >= 0 && n.hasDisk(m.Members[i].Run) {
+			f.memberIn = m.Epoch
+		}
+		s.folders = append(slices.DeleteFunc(s.folders, folder.stale), f)
+	}
+}
+
+// doubtFolders makes each node late whose copy the last forced recovery has not seen.
+func (p *Planner) doubtFolders(s *shard) {
+	r := s.record
+	if len(r.Checked.Table) == 0 {
+		return
+	}
+	// A forced recovery that starts over will judge the nodes that it asks by its own history.
+	startsOver := r.forced() && r.Config.Recovery != nil && r.Config.Recovery.Assembly == nil
+	var doubted []cluster.NodeName
+	for _, f := range s.folders {
+		switch n := f.of; {
+		case f.stale(), f.memberIn > r.Checked.seal(), r.Checked.covers(n), r.Config.Index(n.Peer) >= 0:
+		case slices.Contains(r.Config.Late, n.Node), startsOver && r.Config.Asks(n.Node):
+		default:
+			doubted = append(doubted, n.Node)
+		}
+	}
+	if len(doubted) > 0 {
+		p.edit(s, func(r *ShardRecord) {
+			r.setLate(append(slices.Clip(r.Late), LateNodes{Nodes: doubted, Table: r.Checked.Table}))
+		})
+	}
+}
