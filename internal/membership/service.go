@@ -169,6 +169,7 @@ func (s *service) apply(u *group.Update) error {
 	s.mu.Lock()
 	s.state = state
 	var refusal error
+	version := state.Version()
 	for _, c := range changes {
 		// Every member refuses the same changes, so they stay equal.
 		if refusal = state.Apply(c); refusal != nil {
@@ -189,7 +190,7 @@ func (s *service) apply(u *group.Update) error {
 		s.roster = u.Roster
 		s.announceLocked()
 	}
-	if len(changes) > 0 {
+	if state.Version() != version {
 		s.publishLocked(changes)
 	}
 	s.mu.Unlock()

@@ -188,8 +188,8 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 		e.note("fewer than the %d nodes of min-copies are up", p.settings.MinCopies)
 	}
 	for _, n := range s.home {
-		if since, away := s.awayAt[n.Node]; away && !e.Whole && !slices.Contains(s.members, n) && !n.gone() {
-			left := max(0, since+p.options.StandInGrace-p.now).Round(time.Second)
+		if _, away := s.record.absence(n.Node); away && !e.Whole && !slices.Contains(s.members, n) && !n.gone() {
+			left := p.graceLeft(s, n).Round(time.Second)
 			e.note("waiting for %s, whose copy is rebuilt elsewhere after %v", e.waitFor(n), left)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
 )
 
@@ -180,9 +179,6 @@ func (p *Planner) rehome(s *shard) {
 			p.retry(s, p.options.Patience/4)
 			continue
 		}
-		if i < len(home) {
-			delete(s.awayAt, home[i].Node)
-		}
 		home = slices.Insert(slices.Clone(others), min(i, len(others)), heir)
 	}
 	if !slices.Equal(home, s.home) {
@@ -217,9 +213,6 @@ func (p *Planner) heir(s *shard, others []*node) *node {
 func (p *Planner) abandoned(s *shard, n *node) bool {
 	members := s.record.Config.Members
 	if isFull(members, n.Node) {
-		if !p.detector.Chronic(n.health) {
-			delete(s.awayAt, n.Node)
-		}
 		return false
 	}
 	if n.gone() || n.record.Draining || s.record.alarmed(n.Node) {
@@ -231,13 +224,7 @@ func (p *Planner) abandoned(s *shard, n *node) bool {
 	if p.outgrown(s, n) {
 		return true
 	}
-	if _, known := s.awayAt[n.Node]; !known {
-		if s.awayAt == nil {
-			s.awayAt = map[cluster.NodeName]time.Duration{}
-		}
-		s.awayAt[n.Node] = p.now
-	}
-	if p.until(s, s.awayAt[n.Node]+p.options.StandInGrace) || slices.Contains(s.members, n) {
+	if p.waitOut(s, n) || slices.Contains(s.members, n) {
 		return false
 	}
 	return !n.welcome() || n.cutFrom(s.members)

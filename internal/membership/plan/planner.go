@@ -24,6 +24,9 @@ type Planner struct {
 	detector *detect.Detector
 	// now is the detector's clock.
 	now time.Duration
+	// inheritedClock is where earlier leaders left the service's clock, and clockDue asks for a Change that moves it on.
+	inheritedClock time.Duration
+	clockDue       bool
 
 	// behind, if not empty, says how a node has shown that the state is out of date.
 	behind string
@@ -64,7 +67,7 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		nodes:    map[cluster.NodeName]*node{},
 		random:   rand.New(rand.NewPCG(uint64(state.version), 0)),
 	}
-	p.detector = p.newDetector(now)
+	p.detector, p.inheritedClock = p.newDetector(now), state.clock
 	for i := range p.settings.Shards {
 		p.shards = append(p.shards, &shard{id: cluster.ShardID(i), record: &ShardRecord{}})
 	}
@@ -136,10 +139,11 @@ func (p *Planner) change() *Change {
 		}
 		return !differs
 	})
-	if len(nodes) == 0 && len(p.changed) == 0 {
+	if len(nodes) == 0 && len(p.changed) == 0 && !p.clockDue {
 		return nil
 	}
-	c := &Change{Format: Format, Base: p.synced, Nodes: nodes}
+	p.clockDue = false
+	c := &Change{Format: Format, Base: p.synced, Clock: p.clock(), Nodes: nodes}
 	for _, s := range p.changed {
 		c.Shards = append(c.Shards, s.record)
 	}
@@ -160,6 +164,7 @@ func (p *Planner) decide(s *shard) {
 	}
 	p.rehome(s)
 	p.repair(s)
+	p.noteAbsences(s)
 }
 
 // touch has s decided at the next Plan.

@@ -32,6 +32,8 @@ type ShardRecord struct {
 	// Home lists the nodes that should hold the shard, head first. The members
 	// converge on it, so a move or a rebuild is a change of Home.
 	Home []cluster.NodeName `json:"home,omitempty"`
+	// Away lists the home nodes whose grace periods have begun.
+	Away []Absence `json:"away,omitempty"`
 	// LastOpen lists the members of the last open epoch, while Config is not open.
 	LastOpen []cluster.Member `json:"last_open,omitempty"`
 	// Former lists the peers that left and may still hold a copy, with the role

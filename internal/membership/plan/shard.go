@@ -37,10 +37,6 @@ type shard struct {
 	courting []*node
 	// missed lists the runs that were stuck in an epoch, until they move again.
 	missed []missedEpoch
-	// awayAt says since when each home node has not been a full member. Only a
-	// promotion clears it, and not that of a node which keeps failing, so
-	// flapping does not restart the grace period.
-	awayAt map[cluster.NodeName]time.Duration
 	// unwantedAt is when an operator last asked this leader to discard a copy.
 	unwantedAt time.Duration
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -24,6 +25,8 @@ type Change struct {
 	Base   cluster.MapVersion `json:"base"`
 	Nodes  []*NodeRecord      `json:"nodes,omitempty"`
 	Shards []*ShardRecord     `json:"shards,omitempty"`
+	// Clock is the service's own, on which grace periods run.
+	Clock time.Duration `json:"clock_ns,omitempty"`
 	// Behind, if not empty, says how a node has shown that the state is out of date.
 	Behind string `json:"behind,omitempty"`
 	// Rebuild, if not nil, begins a generation. Nodes and Shards are then all that there is.
@@ -35,6 +38,7 @@ type Change struct {
 type State struct {
 	binding cluster.Binding
 	version cluster.MapVersion
+	clock   time.Duration
 	// behind, if not empty, says why only a rebuild may change the state.
 	behind string
 	nodes  history[cluster.NodeName, *NodeRecord]
@@ -81,7 +85,7 @@ func (s *State) Binding() cluster.Binding { return s.binding }
 // cluster has no data, and a rebuild may turn it into another.
 func (s *State) Placed() bool { return len(s.Shard(0).Home) > 0 }
 
-// Version returns the version of the map, which each Apply raises by one.
+// Version returns the version of the map, which each Apply that changes it raises by one.
 func (s *State) Version() cluster.MapVersion { return s.version }
 
 // Shard returns a shard's record, or nil if there is no such shard.
@@ -105,6 +109,9 @@ func (s *State) Apply(c *Change) error {
 		if old := s.Shard(r.Config.Shard); old == nil || r.Config.Epoch < old.Config.Epoch {
 			return fmt.Errorf("shard %d cannot go to epoch %d", r.Config.Shard, r.Config.Epoch)
 		}
+	}
+	if s.clock = max(s.clock, c.Clock); c.onlyClock() {
+		return nil
 	}
 	s.version, s.behind = s.version+1, c.Behind
 	if c.Rebuild != nil {
@@ -160,6 +167,7 @@ type snapshot struct {
 	Format int `json:"format"`
 	cluster.Binding
 	Version cluster.MapVersion        `json:"version"`
+	Clock   time.Duration             `json:"clock_ns,omitempty"`
 	Behind  string                    `json:"behind,omitempty"`
 	Nodes   []versioned[*NodeRecord]  `json:"nodes"`
 	Shards  []versioned[*ShardRecord] `json:"shards"`
@@ -167,7 +175,7 @@ type snapshot struct {
 
 // MarshalJSON encodes a snapshot. Equal states give equal bytes.
 func (s *State) MarshalJSON() ([]byte, error) {
-	return json.Marshal(snapshot{Format, s.binding, s.version, s.behind, s.nodes.after(0), s.shards.after(0)})
+	return json.Marshal(snapshot{Format, s.binding, s.version, s.clock, s.behind, s.nodes.after(0), s.shards.after(0)})
 }
 
 // UnmarshalJSON replaces s with a snapshot. A Planner of s must be made anew.
@@ -178,7 +186,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 	if err := cmp.Or(checkFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
 		return err
 	}
-	next := State{binding: snap.Binding, version: snap.Version, behind: snap.Behind}
+	next := State{binding: snap.Binding, version: snap.Version, clock: snap.Clock, behind: snap.Behind}
 	for _, n := range snap.Nodes {
 		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
 			return errors.New("the membership snapshot holds a damaged node record")

@@ -424,7 +424,9 @@ func (w *world) commit(c *Change, err error) {
 	if err := w.state.Apply(c); err != nil {
 		w.t.Fatal(err)
 	}
-	w.changes = append(w.changes, c)
+	if !c.onlyClock() {
+		w.changes = append(w.changes, c)
+	}
 }
 
 // check holds one shard's step against the safety rules.

@@ -1,0 +1,73 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// A grace period must outlast the leader that began it, and the members' clocks need not agree. So it
+// runs on the service's own clock, which adds up the time of all leaderships. Every Change carries
+// that clock, and while a grace period runs there is one in each Options.Patience.
+
+// Absence says since when a home node has not been a full member, on the service's clock. Only a
+// promotion ends it, and not that of a node which keeps failing, so flapping does not restart the grace period.
+type Absence struct {
+	Node  cluster.NodeName `json:"node"`
+	Since time.Duration    `json:"since_ns"`
+}
+
+func (p *Planner) clock() time.Duration { return p.inheritedClock + p.now }
+
+func (r *ShardRecord) absence(name cluster.NodeName) (Absence, bool) {
+	if i := slices.IndexFunc(r.Away, func(a Absence) bool { return a.Node == name }); i >= 0 {
+		return r.Away[i], true
+	}
+	return Absence{}, false
+}
+
+// noteAbsences follows the other decisions about s, so that it adds no Change to a failover.
+func (p *Planner) noteAbsences(s *shard) {
+	members := s.record.Config.Members
+	if len(members) == 0 {
+		return
+	}
+	var away []Absence
+	for _, n := range s.home {
+		a, known := s.record.absence(n.Node)
+		if !known {
+			a = Absence{n.Node, p.clock()}
+		}
+		if !isFull(members, n.Node) || known && p.detector.Chronic(n.health) {
+			away = append(away, a)
+		}
+	}
+	if !slices.Equal(away, s.record.Away) {
+		p.edit(s, func(r *ShardRecord) { r.Away = away })
+	}
+}
+
+// graceLeft returns how much longer s waits for its home node n, which is not a full member.
+func (p *Planner) graceLeft(s *shard, n *node) time.Duration {
+	if a, known := s.record.absence(n.Node); known {
+		return max(a.Since+p.options.StandInGrace-p.clock(), 0)
+	}
+	return p.options.StandInGrace
+}
+
+// waitOut reports whether the grace period of n is still running, and if so keeps the service's clock going.
+func (p *Planner) waitOut(s *shard, n *node) bool {
+	left, step := p.graceLeft(s, n), p.options.Patience
+	if left == 0 {
+		return false
+	}
+	p.clockDue = p.clockDue || p.clock()-p.state.clock >= step/2
+	p.retry(s, min(left, step-p.now%step))
+	return true
+}
+
+// onlyClock reports whether c leaves the map, and so its version, as they are.
+func (c *Change) onlyClock() bool {
+	return c.Clock > 0 && len(c.Nodes)+len(c.Shards) == 0 && c.Behind == "" && c.Rebuild == nil
+}

@@ -1,0 +1,39 @@
+package plan
+
+import (
+	"testing"
+	"time"
+)
+
+func TestNewLeadersGoOnWithTheGracePeriod(t *testing.T) {
+	const grace = 30 * time.Second
+	w := newWorld(t, 6, 6, 4, Options{StandInGrace: grace})
+	w.kill(w.chain(0)[1])
+	start := w.now
+	for w.snapshots == 0 {
+		w.want(w.now-start < grace*3/2, "nothing is rebuilt after %v", w.now-start)
+		w.run(4 * time.Second)
+		w.elect()
+	}
+	w.want(w.now-start >= grace, "the rebuild started after %v", w.now-start)
+	w.settle(5 * time.Second)
+	w.run(time.Second)
+	clock := w.state.clock
+	w.run(5 * time.Second)
+	w.want(w.state.clock == clock, "the changes went on for %v after the rebuild", w.state.clock-clock)
+}
+
+func TestTimeWithoutALeaderUsesUpNoGrace(t *testing.T) {
+	w := newWorld(t, 6, 6, 4, Options{StandInGrace: 10 * time.Second})
+	m := w.chain(0)[1]
+	w.kill(m)
+	w.run(5 * time.Second)
+	version := w.state.Version()
+	w.now += time.Hour
+	w.elect()
+	w.run(4 * time.Second)
+	w.want(w.state.Version() == version, "the map went from version %d to %d", version, w.state.Version())
+	w.start(m)
+	w.settle(5 * time.Second)
+	w.want(w.snapshots == 0, "%d snapshots", w.snapshots)
+}
