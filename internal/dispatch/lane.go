@@ -24,7 +24,7 @@ type lane struct {
 
 	mu      sync.Mutex
 	link    *link // nil while the shard has no member
-	waiting ring.Queue[*Call]
+	waiting waiting
 	// sent has the attempts from number firstSent on, with nil for those that are over.
 	sent      ring.Queue[*Call]
 	firstSent uint64
@@ -68,7 +68,7 @@ func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 	switch {
 	case l.closed:
 		return nil, &Failure{Reason: wire.ReasonDeadline, Cause: context.Cause(l.owner.life)}
-	case !l.flow.mayHold() && !k.Blocking:
+	case !l.flow.mayHold() && !k.Blocking && !l.waiting.crowdsOut(k):
 		return nil, errFull
 	}
 	l.hold(k, now)
@@ -153,6 +153,9 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		return b
 	}
 	l.scheduled = false
+	if l.flow.held > l.flow.limit() {
+		l.waiting.alternate()
+	}
 	start, sentBefore := len(b), l.sent.Len()
 	for l.waiting.Len() > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
 		k := l.waiting.PopFront()
@@ -356,16 +359,24 @@ func (l *lane) sweep(now instant, thorough bool) (due instant) {
 		}
 	}
 	l.trimSent()
-	for range l.waiting.Len() {
-		switch k := *l.waiting.At(0); {
-		case k.overdue(now) != nil:
-			l.shed = append(l.shed, l.waiting.PopFront())
-		case thorough:
+	if thorough {
+		l.waiting.deleteFunc(func(k *Call) bool {
+			if k.overdue(now) != nil {
+				l.shed = append(l.shed, k)
+				return true
+			}
 			due = min(due, k.due(now))
-			l.waiting.PushBack(l.waiting.PopFront())
-		default:
+			return false
+		})
+		return due
+	}
+	for l.waiting.Len() > 0 {
+		k := l.waiting.PopFront()
+		if k.overdue(now) == nil {
+			l.waiting.PushFront(k)
 			return now
 		}
+		l.shed = append(l.shed, k)
 	}
 	return due
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -61,6 +62,25 @@ func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
 		if l.hopeless(&c.call, time.Second) != c.want {
 			t.Errorf("%s: want %v", name, c.want)
 		}
+	}
+}
+
+func TestABusyPartitionLeavesRoomInItsLane(t *testing.T) {
+	l := newHeldLane(t)
+	add := func(partition string) *Failure {
+		request := wire.Request{Kind: wire.KindRead, Partition: []byte(partition)}
+		return l.add(&Call{Request: request.Append(nil), Finish: func() {}, ctx: t.Context(), deadline: time.Hour, halfTime: time.Hour}, time.Second)
+	}
+	for add("busy") == nil {
+	}
+	l.pull(nil, l.link, time.Second)
+	if add("quiet") != nil || add("busy") == nil {
+		t.Fatal("want room for the quiet partition, and none for the busy one")
+	}
+	applied := (&wire.Outcome{Status: wire.Applied}).Append(nil)
+	l.settle([]answer{{0, applied}, {1, applied}}, nil, time.Second)
+	if frame := l.pull(nil, l.link, time.Second); !bytes.Contains(frame, []byte("quiet")) {
+		t.Fatalf("with room for two calls, the lane sent %q", frame)
 	}
 }
 

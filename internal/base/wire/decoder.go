@@ -25,6 +25,9 @@ func NewDecoder(b []byte) Decoder { return Decoder{buf: b} }
 // More reports whether any bytes are left.
 func (d *Decoder) More() bool { return d.at < len(d.buf) }
 
+// Len is the number of bytes that are left.
+func (d *Decoder) Len() int { return len(d.buf) - d.at }
+
 // Fail marks the input as malformed.
 func (d *Decoder) Fail() { d.at, d.failed = len(d.buf), true }
 

@@ -86,6 +86,13 @@ func (r *Request) Decode(b []byte) error {
 	return d.Err()
 }
 
+// PartitionOf returns the partition of an encoded request, which need not be valid.
+func PartitionOf(request []byte) []byte {
+	d := NewDecoder(request)
+	d.Byte()
+	return d.Bytes()
+}
+
 // Parse checks the request against every rule that needs no data, and appends
 // its guards and then its operations to ops. It also returns the number of
 // guards. The error is meant for the user.

@@ -39,7 +39,7 @@ func (r *replica) queueFor(f frame) *queue {
 // takeBulk appends a batch of bulk writes to calls, if one is due.
 func (r *replica) takeBulk(calls []store.Call) []store.Call {
 	b, now := &r.writes.bulk, r.now
-	if b.queue.await(1) == 0 || r.waitingForDisk() {
+	if b.queue.await(1) == 0 || r.storeIsCrowded() {
 		return calls
 	}
 	if now < b.next && now < time.Duration(r.set.smallWriteAt.Load())+smallWritesLinger {
@@ -47,7 +47,7 @@ func (r *replica) takeBulk(calls []store.Call) []store.Call {
 		return calls
 	}
 	b.next = now + bulkPause
-	calls = r.takeCalls(calls, &r.writes.buffers, &b.queue, 1, min(r.set.share(), mostBulk))
+	calls = r.takeCalls(calls, &r.writes.ready.buffers, &b.queue, 1, min(r.set.share(), mostBulk))
 	if b.queue.await(1) > 0 {
 		r.more = true
 	}

@@ -164,7 +164,7 @@ func (r *replica) holdsLargeWrite() bool {
 	_, unapplied := r.chain.Uncommitted()
 	_, parked := r.store.Parked()
 	return max(unapplied, parked) > share ||
-		slices.ContainsFunc(r.writes.ready, func(c store.Call) bool { return len(c.Request) > share })
+		r.writes.ready.has(func(c store.Call) bool { return len(c.Request) > share })
 }
 
 // watchProgress keeps a head whose entries go nowhere out of the line.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"example.com/catena/internal/base/buffer"
@@ -24,45 +23,59 @@ type reads struct {
 	confirming []store.Call
 	round      chain.ReadRound
 	began      time.Duration // of the round
+	// buffers are those of confirming.
+	buffers buffer.Holds
 	// ready have been confirmed, and may since have waited for the disk or for a
 	// step. Any later committed state is as good an answer, so they need no second round.
-	ready []store.Call
-	// buffers are those of both lists.
-	buffers buffer.Holds
+	ready lineup
 }
 
-// serveReads answers confirmed reads, at least one group of them. Once all are answered, it starts a round for the queued ones.
+// serveReads answers confirmed reads, at least one group of them, and starts the next round.
 func (r *replica) serveReads() {
-	rs := &r.reads
+	rs, l := &r.reads, &r.reads.ready
 	if r.readsDue() {
-		rs.ready = append(rs.ready, rs.confirming...)
+		l.arrived, l.buffers = append(l.arrived, rs.confirming...), append(l.buffers, rs.buffers...)
 		clear(rs.confirming)
-		rs.confirming = rs.confirming[:0]
+		clear(rs.buffers)
+		rs.confirming, rs.buffers = rs.confirming[:0], rs.buffers[:0]
 	}
-	done := 0
-	for done < len(rs.ready) && (done == 0 || r.budget > 0) {
-		group := rs.ready[done:min(done+readGroup, len(rs.ready))]
-		r.store.Read(group, r.answerRead)
-		done += len(group)
+	for first := true; len(l.arrived)+l.backlog() > 0 && (first || r.budget > 0); first = false {
+		calls := r.next(l, readGroup)
+		if len(calls) == 0 {
+			break
+		}
+		r.ran(l, r.answerReads(calls))
 	}
-	if rs.ready = slices.Delete(rs.ready, 0, done); len(rs.ready) == 0 && len(rs.confirming) == 0 {
-		rs.buffers.Release()
+	r.more = r.more || len(l.arrived) > 0
+	if r.postpone(l); len(rs.confirming) == 0 {
 		r.confirmReads()
 	}
 	// A chain of one member confirms with no message that would wake us.
-	r.more = r.more || len(rs.ready) > 0 || r.readsDue()
+	r.more = r.more || r.readsDue()
+}
+
+// answerReads runs groups of the calls while the budget lasts, and returns how many it used.
+func (r *replica) answerReads(calls []store.Call) (used int) {
+	for used < len(calls) && (used == 0 || r.budget > 0) {
+		n, work := r.store.Read(calls[used:min(used+readGroup, len(calls))], r.answerRead)
+		used, r.budget = used+n, r.budget-work
+	}
+	return used
 }
 
 // confirmReads starts a round for the queued reads.
 func (r *replica) confirmReads() {
 	rs := &r.reads
-	if rs.queue.await(1) == 0 || r.waitingForDisk() {
+	most := r.intake(&rs.ready)
+	if most == 0 || rs.queue.await(1) == 0 {
 		return
 	}
-	if rs.confirming = r.takeCalls(rs.confirming, &rs.buffers, &rs.queue, 1, r.set.batch()); len(rs.confirming) > 0 {
+	if rs.confirming = r.takeCalls(rs.confirming, &rs.buffers, &rs.queue, 1, most); len(rs.confirming) > 0 {
 		rs.round, rs.began = r.chain.Confirm(), r.now
 		r.meter.reads.Add(uint64(len(rs.confirming)))
 		r.chain.Flush()
+	} else {
+		rs.buffers.Release()
 	}
 }
 
@@ -85,7 +98,7 @@ func (r *replica) answerRead(call *store.Call, reply []byte) {
 // refuseReads turns away every read of a replica that is not a full member.
 func (r *replica) refuseReads() {
 	rs := &r.reads
-	rs.ready = r.refuse(rs.ready, wrongNode)
+	r.dismissAll(&rs.ready, wrongNode)
 	rs.confirming = r.refuse(r.takeCalls(rs.confirming, &rs.buffers, &rs.queue, 1, math.MaxInt), wrongNode)
 	rs.buffers.Release()
 }

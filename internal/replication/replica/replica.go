@@ -95,7 +95,7 @@ func (r *replica) withChain(event func(*chain.Replica)) {
 // open starts an empty copy, unless the replica has one.
 func (r *replica) open() {
 	if r.erase {
-		r.settle()
+		r.endStep()
 	}
 	if r.chain == nil {
 		r.begin(nil)
@@ -132,6 +132,8 @@ func (r *replica) tick() {
 	r.refuseQueued(&r.writes.queue, stale, overloaded)
 	r.refuseQueued(&r.writes.bulk.queue, stale, overloaded)
 	r.refuseQueued(&r.reads.queue, stale, overloaded)
+	r.dismissOlder(&r.writes.ready, stale)
+	r.dismissOlder(&r.reads.ready, stale)
 }
 
 // watchLingering tells the inbox whether an entry has waited a whole tick to be applied.
@@ -162,9 +164,9 @@ func (r *replica) pollStore() {
 	}
 	for _, call := range r.store.Warmed() {
 		if isRead(call.Request) {
-			r.reads.ready = append(r.reads.ready, call)
+			r.reads.ready.arrived = append(r.reads.ready.arrived, call)
 		} else {
-			r.writes.ready = append(r.writes.ready, call)
+			r.writes.ready.arrived = append(r.writes.ready.arrived, call)
 		}
 	}
 }
@@ -182,8 +184,8 @@ func (r *replica) turnAway() {
 	r.settleTurn()
 }
 
-// settle ends a step, and carries out an order to erase.
-func (r *replica) settle() {
+// endStep also carries out an order to erase.
+func (r *replica) endStep() {
 	r.turnAway()
 	if r.erase {
 		r.eraseCopy()

@@ -10,7 +10,7 @@ import (
 
 // These are bytes of entries, calls or answers. A KiB is up to 10 µs of work.
 const (
-	// stepBudget is about how much one step applies and reads, before other replicas get their turn.
+	// stepBudget is about how much one step applies and reads, before other replicas run.
 	stepBudget = 32 << 10
 	// A member whose state no call waits for applies once it is this far
 	// behind, or at the next tick. That is too little to slow its chain.
@@ -78,7 +78,7 @@ func (r *replica) step(now time.Time, budget int) (more bool) {
 		r.endCatchUp()
 	}
 	r.noteReplay(r.serving() && r.chain.Replaying())
-	r.settle()
+	r.endStep()
 	return more
 }
 

@@ -63,14 +63,14 @@ func TestReadsAreChargedToTheBudget(t *testing.T) {
 	c.expect(c.call(put("id", "key", size)), wire.Applied)
 	step, rs := a.stepByHand(), &a.all()[0].reads
 	last := c.call(slices.Repeat([][]byte{get("key")}, groups*readGroup)...)
-	for len(rs.ready) == 0 {
+	for rs.ready.backlog() == 0 {
 		if !step(size) {
 			t.Fatal("a step answered all reads, or says that it left none")
 		}
 	}
 	for left := groups - 1; left > 0; left-- {
-		if len(rs.ready) != left*readGroup || step(size) != (left > 1) {
-			t.Fatalf("%d reads are left, where %d groups should be", len(rs.ready), left)
+		if rs.ready.backlog() != left*readGroup || step(size) != (left > 1) {
+			t.Fatalf("%d reads are left, where %d groups should be", rs.ready.backlog(), left)
 		}
 	}
 	c.expect(last, wire.Applied)
@@ -104,7 +104,7 @@ func TestValuesOutlastTheReuseOfTheirBuffers(t *testing.T) {
 			}
 		}
 		r.until("every buffer is released", func() (released bool) {
-			n.inside(func(r *replica) { released = r.kept.Len()+len(r.writes.buffers)+len(r.reads.buffers) == 0 })
+			n.inside(func(r *replica) { released = r.kept.Len()+len(r.writes.ready.buffers)+len(r.reads.buffers)+len(r.reads.ready.buffers) == 0 })
 			return released
 		})
 	}

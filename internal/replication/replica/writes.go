@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store"
 )
@@ -23,17 +22,13 @@ const (
 	batchesInShare = minShare / fullBatch
 	// Only heads have an overlay, so it may take more than one share.
 	overlayShares = 2
-	// No more calls are taken while this many wait for the disk.
-	maxParked = 4096
 )
 
 // writes is the head's pipeline: queued, ready to run, and proposed.
 type writes struct {
-	queue queue
-	bulk  bulkWrites
-	ready []store.Call
-	// buffers are those of ready.
-	buffers  buffer.Holds
+	queue    queue
+	bulk     bulkWrites
+	ready    lineup
 	proposed []proposal
 	spare    []answers
 	// held is the bytes of the answers in proposed. Replays and conflicts add to
@@ -72,15 +67,10 @@ func (r *replica) propose() bool {
 	if bytes >= window || max(w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() {
 		return false
 	}
-	had, least := len(w.ready), leastBatch(len(w.proposed))
-	if w.queue.await(least) > 0 && !r.waitingForDisk() {
-		w.ready = r.takeCalls(w.ready, &w.buffers, &w.queue, least, r.set.batch())
-		r.set.smallWriteAt.Store(int64(r.now))
-	}
-	w.ready = r.takeBulk(w.ready)
-	r.meter.writes.Add(uint64(len(w.ready) - had))
-	if len(w.ready) == 0 && !w.ticked {
-		w.buffers.Release()
+	r.takeWrites()
+	calls := r.next(&w.ready, math.MaxInt)
+	if len(calls) == 0 && !w.ticked {
+		w.ready.buffers.Release()
 		return false
 	}
 	w.ticked = false
@@ -95,11 +85,9 @@ func (r *replica) propose() bool {
 	}
 	w.executing = true
 	r.store.Restrict(shortage)
-	payload, used := r.store.Execute(w.ready, clock, p.answers.add)
-	if w.ready = slices.Delete(w.ready, 0, used); len(w.ready) > 0 {
-		w.buffers = nil
-	}
-	w.buffers.Release()
+	payload, used := r.store.Execute(calls, clock, p.answers.add)
+	r.ran(&w.ready, used)
+	r.postpone(&w.ready)
 	proposing := len(payload) > 0 || len(p.answers.runs) > 0
 	if proposing {
 		r.source = r.store.TakePayloadBuffer()
@@ -111,7 +99,7 @@ func (r *replica) propose() bool {
 	} else {
 		w.spare = append(w.spare, p.answers)
 	}
-	if len(w.ready) > 0 || w.queue.await(leastBatch(len(w.proposed))) > 0 {
+	if w.ready.backlog() > 0 && used > 0 || w.queue.await(leastBatch(len(w.proposed))) > 0 {
 		r.more = true
 	}
 	return proposing
@@ -125,9 +113,29 @@ func leastBatch(inFlight int) int {
 	return fullBatch
 }
 
-func (r *replica) waitingForDisk() bool {
-	calls, bytes := r.store.Parked()
-	return calls >= maxParked || bytes >= r.set.share()
+// takeWrites moves writes from the queues to the lineup.
+func (r *replica) takeWrites() {
+	w, l := &r.writes, &r.writes.ready
+	most, had := r.intake(l), len(l.arrived)
+	if most == 0 {
+		return
+	}
+	least := 1
+	if l.backlog() == 0 {
+		least = leastBatch(len(w.proposed))
+	}
+	if queued := w.queue.await(least); queued > 0 {
+		// More than a batch is a backlog already, and another partition's call may be at its end.
+		if queued > most {
+			most = sortedBatches * r.set.batch()
+		}
+		l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.queue, least, most)
+		r.set.smallWriteAt.Store(int64(r.now))
+	}
+	l.arrived = r.takeBulk(l.arrived)
+	if r.meter.writes.Add(uint64(len(l.arrived) - had)); most > r.set.batch() {
+		r.postpone(l)
+	}
 }
 
 // answerCommitted does not wait until the entries are applied, since a read does.
@@ -164,7 +172,7 @@ func (r *replica) committed(at cluster.Position) {
 	w.proposed = slices.Delete(w.proposed, 0, 1)
 }
 
-// stepDown settles every write of a replica that is not the head. What it
+// stepDown answers every write of a replica that is not the head. What it
 // proposed may still commit under another head, so that outcome is unknown.
 func (r *replica) stepDown() {
 	w := &r.writes
@@ -179,7 +187,8 @@ func (r *replica) stepDown() {
 		w.proposed[i].answers.sendInstead(r.shard, unknown)
 	}
 	w.proposed, w.held, w.calls = nil, 0, 0
-	w.ready = r.takeCalls(w.ready, &w.buffers, &w.queue, 1, math.MaxInt)
-	w.ready = r.refuse(r.takeCalls(w.ready, &w.buffers, &w.bulk.queue, 1, math.MaxInt), wrongNode)
-	w.buffers.Release()
+	l := &w.ready
+	l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.queue, 1, math.MaxInt)
+	l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.bulk.queue, 1, math.MaxInt)
+	r.dismissAll(l, wrongNode)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Apply takes the next committed entry, whose payload it does not keep. It
-// returns false if the shard has no room, in which case wake comes later, or if it is damaged.
+// returns false if the shard has no room for it, in which case wake comes later, or if it is damaged.
 func (s *Shard) Apply(e cluster.Entry) bool {
 	if !s.usable() {
 		return false
@@ -17,6 +17,10 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 	if len(e.Payload) == 0 {
 		s.applied.position = e.Position
 		return true
+	}
+	if s.holds.deferred >= maxDeferred {
+		s.holds.draining = true
+		return false
 	}
 	room := s.env.memory.hasRoom(s)
 	if s.env.memory.setStarved(s, !room); !room {
@@ -55,6 +59,7 @@ func (s *Shard) applyPayload(payload []byte) (entryKind, error) {
 	}
 	if header.kind == entryRestore {
 		s.clock = header.clock
+		s.breakHolds(func(*longCall) bool { return true })
 		return header.kind, s.applyRestore(&d)
 	}
 	if header.kind != entryChecksum {
@@ -67,6 +72,7 @@ func (s *Shard) applyPayload(payload []byte) (entryKind, error) {
 		for d.More() && len(w.changes) < touchAhead {
 			first := len(w.changes)
 			var record []byte
+			before := d
 			if w.changes, record = decodeTransaction(&d, w.changes); d.Err() != nil {
 				return 0, d.Err()
 			}
@@ -74,6 +80,11 @@ func (s *Shard) applyPayload(payload []byte) (entryKind, error) {
 			s.applied.version = max(s.applied.version, id.value.Version)
 			if id.key.Space == spaceTimely {
 				s.ids.Add(ids.TimeOf(id.key.Name), s.clock, record)
+			}
+			if l := s.readThatDefers(w.changes[first:]); l != nil {
+				encoded := before.Rest()
+				s.deferFor(l, encoded[:len(encoded)-d.Len()])
+				w.changes = w.changes[:first]
 			}
 		}
 		s.applyChanges(w)

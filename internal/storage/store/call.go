@@ -23,7 +23,12 @@ type Call struct {
 
 	// fetch is set once the call has been parked.
 	fetch *fetch
+	// long is set once a run of the call has taken a whole slice.
+	long *longCall
 }
+
+// Resumed reports whether the call has come from Warmed.
+func (c *Call) Resumed() bool { return c.fetch != nil }
 
 // touchAhead is about how many keys are prepared, and their memory touched, before any is used.
 const touchAhead = 96
@@ -145,9 +150,9 @@ func appendFailure(b []byte, err error) []byte {
 	return o.Append(b)
 }
 
-// serve runs calls in order until enough says to stop, and returns how many it
-// took. run leaves the reply in w.reply, or returns why there is none.
-func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) error, enough func() bool, reply func(*Call, []byte)) (used int) {
+// serve runs calls in order, until enough says to stop or they have done a slice of work in ranges. It
+// returns how many it took, and that work. run leaves the reply in w.reply, or returns why there is none.
+func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) error, enough func() bool, reply func(*Call, []byte)) (used, work int) {
 	defer s.dispatchParked()
 	if len(calls) > 0 {
 		s.servedAt = s.frozen
@@ -159,39 +164,54 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			used++
 			err := r.err
 			if err == nil {
-				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, user: user{operations: len(r.ops)}, fetch: s.validFetch(call)}
-				if err = run(r); err == nil {
-					s.digests.answered(w.view.user.scan)
+				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, operations: len(r.ops), fetch: s.validFetch(call)}
+				if err = s.resume(call, &w.view); err == nil {
+					err = run(r)
 				}
+				work += w.view.work
 			}
-			if err != nil && errors.Is(err, errCold) {
-				if err = s.park(call, r, &w.view); err == nil {
+			if err != nil && isPassing(err) {
+				if err = s.setAside(w, call, r, err); err == nil && work >= s.env.slice {
+					return used, work
+				} else if err == nil {
 					continue
 				}
 			}
 			if err != nil {
 				w.reply = appendFailure(w.reply[:0], err)
 			}
-			if reply(call, w.reply); call.fetch != nil {
-				call.fetch.release()
-				call.Request, call.fetch = nil, nil
+			if reply(call, w.reply); call.fetch != nil || call.long != nil {
+				s.Forget(call)
 			}
-			if enough() {
-				return used
+			if enough() || work >= s.env.slice {
+				return used, work
 			}
 		}
 	}
-	return used
+	return used, work
 }
 
-// Read answers reads from the applied state. reply's bytes are valid only until
-// it returns, and it must not call the shard. A call that is parked gets no reply yet.
-func (s *Shard) Read(calls []Call, reply func(*Call, []byte)) {
+// Forget ends a call. The caller must pass it each one from Warmed that it does not run again.
+func (s *Shard) Forget(call *Call) {
+	if l := call.long; l != nil {
+		s.endHold(l)
+	}
+	if call.fetch != nil {
+		call.fetch.release()
+		call.Request = nil
+	}
+	call.fetch, call.long = nil, nil
+}
+
+// Read answers the first reads from the applied state. It returns how many it took, at least one, and the work
+// that their ranges made (see sliceWork). reply's bytes are valid only until it returns, and it must
+// not call the shard. A call that is parked gets no reply yet.
+func (s *Shard) Read(calls []Call, reply func(*Call, []byte)) (used, work int) {
 	w := takeScratch()
 	defer w.release()
 	run := func(r *request) (err error) {
 		w.reply, err = w.executor.Read(w.reply[:0], &w.view, r.ops[:r.guards], r.ops[r.guards:], s.applied.version)
 		return err
 	}
-	s.serve(w, calls, true, run, func() bool { return false }, reply)
+	return s.serve(w, calls, true, run, func() bool { return false }, reply)
 }

@@ -21,6 +21,8 @@ type diskCursor struct {
 	at   []byte
 	page *page
 	rest wire.Decoder
+	// offset is where the row at name is in the page.
+	offset int
 	// touched counts the rows of rest whose places in memory have been touched.
 	touched int
 	// liveSize is about the bytes of the rows that it has stopped at.
@@ -39,7 +41,7 @@ func (c *diskCursor) next() error {
 	v := c.view
 	for {
 		if !c.rest.More() {
-			if more, err := c.turnPage(); !more {
+			if more, err := c.nextPage(); !more {
 				c.name = nil
 				return err
 			}
@@ -49,8 +51,10 @@ func (c *diskCursor) next() error {
 			c.touch()
 		}
 		c.touched--
+		c.offset = len(c.page.rows) - c.rest.Len()
 		name := c.rest.Bytes()
-		if c.value.Decode(&c.rest); len(name) == 0 {
+		c.value.Decode(&c.rest)
+		if v.work += workOf(&c.value); len(name) == 0 {
 			c.dead += c.value.Counter
 			continue
 		}
@@ -127,9 +131,9 @@ func (c *diskCursor) endDeadRun(end []byte) {
 	c.dead = 0
 }
 
-// turnPage reports whether the range goes on, and if so moves to a page that has its next part.
-func (c *diskCursor) turnPage() (bool, error) {
-	budget := firstPageSize
+// nextPage reports whether the range goes on, and if so moves to a page that has its next part.
+func (c *diskCursor) nextPage() (bool, error) {
+	budget := fullPageSize
 	if c.page != nil {
 		if len(c.page.end) == 0 {
 			c.endDeadRun(c.end)
@@ -138,8 +142,8 @@ func (c *diskCursor) turnPage() (bool, error) {
 		if bytes.Compare(c.page.end, c.at) > 0 {
 			c.at = c.page.end
 		}
-		// The owner walks a page in one go, so only live rows earn a large one.
-		budget = min(max(4*len(c.page.rows), leastPageSize), max(4*c.liveSize, deadPageSize), lastPageSize)
+		// A run cannot end among dead rows, so only live ones earn a large page.
+		budget = min(max(4*len(c.page.rows), leastPageSize), max(4*c.liveSize, deadPageSize), fullPageSize)
 	}
 	start, end, dead := c.view.outsideGaps(c.at, c.end)
 	if c.dead += dead; !wire.Before(start, end) {
@@ -153,7 +157,7 @@ func (c *diskCursor) turnPage() (bool, error) {
 		return false, errCold
 	}
 	c.page.usedAfter = c.view.fetch.trips
-	c.rest, c.touched = wire.NewDecoder(c.page.rows), 0
+	c.rest, c.touched = wire.NewDecoder(c.page.from(start)), 0
 	return true, nil
 }
 

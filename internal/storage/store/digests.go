@@ -3,11 +3,8 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"sort"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/rows"
@@ -20,13 +17,6 @@ const (
 	maxDigests = 2 * wire.MaxOps
 	// The digests are dropped once this many changes have passed with no use of any.
 	digestLife = 1 << 20
-	// A call that has summed this many keys, or read this many bytes, gives way before it
-	// sums another range. Its progress is kept, so the client's next attempt goes on from there.
-	keysInOneGo  = 50_000
-	bytesInOneGo = maxFetch / 2
-	// A scan stays favoured while others give way so often between two of its
-	// attempts, or between an answer and the request for its next page.
-	favourForAttempt, favourForPage = 256, 4
 )
 
 // digests remembers range guards that hold in the applied state, until a change
@@ -39,21 +29,6 @@ type digests struct {
 	unusedFor  int
 	// floor is the highest rank that has been evicted. It only rises, so a digest that is not used again falls behind.
 	floor int
-	// favoured is the scan whose digests are never evicted. So it ends however many equals it
-	// has, and then one of those takes over. favourLeft is how often others may give way before that.
-	favoured   scanID
-	favourLeft int
-}
-
-// scanID is the same for all attempts and pages of a consistent scan, since they begin with the same range guard.
-type scanID uint64
-
-// user is a call that uses digests.
-type user struct {
-	// scan is zero until the call has met a range guard.
-	scan scanID
-	// operations counts its guards and operations.
-	operations int
 }
 
 type digest struct {
@@ -64,10 +39,8 @@ type digest struct {
 	stale bool
 	keys  int
 	// rank is the floor at the last use, plus about the keys that that call would have to sum without the digests.
-	// So a long scan keeps its progress through a great many small guards between two attempts.
+	// So a long scan keeps its progress through a great many small guards between two pages.
 	rank int
-	// scan is the last that used it, or the favoured one.
-	scan scanID
 }
 
 // firstAfter returns the place of the first digest that starts after name.
@@ -75,50 +48,28 @@ func firstAfter(list []digest, name []byte) int {
 	return sort.Search(len(list), func(i int) bool { return bytes.Compare(list[i].start, name) > 0 })
 }
 
-func (d *digests) holds(partition []byte, guard *wire.Op, by user) bool {
+func (d *digests) holds(partition []byte, guard *wire.Op, operations int) bool {
 	list := d.partitions[string(partition)]
 	for i := firstAfter(list, guard.Key) - 1; i >= 0 && bytes.Equal(list[i].start, guard.Key); i-- {
 		if g := &list[i]; !g.stale && g.sum == guard.Digest && bytes.Equal(g.end, guard.Value) {
-			d.unusedFor, g.rank = 0, max(g.rank, d.floor+g.keys*by.operations)
-			if !d.favours(g) {
-				g.scan = by.scan
-			}
+			d.unusedFor, g.rank = 0, max(g.rank, d.floor+g.keys*operations)
 			return true
 		}
 	}
 	return false
 }
 
-func (d *digests) favours(g *digest) bool { return d.favourLeft > 0 && g.scan == d.favoured }
-
-// gaveWay notes that a scan must come again.
-func (d *digests) gaveWay(scan scanID) {
-	if d.favourLeft--; d.favourLeft <= 0 || scan == d.favoured {
-		d.favoured, d.favourLeft = scan, favourForAttempt
-	}
-}
-
-// answered notes that a call of a scan has ended. It may have been the last.
-func (d *digests) answered(scan scanID) {
-	if scan == d.favoured {
-		d.favourLeft = min(d.favourLeft, favourForPage)
-	}
-}
-
-func (d *digests) add(partition []byte, guard *wire.Op, keys int, by user) {
+func (d *digests) add(partition []byte, guard *wire.Op, keys int, operations int) {
 	if d.count == 0 {
 		*d = digests{partitions: map[string][]digest{}}
 	} else if d.count >= maxDigests {
 		d.evict()
 	}
-	if by.scan == d.favoured {
-		d.favourLeft = favourForAttempt
-	}
 	list := d.partitions[string(partition)]
 	before := len(list)
 	list = slices.DeleteFunc(list, func(g digest) bool { return g.stale })
 	list = slices.Insert(list, firstAfter(list, guard.Key), digest{
-		start: bytes.Clone(guard.Key), end: bytes.Clone(guard.Value), sum: guard.Digest, keys: keys, rank: d.floor + keys*by.operations, scan: by.scan,
+		start: bytes.Clone(guard.Key), end: bytes.Clone(guard.Value), sum: guard.Digest, keys: keys, rank: d.floor + keys*operations,
 	})
 	reach := list[0].end
 	for i := range list {
@@ -141,13 +92,7 @@ func (d *digests) evict() {
 			}
 		}
 	}
-	worth := func(g *digest) int {
-		if d.favours(g) {
-			return math.MaxInt
-		}
-		return g.rank
-	}
-	slices.SortFunc(sound, func(a, b *digest) int { return cmp.Compare(worth(b), worth(a)) })
+	slices.SortFunc(sound, func(a, b *digest) int { return cmp.Compare(b.rank, a.rank) })
 	d.count = min(len(sound), maxDigests/4*3)
 	for _, g := range sound[d.count:] {
 		g.stale, d.floor = true, max(d.floor, g.rank)
@@ -190,39 +135,29 @@ func (d *digests) apply(changes []change) {
 
 // seesApplied reports whether the call sees a guard's range just as the applied state has it.
 func (v *view) seesApplied(guard *wire.Op) bool {
-	return !v.uncommitted || !v.shard.overlay.touches(v.partition.Name, guard.Key, guard.Value)
+	if !v.uncommitted {
+		return true
+	}
+	v.work += v.shard.overlay.searchWork()
+	return !v.shard.overlay.touches(v.partition.Name, guard.Key, guard.Value)
 }
 
-func (v *view) knownToHold(guard *wire.Op) bool {
-	if guard.Code != wire.OpRangeIs {
-		return false
-	}
-	if v.user.scan == 0 {
-		v.user.scan = scanID(xxh3.HashSeed(guard.Digest[:], xxh3.HashSeed(guard.Key, xxh3.Hash(v.partition.Name))))
-	}
-	return v.shard.digests.holds(v.partition.Name, guard, v.user) && v.seesApplied(guard)
+// holdsWhenApplied reports whether op is a range guard that is known to hold in the applied state.
+func (v *view) holdsWhenApplied(op *wire.Op) bool {
+	return op.Code == wire.OpRangeIs && v.shard.digests.holds(v.partition.Name, op, v.operations)
 }
 
 // Recall implements txn.RangeMemory.
 func (v *view) Recall(guard *wire.Op) (holds bool, _ error) {
-	switch {
-	case v.knownToHold(guard):
-		return true, nil
-	case v.summed >= keysInOneGo, v.summed > 0 && v.fetch != nil && v.fetch.size >= bytesInOneGo:
-		v.shard.digests.gaveWay(v.user.scan)
-		return false, errBusy
+	if v.work >= v.shard.env.slice {
+		return false, errPaused
 	}
-	return false, nil
+	return v.holdsWhenApplied(guard) && v.seesApplied(guard), nil
 }
 
 // Remember implements txn.RangeMemory.
 func (v *view) Remember(guard *wire.Op, keys int) {
-	switch {
-	case keys < leastWatchedKeys:
-	case v.seesApplied(guard):
-		v.shard.digests.add(v.partition.Name, guard, keys, v.user)
-		v.summed += keys
-	default:
-		v.unsettled = true
+	if keys >= leastWatchedKeys && v.seesApplied(guard) {
+		v.shard.digests.add(v.partition.Name, guard, keys, v.operations)
 	}
 }

@@ -59,7 +59,7 @@ func TestARememberedGuardHoldsOnlyWhileItsRangeIsUnchanged(t *testing.T) {
 			put(string(key), nil), put(string(key)+"new", nil), {Code: wire.OpDelete, Key: key}, {Code: wire.OpDeletePrefix, Key: key[:5]},
 		}[random.IntN(4)])
 		for _, guard := range guards[:min(step+1, len(guards))] {
-			if r.digests.holds([]byte("p"), &guard, user{operations: 1}) {
+			if r.digests.holds([]byte("p"), &guard, 1) {
 				recalled++
 			}
 			want := r.guardOf(guard.Key, guard.Value).Digest == guard.Digest
@@ -92,8 +92,8 @@ func TestARememberedGuardSeesUncommittedChanges(t *testing.T) {
 	}
 }
 
-func TestManyRangeGuardsAreSummedOnceAndInSteps(t *testing.T) {
-	const page, pages = keysInOneGo / 2, 5
+func TestManyRangeGuardsAreSummedOnce(t *testing.T) {
+	const page, pages = 25_000, 5
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 256<<20), "shard")
 	r.fillNumbered(page * pages)
 	var guards []wire.Op
@@ -101,11 +101,8 @@ func TestManyRangeGuardsAreSummedOnceAndInSteps(t *testing.T) {
 		guards = append(guards, r.guardOf(keyNumber(i*page), keyNumber((i+1)*page)))
 	}
 	r.flush()
-	attempts := 1
-	for ; r.outcome(guardedRead(guards...)).Status == wire.Retryable && attempts < 10; attempts++ {
-	}
-	if attempts > 3 || r.digests.count != pages {
-		t.Fatalf("%d attempts left %d digests", attempts, r.digests.count)
+	if got := r.outcome(guardedRead(guards...)); got.Status != wire.Applied || r.digests.count != pages {
+		t.Fatalf("the read got %+v, and left %d digests", got, r.digests.count)
 	}
 	r.write(put("elsewhere", nil))
 	var got wire.Status

@@ -51,6 +51,9 @@ type Options struct {
 
 // Env is what a node's shards share. It is safe for concurrent use.
 type Env struct {
+	// slice is sliceWork. Tests lower it.
+	slice int
+
 	fs     vfs.FS
 	fatal  func(error)
 	logger *slog.Logger
@@ -101,7 +104,7 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Drafts == nil {
 		o.Drafts = func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func()) { return nil, func() {} }
 	}
-	e := &Env{fs: o.FS, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
+	e := &Env{slice: sliceWork, fs: o.FS, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
 	e.intake.flushAfter = o.FlushAfter
 	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
 	var err error

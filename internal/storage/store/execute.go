@@ -80,7 +80,7 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 		x.replied += len(x.reply)
 		return len(x.payload) > fullEntry || x.replied > fullEntry
 	}
-	used = s.serve(x.scratch, calls, false, x.run, enough, reply)
+	used, _ = s.serve(x.scratch, calls, false, x.run, enough, reply)
 	return x.payload, used
 }
 
@@ -153,6 +153,9 @@ func (x *execution) run(r *request) error {
 	if result.Outcome.Status == wire.Conflict {
 		x.reply = result.Outcome.Append(x.reply[:0])
 		return nil
+	}
+	if x.heldForAnother(&x.view, result) {
+		return errHeld
 	}
 	x.record(r, result)
 	return nil

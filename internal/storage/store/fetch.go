@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/ids"
@@ -17,11 +18,12 @@ const (
 	// maxFetch is about the most that is read for one call. It is several times what a reply or a transaction can hold.
 	maxFetch = 48 << 20
 	// A range's first page has room for a player with a save. Each further one is
-	// a few times the last, up to lastPageSize, or to deadPageSize while their rows are dead.
-	firstPageSize = 128 << 10
+	// a few times the last, up to that size, or to deadPageSize while their rows are dead.
+	fullPageSize  = 128 << 10
 	leastPageSize = 1 << 10
 	deadPageSize  = 64 << 10
-	lastPageSize  = 4 << 20
+	// No page is read on a guess for a call whose pages have this many bytes.
+	guessedPages = 1 << 20
 )
 
 // fetch is what a parked call needs from the disk and what has been read for it.
@@ -45,8 +47,9 @@ type fetch struct {
 	size, trips int
 	// frugal says that no page is read on a guess.
 	frugal bool
-	// charge is what the call adds to Parked.
+	// charge is what the call adds to Parked, and key stands for its partition.
 	charge int
+	key    fair.Key
 	failed bool
 }
 
@@ -63,9 +66,7 @@ func newFetch(db *database, base flushCount) *fetch {
 func (f *fetch) release() {
 	const mostRows, mostBytes = 16, 1 << 10
 	for _, p := range f.pages {
-		if p.buffer != nil {
-			pageBuffers.Put(p.buffer)
-		}
+		p.release()
 	}
 	if cap(f.rows) > mostRows || max(cap(f.request), cap(f.names)) > mostBytes {
 		return
@@ -106,10 +107,12 @@ type page struct {
 	limit      int64
 	budget     int
 	rows       []byte
-	// buffer, if set, holds rows, and goes back to pageBuffers when the call has been answered.
+	// buffer, if set, holds rows, and goes back to pageBuffers when the call is done with the page.
 	buffer *[]byte
 	// usedAfter is the last trip after which the call used the page.
 	usedAfter int
+	// visited is the offset of the last row that a scan has visited.
+	visited int
 	// next, if set, is a page of the one key past the limit, without its large value.
 	next *page
 }
@@ -201,15 +204,26 @@ func (f *fetch) readRows(r *disk.Reader) error {
 	return nil
 }
 
-// readPages reads the first wanted page, and as many others as would fill a reply.
+// from returns the page's rows, leaving out some that come before name.
+func (p *page) from(name []byte) []byte {
+	if d := wire.NewDecoder(p.rows[p.visited:]); bytes.Compare(d.Bytes(), name) <= 0 {
+		return p.rows[p.visited:]
+	}
+	return p.rows
+}
+
+// readPages reads the first wanted page, and others up to guessedPages.
 func (f *fetch) readPages(r *disk.Reader) error {
-	first := f.pagesRead
-	for before := f.size; f.pagesRead < len(f.pages) && f.size-before < wire.MaxMessage; f.pagesRead++ {
+	first, size := f.pagesRead, 0
+	for _, p := range f.pages[:first] {
+		size += len(p.rows)
+	}
+	for ; f.pagesRead < len(f.pages) && (f.pagesRead == first || size < guessedPages); f.pagesRead++ {
 		p := f.pages[f.pagesRead]
 		if err := p.read(f.db.disk, r, f.partition); err != nil {
 			return err
 		}
-		f.size += len(p.rows)
+		f.size, size = f.size+len(p.rows), size+len(p.rows)
 	}
 	f.pages = f.pages[:f.pagesRead]
 	for _, p := range f.pages[first:] {
@@ -233,7 +247,7 @@ func (p *page) read(db *disk.DB, r *disk.Reader, partition []byte) error {
 	p.rows = (*buffer)[:0]
 	defer func() {
 		p.notePassed(r)
-		if cap(p.rows) > 2*firstPageSize {
+		if cap(p.rows) > 2*fullPageSize {
 			return
 		}
 		if *buffer = p.rows; len(p.rows) >= cap(p.rows)/2 {
@@ -269,6 +283,12 @@ func (p *page) add(db *disk.DB, key, name, stored []byte) error {
 		}
 		p.rows = v.Append(wire.AppendBytes(p.rows, name))
 	})
+}
+
+func (p *page) release() {
+	if p.buffer != nil {
+		pageBuffers.Put(p.buffer)
+	}
 }
 
 var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}

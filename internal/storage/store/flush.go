@@ -62,7 +62,7 @@ func (s *Shard) flushNow() {
 	if !s.usable() {
 		return
 	}
-	if s.frozen > s.flushed {
+	if s.frozen > s.flushed || !s.mayFreeze() {
 		s.use.flushWanted.Store(s.frozenAt != s.applied.position)
 		return
 	}
@@ -75,6 +75,7 @@ func (s *Shard) freeze() {
 	if s.frozenAt == s.applied.position {
 		return
 	}
+	s.breakHolds((*longCall).defers)
 	g := &generation{s.rows.Freeze(s.applied.version), s.ids.Freeze(), s.applied}
 	s.frozen++
 	s.frozenAt = s.applied.position

@@ -167,7 +167,7 @@ func (r *replica) executeAll(calls []Call, reply func(*Call, []byte)) {
 	for {
 		used := len(calls)
 		if wire.Kind(calls[0].Request[0]) == wire.KindRead {
-			r.Read(calls, reply)
+			used, _ = r.Read(calls, reply)
 		} else {
 			var payload []byte
 			if payload, used = r.Execute(calls, r.clock, reply); payload != nil {

@@ -54,7 +54,10 @@ const (
 var layerPool = sync.Pool{New: func() any { return new(layer) }}
 
 // DropUncommitted forgets all that Execute did and Apply has not seen.
-func (s *Shard) DropUncommitted() { s.overlay = overlay{} }
+func (s *Shard) DropUncommitted() {
+	s.overlay = overlay{}
+	s.breakHolds(func(l *longCall) bool { return !l.read })
+}
 
 // OverlaySize returns the bytes that index the entries which are executed and
 // not applied. With small values it is several times their payloads. The caller
@@ -193,6 +196,16 @@ func (o *overlay) hiding(partition, name []byte, version wire.Version) ([]byte, 
 		}
 	}
 	return nil, false
+}
+
+// searchWork is the work of looking at every change, as touches and changed do.
+func (o *overlay) searchWork() (work int) {
+	for _, l := range [...]*layer{o.older, o.newer} {
+		if l != nil {
+			work += len(l.changes)
+		}
+	}
+	return work
 }
 
 // touches reports whether a write or a deleted prefix falls into a range.

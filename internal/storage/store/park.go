@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/rows"
 )
@@ -20,9 +21,15 @@ const (
 	keptParking = 128
 )
 
-// Parked returns how many calls wait for the disk, and the bytes that they held
+// Parked returns how many calls wait for the disk or for a long call, and the bytes that they held
 // when they were parked. The caller bounds them, by refusing new calls.
 func (s *Shard) Parked() (calls, bytes int) { return s.parkedCalls, s.parkedBytes }
+
+// ParkedPartitions counts the partitions that have such calls.
+func (s *Shard) ParkedPartitions() int { return len(s.parkedBy) }
+
+// HasParked reports whether a partition has any.
+func (s *Shard) HasParked(partition fair.Key) bool { return s.parkedBy[partition] > 0 }
 
 // validFetch returns what was read for a call, unless memory has since let go of changes that the read may lack.
 func (s *Shard) validFetch(call *Call) *fetch {
@@ -53,8 +60,8 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		v.wantID(r)
 	}
 	for i := range r.ops {
-		if !v.knownToHold(&r.ops[i]) {
-			v.wantOperands(&r.ops[i])
+		if op := &r.ops[i]; !v.holdsWhenApplied(op) {
+			v.wantOperands(op, v.holding && v.progress.Begun(i))
 		}
 	}
 	if p := v.lacking; p != nil && f.pageAt(p.start, p.content) == nil {
@@ -62,18 +69,26 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		f.pages = slices.Insert(f.pages, f.pagesRead, p)
 	}
 
+	s.parking = append(s.parking, s.keep(call, r, f))
+	return nil
+}
+
+// keep counts a call as parked, and returns the copy of it that Warmed is to hand back.
+func (s *Shard) keep(call *Call, r *request, f *fetch) Call {
 	parked := *call
 	if parked.fetch = f; call.fetch == nil {
 		f.request = append(f.request, call.Request...)
 		parked.Request = f.request
 	}
 	f.trips++
-	f.charge = callOverhead + len(call.Request) + f.size
+	f.charge, f.key = callOverhead+len(call.Request)+f.size, fair.KeyOf(r.Partition)
 	s.parkedCalls++
 	s.parkedBytes += f.charge
-	s.pins[f.base]++
-	s.parking = append(s.parking, parked)
-	return nil
+	s.parkedBy[f.key]++
+	if f.db != nil {
+		s.pins[f.base]++
+	}
+	return parked
 }
 
 // readAgain asks for the bytes of a row that was read without them. It must come before any other wish.
@@ -96,11 +111,13 @@ func (v *view) wantID(r *request) {
 	}
 }
 
-func (v *view) wantOperands(op *wire.Op) {
+func (v *view) wantOperands(op *wire.Op, begun bool) {
 	switch op.Code {
 	case wire.OpPut, wire.OpSetCounter, wire.OpDelete, wire.OpDeletePrefix:
 	case wire.OpScan, wire.OpRangeIs:
-		v.wantPage(op)
+		if !begun {
+			v.wantPage(op)
+		}
 	case wire.OpMove:
 		v.want(rows.Data, op.Key, true)
 		v.want(rows.Data, op.Value, false)
@@ -116,7 +133,7 @@ func (v *view) wantPage(op *wire.Op) {
 	if f.frugal || !wire.Before(start, end) || f.pageAt(start, content) != nil {
 		return
 	}
-	p := &page{start: f.keep(start), end: f.keep(end), content: content, budget: firstPageSize}
+	p := &page{start: f.keep(start), end: f.keep(end), content: content, budget: fullPageSize}
 	if content {
 		p.limit = op.N
 	}
@@ -181,7 +198,7 @@ func (s *Shard) handBack(calls []Call, fetched bool) {
 }
 
 // Warmed returns the parked calls that are ready to be passed to Execute or
-// Read again, once, or to be dropped. After the next Poll they may have to be parked anew.
+// Read again, once, or to Forget. After the next Poll they may have to be parked anew.
 func (s *Shard) Warmed() []Call {
 	s.warmed.Lock()
 	calls := slices.Concat(s.warmed.groups...)
@@ -192,6 +209,9 @@ func (s *Shard) Warmed() []Call {
 		f := calls[i].fetch
 		s.parkedCalls--
 		s.parkedBytes -= f.charge
+		if s.parkedBy[f.key]--; s.parkedBy[f.key] == 0 {
+			delete(s.parkedBy, f.key)
+		}
 		if f.db != s.db.Load() {
 			continue
 		}

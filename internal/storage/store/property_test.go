@@ -26,9 +26,7 @@ func TestAgainstModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			e := newEnv(t, vfs.NewMem(), MinMemory)
-			c := &chainTest{t: t, w: newWorkload(uint64(seed)), clock: startClock, known: map[string]remembered{}, states: []model{{}}}
-			pair := openReplicas(t, e, "a", "b")
-			c.head, c.follower = pair[0], pair[1]
+			c := newChainTest(t, e, seed)
 			for range 2500 {
 				c.step()
 			}
@@ -52,7 +50,22 @@ type chainTest struct {
 	// held has warmed calls that the test is slow to run again.
 	held map[*replica][]Call
 
-	parked, replayed, tooOld int
+	// began has the state in which each long read began to hold its partition.
+	began map[*wire.Request]cluster.Seq
+
+	parked, replayed, tooOld, deferred int
+}
+
+// newChainTest makes nearly every scan a long call, for every other seed.
+func newChainTest(t *testing.T, e *Env, seed int) *chainTest {
+	if seed%2 == 1 {
+		e.slice = (seed%16 + 1) * rowWork
+	}
+	pair := openReplicas(t, e, "a", "b")
+	return &chainTest{
+		t: t, w: newWorkload(uint64(seed)), head: pair[0], follower: pair[1], clock: startClock,
+		known: map[string]remembered{}, states: []model{{}}, began: map[*wire.Request]cluster.Seq{},
+	}
 }
 
 func (c *chainTest) step() {
@@ -78,11 +91,13 @@ func (c *chainTest) step() {
 	case n < 975:
 		r.Flush()
 	case n < 985:
+		c.finishLongCalls()
 		r.flush()
 	case n < 990:
 		c.follower.reopen()
 		delete(c.held, c.follower)
 	case n < 993:
+		c.finishLongCalls()
 		c.follower.install(bytes.NewReader(c.head.snapshot()))
 	case n < 995:
 		c.compare()
@@ -97,7 +112,15 @@ func (c *chainTest) advance(r *replica, seq int) {
 	for int(r.Applied().Seq) < seq {
 		e := c.log[r.Applied().Seq]
 		// Parked calls hold generations in memory until they are collected.
-		r.until(func() bool { c.collect(r); return r.Apply(e) })
+		r.until(func() bool {
+			if c.collect(r); r.Apply(e) {
+				return true
+			}
+			c.finishLongCalls()
+			r.wake()
+			return false
+		})
+		c.deferred += r.holds.deferred
 	}
 }
 
@@ -110,12 +133,25 @@ func (c *chainTest) collect(r *replica) {
 
 func (c *chainTest) resume(r *replica) {
 	r.Poll()
-	if calls, _ := r.Parked(); calls > 0 && c.w.oneIn(2) {
+	if calls, _ := r.Parked(); calls > len(r.holds.waiting) && c.w.oneIn(2) {
 		r.until(func() bool { c.collect(r); left, _ := r.Parked(); return left < calls })
 	}
-	if c.w.oneIn(4) {
-		return
+	if !c.w.oneIn(4) {
+		c.runHeld(r)
 	}
+}
+
+// finishLongCalls is for what would wait for them.
+func (c *chainTest) finishLongCalls() {
+	for _, r := range []*replica{c.head, c.follower} {
+		for len(r.holds.byPartition) > 0 {
+			r.until(func() bool { c.collect(r); return len(c.held[r]) > 0 })
+			c.runHeld(r)
+		}
+	}
+}
+
+func (c *chainTest) runHeld(r *replica) {
 	calls := c.held[r]
 	delete(c.held, r)
 	for _, call := range calls {
@@ -124,18 +160,31 @@ func (c *chainTest) resume(r *replica) {
 			c.read(r, []Call{call})
 		} else if r == c.head {
 			c.execute([]Call{call})
+		} else {
+			r.Forget(&call)
 		}
 	}
 }
 
 func (c *chainTest) read(r *replica, calls []Call) {
-	r.Read(calls, func(call *Call, reply []byte) {
-		request := call.Origin.(*wire.Request)
-		if want := c.states[r.Applied().Seq].read(request); !bytes.Equal(reply, want) {
-			c.t.Fatalf("read %q at %v:\n got %.300q\nwant %.300q", request.Ops, r.Applied(), reply, want)
+	for len(calls) > 0 {
+		for _, call := range calls {
+			if !call.long.holding() {
+				c.began[call.Origin.(*wire.Request)] = r.Applied().Seq
+			}
 		}
-	})
-	scribble(calls)
+		used, _ := r.Read(calls, func(call *Call, reply []byte) {
+			request, at := call.Origin.(*wire.Request), r.Applied().Seq
+			if call.long.holding() {
+				at = c.began[request]
+			}
+			if want := c.states[at].read(request); !bytes.Equal(reply, want) {
+				c.t.Fatalf("read %q at %v:\n got %.300q\nwant %.300q", request.Ops, at, reply, want)
+			}
+		})
+		scribble(calls[:used])
+		calls = calls[used:]
+	}
 }
 
 // scribble proves that the store kept no pointer into the requests.
@@ -230,6 +279,7 @@ func (c *chainTest) compare() {
 }
 
 func (c *chainTest) finish() {
+	c.finishLongCalls()
 	c.compare()
 	for _, r := range []*replica{c.head, c.follower} {
 		if r.Damaged() {
@@ -244,7 +294,7 @@ func (c *chainTest) finish() {
 			}
 		}
 	}
-	if c.parked == 0 || c.replayed == 0 || c.tooOld == 0 {
-		c.t.Fatalf("the run missed a path: %d parked, %d replayed, %d too old", c.parked, c.replayed, c.tooOld)
+	if c.parked == 0 || c.replayed == 0 || c.tooOld == 0 || c.deferred == 0 && c.head.env.slice != sliceWork {
+		c.t.Fatalf("the run missed a path: %d parked, %d replayed, %d too old, %d deferred", c.parked, c.replayed, c.tooOld, c.deferred)
 	}
 }

@@ -115,6 +115,9 @@ func (r *replica) scanWork(op wire.Op) (w scanWork) {
 	for r.Read(calls, func(*Call, []byte) {}); r.parkedCalls > 0; r.Read(calls, func(*Call, []byte) {}) {
 		calls = r.awaitWarmed()
 		f := calls[0].fetch
+		if len(f.pages) == 0 {
+			continue
+		}
 		last := f.pages[len(f.pages)-1]
 		w.fetched += int64(len(last.rows))
 		var v wire.Value
@@ -199,9 +202,7 @@ func TestScansOfLongRunsAgainstModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := &chainTest{t: t, w: newWorkload(uint64(seed)), clock: startClock, known: map[string]remembered{}, states: []model{{}}}
-			pair := openReplicas(t, newEnv(t, vfs.NewMem(), 8<<20), "a", "b")
-			c.head, c.follower = pair[0], pair[1]
+			c := newChainTest(t, newEnv(t, vfs.NewMem(), 8<<20), seed)
 			w := c.w
 			key := func(n int) []byte { return fmt.Appendf(nil, "%04d", n) }
 			for range 1500 {

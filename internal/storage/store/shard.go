@@ -15,6 +15,7 @@
 //   - What a parked call read is at least as new as the last flush before it was
 //     parked. Every later generation stays in memory until the call is handed
 //     back, so memory and that read together give the exact state.
+//   - No call keeps the owner for much more than a slice of work (see long.go).
 package store
 
 import (
@@ -23,6 +24,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
 )
@@ -42,6 +44,9 @@ type Shard struct {
 	shortage Shortage
 
 	parkedCalls, parkedBytes int
+	// parkedBy counts the parked calls of each partition.
+	parkedBy map[fair.Key]int
+	holds    holds
 	// parking has the calls of the current batch that wait to be handed to the pool.
 	parking []Call
 	warmed  struct {
@@ -77,7 +82,7 @@ type tables struct {
 // own. A corrupt database gives a shard that is Damaged, not an error. wake must
 // not block; it is called from any goroutine when Poll and Warmed have work.
 func (e *Env) Open(dir string, id cluster.ShardID, wake func()) (*Shard, error) {
-	s := &Shard{env: e, id: id, dir: dir, wake: wake}
+	s := &Shard{env: e, id: id, dir: dir, wake: wake, parkedBy: map[fair.Key]int{}}
 	number, err := e.tidy(dir)
 	if err != nil {
 		return nil, err
@@ -118,6 +123,7 @@ func (s *Shard) detach() error {
 // freeCache comes before the wait for a database to close, which may last as long as a stall.
 // The shard evicts nothing meanwhile, and the others would go on waiting for it to give way first.
 func (s *Shard) freeCache() {
+	s.dropHolds()
 	if s.rows != nil {
 		s.rows.FreeCache()
 		s.ids.FreeCache()
@@ -126,6 +132,7 @@ func (s *Shard) freeCache() {
 }
 
 func (s *Shard) freeTables() {
+	s.dropHolds()
 	if s.rows != nil {
 		s.rows.Free()
 		s.ids.Free()
@@ -167,7 +174,9 @@ func (s *Shard) Poll() {
 	var waiters []chan struct{}
 	d.mu.Lock()
 	s.flushed, s.durable = d.flushed, d.durable
-	waiters, d.flushWaiters = d.flushWaiters, nil
+	if len(d.flushWaiters) > 0 && s.mayFreeze() {
+		waiters, d.flushWaiters = d.flushWaiters, nil
+	}
 	d.mu.Unlock()
 
 	for ; s.releasable(); s.released++ {

@@ -15,9 +15,6 @@ func (v *view) makeRoom() error {
 	case v.outdated:
 		v.shard.flushNow()
 		return errBusy
-	case v.summed > 0, v.unsettled:
-		v.shard.digests.gaveWay(v.user.scan)
-		return errBusy
 	}
 	return errTooMuch
 }
@@ -41,6 +38,7 @@ func (f *fetch) dropPages(needless func(*page) bool) {
 	for _, p := range f.pages {
 		if needless(p) {
 			f.size -= len(p.rows)
+			p.release()
 		} else {
 			kept = append(kept, p)
 		}

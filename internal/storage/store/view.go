@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
 )
 
 var errCold = errors.New("the call needs the disk")
@@ -24,12 +25,17 @@ type view struct {
 	lackingValue *fetchedRow
 	// outdated says that Scan met rows or values which the next flush takes off the disk.
 	outdated bool
-	// unsettled says that a range which held was not remembered, because of the overlay.
-	unsettled bool
-	user      user
-	// summed counts the keys of the ranges that the call has added to the digests.
-	summed int
+	// operations counts the call's guards and operations.
+	operations int
+	// work is what this run has done in ranges (see sliceWork).
+	work     int
+	progress txn.Progress
+	// holding says that the call holds its partition.
+	holding bool
 }
+
+// Progress implements txn.Resumer.
+func (v *view) Progress() *txn.Progress { return &v.progress }
 
 // Get implements txn.State.
 func (v *view) Get(name []byte, content bool, value *wire.Value) error {
@@ -105,6 +111,7 @@ func (v *view) Scan(start, end []byte, contents int64, visit func([]byte, *wire.
 	var uncommitted [][]byte
 	if v.uncommitted {
 		uncommitted = v.shard.overlay.changed(v.partition.Name, start, end)
+		v.work += v.shard.overlay.searchWork()
 	}
 	for {
 		name := applied.Peek()
@@ -124,18 +131,27 @@ func (v *view) Scan(start, end []byte, contents int64, visit func([]byte, *wire.
 			if err := v.Get(name, stored.content, value); err != nil {
 				return err
 			}
+			v.work += workOf(value)
 			if applied.Skip(name); len(uncommitted) > 0 && bytes.Equal(uncommitted[0], name) {
 				uncommitted = uncommitted[1:]
 			}
 		}
+		onDisk := bytes.Equal(name, stored.name)
 		if value.Kind != wire.Missing {
 			if !visit(name, value) {
 				return nil
 			}
+			if onDisk {
+				stored.page.visited = stored.offset
+			}
+			// Only a visit is progress, so only here may the run end.
+			if v.work >= v.shard.env.slice {
+				return errPaused
+			}
 			contents--
 			stored.content = contents > 0
 		}
-		if bytes.Equal(name, stored.name) {
+		if onDisk {
 			v.outdated = v.outdated || value.Kind == wire.Missing
 			if err := stored.next(); err != nil {
 				return err

@@ -21,16 +21,11 @@ func (s *Sum) Add(item []byte) {
 // Digest returns the sum's bytes.
 func (s *Sum) Digest() wire.Digest { return xxh3.Uint128{Hi: s.hi, Lo: s.lo}.Bytes() }
 
-type rangeSum struct {
-	Sum
-	keys int
-	item []byte
-}
-
-func (s *rangeSum) addKey(key []byte, version wire.Version) {
-	s.item = binary.BigEndian.AppendUint64(append(s.item[:0], key...), uint64(version))
-	s.Add(s.item)
-	s.keys++
+func (e *Executor) addKey(w *walk, key []byte, version wire.Version) {
+	e.item = binary.BigEndian.AppendUint64(append(e.item[:0], key...), uint64(version))
+	w.sum.Add(e.item)
+	w.keys++
+	w.size += len(key)
 }
 
 // RangeMemory is a State that can spare the executor from summing a range again.
@@ -41,54 +36,65 @@ type RangeMemory interface {
 	Remember(condition *wire.Op, keys int)
 }
 
-// checkRange compares a range with its digest.
-func (e *Executor) checkRange(op *wire.Op) (wire.Reason, error) {
+// checkRange compares a range with its digest, unless an earlier run has.
+func (e *Executor) checkRange(op *wire.Op, index int) (wire.Reason, error) {
+	p := e.progress()
+	if index < p.op {
+		return wire.ReasonNone, nil
+	}
+	p.op = index
 	memory, remembers := e.state.(RangeMemory)
 	// After a change of its own, the transaction no longer sees the state alone.
 	remembers = remembers && len(e.result.Writes)+len(e.result.Prefixes) == 0
-	if remembers {
+	if remembers && !p.Begun(index) {
 		holds, err := memory.Recall(op)
-		if holds || err != nil {
+		if err != nil {
 			return wire.ReasonNone, err
 		}
+		if holds {
+			p.done(index)
+			return wire.ReasonNone, nil
+		}
 	}
-	sum, whole, err := e.sumRange(op)
-	if err != nil || !whole || sum.Digest() != op.Digest {
+	whole, err := e.sumRange(op, &p.walk)
+	if err != nil || !whole || p.walk.sum.Digest() != op.Digest {
 		return wire.ReasonRangeChanged, err
 	}
 	if remembers {
-		memory.Remember(op, sum.keys)
+		memory.Remember(op, p.walk.keys)
 	}
+	p.done(index)
 	return wire.ReasonNone, nil
 }
 
 // sumRange stops short in a range whose keys would not fit in a reply. A digest comes from one
 // page of a scan, so such a range has changed, and the work is bounded however large it has grown.
-func (e *Executor) sumRange(op *wire.Op) (sum rangeSum, whole bool, _ error) {
-	size, start := 0, op.Key
+func (e *Executor) sumRange(op *wire.Op, w *walk) (whole bool, _ error) {
 	for more := true; more; {
 		more = false
-		err := e.state.Scan(start, op.Value, 0, func(key []byte, v *wire.Value) bool {
+		var last []byte
+		err := e.state.Scan(w.start(op), op.Value, 0, func(key []byte, v *wire.Value) bool {
 			if prefix, deleted := e.deletedPrefix(key); deleted {
-				start = wire.PrefixEnd(prefix)
-				more = start != nil
+				w.next = wire.PrefixEnd(prefix)
+				more = w.next != nil
 				return false
 			}
-			if e.find(key) < 0 {
-				sum.addKey(key, v.Version)
-				size += len(key)
+			if last = key; e.find(key) < 0 {
+				e.addKey(w, key, v.Version)
 			}
-			return size <= wire.MaxMessage
+			return w.size <= wire.MaxMessage
 		})
 		if err != nil {
-			return sum, false, err
+			w.passed(last)
+			return false, err
 		}
 	}
+	whole = w.size <= wire.MaxMessage
 	for i := range e.result.Writes {
-		w := &e.result.Writes[i]
-		if w.Value.Kind != wire.Missing && bytes.Compare(w.Key, op.Key) >= 0 && wire.Before(w.Key, op.Value) {
-			sum.addKey(w.Key, w.Value.Version)
+		own := &e.result.Writes[i]
+		if own.Value.Kind != wire.Missing && bytes.Compare(own.Key, op.Key) >= 0 && wire.Before(own.Key, op.Value) {
+			e.addKey(w, own.Key, own.Value.Version)
 		}
 	}
-	return sum, size <= wire.MaxMessage, nil
+	return whole, nil
 }

@@ -17,38 +17,48 @@ const (
 // Read checks the guards, runs the queries and appends the reply to b, which
 // must be empty. version is the newest commit in the state. Scans share the
 // room that the gets leave. One stops early when its next key does not fit, and those after it do not start.
+//
+// After an error, the Progress keeps the bytes that are returned.
 func (e *Executor) Read(b []byte, state State, guards, queries []wire.Op, version wire.Version) ([]byte, error) {
-	e.begin(state, version)
-	ok, err := e.run(guards, wire.Conflict)
-	if b = e.result.Outcome.Append(b); !ok {
-		return b, err
+	e.state = state
+	p := e.progress()
+	if !p.begun {
+		p.begun, p.version = true, version
 	}
-	room, measured := 0, false
-	for i := range queries {
-		op := &queries[i]
-		if op.Code == wire.OpGet {
-			if err := state.Get(op.Key, true, &e.value); err != nil {
-				return b, err
-			}
-			if b = e.value.Append(b); len(b) > wire.MaxMessage {
-				return b, ErrReplyTooLarge
-			}
-			continue
-		}
-		if !measured {
-			if room, err = e.roomForScans(queries[i:], wire.MaxMessage-len(b)); err != nil {
-				return b, err
-			}
-			measured = true
-		}
-		if b, room, err = appendPage(b, state, op, room); err != nil {
+	if e.begin(state, p.version); p.reply == nil {
+		ok, err := e.run(guards, 0, wire.Conflict)
+		if b = e.result.Outcome.Append(b); !ok {
 			return b, err
 		}
+		p.reply, p.op = b, len(guards)
 	}
-	if len(b) > wire.MaxMessage {
-		return b, ErrReplyTooLarge
+	for p.op < len(guards)+len(queries) {
+		if err := e.query(p, queries[p.op-len(guards):]); err != nil {
+			return p.reply, err
+		}
+		if p.done(p.op); len(p.reply) > wire.MaxMessage {
+			return p.reply, ErrReplyTooLarge
+		}
 	}
-	return b, nil
+	return p.reply, nil
+}
+
+// query appends the result of the first of the queries to the reply.
+func (e *Executor) query(p *Progress, queries []wire.Op) (err error) {
+	op := &queries[0]
+	if op.Code == wire.OpGet {
+		if err = e.state.Get(op.Key, true, &e.value); err == nil {
+			p.reply = e.value.Append(p.reply)
+		}
+		return err
+	}
+	if !p.measured {
+		if p.room, err = e.roomForScans(queries, wire.MaxMessage-len(p.reply)); err != nil {
+			return err
+		}
+		p.measured = true
+	}
+	return e.appendPage(p, op)
 }
 
 // roomForScans returns how much of room is left for the keys and values of scans.
@@ -69,45 +79,50 @@ func (e *Executor) roomForScans(queries []wire.Op, room int) (int, error) {
 // leastKey comes before every other key.
 var leastKey = []byte{0}
 
-// appendPage appends the result of a scan, and returns the room that is left.
-func appendPage(b []byte, state State, op *wire.Op, room int) ([]byte, int, error) {
+// appendPage appends the result of a scan, and takes its size from the room.
+func (e *Executor) appendPage(p *Progress, op *wire.Op) error {
 	var (
-		sum   rangeSum
-		end   wire.PageEnd
-		last  []byte
-		count int64
+		end  wire.PageEnd
+		last []byte
 	)
+	w := &p.walk
 	// A look at the first key of each further range could take far more from the disk than the reply holds.
-	if room <= 0 {
+	if p.room <= 0 && w.keys == 0 {
 		if end.Next = op.Key; len(op.Key) == 0 {
 			end.Next = leastKey
 		}
 		if !wire.Before(end.Next, op.Value) {
 			end.Next = nil
 		}
-		end.Digest = sum.Digest()
-		return end.Append(b), room, nil
+		end.Digest = w.sum.Digest()
+		p.reply = end.Append(p.reply)
+		return nil
 	}
-	err := state.Scan(op.Key, op.Value, cmp.Or(op.N, math.MaxInt64), func(key []byte, v *wire.Value) bool {
-		enough := count == op.N && op.N > 0
-		if enough || 2+len(key)+valueOverhead+len(v.Bytes) > room {
+	err := e.state.Scan(w.start(op), op.Value, cmp.Or(op.N, math.MaxInt64)-int64(w.keys), func(key []byte, v *wire.Value) bool {
+		enough := int64(w.keys) == op.N && op.N > 0
+		if enough || 2+len(key)+valueOverhead+len(v.Bytes) > p.room {
 			if !enough {
-				room = 0
+				p.room = 0
 			}
 			// Ending just after the last key keeps what the digest covers small.
-			if end.Next = key; count > 0 {
-				end.Next = append(last[:len(last):len(last)], 0)
+			if w.passed(last); w.keys > 0 {
+				key = w.next
 			}
+			end.Next = key
 			return false
 		}
-		before := len(b)
-		b = v.Append(wire.AppendBytes(b, key))
-		room -= len(b) - before
-		sum.addKey(key, v.Version)
+		before := len(p.reply)
+		p.reply = v.Append(wire.AppendBytes(p.reply, key))
+		p.room -= len(p.reply) - before
+		e.addKey(w, key, v.Version)
 		last = key
-		count++
 		return true
 	})
-	end.Digest = sum.Digest()
-	return end.Append(b), room, err
+	if err != nil {
+		w.passed(last)
+		return err
+	}
+	end.Digest = w.sum.Digest()
+	p.reply = end.Append(p.reply)
+	return nil
 }

@@ -57,6 +57,8 @@ type Executor struct {
 	// written indexes result.Writes once it is too long to search.
 	written map[string]int
 	value   wire.Value
+	// item is scratch for sums.
+	item []byte
 }
 
 const longWriteList = 16
@@ -65,10 +67,10 @@ const longWriteList = 16
 // they apply, version is the commit's version.
 func (e *Executor) Commit(state State, guards, ops []wire.Op, version wire.Version) (*Result, error) {
 	e.begin(state, version)
-	if ok, err := e.run(guards, wire.Conflict); !ok {
+	if ok, err := e.run(guards, 0, wire.Conflict); !ok {
 		return &e.result, err
 	}
-	if ok, err := e.run(ops, wire.Refused); !ok {
+	if ok, err := e.run(ops, len(guards), wire.Refused); !ok {
 		return &e.result, err
 	}
 	size := 0
@@ -89,9 +91,10 @@ func (e *Executor) begin(state State, version wire.Version) {
 }
 
 // run reports whether every operation succeeded. If one fails, the outcome gets the status failure.
-func (e *Executor) run(ops []wire.Op, failure wire.Status) (bool, error) {
+// first is the index of ops[0] among the call's guards and operations.
+func (e *Executor) run(ops []wire.Op, first int, failure wire.Status) (bool, error) {
 	for i := range ops {
-		reason, err := e.step(&ops[i])
+		reason, err := e.step(&ops[i], first+i)
 		if err != nil {
 			return false, err
 		}
@@ -104,7 +107,7 @@ func (e *Executor) run(ops []wire.Op, failure wire.Status) (bool, error) {
 	return true, nil
 }
 
-func (e *Executor) step(op *wire.Op) (wire.Reason, error) {
+func (e *Executor) step(op *wire.Op, index int) (wire.Reason, error) {
 	switch op.Code {
 	case wire.OpPut:
 		e.write(op.Key, wire.Bytes).Bytes = op.Value
@@ -117,7 +120,7 @@ func (e *Executor) step(op *wire.Op) (wire.Reason, error) {
 	case wire.OpMove:
 		return e.move(op.Key, op.Value)
 	case wire.OpRangeIs:
-		return e.checkRange(op)
+		return e.checkRange(op, index)
 	default:
 		v, err := e.get(op.Key, op.Code == wire.OpValueIs)
 		if err != nil {

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/buffer"
+	"example.com/catena/internal/base/fair"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+const (
+	// A backlog of one share refuses further calls of the partitions that have the most in
+	// it. One of backlogShares takes no more calls of any, and they stay in their queue.
+	backlogShares = 2
+	// backloggedCall is about what a call takes there beside its request.
+	backloggedCall = 96
+	// sortedBatches is how many batches a step moves from a queue to the backlog. That is
+	// far less work than running one, so the queue stays short however long the backlog is.
+	sortedBatches = 8
+	// No more calls start while maxParked wait in the store, or a share of bytes. But if they are of
+	// fewer than fewPartitions, a partition that has none there need not wait for them.
+	maxParked     = 4096
+	fewPartitions = 8
+)
+
+// lineup has the writes, or the confirmed reads, that are ready for the store. While the replica
+// keeps up, they run as they came. What a step leaves goes to a backlog in which partitions
+// alternate, and so do all later calls until that is empty (journal/fair-shares.md).
+type lineup struct {
+	// arrived are in the order in which they came, and buffers are those that they point into.
+	arrived []store.Call
+	buffers buffer.Holds
+
+	// The backlog has two parts, since calls that have been parked go on even when no other may start.
+	fresh, resumed fair.Queue[backlogged]
+	// batch is what next has taken from the backlog, and taken has the same calls as items.
+	batch []store.Call
+	taken []fair.Item[backlogged]
+}
+
+type backlogged struct {
+	call  store.Call
+	since time.Duration
+}
+
+func (l *lineup) backlog() (calls int) { return l.fresh.Len() + l.resumed.Len() }
+
+// intake returns how many bytes of frames the replica may take for l in this step.
+func (r *replica) intake(l *lineup) int {
+	switch {
+	case l.backlog() == 0:
+		return r.set.batch()
+	case l.fresh.Size() < backlogShares*r.set.share():
+		return sortedBatches * r.set.batch()
+	}
+	return 0
+}
+
+// has reports whether l has a call that is wanted.
+func (l *lineup) has(wanted func(store.Call) bool) bool {
+	inBacklog := func(b *backlogged) bool { return wanted(b.call) }
+	return slices.ContainsFunc(l.arrived, wanted) || l.fresh.Has(inBacklog) || l.resumed.Has(inBacklog)
+}
+
+func (r *replica) storeIsCrowded() bool {
+	calls, bytes := r.store.Parked()
+	return calls >= maxParked || bytes >= r.set.share()
+}
+
+// next returns calls to run, from the backlog at most so many. The caller then tells ran how many it used.
+func (r *replica) next(l *lineup, most int) []store.Call {
+	crowded := r.storeIsCrowded()
+	if l.backlog() == 0 && !crowded {
+		return l.arrived
+	}
+	r.postpone(l)
+	var allowed func(fair.Key) bool
+	if crowded {
+		allowed = func(partition fair.Key) bool { return !r.store.HasParked(partition) }
+	}
+	room, freshLeft := r.set.batch(), !crowded || r.store.ParkedPartitions() < fewPartitions
+	take := func(q *fair.Queue[backlogged], allowed func(fair.Key) bool) bool {
+		item, ok := q.Pop(allowed)
+		switch {
+		case !ok:
+		case item.Value.call.Deadline < r.now:
+			r.dismiss(&item.Value.call, tooLate)
+		default:
+			l.batch, l.taken, room = append(l.batch, item.Value.call), append(l.taken, item), room-item.Size
+		}
+		return ok
+	}
+	for room > 0 && len(l.batch) < most && (freshLeft || l.resumed.Len() > 0) {
+		freshLeft = freshLeft && take(&l.fresh, allowed)
+		take(&l.resumed, nil)
+	}
+	return l.batch
+}
+
+// ran is told how many of the calls from next were used.
+func (r *replica) ran(l *lineup, used int) {
+	if len(l.taken) == 0 {
+		l.arrived = slices.Delete(l.arrived, 0, used)
+		return
+	}
+	for _, item := range slices.Backward(l.taken[used:]) {
+		l.partFor(&item.Value.call).Return(item)
+	}
+	clear(l.batch)
+	clear(l.taken)
+	l.batch, l.taken = l.batch[:0], l.taken[:0]
+	r.more = r.more || l.backlog() > 0
+}
+
+func (l *lineup) partFor(call *store.Call) *fair.Queue[backlogged] {
+	if call.Resumed() {
+		return &l.resumed
+	}
+	return &l.fresh
+}
+
+// postpone moves the calls that have arrived to the backlog. One with any room takes them all, so none is too large.
+func (r *replica) postpone(l *lineup) {
+	full := l.fresh.Size() >= r.set.share()
+	for i := range l.arrived {
+		call := &l.arrived[i]
+		key := fair.KeyOf(wire.PartitionOf(call.Request))
+		switch oldest := l.fresh.Oldest(key); {
+		case call.Resumed():
+		case oldest != nil && (full && l.fresh.HasItsShare(key) || r.now-oldest.Value.since > maxQueueDelay):
+			r.dismiss(call, overloaded)
+			continue
+		case len(call.Request) < wire.BulkRequest:
+			call.Request = bytes.Clone(call.Request)
+		default:
+			// A buffer that is not released is not reused.
+			l.buffers = nil
+		}
+		l.partFor(call).Push(fair.Item[backlogged]{Key: key, Size: backloggedCall + len(call.Request), Value: backlogged{*call, r.now}})
+	}
+	clear(l.arrived)
+	l.arrived = l.arrived[:0]
+	l.buffers.Release()
+}
+
+// dismiss ends a call that has had no effect.
+func (r *replica) dismiss(call *store.Call, reply []byte) {
+	r.immediate.add(call, reply)
+	r.set.turnedAway.count(reply, 1)
+	// Without a store, the holds of its calls have ended with it.
+	if r.store != nil {
+		r.store.Forget(call)
+	}
+}
+
+// dismissOlder refuses the calls that have been in the backlog since before t, and have not begun.
+func (r *replica) dismissOlder(l *lineup, t time.Duration) {
+	l.fresh.PopWhile(func(item *fair.Item[backlogged]) bool {
+		if item.Value.since >= t {
+			return false
+		}
+		r.dismiss(&item.Value.call, overloaded)
+		return true
+	})
+}
+
+// dismissAll empties l.
+func (r *replica) dismissAll(l *lineup, reply []byte) {
+	for _, q := range [...]*fair.Queue[backlogged]{&l.fresh, &l.resumed} {
+		for q.Len() > 0 {
+			item, _ := q.Pop(nil)
+			r.dismiss(&item.Value.call, reply)
+		}
+	}
+	for i := range l.arrived {
+		r.dismiss(&l.arrived[i], reply)
+	}
+	clear(l.arrived)
+	l.arrived = l.arrived[:0]
+	l.buffers.Release()
+}

@@ -1,0 +1,219 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/txn"
+)
+
+// A scan or a range condition can take a second, and the shard has one owner. So a call that
+// has done a slice of work is long: it is parked, and goes on from the same key in its next run.
+// Between its runs it holds its partition, which keeps the keys in its span as they were:
+//
+//   - For a write, the head executes no other write that would change them.
+//   - For a read, Apply defers the first transaction that changes them, and all later ones of
+//     the partition. The partition's other calls then wait, since the tables lack those changes.
+//
+// A partition has one holder, and its other long calls wait. No other partition is affected.
+
+// Work is counted in units of about 10 ns.
+const (
+	// sliceWork is about 2,000 small rows, or half a MiB of values.
+	sliceWork   = 32 << 10
+	rowWork     = 16
+	bytesInWork = 16
+	// maxDeferred is the bytes of deferred transactions at which Apply waits for the reads that defer them.
+	maxDeferred = 1 << 20
+)
+
+func workOf(row *wire.Value) int { return rowWork + len(row.Bytes)/bytesInWork }
+
+var (
+	errPaused = errors.New("the call has done a slice of work")
+	errHeld   = errors.New("a long call holds the partition")
+)
+
+// isPassing reports whether a later run of the call will get further.
+func isPassing(err error) bool {
+	return errors.Is(err, errCold) || errors.Is(err, errPaused) || errors.Is(err, errHeld)
+}
+
+// longCall is what a long call keeps between its runs. It is zero unless the call holds its partition.
+type longCall struct {
+	partition string
+	read      bool
+	span      txn.Span
+	progress  txn.Progress
+	// deferred has encoded transactions, in order.
+	deferred []byte
+}
+
+func (l *longCall) holding() bool { return l != nil && l.partition != "" }
+
+func (l *longCall) defers() bool { return len(l.deferred) > 0 }
+
+// holds is a shard's long calls.
+type holds struct {
+	byPartition map[string]*longCall
+	// waiting are parked until any hold ends.
+	waiting []Call
+	// deferred is the bytes that all holders defer.
+	deferred int
+	// draining says that a flush or an entry waits until that is zero. No hold begins meanwhile.
+	draining bool
+}
+
+func (s *Shard) holder(partition []byte) *longCall {
+	if len(s.holds.byPartition) == 0 {
+		return nil
+	}
+	return s.holds.byPartition[string(partition)]
+}
+
+// resume gives a holder's view its progress. Another call gets errHeld if it must not run now.
+func (s *Shard) resume(call *Call, v *view) error {
+	switch holder := s.holder(v.partition.Name); {
+	case call.long.holding():
+		v.holding, v.progress = true, call.long.progress
+	case call.long != nil && (holder != nil || s.holds.draining), holder != nil && holder.defers():
+		return errHeld
+	}
+	return nil
+}
+
+// heldForAnother reports whether a commit's effects would change what a long write has seen.
+func (s *Shard) heldForAnother(v *view, result *txn.Result) bool {
+	holder := s.holder(v.partition.Name)
+	return holder != nil && !v.holding && !holder.read && holder.span.ChangedBy(result)
+}
+
+// setAside parks a call whose run has ended with a passing error.
+func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
+	v, cold := &w.view, errors.Is(why, errCold)
+	if !v.holding && v.work >= v.shard.env.slice && !errors.Is(why, errHeld) {
+		call.long = new(longCall)
+		if s.holder(r.Partition) == nil && !s.holds.draining {
+			s.beginHold(call.long, r)
+			v.holding = true
+		} else {
+			why = errHeld
+		}
+	}
+	if errors.Is(why, errHeld) {
+		// It keeps nothing that it has read, and so no generation in memory.
+		s.holds.waiting = append(s.holds.waiting, s.keep(call, r, newFetch(nil, 0)))
+		return nil
+	}
+	if v.holding {
+		// The progress has the reply so far.
+		call.long.progress, w.reply = v.progress, nil
+		v.dropPassedPages(r.ops)
+	}
+	if cold {
+		return s.park(call, r, v)
+	}
+	if v.fetch == nil {
+		v.fetch = newFetch(s.db.Load(), s.flushed)
+	}
+	s.handBack([]Call{s.keep(call, r, v.fetch)}, true)
+	return nil
+}
+
+// dropPassedPages frees the pages that the run has used, and that the next will not begin in.
+func (v *view) dropPassedPages(ops []wire.Op) {
+	if f, rest := v.fetch, v.progress.Rest(ops); f != nil {
+		f.dropPages(func(p *page) bool { return p.usedAfter == f.trips && !rest.Overlaps(p.start, p.end) })
+	}
+}
+
+func (s *Shard) beginHold(l *longCall, r *request) {
+	read := r.Kind == wire.KindRead
+	*l = longCall{partition: string(r.Partition), read: read, span: txn.SpanOf(r.ops, read).Clone()}
+	if s.holds.byPartition == nil {
+		s.holds.byPartition = map[string]*longCall{}
+	}
+	s.holds.byPartition[l.partition] = l
+}
+
+// endHold applies what the call has deferred. If the call runs again, it starts afresh.
+func (s *Shard) endHold(l *longCall) {
+	if !l.holding() {
+		return
+	}
+	h, deferred := &s.holds, l.deferred
+	delete(h.byPartition, l.partition)
+	*l, h.deferred = longCall{}, h.deferred-len(deferred)
+	if len(deferred) > 0 && s.usable() {
+		s.applyDeferred(deferred)
+	}
+	if h.draining && h.deferred == 0 {
+		h.draining = false
+		s.wake()
+	}
+	if len(h.waiting) > 0 {
+		// The short calls go first, or each would wait for all the long ones.
+		short := slices.DeleteFunc(slices.Clone(h.waiting), func(c Call) bool { return c.long != nil })
+		long := slices.DeleteFunc(h.waiting, func(c Call) bool { return c.long == nil })
+		h.waiting = nil
+		s.handBack(append(short, long...), true)
+	}
+}
+
+// breakHolds ends the holds that stand in the way of something that cannot wait.
+func (s *Shard) breakHolds(inTheWay func(*longCall) bool) {
+	for _, l := range s.holds.byPartition {
+		if inTheWay(l) {
+			s.endHold(l)
+		}
+	}
+}
+
+// dropHolds ends all holds of a shard whose tables are of no further use.
+func (s *Shard) dropHolds() {
+	for _, l := range s.holds.byPartition {
+		s.holds.deferred, l.deferred = s.holds.deferred-len(l.deferred), nil
+		s.endHold(l)
+	}
+}
+
+// mayFreeze reports whether the tables have all that is applied. If not, they soon will, and wake comes then.
+func (s *Shard) mayFreeze() bool {
+	s.holds.draining = s.holds.deferred > 0
+	return !s.holds.draining
+}
+
+// readThatDefers returns the long read for which a transaction must be deferred, or nil. Its first change is its ID.
+func (s *Shard) readThatDefers(transaction []change) *longCall {
+	l := s.holder(transaction[0].key.Partition)
+	if l == nil || !l.read {
+		return nil
+	}
+	inSpan := func(c change) bool {
+		return l.span.Has(c.key.Name) || c.value.Kind == deletedPrefix && l.span.HasUnder(c.key.Name)
+	}
+	if l.defers() || slices.ContainsFunc(transaction[1:], inSpan) {
+		return l
+	}
+	return nil
+}
+
+func (s *Shard) deferFor(l *longCall, transaction []byte) {
+	l.deferred = append(l.deferred, transaction...)
+	s.holds.deferred += len(transaction)
+}
+
+func (s *Shard) applyDeferred(transactions []byte) {
+	w := takeScratch()
+	defer w.release()
+	for d := wire.NewDecoder(transactions); d.More(); {
+		w.changes, w.hashes = w.changes[:0], w.hashes[:0]
+		for d.More() && len(w.changes) < touchAhead {
+			w.changes, _ = decodeTransaction(&d, w.changes)
+		}
+		s.applyChanges(w)
+	}
+	// Evicting is left to Poll, since a reply may still point into the tables.
+	s.wake()
+}

@@ -1,0 +1,153 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+)
+
+const longKeys = 10 * sliceWork / rowWork / wire.MaxOps * wire.MaxOps
+
+// slowly runs calls one run at a time, and keeps their replies by their requests.
+type slowly struct {
+	*replica
+	replies map[*wire.Request][]byte
+}
+
+func newSlowly(t *testing.T) slowly {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 256<<20), "shard")
+	r.fillNumbered(longKeys)
+	return slowly{r, map[*wire.Request][]byte{}}
+}
+
+func (s slowly) run(call Call) {
+	reply := func(c *Call, b []byte) { s.replies[c.Origin.(*wire.Request)] = bytes.Clone(b) }
+	if wire.Kind(call.Request[0]) == wire.KindRead {
+		if _, work := s.Read([]Call{call}, reply); work > sliceWork+rowWork*2 {
+			s.t.Fatalf("one run did %d units of work", work)
+		}
+	} else if payload, _ := s.Execute([]Call{call}, s.clock, reply); payload != nil {
+		s.commitPayload(payload)
+	}
+}
+
+// runUntil runs the parked calls, and counts their runs.
+func (s slowly) runUntil(done func() bool) (runs int) {
+	for !done() {
+		for _, call := range s.awaitWarmed() {
+			s.run(call)
+			runs++
+		}
+	}
+	return runs
+}
+
+func (s slowly) start(request *wire.Request) {
+	s.run(callOf(request))
+	s.runUntil(func() bool { return s.holder(request.Partition) != nil || s.replies[request] != nil })
+}
+
+func (s slowly) finish(request *wire.Request) (o wire.Outcome, runs int) {
+	runs = s.runUntil(func() bool { return s.replies[request] != nil })
+	d := wire.NewDecoder(s.replies[request])
+	o.Decode(&d)
+	return o, runs
+}
+
+// atOnce runs a call that needs no disk, and reports whether it was answered.
+func (s slowly) atOnce(partition string, request *wire.Request) bool {
+	request.Partition = []byte(partition)
+	s.run(callOf(request))
+	return s.replies[request] != nil
+}
+
+func (s slowly) commit(ops ...wire.Op) *wire.Request {
+	return commitAt(s.clock.Wall, 1<<40+uint64(len(s.replies))<<20+uint64(s.parkedCalls), ops...)
+}
+
+func getOf(key []byte) *wire.Request { return readOf(wire.Op{Code: wire.OpGet, Key: key}) }
+
+func TestALongReadSeesOneStateAndHoldsUpNoOtherPartition(t *testing.T) {
+	for name, prepare := range map[string]func(*replica){"in memory": func(*replica) {}, "on disk": (*replica).flush} {
+		t.Run(name, func(t *testing.T) {
+			s, scan, last := newSlowly(t), readOf(wire.Op{Code: wire.OpScan}), keyNumber(longKeys-1)
+			prepare(s.replica)
+			want := s.call(scan)
+			s.start(scan)
+			if !s.atOnce("p", s.commit(put("000000", []byte("new")), wire.Op{Code: wire.OpDelete, Key: last})) {
+				t.Fatal("a commit waited for a read")
+			}
+			if !s.atOnce("other", s.commit(put("key", nil))) || !s.atOnce("other", getOf([]byte("key"))) {
+				t.Fatal("another partition waited")
+			}
+			later := getOf([]byte("000000"))
+			if s.atOnce("p", later) {
+				t.Fatal("a read passed a change that is deferred")
+			}
+			s.Flush()
+			if _, runs := s.finish(scan); !bytes.Equal(s.replies[scan], want) || runs < 8 {
+				t.Fatalf("after %d runs the scan saw another state", runs)
+			}
+			if s.finish(later); !bytes.HasSuffix(s.replies[later], []byte("new")) {
+				t.Fatalf("the later read got %q", s.replies[later])
+			}
+			if s.chill(); s.get(string(last)).Kind != wire.Missing {
+				t.Fatal("the flush left out what was deferred")
+			}
+		})
+	}
+}
+
+func TestALongCommitHoldsUpOnlyChangesToItsRanges(t *testing.T) {
+	s := newSlowly(t)
+	var guards []wire.Op
+	for i := range 100 {
+		guards = append(guards, s.guardOf(keyNumber(i*longKeys/100), keyNumber((i+1)*longKeys/100)))
+	}
+	long := s.commit(put("total", nil))
+	long.Guards = encodeOps(guards)
+	s.start(long)
+	if !s.atOnce("other", s.commit(put("000000", nil))) || !s.atOnce("p", s.commit(put("outside", nil))) || !s.atOnce("p", getOf(keyNumber(0))) {
+		t.Fatal("a call waited that changes nothing in the ranges")
+	}
+	inside := s.commit(put("000000", nil))
+	if s.atOnce("p", inside) {
+		t.Fatal("a write changed a range that was checked")
+	}
+	first, runs := s.finish(long)
+	if second, _ := s.finish(inside); first.Status != wire.Applied || second.Version <= first.Version || runs < 8 {
+		t.Fatalf("after %d runs the commit got %+v, and the write %+v", runs, first, second)
+	}
+}
+
+func TestAHoldEndsWithItsCall(t *testing.T) {
+	s, scan, waiter := newSlowly(t), readOf(wire.Op{Code: wire.OpScan}), getOf(keyNumber(0))
+	s.start(scan)
+	s.atOnce("p", s.commit(put("000000", []byte("new"))))
+	s.atOnce("p", waiter)
+	s.Forget(&s.awaitWarmed()[0])
+	if s.finish(waiter); !bytes.HasSuffix(s.replies[waiter], []byte("new")) || s.ParkedPartitions() != 0 {
+		t.Fatalf("the read got %q", s.replies[waiter])
+	}
+}
+
+func TestWhatALongReadDefersIsBounded(t *testing.T) {
+	s, scan := newSlowly(t), readOf(wire.Op{Code: wire.OpScan})
+	s.start(scan)
+	var entries []cluster.Entry
+	for n := range cluster.Seq(4) {
+		request := commitAt(s.clock.Wall, 1<<40+uint64(n), put("000000", make([]byte, maxDeferred/2)))
+		payload, _ := s.Execute([]Call{callOf(request)}, s.clock, func(*Call, []byte) {})
+		entries = append(entries, cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: s.Applied().Seq + 1 + n}, Payload: payload})
+	}
+	if !s.Apply(entries[0]) || !s.Apply(entries[1]) || s.Apply(entries[2]) {
+		t.Fatalf("%d bytes are deferred", s.holds.deferred)
+	}
+	if s.finish(scan); !s.Apply(entries[2]) || !s.Apply(entries[3]) {
+		t.Fatal("entries still wait")
+	}
+}
