@@ -19,11 +19,11 @@ const maxBatch = 1000
 type batch struct {
 	calls  [][]byte
 	isJSON bool
-	// cost is the room that the calls take until their answers have left.
-	cost int64
+	// cost is the memory that the calls take until their answers have left.
+	cost int
 }
 
-func costOf(call []byte) int64 { return int64(len(call) + batchedOverhead) }
+func costOf(call []byte) int { return copies*len(call) + callOverhead }
 
 func (b *batch) add(call []byte) error {
 	if len(b.calls) == maxBatch {
@@ -56,7 +56,7 @@ func (b *batch) decode(encoded []byte, w *workspace) (*api.Call, error) {
 func (s service) Batch(ctx context.Context, b *batch) (*api.Answers, error) {
 	// The body has been charged already.
 	c := claimOf(ctx)
-	if !c.take(max(b.cost-c.held, 0)) {
+	if !c.reserve(b.cost) {
 		return nil, connect.NewError(connect.CodeUnavailable, errFull)
 	}
 	x := newExchange(s, c)

@@ -23,6 +23,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -136,7 +137,7 @@ func newStreamRig(t *testing.T, patience time.Duration) *streamRig {
 		t.Fatal(err)
 	}
 	t.Cleanup(c.Close)
-	all := newStreams(service{c}, &room{limit: maxBody}, connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, connect.WithCodec(protoCodec{})))
+	all := newStreams(service{c}, ledger.New(floor), connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, connect.WithCodec(protoCodec{})))
 	all.patience = patience
 	mux := http.NewServeMux()
 	mux.Handle(api.CatenaStreamProcedure, all)
@@ -168,14 +169,14 @@ func (r *streamRig) until(what string, holds func() bool) {
 	r.t.Helper()
 	for began := time.Now(); !holds(); time.Sleep(time.Millisecond) {
 		if time.Since(began) > time.Minute {
-			r.t.Fatalf("never %s; the room holds %d bytes", what, r.room.used.Load())
+			r.t.Fatalf("never %s; the room holds %d bytes", what, r.memory.Reserved())
 		}
 	}
 }
 
 func (r *streamRig) untilEmpty() {
 	r.t.Helper()
-	r.until("empty", func() bool { return r.room.used.Load() == 0 })
+	r.until("empty", func() bool { return r.memory.Reserved() == 0 })
 }
 
 func reads(timeouts ...uint32) *api.Calls {
@@ -227,7 +228,7 @@ func TestCallersThatTakeNoAnswersHarmOnlyThemselves(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		return before > 0 && sent.Load() == before
 	})
-	if used := r.room.used.Load(); used > r.room.limit {
+	if used := r.memory.Reserved(); used > 6*floor {
 		t.Fatalf("the callers hold %d bytes", used)
 	}
 	s := r.dial(t.Context())
@@ -250,7 +251,8 @@ func TestCallersThatTakeNoAnswersHarmOnlyThemselves(t *testing.T) {
 
 func TestOpenStreamsAreBounded(t *testing.T) {
 	r := newStreamRig(t, time.Minute)
-	r.open.Store(r.room.limit/streamOverhead - 1)
+	others := r.memory.GatewayLarge.Lease()
+	others.Set(r.memory.GatewayLarge.Free() - 5*goroutineOverhead)
 	last := r.dial(t.Context())
 	_ = last.Send(reads(1))
 	r.expect(last, 0)
@@ -260,7 +262,7 @@ func TestOpenStreamsAreBounded(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = last.CloseRequest()
-	r.until("a place is free", func() bool { return r.open.Load() < r.room.limit/streamOverhead })
+	r.until("a place is free", func() bool { return r.memory.Reserved() == others.Held() })
 }
 
 func TestAStreamThatStallsInAMessageIsCutOff(t *testing.T) {
@@ -270,7 +272,7 @@ func TestAStreamThatStallsInAMessageIsCutOff(t *testing.T) {
 	r.expect(idle, 0)
 
 	flood(r.dial(t.Context()), new(atomic.Int64))
-	r.untilEmpty()
+	r.until("only the idle stream holds memory", func() bool { return r.memory.Reserved() == 2*goroutineOverhead })
 
 	body, sender := io.Pipe()
 	defer sender.Close()
@@ -281,7 +283,7 @@ func TestAStreamThatStallsInAMessageIsCutOff(t *testing.T) {
 	}
 	defer resp.Body.Close()
 	_, _ = io.Copy(io.Discard, resp.Body)
-	r.untilEmpty()
+	r.until("only the idle stream holds memory", func() bool { return r.memory.Reserved() == 2*goroutineOverhead })
 
 	_ = idle.Send(reads(1))
 	r.expect(idle, 1)

@@ -13,12 +13,8 @@ import (
 	"example.com/catena/internal/base/wake"
 )
 
-const (
-	// maxTimeout leaves a batch's answers time to be sent within callTimeout.
-	maxTimeout = 100 * time.Second
-	// resolveOverhead stands for the goroutine that a resolve takes.
-	resolveOverhead = 8 << 10
-)
+// maxTimeout leaves a batch's answers time to be sent within callTimeout.
+const maxTimeout = 100 * time.Second
 
 // exchange makes the calls of one batch or stream, and gathers their answers.
 // One goroutine starts calls, and one takes answers. Each call gets exactly one.
@@ -35,20 +31,20 @@ type exchange struct {
 	closed  bool
 	answers []answer
 	// unsent is the cost of the calls that have ended, until their answers have left.
-	unsent int64
+	unsent int
 }
 
-// answer comes with the room that its call holds.
+// answer comes with the memory that its call holds.
 type answer struct {
 	*api.Answer
-	cost int64
+	cost int
 }
 
 // ticket is a call in progress. It has space for the answer, which saves allocations.
 type ticket struct {
 	exchange *exchange
 	index    uint64
-	cost     int64
+	cost     int
 	answer   api.Answer
 	applied  api.Answer_Applied
 }
@@ -125,9 +121,9 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 	case *api.Call_Commit:
 		x.service.commit(ctx, request.Commit, txn, t.written)
 	case *api.Call_Read:
-		x.service.read(ctx, request.Read, t.grow, t.read)
+		x.service.read(ctx, request.Read, x.claim.isJSON, t.grow, t.read)
 	case *api.Call_Resolve:
-		if !t.grow(resolveOverhead) {
+		if !t.grow(goroutineOverhead) {
 			// Failing to ask must not read as "the write did not happen".
 			t.written(catena.Result{}, noRoom(catena.Unknown))
 			return
@@ -137,11 +133,11 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 }
 
 // grow gives the call n more bytes, unless the answers that wait already have the exchange's share.
-func (t *ticket) grow(n int64) bool {
+func (t *ticket) grow(n int) bool {
 	x := t.exchange
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.unsent >= 2*x.claim.room.fairShare() || !x.claim.take(n) {
+	if x.unsent >= 2*copies*x.claim.share() || !x.claim.reserve(x.claim.held()+n) {
 		return false
 	}
 	t.cost += n

@@ -14,20 +14,18 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/catena"
 	"example.com/catena/api"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/transport"
 )
 
-// maxBody leaves room for the greatest request in base64.
-const maxBody = 2 * catena.MaxRequestSize
-
 // Routes serves each call under its gRPC name, and under a short one such as /v1/commit. own returns the node's cluster.
-// Calls in progress may hold about twice memory in bytes, or two of the greatest bodies if that is more.
-func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory int) {
-	s, room := service{c}, &room{limit: int64(max(memory, maxBody+maxBatch*batchedOverhead+smallCall))}
+func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory *ledger.Ledger) {
+	s := service{c}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxBody),
 		// Compressing a small response costs more than the call.
@@ -37,7 +35,7 @@ func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory 
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
 	route := func(short, procedure string, h http.Handler) {
-		h = checkCluster(own, room.admit(h))
+		h = checkCluster(own, admit(memory, h))
 		mux.Handle(short, explainMisuse(plainFailures(h)))
 		mux.Handle(procedure, explainMisuse(h))
 	}
@@ -45,7 +43,7 @@ func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory 
 	route("/v1/read", api.CatenaReadProcedure, connect.NewUnaryHandlerSimple(api.CatenaReadProcedure, s.Read, options))
 	route("/v1/resolve", api.CatenaResolveProcedure, connect.NewUnaryHandlerSimple(api.CatenaResolveProcedure, s.Resolve, options))
 	route("/v1/batch", api.CatenaBatchProcedure, connect.NewUnaryHandlerSimple(api.CatenaBatchProcedure, s.Batch, options))
-	streams := newStreams(s, room, connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, options))
+	streams := newStreams(s, memory, connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, options))
 	mux.Handle(api.CatenaStreamProcedure, explainMisuse(checkCluster(own, streams)))
 }
 
@@ -81,6 +79,10 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 	if err := mayWrite(ctx); err != nil {
 		return nil, err
 	}
+	// A body that came compressed has not been charged for its copies.
+	if !claimOf(ctx).reserve(copies * proto.Size(req)) {
+		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable)))
+	}
 	done := make(chan *api.CommitResponse, 1)
 	s.commit(ctx, req, new(catena.Txn), func(r catena.Result, err error) { done <- CommitResponse(r, err) })
 	return conclude(<-done)
@@ -100,25 +102,42 @@ func (s service) commit(ctx context.Context, req *api.CommitRequest, txn *catena
 	}
 }
 
+// Read learns the size of its answer only from the answer. If there is no room for that, it waits for room and reads again.
 func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
-	done := make(chan *api.ReadResponse, 1)
-	s.read(ctx, req, claimOf(ctx).grow, func(r *api.ReadResponse) { done <- r })
-	return conclude(<-done)
+	c, done := claimOf(ctx), make(chan *api.ReadResponse, 1)
+	for request := c.held(); ; {
+		lacking := 0
+		s.read(ctx, req, c.isJSON, func(cost int) bool {
+			if !c.reserve(request + cost) {
+				lacking = request + cost
+			}
+			return lacking == 0
+		}, func(r *api.ReadResponse) { done <- r })
+		if r := <-done; lacking == 0 || !c.await(ctx, lacking) {
+			return conclude(r)
+		}
+	}
 }
 
-// read calls done as commit does. First it asks fits for room for an answer of that size.
-func (s service) read(ctx context.Context, req *api.ReadRequest, fits func(size int64) bool, done func(*api.ReadResponse)) {
+// read calls done as commit does. First it asks reserve for the memory that the answer takes.
+func (s service) read(ctx context.Context, req *api.ReadRequest, isJSON bool, reserve func(cost int) bool, done func(*api.ReadResponse)) {
 	q, err := query(req)
 	if err == nil {
 		err = s.client.ReadAsync(ctx, q, func(s catena.Snapshot, err error) {
-			if err == nil && !fits(sizeOf(s)) {
-				s, err = catena.Snapshot{}, noRoom(catena.Retryable)
+			keys := keysOf(req)
+			f, size := formFor(req, keys, s, isJSON)
+			switch {
+			case err != nil:
+				done(failedRead(err))
+			case !reserve(copies * size):
+				done(failedRead(noRoom(catena.Retryable)))
+			default:
+				done(f.snapshot(keys, s))
 			}
-			done(readResponse(req, s, err))
 		})
 	}
 	if err != nil {
-		done(readResponse(req, catena.Snapshot{}, err))
+		done(failedRead(err))
 	}
 }
 

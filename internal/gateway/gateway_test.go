@@ -16,8 +16,12 @@ import (
 	"example.com/catena"
 	"example.com/catena/api"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/transport"
 )
+
+// floor is that of a node with 256 MiB.
+const floor = 6 << 20
 
 // closedGateway has a closed client, so a request that passes every check ends as retryable.
 // What needs a cluster is tested in internal/check/contract.
@@ -28,7 +32,7 @@ func closedGateway(t *testing.T) http.Handler {
 	}
 	c.Close()
 	mux := http.NewServeMux()
-	Routes(mux, c, func() cluster.ID { return "ours" }, 0)
+	Routes(mux, c, func() cluster.ID { return "ours" }, ledger.New(floor))
 	return mux
 }
 

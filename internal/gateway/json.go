@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -35,16 +34,21 @@ func Unmarshal(document []byte, into proto.Message) error {
 
 // Marshal writes a response as one line of JSON, with the schema's field names.
 func Marshal(m proto.Message) ([]byte, error) {
-	loose, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
+	// A buffer that had to grow would hold a large response several times over.
+	line := make([]byte, 0, itemOverhead+proto.Size(m)*3/2)
+	line, err := protojson.MarshalOptions{UseProtoNames: true}.MarshalAppend(line, m)
 	if err != nil {
 		return nil, err
 	}
 	// protojson varies its spacing from build to build.
-	var line bytes.Buffer
-	if err := json.Compact(&line, loose); err != nil {
-		return nil, err
+	end, copied := 0, 0
+	for i := range outsideStrings(line) {
+		if line[i] == ' ' {
+			end, copied = end+copy(line[end:], line[copied:i]), i+1
+		}
 	}
-	return append(line.Bytes(), '\n'), nil
+	end += copy(line[end:], line[copied:])
+	return append(line[:end], '\n'), nil
 }
 
 // jsonCodec replaces connect's codec of that name, which ignores unknown fields.

@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"compress/gzip"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/catena"
+	"example.com/catena/api"
 )
 
 func post(h http.Handler, kind, encoding string, body io.Reader) *httptest.ResponseRecorder {
@@ -81,5 +86,35 @@ func TestASmallBodyCannotDecodeToAHugeRequest(t *testing.T) {
 	commas := `{"partition":"p","id":"i","ops":[{"key":"k","put":"\"` + strings.Repeat(",", 1<<20) + `"}]}`
 	if w := post(h, "application/json", "", strings.NewReader(commas)); !isRetryable(w, catena.ErrClosed) {
 		t.Errorf("commas in a string got %d: %s", w.Code, w.Body)
+	}
+}
+
+func TestScansShareTheKeysOfOneReply(t *testing.T) {
+	for _, c := range [][2][]int{
+		{{10, 20}, {10, 20}}, {{0}, {maxElements}}, {{5, 0, 1 << 30}, {5, (maxElements - 5) / 2, (maxElements - 5) / 2}},
+		{{maxElements - 1, 1}, {maxElements - 1, 1}},
+	} {
+		var scans []*api.Scan
+		for _, limit := range c[0] {
+			scans = append(scans, &api.Scan{Limit: uint32(limit)})
+		}
+		if got := scanLimits(scans); !slices.Equal(got, c[1]) {
+			t.Errorf("the limits %v became %v, want %v", c[0], got, c[1])
+		}
+	}
+}
+
+func TestTheSizeOfAResponseIsKnownBeforeItIsMade(t *testing.T) {
+	for _, value := range []string{"a b", "\x00", "\"\n", "\xff", "é"} {
+		for _, size := range []int{1, 1000, catena.MaxValueSize / len(value)} {
+			v := catena.Value{Kind: catena.Bytes, Version: math.MaxUint64, Bytes: bytes.Repeat([]byte(value), size)}
+			s, keys := catena.Snapshot{Values: []catena.Value{v, v}}, []string{"a", "b"}
+			f, estimate := formFor(new(api.ReadRequest), keys, s, true)
+			want, got := f.snapshot(keys, s), new(api.ReadResponse)
+			line, err := Marshal(want)
+			if err != nil || len(line) > min(estimate+itemOverhead, maxBody) || Unmarshal(line, got) != nil || !proto.Equal(got, want) {
+				t.Errorf("%d times %q gave %d bytes and %v, estimated at %d", size, value, len(line), err, estimate)
+			}
+		}
 	}
 }

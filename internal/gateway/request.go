@@ -51,11 +51,12 @@ func query(req *api.ReadRequest) (*catena.Query, error) {
 		return nil, err
 	}
 	q := catena.NewQuery(req.GetPartition()).Guard(conditions...).Get(keysOf(req)...)
+	limits := scanLimits(req.GetScan())
 	for i, scan := range req.GetScan() {
 		if err := known(scan); err != nil {
 			return nil, invalid(fmt.Errorf("scan %d: %w", i, err))
 		}
-		q.Scan(ScanRange(either(scan.GetPrefix(), scan.GetPrefixBytes()), rangeOf(scan)), int(scan.GetLimit()))
+		q.Scan(ScanRange(either(scan.GetPrefix(), scan.GetPrefixBytes()), rangeOf(scan)), limits[i])
 	}
 	return q, nil
 }

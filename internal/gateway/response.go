@@ -42,15 +42,27 @@ func messageOf(err error) string {
 	return text
 }
 
-// readResponse copies all that it needs out of s.
-func readResponse(req *api.ReadRequest, s catena.Snapshot, err error) *api.ReadResponse {
-	if err != nil {
-		failed := CommitResponse(catena.Result{}, err)
-		return &api.ReadResponse{Outcome: failed.Outcome, Reason: failed.Reason, Op: failed.Op, Message: failed.Message}
+func failedRead(err error) *api.ReadResponse {
+	failed := CommitResponse(catena.Result{}, err)
+	return &api.ReadResponse{Outcome: failed.Outcome, Reason: failed.Reason, Op: failed.Op, Message: failed.Message}
+}
+
+// formFor returns the form of the response to a read, and about its length. JSON
+// spells a control character with six bytes, so text could take a reply far past maxBody.
+func formFor(req *api.ReadRequest, keys []string, s catena.Snapshot, isJSON bool) (f form, size int) {
+	if !isJSON {
+		return form{binary: req.GetBinary()}, replySize(keys, s, func(s string) int { return len(s) })
 	}
-	f := form{binary: req.GetBinary()}
+	if size = replySize(keys, s, jsonLength); size <= maxBody && !req.GetBinary() {
+		return form{}, size
+	}
+	return form{binary: true}, replySize(keys, s, base64Length)
+}
+
+// snapshot copies all that it needs out of s.
+func (f form) snapshot(keys []string, s catena.Snapshot) *api.ReadResponse {
 	resp := &api.ReadResponse{Outcome: api.Outcome_APPLIED, Version: uint64(s.Version)}
-	for i, key := range keysOf(req) {
+	for i, key := range keys {
 		resp.Items = append(resp.Items, f.item(key, s.Values[i]))
 	}
 	for i := range s.Pages {

@@ -6,34 +6,30 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"example.com/catena/api"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/wake"
 )
 
 const (
-	// A stream takes no calls while answers of this cost wait for its caller.
-	maxUnsent = 1 << 20
-	// answersTarget is the cost at which a message of answers is cut. Most gRPC libraries accept 4 MiB.
-	answersTarget = 1 << 20
-	// streamOverhead stands for the memory of an open stream. Streams have as much for that as the room has for calls.
-	streamOverhead = 16 << 10
+	// answersTarget is the cost at which a message of answers is cut, which makes about 1 MiB. Most gRPC libraries
+	// accept 4 MiB. A stream takes no calls while that much waits for its caller.
+	answersTarget = copies << 20
 	// idleTimeout frees the connection of a caller that sends no more.
 	idleTimeout = 10 * time.Minute
 )
 
 var errStopping = connect.NewError(connect.CodeUnavailable, errors.New("the node is stopping; the calls without an answer were not made"))
 
-// streams admits the requests for Stream, as room.admit does the others.
+// streams admits the requests for Stream, as admit does the others.
 type streams struct {
 	service service
-	room    *room
+	memory  *ledger.Ledger
 	next    http.Handler
-	open    atomic.Int64
 	// patience is how long a message may take to arrive once it has begun, or to leave.
 	patience time.Duration
 	// serving ends when the HTTP server shuts down, which would otherwise wait for idle streams.
@@ -42,13 +38,13 @@ type streams struct {
 	watch   sync.Once
 }
 
-func newStreams(s service, room *room, next http.Handler) *streams {
-	all := &streams{service: s, room: room, next: next, patience: bodyTimeout}
+func newStreams(s service, memory *ledger.Ledger, next http.Handler) *streams {
+	all := &streams{service: s, memory: memory, next: next, patience: bodyTimeout}
 	all.serving, all.stop = context.WithCancel(context.Background())
 	return all
 }
 
-// stream is an exchange whose calls keep coming. When it holds its share of the room it
+// stream is an exchange whose calls keep coming. When it holds its share of memory it
 // stops reading, so HTTP/2's flow control holds back a caller that floods it or takes no answers.
 type stream struct {
 	*exchange
@@ -58,32 +54,31 @@ type stream struct {
 	// receiving and sending run out when a message takes too long.
 	receiving, sending *time.Timer
 
-	// The exchange's mutex guards the rest. arriving is the charge for the message that is being received.
-	arriving int64
-	// deadlines is nil once the handler has returned.
-	deadlines *http.ResponseController
+	// arriving is the charge for the message that is being received. The exchange's mutex guards it.
+	arriving int
 }
 
 type streamKey struct{}
 
 func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	defer all.open.Add(-1)
-	if all.open.Add(1) > all.room.limit/streamOverhead {
+	// Idle streams must not take the room of small calls.
+	open := all.memory.GatewayLarge.Lease()
+	defer open.Release()
+	if !open.Fit(2 * goroutineOverhead) {
 		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnavailable, errFull)) // the caller may have gone
 		return
 	}
 	if server, ok := r.Context().Value(http.ServerContextKey).(*http.Server); ok {
 		all.watch.Do(func() { server.RegisterOnShutdown(all.stop) })
 	}
-	s := &stream{exchange: newExchange(all.service, &claim{room: all.room}), all: all, freed: wake.New(), deadlines: http.NewResponseController(w)}
-	stopReading := func() { s.cut((*http.ResponseController).SetReadDeadline) }
-	s.receiving = stoppedTimer(stopReading)
-	s.sending = stoppedTimer(func() { s.cut((*http.ResponseController).SetWriteDeadline) })
-	defer context.AfterFunc(all.serving, stopReading)()
+	c := newClaim(all.memory, w, r)
+	s := &stream{exchange: newExchange(all.service, c), all: all, freed: wake.New()}
+	// Setting a deadline for each message instead would cost more than a small message.
+	s.receiving, s.sending = stoppedTimer(c.cutReads), stoppedTimer(c.cutWrites)
+	defer context.AfterFunc(all.serving, c.cutReads)()
 	defer s.release()
 	r = r.WithContext(context.WithValue(r.Context(), streamKey{}, s))
-	chargeBody(r, s.charge)
-	all.next.ServeHTTP(w, r)
+	all.next.ServeHTTP(c.meter(w, r, s.charge), r)
 }
 
 func stoppedTimer(f func()) *time.Timer {
@@ -92,22 +87,12 @@ func stoppedTimer(f func()) *time.Timer {
 	return t
 }
 
-// cut makes reads or writes fail. Setting a deadline for each message instead would cost more than a small message.
-func (s *stream) cut(setDeadline func(*http.ResponseController, time.Time) error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.deadlines != nil {
-		_ = setDeadline(s.deadlines, time.Unix(1, 0)) // it fails only on a connection that is closed already
-	}
-}
-
 func (s *stream) release() {
 	s.receiving.Stop()
 	s.sending.Stop()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.deadlines = nil
-	s.claim.shrink(s.claim.held)
+	s.claim.release()
 }
 
 // serveStream answers every call that it has made before it returns, whatever ends the stream.
@@ -153,17 +138,18 @@ func (s *stream) receiveAll(ctx context.Context, receive func() (*batch, error))
 func (s *stream) mayReceive() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.claim.held < s.claim.room.fairShare() && s.unsent < maxUnsent
+	return s.claim.held() < s.claim.share() && s.unsent < answersTarget
 }
 
-// charge takes room for bytes of the message that is arriving.
-func (s *stream) charge(n int64) bool {
+// charge reserves memory for bytes of the message that is arriving.
+func (s *stream) charge(n int) (total int, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.arriving == 0 {
+	if s.arriving == 0 && n > 0 {
 		s.receiving.Reset(s.all.patience)
 	}
-	return s.chargeLocked(min(s.arriving+n, maxBody))
+	total = min(s.arriving+n, copies*maxBody)
+	return total, s.chargeLocked(total)
 }
 
 // admit turns the charge for a message into the cost of its calls.
@@ -177,13 +163,13 @@ func (s *stream) admit(b *batch) bool {
 	return true
 }
 
-// chargeLocked makes arriving the total. If the room is full, it waits for as long as the stream's own calls can free some.
-func (s *stream) chargeLocked(total int64) bool {
+// chargeLocked makes arriving the total. If there is no room, it waits for as long as the stream's own calls can free some.
+func (s *stream) chargeLocked(total int) bool {
 	if total <= s.arriving {
-		s.claim.shrink(s.arriving - total)
+		s.claim.set(s.claim.held() - s.arriving + total)
 	}
-	for total > s.arriving && !s.claim.take(total-s.arriving) {
-		if s.claim.held == s.arriving {
+	for total > s.arriving && !s.claim.reserve(s.claim.held()-s.arriving+total) {
+		if s.claim.held() == s.arriving {
 			return false
 		}
 		s.mu.Unlock()
@@ -199,7 +185,7 @@ func (s *stream) chargeLocked(total int64) bool {
 func (s *stream) sendAll(send func(*api.Answers) error, abandon func()) (err error) {
 	var message api.Answers
 	for taken := s.await(nil); len(taken) > 0; taken = s.await(taken) {
-		var cost int64
+		var cost int
 		for i, a := range taken {
 			message.Answers, cost = append(message.Answers, a.Answer), cost+a.cost
 			if i+1 < len(taken) && cost+taken[i+1].cost <= answersTarget {
@@ -221,10 +207,10 @@ func (s *stream) sendAll(send func(*api.Answers) error, abandon func()) (err err
 	return err
 }
 
-func (s *stream) free(cost int64) {
+func (s *stream) free(cost int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unsent -= cost
-	s.claim.shrink(cost)
+	s.claim.set(s.claim.held() - cost)
 	s.freed.Raise()
 }

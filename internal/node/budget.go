@@ -16,8 +16,8 @@ import (
 type budget struct {
 	total  int64
 	stores int64
-	queue  int // for each kind of queue, over all replicas
-	link   int // for each peer
+	floor  int64 // of each account in the ledger
+	link   int   // for each peer
 
 	// The log's limits follow the memory, since the tables hold what it holds.
 	flushAfter int64
@@ -43,7 +43,7 @@ func divide(memory bytesize.Size) budget {
 	usable := total - program
 	flushAfter := min(total/2, maxReplay)
 	return budget{
-		total: total, stores: usable * 6 / 10, queue: int(usable / 32), link: int(min(usable/8, int64(64*bytesize.MiB))),
+		total: total, stores: usable * 6 / 10, floor: usable / 32, link: int(min(usable/8, int64(64*bytesize.MiB))),
 		flushAfter: flushAfter, logCap: max(2*flushAfter, int64(256*bytesize.MiB)),
 	}
 }

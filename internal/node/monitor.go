@@ -90,6 +90,10 @@ func (n *node) collect(s monitor.Scrape) {
 	s.Counter("node_peer_writes_total", "Writes to sockets that lead to other nodes.", float64(n.mesh.Writes()))
 	s.Counter("node_rounds_total", "Rounds in which the node has read its streams and stepped its replicas.", float64(n.rounds.Rounds()))
 	s.Gauge("node_memory_budget_bytes", "The node's --memory.", float64(n.Memory))
+	for name, account := range n.memory.Accounts() {
+		s.Gauge("memory_reserved_bytes", "Memory that work in progress holds.", float64(account.Reserved()), "account", name)
+		s.Counter("memory_shortages_total", "Times that work had to wait for memory, or was refused some.", float64(account.Shortages()), "account", name)
+	}
 	s.Flag("node_tables_full", "Whether some replica refuses entries until a flush has ended.", n.stores.Starved())
 	n.collectDisk(s, health.DiskWait)
 	n.collectWork(s)

@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/cores"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/membership/agent"
@@ -43,6 +44,7 @@ type node struct {
 	Options
 	logger *slog.Logger
 	budget budget
+	memory *ledger.Ledger
 	self   cluster.Peer
 	fatal  func(error)
 	rounds *rounds.Pool
@@ -85,6 +87,7 @@ func Run(ctx context.Context, o Options) error {
 	alive, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	n := &node{Options: o, rounds: pool, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop}
+	n.memory = ledger.New(n.budget.floor)
 	// A start may wait for disk space without end, or in a database that has met a fatal error.
 	started := make(chan error, 1)
 	go func() { started <- n.start(alive) }()
@@ -165,7 +168,7 @@ func (n *node) start(ctx context.Context) error {
 	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
-		QueueMemory: n.budget.queue, WriteOnce: n.WriteOnce,
+		QueueMemory: n.memory.Floor(), WriteOnce: n.WriteOnce,
 		Rounds: n.rounds, Peers: n.mesh, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
 		ClockDoubt: n.agent.ClockDoubt, Space: n.space,
 	})
@@ -204,7 +207,7 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 }
 
 func (n *node) readLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
-	return n.log.Read(shard, span, min(n.budget.queue/logBatchesInQueue, maxLogBatch))
+	return n.log.Read(shard, span, min(n.memory.Floor()/logBatchesInQueue, maxLogBatch))
 }
 
 // readOwnLog stops the node on an error, which a bad block is not: the log reports that

@@ -43,7 +43,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 
 	// The gateway checks the cluster's ID itself, and refuses in its caller's protocol.
 	front := http.NewServeMux()
-	gateway.Routes(front, client, n.clusterID, n.budget.link)
+	gateway.Routes(front, client, n.clusterID, n.memory)
 	front.Handle("/", seeds.Guard(n.clusterID, n.awaitMap(mux)))
 	return front, nil
 }

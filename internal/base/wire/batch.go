@@ -39,5 +39,9 @@ func AppendAnswer(b []byte, tag Tag, reply []byte) []byte {
 // DecodeAnswer reads what AppendAnswer wrote.
 func DecodeAnswer(d *Decoder) (tag Tag, reply []byte) { return Tag(d.Uvarint()), d.Bytes() }
 
-// BulkRequest is the size from which a write travels apart from the smaller ones, so that it holds none of them up.
-const BulkRequest = 32 << 10
+// Large is the size from which a request, a reply or a message is large. A large write travels apart
+// from the smaller ones, so that it holds none of them up. Anything large may have to wait for memory.
+const Large = 32 << 10
+
+// BulkRequest is Large.
+const BulkRequest = Large

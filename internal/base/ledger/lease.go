@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+)
+
+// Lease is one holder's bytes on an account. It is not safe for concurrent use, and must not be copied once it holds any.
+type Lease struct {
+	account     *Account
+	held        int
+	overdrawing bool
+}
+
+// Lease returns a lease that holds nothing.
+func (a *Account) Lease() Lease { return Lease{account: a} }
+
+// Held is the lease's bytes. A nil lease has none.
+func (l *Lease) Held() int {
+	if l == nil {
+		return 0
+	}
+	return l.held
+}
+
+// Fit has the lease hold at least total bytes, if that leaves as many free.
+func (l *Lease) Fit(total int) bool {
+	more := total - l.held
+	if more <= 0 {
+		return true
+	}
+	if l.overdrawing {
+		l.Set(total)
+		return true
+	}
+	if l.account.Free()-more < total {
+		return false
+	}
+	l.account.add(more)
+	l.held = total
+	return true
+}
+
+// Reserve is Fit, but overdraws the account if no other lease does.
+func (l *Lease) Reserve(total int) bool {
+	if l.Fit(total) {
+		return true
+	}
+	a := l.account
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return l.reserveLocked(total)
+}
+
+func (l *Lease) reserveLocked(total int) bool {
+	if l.overdrawLocked(total) {
+		return true
+	}
+	l.account.shortages.Add(1)
+	return false
+}
+
+func (l *Lease) overdrawLocked(total int) bool {
+	a := l.account
+	if a.overdraft {
+		return false
+	}
+	a.add(-l.held)
+	a.overdrawn.Store(int64(total))
+	a.overdraft, l.overdrawing, l.held = true, true, total
+	return true
+}
+
+// Await is Reserve, but waits. After an error the lease holds what it held before.
+func (l *Lease) Await(ctx context.Context, total int) error {
+	if l.Fit(total) {
+		return nil
+	}
+	a := l.account
+	a.mu.Lock()
+	if l.reserveLocked(total) {
+		a.mu.Unlock()
+		return nil
+	}
+	w := &waiter{l, total, make(chan struct{})}
+	a.line = append(a.line, w)
+	a.waiting.Add(1)
+	a.mu.Unlock()
+	select {
+	case <-w.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	i := slices.Index(a.line, w)
+	if i < 0 {
+		return nil
+	}
+	a.line = slices.Delete(a.line, i, i+1)
+	a.waiting.Add(-1)
+	return context.Cause(ctx)
+}
+
+// Set has the lease hold exactly total bytes. It is for giving some back, and for bytes
+// that the holder cannot refuse, which then take the room of those that can wait.
+func (l *Lease) Set(total int) {
+	a, change := l.account, total-l.held
+	if change == 0 {
+		return
+	}
+	if l.held = total; l.overdrawing {
+		if a.overdrawn.Store(int64(total)); change < 0 && 2*total <= a.Free() {
+			l.EndOverdraft()
+		}
+		return
+	}
+	if a.add(change); change < 0 && a.waiting.Load() > 0 {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.grantLocked()
+	}
+}
+
+// Release gives all bytes back. The lease may be nil, and may be used again.
+func (l *Lease) Release() {
+	if l != nil {
+		l.Set(0)
+	}
+}
+
+// EndOverdraft lets another lease overdraw. This one's bytes then take room like any others.
+func (l *Lease) EndOverdraft() {
+	if !l.overdrawing {
+		return
+	}
+	a := l.account
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.add(l.held)
+	a.overdrawn.Store(0)
+	a.overdraft, l.overdrawing = false, false
+	a.grantLocked()
+}
+
+// Take moves the bytes of another lease of the same account to l.
+func (l *Lease) Take(from *Lease) {
+	total := l.held + from.held
+	if a := l.account; l.overdrawing || from.overdrawing {
+		ordinary := l.ordinary() + from.ordinary()
+		a.overdrawn.Store(int64(total))
+		a.add(-ordinary)
+		l.overdrawing = true
+	}
+	l.held, from.held, from.overdrawing = total, 0, false
+}
+
+// ordinary is the lease's part of Account.used.
+func (l *Lease) ordinary() int {
+	if l.overdrawing {
+		return 0
+	}
+	return l.held
+}

@@ -1,0 +1,122 @@
+// Package ledger counts the memory that a node holds for work in progress. Whoever
+// is about to hold bytes reserves them first, on the account for that kind of work.
+//
+// Three rules share the memory out (journal/ledger.md):
+//
+//   - Each account has a floor that no other can take, and all share a common part.
+//   - A lease may hold no more than it leaves free. So small work finds room beside
+//     large work, and a holder that is stuck cannot take all.
+//   - One lease of each account may overdraw, by any amount. So work of every
+//     size gets done, in the order in which it began to wait.
+//
+// Work that holds a lease may wait only for accounts that are declared later. Nothing
+// can then deadlock: the overdraft of the last account that anyone waits for comes free.
+package ledger
+
+import (
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Ledger is a node's accounts. It is safe for concurrent use.
+type Ledger struct {
+	// Gateway has the first bytes of each gRPC or JSON request, and GatewayLarge the rest.
+	Gateway, GatewayLarge Account
+	// Calls has the frames of clients until they are answered, and LargeWrites those of large writes.
+	Calls, LargeWrites Account
+	// Reads has what is fetched from the disk for calls, and replies until they have been sent.
+	Reads Account
+	// Replication has the entries that are not applied yet, and what joiners fetch.
+	Replication Account
+	// Each kind of background work has its own, since a checksum may take an hour and a merge must not wait for it.
+	Merges, Collection, Checksums Account
+
+	floor int64
+	// borrowed is what the accounts have of the common part.
+	borrowed atomic.Int64
+}
+
+// floorsInCommon is the size of the common part.
+const floorsInCommon = 4
+
+// New returns a ledger whose accounts each have this floor.
+func New(floor int64) *Ledger {
+	l := &Ledger{floor: floor}
+	for _, a := range l.Accounts() {
+		a.ledger = l
+	}
+	return l
+}
+
+// Floor is the bytes that each account can always have.
+func (l *Ledger) Floor() int { return int(l.floor) }
+
+// Accounts yields each account with its name.
+func (l *Ledger) Accounts() iter.Seq2[string, *Account] {
+	return func(yield func(string, *Account) bool) {
+		_ = yield("gateway", &l.Gateway) && yield("gateway_large", &l.GatewayLarge) && yield("calls", &l.Calls) &&
+			yield("large_writes", &l.LargeWrites) && yield("reads", &l.Reads) && yield("replication", &l.Replication) &&
+			yield("merges", &l.Merges) && yield("collection", &l.Collection) && yield("checksums", &l.Checksums)
+	}
+}
+
+// Reserved is the bytes of all accounts.
+func (l *Ledger) Reserved() (bytes int) {
+	for _, a := range l.Accounts() {
+		bytes += a.Reserved()
+	}
+	return bytes
+}
+
+// Account is the memory of one kind of work.
+type Account struct {
+	ledger *Ledger
+	// used leaves out the lease that overdraws, whose bytes are in overdrawn. That one takes no room from others.
+	used, overdrawn atomic.Int64
+	// waiting is the length of line, and shortages counts the reservations that found no room.
+	waiting, shortages atomic.Int64
+
+	mu        sync.Mutex
+	overdraft bool
+	// line is empty unless the overdraft is taken.
+	line []*waiter
+}
+
+type waiter struct {
+	lease   *Lease
+	total   int
+	granted chan struct{}
+}
+
+// Reserved is the bytes that the account's leases hold.
+func (a *Account) Reserved() int { return int(a.used.Load() + a.overdrawn.Load()) }
+
+// Shortages counts the reservations that had to wait or were refused.
+func (a *Account) Shortages() int64 { return a.shortages.Load() }
+
+// Free is the bytes that are left of the account's floor and of the common part.
+func (a *Account) Free() int {
+	l := a.ledger
+	return int(max(l.floor-a.used.Load(), 0) + max(floorsInCommon*l.floor-l.borrowed.Load(), 0))
+}
+
+func (a *Account) add(bytes int) {
+	l, after := a.ledger, a.used.Add(int64(bytes))
+	if change := max(after-l.floor, 0) - max(after-int64(bytes)-l.floor, 0); change != 0 {
+		l.borrowed.Add(change)
+	}
+}
+
+// grantLocked serves those in the line that fit, and the oldest of the others if the overdraft is free.
+func (a *Account) grantLocked() {
+	a.line = slices.DeleteFunc(a.line, func(w *waiter) bool {
+		granted := w.lease.Fit(w.total) || w.lease.overdrawLocked(w.total)
+		if granted {
+			close(w.granted)
+		}
+		return granted
+	})
+	a.waiting.Store(int64(len(a.line)))
+}
