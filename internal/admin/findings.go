@@ -156,6 +156,7 @@ func (s *Status) Findings() []string {
 		f.keptCopies(s)
 		f.nodes(s.Racks())
 		f.disks(s)
+		f.obstacles(s)
 		f.shards(changing, "holds writes back while its chain changes", "hold writes back while their chains change")
 		f.shards(groups[LastCopy], "has only one full copy", "have only one full copy")
 		f.shards(groups[OneRack], "has its full copies in one rack", "have their full copies in one rack")
@@ -227,6 +228,26 @@ func (f *findings) nodes(racks []Rack) {
 			f.add(fmt.Sprintf("%d nodes are %s: %s", len(nodes), state, Some(names)))
 		}
 	}
+}
+
+// Obstructed lists the nodes that have an obstacle, the draining ones first.
+func (s *Status) Obstructed() []Node {
+	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return n.Obstacle == "" })
+	last := map[bool]int{false: 1}
+	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Or(last[a.Draining]-last[b.Draining], CompareNames(a.Name, b.Name)) })
+	return nodes
+}
+
+func (f *findings) obstacles(s *Status) {
+	nodes := s.Obstructed()
+	if len(nodes) == 0 {
+		return
+	}
+	finding := fmt.Sprintf("node %s: %s", nodes[0].Name, nodes[0].Obstacle)
+	if len(nodes) > 1 {
+		finding += fmt.Sprintf(" (moves from or to %d more nodes wait too)", len(nodes)-1)
+	}
+	f.add(finding)
 }
 
 func (f *findings) members(members []ServiceMember) {

@@ -111,6 +111,8 @@ type Node struct {
 	SlowCause string `json:"slow_cause,omitempty"`
 	// Problem says in plain words why the node is not up or not used.
 	Problem string `json:"problem,omitempty"`
+	// Obstacle says why its drain does not end, or why it is not given its share of the shards.
+	Obstacle string `json:"obstacle,omitempty"`
 }
 
 // Shard is one chain.

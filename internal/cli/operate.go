@@ -58,7 +58,11 @@ func (c *drainCommand) progress(ctx context.Context, operator *admin.Client) (pr
 	case !s.Nodes[i].Draining:
 		return "", true, fmt.Errorf("%s was undrained meanwhile", c.Node)
 	}
-	return fmt.Sprintf("replicas left on %s: %d", c.Node, s.Nodes[i].Replicas), false, nil
+	progress = fmt.Sprintf("replicas left on %s: %d", c.Node, s.Nodes[i].Replicas)
+	if obstacle := s.Nodes[i].Obstacle; obstacle != "" {
+		progress += "; " + printable(obstacle)
+	}
+	return progress, false, nil
 }
 
 type undrainCommand struct {

@@ -118,14 +118,14 @@ func (w statusWriter) nodes() {
 			func(r admin.Rack) []any { return []any{r.Name, len(r.Nodes), r.Down} }, "RACK", "NODES", "DOWN")
 	}
 	slices.SortFunc(nodes, func(a, b *admin.Node) int { return admin.CompareNames(a.Name, b.Name) })
-	troubled := slices.DeleteFunc(slices.Clone(nodes), func(n *admin.Node) bool { return n.State == cluster.NodeUp && n.Problem == "" })
+	troubled := slices.DeleteFunc(slices.Clone(nodes), func(n *admin.Node) bool { return n.State == cluster.NodeUp && n.Problem+n.Obstacle == "" })
 	table(w, nodes, troubled, func(n *admin.Node) []any {
 		// Zero means unknown here, and the whole process group to kill.
 		var pid any = "-"
 		if n.PID != 0 {
 			pid = n.PID
 		}
-		return []any{n.Name, n.Address, n.Rack, pid, n.Replicas, n.Disk, cmp.Or(n.Release, "-"), remark(n.State, n.Draining, "draining"), n.Problem}
+		return []any{n.Name, n.Address, n.Rack, pid, n.Replicas, n.Disk, cmp.Or(n.Release, "-"), remark(n.State, n.Draining, "draining"), cmp.Or(n.Obstacle, n.Problem)}
 	}, "NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "DISK", "RELEASE", "STATE")
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,17 +70,19 @@ func (c *waitCommand) settled(s *admin.Status) error {
 			return fmt.Errorf("the member %s is %s", m.Name, m.State)
 		}
 	}
-	serving := 0
+	serving, idle := 0, ""
 	for _, n := range s.Nodes {
-		switch {
+		switch why := cmp.Or(n.Obstacle, n.Problem); {
 		case n.Replicas > 0 && !n.State.Works():
 			return fmt.Errorf("the node %s is %s", n.Name, n.State)
 		case n.Replicas > 0:
 			serving++
+		case why != "":
+			idle = fmt.Sprintf("; %s has none: %s", n.Name, why)
 		}
 	}
 	if serving < c.Nodes {
-		return fmt.Errorf("%d of %d nodes hold replicas", serving, c.Nodes)
+		return fmt.Errorf("%d of %d nodes hold replicas%s", serving, c.Nodes, idle)
 	}
 	return nil
 }

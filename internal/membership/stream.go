@@ -38,7 +38,10 @@ type stream struct {
 	concerns  []cluster.ShardID
 	audience  bool
 	probed    bool
-	refusal   error
+	// disk is the last state that the node has told of, and pingDue says that it has changed since the last ping.
+	disk    cluster.DiskState
+	pingDue bool
+	refusal error
 }
 
 func newStream(conn net.Conn) *stream {
@@ -116,6 +119,10 @@ func (s *service) receive(c *stream, up *feed.Up) {
 	}
 	if up.Disk != nil {
 		s.planner.ReportDisk(now, c.peer, *up.Disk)
+		if up.Disk.State != c.disk {
+			c.disk, c.pingDue = up.Disk.State, true
+			c.wake.Raise()
+		}
 	}
 	for _, r := range up.Reports {
 		s.planner.Report(now, c.peer, r)
@@ -164,7 +171,7 @@ func (s *service) write(c *stream, closed <-chan struct{}) {
 				continue
 			case <-ping.C:
 				ping.Reset(feed.PingEvery)
-				frame = s.ping()
+				frame = s.ping(c)
 			}
 		}
 		if c.send(frame) != nil {
@@ -173,14 +180,21 @@ func (s *service) write(c *stream, closed <-chan struct{}) {
 	}
 }
 
-func (s *service) ping() []byte {
+func (s *service) ping(c *stream) []byte {
 	s.mu.Lock()
+	down := s.pingLocked(c)
+	s.mu.Unlock()
+	return feed.Encode(down)
+}
+
+func (s *service) pingLocked(c *stream) *feed.Down {
+	c.pingDue = false
 	down := &feed.Down{Clock: time.Now().UnixMilli(), Heartbeat: s.heartbeatLocked()}
 	if s.planner != nil {
 		down.Silence = s.planner.ReportAfter()
+		down.Irreplaceable = c.inSession() && s.planner.Irreplaceable(c.peer.Node)
 	}
-	s.mu.Unlock()
-	return feed.Encode(down)
+	return down
 }
 
 // heartbeatLocked returns the interval to tell the nodes, or zero unless this member leads. It counts
@@ -231,6 +245,9 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 			down.Preview = s.state.Preview(c.peer.Node, c.concerns)
 		}
 		c.concerned, c.concerns = false, nil
+		return func() []byte { return feed.Encode(down) }
+	case c.pingDue:
+		down := s.pingLocked(c)
 		return func() []byte { return feed.Encode(down) }
 	}
 	return nil

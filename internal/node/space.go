@@ -56,7 +56,10 @@ func (n *node) startAccount() error {
 }
 
 func (n *node) measured(d *cluster.Disk) {
-	n.replicas.Measured(d)
+	told := *d
+	// Heads hold writes back for a disk that has just filled, which helps only if another node can take its place.
+	told.JustFilled = d.JustFilled && n.agent.MayBeReplaced()
+	n.replicas.Measured(&told)
 	n.agent.ReportDisk(d)
 	part := d.Free / logsInDisk
 	// Old entries serve only a member that has been away. A busy log keeps its files anyway, to use them again.

@@ -205,9 +205,9 @@ func describeNode(n *admin.Node, a *admin.Activity) *node {
 	case len(a.Cut) > 0:
 		return &node{n, "cut", "it cannot hear " + admin.Some(a.Cut)}
 	case n.Draining:
-		return &node{n, "draining", n.Problem}
+		return &node{n, "draining", cmp.Or(n.Obstacle, n.Problem)}
 	}
-	return &node{n, "up", n.Problem}
+	return &node{n, "up", cmp.Or(n.Obstacle, n.Problem)}
 }
 
 func (v *view) addShards(nodeClasses map[cluster.NodeName]string) {

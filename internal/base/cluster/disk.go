@@ -47,8 +47,12 @@ type Disk struct {
 	Size, Free int64
 	// Room is how much data the node can still take. It is negative once the node is past that.
 	Room int64
-	// Margin is the Room below which the disk is low.
+	// Margin is the Room below which the disk is low, however little data it has.
 	Margin int64
+	// Slack is what Room sets aside for the writes that are on their way when it ends, and for deletes after that.
+	Slack int64 `json:",omitempty"`
+	// Claimable is what new copies can still take. It reaches past Room, since a missing copy is worse than a refused write.
+	Claimable int64 `json:",omitempty"`
 	// MergeLimit bounds what Room sets aside for a merge: a second copy of the largest shard, up to this size.
 	MergeLimit int64 `json:",omitempty"`
 	// Shards has what each copy takes, or has reserved.

@@ -33,6 +33,7 @@ type node struct {
 	// During a shortage the disk has only so much room.
 	shortage period
 	room     int64
+	volume
 	// The service hears nothing from the node while it is mute, and it hears nothing while deaf.
 	mute, deaf period
 }

@@ -35,6 +35,7 @@ type replica struct {
 	snapshotJob chain.JobID
 	staged      *cluster.Position
 	installing  bool
+	claim
 
 	calls
 }
@@ -175,6 +176,9 @@ func (r *replica) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	r.snapshotJob = job
 	r.later(r.around(r.hop), func() {
 		at, err := r.source(source).checkpoint(r.shard)
+		if err == nil && r.snapshotJob == job {
+			err = r.claimRoom(job)
+		}
 		r.later(r.around(r.copy), func() {
 			if r.source(source) == nil {
 				err = errUnavailable

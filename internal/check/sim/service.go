@@ -221,8 +221,8 @@ type session struct {
 	accepted, closed, pushing bool
 	// concerns lists the shards of which a preview is due.
 	concerns []cluster.ShardID
-	// toldRoom is nil until the node has described its disk.
-	toldRoom *int64
+	// toldDisk is nil until the node has described its disk.
+	toldDisk *cluster.Disk
 	updates
 }
 

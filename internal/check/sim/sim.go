@@ -10,6 +10,7 @@
 // Drill runs a fixed script in the same world, and times the repairs.
 //
 // Until then disks are lost only within the contract: see shard.tolerates. Some runs go on beyond it: see exceedContract.
+// Others go on with uneven and full disks: see crowdDisks.
 package sim
 
 import (
@@ -52,6 +53,8 @@ func Run(o Options) Result {
 		w.settle()
 		if w.chance(0.4) {
 			w.exceedContract()
+		} else if w.chance(0.7) {
+			w.crowdDisks()
 		}
 	})
 	return Result{Counts: w.counts, Elapsed: w.now, Err: err}
@@ -73,6 +76,8 @@ type world struct {
 	service service
 	disaster
 	cuts map[link]period
+	// sizes has the bytes of each shard while the disks are crowded, and is nil otherwise.
+	sizes []int64
 	// faulty is set while faults are being injected.
 	faulty bool
 	// tap, if not nil, sees each message first, and may take it over by returning true.

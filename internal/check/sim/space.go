@@ -1,13 +1,14 @@
 package sim
 
 import (
+	"reflect"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
 )
 
-// The model has no bytes. A disk's state and room are drawn, since they only
-// steer the planner, whose choices must be safe whatever the nodes say.
+// During the faults a disk's state and room are drawn, since they only steer the planner,
+// whose choices must be safe whatever the nodes say. In crowd.go they follow from its copies.
 const (
 	copySize   = 100
 	diskMargin = 150
@@ -24,25 +25,39 @@ func (w *world) fillDisks(n *node, length time.Duration) {
 
 // reportDisk follows a heartbeat if the node's room has changed, or the session is new.
 func (p *process) reportDisk() {
-	room := int64(plenty)
-	if p.node.shortage.covers(p.now) {
-		room = p.node.room
-	}
-	if p.session.toldRoom != nil && *p.session.toldRoom == room {
+	var d *cluster.Disk
+	switch told := p.session.toldDisk; {
+	case p.sizes != nil:
+		if d = p.measure(); reflect.DeepEqual(d, told) {
+			return
+		}
+	case told != nil && told.Room == p.drawnRoom():
 		return
+	default:
+		d = p.drawnDisk()
 	}
-	p.session.toldRoom = &room
-	d := cluster.Disk{Size: plenty, Room: room, Margin: diskMargin, Shards: map[cluster.ShardID]int64{}}
+	p.session.toldDisk = d
+	if p.trace != nil {
+		p.logf("%v has the disk %+v", p.peer, *d)
+	}
+	p.tell(nil, func(s *session, now time.Duration) {
+		s.leader.planner.ReportDisk(now, p.peer, *d)
+		p.planSoon(s.leader)
+	})
+}
+
+func (p *process) drawnRoom() int64 {
+	if p.node.shortage.covers(p.now) {
+		return p.node.room
+	}
+	return plenty
+}
+
+func (p *process) drawnDisk() *cluster.Disk {
+	d := &cluster.Disk{Size: plenty, Claimable: p.drawnRoom(), Margin: diskMargin, Shards: map[cluster.ShardID]int64{}}
 	for _, r := range p.replicas {
 		d.Shards[r.shard.id] = copySize
 	}
-	if room == 0 {
-		d.State = cluster.DiskFull
-	} else if room < diskMargin {
-		d.State = cluster.DiskLow
-	}
-	p.tell(nil, func(s *session, now time.Duration) {
-		s.leader.planner.ReportDisk(now, p.peer, d)
-		p.planSoon(s.leader)
-	})
+	d.Balance(p.drawnRoom(), cluster.DiskOK)
+	return d
 }

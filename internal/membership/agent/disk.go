@@ -25,6 +25,13 @@ func (a *Agent) ReportDisk(d *cluster.Disk) {
 	}
 }
 
+// MayBeReplaced reports whether the service may take the node out of a chain if its disk is full.
+func (a *Agent) MayBeReplaced() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.leader != nil && !a.leader.irreplaceable.Load()
+}
+
 func (r *diskReport) urgent() bool {
 	return r.sent == nil || r.sent.State != r.newest.State || !slices.Equal(r.sent.Refused, r.newest.Refused)
 }

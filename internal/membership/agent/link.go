@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -38,6 +39,8 @@ type link struct {
 	wake    wake.Flag
 	// complained is when a failure was last logged. Only the reader uses it.
 	complained time.Time
+	// irreplaceable is as in the member's last ping.
+	irreplaceable atomic.Bool
 
 	// The agent's mutex guards the rest.
 	connected bool
@@ -137,6 +140,7 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 			}
 		case down.Clock != 0 && known:
 			l.agent.clocked(l, time.UnixMilli(down.Clock))
+			l.irreplaceable.Store(down.Irreplaceable)
 		case down.Refusal != "":
 			l.refused(down)
 		}

@@ -46,7 +46,7 @@ type Hello struct {
 	Registration cluster.Registration `json:"registration"`
 }
 
-// Down is a message from a member. Besides Heartbeat, Silence and NotLeader, one of its fields is set.
+// Down is a message from a member. Besides Heartbeat, Silence, Irreplaceable and NotLeader, one of its fields is set.
 type Down struct {
 	// Heartbeat, if not zero, is the longest gap that the node may leave between messages.
 	Heartbeat time.Duration `json:"heartbeat_ns,omitempty"`
@@ -55,9 +55,11 @@ type Down struct {
 	// Probe asks for a heartbeat now.
 	Probe bool `json:"probe,omitempty"`
 	// Clock is a ping. It has the member's time, in Unix milliseconds.
-	Clock  int64   `json:"clock,omitempty"`
-	Notice *Notice `json:"notice,omitempty"`
-	Update *Update `json:"update,omitempty"`
+	Clock int64 `json:"clock,omitempty"`
+	// Irreplaceable comes with the leader's pings. It says that no node would take this one's places if its disk were full.
+	Irreplaceable bool    `json:"irreplaceable,omitempty"`
+	Notice        *Notice `json:"notice,omitempty"`
+	Update        *Update `json:"update,omitempty"`
 	// Preview has only the changes that concern the node. Once the shards are placed, one follows
 	// every accepted Hello. An Update will repeat it, perhaps much later, and may also overtake it.
 	Preview *cluster.Delta `json:"preview,omitempty"`

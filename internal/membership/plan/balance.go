@@ -3,6 +3,8 @@ package plan
 import (
 	"cmp"
 	"slices"
+
+	"example.com/catena/internal/base/cluster"
 )
 
 // balance changes homes towards an even and well spread placement, as far as
@@ -13,8 +15,13 @@ func (p *Planner) balance() bool {
 	// A node that keeps failing would take back the shards that have just left it. Nothing tells when that is over.
 	nodes := slices.DeleteFunc(welcome, func(n *node) bool { return p.detector.Chronic(n.health) })
 	p.unbalanced = p.unbalanced || len(nodes) < len(welcome)
+	for _, n := range nodes {
+		n.passedOver = false
+	}
 	moved := p.spread(nodes)
 	moved = p.level(nodes) || moved
+	// A node may gain room at any time, which would not have the homes balanced again.
+	p.unbalanced = p.unbalanced || slices.ContainsFunc(nodes, func(n *node) bool { return n.passedOver })
 	return p.turn() || moved
 }
 
@@ -72,7 +79,7 @@ func (p *Planner) spread(nodes []*node) (moved bool) {
 func (p *Planner) betterHome(s *shard, from *node) *node {
 	others := without(s.home, from)
 	if from.record.Draining {
-		if to := p.pickHome(s, others); to != nil && p.fit(s, to) < filling {
+		if to := p.pickHome(s, others); to != nil && p.fit(s, to) < cluster.Filling {
 			return to
 		}
 		// A node may gain room at any time, which would not have the homes balanced again.
@@ -138,7 +145,7 @@ func (p *Planner) pour(nodes []*node, floor, ceiling int) (moved bool) {
 			if s := p.gift(from, to); s != nil {
 				p.move(s, from, to)
 				moved = true
-			} else if from.Rack != to.Rack {
+			} else if from.Rack != to.Rack && !to.passedOver {
 				barred[i] = append(barred[i], to.Rack)
 			}
 		}
@@ -157,13 +164,18 @@ func (p *Planner) gift(from, to *node) *shard {
 			continue
 		}
 		others := without(s.home, from)
-		if !p.suits(s, to, others) || conflict(to, others) > conflict(from, others) || p.fit(s, to) != roomy {
+		if !p.suits(s, to, others) || conflict(to, others) > conflict(from, others) {
+			continue
+		}
+		if p.fit(s, to) != cluster.Roomy {
+			to.passedOver = true
 			continue
 		}
 		if known := len(slices.DeleteFunc(others, func(n *node) bool { return n.mark != p.mark })); known > most {
 			best, most = s, known
 		}
 	}
+	to.passedOver = to.passedOver && best == nil
 	return best
 }
 

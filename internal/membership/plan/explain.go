@@ -41,6 +41,8 @@ type NodeInfo struct {
 	Replicas int `json:"replicas"`
 	// Why says what keeps the node out of chains, if anything does.
 	Why string `json:"why,omitempty"`
+	// Obstacle says why its drain does not end, or why it is not given its share.
+	Obstacle string `json:"obstacle,omitempty"`
 	// SlowCause names the gauge by which a slow node was found so, if there is one.
 	SlowCause string `json:"slow_cause,omitempty"`
 	// Disk is the node's last account of it.
@@ -52,7 +54,7 @@ func (p *Planner) Nodes() []NodeInfo {
 	var infos []NodeInfo
 	for _, v := range p.state.nodes.after(0) {
 		if n := p.nodes[v.Record.Name]; n != nil && !v.Record.Removed {
-			infos = append(infos, NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n), SlowCause: n.slowCause(), Disk: n.disk})
+			infos = append(infos, NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n), Obstacle: p.obstacle(n), SlowCause: n.slowCause(), Disk: n.disk})
 		}
 	}
 	slices.SortFunc(infos, func(a, b NodeInfo) int { return cmp.Compare(a.Name, b.Name) })

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
 )
 
@@ -21,7 +22,7 @@ const (
 // cost ranks the candidates for a place. Earlier fields weigh more.
 type cost struct {
 	doubt, conflict         int
-	fit                     fit
+	fit                     cluster.Fit
 	unheard, stranger, load int
 }
 
@@ -97,12 +98,10 @@ func (p *Planner) pickHome(s *shard, others []*node) *node {
 	})
 }
 
-// homeCost ranks a node without room last. It is still taken if there is no other, since it may get room.
+// homeCost ranks a node that would be full after all others, and one without room last. It is still taken if there is no other, since it may get room.
 func (p *Planner) homeCost(s *shard, n *node, others []*node) cost {
 	c := cost{conflict: conflict(n, others), fit: p.fit(s, n), load: 2 * n.load.homes}
-	if c.fit == noFit {
-		c.doubt = 1
-	}
+	c.doubt = int(max(c.fit-cluster.Tight, 0))
 	if n.mark != p.mark {
 		c.load++
 	}
@@ -110,6 +109,7 @@ func (p *Planner) homeCost(s *shard, n *node, others []*node) cost {
 }
 
 func (p *Planner) setHome(s *shard, home []*node) {
+	p.noteForecasts(s, home)
 	p.edit(s, func(r *ShardRecord) { r.Home = namesOf(home) })
 }
 
@@ -193,7 +193,7 @@ func (p *Planner) heir(s *shard, others []*node) *node {
 		return nil
 	}
 	for _, n := range s.members {
-		if p.suits(s, n, others) && p.fit(s, n) != noFit {
+		if p.suits(s, n, others) && p.fit(s, n) < cluster.Filling {
 			return n
 		}
 	}

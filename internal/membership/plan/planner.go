@@ -121,7 +121,8 @@ func (p *Planner) sync() {
 	}
 	for _, s := range p.changed {
 		p.set(s, p.state.Shard(s.id))
-		s.changed = false
+		// A balance in the same Plan as the change has passed the shard over.
+		s.changed, p.unbalanced = false, true
 		p.touch(s)
 	}
 	p.changed = p.changed[:0]
@@ -162,6 +163,7 @@ func (p *Planner) decide(s *shard) {
 		p.recover(s)
 		return
 	}
+	p.callOffMove(s)
 	p.rehome(s)
 	p.repair(s)
 	p.noteAbsences(s)

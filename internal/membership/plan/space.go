@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,23 +12,25 @@ import (
 // space is what the leader knows of the room on a node's disk.
 type space struct {
 	disk cluster.Disk
-	// incoming is the bytes of the copies that the node is yet to get. largest is the size of its largest
-	// copy, and largestSoon that with those. They count only while incomingKnown.
-	incoming, largest, largestSoon int64
-	incomingKnown                  bool
+	// copies are those that the node has, and promised those with the ones that it is yet to get. They count only while summed.
+	copies, promised cluster.Copies
+	summed           bool
+	// passedOver says that the last balance denied the node a part of its share for want of room.
+	passedOver bool
+	forecasts  map[cluster.ShardID]forecast
 }
 
-// fit says how well a shard would fit on a node. A higher one is worse.
-type fit int
+// forecast is the room that a node was expected to have left when it last became a home of a shard.
+// Sizes are only estimates, so without this memory the same wrong one would start the same copy for ever.
+type forecast struct {
+	room int64
+	// misses counts the times in a row that the shard had to leave the node again for want of room.
+	misses   int
+	missedAt time.Duration
+}
 
-const (
-	// roomy leaves the disk short of being low. Only such a move is made by choice, so none is undone by the next.
-	roomy fit = iota
-	tight
-	// filling has room for the copy, but not for its merge, so the disk would be full. Only a repair is worth that.
-	filling
-	noFit
-)
+// missesLast ends that memory, since the cause may pass.
+const missesLast = 10 * time.Minute
 
 // ReportDisk takes a node's account of its disk. One from a run that is not registered is ignored.
 func (p *Planner) ReportDisk(now time.Duration, peer cluster.Peer, d cluster.Disk) {
@@ -38,7 +42,10 @@ func (p *Planner) ReportDisk(now time.Duration, peer cluster.Peer, d cluster.Dis
 	if d.State != n.disk.State || !slices.Equal(d.Refused, n.disk.Refused) {
 		p.touchNode(n)
 	}
-	n.space = space{disk: d}
+	n.disk, n.summed = d, false
+	for _, id := range n.shards {
+		p.shards[id].measure()
+	}
 }
 
 // outOfRoom reports whether the node's chains refuse growing writes.
@@ -48,20 +55,23 @@ func (n *node) lowOnRoom() bool { return n.disk.State >= cluster.DiskLow }
 
 func (s *shard) fullNodes() []*node { return s.members[:len(s.record.Config.FullMembers())] }
 
-// lacks returns the bytes that a full copy of s would add to n.
-func (s *shard) lacks(n *node) int64 {
+// measure takes the shard's size from its full members. A new one may not have told of its copy yet.
+func (s *shard) measure() {
 	var size int64
-	for _, source := range s.fullNodes() {
-		if source == n {
-			return 0
-		}
-		size = max(size, source.disk.Shards[s.id])
+	for _, n := range s.fullNodes() {
+		size = max(size, n.disk.Shards[s.id])
 	}
-	return max(size-n.disk.Shards[s.id], 0)
+	s.size = cmp.Or(size, s.size)
 }
 
-// sizeOn returns the bytes that a full copy of s would take on n.
-func (s *shard) sizeOn(n *node) int64 { return n.disk.Shards[s.id] + s.lacks(n) }
+// sizeOn returns the bytes that a full copy of s takes on n, or would.
+func (s *shard) sizeOn(n *node) int64 {
+	held := n.disk.Shards[s.id]
+	if held > 0 && slices.Contains(s.fullNodes(), n) {
+		return held
+	}
+	return max(held, s.size)
+}
 
 // expects reports whether n has or may be about to get a copy of s.
 func (s *shard) expects(n *node) bool {
@@ -71,87 +81,162 @@ func (s *shard) expects(n *node) bool {
 // forgetIncoming follows each change to the nodes that s expects.
 func (s *shard) forgetIncoming() {
 	for _, n := range slices.Concat(s.home, s.members) {
-		n.incomingKnown = false
+		n.summed = false
 	}
 }
 
-// fit counts all the copies that n has been promised. A stand-in's count too, since it may have to fill its gap.
-func (p *Planner) fit(s *shard, n *node) fit {
-	if n.outOfRoom() || slices.Contains(n.disk.Refused, s.id) {
-		return noFit
-	}
-	if n.disk.Size == 0 {
-		return roomy
-	}
-	if !n.incomingKnown {
-		n.incoming, n.largest, n.incomingKnown = 0, 0, true
-		for _, size := range n.disk.Shards {
-			n.largest = max(n.largest, size)
-		}
-		n.largestSoon = n.largest
+// estimate judges n's disk with s and all the other copies that it has been promised, and returns
+// the room that would be left. A stand-in's copy counts too, since it may have to fill its gap.
+func (p *Planner) estimate(s *shard, n *node) (cluster.Fit, int64) {
+	if !n.summed {
+		n.copies, n.summed = n.disk.Copies(), true
+		n.promised = n.copies
 		for _, id := range n.shards {
 			if other := p.shards[id]; other.expects(n) {
-				n.incoming += other.lacks(n)
-				n.largestSoon = max(n.largestSoon, other.sizeOn(n))
+				n.promised = n.promised.With(n.disk.Shards[id], other.sizeOn(n))
 			}
 		}
 	}
-	left := n.disk.Room - n.incoming
+	then := n.promised
 	if !s.expects(n) {
-		left -= s.lacks(n)
+		then = then.With(n.disk.Shards[s.id], s.sizeOn(n))
 	}
-	// A copy that becomes the node's largest also takes the room for its merge. It can be made without that.
-	merge := min(max(n.largestSoon, s.sizeOn(n)), n.disk.MergeLimit) - min(n.largest, n.disk.MergeLimit)
-	switch {
-	case left <= 0:
-		return noFit
-	case left <= merge:
-		return filling
-	case left-merge < n.disk.Margin:
-		return tight
+	return n.disk.Fit(n.copies, then)
+}
+
+// fit is the estimate, unless one that was as good has missed twice. Once may have been chance.
+func (p *Planner) fit(s *shard, n *node) cluster.Fit {
+	if n.disk.Size == 0 {
+		return cluster.Roomy
 	}
-	return roomy
+	fit, room := p.estimate(s, n)
+	last := p.forecast(s, n)
+	// A wrong size explains no miss by more than a copy, its merge and the slack. Another program may have caused that.
+	doubted := min(last.room, 2*s.size+n.disk.Slack) + n.disk.Leeway()
+	if slices.Contains(n.disk.Refused, s.id) || last.misses > 1 && room <= doubted {
+		return cluster.NoFit
+	}
+	return fit
+}
+
+func (p *Planner) forecast(s *shard, n *node) forecast {
+	f := n.forecasts[s.id]
+	if p.now >= f.missedAt+missesLast {
+		f.misses = 0
+	}
+	return f
+}
+
+// noteForecasts precedes a change of s's home.
+func (p *Planner) noteForecasts(s *shard, home []*node) {
+	for _, n := range slices.Concat(s.home, home) {
+		f := p.forecast(s, n)
+		switch leaves := !slices.Contains(home, n); {
+		case !slices.Contains(s.home, n):
+			_, f.room = p.estimate(s, n)
+		case leaves && n.inContact() && p.fit(s, n) >= cluster.Filling:
+			f.misses, f.missedAt = f.misses+1, p.now
+		case leaves:
+			delete(n.forecasts, s.id)
+			continue
+		}
+		if n.forecasts == nil {
+			n.forecasts = map[cluster.ShardID]forecast{}
+		}
+		n.forecasts[s.id] = f
+	}
 }
 
 // roomyHome returns a further home of s beside others that has room to spare, or nil.
 func (p *Planner) roomyHome(s *shard, others []*node) *node {
 	return p.pick(others, nil, func(n *node) (cost, bool) {
-		return p.homeCost(s, n, others), p.suits(s, n, others) && p.fit(s, n) == roomy
+		return p.homeCost(s, n, others), p.suits(s, n, others) && p.fit(s, n) == cluster.Roomy
 	})
 }
 
 // outgrown reports whether a home node that lacks a full copy has no room for one, while another node has.
+// One that has refused the copy gives way to any node that would take it.
 func (p *Planner) outgrown(s *shard, n *node) bool {
-	if !n.inContact() || p.fit(s, n) != noFit {
+	if !n.inContact() || p.fit(s, n) != cluster.NoFit {
 		return false
 	}
 	p.retry(s, p.options.Patience)
-	return p.roomyHome(s, s.home) != nil
+	other := p.pickHome(s, s.home)
+	if other == nil {
+		return false
+	}
+	fit := p.fit(s, other)
+	return fit < cluster.Filling || fit == cluster.Filling && slices.Contains(n.disk.Refused, s.id)
+}
+
+// callOffMove gives a place in the home back to the full member that was leaving it, if its successor turns out to lack room.
+func (p *Planner) callOffMove(s *shard) {
+	leaver := slices.IndexFunc(s.fullNodes(), func(n *node) bool { return !slices.Contains(s.home, n) })
+	if leaver < 0 {
+		return
+	}
+	for i, n := range s.home {
+		if slices.Contains(s.fullNodes(), n) || !n.inContact() || p.keepsMoving(s, n) {
+			continue
+		}
+		home := slices.Clone(s.home)
+		if home[i] = s.members[leaver]; !p.narrow(home) {
+			p.setHome(s, home)
+			return
+		}
+	}
+}
+
+// keepsMoving reports whether n is to go on with its copy of s. One that has begun is given up only on the node's own word.
+func (p *Planner) keepsMoving(s *shard, n *node) bool {
+	if slices.Contains(s.members, n) {
+		return !n.outOfRoom() && !slices.Contains(n.disk.Refused, s.id)
+	}
+	return p.fit(s, n) < cluster.Filling
 }
 
 // relieve replaces a member that is out of room at once, if that lets the chain take all writes again.
 // Otherwise the chain keeps all its copies, and the shard leaves the node by a planned move.
 func (d *draft) relieve() {
-	p, nodes := d.p, d.p.nodesOf(d.members)
-	i := slices.IndexFunc(nodes, (*node).outOfRoom)
+	i := slices.IndexFunc(d.p.nodesOf(d.members), (*node).outOfRoom)
 	if i < 0 {
 		return
 	}
 	// Another node may gain room at any time, which would not have the shard decided again.
-	p.retry(d.s, p.options.Patience)
-	p.unbalanced = true
+	d.p.retry(d.s, d.p.options.Patience)
+	d.p.unbalanced = true
+	if members := d.relievedOf(i); members != nil {
+		d.members = members
+	}
+}
+
+// relievedOf returns the members that would take all writes without the one at i, or nil.
+func (d *draft) relievedOf(i int) []cluster.Member {
+	p := d.p
 	rest := draft{p: p, s: d.s, members: slices.Delete(slices.Clone(d.members), i, i+1)}
-	if rest.urgent() || slices.ContainsFunc(without(nodes, nodes[i]), (*node).lowOnRoom) {
-		return
+	if rest.urgent() || slices.ContainsFunc(p.nodesOf(rest.members), (*node).lowOnRoom) {
+		return nil
 	}
 	if rest.short() {
 		n := rest.spare()
-		if n == nil || !n.welcome() || p.doubts(d.s, n) || p.fit(d.s, n) != roomy {
-			return
+		if n == nil || !n.welcome() || p.doubts(d.s, n) || p.fit(d.s, n) != cluster.Roomy {
+			return nil
 		}
 		rest.add(n.Peer, cluster.StandIn)
 	}
-	d.members = rest.members
+	return rest.members
+}
+
+// Irreplaceable reports whether a node is short of room, and would stay in all its chains if its disk were full.
+// Its heads then have no reason to hold writes back.
+func (p *Planner) Irreplaceable(name cluster.NodeName) bool {
+	n := p.nodes[name]
+	return n != nil && n.lowOnRoom() && !slices.ContainsFunc(n.shards, func(id cluster.ShardID) bool {
+		s := p.shards[id]
+		d, i := draft{p: p, s: s, members: s.record.Config.Members}, slices.Index(s.members, n)
+		// A chain that has just let the node go may not have told it yet.
+		return i < 0 && (s.changed || !s.record.Config.Open) || i >= 0 && d.relievedOf(i) != nil
+	})
 }
 
 // shuns reports whether n would only stop the writes of a chain that has all its members without it.
@@ -175,9 +260,42 @@ func whyNoRoom(d *cluster.Disk) string {
 func (s *shard) explainRefusals(e *Explanation) {
 	for _, n := range s.members[len(s.fullNodes()):] {
 		if slices.Contains(n.disk.Refused, s.id) {
-			e.note("%s has no room for a copy: add space or a node", n.Node)
+			e.note("%s has no room for a copy of %s: add space or a node", n.Node, sizeText(s.sizeOn(n)))
 		}
 	}
+}
+
+// sizeText rounds up to whole MiB.
+func sizeText(bytes int64) string { return fmt.Sprintf("%d MiB", (bytes+1<<20-1)>>20) }
+
+// obstacle says why n's drain does not end, or why it is not given its share.
+func (p *Planner) obstacle(n *node) (obstacle string) {
+	if !n.record.Draining {
+		if n.passedOver && !n.lowOnRoom() && n.welcome() {
+			return "it has too little room for another shard and its merge, so it holds less than its share"
+		}
+		return ""
+	}
+	for _, id := range n.shards {
+		switch s := p.shards[id]; {
+		case !slices.Contains(s.members, n):
+		case !p.settled(s):
+			if problem := p.Explain(id).Problem; obstacle == "" && problem != "" {
+				obstacle = fmt.Sprintf("its drain waits for shard %d: %s", id, problem)
+			}
+		case p.detector.Overloaded():
+			return "its drain waits until the cluster is no longer overloaded"
+		default:
+			to := p.pickHome(s, without(s.home, n))
+			if to == nil {
+				return fmt.Sprintf("its drain waits, since no other node can take shard %d now: add a node, or bring one back", id)
+			}
+			if p.fit(s, to) >= cluster.Filling {
+				return fmt.Sprintf("its drain waits, since no other node has room for shard %d (%s) and its merge: add space or a node", id, sizeText(s.sizeOn(n)))
+			}
+		}
+	}
+	return obstacle
 }
 
 // noteNoRoom names the full disks that a recovery waits for, and reports whether that is all

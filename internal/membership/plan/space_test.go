@@ -26,11 +26,8 @@ func (d disks) report(w *world) {
 				disk.Shards[id], disk.Room = shardSize, disk.Room-shardSize
 			}
 		}
-		if disk.Room <= 0 {
-			disk.State = cluster.DiskFull
-		} else if disk.Room < diskMargin {
-			disk.State = cluster.DiskLow
-		}
+		disk.Claimable = max(disk.Room, 0)
+		disk.Balance(disk.Room, cluster.DiskOK)
 		if m.informed() {
 			w.planner.ReportDisk(w.now, m.Peer, disk)
 		}

@@ -205,8 +205,6 @@ func (a *Account) ranOutLately() bool {
 	return time.Since(a.ranOutAt) < failureLasts
 }
 
-func (a *Account) slackLocked() int64 { return min(a.size/partsInDisk, maxSlack) }
-
 // unpromisedLocked is the free space that nothing has a right to yet.
 func (a *Account) unpromisedLocked() int64 {
 	left := a.free - a.unwritten
@@ -218,7 +216,10 @@ func (a *Account) unpromisedLocked() int64 {
 
 // balanceLocked works the room out, and publishes it.
 func (a *Account) balanceLocked() {
-	d := &cluster.Disk{Size: a.size, Free: a.free, MergeLimit: maxMerge, Shards: map[cluster.ShardID]int64{}}
+	d := &cluster.Disk{
+		Size: a.size, Free: a.free, Margin: min(a.size/10, scarce), Slack: min(a.size/partsInDisk, maxSlack),
+		MergeLimit: maxMerge, Shards: map[cluster.ShardID]int64{},
+	}
 	maps.Copy(d.Shards, a.survey.Shards)
 	maps.DeleteFunc(a.refused, func(_ cluster.ShardID, at time.Time) bool { return time.Since(at) > failureLasts })
 	d.Refused = slices.Sorted(maps.Keys(a.refused))
@@ -228,58 +229,48 @@ func (a *Account) balanceLocked() {
 		passing += a.survey.Shards[c.shard]
 		d.Shards[c.shard] = c.bytes
 	}
-	var data, largest int64
-	for _, size := range d.Shards {
-		data, largest = data+size, max(largest, size)
-	}
 	held, wanted := a.reserve.sizes()
-	slack := a.slackLocked()
-	d.Room = a.unpromisedLocked() + passing - min(largest, maxMerge) - slack - (wanted - held)
-	// A disk is low once the node has four fifths of the data that it can have, or others have nearly filled it.
-	d.Margin = max((data+d.Room)/5, min(a.size/10, scarce))
+	unpromised := a.unpromisedLocked()
+	// Even with no free space, the reserve has room for a small shard.
+	d.Claimable = max(unpromised-d.Slack/2, 0) + max(held-wanted*3/4, 0)
 
-	due := max(d.Room, slack) / 32
+	last := a.Disk().State
+	if last < cluster.DiskFull {
+		a.fullSince = time.Now()
+	}
+	if a.Disk().Size == 0 {
+		// The disk may have been full before the start.
+		last = cluster.DiskFull
+	}
+	d.Balance(unpromised+passing-(wanted-held), last)
+
+	due := max(d.Room, d.Slack) / 32
 	logged := a.dueAfter - a.untilDue.Swap(due)
 	a.dueAfter, d.State = due, a.judgeLocked(d, logged)
 	d.JustFilled = d.State >= cluster.DiskFull && time.Since(a.fullSince) < reliefWithin
 	a.disk.Store(d)
 }
 
-// judgeLocked returns the state of d. logged is the bytes of the entries since the last call.
+// judgeLocked returns the state of d, which may be worse than its room says. logged is the bytes of the entries since the last call.
 func (a *Account) judgeLocked(d *cluster.Disk, logged int64) cluster.DiskState {
-	last, slack := a.Disk(), a.slackLocked()
 	held, wanted := a.reserve.sizes()
-	if last.State < cluster.DiskFull {
-		a.fullSince = time.Now()
-	}
 	// Neither the last growing writes nor another program may leave deletes with nothing.
-	if d.Room >= -slack {
+	if d.Room >= -d.Slack {
 		a.overdrawn = 0
 	} else if time.Since(a.fullSince) > inFlightFor {
 		a.overdrawn += logged
 	}
-	// A state lasts until there is some room beyond it, or each merge and restart would end it for a moment.
-	wasFull := last.State >= cluster.DiskFull || last.Size == 0
 	switch {
 	case d.Free+held < wanted/4:
 		return cluster.DiskExhausted
 	case a.overdrawn > wanted/8:
 		return cluster.DiskOverfull
-	case d.Room <= 0 || wasFull && d.Room <= slack/4:
-		return cluster.DiskFull
-	case d.Room < d.Margin || last.State >= cluster.DiskLow && d.Room < d.Margin+d.Margin/16:
-		return cluster.DiskLow
 	}
-	return cluster.DiskOK
+	return d.State
 }
 
 // MayMerge reports whether so many merges fit on the disk at once.
 func (a *Account) MayMerge(merges int64) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	var largest int64
-	for _, size := range a.survey.Shards {
-		largest = max(largest, size)
-	}
-	return merges*min(largest, maxMerge) < a.Disk().Room
+	d := a.Disk()
+	return merges*d.Merge(d.Copies()) < d.Room
 }

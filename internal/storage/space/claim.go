@@ -26,8 +26,8 @@ type Claim struct {
 func (a *Account) Claim(ctx context.Context, shard cluster.ShardID, bytes int64) (*Claim, error) {
 	c := &Claim{account: a, shard: shard, bytes: bytes}
 	for {
-		available := a.grant(c)
-		if bytes <= available {
+		available, granted := a.grant(c)
+		if granted {
 			return c, nil
 		}
 		if !sleep.For(ctx, measureEvery) {
@@ -38,20 +38,20 @@ func (a *Account) Claim(ctx context.Context, shard cluster.ShardID, bytes int64)
 }
 
 // grant enters c if it fits, and returns the most that would have.
-func (a *Account) grant(c *Claim) (available int64) {
+func (a *Account) grant(c *Claim) (available int64, granted bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	// Even with no free space, the reserve has room for a small shard.
-	held, wanted := a.reserve.sizes()
-	available = max(a.unpromisedLocked()-a.slackLocked()/2, 0) + max(held-wanted*3/4, 0)
-	if c.bytes <= available {
+	// The last balance may count a claim that has ended since.
+	a.balanceLocked()
+	d := a.Disk()
+	if granted = d.Takes(c.bytes); granted {
 		a.claims[c] = struct{}{}
 		delete(a.refused, c.shard)
 	} else {
 		a.refused[c.shard] = time.Now()
 	}
 	a.balanceLocked()
-	return available
+	return d.Claimable, granted
 }
 
 // Write counts bytes of the copy as written, so that they do not count twice.
