@@ -63,9 +63,9 @@ func storm(t testing.TB, seed int) *world {
 	}
 	w.rest(time.Minute)
 	w.settle(10 * time.Second)
-	// A node gets its share back when its last cut is forgotten, which may be much later.
-	w.await(2*time.Minute, "the cuts are forgotten", func() bool {
-		return !slices.ContainsFunc(w.planner.ring, func(n *node) bool { return n.partedFrom(w.planner.ring) })
+	// A node that kept failing gets its share back only once it is forgiven, which may be seconds after the rest.
+	w.await(10*time.Second, "every node is forgiven", func() bool {
+		return !slices.ContainsFunc(w.planner.ring, func(n *node) bool { return w.planner.detector.Chronic(n.health) })
 	})
 	w.rest(time.Minute)
 	w.run(8 * time.Second)
