@@ -36,8 +36,13 @@ func (w *world) exceedContract() {
 			w.outage(pick(w.random, w.nodes...), true, w.darkness())
 			w.runFor(w.upTo(w.faultLength) + 6*tick)
 		}
+		n := pick(w.random, w.nodes...)
+		before := n.disk.clone()
 		w.ruinDisks()
 		w.runFor(w.faultTime)
+		if w.chance(0.5) {
+			w.remount(n, before)
+		}
 	}
 	w.settle()
 }
@@ -73,6 +78,33 @@ func (w *world) ruinDisks() {
 			if w.chance(0.9) {
 				w.replaceDisk(n, pick(w.random, disk{}, n.image.clone(), n.image.clone()))
 			}
+		}
+	}
+}
+
+// remount gives n back an earlier disk, if every chain can spare the one that it has.
+func (w *world) remount(n *node, earlier disk) {
+	if w.stateLost || n.destroyed || w.cluster.Replicas < 2 || slices.ContainsFunc(w.shards, func(s *shard) bool { return !w.whole(s) }) {
+		return
+	}
+	w.outage(n, true, w.upTo(2*tick))
+	w.replaceDisk(n, earlier)
+	for _, s := range w.shards {
+		w.noteUnseenFolder(s, n)
+	}
+}
+
+// noteUnseenFolder notes the acknowledged writes of lost histories that n's new disk brings back. It cannot
+// be told from a later state of itself that the service has checked, or whose report may be on its way.
+func (w *world) noteUnseenFolder(s *shard, n *node) {
+	stored := n.disk.copyOf(s)
+	seen := func(peer cluster.Peer) bool { return slices.Contains(n.disk.runs, peer.Run) }
+	if stored == nil || seen(n.latest.peer) || slices.ContainsFunc(w.service.state.Shard(s.id).Checked.Runs, seen) {
+		return
+	}
+	for _, e := range append(slices.Clip(stored.log), cluster.Entry{Position: stored.database}) {
+		if c := s.everCommitted[e.Position]; c != nil && len(c.Payload) > 0 && !s.hasCommitted(e.Position) {
+			s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, s.cutAt})
 		}
 	}
 }

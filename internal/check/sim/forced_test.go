@@ -148,3 +148,23 @@ func TestACopyIsDroppedWhenItsNodeOutlivesTheWordThatItIsDestroyed(t *testing.T)
 		s.await("the order to drop the copy", func() bool { return slices.Contains(s.config.Drop, spare.latest.peer) })
 	})
 }
+
+// With no spare node the chain cannot go on without the member, so its epoch stays open and goes on naming it.
+func TestAMemberThatComesBackOnAnUnseenFolderCanDiscardIt(t *testing.T) {
+	play(t, 2, 2, func(s script) {
+		s.alarmTime = time.Hour
+		late := s.outvote(1)
+		right := late.disk.clone()
+		s.beyond = true
+		s.replaceDisk(late, disk{})
+		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+		s.await("the assembly", func() bool { return s.config.Recovery.Assembly != nil })
+		s.start(late)
+		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+		s.remount(late, right)
+		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
+		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+	})
+}

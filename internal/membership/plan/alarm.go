@@ -54,8 +54,11 @@ func (p *Planner) confirmDiscards(s *shard) {
 func (p *Planner) orderDiscards(s *shard) {
 	var discard []cluster.Peer
 	for _, a := range s.record.Alarms {
-		if a.Discard && (!s.record.Config.Open || indexOf(s.record.Config.Members, a.Node) < 0) {
-			discard = append(discard, p.node(a.Node).Peer)
+		// A member of the open epoch waits for the next, unless its folder is another than that member's.
+		n, config := p.node(a.Node), &s.record.Config
+		i := indexOf(config.Members, a.Node)
+		if a.Discard && (!config.Open || i < 0 || n.session > 0 && !n.hasDisk(config.Members[i].Run)) {
+			discard = append(discard, n.Peer)
 		}
 	}
 	if slices.Equal(discard, s.record.Config.Discard) {
