@@ -123,7 +123,11 @@ func (c piece) exceeds(history cluster.EpochTable) bool {
 // entries were committed, so any entry but an opening counts. So does one that is too old for history to speak of.
 func leftOut(h *cluster.Holdings, history cluster.EpochTable) (cluster.Position, bool) {
 	last := h.Last
-	for slices.Contains(h.Table, last) && !history.Has(last) {
+	// A salvage may have begun the table in the middle of an epoch, which an earlier entry of that epoch shows.
+	opens := func(at cluster.Position) bool {
+		return slices.Contains(h.Table, at) && (at.Epoch != h.Database.Epoch || at.Seq <= h.Database.Seq)
+	}
+	for opens(last) && !history.Has(last) {
 		last = cluster.Position{Epoch: h.Table.Owner(last.Seq - 1), Seq: last.Seq - 1}
 	}
 	// The copy's own table may have been trimmed, and then says nothing of the writes in its database.

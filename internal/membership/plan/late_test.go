@@ -196,9 +196,7 @@ func TestASalvageBelowATrimmedTableEndsOnItsOwnTable(t *testing.T) {
 	s, database := w.planner.shards[0], cluster.Position{Epoch: 9, Seq: 26}
 	answers := &tally{forced: true, pieces: []piece{
 		{s.members[0], &cluster.Holdings{}},
-		{s.members[1], &cluster.Holdings{
-			Table: cluster.EpochTable{{Epoch: 9, Seq: 19}}, Database: database, Log: []cluster.Span{{First: 27, Last: 27}}, Last: cluster.Position{Epoch: 9, Seq: 27},
-		}},
+		{s.members[1], &cluster.Holdings{Table: cluster.EpochTable{{Epoch: 11, Seq: 33}}, Database: database, Last: database}},
 		{s.members[2], &cluster.Holdings{
 			Table: cluster.EpochTable{{Epoch: 11, Seq: 33}}, Log: []cluster.Span{{First: 33, Last: 39}}, Last: cluster.Position{Epoch: 11, Seq: 39},
 		}},
@@ -285,4 +283,30 @@ func TestASalvageDoesNotGoOnFromADatabaseBelowTheTable(t *testing.T) {
 	w.want(a == nil, "the assembly is %+v", a)
 	a = w.planner.salvage(s, answers)
 	w.want(a != nil && a.End == database && a.History(40).Has(database), "the salvage is %+v", a)
+}
+
+// The newest entries cannot be had, and their table says nothing of the older copy, which has a table and a log of its own.
+func TestASalvageGoesOnAlongTheTableOfItsDatabase(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	s, end := w.planner.shards[0], cluster.Position{Epoch: 4, Seq: 32}
+	answers := &tally{forced: true, pieces: []piece{
+		{s.members[0], &cluster.Holdings{
+			Table: cluster.EpochTable{{Epoch: 12, Seq: 38}}, Log: []cluster.Span{{First: 44, Last: 45}}, Last: cluster.Position{Epoch: 12, Seq: 45},
+		}},
+		{s.members[1], &cluster.Holdings{
+			Table: cluster.EpochTable{{Epoch: 4, Seq: 29}}, Database: cluster.Position{Epoch: 4, Seq: 30}, Log: []cluster.Span{{First: 31, Last: 32}}, Last: end,
+		}},
+		{s.members[2], &cluster.Holdings{}},
+	}}
+	a := w.planner.salvage(s, answers)
+	w.want(a != nil && a.End == end && a.Table.Start() == 29, "the salvage is %+v", a)
+}
+
+// A salvage may begin its table at a database's last write.
+func TestAWriteAtTheStartOfATableIsNoOpening(t *testing.T) {
+	database, write := cluster.Position{Epoch: 4, Seq: 29}, cluster.Position{Epoch: 4, Seq: 30}
+	h := &cluster.Holdings{Table: cluster.EpochTable{write}, Database: database, Log: []cluster.Span{{First: 30, Last: 30}}, Last: write}
+	if last, lost := leftOut(h, cluster.EpochTable{database, {Epoch: 20, Seq: 30}}); !lost || last != write {
+		t.Errorf("the last write is %v, and left out: %v", last, lost)
+	}
 }

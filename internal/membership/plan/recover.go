@@ -184,6 +184,12 @@ func (p *Planner) salvage(s *shard, t *tally) *cluster.Assembly {
 		return nil
 	}
 	best := highest(sources)
+	// The newest table may not reach back to any database. A copy whose table does is then the better guide.
+	newest := base(sources, best.Table, best.Last.Seq)
+	lacks := func(c piece) bool { return !canFetch(newest, c.Table) || c.Last.Seq < newest.Seq }
+	if guides := slices.DeleteFunc(slices.Clone(sources), lacks); len(guides) > 0 {
+		best = highest(guides)
+	}
 	end := reach(sources, best.Table, best.Last.Seq)
 	table := slices.DeleteFunc(slices.Clone(best.Table), func(opening cluster.Position) bool { return opening.Seq > end.Seq })
 	// A database may be older than the table reaches. Nothing then shows that the later entries follow it, so it is the end.
