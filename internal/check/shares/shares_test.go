@@ -2,10 +2,9 @@ package shares
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,15 +18,12 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-var duration = flag.Duration("duration", 5*time.Second, "how long each case is timed")
-
 const (
 	quiet, busy = "quiet", "busy"
 	// The busy partition has this many tiny keys, which fill more than one reply, and as many saves as fill three.
 	tinyKeys, saves, saveSize = 1_000_000, 500, 50_000
 	guards                    = 100
-	// The quiet partition gets a trade and a read this often, whether or not the last ones have been answered.
-	probeEvery = 2 * time.Millisecond
+	loadCores                 = 4
 )
 
 type bench struct {
@@ -55,7 +51,7 @@ func BenchmarkQuietPartition(b *testing.B) {
 		{"range guards", whole.guardedCommits()},
 		{"trades", flood},
 	} {
-		for _, clients := range []string{"two clients", "one client"} {
+		for _, clients := range []string{"own process", "one client"} {
 			b.Run(c.name+"/"+clients, func(b *testing.B) { bench{b, cluster}.time(c.load, clients == "one client") })
 		}
 	}
@@ -186,67 +182,31 @@ func flood(ctx context.Context, c *catena.Client, done *atomic.Int64) {
 	pending.Wait()
 }
 
-// waits collects the times of one kind of call.
-type waits struct {
-	mu     sync.Mutex
-	times  []time.Duration
-	failed int
-}
-
-func (w *waits) time(call func() error) {
-	began := time.Now()
-	err := call()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.times = append(w.times, time.Since(began)); err != nil {
-		w.failed++
-	}
-}
-
-func (b bench) report(name string, w *waits) {
-	slices.Sort(w.times)
-	b.ReportMetric(w.times[len(w.times)*99/100].Seconds()*1000, name+"-p99-ms")
-	if w.failed > 0 {
-		b.Errorf("%d of the quiet partition's %ss failed", w.failed, name)
-	}
-}
-
 func (b bench) time(l load, oneClient bool) {
-	probe := b.connect()
-	other := probe
-	if !oneClient {
-		other = b.connect()
-	}
-	write := func() error { _, err := probe.Commit(lasting, trade(quiet)); return err }
-	read := func() error {
-		_, err := probe.Read(lasting, catena.NewQuery(quiet).Get("gold/1").Scan(catena.Prefix("gold/2"), 0))
-		return err
-	}
-	if err := write(); err != nil {
-		b.Fatal(err)
-	}
 	var (
-		running       sync.WaitGroup
-		done          atomic.Int64
-		writes, reads waits
+		running sync.WaitGroup
+		done    atomic.Int64
 	)
+	// Otherwise collecting the garbage of the replies takes every core from the nodes.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(loadCores))
+	c := b.connect()
 	ctx, stop := context.WithCancel(b.Context())
-	running.Go(func() { l(ctx, other, &done) })
+	running.Go(func() { l(ctx, c, &done) })
 	time.Sleep(time.Second)
-	before, ticker := done.Load(), time.NewTicker(probeEvery)
-	for end := time.Now().Add(*duration); (<-ticker.C).Before(end); {
-		running.Go(func() { writes.time(write) })
-		running.Go(func() { reads.time(read) })
+	before, began := done.Load(), time.Now()
+	var got result
+	if oneClient {
+		got = probe(c)
+	} else if err := probeElsewhere(b.cluster.Address(), &got); err != nil {
+		b.Error(err)
 	}
-	b.ReportMetric(float64(done.Load()-before)/duration.Seconds(), "busy-calls/s")
+	b.ReportMetric(float64(done.Load()-before)/time.Since(began).Seconds(), "busy-calls/s")
 	stop()
 	running.Wait()
 	b.ReportMetric(0, "ns/op")
-	b.report("trade", &writes)
-	b.report("read", &reads)
-}
-
-func TestMain(m *testing.M) {
-	defer testcluster.RemoveBuilds()
-	m.Run()
+	b.ReportMetric(got.Trade.Seconds()*1000, "trade-p99-ms")
+	b.ReportMetric(got.Read.Seconds()*1000, "read-p99-ms")
+	if got.Failed > 0 {
+		b.Errorf("%d of the quiet partition's calls failed", got.Failed)
+	}
 }
