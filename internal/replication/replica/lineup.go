@@ -81,7 +81,8 @@ func (r *replica) next(l *lineup, most int) []store.Call {
 	if crowded {
 		allowed = func(partition fair.Key) bool { return !r.store.HasParked(partition) }
 	}
-	room, freshLeft := r.set.batch(), !crowded || r.store.ParkedPartitions() < fewPartitions
+	// A call waits for a few steps on its way, so these must be short.
+	room, freshLeft := min(fullBatch, r.set.batch()), !crowded || r.store.ParkedPartitions() < fewPartitions
 	take := func(q *fair.Queue[backlogged], allowed func(fair.Key) bool) bool {
 		item, ok := q.Pop(allowed)
 		switch {

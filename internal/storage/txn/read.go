@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"example.com/catena/internal/base/wire"
 )
@@ -22,7 +23,8 @@ const (
 func (e *Executor) Read(b []byte, state State, guards, queries []wire.Op, version wire.Version) ([]byte, error) {
 	e.state = state
 	p := e.progress()
-	if !p.begun {
+	resumed := p.begun
+	if !resumed {
 		p.begun, p.version = true, version
 	}
 	if e.begin(state, p.version); p.reply == nil {
@@ -31,6 +33,10 @@ func (e *Executor) Read(b []byte, state State, guards, queries []wire.Op, versio
 			return b, err
 		}
 		p.reply, p.op = b, len(guards)
+	}
+	// Growing by quarters, as append does, would copy a large reply five times over.
+	if resumed && cap(p.reply) < min(len(p.reply)*5/4, wire.MaxMessage) {
+		p.reply = slices.Grow(p.reply, min(len(p.reply), wire.MaxMessage-len(p.reply)))
 	}
 	for p.op < len(guards)+len(queries) {
 		if err := e.query(p, queries[p.op-len(guards):]); err != nil {
