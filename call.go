@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/recycle"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/dispatch"
 )
@@ -25,6 +27,9 @@ type call struct {
 	// Space for what the callbacks get.
 	counters []int64
 	values   []Value
+	// They begin here, and so are fetched with the call.
+	fewCounters [4]int64
+	oneValue    [1]Value
 }
 
 // Calls are reused with their buffers. Large ones have a pool of their own, or
@@ -32,23 +37,25 @@ type call struct {
 const (
 	maxSmallRequest = 16 << 10
 	maxLargeRequest = 256 << 10
+	// usualRequest is as much of a buffer as is fetched before its request is known.
+	usualRequest = 256
 )
 
-var smallCalls, largeCalls sync.Pool
+var (
+	smallCalls = recycle.Pool[call]{Soon: func(k *call) { prefetch.WriteSlice(k.Request[:min(cap(k.Request), usualRequest)]) }}
+	largeCalls sync.Pool
+)
 
-func poolFor(size int) *sync.Pool {
-	if size > maxSmallRequest {
-		return &largeCalls
+func newCall(b *body) (k *call) {
+	if len(b.guards)+len(b.ops) > maxSmallRequest {
+		k, _ = largeCalls.Get().(*call)
+	} else {
+		k = smallCalls.Get()
 	}
-	return &smallCalls
-}
-
-func newCall(b *body) *call {
-	if k, ok := poolFor(len(b.guards) + len(b.ops)).Get().(*call); ok {
-		return k
+	if k == nil {
+		k = &call{finished: make(chan struct{}, 1)}
+		k.Owner, k.counters, k.values = k, k.fewCounters[:0], k.oneValue[:0]
 	}
-	k := &call{finished: make(chan struct{}, 1)}
-	k.Finish = k.finish
 	return k
 }
 
@@ -57,8 +64,12 @@ func (k *call) release() {
 		k.Request = nil
 	}
 	clear(k.values)
-	*k = call{Call: dispatch.Call{Request: k.Request[:0], Finish: k.Finish}, finished: k.finished, counters: k.counters[:0], values: k.values[:0]}
-	poolFor(cap(k.Request)).Put(k)
+	*k = call{Call: dispatch.Call{Request: k.Request[:0], Owner: k}, finished: k.finished, counters: k.counters[:0], values: k.values[:0]}
+	if cap(k.Request) > maxSmallRequest {
+		largeCalls.Put(k)
+	} else {
+		smallCalls.Put(k)
+	}
 }
 
 func (k *call) isRead() bool { return k.Kind == wire.KindRead }
@@ -101,7 +112,15 @@ func (k *call) unanswered(reason Reason, cause error, detail string) *Error {
 	return e
 }
 
-func (k *call) finish() {
+// Prepare implements dispatch.Owner.
+func (k *call) Prepare() {
+	if prefetch.Write(k); k.isRead() {
+		prefetch.ReadSlice(k.Request)
+	}
+}
+
+// Finish implements dispatch.Owner.
+func (k *call) Finish() {
 	switch {
 	case k.onResult != nil:
 		k.onResult(k.result())

@@ -18,8 +18,7 @@ type Call struct {
 	Blocking bool
 	// Request is an encoded wire.Request.
 	Request []byte
-	// Finish gives the call back, with a Reply or a Failure. It must not block.
-	Finish func()
+	Owner   Owner
 
 	Reply   []byte
 	Failure *Failure
@@ -31,6 +30,14 @@ type Call struct {
 	sentAt   instant
 	// polled says that only a tick can tell whether the context has ended.
 	polled bool
+}
+
+// Owner takes a call back. Neither method may block.
+type Owner interface {
+	// Prepare may come shortly before Finish, to prefetch what that needs.
+	Prepare()
+	// Finish finds a Reply or a Failure in the call.
+	Finish()
 }
 
 // Failure is why a call ended without a final answer.
@@ -113,5 +120,5 @@ func (k *Call) giveUp(cause error, detail string) {
 	if k.Failure = errShed; cause != nil {
 		k.Failure = &Failure{Reason: wire.ReasonDeadline, Cause: cause, Detail: detail}
 	}
-	k.Finish()
+	k.Owner.Finish()
 }

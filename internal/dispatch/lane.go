@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
@@ -63,6 +64,7 @@ func (l *lane) add(k *Call, now instant) *Failure {
 
 // accept also returns the link, if the caller must have it send.
 func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
+	prefetch.Write(l)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -147,6 +149,7 @@ func (l *lane) due(now instant) instant {
 
 // pull appends a frame of waiting calls to b, and counts them as sent.
 func (l *lane) pull(b []byte, by *link, now instant) []byte {
+	prefetch.Write(l)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.link != by {
@@ -157,7 +160,10 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		l.waiting.alternate()
 	}
 	start, sentBefore := len(b), l.sent.Len()
-	for l.waiting.Len() > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
+	for fetched := 0; l.waiting.Len() > 0 && l.flow.maySend(now) && len(b)-start < frameTarget; fetched-- {
+		if fetched == 0 {
+			fetched = l.prefetchWaiting()
+		}
 		k := l.waiting.PopFront()
 		if l.hopeless(k, now) {
 			l.shed = append(l.shed, k)
@@ -180,6 +186,19 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	return b
 }
 
+// prefetchWaiting asks for the next few calls, which their callers' cores have, and returns how many.
+func (l *lane) prefetchWaiting() int {
+	const most = 32
+	count := min(l.waiting.Len(), most)
+	for i := range count {
+		prefetch.Write(*l.waiting.At(i))
+	}
+	for i := range count {
+		prefetch.ReadSlice((*l.waiting.At(i)).Request)
+	}
+	return count
+}
+
 // hopeless reports whether a call is not worth sending. In a standing queue
 // every call would otherwise be sent just before its deadline, and the node
 // would work only for callers who have gone.
@@ -196,8 +215,14 @@ type answer struct {
 
 // settle takes answers, and appends the calls that they finish to done.
 func (l *lane) settle(answers []answer, done []*Call, now instant) []*Call {
+	prefetch.Write(l)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for _, a := range answers {
+		if i := a.number - l.firstSent; i < uint64(l.sent.Len()) {
+			prefetch.Write(*l.sent.At(int(i)))
+		}
+	}
 	before := len(done)
 	for _, a := range answers {
 		i := a.number - l.firstSent

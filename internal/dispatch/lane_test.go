@@ -32,7 +32,7 @@ func TestDoubtOutlastsTheAttempts(t *testing.T) {
 		{Status: wire.Retryable, Reason: wire.ReasonWrongNode}, {Status: wire.Retryable, Reason: wire.ReasonOverloaded}, {Status: wire.Unknown},
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
-		l, k := newHeldLane(t), &Call{Request: []byte("r"), Finish: func() {}, ctx: ctx, deadline: time.Hour, halfTime: time.Hour}
+		l, k := newHeldLane(t), &Call{Request: []byte("r"), Owner: finisher(func() {}), ctx: ctx, deadline: time.Hour, halfTime: time.Hour}
 		l.add(k, time.Second)
 		if len(l.pull(nil, l.link, time.Second)) == 0 || len(l.settle([]answer{{0, first.Append(nil)}}, nil, time.Second)) > 0 {
 			t.Fatalf("the call was not sent, or %+v finished it", first)

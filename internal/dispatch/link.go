@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,16 +182,32 @@ func (n *link) read(conn net.Conn, lanes []*lane) error {
 		if len(run) > 0 {
 			done, run = current.settle(run, done, now), run[:0]
 		}
-		if len(done) > 0 {
-			n.timed(now - done[0].sentAt)
+		if len(done) >= finishTogether || !frames.Buffered() || d.Err() != nil {
+			done = n.finish(done, now)
 		}
-		for _, k := range done {
-			k.Finish()
-		}
-		if done = done[:0]; d.Err() != nil {
+		if d.Err() != nil {
 			return errors.New("the node sent a malformed frame")
 		}
 	}
+}
+
+// finishTogether is about how many calls' memory is fetched at once.
+const finishTogether = 64
+
+// finish gives calls back, and returns the emptied list.
+func (n *link) finish(done []*Call, now instant) []*Call {
+	if len(done) > 0 {
+		n.timed(now - done[0].sentAt)
+	}
+	for group := range slices.Chunk(done, finishTogether) {
+		for _, k := range group {
+			k.Owner.Prepare()
+		}
+		for _, k := range group {
+			k.Owner.Finish()
+		}
+	}
+	return done[:0]
 }
 
 // hearing notes each arrival of bytes, since one large frame may take long.

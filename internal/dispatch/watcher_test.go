@@ -83,7 +83,7 @@ func (b *bubble) Dial(context.Context, string, string, http.Header) (net.Conn, e
 // call returns how long a call took, and its failure's cause.
 func (b *bubble) call(ctx context.Context, request string, blocking bool) (time.Duration, error) {
 	began, finished := time.Now(), make(chan struct{}, 1)
-	k := &Call{Kind: wire.KindCommit, Blocking: blocking, Request: []byte(request), Finish: func() { finished <- struct{}{} }}
+	k := &Call{Kind: wire.KindCommit, Blocking: blocking, Request: []byte(request), Owner: finisher(func() { finished <- struct{}{} })}
 	if b.Start(ctx, "p", k, began) != nil {
 		b.t.Error("the call was turned away")
 		return 0, nil
@@ -196,3 +196,8 @@ func TestAQuietLaneAsksForTheMapAsOftenAsTheNodesCanBear(t *testing.T) {
 		})
 	}
 }
+
+type finisher func()
+
+func (finisher) Prepare()  {}
+func (f finisher) Finish() { f() }

@@ -33,21 +33,35 @@ type slot struct {
 	// inWave says that the call was sent during a wave of saves.
 	inWave bool
 
-	// The times are since the phase started.
-	intended, ended time.Duration
-	result          catena.Result
-	err             error
-	// balances is where result keeps its Counters.
-	balances [4]int64
+	// intended is since the phase started.
+	intended time.Duration
+	ending
 
 	// The callbacks are bound once, so that a call allocates nothing.
-	onResult   func(catena.Result, error)
-	onSnapshot func(catena.Snapshot, error)
+	onResult           func(catena.Result, error)
+	onSnapshot, onGold func(catena.Snapshot, error)
+}
+
+// ending is how a call has ended. It reaches the slot through the
+// worker's list, so that the client's goroutines need not wait for the slot's memory.
+type ending struct {
+	// ended is since the phase started.
+	ended   time.Duration
+	err     error
+	version catena.Version
+	// counters has the first count of a write's counters. It has one to spare, so that too many show.
+	counters [5]int64
+	count    uint8
+	replay   bool
+	// found is the kind of a get's value, whose counter is the first.
+	found catena.Kind
 }
 
 func newSlot(w *worker) *slot {
 	s := &slot{worker: w}
-	s.onResult, s.onSnapshot = s.committed, s.read
+	s.onResult = func(result catena.Result, err error) { w.committed(s, result, err) }
+	s.onGold = func(snapshot catena.Snapshot, err error) { w.gotGold(s, snapshot, err) }
+	s.onSnapshot = s.read
 	return s
 }
 
@@ -81,9 +95,9 @@ func (s *slot) send() error {
 		for i := range w.config.Gets {
 			w.query.Get(w.world.keys[(t.buyer+i)%w.config.Players][goldField])
 		}
-		return s.sendQuery(&w.query)
+		return s.sendQuery(&w.query, s.onSnapshot)
 	case kindScan:
-		return s.sendQuery(w.query.Reset(w.Partition(t.realm)).Scan(w.world.inventory(t.buyer), 0))
+		return s.sendQuery(w.query.Reset(w.Partition(t.realm)).Scan(w.world.inventory(t.buyer), 0), s.onSnapshot)
 	case kindSave:
 		size := int(smallestSave * math.Pow(largestSave/smallestSave, w.random.Float64()))
 		start := w.random.IntN(len(w.blob) - size + 1)
@@ -116,35 +130,37 @@ func (s *slot) sendTxn(t *catena.Txn) error {
 	return nil
 }
 
-func (s *slot) sendQuery(q *catena.Query) error {
+func (s *slot) sendQuery(q *catena.Query, done func(catena.Snapshot, error)) error {
 	w := s.worker
 	if w.config.Via == ViaAsync {
-		return w.client.ReadAsync(w.phase.calls, q, s.onSnapshot)
+		return w.client.ReadAsync(w.phase.calls, q, done)
 	}
-	s.read(w.client.Read(w.phase.calls, q))
+	done(w.client.Read(w.phase.calls, q))
 	return nil
 }
 
-func (s *slot) committed(result catena.Result, err error) {
-	s.result.Version, s.result.Replay, s.err = result.Version, result.Replay, err
-	s.result.Counters = append(s.balances[:0], result.Counters...)
-	s.worker.handBack(s)
+func (s *slot) committed(result catena.Result, err error) { s.worker.committed(s, result, err) }
+
+func (w *worker) committed(s *slot, result catena.Result, err error) {
+	e := ending{err: err, version: result.Version, replay: result.Replay}
+	e.count = uint8(copy(e.counters[:], result.Counters))
+	w.handBack(s, &e)
 }
 
 func (s *slot) read(snapshot catena.Snapshot, err error) {
-	if s.err = err; err == nil {
+	if err == nil {
 		if wrong := s.checkSnapshot(&snapshot); wrong != nil {
 			s.worker.noteFlaw(fmt.Errorf("in %s, %w", s.worker.Partition(s.trade.realm), wrong))
 		}
 	}
-	s.worker.handBack(s)
+	s.worker.handBack(s, &ending{err: err})
 }
 
 // checkSnapshot, without a witness, knows the exact balances only in a phase without trades.
 func (s *slot) checkSnapshot(snapshot *catena.Snapshot) error {
 	w := s.worker
 	if w.config.Kestrel != nil {
-		return s.checkKestrel(snapshot)
+		return s.checkLogin(snapshot)
 	}
 	if s.kind == kindScan {
 		if found := len(snapshot.Pages[0].Items); found != fields {
@@ -167,6 +183,16 @@ func (s *slot) checkSnapshot(snapshot *catena.Snapshot) error {
 	return nil
 }
 
+// expect prefetches what settle needs.
+func (s *slot) expect() {
+	if s.kind == kindTrade {
+		s.worker.ledger.expect(&s.trade)
+	}
+	if s.worker.config.Kestrel != nil {
+		s.expectKestrel()
+	}
+}
+
 // settle draws the consequences of a call that has ended, and returns its outcome.
 func (s *slot) settle() catena.Outcome {
 	w, outcome := s.worker, catena.OutcomeOf(s.err)
@@ -177,13 +203,13 @@ func (s *slot) settle() catena.Outcome {
 	}
 	switch {
 	case s.kind == kindRetry:
-		if err := s.previous.checkReplay(s.result, s.err); err != nil {
+		if err := s.previous.checkReplay(catena.Result{Version: s.version, Replay: s.replay}, s.err); err != nil {
 			w.noteFlaw(err)
 		}
 	case s.kind != kindTrade:
 	case outcome == catena.Applied:
 		w.ledger.enter(&s.trade)
-		s.previous = appliedTrade{s.trade, s.result.Version}
+		s.previous = appliedTrade{s.trade, s.version}
 	case outcome == catena.Unknown, outcome == catena.TooOld:
 		w.doubts.add(s.trade)
 	case outcome == catena.Refused && !isShortage(s.err):

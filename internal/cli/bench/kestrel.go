@@ -109,6 +109,7 @@ func (s *slot) drawKestrel(realm int) {
 		t.realm, t.buyer = online.nextAutosave()
 	default:
 		t.buyer = online.player(realm, w.picker.player(w.random))
+		w.witness.expect(realm, t.buyer)
 	}
 	s.trade = t
 }
@@ -136,19 +137,30 @@ func (s *slot) sendKestrel() error {
 		return s.sendTxn(w.txn.Reset(w.Partition(realm)).Put(w.world.key(player, saveField), w.save))
 	case kindLogin:
 		s.floors = w.witness.floors(realm, player)
-		return s.sendQuery(w.query.Reset(w.Partition(realm)).Scan(w.world.inventory(player), 0))
+		return s.sendQuery(w.query.Reset(w.Partition(realm)).Scan(w.world.inventory(player), 0), s.onSnapshot)
 	default:
-		s.floors = w.witness.floors(realm, player)
-		return s.sendQuery(w.query.Reset(w.Partition(realm)).Get(w.world.key(player, goldField)))
+		s.floors[goldField] = w.witness.floor(realm, player, goldField)
+		return s.sendQuery(w.query.Reset(w.Partition(realm)).Get(w.world.key(player, goldField)), s.onGold)
 	}
 }
 
-// checkKestrel checks the answer to a get or a login.
-func (s *slot) checkKestrel(snapshot *catena.Snapshot) error {
-	w, realm, player := s.worker, s.trade.realm, s.trade.buyer
-	if s.kind == kindRead {
-		return w.witness.read(realm, player, goldField, &snapshot.Values[0], &s.floors)
+// gotGold leaves the check of a get to the worker, which has many to make at once.
+func (w *worker) gotGold(s *slot, snapshot catena.Snapshot, err error) {
+	e := ending{err: err}
+	if err == nil {
+		gold := &snapshot.Values[0]
+		e.found, e.version, e.counters[0] = gold.Kind, gold.Version, gold.Counter
 	}
+	w.handBack(s, &e)
+}
+
+func (s *slot) checkGold() error {
+	gold := catena.Value{Kind: s.found, Version: s.version, Counter: s.counters[0]}
+	return s.worker.witness.read(s.trade.realm, s.trade.buyer, goldField, &gold, &s.floors)
+}
+
+func (s *slot) checkLogin(snapshot *catena.Snapshot) error {
+	w, realm, player := s.worker, s.trade.realm, s.trade.buyer
 	found := snapshot.Pages[0].Items
 	if len(found) != len(w.world.sorted) {
 		return fmt.Errorf("a login of player %d found %d keys instead of %d", player, len(found), len(w.world.sorted))
@@ -164,16 +176,29 @@ func (s *slot) checkKestrel(snapshot *catena.Snapshot) error {
 	return nil
 }
 
-// settleKestrel tells the witness of a write that has ended, or brings a player online.
+// expectKestrel prefetches what the witness knows of the call's players.
+func (s *slot) expectKestrel() {
+	witness, t := s.worker.witness, &s.trade
+	if s.kind == kindTrade {
+		witness.expect(t.realm, t.buyer, t.item, receiptField)
+		witness.expect(t.realm, t.seller, t.item)
+	} else {
+		witness.expect(t.realm, t.buyer)
+	}
+}
+
+// settleKestrel tells the witness of a get or a write that has ended, or brings a player online.
 func (s *slot) settleKestrel(outcome catena.Outcome) error {
 	w := s.worker
 	switch {
+	case s.kind == kindRead && s.err == nil:
+		return s.checkGold()
 	case s.kind == kindLogin:
 		w.picker.online.finishLogin(s.trade.realm, s.login)
 	case s.kind.isSave():
-		return w.witness.saved(s.trade.realm, s.trade.buyer, s.stamp, s.result.Version, s.err)
+		return w.witness.saved(s.trade.realm, s.trade.buyer, s.stamp, s.version, s.err)
 	case s.kind == kindTrade && outcome == catena.Applied:
-		return w.witness.traded(&s.trade, s.result.Version, s.result.Counters)
+		return w.witness.traded(&s.trade, s.version, s.counters[:s.count])
 	}
 	return nil
 }

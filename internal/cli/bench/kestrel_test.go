@@ -109,8 +109,11 @@ func TestAReadIsCheckedAgainstWritesInFlight(t *testing.T) {
 	b := smallKestrel(t)
 	_, now := loadedAndPlayed(t, b)
 	get := func(least floors, version catena.Version, gold int64) error {
-		s := &slot{worker: &worker{caller: caller{Bench: b}}, kind: kindRead, trade: trade{realm: 1, buyer: 7}, floors: least}
-		return s.checkSnapshot(&catena.Snapshot{Values: []catena.Value{{Kind: catena.Counter, Version: version, Counter: gold}}})
+		s := newSlot(&worker{caller: caller{Bench: b}, phase: new(phase)})
+		s.kind, s.trade, s.floors = kindRead, trade{realm: 1, buyer: 7}, least
+		s.onGold(catena.Snapshot{Values: []catena.Value{{Kind: catena.Counter, Version: version, Counter: gold}}}, nil)
+		s.ending = s.worker.ended[0].ending
+		return s.settleKestrel(catena.Applied)
 	}
 	before := b.witness.floors(1, 7)
 	if err := get(before, 9, 500); err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/prefetch"
 )
 
 // ledger sums the trades that are known to be applied. Sums do not depend on
@@ -25,6 +26,12 @@ type holdings struct {
 
 func newLedger(realms, players int) *ledger {
 	return &ledger{players, make([]holdings, realms*players)}
+}
+
+// expect prefetches what enter changes.
+func (l *ledger) expect(t *trade) {
+	prefetch.Write(&l.changes[t.realm*l.players+t.buyer])
+	prefetch.Write(&l.changes[t.realm*l.players+t.seller])
 }
 
 func (l *ledger) enter(t *trade) {

@@ -22,7 +22,7 @@ func measured(prefix string, p Phase, all ...calls) *Measurement {
 	run := &phase{Phase: p, recorders: []*recorder{{}, {}}}
 	run.endsAfter.Store(int64(p.WarmUp + p.Duration))
 	for _, c := range all {
-		s := &slot{intended: c.due, ended: c.due + c.wait, err: &catena.Error{Outcome: c.outcome}}
+		s := &slot{intended: c.due, ending: ending{ended: c.due + c.wait, err: &catena.Error{Outcome: c.outcome}}}
 		for i := range c.count {
 			run.recorders[i%2].record(s, c.outcome, p.WarmUp, run.end())
 		}

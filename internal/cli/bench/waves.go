@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"example.com/catena"
 )
 
 // Waves are bursts of saves of mixed sizes, beside the steady traffic.
@@ -36,7 +38,7 @@ func (w *worker) sendWaves(waves *Waves) {
 			w.client = w.Bench.client(w.random.IntN(len(w.config.Clients)))
 			s := w.take(due)
 			if err := s.send(); err != nil {
-				s.committed(s.result, err)
+				s.committed(catena.Result{}, err)
 			}
 		}
 		w.drain()

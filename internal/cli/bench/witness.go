@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/prefetch"
 )
 
 // witness checks reads while writes are in flight. For each key that changes,
@@ -32,9 +33,8 @@ type floors [changingFields]catena.Version
 
 // sightings is what is known of one player.
 type sightings struct {
-	mutex    sync.Mutex
-	versions floors
-	digests  [changingFields]uint64
+	mutex  sync.Mutex
+	newest [changingFields]sighting
 	// overwrites counts the saves that were acknowledged after the load.
 	overwrites uint32
 	// saveInDoubt says that a save had an unknown outcome, so a newer version may turn up.
@@ -43,13 +43,37 @@ type sightings struct {
 	lastSave catena.Version
 }
 
+type sighting struct {
+	version catena.Version
+	digest  uint64
+}
+
+func (s *sightings) versions() (f floors) {
+	for field := range f {
+		f[field] = s.newest[field].version
+	}
+	return f
+}
+
 func newWitness(w *world, c *content) *witness {
 	return &witness{w, c, make([]sightings, len(w.partitions)*len(w.keys))}
 }
 
+func (w *witness) of(realm, player int) *sightings { return &w.players[realm*len(w.world.keys)+player] }
+
+// expect prefetches what is known of a player's gold and of some other fields.
+func (w *witness) expect(realm, player int, others ...int) {
+	s := w.of(realm, player)
+	prefetch.Write(&s.mutex)
+	prefetch.Write(&s.newest[goldField])
+	for _, field := range others {
+		prefetch.Write(&s.newest[field])
+	}
+}
+
 // lock returns a player's sightings, for the caller to unlock.
 func (w *witness) lock(realm, player int) *sightings {
-	s := &w.players[realm*len(w.world.keys)+player]
+	s := w.of(realm, player)
 	s.mutex.Lock()
 	return s
 }
@@ -57,16 +81,22 @@ func (w *witness) lock(realm, player int) *sightings {
 func (w *witness) floors(realm, player int) floors {
 	s := w.lock(realm, player)
 	defer s.mutex.Unlock()
-	return s.versions
+	return s.versions()
+}
+
+func (w *witness) floor(realm, player, field int) catena.Version {
+	s := w.lock(realm, player)
+	defer s.mutex.Unlock()
+	return s.newest[field].version
 }
 
 func (w *witness) see(realm, player, field int, version catena.Version, digest uint64) error {
 	s := w.lock(realm, player)
 	defer s.mutex.Unlock()
-	switch {
-	case version > s.versions[field]:
-		s.versions[field], s.digests[field] = version, digest
-	case version == s.versions[field] && digest != s.digests[field]:
+	switch known := &s.newest[field]; {
+	case version > known.version:
+		*known = sighting{version, digest}
+	case version == known.version && digest != known.digest:
 		return fmt.Errorf("%s had two values at version %d", w.world.key(player, field), version)
 	}
 	return nil
@@ -119,17 +149,17 @@ func (w *witness) traded(t *trade, version catena.Version, balances []int64) err
 func (w *witness) loaded(realm, player int, version catena.Version, receipt []byte, save stamp) {
 	s := w.lock(realm, player)
 	defer s.mutex.Unlock()
-	for field := range s.versions {
-		s.versions[field], s.digests[field] = version, uint64(startValue(field))
+	for field := range s.newest {
+		s.newest[field] = sighting{version, uint64(startValue(field))}
 	}
-	s.digests[receiptField], s.digests[saveField], s.lastSave = xxh3.Hash(receipt), uint64(save), version
+	s.newest[receiptField].digest, s.newest[saveField].digest, s.lastSave = xxh3.Hash(receipt), uint64(save), version
 }
 
 // adoptSave takes the save that was last seen as acknowledged to an earlier run.
 func (w *witness) adoptSave(realm, player int) {
 	s := w.lock(realm, player)
 	defer s.mutex.Unlock()
-	s.lastSave, s.overwrites = s.versions[saveField], stamp(s.digests[saveField]).overwrites()
+	s.lastSave, s.overwrites = s.newest[saveField].version, stamp(s.newest[saveField].digest).overwrites()
 }
 
 func (w *witness) nextStamp(realm, player int) stamp {
@@ -161,7 +191,7 @@ func (w *witness) saved(realm, player int, written stamp, version catena.Version
 // audit checks a value that was read with no call in flight.
 func (w *witness) audit(realm, player, field int, v *catena.Value) error {
 	s := w.lock(realm, player)
-	least, lastSave, inDoubt := s.versions, s.lastSave, s.saveInDoubt
+	least, lastSave, inDoubt := s.versions(), s.lastSave, s.saveInDoubt
 	s.mutex.Unlock()
 	if field == saveField && lastSave != 0 && v.Version > lastSave && !inDoubt {
 		return fmt.Errorf("%s has version %d, but the last save that was applied has %d", w.world.key(player, field), v.Version, lastSave)
@@ -186,7 +216,7 @@ func (w *witness) extraBytes() (extra int64) {
 	for i := range w.players {
 		s := &w.players[i]
 		s.mutex.Lock()
-		extra += int64(w.content.sizeOf(stamp(s.digests[saveField])) - w.content.saveSize)
+		extra += int64(w.content.sizeOf(stamp(s.newest[saveField].digest)) - w.content.saveSize)
 		s.mutex.Unlock()
 	}
 	return extra

@@ -2,10 +2,14 @@ package bench
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"example.com/catena"
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/wake"
 )
 
@@ -34,15 +38,25 @@ type worker struct {
 	// There are at most limit slots, of which inFlight are not in free.
 	free            []*slot
 	inFlight, limit int
-	collected       []*slot
+	collected       []handedBack
+	// drawn has the calls of a burst.
+	drawn []*slot
 	// outgoing has the trades for the next pipe, and flushes chooses that.
 	outgoing []*slot
 	flushes  int
 
 	// The client's goroutines hand slots back through ended, and raise wake when it stops being empty.
+	// They are kept off the lines of memory that the worker uses for every call.
+	_     cpu.CacheLinePad
 	mutex sync.Mutex
-	ended []*slot
+	ended []handedBack
 	wake  wake.Flag
+	_     cpu.CacheLinePad
+}
+
+type handedBack struct {
+	slot *slot
+	ending
 }
 
 // closedLoop keeps every slot busy.
@@ -71,12 +85,11 @@ func (w *worker) openLoop(first, gap float64) {
 			time.Sleep(min(max(wait, tick), longestSleep))
 			now = w.phase.now()
 		}
-		for range min(burst, w.limit-w.inFlight) {
-			if due(next) > now || due(next) >= w.phase.end() {
-				break
-			}
-			s := w.take(due(next))
-			next++
+		w.drawn = w.drawn[:0]
+		for ; len(w.drawn) < burst && w.inFlight < w.limit && due(next) <= now && due(next) < w.phase.end(); next++ {
+			w.drawn = append(w.drawn, w.take(due(next)))
+		}
+		for _, s := range w.drawn {
 			if now-s.intended > mostLate {
 				s.committed(catena.Result{}, errLate)
 			} else if err := s.send(); err != nil {
@@ -104,6 +117,10 @@ func (w *worker) take(intended time.Duration) (s *slot) {
 	} else {
 		s = newSlot(w)
 	}
+	const ahead = 4
+	if later := len(w.free) - ahead; later >= 0 {
+		prefetch.Write(w.free[later])
+	}
 	w.inFlight++
 	s.draw(intended)
 	return s
@@ -115,10 +132,13 @@ func (w *worker) release(s *slot) {
 }
 
 // handBack may be called from any goroutine.
-func (w *worker) handBack(s *slot) {
-	s.ended = w.phase.now()
+func (w *worker) handBack(s *slot, e *ending) {
+	e.ended = w.phase.now()
 	w.mutex.Lock()
-	w.ended = append(w.ended, s)
+	w.ended = append(w.ended, handedBack{s, *e})
+	const ahead = 4
+	room := w.ended[len(w.ended):cap(w.ended)]
+	prefetch.WriteSlice(room[:min(len(room), ahead)])
 	first := len(w.ended) == 1
 	w.mutex.Unlock()
 	if first {
@@ -142,7 +162,25 @@ func (w *worker) collect(wait bool) {
 	}
 	w.recorder.mutex.Lock()
 	defer w.recorder.mutex.Unlock()
-	for _, s := range w.collected {
+	for group := range slices.Chunk(w.collected, burst) {
+		w.account(group)
+	}
+}
+
+// account goes over the calls several times, so that each pass finds the memory that the last one asked for.
+func (w *worker) account(group []handedBack) {
+	for i := range group {
+		prefetch.Read(&group[i])
+	}
+	for i := range group {
+		prefetch.Write(group[i].slot)
+	}
+	for i := range group {
+		group[i].slot.ending = group[i].ending
+		group[i].slot.expect()
+	}
+	for i := range group {
+		s := group[i].slot
 		outcome := s.settle()
 		w.recorder.record(s, outcome, w.phase.WarmUp, w.phase.end())
 		if observe := w.config.Observe; observe != nil {
