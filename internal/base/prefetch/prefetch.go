@@ -14,7 +14,7 @@ func Read[T any](p *T) { toRead(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 func Write[T any](p *T) { toWrite(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
 // longest bounds what is asked for of a slice. The processor follows a longer run by itself.
-const longest = 1 << 10
+const longest = 4 << 10
 
 // ReadSlice asks for the start of s.
 func ReadSlice[T any](s []T) { toRead(span(s)) }

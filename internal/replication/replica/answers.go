@@ -5,6 +5,7 @@ import (
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
@@ -126,6 +127,9 @@ func (r *replica) takeCalls(calls []store.Call, held *buffer.Holds, q *queue, le
 		return calls
 	}
 	had, kept := len(calls), len(calls)
+	for _, f := range r.frames {
+		prefetch.ReadSlice(f.body)
+	}
 	for _, f := range r.frames {
 		calls, *held = f.decode(calls), append(*held, f.buffer)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
@@ -46,6 +47,7 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 }
 
 func (s *Shard) applyPayload(payload []byte) (entryKind, error) {
+	prefetch.ReadSlice(payload)
 	d := wire.NewDecoder(payload)
 	var header entryHeader
 	if err := header.decode(&d); err != nil {
@@ -98,7 +100,7 @@ func (s *Shard) applyChanges(w *scratch) {
 			w.hashes = append(w.hashes, k.Hash)
 		}
 	}
-	s.rows.Touch(w.hashes)
+	s.rows.TouchToPut(w.hashes)
 	s.digests.apply(w.changes)
 	for i := range w.changes {
 		switch c := &w.changes[i]; {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
@@ -129,19 +130,16 @@ func (l *layer) slot(k *rows.Key) *uint64 {
 	}
 }
 
-// touch loads the slots of these hashes into the processor's cache. The result means nothing.
-//
-//go:noinline
-func (o *overlay) touch(hashes []uint64) (sink uint64) {
+// touch prefetches the slots of these hashes.
+func (o *overlay) touch(hashes []uint64) {
 	for _, l := range [...]*layer{o.older, o.newer} {
 		if l == nil || len(l.slots) == 0 {
 			continue
 		}
 		for _, hash := range hashes {
-			sink += l.slots[hash&uint64(len(l.slots)-1)]
+			prefetch.Read(&l.slots[hash&uint64(len(l.slots)-1)])
 		}
 	}
-	return sink
 }
 
 // add takes in an encoded transaction, which must not change afterwards.

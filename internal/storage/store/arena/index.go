@@ -1,6 +1,10 @@
 package arena
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"example.com/catena/internal/base/prefetch"
+)
 
 // A slot holds the top bits of a hash above a Ref divided by eight. Zero is an empty slot.
 const (
@@ -11,6 +15,8 @@ const (
 	segmentFull  = segmentSlots * 11 / 16
 	// segmentSparse is the most that two halves may hold when they are joined.
 	segmentSparse = segmentSlots * 6 / 16
+
+	touchedSlots = 3
 )
 
 // Index maps hashes to Refs; the caller compares keys. It is an extendible
@@ -85,19 +91,16 @@ func (p *Probe) Ref() Ref { return Ref(p.slots[(p.at-1)%segmentSlots] & refMask 
 // Replace puts r in the place of the candidate that Next last returned.
 func (p *Probe) Replace(r Ref) { p.slots[(p.at-1)%segmentSlots] = slotOf(p.hash, r) }
 
-// Touch loads the hashes' slots into the processor's cache. The loads do not
-// depend on each other, so their misses overlap. The result means nothing; it
-// keeps the compiler from dropping them.
-//
-//go:noinline
-func (x *Index) Touch(hashes []uint64) (sink uint64) {
+// Touch prefetches the hashes' slots.
+func (x *Index) Touch(hashes []uint64) {
 	if x.count == 0 {
-		return 0
+		return
 	}
 	for _, hash := range hashes {
-		sink += x.holder(hash).slots[home(hash)]
+		// Most searches end within a few slots.
+		at := min(home(hash), segmentSlots-touchedSlots)
+		prefetch.Read((*[touchedSlots]uint64)(x.holder(hash).slots[at:]))
 	}
-	return sink
 }
 
 // Insert adds r under hash.

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/catena/internal/base/prefetch"
 )
 
 // ChunkSize is small enough for a hundred shards to have a few chunks each in the least budget.
@@ -127,12 +129,17 @@ type Log struct{ Spans []Span }
 // Align rounds a size up to what a log gives it.
 func Align(size int) int { return (size + 7) &^ 7 }
 
+// appendAhead is how far beyond its end a log prefetches.
+const appendAhead = 512
+
 // Append returns room for size bytes, at most a chunk.
 func (l *Log) Append(p *Pool, size int) Ref {
 	n := Ref(Align(size))
 	if len(l.Spans) > 0 {
 		if last := &l.Spans[len(l.Spans)-1]; last.End+n <= last.Start+ChunkSize {
 			last.End += n
+			// Whoever appends next finds its memory there.
+			prefetch.WriteSlice(p.Bytes(last.End+appendAhead-n, int(min(n, appendAhead))))
 			return last.End - n
 		}
 	}

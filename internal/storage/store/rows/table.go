@@ -16,6 +16,7 @@
 package rows
 
 import (
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/arena"
@@ -43,7 +44,6 @@ type Table struct {
 	cacheSize int64
 	// deadSize is the part of cacheSize that has been replaced, or is cuts.
 	deadSize int64
-	touched  []arena.Ref
 }
 
 // NewTable returns an empty table for a database whose newest commit is version.
@@ -161,24 +161,27 @@ func (t *Table) Fill(k *Key, v *wire.Value, short bool) {
 	t.enqueueFilled(1)
 }
 
-// Touch loads the rows with these hashes into the processor's cache, so that a
-// batch waits for memory about twice rather than twice for each key. The result means nothing.
-//
-//go:noinline
-func (t *Table) Touch(hashes []uint64) (sink uint64) {
-	sink = t.index.Touch(hashes)
-	refs := t.touched[:0]
+// counterRecord is about the size of a counter's record, and so covers most keys.
+type counterRecord [56]byte
+
+// Touch prefetches the rows with these hashes, so that a batch waits for memory about twice rather than twice for each key.
+func (t *Table) Touch(hashes []uint64) { t.touch(hashes, false) }
+
+// TouchToPut is Touch for rows that are about to change.
+func (t *Table) TouchToPut(hashes []uint64) { t.touch(hashes, true) }
+
+func (t *Table) touch(hashes []uint64, changing bool) {
+	t.index.Touch(hashes)
 	for _, hash := range hashes {
 		probe := t.index.Probe(hash)
-		refs = append(refs, probe.Next())
+		switch ref := probe.Next(); {
+		case ref == 0:
+		case changing:
+			prefetch.Write((*counterRecord)(t.pool.Bytes(ref, len(counterRecord{}))))
+		default:
+			prefetch.Read((*counterRecord)(t.pool.Bytes(ref, len(counterRecord{}))))
+		}
 	}
-	// Most records lie across two cache lines.
-	const counterRecord = 56
-	for _, ref := range refs {
-		sink += uint64(*t.pool.At(ref) + *t.pool.At(ref + counterRecord))
-	}
-	t.touched = refs
-	return sink
 }
 
 // Freeze ends the active generation, none of whose versions is above version.
