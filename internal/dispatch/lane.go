@@ -160,10 +160,8 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		l.waiting.alternate()
 	}
 	start, sentBefore := len(b), l.sent.Len()
-	for fetched := 0; l.waiting.Len() > 0 && l.flow.maySend(now) && len(b)-start < frameTarget; fetched-- {
-		if fetched == 0 {
-			fetched = l.prefetchWaiting()
-		}
+	l.waiting.prefetch()
+	for l.waiting.Len() > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
 		k := l.waiting.PopFront()
 		if l.hopeless(k, now) {
 			l.shed = append(l.shed, k)
@@ -184,19 +182,6 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	}
 	l.schedule(now)
 	return b
-}
-
-// prefetchWaiting asks for the next few calls, which their callers' cores have, and returns how many.
-func (l *lane) prefetchWaiting() int {
-	const most = 32
-	count := min(l.waiting.Len(), most)
-	for i := range count {
-		prefetch.Write(*l.waiting.At(i))
-	}
-	for i := range count {
-		prefetch.ReadSlice((*l.waiting.At(i)).Request)
-	}
-	return count
 }
 
 // hopeless reports whether a call is not worth sending. In a standing queue

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"example.com/catena/internal/base/fair"
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/wire"
 )
@@ -47,6 +48,18 @@ func (w *waiting) PopFront() *Call {
 		return item.Value
 	}
 	return w.arrived.PopFront()
+}
+
+// prefetch asks for the first calls, which their callers' cores have.
+func (w *waiting) prefetch() {
+	const most = 64
+	count := min(w.arrived.Len(), most)
+	for i := range count {
+		prefetch.Write(*w.arrived.At(i))
+	}
+	for i := range count {
+		prefetch.ReadSlice((*w.arrived.At(i)).Request)
+	}
 }
 
 // alternate has the partitions alternate, until no call is left.

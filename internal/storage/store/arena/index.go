@@ -33,9 +33,17 @@ type Index struct {
 
 // segment lies in the directory itself, so that a probe waits for memory once less.
 type segment struct {
-	slots *[segmentSlots]uint64
+	slots slots
 	*segmentState
 }
+
+// slots is a segment's array. Go would check a pointer to an array for nil by loading its first line
+// of memory. That is a second miss for each key, since all segments' first lines compete for one place in the cache.
+type slots struct{ first unsafe.Pointer }
+
+// at wraps round at the end.
+func (s slots) at(i uint64) *uint64 { return (*uint64)(unsafe.Add(s.first, i%segmentSlots*8)) }
+func (s slots) all() []uint64       { return unsafe.Slice(s.at(0), segmentSlots) }
 
 type segmentState struct {
 	chunk Ref
@@ -59,7 +67,7 @@ func (x *Index) holder(hash uint64) segment { return x.directory[hash>>(64-x.dep
 
 // Probe walks the Refs that may have been inserted under one hash. It is valid until the index changes.
 type Probe struct {
-	slots *[segmentSlots]uint64
+	slots slots
 	hash  uint64
 	at    uint64
 }
@@ -69,7 +77,7 @@ var noSlots [segmentSlots]uint64
 // Probe starts a search.
 func (x *Index) Probe(hash uint64) Probe {
 	if x.count == 0 {
-		return Probe{slots: &noSlots}
+		return Probe{slots: slots{unsafe.Pointer(&noSlots)}}
 	}
 	return Probe{x.holder(hash).slots, hash, home(hash)}
 }
@@ -77,7 +85,7 @@ func (x *Index) Probe(hash uint64) Probe {
 // Next returns the next candidate, or zero.
 func (p *Probe) Next() Ref {
 	for {
-		slot := p.slots[p.at%segmentSlots]
+		slot := *p.slots.at(p.at)
 		p.at++
 		if slot == 0 || (slot^p.hash)>>refBits == 0 {
 			return Ref(slot & refMask << 3)
@@ -86,10 +94,10 @@ func (p *Probe) Next() Ref {
 }
 
 // Ref returns the candidate that Next last returned.
-func (p *Probe) Ref() Ref { return Ref(p.slots[(p.at-1)%segmentSlots] & refMask << 3) }
+func (p *Probe) Ref() Ref { return Ref(*p.slots.at(p.at - 1) & refMask << 3) }
 
 // Replace puts r in the place of the candidate that Next last returned.
-func (p *Probe) Replace(r Ref) { p.slots[(p.at-1)%segmentSlots] = slotOf(p.hash, r) }
+func (p *Probe) Replace(r Ref) { *p.slots.at(p.at - 1) = slotOf(p.hash, r) }
 
 // Touch prefetches the hashes' slots.
 func (x *Index) Touch(hashes []uint64) {
@@ -98,8 +106,8 @@ func (x *Index) Touch(hashes []uint64) {
 	}
 	for _, hash := range hashes {
 		// Most searches end within a few slots.
-		at := min(home(hash), segmentSlots-touchedSlots)
-		prefetch.Read((*[touchedSlots]uint64)(x.holder(hash).slots[at:]))
+		first := x.holder(hash).slots.at(min(home(hash), segmentSlots-touchedSlots))
+		prefetch.ReadSlice(unsafe.Slice(first, touchedSlots))
 	}
 }
 
@@ -117,17 +125,17 @@ func (x *Index) Insert(hash uint64, r Ref) {
 
 func (s segment) insert(slot uint64) {
 	at := home(slot)
-	for s.slots[at] != 0 {
+	for *s.slots.at(at) != 0 {
 		at = (at + 1) % segmentSlots
 	}
-	s.slots[at] = slot
+	*s.slots.at(at) = slot
 	s.count++
 }
 
 func (x *Index) newSegment(depth uint8) segment {
 	chunk := x.pool.Take()
-	s := segment{(*[segmentSlots]uint64)(unsafe.Pointer(x.pool.At(chunk))), &segmentState{chunk: chunk, depth: depth}}
-	clear(s.slots[:])
+	s := segment{slots{unsafe.Pointer(x.pool.At(chunk))}, &segmentState{chunk: chunk, depth: depth}}
+	clear(s.slots.all())
 	x.segments++
 	return s
 }
@@ -157,7 +165,7 @@ func (x *Index) split(hash uint64) {
 		x.depth++
 	}
 	halves := [2]segment{x.newSegment(old.depth + 1), x.newSegment(old.depth + 1)}
-	for _, slot := range old.slots {
+	for _, slot := range old.slots.all() {
 		if slot != 0 {
 			halves[slot>>(63-old.depth)&1].insert(slot)
 		}
@@ -175,7 +183,7 @@ func (x *Index) join(hash uint64) {
 		if other.depth != s.depth || s.count+other.count > segmentSparse {
 			return
 		}
-		for _, slot := range other.slots {
+		for _, slot := range other.slots.all() {
 			if slot != 0 {
 				s.insert(slot)
 			}
@@ -189,8 +197,8 @@ func (x *Index) join(hash uint64) {
 // find returns the place of r, which must have been inserted under hash.
 func (s segment) find(hash uint64, r Ref) uint64 {
 	at := home(hash)
-	for s.slots[at] != slotOf(hash, r) {
-		if s.slots[at] == 0 {
+	for *s.slots.at(at) != slotOf(hash, r) {
+		if *s.slots.at(at) == 0 {
 			panic("arena: the index lacks a record")
 		}
 		at = (at + 1) % segmentSlots
@@ -201,7 +209,7 @@ func (s segment) find(hash uint64, r Ref) uint64 {
 // Move replaces from, which must have been inserted under hash.
 func (x *Index) Move(hash uint64, from, to Ref) {
 	s := x.holder(hash)
-	s.slots[s.find(hash, from)] = slotOf(hash, to)
+	*s.slots.at(s.find(hash, from)) = slotOf(hash, to)
 }
 
 // Delete removes r, which must have been inserted under hash.
@@ -209,12 +217,12 @@ func (x *Index) Delete(hash uint64, r Ref) {
 	s := x.holder(hash)
 	hole := s.find(hash, r)
 	// Later slots of the run move back, so that no search stops early at the hole.
-	for at := (hole + 1) % segmentSlots; s.slots[at] != 0; at = (at + 1) % segmentSlots {
-		if (at-home(s.slots[at]))%segmentSlots >= (at-hole)%segmentSlots {
-			s.slots[hole], hole = s.slots[at], at
+	for at := (hole + 1) % segmentSlots; *s.slots.at(at) != 0; at = (at + 1) % segmentSlots {
+		if (at-home(*s.slots.at(at)))%segmentSlots >= (at-hole)%segmentSlots {
+			*s.slots.at(hole), hole = *s.slots.at(at), at
 		}
 	}
-	s.slots[hole] = 0
+	*s.slots.at(hole) = 0
 	s.count--
 	if x.count--; x.count == 0 {
 		x.Free()
