@@ -69,7 +69,7 @@ func TestABusyPartitionLeavesRoomInItsLane(t *testing.T) {
 	l := newHeldLane(t)
 	add := func(partition string) *Failure {
 		request := wire.Request{Kind: wire.KindRead, Partition: []byte(partition)}
-		return l.add(&Call{Request: request.Append(nil), Finish: func() {}, ctx: t.Context(), deadline: time.Hour, halfTime: time.Hour}, time.Second)
+		return l.add(&Call{Request: request.Append(nil), Owner: finisher(func() {}), ctx: t.Context(), deadline: time.Hour, halfTime: time.Hour}, time.Second)
 	}
 	for add("busy") == nil {
 	}
