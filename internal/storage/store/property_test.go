@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,13 +92,13 @@ func (c *chainTest) step() {
 	case n < 975:
 		r.Flush()
 	case n < 985:
-		c.finishLongCalls()
+		c.finishLongReads()
 		r.flush()
 	case n < 990:
 		c.follower.reopen()
 		delete(c.held, c.follower)
 	case n < 993:
-		c.finishLongCalls()
+		c.finishLongReads()
 		c.follower.install(bytes.NewReader(c.head.snapshot()))
 	case n < 995:
 		c.compare()
@@ -116,7 +117,7 @@ func (c *chainTest) advance(r *replica, seq int) {
 			if c.collect(r); r.Apply(e) {
 				return true
 			}
-			c.finishLongCalls()
+			c.finishLongReads()
 			r.wake()
 			return false
 		})
@@ -141,12 +142,16 @@ func (c *chainTest) resume(r *replica) {
 	}
 }
 
-// finishLongCalls is for what would wait for them.
-func (c *chainTest) finishLongCalls() {
+// finishLongReads is for what would wait for them. It runs no write, since the head may lack entries.
+func (c *chainTest) finishLongReads() {
+	isHolder := func(call Call) bool { return call.long.holding() && call.long.read }
 	for _, r := range []*replica{c.head, c.follower} {
-		for len(r.holds.byPartition) > 0 {
-			r.until(func() bool { c.collect(r); return len(c.held[r]) > 0 })
-			c.runHeld(r)
+		for slices.ContainsFunc(slices.Collect(maps.Values(r.holds.byPartition)), func(l *longCall) bool { return l.read }) {
+			r.until(func() bool { c.collect(r); return slices.ContainsFunc(c.held[r], isHolder) })
+			i := slices.IndexFunc(c.held[r], isHolder)
+			call := c.held[r][i]
+			c.held[r] = slices.Delete(c.held[r], i, i+1)
+			c.read(r, []Call{call})
 		}
 	}
 }
@@ -279,7 +284,7 @@ func (c *chainTest) compare() {
 }
 
 func (c *chainTest) finish() {
-	c.finishLongCalls()
+	c.finishLongReads()
 	c.compare()
 	for _, r := range []*replica{c.head, c.follower} {
 		if r.Damaged() {
