@@ -44,7 +44,7 @@ func (r *routes) laneOf(partition string, k *Call) *lane {
 		place = int(reads) + rand.IntN(readers)
 	case k.Kind == wire.KindRead:
 		place = int(reads)
-	case len(k.Request) >= wire.BulkRequest:
+	case len(k.Request) >= wire.Large:
 		place = int(largeWrites)
 	}
 	return r.lanes[int(cluster.ShardOf(partition, len(r.chart.Shards)))*r.perShard+place]

@@ -33,8 +33,8 @@ import (
 
 const (
 	// A replica that catches up reads a batch of the log at a time. Many may do so
-	// at once, so a batch is a part of the queues' memory, up to maxLogBatch.
-	logBatchesInQueue = 16
+	// at once, so a batch is a part of an account's floor, up to maxLogBatch.
+	logBatchesInFloor = 16
 	maxLogBatch       = 1 << 20
 	// closeTimeout bounds a clean stop. Nothing depends on one, so a stalled disk need not be waited for.
 	closeTimeout = 2 * time.Second
@@ -144,7 +144,7 @@ func (n *node) start(ctx context.Context) error {
 	debug.FreeOSMemory()
 	go n.space.Spares.Run(ctx)
 	n.stores, err = store.NewEnv(store.Options{
-		FS: n.storeFS, Memory: n.budget.stores, FlushAfter: n.budget.flushAfter, MayMerge: n.space.MayMerge, Drafts: n.log.Drafts,
+		FS: n.storeFS, Memory: n.budget.stores, Ledger: n.memory, FlushAfter: n.budget.flushAfter, MayMerge: n.space.MayMerge, Drafts: n.log.Drafts,
 		Spares: n.space.Spares, Scheduler: n.scheduler, CopyRate: int64(n.CopyRate), Fatal: n.fatal, Logger: n.logger,
 	})
 	if err != nil {
@@ -159,7 +159,7 @@ func (n *node) start(ctx context.Context) error {
 		Health: n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
 	})
 	n.mesh = mesh.New(ctx, mesh.Options{
-		Network: &n.Network, Rounds: n.rounds, Self: n.self, Map: n.newestMap, QueueLimit: n.budget.link,
+		Network: &n.Network, Rounds: n.rounds, Self: n.self, Map: n.newestMap, QueueLimit: n.budget.link, Memory: &n.memory.Replication,
 		Deliver: func(from cluster.Peer, shard cluster.ShardID, message []byte, in *buffer.Buffer) {
 			n.replicas.Deliver(from, shard, message, in)
 		},
@@ -168,7 +168,7 @@ func (n *node) start(ctx context.Context) error {
 	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
-		QueueMemory: n.memory.Floor(), WriteOnce: n.WriteOnce,
+		Ledger: n.memory, WriteOnce: n.WriteOnce,
 		Rounds: n.rounds, Peers: n.mesh, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
 		ClockDoubt: n.agent.ClockDoubt, Space: n.space,
 	})
@@ -207,7 +207,7 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 }
 
 func (n *node) readLog(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
-	return n.log.Read(shard, span, min(n.memory.Floor()/logBatchesInQueue, maxLogBatch))
+	return n.log.Read(shard, span, min(int(n.budget.floor)/logBatchesInFloor, maxLogBatch))
 }
 
 // readOwnLog stops the node on an error, which a bad block is not: the log reports that

@@ -70,18 +70,6 @@ func (q *Queue[T]) HasItsShare(key Key) bool {
 	return q.len > 0 && q.SizeOf(key)*q.Keys() >= q.size
 }
 
-// Has reports whether any value is wanted.
-func (q *Queue[T]) Has(wanted func(*T) bool) bool {
-	for _, f := range q.byKey {
-		for i := range f.items.Len() {
-			if wanted(&f.items.At(i).Value) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // Push adds an item behind those of its key.
 func (q *Queue[T]) Push(item Item[T]) { q.count(item).items.PushBack(item) }
 

@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"slices"
+
+	"example.com/catena/internal/base/wire"
 )
 
 // Lease is one holder's bytes on an account. It is not safe for concurrent use, and must not be copied once it holds any.
@@ -121,6 +123,10 @@ func (l *Lease) Set(total int) {
 		a.grantLocked()
 	}
 }
+
+// Track is Set for an amount that changes with every message. It counts only whole multiples
+// of wire.Large, so a holder that keeps up with its work never touches the shared counters.
+func (l *Lease) Track(total int) { l.Set(total &^ (wire.Large - 1)) }
 
 // Release gives all bytes back. The lease may be nil, and may be used again.
 func (l *Lease) Release() {

@@ -92,6 +92,7 @@ func TestAWriteIsCutOnlyIfItStandsStillWhileOthersLackMemory(t *testing.T) {
 		}
 		for range 20 {
 			_, _ = io.CopyN(io.Discard, from, piece)
+			synctest.Wait()
 			other.Reserve(100 * floor)
 			time.Sleep(patience / 2)
 		}

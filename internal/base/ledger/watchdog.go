@@ -2,48 +2,64 @@ package ledger
 
 import (
 	"io"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
 // patience is how long a connection may hold memory that others lack, without moving any of it.
-const patience = 500 * time.Millisecond
+const patience = 250 * time.Millisecond
 
 // Watchdog ends a transfer that holds an account's memory, once it stands still while others lack some.
 type Watchdog struct {
-	moved, stopped atomic.Bool
+	mu sync.Mutex
+	// timer is nil once it has been stopped, or has cut.
+	timer *time.Timer
 }
 
 // Watch starts a watchdog, which calls cut at most once.
 func (a *Account) Watch(cut func()) *Watchdog {
 	w, shortages := new(Watchdog), a.Shortages()
-	var look func()
-	look = func() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.timer = time.AfterFunc(patience, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
 		before := shortages
 		shortages = a.Shortages()
-		switch moved := w.moved.Swap(false); {
-		case w.stopped.Load():
-		case !moved && (shortages > before || a.waiting.Load() > 0):
+		switch {
+		case w.timer == nil:
+		case shortages > before || a.waiting.Load() > 0:
+			w.timer = nil
 			cut()
 		default:
-			time.AfterFunc(patience, look)
+			w.timer.Reset(patience)
 		}
-	}
-	time.AfterFunc(patience, look)
+	})
 	return w
 }
 
 // Moved notes progress. The watchdog may be nil.
 func (w *Watchdog) Moved() {
-	if w != nil {
-		w.moved.Store(true)
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.timer != nil {
+		w.timer.Reset(patience)
 	}
 }
 
 // Stop is for the end of the transfer. The watchdog may be nil.
 func (w *Watchdog) Stop() {
-	if w != nil {
-		w.stopped.Store(true)
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.timer != nil {
+		w.timer.Stop()
+		w.timer = nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -35,6 +36,8 @@ const (
 type chunks struct {
 	unread []byte
 	size   int
+	// most, unless zero, bounds size.
+	most int
 	// reuse has the chunks come from package buffer. Then held is that of unread.
 	reuse bool
 	held  *buffer.Buffer
@@ -79,11 +82,26 @@ func (c *chunks) move(size int) {
 	c.held = held
 }
 
+// makeWhole makes room for a whole frame at once.
+func (c *chunks) makeWhole(need int) {
+	if cap(c.unread) < need {
+		c.move(max(need, c.size))
+	}
+}
+
+// dropIfEmpty gives the chunk back.
+func (c *chunks) dropIfEmpty() {
+	if len(c.unread) == 0 {
+		c.held.Release()
+		c.unread, c.held = nil, nil
+	}
+}
+
 // took notes a read into room.
 func (c *chunks) took(n int) {
 	c.unread = c.unread[:len(c.unread)+n]
 	if 8*n > c.size {
-		c.size = min(2*max(c.size, minChunk/2), maxChunk)
+		c.size = min(2*max(c.size, minChunk/2), cmp.Or(c.most, maxChunk))
 	}
 }
 

@@ -3,13 +3,14 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/wire"
 )
 
 // readBudget is about how much one run of an inlet's task reads: 100 µs of work.
@@ -22,6 +23,17 @@ type Receiver interface {
 	// Frame may keep body only if it holds its buffer.
 	Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer)
 }
+
+// Gate is a Receiver that decides when its stream is read. There may be thousands of
+// such streams, so each reads only a little ahead, and keeps no buffer while it is idle.
+type Gate interface {
+	// Admit is asked once before each frame, with the length of its body and at least the first gateSees bytes. If it
+	// returns a function, the stream waits for that. Memory for a large frame is taken only once it is admitted.
+	Admit(size int, start []byte) (wait func(context.Context) error)
+}
+
+// gateSees has room for the numbers that start a call.
+const gateSees = 32
 
 // tryReader is a stream over a polled socket.
 type tryReader interface {
@@ -40,15 +52,22 @@ type Inlet struct {
 	conn     net.Conn
 	receiver Receiver
 	chunks   chunks
-	// task is nil if Run reads. again wakes it, and failed takes its error.
+	// gate may be nil. admitted says that it has been asked about the next frame.
+	gate     Gate
+	admitted bool
+	// task is nil if Run reads. again wakes it. It leaves to Run what blocks or ends the stream, and is paused meanwhile.
 	task   *rounds.Task
 	again  func()
-	failed chan error
+	left   chan func(context.Context) error
+	paused atomic.Bool
 }
 
 // NewInlet takes over all reading from conn. No write to it may be under way.
 func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
-	in := &Inlet{conn: conn, receiver: receiver, chunks: chunks{reuse: true}, failed: make(chan error, 1)}
+	in := &Inlet{conn: conn, receiver: receiver, chunks: chunks{reuse: true}, left: make(chan func(context.Context) error, 1)}
+	if in.gate, _ = receiver.(Gate); in.gate != nil {
+		in.chunks.most = wire.Large / 2
+	}
 	ready := make(chan struct{})
 	defer close(ready)
 	task := pool.NewTask(func(now time.Time) {
@@ -82,19 +101,26 @@ func (in *Inlet) Run(ctx context.Context) error {
 	if in.task == nil {
 		defer context.AfterFunc(ctx, func() { _ = in.conn.Close() })()
 		for {
-			if _, err := in.read(in.conn.Read, time.Now); err != nil {
-				return err
+			if _, next := in.read(in.conn.Read, time.Now); next != nil {
+				if err := next(ctx); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	defer in.task.Stop()
-	// Bytes may have come with the handshake.
-	in.task.Wake()
-	select {
-	case err := <-in.failed:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
+	for {
+		// Bytes may have come with the handshake, or during a pause.
+		in.task.Wake()
+		select {
+		case next := <-in.left:
+			if err := next(ctx); err != nil {
+				return err
+			}
+			in.paused.Store(false)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }
 
@@ -105,28 +131,61 @@ func (in *Inlet) readArrived(now time.Time) {
 		filled = n == len(p)
 		return n, err
 	}
-	for budget := readBudget; filled && budget > 0 && len(in.failed) == 0; {
-		n, err := in.read(try, func() time.Time { return now })
-		if budget -= n; err != nil {
-			in.failed <- err
+	for budget := readBudget; filled && budget > 0 && !in.paused.Load(); {
+		n, next := in.read(try, func() time.Time { return now })
+		if budget -= n; next != nil {
+			in.paused.Store(true)
+			in.left <- next
+			return
 		}
 	}
 }
 
-// read reads once, and delivers the frames that are then whole.
-func (in *Inlet) read(read func([]byte) (int, error), now func() time.Time) (int, error) {
+// read reads once, and delivers the frames that are then whole. It returns what must be done before the next read, or nil.
+func (in *Inlet) read(read func([]byte) (int, error), now func() time.Time) (n int, next func(context.Context) error) {
 	c := &in.chunks
-	need, err := c.need()
-	if err != nil {
-		return 0, err
+	need, next := in.deliver()
+	if next != nil {
+		return 0, next
 	}
-	n, failure := read(c.room(need))
+	n, err := read(c.room(need))
 	if c.took(n); n > 0 {
 		in.receiver.Heard(now())
 	}
-	for need, err = c.need(); err == nil && len(c.unread) >= need; need, err = c.need() {
+	if _, next = in.deliver(); err != nil {
+		next = failure(err)
+	}
+	return n, next
+}
+
+// deliver also returns how many bytes the chunk needs for the next frame to get further.
+func (in *Inlet) deliver() (need int, next func(context.Context) error) {
+	for c := &in.chunks; ; in.admitted = false {
+		need, err := c.need()
+		if err != nil {
+			return 0, failure(err)
+		}
+		if in.gate != nil && !in.admitted {
+			if shown := min(need, frameHeader+gateSees); len(c.unread) < shown {
+				c.dropIfEmpty()
+				return shown, nil
+			}
+			in.admitted = true
+			if wait := in.gate.Admit(need-frameHeader, c.unread[frameHeader:]); wait != nil {
+				return 0, wait
+			}
+		}
+		if len(c.unread) < need {
+			if in.admitted {
+				c.makeWhole(need)
+			}
+			return need, nil
+		}
 		shard, body := c.cut(need)
 		in.receiver.Frame(shard, body, c.held)
 	}
-	return n, errors.Join(failure, err)
+}
+
+func failure(err error) func(context.Context) error {
+	return func(context.Context) error { return err }
 }

@@ -7,40 +7,46 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/wake"
+	"example.com/catena/internal/base/wire"
 )
 
-const (
-	// A buffer that has grown past this part of the limit is left to the garbage collector.
-	idleBuffersInLimit = 64
-	// maxDirect is the most that a task writes itself: about 300 µs of work.
-	maxDirect = 1 << 20
-)
+// maxDirect is the most that a task writes itself: about 300 µs of work.
+const maxDirect = 1 << 20
+
+// idleBatches has the buffers that have been written, so that an idle stream keeps none.
+var idleBatches = sync.Pool{New: func() any { return new([]byte) }}
 
 // Sender queues frames from many goroutines for one stream. Whatever gathers
 // during a write goes out in the next one, so batches grow with the load and
 // an idle stream adds no delay.
 type Sender struct {
-	limit   int64
-	backlog atomic.Int64 // queued or being written
-	wake    wake.Flag
-	task    *rounds.Task
+	limit         atomic.Int64
+	backlog       atomic.Int64 // queued or being written
+	wake, drained wake.Flag
+	task          *rounds.Task
 
 	mu     sync.Mutex
-	queued []byte
+	queued *[]byte
+	// lease, if set, holds the backlog.
+	lease *ledger.Lease
 
 	// writing is held by whoever writes, and guards the rest.
 	writing sync.Mutex
 	// stream is nil outside Run.
 	stream io.Writer
 	// batch was last taken from queued. Its end, unsent, must go first and to the same stream.
-	batch, unsent []byte
+	batch  *[]byte
+	unsent []byte
 }
 
 // NewSender returns a sender that refuses frames while limit bytes are waiting.
 func NewSender(limit int) *Sender {
-	return &Sender{limit: int64(limit), wake: wake.New()}
+	s := &Sender{wake: wake.New(), drained: wake.New()}
+	s.limit.Store(int64(limit))
+	return s
 }
 
 // NewSenderIn returns a sender whose frames a task of pool writes, once in a round. That
@@ -50,6 +56,46 @@ func NewSenderIn(pool *rounds.Pool, limit int) *Sender {
 	s.task = pool.NewTask(func(time.Time) { s.Flush() })
 	return s
 }
+
+// Charge has the backlog count on an account, which may be nil, until Close. It must come before any frame.
+func (s *Sender) Charge(account *ledger.Account) *Sender {
+	if account != nil {
+		s.lease = new(account.Lease())
+	}
+	return s
+}
+
+// Close drops the queued frames, and refuses further ones. Run must have returned.
+func (s *Sender) Close() {
+	s.limit.Store(0)
+	s.Discard()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lease.Release()
+	s.lease = nil
+}
+
+// Closed reports whether Close has been called.
+func (s *Sender) Closed() bool { return s.limit.Load() == 0 }
+
+// Adopt takes over the lease that was reserved for a frame which has just been queued.
+func (s *Sender) Adopt(lease *ledger.Lease) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lease != nil && lease != nil {
+		s.lease.Take(lease)
+		s.chargeLocked()
+	}
+}
+
+func (s *Sender) chargeLocked() {
+	if s.lease != nil {
+		s.lease.Track(s.Backlog())
+	}
+}
+
+// Drained is raised when a large backlog has shrunk.
+func (s *Sender) Drained() <-chan struct{} { return s.drained }
 
 // Send queues a frame whose body is what encode appends. It never blocks, and
 // returns false if the queue is full.
@@ -65,15 +111,19 @@ func (s *Sender) Send(shard cluster.ShardID, encode func([]byte) []byte) bool {
 
 // SendLater is Send for a frame that goes with the stream's next write, or at Flush.
 func (s *Sender) SendLater(shard cluster.ShardID, encode func([]byte) []byte) bool {
-	if s.backlog.Load() >= s.limit {
+	if s.backlog.Load() >= s.limit.Load() {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	start := len(s.queued)
-	s.queued = encode(BeginFrame(s.queued, shard))
-	EndFrame(s.queued[start:])
-	s.backlog.Add(int64(len(s.queued) - start))
+	if s.queued == nil {
+		s.queued = idleBatches.Get().(*[]byte)
+	}
+	start := len(*s.queued)
+	*s.queued = encode(BeginFrame(*s.queued, shard))
+	EndFrame((*s.queued)[start:])
+	s.backlog.Add(int64(len(*s.queued) - start))
+	s.chargeLocked()
 	return true
 }
 
@@ -103,7 +153,11 @@ func (s *Sender) tryWrite() bool {
 func (s *Sender) Backlog() int { return int(s.backlog.Load()) }
 
 // Discard drops the queued frames.
-func (s *Sender) Discard() { s.backlog.Add(-int64(len(s.take(nil)))) }
+func (s *Sender) Discard() {
+	if queued := s.take(); queued != nil {
+		s.shrink(len(*queued))
+	}
+}
 
 // Run writes frames until stop is closed or a write fails. Frames that were
 // partly written are lost; Run may then be called again with a new stream.
@@ -152,21 +206,36 @@ func (s *Sender) writeUnsent() error {
 }
 
 func (s *Sender) takeBatch() {
-	s.batch = s.take(s.batch)
-	s.unsent = s.batch
-}
-
-func (s *Sender) advance(written int) {
-	s.backlog.Add(-int64(written))
-	if s.unsent = s.unsent[written:]; len(s.unsent) == 0 && int64(cap(s.batch)) > s.limit/idleBuffersInLimit {
-		s.batch, s.unsent = nil, nil
+	if s.batch = s.take(); s.batch != nil {
+		s.unsent = *s.batch
 	}
 }
 
-func (s *Sender) take(spare []byte) []byte {
+func (s *Sender) advance(written int) {
+	s.shrink(written)
+	if s.unsent = s.unsent[written:]; len(s.unsent) > 0 || s.batch == nil {
+		return
+	}
+	if cap(*s.batch) <= maxDirect {
+		*s.batch = (*s.batch)[:0]
+		idleBatches.Put(s.batch)
+	}
+	s.batch, s.unsent = nil, nil
+}
+
+func (s *Sender) shrink(bytes int) {
+	if before := s.backlog.Add(-int64(bytes)) + int64(bytes); before < wire.Large {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	batch := s.queued
-	s.queued = spare[:0]
-	return batch
+	s.chargeLocked()
+	s.drained.Raise()
+}
+
+func (s *Sender) take() (queued *[]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	queued, s.queued = s.queued, nil
+	return queued
 }

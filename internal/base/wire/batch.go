@@ -43,5 +43,9 @@ func DecodeAnswer(d *Decoder) (tag Tag, reply []byte) { return Tag(d.Uvarint()),
 // from the smaller ones, so that it holds none of them up. Anything large may have to wait for memory.
 const Large = 32 << 10
 
-// BulkRequest is Large.
-const BulkRequest = Large
+// StartsLarge reports whether the first call of a frame is large, given the frame's first bytes.
+func StartsLarge(start []byte) bool {
+	d := NewDecoder(start)
+	_, _ = d.Uvarint(), d.Uvarint()
+	return d.Uvarint() >= Large
+}

@@ -60,7 +60,7 @@ type link struct {
 
 func newLink(m *Mesh, peer cluster.Peer) *link {
 	ctx, cancel := context.WithCancel(m.ctx)
-	l := &link{mesh: m, peer: peer, sender: transport.NewSenderIn(m.Rounds, m.QueueLimit), close: cancel}
+	l := &link{mesh: m, peer: peer, sender: transport.NewSenderIn(m.Rounds, m.QueueLimit).Charge(m.Memory), close: cancel}
 	go l.run(ctx)
 	return l
 }
@@ -134,6 +134,7 @@ func (l *link) redial() {
 }
 
 func (l *link) run(ctx context.Context) {
+	defer l.sender.Close()
 	patience := minDial
 	for pause := time.Duration(0); ; pause = min(max(2*pause, minRedial), maxRedial) {
 		began := time.Now()

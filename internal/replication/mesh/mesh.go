@@ -21,6 +21,7 @@ import (
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/transport"
 )
@@ -55,6 +56,8 @@ type Options struct {
 	Map func() *cluster.Map
 	// QueueLimit bounds the bytes waiting for one peer. Further messages are lost.
 	QueueLimit int
+	// Memory, if set, is charged with those bytes.
+	Memory *ledger.Account
 	// Deliver takes a message, which it may keep only if it holds the buffer. It must not block.
 	Deliver func(from cluster.Peer, shard cluster.ShardID, message []byte, in *buffer.Buffer)
 	// Reset says that messages to a peer may have been lost, and that the link works again.

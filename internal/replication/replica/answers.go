@@ -18,9 +18,6 @@ var (
 	unknown    = (&wire.Outcome{Status: wire.Unknown}).Append(nil)
 )
 
-// answerFrame is the size at which a run of answers is cut into another frame.
-const answerFrame = 256 << 10
-
 // answers gathers replies, so that each run of them for one client is one frame.
 type answers struct {
 	encoded []byte
@@ -37,7 +34,8 @@ func (a *answers) add(call *store.Call, reply []byte) {
 	c, start := call.Origin.(*client), len(a.encoded)
 	a.encoded = wire.AppendAnswer(a.encoded, call.Tag, reply)
 	a.calls++
-	if n := len(a.runs); n > 0 && a.runs[n-1].client == c && start-a.runs[n-1].start < answerFrame {
+	call.Lease().Release()
+	if n := len(a.runs); n > 0 && a.runs[n-1].client == c && start-a.runs[n-1].start < wire.Large {
 		a.runs[n-1].end = len(a.encoded)
 		return
 	}
@@ -69,7 +67,7 @@ func (a *answers) sendInstead(shard cluster.ShardID, reply []byte) {
 func (a *answers) reset() {
 	clear(a.runs)
 	a.encoded, a.runs, a.calls = a.encoded[:0], a.runs[:0], 0
-	if cap(a.encoded) > 2*answerFrame {
+	if cap(a.encoded) > 2*wire.Large {
 		a.encoded = nil
 	}
 }
@@ -91,6 +89,7 @@ func (f frame) decode(calls []store.Call) []store.Call {
 
 // refuse gives every call in the frame the one reply.
 func (f frame) refuse(shard cluster.ShardID, reply []byte) {
+	f.lease.Release()
 	f.client.send(shard, func(b []byte) []byte {
 		calls := 0
 		for d := wire.NewDecoder(f.body); d.More(); calls++ {
@@ -132,6 +131,9 @@ func (r *replica) takeCalls(calls []store.Call, held *buffer.Holds, q *queue, le
 	}
 	for _, f := range r.frames {
 		calls, *held = f.decode(calls), append(*held, f.buffer)
+		if f.lease != nil {
+			r.leases.large.Take(f.lease)
+		}
 	}
 	clear(r.frames)
 	for i := kept; i < len(calls); i++ {

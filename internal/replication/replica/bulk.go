@@ -30,7 +30,7 @@ type bulkWrites struct {
 // queueFor returns the queue for a frame of writes, by its first call. A client does not mix the two kinds.
 func (r *replica) queueFor(f frame) *queue {
 	d := wire.NewDecoder(f.body)
-	if _, _, request := wire.DecodeCall(&d); len(request) >= wire.BulkRequest {
+	if _, _, request := wire.DecodeCall(&d); len(request) >= wire.Large {
 		return &r.writes.bulk.queue
 	}
 	return &r.writes.queue

@@ -29,32 +29,20 @@ const (
 	longestTurn = 500 * time.Millisecond
 )
 
-// slots has an element for each piece of work under way.
-type slots chan struct{}
-
-// take waits for a slot, which is free again at end or after longestTurn.
-func (s slots) take() (end func()) {
-	s <- struct{}{}
-	overdue := time.AfterFunc(longestTurn, func() { <-s })
-	return func() {
-		if overdue.Stop() {
-			<-s
-		}
-	}
-}
-
-// turns has one slot for each turn that may be under way.
-type turns slots
+// turns has an element for each joiner that is at work on its backlog.
+type turns chan struct{}
 
 func newTurns() turns { return make(turns, (cores.Count()+1)/2) }
 
-// take waits for a turn. The next begins a rest after end has been called.
+// take waits for a turn. The next begins a rest after end has been called, or after longestTurn.
 func (t turns) take() (end func()) {
-	free := slots(t).take()
+	t <- struct{}{}
+	overdue := time.AfterFunc(longestTurn, func() { <-t })
 	return func() {
 		go func() {
-			rest()
-			free()
+			if rest(); overdue.Stop() {
+				<-t
+			}
 		}()
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -9,17 +10,15 @@ import (
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 )
 
 const (
-	// Reads are refused for a client that has this many bytes of answers unread.
-	clientBacklog = 4 << 20
-	// Past this, or after writeTimeout, the client is disconnected.
-	maxClientBacklog = 32 << 20
-	writeTimeout     = 30 * time.Second
+	// A client that takes no answer for this long is disconnected. While others lack memory, that happens far sooner.
+	writeTimeout = 30 * time.Second
 	// So is one that sends nothing for this long. It connects again when it has a call.
 	idleTimeout = 10 * time.Minute
 	// And one with more calls in a frame than this, which the Go client cannot fit into one.
@@ -35,25 +34,40 @@ type client struct {
 	forbidden []byte
 	// heardAt is when its bytes last came.
 	heardAt atomic.Int64
+	// arriving, if set, is the memory of the large frame that is being read, and watchdog sees to it that the frame comes.
+	arriving *ledger.Lease
+	watchdog *ledger.Watchdog
+	// largeWrites says that the frame is one of large writes.
+	largeWrites bool
 
 	set *Set
 }
 
+// Write is for what the connection did not take at once.
 func (c *client) Write(p []byte) (int, error) {
 	if err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return 0, err
 	}
-	return c.conn.Write(p)
+	return c.set.Ledger.Reads.Write(c.conn, p, c.hangUp)
 }
 
 func (c *client) TryWrite(p []byte) int { return transport.TryWrite(c.conn, p) }
 
-// send queues a frame of answers. A client that is cut off instead learns that
-// its calls' outcomes are unknown.
+// send queues a frame of answers, unless the connection has ended.
 func (c *client) send(shard cluster.ShardID, encode func([]byte) []byte) {
-	if !c.sender.Send(shard, encode) {
-		c.hangUp()
-	}
+	c.sender.Send(shard, encode)
+}
+
+// behind reports whether the answers that the client has not read have their part of the
+// memory. It then gets no more results of reads, and its further calls are left unread.
+func (c *client) behind() bool {
+	unread := c.sender.Backlog()
+	return unread >= wire.Large && unread > c.set.Ledger.Reads.Free()/4
+}
+
+// newSender has no limit of its own: see behind.
+func (s *Set) newSender() *transport.Sender {
+	return transport.NewSenderIn(s.Rounds, math.MaxInt).Charge(&s.Ledger.Reads)
 }
 
 // ServeClient speaks the client protocol on an upgraded connection until it ends.
@@ -64,7 +78,7 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, hangUp := context.WithCancel(s.ctx)
 	defer hangUp()
-	c := &client{conn: conn, sender: transport.NewSenderIn(s.Rounds, maxClientBacklog), hangUp: hangUp, set: s}
+	c := &client{conn: conn, sender: s.newSender(), hangUp: hangUp, set: s}
 	c.Heard(time.Now())
 	if err := transport.Require(r.Context(), transport.Writer); err != nil {
 		c.forbidden = (&wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}).Append(nil)
@@ -72,10 +86,13 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 	inlet := transport.NewInlet(s.Rounds, conn, c)
 	go func() {
 		_ = c.sender.Run(c, ctx.Done())
+		c.sender.Close()
 		hangUp()
 	}()
 	go c.hangUpWhenIdle(ctx)
 	_ = inlet.Run(ctx) // the client finds out, and connects again
+	c.watchdog.Stop()
+	c.arriving.Release()
 }
 
 func (c *client) hangUpWhenIdle(ctx context.Context) {
@@ -85,10 +102,63 @@ func (c *client) hangUpWhenIdle(ctx context.Context) {
 	c.hangUp()
 }
 
-func (c *client) Heard(now time.Time) { c.heardAt.Store(int64(now.Sub(c.set.started))) }
+func (c *client) Heard(now time.Time) {
+	c.heardAt.Store(int64(now.Sub(c.set.started)))
+	c.watchdog.Moved()
+}
+
+// Admit implements transport.Gate.
+func (c *client) Admit(size int, start []byte) (wait func(context.Context) error) {
+	if size < wire.Large && !c.behind() {
+		return nil
+	}
+	account, total := &c.set.Ledger.Calls, size
+	if c.largeWrites = size >= wire.Large && wire.StartsLarge(start); c.largeWrites {
+		account, total = &c.set.Ledger.LargeWrites, copiesOfWrite*size
+	}
+	c.arriving = new(account.Lease())
+	if !c.behind() && c.arriving.Reserve(total) {
+		c.watchdog = account.Watch(c.hangUp)
+		return nil
+	}
+	return func(ctx context.Context) error {
+		for c.behind() {
+			select {
+			case <-c.sender.Drained():
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		defer c.keepAlive()()
+		if err := c.arriving.Await(ctx, total); err != nil {
+			return err
+		}
+		c.watchdog = account.Watch(c.hangUp)
+		c.Heard(time.Now())
+		return nil
+	}
+}
+
+// keepAlive sends empty frames until stop, or the client would take a wait for a dead connection.
+func (c *client) keepAlive() (stop func()) {
+	ctx, stop := context.WithCancel(c.set.ctx)
+	go func() {
+		for sleep.For(ctx, maxQueueDelay) {
+			c.sender.Send(0, func(b []byte) []byte { return b })
+		}
+	}()
+	return stop
+}
 
 func (c *client) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
-	c.set.submit(shard, frame{client: c, body: body, buffer: in, arrived: time.Duration(c.heardAt.Load())})
+	f := frame{client: c, body: body, buffer: in, arrived: time.Duration(c.heardAt.Load())}
+	if c.watchdog.Stop(); c.largeWrites {
+		f.lease = c.arriving
+	} else {
+		c.arriving.Release()
+	}
+	c.arriving, c.watchdog, c.largeWrites = nil, nil, false
+	c.set.submit(shard, f)
 }
 
 // submit queues a frame by the kind of its first call.
@@ -96,6 +166,7 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 	d := wire.NewDecoder(f.body)
 	_, _, first := wire.DecodeCall(&d)
 	if d.Err() != nil || f.overfull() {
+		f.lease.Release()
 		f.client.hangUp()
 		return
 	}
@@ -108,23 +179,18 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 		f.refuse(shard, wrongNode)
 		return
 	}
-	if isRead(first) {
-		r.enqueue(&r.reads.queue, f)
+	if f.lease != nil && r.leases.stuck.Load() {
+		f.refuse(shard, overloaded)
 		return
 	}
-	small, large := f.split(s.share())
-	if len(small.body) > 0 {
-		r.enqueue(r.queueFor(small), small)
+	q := &r.reads.queue
+	if !isRead(first) {
+		q = r.queueFor(f)
 	}
-	if len(large.body) > 0 && !s.large.join(r, large) {
-		large.refuse(shard, overloaded)
-	}
-}
-
-func (r *replica) enqueue(q *queue, f frame) {
-	switch accepted, wake := q.push(f, r.set.share()); {
+	// A queue, like a lease, may hold as much as it leaves free.
+	switch accepted, wake := q.push(f, max(s.Ledger.Calls.Free(), wire.Large)); {
 	case !accepted:
-		f.refuse(r.shard, overloaded)
+		f.refuse(shard, overloaded)
 	case wake:
 		r.inbox.wake()
 	}

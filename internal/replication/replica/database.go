@@ -81,7 +81,7 @@ func (r *replica) attach(db *store.Shard) {
 func (r *replica) eraseCopy() {
 	r.hasCopy.Store(false)
 	r.shared.Store(nil)
-	r.setStuck(false)
+	r.leases.stuck.Store(false)
 	r.set.open.Add(-1)
 	r.discardSnapshot()
 	f, log, usedFolder := &r.folder, r.log, r.usesFolder

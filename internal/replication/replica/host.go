@@ -82,21 +82,29 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 		if remote && !onCredit {
 			defer h.set.fetchTurns.take()()
 		}
-		end := func() {}
-		if remote {
-			end = h.set.fetchRoom.take()
+		// The lease lasts until the entries are synced, since the log holds them that long. A
+		// read of the node's own log must not wait, since only applying its entries frees memory.
+		lease := h.set.Ledger.Replication.Lease()
+		if remote && lease.Await(h.set.ctx, 2*fetchSize) != nil {
+			return
 		}
 		entries, err := h.fetchEntries(source, span)
+		size := 0
+		for _, e := range entries {
+			size += len(e.Payload)
+		}
+		lease.Set(size)
 		h.finish(asker, func() {
-			for i := 0; onCredit && i < len(entries); i++ {
-				h.catchUp.fetchCredit -= len(entries[i].Payload)
+			if onCredit {
+				h.catchUp.fetchCredit -= size
 			}
-			if asker.Fetched(job, entries, err); remote {
-				go func() {
-					h.set.Log.Await(chain.Ticket(h.lastTicket.Load()))
-					end()
-				}()
-			}
+			asker.Fetched(job, entries, err)
+		})
+		h.inbox.do(func() {
+			go func() {
+				h.set.Log.Await(chain.Ticket(h.lastTicket.Load()))
+				lease.Release()
+			}()
 		})
 	}()
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"runtime"
 	"slices"
 	"strconv"
@@ -10,31 +11,23 @@ import (
 	"weak"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 )
 
-func TestAReplicaThatIsHeldUpKeepsNoChunkOfTheStream(t *testing.T) {
-	chunk := []byte("a message, and those of other chains")
-	var in inbox
-	in.deliver(cluster.Peer{}, chunk[:9], nil)
-	in.tick()
-	in.deliver(cluster.Peer{}, chunk[:9], nil)
-	var batch events
-	in.take(&batch)
-	prompt, late := batch.messages[0].body, batch.messages[1].body
-	if &prompt[0] != &chunk[0] || &late[0] == &chunk[0] || string(late) != "a message" {
-		t.Fatalf("got %q at %p and %q at %p, from %p", prompt, prompt, late, late, chunk)
+func TestASmallBodyKeepsNoChunkOfTheStream(t *testing.T) {
+	chunk := bytes.Repeat([]byte("a message, and those of other chains"), wire.Large)
+	var p packer
+	var kept [][]byte
+	for size := 1; size < 2*wire.Large; size += 1 + size/4 {
+		body, _ := p.keep(chunk[:size], nil)
+		if kept = append(kept, body); (&body[0] == &chunk[0]) != (size >= wire.Large) {
+			t.Fatalf("a body of %d bytes is at %p, and the chunk at %p", size, body, chunk)
+		}
 	}
-}
-
-func TestAQueueThatIsFarBehindKeepsNoChunkOfTheStream(t *testing.T) {
-	chunk := []byte("a frame, and those of other chains")
-	var q queue
-	for _, arrived := range []time.Duration{0, longQueueDelay, longQueueDelay + 1} {
-		q.push(frame{body: chunk[:7], arrived: arrived}, minShare)
-	}
-	prompt, late := q.frames[1].body, q.frames[2].body
-	if &prompt[0] != &chunk[0] || &late[0] == &chunk[0] || string(late) != "a frame" {
-		t.Fatalf("got %q at %p and %q at %p, from %p", prompt, prompt, late, late, chunk)
+	for _, body := range kept {
+		if !bytes.HasPrefix(chunk, body) {
+			t.Fatalf("a body of %d bytes was overwritten", len(body))
+		}
 	}
 }
 

@@ -59,10 +59,12 @@ func (r *replica) intake(l *lineup) int {
 	return 0
 }
 
-// has reports whether l has a call that is wanted.
-func (l *lineup) has(wanted func(store.Call) bool) bool {
-	inBacklog := func(b *backlogged) bool { return wanted(b.call) }
-	return slices.ContainsFunc(l.arrived, wanted) || l.fresh.Has(inBacklog) || l.resumed.Has(inBacklog)
+// size is about the bytes of l's calls.
+func (l *lineup) size() (bytes int) {
+	for i := range l.arrived {
+		bytes += len(l.arrived[i].Request)
+	}
+	return bytes + l.fresh.Size() + l.resumed.Size()
 }
 
 func (r *replica) storeIsCrowded() bool {
@@ -134,7 +136,7 @@ func (r *replica) postpone(l *lineup) {
 		case oldest != nil && (full && l.fresh.HasItsShare(key) || r.now-oldest.Value.since > maxQueueDelay):
 			r.dismiss(call, overloaded)
 			continue
-		case len(call.Request) < wire.BulkRequest:
+		case len(call.Request) < wire.Large:
 			call.Request = bytes.Clone(call.Request)
 		default:
 			// A buffer that is not released is not reused.

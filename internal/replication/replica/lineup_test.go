@@ -65,7 +65,7 @@ func TestAQuietPartitionsWritePassesAnothersBacklog(t *testing.T) {
 
 func TestOnlyTheBusyPartitionIsRefused(t *testing.T) {
 	r := newRig(t)
-	r.queueMemory = minShare
+	r.floor = minShare
 	a := r.start("a")
 	r.open(1, a.as(cluster.Full))
 	busy, quiet, step := a.connect(), a.connect(), a.stepByHand()

@@ -31,7 +31,7 @@ func TestExpiredCallsDoNotHoldUpLiveOnes(t *testing.T) {
 // stalledChain returns a chain with the least share, cut between its members after one write with the ID "id".
 func stalledChain(t *testing.T) (r *rig, a, b *testNode, c *testClient) {
 	r = newRig(t)
-	r.queueMemory = minShare
+	r.floor = minShare
 	a, b = r.start("a"), r.start("b")
 	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
 	c = a.connect()

@@ -7,16 +7,19 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
+
+func newQueue() *queue { return &queue{lease: ledger.New(minShare).Calls.Lease()} }
 
 func sized(bytes int, arrived time.Duration) frame {
 	return frame{body: make([]byte, bytes), arrived: arrived}
 }
 
 func TestAQueueRefusesWhenFullOrBehind(t *testing.T) {
-	var q queue
+	q := newQueue()
 	for i, step := range []struct {
 		frame
 		limit    int
@@ -37,7 +40,7 @@ func TestAQueueRefusesWhenFullOrBehind(t *testing.T) {
 }
 
 func TestAQueueWakesOnceItHasWhatWasAskedFor(t *testing.T) {
-	var q queue
+	q := newQueue()
 	wakes := func() bool {
 		_, wake := q.push(sized(10, 0), math.MaxInt)
 		return wake
@@ -54,7 +57,7 @@ func TestAQueueWakesOnceItHasWhatWasAskedFor(t *testing.T) {
 }
 
 func TestAQueueGathersOnlyForSoLong(t *testing.T) {
-	var q queue
+	q := newQueue()
 	q.await(1000)
 	for _, arrived := range []time.Duration{0, longestGather - 1, longestGather} {
 		if _, wake := q.push(sized(10, arrived), math.MaxInt); wake != (arrived == longestGather) {
@@ -69,7 +72,7 @@ func TestAQueueGathersOnlyForSoLong(t *testing.T) {
 func TestAnswersReachTheirOwnClients(t *testing.T) {
 	n := newRig(t).start("a")
 	clients := []*testClient{n.connect(), n.connect()}
-	const calls, size = 60, answerFrame / 8
+	const calls, size = 60, wire.Large / 8
 	reply := func(tag wire.Tag) []byte { return bytes.Repeat([]byte{byte(tag)}, size) }
 	var a answers
 	for tag := range wire.Tag(calls) {

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/catena/internal/base/buffer"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
 )
@@ -57,10 +59,24 @@ func (r *replica) serveReads() {
 // answerReads runs groups of the calls while the budget lasts, and returns how many it used.
 func (r *replica) answerReads(calls []store.Call) (used int) {
 	for used < len(calls) && (used == 0 || r.budget > 0) {
-		n, work := r.store.Read(calls[used:min(used+readGroup, len(calls))], r.answerRead)
+		group := calls[used:min(used+readGroup, len(calls))]
+		switch i := slices.IndexFunc(group, wouldGoUnread); {
+		case i == 0:
+			r.dismiss(&group[0], overloaded)
+			used++
+			continue
+		case i > 0:
+			group = group[:i]
+		}
+		n, work := r.store.Read(group, r.answerRead)
 		used, r.budget = used+n, r.budget-work
 	}
 	return used
+}
+
+func wouldGoUnread(call store.Call) bool {
+	c := call.Origin.(*client)
+	return c.behind() || c.sender.Closed()
 }
 
 // confirmReads starts a round for the queued reads.
@@ -86,11 +102,17 @@ func (r *replica) readsDue() bool {
 
 func (r *replica) answerRead(call *store.Call, reply []byte) {
 	r.budget -= readCost + len(reply)
-	if call.Origin.(*client).sender.Backlog() > clientBacklog {
+	c := call.Origin.(*client)
+	if c.behind() {
 		reply = overloaded
 		r.set.turnedAway.count(reply, 1)
 	}
-	if r.immediate.add(call, reply); len(r.immediate.encoded) > answerFrame {
+	if len(reply) >= wire.Large {
+		c.send(r.shard, func(b []byte) []byte { return wire.AppendAnswer(b, call.Tag, reply) })
+		c.sender.Adopt(call.Lease())
+		return
+	}
+	if r.immediate.add(call, reply); len(r.immediate.encoded) > wire.Large {
 		r.immediate.send(r.shard)
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // replica is one shard on this node. Any goroutine may use the inbox, the two
-// queues, the meter, the turn and the atomic fields. The rest is for its steps.
+// queues, the meter and the atomic fields. The rest is for its steps.
 type replica struct {
 	set    *Set
 	shard  cluster.ShardID
@@ -29,12 +29,12 @@ type replica struct {
 	config     atomic.Pointer[cluster.Config]
 	unapplied  atomic.Int64 // bytes
 	meter      meter
-	turn       largeTurn
 
 	stepping
 	batch   events
 	message chain.Message // scratch
 
+	leases    leases
 	writes    writes
 	reads     reads
 	immediate answers // sent at the end of the step
@@ -64,7 +64,6 @@ type holding struct {
 	absorbed cluster.Position
 	damaged  bool
 
-	lastAtTick  cluster.Seq // the newest entry at the last tick
 	flushTarget cluster.Seq // of the last flush that the log asked for
 	// unflushedSince is the last tick that found all entries absorbed, or asked for a flush.
 	unflushedSince time.Duration
@@ -76,6 +75,7 @@ type holding struct {
 
 func newReplica(s *Set, shard cluster.ShardID) *replica {
 	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
+	r.openLeases()
 	r.inbox.task = s.Rounds.NewTask(r.run)
 	r.folder = folder{set: s, shard: shard, dir: s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10)), wake: r.inbox.wakeForStore}
 	return r
@@ -126,7 +126,6 @@ func (r *replica) tick() {
 	r.chain.Tick()
 	r.publish()
 	r.watchProgress()
-	r.watchLingering()
 	r.tendStore(r.now)
 	stale := r.now - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)
@@ -134,14 +133,10 @@ func (r *replica) tick() {
 	r.refuseQueued(&r.reads.queue, stale, overloaded)
 	r.dismissOlder(&r.writes.ready, stale)
 	r.dismissOlder(&r.reads.ready, stale)
-}
-
-// watchLingering tells the inbox whether an entry has waited a whole tick to be applied.
-func (r *replica) watchLingering() {
-	entries, _ := r.chain.Uncommitted()
-	applied := r.chain.Progress().Applied
-	r.inbox.lingering.Store(applied < r.lastAtTick)
-	r.lastAtTick = applied + cluster.Seq(entries)
+	if r.writes.openAt < stale {
+		// Those that have begun hold memory, for which other chains' calls may be waiting.
+		r.dismissAll(&r.writes.ready, overloaded)
+	}
 }
 
 func (r *replica) flushDue() bool { return r.absorbed.Seq >= r.flushTarget && r.log.WantsFlush() }
@@ -171,8 +166,8 @@ func (r *replica) pollStore() {
 	}
 }
 
-// turnAway refuses the calls that the replica's role does not allow.
-func (r *replica) turnAway() {
+// refuseByRole refuses the calls that the replica's role does not allow.
+func (r *replica) refuseByRole() {
 	gone := r.chain == nil || r.erase
 	if gone || !r.chain.IsHead() {
 		r.stepDown()
@@ -181,13 +176,13 @@ func (r *replica) turnAway() {
 		r.refuseReads()
 	}
 	r.immediate.send(r.shard)
-	r.settleTurn()
 }
 
 // endStep also carries out an order to erase.
 func (r *replica) endStep() {
-	r.turnAway()
+	r.refuseByRole()
 	if r.erase {
 		r.eraseCopy()
 	}
+	r.updateLeases()
 }

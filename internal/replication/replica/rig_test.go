@@ -19,6 +19,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
@@ -36,9 +37,9 @@ type rig struct {
 	testing.TB
 	dir  string
 	runs cluster.RunID
-	// queueMemory and disk are for the nodes started from now on.
-	queueMemory int
-	disk        vfs.FS
+	// floor and disk are for the nodes started from now on.
+	floor int
+	disk  vfs.FS
 	// cut loses every message between nodes.
 	cut atomic.Bool
 	// carry, if set, gives each message as it is to arrive, or nil to lose it.
@@ -49,7 +50,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	return &rig{TB: t, dir: t.TempDir(), queueMemory: maxShare, disk: vfs.Default, nodes: map[cluster.NodeName]*testNode{}}
+	return &rig{TB: t, dir: t.TempDir(), floor: maxShare, disk: vfs.Default, nodes: map[cluster.NodeName]*testNode{}}
 }
 
 type testNode struct {
@@ -112,7 +113,8 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	r.Cleanup(pool.Close)
 	log, err := wal.Open(wal.Options{FS: r.disk, Rounds: pool, Dir: filepath.Join(shards, "..", "log"), SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: cancel})
 	r.must(err)
-	stores, err := store.NewEnv(store.Options{FS: fs, Memory: 64 << 20, Fatal: cancel})
+	memory := ledger.New(int64(r.floor))
+	stores, err := store.NewEnv(store.Options{FS: fs, Ledger: memory, Memory: 64 << 20, Fatal: cancel})
 	r.must(err)
 	r.runs++
 	readLog := func(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
@@ -124,7 +126,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	self := cluster.Peer{Node: name, Run: r.runs}
 	n.Set, err = Start(ctx, Options{
 		Space: n.account(ctx),
-		Self:  self, FS: fs, Dir: shards, Log: log, Stores: stores, QueueMemory: r.queueMemory,
+		Self:  self, FS: fs, Dir: shards, Log: log, Stores: stores, Ledger: memory,
 		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
 		Rounds: pool, Peers: carrier{r, self},
 		Report: func(report cluster.Report) { n.report.Store(&report) },
@@ -244,7 +246,7 @@ type testClient struct {
 
 func (n *testNode) connect() *testClient {
 	c := &testClient{node: n, replies: map[wire.Tag][]byte{}}
-	c.client = &client{sender: transport.NewSender(maxClientBacklog), hangUp: func() { c.hungUp.Store(true) }, set: n.Set}
+	c.client = &client{sender: n.newSender(), hangUp: func() { c.hungUp.Store(true) }, set: n.Set}
 	from, to := io.Pipe()
 	go func() { to.CloseWithError(c.sender.Run(to, n.rig.Context().Done())) }()
 	go func() {

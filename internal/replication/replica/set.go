@@ -19,6 +19,7 @@ import (
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/chain"
@@ -36,8 +37,7 @@ type Options struct {
 	Stores *store.Env
 	Copier *bulk.Client
 	Space  *space.Account
-	// QueueMemory bounds the bytes in each kind of queue, over all replicas.
-	QueueMemory int
+	Ledger *ledger.Ledger
 	// WriteOnce has full members put large values in the log's drafts.
 	WriteOnce bool
 
@@ -57,7 +57,7 @@ type Peers interface {
 	SendLater(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte)
 }
 
-// The bounds of one replica's share of QueueMemory.
+// The bounds of one replica's share.
 const (
 	minShare = 128 << 10
 	maxShare = 8 << 20
@@ -76,13 +76,10 @@ type Set struct {
 
 	catalog    *catalog
 	turnedAway TurnedAway
-	large      largeWrites
 	limits     limits
 	// Joiners take turns to fetch from other nodes' logs, and to apply.
 	fetchTurns, applyTurns turns
 	replays                replays
-	// Any such fetch has a slot here until its entries are synced.
-	fetchRoom slots
 
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
@@ -93,7 +90,6 @@ type Set struct {
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ctx: ctx, started: time.Now(), fetchTurns: newTurns(), applyTurns: newTurns()}
-	s.fetchRoom = make(slots, max(o.QueueMemory/fetchSize, 2))
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	names, err := o.FS.List(o.Dir)
 	if err != nil {
@@ -226,9 +222,9 @@ func (s *Set) Store(shard cluster.ShardID) *store.Shard {
 	return nil
 }
 
-// share is how many bytes one replica may have in each of its queues.
+// share is one replica's part of an account's floor. It bounds the entries that a head has under way, and a backlog of calls.
 func (s *Set) share() int {
-	return min(max(s.QueueMemory/int(max(s.open.Load(), 1)), minShare), maxShare)
+	return min(max(s.Ledger.Floor()/int(max(s.open.Load(), 1)), minShare), maxShare)
 }
 
 // batch is how many bytes of calls a replica takes from a queue at once.

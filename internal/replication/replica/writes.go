@@ -40,6 +40,8 @@ type writes struct {
 	executing bool
 	// pauses counts the backups and restores that keep calls in the queue.
 	pauses int
+	// openAt is the last step in which the head could run calls.
+	openAt time.Duration
 	// ticked asks the store to expire request IDs, even if no call is waiting.
 	ticked bool
 }
@@ -56,8 +58,6 @@ type proposal struct {
 
 // propose turns waiting calls into one entry, and reports whether it has.
 func (r *replica) propose() bool {
-	// Between two entries is the only time at which a busy head has room.
-	r.settleTurn()
 	w := &r.writes
 	if !r.chain.Leading() || w.pauses > 0 {
 		return false
@@ -67,6 +67,7 @@ func (r *replica) propose() bool {
 	if bytes >= window || max(w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() {
 		return false
 	}
+	w.openAt = r.now
 	r.takeWrites()
 	calls := r.next(&w.ready, math.MaxInt)
 	if len(calls) == 0 && !w.ticked {

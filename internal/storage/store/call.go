@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -24,7 +25,8 @@ type Call struct {
 	// fetch is set once the call has been parked.
 	fetch *fetch
 	// long is set once a run of the call has taken a whole slice.
-	long *longCall
+	long  *longCall
+	claim *claim
 }
 
 // Resumed reports whether the call has come from Warmed.
@@ -67,7 +69,9 @@ var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 func takeScratch() *scratch { return scratchPool.Get().(*scratch) }
 
 func (w *scratch) release() {
-	w.view = view{}
+	if w.view = (view{}); cap(w.reply) > fullEntry {
+		w.reply = nil
+	}
 	scratchPool.Put(w)
 }
 
@@ -165,9 +169,7 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			err := r.err
 			if err == nil {
 				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, operations: len(r.ops), fetch: s.validFetch(call)}
-				if err = s.resume(call, &w.view); err == nil {
-					err = run(r)
-				}
+				err = s.runCall(w, call, r, run)
 				work += w.view.work
 			}
 			if err != nil && isPassing(err) {
@@ -180,7 +182,7 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			if err != nil {
 				w.reply = appendFailure(w.reply[:0], err)
 			}
-			if reply(call, w.reply); call.fetch != nil || call.long != nil {
+			if reply(call, w.reply); call.fetch != nil || call.long != nil || call.claim != nil {
 				s.Forget(call)
 			}
 			if enough() || work >= s.env.slice {
@@ -189,6 +191,21 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 		}
 	}
 	return used, work
+}
+
+// runCall reserves the memory for a read's reply, or for the part that a long read keeps until its next run.
+func (s *Shard) runCall(w *scratch, call *Call, r *request, run func(*request) error) error {
+	if call.lacksMemory() {
+		return errNoMemory
+	}
+	if err := s.resume(call, &w.view); err != nil {
+		return err
+	}
+	err := run(r)
+	if r.Kind == wire.KindRead && (err == nil || isPassing(err)) {
+		return cmp.Or(call.reserve(&s.env.ledger.Reads, len(w.reply)), err)
+	}
+	return err
 }
 
 // Forget ends a call. The caller must pass it each one from Warmed that it does not run again.
@@ -200,7 +217,8 @@ func (s *Shard) Forget(call *Call) {
 		call.fetch.release()
 		call.Request = nil
 	}
-	call.fetch, call.long = nil, nil
+	call.Lease().Release()
+	call.fetch, call.long, call.claim = nil, nil, nil
 }
 
 // Read answers the first reads from the applied state. It returns how many it took, at least one, and the work

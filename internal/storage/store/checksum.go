@@ -12,8 +12,8 @@ import (
 	"example.com/catena/internal/storage/txn"
 )
 
-// checksumMemory is the part of the budget for which one more checksum may run.
-const checksumMemory = 128 << 20
+// checksumMemory has room for a block of every layer, and for the greatest value in its block, in its row and in the sum.
+const checksumMemory = 4 * wire.MaxValue
 
 // Checksum is the digest of the rows, IDs and counters at an entry made by
 // ChecksumPayload. Equal states give equal digests, however they were flushed.
@@ -72,10 +72,11 @@ func (d *database) startChecksum(at cluster.Position) {
 }
 
 func (e *Env) digest(ctx context.Context, db *disk.DB, edge ids.Millis) (wire.Digest, error) {
-	if err := e.checksumSlots.Acquire(ctx, 1); err != nil {
+	lease := e.ledger.Checksums.Lease()
+	if err := lease.Await(ctx, checksumMemory); err != nil {
 		return wire.Digest{}, err
 	}
-	defer e.checksumSlots.Release(1)
+	defer lease.Release()
 	var (
 		sum  txn.Sum
 		item []byte

@@ -12,6 +12,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/cores"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/arena"
@@ -29,6 +30,8 @@ type Options struct {
 	FS vfs.FS
 	// Memory is one budget for the tables, caches and databases of all shards.
 	Memory int64
+	// Ledger has the memory of calls and of background work. If it is nil, the Env has one of its own.
+	Ledger *ledger.Ledger
 	// FlushAfter is about how many bytes of entries the shards apply between two flushes of one of them, if it is not zero.
 	// Flushes are paced to keep up with that, since the log has to copy the entries that they leave behind.
 	FlushAfter int64
@@ -62,6 +65,7 @@ type Env struct {
 	intake intake
 	drafts func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func())
 
+	ledger     *ledger.Ledger
 	pool       *arena.Pool
 	memory     memory
 	disk       *disk.Shared
@@ -78,8 +82,6 @@ type Env struct {
 	upgradeTurn *semaphore.Weighted
 	flushCost   flushCost
 	classes     classes
-	// checksumSlots bounds the checksums under way. They share one rate, and each holds a block of every layer.
-	checksumSlots *semaphore.Weighted
 }
 
 // NewEnv divides the budget. Five eighths go to the tables, and a quarter to the
@@ -101,10 +103,13 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Scheduler == nil {
 		o.Scheduler = background.NewScheduler()
 	}
+	if o.Ledger == nil {
+		o.Ledger = ledger.New(o.Memory / 16)
+	}
 	if o.Drafts == nil {
 		o.Drafts = func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func()) { return nil, func() {} }
 	}
-	e := &Env{slice: sliceWork, fs: o.FS, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
+	e := &Env{slice: sliceWork, fs: o.FS, ledger: o.Ledger, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
 	e.intake.flushAfter = o.FlushAfter
 	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
 	var err error
@@ -112,15 +117,15 @@ func NewEnv(o Options) (*Env, error) {
 		return nil, err
 	}
 	e.addClasses(o)
-	e.large.ledger = packs.NewLedger(o.Scheduler)
+	e.large.collectors = packs.NewShared(o.Scheduler, &e.ledger.Collection)
 	tables := handles.New(o.FS, disk.HoldsData)
 	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, o.Scheduler, e.classes.flushes, o.Logger, o.Fatal)
 	e.disk.LimitMerges(o.MayMerge)
+	e.disk.ChargeMerges(&e.ledger.Merges)
 	e.disk.Reuse(o.Spares)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = semaphore.NewWeighted(int64(max(2, cores.Count())))
 	e.flushTurn, e.upgradeTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
-	e.checksumSlots = semaphore.NewWeighted(max(1, o.Memory/checksumMemory))
 	return e, nil
 }
 
@@ -140,7 +145,7 @@ func (e *Env) OffHeap() int64 {
 func (e *Env) Starved() bool { return e.memory.starved.Load() > 0 }
 
 // CompactionDebt estimates the bytes that the databases have yet to compact or collect.
-func (e *Env) CompactionDebt() int64 { return e.disk.CompactionDebt() + e.large.ledger.Debt() }
+func (e *Env) CompactionDebt() int64 { return e.disk.CompactionDebt() + e.large.collectors.Debt() }
 
 // Close frees everything. Every shard must be closed, and every ReceiveSnapshot have returned.
 func (e *Env) Close() error {

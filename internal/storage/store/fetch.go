@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
@@ -44,7 +45,10 @@ type fetch struct {
 	rowsRead, pagesRead int
 	expiring            *expiringID
 
-	size, trips int
+	// size is the bytes that have been read, and replied those of the reply so far.
+	size, replied, trips int
+	// call is set during a trip.
+	call *Call
 	// frugal says that no page is read on a guess.
 	frugal bool
 	// charge is what the call adds to Parked, and key stands for its partition.
@@ -165,12 +169,36 @@ func (d *database) fetchAll(calls []Call) error {
 	return d.disk.Read(func(r *disk.Reader) error {
 		for i := range calls {
 			f := calls[i].fetch
-			if err := cmp.Or(f.readRows(r), f.readPages(r), f.readExpiring(r)); err != nil {
+			f.call = &calls[i]
+			err := f.read(r)
+			if f.call = nil; err != nil && !errors.Is(err, errNoMemory) {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+func (f *fetch) read(r *disk.Reader) error {
+	if err := f.readRows(r); err != nil {
+		return err
+	}
+	if err := f.readPages(r); err != nil {
+		return err
+	}
+	return f.readExpiring(r)
+}
+
+// readRow first reserves memory for the row, beside unfinished bytes of a page.
+func (f *fetch) readRow(key, stored []byte, content bool, unfinished int, use func(v wire.Value, partial bool)) error {
+	size := len(stored)
+	if p := (packs.Pointer{}); content && packs.IsPointer(stored) && p.Decode(stored) == nil {
+		size = p.Size
+	}
+	if err := f.call.reserve(&f.db.shard.env.ledger.Reads, f.replied+f.size+unfinished+size); err != nil {
+		return err
+	}
+	return readRow(f.db.disk, key, stored, content, use)
 }
 
 func (f *fetch) readRows(r *disk.Reader) error {
@@ -188,7 +216,7 @@ func (f *fetch) readRows(r *disk.Reader) error {
 		key := f.stored
 		stored, err := r.Get(key)
 		if stored != nil {
-			err = readRow(f.db.disk, key, stored, row.needed || row.content && f.size <= maxFetch, func(v wire.Value, partial bool) {
+			err = f.readRow(key, stored, row.needed || row.content && f.size <= maxFetch, 0, func(v wire.Value, partial bool) {
 				row.value, row.partial = v, partial
 				row.value.Bytes = bytes.Clone(v.Bytes)
 			})
@@ -220,7 +248,7 @@ func (f *fetch) readPages(r *disk.Reader) error {
 	}
 	for ; f.pagesRead < len(f.pages) && (f.pagesRead == first || size < guessedPages); f.pagesRead++ {
 		p := f.pages[f.pagesRead]
-		if err := p.read(f.db.disk, r, f.partition); err != nil {
+		if err := p.read(f, r); err != nil {
 			return err
 		}
 		f.size, size = f.size+len(p.rows), size+len(p.rows)
@@ -235,8 +263,8 @@ func (f *fetch) readPages(r *disk.Reader) error {
 	return nil
 }
 
-func (p *page) read(db *disk.DB, r *disk.Reader, partition []byte) error {
-	prefix := rows.AppendStored(nil, rows.Data, partition, nil)
+func (p *page) read(f *fetch, r *disk.Reader) error {
+	prefix := rows.AppendStored(nil, rows.Data, f.partition, nil)
 	end := wire.PrefixEnd(prefix)
 	if len(p.end) > 0 {
 		end = slices.Concat(prefix, p.end)
@@ -269,15 +297,15 @@ func (p *page) read(db *disk.DB, r *disk.Reader, partition []byte) error {
 		if p.limit > 0 && count == p.limit && packs.IsPointer(stored) {
 			p.end = bytes.Clone(name)
 			p.next = &page{start: p.end, end: append(bytes.Clone(name), 0)}
-			return false, p.next.add(db, key, name, stored)
+			return false, p.next.add(f, key, name, stored)
 		}
 		count++
-		return true, p.add(db, key, name, stored)
+		return true, p.add(f, key, name, stored)
 	})
 }
 
-func (p *page) add(db *disk.DB, key, name, stored []byte) error {
-	return readRow(db, key, stored, p.content, func(v wire.Value, _ bool) {
+func (p *page) add(f *fetch, key, name, stored []byte) error {
+	return f.readRow(key, stored, p.content, len(p.rows), func(v wire.Value, _ bool) {
 		if !p.content {
 			v.Bytes = nil
 		}

@@ -40,6 +40,9 @@ func newEnv(t testing.TB, fs vfs.FS, memory int64) *Env {
 		if used := e.pool.Used(); used != 0 && !t.Failed() {
 			t.Errorf("%d bytes of table memory leaked", used)
 		}
+		if reserved := e.ledger.Reserved(); reserved != 0 && !t.Failed() {
+			t.Errorf("%d bytes are still reserved", reserved)
+		}
 		check(t, e.Close())
 	})
 	return e

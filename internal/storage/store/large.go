@@ -21,7 +21,7 @@ func isLargeValue(space rows.Space, length int) bool {
 // largeCounts are a node's figures on large values.
 type largeCounts struct {
 	applied, flushed atomic.Uint64
-	ledger           *packs.Ledger
+	collectors       *packs.Shared
 }
 
 // LargeValues returns how many large values the node's shards have applied, and how many
@@ -43,7 +43,7 @@ func (d *database) startPacks() (err error) {
 	if d.writer.packs, err = packs.NewWriter(d.disk); err != nil {
 		return err
 	}
-	d.collector = packs.NewCollector(d.disk, d.shard.env.large.ledger)
+	d.collector = packs.NewCollector(d.disk, d.shard.env.large.collectors)
 	if err := d.whenItFits(d.beginUpgrade); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ var (
 
 // isPassing reports whether a later run of the call will get further.
 func isPassing(err error) bool {
-	return errors.Is(err, errCold) || errors.Is(err, errPaused) || errors.Is(err, errHeld)
+	return errors.Is(err, errCold) || errors.Is(err, errPaused) || errors.Is(err, errHeld) || errors.Is(err, errNoMemory)
 }
 
 // longCall is what a long call keeps between its runs. It is zero unless the call holds its partition.
@@ -91,6 +91,10 @@ func (s *Shard) heldForAnother(v *view, result *txn.Result) bool {
 
 // setAside parks a call whose run has ended with a passing error.
 func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
+	if errors.Is(why, errNoMemory) {
+		s.awaitMemory(call, r)
+		return nil
+	}
 	v, cold := &w.view, errors.Is(why, errCold)
 	if !v.holding && v.work >= v.shard.env.slice && !errors.Is(why, errHeld) {
 		call.long = new(longCall)
@@ -103,12 +107,15 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 	}
 	if errors.Is(why, errHeld) {
 		// It keeps nothing that it has read, and so no generation in memory.
+		if c := call.claim; c != nil {
+			c.Set(min(c.Held(), c.awaited))
+		}
 		s.holds.waiting = append(s.holds.waiting, s.keep(call, r, newFetch(nil, 0)))
 		return nil
 	}
 	if v.holding {
 		// The progress has the reply so far.
-		call.long.progress, w.reply = v.progress, nil
+		call.long.progress, v.replied, w.reply = v.progress, v.progress.ReplySize(), nil
 		v.dropPassedPages(r.ops)
 	}
 	if cold {

@@ -21,8 +21,8 @@ const (
 	keptParking = 128
 )
 
-// Parked returns how many calls wait for the disk or for a long call, and the bytes that they held
-// when they were parked. The caller bounds them, by refusing new calls.
+// Parked returns how many calls wait for the disk, for memory or for a long call, and the bytes
+// that they hold outside the ledger. The caller bounds them, by refusing new calls.
 func (s *Shard) Parked() (calls, bytes int) { return s.parkedCalls, s.parkedBytes }
 
 // ParkedPartitions counts the partitions that have such calls.
@@ -51,7 +51,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		v.fetch = newFetch(s.db.Load(), s.flushed)
 	}
 	f := v.fetch
-	f.partition = f.keep(r.Partition)
+	f.partition, f.replied = f.keep(r.Partition), v.replied
 	v.dropDeadPages()
 	if v.lackingValue != nil {
 		f.readAgain(v.lackingValue)
@@ -81,7 +81,7 @@ func (s *Shard) keep(call *Call, r *request, f *fetch) Call {
 		parked.Request = f.request
 	}
 	f.trips++
-	f.charge, f.key = callOverhead+len(call.Request)+f.size, fair.KeyOf(r.Partition)
+	f.charge, f.key = callOverhead+len(call.Request), fair.KeyOf(r.Partition)
 	s.parkedCalls++
 	s.parkedBytes += f.charge
 	s.parkedBy[f.key]++
@@ -186,7 +186,7 @@ func (s *Shard) dispatchParked() {
 // handBack makes calls ready for Warmed, from any goroutine.
 func (s *Shard) handBack(calls []Call, fetched bool) {
 	for i := range calls {
-		calls[i].fetch.failed = !fetched
+		calls[i].fetch.failed = !fetched || calls[i].lacksMemory()
 	}
 	s.warmed.Lock()
 	first := len(s.warmed.groups) == 0

@@ -95,8 +95,8 @@ func (c *chainTest) step() {
 		c.finishLongReads()
 		r.flush()
 	case n < 990:
+		c.forgetHeld(c.follower)
 		c.follower.reopen()
-		delete(c.held, c.follower)
 	case n < 993:
 		c.finishLongReads()
 		c.follower.install(bytes.NewReader(c.head.snapshot()))
@@ -135,11 +135,18 @@ func (c *chainTest) collect(r *replica) {
 func (c *chainTest) resume(r *replica) {
 	r.Poll()
 	if calls, _ := r.Parked(); calls > len(r.holds.waiting) && c.w.oneIn(2) {
-		r.until(func() bool { c.collect(r); left, _ := r.Parked(); return left < calls })
+		r.until(func() bool { held := c.holdsMemory(); left, _ := r.Parked(); return left < calls || held })
 	}
 	if !c.w.oneIn(4) {
 		c.runHeld(r)
 	}
+}
+
+// holdsMemory reports whether parked calls may be waiting for memory that only the run of a held one frees.
+func (c *chainTest) holdsMemory() bool {
+	c.collect(c.head)
+	c.collect(c.follower)
+	return len(c.held[c.head])+len(c.held[c.follower]) > 0 && c.head.env.ledger.Reads.Reserved() > 0
 }
 
 // finishLongReads is for what would wait for them. It runs no write, since the head may lack entries.
@@ -154,6 +161,13 @@ func (c *chainTest) finishLongReads() {
 			c.read(r, []Call{call})
 		}
 	}
+}
+
+func (c *chainTest) forgetHeld(r *replica) {
+	for _, call := range c.held[r] {
+		r.Forget(&call)
+	}
+	delete(c.held, r)
 }
 
 func (c *chainTest) runHeld(r *replica) {
@@ -290,7 +304,10 @@ func (c *chainTest) finish() {
 		if r.Damaged() {
 			c.t.Fatal("a replica is damaged")
 		}
+		c.forgetHeld(r)
 		r.chill()
+	}
+	for _, r := range []*replica{c.head, c.follower} {
 		m := c.states[len(c.log)]
 		for partition := range maps.Keys(m.partitions) {
 			request := readOf(wire.Op{Code: wire.OpScan})

@@ -20,6 +20,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -202,5 +203,11 @@ func (s *Shard) releasable() bool { return s.released < s.flushed && s.pins[s.re
 // Close frees the shard. What is not yet durable is dropped.
 func (s *Shard) Close() error {
 	s.env.memory.leave(s)
-	return s.detach()
+	err := s.detach()
+	s.warmed.Lock()
+	defer s.warmed.Unlock()
+	for _, call := range slices.Concat(s.warmed.groups...) {
+		call.Lease().Release()
+	}
+	return err
 }

@@ -19,6 +19,8 @@ type view struct {
 	uncommitted bool
 	// fetch has what was read from the disk for the call. It may be nil.
 	fetch *fetch
+	// replied is the bytes of the reply that the call keeps for its next run.
+	replied int
 	// lacking is the page for want of which Scan returned errCold.
 	lacking *page
 	// lackingValue is the row for want of whose bytes Get did.

@@ -43,6 +43,9 @@ func (e *Executor) progress() *Progress {
 // done notes that an operation needs no further run.
 func (p *Progress) done(op int) { p.op, p.walk = op+1, walk{} }
 
+// ReplySize is the length of a read's reply so far.
+func (p *Progress) ReplySize() int { return len(p.reply) }
+
 // Begun reports whether the call has looked into the range of the operation at this index.
 func (p *Progress) Begun(op int) bool { return op < p.op || op == p.op && p.walk.next != nil }
 

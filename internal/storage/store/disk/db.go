@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/spares"
@@ -67,7 +68,7 @@ type Shared struct {
 	baseSize int64
 
 	flushes, merges, reclaiming *background.Class
-	turns                       *turns
+	slots                       *slots
 }
 
 // Sizes are a node's limits, in bytes.
@@ -80,15 +81,18 @@ type Sizes struct {
 
 // NewShared makes the caches. fatal is told when Pebble cannot go on.
 func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, flushes *background.Class, logger *slog.Logger, fatal func(error)) *Shared {
-	turns := newTurns()
+	slots := newSlots()
 	return &Shared{
 		fs: checkedFS{fs, fatal}, logger: logger, fatal: fatal,
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
-		flushes:  flushes, turns: turns,
-		merges: scheduler.NewClass(turns.mergesNeed), reclaiming: scheduler.NewClass(turns.reclaimingNeed),
+		flushes:  flushes, slots: slots,
+		merges: scheduler.NewClass(slots.mergesNeed), reclaiming: scheduler.NewClass(slots.reclaimingNeed),
 	}
 }
+
+// ChargeMerges has each merge reserve its memory. It must come before any database is opened.
+func (s *Shared) ChargeMerges(memory *ledger.Account) { s.slots.memory = memory }
 
 // Close frees the caches, once every database is closed.
 func (s *Shared) Close() {
@@ -97,7 +101,7 @@ func (s *Shared) Close() {
 }
 
 // CompactionDebt estimates the bytes that the open databases have yet to compact. It never waits for the disk.
-func (s *Shared) CompactionDebt() int64 { return s.turns.debt.Load() }
+func (s *Shared) CompactionDebt() int64 { return s.slots.debt.Load() }
 
 // Mode says how a database is opened.
 type Mode int
@@ -137,7 +141,7 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 			return nil, err
 		}
 	}
-	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize, s.turns)}
+	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize, s.slots)}
 	d.open, d.abandon = context.WithCancelCause(context.Background())
 	d.options = s.options(mode)
 	d.options.FS = &tableFS{s.fs, d}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/catena/internal/base/cores"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/wake"
 )
 
@@ -29,13 +30,15 @@ const (
 	mergeCost  = 3
 )
 
-// turns is what the gates of one node share. Shards fill at about the same rate, so
+// slots is what the gates of one node share. Shards fill at about the same rate, so
 // their merges fall due together, and all at once they would take every core and much memory.
-type turns struct {
+type slots struct {
 	// running bounds the compactions under way, and replacing the calls of Replace.
 	running, replacing *semaphore.Weighted
-	// heavy is held by the one whose values are large for this node, or by any while the disk is cramped.
-	heavy *semaphore.Weighted
+	// alone is held by each while the disk is cramped.
+	alone *semaphore.Weighted
+	// memory is the account given to ChargeMerges, or nil.
+	memory *ledger.Account
 	// fit is the function given to LimitMerges, or nil.
 	fit func(merges int64) bool
 	// behind counts the databases whose level 0 is one layer past deepAt, two layers, and so on up to hurryAt or more.
@@ -44,12 +47,12 @@ type turns struct {
 	debt atomic.Int64
 }
 
-func compactionTurns() int64 { return int64(max(2, cores.Count()/3)) }
+func compactionSlots() int64 { return int64(max(2, cores.Count()/3)) }
 
-func newTurns() *turns {
-	return &turns{
-		running: semaphore.NewWeighted(compactionTurns()), replacing: semaphore.NewWeighted(compactionTurns()),
-		heavy: semaphore.NewWeighted(1),
+func newSlots() *slots {
+	return &slots{
+		running: semaphore.NewWeighted(compactionSlots()), replacing: semaphore.NewWeighted(compactionSlots()),
+		alone: semaphore.NewWeighted(1),
 	}
 }
 
@@ -63,7 +66,7 @@ func newTurns() *turns {
 // can take many seconds, and a joiner holds up its chain while it installs a snapshot.
 type gate struct {
 	db    pebble.DBForCompaction
-	turns *turns
+	slots *slots
 	// baseSize is the size that the level below level 0 aims at.
 	baseSize int64
 	// poked says that the decision may have changed.
@@ -86,8 +89,8 @@ type gate struct {
 	reclaiming atomic.Bool
 }
 
-func newGate(baseSize int64, turns *turns) *gate {
-	return &gate{turns: turns, baseSize: baseSize, poked: wake.New(), ended: wake.New(), roomy: wake.New()}
+func newGate(baseSize int64, slots *slots) *gate {
+	return &gate{slots: slots, baseSize: baseSize, poked: wake.New(), ended: wake.New(), roomy: wake.New()}
 }
 
 // read notes reads that would have cost this much in one layer.
@@ -126,13 +129,13 @@ func (g *gate) weigh(layers int64) int64 {
 }
 
 func (g *gate) setDepth(depth int64) {
-	g.turns.count(depth, 1)
-	g.turns.count(g.depth.Swap(depth), -1)
+	g.slots.count(depth, 1)
+	g.slots.count(g.depth.Swap(depth), -1)
 }
 
-func (t *turns) count(depth, change int64) {
+func (s *slots) count(depth, change int64) {
 	if depth > deepAt {
-		t.behind[min(depth, hurryAt)-deepAt-1].Add(change)
+		s.behind[min(depth, hurryAt)-deepAt-1].Add(change)
 	}
 }
 
@@ -148,7 +151,7 @@ func debtOf(m *pebble.Metrics) int64 {
 	return debt
 }
 
-func (g *gate) setDebt(debt int64) { g.turns.debt.Add(debt - g.debt.Swap(debt)) }
+func (g *gate) setDebt(debt int64) { g.slots.debt.Add(debt - g.debt.Swap(debt)) }
 
 // run starts compactions until ctx ends.
 func (g *gate) run(ctx context.Context, db *pebble.DB) {
@@ -197,18 +200,26 @@ func (g *gate) due(db *pebble.DB) bool {
 	return g.reclaiming.Load() || depth < compactAt || depth >= deepAt || size >= 2*g.baseSize || g.delay.Load() >= mergeCost*g.baseSize
 }
 
-// compact waits for a turn, and reports whether it then ran a compaction to its end.
+// compact waits for a slot, and reports whether it then ran a compaction to its end.
 func (g *gate) compact(ctx context.Context, db *pebble.DB) bool {
-	if g.weigh(compactAt) > compactAt || g.turns.cramped() {
-		if g.turns.heavy.Acquire(ctx, 1) != nil {
+	if g.slots.cramped() {
+		if g.slots.alone.Acquire(ctx, 1) != nil {
 			return false
 		}
-		defer g.turns.heavy.Release(1)
+		defer g.slots.alone.Release(1)
 	}
-	if g.turns.running.Acquire(ctx, 1) != nil {
+	if g.slots.running.Acquire(ctx, 1) != nil {
 		return false
 	}
-	defer g.turns.running.Release(1)
+	defer g.slots.running.Release(1)
+	if memory := g.slots.memory; memory != nil {
+		// A merge holds a block of every layer, and the buffers of the table that it writes.
+		lease := memory.Lease()
+		if lease.Await(ctx, int(g.depth.Load()*g.largest.Load())+syncEvery) != nil {
+			return false
+		}
+		defer lease.Release()
+	}
 	// Level 0 may have grown meanwhile, and would then be merged too early.
 	if !g.due(db) || !g.db.Schedule(g) {
 		return false

@@ -81,15 +81,15 @@ func TestCloseAbandonsACompaction(t *testing.T) {
 
 func TestLayersAreMergedWhenTheySlowReads(t *testing.T) {
 	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
-	// The gate asks for a turn while level 0 is shallow, and gets it once that is deep.
-	turns := d.gate.turns.running
-	must(t, turns.Acquire(t.Context(), compactionTurns()))
+	// The gate asks for a slot while level 0 is shallow, and gets it once that is deep.
+	slots := d.gate.slots.running
+	must(t, slots.Acquire(t.Context(), compactionSlots()))
 	for range deepAt - 1 {
 		must(t, d.Write(func(b *Batch) error { return b.Set([]byte("key"), []byte("value")) }))
 	}
-	turns.Release(compactionTurns())
-	must(t, turns.Acquire(t.Context(), compactionTurns()))
-	turns.Release(compactionTurns())
+	slots.Release(compactionSlots())
+	must(t, slots.Acquire(t.Context(), compactionSlots()))
+	slots.Release(compactionSlots())
 	if d.gate.measure(d.db); d.gate.depth.Load() < deepAt-3 {
 		t.Fatalf("with no reads, level 0 was merged down to %d layers", d.gate.depth.Load())
 	}
@@ -103,11 +103,11 @@ func TestLayersAreMergedWhenTheySlowReads(t *testing.T) {
 	}
 }
 
-func TestDatabasesTakeTurnsToCompact(t *testing.T) {
+func TestDatabasesShareSlotsToCompact(t *testing.T) {
 	failed := func(err error) { t.Error(err) }
 	s := newTestShared(vfs.NewMem(), Sizes{Blocks: 1 << 20}, failed)
 	defer s.Close()
-	must(t, s.turns.running.Acquire(t.Context(), compactionTurns()))
+	must(t, s.slots.running.Acquire(t.Context(), compactionSlots()))
 	var databases []*DB
 	for _, dir := range []string{"kept", "closed"} {
 		d, err := s.Open(dir, Create, failed)
@@ -118,12 +118,12 @@ func TestDatabasesTakeTurnsToCompact(t *testing.T) {
 		must(t, d.WaitForRoom(t.Context()))
 		databases = append(databases, d)
 	}
-	if lagging := s.turns.behind[len(s.turns.behind)-1].Load(); lagging != 2 || s.turns.pressure() != 1 {
-		t.Fatalf("with no turn free, %d of 2 databases lag", lagging)
+	if lagging := s.slots.behind[len(s.slots.behind)-1].Load(); lagging != 2 || s.slots.pressure() != 1 {
+		t.Fatalf("with no slot free, %d of 2 databases lag", lagging)
 	}
 	must(t, databases[1].Close())
-	s.turns.running.Release(1)
-	for s.turns.pressure() > 0 {
+	s.slots.running.Release(1)
+	for s.slots.pressure() > 0 {
 		<-databases[0].gate.roomy
 	}
 	must(t, databases[0].Close())

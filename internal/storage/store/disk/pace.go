@@ -13,23 +13,23 @@ const mergeWithin = 20 * time.Second
 // errAbandoned ends the compaction of a database that is closing. A joiner holds up its chain until then.
 var errAbandoned = errors.New("the database is closing")
 
-// pressure follows the deepest level 0, since that database may be waiting for any other's turn.
+// pressure follows the deepest level 0, since that database may be waiting for any other's slot.
 // Each layer makes reads dearer, so a compaction that always gave way to them would never catch up.
-func (t *turns) pressure() float64 {
-	for behind := len(t.behind); behind > 0; behind-- {
-		if t.behind[behind-1].Load() > 0 {
-			return float64(behind) / float64(len(t.behind))
+func (s *slots) pressure() float64 {
+	for behind := len(s.behind); behind > 0; behind-- {
+		if s.behind[behind-1].Load() > 0 {
+			return float64(behind) / float64(len(s.behind))
 		}
 	}
 	return 0
 }
 
-func (t *turns) mergesNeed() background.Need {
-	return background.Need{PerSecond: float64(t.debt.Load()) / mergeWithin.Seconds(), Pressure: t.pressure()}
+func (s *slots) mergesNeed() background.Need {
+	return background.Need{PerSecond: float64(s.debt.Load()) / mergeWithin.Seconds(), Pressure: s.pressure()}
 }
 
-func (t *turns) reclaimingNeed() background.Need {
-	return background.Need{PerSecond: reclaimPace, Pressure: t.pressure()}
+func (s *slots) reclaimingNeed() background.Need {
+	return background.Need{PerSecond: reclaimPace, Pressure: s.pressure()}
 }
 
 // compactionJob is for one table of the compaction under way.

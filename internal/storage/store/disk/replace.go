@@ -38,10 +38,10 @@ func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
 // atomically and durably. The files that lie within that range are deleted
 // unread.
 func (d *DB) Replace(ctx context.Context, start, end []byte, class *background.Class, build func(*Batch) error) error {
-	if err := d.shared.turns.replacing.Acquire(ctx, 1); err != nil {
+	if err := d.shared.slots.replacing.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer d.shared.turns.replacing.Release(1)
+	defer d.shared.slots.replacing.Release(1)
 	b := &Batch{db: d, rowWork: diskmeter.Collection, packWork: diskmeter.Collection, spend: class.NewJob(ctx).Spend}
 	return b.commit(build, func() error {
 		_, err := d.db.IngestAndExcise(ctx, b.paths, nil, nil, pebble.KeyRange{Start: start, End: end})

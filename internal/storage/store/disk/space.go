@@ -21,7 +21,7 @@ func IsBatch(path string) bool { return strings.HasPrefix(filepath.Base(path), b
 
 // LimitMerges has merges run one at a time unless fit says that the disk has
 // room for so many. It must be called before any database is opened.
-func (s *Shared) LimitMerges(fit func(merges int64) bool) { s.turns.fit = fit }
+func (s *Shared) LimitMerges(fit func(merges int64) bool) { s.slots.fit = fit }
 
 // Reuse has tables written over the pool's files. It must be called before any database is opened.
 func (s *Shared) Reuse(pool *spares.Pool) { s.spares = pool }
@@ -30,10 +30,10 @@ func (s *Shared) Reuse(pool *spares.Pool) { s.spares = pool }
 func (s *Shared) SetFull(full bool) { s.full.Store(full) }
 
 // cramped reports whether the disk lacks room for all the merges that may run at once.
-func (t *turns) cramped() bool { return t.fit != nil && !t.fit(compactionTurns()) }
+func (s *slots) cramped() bool { return s.fit != nil && !s.fit(compactionSlots()) }
 
 // Cramped reports whether the disk is nearly full.
-func (d *DB) Cramped() bool { return d.shared.turns.cramped() }
+func (d *DB) Cramped() bool { return d.shared.slots.cramped() }
 
 // Passing returns the bytes that a merge has written so far, or has replaced and not yet removed.
 func (d *DB) Passing() int64 {

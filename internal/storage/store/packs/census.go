@@ -24,9 +24,10 @@ type census struct {
 type pack struct {
 	first, last []byte
 	fileSize    int64
-	// live lists the values that were found alive. Unless all were checked, each has the size that it stands for.
+	// checked says that all of its values have been looked up.
 	checked bool
-	live    []item
+	// live has a few of the live ones, each with the size that it stands for. A list of all would grow with the database.
+	live []item
 }
 
 func takeCensus(ctx context.Context, db *disk.DB, wasteInLive int64) (*census, error) {
@@ -97,15 +98,18 @@ func (n *census) survey(ctx context.Context, i int, all bool) error {
 		return err
 	}
 	u := usage{newest: last.version, dead: unlisted(p.fileSize, items)}
-	if p.checked, p.live = all, nil; !all {
+	if p.checked = all; !all {
 		items = sample(items, n.probes)
 	}
-	p.live, err = keepLive(ctx, n.db, items)
-	u.live = sizeOf(p.live)
+	live, err := keepLive(ctx, n.db, items)
+	u.live = sizeOf(live)
 	u.dead += sizeOf(items) - u.live
-	n.usage[i] = u
+	n.usage[i], p.live = u, n.fewOf(live)
 	return err
 }
+
+// fewOf returns one pack's part of the witnesses.
+func (n *census) fewOf(live []item) []item { return sample(live, witnesses/len(n.packs)+1) }
 
 // keepLive returns the items whose rows still point to them.
 func keepLive(ctx context.Context, db *disk.DB, items []item) (kept []item, err error) {
@@ -116,7 +120,8 @@ func keepLive(ctx context.Context, db *disk.DB, items []item) (kept []item, err 
 				return err
 			}
 			if live {
-				kept = append(kept, v)
+				// A name would keep its whole list in memory.
+				kept = append(kept, item{bytes.Clone(v.name), v.size})
 			}
 			background.GiveWay()
 		}
@@ -139,9 +144,19 @@ func liveIn(packs []pack) (live []item) {
 	return live
 }
 
-// rewrite replaces checked packs with one of their live values, atomically.
+// rewrite replaces packs with one of their live values, atomically.
 func (n *census) rewrite(ctx context.Context, from, to int, class *background.Class) error {
-	kept := liveIn(n.packs[from:to])
+	var kept []item
+	for _, p := range n.packs[from:to] {
+		items, err := readList(n.db, p.first, p.last)
+		if err == nil {
+			items, err = keepLive(ctx, n.db, items)
+		}
+		if err != nil {
+			return err
+		}
+		kept = append(kept, items...)
+	}
 	end := append(slices.Clone(n.packs[to-1].last), 0)
 	err := n.db.Replace(ctx, n.packs[from].first, end, class, func(batch *disk.Batch) error {
 		return n.db.Read(func(r *disk.Reader) error { return writePacks(batch, stored(r, kept)) })
@@ -150,10 +165,9 @@ func (n *census) rewrite(ctx context.Context, from, to int, class *background.Cl
 		n.packs, n.usage = slices.Delete(n.packs, from, to), slices.Delete(n.usage, from, to)
 		return err
 	}
-	live, _ := total(n.usage[from:to])
-	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, true, kept}
+	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, true, n.fewOf(kept)}
 	n.packs = slices.Replace(n.packs, from, to, merged)
-	n.usage = slices.Replace(n.usage, from, to, usage{live: live, newest: n.usage[to-1].newest})
+	n.usage = slices.Replace(n.usage, from, to, usage{live: sizeOf(kept), newest: n.usage[to-1].newest})
 	return err
 }
 

@@ -33,14 +33,14 @@ const (
 // After a flush, a few values of the whole database tell whether it is time for a census.
 type Collector struct {
 	db      *disk.DB
-	ledger  *Ledger
+	shared  *Shared
 	changed wake.Flag
 	// grown is the bytes of packs added since the last census.
 	grown atomic.Int64
 
 	// collecting is held from a census to the last rewrite that relies on it, and guards what follows.
 	collecting sync.Mutex
-	// live and debt are this database's parts of the ledger's.
+	// live and debt are this database's parts of those in shared.
 	live, debt int64
 	// wasteInLive is the limit that the last collection met, or zero before the first.
 	wasteInLive int64
@@ -49,8 +49,8 @@ type Collector struct {
 }
 
 // NewCollector returns a collector that has yet to Run.
-func NewCollector(db *disk.DB, ledger *Ledger) *Collector {
-	return &Collector{db: db, ledger: ledger, changed: wake.New()}
+func NewCollector(db *disk.DB, shared *Shared) *Collector {
+	return &Collector{db: db, shared: shared, changed: wake.New()}
 }
 
 // Changed says that rows have changed on disk, and how many bytes of packs came with them.
@@ -114,8 +114,11 @@ func (c *Collector) Collect(ctx context.Context) error {
 	defer c.collecting.Unlock()
 	for {
 		c.grown.Store(0)
-		n, err := takeCensus(ctx, c.db, c.limit())
-		if err != nil {
+		var n *census
+		if err := c.shared.withMemory(ctx, func() (err error) {
+			n, err = takeCensus(ctx, c.db, c.limit())
+			return err
+		}); err != nil {
 			return err
 		}
 		if done, err := c.act(ctx, n); done || err != nil {
@@ -139,20 +142,20 @@ func (c *Collector) act(ctx context.Context, n *census) (done bool, err error) {
 		}
 		c.enter(live, waste-live/limit)
 		if slices.ContainsFunc(n.packs[from:to], func(p pack) bool { return !p.checked }) {
-			if err := n.check(ctx, from, to); err != nil {
+			if err := c.shared.withMemory(ctx, func() error { return n.check(ctx, from, to) }); err != nil {
 				return false, err
 			}
 			continue
 		}
-		if err := n.rewrite(ctx, from, to, c.ledger.class); err != nil || c.outdatedBy(0) {
+		if err := c.shared.withMemory(ctx, func() error { return n.rewrite(ctx, from, to, c.shared.class) }); err != nil || c.outdatedBy(0) {
 			return false, err
 		}
 	}
 }
 
 func (c *Collector) enter(live, debt int64) {
-	c.ledger.live.Add(live - c.live)
-	c.ledger.debt.Add(debt - c.debt)
+	c.shared.live.Add(live - c.live)
+	c.shared.debt.Add(debt - c.debt)
 	c.live, c.debt = live, debt
 }
 

@@ -11,10 +11,36 @@ import (
 // prefix touches no row. The zero value is empty.
 type Cuts struct{ partitions map[string]*partitionCuts }
 
+// partitionCuts has no map for its first cut, since most partitions have no other and a map would be most of its size.
 type partitionCuts struct {
-	versions map[string]wire.Version
+	first  cut
+	others map[string]wire.Version
 	// lengths has the length of every prefix, in rising order.
 	lengths []int
+}
+
+// cut is unused if its version is zero.
+type cut struct {
+	prefix  string
+	version wire.Version
+}
+
+func (p *partitionCuts) all(yield func(cut) bool) {
+	if p.first.version != 0 && !yield(p.first) {
+		return
+	}
+	for prefix, version := range p.others {
+		if !yield(cut{prefix, version}) {
+			return
+		}
+	}
+}
+
+func (p *partitionCuts) versionOf(prefix []byte) wire.Version {
+	if p.first.prefix == string(prefix) {
+		return p.first.version
+	}
+	return p.others[string(prefix)]
 }
 
 // Empty reports whether there is no cut.
@@ -27,10 +53,17 @@ func (c *Cuts) Add(partition, prefix []byte, version wire.Version) {
 		if c.partitions == nil {
 			c.partitions = map[string]*partitionCuts{}
 		}
-		p = &partitionCuts{versions: map[string]wire.Version{}}
+		p = &partitionCuts{first: cut{prefix: string(prefix)}}
 		c.partitions[string(partition)] = p
 	}
-	p.versions[string(prefix)] = version
+	switch {
+	case p.first.prefix == string(prefix):
+		p.first.version = version
+	case p.others == nil:
+		p.others = map[string]wire.Version{string(prefix): version}
+	default:
+		p.others[string(prefix)] = version
+	}
 	if i, found := slices.BinarySearch(p.lengths, len(prefix)); !found {
 		p.lengths = slices.Insert(p.lengths, i, len(prefix))
 	}
@@ -49,7 +82,7 @@ func (p *partitionCuts) hiding(name []byte, version wire.Version) ([]byte, bool)
 		return nil, false
 	}
 	for _, n := range p.lengths {
-		if n <= len(name) && p.versions[string(name[:n])] > version {
+		if n <= len(name) && p.versionOf(name[:n]) > version {
 			return name[:n], true
 		}
 	}
@@ -60,13 +93,19 @@ func (p *partitionCuts) hiding(name []byte, version wire.Version) ([]byte, bool)
 func (c *Cuts) forget(old *Cuts) {
 	for partition, gone := range old.partitions {
 		p := c.partitions[partition]
-		for prefix, version := range gone.versions {
-			if p.versions[prefix] == version {
-				delete(p.versions, prefix)
+		for forgotten := range gone.all {
+			if p.first == forgotten {
+				p.first.version = 0
+			} else if p.others[forgotten.prefix] == forgotten.version {
+				delete(p.others, forgotten.prefix)
 			}
 		}
-		if len(p.versions) == 0 {
+		if p.first.version == 0 && len(p.others) == 0 {
 			delete(c.partitions, partition)
 		}
+	}
+	// A map never shrinks.
+	if c.Empty() {
+		c.partitions = nil
 	}
 }

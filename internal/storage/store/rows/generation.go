@@ -49,6 +49,10 @@ const (
 	cutOverhead   = 256
 )
 
+// cutWeight makes cuts count for more than they take. They live on the heap, beside the
+// tables' own memory rather than in it, and their flush makes several more copies of each.
+const cutWeight = 4
+
 func newGeneration(p *arena.Pool, after wire.Version) *Generation {
 	return &Generation{pool: p, after: after, leaves: leafSpace{pool: p}}
 }
@@ -87,15 +91,15 @@ func (g *Generation) noteSpill(ref arena.Ref, r *record) {
 
 func (g *Generation) addCut(partition, prefix []byte, version wire.Version) {
 	g.cuts.Add(partition, prefix, version)
-	g.cutsSize += cutOverhead + 2*int64(len(partition)+len(prefix))
+	g.cutsSize += cutWeight * (cutOverhead + 2*int64(len(partition)+len(prefix)))
 }
 
 // DeletedPrefixes returns the stored form of the generation's cuts, in order, none inside another.
 func (g *Generation) DeletedPrefixes() [][]byte {
 	var all, outer [][]byte
 	for partition, cuts := range g.cuts.partitions {
-		for prefix := range cuts.versions {
-			all = append(all, AppendStored(nil, Data, []byte(partition), []byte(prefix)))
+		for c := range cuts.all {
+			all = append(all, AppendStored(nil, Data, []byte(partition), []byte(c.prefix)))
 		}
 	}
 	slices.SortFunc(all, bytes.Compare)

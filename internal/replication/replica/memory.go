@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/buffer"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/wire"
+)
+
+// A member must take what its predecessor sends, so a write is admitted only at its head. A large one
+// reserves its memory before it is read, and keeps that until it is applied. Each node leads about
+// as many chains as it follows in each other place, so the reservation stands for those copies too.
+//
+// copiesOfWrite counts them: at the head the frame, the entry and the link's queue, and the entry at another member.
+const copiesOfWrite = 4
+
+// leases are what a replica's steps hold. The end of each step sets them from what
+// the replica then has, so no path through a step can forget to give bytes back.
+type leases struct {
+	// calls has those that have left their queues, and entries those that are not applied.
+	calls, entries ledger.Lease
+	// large has what the large writes among them reserved.
+	large ledger.Lease
+
+	// stuck says that the head has applied none of its entries since movedAt, for maxQueueDelay. Any goroutine may read it.
+	stuck   atomic.Bool
+	applied cluster.Seq
+	movedAt time.Duration
+}
+
+func (r *replica) openLeases() {
+	l, all := &r.leases, r.set.Ledger
+	l.calls, l.entries, l.large = all.Calls.Lease(), all.Replication.Lease(), all.LargeWrites.Lease()
+	r.inbox.lease = all.Replication.Lease()
+	for _, q := range [...]*queue{&r.reads.queue, &r.writes.queue, &r.writes.bulk.queue} {
+		q.lease = all.Calls.Lease()
+	}
+}
+
+func (r *replica) updateLeases() {
+	var unapplied, parked, overlay int
+	if r.chain != nil {
+		_, unapplied = r.chain.Uncommitted()
+	}
+	if r.store != nil {
+		_, parked = r.store.Parked()
+		overlay = r.store.OverlaySize()
+	}
+	l, writes := &r.leases, r.writes.ready.size()+parked
+	l.calls.Track(writes + r.reads.ready.size() + r.writes.held + overlay)
+	l.entries.Track(unapplied)
+	if held := l.large.Held(); held > 0 {
+		l.large.Track(min(held, copiesOfWrite*(writes+unapplied)))
+	}
+}
+
+// watchProgress keeps a head whose entries go nowhere from holding up the large writes of other chains.
+// Its bytes still count, since a slow node looks the same, and more writes would make that slower.
+func (r *replica) watchProgress() {
+	l := &r.leases
+	entries, _ := r.chain.Uncommitted()
+	if applied := r.chain.Progress().Applied; entries == 0 || applied != l.applied || !r.chain.IsHead() {
+		l.applied, l.movedAt = applied, r.now
+	}
+	stuck := r.now-l.movedAt >= maxQueueDelay
+	if l.stuck.Store(stuck); stuck {
+		l.large.EndOverdraft()
+		r.refuseQueued(&r.writes.bulk.queue, r.now, overloaded)
+	}
+}
+
+// packer copies small bodies next to each other. Where they were read, each would keep a whole
+// chunk of its stream in memory, so a few of one chain's messages would keep all other chains' too.
+type packer struct {
+	room   []byte
+	buffer *buffer.Buffer
+}
+
+// keep returns body or a copy of it, and its buffer with a hold for the caller.
+func (p *packer) keep(body []byte, in *buffer.Buffer) ([]byte, *buffer.Buffer) {
+	if len(body) >= wire.Large {
+		return body, in.Hold()
+	}
+	if len(body) > buffer.Least/2 {
+		own, b := buffer.New(len(body))
+		return append(own, body...), b
+	}
+	if len(body) > cap(p.room) {
+		p.buffer.Release()
+		p.room, p.buffer = buffer.New(buffer.Least)
+	}
+	kept := append(p.room, body...)
+	p.room = kept[len(kept):]
+	return kept[:len(kept):len(kept)], p.buffer.Hold()
+}

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/wire"
+)
+
+// largeValue can be reserved only by an overdraft, on a node whose floor is minShare.
+const largeValue = 2 * minShare
+
+// manyChains is a node that leads several shards. Those that are stalled have a second member that hears nothing.
+type manyChains struct {
+	*testClient
+	shards int
+}
+
+func newManyChains(t *testing.T, stalled ...bool) *manyChains {
+	r := newRig(t)
+	r.floor = minShare
+	a, b := r.start("a"), r.start("b")
+	settings := cluster.Settings{Shards: len(stalled), IDWindow: time.Hour}
+	for shard, stalls := range stalled {
+		c := &cluster.Config{Shard: cluster.ShardID(shard), Epoch: 1, Members: []cluster.Member{a.as(cluster.Full)}, Open: true}
+		if stalls {
+			c.Members = append(c.Members, b.as(cluster.Full))
+			b.Configure(settings, []*cluster.Config{c})
+		}
+		a.Configure(settings, []*cluster.Config{c})
+		r.until("the head leads", func() bool { return a.CheckHead(c.Shard) == nil })
+	}
+	r.cut.Store(true)
+	return &manyChains{testClient: a.connect(), shards: len(stalled)}
+}
+
+// put sends a frame as a connection of its own would, and returns its call's tag. It returns once the frame is admitted or waits.
+func (m *manyChains) put(shard cluster.ShardID, size int) wire.Tag {
+	partition := "p"
+	for cluster.ShardOf(partition, m.shards) != shard {
+		partition += "p"
+	}
+	m.tag++
+	op := wire.Op{Code: wire.OpPut, Key: []byte("key"), Value: make([]byte, size)}
+	request := wire.Request{Kind: wire.KindCommit, Partition: []byte(partition), Name: fmt.Append(nil, m.tag), Ops: op.Append(nil)}
+	body := wire.AppendCall(nil, m.tag, time.Hour, request.Append(nil))
+	c := &client{sender: m.sender, hangUp: m.hangUp, set: m.set}
+	c.Heard(time.Now())
+	wait := c.Admit(len(body), body)
+	if wait == nil {
+		c.Frame(shard, body, nil)
+		return m.tag
+	}
+	go func() {
+		if wait(m.node.rig.Context()) == nil {
+			c.Frame(shard, body, nil)
+		}
+	}()
+	return m.tag
+}
+
+// inside runs task in a step of a replica, and waits for it.
+func (m *manyChains) inside(shard cluster.ShardID, task func(*replica)) {
+	r, done := m.node.all()[shard], make(chan struct{})
+	r.inbox.do(func() {
+		defer close(done)
+		task(r)
+	})
+	<-done
+}
+
+// outwait has a head with an entry under way run out of patience, so that no test depends on how long it takes.
+func (m *manyChains) outwait(shard cluster.ShardID) {
+	m.node.rig.until("the head is stuck", func() (stuck bool) {
+		m.inside(shard, func(r *replica) {
+			r.watchProgress()
+			r.leases.movedAt -= maxQueueDelay
+			r.watchProgress()
+			stuck = r.leases.stuck.Load()
+		})
+		return stuck
+	})
+}
+
+func (m *manyChains) awaitMoving(shard cluster.ShardID) {
+	m.node.rig.until("the head moves again", func() (moved bool) {
+		m.inside(shard, func(r *replica) {
+			r.watchProgress()
+			moved = !r.leases.stuck.Load()
+		})
+		return moved
+	})
+}
+
+func (m *manyChains) heal() {
+	r := m.node.rig
+	r.cut.Store(false)
+	m.node.LinkReset(r.node("b").Self)
+	r.node("b").LinkReset(m.node.Self)
+}
+
+func (n *testNode) awaitEmptyLedger() {
+	n.rig.Helper()
+	n.rig.until("the ledger is empty", func() bool {
+		n.Tick()
+		return n.Ledger.Reserved() == 0
+	})
+}
+
+func TestLargeWritesWaitForMemoryAndSmallOnesPass(t *testing.T) {
+	m := newManyChains(t, true, false, false)
+	first := m.put(0, largeValue)
+	second, third := m.put(1, largeValue), m.put(2, largeValue)
+	m.expect(m.put(1, 10), wire.Applied)
+	if m.reply(second) != nil || m.reply(third) != nil {
+		t.Fatal("a large write was answered while another had the memory")
+	}
+	m.heal()
+	for _, tag := range []wire.Tag{first, second, third} {
+		m.expect(tag, wire.Applied)
+	}
+	m.node.awaitEmptyLedger()
+	m.node.rig.node("b").awaitEmptyLedger()
+}
+
+func TestAChainThatCannotCommitKeepsNoOtherOut(t *testing.T) {
+	m := newManyChains(t, true, false)
+	stalled := m.put(0, largeValue)
+	healthy := m.put(1, largeValue)
+	m.outwait(0)
+	m.expect(healthy, wire.Applied)
+	m.expect(m.put(0, largeValue), wire.Retryable)
+	m.expect(m.put(1, largeValue), wire.Applied)
+	if held := m.node.Ledger.LargeWrites.Reserved(); held < copiesOfWrite*largeValue {
+		t.Fatalf("the stuck write counts for only %d bytes", held)
+	}
+	m.heal()
+	m.expect(stalled, wire.Applied)
+	m.awaitMoving(0)
+	m.expect(m.put(0, largeValue), wire.Applied)
+	m.node.awaitEmptyLedger()
+}
+
+func TestAChainThatIsStuckTakesNoLargeWrite(t *testing.T) {
+	m := newManyChains(t, true)
+	small := m.put(0, 10)
+	m.outwait(0)
+	m.expect(m.put(0, largeValue), wire.Retryable)
+	m.heal()
+	m.expect(small, wire.Applied)
+	m.awaitMoving(0)
+	m.expect(m.put(0, largeValue), wire.Applied)
+}
+
+func TestAReadWaitsForMemoryAndAnEraseGivesAllBack(t *testing.T) {
+	r := newRig(t)
+	r.floor = minShare
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c := a.connect()
+	c.expect(c.call(put("id", "key", largeValue)), wire.Applied)
+	waits := func() (wire.Tag, *ledger.Lease) {
+		a.awaitEmptyLedger()
+		other, before := a.Ledger.Reads.Lease(), a.Ledger.Reads.Shortages()
+		other.Reserve(100 * minShare)
+		tag := c.call(get("key"))
+		r.until("the read waits", func() bool { return a.Ledger.Reads.Shortages() >= before+2 })
+		c.expect(c.call(get("none")), wire.Applied)
+		return tag, &other
+	}
+	tag, other := waits()
+	other.Release()
+	c.expect(tag, wire.Applied)
+
+	tag, other = waits()
+	a.drop(2)
+	c.expect(tag, wire.Retryable)
+	other.Release()
+	a.awaitEmptyLedger()
+}

@@ -1,0 +1,48 @@
+package packs
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/background"
+)
+
+// collectWithin spreads the collection that a flush causes over about the time until the next.
+const collectWithin = 4 * time.Second
+
+// Shared is what the collectors of one node share.
+type Shared struct {
+	class  *background.Class
+	memory *ledger.Account
+	// live is the bytes of live values, and debt the waste beyond what is allowed.
+	live, debt atomic.Int64
+}
+
+// NewShared makes collection a class of the scheduler.
+func NewShared(scheduler *background.Scheduler, memory *ledger.Account) *Shared {
+	s := &Shared{memory: memory}
+	s.class = scheduler.NewClass(s.need)
+	return s
+}
+
+// withMemory runs one piece of a collection. That holds the lists of a few packs, or a value in its block and in its new pack.
+func (s *Shared) withMemory(ctx context.Context, work func() error) error {
+	lease := s.memory.Lease()
+	if err := lease.Await(ctx, 2*wire.MaxValue); err != nil {
+		return err
+	}
+	defer lease.Release()
+	return work()
+}
+
+// Debt returns about how many bytes are due for collection.
+func (s *Shared) Debt() int64 { return s.debt.Load() }
+
+// need takes a byte's copying to free about one. The pressure is full when the waste is twice what is allowed.
+func (s *Shared) need() background.Need {
+	debt := float64(s.Debt())
+	return background.Need{PerSecond: debt / collectWithin.Seconds(), Pressure: debt / float64(s.live.Load()/wasteInLive+1)}
+}
