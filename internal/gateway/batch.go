@@ -56,7 +56,7 @@ func (b *batch) decode(encoded []byte, w *workspace) (*api.Call, error) {
 func (s service) Batch(ctx context.Context, b *batch) (*api.Answers, error) {
 	// The body has been charged already.
 	c := claimOf(ctx)
-	if !c.reserve(b.cost) {
+	if !c.reserve(b.cost) && !c.await(ctx, b.cost) {
 		return nil, connect.NewError(connect.CodeUnavailable, errFull)
 	}
 	x := newExchange(s, c)

@@ -26,7 +26,7 @@ const (
 	// callOverhead stands for the memory of a call beside its bytes, and goroutineOverhead for that of a goroutine and its buffers.
 	callOverhead      = 512
 	goroutineOverhead = 8 << 10
-	// smallClaim is how much of a claim is on the account that large ones cannot fill.
+	// A claim of up to smallClaim is on an account that larger ones cannot fill.
 	smallClaim = copies * wire.Large
 	// maxInflation is the most by which gzip can expand a body.
 	maxInflation = 1032
@@ -39,8 +39,7 @@ func noRoom(outcome catena.Outcome) error {
 }
 
 // claim is one request's memory in the ledger. A body is charged as its bytes arrive, so announcing
-// one reserves nothing. One that does not fit is refused: if it waited, its unread bytes would
-// block its HTTP/2 connection. Only cut is safe for concurrent use.
+// one reserves nothing. Only cut is safe for concurrent use.
 type claim struct {
 	memory       *ledger.Ledger
 	small, large ledger.Lease
@@ -73,7 +72,8 @@ func admit(memory *ledger.Ledger, next http.Handler) http.Handler {
 		r = r.WithContext(context.WithValue(r.Context(), claimKey{}, c))
 		next.ServeHTTP(c.meter(w, r, func(n int) (int, bool) {
 			total := min(max(c.held(), goroutineOverhead)+n, copies*maxBody)
-			return total, c.reserve(total)
+			// The unread bytes of a body that waits would hold up the other calls of an HTTP/2 connection.
+			return total, c.reserve(total) || r.ProtoMajor == 1 && c.await(r.Context(), total)
 		}), r)
 	})
 }
@@ -88,26 +88,35 @@ func (c *claim) share() int {
 
 // reserve has the claim hold at least total bytes, if there is room.
 func (c *claim) reserve(total int) bool {
-	before := c.held()
-	if c.small.Fit(min(total, smallClaim)) && c.large.Reserve(total-smallClaim) {
-		return true
+	if total <= smallClaim && c.large.Held() == 0 {
+		return c.small.Fit(total)
 	}
-	c.set(before)
-	return false
+	if !c.large.Reserve(total) {
+		return false
+	}
+	c.small.Release()
+	return true
 }
 
-// await is reserve, but waits for as long as a call may take.
+// await is reserve for a large claim, but waits for as long as a call may take.
 func (c *claim) await(ctx context.Context, total int) bool {
+	// What it holds meanwhile must not keep small ones out.
+	if total <= smallClaim || !c.large.Fit(c.held()) {
+		return false
+	}
+	c.small.Release()
 	ctx, cancel := context.WithTimeout(ctx, catena.DefaultTimeout)
 	defer cancel()
-	// What a request holds while it waits must not keep small ones out.
-	return c.large.Await(ctx, total-smallClaim) == nil && c.small.Fit(min(total, smallClaim))
+	return c.large.Await(ctx, total) == nil
 }
 
 // set is for giving bytes back.
 func (c *claim) set(total int) {
-	c.small.Set(min(total, smallClaim))
-	c.large.Set(max(total-smallClaim, 0))
+	if c.large.Held() > 0 {
+		c.large.Set(total)
+	} else {
+		c.small.Set(total)
+	}
 }
 
 func (c *claim) release() {

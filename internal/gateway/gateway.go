@@ -80,7 +80,7 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 		return nil, err
 	}
 	// A body that came compressed has not been charged for its copies.
-	if !claimOf(ctx).reserve(copies * proto.Size(req)) {
+	if c, cost := claimOf(ctx), copies*proto.Size(req); !c.reserve(cost) && !c.await(ctx, cost) {
 		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable)))
 	}
 	done := make(chan *api.CommitResponse, 1)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,7 @@ import (
 
 func post(h http.Handler, kind, encoding string, body io.Reader) *httptest.ResponseRecorder {
 	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/commit", body)
+	r.ProtoMajor = 2
 	r.Header.Set("Content-Type", kind)
 	r.Header.Set("Content-Encoding", encoding)
 	h.ServeHTTP(w, r)
@@ -65,8 +67,20 @@ func TestBodiesInProgressAreBounded(t *testing.T) {
 	expect(errFull, "gzip", packed.Bytes())
 	expect(catena.ErrClosed, "", put(100))
 
+	// In HTTP/1 a body holds up no other call, so it waits.
+	waited := make(chan *httptest.ResponseRecorder)
+	go func() {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/commit", bytes.NewReader(large))
+		r.Header.Set("Content-Type", "application/json")
+		h.ServeHTTP(w, r)
+		waited <- w
+	}()
+	time.Sleep(100 * time.Millisecond)
 	_ = sender.Close()
 	<-ended
+	if w := <-waited; !isRetryable(w, catena.ErrClosed) {
+		t.Errorf("a body that could wait got %d: %s", w.Code, w.Body)
+	}
 	for range 5 {
 		expect(catena.ErrClosed, "", large)
 		expect(catena.ErrClosed, "gzip", packed.Bytes())

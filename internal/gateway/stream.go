@@ -48,7 +48,8 @@ func newStreams(s service, memory *ledger.Ledger, next http.Handler) *streams {
 // stops reading, so HTTP/2's flow control holds back a caller that floods it or takes no answers.
 type stream struct {
 	*exchange
-	all *streams
+	all     *streams
+	request context.Context
 	// freed is raised when answers have left.
 	freed wake.Flag
 	// receiving and sending run out when a message takes too long.
@@ -72,7 +73,7 @@ func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		all.watch.Do(func() { server.RegisterOnShutdown(all.stop) })
 	}
 	c := newClaim(all.memory, w, r)
-	s := &stream{exchange: newExchange(all.service, c), all: all, freed: wake.New()}
+	s := &stream{exchange: newExchange(all.service, c), all: all, request: r.Context(), freed: wake.New()}
 	// Setting a deadline for each message instead would cost more than a small message.
 	s.receiving, s.sending = stoppedTimer(c.cutReads), stoppedTimer(c.cutWrites)
 	defer context.AfterFunc(all.serving, c.cutReads)()
@@ -163,14 +164,17 @@ func (s *stream) admit(b *batch) bool {
 	return true
 }
 
-// chargeLocked makes arriving the total. If there is no room, it waits for as long as the stream's own calls can free some.
+// chargeLocked makes arriving the total. If there is no room, it waits, first for the stream's own calls.
 func (s *stream) chargeLocked(total int) bool {
 	if total <= s.arriving {
 		s.claim.set(s.claim.held() - s.arriving + total)
 	}
 	for total > s.arriving && !s.claim.reserve(s.claim.held()-s.arriving+total) {
 		if s.claim.held() == s.arriving {
-			return false
+			if !s.claim.await(s.request, total) {
+				return false
+			}
+			break
 		}
 		s.mu.Unlock()
 		<-s.freed
