@@ -187,8 +187,8 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 	if !isRead(first) {
 		q = r.queueFor(f)
 	}
-	// A queue, like a lease, may hold as much as it leaves free.
-	switch accepted, wake := q.push(f, max(s.Ledger.Calls.Free(), wire.Large)); {
+	// A queue always has its share. Beyond that it may, like a lease, hold as much as it leaves free.
+	switch accepted, wake := q.push(f, max(s.Ledger.Calls.Free(), s.share())); {
 	case !accepted:
 		f.refuse(shard, overloaded)
 	case wake:
