@@ -17,6 +17,8 @@ const nap = 50 * time.Microsecond
 // runtime.Gosched is not enough. A thread takes the same goroutine back before it polls
 // the network or takes work from other threads, so a few merges would leave calls waiting for 10 ms.
 func GiveWay() (crowded bool) {
+	// The kernel may have queued a thread behind this one although another core is idle, and would look again only at its next tick.
+	cores.Yield()
 	samples := [...]metrics.Sample{
 		{Name: "/sched/goroutines/running:goroutines"},
 		{Name: "/sched/goroutines/runnable:goroutines"},

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cores
+
+// Yield does nothing here.
+func Yield() {}
