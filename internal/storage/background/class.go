@@ -85,6 +85,10 @@ func (j *Job) Spend(bytes int) error {
 	return context.Cause(j.ctx)
 }
 
+// Burst returns how many bytes the job may have on their way to the disk. It grows with
+// the class's debt, since on a disk that is slow to answer it also bounds the rate.
+func (j *Job) Burst() int64 { return int64(step * j.boost) }
+
 // Spent returns the bytes of the job so far.
 func (j *Job) Spent() int64 { return j.spent }
 

@@ -48,7 +48,7 @@ func (b *Batch) ContinueApart(path string, size uint32, build func(*ApartFile) e
 	if err != nil {
 		return err
 	}
-	f = b.db.newTableFile(f, own, int64(size), b.spend)
+	f = b.db.newTableFile(f, own, int64(size), b.job)
 	return (&ApartFile{file: f, end: size}).write(build)
 }
 

@@ -20,8 +20,8 @@ import (
 // overlap. In a file, points come in rising order, and so do deleted ranges,
 // which affect only what earlier batches wrote.
 type Batch struct {
-	db    *DB
-	spend func(int) error
+	db  *DB
+	job *background.Job
 	// rowWork and packWork are what the files below Apart, and those from there on, count as.
 	rowWork, packWork vfs.DiskWriteCategory
 	paths             []string
@@ -35,7 +35,7 @@ func (d *DB) Write(build func(*Batch) error) error {
 
 // WriteAs is Write as a part of a job.
 func (d *DB) WriteAs(job *background.Job, build func(*Batch) error) error {
-	b := &Batch{db: d, spend: job.Spend, rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
+	b := &Batch{db: d, job: job, rowWork: diskmeter.Rows, packWork: diskmeter.Packs}
 	defer d.gate.poked.Raise()
 	return b.commit(build, func() error { return d.db.Ingest(context.Background(), b.paths) })
 }
@@ -92,11 +92,9 @@ func (b *Batch) nextPath() string {
 // create adds a file to the batch, as createTable makes it.
 func (b *Batch) create(work vfs.DiskWriteCategory, size *atomic.Int64) (vfs.File, error) {
 	path := b.nextPath()
-	f, err := b.db.createTable(path, work, size, b.spend)
-	if b.paths = append(b.paths, path); err != nil {
-		return nil, err
-	}
-	return vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: syncEvery}), nil
+	f, err := b.db.createTable(path, work, size, b.job)
+	b.paths = append(b.paths, path)
+	return f, err
 }
 
 // Set writes a key.

@@ -43,9 +43,6 @@ func blameContent(err error) error {
 	return err
 }
 
-// syncEvery is how much a file may grow before its writing starts, so that no sync has much left to do.
-const syncEvery = 1 << 20
-
 const (
 	openFiles = 4096
 	// retryPause slows the loop in which Pebble retries a failed compaction.
@@ -188,7 +185,6 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 		ErrorIfNotExists:      mode != Create,
 		ReadOnly:              mode == Inspect,
 		MemTableSize:          16 << 10,
-		BytesPerSync:          syncEvery,
 		MaxManifestFileSize:   4 << 20,
 		L0CompactionThreshold: 2 * compactAt, // Pebble counts each layer twice
 		L0StopWritesThreshold: 1000,

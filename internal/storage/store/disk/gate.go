@@ -22,6 +22,9 @@ const (
 	stallAt   = 40
 )
 
+// mergeBuffers is about the memory that a merge needs for the table that it writes.
+const mergeBuffers = 1 << 20
+
 // What one layer of level 0 adds to a read, and what a merge costs for each byte
 // of the level below, in nanoseconds. Only their ratios matter.
 const (
@@ -215,7 +218,7 @@ func (g *gate) compact(ctx context.Context, db *pebble.DB) bool {
 	if memory := g.slots.memory; memory != nil {
 		// A merge holds a block of every layer, and the buffers of the table that it writes.
 		lease := memory.Lease()
-		if lease.Await(ctx, int(g.depth.Load()*g.largest.Load())+syncEvery) != nil {
+		if lease.Await(ctx, int(g.depth.Load()*g.largest.Load())+mergeBuffers) != nil {
 			return false
 		}
 		defer lease.Release()

@@ -42,7 +42,7 @@ func (d *DB) Replace(ctx context.Context, start, end []byte, class *background.C
 		return err
 	}
 	defer d.shared.slots.replacing.Release(1)
-	b := &Batch{db: d, rowWork: diskmeter.Collection, packWork: diskmeter.Collection, spend: class.NewJob(ctx).Spend}
+	b := &Batch{db: d, rowWork: diskmeter.Collection, packWork: diskmeter.Collection, job: class.NewJob(ctx)}
 	return b.commit(build, func() error {
 		_, err := d.db.IngestAndExcise(ctx, b.paths, nil, nil, pebble.KeyRange{Start: start, End: end})
 		return err

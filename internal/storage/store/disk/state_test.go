@@ -37,7 +37,7 @@ func TestReadersSeeTheEarlierStateUntilAnIngestionHasEnded(t *testing.T) {
 		}
 	}
 	must(t, d.Write(func(b *Batch) error { return b.Set(testKey(1), []byte("old")) }))
-	b := &Batch{db: d, spend: unhurried().NewJob(context.Background()).Spend}
+	b := &Batch{db: d, job: unhurried().NewJob(context.Background())}
 	must(t, b.commit(func(b *Batch) error {
 		return errors.Join(b.Set(testKey(1), []byte("new")), b.EndFile(), b.Set(apart, []byte("value")))
 	}, func() error {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 )
 
@@ -28,7 +29,7 @@ type tableFS struct {
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if HoldsData(name) {
-		return t.db.createTable(name, category, &t.db.mergedSize, t.db.compactionJob().Spend)
+		return t.db.createTable(name, category, &t.db.mergedSize, t.db.compactionJob())
 	}
 	// Pebble points at a new manifest before it has synced that file's name.
 	if strings.HasPrefix(t.PathBase(name), manifestMarker) {
@@ -40,7 +41,7 @@ func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 // createTable makes a file for a table, of a spare if one has about that size. It later sets size to the table's own.
-func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.Int64, spend func(int) error) (f vfs.File, err error) {
+func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.Int64, job *background.Job) (f vfs.File, err error) {
 	if s := d.shared; s.spares.Take(path, size.Load()) > 0 {
 		f, err = s.fs.OpenReadWrite(path, work)
 	} else {
@@ -49,7 +50,7 @@ func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.I
 	if err != nil {
 		return nil, err
 	}
-	t := d.newTableFile(f, path, 0, spend)
+	t := d.newTableFile(f, path, 0, job)
 	t.size = size
 	return t, nil
 }
@@ -62,28 +63,43 @@ type tableFile struct {
 	path   string
 	spares *spares.Pool
 	buffer *bufio.Writer
-	end    int64
+	// The disk has been given the bytes before pushed.
+	end, pushed int64
 	// size, unless nil, is given end by a sync.
-	size  *atomic.Int64
-	spend func(int) error
+	size *atomic.Int64
+	job  *background.Job
 }
 
-func (d *DB) newTableFile(f vfs.File, path string, start int64, spend func(int) error) *tableFile {
+func (d *DB) newTableFile(f vfs.File, path string, start int64, job *background.Job) *tableFile {
 	buffer := bufio.NewWriterSize(io.NewOffsetWriter(f, start), tableBuffer)
-	return &tableFile{File: f, path: path, spares: d.shared.spares, buffer: buffer, end: start, spend: spend}
+	return &tableFile{File: f, path: path, spares: d.shared.spares, buffer: buffer, end: start, pushed: start, job: job}
 }
 
 func (f *tableFile) Write(b []byte) (int, error) {
 	for part := range slices.Chunk(b, tableBuffer) {
-		if err := f.spend(len(part)); err != nil {
+		if err := f.job.Spend(len(part)); err != nil {
 			return 0, err
 		}
 		if _, err := f.buffer.Write(part); err != nil {
 			return 0, err
 		}
+		f.end += int64(len(part))
+		if err := f.push(); err != nil {
+			return 0, err
+		}
 	}
-	f.end += int64(len(b))
 	return len(b), nil
+}
+
+// push gives the disk the next burst once it has written the last. So the log's syncs queue behind one burst at most.
+func (f *tableFile) push() error {
+	written := f.end - int64(f.buffer.Buffered())
+	if written-f.pushed < f.job.Burst() {
+		return nil
+	}
+	f.pushed = written
+	_, err := f.File.SyncTo(written)
+	return err
 }
 
 // finish cuts off what a spare held before. A table is read from its end, so the old one would otherwise pass for this one.
@@ -91,7 +107,7 @@ func (f *tableFile) finish(sync func() error) error {
 	if err := f.buffer.Flush(); err != nil {
 		return err
 	}
-	if err := f.spares.Cut(f.path, f.end, f.spend); err != nil {
+	if err := f.spares.Cut(f.path, f.end, f.job.Spend); err != nil {
 		return err
 	}
 	if f.size != nil {
@@ -103,10 +119,7 @@ func (f *tableFile) finish(sync func() error) error {
 func (f *tableFile) Sync() error     { return f.finish(f.File.Sync) }
 func (f *tableFile) SyncData() error { return f.finish(f.File.SyncData) }
 
-// SyncTo only starts the writing of what has left the buffer.
-func (f *tableFile) SyncTo(length int64) (bool, error) {
-	_, err := f.File.SyncTo(length)
-	return false, err
-}
+// SyncTo leaves that to push.
+func (f *tableFile) SyncTo(int64) (bool, error) { return false, nil }
 
 func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
