@@ -11,7 +11,7 @@ import (
 )
 
 // collectWithin spreads the collection that a flush causes over about the time until the next.
-const collectWithin = 4 * time.Second
+const collectWithin = 8 * time.Second
 
 // Shared is what the collectors of one node share.
 type Shared struct {
