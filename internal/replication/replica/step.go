@@ -113,7 +113,7 @@ func (r *replica) advance() {
 
 // forward has the chain act on what it has heard, and answers what has committed.
 func (r *replica) forward() {
-	if synced := r.set.Log.Synced(); synced > r.synced && r.synced < chain.Ticket(r.lastTicket.Load()) {
+	if synced := r.log.Synced(); synced > r.synced && r.synced < chain.Ticket(r.lastTicket.Load()) {
 		r.synced = synced
 		r.chain.Synced(synced)
 	}

@@ -103,7 +103,7 @@ func crashEverywhere(t *testing.T, mem *vfs.MemFS, r *rig, starts int) (spills, 
 		possible, crashed, killed := r.possibleLocked(), powerLoss(mem, rng), life < 0
 		r.mu.Unlock()
 		got, damaged, err := inspect(crashed)
-		if err = errors.Join(err, oneOf(possible, got)); err != nil || damaged {
+		if err = errors.Join(err, r.oneOf(possible, got)); err != nil || damaged {
 			t.Errorf("crash before %+v: damaged %v: %v", op, damaged, err)
 			killed = true
 		}

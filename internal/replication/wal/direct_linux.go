@@ -24,6 +24,3 @@ func bypassCache(f vfs.File) (block int) {
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	return max(int(sector), blockSize)
 }
-
-// dropCache takes a file out of the page cache, which each direct write would otherwise have to do for its part.
-func dropCache(f vfs.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -6,5 +6,3 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // bypassCache does nothing: direct I/O is used only on Linux.
 func bypassCache(vfs.File) (block int) { return blockSize }
-
-func dropCache(vfs.File) {}

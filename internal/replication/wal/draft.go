@@ -66,6 +66,11 @@ type drafts struct {
 	longest uint32
 	// wanted says that spares are to be kept.
 	wanted bool
+	// unsynced has all shards' extensions, oldest first.
+	unsynced      []*extension
+	unsyncedBytes int
+	// writing has an element for each extension that is being written.
+	writing chan struct{}
 }
 
 // AppendDrafting is Append for an entry with these large values, which it puts in a draft if it can.
@@ -89,7 +94,7 @@ func (s *Shard) appendHollow(h *hollowed, values []packs.Value) (_ chain.Ticket,
 	if d == nil {
 		return 0, false
 	}
-	l.filling.addBlocks(d, h)
+	s.extendLocked(d, h)
 	h.address(d.id, d.used)
 	l.filling.file.refer(d.id, h.size)
 	for i, frame := range h.frames {
@@ -102,20 +107,17 @@ func (s *Shard) appendHollow(h *hollowed, values []packs.Value) (_ chain.Ticket,
 	return d.ticket, true
 }
 
-// draftLocked returns the draft to which the filling round can add so many bytes, or nil.
+// draftLocked returns the draft that can take so many bytes, or nil.
 func (s *Shard) draftLocked(size uint32) *draft {
 	l := s.log
 	if n := len(s.drafts); n > 0 && s.drafts[n-1].used+size <= l.roomOf(s.drafts[n-1]) {
-		if d := s.drafts[n-1]; l.filling.takes(d.id) {
-			return d
-		}
-		return nil
+		return s.drafts[n-1]
 	}
 	if !l.drafts.wanted {
 		l.drafts.wanted = true
 		l.callKeeperLocked()
 	}
-	if len(l.drafts.spare) == 0 || !l.filling.takes(l.drafts.spare[0].id) {
+	if len(l.drafts.spare) == 0 {
 		return nil
 	}
 	d := l.drafts.spare[0]
@@ -214,7 +216,6 @@ func (l *Log) prepareDraftsLocked() error {
 			if err != nil {
 				return err
 			}
-			dropCache(f)
 			if err := f.Close(); err != nil {
 				return err
 			}

@@ -2,81 +2,143 @@ package wal
 
 import (
 	"errors"
+	"math"
 	"slices"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/store/disk/blocks"
 )
 
-// mostExtensions bounds the drafts in one round. Each takes a thread and a buffer.
+// Drafts are written beside the rounds, and no round waits for them. Only the
+// shard does: its tickets count as synced once the values before them are too.
+
+// mostExtensions bounds the drafts that are written at once. Each takes a thread and a buffer.
 const mostExtensions = 16
 
-// extension is what one round adds to a draft. It begins a new block of the disk, so it changes no synced one.
+// extension is what one sync adds to a draft. It begins a new block of the disk, so it changes no synced one.
 type extension struct {
+	shard  *Shard
 	id     draftID
 	offset uint32
+	block  int
 	frames []blocks.Frame
+	size   int
+	// ticket and record are those of its first entry.
+	ticket chain.Ticket
+	record place
+	// begun says that it takes no more frames.
+	begun bool
 }
 
-func (r *round) findExtension(id draftID) int {
-	return slices.IndexFunc(r.extensions, func(e extension) bool { return e.id == id })
-}
-
-// takes reports whether the round can add to that draft.
-func (r *round) takes(id draftID) bool {
-	return len(r.extensions) < mostExtensions || r.findExtension(id) >= 0
-}
-
-// addBlocks puts an entry's values at d.used, which it may first raise.
-func (r *round) addBlocks(d *draft, h *hollowed) {
-	i := r.findExtension(d.id)
-	if i < 0 {
-		d.used = uint32(roundUp(int(d.used), r.file.block))
-		i, r.extensions = len(r.extensions), append(r.extensions, extension{id: d.id, offset: d.used})
+// extendLocked puts the values of the shard's next record at d.used, which it may first raise.
+func (s *Shard) extendLocked(d *draft, h *hollowed) {
+	l, n := s.log, len(s.extensions)
+	if n == 0 || s.extensions[n-1].begun || s.extensions[n-1].id != d.id {
+		f := l.filling.file
+		d.used = uint32(roundUp(int(d.used), f.block))
+		e := &extension{shard: s, id: d.id, offset: d.used, block: f.block, ticket: l.ticket + 1, record: place{f.number, l.filling.end()}}
+		s.extensions, l.drafts.unsynced = append(s.extensions, e), append(l.drafts.unsynced, e)
 	}
-	r.extensions[i].frames, r.drafted = append(r.extensions[i].frames, h.frames...), r.drafted+int(h.size)
-}
-
-// extendDrafts starts to make a round's values durable. wait returns once they are.
-// The drafts are synced side by side, and beside the segment, so that the disk can serve all with one flush.
-func (l *Log) extendDrafts(r *round) (wait func() error) {
-	var all errgroup.Group
-	for i := range r.extensions {
-		all.Go(func() error { return l.extend(&r.extensions[i]) })
+	e := s.extensions[len(s.extensions)-1]
+	e.frames, e.size = append(e.frames, h.frames...), e.size+int(h.size)
+	l.drafts.unsyncedBytes += int(h.size)
+	if n == 0 {
+		s.valuesSynced.Store(uint64(syncedBefore(s.extensions)))
+		l.workers.Go(s.writeExtensions)
 	}
-	return all.Wait
 }
 
-var draftBuffers = sync.Pool{New: func() any { return (*[chunkSize]byte)(alignedBuffer(chunkSize)[:chunkSize]) }}
+// syncedBefore returns the highest ticket that does not depend on these extensions, which are oldest first.
+func syncedBefore(unsynced []*extension) chain.Ticket {
+	if len(unsynced) == 0 {
+		return math.MaxUint64
+	}
+	return unsynced[0].ticket - 1
+}
 
-// extend opens the draft anew, so that the log keeps no file open for each shard.
+// writeExtensions writes the shard's extensions one by one, so that the values that come meanwhile share a sync.
+func (s *Shard) writeExtensions() {
+	l := s.log
+	for more := true; more; {
+		l.drafts.writing <- struct{}{}
+		l.mu.Lock()
+		e := s.extensions[0]
+		e.begun = true
+		err := l.err
+		if err == nil {
+			err = l.unlocked(func() error { return l.extend(e) })
+		}
+		<-l.drafts.writing
+		if err != nil {
+			l.failLocked(err)
+		}
+		if l.err != nil {
+			l.mu.Unlock()
+			return
+		}
+		l.finishExtensionLocked(e)
+		wake := s.wake
+		more = len(s.extensions) > 0
+		l.mu.Unlock()
+		if wake != nil {
+			wake()
+		}
+	}
+}
+
+// finishExtensionLocked publishes a synced extension. It also logs how far all values
+// are synced, without which a start could not tell a damaged one from a torn one.
+func (l *Log) finishExtensionLocked(e *extension) {
+	s, d, i := e.shard, &l.drafts, slices.Index(l.drafts.unsynced, e)
+	s.extensions, d.unsynced = slices.Delete(s.extensions, 0, 1), slices.Delete(d.unsynced, i, i+1)
+	d.unsyncedBytes -= e.size
+	s.valuesSynced.Store(uint64(syncedBefore(s.extensions)))
+	if i > 0 {
+		return
+	}
+	l.publishLocked()
+	if whole := l.valuesSyncedToLocked(); whole.segment == l.filling.file.number {
+		l.noteLocked(kindMark, 0, appendNumbers(nil, uint64(whole.offset)))
+	}
+}
+
+// valuesSyncedToLocked returns the place before which every record's values are synced.
+func (l *Log) valuesSyncedToLocked() place {
+	if unsynced := l.drafts.unsynced; len(unsynced) > 0 {
+		return unsynced[0].record
+	}
+	return place{l.filling.file.number, l.filling.end()}
+}
+
+// awaitValues waits until those of the record at p are synced.
+func (l *Log) awaitValues(p place) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if p.before(l.valuesSyncedToLocked()) {
+		return nil
+	}
+	return l.awaitLocked(l.ticket)
+}
+
+// extend opens the draft anew, so that the log keeps no file open for each shard. It writes
+// through the page cache, where logins and the collector then find the values.
 func (l *Log) extend(e *extension) (err error) {
 	f, err := l.fs.OpenReadWrite(l.draftPath(e.id), diskmeter.Packs)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	buffer := draftBuffers.Get().(*[chunkSize]byte)
-	defer draftBuffers.Put(buffer)
-	block, offset, filled := bypassCache(f), e.offset, 0
-	for _, frame := range e.frames {
-		for _, part := range [...][]byte{frame.Before, frame.Value, frame.After} {
-			for len(part) > 0 {
-				if filled == chunkSize {
-					if err := writeBlocks(f, block, buffer[:], offset); err != nil {
-						return err
-					}
-					offset, filled = offset+chunkSize, 0
-				}
-				n := copy(buffer[filled:], part)
-				filled, part = filled+n, part[n:]
+	buffer := scratchPool.Get().(*[chunkSize]byte)
+	defer scratchPool.Put(buffer)
+	parts := func(yield func([]byte) bool) {
+		for _, frame := range e.frames {
+			if !yield(frame.Before) || !yield(frame.Value) || !yield(frame.After) {
+				return
 			}
 		}
 	}
-	if err := writeBlocks(f, block, buffer[:filled], offset); err != nil {
+	if err := writeParts(f, e.block, e.offset, buffer[:], parts); err != nil {
 		return err
 	}
 	return f.SyncData()

@@ -147,3 +147,21 @@ func (r *draftReader) close() (err error) {
 	}
 	return err
 }
+
+// securedValues checks, at a start, the parts of entries that lie in drafts.
+type securedValues struct {
+	draftReader
+	synced map[draftID]bool
+}
+
+// secure returns ErrDamaged if r lacks a value. Otherwise it syncs those, which a killed process may have left in the page cache.
+func (v *securedValues) secure(f *file, r *record) error {
+	if r.kind != kindHollow {
+		return nil
+	}
+	if err := v.parts(f, r.Payload, func([]byte) {}); err != nil || v.synced[v.id] {
+		return err
+	}
+	v.synced[v.id] = true
+	return v.handle.Sync()
+}

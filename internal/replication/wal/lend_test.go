@@ -13,6 +13,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/store/packs"
 )
 
@@ -91,8 +92,10 @@ func TestAStartSyncsTheValuesThatAKilledProcessLeft(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			mem := vfs.NewCrashableMem()
 			var killing atomic.Bool
+			logged := make(chan struct{})
 			l := mustOpen(t, Options{Dir: testDir, SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: func(error) {}, FS: hooked(mem, func(op errorfs.Op) error {
 				if killing.Load() && syncsADraft(op) {
+					<-logged
 					return errorfs.ErrInjected
 				}
 				return nil
@@ -104,7 +107,13 @@ func TestAStartSyncsTheValuesThatAKilledProcessLeft(t *testing.T) {
 			must(t, err)
 			l.Await(l.Shard(0).SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}}))
 			killing.Store(true)
-			value := appendValue(l, 1)
+			value, woken := appendValue(l, 1), wake.New()
+			// The kill comes when the entry's record is synced, which another shard's later one shows.
+			l.Shard(1).Notify(woken.Raise)
+			for later := l.Shard(1).Erase(); l.Shard(1).Synced() < later; {
+				<-woken
+			}
+			close(logged)
 			if err := l.Close(); !errors.Is(err, errorfs.ErrInjected) {
 				t.Fatalf("the log ended with %v", err)
 			}

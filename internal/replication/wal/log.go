@@ -18,8 +18,9 @@
 //  5. An entry is forgotten only if it is absorbed, off its shard's epoch table,
 //     erased, or damaged. The size cap moves the others to spill files.
 //  6. After a failed write or sync, no further ticket is synced.
-//  7. A round is synced only once its bytes in drafts are too. So only the last
-//     round can have a record whose values were never written.
+//  7. A shard's ticket is synced only once the values of its earlier records
+//     are, and a checkpoint is written only once all earlier values are. So
+//     a start may forget what a shard logged from its first torn value on.
 package wal
 
 import (
@@ -89,7 +90,8 @@ type Log struct {
 	meter         *Meter
 	writer        writer
 
-	synced atomic.Uint64
+	// roundsSynced is the last ticket whose record is synced. Up to synced, the values in drafts are too.
+	roundsSynced, synced atomic.Uint64
 	// end is the number of bytes logged and synced.
 	end atomic.Int64
 
@@ -152,7 +154,7 @@ func Open(o Options) (*Log, error) {
 		fs: o.FS, dir: o.Dir, takeSpare: o.TakeSpare, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
-		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}},
+		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}, writing: make(chan struct{}, mostExtensions)},
 		witness:     newWitness(o.FS, o.Dir),
 		meter:       newMeter(o.Scheduler),
 	}
@@ -212,12 +214,13 @@ func (l *Log) shardLocked(id cluster.ShardID) *Shard {
 	if s == nil {
 		s = &Shard{log: l, id: id}
 		s.flushDue.Store(never)
+		s.valuesSynced.Store(never)
 		l.shards[id] = s
 	}
 	return s
 }
 
-// Synced returns the highest ticket that is durable. Tickets restart at each Open.
+// Synced returns the ticket up to which all are durable. Tickets restart at each Open.
 func (l *Log) Synced() chain.Ticket { return chain.Ticket(l.synced.Load()) }
 
 // Await waits until t is synced, or the log has stopped.

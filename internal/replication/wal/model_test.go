@@ -51,19 +51,25 @@ func (m model) clone() model {
 // allows checks that got has what m says, short of entries that were absorbed.
 func (m model) allows(got model) error {
 	for id, want := range m {
-		h := got[id].history
-		if h.Promised != want.history.Promised || !slices.Equal(h.Table, want.history.Table) {
-			return fmt.Errorf("shard %d has history %v, want %v", id, h, want.history)
+		if err := want.allows(id, got[id]); err != nil {
+			return err
 		}
-		for seq, e := range got[id].entries {
-			if w := want.entries[seq]; w == nil || w.epoch != e.epoch {
-				return fmt.Errorf("shard %d holds %d.%d, which it should not", id, e.epoch, seq)
-			}
+	}
+	return nil
+}
+
+func (want modelShard) allows(id int, got modelShard) error {
+	if h := got.history; h.Promised != want.history.Promised || !slices.Equal(h.Table, want.history.Table) {
+		return fmt.Errorf("shard %d has history %v, want %v", id, h, want.history)
+	}
+	for seq, e := range got.entries {
+		if w := want.entries[seq]; w == nil || w.epoch != e.epoch {
+			return fmt.Errorf("shard %d holds %d.%d, which it should not", id, e.epoch, seq)
 		}
-		for seq, e := range want.entries {
-			if got[id].entries[seq] == nil && !e.absorbed.Load() {
-				return fmt.Errorf("shard %d lost %d.%d", id, e.epoch, seq)
-			}
+	}
+	for seq, e := range want.entries {
+		if got.entries[seq] == nil && !e.absorbed.Load() {
+			return fmt.Errorf("shard %d lost %d.%d", id, e.epoch, seq)
 		}
 	}
 	return nil

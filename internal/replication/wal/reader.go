@@ -99,10 +99,8 @@ func (r *reader) readRun(
 
 // fill returns the whole payload of a hollow record. Its values can be read only once they are written.
 func (r *reader) fill(rec *record) ([]byte, error) {
-	if rec.end() > r.onDisk {
-		if err := r.log.awaitAll(); err != nil {
-			return nil, err
-		}
+	if err := r.log.awaitValues(place{r.file.number, rec.offset}); err != nil {
+		return nil, err
 	}
 	return r.drafts.fill(r.file, rec.Payload)
 }

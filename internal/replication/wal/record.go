@@ -26,6 +26,7 @@ const (
 	kindDamageFound
 	kindDamageForgotten
 	// kindMark changes nothing. Like any record it proves that earlier rounds were synced.
+	// Its payload, if it has one, is an offset before which the values of all records were too.
 	kindMark
 	// kindReach raises a shard's reach to the number in its payload.
 	kindReach

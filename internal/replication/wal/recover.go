@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -39,11 +40,11 @@ func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
 		if data, err = l.load(f, f.size, data); err != nil {
 			return nil, 0, err
 		}
-		whole, err := l.secureLastRound(f, data)
+		torn, err := l.findTears(f, data)
 		if err != nil {
 			return nil, 0, err
 		}
-		state, err := replaySegment(f, data[:whole], sizes)
+		state, err := replaySegment(f, data, torn, sizes)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -60,40 +61,47 @@ func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
 	return emptyState(), 1, nil
 }
 
-// secureLastRound returns where the segment's last round is torn for want of a value, or else the
-// length of data. It syncs the values before that, which a killed process may have left in the page cache.
-func (l *Log) secureLastRound(f *file, data []byte) (whole int, err error) {
-	var last []record
-	var start uint32
+// tears says for some shards where their first record lies whose values were never synced.
+type tears map[cluster.ShardID]uint32
+
+func (t tears) cover(r *record) bool {
+	at, torn := t[r.shard]
+	return torn && r.offset >= at
+}
+
+// findTears checks the values of a segment that no mark calls synced. It
+// syncs those that it finds, which a killed process may have left in the page cache.
+func (l *Log) findTears(f *file, data []byte) (_ tears, err error) {
+	var unproven []record
 	for r := range records(data, f.salt) {
-		if r.synced > start {
-			last, start = last[:0], r.synced
-		}
 		if r.kind == kindHollow {
-			last = append(last, *r)
+			unproven = append(unproven, *r)
+		} else if r.kind == kindMark {
+			synced, _ := binary.Uvarint(r.Payload)
+			unproven = slices.DeleteFunc(unproven, func(h record) bool { return uint64(h.offset) < synced })
 		}
 	}
-	drafts := draftReader{log: l}
-	defer func() { err = errors.Join(err, drafts.close()) }()
-	for _, r := range last {
-		switch err := drafts.parts(f, r.Payload, func([]byte) {}); {
+	torn, values := tears{}, securedValues{draftReader{log: l}, map[draftID]bool{}}
+	defer func() { err = errors.Join(err, values.close()) }()
+	for _, r := range unproven {
+		if torn.cover(&r) {
+			continue
+		}
+		switch err := values.secure(f, &r); {
+		case err == nil:
 		case errors.Is(err, errUnreadable):
 			// Nothing says that it was never written, so the entry counts as lost when it is read.
 		case errors.Is(err, ErrDamaged):
-			return int(r.offset), nil
-		case err != nil:
-			return 0, err
+			torn[r.shard] = r.offset
 		default:
-			if err := drafts.handle.Sync(); err != nil {
-				return 0, err
-			}
+			return nil, err
 		}
 	}
-	return len(data), nil
+	return torn, nil
 }
 
 // replaySegment returns nil if f's first round was never written, or is torn.
-func replaySegment(f *file, data []byte, sizes map[fileID]uint32) (state *checkpoint, err error) {
+func replaySegment(f *file, data []byte, torn tears, sizes map[fileID]uint32) (state *checkpoint, err error) {
 	var own *file
 	var end uint32
 	for r := range records(data, f.salt) {
@@ -115,7 +123,7 @@ func replaySegment(f *file, data []byte, sizes map[fileID]uint32) (state *checkp
 				return nil, ErrDamaged
 			}
 			err = d.finish()
-		case state != nil:
+		case state != nil && !torn.cover(r):
 			err = state.replay(own, r)
 		}
 		if err != nil {
@@ -164,7 +172,7 @@ func (l *Log) verify(state *checkpoint, sizes map[fileID]uint32) error {
 	}
 	close(queue)
 	var group errgroup.Group
-	lost := make([][]record, min(verifyWorkers, cores.Count()))
+	lost := make([][]lostEntry, min(verifyWorkers, cores.Count()))
 	for i := range lost {
 		group.Go(func() (err error) {
 			lost[i], err = l.verifyFiles(queue)
@@ -173,16 +181,23 @@ func (l *Log) verify(state *checkpoint, sizes map[fileID]uint32) error {
 	}
 	err := group.Wait()
 	// A draft is one shard's, and may be a part of its database, so damage there costs only that shard.
-	for _, r := range slices.Concat(lost...) {
-		if h := state.shards[r.shard]; h != nil && h.index.has(r.Position) {
-			h.lose(cluster.Span{First: r.Seq, Last: r.Seq})
+	for _, e := range slices.Concat(lost...) {
+		// An entry that was torn may have been logged again, in a later file.
+		if h := state.shards[e.shard]; h != nil && h.index.has(e.Position) && h.index[h.index.search(e.Seq)].file == e.file {
+			h.lose(cluster.Span{First: e.Seq, Last: e.Seq})
 		}
 	}
 	return err
 }
 
-// verifyFiles returns the hollow records whose values are missing or wrong, without their payloads.
-func (l *Log) verifyFiles(queue <-chan *file) (lost []record, err error) {
+// lostEntry is a hollow record whose values are missing or wrong.
+type lostEntry struct {
+	file  *file
+	shard cluster.ShardID
+	cluster.Position
+}
+
+func (l *Log) verifyFiles(queue <-chan *file) (lost []lostEntry, err error) {
 	var data []byte
 	drafts := draftReader{log: l}
 	defer func() { err = errors.Join(err, drafts.close()) }()
@@ -204,7 +219,7 @@ func (l *Log) verifyFiles(queue <-chan *file) (lost []record, err error) {
 			switch err := drafts.parts(f, r.Payload, func([]byte) {}); {
 			case err == nil || errors.Is(err, errUnreadable):
 			case errors.Is(err, ErrDamaged):
-				lost = append(lost, record{shard: r.shard, Entry: cluster.Entry{Position: r.Position}})
+				lost = append(lost, lostEntry{f, r.shard, r.Position})
 			default:
 				return nil, err
 			}

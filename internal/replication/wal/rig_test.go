@@ -70,6 +70,10 @@ func inspect(fs vfs.FS) (m model, damaged bool, err error) {
 type version struct {
 	model
 	ticket chain.Ticket
+	// ruledOut says for each shard that a later write of it has been reported as synced.
+	ruledOut [modelShards]bool
+	// shard is the one that the write changed.
+	shard cluster.ShardID
 }
 
 // rig runs random operations on a log and on the model.
@@ -99,13 +103,34 @@ func (r *rig) possibleLocked() []version {
 	for r.log != nil && len(r.versions) > 1 && r.versions[1].ticket <= r.log.Synced() {
 		r.versions = r.versions[1:]
 	}
+	for i, v := range r.versions {
+		if r.log != nil && v.ticket <= r.log.Shard(v.shard).Synced() {
+			for older := range i {
+				r.versions[older].ruledOut[v.shard] = true
+			}
+		}
+	}
 	return slices.Clone(r.versions)
 }
 
-func oneOf(versions []version, got model) error {
+// oneOf checks that got is the log as it was after some write. A shard whose values were torn
+// may be as it was after an earlier one, but never before a write that it was told is synced.
+func (r *rig) oneOf(versions []version, got model) error {
+	if !r.drafting {
+		return anyAllows(versions, func(v version) error { return v.allows(got) })
+	}
 	var errs []error
+	for id := range got {
+		left := slices.DeleteFunc(slices.Clone(versions), func(v version) bool { return v.ruledOut[id] })
+		errs = append(errs, anyAllows(left, func(v version) error { return v.model[id].allows(id, got[id]) }))
+	}
+	return errors.Join(errs...)
+}
+
+func anyAllows(versions []version, allows func(version) error) error {
+	errs := []error{errors.New("no version fits")}
 	for _, v := range versions {
-		err := v.allows(got)
+		err := allows(v)
 		if err == nil {
 			return nil
 		}
@@ -133,7 +158,7 @@ func (r *rig) open(fs vfs.FS, fatal func(error)) error {
 		err = errors.New("an intact log reports damage")
 	}
 	if err == nil {
-		err = oneOf(possible, got)
+		err = r.oneOf(possible, got)
 	}
 	if err != nil {
 		return errors.Join(err, l.Close())
@@ -149,7 +174,7 @@ func (r *rig) write(id cluster.ShardID, change func(*modelShard), do func(*Shard
 	change(&r.now[id])
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.versions = append(r.versions, version{r.now, do(r.log.Shard(id))})
+	r.versions = append(r.versions, version{model: r.now, ticket: do(r.log.Shard(id)), shard: id})
 	r.possibleLocked()
 }
 

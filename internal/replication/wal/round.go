@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
@@ -30,9 +31,6 @@ type round struct {
 	base, start uint32
 	lent        []loan
 	lentBytes   int
-	// extensions go to drafts, and have drafted bytes in all.
-	extensions []extension
-	drafted    int
 	// logged is the number of bytes logged up to the round's end, once it is being written.
 	logged int64
 	// The round has the tickets above after, up to last.
@@ -54,19 +52,25 @@ type loan struct {
 func (r *round) size() int   { return len(r.buf) + r.lentBytes }
 func (r *round) end() uint32 { return r.base + uint32(r.size()) }
 
-// copyTo fills b with the file's bytes from offset, as far as the round has them.
+// parts yields the file's bytes from base, as far as the round has them.
+func (r *round) parts(yield func([]byte) bool) {
+	at := 0
+	for _, l := range r.lent {
+		if !yield(r.buf[at:l.at]) || !yield(l.payload) {
+			return
+		}
+		at = l.at
+	}
+	yield(r.buf[at:])
+}
+
+// copyTo fills b with those from offset.
 func (r *round) copyTo(b []byte, offset uint32) {
-	skip, at := int(offset-r.base), 0
-	take := func(part []byte) {
+	skip := int(offset - r.base)
+	for part := range r.parts {
 		n := min(skip, len(part))
 		skip, b = skip-n, b[copy(b, part[n:]):]
 	}
-	for _, l := range r.lent {
-		take(r.buf[at:l.at])
-		take(l.payload)
-		at = l.at
-	}
-	take(r.buf[at:])
 }
 
 // grow adds n bytes to the buffer, and returns them.
@@ -120,14 +124,25 @@ func (r *round) write() error {
 	}
 	piece := pieces.Get().(*[pieceSize]byte)
 	defer pieces.Put(piece)
-	for offset := r.base; offset < r.end(); offset += pieceSize {
-		b := piece[:min(pieceSize, r.end()-offset)]
-		r.copyTo(b, offset)
-		if err := writeBlocks(r.file.handle, r.file.block, b, offset); err != nil {
-			return err
+	return writeParts(r.file.handle, r.file.block, r.base, piece[:], r.parts)
+}
+
+// writeParts writes them one behind the other, by way of a buffer of whole blocks.
+func writeParts(f vfs.File, block int, offset uint32, buffer []byte, parts iter.Seq[[]byte]) error {
+	filled := 0
+	for part := range parts {
+		for len(part) > 0 {
+			if filled == len(buffer) {
+				if err := writeBlocks(f, block, buffer, offset); err != nil {
+					return err
+				}
+				offset, filled = offset+uint32(filled), 0
+			}
+			n := copy(buffer[filled:], part)
+			filled, part = filled+n, part[n:]
 		}
 	}
-	return nil
+	return writeBlocks(f, block, buffer[:filled], offset)
 }
 
 // writeBlocks fills the last block of b with zeros, and writes whole blocks.

@@ -10,7 +10,7 @@ import "errors"
 // the History that dropped it, or that covered it, may be lost. So a shard
 // keeps the entries that are on its newest intact History.
 func (l *Log) salvage(found []*file) (_ *checkpoint, _ uint64, err error) {
-	state, values := emptyState(), salvagedValues{draftReader{log: l}, map[draftID]bool{}}
+	state, values := emptyState(), securedValues{draftReader{log: l}, map[draftID]bool{}}
 	defer func() { err = errors.Join(err, values.close()) }()
 	var data []byte
 	for _, f := range found {
@@ -49,24 +49,6 @@ func (l *Log) salvage(found []*file) (_ *checkpoint, _ uint64, err error) {
 	}
 	state.damaged = true
 	return state, found[len(found)-1].number + 1, nil
-}
-
-// salvagedValues checks the parts of entries that lie in drafts.
-type salvagedValues struct {
-	draftReader
-	synced map[draftID]bool
-}
-
-// secure returns ErrDamaged if r lacks a value. Otherwise it syncs those, which a killed process may have left in the page cache.
-func (v *salvagedValues) secure(f *file, r *record) error {
-	if r.kind != kindHollow {
-		return nil
-	}
-	if err := v.parts(f, r.Payload, func([]byte) {}); err != nil || v.synced[v.id] {
-		return err
-	}
-	v.synced[v.id] = true
-	return v.handle.Sync()
 }
 
 // narrow takes the histories of a checkpoint, and drops the entries that it does not list.

@@ -18,6 +18,8 @@ type Shard struct {
 	id  cluster.ShardID
 	// flushDue is the log's end past which the shard wants a flush.
 	flushDue atomic.Int64
+	// valuesSynced is the ticket up to which the shard waits for no draft.
+	valuesSynced atomic.Uint64
 	// hasLosses says that losses is not empty.
 	hasLosses atomic.Bool
 
@@ -27,17 +29,26 @@ type Shard struct {
 	losses   []Loss
 	// drafts is oldest first, and the last takes new values.
 	drafts []*draft
-	wake   func()
+	// extensions are those that are not synced, oldest first.
+	extensions []*extension
+	wake       func()
 	// ticket is the last one that the shard was given.
 	ticket chain.Ticket
 }
 
 // Notify sets a function, which must not block or call the log, that is called after each
-// round that synced a ticket of this shard, when WantsFlush turns true, and after a loss.
+// sync of a round or a draft of this shard, when WantsFlush turns true, and after a loss.
 func (s *Shard) Notify(wake func()) {
 	s.log.mu.Lock()
 	defer s.log.mu.Unlock()
 	s.wake = wake
+}
+
+// Synced returns the ticket up to which all of this shard's are durable. It may be ahead of the log's.
+func (s *Shard) Synced() chain.Ticket {
+	// An extension is entered before its record can be in a round, so the order of these loads matters.
+	rounds := s.log.roundsSynced.Load()
+	return chain.Ticket(min(rounds, s.valuesSynced.Load()))
 }
 
 // Append logs e, in place of any entry with its sequence number. The payload

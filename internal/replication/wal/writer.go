@@ -26,7 +26,7 @@ const (
 func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
 	l.ticket++
 	fill := l.filling
-	if fill.size()+fill.drafted+r.size() > maxBacklog {
+	if fill.size()+l.drafts.unsyncedBytes+r.size() > maxBacklog {
 		l.failLocked(errors.New("more than 1 GiB is waiting for the disk"))
 	}
 	if l.err != nil {
@@ -88,16 +88,22 @@ func (l *Log) hasWork() bool {
 // writeRound makes the filling round durable and returns it. next takes its place.
 func (l *Log) writeRound(next *round) (*round, error) {
 	l.mu.Lock()
+	if r := l.filling; r.start == 0 {
+		// The checkpoint may list only entries that are whole.
+		if err := l.awaitLocked(r.after); err != nil {
+			l.mu.Unlock()
+			return next, err
+		}
+	}
 	r := l.swapLocked(next)
 	l.mu.Unlock()
 	began := time.Now()
-	draftsSynced := l.extendDrafts(r)
 	err := r.write()
 	written := time.Now()
 	if err == nil {
 		err = r.file.handle.SyncData()
 	}
-	if err := errors.Join(err, draftsSynced()); err != nil {
+	if err != nil {
 		return r, err
 	}
 	l.meter.countRound(r, written.Sub(began), time.Since(written))
@@ -158,11 +164,8 @@ func (l *Log) beginSegmentLocked(f *file) {
 func (l *Log) finishLocked(r *round, wake []func()) []func() {
 	l.writing, l.unconfirmed = nil, r.matters
 	clear(r.lent)
-	clear(r.extensions)
-	if l.awaited > l.Synced() {
-		l.progress.Broadcast()
-	}
-	l.synced.Store(uint64(r.last))
+	l.roundsSynced.Store(uint64(r.last))
+	l.publishLocked()
 	if r.matters {
 		l.syncedTo = place{r.file.number, r.end()}
 		l.witness.moved.Raise()
@@ -186,20 +189,28 @@ func (l *Log) finishLocked(r *round, wake []func()) []func() {
 	return wake
 }
 
+// publishLocked brings Synced up to date.
+func (l *Log) publishLocked() {
+	if l.awaited > l.Synced() {
+		l.progress.Broadcast()
+	}
+	l.synced.Store(min(l.roundsSynced.Load(), uint64(syncedBefore(l.drafts.unsynced))))
+}
+
 // scheduleConfirmationLocked logs a mark if no round follows the last one for
 // a while. Without it, damage to that round would look like a torn end.
 func (l *Log) scheduleConfirmationLocked() {
 	if !l.unconfirmed || l.confirmer != nil || l.err != nil {
 		return
 	}
-	ticket := l.Synced()
+	ticket := chain.Ticket(l.roundsSynced.Load())
 	l.confirmer = time.AfterFunc(confirmAfter, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.confirmer = nil
 		if l.ticket == ticket {
 			l.noteLocked(kindMark, 0, nil)
-		} else if l.ticket == l.Synced() {
+		} else if l.ticket == chain.Ticket(l.roundsSynced.Load()) {
 			l.scheduleConfirmationLocked()
 		}
 	})
