@@ -168,7 +168,7 @@ func (n *node) start(ctx context.Context) error {
 	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
-		Ledger: n.memory, WriteOnce: n.WriteOnce,
+		Ledger: n.memory,
 		Rounds: n.rounds, Peers: n.mesh, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
 		ClockDoubt: n.agent.ClockDoubt, Space: n.space,
 	})

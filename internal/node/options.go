@@ -30,10 +30,6 @@ type Options struct {
 	Cores       int           `placeholder:"N" help:"Processor cores to use at once (default: all, but at most one for each 64 MiB of --memory, or 2)."`
 	CopyRate    bytesize.Size `default:"200MiB" placeholder:"SIZE" help:"Bytes a second that this node sends to replicas that are catching up."`
 	VerifyEvery time.Duration `default:"24h" help:"How often each shard's replicas compare checksums in the background."`
-	// WriteOnce saves a third of the disk's bytes on Kestrel's shape. It is off because each draft takes a sync of
-	// its own, which about doubles the trades' p99 on a disk with bandwidth to spare. Turn it on
-	// where bandwidth or wear is the limit (journal/write-once.md).
-	WriteOnce bool `help:"Write a large value to the disk once instead of twice, at the price of more syncs."`
 
 	transport.Network `embed:""`
 }

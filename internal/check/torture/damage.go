@@ -48,7 +48,7 @@ func powerLoss(*Options) []trial {
 		}
 		trials = append(trials, trial{name: fmt.Sprint(replicas, "-replicas"), Settings: launch.Settings{Replicas: replicas}, volatile: true, script: script})
 	}
-	return append(trials, eitherWayOfWriting(savesThroughPowerLosses())...)
+	return append(trials, savesThroughPowerLosses())
 }
 
 // blackout cuts the power of every process, and times their return.

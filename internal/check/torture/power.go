@@ -24,7 +24,7 @@ func powerLossOnKestrel(o *Options) []trial {
 			realms: sized(o, 150, 40), players: sized(o, 100, 20), rate: sized(o, 10_000.0, shortRate), script: losePowerOften,
 		})
 	}
-	return eitherWayOfWriting(trials...)
+	return trials
 }
 
 // losePowerOften cuts the power under load, and again while the cluster recovers.
@@ -68,7 +68,7 @@ func losePowerOften(r *rig) {
 	}
 	undone := len(r.logged(powerWent, all...)) - len(r.logged(powerWent+"0 unsynced", all...))
 	r.say("%d times a node lost unsynced writes", undone)
-	if undone == 0 || r.writeOnce && withDrafts == 0 {
+	if undone == 0 || withDrafts == 0 {
 		r.must(errors.New("no loss of power met both unsynced writes and saves in drafts, so the scenario did not test one"))
 	}
 }

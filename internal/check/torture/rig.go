@@ -175,9 +175,6 @@ func (r *rig) startCluster() {
 		Binary: r.options.Binary, Dir: r.dir, Settings: r.Settings, NodeMemory: r.memory,
 		FirstPort: r.options.FirstPort, Prepare: r.prepare,
 	}
-	if r.writeOnce {
-		o.NodeFlags = []string{"--write-once"}
-	}
 	if r.standInGrace > 0 {
 		o.MemberFlags = []string{"--stand-in-grace", r.standInGrace.String()}
 	}

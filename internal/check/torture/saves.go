@@ -28,16 +28,6 @@ func savesThroughPowerLosses() trial {
 	}
 }
 
-// eitherWayOfWriting returns each trial as it is, and then with --write-once.
-func eitherWayOfWriting(trials ...trial) (both []trial) {
-	for _, t := range trials {
-		once := t
-		once.name, once.writeOnce = t.name+"-write-once", true
-		both = append(both, t, once)
-	}
-	return both
-}
-
 func saveAndCutPower(r *rig) {
 	const saversInShard, cuts = 4, 4
 	var done atomic.Bool

@@ -89,8 +89,6 @@ type trial struct {
 	rate, ofPeak float64
 	// volatile disks can lose their unsynced writes, and are slower for it.
 	volatile bool
-	// writeOnce starts the nodes with --write-once.
-	writeOnce bool
 	// diskSize, if set, gives each node a disk of that size.
 	diskSize bytesize.Size
 	// oneCore pins each node to a core of its own.

@@ -12,7 +12,7 @@ import (
 // While the node has small writes too, a head takes them in spaced batches (journal/write-once.md).
 const (
 	// bulkPause is the time between two such batches, and mostBulk the size of one.
-	bulkPause = 10 * time.Millisecond
+	bulkPause = 20 * time.Millisecond
 	mostBulk  = 1 << 20
 	// smallWritesLinger is how long after a small write the node counts as having them.
 	smallWritesLinger = 2 * bulkPause

@@ -33,7 +33,7 @@ func (h host) Append(e cluster.Entry) chain.Ticket {
 func (h host) logEntry(e cluster.Entry) chain.Ticket {
 	h.set.Space.Logged(len(e.Payload))
 	// A joiner may never apply the entry, and gets others out of order.
-	if !h.set.WriteOnce || !h.chain.Serving() {
+	if !h.chain.Serving() {
 		return h.issued(h.log.Append(e))
 	}
 	return h.issued(h.log.AppendDrafting(e, store.ValuesToDraft(e.Payload)))

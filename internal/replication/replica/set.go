@@ -38,8 +38,6 @@ type Options struct {
 	Copier *bulk.Client
 	Space  *space.Account
 	Ledger *ledger.Ledger
-	// WriteOnce has full members put large values in the log's drafts.
-	WriteOnce bool
 
 	Rounds *rounds.Pool
 	Peers  Peers

@@ -28,7 +28,7 @@ func ValuesToDraft(payload []byte) (values []packs.Value) {
 			return nil
 		}
 		for i := range w.changes {
-			if c := &w.changes[i]; c.key.Space == rows.Data && len(c.value.Bytes) >= packs.Least {
+			if c := &w.changes[i]; isLargeValue(c.key.Space, len(c.value.Bytes)) {
 				row = rows.AppendStored(row[:0], c.key.Space, c.key.Partition, c.key.Name)
 				start := offsetIn(payload, c.value.Bytes)
 				values = append(values, packs.Value{Name: packs.Name(row, c.value.Version), Start: start, End: start + len(c.value.Bytes)})
