@@ -45,7 +45,7 @@ const (
 	// A leader sends a heartbeat each tick, and is challenged after one to two times electionTicks.
 	tick          = 40 * time.Millisecond
 	electionTicks = 10
-	// slowestTick is as far as a slow disk stretches the ticks. Its heartbeats
+	// slowestTick is as far as a slow disk or late messages stretch the ticks. Its heartbeats
 	// still come in time for members whose disks are quick.
 	slowestTick = 200 * time.Millisecond
 
@@ -126,6 +126,7 @@ type Group struct {
 	outboxes       map[uint64]*outbox
 	compaction     func() error
 	freshEntries   map[string]wake.Flag
+	gaps           gaps
 	// caller is the last member that sent messages.
 	caller string
 	// unseated is set once the others address a later seat than this run's.

@@ -130,6 +130,9 @@ func (g *Group) step(messages []raftpb.Message, sender string) {
 			_ = g.node.Step(*m)
 		}
 	}
+	if s := g.node.BasicStatus(); s.Lead != raft.None {
+		g.gaps.hear(time.Now(), s.Term)
+	}
 	g.wake.Raise()
 }
 

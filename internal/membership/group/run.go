@@ -33,8 +33,8 @@ func (g *Group) Run(ctx context.Context) error {
 		case <-timer.C:
 			g.mu.Lock()
 			g.node.Tick()
+			timer.Reset(g.nextTickLocked())
 			g.mu.Unlock()
-			timer.Reset(max(g.tick, time.Duration(g.leastTick.Load())))
 		case <-g.wake:
 		}
 		if err := g.turn(ctx); err != nil {
