@@ -67,8 +67,14 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 			return <-heard
 		}
 
+		receive := func(up *feed.Up) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.receiveLocked(s.now(), c, up)
+		}
+
 		self := cluster.Peer{Node: "n", Run: 1}
-		s.receive(c, &feed.Up{Hello: &feed.Hello{Term: 1, Registration: cluster.Registration{Peer: self}}})
+		receive(&feed.Up{Hello: &feed.Hello{Term: 1, Registration: cluster.Registration{Peer: self}}})
 		next()
 		publish := func(epoch cluster.Epoch) {
 			s.mu.Lock()
@@ -84,7 +90,7 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 		if p := next().Preview; p == nil || len(p.Shards) != 1 || p.Shards[0].Shard != 1 {
 			t.Fatalf("the preview is %+v", p)
 		}
-		s.receive(c, &feed.Up{Audience: true})
+		receive(&feed.Up{Audience: true})
 		if u := next().Update; u == nil || u.Delta.Version != 2 || len(u.Delta.Shards) != 2 {
 			t.Fatalf("the update is %+v", u)
 		}
@@ -96,7 +102,7 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 				t.Fatalf("a node that had not asked was sent %+v", down)
 			}
 		}
-		s.receive(c, &feed.Up{Audience: true})
+		receive(&feed.Up{Audience: true})
 		if u := next().Update; u == nil || u.Since != 2 || u.Delta.Version != 4 {
 			t.Fatalf("the second update is %+v", u)
 		}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -36,6 +37,8 @@ type service struct {
 	began       time.Time
 	news        wake.Flag
 	commands    chan command
+	arrivals    chan arrival
+	stopped     chan struct{}
 	quick, slow lane
 
 	// These belong to the goroutine of run.
@@ -43,6 +46,11 @@ type service struct {
 	// outcome, if not nil, is owed the fate of the change in flight.
 	outcome    chan<- error
 	nextChange time.Time
+	// proposed is the last change that this member made, which it need not decode when it comes back.
+	proposed struct {
+		change *plan.Change
+		data   []byte
+	}
 
 	mu sync.Mutex
 	// state is nil until Raft has started.
@@ -59,7 +67,6 @@ type service struct {
 	sessions  map[cluster.NodeName]*stream
 	// updates are kept by the version that they start from.
 	updates map[cluster.MapVersion]*update
-	stopped bool
 }
 
 // command is an operator's call that waits for its turn between two changes.
@@ -71,12 +78,13 @@ type command struct {
 func newService(o *Options, g *group.Group, logger *slog.Logger) *service {
 	return &service{
 		options: o, group: g, logger: logger, began: time.Now(), news: wake.New(), commands: make(chan command),
+		arrivals: make(chan arrival, maxArrivals), stopped: make(chan struct{}),
 		quick: newLane(QuickRate), slow: newLane(SlowRate),
 		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]*update{},
 	}
 }
 
-// now is the planner's clock. Read it under the mutex, so that it never runs backwards.
+// now is the planner's clock.
 func (s *service) now() time.Duration { return time.Since(s.began) }
 
 func (s *service) run(ctx context.Context) error {
@@ -98,6 +106,12 @@ func (s *service) run(ctx context.Context) error {
 			if err := s.apply(&u); err != nil {
 				return err
 			}
+		case a := <-s.arrivals:
+			s.mu.Lock()
+			s.takeLocked(a)
+			s.takeArrivalsLocked()
+			s.mu.Unlock()
+			continue
 		case c := <-commands:
 			s.decide(c)
 		case <-news:
@@ -122,9 +136,10 @@ func (s *service) decide(c command) {
 		s.settle(group.ErrNotLeader)
 		return
 	}
-	began := time.Now()
 	s.mu.Lock()
+	s.takeArrivalsLocked()
 	change, err := c.decide(s.planner)
+	s.takeArrivalsLocked()
 	sessions := min(len(s.sessions), cluster.Heralds)
 	for _, peer := range s.planner.Probes(s.now()) {
 		if session := s.sessions[peer.Node]; session != nil {
@@ -133,8 +148,6 @@ func (s *service) decide(c command) {
 		}
 	}
 	s.mu.Unlock()
-	// A slow planner must leave the mutex to the heartbeats for as long as it took.
-	s.nextChange = time.Now().Add(time.Since(began))
 	if err != nil {
 		s.settle(admin.Refuse(err))
 		return
@@ -143,11 +156,12 @@ func (s *service) decide(c command) {
 		s.settle(nil)
 		return
 	}
-	s.nextChange = s.nextChange.Add(time.Duration(sessions) * GapPerSession)
+	s.nextChange = time.Now().Add(time.Duration(sessions) * GapPerSession)
 	data, err := json.Marshal(change)
 	if err == nil {
 		err = s.group.Propose(s.term, data)
 	}
+	s.proposed.change, s.proposed.data = change, data
 	if s.inFlight = true; err != nil {
 		s.settle(err)
 	}
@@ -224,6 +238,10 @@ func (s *service) decode(u *group.Update) (*plan.State, []*plan.Change, error) {
 	}
 	changes := make([]*plan.Change, len(u.Entries))
 	for i, data := range u.Entries {
+		if s.proposed.change != nil && bytes.Equal(data, s.proposed.data) {
+			changes[i] = s.proposed.change
+			continue
+		}
 		changes[i] = new(plan.Change)
 		if err := json.Unmarshal(data, changes[i]); err != nil {
 			return nil, nil, fmt.Errorf("read a committed change: %w", err)
@@ -269,7 +287,7 @@ func (s *service) stop() {
 	if s.term != 0 {
 		s.leadLocked(0)
 	}
-	s.stopped = true
+	close(s.stopped)
 	for c := range s.streams {
 		_ = c.conn.Close()
 	}

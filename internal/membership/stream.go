@@ -58,7 +58,7 @@ func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
 	if !s.add(c) {
 		return
 	}
-	defer s.remove(c)
+	defer s.arrive(c, nil)
 	closed := make(chan struct{})
 	defer close(closed)
 	go s.write(c, closed)
@@ -69,7 +69,7 @@ func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
 			s.logger.Debug("a node's stream ended", "from", conn.RemoteAddr(), "error", err)
 			return
 		}
-		s.receive(c, up)
+		s.arrive(c, up)
 	}
 }
 
@@ -77,15 +77,18 @@ func (s *service) add(c *stream) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.streams[c] = struct{}{}
-	return !s.stopped
+	select {
+	case <-s.stopped:
+		return false
+	default:
+		return true
+	}
 }
 
-func (s *service) remove(c *stream) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *service) removeLocked(now time.Duration, c *stream) {
 	delete(s.streams, c)
 	if c.inSession() {
-		s.planner.Disconnected(s.now(), c.peer)
+		s.planner.Disconnected(now, c.peer)
 		s.news.Raise()
 		s.endSessionLocked(c, nil)
 	}
@@ -102,10 +105,7 @@ func (s *service) endSessionLocked(c *stream, reason error) {
 	c.wake.Raise()
 }
 
-func (s *service) receive(c *stream, up *feed.Up) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := s.now()
+func (s *service) receiveLocked(now time.Duration, c *stream, up *feed.Up) {
 	if up.Hello != nil {
 		s.endSessionLocked(c, nil)
 		c.refusal = s.beginSessionLocked(now, c, up.Hello)
