@@ -73,7 +73,9 @@ func (n *node) onMap(v *agent.View, changed []*cluster.Config) {
 
 func (n *node) currentHealth() cluster.Health {
 	h := &n.health
-	return cluster.Health{DiskWait: time.Duration(h.diskWait.Load()), Cut: n.mesh.Cut(), Leaving: h.leaving.Load(), Pace: h.pace.Load()}
+	return cluster.Health{
+		DiskWait: time.Duration(h.diskWait.Load()), Cut: n.mesh.Cut(), Stuck: n.replicas.Stuck(), Leaving: h.leaving.Load(), Pace: h.pace.Load(),
+	}
 }
 
 // watch drives the time-outs and samples the disk. It counts ticks, not time,

@@ -19,6 +19,9 @@ type paceMeter struct {
 	lags                         gauge.Waits
 	of                           [cluster.Gauges]gauge.Recent
 	writeLoad, readLoad, cpuLoad gauge.Recent
+	// slowest and nextSlowest are round trips, for as long as the slowest link has led to slowestPeer.
+	slowestPeer          cluster.Peer
+	slowest, nextSlowest gauge.Recent
 
 	// The totals at the last reading.
 	at            time.Time
@@ -46,7 +49,26 @@ func (n *node) readPace(m *paceMeter) *cluster.Pace {
 	for g := range m.of {
 		pace.Of[g] = m.of[g].Range()
 	}
+	pace.Outlier = n.readOutlier(m)
 	return pace
+}
+
+// leastOutlier, in seconds, keeps the differences between quick links out of the heartbeats.
+const leastOutlier = 0.005
+
+func (n *node) readOutlier(m *paceMeter) *cluster.Outlier {
+	peer, trip, next, ok := n.mesh.Slowest()
+	if peer != m.slowestPeer || !ok {
+		m.slowestPeer, m.slowest, m.nextSlowest = peer, gauge.Recent{}, gauge.Recent{}
+	}
+	m.slowest.Note(trip.Seconds(), ok)
+	m.nextSlowest.Note(next.Seconds(), ok)
+	o := &cluster.Outlier{To: peer.Node, Trip: m.slowest.Range().Least, Next: m.nextSlowest.Range().Most}
+	if o.Trip <= max(2*o.Next, leastOutlier) {
+		return nil
+	}
+	n.mesh.Watch(peer)
+	return o
 }
 
 func collectPace(s monitor.Scrape, pace *cluster.Pace) {

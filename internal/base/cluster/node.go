@@ -35,10 +35,18 @@ type Health struct {
 	Unproven bool `json:",omitempty"`
 	// Cut lists the neighbours whose link is broken or has gone silent.
 	Cut []Peer
+	// Stuck lists the replicas that have made no progress for a while, although they should have.
+	Stuck []StuckReplica `json:",omitempty"`
 	// Leaving asks for the node's roles to be handed over before it stops.
 	Leaving bool
 	// Pace is nil until the node has measured it. It is never changed.
 	Pace *Pace `json:",omitempty"`
+}
+
+// StuckReplica is a replica that takes no events, or applies none of its committed entries.
+type StuckReplica struct {
+	Shard ShardID
+	For   time.Duration
 }
 
 // NodeState is the service's view of a node.

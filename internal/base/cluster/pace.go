@@ -40,4 +40,13 @@ type Pace struct {
 	Of [Gauges]Range
 	// WriteLoad and ReadLoad are in bytes a second, and CPULoad is the share of its cores that the node used.
 	WriteLoad, ReadLoad, CPULoad float32
+	// Outlier is nil unless one link has lasted at a longer round trip than all the node's others.
+	Outlier *Outlier `json:",omitempty"`
+}
+
+// Outlier is a node's slowest link.
+type Outlier struct {
+	To NodeName
+	// Trip is the least of its last readings, and Next the most of the next slowest link's. They are in seconds.
+	Trip, Next float32
 }

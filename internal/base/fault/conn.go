@@ -206,7 +206,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	c.change(func() {
 		if err = c.sendErr; err == nil {
-			c.enqueueLocked(packet{time.Now().Add(s.NetDelay), bytes.Clone(p)})
+			c.enqueueLocked(packet{time.Now().Add(s.DelayTo(*c.peer.Load())), bytes.Clone(p)})
 		}
 	})
 	if err != nil {
@@ -226,7 +226,7 @@ func (c *conn) TryWrite(p []byte) int {
 func (c *conn) unhindered(s *State) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.queue) == 0 && s.NetDelay == 0 && !s.CutOut.Has(*c.peer.Load())
+	return len(c.queue) == 0 && s.DelayTo(*c.peer.Load()) == 0 && !s.CutOut.Has(*c.peer.Load())
 }
 
 func (c *conn) enqueueLocked(p packet) {

@@ -33,8 +33,9 @@ type Switches struct {
 	// CutIn and CutOut silence one direction of the connections with these
 	// peers. As with TCP, the bytes arrive in order once the cut ends.
 	CutIn, CutOut Peers
-	// NetDelay is added to everything that the process sends.
-	NetDelay time.Duration
+	// NetDelay is added to everything that the process sends, or only to what it sends to DelayPeers if there are any.
+	NetDelay   time.Duration
+	DelayPeers Peers
 	// Loss is the share of the packets from LossPeers that the kernel drops, so that TCP must resend them.
 	Loss      float64
 	LossPeers Peers
@@ -60,6 +61,14 @@ type Switches struct {
 	PowerOff bool
 	// TearSeed, if not zero, picks parts of the unsynced writes that survive.
 	TearSeed uint64
+}
+
+// DelayTo returns what is added to the bytes for peer.
+func (s *Switches) DelayTo(peer string) time.Duration {
+	if len(s.DelayPeers) > 0 && !s.DelayPeers.Has(peer) {
+		return 0
+	}
+	return s.NetDelay
 }
 
 // Block is 4 KiB of a file, under all of that file's names. The zero value is none.

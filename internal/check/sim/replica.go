@@ -25,6 +25,8 @@ type replica struct {
 	isTouched, erased bool
 	// waiting is the newest configuration that came while the replica was stuck.
 	stuck   period
+	hung    period
+	hungAt  time.Duration
 	waiting *cluster.Config
 
 	// observed is the last commit point that was checked. The one that a run starts with may be of a lost history.

@@ -305,6 +305,9 @@ func (p *process) health() cluster.Health {
 		h.DiskWait = p.now - p.syncStarted
 	}
 	for _, r := range p.replicas {
+		if r.hung.covers(p.now) {
+			h.Stuck = append(h.Stuck, cluster.StuckReplica{Shard: r.shard.id, For: p.now - r.hungAt})
+		}
 		if r.config == nil || r.config.Index(p.peer) < 0 {
 			continue
 		}

@@ -10,7 +10,7 @@ func (w *world) stickReplica(n *node, length time.Duration) {
 	}
 	r := pick(w.random, n.latest.replicas...)
 	length += w.upTo(4 * w.planner.Patience)
-	r.stick(length)
+	pick(w.random, r.stick, r.hang)(length)
 	if members := r.shard.config.Members; len(members) > 0 && w.chance(0.5) {
 		w.outage(w.byName[pick(w.random, members...).Node], false, w.upTo(length))
 	}
@@ -21,6 +21,15 @@ func (r *replica) stick(length time.Duration) {
 	r.logf("is stuck for %v", length)
 	r.stuck = r.stuck.extended(r.now, length)
 	r.later(length, r.comeLoose)
+}
+
+// hang is stick for a cause that the replica's node can see.
+func (r *replica) hang(length time.Duration) {
+	if !r.hung.covers(r.now) {
+		r.hungAt = r.now
+	}
+	r.hung = r.hung.extended(r.now, length)
+	r.stick(length)
 }
 
 func (r *replica) comeLoose() {

@@ -100,3 +100,21 @@ func TestANodeThatWorksOffItsEpochsKeepsItsPlaces(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAReplicaThatGetsStuckInAnOpenEpochIsReplaced(t *testing.T) {
+	for place := range 3 {
+		play(t, 4, 3, func(s script) {
+			s.write()
+			victim, began := s.members()[place], s.now
+			s.replicaAt(victim).hang(10 * time.Second)
+			s.evicted(victim)
+			s.write()
+			s.require(s.now-began < 3*time.Second, "the shard waited too long")
+			epoch := s.config.Epoch
+			s.runFor(5 * time.Second)
+			s.require(s.config.Epoch == epoch, "the stuck replica was let back in")
+			s.runFor(6 * time.Second)
+			s.require(s.config.Index(victim.latest.peer) >= 0, "it is still kept out")
+		})
+	}
+}

@@ -68,6 +68,7 @@ func slow(o *Options) []trial {
 			r.slowDown(0, packetLoss)
 			r.slowDown(1, starvation)
 		}),
+		kestrel("link", slowLink),
 		kestrel("failures", failOneNode),
 		kestrel("common-causes", func(r *rig) {
 			for _, a := range []ailment{lossEverywhere(0.01), hotShard, slowSyncs(50 * time.Millisecond), slowPackets(20 * time.Millisecond)} {
@@ -171,6 +172,35 @@ func (r *rig) slowDown(node int, a ailment) {
 	})
 	r.within(a.label+", whole again", r.comeBack(r.cluster.All()...), 30*time.Second)
 	r.rest()
+}
+
+// slowLink delays the packets between the head and the middle of one chain, and no others.
+func slowLink(r *rig) {
+	for _, delay := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond} {
+		ends, label := r.wholeChain()[:2], fmt.Sprintf("one link %v slow", delay)
+		var status *admin.Status
+		var epochs int
+		w := r.during(label, func() {
+			r.set(func(s *fault.Switches) { s.NetDelay, s.DelayPeers = delay, peers(ends[1]) }, ends[0])
+			r.sleep(2 * hiddenAfter)
+			epochs = r.epochs()
+			r.sleep(6 * hiddenAfter)
+			status, epochs = r.status(), r.epochs()-epochs
+		})
+		r.note(label, w)
+		r.recovers(label, w)
+		r.none("chain reconfigured again while "+label, epochs)
+		r.target(label+", status names both ends, and no other node", func() (string, bool) {
+			named := slices.DeleteFunc(slices.Clone(status.Nodes), func(n admin.Node) bool { return n.Problem == "" })
+			isEnd := func(n admin.Node) bool { return n.Name == nodeName(ends[0]) || n.Name == nodeName(ends[1]) }
+			if len(named) != 2 {
+				return fmt.Sprintf("%d nodes have a problem", len(named)), false
+			}
+			return fmt.Sprintf("%s: %s", named[0].Name, named[0].Problem), isEnd(named[0]) && isEnd(named[1])
+		})
+		r.within(label+", whole again", r.comeBack(ends...), 30*time.Second)
+		r.rest()
+	}
 }
 
 // recovers is the target that a lasting fault soon ceases to show.

@@ -11,8 +11,13 @@ import (
 //
 // It may wait for as long as a modest disk needs for a second of its writes, beyond those that trouble no disk.
 // And once a third of the nodes have waits that would count as slow, the cluster is strained. Queues then
-// differ much more than speeds do, so the margin is applied twice, and no time-out is lowered.
+// differ much more than speeds do, so the margin is applied twice.
+//
+// A node that does much work and has to wait for a core will also pause, for a collection or behind its own
+// threads. It may do so for twice the margin of those waits, and for three times if it has far more work than its peers.
 const (
+	// easyCPU is a share of a node's cores.
+	easyCPU = 0.15
 	// easyWrites and modestDisk are in bytes a second.
 	easyWrites = 48 << 20
 	modestDisk = 64 << 20
@@ -27,6 +32,10 @@ const (
 type loading struct {
 	// commitWaits are the longest that it has added to a commit.
 	commitWaits peak
+	// diskQueues are its disk's lasting waits, and stalls include one that goes on.
+	diskQueues, stalls peak
+	// ownPause is the pause that its own work explains, and hotPause the same while that is far more than its peers'.
+	ownPause, hotPause peak
 	// rate is that of its writes.
 	rate    float64
 	ratedAt time.Duration
@@ -36,24 +45,54 @@ type loading struct {
 
 func (d *Detector) noteLoad(n *Node, p *cluster.Pace) {
 	n.commitWaits.noteOverload(d.now, seconds(max(p.Of[cluster.Lag].Most, p.Of[cluster.Trip].Most, p.Of[cluster.Sync].Most)))
+	n.diskQueues.noteOverload(d.now, seconds(max(p.Of[cluster.Sync].Least, p.Of[cluster.Read].Least)))
+	if pause := margin * margin * seconds(p.Of[cluster.Lag].Most); p.CPULoad > easyCPU && margin*pause > d.options.leastStall {
+		if n.ownPause.noteOverload(d.now, pause); d.hot(n) {
+			n.hotPause.noteOverload(d.now, margin*pause)
+		}
+	}
 	n.rate += (float64(p.WriteLoad) - n.rate) * min(float64(d.now-n.ratedAt)/float64(burstTime), 1)
 	n.ratedAt = d.now
 	n.highRate.note(d.now, n.rate, writesMemory)
 }
 
-func (d *Detector) weighStrain(live int) {
-	floor := margin * d.options.SlowFrom
-	d.strain = 0
-	if need := d.need(max(live/3, d.cluster.Tolerated), floor, func(n *Node) peak { return n.commitWaits }); need > floor {
-		d.strain = min(margin*need, maxBusy*d.options.Stall)
+// hot reports whether n uses several times the CPU of most of its peers.
+func (d *Detector) hot(n *Node) bool {
+	peers, cool := 0, 0
+	for peer := range d.sample(n) {
+		if peer.reading(cluster.Lag).Known {
+			if peers++; (margin-1)*peer.health.Pace.CPULoad < n.health.Pace.CPULoad {
+				cool++
+			}
+		}
+		if peers == mostPeers {
+			break
+		}
 	}
+	return 2*cool > peers
+}
+
+// pauseFor returns the pause that n's own work explains.
+func (d *Detector) pauseFor(n *Node) time.Duration {
+	return min(time.Duration(max(n.ownPause.left(d.now), n.hotPause.left(d.now))), maxBusy*d.options.Stall)
+}
+
+func (d *Detector) weighStrain(live int) {
+	third, floor := max(live/3, d.cluster.Tolerated), margin*d.options.SlowFrom
+	strain := func(waits func(*Node) peak) time.Duration {
+		if need := d.need(third, floor, waits); need > floor {
+			return min(margin*need, maxBusy*d.options.Stall)
+		}
+		return 0
+	}
+	d.strain = strain(func(n *Node) peak { return n.commitWaits })
+	d.diskStrain = max(strain(func(n *Node) peak { return n.diskQueues }), d.need(third, d.options.leastStall, func(n *Node) peak { return n.stalls }))
 }
 
 // Busy reports whether n writes enough to hold its own disk up.
 func (d *Detector) Busy(n *Node) bool { return n.rate > easyWrites }
 
-// busyFor returns the wait that n's own writes explain.
-func (d *Detector) busyFor(n *Node) time.Duration {
-	excess := max(n.highRate.left(d.now)-easyWrites, 0)
-	return min(time.Duration(excess/modestDisk*float64(time.Second)), maxBusy*d.options.Stall)
+// writesExplain returns the wait that n's own writes explain.
+func (d *Detector) writesExplain(n *Node) time.Duration {
+	return time.Duration(max(n.highRate.left(d.now)-easyWrites, 0) / modestDisk * float64(time.Second))
 }

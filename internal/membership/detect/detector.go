@@ -68,7 +68,7 @@ func (d *Detector) Register(n *Node, run cluster.RunID, rack string) {
 		if n.registered && n.State != Failed && !n.health.Leaving {
 			d.strike(n, 0)
 		}
-		n.health, n.cuts, n.closed, n.failed, n.late = cluster.Health{}, nil, true, false, peak{}
+		n.health, n.cuts, n.stuck, n.closed, n.failed, n.late = cluster.Health{}, nil, nil, true, false, peak{}
 	}
 	d.hear(n)
 	n.peer.Run, n.rack, n.registered = run, rack, true
@@ -80,9 +80,11 @@ func (d *Detector) Heartbeat(n *Node, h cluster.Health) {
 	d.hear(n)
 	d.noteHiccups(n, &h)
 	d.noteCuts(n, h.Cut)
-	n.health, n.health.Cut = h, nil
+	n.health, n.health.Cut, n.health.Stuck = h, nil, nil
+	d.noteStuck(n, h.Stuck)
 	if h.Pace != nil {
 		d.notePace(n)
+		d.weighOutlier(n)
 	}
 	d.Judge(n)
 }

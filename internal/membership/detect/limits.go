@@ -28,7 +28,7 @@ const (
 	maxLateness    = 2500 * time.Millisecond
 	// What is usual for a node fades in usualMemory. A new leader watches for a third of that before it lowers a limit.
 	usualMemory = time.Minute
-	// A disk gets up to busyStall times Options.Stall while others are busy, and sharedStall times while many are stalled.
+	// A disk gets up to busyStall times Options.Stall while others are busy, and never more than sharedStall times.
 	busyStall, sharedStall = 4, 20
 )
 
@@ -37,8 +37,8 @@ type limits struct {
 	silence, stall time.Duration
 	// leeway is added to the time-outs while most nodes are late, and hiccupLeeway to those for stalls and cuts.
 	leeway, hiccupLeeway time.Duration
-	// strain is the wait that a cluster near its limit explains, or zero. See busy.go.
-	strain time.Duration
+	// strain is the wait that a cluster near its limit explains, or zero, and diskStrain the stall that its disks do. See busy.go.
+	strain, diskStrain time.Duration
 	// stalledDisks counts the nodes whose disks have stalled lately.
 	stalledDisks int
 }
@@ -106,13 +106,15 @@ func (d *Detector) setLimits() {
 
 	d.silence, d.stall = o.leastSilence, o.leastStall
 	d.weighStrain(live)
-	if d.now < usualMemory/3 || d.strain > 0 {
+	if d.now < usualMemory/3 {
 		d.silence, d.stall = o.Silence, o.Stall
 	}
-	// One node's troubles are its own, and must not excuse it.
-	odd := max(live/fewShare, 1)
-	d.silence = min(o.Heartbeat+d.need(odd, d.silence-o.Heartbeat, func(n *Node) peak { return n.usualLate }), o.Silence)
-	d.stall = min(d.need(odd, d.stall, func(n *Node) peak { return n.usualDisk }), busyStall*o.Stall)
+	// One node's troubles are its own, and must not excuse it. A sound node is heard by some neighbour in each half heartbeat.
+	odd, gap := max(live/fewShare, 1), o.Heartbeat/2
+	pause := d.need(odd, max(d.silence-gap, d.strain/margin), func(n *Node) peak { return n.usualLate })
+	d.silence = min(gap+pause, o.Silence)
+	// What pauses a node's heartbeats can as well pause its log.
+	d.stall = min(d.need(odd, max(d.stall, min(d.silence-gap, o.Stall)), func(n *Node) peak { return n.usualDisk }), busyStall*o.Stall)
 }
 
 // need returns the time-out that allows for the delays of all but so many nodes, and is at least floor.
@@ -140,6 +142,7 @@ func (d *Detector) noteLateness(n *Node, late time.Duration) {
 
 // noteHiccups takes note of the stall and the cuts that n's new health shows to be over.
 func (d *Detector) noteHiccups(n *Node, h *cluster.Health) {
+	n.stalls.noteOverload(d.now, h.DiskWait)
 	if stall := n.health.DiskWait; stall >= d.options.Stall && h.DiskWait < stall {
 		n.hiccups.noteOverload(d.now, stall)
 	}
@@ -192,13 +195,13 @@ func (d *Detector) disksShareACause() bool {
 }
 
 func (d *Detector) stallLimit(n *Node) time.Duration {
-	limit, longest := max(d.stall, d.busyFor(n)), sharedStall*d.options.Stall
-	switch {
-	case d.disksShareACause():
-		return longest
-	case n.slow || d.Overloaded():
-		// A slow disk would otherwise cross a low limit with each operation.
-		return min(max(limit, d.options.Stall+d.hiccupLeeway), longest)
+	limit := max(d.stall, d.diskStrain, min(d.writesExplain(n), maxBusy*d.options.Stall), d.pauseFor(n)/margin)
+	if d.strain > 0 {
+		limit = max(limit, margin*d.writesExplain(n))
 	}
-	return limit
+	if n.slow || d.Overloaded() {
+		// A slow disk would otherwise cross a low limit with each operation.
+		limit = max(limit, d.options.Stall+d.hiccupLeeway)
+	}
+	return min(limit, sharedStall*d.options.Stall)
 }

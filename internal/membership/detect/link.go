@@ -36,7 +36,8 @@ type links struct {
 	// quarrels counts the cuts, either way, between this node and live ones.
 	quarrels int
 	// parted lists the nodes from which a cut has separated this one lately, oldest first.
-	parted []cut
+	parted   []cut
+	slowLink slowLink
 }
 
 type cut struct {
@@ -119,7 +120,7 @@ func (d *Detector) Link(a, b *Node, from, proof time.Duration) Link {
 		return Link{}
 	}
 	since := max(c.since, a.steadyAt, b.steadyAt, from)
-	l := Link{State: Silent, ProvenAt: max(since, c.since+c.early) + proof + d.hiccupLeeway, Awaits: a}
+	l := Link{State: Silent, ProvenAt: max(since, c.since+c.early) + proof + max(d.hiccupLeeway, d.pauseFor(a), d.pauseFor(b)), Awaits: a}
 	if b.heardAt <= since {
 		l.Awaits = b
 	} else if a.heardAt >= l.ProvenAt {
@@ -145,14 +146,14 @@ func (d *Detector) Part(n, other *Node) {
 	}
 }
 
-// PartedFrom reports whether a cut has lately separated n from other.
+// PartedFrom reports whether a cut has lately separated n from other, or a slow link does.
 func (n *Node) PartedFrom(other *Node) bool {
-	return slices.ContainsFunc(n.parted, func(c cut) bool { return c.to == other })
+	return n.FarFrom(other) || slices.ContainsFunc(n.parted, func(c cut) bool { return c.to == other })
 }
 
 // Apart reports whether n and other are believed not to reach each other right now.
 func (n *Node) Apart(other *Node) bool {
 	_, out := n.cutTo(other)
 	_, in := other.cutTo(n)
-	return out || in || n.Held && n.PartedFrom(other)
+	return out || in || n.Held && n.PartedFrom(other) && !n.FarFrom(other)
 }

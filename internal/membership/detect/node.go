@@ -50,6 +50,7 @@ type Node struct {
 	health cluster.Health
 	// failed lasts until the node is heard again.
 	failed bool
+	stuck  []cluster.ShardID
 
 	hearing
 	links
@@ -84,7 +85,7 @@ func (d *Detector) Judge(n *Node) {
 
 func (d *Detector) state(n *Node) State {
 	// overdue is the node's silence, had it been heard as often as in a small cluster.
-	overdue, silence := d.now-n.dueAt+d.options.Heartbeat, d.silence+d.leeway
+	overdue, silence := d.now-n.dueAt+d.options.Heartbeat, max(d.silence+d.leeway, d.pauseFor(n))
 	silent := n.closed || overdue >= silence || n.accused && d.Ignores(n) && d.now-n.heardAt >= silence
 	switch {
 	case n.failed || silent && n.accused:

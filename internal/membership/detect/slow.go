@@ -98,7 +98,7 @@ func (d *Detector) notePace(n *Node) {
 // ails reports whether r makes n slow or keeps it so, and notes the cause.
 func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	// One percent of lost packets shows in the p99 about as 10 ms do, so the gauges have one floor.
-	own, floor := float64(r.Least), max(d.options.SlowFrom+d.busyFor(n)/margin, d.strain).Seconds()
+	own, floor := float64(r.Least), d.slowFrom(n).Seconds()
 	if n.suspects[g] {
 		own = float64(r.Most) / wellShare
 	}
@@ -117,13 +117,20 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	return true
 }
 
+// slowFrom returns the least lasting wait that no load explains.
+func (d *Detector) slowFrom(n *Node) time.Duration {
+	busy := min(max(d.writesExplain(n), time.Duration(n.hotPause.left(d.now))), maxBusy*d.options.Stall)
+	return max(d.options.SlowFrom+busy/margin, d.strain)
+}
+
 // peersReading returns what two thirds of n's peers stay under, if enough of them have a reading.
 func (d *Detector) peersReading(n *Node, g cluster.Gauge) (reading float64, ok bool) {
 	w, load := workOf[g], n.load[g].left(d.now)
 	var readings []float64
-	for i := 1; i < min(len(d.nodes), searchFor) && len(readings) < mostPeers; i++ {
-		// Nodes that were added together may share a rack, so a large cluster is sampled evenly.
-		peer := d.nodes[(n.index+i*max(len(d.nodes)/searchFor, 1))%len(d.nodes)]
+	for peer := range d.sample(n) {
+		if len(readings) == mostPeers {
+			break
+		}
 		if r := peer.reading(g); r.Known && max(peer.load[g].left(d.now), w.light) >= w.share*load {
 			readings = append(readings, max(float64(r.Most), peer.lasting[g].left(d.now)))
 		}
@@ -133,6 +140,17 @@ func (d *Detector) peersReading(n *Node, g cluster.Gauge) (reading float64, ok b
 	}
 	slices.Sort(readings)
 	return readings[len(readings)-1-len(readings)/3], true
+}
+
+// sample yields other nodes than n. Those that were added together may share a rack, so a large cluster is sampled evenly.
+func (d *Detector) sample(n *Node) func(func(*Node) bool) {
+	return func(yield func(*Node) bool) {
+		for i := 1; i < min(len(d.nodes), searchFor); i++ {
+			if !yield(d.nodes[(n.index+i*max(len(d.nodes)/searchFor, 1))%len(d.nodes)]) {
+				return
+			}
+		}
+	}
 }
 
 // rackShares reports whether most other nodes of n's rack are over the limit too. The rack may

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
@@ -138,7 +137,7 @@ func (d *draft) eligible(n *node, others []*node) bool {
 
 // admits reports whether a home node joins now.
 func (d *draft) admits(n *node) bool {
-	if !n.usable() || n.record.Draining || n.health.Held && !d.urgent() || d.shuns(n) || d.s.wasStuck(n) {
+	if !n.usable() || n.record.Draining || (n.health.Held || d.avoids(n)) && !d.urgent() || d.shuns(n) || d.s.wasStuck(n) {
 		return false
 	}
 	if d.eligible(n, d.p.nodesOf(d.members)) && !d.p.doubts(d.s, n) {
@@ -179,49 +178,6 @@ func (p *Planner) hasRoom(s *shard, n *node) bool {
 // often fail together, and the leader knows it only of those that it has asked.
 func (p *Planner) doubts(s *shard, n *node) bool {
 	return !p.answered(s, n) && (n.health.Accused() || p.detector.Ignores(n.health) || s.faulty != 0 && len(s.courting) > 0 && p.now >= s.faultAt+p.round())
-}
-
-// linkWorth is what a stand-in's link to a member saves, in halves of a replica's load. A new one costs two
-// TLS handshakes while the chain waits, and a rack's loss would have every machine make hundreds at once.
-const linkWorth = 4
-
-// spare picks a stand-in, from another rack if the chain needs one. A doubtful
-// node is taken only to avoid a short chain.
-func (d *draft) spare() *node {
-	p, s := d.p, d.s
-	others := p.nodesOf(d.members)
-	if p.racks.lackSecond && p.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
-		return nil
-	}
-	return p.pick(others, s.named, func(n *node) (cost, bool) {
-		if p.narrowWith(n, others) || !d.eligible(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
-			return cost{}, false
-		}
-		// A short chain is better than one that does not open.
-		if s.wasStuck(n) && len(others) >= p.settings.MinCopies && !p.narrow(others) {
-			return cost{}, false
-		}
-		c := cost{conflict: conflict(n, others), fit: p.fit(s, n), load: 2 * (n.load.members + n.courted)}
-		if !p.answered(s, n) {
-			c.unheard = 1
-		}
-		switch {
-		case s.wasStuck(n):
-			c.doubt = 3
-		case p.doubts(s, n) || n.outOfRoom():
-			c.doubt = 2
-		case !n.welcome() || s.damaged(n) || n.health.DiskWait() >= p.options.Stall/2 || n.partedFrom(others):
-			c.doubt = 1
-		}
-		// An earlier stand-in has pieces of the gap, and a neighbour has the links.
-		if !slices.Contains(s.named, n) {
-			c.stranger = 1
-		}
-		if n.mark == p.mark {
-			c.load -= linkWorth * bits.OnesCount64(n.linked)
-		}
-		return c, true
-	})
 }
 
 // finish settles the joiners' roles and the order.

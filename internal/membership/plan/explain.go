@@ -85,6 +85,8 @@ func (p *Planner) why(n *node) string {
 		return "its disk has stalled, and it joins no chain until that is quick again"
 	case n.health.Held:
 		return fmt.Sprintf("it has failed lately, and joins no chain for %v", p.detector.HeldFor(n.health).Round(100*time.Millisecond))
+	case n.hasSlowLink():
+		return n.whySlowLink()
 	case n.lowOnRoom():
 		return whyNoRoom(&n.disk)
 	}
@@ -150,7 +152,7 @@ var faultWords = [...]string{
 	stalled: "has a stalled disk",
 	leaving: "is shutting down",
 	severed: "is cut off from another member",
-	stuck:   "has not taken the epoch",
+	stuck:   "has a replica that is stuck",
 	damaged: "has a damaged database",
 	failed:  "is down",
 	lost:    "has restarted or lost its copy",

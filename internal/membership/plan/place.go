@@ -44,46 +44,76 @@ func conflict(n *node, others []*node) int {
 	return total
 }
 
-// markNeighbours marks and returns the nodes that share a chain with these, and notes with which.
+// markNeighbours marks and returns the nodes that share a chain with these or are about to, and notes with which.
 func (p *Planner) markNeighbours(nodes []*node) []*node {
 	p.mark++
 	var marked []*node
+	mark := func(o *node, i int) {
+		if o.mark != p.mark {
+			o.mark, o.linked = p.mark, 0
+			marked = append(marked, o)
+		}
+		o.linked |= 1 << i
+	}
 	for i, n := range nodes {
 		for _, id := range n.shards[:min(len(n.shards), sampleSize)] {
 			for _, o := range p.shards[id].members {
-				if o.mark != p.mark {
-					o.mark, o.linked = p.mark, 0
-					marked = append(marked, o)
-				}
-				o.linked |= 1 << i
+				mark(o, i)
+			}
+			for _, o := range p.shards[id].courting {
+				mark(o, i)
 			}
 		}
 	}
 	return marked
 }
 
+// choice is the cheapest node so far, or nil.
+type choice struct {
+	node *node
+	cost cost
+}
+
+func (best *choice) weigh(n *node, c cost, accepted bool) {
+	if accepted && (best.node == nil || c.less(best.cost)) {
+		*best = choice{n, c}
+	}
+}
+
+// sample counts all nodes off, in an order of which any first part is a fair sample.
+func (p *Planner) sample() func(func(int, *node) bool) {
+	start := p.random.IntN(max(1, len(p.ring)))
+	return func(yield func(int, *node) bool) {
+		for i := range p.ring {
+			if !yield(i, p.ring[(start+i)%len(p.ring)]) {
+				return
+			}
+		}
+	}
+}
+
 // pick returns the cheapest node that rate accepts, or nil if there is none. It
 // weighs known, the neighbours of beside, which rate sees marked, and a sample.
 func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *node {
-	var best *node
-	var lowest cost
+	var best choice
 	weigh := func(n *node) bool {
 		c, ok := rate(n)
-		if ok && (best == nil || c.less(lowest)) {
-			best, lowest = n, c
-		}
+		best.weigh(n, c, ok)
 		return ok
 	}
 	for _, n := range slices.Concat(known, p.markNeighbours(beside)) {
 		weigh(n)
 	}
-	start := p.random.IntN(max(1, len(p.ring)))
-	for i, weighed := 0, 0; i < len(p.ring) && weighed < sampleSize; i++ {
-		if weigh(p.ring[(start+i)%len(p.ring)]) {
+	weighed := 0
+	for _, n := range p.sample() {
+		if weigh(n) {
 			weighed++
 		}
+		if weighed == sampleSize {
+			break
+		}
 	}
-	return best
+	return best.node
 }
 
 // suits reports whether n may become a home of s beside others.
@@ -227,5 +257,5 @@ func (p *Planner) abandoned(s *shard, n *node) bool {
 	if p.waitOut(s, n) || slices.Contains(s.members, n) {
 		return false
 	}
-	return !n.welcome() || n.cutFrom(s.members)
+	return !n.welcome() || n.cutFrom(s.members) || slices.ContainsFunc(s.members, func(m *node) bool { return n.health.FarFrom(m.health) })
 }

@@ -11,7 +11,7 @@ import (
 type awaiting struct {
 	// awaited lists the shards to decide again then.
 	awaited []*shard
-	// courted counts those among them that would make the node a stand-in.
+	// courted counts the shards that would make the node a stand-in.
 	courted int
 }
 
@@ -35,7 +35,14 @@ func (p *Planner) heard(n *node) {
 	for _, s := range n.awaited {
 		p.touch(s)
 	}
-	n.awaited, n.courted = n.awaited[:0], 0
+	n.awaited = n.awaited[:0]
+}
+
+func (s *shard) endCourting() {
+	for _, n := range s.courting {
+		n.courted--
+	}
+	s.courting = nil
 }
 
 // round is how long the nodes that are alive need to answer.

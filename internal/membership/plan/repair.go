@@ -20,7 +20,7 @@ const (
 	stalled
 	leaving
 	severed
-	// stuck has not taken the epoch.
+	// stuck has not taken the epoch, or makes no progress in it.
 	stuck
 	damaged
 	failed
@@ -128,7 +128,8 @@ func (p *Planner) repair(s *shard) {
 		}
 	}
 	if faulty&^s.faulty != 0 {
-		s.faultAt, s.courting = p.now, nil
+		s.endCourting()
+		s.faultAt = p.now
 	}
 	s.faulty = faulty
 	p.noteStuck(s, &t)
@@ -214,6 +215,7 @@ func (p *Planner) publish(s *shard, members []cluster.Member) {
 		p.retry(s, p.options.Heartbeat)
 	}
 	if len(members) < p.settings.MinCopies || narrow || slices.Equal(members, s.record.Config.Members) {
+		s.endCourting()
 		return
 	}
 	silent := slices.DeleteFunc(p.nodesOf(members), func(n *node) bool { return p.answered(s, n) })
@@ -227,7 +229,7 @@ func (p *Planner) publish(s *shard, members []cluster.Member) {
 		p.retry(s, p.round())
 		return
 	}
-	s.courting = nil
+	s.endCourting()
 	p.set(s, s.record.next(members))
 }
 

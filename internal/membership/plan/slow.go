@@ -9,12 +9,13 @@ import (
 	"example.com/catena/internal/membership/detect"
 )
 
-// dropSlow lets a stand-in take a slow member's place. The chain works meanwhile, so this is no
+// dropSlow lets a stand-in take the place of a slow member, or of the later end of a slow link.
+// The chain works meanwhile, so this is no
 // fault: it waits for a sound node, and never leaves fewer than two full copies, or one rack of them.
 func (d *draft) dropSlow() {
 	p := d.p
 	for _, m := range slices.Backward(slices.Clone(d.members)) {
-		if !p.node(m.Node).is(detect.Slow) {
+		if n := p.node(m.Node); !n.is(detect.Slow) && !d.farFromChain(n) {
 			continue
 		}
 		// Another node may become free at any time, which would not have the shard decided again.
@@ -25,7 +26,7 @@ func (d *draft) dropSlow() {
 		}
 		if rest.short() {
 			n := rest.spare()
-			if n == nil || !n.welcome() || n.outOfRoom() || p.doubts(d.s, n) {
+			if n == nil || !n.welcome() || n.outOfRoom() || p.doubts(d.s, n) || rest.farFromChain(n) {
 				continue
 			}
 			rest.add(n.Peer, cluster.StandIn)
@@ -34,6 +35,29 @@ func (d *draft) dropSlow() {
 			d.members = rest.members
 		}
 	}
+}
+
+// farFromChain reports whether n has a slow link to a member.
+func (d *draft) farFromChain(n *node) bool {
+	to, _ := n.health.SlowTo()
+	return to != "" && d.has(to)
+}
+
+// avoids reports whether the chain has its length without n, and is better off so.
+func (d *draft) avoids(n *node) bool { return d.farFromChain(n) && !d.short() }
+
+func (n *node) hasSlowLink() bool {
+	to, _ := n.health.SlowTo()
+	return to != ""
+}
+
+func (n *node) whySlowLink() string {
+	to, c := n.health.SlowTo()
+	return fmt.Sprintf("round trips on its link to %s take %v, and on the other links of the two at most %v", to, rounded(c.Own), rounded(c.Peers))
+}
+
+func rounded(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond / 10)
 }
 
 func (n *node) slowCause() string {
@@ -54,8 +78,5 @@ func whySlow(c *detect.Cause) string {
 	what := [...]string{
 		cluster.Lag: "its waits for a CPU", cluster.Trip: "its round trips to other nodes", cluster.Sync: "its disk's syncs", cluster.Read: "its disk's reads",
 	}[c.Gauge]
-	rounded := func(seconds float64) time.Duration {
-		return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond / 10)
-	}
 	return fmt.Sprintf("%s take %v, and its peers' at most %v", what, rounded(c.Own), rounded(c.Peers))
 }

@@ -93,6 +93,30 @@ func TestNobodyIsToBlameFor(t *testing.T) {
 			setPace(loaded(cluster.Sync, 160<<20, 0.3), w.machines[1])
 		},
 		"a hot shard's head": func(w *world) { setPace(loaded(cluster.Lag, 10<<20, 1), w.chain(0)[0]) },
+		"a gateway that waits for a core, and pauses": func(w *world) {
+			idle, busy := paceOf(cluster.Lag, 0.001), paceOf(cluster.Lag, 0.04)
+			idle.CPULoad = 0.03
+			setPace(idle, w.machines...)
+			setPace(busy, w.machines[0])
+			w.run(30 * time.Second)
+			w.isolate(w.machines[0])
+			w.run(800 * ms)
+			w.machines[0].isolated = false
+		},
+		"a pause among nodes that all wait for a core": func(w *world) {
+			setPace(paceOf(cluster.Lag, 0.04), w.machines...)
+			w.run(30 * time.Second)
+			w.isolate(w.machines[0])
+			w.run(500 * ms)
+			w.machines[0].isolated = false
+		},
+		"a stall among disks that all have long queues": func(w *world) {
+			setPace(paceOf(cluster.Sync, 0.05), w.machines...)
+			w.run(30 * time.Second)
+			w.machines[0].stalledAt = w.now
+			w.run(600 * ms)
+			w.machines[0].stalledAt = 0
+		},
 		"an overload that the weakest machine feels most": func(w *world) {
 			setPace(paceOf(cluster.Trip, 0.014), w.machines...)
 			w.run(time.Second)
@@ -135,6 +159,19 @@ func TestBusyDisksEvictNobodyAndADeadOneIsStillFound(t *testing.T) {
 	w.want(w.epochs() == 0, "%d epochs", w.epochs())
 	w.machines[5].stalledAt = w.now
 	w.await(1100*ms, "a dead disk is replaced", func() bool { return w.places(w.machines[5]) == 0 })
+}
+
+func TestBriefStallsOfAllDisksDoNotHideADeadOneForLong(t *testing.T) {
+	w := calmWorld(t, 6, 12)
+	for _, at := range []time.Duration{w.now, 0} {
+		for _, m := range w.machines {
+			m.stalledAt = at
+		}
+		w.run(300 * ms)
+	}
+	w.want(w.epochs() == 0, "%d epochs", w.epochs())
+	w.machines[5].stalledAt = w.now
+	w.await(2*time.Second, "a dead disk is replaced", func() bool { return w.places(w.machines[5]) == 0 })
 }
 
 func TestSlownessCostsNoCopyThatAChainNeeds(t *testing.T) {

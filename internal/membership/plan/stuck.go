@@ -9,7 +9,7 @@ import (
 
 // An epoch opens only once every member has taken it, which a replica shows by
 // reporting under it. One that does not holds its chain up, however well its node
-// looks. It is replaced in that chain alone, and its node keeps its other places.
+// looks. So does one that its node finds stuck later. It is replaced in that chain alone, and its node keeps its other places.
 
 // foundingPatience is how many times longer a shard that has never been open
 // waits. Its members make their databases first, all of a node's at once.
@@ -28,9 +28,12 @@ func (s *shard) took(i int) bool {
 	return s.claim(s.members[i], config.Members[i].Peer).Epoch == config.Epoch
 }
 
-// stuck reports whether n, which is in contact, has had its time to take the epoch of s.
+// stuck reports whether n, which is in contact, says so, or has had its time to take the epoch of s.
 // While no member has taken it, the cause is not one member's.
 func (p *Planner) stuck(s *shard, n *node) bool {
+	if n.health.Stuck(s.id) {
+		return true
+	}
 	if s.record.Config.Open || !n.listedCopies || s.took(slices.Index(s.members, n)) {
 		return false
 	}
@@ -76,7 +79,7 @@ func (p *Planner) noteStuck(s *shard, t *triage) {
 		return (!reported || r.Erased) && !p.until(s, m.at+p.options.MaxBackoff)
 	})
 	for i, n := range s.members {
-		if t.of[i] == stuck && !s.wasStuck(n) {
+		if t.of[i] == stuck && !s.took(i) && !s.wasStuck(n) {
 			s.missed = append(s.missed, missedEpoch{n.Peer, s.record.Config.Epoch, p.now})
 		}
 	}
@@ -84,5 +87,5 @@ func (p *Planner) noteStuck(s *shard, t *triage) {
 
 // wasStuck reports whether n would probably hold up another epoch of s.
 func (s *shard) wasStuck(n *node) bool {
-	return slices.ContainsFunc(s.missed, func(m missedEpoch) bool { return m.peer == n.Peer })
+	return n.health.Stuck(s.id) || slices.ContainsFunc(s.missed, func(m missedEpoch) bool { return m.peer == n.Peer })
 }

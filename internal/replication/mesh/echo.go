@@ -99,9 +99,10 @@ func (q *quality) read(now time.Duration) (trip time.Duration, loss float64, ok 
 }
 
 func (l *link) sendEcho() {
-	turn := l.witness || l.neighbour && (l.mesh.ticks+l.turn)%l.mesh.round == 0
+	watched := l.mesh.ticks < l.watchedTill
+	turn := l.witness || watched || l.neighbour && (l.mesh.ticks+l.turn)%l.mesh.round == 0
 	if e, due := l.quality.next(l.mesh.clock(), turn); due {
-		e.Answer = l.witness
+		e.Answer = l.witness || watched
 		l.sender.SendLater(echoShard, func(b []byte) []byte {
 			b, _ = binary.Append(b, binary.LittleEndian, e) // it fails only for a type of no fixed size
 			return b
@@ -152,4 +153,26 @@ func (m *Mesh) Quality() (trip time.Duration, loss float64, ok bool) {
 	slices.Sort(trips)
 	slices.Sort(losses)
 	return trips[(len(trips)-1)/2], losses[(len(losses)-1)/2], true
+}
+
+// Slowest returns the link with the longest round trip, and the next longest, if two have been measured lately.
+func (m *Mesh) Slowest() (peer cluster.Peer, trip, next time.Duration, ok bool) {
+	for p, l := range *m.links.Load() {
+		if t, _, known := l.quality.read(m.clock()); known && t > trip {
+			peer, trip, next = p, t, trip
+		} else if known {
+			next = max(next, t)
+		}
+	}
+	return peer, trip, next, next > 0
+}
+
+// Watch has a link measured for some seconds more, also if its peer ceases to be a
+// neighbour. Two nodes that were parted for a slow link could not otherwise tell when it is well.
+func (m *Mesh) Watch(peer cluster.Peer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l := (*m.links.Load())[peer]; l != nil {
+		l.watchedTill = m.ticks + unusedTicks
+	}
 }

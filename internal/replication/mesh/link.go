@@ -47,15 +47,16 @@ type link struct {
 	quality  quality
 
 	// Guarded by the mesh's mutex.
-	neighbour  bool
-	witness    bool // see SetOnTrial
-	silent     bool // quiet was at the limit in the last tick
-	leftSilent bool // it was silent when it ceased to be a neighbour
-	quiet      int  // ticks in which the peer has owed a byte; negative while it is excused
-	excuses    bool // the peer has sent a beat with a promise, so it honours ours
-	turn       int  // the link's place in the mesh's round
-	resting    int  // ticks for which our last beat excuses us
-	unused     int  // ticks without a message, while no neighbour
+	neighbour   bool
+	witness     bool // see SetOnTrial
+	watchedTill int  // the mesh's tick; see Watch
+	silent      bool // quiet was at the limit in the last tick
+	leftSilent  bool // it was silent when it ceased to be a neighbour
+	quiet       int  // ticks in which the peer has owed a byte; negative while it is excused
+	excuses     bool // the peer has sent a beat with a promise, so it honours ours
+	turn        int  // the link's place in the mesh's round
+	resting     int  // ticks for which our last beat excuses us
+	unused      int  // ticks without a message, while no neighbour
 }
 
 func newLink(m *Mesh, peer cluster.Peer) *link {

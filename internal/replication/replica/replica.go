@@ -29,6 +29,7 @@ type replica struct {
 	config     atomic.Pointer[cluster.Config]
 	unapplied  atomic.Int64 // bytes
 	meter      meter
+	progress   progress
 
 	stepping
 	batch   events

@@ -198,6 +198,7 @@ func (s *Set) LinkReset(peer cluster.Peer) {
 func (s *Set) Tick() {
 	for _, r := range s.all() {
 		if r.inbox.tick(); r.hasCopy.Load() {
+			r.progress.idleTicks.Add(1)
 			r.inbox.wake()
 		}
 	}

@@ -73,6 +73,9 @@ func (r *replica) step(now time.Time, budget int) (more bool) {
 		}
 		r.advance()
 	}
+	if r.batch.tick {
+		r.noteProgress()
+	}
 	r.applying = r.leftEntries && (r.applying || !r.mayLag())
 	if more = r.more || r.applying; !more {
 		r.endCatchUp()

@@ -1,0 +1,87 @@
+package plan
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	// linkWorth is what a stand-in's link to a member saves, in halves of a replica's load. A new one costs two
+	// TLS handshakes while the chain waits, and a rack's loss would have every machine make hundreds at once.
+	linkWorth = 4
+	// quickSample is how many strangers are weighed once there is a flawless stand-in. They
+	// can only spread the load better, and all chains of a failed rack wait while they are weighed.
+	quickSample = 32
+)
+
+// spare picks a stand-in, from another rack if the chain needs one. A doubtful
+// node is taken only to avoid a short chain.
+func (d *draft) spare() *node {
+	p, s := d.p, d.s
+	others := p.nodesOf(d.members)
+	if p.racks.lackSecond && p.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
+		return nil
+	}
+	// The choice was made before these were asked for a heartbeat, and stands if they have given one.
+	for _, n := range s.courting {
+		if c, ok := d.standInCost(n, others, d.leastCost(n, others)); ok && c.doubt == 0 && c.unheard == 0 {
+			return n
+		}
+	}
+	var best choice
+	weigh := func(n *node) {
+		if least := d.leastCost(n, others); best.node == nil || least.less(best.cost) {
+			c, ok := d.standInCost(n, others, least)
+			best.weigh(n, c, ok)
+		}
+	}
+	for _, n := range slices.Concat(s.named, p.markNeighbours(others)) {
+		weigh(n)
+	}
+	for i, n := range p.sample() {
+		// Right after a fault nobody has answered, so that is no flaw yet.
+		flawless := best.cost.doubt == 0 && best.cost.conflict == 0 && best.cost.fit == 0 && (best.cost.unheard == 0 || len(s.courting) == 0)
+		if best.node != nil && (i >= sampleSize || i >= quickSample && flawless) {
+			break
+		}
+		weigh(n)
+	}
+	return best.node
+}
+
+// leastCost has the parts of a stand-in's cost that are quick to work out.
+func (d *draft) leastCost(n *node, others []*node) cost {
+	c := cost{conflict: conflict(n, others), load: 2 * (n.load.members + n.courted)}
+	if !d.p.answered(d.s, n) {
+		c.unheard = 1
+	}
+	// An earlier stand-in has pieces of the gap, and a neighbour has the links.
+	if !slices.Contains(d.s.named, n) {
+		c.stranger = 1
+	}
+	if n.mark == d.p.mark {
+		c.load -= linkWorth * bits.OnesCount64(n.linked)
+	}
+	return c
+}
+
+// standInCost completes c, and reports whether n can stand in at all.
+func (d *draft) standInCost(n *node, others []*node, c cost) (cost, bool) {
+	p, s := d.p, d.s
+	if !d.eligible(n, others) || p.narrowWith(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
+		return c, false
+	}
+	// A short chain is better than one that does not open.
+	if s.wasStuck(n) && len(others) >= p.settings.MinCopies && !p.narrow(others) {
+		return c, false
+	}
+	switch c.fit = p.fit(s, n); {
+	case s.wasStuck(n):
+		c.doubt = 3
+	case p.doubts(s, n) || n.outOfRoom():
+		c.doubt = 2
+	case !n.welcome() || s.damaged(n) || n.health.DiskWait() >= p.options.Stall/2 || n.partedFrom(others):
+		c.doubt = 1
+	}
+	return c, true
+}

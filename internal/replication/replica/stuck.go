@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
+)
+
+// A replica can hold its chain up while its node looks well. The node finds that out by itself, since
+// the other members cannot tell who is to blame. It counts ticks, so a pause of the process is no such case.
+
+// stuckAfter is after how many ticks without progress a replica is reported.
+const stuckAfter = 20
+
+// progress tells whether a replica is getting on.
+type progress struct {
+	// idleTicks is raised by the node's ticks, and reset by the replica's.
+	idleTicks atomic.Int64
+	// applied is as of the replica's last tick.
+	applied cluster.Seq
+}
+
+// noteProgress leaves a wait for room in the tables to the node's watch on its disk.
+func (r *replica) noteProgress() {
+	var p chain.Progress
+	if r.serving() {
+		p = r.chain.Progress()
+	}
+	if p.Applied == p.Commit || p.Applied != r.progress.applied || r.set.Stores.Starved() {
+		r.progress.idleTicks.Store(0)
+	}
+	r.progress.applied = p.Applied
+}
+
+// Stuck lists the replicas that have made no progress for a while. It waits for none of them.
+func (s *Set) Stuck() (stuck []cluster.StuckReplica) {
+	for _, r := range s.all() {
+		if ticks := r.progress.idleTicks.Load(); ticks >= stuckAfter && r.hasCopy.Load() {
+			stuck = append(stuck, cluster.StuckReplica{Shard: r.shard, For: time.Duration(ticks) * cluster.Tick})
+		}
+	}
+	slices.SortFunc(stuck, func(a, b cluster.StuckReplica) int { return cmp.Compare(a.Shard, b.Shard) })
+	return stuck
+}

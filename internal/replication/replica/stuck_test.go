@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"testing"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+func TestAReplicaWhoseStepHangsIsReportedUntilItMoves(t *testing.T) {
+	r := newRig(t)
+	a, b := r.start("a"), r.start("b")
+	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
+	c := a.connect()
+	c.expectCount(c.call(increment("first")), 1, false)
+
+	hung, release := make(chan struct{}), make(chan struct{})
+	go b.inside(func(*replica) {
+		close(hung)
+		<-release
+	})
+	<-hung
+	for range 2 * stuckAfter {
+		a.Tick()
+		a.inside(func(*replica) {})
+		b.Tick()
+	}
+	hanging, waiting := b.Stuck(), a.Stuck()
+	close(release)
+	if len(hanging) != 1 || hanging[0].For < 2*stuckAfter*cluster.Tick || len(waiting) != 0 {
+		t.Fatalf("the hanging member reports %v, and the other %v", hanging, waiting)
+	}
+	r.until("it is no longer reported", func() bool { return len(b.Stuck()) == 0 })
+}
