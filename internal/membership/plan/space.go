@@ -161,7 +161,7 @@ func (p *Planner) outgrown(s *shard, n *node) bool {
 		return false
 	}
 	p.retry(s, p.options.Patience)
-	other := p.pickHome(s, s.home)
+	other := p.pickHome(s, without(s.home, n))
 	if other == nil {
 		return false
 	}
