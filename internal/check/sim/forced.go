@@ -109,12 +109,12 @@ func (w *world) noteUnseenFolder(s *shard, n *node) {
 	}
 }
 
-// forceRecoveries has an impatient operator end the wait of any shard whose last chain has stopped.
+// forceRecoveries has an impatient operator end the wait of any shard whose last chain has stopped or is sealed.
 func (w *world) forceRecoveries() {
 	w.after(w.upTo(8*tick), w.forceRecoveries)
 	s := pick(w.random, w.shards...)
 	w.order(func(p *plan.Planner) (*plan.Change, error) {
-		running := slices.ContainsFunc(s.opened, func(m cluster.Member) bool { return w.process(m.Peer) != nil })
+		running := slices.ContainsFunc(s.opened, func(m cluster.Member) bool { return w.runsUnsealed(s, m) })
 		if running || s.config.Recovery == nil || s.config.Recovery.Assembly != nil {
 			return nil, nil
 		}
@@ -138,14 +138,17 @@ func (w *world) forceRecoveries() {
 	})
 }
 
+// runsUnsealed reports whether m is still running, and has not had the current seal of s.
+func (w *world) runsUnsealed(s *shard, m cluster.Member) bool {
+	p := w.process(m.Peer)
+	return p != nil && (p.replica(s.id) == nil || p.replica(s.id).chain.Progress().Epoch != s.config.Epoch)
+}
+
 // servesUnsealed reports whether n is in the last open chain of a sealed shard, and all members of that are running and have
 // not had the seal. An operator who goes on without n has said that it is stopped, since such a chain answers whoever can reach it.
 func (w *world) servesUnsealed(n *node) bool {
 	return slices.ContainsFunc(w.shards, func(s *shard) bool {
-		ended := func(m cluster.Member) bool {
-			p := w.process(m.Peer)
-			return p == nil || p.replica(s.id) == nil || p.replica(s.id).chain.Progress().Epoch == s.config.Epoch
-		}
+		ended := func(m cluster.Member) bool { return !w.runsUnsealed(s, m) }
 		member := slices.ContainsFunc(s.opened, func(m cluster.Member) bool { return m.Node == n.name })
 		return s.config.Recovery != nil && member && !slices.ContainsFunc(s.opened, ended)
 	})

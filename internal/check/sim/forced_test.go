@@ -20,31 +20,34 @@ func (s script) goOnAlone(survivor *node) {
 }
 
 // Each of two nodes goes on after a rebuild that has not heard of the other's, and a third rebuild hears both.
-func TestTwoRebuildsThatHeardNoNodeInCommonShareNoEpoch(t *testing.T) {
-	calm := calmSettings(2, 2, 1)
-	calm.cluster.MinCopies, calm.alarmTime = 1, time.Hour
-	playWith(t, calm, func(s script) {
-		s.write()
-		s.runFor(tick)
-		s.beyond = true
-		written := map[*node]cluster.Position{}
-		for _, n := range s.nodes {
-			s.goOnAlone(n)
+func TestTheOperatorChoosesBetweenTwoRebuildsThatHeardNoNodeInCommon(t *testing.T) {
+	for wanted := range 2 {
+		calm := calmSettings(2, 2, 1)
+		calm.cluster.MinCopies, calm.alarmTime = 1, time.Hour
+		playWith(t, calm, func(s script) {
 			s.write()
-			written[n] = s.position(s.committed())
-		}
-		a, b := s.nodes[0], s.nodes[1]
-		s.require(written[a].Epoch.Generation() == written[b].Epoch.Generation(), "the rebuilds have heard of each other")
-		s.loseEverything(false, a, b)
-		s.rebuildFrom(2)
-		s.write()
-		s.runFor(10 * time.Second)
-		loser := a
-		if s.hasCommitted(written[a]) {
-			loser = b
-		}
-		s.requireKept(loser, written[loser])
-	})
+			s.runFor(tick)
+			s.beyond = true
+			written := map[*node]cluster.Position{}
+			for _, n := range s.nodes {
+				s.goOnAlone(n)
+				s.write()
+				written[n] = s.position(s.committed())
+			}
+			winner, loser := s.nodes[wanted], s.nodes[1-wanted]
+			s.require(written[winner].Epoch.Generation() == written[loser].Epoch.Generation(), "the rebuilds have heard of each other")
+			s.loseEverything(false, s.nodes...)
+			s.rebuildFrom(2)
+			s.requireWaitFor(winner, loser)
+			s.stop(loser, false)
+			s.order(func(p *plan.Planner) (*plan.Change, error) { return p.AcceptLoss(s.id) })
+			s.write()
+			s.start(loser)
+			s.runFor(10 * time.Second)
+			s.require(s.hasCommitted(written[winner]), "the shard goes on from the other history")
+			s.requireKept(loser, written[loser])
+		})
+	}
 }
 
 // A machine starts on the wrong volume, the operator goes on from what is there, and then the right one is mounted.

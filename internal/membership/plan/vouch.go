@@ -95,7 +95,7 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	if chain.Epoch == 0 || chain.Epoch < end.Epoch || chain.Epoch.Generation() == s.record.Config.Epoch.Generation() {
 		witnessed = end.Seq > 0
 	}
-	if witnessed && end.Epoch >= chain.Opened {
+	if witnessed && end.Epoch >= chain.Opened && len(t.rivals()) == 0 {
 		t.disks = t.pieces
 	}
 }
