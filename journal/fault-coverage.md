@@ -122,10 +122,28 @@ At d2e31de, 93 of 5.3 million seeds failed. All but four were in the part of a r
 | 5 | 1066894 | A second forced recovery chose a history whose table was trimmed above the fork. A late copy passed its check, and was erased | Fixed, 6e390de |
 | 10 | 16175207 | A node that was asked as a blank had a copy. The next seal forgot its alarm without asking it, and the copy was erased | Fixed, 6fd9e4a |
 | 15 | 15030633 | The only database lay just below the table, so no assembler would take it, and the shard never came back | Fixed, 0685073 |
-| 50 | 1060869 | Two rebuilds took one generation, so one position can name two entries. In the four that I read, histories were mixed, a copy was erased, or the shard stayed down | Open. It needs epochs that differ between such rebuilds |
-| 3 | 16111848 | Within the contract. A node reported under the seal, and then got an older folder with an unacknowledged write. The service let it in on that report | Open. The check excuses this only for a node that was never late, and I left it so |
-| 1 | 9144175 | Within the contract. After two rebuilds a shard asks for `accept-loss`, although a node has all its data | Open, cause not found |
-| 9 | 146096, 3104396, 15001191 | Stale reads, erased or left-over copies, and entries of a lost history that are applied under a seal. Some may be the checks' fault | Open, causes not found |
+| 50 | 1060869 | Two rebuilds took one generation, so one position could name two entries | Fixed: [each begins at a random epoch](membership-rebuild.md#generations) |
+| 3 | 16111848 | Within the contract. A node reported under the seal, and then got an older folder with a write. The service let it in on that report | Fixed: [a verdict is about a folder](forced-recoveries.md#folders) |
+| 1 | 9144175 | Within the contract. Only a former member had a memo, and the last chain's folders had none. No member of the memo's chain had its disk, so the shard asked for `accept-loss` | Fixed: a copy that is newer than all memos counts as with no memos |
+| 1 | 146096 | `recover --without` took a node 35 ms after the rebuild that it had asked for. Its chain of one went on answering reads | Fixed: after a rebuild the node must be down |
+| 1 | 2170436 | A node with a copy was declared destroyed and came back. No record named it, so its copy was never dropped | Fixed |
+| 1 | 10064763 | A joiner had a database of a lost history below its trimmed table, which a salvage chose and the next recovery gave up | Open. See the end |
+| 1 | 926442 | The model operator named a running node as stopped, and went on without it for another shard's sake. Its chain of one went on committing | The check's fault. Without leases nothing can seal such a chain. The operator now looks at all the node's shards |
+| 3 | 905027, 16323052, 3104396 | An order from before the recovery reached the disk after it. The check allowed that for a table but went on demanding the write, and did not allow it for a `discard` | The check's fault. One rule now covers every way to lose a write |
+| 4 | 11150868, 15001191 | A replica that knew entries as committed applied them after it had the seal of the recovery that lost them. It served nothing, and kept them | The check's fault. It now goes by the replica's table, not its epoch |
 
-At 0685073, **9 of the seeds 1 to 1,000,000 fail,** all beyond the contract. Six have two rebuilds in one generation: 307621, 494188, 657769, 823130, 847915 and 924535.
-The others are 146096, 905027 and 926442.
+At 0685073, 9 of the seeds 1 to 1,000,000 failed, all beyond the contract. Six had two rebuilds in one generation: 307621, 494188, 657769, 823130, 847915 and 924535.
+The others were 146096, 905027 and 926442.
+A fix changes what a seed does, so each fault of the system has a scripted test.
+
+With those fixed, I ran a build in which every run goes beyond the contract, and in which a node may get an earlier disk back after the recovery.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 13 of 30,000 | A member came back on a folder that it had to discard. With no spare node its epoch stayed open, and the order waited for that to end | Fixed |
+| 1 of 60,000 | A salvage began its table at a database's last write. A later recovery took that write for an opening entry, and dropped it. The salvage had also left out a log that it could have had | Fixed |
+| 1 of 200,000 | The model operator never accepted a loss while a member of the last chain was running, even a sealed one | The model's fault |
+
+After these fixes, **1 of 220,000 fresh seeds fails,** with the crowded disks left out. It is of 10064763's kind. A joiner has a database of a history
+that was lost before, below its trimmed table and a log of the current one. A salvage chooses that database and never opens an epoch. The next recovery returns
+to the current history, and judges the joiner by its log alone, so a snapshot replaces the database. I have not traced how that database was let in.

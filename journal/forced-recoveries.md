@@ -15,6 +15,20 @@ member, and a node that stays away through two recoveries, of which only the sec
 It has a price. More copies wait for `discard`, such as a failed head's after a truthful `destroyed`. And a cluster in which
 every node has writes to keep needs an empty node before it goes on. Before, it erased some.
 
+## Folders
+
+The rule was about nodes, and three seeds showed a node that answered from one folder and came back on another. I first took that for a gap in the check.
+But a machine that boots on the wrong volume does just this, and a scripted case then erased the only copy of an acknowledged write.
+
+| Option | Why not, or why |
+|---|---|
+| Make a node late when it registers without its last run | An event. Any command that saves the node's record would have to carry it |
+| Check only the nodes that were asked | Misses a snapshot of a former member, and a blank that had a copy |
+| Ask every node at every start | A round trip in each restart, for good |
+| **Keep the last forced history and the runs that passed. Check any other copy, unless its memo shows that it has been a member since** | Chosen. It costs a table of 16 epochs in the record of each shard that was ever forced |
+
+Without it, 29 of 4,000 seeds fail. A copy of a folder that was taken during the very run that passed cannot be told from it, and the simulator still excuses that.
+
 ## Versions
 
 | Option | Why not |

@@ -20,6 +20,18 @@ A separate generation field would have touched every comparison, message and sto
 
 Two rebuilds that hear disjoint nodes can take the same generation. A clock would have settled that only nearly. Each rebuild draws a number, and a node with the same generation and another number halts the service.
 
+That was too little. Both still issued the same epochs, and a third rebuild took their histories for one, in 50 of 5.3 million seeds.
+
+| Option | Why not, or why |
+|---|---|
+| Put the rebuild's number beside each epoch | Changes every stored position and message |
+| A random jump of the generation | Eras and JSON's numbers leave room for some thousands, so two would often meet |
+| Derive the generation from the names of the nodes that were heard | The same nodes can be heard twice, from older folders |
+| **Begin the generation's epochs at a place that the number picks** | Chosen. No format changes. With 900 million places, two rebuilds of 1,000 epochs each meet once in about 10^9 times |
+
+The epochs then differ, but say nothing of which rebuild was later. My first version took the highest, which for half of all pairs is the abandoned one.
+Now the shard waits for `accept-loss`, and the operator chooses by stopping nodes. A history that went through the other's generation is recognised by its table. One that skipped it is not.
+
 ## Storing configurations
 
 A file of its own would have added two syncs and a rename to each failover. A memo is a log record instead, written before the replica sees the configuration and never waited for: the history record follows it in the same log. I first planned to put it in the history record. That record goes when a copy is erased, and the erased node may be the only link between an old chain and a new one.

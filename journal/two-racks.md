@@ -8,7 +8,7 @@ Racks were only a cost in the choice of a node. `min-copies` counted disks, and 
 
 ## The rule
 
-In a cluster of three racks or more with a `min-copies` of two or more, no epoch whose members share one rack is published, opened or taken for whole. Repairs, moves, recoveries and first chains all end in one function, so the refusal is there. The rest is there so that a chain does not wait needlessly: the spare is taken from another rack, a surplus member stays while it is the second rack, a home never lies in one rack, and a cut costs the member that the chain can do without.
+In a cluster of three racks or more with a `min-copies` of two or more, no chain whose members share one rack is formed, opened or taken for whole. Repairs, moves, recoveries and first chains all end in one function, so the refusal is there. The rest is there so that a chain does not wait needlessly: the spare is taken from another rack, a surplus member stays while it is the second rack, a home never lies in one rack, and a cut costs the member that the chain can do without.
 
 Joiners count, since they log every new write. Older writes were in two racks when they were acknowledged, and those copies stay until the chain is whole.
 
@@ -28,8 +28,6 @@ These were weighed by argument. Only the chosen ones were built.
 | | Give it a member of another rack at once (chosen) | New writes are safe after one epoch. The copy is throttled as usual, because a new rack's first node may be owed every shard |
 | When old copies go | Once the chain spans all the racks that it could | A rack that is full of old copies could never get room for the new ones |
 | | Once it is whole in two (chosen) | A chain in two racks of three is still shown, as crowded |
-
-If no node of another rack is up, an open chain in one rack goes on until its next fault, since a healthy chain does not ask the service. It is not whole, keeps its old copies, and pages. A restart of any member ends it, so none outlasts an upgrade of the nodes.
 
 A chain that is short of nodes looks for one at every heartbeat. That would have each of thousands of waiting shards search all nodes, so the leader notes instead whether two racks have a usable node, and decides all shards again when that changes.
 
@@ -52,3 +50,9 @@ At first they shared a rack of their own. One machine that was set up without `-
 The first version of the test on real processes put `--timeout` before the command. It took the usage error for a write that was held back, which showed when d587147 got past that step. It now requires a retryable or an unknown outcome.
 
 The simulator's operator needed one new step. When destroyed machines leave one living rack of three, it removes them, as the docs say.
+
+## Chains that were open in one rack
+
+At first an open chain in one rack ran on until a node of another could join. That happens when the third rack's first node fails or has no room
+while the second rack is down. A state from before the rule can have one too, until a member restarts. It is the very loss that the rule is for, so such a chain now stops.
+A seal would have left it with one full member. The service publishes the same members under a new epoch instead, and never opens it. That stops reads too, as any wait for a rack does.
