@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,7 @@ func TestTheOperatorChoosesBetweenTwoRebuildsThatHeardNoNodeInCommon(t *testing.
 			s.loseEverything(false, s.nodes...)
 			s.rebuildFrom(2)
 			s.requireWaitFor(winner, loser)
+			s.require(strings.Contains(s.explain().Problem, "two earlier rebuilds"), "the service does not say why it waits")
 			s.stop(loser, false)
 			s.order(func(p *plan.Planner) (*plan.Change, error) { return p.AcceptLoss(s.id) })
 			s.write()

@@ -237,6 +237,9 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 			absent = append(absent, c.from)
 		}
 	}
+	if s.explainRivals(t, e) {
+		return
+	}
 	if obstacle != noObstacle && e.noteNoRoom(t, absent) {
 		return
 	}

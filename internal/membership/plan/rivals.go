@@ -23,3 +23,20 @@ func (t *tally) rivals() (nodes []*node) {
 	}
 	return nodes
 }
+
+// explainRivals says which nodes have which history, and reports whether that is what s waits for.
+func (s *shard) explainRivals(t *tally, e *Explanation) bool {
+	rivals := t.rivals()
+	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss {
+		return false
+	}
+	var others []*node
+	for _, c := range t.pieces {
+		if c.Last.Seq > 0 && !slices.Contains(rivals, c.from) {
+			others = append(others, c.from)
+		}
+	}
+	e.note("two earlier rebuilds did not hear of each other, and the shard went on after both: one history is on %s, and the other on %s. "+
+		"Stop the nodes that have the one to give up, and accept the loss", e.waitFor(rivals...), e.waitFor(others...))
+	return true
+}
