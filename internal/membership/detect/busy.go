@@ -96,3 +96,11 @@ func (d *Detector) Busy(n *Node) bool { return n.rate > easyWrites }
 func (d *Detector) writesExplain(n *Node) time.Duration {
 	return time.Duration(max(n.highRate.left(d.now)-easyWrites, 0) / modestDisk * float64(time.Second))
 }
+
+// stallFor returns for how long n's own writes may stop its disk, or a link that carries them.
+func (d *Detector) stallFor(n *Node) time.Duration {
+	if d.strain > 0 {
+		return min(margin*d.writesExplain(n), sharedStall*d.options.Stall)
+	}
+	return min(d.writesExplain(n), maxBusy*d.options.Stall)
+}

@@ -195,10 +195,7 @@ func (d *Detector) disksShareACause() bool {
 }
 
 func (d *Detector) stallLimit(n *Node) time.Duration {
-	limit := max(d.stall, d.diskStrain, min(d.writesExplain(n), maxBusy*d.options.Stall), d.pauseFor(n)/margin)
-	if d.strain > 0 {
-		limit = max(limit, margin*d.writesExplain(n))
-	}
+	limit := max(d.stall, d.diskStrain, d.stallFor(n), d.pauseFor(n)/margin)
 	if n.slow || d.Overloaded() {
 		// A slow disk would otherwise cross a low limit with each operation.
 		limit = max(limit, d.options.Stall+d.hiccupLeeway)

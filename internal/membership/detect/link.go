@@ -120,7 +120,7 @@ func (d *Detector) Link(a, b *Node, from, proof time.Duration) Link {
 		return Link{}
 	}
 	since := max(c.since, a.steadyAt, b.steadyAt, from)
-	l := Link{State: Silent, ProvenAt: max(since, c.since+c.early) + proof + max(d.hiccupLeeway, d.pauseFor(a), d.pauseFor(b)), Awaits: a}
+	l := Link{State: Silent, ProvenAt: max(since, c.since+c.early) + proof + max(d.hiccupLeeway, d.excuse(a), d.excuse(b)), Awaits: a}
 	if b.heardAt <= since {
 		l.Awaits = b
 	} else if a.heardAt >= l.ProvenAt {
@@ -128,6 +128,9 @@ func (d *Detector) Link(a, b *Node, from, proof time.Duration) Link {
 	}
 	return l
 }
+
+// excuse returns for how long n's own work may silence one of its links.
+func (d *Detector) excuse(n *Node) time.Duration { return max(d.pauseFor(n), d.stallFor(n)) }
 
 // Guilt ranks the two ends of a cut. Either report may be wrong, but a node
 // with a bad network, or one that complains wrongly, has trouble with others too.

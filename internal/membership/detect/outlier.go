@@ -64,8 +64,8 @@ func (d *Detector) slowLinkOf(n *Node) (*Node, Cause) {
 	}
 	cause := Cause{cluster.Trip, float64(min(ours.Trip, theirs.Trip)), float64(max(ours.Next, theirs.Next))}
 	limit := max(margin*cause.Peers, d.slowFrom(n).Seconds(), d.slowFrom(other).Seconds())
-	// A link that carries a hot shard has a queue of its own.
-	if _, usualLoad := d.peersReading(n, cluster.Sync); cause.Own <= limit || !usualLoad {
+	// A link that carries a hot shard has a queue of its own, and in an overload some link is the first to fill up.
+	if _, usualLoad := d.peersReading(n, cluster.Sync); cause.Own <= limit || !usualLoad || d.writesExplain(n)+d.writesExplain(other) > 0 {
 		return nil, Cause{}
 	}
 	return other, cause

@@ -8,7 +8,7 @@ import (
 )
 
 // A grace period must outlast the leader that began it, and the members' clocks need not agree. So it
-// runs on the service's own clock, which adds up the time of all leaderships. Every Change carries
+// runs on the service's own clock, which adds up the time of all leaderships, their pauses included. Every Change carries
 // that clock, and while a grace period runs there is one in each Options.Patience.
 
 // Absence says since when a home node has not been a full member, on the service's clock. Only a
@@ -17,8 +17,6 @@ type Absence struct {
 	Node  cluster.NodeName `json:"node"`
 	Since time.Duration    `json:"since_ns"`
 }
-
-func (p *Planner) clock() time.Duration { return p.inheritedClock + p.now }
 
 func (r *ShardRecord) absence(name cluster.NodeName) (Absence, bool) {
 	if i := slices.IndexFunc(r.Away, func(a Absence) bool { return a.Node == name }); i >= 0 {
@@ -37,7 +35,7 @@ func (p *Planner) noteAbsences(s *shard) {
 	for _, n := range s.home {
 		a, known := s.record.absence(n.Node)
 		if !known {
-			a = Absence{n.Node, p.clock()}
+			a = Absence{n.Node, p.clock}
 		}
 		if !isFull(members, n.Node) || known && p.detector.Chronic(n.health) {
 			away = append(away, a)
@@ -51,7 +49,7 @@ func (p *Planner) noteAbsences(s *shard) {
 // graceLeft returns how much longer s waits for its home node n, which is not a full member.
 func (p *Planner) graceLeft(s *shard, n *node) time.Duration {
 	if a, known := s.record.absence(n.Node); known {
-		return max(a.Since+p.options.StandInGrace-p.clock(), 0)
+		return max(a.Since+p.options.StandInGrace-p.clock, 0)
 	}
 	return p.options.StandInGrace
 }
@@ -62,7 +60,7 @@ func (p *Planner) waitOut(s *shard, n *node) bool {
 	if left == 0 {
 		return false
 	}
-	p.clockDue = p.clockDue || p.clock()-p.state.clock >= step/2
+	p.clockDue = p.clockDue || p.clock-p.state.clock >= step/2
 	p.retry(s, min(left, step-p.now%step))
 	return true
 }

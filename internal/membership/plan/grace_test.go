@@ -37,3 +37,13 @@ func TestTimeWithoutALeaderUsesUpNoGrace(t *testing.T) {
 	w.settle(5 * time.Second)
 	w.want(w.snapshots == 0, "%d snapshots", w.snapshots)
 }
+
+func TestAStarvedLeaderDoesNotStretchTheGracePeriod(t *testing.T) {
+	w := newWorld(t, 6, 6, 4, Options{StandInGrace: 20 * time.Second})
+	w.kill(w.chain(0)[1])
+	w.await(22*time.Second, "the rebuild starts", func() bool {
+		w.now += 300 * ms
+		w.run(50 * ms)
+		return w.snapshots > 0
+	})
+}

@@ -10,9 +10,16 @@ import (
 )
 
 func nameOutlier(m, to *machine, trip, next float32) {
-	p := *quick
+	p := *m.pace()
 	p.Outlier = &cluster.Outlier{To: to.Node, Trip: trip, Next: next}
 	setPace(&p, m)
+}
+
+func (w *world) flood() {
+	flooded := *quick
+	flooded.WriteLoad = 100 << 20
+	setPace(&flooded, w.machines...)
+	w.run(10 * time.Second)
 }
 
 func (w *world) shared(a, b *machine) (chains int) {
@@ -45,20 +52,31 @@ func TestTheEndsOfASlowLinkArePartedUntilItIsWell(t *testing.T) {
 }
 
 func TestNoChainChangesForALinkThat(t *testing.T) {
-	for name, trouble := range map[string]func(a, b *machine){
-		"only one end finds slow": func(a, b *machine) { nameOutlier(a, b, 0.03, 0.002) },
-		"is not alone in being slow": func(a, b *machine) {
+	for name, trouble := range map[string]func(w *world, a, b *machine){
+		"only one end finds slow": func(_ *world, a, b *machine) { nameOutlier(a, b, 0.03, 0.002) },
+		"is not alone in being slow": func(_ *world, a, b *machine) {
 			nameOutlier(a, b, 0.03, 0.002)
 			nameOutlier(b, a, 0.03, 0.01)
 		},
-		"carries a hot shard": func(a, b *machine) {
+		"fills up first in an overload": func(w *world, a, b *machine) {
+			w.flood()
+			nameOutlier(a, b, 0.8, 0.03)
+			nameOutlier(b, a, 0.8, 0.03)
+		},
+		"is silent for a moment in an overload": func(w *world, a, b *machine) {
+			w.flood()
+			a.cannotSee = []*machine{b}
+			w.run(700 * ms)
+			a.cannotSee = nil
+		},
+		"carries a hot shard": func(_ *world, a, b *machine) {
 			nameOutlier(a, b, 0.03, 0.002)
 			nameOutlier(b, a, 0.03, 0.002)
 			a.pace().WriteLoad, b.pace().WriteLoad = 40<<20, 40<<20
 		},
 	} {
 		w := pacedWorld(t, 8, 4, 16, Options{})
-		trouble(w.chain(0)[0], w.chain(0)[1])
+		trouble(w, w.chain(0)[0], w.chain(0)[1])
 		w.run(10 * time.Second)
 		w.want(w.epochs() == 0, "%s: %d epochs", name, w.epochs())
 	}

@@ -24,9 +24,9 @@ type Planner struct {
 	detector *detect.Detector
 	// now is the detector's clock.
 	now time.Duration
-	// inheritedClock is where earlier leaders left the service's clock, and clockDue asks for a Change that moves it on.
-	inheritedClock time.Duration
-	clockDue       bool
+	// clock is the service's, which is the caller's plus clockOffset. clockDue asks for a Change that records it.
+	clock, clockOffset time.Duration
+	clockDue           bool
 
 	// behind, if not empty, says how a node has shown that the state is out of date.
 	behind string
@@ -67,7 +67,7 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		nodes:    map[cluster.NodeName]*node{},
 		random:   rand.New(rand.NewPCG(uint64(state.version), 0)),
 	}
-	p.detector, p.inheritedClock = p.newDetector(now), state.clock
+	p.detector, p.clock, p.clockOffset = p.newDetector(now), state.clock, state.clock-now
 	for i := range p.settings.Shards {
 		p.shards = append(p.shards, &shard{id: cluster.ShardID(i), record: &ShardRecord{}})
 	}
@@ -105,7 +105,9 @@ func (p *Planner) Plan(now time.Duration) *Change {
 	return p.change()
 }
 
-func (p *Planner) advance(now time.Duration) { p.now = p.detector.Advance(now) }
+func (p *Planner) advance(now time.Duration) {
+	p.now, p.clock = p.detector.Advance(now), max(p.clock, now+p.clockOffset)
+}
 
 // sync brings the views in line with the state, whether the last Change was
 // applied or lost.
@@ -144,7 +146,7 @@ func (p *Planner) change() *Change {
 		return nil
 	}
 	p.clockDue = false
-	c := &Change{Format: Format, Base: p.synced, Clock: p.clock(), Nodes: nodes}
+	c := &Change{Format: Format, Base: p.synced, Clock: p.clock, Nodes: nodes}
 	for _, s := range p.changed {
 		c.Shards = append(c.Shards, s.record)
 	}
