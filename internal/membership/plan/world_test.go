@@ -29,6 +29,7 @@ type machine struct {
 	leaving    bool
 	cannotSee  []*machine
 	registered bool
+	stuck      []cluster.StuckReplica
 	// unproven is set while its disk fails the trial.
 	unproven bool
 	// pace, if set, gives its heartbeats one.
@@ -279,7 +280,7 @@ func (w *world) beat(m *machine) {
 }
 
 func (w *world) health(m *machine) cluster.Health {
-	h := cluster.Health{Leaving: m.leaving, Unproven: m.unproven}
+	h := cluster.Health{Leaving: m.leaving, Unproven: m.unproven, Stuck: m.stuck}
 	if m.pace != nil {
 		h.Pace = m.pace()
 	}
