@@ -1,0 +1,126 @@
+# The large runs, against their targets
+
+These are the runs behind [docs/scale.md](../docs/scale.md), with their commits, their targets and the builds that they compared. [What broke at each size](scale.md) has the causes.
+
+## 120 machines
+
+At commit aa93529, 120 machines of 4 cores in 4 racks held 600 shards, with one node of `--memory 8GiB` each. 40 more of that size made the load, and three ran the membership service. Each load machine had 1,000 realms of 1,000 players, and chose among them by Zipf 0.99. In the first two rows a 41st sent 8.5% of the calls to a single realm, which is the top realm's share of one Zipf over all 40,000.
+
+| Load | p50 ms | p99 ms | p99 of five bare hops | Storage cores | Target |
+|---|---|---|---|---|---|
+| 400,000 trades/s and 800,000 reads/s, three times 10 s | 8.2 to 8.4 | 22, 19 and 18 (reads 19, 17 and 16) | 12 to 20 | 68 | p99 10 ms: **missed** |
+| A tenth of that | 3.5 | 8.6 | 5 to 6 | 37 | |
+| 400,000 trades/s, for 8 s like the rest | 4.9 | 10.0 | 8 | 67 | |
+| 1 million trades/s | 6.7 | 14 | 15 | 75 | |
+| 2 million trades/s | 11 | 24 | 20 to 23 | 82 | Rate held; p99 10 ms **missed** |
+| 4 million trades/s | 19 | 49 | 30 | 89 | |
+| The peak: 17.7 million trades/s | 49 | 395 | 41 to 44 | 175 | |
+
+A write crosses the network five times. During the runs, one load machine also sent a few bytes over plain TCP along such a path, with no disk and no TLS, and the fourth column has its p99 for each 5 s. So the tunnels alone miss the target, and no run on a real network has shown whether Catena meets it. The cores are those of the Catena processes, out of 480.
+
+**Data.** Each of the three runs (with reads, the rates, the faults) loaded 40 million new players and kept the earlier ones. The disks held 41 GB in all at the start of the first and 387 GB in the last, logs included. That is far below 3 TB three times over.
+
+### Faults at 400,000 trades/s
+
+| Fault | Longest wait | What followed | Target |
+|---|---|---|---|
+| A rack is cut off for 5, 10 and 20 s | 506, 416 and 355 ms | No snapshot. Whole within 4 s of each return | 1 s: met |
+| One disk is capped at 10 operations a second for 15 s | 376 ms | The node stayed out until the cap ended | 500 ms: met |
+| A rack loses power for 10 s | 373 ms | No snapshot. Whole within 5 s of the restart | 1 s: met |
+| A machine is destroyed | 339 ms | Its 15 replicas were rebuilt within 4 s of the grace, set to 45 s | 500 ms: met |
+| All 119 machines and the membership service lose power for 8 s | Calls timed out | Every shard took writes within 5 s of the restart, and was whole within 7 s | Nothing lost: met |
+
+No call failed before the last row. The audit of all 40 million balances passed, and so did `promisecheck`, which recorded 857,521 calls beside the load.
+
+## Cost as a shard grows
+
+One shard on three machines of 4 cores, with `--memory 2GiB`, at commit 6539586. CPU is the sum over the three nodes, for each trade. The last row ran on other machines than the first two.
+
+| Players | Database | CPU at 700/s | CPU at 5,000/s | p99 at 5,000/s | Peak | CPU at the peak |
+|---|---|---|---|---|---|---|
+| 70,000, as in the runs above | Fits in memory | 970 µs | 191 µs | 4.8 ms | 292,000/s | 10 µs |
+| 3 million | 2.2 GB | 2,250 µs | 248 µs | 13 ms | 185,000/s | 29 µs |
+| 15 million | 6.9 GB | 1,820 µs | 293 µs | 22 ms | 131,000/s | 44 µs |
+
+700/s is one shard's share of 400,000. At that rate nearly every trade has its own messages and sync. The larger two figures there include the merging of the players just loaded, which was still writing 85 MB/s after 40 and 80 s. At the peak a trade on the largest shard costs four times what it does in memory, so expect a far lower peak than 17 million with full shards. The sizes are those on disk after the peak.
+
+## 1,000 machines
+
+These runs are from commit e447b93. 873 one-core machines ran three nodes each, with `--memory 900MiB`, in 4 racks, for 5,238 shards. 124 one-core machines made the load, and three of 4 cores ran the membership service. The reference had 85, 12 and 3 machines, and 510 shards. A build with the `faults` tag added 1 ms to every sync, and 250 µs to everything that a node sent.
+
+Each load machine had 128 realms of 1,000 players: 16 million players for each benchmark, and about 200 MB on each machine.
+
+| | 100 machines | 1,000 machines | Target |
+|---|---|---|---|
+| Peak, with 4,096 calls in flight on each load machine | 463,000/s; 310,000/s on 100 of the 1,000 | 2.8 million/s | |
+| The same, for each storage machine | 5,450/s; 3,640/s | 3,200/s, which is 59%; 88% | 80%: **met only on the same machines** |
+| Cold start, until every shard is open | 1.5 s | 13.7 s | 30 s: met |
+| The leader's process, with no fault | 0.34 cores | 0.53 cores (2 with the tunnels) | One core: met |
+| An idle storage machine's sockets | 36 | 38 | No growth: met |
+| Its packets and bytes sent a second | 548, 38 kB | 540, 36 kB | No growth: met |
+
+The tunnels cost more in the larger set of machines, which is why there are two references. The load machines' cores were full in all three runs, so these peaks are lower bounds.
+
+### Faults at 244,000 trades/s
+
+Machines vanished by SIGSTOP of their nodes at one agreed time, for 19 s, all in one rack. Calls time out after 10 s.
+
+| Fault | Chains | Longest wait | Target |
+|---|---|---|---|
+| 30 machines vanish | 539 were open again after 2.9 s | 4.6 s; 2.6 s on the median load machine | 1 s: **missed** |
+| They return | Whole after 7 s | 3.1 s | |
+| 250 machines vanish | 98% of 4,487 were open after 5.6 s, and all after 16 s | Timed out; 7.4 s on the median load machine | 3 s: **missed** |
+| They return | Whole after 24 s, with one unplanned change of leader | Timed out; 307,000 errors | |
+| Just after that 250 vanish again, and the leader is killed 1.2 s later | 99% were open after 11 s | Timed out; 606,000 errors | |
+
+All chains became whole unattended. On 100 machines the same three faults, with 3 and 24 machines, cost 0.7, 1.5 and 1.5 s.
+
+The limit was the membership leader's network. In that version it took 10,000 heartbeats a second, sent every change of the map to every node, and let a returning rack into all its chains at once. These tunnels also delay the first packet to a new peer, by up to seconds, and every stand-in has new peers.
+
+Eight `promisecheck` histories beside the faults passed (104,562 calls), and so did all 122 audits of that run. Seven machines lost tunnels meanwhile. In that run and the one for the peak, three load machines could not load their players and two could not finish their audits, all for dials that timed out.
+
+## Many nodes on each core
+
+These runs have the present failure detector, and up to as many nodes and shards as 1,000 machines would. So the leader's work is real, but the storage machines are far busier. Each node had six replicas. Machines vanished by a cut of their network, all in one of four racks. Times are the longest wait at any client, and calls time out after 10 s.
+
+| | 1,008 nodes on 72 machines of 2 cores | 2,596 nodes on 236 machines of one core | Target |
+|---|---|---|---|
+| Commit; trades/s | About ded355b; 8,000 | 72fab6b; 12,000 | |
+| Cold start, until whole | 3 s | 11.5 s | 30 s: met |
+| The leader's process with no fault | 0.15 cores | 0.17 cores; 0.47 under load | One core: met |
+| No fault | | 0.6 to 1.5 s | |
+| 3% of the nodes vanish | 403 ms | 1.3 s | 1 s: **missed** on 236 |
+| 30 machines vanish, which is 13% | | 3.5 s | 1 s: **missed** |
+| A quarter vanish | 920 ms | 89% of their chains were open within 3 s. About 3% were closed at any moment until the return, and 161 calls failed | 3 s: **missed** on 236 |
+| They return | Whole in 3 s | 99% were whole in 16 s | |
+| A quarter vanish, and the leader is killed in the repair | 1.9 s | A new leader after 1.6 s, and 94% open 1.3 s later. 284 calls failed | |
+| Audits; calls checked by `promisecheck` | Passed; 121,469 | Passed; 198,857 | Met |
+
+The 236 machines had 1 ms added to every sync and 0.25 ms to every packet sent. They were a quarter to a half busy with no load, mostly in their tunnels, and the slowest were full after a rack's loss. Those stalled their chains again and again. The cluster was whole at the end, unattended.
+
+Most of those packets were the nodes' signs of life, which [now take turns](../docs/architecture.md#the-membership-service). 440 nodes on 40 such machines, with 2,000 trades/s, ran three times without that change and three times with it, alternately:
+
+| | Without (c959fcd) | With (696dee0) |
+|---|---|---|
+| An idle machine's packets a second; its core | 1,940 to 2,030; 35 to 38% | 630; 19 to 20% |
+| The longest wait with no fault | 199 to 357 ms | 33 to 242 ms |
+| A rack vanishes for 12 s | Timed out; 2, 15 and 34 calls failed | 3.2, 6.4 and 7.4 s; none failed. 3 s is still **missed** |
+| Until whole after its return | 12 to 15 s | 6 to 10 s |
+
+Each machine then still opened over a hundred TLS connections at once, for the stand-ins. Stand-ins now need under half as many, and an idle link now sends a third more often than there. Neither change has run on separate machines.
+
+## In simulation
+
+These times are **simulated**: 1,000 machines, 3,000 nodes and 6,000 shards, from `go run ./cmd/simulate --drill --leader-packets N`. [The model](../docs/testing.md#the-drill) charges nothing for CPU or handshakes, and leaves out Raft itself. Each figure is the longest wait in seeds 1 to 3. On the 1,000 real machines the leader's could send 25,000 packets a second, which is between 12,500 and 25,000 of the model's.
+
+| Step | No limit | N = 25,000 | N = 12,500 | Target |
+|---|---|---|---|---|
+| Cold start | 0.1 s | 1.1 s | 4.0 s | 30 s: met |
+| 30 machines vanish | 0.4 s | 0.7 s | 1.1 s | 1 s: **missed** at 12,500 |
+| 250 vanish | 0.4 s | 1.5 s | 3.4 s | 3 s: **missed** at 12,500 |
+| They return: the wait; until whole | 0.1 s; 2 s | 0.2 s; 11 s | 0.5 s; 29 s | |
+| 250 vanish, and the leader dies 0.5 s later | The repair is over by then | 4.7 s | 6.3 s | |
+
+An election takes 1.5 to 3 s at this size.
+
+`go run ./cmd/simulate --nodes 3000 --shards 5000 --count 2` checks safety and recovery at that size under random faults, and passes.
