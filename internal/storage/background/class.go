@@ -97,17 +97,22 @@ func (j *Job) Write(p []byte) (int, error) { return len(p), j.Spend(len(p)) }
 
 // pay returns how long the job has to wait for its unpaid bytes.
 func (j *Job) pay(now time.Time) time.Duration {
-	c, s, need := j.class, j.class.scheduler, j.class.need()
-	j.boost = need.boost()
+	need := j.class.need()
+	wait := j.class.pay(now, j.unpaid, need, j.looks)
+	j.boost, j.unpaid, j.looks = need.boost(), 0, tally{}
+	return wait
+}
+
+func (c *Class) pay(now time.Time, bytes int, need Need, looks tally) time.Duration {
+	s := c.scheduler
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reviseLocked(now)
-	s.looks = tally{s.looks.all + j.looks.all, s.looks.bad + j.looks.bad}
+	s.looks = tally{s.looks.all + looks.all, s.looks.bad + looks.bad}
 	if earliest := now.Add(-catchUp); c.due.Before(earliest) {
 		c.due = earliest
 	}
-	rate := (need.PerSecond + s.allowance/float64(max(s.sharers, 1))) * j.boost
-	c.due = c.due.Add(time.Duration(float64(j.unpaid) / rate * float64(time.Second)))
-	j.unpaid, j.looks = 0, tally{}
+	rate := (need.PerSecond + s.allowance/float64(max(s.sharers, 1))) * need.boost()
+	c.due = c.due.Add(time.Duration(float64(bytes) / rate * float64(time.Second)))
 	return c.due.Sub(now)
 }
