@@ -76,6 +76,25 @@ is 0.29 and the rows that wait for a merge another 0.29. All three follow the me
 
 Collection wrote 1,300 to 1,500 bytes a trade in these runs of about a minute, against the model's 2,600. It had not settled, so that flatters.
 
+## Small bursts, and giving up the core
+The scheduler set rates, but the [device](write-once.md#what-the-device-does) and the kernel care about bursts. The conditions are those of [that entry's last table](write-once.md#drafts-beside-the-rounds).
+
+| Change alone | Trades' p99, ms | Also | Kept |
+|---|---|---|---|
+| A table goes to the disk in pieces of 128 KiB, each after the last, instead of 1 MiB unchecked. Without drafts, at 70,000/s | 26 against 39 | A bare sync's p99: 9.7 against 17.4 | Yes |
+| The same with drafts, at 50,000/s; at 60,000/s | 12.3 against 12.2; 14.2 against 15.6 | 5.0 to 6.3 either way; 5.5 against 7.7 | |
+| Background work calls `sched_yield` every 16 KiB, at 60,000/s | 14.2 against 18.8 | Gets: 6.4 against 8.3. About 5% more CPU | Yes |
+| The loops yield after each task too | 10.9 against 12.5 | Gets: 7.1 against 5.8 | No: noise |
+| At most two loops; one loop | 13.6; 15.9, against 12.5 | One loop saves 8% of the CPU | No |
+| Collection's debt is spread over 12 s instead of 4 | Not switched; 12.5 in the run after 14.2 | Its bytes in 4 s had swung from 1,200 to 3,800 a trade. Disk use rose by 0.15 | 8 s |
+
+**Why yielding helps.** A trace of the kernel's scheduler on one node's four cores, 37% idle, showed 2,560 preemptions in 2 s, after which the
+thread waited 0.7 ms at the p90 and 1.9 at the p99. This kernel packs threads onto few cores and ticks every 4 ms, so a loop sat behind a collection
+while another core slept. Giving way had looked only at Go's scheduler, which saw nobody waiting. With the yield, loops wait mostly behind other loops.
+A lower priority for background threads would do more, but cannot be undone without a privilege, and a starved thread holds up every garbage collection.
+
+**A wrong guess:** that collection's need, its debt in 4 s, was a smooth rate. It takes a byte's copying to free a byte, and the real figure is a quarter of that. So it ran in bursts.
+
 ## What is left
 A flush ends in the middle of a draft and cuts off the rest, and I take that to be most of the remaining discards. Flushing a shard
 just as its draft fills would end them.

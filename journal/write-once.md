@@ -84,12 +84,46 @@ The score is the p99, so drafts became `--write-once`, off by default (d2e31de).
 last sitting, with 120 s and 500 realms, the default had a p99 of 408, 119 and 1,917 ms at 60,000/s, and a bare sync beside it 22 to 29. The reference had 5.5, 6.9 and 35 at 30,000/s.
 Drafts were not run for that long, and may well win there. That comparison comes first, and the scheduler against the old throttles ([background-work.md](background-work.md)) second.
 
-## What stands in the way
-- **A round waits for every draft in it,** although only that shard's entries need to. Marks for each shard would free the others. A start would then have to cut one shard's torn entries out of rounds that are otherwise whole.
-- **Waves are not held back.** One of 1,000 saves a second adds 465 MB/s to the one disk, and took the trades' p99 from 15 to 48 ms. A class of the scheduler would need to know
-  the usual rate of saves, or it would starve them on a disk whose syncs are always slow. I did not build it.
-- **In memory** the last sitting had 43 µs a trade at 150,000/s against the reference's 60, but a p99 of 8.9 ms against 7.0. No higher rate was run for it.
-
-
 One more sitting ran the reference and the default at the same 60,000/s, for 55 s. The host stole up to 39% of the CPU, so it settles nothing. The default had a p99 of 95 and 320 ms,
 and the reference 3,875 and 3,087 with failed calls, but twice the stolen time or more. One run of each passed its time limit.
+
+## What the device does
+I had tuned for a day without looking at the device. A trace of its requests (`perf record -e block:block_rq_issue,block_rq_complete`) shows
+that it is **one server with one queue.** Requests complete in batches, whatever their kind, and a flush by itself is nearly free.
+
+| Direct I/O, with the machine's other cores busy | µs each, eight at a time |
+|---|---|
+| A write or read of 4 KiB | 27 |
+| Of 64 KiB; 256 KiB; 1 MiB | 43; 195; 790 |
+| 64 KiB over old blocks, with `fdatasync` | 90 |
+| 64 KiB appended, with `fdatasync` | 182 |
+| A discard, from the trace | About 400 for each MiB |
+
+So its time is about 27 µs a request and 0.7 µs a KB, and a sync waits for all that was given before it. An `fdatasync` is
+three trips through that queue: the data, the inode with its new time (this ext4 has no journal), and the flush. A trade waits for up to two rounds, on the slowest of three nodes.
+
+That explains the first verdict. A draft of one save costs three requests, which is more than writing its bytes again. With a round that waited
+for every draft, 70,000 trades/s made 14,000 requests a second, and a round took seven trips.
+
+## Drafts beside the rounds
+A round no longer waits for drafts (204e725). Each shard syncs its own, and only its tickets wait.
+
+| Way | Verdict |
+|---|---|
+| Sync the values first, and log the entry then | Not built. A start stays simple, but the trades behind a save wait for two syncs in a row, and their records need a queue outside the log |
+| Write the drafts with no sync, and let the round's flush cover them | Not built. It is true of ext4 and XFS with direct I/O, and promised by neither |
+| **Log the entry at once, and hold back the shard's ticket** | Kept. A mark says how far all values are synced. A start forgets what a shard logged from its first torn value on, since a gap would leave a recovery nothing to assemble |
+
+The cluster below kept its data, and a throwaway switched settings every 2 to 4 s. Builds and tests filled the machine's other 15 cores, and a trade
+took 100 to 120 µs of CPU, twice that of a quiet machine. Figures are the median p99 of four to nine turns, and **compare only within a row.**
+
+| Change | Trades/s | Trades' p99, ms | Kept |
+|---|---|---|---|
+| Drafts within the round, against none | 70,000 | 46 against 26; rounds of 6 ms against 1.4 | |
+| Drafts beside the rounds | 50,000 and 60,000 | Not switched. Rounds took 0.5 ms, and there were 3,200 a second against 440 | Yes |
+| Saves every 25 ms instead of 10 | 50,000; 60,000 | 12.3 against 14.6; 18.2 against 18.3. Saves' p99 rose from 21 to 33 | 20 ms |
+| Through the page cache instead of direct | 60,000 | Not switched. Reads from the device fell from 20 to 200 MB/s to none | Yes |
+| Drafts of 4 MiB instead of 16, so that a flush cuts off less | 60,000 | 15.9 against 18.2, within the noise | No: four times the files |
+
+At 80,000/s, while the host stole 17 to 21% of the CPU, both ways were overloaded. Without drafts the p99 stayed above a second. With them the backlog
+drained, to 334 ms in one of two turns. So drafts are now the only way (71f609e), and the switch is gone. Joiners, and a shard with no spare draft, still log their values whole.
