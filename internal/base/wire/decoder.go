@@ -84,6 +84,9 @@ func (d *Decoder) Fixed(n uint64) []byte {
 // Bytes reads what AppendBytes wrote.
 func (d *Decoder) Bytes() []byte { return d.Fixed(d.Uvarint()) }
 
+// Unread returns all that is left, without reading it.
+func (d *Decoder) Unread() []byte { return d.buf[d.at:] }
+
 // Rest reads all that is left.
 func (d *Decoder) Rest() []byte { return d.Fixed(uint64(len(d.buf) - d.at)) }
 

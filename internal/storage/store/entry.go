@@ -157,15 +157,21 @@ type change struct {
 	value wire.Value
 }
 
+// appendChange returns the value for the caller to fill in. Building a change elsewhere and copying it takes several times as long.
+func appendChange(changes []change, partition *rows.Partition, space rows.Space, name []byte) ([]change, *wire.Value) {
+	changes = append(changes, change{})
+	c := &changes[len(changes)-1]
+	c.key.Partition, c.key.Name, c.key.Space, c.key.Hash = partition.Name, name, space, partition.Hash(space, name)
+	return changes, &c.value
+}
+
 // decodeTransaction appends a transaction's ID and then its effects to changes,
 // all pointing into the input. It returns the ID's encoded record too.
 func decodeTransaction(d *wire.Decoder, changes []change) (_ []change, record []byte) {
 	var r ids.Record
-	before := *d
+	record = d.Unread()
 	r.Decode(d)
-	after := *d
-	record = before.Rest()
-	record = record[:len(record)-len(after.Rest())]
+	record = record[:len(record)-d.Len()]
 	if len(r.Verdict) <= fingerprintSize+1 || len(record) > ids.MaxRecord || len(r.Partition) > wire.MaxPartition || len(r.ID) > wire.MaxID {
 		d.Fail()
 		return changes, nil
@@ -178,21 +184,21 @@ func decodeTransaction(d *wire.Decoder, changes []change) (_ []change, record []
 	if r.Named {
 		space = spaceNamed
 	}
-	changes = append(changes, change{partition.Key(space, r.ID), wire.Value{Kind: wire.Bytes, Version: version, Bytes: r.Verdict}})
+	changes, id := appendChange(changes, &partition, space, r.ID)
+	id.Kind, id.Version, id.Bytes = wire.Bytes, version, r.Verdict
 	for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
 		kind := wire.ValueKind(d.Byte())
-		changes = append(changes, change{})
-		c := &changes[len(changes)-1]
 		name := d.Bytes()
-		c.key.Partition, c.key.Name, c.key.Space, c.key.Hash = r.Partition, name, rows.Data, partition.Hash(rows.Data, name)
-		c.value.Kind, c.value.Version = kind, version
+		var value *wire.Value
+		changes, value = appendChange(changes, &partition, rows.Data, name)
+		value.Kind, value.Version = kind, version
 		switch kind {
 		case wire.Bytes:
-			c.value.Bytes = d.Bytes()
+			value.Bytes = d.Bytes()
 		case wire.Counter:
-			c.value.Counter = d.Varint()
+			value.Counter = d.Varint()
 		}
-		if kind > deletedPrefix || version == 0 || len(name) > wire.MaxKey || len(c.value.Bytes) > wire.MaxValue {
+		if kind > deletedPrefix || version == 0 || len(name) > wire.MaxKey || len(value.Bytes) > wire.MaxValue {
 			d.Fail()
 		}
 	}

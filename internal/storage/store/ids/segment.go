@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/rows"
@@ -97,14 +98,29 @@ func (s *segment) catchUp(at Millis) {
 }
 
 func (s *segment) indexAll(span arena.Span) {
-	var r Record
+	if span.Start == span.End {
+		return
+	}
+	const together = 32
+	var (
+		r      Record
+		hashes [together]uint64
+		refs   [together]arena.Ref
+	)
+	prefetch.ReadSlice(s.pool.Bytes(span.Start, int(span.End-span.Start)))
 	for ref := span.Start; ref < span.End; {
-		_, encoded, next := read(s.pool, ref)
-		d := wire.NewDecoder(encoded)
-		r.Decode(&d)
-		partition := rows.NewPartition(r.Partition)
-		s.index.Insert(partition.Hash(Space, r.ID), ref)
-		ref = next
+		count := 0
+		for ; count < together && ref < span.End; count++ {
+			_, encoded, next := read(s.pool, ref)
+			d := wire.NewDecoder(encoded)
+			r.Decode(&d)
+			partition := rows.NewPartition(r.Partition)
+			hashes[count], refs[count], ref = partition.Hash(Space, r.ID), ref, next
+		}
+		s.index.Touch(hashes[:count])
+		for i := range count {
+			s.index.Insert(hashes[i], refs[i])
+		}
 	}
 }
 
