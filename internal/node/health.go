@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/agent"
+	"example.com/catena/internal/node/threads"
 	"example.com/catena/internal/replication/mesh"
 	"example.com/catena/internal/storage/diskmeter"
 )
@@ -84,6 +85,7 @@ func (n *node) watch(ctx context.Context) {
 	ticker := time.NewTicker(mesh.TickEvery)
 	defer ticker.Stop()
 	go n.exercise(ctx)
+	go threads.FollowLoad(ctx)
 	var log, reads, writes diskmeter.Stall
 	var pace paceMeter
 	for elapsed := time.Duration(0); ; elapsed += mesh.TickEvery {

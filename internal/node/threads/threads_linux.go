@@ -2,6 +2,7 @@ package threads
 
 import (
 	"os"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -42,4 +43,44 @@ func restart(program string) {
 func slack() time.Duration {
 	n, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	return time.Duration(n)
+}
+
+// tuned is false too if an operator has chosen a policy.
+func tuned() bool {
+	attr, err := unix.SchedGetAttr(0, 0)
+	return slack() == timerSlack && err == nil && attr.Policy == unix.SCHED_NORMAL
+}
+
+func cpuTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // every kernel has that clock
+	return time.Duration(t.Nano())
+}
+
+// setBusy changes every thread that has the other setting.
+func setBusy(busy bool) {
+	// A thread that has yet to change may start another meanwhile.
+	for changed := true; changed; {
+		changed = false
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			changed = setThread(id, busy) || changed
+		}
+	}
+}
+
+func setThread(id int, busy bool) (changed bool) {
+	attr, err := unix.SchedGetAttr(id, 0)
+	switch {
+	case err != nil:
+		return false
+	case busy && attr.Policy == unix.SCHED_NORMAL:
+		attr.Policy, attr.Runtime = unix.SCHED_BATCH, uint64(longSlice)
+	case !busy && attr.Policy == unix.SCHED_BATCH:
+		attr.Policy, attr.Runtime = unix.SCHED_NORMAL, uint64(timeSlice)
+	default:
+		return false
+	}
+	return unix.SchedSetAttr(id, attr, 0) == nil
 }

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -82,5 +83,31 @@ func TestADeletedProgramKeepsItsLimitOnOpenFiles(t *testing.T) {
 	}
 	if limits := strings.Fields(string(out)); len(limits) != 2 || limits[0] != limits[1] {
 		t.Errorf("the limits before and after are %q", limits)
+	}
+}
+
+func TestEveryThreadFollowsTheLoadAndKeepsItsNiceness(t *testing.T) {
+	first, err := unix.SchedGetAttr(0, 0)
+	if err != nil || first.Policy != unix.SCHED_NORMAL {
+		t.Skip("the test does not run under the usual policy:", err)
+	}
+	busy := false
+	for _, step := range []struct {
+		share  float64
+		policy uint32
+	}{{0.4, unix.SCHED_NORMAL}, {0.5, unix.SCHED_BATCH}, {0.4, unix.SCHED_BATCH}, {0.2, unix.SCHED_NORMAL}} {
+		busy = staysBusy(busy, step.share)
+		setBusy(busy)
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil || len(threads) < 2 {
+			t.Fatalf("there are %d threads: %v", len(threads), err)
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			// An earlier test's thread may have ended just now.
+			if attr, err := unix.SchedGetAttr(id, 0); err == nil && (attr.Policy != step.policy || attr.Nice != first.Nice) {
+				t.Errorf("at a share of %v, thread %d has %+v", step.share, id, *attr)
+			}
+		}
 	}
 }
