@@ -1,0 +1,145 @@
+package promises
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+)
+
+// The cluster that a run starts. Three replicas promise to survive two failures.
+const (
+	nodeCount  = 5
+	shards     = 6
+	tolerated  = 2
+	nodeMemory = 128 // MiB
+	idWindow   = 12 * time.Second
+)
+
+// A process is a node or a member of the membership service, across its restarts.
+type process struct {
+	testcluster.Process
+	advertised string       // its proxy's address, if there is one
+	proxy      net.Listener // open only while it runs, so that a dead process refuses connections
+	peaks      []float64    // of resident MiB, one for each run that was stopped
+}
+
+func (p *process) String() string { return p.Name }
+
+type cluster struct {
+	binary         string
+	nodes, members []*process
+	network        *network // nil if the processes talk directly
+}
+
+func newCluster(o *Options, dir string) *cluster {
+	c := &cluster{binary: o.Binary}
+	settings := launch.Settings{Nodes: nodeCount, Shards: shards, Replicas: tolerated + 1, IDWindow: idWindow, Port: o.Port}
+	if o.ThreeRacks {
+		settings.Racks = 3
+	}
+	plan := launch.Plan{Settings: settings.WithDefaults(), Binary: o.Binary, Dir: dir, NodeMemory: nodeMemory * mebibyte}
+	if o.Cuts {
+		// The plan's ports are those that the processes know each other by, and so the proxies'.
+		plan.Port += nodeCount + launch.Members
+		c.network = &network{pid: (*process).PID}
+	}
+	for i, command := range slices.Concat(plan.NodeCommands(), plan.MemberCommands()) {
+		p := &process{Process: testcluster.Process{Command: command}}
+		if o.Cuts {
+			p.advertised, p.Address = p.Address, launch.Loopback(o.Port+i)
+			p.Args[slices.Index(p.Args, "--listen")+1] = p.Address
+			p.Args = append(p.Args, "--advertise", p.advertised)
+			c.network.processes = append(c.network.processes, p)
+		}
+		if i < nodeCount {
+			c.nodes = append(c.nodes, p)
+		} else {
+			p.Args = append(p.Args, "--stand-in-grace", "3s")
+			c.members = append(c.members, p)
+		}
+	}
+	return c
+}
+
+func (c *cluster) everyone() []*process { return slices.Concat(c.members, c.nodes) }
+
+func (c *cluster) addresses() []string {
+	var addresses []string
+	for _, p := range c.nodes {
+		addresses = append(addresses, p.Address)
+	}
+	return addresses
+}
+
+func (c *cluster) start(p *process) (err error) {
+	if err := p.Crashed(); err != nil {
+		return err // a new run would hide it
+	}
+	if c.network != nil {
+		if p.proxy, err = net.Listen("tcp", p.advertised); err != nil {
+			return err
+		}
+		go c.network.serve(p.proxy, p)
+	}
+	return p.Start()
+}
+
+// crashed returns an error for each process that has ended without being told to.
+func (c *cluster) crashed() (err error) {
+	for _, p := range c.everyone() {
+		err = errors.Join(err, p.Crashed())
+	}
+	return err
+}
+
+func (p *process) closeProxy() {
+	if p.proxy != nil {
+		p.proxy.Close()
+	}
+}
+
+// kill ends the processes at once.
+func kill(processes ...*process) {
+	var all []*testcluster.Process
+	for _, p := range processes {
+		p.notePeak()
+		all = append(all, &p.Process)
+	}
+	testcluster.Kill(all...)
+	each(processes, (*process).closeProxy)
+}
+
+// terminate asks the processes to end, and waits until they have.
+func terminate(processes ...*process) error {
+	var group errgroup.Group
+	for _, p := range processes {
+		p.notePeak()
+		group.Go(func() error {
+			defer p.closeProxy()
+			// Any exit code will do: a process that has only just begun dies of the signal.
+			deadline := time.Now().Add(patience)
+			if err := p.Stop(patience); err != nil && time.Now().After(deadline) {
+				return fmt.Errorf("%s did not exit when asked to: %w", p, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func each(processes []*process, do func(*process)) {
+	for _, p := range processes {
+		do(p)
+	}
+}
+
+func without(all, left []*process) []*process {
+	return slices.DeleteFunc(slices.Clone(all), func(p *process) bool { return slices.Contains(left, p) })
+}

@@ -1,0 +1,221 @@
+// Package promises tests Catena against its documents, from outside. It records what clients send
+// and get back while processes and disks fail, and checks the record against a model.
+//
+// Its invariants:
+//   - It uses only the public Go client, JSON, gRPC with its batches and streams, the metrics and the catena command.
+//     Only processes.go imports more of the module, to start servers.
+//   - Its faults stay within what Catena promises to survive, so every violation is a defect.
+//     Only the forced recoveries go beyond that, and they end before the record begins.
+//   - It succeeds only if everything was checked and held. Otherwise it keeps its folder,
+//     with the history and the logs.
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Options are the flags of promisecheck.
+type Options struct {
+	Binary     string        `help:"The catena program, to start a cluster of its own and make it fail." xor:"target" required:""`
+	Cluster    []string      `help:"Nodes of a running cluster to record from instead, with no faults." xor:"target" required:"" placeholder:"HOST:PORT"`
+	Seed       uint64        `help:"Seed of the calls and the faults." default:"1"`
+	Duration   time.Duration `help:"How long to make calls." default:"3m"`
+	Port       int           `help:"The first of the 16 loopback ports of its own cluster." default:"27000"`
+	Dir        string        `help:"Where to make the run's folder (default: the temporary folder)."`
+	Workers    int           `help:"Sequences of calls at once." default:"48"`
+	Pause      time.Duration `help:"Mean wait between a worker's calls." default:"15ms"`
+	Archive    int           `help:"MiB of checked data that is idle for most of the time (default: 640 in its own cluster without --disk, else none)." default:"-1" placeholder:"MIB"`
+	Large      int           `help:"More workers, which write and read values of 256 KiB to 4 MiB."`
+	Saves      int           `help:"More workers, which replace, delete and scan values of about 4 to 64 KiB." default:"4"`
+	Crowds     int           `help:"Partitions of about 15,000 keys, with a worker each, which are deleted in hundreds and scanned whole." default:"2"`
+	Folders    bool          `help:"Make only the faults that harm files, come late or lose the membership service." xor:"deck"`
+	Crashes    bool          `help:"Make only crashes, of any number of processes, which is several times as many." xor:"deck"`
+	Disk       int           `help:"Give each node a tmpfs of so many MiB, and make only the faults that fill them. Needs the right to mount." xor:"deck" placeholder:"MIB"`
+	ThreeRacks bool          `help:"Put the five nodes in three racks instead of five, and often leave one rack alone."`
+	Forced     bool          `help:"Before the calls, lose acknowledged writes by each kind of forced recovery, and check versions, guards and the copies that were left out. Not with --disk." negatable:"" default:"true"`
+	Late       time.Duration `help:"The least time for which the only node with the newest writes stays away after a blackout." default:"35s"`
+	Lull       time.Duration `help:"Make no calls for this long before each episode of faults, and for a second or so into it."`
+	Burst      int           `help:"Before the faults, demand that regular bursts of this many asynchronous calls are all applied. A burst must fit the queue of a new client: 7,000 do with 6 shards."`
+	Cuts       bool          `help:"Put proxies between its own cluster's processes, and cut links too. Needs Linux." default:"true" negatable:""`
+	IDWindow   time.Duration `help:"The running cluster's --id-window." default:"1h" name:"id-window"`
+	TLSCA      string        `help:"Authorities of the running cluster." name:"tls-ca" and:"tls" placeholder:"FILE"`
+	TLSCert    string        `help:"Certificate that may write." name:"tls-cert" and:"tls" placeholder:"FILE"`
+	TLSKey     string        `help:"The certificate's private key." name:"tls-key" and:"tls" placeholder:"FILE"`
+}
+
+// Run makes a record and judges it.
+func Run(ctx context.Context, o *Options) error {
+	if o.Dir != "" {
+		if err := os.MkdirAll(o.Dir, 0o755); err != nil {
+			return err
+		}
+	}
+	dir, err := os.MkdirTemp(o.Dir, fmt.Sprintf("promisecheck-%d-", o.Seed))
+	if err != nil {
+		return err
+	}
+	if o.Archive < 0 && o.Binary != "" && o.Disk == 0 {
+		o.Archive = 5 * nodeMemory
+	}
+	h := &history{began: time.Now()}
+	h.logf("seed %d, from %s", o.Seed, h.began.Format(time.RFC3339Nano))
+	if len(o.Cluster) > 0 {
+		err = recordRunning(ctx, o, h)
+	} else {
+		err = recordOwn(ctx, o, h, dir)
+	}
+	// Without the audit, writes of unknown fate would show as violations.
+	if err == nil {
+		err = judge(o, h)
+	}
+	if err != nil {
+		path := filepath.Join(dir, "history.jsonl.gz")
+		return errors.Join(err, h.save(path), fmt.Errorf("the history is in %s", path))
+	}
+	h.logf("PASS: every checked promise held in %d calls", len(h.all()))
+	return os.RemoveAll(dir)
+}
+
+// record checks the limits, fills the archive, and then makes calls for as long as during runs.
+func record(l *workload, during func() error) error {
+	if err := steps(l.checkLimits, l.checkBursts, l.fillCrowds); err != nil {
+		return err
+	}
+	stocked, err := l.fillArchive()
+	if err == nil && l.options.Binary != "" && l.options.Archive >= 2*nodeMemory {
+		err = l.proveCold(stocked)
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- l.run(ctx) }()
+	err = during()
+	cancel()
+	return errors.Join(err, <-ended)
+}
+
+func recordRunning(ctx context.Context, o *Options, h *history) error {
+	l, err := newWorkload(o, h, o.Cluster, o.IDWindow)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	wait := func() error {
+		select {
+		case <-ctx.Done():
+		case <-time.After(o.Duration):
+		}
+		return ctx.Err()
+	}
+	return steps(func() error { return record(l, wait) }, l.audit)
+}
+
+func recordOwn(ctx context.Context, o *Options, h *history, dir string) (err error) {
+	c := newCluster(o, dir)
+	if o.Disk > 0 {
+		unmount, mountErr := c.mountDisks(o.Disk)
+		defer func() { err = errors.Join(err, unmount(err != nil)) }()
+		if mountErr != nil {
+			return mountErr
+		}
+	}
+	defer func() {
+		kill(c.everyone()...)
+		h.logf("%s", c.memoryReport())
+	}()
+	l, err := newWorkload(o, h, c.addresses(), idWindow)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	n := &nemesis{cluster: c, ctx: ctx, load: l, random: rand.New(rand.NewPCG(o.Seed, 0))}
+	faults := func() error {
+		// The audit must find everything on the disks, so the calls end with a blackout.
+		return steps(func() error { return n.run(time.Now().Add(o.Duration)) }, n.healed, l.probeLarge, n.blackout)
+	}
+	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries,
+		func() error { return record(l, faults) }, n.healed, l.audit, n.healed, c.verify)
+}
+
+// tally counts the kinds of call and answer in a history.
+func tally(calls []*call) map[string]int {
+	counts, turnedAway := map[string]int{}, map[string]bool{}
+	for _, c := range calls {
+		counts[c.Kind+" "+c.Reply.Outcome]++
+		if scheme, _, is := strings.Cut(c.Via, "://"); is && c.final() {
+			counts["answers by "+strings.NewReplacer("https", "json", "http", "json").Replace(scheme)]++
+		}
+		if c.putsLarge() {
+			counts["large "+c.Reply.Outcome]++
+		}
+		if c.bytesPut() >= drafted {
+			counts["32 KiB or more "+c.Reply.Outcome]++
+		}
+		if len(c.Looks) > 0 && !c.Looks[0].Paged && c.Kind == readCall && len(c.Looks[0].Items) > pageSize {
+			counts["scans of several pages"]++
+		}
+		if c.Reply.Reason == diskFull {
+			counts[diskFull]++
+			turnedAway[c.ID] = true
+		}
+		if c.Reply.Reason == diskFull && c.Kind == resolveCall {
+			counts["resolve "+diskFull]++
+		}
+		if c.Reply.Outcome == applied && !c.Reply.Replay && turnedAway[c.ID] {
+			counts["applied after "+diskFull]++
+		}
+		if c.Reply.Replay {
+			counts[c.Kind+" replays"]++
+		}
+	}
+	return counts
+}
+
+// judge prints what the history holds and each violation in it.
+func judge(o *Options, h *history) error {
+	counts := tally(h.all())
+	var summary []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		summary = append(summary, fmt.Sprint(name, " ", counts[name]))
+	}
+	h.logf("%s", strings.Join(summary, ", "))
+
+	violations := check(h.all())
+	broken := map[string]int{}
+	for _, v := range violations {
+		if broken[v.Promise]++; broken[v.Promise] <= 5 {
+			fmt.Printf("%.20000s\n", v) // a crowd's state would fill megabytes
+		}
+	}
+	if len(violations) > 0 {
+		return fmt.Errorf("%d violations: %s", len(violations), show(broken))
+	}
+	needs := []string{"commit APPLIED", "commit REFUSED", "commit CONFLICT", "commit replays",
+		"update APPLIED", "read APPLIED", "answers by json", "answers by grpc", "answers by batch", "answers by stream"}
+	if o.Large > 0 {
+		needs = append(needs, "large APPLIED")
+	}
+	if o.Saves > 0 {
+		needs = append(needs, "32 KiB or more APPLIED")
+	}
+	if o.Disk > 0 {
+		needs = append(needs, "applied after "+diskFull)
+	}
+	for _, needed := range needs {
+		if counts[needed] == 0 {
+			return fmt.Errorf("the run proves too little: it has no %s", needed)
+		}
+	}
+	return nil
+}
