@@ -166,11 +166,16 @@ func (n *node) start(ctx context.Context) error {
 		Reset: func(p cluster.Peer) { n.replicas.LinkReset(p) }, CutChanged: n.agent.Nudge, Logger: n.logger,
 	})
 	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
+	machine, err := replica.Real{
+		Rounds: n.rounds, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier, Space: n.space,
+	}.Machine()
+	if err != nil {
+		return err
+	}
 	n.replicas, err = replica.Start(ctx, replica.Options{
-		Self: n.self, FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier,
-		Ledger: n.memory,
+		Self: n.self, Machine: machine, Sizes: replica.UsualSizes, Ledger: n.memory,
 		Rounds: n.rounds, Peers: n.mesh, Report: n.agent.Report, Fatal: n.fatal, Logger: n.logger,
-		ClockDoubt: n.agent.ClockDoubt, Space: n.space,
+		ClockDoubt: n.agent.ClockDoubt,
 	})
 	if err != nil {
 		return err

@@ -6,7 +6,9 @@ type Counter int
 // The counters.
 const (
 	Events Counter = iota
+	Steps
 	Messages
+	DiskLimits
 	Faults
 	LostDisks
 	DamagedDatabases
@@ -18,6 +20,9 @@ const (
 	WritesAnswered
 	ReplaysAnswered
 	ReadsAnswered
+	CallsTurnedAway
+	UnknownOutcomes
+	ParkedCalls
 	DroppedEntries
 	TrimmedTables
 	OwnLogReads
@@ -38,9 +43,10 @@ const (
 )
 
 var counterNames = [counters]string{
-	"events", "chain messages", "faults", "lost or old disks", "damaged databases", "epochs", "seals", "assemblies",
+	"events", "steps of replicas", "chain messages", "limits sent for want of room", "faults", "lost or old disks", "damaged databases", "epochs", "seals", "assemblies",
 	"entries fetched by assemblers",
-	"committed entries", "writes answered", "retries answered", "reads answered", "uncommitted entries dropped",
+	"committed entries", "writes answered", "retries answered", "reads answered",
+	"calls turned away", "unknown outcomes", "calls that waited for a disk", "uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
 	"nodes that a recovery did without", "copies kept under an alarm", "recoveries that lost acknowledged writes",
 	"halts of an old service", "rebuilds of the service", "shards that memos vouch for", "nodes found slow",

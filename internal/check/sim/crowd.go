@@ -8,7 +8,6 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
-	"example.com/catena/internal/replication/chain"
 )
 
 const (
@@ -32,7 +31,7 @@ type volume struct {
 
 // claim is a replica's space for a snapshot.
 type claim struct {
-	claimedFor chain.JobID
+	claimedFor int
 	refusal    period
 }
 
@@ -58,7 +57,7 @@ func (p *process) measure() *cluster.Disk {
 	return d
 }
 
-func (r *replica) claimRoom(job chain.JobID) error {
+func (r *replica) claimRoom(job int) error {
 	if r.sizes == nil {
 		return nil
 	}
@@ -202,7 +201,9 @@ func (w *world) couldTake(s *shard, planner *plan.Planner) *node {
 	}
 	for _, info := range planner.Nodes() {
 		n := w.byName[info.Name]
-		near := func(m cluster.Member) bool { return w.byName[m.Node].rack == n.rack && (w.racks > 1 || m.Node == n.name) }
+		near := func(m cluster.Member) bool {
+			return w.byName[m.Node].rack == n.rack && (w.racks > 1 || m.Node == n.name)
+		}
 		roomy := n.capacity == 0 || n.capacity > 4*all+2*diskMargin
 		if roomy && !n.destroyed && !info.Draining && !slices.ContainsFunc(s.config.FullMembers(), near) {
 			return n

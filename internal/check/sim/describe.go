@@ -14,6 +14,9 @@ func (r *replica) logf(format string, args ...any) {
 }
 
 func describeMessage(m *chain.Message) string {
+	if m == nil {
+		return "a limit on writes"
+	}
 	switch m.Kind {
 	case chain.KindEntries:
 		return fmt.Sprintf("e%d entries %d+%d mark %d commit %d table %v", m.Epoch, m.First, len(m.Payloads), m.Mark, m.Commit, m.Table)

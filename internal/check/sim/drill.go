@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/mesh"
+	server "example.com/catena/internal/replication/replica"
 )
 
 // The drill's cluster, load and script.
@@ -115,7 +116,7 @@ func newDrill(o DrillOptions, done func(Step)) (*drill, error) {
 	w := newWorld(settings{
 		cluster: shape, planner: planner, nodeCount: o.Nodes, racks: drillRacks, timed: true, packetRate: o.PacketRate,
 		hop: ms, sync: 3 * ms / 2, raft: 5 * ms, notice: mesh.SilentTicks * mesh.TickEvery,
-		flush: forever, copy: time.Second, room: 1 << 20, window: 100,
+		flush: forever, copy: time.Second, room: 1 << 20, replicaSizes: server.UsualSizes, cores: 4, writesInEntry: 100,
 	}, rand.New(rand.NewPCG(o.Seed, 0)), nil)
 	w.drill = &drill{world: w, writers: make([]writer, o.Shards), done: done}
 	return w.drill, nil

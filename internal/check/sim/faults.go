@@ -157,7 +157,7 @@ func (w *world) strandHead(_ *node, length time.Duration) {
 	}
 	head := w.byName[s.config.Members[0].Node]
 	w.isolate(head, length+w.faultLength)
-	for range w.window {
+	for range w.burst {
 		w.sendWrite(s, head, s.newRequest())
 	}
 	w.after(w.upTo(length), func() { head.image = head.disk.clone() })
@@ -271,25 +271,32 @@ func (w *world) destroy(n *node, length time.Duration) {
 	w.after(w.upTo(2*length), func() { w.start(w.addNode()) })
 }
 
-// damage ruins one of n's databases. If n is down, even its position may be lost.
+// damage ruins one of n's copies. If n is down, even the database's position or its folder may be lost.
 func (w *world) damage(n *node, _ time.Duration) {
 	if len(n.disk.copies) == 0 {
 		return
 	}
 	stored := pick(w.random, n.disk.copies...)
-	if !w.countLoss(n, []*shard{stored.shard}) {
+	p, r := n.latest, n.latest.replica(stored.shard.id)
+	inFlux := !p.dead && (r == nil || r.erasures > 0 || r.verdictDue || r.opened != r.db)
+	if inFlux || slices.Contains(n.disk.disowned, stored.shard) || !w.countLoss(n, []*shard{stored.shard}) {
 		return
 	}
-	w.logf("%s has a damaged database of shard %d", n.name, stored.shard.id)
-	w.counts[DamagedDatabases]++
-	stored.damaged = true
-	if p := n.latest; !p.dead {
-		r := p.replica(stored.shard.id)
-		r.touch().Damaged()
+	switch {
+	case p.dead && w.chance(0.5):
+		stored.damaged, stored.database, stored.hasDatabase = true, cluster.Position{}, w.chance(0.5)
+	case p.dead:
+		stored.damaged = true
+	case r.db != nil:
+		stored.damaged, r.db.damaged = true, true
+		r.db.notify()
 		r.loseEntries()
-	} else if w.chance(0.5) {
-		stored.database = cluster.Position{}
+	case !r.loseEntries():
+		return
 	}
+	w.logf("%s has a damaged copy of shard %d", n.name, stored.shard.id)
+	w.counts[DamagedDatabases]++
+	p.after(0, func() {})
 }
 
 func (w *world) failService(_ *node, length time.Duration) {

@@ -198,9 +198,9 @@ func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
 		if c.in = seal; s.hasCommitted(last) {
 			c.in = s.history[last.Seq-1].in
 		}
-		if history[last.Seq-1] = c; len(c.Payload) > 0 {
-			id, _ := decodeWrite(c.Payload)
-			s.seqOf[id-1] = last.Seq
+		history[last.Seq-1] = c
+		for w := range writesOf(c.Payload) {
+			s.seqOf[w.id-1] = last.Seq
 		}
 	}
 	s.history, s.cutAt = history, seal

@@ -27,8 +27,12 @@ func (p *process) promised(s *shard) cluster.Epoch {
 	}
 	promised := stored.history.Promised
 	for _, w := range p.unsynced {
-		if w.to == stored && w.history != nil {
+		switch {
+		case w.by == nil || w.by.shard != s:
+		case w.history != nil:
 			promised = w.history.Promised
+		case w.erase:
+			promised = 0
 		}
 	}
 	return promised

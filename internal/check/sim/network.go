@@ -44,23 +44,33 @@ func (p *process) seemsCut(peer cluster.Peer) bool {
 		p.blocked(link{p.node, other.node}, p.notice) || p.blocked(link{other.node, p.node}, p.notice)
 }
 
-// Send implements chain.Host. Messages on a link keep their order, unless they are late.
-func (r *replica) Send(to cluster.Peer, m *chain.Message) {
-	w, target := r.world, r.world.process(to)
-	w.counts[Messages]++
-	if m.Kind == chain.KindReceipt {
+// peers is the model of a mesh.Mesh.
+type peers struct{ *process }
+
+func (p peers) SendLater(to cluster.Peer, id cluster.ShardID, encode func([]byte) []byte) {
+	p.Send(to, id, encode)
+}
+
+// Send keeps the order of the messages on a link, unless they are late.
+func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []byte) {
+	w, target := p.world, p.world.process(to)
+	data := w.encode(encode)
+	m := p.decode(data)
+	if m == nil {
+		w.counts[DiskLimits]++
+	} else if w.counts[Messages]++; m.Kind == chain.KindReceipt {
 		w.counts[Receipts]++
 	}
-	lost := target == nil || w.blocked(link{r.node, target.node}, 0) || w.chance(w.loss)
+	lost := target == nil || w.blocked(link{p.node, target.node}, 0) || w.chance(w.loss)
 	if w.trace != nil {
-		r.logf("sends %s (lost: %v) %s", to.Node, lost, describeMessage(m))
+		p.logf("%s shard %d sends %s (lost: %v) %s", p.node.name, id, to.Node, lost, describeMessage(m))
 	}
 	if lost {
 		return
 	}
-	from, id, data := r.peer, r.shard.id, w.encode(m)
+	from := p.peer
 	receive := func() { target.receive(from, id, data) }
-	if w.tap != nil && w.tap(envelope{link: link{r.node, target.node}, message: m, deliver: func() { target.after(0, receive) }}) {
+	if w.tap != nil && m != nil && w.tap(envelope{link: link{p.node, target.node}, message: m, deliver: func() { target.after(0, receive) }}) {
 		return
 	}
 	if w.chance(w.doubling) {
@@ -70,41 +80,48 @@ func (r *replica) Send(to cluster.Peer, m *chain.Message) {
 		target.after(w.upTo(pick(w.random, 10*w.hop, w.faultLength)), receive)
 		return
 	}
-	arrival := max(w.now+w.slowedBy(r.node, cluster.Trip)+w.around(w.hop), r.lastArrival[target])
-	r.lastArrival[target] = arrival
+	arrival := max(w.now+w.slowedBy(p.node, cluster.Trip)+w.around(w.hop), p.lastArrival[target])
+	p.lastArrival[target] = arrival
 	target.after(arrival-w.now, receive)
 }
 
 // encode carves messages out of large blocks, which is far cheaper than an allocation each.
-func (w *world) encode(m *chain.Message) []byte {
+func (w *world) encode(encode func([]byte) []byte) []byte {
 	if cap(w.arena) < 256 {
 		w.arena = make([]byte, 0, 8<<10)
 	}
-	data := m.Append(w.arena)
+	data := encode(w.arena)
 	w.arena = data[len(data):]
 	return data
 }
 
+// decode returns nil for a node's limit on writes, which is the one message that is not a chain's.
+func (p *process) decode(data []byte) *chain.Message {
+	if data[0] == 0 {
+		return nil
+	}
+	if err := p.message.Decode(data); err != nil {
+		p.failf("%v cannot decode a message: %v", p.peer, err)
+	}
+	return &p.message
+}
+
 func (p *process) receive(from cluster.Peer, id cluster.ShardID, data []byte) {
-	r := p.replica(id)
-	if r == nil || r.stuck.covers(p.now) {
+	if p.set == nil {
 		return
 	}
-	if err := p.inbox.Decode(data); err != nil {
-		p.failf("%v cannot decode a message from %v: %v", p.peer, from, err)
-	}
 	if p.trace != nil {
-		r.logf("gets from %s %s", from.Node, describeMessage(&p.inbox))
+		p.logf("%s shard %d gets from %s %s", p.node.name, id, from.Node, describeMessage(p.decode(data)))
 	}
-	r.touch().Receive(from, &p.inbox)
+	p.set.Deliver(from, id, data, nil)
 }
 
 // resetLink tells the process on l.from, if there is one, that messages may have been lost.
 func (w *world) resetLink(l link) {
 	p, other := l.from.latest, l.to.latest.peer
 	p.after(w.around(w.hop), func() {
-		for _, r := range p.replicas {
-			r.touch().LinkReset(other)
+		if p.set != nil {
+			p.set.LinkReset(other)
 		}
 	})
 }

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
+	server "example.com/catena/internal/replication/replica"
 )
 
 // node is a machine, which outlives its processes.
@@ -41,7 +43,7 @@ type node struct {
 // kept reports whether the disk still has what run wrote to it.
 func (n *node) kept(run cluster.RunID) bool { return uint32(run) > n.lostRuns }
 
-// process is one run of a node. It does what the real node's runtime does, for models.
+// process is one run of a node. It has the production replicas, and does for them what a node does.
 type process struct {
 	*world
 	node *node
@@ -53,9 +55,21 @@ type process struct {
 	pause      period
 	leaving    bool
 
-	replicas []*replica
-	touched  []*replica
-	flushDue bool
+	// set is nil until the replicas have started.
+	set *server.Set
+	// places has every replica, and replicas those that have a copy.
+	places, replicas []*replica
+	// due has those that are to step. gathering says that they wait for more events first.
+	due, spareDue []*replica
+	gathering     bool
+	jobs          []*job
+	runningJob    *job
+
+	clients         [2]*client
+	attempts        []*attempt
+	callsInProgress int
+	// measured is the disk as the replicas were last told.
+	measured *cluster.Disk
 
 	// memos include those that are not yet synced.
 	memos       []cluster.Memo
@@ -90,19 +104,20 @@ func (w *world) start(n *node) {
 	// The low half numbers the runs. The high half hides their order from the code under test.
 	w.runs++
 	run := cluster.RunID(w.random.Uint32N(256))<<32 | cluster.RunID(w.runs)
-	p := &process{world: w, node: n, peer: cluster.Peer{Node: n.name, Run: run}, lastArrival: map[*process]time.Duration{}}
+	p := &process{world: w, node: n, peer: cluster.Peer{Node: n.name, Run: run}, measured: roomyDisk, lastArrival: map[*process]time.Duration{}}
 	n.latest, n.disk.runs = p, append(n.disk.runs, run)
 	p.memos = n.disk.memos
 	w.logf("%v starts", p.peer)
-	for _, c := range n.disk.copies {
-		p.open(c)
-	}
 	var loop func()
 	loop = func() {
 		p.tick()
 		p.after(tick, loop)
 	}
-	p.after(w.upTo(tick), loop)
+	scheduler{p}.Go(func() {
+		p.startReplicas()
+		p.after(w.upTo(tick), loop)
+	})
+	p.endBatch()
 }
 
 // stop ends n's process. Without power the machine goes silent, and the log
@@ -127,12 +142,15 @@ func (w *world) stop(n *node, powerLost bool) {
 			r.replaceDatabase()
 		}
 	}
+	p.killJobs()
 }
 
 func (p *process) tick() {
-	for _, r := range p.replicas {
-		r.touch().Tick()
+	if p.set == nil {
+		return
 	}
+	p.measureDisk()
+	p.set.Tick()
 	if p.timed {
 		p.tickStream()
 	} else {
@@ -144,53 +162,10 @@ func (p *process) diskDelay(mean time.Duration) time.Duration {
 	return p.node.diskStall.remaining(p.now) + p.slowedBy(p.node, cluster.Sync) + p.around(mean)
 }
 
-func (p *process) replica(id cluster.ShardID) *replica {
-	for _, r := range p.replicas {
-		if r.shard.id == id {
-			return r
-		}
-	}
-	return nil
-}
-
 func (p *process) configure(c *cluster.Config) {
 	p.remember(c)
-	r := p.replica(c.Shard)
-	if r == nil {
-		if !c.Names(p.peer) {
-			return
-		}
-		stored := &shardCopy{shard: p.shards[c.Shard]}
-		p.node.disk.copies = append(p.node.disk.copies, stored)
-		r = p.open(stored)
+	if c.Names(p.peer) || slices.ContainsFunc(p.places, func(r *replica) bool { return r.shard.id == c.Shard }) {
+		p.placeFor(c.Shard).told = c
 	}
-	if r.stuck.covers(p.now) {
-		r.waiting = c
-		return
-	}
-	r.waiting = nil
-	if p.trace != nil {
-		r.logf("learns of epoch %d, open %v", c.Epoch, c.Open)
-	}
-	r.config = c
-	r.touch().Configure(c)
-}
-
-// endBatch flushes the replicas that had events, now or after a few more.
-func (p *process) endBatch() {
-	switch {
-	case len(p.touched) == 0 || p.flushDue:
-	case p.chance(p.batching):
-		p.flushDue = true
-		p.after(p.upTo(p.hop), p.flushAll)
-	default:
-		p.flushAll()
-	}
-}
-
-func (p *process) flushAll() {
-	for _, r := range p.touched {
-		r.flushChain()
-	}
-	p.touched, p.flushDue = p.touched[:0], false
+	p.set.Configure(p.cluster, []*cluster.Config{c})
 }

@@ -159,7 +159,7 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 				play(t, nodes, 3, func(s script) {
 					s.alarmTime = 10 * time.Minute
 					if fate == "older than the epoch table" {
-						s.limits.Epochs = 1
+						s.replicaSizes.Chain.Epochs = 1
 					}
 					late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
 					if fate != "never checked" {

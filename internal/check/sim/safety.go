@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 )
 
 // observeCommit extends the one history if this replica has just committed
@@ -40,15 +41,15 @@ func (r *replica) observeCommit() {
 func (r *replica) record(e cluster.Entry) {
 	s := r.shard
 	counter := s.counter(e.Seq - 1)
-	if len(e.Payload) > 0 {
-		id, result := decodeWrite(e.Payload)
+	for w := range writesOf(e.Payload) {
+		id, result := w.id, w.counter
 		if earlier := s.seqOf[id-1]; earlier != 0 {
 			r.failf("request %d of shard %d takes effect twice, in entries %d and %d", id, s.id, earlier, e.Seq)
 		}
 		if counter++; result != counter {
 			r.failf("entry %v of shard %d was executed against another history: counter %d, not %d", e.Position, s.id, result, counter)
 		}
-		r.checkVersion(e.Position)
+		r.checkVersion(e.Position, w.stamp)
 		if s.seqOf[id-1] = e.Seq; r.drill != nil {
 			r.drill.noteWrite(s, id, r.config.Epoch)
 		}
@@ -114,16 +115,27 @@ func (r *replica) checkInstall() {
 	}
 }
 
-func (r *replica) checkWrite(write pendingWrite) {
-	if r.shard.seqOf[write.id-1] != write.at.Seq {
-		r.failf("%v answers request %d of shard %d, which did not commit at %v", r.peer, write.id, r.shard.id, write.at)
+// checkAnswer holds an outcome to what it promises.
+func (r *replica) checkAnswer(a *attempt, o *wire.Outcome) {
+	switch isWrite := a.id != 0; {
+	case o.Status == wire.Applied && isWrite:
+		if r.observe(); r.shard.seqOf[a.id-1] == 0 {
+			r.failf("%v answers request %d of shard %d, which has not committed", r.peer, a.id, r.shard.id)
+		}
+	case o.Status == wire.Retryable && isWrite && a.executed:
+		r.failf("%v calls request %d of shard %d retryable, and has executed it", r.peer, a.id, r.shard.id)
+	case o.Status == wire.Applied && a.executed, o.Status == wire.Retryable, o.Status == wire.Unknown && isWrite:
+	default:
+		r.failf("%v answers a call of shard %d with %+v", r.peer, r.shard.id, *o)
 	}
 }
 
 // checkRead is stricter than linearizability, which is about answered calls:
 // a read must see everything that was committed when it arrived.
-func (r *replica) checkRead(read pendingRead) {
-	if r.applied.Seq < read.committed || r.stored.damaged {
+func (r *replica) checkRead(read *attempt) {
+	// A forced recovery may have shortened the history while the read waited.
+	lostSince := read.cutAt != r.shard.cutAt && !r.sleptThroughCut()
+	if r.applied.Seq < read.committed && !lostSince || r.stored.damaged {
 		r.failf("%v reads shard %d at %v (damaged: %v), but %d was committed before the read arrived",
 			r.peer, r.shard.id, r.applied, r.stored.damaged, read.committed)
 	}
@@ -170,7 +182,7 @@ func (w *world) checkCopies(s *shard) {
 	}
 	var copies []*shardCopy
 	for _, n := range w.nodes {
-		if c := n.disk.copyOf(s); c != nil {
+		if c := n.disk.copyOf(s); c != nil && !n.latest.isErasing(s) {
 			copies = append(copies, c)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/replication/chain"
+	server "example.com/catena/internal/replication/replica"
 )
 
 // script is a world of one shard in which only what the test does goes wrong.
@@ -29,11 +30,13 @@ func play(t *testing.T, nodes, replicas int, steps func(s script)) {
 
 // calmSettings have no chance in them.
 func calmSettings(nodes, replicas, shards int) settings {
+	sizes := server.UsualSizes
+	sizes.Chain = chain.Limits{Message: 1 << 10, InFlight: 1 << 20, Backlog: 1 << 20, ReadAhead: 1 << 10, Epochs: 128}
 	return settings{
 		cluster: cluster.Settings{Shards: shards, Replicas: replicas, MinCopies: min(replicas, 2)}, nodeCount: nodes, racks: nodes,
-		planner: plan.Options{FirstNodes: nodes, StandInGrace: 20 * time.Second},
-		limits:  chain.Limits{Message: 1 << 10, InFlight: 1 << 20, Backlog: 1 << 20, ReadAhead: 1 << 10, Epochs: 128},
-		hop:     ms, sync: ms, flush: forever, copy: 20 * ms, raft: ms, notice: 200 * ms, room: 1 << 20, window: 100,
+		planner:      plan.Options{FirstNodes: nodes, StandInGrace: 20 * time.Second},
+		replicaSizes: sizes, cores: 4, writesInEntry: 1,
+		hop: ms, sync: ms, flush: forever, copy: 20 * ms, raft: ms, notice: 200 * ms, room: 1 << 20,
 	}
 }
 
@@ -85,14 +88,14 @@ func (s script) leading() bool {
 		return false
 	}
 	head := s.process(s.config.Members[0].Peer)
-	return head != nil && head.replica(s.id).chain.Leading() && head.replica(s.id).config.Epoch == s.config.Epoch
+	return head != nil && head.replica(s.id) != nil && head.replica(s.id).chain.Leading() && head.replica(s.id).config.Epoch == s.config.Epoch
 }
 
 // propose hands a new write to the head at n, and returns once it is logged there.
 func (s script) propose(n *node) requestID {
 	id, r := s.newRequest(), s.replicaAt(n)
-	r.takeWrite(id)
-	r.flushAll()
+	r.submit(id)
+	r.endBatch()
 	return id
 }
 

@@ -237,10 +237,10 @@ func TestFrozenTailAnswersNothingStale(t *testing.T) {
 
 				// A read that was confirmed in time may be answered. One that arrives now must not be.
 				s.thaw(tail)
-				s.replicaAt(tail).takeRead()
+				read := s.replicaAt(tail).submit(0)
 				s.release(late)
 				s.runFor(time.Second)
-				s.require(len(s.replicaAt(tail).reads) > 0, "the old tail does not hold the new read back")
+				s.require(!read.executed, "the old tail does not hold the new read back")
 			})
 		})
 	}

@@ -304,14 +304,16 @@ func (p *process) health() cluster.Health {
 	if len(p.unsynced) > 0 {
 		h.DiskWait = p.now - p.syncStarted
 	}
-	for _, r := range p.replicas {
-		if r.hung.covers(p.now) {
-			h.Stuck = append(h.Stuck, cluster.StuckReplica{Shard: r.shard.id, For: p.now - r.hungAt})
+	for _, stuck := range p.set.Stuck() {
+		if r := p.placeFor(stuck.Shard); !r.unseen.covers(p.now) {
+			h.Stuck = append(h.Stuck, stuck)
 		}
-		if r.config == nil || r.config.Index(p.peer) < 0 {
+	}
+	for _, r := range p.places {
+		if r.told == nil || r.told.Index(p.peer) < 0 {
 			continue
 		}
-		for _, m := range r.config.Members {
+		for _, m := range r.told.Members {
 			if m.Peer != p.peer && p.seemsCut(m.Peer) && !slices.Contains(h.Cut, m.Peer) {
 				h.Cut = append(h.Cut, m.Peer)
 			}

@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/replication/chain"
+	server "example.com/catena/internal/replication/replica"
 )
 
 const (
@@ -22,7 +23,8 @@ type settings struct {
 	cluster          cluster.Settings
 	nodeCount, racks int
 	planner          plan.Options
-	limits           chain.Limits
+	replicaSizes     server.Sizes
+	cores            int
 
 	// timed makes nodes and the leader keep the server's limits and timing: see stream.go.
 	timed bool
@@ -31,6 +33,11 @@ type settings struct {
 
 	// The mean times of a hop, a log sync, a database flush, a snapshot copy and a Raft commit.
 	hop, sync, flush, copy, raft time.Duration
+	// open is that of opening, listing or deleting a database. If it is zero, not even a stall delays them.
+	open time.Duration
+	// cold is the chance that a call waits for the disk.
+	cold          float64
+	writesInEntry int
 	// notice is how long a neighbour must be silent before it is reported.
 	notice time.Duration
 	// room is how many entries a database takes before it must flush.
@@ -44,7 +51,8 @@ type settings struct {
 	loss, lateness, doubling, hiccups float64
 
 	callGap time.Duration
-	window  int
+	// burst is how many writes a stranded head is sent.
+	burst int
 
 	faultTime, faultGap, faultLength time.Duration
 	// alarmTime is the least time that the operator takes to answer an alarm.
@@ -59,15 +67,16 @@ func drawSettings(r *rand.Rand, o Options) settings {
 	replicas := pick(r, 1, 2, 2, 3, 3, 3, 3, 3, 3, 4)
 	s := settings{
 		nodeCount: cmp.Or(o.Nodes, replicas+pick(r, 0, 1, 1, 2, 3)), racks: pick(r, 1, 2, 3, 4),
-		limits: chain.Limits{
+		replicaSizes: server.Sizes{Step: pick(r, 1, 100, 1<<15), Lag: pick(r, 0, 100, 1<<15), MostShare: pick(r, 64, 1000, 1<<20), Chain: chain.Limits{
 			Message: pick(r, 1, 40, 1000), InFlight: pick(r, 1, 60, 1<<20), Backlog: pick(r, 1, 60, 1<<20),
 			ReadAhead: pick(r, 1, 100), Epochs: pick(r, 1, 3, 128),
-		},
+		}},
+		cores: pick(r, 1, 8), open: pick(r, 0, ms, 10*ms), cold: pick(r, 0, 0.05, 0.5), writesInEntry: pick(r, 1, 1, 4),
 		hop: pick(r, ms/5, ms, 5*ms), sync: pick(r, ms/5, 2*ms, 10*ms), flush: pick(r, 5*ms, 100*ms, 2000*ms),
 		copy: pick(r, 5*ms, 50*ms, 400*ms), raft: pick(r, ms, 10*ms), notice: pick(r, 50*ms, 200*ms),
 		room: pick[cluster.Seq](r, 2, 20, 1000), batching: pick(r, 0, 0.2, 0.8), forgetting: pick(r, 0, 0.2, 1),
 		loss: pick(r, 0, 0, 0.01, 0.1), lateness: pick(r, 0, 0, 0.01, 0.1), doubling: pick(r, 0, 0, 0.02, 0.2),
-		hiccups: pick(r, 0, 0.01, 0.1), callGap: pick(r, 5*ms, 15*ms, 60*ms), window: pick(r, 1, 4, 16),
+		hiccups: pick(r, 0, 0.01, 0.1), callGap: pick(r, 5*ms, 15*ms, 60*ms), burst: pick(r, 1, 4, 16),
 		faultTime: pick(r, 3000*ms, 5000*ms, 8000*ms), faultGap: pick(r, 100*ms, 300*ms, 800*ms),
 		faultLength: pick(r, 100*ms, 500*ms, 1500*ms), ambush: pick(r, 0, 0.1, 0.4),
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -66,11 +67,12 @@ func (w *world) unsettled() error {
 		if n.destroyed {
 			continue
 		}
-		for _, r := range n.latest.replicas {
-			if r.shard.config.Index(r.peer) < 0 || r.snapshotJob != 0 {
+		for _, r := range n.latest.places {
+			stray := n.disk.copyOf(r.shard) != nil && r.shard.config.Index(r.peer) < 0
+			if stray || r.snapshotJob != 0 || slices.Contains(n.disk.disowned, r.shard) {
 				return &shardError{w, r.shard, fmt.Errorf("%w at %v", errLeftOver, r.peer)}
 			}
-			if len(r.writes)+len(r.reads) > 0 {
+			if r.unanswered > 0 {
 				return &shardError{w, r.shard, errWaiting}
 			}
 		}
@@ -119,6 +121,11 @@ func (w *world) probe() error {
 	}
 	if w.counts[Messages] != sent {
 		return errors.New("idle chains send messages")
+	}
+	for _, n := range w.running() {
+		if p := n.latest; len(p.jobs) > 0 || p.callsInProgress != 0 {
+			return fmt.Errorf("the idle %v has %d jobs, and counts %d calls in progress", p.peer, len(p.jobs), p.callsInProgress)
+		}
 	}
 	return w.unsettled()
 }

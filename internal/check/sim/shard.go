@@ -59,7 +59,7 @@ type committed struct {
 func newShard(id cluster.ShardID) *shard {
 	return &shard{
 		id: id, config: &cluster.Config{}, everCommitted: map[cluster.Position]*committed{},
-		versions: versions{stamps: map[cluster.Position]stamp{}, issued: map[uint64]cluster.Position{}},
+		versions: versions{issued: map[uint64]stampID{}},
 	}
 }
 

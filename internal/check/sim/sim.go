@@ -1,6 +1,6 @@
-// Package sim runs the production chain protocol and membership planner in a
+// Package sim runs the production replica, chain protocol and membership planner in a
 // simulated cluster. The log, the database, the network, the Raft group and the
-// clients are models; time is virtual, and one goroutine does everything.
+// clients are models. Time is virtual, and one thing runs at a time.
 //
 // A seed draws the cluster's shape, the kinds of fault and every delay, so a
 // seed and a commit replay a run exactly. A run injects faults while it checks
@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -87,7 +88,11 @@ type world struct {
 
 	runs  uint32
 	arena []byte
-	inbox chain.Message
+	// These are scratch.
+	message      chain.Message
+	frame, reply []byte
+	request      [wire.Large]byte
+	idleThreads  []*thread
 }
 
 func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
@@ -112,6 +117,7 @@ func (w *world) failf(format string, args ...any) {
 
 // attempt runs steps, and turns a violation or a crash of the code under test into an error.
 func (w *world) attempt(steps func()) (err error) {
+	defer w.endThreads()
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:

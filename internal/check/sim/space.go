@@ -23,6 +23,29 @@ func (w *world) fillDisks(n *node, length time.Duration) {
 	}
 }
 
+// account is the model of a space.Account.
+type account struct{ *process }
+
+func (a account) Disk() *cluster.Disk { return a.measured }
+func (account) Logged(int)            {}
+
+var roomyDisk = &cluster.Disk{Room: 1 << 40}
+
+// measureDisk tells the replicas of a shortage, which they pass on to their heads.
+func (p *process) measureDisk() {
+	n := p.node
+	switch p.measured = roomyDisk; {
+	case !n.shortage.covers(p.now):
+	case n.room > 0:
+		p.measured = &cluster.Disk{Room: n.room, State: cluster.DiskLow}
+	case n.shortage.lasted(p.now, p.faultLength):
+		p.measured = &cluster.Disk{State: cluster.DiskExhausted}
+	default:
+		p.measured = &cluster.Disk{State: cluster.DiskFull, JustFilled: !n.shortage.lasted(p.now, 2*tick)}
+	}
+	p.set.Measured(p.measured)
+}
+
 // reportDisk follows a heartbeat if the node's room has changed, or the session is new.
 func (p *process) reportDisk() {
 	var d *cluster.Disk

@@ -71,11 +71,11 @@ func (p *process) findNeighbour(other *process) int {
 
 func (p *process) setNeighbours() {
 	var next []neighbour
-	for _, r := range p.replicas {
-		if r.config == nil || r.config.Index(p.peer) < 0 {
+	for _, r := range p.places {
+		if r.told == nil || r.told.Index(p.peer) < 0 {
 			continue
 		}
-		for _, m := range r.config.Members {
+		for _, m := range r.told.Members {
 			n := neighbour{other: p.byName[m.Node].latest, quiet: -mesh.NewcomerTicks}
 			if i := p.findNeighbour(n.other); i >= 0 {
 				n = p.neighbours[i]

@@ -16,27 +16,15 @@ func (w *world) stickReplica(n *node, length time.Duration) {
 	}
 }
 
-// stick makes the replica lose its messages, and leave its configurations and effects for later.
-func (r *replica) stick(length time.Duration) {
+// hang keeps the replica from stepping.
+func (r *replica) hang(length time.Duration) {
 	r.logf("is stuck for %v", length)
 	r.stuck = r.stuck.extended(r.now, length)
-	r.later(length, r.comeLoose)
+	r.after(length, r.wake)
 }
 
-// hang is stick for a cause that the replica's node can see.
-func (r *replica) hang(length time.Duration) {
-	if !r.hung.covers(r.now) {
-		r.hungAt = r.now
-	}
-	r.hung = r.hung.extended(r.now, length)
-	r.stick(length)
-}
-
-func (r *replica) comeLoose() {
-	if r.stuck.covers(r.now) {
-		return
-	}
-	if r.touch(); r.waiting != nil {
-		r.configure(r.waiting)
-	}
+// stick is hang, but the node does not tell the service.
+func (r *replica) stick(length time.Duration) {
+	r.unseen = r.unseen.extended(r.now, length)
+	r.hang(length)
 }

@@ -38,10 +38,11 @@ type Limits struct {
 
 // Replica is one node's part in one shard's chain.
 type Replica struct {
-	shard  cluster.ShardID
-	self   cluster.Peer
-	host   Host
-	limits Limits
+	shard cluster.ShardID
+	self  cluster.Peer
+	host  Host
+	// limits are the most that the replica was given, lowered by LimitBacklog.
+	limits, most Limits
 
 	log     ledger
 	applied cluster.Position
@@ -69,28 +70,25 @@ type Replica struct {
 	out Message
 }
 
-const (
-	maxBacklog   = 4 << 20
-	maxReadAhead = 2 << 20
-)
+// UsualLimits are those of a node.
+var UsualLimits = Limits{Message: 1 << 20, InFlight: 16 << 20, Backlog: 4 << 20, ReadAhead: 2 << 20, Epochs: 128}
 
 // LimitBacklog lowers Limits.Backlog and Limits.ReadAhead to the replica's share of its node's memory, which changes with the number of replicas.
 func (r *Replica) LimitBacklog(share int) {
-	r.limits.Backlog, r.limits.ReadAhead = min(share, maxBacklog), min(share, maxReadAhead)
+	r.limits.Backlog, r.limits.ReadAhead = min(share, r.most.Backlog), min(share, r.most.ReadAhead)
 }
 
 // New starts a replica from what the node has on disk. It is a member of
 // nothing until Configure says so.
 func New(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host) *Replica {
-	limits := Limits{Message: 1 << 20, InFlight: 16 << 20, Backlog: maxBacklog, ReadAhead: maxReadAhead, Epochs: 128}
-	return NewWithLimits(shard, self, disk, host, limits)
+	return NewWithLimits(shard, self, disk, host, UsualLimits)
 }
 
 // NewWithLimits is New with other limits. With tiny ones a short run reaches
 // the paths that otherwise take gigabytes.
 func NewWithLimits(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host, limits Limits) *Replica {
 	r := &Replica{
-		shard: shard, self: self, host: host, limits: limits,
+		shard: shard, self: self, host: host, limits: limits, most: limits,
 		log: newLedger(disk), applied: disk.Database, commit: disk.Database.Seq, damaged: disk.Damaged,
 	}
 	r.extend()
@@ -252,13 +250,14 @@ type Progress struct {
 	Missing uint64
 	// Copying is set while a snapshot is being copied or installed.
 	Copying bool
+	Damaged bool
 }
 
 // Progress says how far the replica has come.
 func (r *Replica) Progress() Progress {
 	return Progress{
 		Role: r.role, Epoch: r.epoch(), Commit: r.commit, Applied: r.applied.Seq,
-		Missing: r.log.held.missing(r.fillTarget()), Copying: r.snapshot.state != noSnapshot,
+		Missing: r.log.held.missing(r.fillTarget()), Copying: r.snapshot.state != noSnapshot, Damaged: r.damaged,
 	}
 }
 

@@ -21,9 +21,8 @@ const (
 // bulkWrites is a head's queue of them.
 type bulkWrites struct {
 	queue queue
-	// next is the earliest time for another batch, and alarm wakes the replica then.
+	// next is the earliest time for another batch, and alarmSet the last for which a wake was arranged.
 	next     time.Duration
-	alarm    *time.Timer
 	alarmSet time.Duration
 }
 
@@ -55,11 +54,8 @@ func (r *replica) takeBulk(calls []store.Call) []store.Call {
 }
 
 func (r *replica) wakeForBulk(now time.Duration) {
-	switch b := &r.writes.bulk; {
-	case b.alarm == nil:
-		b.alarm, b.alarmSet = time.AfterFunc(b.next-now, r.inbox.wake), b.next
-	case b.alarmSet != b.next:
-		b.alarm.Reset(b.next - now)
+	if b := &r.writes.bulk; b.alarmSet != b.next {
 		b.alarmSet = b.next
+		r.set.Scheduler.After(b.next-now, r.inbox.wake)
 	}
 }

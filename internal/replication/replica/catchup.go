@@ -1,21 +1,20 @@
 package replica
 
 import (
+	"context"
 	"time"
-
-	"example.com/catena/internal/base/cores"
 )
 
 // A joiner logs every new write of its chain before that can commit, while it
 // works through a backlog that would fill every core of its node. So the joiners
-// take turns, and leave the processors alone for a while if others want them.
+// need permits, and leave the processors alone for a while if others want them.
 const (
-	// catchUpSlice is how many bytes one turn applies.
+	// catchUpSlice is how many bytes are applied under one permit.
 	catchUpSlice = 256 << 10
-	// A joiner needs no turn to fetch and apply catchUpGain times what its chain sends it,
+	// A joiner needs no permit to fetch and apply catchUpGain times what its chain sends it,
 	// so it catches up however busy the node is.
 	catchUpGain = 4
-	// mostFetchCredit is about what a chain earns while its joiner waits for a turn.
+	// mostFetchCredit is about what a chain earns while its joiner waits for a permit.
 	mostFetchCredit = 4 << 20
 	// fetchSize is about the most that one read of a log brings.
 	fetchSize = 1 << 20
@@ -25,33 +24,44 @@ const (
 	nap          = time.Millisecond
 	restPerDelay = 8
 	longestRest  = 100 * time.Millisecond
-	// A turn that takes this long, as with a silent source, no longer holds up others.
-	longestTurn = 500 * time.Millisecond
+	// A permit that is held this long, as with a silent source, no longer holds up others.
+	longestPermit = 500 * time.Millisecond
 )
 
-// turns has an element for each joiner that is at work on its backlog.
-type turns chan struct{}
+// permits bounds how many joiners are at work on their backlogs.
+type permits struct {
+	scheduler Scheduler
+	free      chan struct{}
+}
 
-func newTurns() turns { return make(turns, (cores.Count()+1)/2) }
+func newPermits(s Scheduler) permits {
+	p := permits{s, make(chan struct{}, (s.Cores()+1)/2)}
+	for range cap(p.free) {
+		p.put()
+	}
+	return p
+}
 
-// take waits for a turn. The next begins a rest after end has been called, or after longestTurn.
-func (t turns) take() (end func()) {
-	t <- struct{}{}
-	overdue := time.AfterFunc(longestTurn, func() { <-t })
+func (p permits) put() { p.free <- struct{}{} }
+
+// take waits for a permit. It is free again a rest after end has been called, or after longestPermit.
+func (p permits) take() (end func()) {
+	p.scheduler.Receive(context.Background(), p.free)
+	inTime := p.scheduler.After(longestPermit, p.put)
 	return func() {
-		go func() {
-			if rest(); overdue.Stop() {
-				<-t
+		p.scheduler.Go(func() {
+			if rest(p.scheduler); inTime() {
+				p.put()
 			}
-		}()
+		})
 	}
 }
 
-func rest() {
-	began := time.Now()
-	time.Sleep(nap)
+func rest(s Scheduler) {
+	began := s.Now()
+	s.Sleep(nap)
 	// Timers are only precise to a millisecond.
-	time.Sleep(min(restPerDelay*(time.Since(began)-2*nap), longestRest))
+	s.Sleep(min(restPerDelay*(s.Now().Sub(began)-2*nap), longestRest))
 }
 
 // catchUp is what a replica that does not serve may apply.
@@ -61,7 +71,7 @@ type catchUp struct {
 	// fetchCredit is the same for reading other nodes' logs.
 	fetchCredit int
 	asked       bool
-	// end is set during a turn, which lasts for one batch of events.
+	// end is set while the replica has a permit, which lasts until it has no work left.
 	end func()
 }
 
@@ -80,11 +90,11 @@ func (r *replica) mayCatchUp(size int) bool {
 	}
 	if !c.asked {
 		c.asked = true
-		go func() {
-			r.set.replays.await()
-			end := r.set.applyTurns.take()
+		r.set.Scheduler.Go(func() {
+			r.set.replays.await(r.set.Scheduler)
+			end := r.set.applyPermits.take()
 			r.inbox.do(func() { c.credit, c.asked, c.end = catchUpSlice, false, end })
-		}()
+		})
 	}
 	return false
 }

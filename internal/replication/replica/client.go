@@ -25,10 +25,28 @@ const (
 	maxFrameCalls = 1 << 16
 )
 
+// Answers takes those of one client, as a transport.Sender does.
+type Answers interface {
+	Send(shard cluster.ShardID, encode func([]byte) []byte) bool
+	Adopt(lease *ledger.Lease)
+	Backlog() int
+	Closed() bool
+	Drained() <-chan struct{}
+}
+
+// Connect adds a client that has no connection. It returns the function that takes its frames.
+func (s *Set) Connect(answers Answers, hangUp func()) (submit func(shard cluster.ShardID, body []byte, in *buffer.Buffer)) {
+	c := &client{sender: answers, hangUp: hangUp, set: s}
+	return func(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
+		c.Heard(s.Scheduler.Now())
+		c.Frame(shard, body, in)
+	}
+}
+
 // client is one connection of the Go client.
 type client struct {
 	conn   net.Conn
-	sender *transport.Sender
+	sender Answers
 	hangUp context.CancelFunc
 	// forbidden, if set, is the reply to any write.
 	forbidden []byte
@@ -78,15 +96,16 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, hangUp := context.WithCancel(s.ctx)
 	defer hangUp()
-	c := &client{conn: conn, sender: s.newSender(), hangUp: hangUp, set: s}
+	sender := s.newSender()
+	c := &client{conn: conn, sender: sender, hangUp: hangUp, set: s}
 	c.Heard(time.Now())
 	if err := transport.Require(r.Context(), transport.Writer); err != nil {
 		c.forbidden = (&wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}).Append(nil)
 	}
 	inlet := transport.NewInlet(s.Rounds, conn, c)
 	go func() {
-		_ = c.sender.Run(c, ctx.Done())
-		c.sender.Close()
+		_ = sender.Run(c, ctx.Done())
+		sender.Close()
 		hangUp()
 	}()
 	go c.hangUpWhenIdle(ctx)

@@ -27,7 +27,7 @@ func (r *replica) load(done func()) {
 }
 
 // begin starts a copy from what the log holds, and from db unless that is nil.
-func (r *replica) begin(db *store.Shard) {
+func (r *replica) begin(db Store) {
 	log := r.set.Log.Shard(r.shard)
 	log.Notify(r.inbox.wake)
 	history, spans := log.Held()
@@ -40,7 +40,10 @@ func (r *replica) begin(db *store.Shard) {
 	}
 	log.Absorbed(disk.Database.Seq)
 	r.holding = holding{log: log, usesFolder: db != nil, absorbed: disk.Database, damaged: disk.Damaged}
-	r.chain = chain.New(r.shard, r.set.Self, disk, host{r})
+	r.chain = chain.NewWithLimits(r.shard, r.set.Self, disk, host{r}, r.set.Sizes.Chain)
+	if o := r.set.Observer; o != nil {
+		o.Began(r.shard, r.chain)
+	}
 	r.attach(db)
 	r.hasCopy.Store(true)
 	r.set.open.Add(1)
@@ -68,9 +71,10 @@ func (r *replica) wantStore() {
 }
 
 // attach gives the copy its store, and the configuration that has waited for one.
-func (r *replica) attach(db *store.Shard) {
+func (r *replica) attach(db Store) {
 	r.store = db
-	r.shared.Store(db)
+	shared, _ := db.(*store.Shard)
+	r.shared.Store(shared)
 	if r.waiting != nil {
 		r.configure(r.waiting)
 	}
@@ -91,7 +95,7 @@ func (r *replica) eraseCopy() {
 	erased := log.Erase()
 	r.lastTicket.Store(uint64(erased))
 	r.holding = holding{}
-	r.set.running.Go(func() {
+	r.set.start(func() {
 		r.set.Log.Await(erased)
 		r.inbox.do(func() { r.reportErased(erased) })
 	})

@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"io/fs"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/replication/wal"
-	"example.com/catena/internal/storage/store"
 )
 
 // folder is a shard's place on the disk, which outlasts the replica's copies.
@@ -19,7 +16,6 @@ import (
 type folder struct {
 	set   *Set
 	shard cluster.ShardID
-	dir   string
 	wake  func()
 
 	// lastJob is closed when the newest job has ended. It is for the replica's steps.
@@ -28,18 +24,18 @@ type folder struct {
 	// The rest is for jobs.
 
 	// db is nil while no database is open.
-	db     *store.Shard
-	staged *store.Snapshot
+	db     Store
+	staged Snapshot
 }
 
 // start queues a job. An error stops the node, and what says what the job does to the shard.
 func (f *folder) start(what string, job func() error) {
 	before, done := f.lastJob, make(chan struct{})
 	f.lastJob = done
-	f.set.running.Go(func() {
+	f.set.start(func() {
 		defer close(done)
 		if before != nil {
-			<-before
+			f.set.Scheduler.Receive(context.Background(), before)
 		}
 		if err := job(); err != nil {
 			f.set.Fatal(fmt.Errorf("%s shard %d: %w", what, f.shard, err))
@@ -48,7 +44,7 @@ func (f *folder) start(what string, job func() error) {
 }
 
 // load opens the database that an earlier run left, if there is one.
-func (f *folder) load(log *wal.Shard) error {
+func (f *folder) load(log ShardLog) error {
 	if log.Disowned() {
 		if err := f.open(); err != nil {
 			return err
@@ -56,13 +52,13 @@ func (f *folder) load(log *wal.Shard) error {
 		return f.erase(log)
 	}
 	// floor is the last entry for which the log relies on the database.
-	listed, floor := f.set.catalog.has(f.shard), log.Floor()
+	listed, floor := f.set.Stores.Listed(f.shard), log.Floor()
 	if history, _ := log.Held(); listed && history.Promised > 0 || floor > 0 {
-		if err := f.set.Stores.Expect(f.dir, floor); err != nil {
+		if err := f.set.Stores.Expect(f.shard, floor); err != nil {
 			return err
 		}
 	}
-	if _, err := f.set.FS.Stat(f.dir); !listed && errors.Is(err, fs.ErrNotExist) {
+	if !listed && !f.set.Stores.HasFolder(f.shard) {
 		return nil
 	}
 	err := f.open()
@@ -75,21 +71,21 @@ func (f *folder) load(log *wal.Shard) error {
 
 // open makes the database if need be.
 func (f *folder) open() (err error) {
-	if f.db, err = f.set.Stores.Open(f.dir, f.shard, f.wake); err != nil {
+	if f.db, err = f.set.Stores.Open(f.shard, f.wake); err != nil {
 		return err
 	}
-	return f.set.catalog.set(f.shard, true)
+	return f.set.Stores.SetListed(f.shard, true)
 }
 
 // erase deletes the open database, which log has durably disowned. The log must
 // take that back before the folder gets another, which a start would delete too.
-func (f *folder) erase(log *wal.Shard) error {
+func (f *folder) erase(log ShardLog) error {
 	db := f.db
 	f.db = nil
 	if err := db.Erase(); err != nil {
 		return err
 	}
-	if err := f.set.catalog.set(f.shard, false); err != nil {
+	if err := f.set.Stores.SetListed(f.shard, false); err != nil {
 		return err
 	}
 	f.set.Log.Await(log.Disown(false))

@@ -78,9 +78,9 @@ func (r *replica) finish(asker *chain.Replica, event func()) {
 func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 	asker, remote := h.chain, source != h.set.Self
 	onCredit := remote && h.catchUp.fetchCredit > 0
-	go func() {
+	h.set.Scheduler.Go(func() {
 		if remote && !onCredit {
-			defer h.set.fetchTurns.take()()
+			defer h.set.fetchPermits.take()()
 		}
 		// The lease lasts until the entries are synced, since the log holds them that long. A
 		// read of the node's own log must not wait, since only applying its entries frees memory.
@@ -101,10 +101,10 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 			asker.Fetched(job, entries, err)
 		})
 		h.inbox.do(func() {
-			go func() {
+			h.set.Scheduler.Go(func() {
 				h.set.Log.Await(chain.Ticket(h.lastTicket.Load()))
 				lease.Release()
-			}()
+			})
 		})
-	}()
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -31,7 +30,7 @@ type message struct {
 
 // inbox collects events. None of its methods blocks.
 type inbox struct {
-	task *rounds.Task
+	task Task
 
 	// storeNews says that the store has asked to be polled.
 	storeNews atomic.Bool

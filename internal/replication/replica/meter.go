@@ -45,10 +45,10 @@ func (m *meter) committed(took time.Duration) {
 	m.commitTime.Add(int64(took))
 }
 
-// copying counts what is read from a snapshot's stream.
-func (m *meter) copying(stream io.Reader) io.Reader {
+// startCopy returns what counts the bytes of a snapshot.
+func (m *meter) startCopy() io.Writer {
 	m.copied.Store(0)
-	return io.TeeReader(stream, tally{&m.copied})
+	return tally{&m.copied}
 }
 
 type tally struct{ bytes *atomic.Uint64 }

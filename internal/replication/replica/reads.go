@@ -30,6 +30,8 @@ type reads struct {
 	// ready have been confirmed, and may since have waited for the disk or for a
 	// step. Any later committed state is as good an answer, so they need no second round.
 	ready lineup
+	// answer is answerRead, bound once.
+	answer func(*store.Call, []byte)
 }
 
 // serveReads answers confirmed reads, at least one group of them, and starts the next round.
@@ -68,7 +70,7 @@ func (r *replica) answerReads(calls []store.Call) (used int) {
 		case i > 0:
 			group = group[:i]
 		}
-		n, work := r.store.Read(group, r.answerRead)
+		n, work := r.store.Read(group, r.reads.answer)
 		used, r.budget = used+n, r.budget-work
 	}
 	return used

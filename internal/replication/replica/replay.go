@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -35,22 +36,22 @@ func (p *replays) end() {
 }
 
 // await returns once the replays under way are over.
-func (p *replays) await() {
+func (p *replays) await(s Scheduler) {
 	p.mu.Lock()
 	over := p.over
 	p.mu.Unlock()
 	if over != nil {
-		<-over
+		s.Receive(context.Background(), over)
 	}
 }
 
 func (r *replica) noteReplay(replaying bool) {
 	switch was := !r.replayingSince.IsZero(); {
 	case replaying && !was:
-		r.replayingSince = time.Now()
+		r.replayingSince = r.wall
 		r.set.replays.begin()
 	case was && !replaying:
-		if took := time.Since(r.replayingSince); took >= slowReplay {
+		if took := r.wall.Sub(r.replayingSince); took >= slowReplay {
 			r.logger.Info("the shard's calls waited for a replay of the log", "took", took.Round(time.Millisecond).String())
 		}
 		r.replayingSince = time.Time{}

@@ -24,17 +24,17 @@ func TestJoinersWaitWhileAHeadReplaysItsLog(t *testing.T) {
 		a.inside(func(r *replica) { replaying = !r.replayingSince.IsZero() })
 		return replaying
 	})
-	joiner := &replica{set: a.Set}
-	gotTurn := func() bool {
+	joiner := idleReplica(a.Set)
+	gotPermit := func() bool {
 		joiner.inbox.take(&joiner.batch)
 		return len(joiner.batch.tasks) > 0
 	}
 	joiner.mayCatchUp(1)
-	if time.Sleep(grace); gotTurn() {
-		t.Error("a joiner got a turn during the replay")
+	if time.Sleep(grace); gotPermit() {
+		t.Error("a joiner got a permit during the replay")
 	}
 	close(readable)
-	r.until("the joiner gets its turn", gotTurn)
+	r.until("the joiner gets its permit", gotPermit)
 	c = a.connect()
 	if o, _ := c.expect(c.call(put("first", "key", 1)), wire.Applied); !o.Replay {
 		t.Fatal("the replay lost a write")

@@ -3,14 +3,12 @@ package replica
 import (
 	"context"
 	"log/slog"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -51,10 +49,10 @@ type replica struct {
 // holding is a replica's copy of the shard. It is zero while there is none.
 type holding struct {
 	chain *chain.Replica
-	log   *wal.Shard
+	log   ShardLog
 	// store is nil while the copy is only a log, and while a job makes or replaces
 	// its database. A full member always has one.
-	store *store.Shard
+	store Store
 	// usesFolder says that the copy has a database, or has asked for one.
 	usesFolder bool
 	// waiting is a configuration that makes the replica a full member, until it has a store.
@@ -77,8 +75,9 @@ type holding struct {
 func newReplica(s *Set, shard cluster.ShardID) *replica {
 	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
 	r.openLeases()
-	r.inbox.task = s.Rounds.NewTask(r.run)
-	r.folder = folder{set: s, shard: shard, dir: s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10)), wake: r.inbox.wakeForStore}
+	r.inbox.task = s.Scheduler.NewTask(shard, r.run)
+	r.writes.addAnswer, r.reads.answer = r.writes.executed.add, r.answerRead
+	r.folder = folder{set: s, shard: shard, wake: r.inbox.wakeForStore}
 	return r
 }
 
@@ -115,6 +114,9 @@ func (r *replica) configure(c *cluster.Config) {
 		return
 	}
 	r.introduce(c)
+	if o := r.set.Observer; o != nil {
+		o.Configured(c)
+	}
 	r.chain.Configure(c)
 	// The next configuration in this batch could make it the head again.
 	if !r.chain.IsHead() {

@@ -124,10 +124,13 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 		return log.Read(shard, span, 1<<20)
 	}
 	self := cluster.Peer{Node: name, Run: r.runs}
-	n.Set, err = Start(ctx, Options{
-		Space: n.account(ctx),
-		Self:  self, FS: fs, Dir: shards, Log: log, Stores: stores, Ledger: memory,
+	machine, err := Real{
+		Rounds: pool, FS: fs, Dir: shards, Log: log, Stores: stores, Space: n.account(ctx),
 		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
+	}.Machine()
+	r.must(err)
+	n.Set, err = Start(ctx, Options{
+		Self: self, Machine: machine, Sizes: UsualSizes, Ledger: memory,
 		Rounds: pool, Peers: carrier{r, self},
 		Report: func(report cluster.Report) { n.report.Store(&report) },
 		Fatal:  cancel, Logger: slog.New(slog.DiscardHandler),
@@ -246,9 +249,10 @@ type testClient struct {
 
 func (n *testNode) connect() *testClient {
 	c := &testClient{node: n, replies: map[wire.Tag][]byte{}}
-	c.client = &client{sender: n.newSender(), hangUp: func() { c.hungUp.Store(true) }, set: n.Set}
+	sender := n.newSender()
+	c.client = &client{sender: sender, hangUp: func() { c.hungUp.Store(true) }, set: n.Set}
 	from, to := io.Pipe()
-	go func() { to.CloseWithError(c.sender.Run(to, n.rig.Context().Done())) }()
+	go func() { to.CloseWithError(sender.Run(to, n.rig.Context().Done())) }()
 	go func() {
 		frames := transport.NewFrameReader(from)
 		for _, body, err := frames.Next(); err == nil; _, body, err = frames.Next() {

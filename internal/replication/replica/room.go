@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +30,6 @@ const (
 	limitLasts       = 6 * repeatLimitEvery
 	// All chains together may have this part of a node's room in flight.
 	windowsInRoom = 4
-	// claimPatience is how long a joiner holds a snapshot's stream open while it waits for space.
-	claimPatience = 5 * time.Second
 )
 
 // limit is what one node allows each of its chains. The zero value allows everything.
@@ -124,13 +124,14 @@ func (s *Set) Measured(d *cluster.Disk) {
 	if s.limits.note(s.Self, own, now); !changed && own == (limit{}) {
 		return
 	}
-	heads := map[cluster.Peer]bool{}
+	var heads []cluster.Peer
 	for _, r := range s.all() {
 		if members := r.members(); len(members) > 0 {
-			heads[members[0].Peer] = true
+			heads = append(heads, members[0].Peer)
 		}
 	}
-	for head := range heads {
+	slices.SortFunc(heads, func(a, b cluster.Peer) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Run, b.Run)) })
+	for _, head := range slices.Compact(heads) {
 		s.tell(head, own)
 	}
 }

@@ -1,44 +1,35 @@
 // Package replica runs a node's replicas. Each has a chain state machine, a store,
 // and a task in the node's rounds. A run of that task is a step, which takes all that
 // has arrived as one batch and carries out the effects. A step waits for no disk and
-// no socket: it starts jobs (see folder), whose ends are events.
+// no socket: it starts jobs (see folder), whose ends are events. All of that runs on a
+// Machine, so the simulator runs the same code as a node.
 package replica
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/rounds"
-	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/replication/wal"
-	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"
 )
 
 // Options are what the replicas of a node share.
 type Options struct {
-	Self   cluster.Peer
-	FS     vfs.FS
-	Dir    string // holds one folder for each shard
-	Log    *wal.Log
-	Stores *store.Env
-	Copier *bulk.Client
-	Space  *space.Account
+	Self cluster.Peer
+	Machine
+	Sizes  Sizes
 	Ledger *ledger.Ledger
 
+	// Rounds serves the connections of clients.
 	Rounds *rounds.Pool
 	Peers  Peers
 	Report func(cluster.Report)
@@ -47,6 +38,8 @@ type Options struct {
 	// Fatal stops the node, by ending the context that Start was given.
 	Fatal  func(error)
 	Logger *slog.Logger
+	// Observer may be nil.
+	Observer Observer
 }
 
 // Peers takes the messages for other nodes, as a mesh.Mesh does.
@@ -72,12 +65,11 @@ type Set struct {
 	// smallWriteAt is when a head last took writes that are not bulk.
 	smallWriteAt atomic.Int64
 
-	catalog    *catalog
 	turnedAway TurnedAway
 	limits     limits
-	// Joiners take turns to fetch from other nodes' logs, and to apply.
-	fetchTurns, applyTurns turns
-	replays                replays
+	// Joiners need a permit to fetch from other nodes' logs, and one to apply.
+	fetchPermits, applyPermits permits
+	replays                    replays
 
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
@@ -87,21 +79,9 @@ type Set struct {
 // Start starts a replica for each shard of which the node holds anything.
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
-	s := &Set{Options: o, ctx: ctx, started: time.Now(), fetchTurns: newTurns(), applyTurns: newTurns()}
+	s := &Set{Options: o, ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
-	names, err := o.FS.List(o.Dir)
-	if err != nil {
-		return nil, fmt.Errorf("list the shards' folders: %w", err)
-	}
-	shards := o.Log.Shards()
-	if s.catalog, err = openCatalog(o.FS, o.Dir, shards); err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		if id, err := strconv.ParseUint(name, 10, 32); err == nil {
-			shards = append(shards, cluster.ShardID(id))
-		}
-	}
+	shards := append(o.Log.Shards(), o.Stores.Folders()...)
 	slices.Sort(shards)
 	shards = slices.Compact(shards)
 	opened := make(chan struct{}, len(shards))
@@ -111,10 +91,7 @@ func Start(ctx context.Context, o Options) (*Set, error) {
 	}
 	// Once the node has registered, its chains' writes would wait for this.
 	for range shards {
-		select {
-		case <-opened:
-		case <-ctx.Done():
-		}
+		o.Scheduler.Receive(ctx, opened)
 	}
 	if ctx.Err() != nil {
 		s.Wait()
@@ -170,7 +147,7 @@ func (s *Set) Deliver(from cluster.Peer, shard cluster.ShardID, message []byte, 
 // Configure hands the replicas their new configurations. Calls must not overlap.
 func (s *Set) Configure(settings cluster.Settings, changed []*cluster.Config) {
 	s.settings.Store(&settings)
-	s.Stores.SetShards(settings.Shards)
+	s.Stores.Configure(settings)
 	for _, c := range changed {
 		named := c.Names(s.Self)
 		if !named && s.all()[c.Shard] == nil {
@@ -223,11 +200,20 @@ func (s *Set) Store(shard cluster.ShardID) *store.Shard {
 
 // share is one replica's part of an account's floor. It bounds the entries that a head has under way, and a backlog of calls.
 func (s *Set) share() int {
-	return min(max(s.Ledger.Floor()/int(max(s.open.Load(), 1)), minShare), maxShare)
+	return min(max(s.Ledger.Floor()/int(max(s.open.Load(), 1)), minShare), s.Sizes.MostShare)
 }
 
 // batch is how many bytes of calls a replica takes from a queue at once.
 func (s *Set) batch() int { return min(s.share()/batchesInShare, maxBatch) }
 
 // now is monotonic.
-func (s *Set) now() time.Duration { return time.Since(s.started) }
+func (s *Set) now() time.Duration { return s.Scheduler.Now().Sub(s.started) }
+
+// start runs a job that Wait waits for.
+func (s *Set) start(job func()) {
+	s.running.Add(1)
+	s.Scheduler.Go(func() {
+		defer s.running.Done()
+		job()
+	})
+}

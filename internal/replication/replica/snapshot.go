@@ -2,11 +2,9 @@ package replica
 
 import (
 	"context"
-	"io"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/storage/store"
 )
 
 func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
@@ -18,7 +16,8 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	h.logger.Info("copying a snapshot", "source", source)
 	f, asker := &h.folder, h.chain
 	f.start("copy a snapshot of", func() error {
-		staged, err := h.receiveSnapshot(ctx, source)
+		// The replica ends ctx once the snapshot is installed or given up.
+		staged, err := h.set.Stores.Stage(ctx, h.shard, source, h.meter.startCopy())
 		f.staged = staged
 		h.finish(asker, func() {
 			switch {
@@ -27,32 +26,11 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 				h.logger.Warn("snapshot copy failed", "source", source, "error", err)
 				asker.SnapshotFetched(job, cluster.Position{}, err)
 			default:
-				asker.SnapshotFetched(job, staged.Position, nil)
+				asker.SnapshotFetched(job, staged.At(), nil)
 			}
 		})
 		return nil
 	})
-}
-
-func (h host) receiveSnapshot(ctx context.Context, source cluster.Peer) (*store.Snapshot, error) {
-	stream, size, err := h.set.Copier.Snapshot(ctx, source, h.shard)
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close()
-	patience, cancel := context.WithTimeout(ctx, claimPatience)
-	defer cancel()
-	claim, err := h.set.Space.Claim(patience, h.shard, size)
-	if err != nil {
-		return nil, err
-	}
-	// The replica ends ctx once the snapshot is installed or given up.
-	context.AfterFunc(ctx, claim.Release)
-	staged, err := h.set.Stores.ReceiveSnapshot(ctx, h.folder.dir, io.TeeReader(h.meter.copying(stream), claim))
-	if err != nil {
-		claim.Release()
-	}
-	return staged, err
 }
 
 // InstallSnapshot gives the store up for as long as the job takes. Only a copy that does not serve installs.
@@ -61,12 +39,12 @@ func (h host) InstallSnapshot() {
 	f, asker := &h.folder, h.chain
 	f.start("install a snapshot of", func() error {
 		db, staged := f.db, f.staged
-		if err := db.Install(staged); err != nil {
+		if err := staged.Replace(db); err != nil {
 			return err
 		}
 		h.finish(asker, func() {
 			h.discardSnapshot()
-			h.logger.Info("snapshot installed", "position", staged.Position)
+			h.logger.Info("snapshot installed", "position", staged.At())
 			h.damaged = asker.SnapshotInstalled()
 			h.attach(db)
 		})

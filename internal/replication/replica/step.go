@@ -36,11 +36,11 @@ type stepping struct {
 
 // run is the replica's task. What a step leaves comes after the round's writes to streams.
 func (r *replica) run(now time.Time) {
-	if r.step(now, stepBudget) {
+	if r.step(now, r.set.Sizes.Step) {
 		r.inbox.task.WakeLast()
 	}
 	calls := r.callsInProgress()
-	r.set.Rounds.AddCalls(calls - r.counted)
+	r.set.Scheduler.AddCalls(calls - r.counted)
 	r.counted = calls
 }
 
@@ -140,7 +140,7 @@ func (r *replica) mayApply(size int) bool {
 
 func (r *replica) mayLag() bool {
 	_, unapplied := r.chain.Uncommitted()
-	return r.chain.Serving() && !r.chain.IsHead() && !r.chain.Replaying() && len(r.reads.confirming) == 0 && unapplied < maxLag
+	return r.chain.Serving() && !r.chain.IsHead() && !r.chain.Replaying() && len(r.reads.confirming) == 0 && unapplied < r.set.Sizes.Lag
 }
 
 // keptPayload holds the buffer of an entry. The log needs

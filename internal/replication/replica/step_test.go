@@ -104,7 +104,9 @@ func TestValuesOutlastTheReuseOfTheirBuffers(t *testing.T) {
 			}
 		}
 		r.until("every buffer is released", func() (released bool) {
-			n.inside(func(r *replica) { released = r.kept.Len()+len(r.writes.ready.buffers)+len(r.reads.buffers)+len(r.reads.ready.buffers) == 0 })
+			n.inside(func(r *replica) {
+				released = r.kept.Len()+len(r.writes.ready.buffers)+len(r.reads.buffers)+len(r.reads.ready.buffers) == 0
+			})
 			return released
 		})
 	}

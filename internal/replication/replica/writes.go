@@ -31,6 +31,9 @@ type writes struct {
 	ready    lineup
 	proposed []proposal
 	spare    []answers
+	// executed gathers the answers of the entry being made, through addAnswer, which is bound once.
+	executed  answers
+	addAnswer func(*store.Call, []byte)
 	// held is the bytes of the answers in proposed. Replays and conflicts add to
 	// it, but not to their entry.
 	held int
@@ -76,9 +79,8 @@ func (r *replica) propose() bool {
 	}
 	w.ticked = false
 
-	var p proposal
 	if n := len(w.spare); n > 0 {
-		p.answers, w.spare = w.spare[n-1], w.spare[:n-1]
+		w.executed, w.spare = w.spare[n-1], w.spare[:n-1]
 	}
 	clock := store.Clock{Wall: r.wall, Mono: r.now, Window: r.set.settings.Load().IDWindow, Issuer: r.chain.Issuer()}
 	if doubt := r.set.ClockDoubt; doubt != nil {
@@ -86,7 +88,9 @@ func (r *replica) propose() bool {
 	}
 	w.executing = true
 	r.store.Restrict(shortage)
-	payload, used := r.store.Execute(calls, clock, p.answers.add)
+	payload, used := r.store.Execute(calls, clock, w.addAnswer)
+	p := proposal{answers: w.executed}
+	w.executed = answers{}
 	r.ran(&w.ready, used)
 	r.postpone(&w.ready)
 	proposing := len(payload) > 0 || len(p.answers.runs) > 0
