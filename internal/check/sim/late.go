@@ -178,7 +178,12 @@ func (w *world) doubted(r *plan.ShardRecord, n *node, a plan.Alarm) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(stored.log, func(e cluster.Entry) bool { return len(e.Payload) > 0 && !s.hasCommitted(e.Position) })
+	// The service sees only positions. So it knows an opening entry, but not one that only had replays to answer.
+	table := stored.history.Table
+	return slices.ContainsFunc(stored.log, func(e cluster.Entry) bool {
+		mayBeWrite := len(e.Payload) > 0 || table.Has(e.Position) && !slices.Contains(table, e.Position)
+		return mayBeWrite && !s.hasCommitted(e.Position)
+	})
 }
 
 func (s *shard) hasCommitted(at cluster.Position) bool {

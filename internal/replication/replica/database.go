@@ -107,7 +107,8 @@ func (r *replica) eraseCopy() {
 		if db == nil {
 			return nil
 		}
-		r.set.Log.Await(erased)
+		// The job of an earlier erase may have taken the disowning back since.
+		r.set.Log.Await(log.Disown(true))
 		err := f.erase(log)
 		parked := db.Warmed()
 		r.inbox.do(func() { r.refuse(parked, wrongNode) })
