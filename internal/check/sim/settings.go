@@ -67,11 +67,10 @@ func drawSettings(r *rand.Rand, o Options) settings {
 	replicas := pick(r, 1, 2, 2, 3, 3, 3, 3, 3, 3, 4)
 	s := settings{
 		nodeCount: cmp.Or(o.Nodes, replicas+pick(r, 0, 1, 1, 2, 3)), racks: pick(r, 1, 2, 3, 4),
-		replicaSizes: server.Sizes{Step: pick(r, 1, 100, 1<<15), Lag: pick(r, 0, 100, 1<<15), MostShare: pick(r, 64, 1000, 1<<20), Chain: chain.Limits{
+		replicaSizes: server.Sizes{Chain: chain.Limits{
 			Message: pick(r, 1, 40, 1000), InFlight: pick(r, 1, 60, 1<<20), Backlog: pick(r, 1, 60, 1<<20),
 			ReadAhead: pick(r, 1, 100), Epochs: pick(r, 1, 3, 128),
 		}},
-		cores: pick(r, 1, 8), open: pick(r, 0, ms, 10*ms), cold: pick(r, 0, 0.05, 0.5), writesInEntry: pick(r, 1, 1, 4),
 		hop: pick(r, ms/5, ms, 5*ms), sync: pick(r, ms/5, 2*ms, 10*ms), flush: pick(r, 5*ms, 100*ms, 2000*ms),
 		copy: pick(r, 5*ms, 50*ms, 400*ms), raft: pick(r, ms, 10*ms), notice: pick(r, 50*ms, 200*ms),
 		room: pick[cluster.Seq](r, 2, 20, 1000), batching: pick(r, 0, 0.2, 0.8), forgetting: pick(r, 0, 0.2, 1),
@@ -98,5 +97,7 @@ func drawSettings(r *rand.Rand, o Options) settings {
 			}
 		}
 	}
+	s.replicaSizes.Step, s.replicaSizes.Lag, s.replicaSizes.MostShare = pick(r, 1, 100, 1<<15), pick(r, 0, 100, 1<<15), pick(r, 64, 1000, 1<<20)
+	s.cores, s.open, s.cold, s.writesInEntry = pick(r, 1, 8), pick(r, 0, ms, 10*ms), pick(r, 0, 0.05, 0.5), pick(r, 1, 1, 4)
 	return s
 }
