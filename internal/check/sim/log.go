@@ -218,9 +218,15 @@ func (r *replica) persistErase() {
 		r.failf("%v erases the log of shard %d, and leaves a database that the next start would use", r.peer, r.shard.id)
 	}
 	*c = shardCopy{shard: r.shard}
-	if r.erasures--; r.stored == nil {
-		d.copies = slices.DeleteFunc(d.copies, func(other *shardCopy) bool { return other == c })
-	}
+	r.erasures--
+	r.dropEmptyCopy()
+}
+
+// dropEmptyCopy removes a copy that has nothing on the disk, unless the replica has begun it anew.
+func (r *replica) dropEmptyCopy() {
+	r.node.disk.copies = slices.DeleteFunc(r.node.disk.copies, func(c *shardCopy) bool {
+		return c.shard == r.shard && c != r.stored && c.history.Promised == 0 && len(c.log) == 0 && !c.hasDatabase
+	})
 }
 
 // persistDisown takes the database from the copy. Its files stay until a job deletes them.
@@ -239,6 +245,7 @@ func (r *replica) persistDisown(disowned bool) {
 			d.leftOver = append(without(d.leftOver, r.shard), r.shard)
 		}
 		c.database, c.hasDatabase, c.listed, c.damaged = cluster.Position{}, false, false, false
+		r.dropEmptyCopy()
 	}
 }
 
