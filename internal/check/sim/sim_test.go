@@ -2,14 +2,25 @@ package sim
 
 import (
 	"bytes"
+	"runtime"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
-	var total Counts
-	for seed := range uint64(2500) {
-		result := Run(Options{Seed: seed})
+	var (
+		total   Counts
+		results [2500]Result
+		runs    errgroup.Group
+	)
+	runs.SetLimit(min(runtime.GOMAXPROCS(0), 5))
+	for seed := range results {
+		runs.Go(func() error { results[seed] = Run(Options{Seed: uint64(seed)}); return nil })
+	}
+	_ = runs.Wait()
+	for seed, result := range results {
 		if result.Err != nil {
 			t.Fatalf("go run ./cmd/simulate --trace --seed %d: %v", seed, result.Err)
 		}
