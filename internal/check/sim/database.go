@@ -85,7 +85,8 @@ func (d *database) Erase() error {
 func (d *database) Apply(e cluster.Entry) bool {
 	d.mustBeOwn()
 	d.observe()
-	if d.damaged {
+	if d.damaged && !d.chain.Progress().Damaged {
+		// The replica has yet to hear of it.
 		return false
 	}
 	if d.checkApply(e); d.isFull() {

@@ -23,7 +23,7 @@ const raftPackets = 4
 type port struct {
 	// nextChange is the earliest time for the next plan, and idleAt when the queue will be empty.
 	nextChange, idleAt time.Duration
-	// quickAt and slowAt are the last turns given in the lanes for the whole map.
+	// quickAt and slowAt are the last places given in the lanes for the whole map.
 	quickAt, slowAt time.Duration
 }
 
@@ -243,7 +243,7 @@ func (w *world) publish(change *plan.Change) {
 	}
 }
 
-// queueUpdate gives p a turn for the whole map, if it is behind. A herald asks for
+// queueUpdate gives p a place in a lane for the whole map, if it is behind. A herald asks for
 // each. Updates only load the leader here. They are taken to be empty, which
 // lets the most of them through.
 func (p *process) queueUpdate() {
@@ -251,12 +251,12 @@ func (p *process) queueUpdate() {
 	if !p.connected() || !s.accepted || s.inLane || s.version == p.service.state.Version() || p.node.herald && !s.asked {
 		return
 	}
-	turn, gap := &s.leader.slowAt, membership.FrameCost*time.Second/membership.SlowRate
+	last, gap := &s.leader.slowAt, membership.FrameCost*time.Second/membership.SlowRate
 	if p.node.herald {
-		turn, gap = &s.leader.quickAt, membership.FrameCost*time.Second/membership.QuickRate
+		last, gap = &s.leader.quickAt, membership.FrameCost*time.Second/membership.QuickRate
 	}
-	*turn, s.inLane = max(*turn+gap, p.now), true
-	p.after(*turn-p.now, func() {
+	*last, s.inLane = max(*last+gap, p.now), true
+	p.after(*last-p.now, func() {
 		if p.session != s {
 			return
 		}

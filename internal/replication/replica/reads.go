@@ -119,7 +119,7 @@ func (r *replica) answerRead(call *store.Call, reply []byte) {
 	}
 }
 
-// refuseReads turns away every read of a replica that is not a full member.
+// refuseReads is for a replica that is not a full member.
 func (r *replica) refuseReads() {
 	rs := &r.reads
 	r.dismissAll(&rs.ready, wrongNode)

@@ -59,7 +59,7 @@ type proposal struct {
 	then func(error)
 }
 
-// propose turns waiting calls into one entry, and reports whether it has.
+// propose makes one entry of waiting calls, and reports whether it has.
 func (r *replica) propose() bool {
 	w := &r.writes
 	if !r.chain.Leading() || w.pauses > 0 {

@@ -42,7 +42,7 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 	} else {
 		s.overlay.retire()
 	}
-	s.settle()
+	s.keepToBudget()
 	return true
 }
 

@@ -14,7 +14,7 @@ import (
 // minTimelyFile is the least number of IDs that are worth a file of their own.
 const minTimelyFile = 2000
 
-// Flush has all that is applied written when the shard's turn comes. Shards
+// Flush has all that is applied written after the other shards that have asked. Shards
 // that ask together so drift apart, and the disk sees an even stream.
 func (s *Shard) Flush() {
 	if !s.usable() || s.frozenAt == s.applied.position {
@@ -22,18 +22,18 @@ func (s *Shard) Flush() {
 	}
 	d := s.db.Load()
 	if d.asked.Store(true); !d.queued.Swap(true) {
-		go d.flushInTurn()
+		go d.flushInOrder()
 	}
 }
 
 // AwaitFlush returns when all that is applied is on disk. Any goroutine but the owner may call it.
 func (s *Shard) AwaitFlush(ctx context.Context) error { return s.db.Load().awaitFlush(ctx) }
 
-func (d *database) flushInTurn() {
-	for turn := d.shard.env.flushTurn; turn.Acquire(d.ctx, 1) == nil; {
+func (d *database) flushInOrder() {
+	for slot := d.shard.env.flushTurn; slot.Acquire(d.ctx, 1) == nil; {
 		d.asked.Store(false)
 		_ = d.awaitFlush(d.ctx)
-		turn.Release(1)
+		slot.Release(1)
 		if d.queued.Store(false); !d.asked.Load() || d.queued.Swap(true) {
 			return
 		}
@@ -57,7 +57,7 @@ func (d *database) awaitFlush(ctx context.Context) error {
 	}
 }
 
-// flushNow does not wait for a turn. If a flush is running, the next starts when it has ended.
+// flushNow does not wait for other shards. If a flush is running, the next starts when it has ended.
 func (s *Shard) flushNow() {
 	if !s.usable() {
 		return

@@ -142,8 +142,8 @@ func (s *Shard) measure() int64 {
 	return s.env.memory.record(s, active+activeIDs, frozen+frozenIDs, cache+keptIDs, excess)
 }
 
-// settle follows each change to the tables. It starts flushes and evicts as the budget demands.
-func (s *Shard) settle() {
+// keepToBudget follows each change to the tables. It starts flushes and evicts as the budget demands.
+func (s *Shard) keepToBudget() {
 	m := &s.env.memory
 	s.ids.Expire(s.clock)
 	grown := s.measure()

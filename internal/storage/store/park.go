@@ -225,7 +225,7 @@ func (s *Shard) Warmed() []Call {
 		}
 	}
 	if len(calls) > 0 && s.usable() {
-		if s.settle(); s.releasable() {
+		if s.keepToBudget(); s.releasable() {
 			s.wake()
 		}
 	}

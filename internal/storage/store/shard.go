@@ -191,7 +191,7 @@ func (s *Shard) Poll() {
 	if s.use.flushWanted.Load() {
 		s.flushNow()
 	}
-	s.settle()
+	s.keepToBudget()
 	if s.env.memory.hasRoom(s) {
 		s.env.memory.setStarved(s, false)
 	}
