@@ -3,11 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -109,7 +105,7 @@ func (l *workload) proveCold(stocked []*call) error {
 			if err := l.insist(l.clients[0], kind.call(stocked[(i*len(kinds)+k)*len(stocked)/(trials*len(kinds))])); err != nil {
 				return err
 			}
-			after, err := l.diskReads()
+			after, err := l.total(diskReads)
 			if err != nil {
 				return err
 			}
@@ -129,34 +125,11 @@ func (l *workload) proveCold(stocked []*call) error {
 func (l *workload) settledDiskReads() (float64, error) {
 	last := -1.0
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		reads, err := l.diskReads()
+		reads, err := l.total(diskReads)
 		if err != nil || reads == last {
 			return reads, err
 		}
 		last = reads
 	}
 	return 0, fmt.Errorf("an idle cluster still read its disks after %v", patience)
-}
-
-// diskReads sums the nodes' counts of reads from database files.
-func (l *workload) diskReads() (sum float64, err error) {
-	for _, address := range l.addresses {
-		response, err := l.http.Get(l.url(address, "/metrics"))
-		if err != nil {
-			return 0, err
-		}
-		text, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		if err != nil || response.StatusCode != http.StatusOK {
-			return 0, fmt.Errorf("the metrics of %s: %s: %w", address, response.Status, err)
-		}
-		_, rest, _ := strings.Cut(string(text), "\ncatena_disk_reads_total ")
-		number, _, _ := strings.Cut(rest, "\n")
-		reads, err := strconv.ParseFloat(number, 64)
-		if err != nil {
-			return 0, fmt.Errorf("the disk reads of %s: %w", address, err)
-		}
-		sum += reads
-	}
-	return sum, nil
 }

@@ -64,6 +64,8 @@ func (w *worker) stepCrowd() {
 		})
 		w.scanWhole(p, p.everything(), 3*time.Second)
 		<-written
+	case n < 50:
+		w.raceRange(p, look{Start: groupPrefix(group), End: receiptPrefix, Limit: pageSize}, w.crowdCommit(p, group, true))
 	default:
 		scan := look{Start: crowdKey(group, w.random.IntN(groupSize)), End: receiptPrefix, Limit: pick(w, []int{1, 10, 1000})}
 		w.do(w.route(), &call{Kind: readCall, Partition: p.name, Looks: []look{scan}}, w.timeout())

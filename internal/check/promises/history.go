@@ -27,9 +27,10 @@ const (
 	tooOld    = "TOO_OLD"
 	aborted   = "ABORTED" // Update returned its function's own error
 
-	cancelled = "CANCELLED"
-	diskFull  = "DISK_FULL"
-	idReused  = "ID_REUSED"
+	cancelled  = "CANCELLED"
+	diskFull   = "DISK_FULL"
+	overloaded = "OVERLOADED"
+	idReused   = "ID_REUSED"
 )
 
 // The kinds of call.

@@ -37,6 +37,7 @@ type Options struct {
 	Large      int           `help:"More workers, which write and read values of 256 KiB to 4 MiB."`
 	Saves      int           `help:"More workers, which replace, delete and scan values of about 4 to 64 KiB." default:"4"`
 	Crowds     int           `help:"Partitions of about 15,000 keys, with a worker each, which are deleted in hundreds and scanned whole." default:"2"`
+	Hogs       int           `help:"More workers, which each overload one partition with hundreds of calls at once." default:"1"`
 	Folders    bool          `help:"Make only the faults that harm files, come late or lose the membership service." xor:"deck"`
 	Crashes    bool          `help:"Make only crashes, of any number of processes, which is several times as many." xor:"deck"`
 	Disk       int           `help:"Give each node a tmpfs of so many MiB, and make only the faults that fill them. Needs the right to mount." xor:"deck" placeholder:"MIB"`
@@ -142,7 +143,7 @@ func recordOwn(ctx context.Context, o *Options, h *history, dir string) (err err
 	n := &nemesis{cluster: c, ctx: ctx, load: l, random: rand.New(rand.NewPCG(o.Seed, 0))}
 	faults := func() error {
 		// The audit must find everything on the disks, so the calls end with a blackout.
-		return steps(func() error { return n.run(time.Now().Add(o.Duration)) }, n.healed, l.probeLarge, n.blackout)
+		return steps(func() error { return n.run(time.Now().Add(o.Duration)) }, n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.blackout)
 	}
 	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries,
 		func() error { return record(l, faults) }, n.healed, l.audit, n.healed, c.verify)
@@ -174,6 +175,12 @@ func tally(calls []*call) map[string]int {
 		}
 		if c.Reply.Outcome == applied && !c.Reply.Replay && turnedAway[c.ID] {
 			counts["applied after "+diskFull]++
+		}
+		if c.Reply.Reason == overloaded {
+			counts[overloaded]++
+		}
+		if c.Kind == commitCall && slices.ContainsFunc(c.Bodies[0].Guards, guardsWideRange) {
+			counts["wide guards "+c.Reply.Outcome]++
 		}
 		if c.Reply.Replay {
 			counts[c.Kind+" replays"]++

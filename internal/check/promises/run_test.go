@@ -12,7 +12,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldForLargeValues(t *testing.T) {
-	runOwn(t, &Options{Seed: 2, Duration: 10 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Large: 2, Burst: 100, Saves: 1, Crowds: 1, Forced: true})
+	runOwn(t, &Options{Seed: 2, Duration: 10 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Large: 2, Burst: 100, Saves: 1, Crowds: 1, Hogs: 1, Forced: true})
 }
 
 func runOwn(t *testing.T, o *Options) {

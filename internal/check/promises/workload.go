@@ -48,9 +48,10 @@ type workload struct {
 	endBundles context.CancelFunc
 	partitions []*partition
 	archive    []*partition // those of partitions that follow the busy ones
-	large      []*partition // this and the next three are also among partitions
+	large      []*partition // this and the next four are also among partitions
 	saves      []*partition
 	crowds     []*partition
+	hogs       []*partition
 	ballast    []*partition
 	lullEnd    atomic.Int64 // no worker begins a step before this time
 	tags       atomic.Int64
@@ -90,6 +91,7 @@ func newWorkload(o *Options, h *history, addresses []string, window time.Duratio
 	l.large = l.addPartitions("large-", largePartitions*min(o.Large, 1), true)
 	l.saves = l.addPartitions("saves-", savePartitions*min(o.Saves, 1), true)
 	l.crowds = l.addPartitions("crowd-", o.Crowds, true)
+	l.hogs = l.addPartitions("hog-", 2*o.Hogs, true)
 	l.ballast = l.addPartitions("ballast-", ballastPartitions*min(o.Disk, 1), false)
 	l.suspect.Store(&addresses[0])
 	return l, nil
@@ -140,10 +142,13 @@ func (l *workload) run(ctx context.Context) error {
 	// The archive has workers of its own, so that the other partitions stay as busy as without it.
 	archivists := min(len(l.archive), (l.options.Workers+1)/2)
 	firstSaver := l.options.Workers + archivists + l.options.Large
-	for i := range firstSaver + l.options.Saves + l.options.Crowds {
+	firstHog := firstSaver + l.options.Saves + l.options.Crowds
+	for i := range firstHog + l.options.Hogs {
 		w := &worker{workload: l, random: rand.New(rand.NewPCG(l.options.Seed, uint64(i+1)))}
 		step := w.step
 		switch {
+		case i >= firstHog:
+			step = w.stepHog
 		case i >= firstSaver+l.options.Saves:
 			step = w.stepCrowd
 		case i >= firstSaver:
@@ -176,7 +181,11 @@ func (l *workload) run(ctx context.Context) error {
 	}
 }
 
-func (l *workload) awaitLull() { time.Sleep(time.Duration(l.lullEnd.Load() - l.now())) }
+func (l *workload) awaitLull() {
+	for l.now() < l.lullEnd.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
 
 // do makes one call and records it.
 func (l *workload) do(r route, c *call, timeout time.Duration) *call {
