@@ -93,6 +93,10 @@ thread waited 0.7 ms at the p90 and 1.9 at the p99. This kernel packs threads on
 while another core slept. Giving way had looked only at Go's scheduler, which saw nobody waiting. With the yield, loops wait mostly behind other loops.
 A lower priority for background threads would do more, but cannot be undone without a privilege, and a starved thread holds up every garbage collection.
 
+**Yielding starved the work on a saturated host.** There each yield costs a whole time slice. [The promise checker](independent-check.md) met it as a `verify`
+of 700 MB a node that had not ended after 90 s. A job with a need of 24 MiB/s made 3.0 beside four busy loops on two shared cores. Now a job gives way for no longer than its bytes
+take at its need, with 100 ms to spare, and the same job made 22.8. A node that has its cores to itself should not reach that limit; I did not time trades again.
+
 **A wrong guess:** that collection's need, its debt in 4 s, was a smooth rate. It takes a byte's copying to free a byte, and the real figure is a quarter of that. So it ran in bursts.
 
 ## What is left

@@ -57,24 +57,29 @@ func (s *Scheduler) NewClass(need func() Need) *Class {
 type Job struct {
 	class *Class
 	ctx   context.Context
-	// unpaid counts the bytes since the last pause, and untilLook those before the next look at the processors.
-	unpaid, untilLook int
+	// unpaid counts the bytes since the last pause, and sinceLook those since the last look at the processors.
+	unpaid, sinceLook int
+	courtesy          *Courtesy
 	looks             tally
-	boost             float64
-	spent             int64
+	// needed is the class's need at the last pause, in bytes a second.
+	needed, boost float64
+	spent         int64
 }
 
 // NewJob returns a job that gives up when ctx ends.
 func (c *Class) NewJob(ctx context.Context) *Job {
-	return &Job{class: c, ctx: ctx, untilLook: lookEvery, boost: c.need().boost()}
+	need := c.need()
+	return &Job{class: c, ctx: ctx, courtesy: NewCourtesy(), needed: need.PerSecond, boost: need.boost()}
 }
 
 // Spend notes bytes of work, and returns when the job may go on. An error says why it must not.
 func (j *Job) Spend(bytes int) error {
 	j.spent += int64(bytes)
-	if j.untilLook -= bytes; j.untilLook <= 0 {
-		j.untilLook = int(lookEvery * j.boost)
-		j.looks.add(GiveWay())
+	if j.sinceLook += bytes; j.sinceLook >= int(lookEvery*j.boost) {
+		// The job can afford the time that these bytes take at the rate that it needs.
+		seconds := float64(j.sinceLook) / max(j.needed*j.boost, 1)
+		j.looks.add(j.courtesy.giveWay(time.Duration(min(seconds, 1) * float64(time.Second))))
+		j.sinceLook = 0
 	}
 	if j.unpaid += bytes; j.unpaid < step {
 		return nil
@@ -98,18 +103,19 @@ func (j *Job) Write(p []byte) (int, error) { return len(p), j.Spend(len(p)) }
 // pay returns how long the job has to wait for its unpaid bytes.
 func (j *Job) pay(now time.Time) time.Duration {
 	need := j.class.need()
-	wait := j.class.pay(now, j.unpaid, need, j.looks)
-	j.boost, j.unpaid, j.looks = need.boost(), 0, tally{}
+	wait := j.class.pay(now, j.unpaid, need, j.looks, j.courtesy.overdrawn)
+	j.needed, j.boost, j.unpaid, j.looks = need.PerSecond, need.boost(), 0, tally{}
 	return wait
 }
 
-func (c *Class) pay(now time.Time, bytes int, need Need, looks tally) time.Duration {
+// pay lets a job make up for the time that it has lost by giving way.
+func (c *Class) pay(now time.Time, bytes int, need Need, looks tally, lost time.Duration) time.Duration {
 	s := c.scheduler
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reviseLocked(now)
 	s.looks = tally{s.looks.all + looks.all, s.looks.bad + looks.bad}
-	if earliest := now.Add(-catchUp); c.due.Before(earliest) {
+	if earliest := now.Add(-catchUp - lost); c.due.Before(earliest) {
 		c.due = earliest
 	}
 	rate := (need.PerSecond + s.allowance/float64(max(s.sharers, 1))) * need.boost()

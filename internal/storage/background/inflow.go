@@ -30,7 +30,7 @@ func (s *Scheduler) NewInflow() *Inflow { return &Inflow{class: s.NewClass(nil)}
 // Admit pays for bytes that were let in, and returns how long their source must wait before it brings more.
 // pressure is how long they had waited, as a part of the time after which they would be refused.
 func (f *Inflow) Admit(now time.Time, bytes int, pressure float64) time.Duration {
-	return f.class.pay(now, bytes, Need{PerSecond: headroom * f.usualRate(now, bytes), Pressure: pressure}, tally{})
+	return f.class.pay(now, bytes, Need{PerSecond: headroom * f.usualRate(now, bytes), Pressure: pressure}, tally{}, 0)
 }
 
 func (f *Inflow) usualRate(now time.Time, bytes int) float64 {

@@ -8,15 +8,43 @@ import (
 	"example.com/catena/internal/base/cores"
 )
 
-// nap only has to be long enough for the thread to look for other work.
-const nap = 50 * time.Microsecond
+const (
+	// nap only has to be long enough for the thread to look for other work.
+	nap = 50 * time.Microsecond
+	// lookUpTime is how long work that has no rate may give way for each of its look-ups.
+	lookUpTime = 500 * time.Microsecond
+)
 
-// GiveWay lets calls go ahead of background work, and costs it no time while
-// a core is idle. It reports whether any goroutine was waiting for a core.
+// Courtesy lets calls go ahead of one piece of background work, for as long as that can afford it.
+// Where other programs keep all cores busy, each yield costs a whole time slice, and work that always yielded would starve.
+type Courtesy struct {
+	yield func() (crowded bool)
+	// overdrawn is how much longer it has given way than it could afford.
+	overdrawn time.Duration
+}
+
+// NewCourtesy returns one for a single goroutine.
+func NewCourtesy() *Courtesy { return &Courtesy{yield: yield} }
+
+// GiveWay is called after each look-up by work that belongs to no job.
+func (c *Courtesy) GiveWay() { c.giveWay(lookUpTime) }
+
+// giveWay is told how much time the work since its last call affords. It reports whether the cores are crowded.
+func (c *Courtesy) giveWay(afforded time.Duration) (crowded bool) {
+	if c.overdrawn = max(c.overdrawn-afforded, 0); c.overdrawn > period {
+		return true
+	}
+	began := time.Now()
+	crowded = c.yield()
+	c.overdrawn += time.Since(began)
+	return crowded
+}
+
+// yield costs no time while a core is idle. It reports whether any goroutine was waiting for a core.
 //
 // runtime.Gosched is not enough. A thread takes the same goroutine back before it polls
 // the network or takes work from other threads, so a few merges would leave calls waiting for 10 ms.
-func GiveWay() (crowded bool) {
+func yield() (crowded bool) {
 	// The kernel may have queued a thread behind this one although another core is idle, and would look again only at its next tick.
 	cores.Yield()
 	samples := [...]metrics.Sample{

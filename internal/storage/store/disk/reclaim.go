@@ -74,7 +74,7 @@ func (r *reclaimer) survey(ctx context.Context) {
 	if rough := busy / roughSamples; rough > step && r.deadBytes(rough) < busy/2 {
 		return
 	}
-	samples := r.tables.Sample(r.db, []byte{Apart}, step, giveWay)
+	samples := r.tables.Sample(r.db, []byte{Apart}, step, background.NewCourtesy().GiveWay)
 	ranges, dead := deadRanges(samples, oneIn, int(max(r.shared.baseSize/step, 1)))
 	freed := int64(dead) * step
 	if freed >= worthwhile && freed < busy {
@@ -85,11 +85,9 @@ func (r *reclaimer) survey(ctx context.Context) {
 	}
 }
 
-func giveWay() { background.GiveWay() }
-
 // deadBytes estimates them from one sample in every step.
 func (r *reclaimer) deadBytes(step int64) (dead int64) {
-	for _, s := range r.tables.Sample(r.db, []byte{Apart}, step, giveWay) {
+	for _, s := range r.tables.Sample(r.db, []byte{Apart}, step, background.NewCourtesy().GiveWay) {
 		if s.Dead {
 			dead += step
 		}

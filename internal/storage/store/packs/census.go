@@ -113,6 +113,7 @@ func (n *census) fewOf(live []item) []item { return sample(live, witnesses/len(n
 
 // keepLive returns the items whose rows still point to them.
 func keepLive(ctx context.Context, db *disk.DB, items []item) (kept []item, err error) {
+	courtesy := background.NewCourtesy()
 	err = db.Read(func(r *disk.Reader) error {
 		for _, v := range items {
 			live, err := isLive(r, v.name)
@@ -123,7 +124,7 @@ func keepLive(ctx context.Context, db *disk.DB, items []item) (kept []item, err 
 				// A name would keep its whole list in memory.
 				kept = append(kept, item{bytes.Clone(v.name), v.size})
 			}
-			background.GiveWay()
+			courtesy.GiveWay()
 		}
 		return ctx.Err()
 	})
