@@ -72,21 +72,26 @@ func (d *Detector) hot(n *Node) bool {
 	return 2*cool > peers
 }
 
-// pauseFor returns the pause that n's own work explains.
+// pauseFor returns the pause that n's own work explains, or the cluster's.
 func (d *Detector) pauseFor(n *Node) time.Duration {
-	return min(time.Duration(max(n.ownPause.left(d.now), n.hotPause.left(d.now))), maxBusy*d.options.Stall)
+	return max(min(time.Duration(max(n.ownPause.left(d.now), n.hotPause.left(d.now))), maxBusy*d.options.Stall), d.strainPause)
 }
 
 func (d *Detector) weighStrain(live int) {
-	third, floor := max(live/3, d.cluster.Tolerated), margin*d.options.SlowFrom
-	strain := func(waits func(*Node) peak) time.Duration {
-		if need := d.need(third, floor, waits); need > floor {
-			return min(margin*need, maxBusy*d.options.Stall)
+	floor, longest := margin*d.options.SlowFrom, maxBusy*d.options.Stall
+	// queues returns so many times the waits that a share of the nodes have, if those count as slow.
+	queues := func(times time.Duration, share int, waits func(*Node) peak) time.Duration {
+		if need := d.need(max(live/share, d.cluster.Tolerated), floor, waits); need > floor {
+			return min(need/margin*times, longest)
 		}
 		return 0
 	}
-	d.strain = strain(func(n *Node) peak { return n.commitWaits })
-	d.diskStrain = max(strain(func(n *Node) peak { return n.diskQueues }), d.need(third, d.options.leastStall, func(n *Node) peak { return n.stalls }))
+	commits := func(n *Node) peak { return n.commitWaits }
+	d.strain, d.strainPause = queues(margin*margin, 3, commits), queues(2*margin, 2, commits)
+	d.diskStrain = max(
+		queues(margin*margin, 3, func(n *Node) peak { return n.diskQueues }),
+		d.need(max(live/3, d.cluster.Tolerated), d.options.leastStall, func(n *Node) peak { return n.stalls }),
+	)
 }
 
 // Busy reports whether n writes enough to hold its own disk up.

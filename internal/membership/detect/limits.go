@@ -37,8 +37,9 @@ type limits struct {
 	silence, stall time.Duration
 	// leeway is added to the time-outs while most nodes are late, and hiccupLeeway to those for stalls and cuts.
 	leeway, hiccupLeeway time.Duration
-	// strain is the wait that a cluster near its limit explains, or zero, and diskStrain the stall that its disks do. See busy.go.
-	strain, diskStrain time.Duration
+	// strain is the lasting wait that a cluster near its limit explains, or zero. strainPause is the
+	// silence, which a real failure makes costlier to wait for, and diskStrain the stall. See busy.go.
+	strain, strainPause, diskStrain time.Duration
 	// stalledDisks counts the nodes whose disks have stalled lately.
 	stalledDisks int
 }
@@ -111,7 +112,7 @@ func (d *Detector) setLimits() {
 	}
 	// One node's troubles are its own, and must not excuse it. A sound node is heard by some neighbour in each half heartbeat.
 	odd, gap := max(live/fewShare, 1), o.Heartbeat/2
-	pause := d.need(odd, max(d.silence-gap, d.strain/margin), func(n *Node) peak { return n.usualLate })
+	pause := d.need(odd, d.silence-gap, func(n *Node) peak { return n.usualLate })
 	d.silence = min(gap+pause, o.Silence)
 	// What pauses a node's heartbeats can as well pause its log.
 	d.stall = min(d.need(odd, max(d.stall, min(d.silence-gap, o.Stall)), func(n *Node) peak { return n.usualDisk }), busyStall*o.Stall)
@@ -177,7 +178,7 @@ func (d *Detector) Patience() time.Duration { return d.options.Patience + 2*d.le
 
 // Limits returns how long a silence and a stall may last at present.
 func (d *Detector) Limits() (silence, stall time.Duration) {
-	return d.silence + d.leeway, d.stallLimit(&Node{})
+	return d.silenceLimit(&Node{}), d.stallLimit(&Node{})
 }
 
 // ReportAfter returns how long a neighbour may be silent before a node should report that.
@@ -193,6 +194,8 @@ func (d *Detector) answerTime() time.Duration { return d.silence * 2 / 5 }
 func (d *Detector) disksShareACause() bool {
 	return d.stalledDisks > max(d.cluster.Tolerated, len(d.nodes)/3)
 }
+
+func (d *Detector) silenceLimit(n *Node) time.Duration { return max(d.silence+d.leeway, d.pauseFor(n)) }
 
 func (d *Detector) stallLimit(n *Node) time.Duration {
 	limit := max(d.stall, d.diskStrain, d.stallFor(n), d.pauseFor(n)/margin)

@@ -85,7 +85,7 @@ func (d *Detector) Judge(n *Node) {
 
 func (d *Detector) state(n *Node) State {
 	// overdue is the node's silence, had it been heard as often as in a small cluster.
-	overdue, silence := d.now-n.dueAt+d.options.Heartbeat, max(d.silence+d.leeway, d.pauseFor(n))
+	overdue, silence := d.now-n.dueAt+d.options.Heartbeat, d.silenceLimit(n)
 	silent := n.closed || overdue >= silence || n.accused && d.Ignores(n) && d.now-n.heardAt >= silence
 	switch {
 	case n.failed || silent && n.accused:

@@ -42,6 +42,8 @@ func (d *Detector) weighOutlier(n *Node) {
 	was := n.slowLink.to
 	if other, cause := d.slowLinkOf(n); other != nil {
 		n.slowLink = slowLink{other, d.now + slowLinkLasts, cause}
+	} else if was != nil && (d.stillSlow(n, was) || d.stillSlow(was, n)) {
+		n.slowLink.till = d.now + slowLinkLasts
 	} else if d.now >= n.slowLink.till {
 		n.slowLink = slowLink{}
 	}
@@ -50,6 +52,12 @@ func (d *Detector) weighOutlier(n *Node) {
 			d.cluster.Changed(end.peer.Node)
 		}
 	}
+}
+
+// stillSlow asks for less proof than it takes to find a link slow, so that its ends do not keep parting and meeting.
+func (d *Detector) stillSlow(n, to *Node) bool {
+	o := n.outlier()
+	return o != nil && o.To == to.peer.Node && seconds(o.Trip) > d.options.SlowFrom
 }
 
 func (d *Detector) slowLinkOf(n *Node) (*Node, Cause) {

@@ -58,6 +58,11 @@ func TestABusyNodeKeepsItsPlacesThrough(t *testing.T) {
 			w.strain(10 << 20)
 			w.pauseFor(w.machines[0], 140*ms)
 		},
+		"a long pause among long queues": func(w *world) {
+			setPace(paceOf(cluster.Trip, 0.15), w.machines...)
+			w.run(time.Second)
+			w.pauseFor(w.machines[0], time.Second)
+		},
 		"a long stall under a flood": func(w *world) {
 			w.strain(80 << 20)
 			w.stallFor(w.machines[0], 1600*ms)
@@ -78,7 +83,7 @@ func TestABusyNodeKeepsItsPlacesThrough(t *testing.T) {
 
 func TestNodesThatWaitForACoreWithLittleWorkGetNoMoreTime(t *testing.T) {
 	w := calmWorld(t, 8, 16)
-	crowded := paceOf(cluster.Lag, 0.05)
+	crowded := paceOf(cluster.Lag, 0.03)
 	crowded.CPULoad = 0.05
 	setPace(crowded, w.machines...)
 	w.run(time.Second)

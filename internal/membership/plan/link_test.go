@@ -39,10 +39,10 @@ func TestTheEndsOfASlowLinkArePartedUntilItIsWell(t *testing.T) {
 		nameOutlier(a, b, 0.03, 0.002)
 		nameOutlier(b, a, 0.03, 0.002)
 		w.await(time.Second, "they share no chain", func() bool { return w.shared(a, b) == 0 })
-		// A hiccup on another link hides this one for a while.
-		setPace(quick, a)
+		// Hiccups on other links hide this one from both ends for a moment, and from one for long.
+		setPace(quick, a, b)
 		w.run(1500 * ms)
-		nameOutlier(a, b, 0.03, 0.002)
+		nameOutlier(a, b, 0.03, 0.01)
 		w.run(10 * time.Second)
 		w.want(w.epochs() == shared, "%d epochs for %d chains", w.epochs(), shared)
 		w.want(strings.Contains(w.info(a).Why, "link to "+string(b.Node)+" take 30ms"), "status says %q", w.info(a).Why)
