@@ -86,7 +86,8 @@ func (d *Detector) Judge(n *Node) {
 func (d *Detector) state(n *Node) State {
 	// overdue is the node's silence, had it been heard as often as in a small cluster.
 	overdue, silence := d.now-n.dueAt+d.options.Heartbeat, d.silenceLimit(n)
-	silent := n.closed || overdue >= silence || n.accused && d.Ignores(n) && d.now-n.heardAt >= silence
+	// A node also hangs up on a leader that is starved, so in an overload that proves nothing at once.
+	silent := n.closed && d.now-n.dueAt >= d.leeway || overdue >= silence || n.accused && d.Ignores(n) && d.now-n.heardAt >= silence
 	switch {
 	case n.failed || silent && n.accused:
 		return Failed

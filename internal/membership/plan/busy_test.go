@@ -100,3 +100,22 @@ func TestAReplicaThatWaitsForAStalledDiskShortensNoChain(t *testing.T) {
 	w.run(5 * time.Second)
 	w.want(w.places(m) == 1, "it left its chain, although nobody can stand in")
 }
+
+// A node hangs up on a leader that it has not heard for some seconds, and calls again.
+func TestAStreamThatIsMadeAnewInAnOverloadIsNoFailure(t *testing.T) {
+	w := calmWorld(t, 8, 16)
+	for _, offline := range []bool{true, false} {
+		for _, m := range w.machines {
+			m.offline = offline
+		}
+		w.run(700 * ms)
+	}
+	m := w.machines[0]
+	m.isolated, m.goneAt = true, w.now
+	w.run(300 * ms)
+	w.planner.Disconnected(w.now, m.Peer)
+	w.run(500 * ms)
+	m.isolated, m.registered = false, false
+	w.run(2 * time.Second)
+	w.want(w.epochs() == 0, "%d epochs", w.epochs())
+}
