@@ -24,3 +24,6 @@ func bypassCache(f vfs.File) (block int) {
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	return max(int(sector), blockSize)
 }
+
+// Apply implements vfs.OpenOption. Pages that wait to be written stay.
+func (dropCache) Apply(f vfs.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

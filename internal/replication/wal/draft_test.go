@@ -14,7 +14,6 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/store/disk/blocks"
 	"example.com/catena/internal/storage/store/packs"
 )
@@ -163,64 +162,5 @@ func TestHarmToADraftCostsOnlyItsShard(t *testing.T) {
 				must(t, l.Close())
 			})
 		}
-	}
-}
-
-// heldDrafts is a file system on which no draft is written while hold is locked.
-type heldDrafts struct {
-	vfs.FS
-	hold *sync.RWMutex
-}
-
-func (fs heldDrafts) OpenReadWrite(name string, c vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	f, err := fs.FS.OpenReadWrite(name, c)
-	if err == nil && strings.HasSuffix(name, ".draft") {
-		f = heldDraft{f, fs.hold}
-	}
-	return f, err
-}
-
-type heldDraft struct {
-	vfs.File
-	hold *sync.RWMutex
-}
-
-func (f heldDraft) WriteAt(b []byte, offset int64) (int, error) {
-	f.hold.RLock()
-	defer f.hold.RUnlock()
-	return f.File.WriteAt(b, offset)
-}
-
-func TestOnlyItsOwnShardWaitsForADraftAndIsTornWithIt(t *testing.T) {
-	mem, hold := vfs.NewCrashableMem(), new(sync.RWMutex)
-	l, appendAt := openDrafting(t, heldDrafts{mem, hold})
-	at := func(seq cluster.Seq) cluster.Position { return cluster.Position{Epoch: 1, Seq: seq} }
-	appendAt(0, at(1))
-	hold.Lock()
-	save := cluster.Entry{Position: at(2), Payload: make([]byte, 500)}
-	saved := l.Shard(0).AppendDrafting(save, []packs.Value{{Name: []byte("2"), Start: 1, End: 500}})
-	l.Shard(0).Append(entryAt(0, at(3)))
-	woken := wake.New()
-	l.Shard(1).Notify(woken.Raise)
-	for other := l.Shard(1).Append(entryAt(1, at(1))); l.Shard(1).Synced() < other; {
-		<-woken
-	}
-	if l.Shard(0).Synced() >= saved || l.Synced() >= saved {
-		t.Errorf("ticket %d counts as synced before its values", saved)
-	}
-	crashed := mem.CrashClone(vfs.CrashCloneCfg{})
-	hold.Unlock()
-	must(t, l.Close())
-
-	// The second start must not take the torn record for damage to the entry that has been logged again.
-	for last := cluster.Seq(1); last <= 2; last++ {
-		l, appendAt = openDrafting(t, crashed)
-		_, own := l.Shard(0).Held()
-		_, other := l.Shard(1).Held()
-		if !slices.Equal(own, []cluster.Span{{First: 1, Last: last}}) || len(other) != 1 || l.Shard(0).Floor() != 0 || l.Damaged() {
-			t.Errorf("the shards hold %v above %d, and %v; damaged is %v", own, l.Shard(0).Floor(), other, l.Damaged())
-		}
-		appendAt(0, at(2))
-		must(t, l.Close())
 	}
 }

@@ -87,10 +87,11 @@ func decodeShell(payload []byte) (s shell, err error) {
 
 // draftReader reads the values of hollow records, and keeps the last draft open.
 type draftReader struct {
-	log    *Log
-	id     draftID
-	handle vfs.File
-	blocks []byte
+	log     *Log
+	options []vfs.OpenOption
+	id      draftID
+	handle  vfs.File
+	blocks  []byte
 }
 
 // fill returns the entry's payload for that of a synced hollow record in f.
@@ -128,7 +129,7 @@ func (r *draftReader) read(id draftID, p blocks.Place) (_ []byte, err error) {
 		if err := r.close(); err != nil {
 			return nil, err
 		}
-		if r.handle, err = r.log.fs.Open(r.log.draftPath(id)); err != nil {
+		if r.handle, err = r.log.fs.Open(r.log.draftPath(id), r.options...); err != nil {
 			r.handle = nil
 			return nil, err
 		}
@@ -154,6 +155,10 @@ type securedValues struct {
 	synced map[draftID]bool
 }
 
+func (l *Log) newSecuredValues() *securedValues {
+	return &securedValues{draftReader{log: l, options: []vfs.OpenOption{dropCache{}}}, map[draftID]bool{}}
+}
+
 // secure returns ErrDamaged if r lacks a value. Otherwise it syncs those, which a killed process may have left in the page cache.
 func (v *securedValues) secure(f *file, r *record) error {
 	if r.kind != kindHollow {
@@ -165,3 +170,7 @@ func (v *securedValues) secure(f *file, r *record) error {
 	v.synced[v.id] = true
 	return v.handle.Sync()
 }
+
+// dropCache opens a file without what the page cache has of it. After a failed sync that may be bytes
+// which the disk lacks, and which no later sync writes. The node has stopped, but the cache outlasts it.
+type dropCache struct{}

@@ -81,7 +81,7 @@ func (l *Log) findTears(f *file, data []byte) (_ tears, err error) {
 			unproven = slices.DeleteFunc(unproven, func(h record) bool { return uint64(h.offset) < synced })
 		}
 	}
-	torn, values := tears{}, securedValues{draftReader{log: l}, map[draftID]bool{}}
+	torn, values := tears{}, l.newSecuredValues()
 	defer func() { err = errors.Join(err, values.close()) }()
 	for _, r := range unproven {
 		if torn.cover(&r) {
@@ -179,22 +179,47 @@ func (l *Log) verify(state *checkpoint, sizes map[fileID]uint32) error {
 			return err
 		})
 	}
-	err := group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
 	// A draft is one shard's, and may be a part of its database, so damage there costs only that shard.
 	for _, e := range slices.Concat(lost...) {
-		// An entry that was torn may have been logged again, in a later file.
-		if h := state.shards[e.shard]; h != nil && h.index.has(e.Position) && h.index[h.index.search(e.Seq)].file == e.file {
-			h.lose(cluster.Span{First: e.Seq, Last: e.Seq})
+		h := state.shards[e.shard]
+		held, err := l.holdsRecord(h, e)
+		if err != nil {
+			return err
+		}
+		if held {
+			h.lose(cluster.Span{First: e.seq, Last: e.seq})
 		}
 	}
-	return err
+	return nil
+}
+
+// holdsRecord reports whether h relies on that very record. An entry may have another, before or after one that was torn.
+func (l *Log) holdsRecord(h *holdings, e lostEntry) (bool, error) {
+	if h == nil {
+		return false, nil
+	}
+	runs := h.index.within(cluster.Span{First: e.seq, Last: e.seq})
+	if len(runs) == 0 || runs[0].file != e.file {
+		return false, nil
+	}
+	slot, err := l.readSlots(runs[0], 1)
+	if errors.Is(err, ErrDamaged) {
+		// Without its table the entry cannot be read either way.
+		return true, nil
+	}
+	offset, _ := slotAt(slot, 0)
+	return offset == e.offset, err
 }
 
 // lostEntry is a hollow record whose values are missing or wrong.
 type lostEntry struct {
-	file  *file
-	shard cluster.ShardID
-	cluster.Position
+	file   *file
+	offset uint32
+	shard  cluster.ShardID
+	seq    cluster.Seq
 }
 
 func (l *Log) verifyFiles(queue <-chan *file) (lost []lostEntry, err error) {
@@ -219,7 +244,7 @@ func (l *Log) verifyFiles(queue <-chan *file) (lost []lostEntry, err error) {
 			switch err := drafts.parts(f, r.Payload, func([]byte) {}); {
 			case err == nil || errors.Is(err, errUnreadable):
 			case errors.Is(err, ErrDamaged):
-				lost = append(lost, lostEntry{f, r.shard, r.Position})
+				lost = append(lost, lostEntry{f, r.offset, r.shard, r.Seq})
 			default:
 				return nil, err
 			}

@@ -10,7 +10,7 @@ import "errors"
 // the History that dropped it, or that covered it, may be lost. So a shard
 // keeps the entries that are on its newest intact History.
 func (l *Log) salvage(found []*file) (_ *checkpoint, _ uint64, err error) {
-	state, values := emptyState(), securedValues{draftReader{log: l}, map[draftID]bool{}}
+	state, values := emptyState(), l.newSecuredValues()
 	defer func() { err = errors.Join(err, values.close()) }()
 	var data []byte
 	for _, f := range found {
