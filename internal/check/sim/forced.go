@@ -77,6 +77,7 @@ func (w *world) ruinDisks() {
 			w.outage(n, true, w.upTo(2*tick))
 			if w.chance(0.9) {
 				w.replaceDisk(n, pick(w.random, disk{}, n.image.clone(), n.image.clone()))
+				w.noteLostWrites(n)
 			}
 		}
 	}
@@ -89,24 +90,27 @@ func (w *world) remount(n *node, earlier disk) {
 	}
 	w.outage(n, true, w.upTo(2*tick))
 	w.replaceDisk(n, earlier)
-	for _, s := range w.shards {
-		w.noteUnseenFolder(s, n)
+	w.noteLostWrites(n)
+}
+
+// noteLostWrites notes the acknowledged writes of lost histories that n's new disk brings back.
+func (w *world) noteLostWrites(n *node) {
+	for _, stored := range n.disk.copies {
+		s := stored.shard
+		for _, e := range append(slices.Clip(stored.log), cluster.Entry{Position: stored.database}) {
+			if c := s.everCommitted[e.Position]; c != nil && len(c.Payload) > 0 && !s.hasCommitted(e.Position) {
+				s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, s.cutAt})
+			}
+		}
 	}
 }
 
-// noteUnseenFolder notes the acknowledged writes of lost histories that n's new disk brings back. It cannot
-// be told from a later state of itself that the service has checked, or whose report may be on its way.
-func (w *world) noteUnseenFolder(s *shard, n *node) {
-	stored := n.disk.copyOf(s)
-	seen := func(peer cluster.Peer) bool { return slices.Contains(n.disk.runs, peer.Run) }
-	if stored == nil || seen(n.latest.peer) || slices.ContainsFunc(w.service.state.Shard(s.id).Checked.Runs, seen) {
-		return
+// leadsTo reports whether a database at a committed position has that write.
+func (s *shard) leadsTo(write, database cluster.Position) bool {
+	for database.Seq > write.Seq {
+		database = s.everCommitted[database].follows
 	}
-	for _, e := range append(slices.Clip(stored.log), cluster.Entry{Position: stored.database}) {
-		if c := s.everCommitted[e.Position]; c != nil && len(c.Payload) > 0 && !s.hasCommitted(e.Position) {
-			s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, s.cutAt})
-		}
-	}
+	return database == write
 }
 
 // forceRecoveries has an impatient operator end the wait of any shard whose last chain has stopped or is sealed.
@@ -173,7 +177,7 @@ func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 	for _, name := range r.Config.Recovery.Asked {
 		n := w.byName[name]
 		stored := n.disk.copyOf(s)
-		if stored == nil || w.heardLostDisk(s, r, n) {
+		if stored == nil {
 			continue
 		}
 		absorbed := slices.IndexFunc(lost, func(c committed) bool { return c.Position == stored.database })

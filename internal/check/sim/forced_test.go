@@ -80,6 +80,30 @@ func TestAFolderThatAForcedRecoveryNeverSawIsChecked(t *testing.T) {
 	}
 }
 
+// A snapshot of the disk lists the same runs as the folder that passed its check, which had been emptied by then.
+func TestASnapshotFromBeforeADiscardIsCheckedAgain(t *testing.T) {
+	for name, spare := range map[string]int{"to rejoin": 0, "to be dropped": 1} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3+spare, 3, func(s script) {
+				s.alarmTime = time.Minute
+				late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+				s.start(late)
+				s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+				snapshot := late.disk.clone()
+				s.runFor(2 * time.Minute)
+				s.require(len(s.config.Late) == 0, "the emptied folder is not let in")
+				s.stop(late, false)
+				s.runFor(time.Minute)
+				s.replaceDisk(late, snapshot)
+				s.start(late)
+				s.runFor(30 * time.Second)
+				s.requireKept(late, lost)
+				s.runFor(time.Minute)
+			})
+		})
+	}
+}
+
 func TestAFolderFromAfterAForcedRecoveryRaisesNoAlarm(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })

@@ -120,15 +120,6 @@ func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Rep
 	}
 }
 
-// heardLostDisk reports whether the recovery has n's answer from a disk that n has lost since, for
-// an older copy of it that lists the very run which answered. Nothing can tell those two apart.
-func (w *world) heardLostDisk(s *shard, r *plan.ShardRecord, n *node) bool {
-	return slices.ContainsFunc(w.service.state.Delta(0).Nodes, func(known cluster.Node) bool {
-		answer := sealAnswer{cluster.Peer{Node: n.name, Run: known.Run}, r.Config.Epoch}
-		return known.Name == n.name && !n.kept(known.Run) && slices.Contains(n.disk.runs, known.Run) && slices.Contains(s.answers, answer)
-	})
-}
-
 // observeRecord follows the operator's orders and the alarms. It runs before s.config changes.
 func (w *world) observeRecord(r *plan.ShardRecord) {
 	s := w.shards[r.Config.Shard]
@@ -221,7 +212,7 @@ func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
 		// An earlier recovery's verdict stands where this history does not reach.
 		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n && l.at.Seq >= history.Start() })
 		stored := n.disk.copyOf(s)
-		if stored == nil || s.damagedAt(n) || w.heardLostDisk(s, r, n) {
+		if stored == nil || s.damagedAt(n) {
 			continue
 		}
 		for _, e := range stored.log {

@@ -170,22 +170,3 @@ func TestALeftOutWriteGoesWithItsDisk(t *testing.T) {
 		s.start(late)
 	})
 }
-
-func TestARecoveryDoesNotDoWithoutANodeThatHasAnswered(t *testing.T) {
-	playUnsettled(t, 3, 3, func(s script) {
-		late := s.outvote(1)
-		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-		record := s.service.state.Shard(s.id)
-		s.require(!s.heardLostDisk(s.shard, record, late), "a silent node counts as heard")
-		answered := s.byName[record.LastOpen[0].Node]
-		s.require(!s.heardLostDisk(s.shard, record, answered), "a disk that is still there counts as lost")
-		sameRun := answered.disk.clone()
-		s.require(s.swapDisk(answered, answered.image.clone(), forever), "the script goes beyond the contract")
-		s.require(!s.heardLostDisk(s.shard, record, answered), "a folder that can be told from the one that answered is excused")
-		s.replaceDisk(answered, sameRun)
-		s.require(s.heardLostDisk(s.shard, record, answered), "the answer from the lost disk is overlooked")
-		s.depose()
-		s.elect()
-		s.require(!s.heardLostDisk(s.shard, record, answered), "an answer to an earlier leader counts as heard")
-	})
-}

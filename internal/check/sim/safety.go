@@ -79,11 +79,15 @@ func (r *replica) checkAppend(e cluster.Entry) {
 }
 
 func (p *process) checkDrop(s *shard, at cluster.Position, h cluster.History) {
+	var database cluster.Position
+	if stored := p.node.disk.copyOf(s); stored != nil {
+		database = stored.database
+	}
+	p.giveUp(s, h.Promised, func(write cluster.Position) bool { return write == at && !s.leadsTo(at, database) })
 	if at.Seq < h.Table.Start() {
 		return
 	}
 	p.counts[DroppedEntries]++
-	p.giveUp(s, h.Promised, func(write cluster.Position) bool { return write == at })
 	if s.hasCommitted(at) && s.history[at.Seq-1].in <= h.Promised {
 		p.failf("%v drops the committed entry %v of shard %d in epoch %d", p.peer, at, s.id, h.Promised)
 	}
@@ -104,7 +108,6 @@ func (r *replica) checkApply(e cluster.Entry) {
 }
 
 func (r *replica) checkInstall() {
-	r.giveUp(r.shard, r.config.Epoch, func(write cluster.Position) bool { return write.Seq <= r.stored.database.Seq })
 	switch {
 	case r.staged == nil || r.installing:
 		r.failf("%v installs a snapshot of shard %d that is not staged", r.peer, r.shard.id)
@@ -113,6 +116,9 @@ func (r *replica) checkInstall() {
 	case r.staged.Seq < r.applied.Seq:
 		r.failf("%v installs a snapshot of shard %d at %v over its state at %v", r.peer, r.shard.id, *r.staged, r.applied)
 	}
+	r.giveUp(r.shard, r.config.Epoch, func(write cluster.Position) bool {
+		return write.Seq <= r.stored.database.Seq && !r.shard.leadsTo(write, *r.staged)
+	})
 }
 
 // checkAnswer holds an outcome to what it promises.

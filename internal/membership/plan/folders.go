@@ -6,9 +6,9 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// A forced recovery's verdict on a node holds only for the folder that answered. The node may
-// have been started on the wrong volume, and come back later with the only copy of the lost writes.
-// So any copy from before the recovery makes its node late, until that very folder has been checked.
+// A forced recovery's verdict on a node holds only for the run that answered. The next may start on
+// another volume, or on a snapshot from before a discard, which even lists the same runs as the folder
+// that passed. So any copy from before the recovery makes its node late, until it has been checked in this run.
 
 // checkedEpochs bounds the table that a shard keeps for good. A copy whose last write is older counts as left out.
 const checkedEpochs = 16
@@ -17,20 +17,33 @@ const checkedEpochs = 16
 type Checked struct {
 	// Table is the end of the history that the recovery chose.
 	Table cluster.EpochTable `json:"table"`
-	// Runs has, for each node, a run whose folder had no write that the history lacks.
-	Runs []cluster.Peer `json:"runs,omitempty"`
+	// Copies has, for each node, the last that had no write which the history lacks.
+	Copies []CheckedCopy `json:"copies,omitempty"`
+}
+
+// CheckedCopy is the copy that one run showed.
+type CheckedCopy struct {
+	cluster.Peer
+	// LastWrite lets the same copy pass in a later run, although Checked.Table may not reach back to it.
+	LastWrite cluster.Position `json:"last_write,omitzero"`
 }
 
 func (c Checked) seal() cluster.Epoch { return c.Table[len(c.Table)-1].Epoch }
 
-// with returns c once peer's folder has been checked.
-func (c Checked) with(peer cluster.Peer) Checked {
-	c.Runs = append(slices.DeleteFunc(slices.Clone(c.Runs), func(old cluster.Peer) bool { return old.Node == peer.Node }), peer)
+// with returns c once peer's copy has passed.
+func (c Checked) with(peer cluster.Peer, lastWrite cluster.Position) Checked {
+	others := slices.DeleteFunc(slices.Clone(c.Copies), func(old CheckedCopy) bool { return old.Node == peer.Node })
+	c.Copies = append(others, CheckedCopy{peer, lastWrite})
 	return c
 }
 
 func (c Checked) covers(n *node) bool {
-	return slices.ContainsFunc(c.Runs, func(peer cluster.Peer) bool { return peer.Node == n.Node && n.hasDisk(peer.Run) })
+	return slices.ContainsFunc(c.Copies, func(passed CheckedCopy) bool { return passed.Peer == n.Peer })
+}
+
+// passed reports whether a copy that ended with this write has passed before.
+func (c Checked) passed(lastWrite cluster.Position) bool {
+	return slices.ContainsFunc(c.Copies, func(passed CheckedCopy) bool { return passed.LastWrite == lastWrite })
 }
 
 // precedes reports whether the copy has taken a table since the recovery, which only one that was let in does.

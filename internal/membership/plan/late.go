@@ -106,8 +106,9 @@ func (r *ShardRecord) force(pieces []piece) {
 	r.Checked = Checked{Table: history.Trim(recovery.Assembly.End.Seq, checkedEpochs)}
 	nodes := slices.DeleteFunc(slices.Clone(recovery.Asked), r.barred)
 	for _, c := range pieces {
-		if i := slices.Index(nodes, c.from.Node); i >= 0 && !c.exceeds(history) {
-			nodes, r.Checked = slices.Delete(nodes, i, i+1), r.Checked.with(c.from.Peer)
+		last, lost := leftOut(c.Holdings, history)
+		if i := slices.Index(nodes, c.from.Node); i >= 0 && !lost {
+			nodes, r.Checked = slices.Delete(nodes, i, i+1), r.Checked.with(c.from.Peer, last)
 		}
 	}
 	r.setLate(append(late, LateNodes{Nodes: nodes, Table: history}))
@@ -123,9 +124,11 @@ func (c piece) exceeds(history cluster.EpochTable) bool {
 // entries were committed, so any entry but an opening counts. So does one that is too old for history to speak of.
 func leftOut(h *cluster.Holdings, history cluster.EpochTable) (cluster.Position, bool) {
 	last := h.Last
-	// A salvage may have begun the table in the middle of an epoch, which an earlier entry of that epoch shows.
+	// A salvage may have begun the table in the middle of an epoch, so a logged entry at its start may be a write.
+	logsStart := len(h.Log) > 0 && h.Log[0].First == h.Table.Start() && h.Table.Start() > 1
 	opens := func(at cluster.Position) bool {
-		return slices.Contains(h.Table, at) && (at.Epoch != h.Database.Epoch || at.Seq <= h.Database.Seq)
+		i := slices.Index(h.Table, at)
+		return i > 0 || i == 0 && !logsStart
 	}
 	for opens(last) && !history.Has(last) {
 		last = cluster.Position{Epoch: h.Table.Owner(last.Seq - 1), Seq: last.Seq - 1}
@@ -144,14 +147,14 @@ func (p *Planner) checkLate(s *shard) {
 	for _, n := range p.lookUp(s.record.Config.Late) {
 		holdings := s.claim(n, n.Peer).Holdings
 		if n.gone() && n.record.Removed {
-			p.admitLate(s, n)
+			p.admitLate(s, n, cluster.Position{})
 		}
 		if holdings == nil || n.gone() || s.record.alarmed(n.Node) {
 			continue
 		}
 		switch last, lost := leftOut(holdings, s.record.historyFor(n.Node)); {
-		case !lost || s.record.Checked.precedes(holdings):
-			p.admitLate(s, n)
+		case !lost || s.record.Checked.passed(last) || s.record.Checked.precedes(holdings):
+			p.admitLate(s, n, last)
 		case !s.missedByAssembly(n):
 			reason := fmt.Sprintf("it has writes up to entry %v, which a recovery left out, and which may have been acknowledged", last)
 			p.edit(s, func(r *ShardRecord) { r.Alarms = append(slices.Clip(r.Alarms), Alarm{Peer: n.Peer, Reason: reason}) })
@@ -162,10 +165,10 @@ func (p *Planner) checkLate(s *shard) {
 	}
 }
 
-func (p *Planner) admitLate(s *shard, n *node) {
+func (p *Planner) admitLate(s *shard, n *node, lastWrite cluster.Position) {
 	p.edit(s, func(r *ShardRecord) {
 		r.forgetLate(func(name cluster.NodeName) bool { return name == n.Node })
-		r.Checked = r.Checked.with(n.Peer)
+		r.Checked = r.Checked.with(n.Peer, lastWrite)
 	})
 }
 

@@ -302,11 +302,32 @@ func TestASalvageGoesOnAlongTheTableOfItsDatabase(t *testing.T) {
 	w.want(a != nil && a.End == end && a.Table.Start() == 29, "the salvage is %+v", a)
 }
 
-// A salvage may begin its table at a database's last write.
+// A salvage may begin its table at a database's last write, which its assembler then keeps in the log.
 func TestAWriteAtTheStartOfATableIsNoOpening(t *testing.T) {
-	database, write := cluster.Position{Epoch: 4, Seq: 29}, cluster.Position{Epoch: 4, Seq: 30}
-	h := &cluster.Holdings{Table: cluster.EpochTable{write}, Database: database, Log: []cluster.Span{{First: 30, Last: 30}}, Last: write}
-	if last, lost := leftOut(h, cluster.EpochTable{database, {Epoch: 20, Seq: 30}}); !lost || last != write {
-		t.Errorf("the last write is %v, and left out: %v", last, lost)
+	write := cluster.Position{Epoch: 4, Seq: 30}
+	history := cluster.EpochTable{{Epoch: 3, Seq: 1}, {Epoch: 4, Seq: 25}, {Epoch: 20, Seq: 30}}
+	for _, database := range []cluster.Position{{Epoch: 4, Seq: 29}, {Epoch: 3, Seq: 10}, {}} {
+		h := &cluster.Holdings{Table: cluster.EpochTable{write}, Database: database, Log: []cluster.Span{{First: 30, Last: 30}}, Last: write}
+		if last, lost := leftOut(h, history); !lost || last != write {
+			t.Errorf("with a database at %v the last write is %v, and left out: %v", database, last, lost)
+		}
+	}
+}
+
+// The table that a shard keeps for good is short.
+func TestACopyThatPassedPassesAgainAfterARestart(t *testing.T) {
+	w := newWorld(t, 4, 3, 1, Options{})
+	s := w.planner.shards[0]
+	n := w.planner.ring[slices.IndexFunc(w.planner.ring, func(n *node) bool { return !slices.Contains(s.members, n) })]
+	write, table := cluster.Position{Epoch: 2, Seq: 7}, cluster.EpochTable{{Epoch: 40, Seq: 90}, {Epoch: 41, Seq: 95}}
+	for _, last := range []cluster.Position{write, {Epoch: 2, Seq: 8}} {
+		w.planner.edit(s, func(r *ShardRecord) {
+			r.Checked = Checked{Table: table}.with(cluster.Peer{Node: n.Node, Run: n.Run + 1}, write)
+			r.setLate([]LateNodes{{Nodes: []cluster.NodeName{n.Node}, Table: table}})
+		})
+		holdings := &cluster.Holdings{Table: cluster.EpochTable{{Epoch: 2, Seq: 1}}, Database: last, Last: last}
+		w.planner.Report(w.now, n.Peer, cluster.Report{Epoch: s.record.Config.Epoch, Holdings: holdings})
+		w.planner.checkLate(s)
+		w.want(s.record.alarmed(n.Node) == (last != write) && s.record.Checked.covers(n) == (last == write), "after %v the record is %+v", last, s.record)
 	}
 }
