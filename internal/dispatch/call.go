@@ -23,11 +23,10 @@ type Call struct {
 	Reply   []byte
 	Failure *Failure
 
-	ctx      context.Context
-	deadline instant
-	// halfTime is halfway from the start of the call to its deadline.
-	halfTime instant
-	sentAt   instant
+	ctx       context.Context
+	deadline  instant
+	startedAt instant
+	sentAt    instant
 	// polled says that only a tick can tell whether the context has ended.
 	polled bool
 }
@@ -50,7 +49,7 @@ type Failure struct {
 
 var (
 	errFull = &Failure{Reason: wire.ReasonOverloaded, Detail: "the client's queue for this shard is full"}
-	errShed = &Failure{Reason: wire.ReasonOverloaded, Detail: "the call spent half of its time in the client's queue"}
+	errShed = &Failure{Reason: wire.ReasonOverloaded, Detail: "the shard is overloaded, and the call has waited too long in the client's queue"}
 )
 
 const (
@@ -71,7 +70,7 @@ func (d *Dispatcher) Start(ctx context.Context, partition string, k *Call, now t
 		wait = deadline.Sub(now)
 	}
 	wait = min(wait, maxWait)
-	k.ctx, k.deadline, k.halfTime = ctx, at+wait, at+wait/2
+	k.ctx, k.deadline, k.startedAt = ctx, at+wait, at
 	k.polled = !k.Blocking && ctx.Done() != nil
 	return d.enqueue(partition, k, at)
 }

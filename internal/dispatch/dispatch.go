@@ -67,7 +67,7 @@ type Dispatcher struct {
 func New(options Options) *Dispatcher {
 	d := &Dispatcher{started: time.Now(), options: options, links: map[endpoint]*link{}}
 	d.life, d.end = context.WithCancelCause(context.Background())
-	d.unrouted = &lane{owner: d, flow: newFlow(unroutedBudget)}
+	d.unrouted = &lane{owner: d, flow: newFlow(allRoom / 4)}
 	d.poller = poller{owner: d, seeds: options.Seeds, http: options.Network.HTTPClient(), taste: maphash.MakeSeed(), asking: map[string]bool{}}
 	d.poller.cluster = options.Cluster
 	d.watcher.start(d)

@@ -2,127 +2,76 @@ package dispatch
 
 import "time"
 
-// flow decides how much a lane may hold and send. All sizes are sums of call costs.
+// flow decides how much a lane may send and hold. The node says how many calls it can take
+// (see wire.CreditTag). The others wait here, where a call that ends is retryable, not unknown.
 type flow struct {
-	// held counts every call in the lane, and inFlight those that were sent.
-	held, inFlight int
-
-	// window bounds inFlight. It halves when the node says that it is full.
-	window int
-	// resumeAt ends a back-off, and backOff is the length of the last one.
+	// held is the cost of every call in the lane, and inFlight of the sent ones, of which there are calls.
+	held, inFlight, calls int
+	// credit bounds calls, unless it is zero.
+	credit int
+	// resumeAt ends the pause after a refusal.
 	resumeAt instant
-	backOff  time.Duration
 
-	// budget bounds held, for asynchronous calls. It is about what the shard
-	// has lately answered in a second, enough to ride out a failover.
-	budget, minBudget int
-	answered          int
-	measuredAt        instant
-
-	// behind counts the periods in which answers came and the queue stayed long.
-	// A queue that answers do not drain only adds to every wait, so after
-	// overloadPeriods of them shortBudget bounds held instead. A busy node answers
-	// in bursts, so a period without any counts neither way.
-	behind int
-	// wasFull says that a call found no room in this period. Only that tells a queue
-	// which shortBudget keeps short from the calls that a slow link keeps in flight.
-	wasFull bool
-	// idle is how long the lane was empty in this period, and wasEmpty whether it was at tickedAt.
-	idle     time.Duration
-	wasEmpty bool
-	tickedAt instant
-	// rate is what was answered in a second, averaged over several periods.
-	rate int
+	// room bounds held, for asynchronous calls. It is leastRoom and about a second's answers, enough to ride out a failover.
+	leastRoom, room int
+	// stalled is a recent time without answers. It is excused twice over, since the calls that it left take time to drain.
+	stalled time.Duration
+	// overloadedUntil is a time before which only half a credit's worth of calls may wait.
+	overloadedUntil instant
 }
 
 const (
-	minWindow = 16 << 10
-	maxWindow = 2 << 20
-	// leastLimit lets a lane that has no rate yet reach one.
-	leastLimit = 256 << 10
-
-	minBackOff = 2 * time.Millisecond
-	maxBackOff = 64 * time.Millisecond
-	// Any back-off in a failover adds to the longest wait that a player sees.
-	maxFailoverBackOff = 16 * time.Millisecond
-
-	maxBudget      = 64 << 20
-	unroutedBudget = 16 << 20
-	measurePeriod  = 250 * time.Millisecond
-	// This outlasts the draining of a full budget at half of the shard's peak.
-	overloadPeriods = 6
+	// maxInFlight bounds what has to be sent again after a failover.
+	maxInFlight = 2 << 20
+	// allRoom is about the least room of all lanes of one class together.
+	allRoom = 64 << 20
+	// A lane whose calls wait longer than maxWaitInLane for credit is overloaded.
+	maxWaitInLane = 100 * time.Millisecond
+	// memory is how long a lane remembers its rate, a stall and an overload.
+	memory = time.Second
 )
 
-func newFlow(minBudget int) flow {
-	return flow{window: maxWindow, budget: minBudget, minBudget: minBudget}
+func newFlow(leastRoom int) flow { return flow{leastRoom: leastRoom, room: leastRoom} }
+
+// mayHold reports whether there is room, and notes a refusal. A call of any size passes while there is any.
+func (f *flow) mayHold(waiting int, now instant) bool {
+	if f.credit > 0 && now < f.overloadedUntil && 2*waiting > f.credit {
+		f.overloadedUntil = now + memory
+		return false
+	}
+	return f.held < f.room
 }
 
-// mayHold reports whether there is room, and notes if not. A call of any size
-// passes while there is any, so none can starve.
-func (f *flow) mayHold() bool {
-	room := f.held < f.budget && (f.behind < overloadPeriods || f.held < f.shortBudget())
-	f.wasFull = f.wasFull || !room
-	return room
+func (f *flow) maySend(now instant) bool { return f.fits(f.inFlight+1, f.calls+1) && now >= f.resumeAt }
+
+// fits reports whether so many calls, of that cost, may be under way.
+func (f *flow) fits(cost, calls int) bool {
+	return cost <= min(f.room/2, maxInFlight) && (f.credit == 0 || calls <= f.credit)
 }
 
-func (f *flow) shortBudget() int { return max(f.rate/4, leastLimit) }
+// tooLong reports whether a call's wait shows an overload, and notes that.
+func (f *flow) tooLong(waited, quiet time.Duration, now instant) bool {
+	excused := 2 * max(f.stalled, quiet)
+	if now < f.overloadedUntil {
+		excused = 0
+	}
+	if f.credit == 0 || waited <= maxWaitInLane+excused {
+		return false
+	}
+	f.overloadedUntil = now + memory
+	return true
+}
 
-func (f *flow) maySend(now instant) bool { return f.inFlight < f.limit() && now >= f.resumeAt }
-
-// limit keeps at most about an eighth of a second's work at the node. The rest
-// waits here, where a call that runs out of time is retryable, not unknown.
-func (f *flow) limit() int { return min(f.window, max(f.budget/8, leastLimit)) }
-
-// served notes a final answer.
-func (f *flow) served(cost int) {
+// served notes final answers to calls of that cost, which came after a quiet time.
+func (f *flow) served(cost int, quiet time.Duration) {
+	// A stall does not make the lane forget.
+	forgotten := float64(min(quiet, worryAfter)) / float64(memory)
 	f.held -= cost
-	f.answered += cost
-	f.window = min(f.window+cost/8, maxWindow)
-	f.backOff = 0
+	f.room = min(f.room+cost-int(float64(f.room-f.leastRoom)*forgotten), allRoom)
+	f.stalled = max(f.stalled-time.Duration(float64(f.stalled)*forgotten), quiet)
 }
 
-// turnedAway notes an answer that asks for another attempt. All that arrive
-// during one back-off count as one.
-func (f *flow) turnedAway(now instant, overloaded bool) {
-	if now < f.resumeAt {
-		return
-	}
-	longest := maxFailoverBackOff
-	if overloaded {
-		f.window, longest = max(f.limit()/2, minWindow), maxBackOff
-	}
-	f.backOff = min(max(2*f.backOff, minBackOff), longest)
-	f.resumeAt = now + f.backOff
-}
-
-// resume ends a back-off.
-func (f *flow) resume() { f.resumeAt, f.backOff = 0, 0 }
-
-// measure follows each tick, and updates the budget at the end of a period.
-// The budget falls slowly, so that a stall does not take it away.
-func (f *flow) measure(now instant) {
-	if f.wasEmpty {
-		f.idle += now - f.tickedAt
-	}
-	f.wasEmpty, f.tickedAt = f.held == 0, now
-	elapsed := now - f.measuredAt
-	if elapsed < measurePeriod {
-		return
-	}
-	perSecond := int(float64(f.answered) / elapsed.Seconds())
-	f.budget = min(max(perSecond, f.budget-f.budget/16, f.minBudget), maxBudget)
-	f.rate += (perSecond - f.rate) / 4
-	if f.keptUp(elapsed) {
-		// One burst of answers can empty a standing queue for a moment.
-		f.behind = max(f.behind-overloadPeriods, 0)
-	} else if f.answered > 0 {
-		f.behind = min(f.behind+1, 2*overloadPeriods)
-	}
-	f.answered, f.wasFull, f.idle, f.measuredAt = 0, false, 0, now
-}
-
-// keptUp reports whether the period had no standing queue. An empty lane gets no
-// ticks, so between bursts of calls every period ends with the next one queued.
-func (f *flow) keptUp(period time.Duration) bool {
-	return f.idle >= period/2 || f.held < f.shortBudget() && !f.wasFull
+// refused notes an answer that asks for another attempt. The pause is a small part of the time that the shard has been quiet.
+func (f *flow) refused(quiet time.Duration, now instant) {
+	f.resumeAt = now + min(max(quiet/16, time.Millisecond), worryAfter)
 }

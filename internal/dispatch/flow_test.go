@@ -3,110 +3,81 @@ package dispatch
 import (
 	"testing"
 	"time"
+
+	"example.com/catena/internal/base/wire"
 )
 
-func TestFlowBacksOffOncePerBurst(t *testing.T) {
-	f := newFlow(maxBudget)
-	for range 100 {
-		f.turnedAway(time.Second, true)
-	}
-	if f.window != maxWindow/2 || f.maySend(time.Second) || !f.maySend(time.Second+minBackOff) {
-		t.Fatalf("after one burst: %+v", f)
-	}
-	for range 100 {
-		f.turnedAway(f.resumeAt, true)
-	}
-	if f.window != minWindow || f.backOff != maxBackOff {
-		t.Fatalf("after many: %+v", f)
-	}
+// traffic offers a lane calls, and plays a node that answers so many of them each millisecond.
+type traffic struct {
+	*lane
+	t   *testing.T
+	now instant
+	// These count since the start of the last run.
+	answered, refused int
+	longest           time.Duration
 }
 
-func TestBudgetFollowsTheRateAndOutlastsAStall(t *testing.T) {
-	f := newFlow(1 << 20)
-	f.served(10 << 20)
-	if f.measure(time.Second); f.budget != 10<<20 || f.limit() != 10<<20/8 {
-		t.Fatalf("the budget is %d", f.budget)
-	}
-	f.measure(time.Second + measurePeriod)
-	if f.measure(time.Second + 2*measurePeriod); f.budget < 8<<20 {
-		t.Fatalf("after a stall the budget is %d", f.budget)
-	}
-}
-
-func TestASlowLinkLeavesRoomForAFailover(t *testing.T) {
-	const perPeriod = 1 << 20
-	for _, overloaded := range []int{0, 2 * overloadPeriods} {
-		f := newFlow(maxWindow)
-		for period := range 10 * overloadPeriods {
-			f.served(perPeriod)
-			if f.held = perPeriod * 7 / 8; period < overloaded {
-				f.held = 3 * perPeriod
+func (r *traffic) run(length time.Duration, offered, capacity, credit int) {
+	r.answered, r.refused, r.longest = 0, 0, 0
+	applied := (&wire.Outcome{Status: wire.Applied}).Append(nil)
+	for end := r.now + length; r.now < end; r.now += time.Millisecond {
+		for range offered {
+			if r.add(&Call{Request: make([]byte, 100), ctx: r.t.Context(), startedAt: r.now, deadline: time.Hour}, r.now) != nil {
+				r.refused++
 			}
-			f.mayHold()
-			f.measure(f.measuredAt + measurePeriod)
 		}
-		if f.held = 3 * perPeriod; !f.mayHold() {
-			t.Fatalf("after %d periods of overload, calls in flight counted as more: %+v", overloaded, f)
+		r.pull(nil, r.link, r.now)
+		if r.flow.calls > credit && r.flow.credit == credit && credit > 0 && r.now > end-length/2 {
+			r.t.Fatalf("%d calls are under way on a credit of %d", r.flow.calls, credit)
 		}
+		var answers []answer
+		for i := range min(capacity, r.sent.Len()) {
+			answers = append(answers, answer{r.firstSent + uint64(i), applied})
+		}
+		for _, k := range r.receive(answers, credit, nil, r.now) {
+			r.answered, r.longest = r.answered+1, max(r.longest, r.now-k.startedAt)
+		}
+		r.refused += len(r.tick(r.now, false).overdue)
+	}
+}
+
+func newTraffic(t *testing.T) *traffic { return &traffic{lane: newHeldLane(t), t: t, now: time.Second} }
+
+func TestAnOverloadIsRefusedAndTheRestWaitsLittle(t *testing.T) {
+	for _, offered := range []int{12, 20, 100} {
+		r := newTraffic(t)
+		r.run(time.Second, 5, 10, 500)
+		if r.run(2*time.Second, offered, 10, 500); r.longest > 250*time.Millisecond {
+			t.Errorf("as %d calls a millisecond began, one took %v", offered, r.longest)
+		}
+		if r.run(2*time.Second, offered, 10, 500); r.longest > 100*time.Millisecond || r.answered < 19_900 {
+			t.Errorf("at %d calls a millisecond %d were answered, and one took %v", offered, r.answered, r.longest)
+		}
+		r.run(100*time.Millisecond, 5, 10, 500)
+		if r.run(time.Second, 5, 10, 500); r.refused > 0 {
+			t.Errorf("%d calls were refused after the overload", r.refused)
+		}
+	}
+}
+
+func TestAFailoverRefusesNoCall(t *testing.T) {
+	r := newTraffic(t)
+	r.run(3*time.Second, 50, 100, 0)
+	r.run(500*time.Millisecond, 50, 0, 0)
+	refused := r.refused
+	// The new head is busy with the backlog, and gives little credit.
+	if r.run(3*time.Second, 50, 70, 3500); refused+r.refused > 0 || r.flow.held > maxInFlight {
+		t.Fatalf("%d calls were refused in the stall and %d after it, and %d bytes are left", refused, r.refused, r.flow.held)
 	}
 }
 
 func TestBurstsThatDrainAreNoOverload(t *testing.T) {
-	const burst = 1 << 20
-	for _, gap := range []time.Duration{measurePeriod, time.Second} {
-		for _, behind := range []int{0, 2 * overloadPeriods} {
-			f := newFlow(maxWindow)
-			f.behind = behind
-			for i := range 4 * overloadPeriods {
-				for f.held < burst && f.mayHold() {
-					f.held += 1 << 10
-				}
-				if f.held < burst && (behind == 0 || i >= overloadPeriods) {
-					t.Fatalf("burst %d of one in %v was cut short, from %d periods behind: %+v", i, gap, behind, f)
-				}
-				// An empty lane gets one tick, and then none until its next call.
-				began := time.Duration(i+1) * gap
-				f.measure(began)
-				f.served(f.held)
-				f.measure(began + tickPeriod)
-			}
+	r := newTraffic(t)
+	for range 10 {
+		r.run(time.Millisecond, 5000, 50, 0)
+		refused := r.refused
+		if r.run(300*time.Millisecond, 0, 50, 0); refused+r.refused > 0 {
+			t.Fatalf("%d calls of a burst were refused", refused+r.refused)
 		}
-	}
-}
-
-func TestOnlyAStandingQueueIsCutShort(t *testing.T) {
-	const perPeriod = 1 << 20
-	f := newFlow(maxWindow)
-	period := func(answered int) {
-		f.served(answered)
-		f.held = 3 * perPeriod
-		f.measure(f.measuredAt + measurePeriod)
-	}
-	for range 2 * overloadPeriods {
-		if period(0); f.behind > 0 {
-			t.Fatal("a stall counts as overload")
-		}
-	}
-	f.held = 0
-	for i := range overloadPeriods {
-		if !f.mayHold() {
-			t.Fatalf("a backlog was refused after %d periods", i)
-		}
-		period(perPeriod)
-	}
-	if f.mayHold() {
-		t.Fatal("a standing queue may still grow")
-	}
-	for _, answered := range []int{0, 4 * perPeriod, 0} {
-		if period(answered); f.mayHold() {
-			t.Fatalf("the queue may grow again after a period with %d answered", answered)
-		}
-	}
-	f.held = 0
-	for range 2 {
-		f.measure(f.measuredAt + measurePeriod)
-	}
-	if period(0); !f.mayHold() {
-		t.Fatal("once the queue has drained, a stall does not get the whole budget")
 	}
 }

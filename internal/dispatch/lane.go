@@ -70,7 +70,7 @@ func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 	switch {
 	case l.closed:
 		return nil, &Failure{Reason: wire.ReasonDeadline, Cause: context.Cause(l.owner.life)}
-	case !l.flow.mayHold() && !k.Blocking && !l.waiting.crowdsOut(k):
+	case !k.Blocking && !l.flow.mayHold(l.waiting.Len(), now) && !l.waiting.crowdsOut(k):
 		return nil, errFull
 	}
 	l.hold(k, now)
@@ -139,9 +139,7 @@ func (l *lane) remind(now instant) {
 // due returns when a lane that has calls next needs a tick, apart from the calls' own needs.
 func (l *lane) due(now instant) instant {
 	heldBack := l.waiting.Len() > 0 && !l.scheduled
-	// Only frequent ticks tell a standing queue from bursts.
-	long := l.flow.held >= leastLimit
-	if heldBack || long || l.misrouted || len(l.shed) > 0 {
+	if heldBack || l.misrouted || len(l.shed) > 0 {
 		return now
 	}
 	return l.quietSince + worryAfter
@@ -156,7 +154,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		return b
 	}
 	l.scheduled = false
-	if l.flow.held > l.flow.limit() {
+	if f := &l.flow; !f.fits(f.held, f.calls+l.waiting.Len()) {
 		l.waiting.alternate()
 	}
 	start, sentBefore := len(b), l.sent.Len()
@@ -174,7 +172,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		b = wire.AppendCall(b, tag, k.deadline-now, k.Request)
 		k.sentAt = now
 		l.sent.PushBack(k)
-		l.flow.inFlight += k.cost()
+		l.flow.inFlight, l.flow.calls = l.flow.inFlight+k.cost(), l.flow.calls+1
 	}
 	if len(b) > start {
 		transport.EndFrame(b[start:])
@@ -184,12 +182,10 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	return b
 }
 
-// hopeless reports whether a call is not worth sending. In a standing queue
-// every call would otherwise be sent just before its deadline, and the node
-// would work only for callers who have gone.
+// hopeless reports whether a call is not worth sending. Once an overload has begun, the
+// calls that it has queued would otherwise keep every later one waiting.
 func (l *lane) hopeless(k *Call, now instant) bool {
-	standing := l.flow.held > 2*l.flow.limit()
-	return k.overdue(now) != nil || standing && now > k.halfTime && !k.Blocking && !k.InDoubt
+	return k.overdue(now) != nil || !k.Blocking && !k.InDoubt && l.flow.tooLong(now-k.startedAt, now-l.quietSince, now)
 }
 
 // answer is a reply to the attempt with that number.
@@ -198,8 +194,8 @@ type answer struct {
 	reply  []byte
 }
 
-// settle takes answers, and appends the calls that they finish to done.
-func (l *lane) settle(answers []answer, done []*Call, now instant) []*Call {
+// receive takes answers with the credit of their frame, and appends the calls that they finish to done.
+func (l *lane) receive(answers []answer, credit int, done []*Call, now instant) []*Call {
 	prefetch.Write(l)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -208,26 +204,30 @@ func (l *lane) settle(answers []answer, done []*Call, now instant) []*Call {
 			prefetch.Write(*l.sent.At(int(i)))
 		}
 	}
-	before := len(done)
+	before, served := len(done), 0
 	for _, a := range answers {
 		i := a.number - l.firstSent
 		if i >= uint64(l.sent.Len()) || *l.sent.At(int(i)) == nil {
 			continue
 		}
 		k := l.land(int(i))
+		l.flow.credit = credit
 		// A full disk lasts, and calls that waited for it would hold up the deletes behind them.
 		if status, reason := wire.Peek(a.reply); status == wire.Retryable && reason != wire.ReasonDiskFull || status == wire.Unknown {
 			k.InDoubt = k.InDoubt || status == wire.Unknown
 			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
-			l.flow.turnedAway(now, reason == wire.ReasonOverloaded)
+			if l.flow.refused(now-l.quietSince, now); reason != wire.ReasonOverloaded {
+				// One call is enough to find out when the node serves the shard.
+				l.flow.credit = 1
+			}
 			l.waiting.PushFront(k)
 		} else {
-			k.Reply, done = a.reply, append(done, k)
-			l.flow.served(k.cost())
+			k.Reply, done, served = a.reply, append(done, k), served+k.cost()
 		}
 	}
 	l.trimSent()
 	if len(done) > before {
+		l.flow.served(served, now-l.quietSince)
 		if l.quietSince, l.misrouted = now, false; l.flow.held == 0 {
 			l.quietSince = 0
 		}
@@ -240,7 +240,7 @@ func (l *lane) settle(answers []answer, done []*Call, now instant) []*Call {
 func (l *lane) land(i int) *Call {
 	k := *l.sent.At(i)
 	*l.sent.At(i) = nil
-	l.flow.inFlight -= k.cost()
+	l.flow.inFlight, l.flow.calls = l.flow.inFlight-k.cost(), l.flow.calls-1
 	l.link.unanswered.Add(-1)
 	return k
 }
@@ -272,10 +272,10 @@ func (l *lane) retarget(to *link, now instant) (from *link) {
 	if from = l.link; from != to {
 		l.recall()
 		l.link, l.misrouted = to, false
-		l.flow.window = maxWindow
+		l.flow.credit = 0
 	}
 	// A new map may also mean that the same node is ready now.
-	l.flow.resume()
+	l.flow.resumeAt = 0
 	l.schedule(now)
 	return from
 }
@@ -330,7 +330,6 @@ type laneReport struct {
 func (l *lane) tick(now instant, thorough bool) laneReport {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.flow.measure(now)
 	if l.flow.held == 0 {
 		l.watched = false
 		return laneReport{dropped: true}

@@ -22,7 +22,7 @@ func newUnconnected(t *testing.T, spreadReads bool) *Dispatcher {
 // newHeldLane returns a lane whose link never runs, and which no watcher ticks.
 func newHeldLane(t *testing.T) *lane {
 	d := newUnconnected(t, false)
-	l := &lane{owner: d, stride: 1, flow: newFlow(maxWindow), link: newLink(d, endpoint{}), watched: true}
+	l := &lane{owner: d, stride: 1, flow: newFlow(maxInFlight), link: newLink(d, endpoint{}), watched: true}
 	l.link.started = true
 	return l
 }
@@ -32,9 +32,9 @@ func TestDoubtOutlastsTheAttempts(t *testing.T) {
 		{Status: wire.Retryable, Reason: wire.ReasonWrongNode}, {Status: wire.Retryable, Reason: wire.ReasonOverloaded}, {Status: wire.Unknown},
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
-		l, k := newHeldLane(t), &Call{Request: []byte("r"), Owner: finisher(func() {}), ctx: ctx, deadline: time.Hour, halfTime: time.Hour}
+		l, k := newHeldLane(t), &Call{Request: []byte("r"), Owner: finisher(func() {}), ctx: ctx, deadline: time.Hour}
 		l.add(k, time.Second)
-		if len(l.pull(nil, l.link, time.Second)) == 0 || len(l.settle([]answer{{0, first.Append(nil)}}, nil, time.Second)) > 0 {
+		if len(l.pull(nil, l.link, time.Second)) == 0 || len(l.receive([]answer{{0, first.Append(nil)}}, 0, nil, time.Second)) > 0 {
 			t.Fatalf("the call was not sent, or %+v finished it", first)
 		}
 		cancel()
@@ -47,18 +47,20 @@ func TestDoubtOutlastsTheAttempts(t *testing.T) {
 
 func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
 	for name, c := range map[string]struct {
-		call Call
-		held int
-		want bool
+		call   Call
+		credit int
+		quiet  time.Duration
+		want   bool
 	}{
-		"late":       {Call{}, 3 * maxWindow, true},
-		"fresh":      {Call{halfTime: time.Minute}, 3 * maxWindow, false},
-		"no backlog": {Call{}, leastLimit, false},
-		"blocking":   {Call{Blocking: true}, 3 * maxWindow, false},
-		"in doubt":   {Call{InDoubt: true}, 3 * maxWindow, false},
+		"late":        {Call{}, 1, 0, true},
+		"fresh":       {Call{startedAt: time.Second}, 1, 0, false},
+		"no overload": {Call{}, 0, 0, false},
+		"a stall":     {Call{}, 1, time.Second / 2, false},
+		"blocking":    {Call{Blocking: true}, 1, 0, false},
+		"in doubt":    {Call{InDoubt: true}, 1, 0, false},
 	} {
-		l := lane{flow: newFlow(maxWindow)}
-		l.flow.held, c.call.ctx, c.call.deadline = c.held, t.Context(), time.Hour
+		l := lane{flow: newFlow(maxInFlight), quietSince: time.Second - c.quiet}
+		l.flow.credit, c.call.ctx, c.call.deadline = c.credit, t.Context(), time.Hour
 		if l.hopeless(&c.call, time.Second) != c.want {
 			t.Errorf("%s: want %v", name, c.want)
 		}
@@ -69,7 +71,7 @@ func TestABusyPartitionLeavesRoomInItsLane(t *testing.T) {
 	l := newHeldLane(t)
 	add := func(partition string) *Failure {
 		request := wire.Request{Kind: wire.KindRead, Partition: []byte(partition)}
-		return l.add(&Call{Request: request.Append(nil), Owner: finisher(func() {}), ctx: t.Context(), deadline: time.Hour, halfTime: time.Hour}, time.Second)
+		return l.add(&Call{Request: request.Append(nil), Owner: finisher(func() {}), ctx: t.Context(), deadline: time.Hour}, time.Second)
 	}
 	for add("busy") == nil {
 	}
@@ -78,7 +80,7 @@ func TestABusyPartitionLeavesRoomInItsLane(t *testing.T) {
 		t.Fatal("want room for the quiet partition, and none for the busy one")
 	}
 	applied := (&wire.Outcome{Status: wire.Applied}).Append(nil)
-	l.settle([]answer{{0, applied}, {1, applied}}, nil, time.Second)
+	l.receive([]answer{{0, applied}, {1, applied}}, 0, nil, time.Second)
 	if frame := l.pull(nil, l.link, time.Second); !bytes.Contains(frame, []byte("quiet")) {
 		t.Fatalf("with room for two calls, the lane sent %q", frame)
 	}

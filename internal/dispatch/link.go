@@ -125,7 +125,7 @@ func (n *link) run() {
 	}
 }
 
-// session connects, and returns when the connection has failed and its last answer is settled.
+// session connects, and returns when the connection has failed and its last answer has been handed on.
 func (n *link) session() error {
 	routes := n.owner.routes.Load()
 	dialing, cancel := context.WithTimeout(n.life, dialTimeout)
@@ -155,7 +155,7 @@ func (n *link) setConn(conn net.Conn) {
 	n.conn = conn
 }
 
-// read settles answers, taking a lane's lock once for each run of its answers.
+// read hands answers to their lanes, taking a lane's lock once for each run of its answers.
 func (n *link) read(conn net.Conn, lanes []*lane) error {
 	frames := transport.NewFrameReader(hearing{conn, n})
 	var run []answer
@@ -167,20 +167,25 @@ func (n *link) read(conn net.Conn, lanes []*lane) error {
 		}
 		now, stride := instant(n.heardAt.Load()), uint64(len(lanes))
 		var current *lane
+		credit := 0
 		d := wire.NewDecoder(body)
 		for d.More() {
 			tag, reply := wire.DecodeAnswer(&d)
 			if d.Err() != nil {
 				break
 			}
+			if tag == wire.CreditTag {
+				credit = wire.DecodeCredit(reply)
+				continue
+			}
 			l := lanes[uint64(tag)%stride]
 			if l != current && len(run) > 0 {
-				done, run = current.settle(run, done, now), run[:0]
+				done, run = current.receive(run, credit, done, now), run[:0]
 			}
 			current, run = l, append(run, answer{uint64(tag) / stride, reply})
 		}
 		if len(run) > 0 {
-			done, run = current.settle(run, done, now), run[:0]
+			done, run = current.receive(run, credit, done, now), run[:0]
 		}
 		if len(done) >= finishTogether || !frames.Buffered() || d.Err() != nil {
 			done = n.finish(done, now)

@@ -121,8 +121,7 @@ func (d *Dispatcher) newRoutes(settings cluster.Settings) *routes {
 	if d.options.SpreadReads {
 		r.perShard = int(reads) + min(max(settings.Replicas, 1), maxReaders)
 	}
-	// The least budgets of one class add up to about maxBudget.
-	least := min(max(maxBudget/settings.Shards, 256<<10), maxWindow)
+	least := min(max(allRoom/settings.Shards, frameTarget), maxInFlight)
 	r.lanes = make([]*lane, settings.Shards*r.perShard)
 	for i := range r.lanes {
 		l := &lane{owner: d, shard: cluster.ShardID(i / r.perShard), index: uint64(i), stride: uint64(len(r.lanes))}

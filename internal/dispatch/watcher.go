@@ -9,7 +9,7 @@ import (
 )
 
 // watcher is the client's clock. It ticks the lanes that have calls, which ends
-// back-offs and overdue calls, and it asks for the map when they wait too long.
+// pauses and overdue calls, and it asks for the map when they wait too long.
 // Lanes say when they next need a tick: after worryAfter while all is well.
 type watcher struct {
 	owner *Dispatcher

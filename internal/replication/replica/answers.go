@@ -22,24 +22,25 @@ var (
 type answers struct {
 	encoded []byte
 	runs    []run
-	calls   int
+	tally   tallyOfCalls
 }
 
 type run struct {
-	client     *client
-	start, end int
+	client            *client
+	start, end, calls int
 }
 
 func (a *answers) add(call *store.Call, reply []byte) {
 	c, start := call.Origin.(*client), len(a.encoded)
 	a.encoded = wire.AppendAnswer(a.encoded, call.Tag, reply)
-	a.calls++
+	a.tally.add(call)
 	call.Lease().Release()
 	if n := len(a.runs); n > 0 && a.runs[n-1].client == c && start-a.runs[n-1].start < wire.Large {
 		a.runs[n-1].end = len(a.encoded)
+		a.runs[n-1].calls++
 		return
 	}
-	a.runs = append(a.runs, run{c, start, len(a.encoded)})
+	a.runs = append(a.runs, run{c, start, len(a.encoded), 1})
 }
 
 // send sends the answers and leaves a empty.
@@ -66,7 +67,7 @@ func (a *answers) sendInstead(shard cluster.ShardID, reply []byte) {
 
 func (a *answers) reset() {
 	clear(a.runs)
-	a.encoded, a.runs, a.calls = a.encoded[:0], a.runs[:0], 0
+	a.encoded, a.runs, a.tally = a.encoded[:0], a.runs[:0], tallyOfCalls{}
 	if cap(a.encoded) > 2*wire.Large {
 		a.encoded = nil
 	}
@@ -82,7 +83,7 @@ func (f frame) decode(calls []store.Call) []store.Call {
 			f.client.hangUp()
 			break
 		}
-		calls = append(calls, store.Call{Origin: f.client, Tag: tag, Deadline: f.arrived + patience, Request: request})
+		calls = append(calls, store.Call{Origin: f.client, Tag: tag, Arrived: f.arrived, Deadline: f.arrived + patience, Request: request})
 	}
 	return calls
 }

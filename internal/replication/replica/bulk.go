@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -24,15 +23,6 @@ type bulkWrites struct {
 	// next is the earliest time for another batch, and alarmSet the last for which a wake was arranged.
 	next     time.Duration
 	alarmSet time.Duration
-}
-
-// queueFor returns the queue for a frame of writes, by its first call. A client does not mix the two kinds.
-func (r *replica) queueFor(f frame) *queue {
-	d := wire.NewDecoder(f.body)
-	if _, _, request := wire.DecodeCall(&d); len(request) >= wire.Large {
-		return &r.writes.bulk.queue
-	}
-	return &r.writes.queue
 }
 
 // takeBulk appends a batch of bulk writes to calls, if one is due.

@@ -52,6 +52,8 @@ type client struct {
 	forbidden []byte
 	// heardAt is when its bytes last came.
 	heardAt atomic.Int64
+	// traffic is that of its last frame. The Go client has a connection for each kind.
+	traffic atomic.Int32
 	// arriving, if set, is the memory of the large frame that is being read, and watchdog sees to it that the frame comes.
 	arriving *ledger.Lease
 	watchdog *ledger.Watchdog
@@ -73,7 +75,16 @@ func (c *client) TryWrite(p []byte) int { return transport.TryWrite(c.conn, p) }
 
 // send queues a frame of answers, unless the connection has ended.
 func (c *client) send(shard cluster.ShardID, encode func([]byte) []byte) {
-	c.sender.Send(shard, encode)
+	limit := 0
+	if r := c.set.all()[shard]; r != nil {
+		limit = r.creditFor(traffic(c.traffic.Load()))
+	}
+	c.sender.Send(shard, func(b []byte) []byte {
+		if limit > 0 {
+			b = wire.AppendCredit(b, limit)
+		}
+		return encode(b)
+	})
 }
 
 // behind reports whether the answers that the client has not read have their part of the
@@ -202,13 +213,15 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 		f.refuse(shard, overloaded)
 		return
 	}
-	q := &r.reads.queue
-	if !isRead(first) {
-		q = r.queueFor(f)
-	}
+	kind := trafficOf(first)
+	f.client.traffic.Store(int32(kind))
+	q, credit := r.entranceFor(kind)
 	// A queue always has its share. Beyond that it may, like a lease, hold as much as it leaves free.
 	switch accepted, wake := q.push(f, max(s.Ledger.Calls.Free(), s.share())); {
 	case !accepted:
+		if credit != nil {
+			credit.refused.Store(true)
+		}
 		f.refuse(shard, overloaded)
 	case wake:
 		r.inbox.wake()
@@ -226,3 +239,40 @@ func (f frame) overfull() bool {
 }
 
 func isRead(request []byte) bool { return wire.Kind(request[0]) == wire.KindRead }
+
+// traffic is a kind of call that has a queue of its own.
+type traffic int32
+
+const (
+	smallWrite traffic = iota
+	largeWrite
+	read
+)
+
+func trafficOf(request []byte) traffic {
+	switch {
+	case isRead(request):
+		return read
+	case len(request) >= wire.Large:
+		return largeWrite
+	}
+	return smallWrite
+}
+
+// entranceFor returns no credit for large writes, which are paced by their wait for memory.
+func (r *replica) entranceFor(kind traffic) (*queue, *credit) {
+	switch kind {
+	case read:
+		return &r.reads.queue, &r.reads.ready.credit
+	case largeWrite:
+		return &r.writes.bulk.queue, nil
+	}
+	return &r.writes.queue, &r.writes.ready.credit
+}
+
+func (r *replica) creditFor(kind traffic) int {
+	if _, credit := r.entranceFor(kind); credit != nil {
+		return int(credit.calls.Load())
+	}
+	return 0
+}

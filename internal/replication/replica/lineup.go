@@ -39,6 +39,8 @@ type lineup struct {
 	// batch is what next has taken from the backlog, and taken has the same calls as items.
 	batch []store.Call
 	taken []fair.Item[backlogged]
+
+	credit credit
 }
 
 type backlogged struct {
@@ -135,6 +137,7 @@ func (r *replica) postpone(l *lineup) {
 		case call.Resumed():
 		case oldest != nil && (full && l.fresh.HasItsShare(key) || r.now-oldest.Value.since > maxQueueDelay):
 			r.dismiss(call, overloaded)
+			l.credit.refused.Store(true)
 			continue
 		case len(call.Request) < wire.Large:
 			call.Request = bytes.Clone(call.Request)

@@ -109,6 +109,10 @@ func (r *replica) answerRead(call *store.Call, reply []byte) {
 		reply = overloaded
 		r.set.turnedAway.count(reply, 1)
 	}
+	var one tallyOfCalls
+	one.add(call)
+	r.reads.ready.credit.note(one, r.now)
+	r.reads.ready.credit.noteClient(c, 1)
 	if len(reply) >= wire.Large {
 		c.send(r.shard, func(b []byte) []byte { return wire.AppendAnswer(b, call.Tag, reply) })
 		c.sender.Adopt(call.Lease())

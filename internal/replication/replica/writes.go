@@ -100,7 +100,7 @@ func (r *replica) propose() bool {
 		r.source.Release()
 		r.source = nil
 		w.proposed, w.held = append(w.proposed, p), w.held+len(p.answers.encoded)
-		w.calls += p.answers.calls
+		w.calls += p.answers.tally.calls
 	} else {
 		w.spare = append(w.spare, p.answers)
 	}
@@ -169,7 +169,11 @@ func (r *replica) committed(at cluster.Position) {
 		then(nil)
 	} else {
 		w.held -= len(w.proposed[0].answers.encoded)
-		w.calls -= w.proposed[0].answers.calls
+		w.calls -= w.proposed[0].answers.tally.calls
+		w.ready.credit.note(w.proposed[0].answers.tally, r.now)
+		for _, run := range w.proposed[0].answers.runs {
+			w.ready.credit.noteClient(run.client, run.calls)
+		}
 		w.proposed[0].answers.send(r.shard)
 		r.meter.committed(r.now - w.proposed[0].began)
 		w.spare = append(w.spare, w.proposed[0].answers)

@@ -16,9 +16,9 @@ import (
 
 // Call is a client's request. The store reads only Request; the other exported fields are the caller's.
 type Call struct {
-	Origin   any
-	Tag      wire.Tag
-	Deadline time.Duration
+	Origin            any
+	Tag               wire.Tag
+	Arrived, Deadline time.Duration
 	// Request is an encoded wire.Request, not yet checked. A parked call has its own copy, until its reply.
 	Request []byte
 
@@ -31,6 +31,9 @@ type Call struct {
 
 // Resumed reports whether the call has come from Warmed.
 func (c *Call) Resumed() bool { return c.fetch != nil }
+
+// Slow reports whether the call has taken its time by being long or large, rather than by waiting behind others.
+func (c *Call) Slow() bool { return c.long != nil || c.claim != nil && c.claim.awaited > 0 }
 
 // touchAhead is about how many keys are prepared, and their memory touched, before any is used.
 const touchAhead = 96

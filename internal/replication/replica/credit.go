@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/storage/store"
+)
+
+const (
+	// targetWait is how much an overload may add to a call's time at the node.
+	targetWait = 30 * time.Millisecond
+	// So few calls under way make no queue, so their time is that of the chain itself.
+	fewCalls = 16
+)
+
+// credit is how many of a replica's reads, or of its small writes, each client may have under way. There is no limit
+// until calls take longer than the chain needs. Then it is what the busiest client gets done in the time
+// that a call may take. The surplus so stays with the clients, which refuse it at once (journal/ledger.md).
+type credit struct {
+	// calls is the limit, or zero for none. refused says that a call has found no room. Any goroutine may use both.
+	calls   atomic.Int64
+	refused atomic.Bool
+
+	// This is what was answered since the last tick. byClient is kept only while calls are late or limited.
+	began    time.Duration
+	answered tallyOfCalls
+	byClient map[*client]int
+
+	// base is the time of a call that waits for no other.
+	base time.Duration
+	// busy is the most calls that were answered in a recent tick.
+	busy int
+	// loweredAt is when the limit last fell.
+	loweredAt time.Duration
+	// late says that calls took too long before the last tick too, and rate is the busiest client's then.
+	late bool
+	rate float64
+}
+
+// tallyOfCalls counts calls. Those that are slow by themselves say nothing of the queue, and are not timed.
+type tallyOfCalls struct {
+	calls, timed int
+	// arrivals is the sum of the times at which the timed ones arrived. It may wrap around.
+	arrivals time.Duration
+	// waited is the sum of their times at the node, once they are answered.
+	waited time.Duration
+}
+
+func (t *tallyOfCalls) add(call *store.Call) {
+	if t.calls++; !call.Slow() {
+		t.timed, t.arrivals = t.timed+1, t.arrivals+call.Arrived
+	}
+}
+
+// note takes calls that are being answered.
+func (c *credit) note(t tallyOfCalls, now time.Duration) {
+	all := &c.answered
+	all.calls, all.timed, all.waited = all.calls+t.calls, all.timed+t.timed, all.waited+time.Duration(t.timed)*now-t.arrivals
+}
+
+func (c *credit) noteClient(to *client, calls int) {
+	if c.byClient != nil {
+		c.byClient[to] += calls
+	}
+}
+
+// adjust follows each tick.
+func (c *credit) adjust(now time.Duration) {
+	before := c.calls.Load()
+	limit := int64(c.next(float64(before), now, c.refused.Swap(false)))
+	if limit >= maxFrameCalls {
+		limit = 0
+	}
+	if c.calls.Store(limit); limit > 0 && (limit < before || before == 0) {
+		c.loweredAt = now
+	}
+	c.began, c.answered, c.byClient = now, tallyOfCalls{}, nil
+	if limit > 0 || c.late {
+		c.byClient = map[*client]int{}
+	}
+}
+
+// next returns the limit that follows the present one.
+func (c *credit) next(limit float64, now time.Duration, refused bool) float64 {
+	all, elapsed := &c.answered, max(now-c.began, time.Millisecond)
+	switch {
+	case all.calls == 0 && refused:
+		return 1
+	case all.calls == 0 && c.late:
+		return limit
+	case all.timed == 0:
+		return 2 * limit
+	}
+	wait, busiest := all.waited/time.Duration(all.timed), all.calls
+	if len(c.byClient) > 0 {
+		busiest = slices.Max(slices.Collect(maps.Values(c.byClient)))
+	}
+	// Calls that came before the limit fell say nothing of its effect.
+	inEffect := now-wait-elapsed >= c.loweredAt
+	// If even a few calls are slow, the chain itself has become slower, and the limit must grow again.
+	c.busy = max(all.calls, c.busy*7/8)
+	if limit == 1 && inEffect || time.Duration(c.busy)*wait <= fewCalls*elapsed || c.base == 0 || wait < c.base {
+		c.base = wait
+	}
+	// A stall spoils one tick's figures, so those of the tick before count too.
+	target, lateBefore, rateBefore := 2*c.base+targetWait, c.late, c.rate
+	c.late, c.rate = wait > target, float64(busiest)/elapsed.Seconds()
+	rate := max(c.rate, rateBefore)
+	if limit == 0 {
+		// The tick before did not tell the clients apart.
+		rate = c.rate
+	}
+	switch earned := max(rate*target.Seconds(), 1); {
+	case refused:
+		return max(min(earned, rate*wait.Seconds()/2), 1)
+	case limit == 0 && c.late && lateBefore:
+		return earned
+	case limit == 0, c.late && !inEffect:
+		return limit
+	case c.late:
+		return max(limit*min(target.Seconds()/wait.Seconds(), 7.0/8), 1)
+	case wait > target/2:
+		return limit*9/8 + 1
+	default:
+		return max(earned, 2*limit)
+	}
+}
