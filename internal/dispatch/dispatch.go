@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 )
 
 // ErrClosed is the cause of the failures after Close.
@@ -41,6 +42,11 @@ type Network interface {
 	Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error)
 	HTTPClient() *http.Client
 	URL(address, path string) string
+}
+
+// Metered is the Network of a client inside a node, which reserves the memory for large frames of answers.
+type Metered interface {
+	Account() *ledger.Account
 }
 
 // Dispatcher serves one client. It is safe for concurrent use.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wake"
@@ -143,7 +144,7 @@ func (n *link) session() error {
 	ctx, fail := context.WithCancelCause(n.life)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var reader sync.WaitGroup
-	reader.Go(func() { fail(n.read(conn, routes.lanes)) })
+	reader.Go(func() { fail(n.read(ctx, conn, routes.lanes)) })
 	fail(n.write(ctx, conn))
 	reader.Wait()
 	return context.Cause(ctx)
@@ -156,12 +157,17 @@ func (n *link) setConn(conn net.Conn) {
 }
 
 // read hands answers to their lanes, taking a lane's lock once for each run of its answers.
-func (n *link) read(conn net.Conn, lanes []*lane) error {
+func (n *link) read(ctx context.Context, conn net.Conn, lanes []*lane) error {
 	frames := transport.NewFrameReader(hearing{conn, n})
 	var run []answer
 	var done []*Call
+	var lease *ledger.Lease
+	if metered, ok := n.owner.options.Network.(Metered); ok {
+		lease = new(metered.Account().Lease())
+		defer lease.Release()
+	}
 	for {
-		_, body, err := frames.Next()
+		body, err := nextFrame(ctx, frames, lease)
 		if err != nil {
 			return err
 		}
@@ -187,6 +193,9 @@ func (n *link) read(conn net.Conn, lanes []*lane) error {
 		if len(run) > 0 {
 			done, run = current.receive(run, credit, done, now), run[:0]
 		}
+		if len(body) >= wire.Large {
+			clear(run[:cap(run)])
+		}
 		if len(done) >= finishTogether || !frames.Buffered() || d.Err() != nil {
 			done = n.finish(done, now)
 		}
@@ -194,6 +203,21 @@ func (n *link) read(conn net.Conn, lanes []*lane) error {
 			return errors.New("the node sent a malformed frame")
 		}
 	}
+}
+
+// nextFrame ends the reservation for the last frame, and makes one for the next. lease may be nil.
+func nextFrame(ctx context.Context, frames *transport.FrameReader, lease *ledger.Lease) ([]byte, error) {
+	if lease.Release(); lease != nil {
+		size, err := frames.NextSize()
+		if err == nil && size >= wire.Large {
+			err = lease.Await(ctx, size)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	_, body, err := frames.Next()
+	return body, err
 }
 
 // finishTogether is about how many calls' memory is fetched at once.

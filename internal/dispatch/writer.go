@@ -153,6 +153,8 @@ func (w *writer) flush() error {
 	if _, err := w.conn.Write(w.unsent); err != nil {
 		return err
 	}
-	w.unsent = nil
+	if w.unsent = nil; cap(w.buffer) > maxInFlight {
+		w.buffer = nil
+	}
 	return nil
 }

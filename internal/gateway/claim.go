@@ -20,6 +20,8 @@ const (
 	// A request's body must arrive in bodyTimeout, and its answer must have left in callTimeout.
 	bodyTimeout = 30 * time.Second
 	callTimeout = 2 * time.Minute
+	// While others lack memory, a large message may stand still for only stallTimeout.
+	stallTimeout = 2 * time.Second
 
 	// A body is in memory as it came, decoded, encoded for the client, and in the client's connection. An answer goes the other way.
 	copies = 4
@@ -159,10 +161,12 @@ type meteredBody struct {
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {
+	var watchdog *ledger.Watchdog
 	if total, _ := b.charge(0); total > smallClaim {
-		defer b.claim.memory.GatewayLarge.Watch(b.claim.cutReads).Stop()
+		watchdog = b.claim.memory.GatewayLarge.Watch(stallTimeout, b.claim.cutReads)
 	}
 	n, err := b.ReadCloser.Read(p)
+	watchdog.Stop()
 	if _, ok := b.charge(n * b.weight); n > 0 && !ok {
 		return 0, connect.NewError(connect.CodeUnavailable, errFull)
 	}
@@ -178,7 +182,7 @@ func (w meteredWriter) Write(p []byte) (int, error) {
 	if len(p) < wire.Large {
 		return w.ResponseWriter.Write(p)
 	}
-	return w.claim.memory.GatewayLarge.Write(w.ResponseWriter, p, w.claim.cutWrites)
+	return w.claim.memory.GatewayLarge.Write(w.ResponseWriter, p, stallTimeout, w.claim.cutWrites)
 }
 
 func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -13,7 +14,13 @@ const insidePrefix = "/internal/gateway"
 
 // inside is the network of the gateway's own client. Its connections must not count
 // as clients', or callers of the gateway could take the places that their calls need.
-type inside struct{ *transport.Network }
+type inside struct {
+	*transport.Network
+	memory *ledger.Ledger
+}
+
+// Account implements dispatch.Metered.
+func (n inside) Account() *ledger.Account { return &n.memory.Forwarded }
 
 func (n inside) Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error) {
 	return n.Network.Dial(ctx, address, insidePrefix+path, header)

@@ -33,7 +33,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	go verifier.Run(ctx, n.VerifyEvery)
 	backup.Routes(mux, n.replicas, n.newestMap, n.logger)
 
-	client, err := catena.NewClient(n.Advertise, &catena.Options{ClusterID: string(n.clusterID()), Network: inside{&n.Network}})
+	client, err := catena.NewClient(n.Advertise, &catena.Options{ClusterID: string(n.clusterID()), Network: inside{&n.Network, n.memory}})
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ import (
 type Ledger struct {
 	// Gateway has the first bytes of each gRPC or JSON request, and GatewayLarge the rest.
 	Gateway, GatewayLarge Account
+	// Forwarded has the large replies that other nodes send to the gateway.
+	Forwarded Account
 	// Calls has the frames of clients until they are answered, and LargeWrites those of large writes.
 	Calls, LargeWrites Account
 	// Reads has what is fetched from the disk for calls, and replies until they have been sent.
@@ -56,7 +58,8 @@ func (l *Ledger) Floor() int { return int(l.floor) }
 // Accounts yields each account with its name.
 func (l *Ledger) Accounts() iter.Seq2[string, *Account] {
 	return func(yield func(string, *Account) bool) {
-		_ = yield("gateway", &l.Gateway) && yield("gateway_large", &l.GatewayLarge) && yield("calls", &l.Calls) &&
+		_ = yield("gateway", &l.Gateway) && yield("gateway_large", &l.GatewayLarge) &&
+			yield("forwarded", &l.Forwarded) && yield("calls", &l.Calls) &&
 			yield("large_writes", &l.LargeWrites) && yield("reads", &l.Reads) && yield("replication", &l.Replication) &&
 			yield("merges", &l.Merges) && yield("collection", &l.Collection) && yield("checksums", &l.Checksums)
 	}

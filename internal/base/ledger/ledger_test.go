@@ -11,7 +11,10 @@ import (
 	"time"
 )
 
-const floor = 1000
+const (
+	floor    = 1000
+	patience = time.Second
+)
 
 func TestSmallWorkFindsRoomBesideLargeAndEachAccountKeepsItsFloor(t *testing.T) {
 	l := New(floor)
@@ -86,7 +89,9 @@ func TestAWriteIsCutOnlyIfItStandsStillWhileOthersLackMemory(t *testing.T) {
 		holder.Reserve(100 * floor)
 		from, to := io.Pipe()
 		var cut atomic.Bool
-		go func() { _, _ = l.Reads.Write(to, make([]byte, 100*piece), func() { cut.Store(from.Close() == nil) }) }()
+		go func() {
+			_, _ = l.Reads.Write(to, make([]byte, 100*piece), patience, func() { cut.Store(from.Close() == nil) })
+		}()
 		if time.Sleep(time.Minute); cut.Load() {
 			t.Fatal("it was cut though nobody lacked memory")
 		}

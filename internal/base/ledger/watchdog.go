@@ -6,19 +6,18 @@ import (
 	"time"
 )
 
-// patience is how long a connection may hold memory that others lack, without moving any of it.
-const patience = 250 * time.Millisecond
-
-// Watchdog ends a transfer that holds an account's memory, once it stands still while others lack some.
+// Watchdog ends a transfer that holds an account's memory, once it has stood still for its patience while others lack some.
 type Watchdog struct {
+	patience time.Duration
+
 	mu sync.Mutex
 	// timer is nil once it has been stopped, or has cut.
 	timer *time.Timer
 }
 
 // Watch starts a watchdog, which calls cut at most once.
-func (a *Account) Watch(cut func()) *Watchdog {
-	w, shortages := new(Watchdog), a.Shortages()
+func (a *Account) Watch(patience time.Duration, cut func()) *Watchdog {
+	w, shortages := &Watchdog{patience: patience}, a.Shortages()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.timer = time.AfterFunc(patience, func() {
@@ -46,7 +45,7 @@ func (w *Watchdog) Moved() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.timer != nil {
-		w.timer.Reset(patience)
+		w.timer.Reset(w.patience)
 	}
 }
 
@@ -67,8 +66,8 @@ func (w *Watchdog) Stop() {
 const piece = 64 << 10
 
 // Write writes p under a watchdog.
-func (a *Account) Write(to io.Writer, p []byte, cut func()) (written int, err error) {
-	w := a.Watch(cut)
+func (a *Account) Write(to io.Writer, p []byte, patience time.Duration, cut func()) (written int, err error) {
+	w := a.Watch(patience, cut)
 	defer w.Stop()
 	for written < len(p) && err == nil {
 		var n int

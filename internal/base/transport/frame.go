@@ -58,7 +58,10 @@ func (c *chunks) need() (int, error) {
 // cut takes the next frame, which has come whole and ends there.
 func (c *chunks) cut(end int) (cluster.ShardID, []byte) {
 	frame := c.unread[:end:end]
-	c.unread = c.unread[end:]
+	if c.unread = c.unread[end:]; cap(c.unread) == 0 {
+		// An empty slice would still keep the frame in memory.
+		c.unread = nil
+	}
 	return cluster.ShardID(binary.LittleEndian.Uint32(frame[4:])), frame[frameHeader:]
 }
 
@@ -133,6 +136,19 @@ func (r *FrameReader) Next() (cluster.ShardID, []byte, error) {
 			c.took(n)
 		}
 	}
+}
+
+// NextSize waits for the header of the next frame, and returns the length of its body.
+func (r *FrameReader) NextSize() (int, error) {
+	c := &r.chunks
+	for len(c.unread) < frameHeader {
+		n, err := r.stream.Read(c.room(frameHeader))
+		if c.took(n); err != nil && len(c.unread) < frameHeader {
+			return 0, err
+		}
+	}
+	need, err := c.need()
+	return need - frameHeader, err
 }
 
 // Buffered reports whether Next has a frame without reading.

@@ -3,6 +3,7 @@ package budget
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -232,4 +233,44 @@ func TestATrickleOfWritesCausesFewReads(t *testing.T) {
 	if t.Logf("%.0f reads a second", rate); rate > 200 {
 		t.Error("a few writes set off many reads")
 	}
+}
+
+func TestEverythingAtItsLimitAtOnce(t *testing.T) {
+	const partitions, keys = 4, 11
+	r, value := start(t, 2*usual, launch.Settings{Nodes: 3, Shards: sized(24, 80)}), text(catena.MaxValueSize-2000)
+	r.fill(partitions, keys, value)
+	guarded := func(i int) *catena.Query {
+		q := catena.NewQuery(key(i % partitions))
+		for k := range keys {
+			q.Guard(catena.ValueIs(key(k), nil))
+		}
+		return q
+	}
+	r.each(sized(48, 960), 48, func(i int) (err error) {
+		own := "own" + key(i/6%100)
+		switch i % 6 {
+		case 0:
+			return r.commit(catena.NewTxn(own).Put("a", value).Put("b", value))
+		case 1:
+			return r.scan(r.client, key(i/6%partitions), keys)
+		case 2:
+			_, err = r.post(i/6, "/v1/read", fmt.Appendf(nil, `{"partition":%q,"get":[%q,%q]}`, key(i/6%partitions), key(0), key(1)))
+		case 3:
+			_, err = r.post(i/6, "/v1/commit", fmt.Appendf(nil, `{"partition":%q,"id":"%d","ops":[{"key":"c","put":"%s"}]}`, own, i, value))
+		case 4:
+			// The request is small, and the entry has 16 MiB.
+			txn := catena.NewTxn("moves" + key(i))
+			for k := 0; k < 4 && err == nil; k++ {
+				err = r.commit(catena.NewTxn("moves"+key(i)).Put(key(k), value))
+				txn.Move(key(k), "to"+key(k))
+			}
+			return errors.Join(err, r.commit(txn), r.commit(catena.NewTxn("moves"+key(i)).ClearPartition()))
+		case 5:
+			// This fetches 44 MiB before its first guard fails.
+			if _, err = r.client.Read(r.Context(), guarded(i/6).Get("none")); errors.Is(err, catena.ErrConflict) {
+				return nil
+			}
+		}
+		return err
+	})
 }

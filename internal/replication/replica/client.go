@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// A client that takes no answer for this long is disconnected. While others lack memory, that happens far sooner.
+	// A client that takes no answer for this long is disconnected.
 	writeTimeout = 30 * time.Second
+	// While others lack memory, so is one whose frame stands still for this long. A sound client sends its calls again.
+	stallTimeout = 250 * time.Millisecond
 	// So is one that sends nothing for this long. It connects again when it has a call.
 	idleTimeout = 10 * time.Minute
 	// And one with more calls in a frame than this, which the Go client cannot fit into one.
@@ -68,7 +70,7 @@ func (c *client) Write(p []byte) (int, error) {
 	if err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return 0, err
 	}
-	return c.set.Ledger.Reads.Write(c.conn, p, c.hangUp)
+	return c.set.Ledger.Reads.Write(c.conn, p, stallTimeout, c.hangUp)
 }
 
 func (c *client) TryWrite(p []byte) int { return transport.TryWrite(c.conn, p) }
@@ -148,7 +150,7 @@ func (c *client) Admit(size int, start []byte) (wait func(context.Context) error
 	}
 	c.arriving = new(account.Lease())
 	if !c.behind() && c.arriving.Reserve(total) {
-		c.watchdog = account.Watch(c.hangUp)
+		c.watchdog = account.Watch(stallTimeout, c.hangUp)
 		return nil
 	}
 	return func(ctx context.Context) error {
@@ -163,7 +165,7 @@ func (c *client) Admit(size int, start []byte) (wait func(context.Context) error
 		if err := c.arriving.Await(ctx, total); err != nil {
 			return err
 		}
-		c.watchdog = account.Watch(c.hangUp)
+		c.watchdog = account.Watch(stallTimeout, c.hangUp)
 		c.Heard(time.Now())
 		return nil
 	}

@@ -22,8 +22,8 @@ const copiesOfWrite = 4
 type leases struct {
 	// calls has those that have left their queues, and entries those that are not applied.
 	calls, entries ledger.Lease
-	// large has what the large writes among them reserved.
-	large ledger.Lease
+	// large has what the large writes among them reserved, and moved what writes reserved for values that they read.
+	large, moved ledger.Lease
 
 	// stuck says that the head has applied none of its entries since movedAt, for maxQueueDelay. Any goroutine may read it.
 	stuck   atomic.Bool
@@ -34,6 +34,7 @@ type leases struct {
 func (r *replica) openLeases() {
 	l, all := &r.leases, r.set.Ledger
 	l.calls, l.entries, l.large = all.Calls.Lease(), all.Replication.Lease(), all.LargeWrites.Lease()
+	l.moved = all.Reads.Lease()
 	r.inbox.lease = all.Replication.Lease()
 	for _, q := range [...]*queue{&r.reads.queue, &r.writes.queue, &r.writes.bulk.queue} {
 		q.lease = all.Calls.Lease()
@@ -55,6 +56,9 @@ func (r *replica) updateLeases() {
 	if held := l.large.Held(); held > 0 {
 		l.large.Track(min(held, copiesOfWrite*(writes+unapplied)))
 	}
+	if held := l.moved.Held(); held > 0 {
+		l.moved.Track(min(held, copiesOfWrite*unapplied))
+	}
 }
 
 // watchProgress keeps a head whose entries go nowhere from holding up the large writes of other chains.
@@ -68,6 +72,7 @@ func (r *replica) watchProgress() {
 	stuck := r.now-l.movedAt >= maxQueueDelay
 	if l.stuck.Store(stuck); stuck {
 		l.large.EndOverdraft()
+		l.moved.EndOverdraft()
 		r.refuseQueued(&r.writes.bulk.queue, r.now, overloaded)
 	}
 }

@@ -110,6 +110,14 @@ func (r *replica) propose() bool {
 	return proposing
 }
 
+// answerWrite keeps a write's answer for its entry, and the memory that it has reserved until that is applied.
+func (r *replica) answerWrite(call *store.Call, reply []byte) {
+	if lease := call.Lease(); lease != nil {
+		r.leases.moved.Take(lease)
+	}
+	r.writes.executed.add(call, reply)
+}
+
 // leastBatch is the bytes of calls that are worth an entry beside those in flight.
 func leastBatch(inFlight int) int {
 	if inFlight < eagerEntries {

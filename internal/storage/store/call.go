@@ -171,7 +171,7 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			used++
 			err := r.err
 			if err == nil {
-				w.view = view{shard: s, partition: &r.partition, uncommitted: !reads, operations: len(r.ops), fetch: s.validFetch(call)}
+				w.view = view{shard: s, call: call, partition: &r.partition, uncommitted: !reads, operations: len(r.ops), fetch: s.validFetch(call)}
 				err = s.runCall(w, call, r, run)
 				work += w.view.work
 			}

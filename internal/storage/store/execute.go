@@ -157,6 +157,10 @@ func (x *execution) run(r *request) error {
 	if x.heldForAnother(&x.view, result) {
 		return errHeld
 	}
+	// A move makes an entry that is larger than its request.
+	if err := x.view.call.reserve(&x.env.ledger.Reads, result.Size-len(x.view.call.Request)); err != nil {
+		return err
+	}
 	x.record(r, result)
 	return nil
 }

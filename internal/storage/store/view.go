@@ -14,6 +14,7 @@ var errCold = errors.New("the call needs the disk")
 // view is one partition as one call sees it. It is the txn.State that joins the layers.
 type view struct {
 	shard     *Shard
+	call      *Call
 	partition *rows.Partition
 	// uncommitted says whether the overlay is included.
 	uncommitted bool

@@ -43,6 +43,8 @@ type Write struct {
 // Result is what a commit did. Only an applied one has effects: first the
 // prefixes are deleted, then the writes take place. No key is written twice.
 type Result struct {
+	// Size is the bytes of the keys and values that it writes.
+	Size     int
 	Outcome  wire.Outcome
 	Prefixes [][]byte
 	Writes   []Write
@@ -77,7 +79,7 @@ func (e *Executor) Commit(state State, guards, ops []wire.Op, version wire.Versi
 	for i := range e.result.Writes {
 		size += len(e.result.Writes[i].Key) + len(e.result.Writes[i].Value.Bytes)
 	}
-	if size > MaxEffects {
+	if e.result.Size = size; size > MaxEffects {
 		return nil, ErrEffectsTooLarge
 	}
 	return &e.result, nil
