@@ -224,11 +224,16 @@ func TestATrickleOfWritesCausesFewReads(t *testing.T) {
 	r.rest()
 	node := r.Nodes()[0]
 	reads := func() float64 { return r.metric(node, "catena_disk_reads_total") }
-	before, seconds := reads(), sized(5, 100)
-	r.each(2*seconds, 1, func(i int) error {
-		time.Sleep(500 * time.Millisecond)
-		return r.commit(catena.NewTxn(key(i%partitions)).Put(key(i%keys), text(5000)))
-	})
+	trickle := func(seconds int) {
+		r.each(2*seconds, 1, func(i int) error {
+			time.Sleep(500 * time.Millisecond)
+			return r.commit(catena.NewTxn(key(i%partitions)).Put(key(i%keys), text(5000)))
+		})
+	}
+	// An idle replica flushes every 40 s, and the first flush still has the load's values.
+	trickle(sized(0, 70))
+	before, seconds := reads(), sized(5, 80)
+	trickle(seconds)
 	rate := (reads() - before) / float64(seconds)
 	if t.Logf("%.0f reads a second", rate); rate > 200 {
 		t.Error("a few writes set off many reads")

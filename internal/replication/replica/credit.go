@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,10 +12,14 @@ const (
 	targetWait = 30 * time.Millisecond
 	// So few calls under way make no queue, so their time is that of the chain itself.
 	fewCalls = 16
+	// A rate is a mean over about ticksInRate ticks.
+	ticksInRate = 4
+	// The limit ends once it is unusedCredit times what clients need.
+	unusedCredit = 16
 )
 
 // credit is how many of a replica's reads, or of its small writes, each client may have under way. There is no limit
-// until calls take longer than the chain needs. Then it is what the busiest client gets done in the time
+// until calls take longer than the chain needs. Then it is what a busy client gets done in the time
 // that a call may take. The surplus so stays with the clients, which refuse it at once (journal/ledger.md).
 type credit struct {
 	// calls is the limit, or zero for none. refused says that a call has found no room. Any goroutine may use both.
@@ -31,13 +33,12 @@ type credit struct {
 
 	// base is the time of a call that waits for no other.
 	base time.Duration
-	// busy is the most calls that were answered in a recent tick.
-	busy int
 	// loweredAt is when the limit last fell.
 	loweredAt time.Duration
-	// late says that calls took too long before the last tick too, and rate is the busiest client's then.
+	// late says that calls took too long before the last tick too.
 	late bool
-	rate float64
+	// These are calls a second over the last few ticks, of all clients and of a busy one.
+	rateOfAll, rate float64
 }
 
 // tallyOfCalls counts calls. Those that are slow by themselves say nothing of the queue, and are not timed.
@@ -86,6 +87,12 @@ func (c *credit) adjust(now time.Duration) {
 // next returns the limit that follows the present one.
 func (c *credit) next(limit float64, now time.Duration, refused bool) float64 {
 	all, elapsed := &c.answered, max(now-c.began, time.Millisecond)
+	newest := c.callsOfABusyClient() / elapsed.Seconds()
+	c.rateOfAll += (float64(all.calls)/elapsed.Seconds() - c.rateOfAll) / ticksInRate
+	if c.rate += (newest - c.rate) / ticksInRate; limit == 0 {
+		// The ticks before did not tell the clients apart.
+		c.rate = newest
+	}
 	switch {
 	case all.calls == 0 && refused:
 		return 1
@@ -94,37 +101,43 @@ func (c *credit) next(limit float64, now time.Duration, refused bool) float64 {
 	case all.timed == 0:
 		return 2 * limit
 	}
-	wait, busiest := all.waited/time.Duration(all.timed), all.calls
-	if len(c.byClient) > 0 {
-		busiest = slices.Max(slices.Collect(maps.Values(c.byClient)))
-	}
+	wait := all.waited / time.Duration(all.timed)
 	// Calls that came before the limit fell say nothing of its effect.
 	inEffect := now-wait-elapsed >= c.loweredAt
 	// If even a few calls are slow, the chain itself has become slower, and the limit must grow again.
-	c.busy = max(all.calls, c.busy*7/8)
-	if limit == 1 && inEffect || time.Duration(c.busy)*wait <= fewCalls*elapsed || c.base == 0 || wait < c.base {
+	if limit == 1 && inEffect || c.rateOfAll*wait.Seconds() <= fewCalls || c.base == 0 || wait < c.base {
 		c.base = wait
 	}
-	// A stall spoils one tick's figures, so those of the tick before count too.
-	target, lateBefore, rateBefore := 2*c.base+targetWait, c.late, c.rate
-	c.late, c.rate = wait > target, float64(busiest)/elapsed.Seconds()
-	rate := max(c.rate, rateBefore)
-	if limit == 0 {
-		// The tick before did not tell the clients apart.
-		rate = c.rate
-	}
-	switch earned := max(rate*target.Seconds(), 1); {
+	target, lateBefore := 2*c.base+targetWait, c.late
+	c.late = wait > target
+	switch earned := max(c.rate*target.Seconds(), 1); {
 	case refused:
-		return max(min(earned, rate*wait.Seconds()/2), 1)
+		return max(min(earned, c.rate*wait.Seconds()/2), 1)
 	case limit == 0 && c.late && lateBefore:
 		return earned
-	case limit == 0, c.late && !inEffect:
-		return limit
+	case limit == 0:
+		return 0
+	case c.late && inEffect:
+		return max(min(earned, limit*7/8), 1)
 	case c.late:
-		return max(limit*min(target.Seconds()/wait.Seconds(), 7.0/8), 1)
+		return min(earned, limit)
 	case wait > target/2:
-		return limit*9/8 + 1
+		return max(earned, limit+1)
+	case limit > unusedCredit*earned:
+		return 0
 	default:
-		return max(earned, 2*limit)
+		return max(newest*target.Seconds(), limit*5/4+1)
 	}
+}
+
+// callsOfABusyClient is a mean in which each client counts by its calls, so that quiet ones do not pull it down.
+func (c *credit) callsOfABusyClient() float64 {
+	if len(c.byClient) == 0 {
+		return float64(c.answered.calls)
+	}
+	var calls, squares float64
+	for _, n := range c.byClient {
+		calls, squares = calls+float64(n), squares+float64(n)*float64(n)
+	}
+	return squares / calls
 }
