@@ -35,8 +35,11 @@ type credit struct {
 	base time.Duration
 	// loweredAt is when the limit last fell.
 	loweredAt time.Duration
-	// late says that calls took too long before the last tick too.
-	late bool
+	// lateTicks counts the ticks in a row in which calls took too long.
+	lateTicks int
+	// lateLimit is the highest limit in those, and lateWait the wait that later ones are compared with.
+	lateLimit float64
+	lateWait  time.Duration
 	// These are calls a second over the last few ticks, of all clients and of a busy one.
 	rateOfAll, rate float64
 }
@@ -79,7 +82,7 @@ func (c *credit) adjust(now time.Duration) {
 		c.loweredAt = now
 	}
 	c.began, c.answered, c.byClient = now, tallyOfCalls{}, nil
-	if limit > 0 || c.late {
+	if limit > 0 || c.lateTicks > 0 {
 		c.byClient = map[*client]int{}
 	}
 }
@@ -96,31 +99,27 @@ func (c *credit) next(limit float64, now time.Duration, refused bool) float64 {
 	switch {
 	case all.calls == 0 && refused:
 		return 1
-	case all.calls == 0 && c.late:
+	case all.calls == 0 && c.lateTicks > 0:
 		return limit
 	case all.timed == 0:
 		return 2 * limit
 	}
 	wait := all.waited / time.Duration(all.timed)
-	// Calls that came before the limit fell say nothing of its effect.
-	inEffect := now-wait-elapsed >= c.loweredAt
-	// If even a few calls are slow, the chain itself has become slower, and the limit must grow again.
-	if limit == 1 && inEffect || c.rateOfAll*wait.Seconds() <= fewCalls || c.base == 0 || wait < c.base {
+	if c.base == 0 || wait < c.base || c.rateOfAll*wait.Seconds() <= fewCalls {
 		c.base = wait
 	}
-	target, lateBefore := 2*c.base+targetWait, c.late
-	c.late = wait > target
-	switch earned := max(c.rate*target.Seconds(), 1); {
+	target := 2*c.base + targetWait
+	earned := max(c.rate*target.Seconds(), 1)
+	if wait > target {
+		limit = c.whileLate(limit, earned, wait, now-elapsed)
+	} else {
+		c.lateTicks, c.lateLimit = 0, 0
+	}
+	switch {
 	case refused:
 		return max(min(earned, c.rate*wait.Seconds()/2), 1)
-	case limit == 0 && c.late && lateBefore:
-		return earned
-	case limit == 0:
-		return 0
-	case c.late && inEffect:
-		return max(min(earned, limit*7/8), 1)
-	case c.late:
-		return min(earned, limit)
+	case limit == 0 || wait > target:
+		return limit
 	case wait > target/2:
 		return max(earned, limit+1)
 	case limit > unusedCredit*earned:
@@ -128,6 +127,32 @@ func (c *credit) next(limit float64, now time.Duration, refused bool) float64 {
 	default:
 		return max(newest*target.Seconds(), limit*5/4+1)
 	}
+}
+
+// whileLate tells a queue from a chain that has become slower, which a limit would only starve.
+// A queue's wait grows until there is a limit, and falls with that limit.
+func (c *credit) whileLate(limit, earned float64, wait, now time.Duration) float64 {
+	// The first tick may have calls from before the change.
+	if c.lateTicks++; c.lateTicks <= 2 || limit > 0 && wait > c.lateWait {
+		c.lateWait = wait
+	}
+	c.lateLimit = max(c.lateLimit, limit)
+	switch sinceLowered := now - c.loweredAt; {
+	case limit == 0 && wait > c.lateWait*5/4:
+		return earned
+	case limit == 0:
+		return 0
+	case sinceLowered < wait:
+		// These calls came before the limit fell.
+		return min(earned, limit)
+	case limit > max(c.lateLimit/2, 1) || wait < c.lateWait*3/4:
+		return max(min(earned, limit*7/8), 1)
+	case sinceLowered < 2*wait:
+		// These waited behind calls that did.
+		return limit
+	}
+	c.base = wait * 3 / 4
+	return c.lateLimit
 }
 
 // callsOfABusyClient is a mean in which each client counts by its calls, so that quiet ones do not pull it down.

@@ -78,11 +78,19 @@ func TestCreditBoundsTheWaitAndKeepsTheReplicaBusy(t *testing.T) {
 
 func TestAChainThatHasBecomeSlowKeepsItsRate(t *testing.T) {
 	for _, chain := range []time.Duration{40, 60, 100, 300, 1000} {
-		m := newCreditModel(2)
-		m.run(time.Second, 10, 100, 2*time.Millisecond)
-		m.run(3*time.Second+10*chain*time.Millisecond, 10, 100, chain*time.Millisecond)
-		if rate, _ := m.run(5*time.Second, 10, 100, chain*time.Millisecond); rate < 19.9 {
-			t.Errorf("a chain of %d ms answers %.1f of 20 calls a millisecond, with a limit of %d", chain, rate, m.calls.Load())
+		for _, gradually := range []bool{false, true} {
+			m := newCreditModel(2)
+			m.run(time.Second, 10, 100, 2*time.Millisecond)
+			for i := time.Duration(1); gradually && i < 10; i++ {
+				m.run(100*time.Millisecond, 10, 100, chain*i*time.Millisecond/10)
+			}
+			// A sudden change must cost no call, and one that looks like a queue only for a while.
+			if m.run(chain*time.Millisecond, 10, 100, chain*time.Millisecond); gradually {
+				m.run(time.Second+30*chain*time.Millisecond, 10, 100, chain*time.Millisecond)
+			}
+			if rate, _ := m.run(5*time.Second, 10, 100, chain*time.Millisecond); rate < 19.9 {
+				t.Errorf("a chain of %d ms (gradually: %v) answers %.1f of 20 calls a millisecond, with a limit of %d", chain, gradually, rate, m.calls.Load())
+			}
 		}
 	}
 }

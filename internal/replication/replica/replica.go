@@ -76,7 +76,7 @@ func newReplica(s *Set, shard cluster.ShardID) *replica {
 	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
 	r.openLeases()
 	r.inbox.task = s.Scheduler.NewTask(shard, r.run)
-	r.writes.addAnswer, r.reads.answer = r.writes.executed.add, r.answerRead
+	r.writes.addAnswer, r.reads.answer = r.answerWrite, r.answerRead
 	r.folder = folder{set: s, shard: shard, wake: r.inbox.wakeForStore}
 	return r
 }
