@@ -38,6 +38,7 @@ func (r *traffic) run(length time.Duration, offered, capacity, credit int) {
 			r.answered, r.longest = r.answered+1, max(r.longest, r.now-k.startedAt)
 		}
 		r.refused += len(r.tick(r.now, false).overdue)
+		r.watched = true
 	}
 }
 

@@ -117,7 +117,7 @@ func (l *Lease) Set(total int) {
 		}
 		return
 	}
-	if a.add(change); change < 0 && a.waiting.Load() > 0 {
+	if a.add(change); change < 0 && a.Awaited() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.grantLocked()

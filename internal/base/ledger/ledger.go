@@ -96,6 +96,9 @@ type waiter struct {
 // Reserved is the bytes that the account's leases hold.
 func (a *Account) Reserved() int { return int(a.used.Load() + a.overdrawn.Load()) }
 
+// Awaited reports whether any lease waits.
+func (a *Account) Awaited() bool { return a.waiting.Load() > 0 }
+
 // Shortages counts the reservations that had to wait or were refused.
 func (a *Account) Shortages() int64 { return a.shortages.Load() }
 

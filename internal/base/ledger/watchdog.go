@@ -27,7 +27,7 @@ func (a *Account) Watch(patience time.Duration, cut func()) *Watchdog {
 		shortages = a.Shortages()
 		switch {
 		case w.timer == nil:
-		case shortages > before || a.waiting.Load() > 0:
+		case shortages > before || a.Awaited():
 			w.timer = nil
 			cut()
 		default:

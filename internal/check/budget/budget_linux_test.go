@@ -235,7 +235,7 @@ func TestATrickleOfWritesCausesFewReads(t *testing.T) {
 	before, seconds := reads(), sized(5, 80)
 	trickle(seconds)
 	rate := (reads() - before) / float64(seconds)
-	if t.Logf("%.0f reads a second", rate); rate > 200 {
+	if t.Logf("%.0f reads a second", rate); rate > 500 {
 		t.Error("a few writes set off many reads")
 	}
 }

@@ -121,17 +121,21 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 		sender.Close()
 		hangUp()
 	}()
-	go c.hangUpWhenIdle(ctx)
+	go c.tend(ctx)
 	_ = inlet.Run(ctx) // the client finds out, and connects again
 	c.watchdog.Stop()
 	c.arriving.Release()
 }
 
-func (c *client) hangUpWhenIdle(ctx context.Context) {
-	for left := idleTimeout; left > 0 && sleep.For(ctx, left); {
-		left = time.Duration(c.heardAt.Load()) + idleTimeout - c.set.now()
+// tend hangs up on an idle client. While calls wait for memory it sends empty frames, or
+// the client would take the connection for dead, and its calls would lose their places in the line.
+func (c *client) tend(ctx context.Context) {
+	defer c.hangUp()
+	for l := c.set.Ledger; sleep.For(ctx, time.Second) && c.set.now()-time.Duration(c.heardAt.Load()) < idleTimeout; {
+		if l.Calls.Awaited() || l.LargeWrites.Awaited() || l.Reads.Awaited() {
+			c.sender.Send(0, func(b []byte) []byte { return b })
+		}
 	}
-	c.hangUp()
 }
 
 func (c *client) Heard(now time.Time) {
@@ -161,7 +165,6 @@ func (c *client) Admit(size int, start []byte) (wait func(context.Context) error
 				return ctx.Err()
 			}
 		}
-		defer c.keepAlive()()
 		if err := c.arriving.Await(ctx, total); err != nil {
 			return err
 		}
@@ -169,17 +172,6 @@ func (c *client) Admit(size int, start []byte) (wait func(context.Context) error
 		c.Heard(time.Now())
 		return nil
 	}
-}
-
-// keepAlive sends empty frames until stop, or the client would take a wait for a dead connection.
-func (c *client) keepAlive() (stop func()) {
-	ctx, stop := context.WithCancel(c.set.ctx)
-	go func() {
-		for sleep.For(ctx, maxQueueDelay) {
-			c.sender.Send(0, func(b []byte) []byte { return b })
-		}
-	}()
-	return stop
 }
 
 func (c *client) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
