@@ -20,7 +20,7 @@ const (
 	// A client that takes no answer for this long is disconnected.
 	writeTimeout = 30 * time.Second
 	// While others lack memory, so is one whose frame stands still for this long. A sound client sends its calls again.
-	stallTimeout = 250 * time.Millisecond
+	stallTimeout = time.Second
 	// So is one that sends nothing for this long. It connects again when it has a call.
 	idleTimeout = 10 * time.Minute
 	// And one with more calls in a frame than this, which the Go client cannot fit into one.
