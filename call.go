@@ -15,14 +15,15 @@ import (
 // call turns a request into bytes for the dispatcher, and what comes back into an outcome.
 type call struct {
 	dispatch.Call
-	id ID
-	// deliberate is the field of that name in wire.Request.
-	deliberate bool
-
 	// A call with neither callback is a blocking one, whose caller waits on finished.
+	// They lie next to Call, and so are mostly fetched with it.
 	onResult   func(Result, error)
 	onSnapshot func(Snapshot, error)
 	finished   chan struct{}
+
+	id ID
+	// deliberate is the field of that name in wire.Request.
+	deliberate bool
 
 	// Space for what the callbacks get.
 	counters []int64
@@ -114,9 +115,13 @@ func (k *call) unanswered(reason Reason, cause error, detail string) *Error {
 
 // Prepare implements dispatch.Owner.
 func (k *call) Prepare() {
-	if prefetch.Write(k); k.isRead() {
+	if k.isRead() {
 		prefetch.ReadSlice(k.Request)
+		prefetch.Closure(k.onSnapshot)
+	} else {
+		prefetch.Closure(k.onResult)
 	}
+	prefetch.Write(k)
 }
 
 // Finish implements dispatch.Owner.

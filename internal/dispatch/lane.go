@@ -351,6 +351,9 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 // It returns when the calls that are left next need a tick.
 func (l *lane) sweep(now instant, thorough bool) (due instant) {
 	due = never
+	for i := 0; thorough && i < l.sent.Len(); i++ {
+		prefetch.Read(*l.sent.At(i))
+	}
 	for i := range l.sent.Len() {
 		switch k := *l.sent.At(i); {
 		case k == nil:

@@ -13,6 +13,9 @@ func Read[T any](p *T) { toRead(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 // Write asks for *p, and takes it from the other cores' caches.
 func Write[T any](p *T) { toWrite(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// Closure asks for the first variables that f has captured. A function's value is their address.
+func Closure[A, B any](f func(A, B)) { toRead(*(*unsafe.Pointer)(unsafe.Pointer(&f)), 1) }
+
 // longest bounds what is asked for of a slice. The processor follows a longer run by itself.
 const longest = 4 << 10
 

@@ -9,6 +9,7 @@ import (
 func TestAPrefetchChangesNothingAndTakesAnyAddress(t *testing.T) {
 	Read[[100]byte](nil)
 	Write[[100]byte](nil)
+	Closure[int, int](nil)
 	b := bytes.Repeat([]byte{7}, 3*longest)
 	for _, s := range [][]byte{nil, b[:0], b[63:65], b[1:], b[len(b):]} {
 		ReadSlice(s)
