@@ -34,6 +34,7 @@ func (d *DB) Read(use func(*Reader) error) error {
 	r := readers.Get().(*Reader)
 	r.db, r.cost = d, 0
 	err := use(r)
+	r.buffer.Forget()
 	d.gate.read(r.cost)
 	if r.it != nil {
 		err = cmp.Or(err, r.it.Close())

@@ -262,9 +262,9 @@ func (f *file) close() {
 
 // Buffer is the working space of one goroutine's lookups. The zero value is ready for use.
 type Buffer struct {
-	bytes      []byte
-	rows       rowblk.Iter
-	candidates []candidate
+	bytes []byte
+	rows  rowblk.Iter
+	near  neighbourhood
 	// passing says that the reads will not be repeated, so that no block is worth keeping for them.
 	passing bool
 
@@ -277,6 +277,9 @@ type Buffer struct {
 func (b *Buffer) holds(f *file, key []byte) bool {
 	return b.from == f.id && bytes.Compare(b.first, key) <= 0 && bytes.Compare(key, b.last) <= 0
 }
+
+// Forget lets go of the tables that b has met. It must precede any long rest.
+func (b *Buffer) Forget() { b.near.forget() }
 
 // Size returns about the bytes that b holds on to.
 func (b *Buffer) Size() int { return cap(b.bytes) }

@@ -173,13 +173,14 @@ func (ts *Tables) Get(db *pebble.DB, key []byte, b *Buffer) ([]byte, Result) {
 	if v.err != nil {
 		return nil, Unsure
 	}
-	candidates := b.candidates[:0]
-	defer func() { clear(candidates); b.candidates = candidates }()
-	for _, layer := range v.layers {
-		if c := candidateIn(layer, key, b); c.table != nil {
-			candidates = append(candidates, c)
-		}
+	value, result := lookIn(b.near.candidatesFor(v, key, b), key, b)
+	if result == Unsure {
+		b.Forget()
 	}
+	return value, result
+}
+
+func lookIn(candidates []candidate, key []byte, b *Buffer) ([]byte, Result) {
 	signed := sign(xxh3.Hash(key))
 	for i := range candidates {
 		candidates[i].lacking = signed.lacking(candidates[i].filter)
@@ -216,7 +217,11 @@ func candidateIn(layer []*table, key []byte, b *Buffer) candidate {
 	if i == len(layer) || bytes.Compare(key, layer[i].first) < 0 {
 		return candidate{}
 	}
-	c := candidate{table: layer[i], file: layer[i].file()}
+	return layer[i].candidate(b)
+}
+
+func (t *table) candidate(b *Buffer) candidate {
+	c := candidate{table: t, file: t.file()}
 	if c.file == nil {
 		return c
 	}
