@@ -133,7 +133,7 @@ func (s segment) insert(slot uint64) {
 }
 
 func (x *Index) newSegment(depth uint8) segment {
-	chunk := x.pool.takeForIndex()
+	chunk := x.pool.Take()
 	s := segment{slots{unsafe.Pointer(x.pool.At(chunk))}, &segmentState{chunk: chunk, depth: depth}}
 	clear(s.slots.all())
 	x.segments++

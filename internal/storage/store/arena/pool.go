@@ -32,10 +32,6 @@ const (
 	mostWarm = 16 << 20
 )
 
-// Each key probes an index at random. Among all other chunks, its segments would lie on so many
-// pages that most probes missed the processor's cache of addresses too. So the pool's first part is kept for them.
-const indexPartOf = 32
-
 // Ref is an address in a pool. It is a multiple of eight, and zero is no address.
 type Ref uint64
 
@@ -44,16 +40,11 @@ type Ref uint64
 type Pool struct {
 	memory []byte
 	// lead is how far warm may be ahead of fresh.
-	lead Ref
-	// indexEnd is the end of the part for indexes.
-	indexEnd Ref
-	warmer   sync.WaitGroup
+	lead   Ref
+	warmer sync.WaitGroup
 
 	mu   sync.Mutex
 	free []Ref
-	// freeForIndex and freshForIndex are as free and fresh, in the part for indexes.
-	freeForIndex  []Ref
-	freshForIndex Ref
 	// No chunk from fresh on has been taken. The pages before warm are resident.
 	fresh, warm Ref
 	warming     bool
@@ -67,12 +58,7 @@ func NewPool(size int64) (*Pool, error) {
 		return nil, fmt.Errorf("map memory for the tables: %w", err)
 	}
 	preferHugePages(memory)
-	// The first chunk would have the address zero.
-	indexEnd := Ref(max(size/indexPartOf/warmStep*warmStep, ChunkSize))
-	return &Pool{
-		memory: memory, lead: Ref(min(size/64, mostWarm)),
-		indexEnd: indexEnd, freshForIndex: ChunkSize, fresh: indexEnd, warm: indexEnd / warmStep * warmStep,
-	}, nil
+	return &Pool{memory: memory, lead: Ref(min(size/64, mostWarm)), fresh: ChunkSize}, nil
 }
 
 // Close returns the memory to the system.
@@ -98,30 +84,8 @@ func (p *Pool) Take() Ref {
 	return p.fresh - ChunkSize
 }
 
-// takeForIndex is Take for a segment of an index.
-func (p *Pool) takeForIndex() Ref {
-	if chunk := p.takeFromIndexPart(); chunk != 0 {
-		return chunk
-	}
-	return p.Take()
-}
-
-func (p *Pool) takeFromIndexPart() (chunk Ref) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if n := len(p.freeForIndex); n > 0 {
-		chunk, p.freeForIndex = p.freeForIndex[n-1], p.freeForIndex[:n-1]
-	} else if p.freshForIndex < p.indexEnd {
-		chunk, p.freshForIndex = p.freshForIndex, p.freshForIndex+ChunkSize
-		if next := chunk + warmStep/2; next%warmStep == 0 && next < p.indexEnd {
-			p.warmer.Go(func() { makeResident(p.Bytes(next, warmStep)) })
-		}
-	}
-	return chunk
-}
-
 // coldLocked keeps the lead within what is in use, so that a quiet node stays small.
-func (p *Pool) coldLocked() bool { return p.warm < p.fresh+min(p.lead, p.fresh-p.indexEnd) }
+func (p *Pool) coldLocked() bool { return p.warm < p.fresh+min(p.lead, p.fresh) }
 
 func (p *Pool) warmUp() {
 	p.mu.Lock()
@@ -140,18 +104,14 @@ func (p *Pool) warmUp() {
 func (p *Pool) Free(chunk Ref) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if chunk < p.indexEnd {
-		p.freeForIndex = append(p.freeForIndex, chunk)
-	} else {
-		p.free = append(p.free, chunk)
-	}
+	p.free = append(p.free, chunk)
 }
 
 // Used returns the bytes in chunks that are taken.
 func (p *Pool) Used() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return int64(p.fresh-p.indexEnd+p.freshForIndex) - int64(1+len(p.free)+len(p.freeForIndex))*ChunkSize
+	return int64(p.fresh) - int64(1+len(p.free))*ChunkSize
 }
 
 // Bytes returns the n bytes at r.
