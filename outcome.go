@@ -91,9 +91,11 @@ const (
 
 // Why a call gave up.
 const (
-	ReasonOverloaded = Reason(wire.ReasonOverloaded) // the shard's queue is full
-	ReasonDiskFull   = Reason(wire.ReasonDiskFull)   // a node of the shard has no room for the write
-	ReasonDeadline   = Reason(wire.ReasonDeadline)   // the time ran out, or the context or the client ended
+	ReasonOverloaded  = Reason(wire.ReasonOverloaded)  // the shard's queue is full
+	ReasonDiskFull    = Reason(wire.ReasonDiskFull)    // a node of the shard has no room for the write
+	ReasonFrozen      = Reason(wire.ReasonFrozen)      // an operator has stopped all writes
+	ReasonNotRestored = Reason(wire.ReasonNotRestored) // the cluster is closed until a restore has finished
+	ReasonDeadline    = Reason(wire.ReasonDeadline)    // the time ran out, or the context or the client ended
 )
 
 var reasonNames = map[Reason]string{
@@ -103,6 +105,7 @@ var reasonNames = map[Reason]string{
 	ReasonWrongKind: "wrong kind", ReasonRangeChanged: "range changed", ReasonCancelled: "cancelled",
 	ReasonBadRequest: "bad request", ReasonIDReused: "ID reused", ReasonClockAhead: "clock ahead",
 	ReasonOverloaded: "overloaded", ReasonDeadline: "deadline", ReasonDiskFull: "disk full",
+	ReasonFrozen: "frozen", ReasonNotRestored: "not restored",
 }
 
 func (r Reason) String() string { return nameOf(reasonNames, r) }

@@ -125,6 +125,10 @@ const (
 	Reason_DEADLINE    Reason = 66
 	// A node of the shard has no room for the write. Reads and deletes still work.
 	Reason_DISK_FULL Reason = 67
+	// An operator has frozen the cluster, which takes no writes until it is thawed.
+	Reason_FROZEN Reason = 68
+	// The cluster waits for a restore to begin or to finish, and serves no call.
+	Reason_NOT_RESTORED Reason = 69
 )
 
 // Enum value maps for Reason.
@@ -147,6 +151,8 @@ var (
 		65: "OVERLOADED",
 		66: "DEADLINE",
 		67: "DISK_FULL",
+		68: "FROZEN",
+		69: "NOT_RESTORED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -166,6 +172,8 @@ var (
 		"OVERLOADED":         65,
 		"DEADLINE":           66,
 		"DISK_FULL":          67,
+		"FROZEN":             68,
+		"NOT_RESTORED":       69,
 	}
 )
 
@@ -2228,7 +2236,7 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\aINVALID\x10\x04\x12\r\n" +
 	"\tRETRYABLE\x10\x05\x12\v\n" +
 	"\aUNKNOWN\x10\x06\x12\v\n" +
-	"\aTOO_OLD\x10\a*\xab\x02\n" +
+	"\aTOO_OLD\x10\a*\xc9\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aMISSING\x10\x01\x12\n" +
@@ -2250,7 +2258,10 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\n" +
 	"OVERLOADED\x10A\x12\f\n" +
 	"\bDEADLINE\x10B\x12\r\n" +
-	"\tDISK_FULL\x10C2\xa4\x02\n" +
+	"\tDISK_FULL\x10C\x12\n" +
+	"\n" +
+	"\x06FROZEN\x10D\x12\x10\n" +
+	"\fNOT_RESTORED\x10E2\xa4\x02\n" +
 	"\x06Catena\x12=\n" +
 	"\x06Commit\x12\x18.catena.v1.CommitRequest\x1a\x19.catena.v1.CommitResponse\x127\n" +
 	"\x04Read\x12\x16.catena.v1.ReadRequest\x1a\x17.catena.v1.ReadResponse\x12?\n" +

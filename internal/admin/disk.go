@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,26 @@ type Disk struct {
 	Free  uint64            `json:"free_bytes"`
 	// Room is how much more data the node can take. It is less than Free by what the node must keep for its work.
 	Room uint64 `json:"room_bytes"`
+}
+
+// Holding is something that takes space on a node's disk.
+type Holding struct {
+	Holder string `json:"holder"`
+	Bytes  int64  `json:"bytes"`
+	// Passing says that the space comes back once the holder is done.
+	Passing bool `json:"passing,omitempty"`
+}
+
+// Size is Bytes for people.
+func (h Holding) Size() string { return humanize.IBytes(uint64(h.Bytes)) }
+
+// Holdings returns those of a node that deserve a look: all on a disk that is short of room, and else the passing ones.
+func (o *Overview) Holdings(n *Node, all bool) []Holding {
+	a := o.Activity[n.Name]
+	if a == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(a.Space), func(h Holding) bool { return !all && !h.Passing && n.Disk.State == cluster.DiskOK })
 }
 
 // DescribeDisk converts a node's account.
@@ -48,6 +69,19 @@ func (s *Status) NodesWithDisk(states ...cluster.DiskState) (names []cluster.Nod
 	return names
 }
 
+// ByRoom lists the nodes that have described their disks, the least room first.
+func (s *Status) ByRoom() (nodes []*Node) {
+	for i := range s.Nodes {
+		if n := &s.Nodes[i]; n.Disk.Size > 0 {
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b *Node) int {
+		return cmp.Or(cmp.Compare(b.Disk.State, a.Disk.State), cmp.Compare(a.Disk.Room, b.Disk.Room))
+	})
+	return nodes
+}
+
 // OutOfRoom counts the available shards that refuse growing writes, because a member's disk is full.
 func (s *Status) OutOfRoom() (shards int) {
 	full := map[cluster.NodeName]bool{}
@@ -55,7 +89,7 @@ func (s *Status) OutOfRoom() (shards int) {
 		full[name] = true
 	}
 	for _, shard := range s.Shards {
-		if shard.Available && slices.ContainsFunc(shard.Members, func(m Member) bool { return full[m.Node] }) {
+		if shard.Available && shard.Access == cluster.Unrestricted && slices.ContainsFunc(shard.Members, func(m Member) bool { return full[m.Node] }) {
 			shards++
 		}
 	}

@@ -123,9 +123,14 @@ func (s *Status) Summary() string {
 	if !s.Current || s.Rebuild != nil {
 		start = "As last known, of"
 	}
-	full := s.OutOfRoom()
+	full, writable := s.OutOfRoom(), 0
+	for _, shard := range s.Shards {
+		if shard.Available && shard.Access == cluster.Unrestricted {
+			writable++
+		}
+	}
 	summary := fmt.Sprintf("%s %d shards, %d take writes and %d are whole, with %d replicas.",
-		start, len(s.Shards), len(s.Shards)-len(groups[Unavailable])-full, len(groups[Whole]), s.Settings.Replicas)
+		start, len(s.Shards), writable-full, len(groups[Whole]), s.Settings.Replicas)
 	if full > 0 {
 		summary += fmt.Sprintf(" For want of disk space, %d can take no more data.", full)
 	}
@@ -151,6 +156,7 @@ func (s *Status) Findings() []string {
 	case s.Current:
 		groups := s.ByCondition()
 		stuck, changing := s.Split(groups[Unavailable])
+		f.access(s)
 		f.shards(stuck, "takes no writes", "take no writes")
 		f.recovery(s)
 		f.keptCopies(s)
@@ -168,6 +174,9 @@ func (s *Status) Findings() []string {
 		f.add("the membership service is unreachable or has no quorum, and this process has had no map from it yet" + s.lastResort())
 	default:
 		f.add(noQuorum + s.lastResort())
+		f.access(s)
+		f.shards(s.ByCondition()[Unavailable], "takes no writes", "take no writes")
+		f.nodes(s.Racks())
 	}
 	f.members(s.Membership)
 	return f

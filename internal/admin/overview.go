@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -37,11 +38,15 @@ type Activity struct {
 	DiskWait time.Duration      `json:"disk_wait_ns"`
 	Cut      []cluster.NodeName `json:"cut,omitempty"`
 	Replicas []ReplicaActivity  `json:"replicas"`
+	// Space says what takes the space on its disk, the largest first.
+	Space []Holding `json:"space,omitempty"`
 }
 
 // ReplicaActivity describes one copy of a shard.
 type ReplicaActivity struct {
 	Shard cluster.ShardID `json:"shard"`
+	// Member says that the node's present run is in the chain, as far as it knows.
+	Member bool `json:"member"`
 	// Writes and Reads are the calls that it took in about the last second.
 	Writes float64 `json:"writes_per_s"`
 	Reads  float64 `json:"reads_per_s"`
@@ -52,6 +57,8 @@ type ReplicaActivity struct {
 	// Copying is set while it copies a snapshot, of which Copied bytes have arrived.
 	Copying bool   `json:"copying"`
 	Copied  uint64 `json:"copied_bytes"`
+	// Access is the shard's, as far as the replica has applied it.
+	Access cluster.Access `json:"access,omitempty"`
 }
 
 // Replica returns what a node said of its copy of a shard, or nil.
@@ -118,5 +125,37 @@ func (c *Client) Gather(ctx context.Context, s *Status) *Overview {
 			o.Activity[n.Name] = &answers[i]
 		}
 	}
+	if !s.Current {
+		o.Status = o.observed()
+	}
 	return o
+}
+
+// observed corrects the last known status by the nodes' own answers, since nobody else notices a death without a quorum.
+func (o *Overview) observed() *Status {
+	s := *o.Status
+	s.Nodes, s.Shards = slices.Clone(s.Nodes), slices.Clone(s.Shards)
+	for i := range s.Nodes {
+		if n := &s.Nodes[i]; o.Activity[n.Name] == nil {
+			n.State, n.Problem = cluster.NodeDown, "it does not answer"
+		} else if n.State == cluster.NodeDown {
+			n.State, n.Problem = cluster.NodeUp, "it answers, and waits for the membership service"
+		}
+	}
+	for i := range s.Shards {
+		shard := &s.Shards[i]
+		var absent []cluster.NodeName
+		for _, m := range shard.Members {
+			if r := o.Replica(m.Node, shard.ID); r == nil || !r.Member {
+				absent = append(absent, m.Node)
+			} else if m == shard.Members[0] {
+				shard.Access = r.Access
+			}
+		}
+		if len(absent) > 0 {
+			shard.Available, shard.Whole, shard.WaitsFor = false, false, absent
+			shard.Problem = fmt.Sprintf("it has lost %s, and its repair needs the membership service", Some(absent))
+		}
+	}
+	return &s
 }

@@ -128,6 +128,8 @@ type Shard struct {
 	// Whole says that it is open with all its full members, in enough racks, and no joiner.
 	Whole  bool `json:"whole"`
 	Sealed bool `json:"sealed"`
+	// Access is set while the shard turns calls away on an operator's word. It may be available and whole all the same.
+	Access cluster.Access `json:"access,omitempty"`
 	Spread
 	// Problem says in plain words what the shard waits for, if anything.
 	Problem  string             `json:"problem,omitempty"`

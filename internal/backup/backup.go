@@ -73,6 +73,11 @@ func (c *Cluster) copyCut(ctx context.Context, o Options, limiter *rate.Limiter)
 	}
 	m := &Manifest{Format: format, Cluster: c.ID, Taken: time.Now().UTC(), Shards: make([]ShardFile, len(cut.Parts))}
 	fmt.Fprintf(o.Progress, "cut %d shards; writes were paused for at most %v\n", len(cut.Parts), cut.Pause.Round(100*time.Microsecond))
+	if frozen := cut.frozen(); frozen == len(cut.Parts) {
+		fmt.Fprintln(o.Progress, "the cluster is frozen, so this backup has all its writes")
+	} else if frozen > 0 {
+		fmt.Fprintf(o.Progress, "only %d of %d shards are frozen, so the others may take writes that this backup lacks\n", frozen, len(cut.Parts))
+	}
 
 	var finished, read, written atomic.Int64
 	defer progress.Show(o.Progress, func() string {

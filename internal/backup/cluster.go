@@ -14,7 +14,6 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
@@ -132,22 +131,4 @@ func (c *Cluster) post(ctx context.Context, client *http.Client, shard cluster.S
 		return err
 	}
 	return json.Unmarshal(answer, origin)
-}
-
-// Probe commits an empty entry on each shard, which leaves a new cluster fit for
-// a restore. It returns an error unless every shard would take a write now.
-func (c *Cluster) Probe(ctx context.Context) error {
-	client := c.network.HTTPClient()
-	defer client.CloseIdleConnections()
-	return parallel.Do(ctx, c.Settings.Shards, shardsAtOnce, func(ctx context.Context, i int) error {
-		var origin store.Origin
-		err := c.persist(ctx, func() error { return c.post(ctx, client, cluster.ShardID(i), nil, &origin) })
-		if err == nil && origin.Stage == store.Restoring {
-			err = errors.New("its restore is not finished; run `catena restore` again")
-		}
-		if err != nil {
-			return fmt.Errorf("shard %d takes no writes: %w", i, err)
-		}
-		return nil
-	})
 }

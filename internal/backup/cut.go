@@ -35,9 +35,9 @@ type Cut struct {
 type Part struct {
 	Shard cluster.ShardID `json:"-"`
 	store.Summary
-	Restoring bool          `json:"restoring"`
-	Pause     time.Duration `json:"pause_ns"`
-	stream    *stream
+	Access cluster.Access `json:"access,omitempty"`
+	Pause  time.Duration  `json:"pause_ns"`
+	stream *stream
 }
 
 // lostError says that a head failed to hand its part over. Only a new cut can make up for that.
@@ -112,11 +112,24 @@ func (c *Cut) askAll(ctx context.Context, k kind, patience time.Duration, take f
 // CheckWhole returns an error if the cut has only part of what a restore is loading.
 func (c *Cut) CheckWhole() error {
 	for _, p := range c.Parts {
-		if p.Restoring {
+		switch p.Access {
+		case cluster.Restoring:
 			return fmt.Errorf("shard %d is in the middle of a restore, which must be finished first", p.Shard)
+		case cluster.AwaitsRestore:
+			return fmt.Errorf("shard %d has no data yet, since it awaits a restore", p.Shard)
 		}
 	}
 	return nil
+}
+
+// frozen counts the parts that were frozen at the cut.
+func (c *Cut) frozen() (parts int) {
+	for _, p := range c.Parts {
+		if p.Access == cluster.Frozen {
+			parts++
+		}
+	}
+	return parts
 }
 
 // Close lets the heads delete what they kept.

@@ -1,5 +1,5 @@
 // Package backup copies a running cluster into a folder, and a folder into a
-// new cluster. It has both the commands' side and the nodes'.
+// new cluster, and freezes a cluster so that nothing is written in between. It has both the commands' side and the nodes'.
 //
 // Invariants:
 //
@@ -10,4 +10,5 @@
 //   - A folder is a backup only once it has a manifest, which is written last.
 //   - A restore's progress is in the shards' replicated state, and no shard
 //     serves a call until every shard has all of its records.
+//   - A freeze is an entry in each shard's log, so it lasts as the data does.
 package backup

@@ -89,6 +89,9 @@ func (r *restore) fill(ctx context.Context, begin *store.RestoreStep) error {
 	if r.any(store.Restoring) {
 		fmt.Fprintln(r.Progress, "carrying on with an unfinished restore of this backup")
 	}
+	if slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Frozen }) {
+		fmt.Fprintln(r.Progress, "the cluster is frozen, and will take no writes until `catena thaw`")
+	}
 	if err := r.everywhere(ctx, begin); err != nil {
 		return err
 	}

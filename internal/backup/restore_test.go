@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -210,11 +209,12 @@ func TestInterruptedRestoreCarriesOn(t *testing.T) {
 	check(t, s.WaitWhole(t.Context()))
 	s.KillAll()
 	check(t, errors.Join(s.StartAll(), s.WaitWhole(t.Context())))
-	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-	defer cancel()
-	if value, err := s.client.Get(ctx, "p1", "largest"); !errors.Is(err, catena.ErrRetryable) {
+	if value, err := s.client.Get(t.Context(), "p1", "largest"); !turnedAway(err, catena.ReasonNotRestored) {
 		t.Errorf("a read in the middle of a restore gave version %d and %v", value.Version, err)
 	}
+	s.awaitStatus("since a restore has not finished")
+	eventually(t, "the page says so", func() bool { return strings.Contains(s.page(), "<h1>Closed until a restore has finished") })
+	s.refuses("closed until its restore has finished", "thaw", "--without-restore")
 	s.refuses("unfinished restore of another backup", "restore", other)
 	s.refuses("middle of a restore", "backup", filepath.Join(t.TempDir(), "half"))
 

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,28 +24,38 @@ const (
 type room struct {
 	scans chan struct{}
 
-	mu   sync.Mutex
-	cuts map[cluster.ShardID]int
+	mu sync.Mutex
+	// cuts has the host of the command behind each cut.
+	cuts map[cluster.ShardID][]string
 }
 
 func newRoom() *room {
-	return &room{scans: make(chan struct{}, quota.OpenFiles().Scans()), cuts: map[cluster.ShardID]int{}}
+	return &room{scans: make(chan struct{}, quota.OpenFiles().Scans()), cuts: map[cluster.ShardID][]string{}}
 }
 
-func (r *room) beginCut(shard cluster.ShardID) error {
+func (r *room) beginCut(shard cluster.ShardID, host string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.cuts[shard] == maxShardCuts {
+	if len(r.cuts[shard]) == maxShardCuts {
 		return fmt.Errorf("%d backups or exports of this shard are under way, which is the limit", maxShardCuts)
 	}
-	r.cuts[shard]++
+	r.cuts[shard] = append(r.cuts[shard], host)
 	return nil
 }
 
-func (r *room) endCut(shard cluster.ShardID) {
+func (r *room) endCut(shard cluster.ShardID, host string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.cuts[shard]--
+	i := slices.Index(r.cuts[shard], host)
+	r.cuts[shard] = slices.Delete(r.cuts[shard], i, i+1)
+}
+
+func (r *room) hosts() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	hosts := slices.Concat(slices.Collect(maps.Values(r.cuts))...)
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 // beginScan waits for a turn, for as long as the command is there.

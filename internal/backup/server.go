@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"runtime"
 	"time"
@@ -34,10 +35,12 @@ type server struct {
 }
 
 // Routes adds a node's part in backups and restores to mux. newest returns the node's map, or nil.
-func Routes(mux *http.ServeMux, replicas *replica.Set, newest func() *cluster.Map, logger *slog.Logger) {
+// hosts lists where the commands run that hold a cut.
+func Routes(mux *http.ServeMux, replicas *replica.Set, newest func() *cluster.Map, logger *slog.Logger) (hosts func() []string) {
 	s := &server{replicas, newest, logger, make(chan struct{}, maxSteps), newRoom()}
 	mux.HandleFunc("GET "+cutPath, s.serveCut)
 	mux.HandleFunc("POST "+restorePath, s.serveRestore)
+	return s.room.hosts
 }
 
 func (s *server) serveCut(w http.ResponseWriter, r *http.Request) {
@@ -51,11 +54,12 @@ func (s *server) serveCut(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	if err := s.room.beginCut(shard); err != nil {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	if err := s.room.beginCut(shard, host); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	defer s.room.endCut(shard)
+	defer s.room.endCut(shard, host)
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return
@@ -92,7 +96,7 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 			s.logger.Warn("a cut's files stay until the next start", "shard", st.shard, "error", err)
 		}
 	}()
-	summary, _ := json.Marshal(Part{Summary: capture.Summary, Restoring: capture.Restoring, Pause: hold.Lasted}) // it holds only numbers and a flag
+	summary, _ := json.Marshal(Part{Summary: capture.Summary, Access: capture.Access, Pause: hold.Lasted}) // it holds only numbers and a word
 	if err := st.send(kindCut, summary); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type commands struct {
 	Status            statusCommand        `cmd:"" group:"Operations" help:"Show the nodes and the shards."`
 	Wait              waitCommand          `cmd:"" group:"Operations" help:"Wait until every shard is whole and the membership service is up."`
 	Verify            verifyCommand        `cmd:"" group:"Operations" help:"Compare the replicas of each shard by checksum."`
+	Freeze            freezeCommand        `cmd:"" group:"Operations" help:"Stop all writes, until a thaw. Reads and backups go on."`
+	Thaw              thawCommand          `cmd:"" group:"Operations" help:"Let a frozen cluster take writes again."`
 	Drain             drainCommand         `cmd:"" group:"Operations" help:"Move every replica off a node."`
 	Undrain           undrainCommand       `cmd:"" group:"Operations" help:"Let a drained node take replicas again."`
 	Remove            removeCommand        `cmd:"" group:"Operations" help:"Forget a node that holds no replica."`

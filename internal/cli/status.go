@@ -33,18 +33,33 @@ func (c *statusCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
-		if c.JSON {
-			return console.printJSON(s)
-		}
 		overview := &admin.Overview{Status: s}
-		// Only the joiners know their progress. Without it, the rest is still worth printing.
-		if slices.ContainsFunc(s.Shards, hasJoiner) {
-			if asked, err := operator.Overview(ctx); err == nil {
-				overview.Activity = asked.Activity
-			}
+		if !s.Current || !c.JSON && c.asksNodes(s) {
+			overview = askNodes(ctx, operator, s)
+		}
+		if c.JSON {
+			return console.printJSON(overview.Status)
 		}
 		return writeStatus(console.Out, overview, c.All)
 	})
+}
+
+// asksNodes spares the nodes of a large cluster the question, unless they have something to add.
+func (c *statusCommand) asksNodes(s *admin.Status) bool {
+	short := func(n admin.Node) bool { return n.Disk.State != cluster.DiskOK }
+	return c.All || len(s.Nodes) <= mostListed || slices.ContainsFunc(s.Shards, hasJoiner) || slices.ContainsFunc(s.Nodes, short)
+}
+
+// askNodes adds what only the nodes know. Without that, the status is still worth printing.
+func askNodes(ctx context.Context, operator *admin.Client, s *admin.Status) *admin.Overview {
+	asked, err := operator.Overview(ctx)
+	if err != nil {
+		return &admin.Overview{Status: s}
+	}
+	if s.Current {
+		return &admin.Overview{Status: s, Activity: asked.Activity}
+	}
+	return asked
 }
 
 func hasJoiner(s admin.Shard) bool {
@@ -75,6 +90,7 @@ func writeStatus(out io.Writer, o *admin.Overview, all bool) error {
 		w.row(m.Name, m.Address, cmp.Or(m.Release, "-"), remark(m.State, m.Leader, "leader"))
 	}
 	w.nodes()
+	w.space()
 	w.shards()
 	return w.Flush()
 }
@@ -127,6 +143,17 @@ func (w statusWriter) nodes() {
 		}
 		return []any{n.Name, n.Address, n.Rack, pid, n.Replicas, n.Disk, cmp.Or(n.Release, "-"), remark(n.State, n.Draining, "draining"), cmp.Or(n.Obstacle, n.Problem)}
 	}, "NODE", "ADDRESS", "RACK", "PID", "REPLICAS", "DISK", "RELEASE", "STATE")
+}
+
+// space names what holds the space on the disks, the fullest first.
+func (w statusWriter) space() {
+	var rows [][]any
+	for _, n := range w.Status.ByRoom() {
+		for _, h := range w.Holdings(n, w.all) {
+			rows = append(rows, []any{n.Name, h.Size(), h.Holder})
+		}
+	}
+	table(w, rows, rows, func(row []any) []any { return row }, "NODE", "SPACE", "HELD BY")
 }
 
 func (w statusWriter) shards() {

@@ -212,8 +212,8 @@ func (l *lane) receive(answers []answer, credit int, done []*Call, now instant) 
 		}
 		k := l.land(int(i))
 		l.flow.credit = credit
-		// A full disk lasts, and calls that waited for it would hold up the deletes behind them.
-		if status, reason := wire.Peek(a.reply); status == wire.Retryable && reason != wire.ReasonDiskFull || status == wire.Unknown {
+		// Calls that waited for an operator would hold up those behind them, such as the deletes on a full disk.
+		if status, reason := wire.Peek(a.reply); status == wire.Retryable && !reason.Lasts() || status == wire.Unknown {
 			k.InDoubt = k.InDoubt || status == wire.Unknown
 			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
 			if l.flow.refused(now-l.quietSince, now); reason != wire.ReasonOverloaded {

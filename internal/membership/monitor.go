@@ -63,6 +63,9 @@ func (s *service) collect(scrape monitor.Scrape) {
 		scrape.Gauge("cluster_shards", "Shards in this condition.", float64(len(shards)), "condition", admin.Condition(condition).String())
 	}
 	scrape.Gauge("cluster_crowded_shards", "Shards that have all their full copies, in fewer racks than they should.", float64(len(status.Crowded())))
+	for _, access := range []cluster.Access{cluster.Frozen, cluster.AwaitsRestore, cluster.Restoring} {
+		scrape.Gauge("cluster_restricted_shards", "Shards that turn calls away on an operator's word.", float64(status.WithAccess(access)), "access", string(access))
+	}
 	silence, stall := s.limits()
 	for of, limit := range map[string]time.Duration{"silence": silence, "stall": stall} {
 		scrape.Gauge("cluster_failure_timeout_seconds", "How long a node may be silent, or its disk stalled, at present.", limit.Seconds(), "of", of)

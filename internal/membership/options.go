@@ -30,6 +30,8 @@ type Options struct {
 	MinCopies int           `help:"The fewest copies with which a shard takes writes. Fixed at the first start." default:"2"`
 	IDWindow  time.Duration `help:"How long an expiring request ID is remembered. Fixed at the first start." default:"1h" name:"id-window"`
 
+	AwaitRestore bool `help:"Serve no call until a backup has been restored into the new cluster. It counts only at the first start."`
+
 	Nodes          int           `help:"Wait for this many nodes before the first placement (default: until nodes stop arriving)."`
 	StandInGrace   time.Duration `help:"How long a failed node may stay away before its copies are rebuilt elsewhere." default:"5m"`
 	FailureTimeout time.Duration `help:"How long a node or a link may be silent, or a disk stalled, before it is replaced. An overload lengthens it (default: 100ms to 250ms, following the cluster's own delays)."`
@@ -42,7 +44,7 @@ type Options struct {
 }
 
 func (o *Options) settings() cluster.Settings {
-	return cluster.Settings{Shards: o.Shards, Replicas: o.Replicas, MinCopies: o.MinCopies, IDWindow: o.IDWindow}
+	return cluster.Settings{Shards: o.Shards, Replicas: o.Replicas, MinCopies: o.MinCopies, IDWindow: o.IDWindow, AwaitRestore: o.AwaitRestore}
 }
 
 // Planning returns the options of a leader's planner.

@@ -21,7 +21,7 @@ func (n *node) monitorRoutes(mux *http.ServeMux) {
 	statuspage.Routes(mux, &n.Network, n.agent.Status)
 	mux.HandleFunc("GET "+admin.ActivityPath, func(w http.ResponseWriter, _ *http.Request) {
 		health := n.currentHealth()
-		a := admin.Activity{Node: n.self.Node, DiskWait: health.DiskWait, Cut: names(health.Cut)}
+		a := admin.Activity{Node: n.self.Node, DiskWait: health.DiskWait, Cut: names(health.Cut), Space: n.holdings()}
 		for _, r := range n.replicas.Readings() {
 			a.Replicas = append(a.Replicas, r.ReplicaActivity)
 		}
@@ -107,8 +107,8 @@ func (n *node) collectDisk(s monitor.Scrape, wait time.Duration) {
 	for by, bytes := range map[string]uint64{"log": n.logFS.Written(), "database": n.storeFS.Written()} {
 		s.Counter("disk_written_bytes_total", "Bytes written to disk.", float64(bytes), "by", by)
 	}
-	databases, log := n.diskUse.measure(n.folder)
-	for by, bytes := range map[string]int64{"log": log, "database": databases, "spare": n.space.Spares.Bytes()} {
+	sizes := n.measureFolder()
+	for by, bytes := range map[string]int64{"log": sizes.log, "database": sizes.shards, "spare": n.space.Spares.Bytes()} {
 		s.Gauge("disk_used_bytes", "Space that the node's files take.", float64(bytes), "by", by)
 	}
 	s.Gauge("compaction_debt_bytes", "Estimate of the bytes that the databases have yet to compact or collect.", float64(n.stores.CompactionDebt()))

@@ -31,7 +31,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	verifier := &verify.Verifier{Self: n.self, Replicas: n.replicas, Map: n.newestMap, Call: n.copier.Request, Logger: n.logger}
 	verifier.Routes(mux)
 	go verifier.Run(ctx, n.VerifyEvery)
-	backup.Routes(mux, n.replicas, n.newestMap, n.logger)
+	n.diskUse.backups = backup.Routes(mux, n.replicas, n.newestMap, n.logger)
 
 	client, err := catena.NewClient(n.Advertise, &catena.Options{ClusterID: string(n.clusterID()), Network: inside{&n.Network, n.memory}})
 	if err != nil {
@@ -59,7 +59,7 @@ func (n *node) clusterID() cluster.ID {
 // awaitMap turns the cluster's own traffic away until the node has a map. The operator gets an answer all the same.
 func (n *node) awaitMap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		operator := r.URL.Path == admin.StatusPath || strings.HasPrefix(r.URL.Path, admin.Prefix)
+		operator := r.URL.Path == admin.StatusPath || r.URL.Path == admin.ActivityPath || strings.HasPrefix(r.URL.Path, admin.Prefix)
 		if !operator && n.health.newest.Load() == nil && r.Header.Get(transport.ClusterHeader) != "" {
 			http.Error(w, "this node has not heard from the membership service yet", http.StatusServiceUnavailable)
 			return

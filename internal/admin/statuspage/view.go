@@ -112,7 +112,7 @@ type joiner struct {
 func newView(o *admin.Overview, query url.Values) *view {
 	v := &view{Overview: o, all: query.Has("all")}
 	v.addShards(v.addNodes())
-	v.addDisks()
+	v.Disks = limit(v, o.Status.ByRoom(), mostDisks)
 	v.addJoiners()
 	v.addChains(query)
 	v.judge()
@@ -128,6 +128,10 @@ func (v *view) judge() {
 		v.Verdict, v.Tone = "No word from the membership service", "bad"
 	case len(stuck) > 0:
 		v.Verdict, v.Tone = "Some shards take no writes", "bad"
+	case s.Restriction().LacksRestore():
+		v.Verdict, v.Tone = "Closed until a restore has finished", "bad"
+	case s.Restriction() == cluster.Frozen:
+		v.Verdict, v.Tone = "Frozen: serving only reads", "warn"
 	case s.OutOfRoom() > 0:
 		v.Verdict, v.Tone = "Out of disk space", "bad"
 	case len(changing) > 0:
@@ -177,20 +181,6 @@ func (v *view) addNodes() map[cluster.NodeName]string {
 	slices.SortStableFunc(troubles, func(a, b *node) int { return slices.Index(order, a.Class) - slices.Index(order, b.Class) })
 	v.Troubles = limit(v, troubles, mostRows)
 	return classes
-}
-
-// addDisks lists the disks with the least room first.
-func (v *view) addDisks() {
-	var nodes []*admin.Node
-	for i := range v.Status.Nodes {
-		if n := &v.Status.Nodes[i]; n.Disk.Size > 0 {
-			nodes = append(nodes, n)
-		}
-	}
-	slices.SortStableFunc(nodes, func(a, b *admin.Node) int {
-		return cmp.Or(cmp.Compare(b.Disk.State, a.Disk.State), cmp.Compare(a.Disk.Room, b.Disk.Room))
-	})
-	v.Disks = limit(v, nodes, mostDisks)
 }
 
 // describeNode takes a node's own word on its disk, which holds even while the service is away.

@@ -18,6 +18,8 @@ type Settings struct {
 	Replicas  int           `json:"replicas"`
 	MinCopies int           `json:"min_copies"`
 	IDWindow  time.Duration `json:"id_window_ns"`
+	// AwaitRestore closes the shards until a restore has filled them.
+	AwaitRestore bool `json:"await_restore,omitempty"`
 }
 
 // MapVersion rises with each change to the map, and means the same on every node.

@@ -24,6 +24,8 @@ type Report struct {
 	Damaged bool
 	// Alarm, if not empty, says why the replica keeps its data and stays out.
 	Alarm string
+	// Access is the shard's, as far as the replica has applied it. It steers nothing.
+	Access Access `json:",omitempty"`
 	// Erased says that the node no longer has a copy. It is the last report.
 	Erased bool
 }

@@ -43,11 +43,18 @@ const (
 
 // Why a request may be retried.
 const (
-	ReasonWrongNode  Reason = iota + 64 // the node does not have that role; fetch the map
-	ReasonOverloaded                    // back off
-	ReasonDeadline                      // the request's time ran out while it was queued
-	ReasonDiskFull                      // a member of the chain has no room; the message names it
+	ReasonWrongNode   Reason = iota + 64 // the node does not have that role; fetch the map
+	ReasonOverloaded                     // back off
+	ReasonDeadline                       // the request's time ran out while it was queued
+	ReasonDiskFull                       // a member of the chain has no room; the message names it
+	ReasonFrozen                         // an operator has stopped all writes
+	ReasonNotRestored                    // the shard serves no call until a restore has finished
 )
+
+// Lasts reports whether a retryable outcome waits for an operator, so that the client should end the call.
+func (r Reason) Lasts() bool {
+	return r == ReasonDiskFull || r == ReasonFrozen || r == ReasonNotRestored
+}
 
 // Version is a commit's number within its shard, and so the version of each
 // key that it wrote. Zero is the version of a missing key.

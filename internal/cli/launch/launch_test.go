@@ -17,7 +17,7 @@ import (
 func TestAFolderKeepsItsSettings(t *testing.T) {
 	dir := t.TempDir()
 	made, isNew, err := settle(dir, Settings{Nodes: 1, Replicas: 1})
-	if want := (Settings{1, 16, 1, 1, 1, time.Hour, 7400}); err != nil || !isNew || made != want {
+	if want := (Settings{1, 16, 1, 1, 1, time.Hour, 7400, false}); err != nil || !isNew || made != want {
 		t.Fatalf("got %+v, %t, %v; want %+v", made, isNew, err, want)
 	}
 	if err := saveSettings(dir, made); err != nil {

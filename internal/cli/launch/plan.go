@@ -81,6 +81,9 @@ func (p *Plan) MemberCommands() []Command {
 		c.Args = append(c.Args, "--peers", p.memberList(), "--nodes", strconv.Itoa(p.Nodes),
 			"--shards", strconv.Itoa(p.Shards), "--replicas", strconv.Itoa(p.Replicas),
 			"--min-copies", strconv.Itoa(p.MinCopies), "--id-window", p.IDWindow.String())
+		if p.AwaitRestore {
+			c.Args = append(c.Args, "--await-restore")
+		}
 		commands[i] = c
 	}
 	return commands

@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
@@ -85,12 +86,12 @@ func problem(s *admin.Status) error {
 }
 
 // writeToEveryShard sends an entry down each chain. It records nothing, so that a restore can follow.
-func writeToEveryShard(ctx context.Context, network *transport.Network, addresses []string) error {
+func writeToEveryShard(ctx context.Context, network *transport.Network, addresses []string) ([]cluster.Access, error) {
 	operator := admin.NewClient(network, addresses)
 	defer operator.Close()
 	heads, err := backup.Connect(ctx, network, operator, reportEvery/2)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	return heads.Probe(ctx)
 }

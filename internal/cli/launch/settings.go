@@ -30,6 +30,8 @@ type Settings struct {
 	Racks     int           `json:"racks" placeholder:"N" help:"Number of racks to deal the nodes into (default: one for each node)."`
 	IDWindow  time.Duration `json:"id_window_ns" name:"id-window" placeholder:"1h" help:"How long an expiring request ID is remembered."`
 	Port      int           `json:"port" placeholder:"7400" help:"The first node's port. The other nodes and then the membership service follow it."`
+
+	AwaitRestore bool `json:"await_restore,omitempty" help:"Serve no call until a backup has been restored into the new cluster."`
 }
 
 // WithDefaults fills in what is zero.
@@ -88,6 +90,9 @@ func (s Settings) agreeWith(kept Settings) error {
 		if want := kept.flags()[i]; given.value != 0 && given.value != want.value {
 			conflicts = append(conflicts, fmt.Errorf("%s is %v, but this cluster was made with %v; leave the flag out, or use another --dir", given.name, given.text, want.text))
 		}
+	}
+	if s.AwaitRestore && !kept.AwaitRestore {
+		conflicts = append(conflicts, errors.New("--await-restore is for a new cluster, and this one was made without it; leave the flag out, or use another --dir"))
 	}
 	return errors.Join(conflicts...)
 }

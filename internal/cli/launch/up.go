@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/certs"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/node"
 )
@@ -149,13 +150,13 @@ func (l *launcher) stop() { Stop(stopGrace, slices.Concat(l.members, l.nodes)...
 
 func (l *launcher) supervise(ctx context.Context, isNew bool, onReady func(string)) error {
 	ctx, cancel := context.WithCancel(ctx)
-	ready := make(chan struct{}, 1)
+	ready := make(chan []cluster.Access, 1)
 	var waiter sync.WaitGroup
 	defer waiter.Wait()
 	defer cancel()
 	waiter.Go(func() {
-		if l.awaitWrites(ctx) {
-			ready <- struct{}{}
+		if access := l.awaitChains(ctx); access != nil {
+			ready <- access
 		}
 	})
 	for starting := true; ; {
@@ -163,9 +164,9 @@ func (l *launcher) supervise(ctx context.Context, isNew bool, onReady func(strin
 		case <-ctx.Done():
 			l.say("stopping")
 			return nil
-		case <-ready:
+		case access := <-ready:
 			starting = false
-			l.say("ready: %d shards with %d replicas each take writes at %s", l.plan.Shards, l.plan.Replicas, l.nodes[0].Address)
+			l.say("ready: %d shards with %d replicas each %s at %s", l.plan.Shards, l.plan.Replicas, describeAccess(access), l.nodes[0].Address)
 			if onReady != nil {
 				go onReady(l.nodes[0].Address)
 			}
@@ -183,23 +184,35 @@ func allEnded(processes []*Process) bool {
 	return !slices.ContainsFunc(processes, func(p *Process) bool { return p.State() == nil })
 }
 
-// awaitWrites reports whether every shard took a write before ctx ended.
-func (l *launcher) awaitWrites(ctx context.Context) bool {
+func describeAccess(access []cluster.Access) string {
+	switch {
+	case slices.ContainsFunc(access, cluster.Access.LacksRestore):
+		return "wait for `catena restore`"
+	case slices.Contains(access, cluster.Frozen):
+		return "wait for `catena thaw`, and serve reads"
+	}
+	return "take writes"
+}
+
+// awaitChains returns each shard's access once all have committed an entry, or nil if ctx ends first.
+func (l *launcher) awaitChains(ctx context.Context) []cluster.Access {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, reportEvery)
-		err := l.tryWrites(attempt)
+		access, err := l.tryWrites(attempt)
 		if err != nil {
 			<-attempt.Done()
 		}
 		cancel()
-		if err == nil || ctx.Err() != nil {
-			return ctx.Err() == nil
+		if ctx.Err() != nil {
+			return nil
+		} else if err == nil {
+			return access
 		}
 		l.say("waiting: %v", err)
 	}
 }
 
-func (l *launcher) tryWrites(ctx context.Context) error {
+func (l *launcher) tryWrites(ctx context.Context) ([]cluster.Access, error) {
 	var readySince time.Time
 	_, err := Await(ctx, l.plan.Certs.Network(transport.Admin), Addresses(slices.Concat(l.members, l.nodes)), func(s *admin.Status) error {
 		if err := Ready(s, l.nodes); err != nil {
@@ -214,7 +227,7 @@ func (l *launcher) tryWrites(ctx context.Context) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	return writeToEveryShard(ctx, l.plan.Certs.Network(transport.Admin), Addresses(l.nodes))
 }

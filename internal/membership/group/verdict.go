@@ -177,6 +177,9 @@ func (q *inquiry) judgeFounding() (verdict, error) {
 		if err := charter.admits(a.Settings); err != nil {
 			return verdict{}, fmt.Errorf("the member at %s disagrees with this one: %w", address, err)
 		}
+		if a.Settings.AwaitRestore != self.Settings.AwaitRestore {
+			return verdict{}, fmt.Errorf("the member at %s disagrees with this one: give --await-restore to all members or to none", address)
+		}
 	}
 	return verdict{found: true, charter: charter, roster: charter.roster(), term: 1}, nil
 }

@@ -245,6 +245,9 @@ func (p *Planner) Disconnected(now time.Duration, peer cluster.Peer) {
 	}
 }
 
+// Access returns a shard's access, as its head last reported it.
+func (p *Planner) Access(id cluster.ShardID) cluster.Access { return p.shards[id].access }
+
 // Report takes a replica's report. One from a run that is not registered is ignored.
 func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report) {
 	p.advance(now)
@@ -255,5 +258,8 @@ func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report)
 	s := p.shards[r.Shard]
 	s.reports = slices.DeleteFunc(s.reports, func(old report) bool { return old.from == n || old.stale() })
 	s.reports = append(s.reports, report{Report: r, from: n, session: n.session})
+	if len(s.members) > 0 && s.members[0] == n {
+		s.access = r.Access
+	}
 	p.touch(s)
 }

@@ -90,10 +90,13 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	case len(callers) == 0:
 		return nil, errors.New("no node has reported yet: start the nodes")
 	}
-	if err := cmp.Or(checkCallers(callers, p.settings), a.check(need)); err != nil {
+	// Only a cluster's first start says whether it awaits a restore, and the members' flags may have changed since.
+	settings := p.settings
+	settings.AwaitRestore = slices.ContainsFunc(callers, func(c caller) bool { return c.Binding.Settings.AwaitRestore })
+	if err := cmp.Or(checkCallers(callers, settings), a.check(need)); err != nil {
 		return nil, err
 	}
-	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: p.settings, Generation: p.state.binding.Generation + 1, Rebuild: id}
+	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: p.state.binding.Generation + 1, Rebuild: id}
 	change := &Change{Format: Format, Base: p.state.version, Rebuild: &binding}
 	for _, c := range callers {
 		binding.Generation = max(binding.Generation, c.Binding.Generation+1)

@@ -18,6 +18,8 @@ type shard struct {
 	home, members, named []*node
 	reports              []report
 	folders              []folder
+	// access is what the last head to report has said.
+	access cluster.Access
 	// size is the last known of a full copy, in bytes.
 	size int64
 	// memos are gathered only while the record is Unsure.

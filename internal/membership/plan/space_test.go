@@ -195,3 +195,25 @@ func TestADrainWaitsForANodeWithRoomForTheCopyAndItsMerge(t *testing.T) {
 		t.Errorf("with room for both, the chain is %v", w.config(0).Members)
 	}
 }
+
+func TestOnlyANodeThatNobodyCouldRelieveIsIrreplaceable(t *testing.T) {
+	w := newWorld(t, 3, 3, 4, Options{})
+	low := w.machines[0]
+	d := disks{low: 4*shardSize + diskMargin/2}
+	expect := func(want bool, when string) {
+		t.Helper()
+		if d.report(w); w.planner.Irreplaceable(low.Node) != want {
+			t.Errorf("%s, the node is irreplaceable: %v", when, !want)
+		}
+	}
+	expect(true, "with no spare")
+	spare := w.add("rack3")
+	d[spare] = 0
+	if w.planner.Register(w.now, spare.Registration) == nil {
+		spare.registered = true
+	}
+	d.run(w, 4*time.Second, func() {})
+	expect(true, "with a spare that is full")
+	delete(d, spare)
+	expect(false, "with a spare that has room")
+}

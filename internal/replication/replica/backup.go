@@ -127,7 +127,7 @@ func (h *Hold) Cut() (*store.Capture, error) {
 func (s *Set) Restore(shard cluster.ShardID, payload []byte) (store.Origin, error) {
 	var origin store.Origin
 	err := s.asHead(context.Background(), shard, func(r *replica, done func(error)) {
-		if shortage, _ := r.headLimits(); shortage.State >= cluster.DiskFull && len(payload) > 0 {
+		if shortage, _ := r.headLimits(); shortage.State >= cluster.DiskFull && store.Grows(payload) {
 			done(shortage)
 			return
 		}
@@ -135,6 +135,7 @@ func (s *Set) Restore(shard cluster.ShardID, payload []byte) (store.Origin, erro
 		r.proposeThen(payload, func(err error) {
 			resume()
 			origin = r.store.Origin()
+			r.reportAccess()
 			done(err)
 		})
 	})

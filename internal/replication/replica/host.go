@@ -21,7 +21,7 @@ func (h host) Report(report cluster.Report) {
 	if report.Alarm != "" {
 		h.logger.Error("replica stays out", "alarm", report.Alarm)
 	}
-	h.set.Report(report)
+	h.report(report)
 }
 
 func (h host) Append(e cluster.Entry) chain.Ticket {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -29,6 +30,8 @@ type meter struct {
 	commitTime atomic.Int64
 	// copied counts the bytes of the newest snapshot.
 	copied atomic.Uint64
+	// reported is the last report to the membership service. Only steps use it.
+	reported cluster.Report
 
 	mu    sync.Mutex
 	shown admin.ReplicaActivity
@@ -60,11 +63,12 @@ func (t tally) Write(p []byte) (int, error) {
 
 // publish copies out the state that only the replica's steps may read.
 func (r *replica) publish() {
+	r.reportAccess()
 	m, now, progress := &r.meter, r.set.now(), r.chain.Progress()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := &m.shown
-	s.Missing, s.Copying = progress.Missing, progress.Copying
+	s.Missing, s.Copying, s.Access = progress.Missing, progress.Copying, m.reported.Access
 	if s.MostMissing = max(s.MostMissing, s.Missing); s.Missing == 0 {
 		s.MostMissing = 0
 	}
@@ -100,6 +104,7 @@ func (s *Set) Readings() []Reading {
 			reading.CommitWait = s.now() - m.waitingSince
 		}
 		m.mu.Unlock()
+		reading.Member = len(r.members()) > 0
 		if reading.Shard = r.shard; reading.Copying {
 			reading.Copied = m.copied.Load()
 		}

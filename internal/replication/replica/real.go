@@ -88,10 +88,14 @@ func (s *realStores) dirOf(shard cluster.ShardID) string {
 	return s.FS.PathJoin(s.Dir, strconv.FormatUint(uint64(shard), 10))
 }
 
-func (s *realStores) Configure(settings cluster.Settings) { s.Stores.SetShards(settings.Shards) }
-func (s *realStores) Starved() bool                       { return s.Stores.Starved() }
-func (s *realStores) Folders() []cluster.ShardID          { return s.folders }
-func (s *realStores) Listed(shard cluster.ShardID) bool   { return s.catalog.has(shard) }
+func (s *realStores) Configure(settings cluster.Settings) {
+	s.Stores.AwaitRestore(settings.AwaitRestore)
+	s.Stores.SetShards(settings.Shards)
+}
+
+func (s *realStores) Starved() bool                     { return s.Stores.Starved() }
+func (s *realStores) Folders() []cluster.ShardID        { return s.folders }
+func (s *realStores) Listed(shard cluster.ShardID) bool { return s.catalog.has(shard) }
 
 func (s *realStores) SetListed(shard cluster.ShardID, listed bool) error {
 	return s.catalog.set(shard, listed)

@@ -45,6 +45,9 @@ const (
 // leastSize is the size below which a file is cheaper to free than to keep.
 const leastSize = 256 << 10
 
+// Folder is where the spares wait, in the data folder.
+const Folder = "spare"
+
 // Options configure a pool.
 type Options struct {
 	// FS must be the real file system, or a wrapper with a method Truncate like that of package os.
@@ -84,7 +87,7 @@ type Pool struct {
 
 // New returns a pool that keeps nothing until it is given Limits.
 func New(o Options) *Pool {
-	p := &Pool{fs: o.FS, dir: o.FS.PathJoin(o.Dir, "spare"), kindOf: o.KindOf, truncate: os.Truncate, changed: wake.New(), readers: map[uint64]int{}}
+	p := &Pool{fs: o.FS, dir: o.FS.PathJoin(o.Dir, Folder), kindOf: o.KindOf, truncate: os.Truncate, changed: wake.New(), readers: map[uint64]int{}}
 	if t, ok := o.FS.(interface{ Truncate(string, int64) error }); ok {
 		p.truncate = t.Truncate
 	}

@@ -78,7 +78,7 @@ func (w *scratch) release() {
 	scratchPool.Put(w)
 }
 
-// errUnavailable, errBusy and a Shortage are answered as retryable. Other errors make a call invalid.
+// errUnavailable, errBusy, a Shortage and a restriction are answered as retryable. Other errors make a call invalid.
 var (
 	errUnavailable = errors.New("the shard is not being served here")
 	errBusy        = errors.New("the call must wait for a flush")
@@ -88,7 +88,7 @@ var (
 func (s *Shard) prepare(w *scratch, calls []Call, reads bool) {
 	w.requests, w.ops, w.hashes, w.idHashes = w.requests[:0], w.ops[:0], w.hashes[:0], w.idHashes[:0]
 	shards := int(s.env.shards.Load())
-	if !s.usable() || s.applied.origin.Stage == Restoring {
+	if !s.usable() {
 		shards = 0
 	}
 	for i := 0; i < len(calls) && i+len(w.hashes) < touchAhead; i++ {
@@ -120,6 +120,9 @@ func (s *Shard) parse(w *scratch, r *request, encoded []byte, read bool, shards 
 	if shards == 0 {
 		return errUnavailable
 	}
+	if access := s.Access(); access.LacksRestore() {
+		return restriction(access)
+	}
 	if err := r.Decode(encoded); err != nil {
 		return err
 	}
@@ -140,7 +143,10 @@ func (s *Shard) parse(w *scratch, r *request, encoded []byte, read bool, shards 
 // appendFailure appends the outcome of a call that did not run.
 func appendFailure(b []byte, err error) []byte {
 	o := wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}
+	closed, restricted := errors.AsType[restriction](err)
 	switch _, short := errors.AsType[Shortage](err); {
+	case restricted:
+		o.Status, o.Reason = wire.Retryable, closed.reason()
 	case short:
 		o.Status, o.Reason = wire.Retryable, wire.ReasonDiskFull
 	case errors.Is(err, errUnavailable):

@@ -24,8 +24,7 @@ type Summary struct {
 // may be used from any goroutine but the shard's owner.
 type Capture struct {
 	Summary
-	// Restoring says that the shard has only part of a backup.
-	Restoring bool
+	Access cluster.Access
 
 	db  *database
 	dir string
@@ -39,9 +38,9 @@ type Capture struct {
 func (s *Shard) Capture() *Capture {
 	d := s.db.Load()
 	c := &Capture{
-		Summary:   Summary{s.applied.position, s.applied.version, s.applied.horizon.Edge},
-		Restoring: s.applied.origin.Stage == Restoring,
-		db:        d, dir: s.env.scratchDir(s.dir), taken: make(chan struct{}),
+		Summary: Summary{s.applied.position, s.applied.version, s.applied.horizon.Edge},
+		Access:  s.Access(),
+		db:      d, dir: s.env.scratchDir(s.dir, ForBackup), taken: make(chan struct{}),
 	}
 	s.freeze()
 	d.enqueue(func() error {

@@ -37,7 +37,7 @@ func (s *Shard) Checksum() Checksum {
 // a checkpoint, which no later flush changes and no cache stands in front of.
 func (d *database) startChecksum(at cluster.Position) {
 	e := d.shard.env
-	dir := e.scratchDir(d.shard.dir)
+	dir := e.scratchDir(d.shard.dir, ForChecksum)
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.mu.Lock()
 	if d.stopChecksum != nil {

@@ -65,6 +65,8 @@ type Env struct {
 	intake intake
 	drafts func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func())
 
+	awaitRestore atomic.Bool
+
 	ledger     *ledger.Ledger
 	pool       *arena.Pool
 	memory     memory

@@ -140,6 +140,8 @@ func (x *execution) run(r *request) error {
 		return err
 	}
 	switch {
+	case x.applied.origin.Frozen:
+		return restriction(cluster.Frozen)
 	case x.shortage.bars(r):
 		return x.shortage
 	case r.Kind == wire.KindResolve:

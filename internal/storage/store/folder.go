@@ -32,8 +32,8 @@ func (e *Env) databaseDir(shardDir string, number int) string {
 	return e.fs.PathJoin(shardDir, databasePrefix+strconv.Itoa(number))
 }
 
-func (e *Env) scratchDir(shardDir string) string {
-	return e.fs.PathJoin(shardDir, scratchPrefix+rand.Text())
+func (e *Env) scratchDir(shardDir string, purpose Purpose) string {
+	return e.fs.PathJoin(shardDir, scratchPrefix+string(purpose)+"-"+rand.Text())
 }
 
 // tidy removes all but the database from a shard's folder, and returns the database's number.

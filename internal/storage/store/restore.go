@@ -25,20 +25,35 @@ const (
 	Restored
 )
 
-// Origin is the replicated state that says where a shard's content came from. Its map is never changed.
+// Origin is the replicated state that says where a shard's content came from, and whether it may change. Its map is never changed.
 type Origin struct {
 	Stage Stage `json:"stage"`
 	// Backup names the backup, from Restoring on.
 	Backup string `json:"backup,omitempty"`
 	// Loaded counts the records taken from each of the backup's shards, while Restoring.
 	Loaded map[cluster.ShardID]uint64 `json:"loaded,omitempty"`
+	// Frozen says that the shard records no request. Switches counts the freezes and thaws.
+	Frozen   bool   `json:"frozen,omitempty"`
+	Switches uint64 `json:"switches,omitempty"`
 }
 
 // Origin returns the origin as of the last entry applied.
 func (s *Shard) Origin() Origin { return s.applied.origin }
 
+// One of these tags, and then Switches, precede the stage of a shard that has ever been frozen or thawed.
+const (
+	thawedTag = 0xfd
+	frozenTag = 0xfe
+)
+
 // append writes nothing for the usual stage.
 func (o *Origin) append(b []byte) []byte {
+	switch {
+	case o.Frozen:
+		b = binary.AppendUvarint(append(b, frozenTag), o.Switches)
+	case o.Switches > 0:
+		b = binary.AppendUvarint(append(b, thawedTag), o.Switches)
+	}
 	if o.Stage == Used {
 		return b
 	}
@@ -51,7 +66,14 @@ func (o *Origin) append(b []byte) []byte {
 
 // decode reads all that is left.
 func (o *Origin) decode(d *wire.Decoder) {
-	if *o = (Origin{Stage: Used}); !d.More() {
+	*o = Origin{Stage: Used}
+	if ahead := *d; ahead.More() {
+		if tag := ahead.Byte(); tag == frozenTag || tag == thawedTag {
+			o.Frozen, o.Switches = tag == frozenTag, ahead.Uvarint()
+			*d = ahead
+		}
+	}
+	if !d.More() {
 		return
 	}
 	o.Stage, o.Backup = Stage(d.Byte()), string(d.Bytes())
@@ -70,14 +92,18 @@ func (o *Origin) decode(d *wire.Decoder) {
 // StepKind says what a RestoreStep does. The numbers are stored.
 type StepKind byte
 
-// The steps of a restore, in order.
+// The steps of a restore, in order, and then those that switch a shard's access.
 const (
 	BeginRestore StepKind = iota + 1
 	LoadRecords
 	FinishRestore
+	Freeze
+	Thaw
+	// OpenEmpty is a Thaw after which the shard takes no restore, and so awaits none.
+	OpenEmpty
 )
 
-// RestoreStep is one entry of a restore. Each replica judges it when it applies
+// RestoreStep is one entry of a restore, a freeze or a thaw. Each replica judges it when it applies
 // it, and ignores one that is out of turn. So a step may be sent any number of
 // times, and one that arrives late does no harm.
 type RestoreStep struct {
@@ -89,7 +115,7 @@ type RestoreStep struct {
 	Edge    ids.Millis
 
 	// LoadRecords takes encoded records from one of the backup's shards, if
-	// exactly After have been taken from it.
+	// exactly After have been taken from it. A switch counts only after exactly After others.
 	Source  cluster.ShardID
 	After   uint64
 	Records []byte
@@ -114,10 +140,18 @@ func (p *RestoreStep) decode(d *wire.Decoder) error {
 	p.Kind, p.Backup = StepKind(d.Byte()), string(d.Bytes())
 	p.Version, p.Edge = wire.Version(d.Uvarint()), ids.Millis(d.Uvarint())
 	p.Source, p.After, p.Records = cluster.ShardID(d.Uvarint()), d.Uvarint(), d.Rest()
-	if p.Kind < BeginRestore || p.Kind > FinishRestore || len(p.Backup) > maxBackupName || p.Edge < 0 {
+	if p.Kind < BeginRestore || p.Kind > OpenEmpty || len(p.Backup) > maxBackupName || p.Edge < 0 {
 		d.Fail()
 	}
 	return d.Err()
+}
+
+// Grows reports whether a step's payload needs room, as all do but an empty one and a switch of access.
+func Grows(payload []byte) bool {
+	var header entryHeader
+	d := wire.NewDecoder(payload)
+	switches := header.decode(&d) == nil && StepKind(d.Byte()) >= Freeze
+	return len(payload) > 0 && !switches
 }
 
 // CheckRestore returns an error unless payload is a step that suits the shard.
@@ -159,8 +193,10 @@ func (s *Shard) applyRestore(d *wire.Decoder) error {
 	origin := &s.applied.origin
 	ours := origin.Stage == Restoring && origin.Backup == step.Backup
 	switch {
+	case step.Kind >= Freeze:
+		origin.switchAccess(&step)
 	case step.Kind == BeginRestore && origin.Stage == Empty:
-		*origin = Origin{Stage: Restoring, Backup: step.Backup}
+		origin.Stage, origin.Backup = Restoring, step.Backup
 		s.applied.version, s.applied.horizon.Edge = step.Version, step.Edge
 	case step.Kind == LoadRecords && ours && origin.Loaded[step.Source] == step.After:
 		count, err := s.load(step.Records)
@@ -172,7 +208,7 @@ func (s *Shard) applyRestore(d *wire.Decoder) error {
 		loaded[step.Source] += count
 		origin.Loaded = loaded
 	case step.Kind == FinishRestore && ours:
-		*origin = Origin{Stage: Restored, Backup: step.Backup}
+		origin.Stage, origin.Loaded = Restored, nil
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) (err error) {
 	if err := d.awaitFlush(ctx); err != nil {
 		return err
 	}
-	dir := e.scratchDir(s.dir)
+	dir := e.scratchDir(s.dir, ForSending)
 	names, err := d.checkpoint(dir)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func (s *Snapshot) Discard() error { return s.env.fs.RemoveAll(s.dir) }
 
 // ReceiveSnapshot stages and syncs what WriteSnapshot wrote, in the folder of the shard that is to install it.
 func (e *Env) ReceiveSnapshot(ctx context.Context, shardDir string, r io.Reader) (*Snapshot, error) {
-	s := &Snapshot{env: e, dir: e.scratchDir(shardDir)}
+	s := &Snapshot{env: e, dir: e.scratchDir(shardDir, ForReceiving)}
 	if err := s.receive(ctx, r); err != nil {
 		return nil, errors.Join(fmt.Errorf("receive a snapshot: %w", err), s.Discard())
 	}

@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"fmt"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// WithAccess counts the shards that have this access.
+func (s *Status) WithAccess(access cluster.Access) (shards int) {
+	for _, shard := range s.Shards {
+		if shard.Access == access {
+			shards++
+		}
+	}
+	return shards
+}
+
+// Restriction names the access that says most about the cluster.
+func (s *Status) Restriction() cluster.Access {
+	for _, access := range []cluster.Access{cluster.Restoring, cluster.AwaitsRestore, cluster.Frozen} {
+		if s.WithAccess(access) > 0 {
+			return access
+		}
+	}
+	return cluster.Unrestricted
+}
+
+func (f *findings) access(s *Status) {
+	access := s.Restriction()
+	switch shards, all := s.WithAccess(access), len(s.Shards); {
+	case access == cluster.Restoring:
+		f.add(fmt.Sprintf("%d of %d shards serve no call, since a restore has not finished: if none is running, run the same `catena restore` again",
+			shards+s.WithAccess(cluster.AwaitsRestore), all))
+	case access == cluster.AwaitsRestore:
+		f.add(fmt.Sprintf("%d of %d shards serve no call, since they await a restore: run `catena restore`, or open them empty with `catena thaw --without-restore`", shards, all))
+	case access == cluster.Frozen && shards == all:
+		f.add("the cluster is frozen: it serves reads, and takes no writes until `catena thaw`")
+	case access == cluster.Frozen:
+		f.add(fmt.Sprintf("only %d of %d shards are known to be frozen: run `catena freeze` or `catena thaw` again", shards, all))
+	}
+}

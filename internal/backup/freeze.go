@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/storage/store"
+)
+
+// Freeze returns once every shard has committed an entry after which it records no request.
+func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, store.Freeze) }
+
+// Thaw lets every shard take writes again. It refuses a cluster that lacks its restore, which
+// would stay closed. With withoutRestore it opens shards that await one as they are, which is empty.
+func (c *Cluster) Thaw(ctx context.Context, withoutRestore bool) error {
+	if !withoutRestore {
+		return c.switchAll(ctx, store.Thaw)
+	}
+	// One empty shard that is opened would spoil a restore that has begun on others.
+	access, err := c.Probe(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(access, cluster.Restoring) {
+		return errRestoring
+	}
+	return c.switchAll(ctx, store.OpenEmpty)
+}
+
+var (
+	errRestoring     = errors.New("the cluster is closed until its restore has finished: run the same `catena restore` again")
+	errAwaitsRestore = errors.New("the cluster is closed until it is restored: run `catena restore`, or open its empty shards for good with --without-restore")
+)
+
+func (c *Cluster) switchAll(ctx context.Context, kind store.StepKind) error {
+	access := make([]cluster.Access, c.Settings.Shards)
+	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		var before, after store.Origin
+		if err := c.post(ctx, client, shard, nil, &before); err != nil {
+			return err
+		}
+		// A shard that a thaw would leave closed keeps its freeze, for the time after its restore.
+		if access[shard] = before.Access(c.Settings.AwaitRestore); kind == store.Thaw && access[shard].LacksRestore() {
+			return nil
+		}
+		step := store.RestoreStep{Kind: kind, After: before.Switches}
+		if err := c.post(ctx, client, shard, step.Payload(time.Now()), &after); err != nil {
+			return err
+		}
+		if after.Frozen != (kind == store.Freeze) || kind == store.OpenEmpty && after.Stage == store.Empty {
+			return errors.New("another freeze or thaw is under way")
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w\nSome shards may be frozen and others not. Run `catena freeze` or `catena thaw` again", err)
+	case kind == store.Thaw && slices.Contains(access, cluster.Restoring):
+		return errRestoring
+	case kind == store.Thaw && slices.Contains(access, cluster.AwaitsRestore):
+		return errAwaitsRestore
+	}
+	return nil
+}
+
+// Probe commits an empty entry on each shard, which leaves a new cluster fit for a restore, and returns each one's access.
+func (c *Cluster) Probe(ctx context.Context) ([]cluster.Access, error) {
+	access := make([]cluster.Access, c.Settings.Shards)
+	return access, c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		var origin store.Origin
+		err := c.post(ctx, client, shard, nil, &origin)
+		access[shard] = origin.Access(c.Settings.AwaitRestore)
+		return err
+	})
+}
+
+// eachShard makes an attempt on every shard before it persists on any, so that shards which are unavailable hold up no other.
+func (c *Cluster) eachShard(ctx context.Context, attempt func(context.Context, *http.Client, cluster.ShardID) error) error {
+	client := c.network.HTTPClient()
+	defer client.CloseIdleConnections()
+	done := make([]bool, c.Settings.Shards)
+	if err := parallel.Do(ctx, len(done), shardsAtOnce, func(ctx context.Context, i int) error {
+		done[i] = attempt(ctx, client, cluster.ShardID(i)) == nil
+		return nil
+	}); err != nil {
+		return err
+	}
+	return parallel.Do(ctx, len(done), shardsAtOnce, func(ctx context.Context, i int) error {
+		if done[i] {
+			return nil
+		}
+		if err := c.persist(ctx, func() error { return attempt(ctx, client, cluster.ShardID(i)) }); err != nil {
+			return fmt.Errorf("shard %d: %w", i, err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,20 @@
+package cluster
+
+// Access says which calls a shard turns away on an operator's word. It is part of the shard's own
+// replicated state, so it needs no membership service and lasts as long as the data does.
+type Access string
+
+// The kinds of access.
+const (
+	// Unrestricted turns no call away.
+	Unrestricted Access = ""
+	// Frozen answers reads and repeats recorded outcomes, and records nothing new.
+	Frozen Access = "frozen"
+	// AwaitsRestore serves no call, since the cluster was founded to take a backup.
+	AwaitsRestore Access = "awaits_restore"
+	// Restoring serves no call, since it has only part of a backup.
+	Restoring Access = "restoring"
+)
+
+// LacksRestore reports whether the shard serves no call until a restore has finished.
+func (a Access) LacksRestore() bool { return a == AwaitsRestore || a == Restoring }

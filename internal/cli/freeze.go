@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/catena/internal/backup"
+)
+
+type freezeCommand struct {
+	clusterFlags `embed:""`
+}
+
+func (c *freezeCommand) Run(ctx context.Context, console *Console) error {
+	return c.withHeads(ctx, func(heads *backup.Cluster) error {
+		if err := heads.Freeze(ctx); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(console.Out, "froze the %d shards of cluster %s; they take no writes until `catena thaw`\n", heads.Settings.Shards, heads.ID)
+		return err
+	})
+}
+
+type thawCommand struct {
+	WithoutRestore bool `env:"-" help:"Also open the empty shards of a cluster that was started with --await-restore. It then takes no restore."`
+
+	clusterFlags `embed:""`
+}
+
+func (c *thawCommand) Run(ctx context.Context, console *Console) error {
+	return c.withHeads(ctx, func(heads *backup.Cluster) error {
+		if err := heads.Thaw(ctx, c.WithoutRestore); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(console.Out, "thawed the %d shards of cluster %s\n", heads.Settings.Shards, heads.ID)
+		return err
+	})
+}

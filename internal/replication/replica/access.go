@@ -1,0 +1,24 @@
+package replica
+
+import "example.com/catena/internal/base/cluster"
+
+// report passes the chain's report on, with the shard's access.
+func (r *replica) report(report cluster.Report) {
+	report.Access = r.access()
+	r.meter.reported = report
+	r.set.Report(report)
+}
+
+// reportAccess repeats the chain's last report if the shard's access has changed, so that a status can show it.
+func (r *replica) reportAccess() {
+	if last := r.meter.reported; last.Epoch > 0 && !last.Erased && last.Access != r.access() {
+		r.report(last)
+	}
+}
+
+func (r *replica) access() cluster.Access {
+	if r.store == nil {
+		return cluster.Unrestricted
+	}
+	return r.store.Access()
+}
