@@ -1,6 +1,6 @@
 # Backup and restore
 
-The timings are in [docs/backup.md](../docs/backup.md). They were taken on saturated cores, so no choice below rests on them. The alternatives were reasoned about, not built, except as the deliberate faults in the last table.
+The timings are [below](#the-first-timings). They were taken on saturated cores, so no choice below rests on them. The alternatives were reasoned about, not built, except as the deliberate faults in the last table.
 
 ## One instant across shards
 
@@ -42,3 +42,19 @@ The new cluster cannot ask the old one what it issued later, nor another restore
 | No request IDs in the backup | `TestRestoreInTheMiddleOfTradesMakesNoGold` | 703 gold made and 10 swords lost |
 | No edge of the ID window | `TestRestoreKeepsTheEdgeOfTheIDWindow` | A forgotten ID ran twice |
 | A fixed jump in versions | `TestRestoreKeepsTheContract` | A repeated version |
+
+## The first timings
+
+One run each, with the cluster and the command on 12 cores of one AMD EPYC machine and one disk. Other programs kept those cores saturated, so these are upper bounds. The data is that of `catena bench trade --players N`, in 3 replicas.
+
+| | 1 million keys (`--players 100`) | 60 million keys (`--players 6000`) |
+|---|---|---|
+| Size of the backup | 18 MiB | 927 MiB, from 2.8 GiB of records |
+| `backup` of 5 nodes and 16 shards | 0.8 s | 24 s, in 183 MiB of memory |
+| `restore --check-only` | | 0.5 s, from the page cache |
+| `restore` into 4 nodes and 24 shards | 1.0 s | 56 s, in 177 MiB |
+| `export` | 1.0 s | 48 s, in 45 MiB |
+
+`import` of a million counters in 1,000 partitions took 2.6 s, or 1.7 s with `--overwrite`, into 3 nodes on a saturated machine of 32 cores.
+
+At 20,000 trades a second, five cuts paused writes for 2 to 18 ms with 16 shards, and for 39 to 181 ms with 600. A backup of the larger cluster without `--rate` raised the trades' p99 from 18 to 106 ms, with no error.

@@ -51,3 +51,7 @@ absence. None of this was measured on a quiet machine. A joiner is in the commit
 leader of the service that gets SIGTERM does not hand its leadership over.
 
 On ten cores of their own, five nodes met it in three runs of three (59, 81 and 64 ms). The last two runs ended before their last restarts had.
+
+## With the nodes of `catena up`
+
+Three runs of `catena bench trade --realms 100 --rate 30000 --duration 40s`, with the five nodes of `catena up --memory 2GiB` restarting in turn, had no error and a longest wait of 25, 29 and 24 ms. Each node took about 4 s, `catena wait` included. The cluster and the load shared four AMD EPYC cores, and the data folders were in memory.
