@@ -55,3 +55,52 @@ Covering those was not enough. A checkpoint takes about six inodes and the reser
 - With another program taking every freed byte between restarts, each restart cost about 2 MiB of the reserve, and the 14th found too little to catch up.
 - A shard's largest merge is taken to be at most 2 GiB. That is an estimate from Pebble's level sizes, and was not measured.
 - Only `tmpfs`, and a simulated size on top of the test machine's file system, were filled.
+
+## One rule for room
+
+The planner had its own arithmetic for room, and each difference from the node's was a loop: a shard went to a node that the planner thought could take it, the node called itself full, the shard left, and the room came back. Two such loops had been mended one by one. Now `cluster.Disk` has the rule. A node applies it to the copies that it has, and the planner to those that it would have.
+
+Until then the simulator only drew a disk's room for a moment. It now ends some runs with shards and disks of uneven sizes, in which a node's copies may be up to 60% larger than the planner can foresee. It adds, drains and destroys nodes, and requires that the map stands still and that whatever is left undone is explained and cannot be done. The planner as it was failed 7 of 5,000 seeds, all by never resting.
+
+I had expected the shared rule to end the loops. With it, with moves that are called off, and with a first memory of wrong estimates, 16 of 15,000 seeds still failed, under a check of explanations that was new too:
+
+| Cause | Change |
+|---|---|
+| A copy that had just been made was in no report yet, and counted as nothing | The planner keeps each shard's last known size |
+| A copy was larger than its source, and filled the node only once it was complete | A forecast is remembered for each node and shard. After two misses the node needs more room than it had then, or 10 minutes |
+| A drain stopped for good, with room everywhere. A balance had run in the same step as a change to the shard, and nothing asked for another | Every change asks for one. This had nothing to do with disks |
+| That memory kept a roomy node out, after another program had filled it twice | It explains no miss by more than twice the shard and the slack |
+
+A back-off in time would have covered every cause of a miss, but never comes to rest. Letting a copy finish whatever it does to the disk rests at once, on a node whose chains all refuse writes. Neither was built.
+
+Reading the code gave two more. A drain took the best rack first and then found no room there, although another rack had some. A small node that could take nothing barred the other nodes of its rack from that balance.
+
+On real processes, with two shards of 40 MiB and a new node with a disk of 88 MiB, single runs:
+
+| Build | Epochs in 30 s after the node came | In 20 s of a drain |
+|---|---|---|
+| The last release | 236 | 210 |
+| With the two earlier fixes | 0, unexplained | 0, unexplained |
+| Now | 0, and status says why | 0, and status says why |
+
+## Waiting for a spare that does not exist
+
+The pause of 2 s came each time that a disk became full, and a disk at its limit does that again and again. The leader now says in its pings whether any of a low node's chains could replace it, and pings at once when a disk's state changes. Without that hope, or without a leader, the node asks for no pause.
+
+Letting deletes pass the held writes would have needed a second queue at the head, and would still have held a caller that sends both. The node cannot judge by the map, since a spare that is up may be full too.
+
+Three nodes with disks of 160 MiB, a writer of 256 KiB values that deletes two old ones after each refusal, and a second caller that only deletes, for 60 s, single runs:
+
+| Build | Time in deletes that took over 200 ms | Longest delete |
+|---|---|---|
+| The last release | 14 s | 2.7 s |
+| Before this change | 30 s | 2.3 s |
+| Now | none | 58 ms |
+
+## The collector of a disk that fills
+
+With a tenth of 80 saves dead and no flush to come, the space returns within 10 s of the disk's filling. With the collector's look at the disk taken out, it had not returned after two minutes. The last release passes that test too, about 15 s later, so the test guards today's mechanism and does not show the old fault.
+
+## Holders
+
+A node names what takes its disk's space by walking its folder when a status asks, and counts each file once, the databases first. So a backup is charged only with the files that nothing else needs. Books kept as files come and go would cost nothing to read, but hard links make a file change its holder with no event to note.
