@@ -56,7 +56,8 @@ func (s *site) awaitStatus(text string) {
 }
 
 func (s *site) page() string {
-	resp := must(http.Get("http://" + s.Nodes()[0].Address))
+	resp, err := http.Get("http://" + s.Nodes()[0].Address)
+	check(s.t, err)
 	defer resp.Body.Close()
 	return string(must(io.ReadAll(resp.Body)))
 }
@@ -154,7 +155,8 @@ func TestAFrozenWriteIsRetryableInEveryProtocol(t *testing.T) {
 	s.run("freeze")
 	base := "http://" + s.Nodes()[0].Address
 
-	resp := must(http.Post(base+"/v1/commit", "application/json", strings.NewReader(`{"partition": "p", "id": "a", "ops": [{"key": "gold", "add": 1}]}`)))
+	resp, err := http.Post(base+"/v1/commit", "application/json", strings.NewReader(`{"partition": "p", "id": "a", "ops": [{"key": "gold", "add": 1}]}`))
+	check(t, err)
 	defer resp.Body.Close()
 	body := string(must(io.ReadAll(resp.Body)))
 	if resp.StatusCode != http.StatusServiceUnavailable || !strings.Contains(body, `"RETRYABLE"`) || !strings.Contains(body, `"FROZEN"`) || !strings.Contains(body, "catena thaw") {
@@ -166,7 +168,7 @@ func TestAFrozenWriteIsRetryableInEveryProtocol(t *testing.T) {
 	defer transport.CloseIdleConnections()
 	request := new(api.CommitRequest)
 	check(t, protojson.Unmarshal([]byte(`{"partition": "p", "id": "a", "ops": [{"key": "gold", "add": 1}]}`), request))
-	_, err := api.NewCatenaClient(&http.Client{Transport: transport}, base, connect.WithGRPC()).Commit(t.Context(), request)
+	_, err = api.NewCatenaClient(&http.Client{Transport: transport}, base, connect.WithGRPC()).Commit(t.Context(), request)
 	if failure := api.Failure[*api.CommitResponse](err); connect.CodeOf(err) != connect.CodeUnavailable || failure.GetReason() != api.Reason_FROZEN {
 		t.Errorf("gRPC: %v, with %v", err, failure)
 	}
