@@ -17,8 +17,10 @@ func (r *replica) reportAccess() {
 }
 
 func (r *replica) access() cluster.Access {
-	if r.store == nil {
+	settings := r.set.settings.Load()
+	if r.store == nil || settings == nil {
 		return cluster.Unrestricted
 	}
-	return r.store.Access()
+	origin := r.store.Origin()
+	return origin.Access(settings.AwaitRestore)
 }
