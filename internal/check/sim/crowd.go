@@ -157,14 +157,32 @@ func (w *world) loseForGood() {
 	w.drawVolume(successor)
 }
 
+// motion changes with each order of the service, and as joiners apply. A long log takes one more than stillFor.
+type motion struct {
+	version cluster.MapVersion
+	applied cluster.Seq
+}
+
+func (w *world) motion() motion {
+	m := motion{version: w.service.state.Version()}
+	for _, s := range w.shards {
+		for _, joiner := range s.config.Members[len(s.config.FullMembers()):] {
+			if p := w.process(joiner.Peer); p != nil && p.replica(s.id) != nil {
+				m.applied += p.replica(s.id).applied.Seq
+			}
+		}
+	}
+	return m
+}
+
 // comeToRest requires that the service stops ordering changes, and that what it leaves undone cannot be done.
 func (w *world) comeToRest() {
-	state, deadline := w.service.state, w.now+patience
-	for version := cluster.MapVersion(0); version != state.Version(); {
+	deadline := w.now + patience
+	for last := (motion{}); last != w.motion(); {
 		if w.now > deadline {
-			w.failf("the service is still ordering changes %v after the last disk changed", patience)
+			w.failf("the service is still ordering changes, or a joiner copying, %v after the last disk changed", patience)
 		}
-		version = state.Version()
+		last = w.motion()
 		w.runFor(stillFor)
 	}
 	planner := w.service.leader.planner
