@@ -168,7 +168,7 @@ func (r *replica) awaitWarmed() (calls []Call) {
 // executeAll runs calls, all reads or all writes, to their ends, and commits each entry at once.
 func (r *replica) executeAll(calls []Call, reply func(*Call, []byte)) {
 	for {
-		used := len(calls)
+		var used int
 		if wire.Kind(calls[0].Request[0]) == wire.KindRead {
 			used, _ = r.Read(calls, reply)
 		} else {
