@@ -2,6 +2,8 @@
 
 `ScanAll` sent each page's guard with every later page, and the replica summed all of those ranges again under its lock. Pages were 8 MiB. Once the earlier keys passed the 48 MiB that a request may read from disk, the scan failed as invalid.
 
+The giving way and the favoured scan below have since been replaced by [slices](fair-shares.md).
+
 ## Options, of which only the last was built
 
 - **Read all pages, then check each in a read of its own.** This is wrong, although versions never repeat. An item can move into a page after that page was read, and out again before it is checked, so every digest matches and the result lacks the item.

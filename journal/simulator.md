@@ -130,6 +130,71 @@ window, so that histories fork, and a power cut of only the full members, so tha
 too: a logged entry and an installed snapshot must be on the table. The snapshot's planted fault had left a second guard standing, and now
 removes both. With all that and more seeds, the four are caught.
 
+## The production replica
+
+Until 51aed97 the simulator drove `chain` through a model of the replica. So the real one's steps, backlogs, jobs, erasing and limits on
+full disks were never simulated. Now the replicas of a node run on a `Machine`: a scheduler, a log, the stores, a copier and the disk's account.
+A node gives them real ones, and the simulator models. Its model of the replica is deleted.
+
+**Jobs are coroutines.** Opening, erasing and copying are plain code that waits for the disk. Rewriting them as state machines would have made
+them harder to read for the simulator's sake. So the model scheduler runs each on a coroutine, one at a time, and asks after each event which may go on.
+
+**The store stays a model.** Pebble has goroutines and clocks of its own. The model parks calls, runs out of room and is damaged at random.
+
+**Checks now see the clients' answers.** Each call gets one answer, on its own connection. An applied write or a replay has committed at that moment,
+and a retryable one was never executed. One check had to be widened. After a rebuild, an alarm was allowed only for an uncommitted entry with a payload. A real head
+also proposes an empty entry to answer replays, and the service, which sees only positions, cannot tell that from a write.
+
+**It costs about 1.8 times the CPU:** 15 ms a seed before and 27 after, on a busy machine, so a million take about 7.5 hours of CPU. The profile is flat,
+with a third of it in the replicas' steps. A drill of 300 nodes takes 36 s of CPU in place of 13, and its longest waits after failures are within 20 ms of the old ones.
+On Kestrel's shape at 140,000 trades/s, one pair of runs gave 60.7 µs a trade before the interfaces and 61.9 after, with a p99 of 12.2 and 11.1 ms.
+
+**It found one bug,** in about one seed of 5,000. If a copy was erased twice while its folder was busy, the first erase's job took back the second's disowning.
+A crash during the second deletion would then have made a sound stand-in look damaged. The job now disowns the database again before it deletes it.
+
+### Planted faults again
+
+The 47 faults above were written anew for today's code, and the seeds caught 43, of which 38 within 400 seeds. The other five: fetched entries are not checked against the table (739), a snapshot is installed without checking the table (434), the service promotes on a claim from an earlier epoch (2,875), recovery trusts a damaged replica (1,451), recovery takes the highest number, whatever its epoch (533).
+The same three as before went uncaught, and *a read joins the round in flight*. The replica never asks for a round while one is in flight, so that fault now
+changes nothing. A unit test has it, and its twin in the replica is caught below.
+
+Of 29 faults in the replica the seeds caught 25. The one about a backlogged call's buffer needs `-tags faults`, which poisons released buffers.
+
+| Planted fault | First seed | Check |
+|---|---|---|
+| A write is answered before it commits | 1 | safety |
+| An answer goes by the number alone, whatever the epoch | none in 400 |  |
+| A replay is answered without an entry | 1 | safety |
+| A deposed head calls its proposals retryable | 3 | safety |
+| A deposed head keeps what it executed | 3 | safety |
+| A deposed head forgets its queued writes | 1 | recovery |
+| A head deposed and restored in one batch does not step down | none in 6,000 |  |
+| A call that has run goes back to the backlog | 3 | safety |
+| A backlogged call keeps a released buffer | 61 | safety |
+| Reads do not wait for their round | 1 | safety |
+| Queued reads join the round in flight | 3 | safety |
+| A member that has left keeps its reads | 9 | recovery |
+| Calls that come back from the disk are dropped | 1 | recovery |
+| Entries count as synced when they are logged | 1 | safety |
+| A payload's buffer is released before its sync | 36 | safety |
+| The log may forget what is only applied | 1 | safety |
+| The chain is not told of damage | 67 | recovery |
+| The chain is not told of lost entries | 245 | recovery |
+| A full member takes its epoch with no database | none in 6,000 |  |
+| A job's end reaches the copy after an erase | none in 6,000 |  |
+| The store stays in use during an install | 4 | safety |
+| Folder jobs do not wait for each other | 1 | safety |
+| An erase does not disown the database | 1 | safety |
+| A start opens a disowned database | 24 | safety |
+| The disowning is never taken back | 1 | safety |
+| A start does not expect a listed database | 88 | safety |
+| An erase is reported before it is synced | 1 | safety |
+| A permit to catch up is never given | 3 | recovery |
+| A full disk's limit never lapses | 70 | recovery |
+
+A scripted case catches the job's end that reaches a later copy, and a unit test the member with no database. I believe that the other two are harmless alone.
+A head that stays the head keeps its entries. One that is deposed and restored in one batch takes no message in between, and so drops none.
+
 ## The drill
 
 The failure detector and the map's distribution changed after the only run on 1,000 machines, and the random runs report no times.

@@ -7,25 +7,43 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
+// eraseWhileOpening has a node outside the chain begin copies and erase each at once, while its folder takes a second for every job.
+func eraseWhileOpening(s script, copies int) *process {
+	var spare *process
+	for _, n := range s.nodes {
+		if !s.involves(n) {
+			spare = n.latest
+		}
+	}
+	s.open = time.Second
+	s.hold(func(e envelope) bool { return e.report != nil && e.from == spare.node })
+	for i := range cluster.Epoch(copies) {
+		s.tell(spare, &cluster.Config{Epoch: 2*i + 1, Members: []cluster.Member{{Peer: spare.peer, Role: cluster.Full}}})
+		s.tell(spare, &cluster.Config{Epoch: 2*i + 2, Drop: []cluster.Peer{spare.peer}})
+	}
+	s.require(s.counts[Erasures] == uint64(copies), "the copies were not erased")
+	return spare
+}
+
+func (s script) tell(p *process, c *cluster.Config) {
+	p.configure(c)
+	p.endBatch()
+	s.runFor(5 * ms)
+}
+
 // The job of the first erase takes back its disowning after the second erase has logged its own.
 func TestACopyIsErasedTwiceWhileItsFolderIsBusy(t *testing.T) {
 	play(t, 4, 3, func(s script) {
-		var spare *process
-		for _, n := range s.nodes {
-			if !s.involves(n) {
-				spare = n.latest
-			}
-		}
-		s.open = time.Second
-		for _, epoch := range []cluster.Epoch{1, 3} {
-			spare.configure(&cluster.Config{Epoch: epoch, Members: []cluster.Member{{Peer: spare.peer, Role: cluster.Full}}})
-			spare.endBatch()
-			s.runFor(5 * ms)
-			spare.configure(&cluster.Config{Epoch: epoch + 1, Drop: []cluster.Peer{spare.peer}})
-			spare.endBatch()
-			s.runFor(5 * ms)
-		}
-		s.require(s.counts[Erasures] >= 2, "the copies were not erased")
+		eraseWhileOpening(s, 2)
 		s.runFor(15 * time.Second)
+	})
+}
+
+func TestANewCopyIsNotGivenTheDatabaseOfAnErasedOne(t *testing.T) {
+	playUnsettled(t, 4, 3, func(s script) {
+		spare := eraseWhileOpening(s, 1)
+		s.tell(spare, &cluster.Config{Epoch: 3, Members: []cluster.Member{s.config.Members[0], {Peer: spare.peer, Role: cluster.StandIn}}})
+		s.runFor(15 * time.Second)
+		s.require(spare.replica(s.id) != nil && spare.replica(s.id).opened == nil, "the stand-in is gone, or has a database")
 	})
 }
