@@ -191,9 +191,13 @@ func TestAMemberThatComesBackOnAnUnseenFolderCanDiscardIt(t *testing.T) {
 		s.await("the assembly", func() bool { return s.config.Recovery.Assembly != nil })
 		s.start(late)
 		s.await("a whole chain", func() bool { return s.unsettled() == nil })
-		s.remount(late, right)
-		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
-		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
-		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+		// The second time it is a snapshot from before the discard, which lists the member's run.
+		for range 2 {
+			s.remount(late, right)
+			s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+			right = late.disk.clone()
+			s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
+			s.await("a whole chain", func() bool { return s.unsettled() == nil })
+		}
 	})
 }

@@ -54,12 +54,14 @@ func (p *Planner) confirmDiscards(s *shard) {
 func (p *Planner) orderDiscards(s *shard) {
 	var discard []cluster.Peer
 	for _, a := range s.record.Alarms {
-		// A member of the open epoch waits for the next, unless its folder is another than that member's.
-		n, config := p.node(a.Node), &s.record.Config
-		i := indexOf(config.Members, a.Node)
-		if a.Discard && (!config.Open || i < 0 || n.session > 0 && !n.hasDisk(config.Members[i].Run)) {
-			discard = append(discard, n.Peer)
+		if !a.Discard {
+			continue
 		}
+		if indexOf(s.record.Config.Members, a.Node) >= 0 {
+			// The chain may have no other node to go on with, and only an epoch that has ended can be amended below.
+			p.suspend(s)
+		}
+		discard = append(discard, p.node(a.Node).Peer)
 	}
 	if slices.Equal(discard, s.record.Config.Discard) {
 		return

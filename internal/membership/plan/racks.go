@@ -93,8 +93,8 @@ func (p *Planner) yieldsPlace(home []*node, i int) bool {
 	return !home[i].hasRack() || i == len(home)-1 && !slices.ContainsFunc(home, func(n *node) bool { return !n.hasRack() })
 }
 
-// suspend ends the open epoch of a narrow chain. The next has the same members, so
-// that they stay full, and is never opened. A member that hears of it stops the chain.
+// suspend ends the open epoch of a chain that must not or cannot go on. The next has the same
+// members, so that they stay full, and is never opened. A member that hears of it stops the chain.
 func (p *Planner) suspend(s *shard) {
 	if s.record.Config.Open {
 		p.set(s, s.record.next(s.record.Config.Members))
