@@ -36,8 +36,8 @@ type call struct {
 // Calls are reused with their buffers. Large ones have a pool of their own, or
 // every small call would come to hold a large buffer. The largest are not kept.
 const (
-	maxSmallRequest = 16 << 10
-	maxLargeRequest = 256 << 10
+	maxSmallRequest = wire.Large - 1
+	maxKeptRequest  = 8 * wire.Large
 	// usualRequest is as much of a buffer as is fetched before its request is known.
 	usualRequest = 256
 )
@@ -61,7 +61,7 @@ func newCall(b *body) (k *call) {
 }
 
 func (k *call) release() {
-	if cap(k.Request) > maxLargeRequest {
+	if cap(k.Request) > maxKeptRequest {
 		k.Request = nil
 	}
 	clear(k.values)

@@ -25,10 +25,11 @@ const (
 	maxInFlight = 2 << 20
 	// allRoom is about the least room of all lanes of one class together.
 	allRoom = 64 << 20
-	// A lane whose calls wait longer than maxWaitInLane for credit is overloaded.
+	// A lane is overloaded once a call has waited overloadAfter for credit, which lets a burst pass. Calls may then wait for maxWaitInLane.
+	overloadAfter = 500 * time.Millisecond
 	maxWaitInLane = 100 * time.Millisecond
-	// memory is how long a lane remembers its rate, a stall and an overload.
-	memory = time.Second
+	// lookBack is how long a lane remembers its rate, a stall and an overload.
+	lookBack = time.Second
 )
 
 func newFlow(leastRoom int) flow { return flow{leastRoom: leastRoom, room: leastRoom} }
@@ -36,7 +37,7 @@ func newFlow(leastRoom int) flow { return flow{leastRoom: leastRoom, room: least
 // mayHold reports whether there is room, and notes a refusal. A call of any size passes while there is any.
 func (f *flow) mayHold(waiting int, now instant) bool {
 	if f.credit > 0 && now < f.overloadedUntil && 2*waiting > f.credit {
-		f.overloadedUntil = now + memory
+		f.overloadedUntil = now + lookBack
 		return false
 	}
 	return f.held < f.room
@@ -51,21 +52,21 @@ func (f *flow) fits(cost, calls int) bool {
 
 // tooLong reports whether a call's wait shows an overload, and notes that.
 func (f *flow) tooLong(waited, quiet time.Duration, now instant) bool {
-	excused := 2 * max(f.stalled, quiet)
+	longest := overloadAfter + 2*max(f.stalled, quiet)
 	if now < f.overloadedUntil {
-		excused = 0
+		longest = maxWaitInLane
 	}
-	if f.credit == 0 || waited <= maxWaitInLane+excused {
+	if f.credit == 0 || waited <= longest {
 		return false
 	}
-	f.overloadedUntil = now + memory
+	f.overloadedUntil = now + lookBack
 	return true
 }
 
 // served notes final answers to calls of that cost, which came after a quiet time.
 func (f *flow) served(cost int, quiet time.Duration) {
 	// A stall does not make the lane forget.
-	forgotten := float64(min(quiet, worryAfter)) / float64(memory)
+	forgotten := float64(min(quiet, worryAfter)) / float64(lookBack)
 	f.held -= cost
 	f.room = min(f.room+cost-int(float64(f.room-f.leastRoom)*forgotten), allRoom)
 	f.stalled = max(f.stalled-time.Duration(float64(f.stalled)*forgotten), quiet)

@@ -48,7 +48,7 @@ func TestAnOverloadIsRefusedAndTheRestWaitsLittle(t *testing.T) {
 	for _, offered := range []int{12, 20, 100} {
 		r := newTraffic(t)
 		r.run(time.Second, 5, 10, 500)
-		if r.run(2*time.Second, offered, 10, 500); r.longest > 250*time.Millisecond {
+		if r.run(4*time.Second, offered, 10, 500); r.longest > overloadAfter+maxWaitInLane {
 			t.Errorf("as %d calls a millisecond began, one took %v", offered, r.longest)
 		}
 		if r.run(2*time.Second, offered, 10, 500); r.longest > 100*time.Millisecond || r.answered < 19_900 {

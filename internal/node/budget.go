@@ -27,8 +27,8 @@ type budget struct {
 const (
 	// program is the code and the runtime's own memory, which the heap limit does not see.
 	program = int64(40 * bytesize.MiB)
-	// burst is about what a heap at its limit takes before a collection ends, such as a segment of the log to copy.
-	burst = int64(32 * bytesize.MiB)
+	// burst is about what a heap at its limit takes before a collection ends, such as a few of the greatest entries.
+	burst = int64(64 * bytesize.MiB)
 	// maxReplay bounds the log that a restart has to apply again, and so its time.
 	maxReplay = int64(768 * bytesize.MiB)
 	// measureEvery is how often the heap limit follows the memory outside the heap.

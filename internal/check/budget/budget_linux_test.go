@@ -164,7 +164,7 @@ func TestOneLargeReadOfEachOfManyReplicas(t *testing.T) {
 }
 
 func TestManyClientsThatEachSaveOnce(t *testing.T) {
-	r, value := start(t, usual, oneNode), text(400_000)
+	r, value := start(t, sized(usual, 2*usual), oneNode), text(400_000)
 	clients := make([]*catena.Client, sized(300, 1000))
 	for i := range clients {
 		clients[i] = r.connect()

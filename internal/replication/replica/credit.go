@@ -110,6 +110,10 @@ func (c *credit) next(limit float64, now time.Duration, refused bool) float64 {
 	}
 	target := 2*c.base + targetWait
 	earned := max(c.rate*target.Seconds(), 1)
+	if limit > 0 && wait > target*3/4 {
+		// The queue fills whatever it is allowed, so a base that was judged too high would never be corrected.
+		c.base -= c.base / 16
+	}
 	if wait > target {
 		limit = c.whileLate(limit, earned, wait, now-elapsed)
 	} else {

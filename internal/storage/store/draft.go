@@ -10,7 +10,7 @@ import (
 
 // worthDrafting is how many bytes of large values an entry needs for the log to put them in a draft.
 // That takes a sync of its own, and whole blocks of the disk.
-const worthDrafting = 32 << 10
+const worthDrafting = wire.Large
 
 // ValuesToDraft returns the large values in an entry's payload, in order, or none if they are not worth a draft.
 func ValuesToDraft(payload []byte) (values []packs.Value) {
