@@ -21,7 +21,7 @@ func (l *workload) audit() error {
 	group.SetLimit(256)
 	seen := map[string]bool{}
 	for i, c := range l.all() {
-		if c.Kind != readCall && !seen[c.ID] && !strings.HasPrefix(c.ID, noID) && ctx.Err() == nil {
+		if c.hasID() && !seen[c.ID] && !strings.HasPrefix(c.ID, noID) && ctx.Err() == nil {
 			seen[c.ID] = true
 			group.Go(func() error { return l.insist(l.clients[i%len(l.clients)], c.again(resolveCall)) })
 		}

@@ -35,12 +35,15 @@ const (
 	promiseRealTime   = "the order respects real time"
 	promiseTyped      = "a valid call has one of the documented outcomes"
 	promiseRoom       = "a full disk turns away only new writes, as retryable"
+	promiseFreeze     = "nothing is written between a freeze and its thaw"
+	promiseThaw       = "a freeze turns away only new writes, and only until its thaw"
 	promiseSettlement = "Resolve settles an ID"
 )
 
 // A checker checks the calls of one partition.
 type checker struct {
-	partition  string
+	partition string
+	freezes
 	receipts   map[string]item // nil if the partition has none
 	violations []violation
 }
@@ -58,8 +61,9 @@ func show(value any) string {
 // replies name one order, and that order must explain everything. So it cannot time out.
 func check(calls []*call) []violation {
 	var violations []violation
+	spans := freezesIn(calls)
 	for _, calls := range groupBy(calls, func(c *call) string { return c.Partition }) {
-		k := &checker{partition: calls[0].Partition}
+		k := &checker{partition: calls[0].Partition, freezes: spans}
 		k.checkPartition(calls)
 		violations = append(violations, k.violations...)
 	}
@@ -82,6 +86,7 @@ func (k *checker) checkPartition(calls []*call) {
 	var writes []*call
 	for _, c := range calls {
 		k.checkOutcome(c)
+		k.checkTurnedAway(c)
 		switch c.Kind {
 		case receiptsCall:
 			k.receipts = map[string]item{}
@@ -154,6 +159,7 @@ func (k *checker) fateOf(calls []*call) *fate {
 	} else if !k.findReceipt(f) {
 		return nil
 	}
+	k.checkFrozenID(f)
 	if f.reply.Reason == cancelled {
 		k.checkCancelled(f)
 		return nil
@@ -197,6 +203,8 @@ func (k *checker) checkReplays(f *fate) {
 			k.fail(promiseFinal, "a conflict instead of a replay: %v", f.calls)
 		case late && c.Reply.Reason == diskFull:
 			k.fail(promiseRoom, "turned away instead of replayed: %v", f.calls)
+		case late && c.Reply.Reason == frozen:
+			k.fail(promiseThaw, "turned away instead of replayed: %v", f.calls)
 		case c.final() && !c.Reply.Replay:
 			originals++
 			if late || originals > 1 {

@@ -48,6 +48,7 @@ func (k *checker) checkOrder(fates []*fate, calls []*call) {
 		events = append(events, k.observations(line, c)...)
 	}
 	k.place(line, events)
+	k.checkStandstill(events)
 }
 
 // replay runs the applied writes on the model. After one that differs, the rest would be noise.

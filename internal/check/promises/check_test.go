@@ -67,6 +67,10 @@ func soundHistory() sample {
 		"cancel":      late.again(resolveCall).at(42, 43, reply{Outcome: refused, Reason: cancelled, Op: -1}),
 		"silent":      silent.at(50, 51, reply{Outcome: unknown}),
 		"too old":     silent.again(resolveCall).at(80, 81, reply{Outcome: tooOld}),
+		"freeze":      (&call{Kind: freezeCall}).at(20, 21, done(0)),
+		"frozen":      write("frozen", 10).at(22, 23, reply{Outcome: retryable, Reason: frozen}),
+		"frozen read": read(text("a/2", "x", 20), text("b", "y", 10)).at(24, 25, done(20)),
+		"thaw":        (&call{Kind: thawCall}).at(26, 27, done(0)),
 		"receipts":    (&call{Kind: receiptsCall, Looks: []look{{Items: receipts}}}).at(90, 91, done(0)),
 	}
 }
@@ -77,6 +81,12 @@ func (s sample) check() []violation {
 		calls = append(calls, c)
 	}
 	return check(calls)
+}
+
+func (s sample) drop(names ...string) {
+	for _, name := range names {
+		delete(s, name)
+	}
 }
 
 func TestSoundHistoryPasses(t *testing.T) {
@@ -135,6 +145,17 @@ func TestPlantedDefectsAreFound(t *testing.T) {
 			s["late"].Reply = reply{Outcome: retryable, Reason: diskFull}
 			s["other body"] = write("late", 9).at(41, 42, s["reuse"].Reply)
 		}},
+		{"write applied while frozen", promiseFreeze, func(s sample) { s["thaw"].at(36, 37, done(0)) }},
+		{"write refused while frozen", promiseFreeze, func(s sample) { s["frozen"].Reply = s["refusal"].Reply }},
+		{"ID cancelled while frozen", promiseFreeze, func(s sample) {
+			s["late"].at(1, 2, s["late"].Reply)
+			s["cancel"].at(22, 23, s["cancel"].Reply)
+		}},
+		{"write in doubt lands while frozen", promiseFreeze, func(s sample) { s["freeze"].Start, s["freeze"].End = 41e8, 42e8; s.drop("refusal", "refusal too") }},
+		{"frozen before the freeze", promiseThaw, func(s sample) { s["frozen"].at(18, 19, s["frozen"].Reply) }},
+		{"frozen after the thaw", promiseThaw, func(s sample) { s["frozen"].at(28, 29, s["frozen"].Reply) }},
+		{"freeze stops a read", promiseThaw, func(s sample) { s["frozen read"].Reply = s["frozen"].Reply }},
+		{"freeze hides an outcome", promiseThaw, func(s sample) { s["replay"].at(22, 23, s["frozen"].Reply) }},
 		{"untyped error", promiseTyped, func(s sample) { s["late"].Reply.Outcome = "UNTYPED" }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

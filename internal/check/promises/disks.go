@@ -31,7 +31,7 @@ func (c *cluster) mountDisks(size int) (unmount func(keep bool) error, err error
 		}
 		mounted = append(mounted, p)
 		data := filepath.Join(p.disk(), "data")
-		if err := errors.Join(os.Mkdir(data, 0o755), os.Symlink(data, p.Dir)); err != nil {
+		if err := errors.Join(os.Mkdir(data, 0o755), os.Symlink(filepath.Join(filepath.Base(p.disk()), "data"), p.Dir)); err != nil {
 			return unmount, err
 		}
 	}

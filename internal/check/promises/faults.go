@@ -18,6 +18,8 @@ type nemesis struct {
 	ctx    context.Context
 	load   *workload
 	random *rand.Rand
+	// frozen says that the cluster must turn writes away.
+	frozen bool
 }
 
 // deck returns the episodes that the options ask for.
@@ -51,6 +53,9 @@ func (n *nemesis) run(until time.Time) error {
 	episodes := n.deck()
 	if n.load.options.ThreeRacks && n.load.options.Disk == 0 {
 		episodes = append(episodes, slices.Repeat([]step{n.leaveOneRack}, 1+len(episodes)/4)...)
+	}
+	if n.load.options.Disk == 0 {
+		episodes = n.addFreezes(episodes)
 	}
 	for {
 		for _, i := range n.random.Perm(len(episodes)) {
@@ -146,7 +151,11 @@ func (n *nemesis) serving(situation string) step {
 			n.load.logf("serving after %v %s", time.Since(began).Round(time.Millisecond), situation)
 			return nil
 		}
-		if err := steps(n.load.probe, report, n.load.probeLarge); err != nil {
+		demands := []step{n.load.probe, report, n.load.probeLarge}
+		if n.frozen {
+			demands = []step{n.load.probeFrozen, report}
+		}
+		if err := steps(demands...); err != nil {
 			text, _ := n.tool("status") // an error's text is as good
 			return fmt.Errorf("a shard stayed unavailable %s: %w\n%s", situation, err, text)
 		}
@@ -168,8 +177,8 @@ func (n *nemesis) crashMost() error {
 }
 
 func (n *nemesis) pause() error {
-	frozen := n.victims()
-	return steps(n.send(syscall.SIGSTOP, frozen...), n.wait(2500), n.send(syscall.SIGCONT, frozen...))
+	paused := n.victims()
+	return steps(n.send(syscall.SIGSTOP, paused...), n.wait(2500), n.send(syscall.SIGCONT, paused...))
 }
 
 // flap crashes nodes in the middle of the repairs that the last crash began.
@@ -432,7 +441,7 @@ func (n *nemesis) noWrites(situation string) step {
 		since, tried := n.load.now(), 0
 		time.Sleep(3 * time.Second)
 		for _, c := range n.load.all() {
-			if c.Start <= since || c.Kind == readCall {
+			if c.Start <= since || !c.hasID() {
 				continue
 			}
 			if tried++; c.final() && !c.Reply.Replay {
@@ -479,7 +488,7 @@ func (n *nemesis) keepOldFolders(processes []*process) error {
 	return nil
 }
 
-// keepCopies copies each folder while its process is frozen, as a disk's snapshot would.
+// keepCopies copies each folder while its process is paused, as a disk's snapshot would.
 func (n *nemesis) keepCopies(processes ...*process) step {
 	return func() (err error) {
 		for _, p := range processes {

@@ -130,7 +130,7 @@ func (n *nemesis) keptBy(p *process, lost []*trail) error {
 	if err != nil {
 		return err
 	}
-	// Frozen, it cannot move a value from a file that is yet to be searched to one that has been.
+	// Paused, it cannot move a value from a file that is yet to be searched to one that has been.
 	p.Pause()
 	defer p.Resume()
 	time.Sleep(30 * time.Millisecond) // for system calls in progress

@@ -45,6 +45,9 @@ func (n *nemesis) fillWithData() error {
 		return err
 	}
 	fault := []step{n.crash, n.blackout, n.pause}[n.random.IntN(3)]
+	if n.load.options.Freezes > 0 {
+		fault = n.whileFrozen(fault)
+	}
 	return steps(s.fill, s.demandService, fault, s.demandService, n.wait(3000), s.unload, s.demandRoom, n.healed)
 }
 

@@ -190,6 +190,7 @@ var reasonNames = map[catena.Reason]string{
 	catena.ReasonOverflow: "COUNTER_OVERFLOW", catena.ReasonWrongKind: "WRONG_KIND",
 	catena.ReasonRangeChanged: "RANGE_CHANGED", catena.ReasonCancelled: cancelled,
 	catena.ReasonBadRequest: "BAD_REQUEST", catena.ReasonIDReused: idReused, catena.ReasonClockAhead: "CLOCK_AHEAD",
+	catena.ReasonFrozen:     frozen,
 	catena.ReasonOverloaded: overloaded, catena.ReasonDeadline: "DEADLINE", catena.ReasonDiskFull: diskFull,
 }
 

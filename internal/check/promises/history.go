@@ -30,6 +30,7 @@ const (
 	cancelled  = "CANCELLED"
 	diskFull   = "DISK_FULL"
 	overloaded = "OVERLOADED"
+	frozen     = "FROZEN"
 	idReused   = "ID_REUSED"
 )
 
@@ -40,6 +41,8 @@ const (
 	resolveCall  = "resolve"
 	readCall     = "read"
 	receiptsCall = "receipts" // the last scan of a partition's receipts
+	freezeCall   = "freeze"   // this and the next are runs of the command, which are applied or unknown
+	thawCall     = "thaw"
 )
 
 // An item is a key's content. Value is a label (see expand). A missing key has no Kind.
@@ -124,6 +127,10 @@ type call struct {
 func (c *call) String() string {
 	return fmt.Sprintf("%s via %s, ID %q, from %v to %v: %+v",
 		c.Kind, c.Via, c.ID, time.Duration(c.Start), time.Duration(c.End), c.Reply)
+}
+
+func (c *call) hasID() bool {
+	return c.Kind == commitCall || c.Kind == updateCall || c.Kind == resolveCall
 }
 
 // A history collects the calls of a run.

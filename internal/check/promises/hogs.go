@@ -27,7 +27,9 @@ func (w *worker) stepHog() {
 			draw(24, func() *call { return &call{Kind: readCall, Partition: p.name, Looks: []look{p.everything()}} }),
 			draw(8, func() *call { return w.saveCommit(p) }))...)
 	default:
-		w.raceRange(p, look{Start: savePrefix, End: savePrefix + "~"}, w.saveCommit(p))
+		for range 8 {
+			w.raceRange(p, look{Start: savePrefix, End: savePrefix + "~"}, w.saveCommit(p))
+		}
 	}
 	w.commitTogether(writes, w.largeTimeout())
 	for range min(len(writes), 8) {
@@ -46,6 +48,10 @@ func (w *worker) raceRange(p *partition, wide look, write *call) {
 	}
 	guarded := w.commitOf(p)
 	guarded.Bodies[0].Guards = slices.Repeat([]op{{Kind: "range_is", Page: &first.Looks[0]}}, 1+w.random.IntN(16))
+	if w.chance(60) { // the write arrives right behind the guard's first slice
+		w.commitTogether([]*call{guarded, write}, 3*time.Second)
+		return
+	}
 	route, timeout := w.route(), w.largeTimeout()
 	written := make(chan struct{})
 	time.AfterFunc(time.Duration(w.random.IntN(5000))*time.Microsecond, func() {

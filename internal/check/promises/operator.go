@@ -12,8 +12,11 @@ import (
 )
 
 // tool runs a client command of the binary.
-func (c *cluster) tool(args ...string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+func (c *cluster) tool(args ...string) ([]byte, error) { return c.toolWithin(patience, args...) }
+
+// toolWithin kills the command if it takes longer than limit.
+func (c *cluster) toolWithin(limit time.Duration, args ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	args = slices.Concat(args[:1], []string{"--cluster", strings.Join(c.addresses(), ",")}, args[1:])
 	output, err := exec.CommandContext(ctx, c.binary, args...).CombinedOutput()

@@ -38,11 +38,13 @@ type Options struct {
 	Saves      int           `help:"More workers, which replace, delete and scan values of about 4 to 64 KiB." default:"4"`
 	Crowds     int           `help:"Partitions of about 15,000 keys, with a worker each, which are deleted in hundreds and scanned whole." default:"2"`
 	Hogs       int           `help:"More workers, which each overload one partition with hundreds of calls at once." default:"1"`
+	Freezes    int           `help:"The percentage of episodes of faults that are dealt once more, between a freeze and a thaw." default:"25" placeholder:"PERCENT"`
 	Folders    bool          `help:"Make only the faults that harm files, come late or lose the membership service." xor:"deck"`
 	Crashes    bool          `help:"Make only crashes, of any number of processes, which is several times as many." xor:"deck"`
 	Disk       int           `help:"Give each node a tmpfs of so many MiB, and make only the faults that fill them. Needs the right to mount." xor:"deck" placeholder:"MIB"`
 	ThreeRacks bool          `help:"Put the five nodes in three racks instead of five, and often leave one rack alone."`
 	Forced     bool          `help:"Before the calls, lose acknowledged writes by each kind of forced recovery, and check versions, guards and the copies that were left out. Not with --disk." negatable:"" default:"true"`
+	Budget     bool          `help:"Fail if a node has more memory resident than its budget. Not with --large." negatable:"" default:"true"`
 	Late       time.Duration `help:"The least time for which the only node with the newest writes stays away after a blackout." default:"35s"`
 	Lull       time.Duration `help:"Make no calls for this long before each episode of faults, and for a second or so into it."`
 	Burst      int           `help:"Before the faults, demand that regular bursts of this many asynchronous calls are all applied. A burst must fit the queue of a new client: 7,000 do with 6 shards."`
@@ -69,14 +71,18 @@ func Run(ctx context.Context, o *Options) error {
 	}
 	h := &history{began: time.Now()}
 	h.logf("seed %d, from %s", o.Seed, h.began.Format(time.RFC3339Nano))
+	var overBudget error
 	if len(o.Cluster) > 0 {
 		err = recordRunning(ctx, o, h)
 	} else {
-		err = recordOwn(ctx, o, h, dir)
+		c := newCluster(o, dir)
+		if err = recordOwn(ctx, o, h, c); o.Budget && o.Large == 0 {
+			overBudget = c.checkBudget()
+		}
 	}
 	// Without the audit, writes of unknown fate would show as violations.
 	if err == nil {
-		err = judge(o, h)
+		err = errors.Join(judge(o, h), overBudget)
 	}
 	if err != nil {
 		path := filepath.Join(dir, "history.jsonl.gz")
@@ -122,8 +128,7 @@ func recordRunning(ctx context.Context, o *Options, h *history) error {
 	return steps(func() error { return record(l, wait) }, l.audit)
 }
 
-func recordOwn(ctx context.Context, o *Options, h *history, dir string) (err error) {
-	c := newCluster(o, dir)
+func recordOwn(ctx context.Context, o *Options, h *history, c *cluster) (err error) {
 	if o.Disk > 0 {
 		unmount, mountErr := c.mountDisks(o.Disk)
 		defer func() { err = errors.Join(err, unmount(err != nil)) }()
@@ -145,7 +150,7 @@ func recordOwn(ctx context.Context, o *Options, h *history, dir string) (err err
 		// The audit must find everything on the disks, so the calls end with a blackout.
 		return steps(func() error { return n.run(time.Now().Add(o.Duration)) }, n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.blackout)
 	}
-	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries,
+	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries, c.excuseRuns,
 		func() error { return record(l, faults) }, n.healed, l.audit, n.healed, c.verify)
 }
 
@@ -176,8 +181,8 @@ func tally(calls []*call) map[string]int {
 		if c.Reply.Outcome == applied && !c.Reply.Replay && turnedAway[c.ID] {
 			counts["applied after "+diskFull]++
 		}
-		if c.Reply.Reason == overloaded {
-			counts[overloaded]++
+		if c.Reply.Reason == overloaded || c.Reply.Reason == frozen {
+			counts[c.Reply.Reason]++
 		}
 		if c.Kind == commitCall && slices.ContainsFunc(c.Bodies[0].Guards, guardsWideRange) {
 			counts["wide guards "+c.Reply.Outcome]++

@@ -339,7 +339,7 @@ func (w *worker) revisit() {
 		calls = calls[max(0, len(calls)-10000):]
 	}
 	if len(calls) > 0 {
-		if c := pick(w, calls); c.Kind != readCall && !strings.HasPrefix(c.ID, noID) {
+		if c := pick(w, calls); c.hasID() && !strings.HasPrefix(c.ID, noID) {
 			w.repeat(c)
 		}
 	}
