@@ -101,6 +101,8 @@ On this host the rows that scheduling cannot touch were two to five times their 
 - **The load generator** takes 2.6 of its 4 cores at 120,000 trades/s, so the reference arrangement cannot offer 300,000.
 - **Not tried:** one confirmation for all chains between two nodes, sending payloads without the copy into the stream's queue (about 0.7 µs), and reading TLS in the rounds.
 
+[Cache misses and threads](cache-misses.md) takes these up.
+
 ## Wrong guesses
 
 - I expected loops that block in `epoll_wait` to beat loops that park in Go's poller, since the kernel would wake one thread and not two. They need twice the scheduler's threads, and gained nothing.
