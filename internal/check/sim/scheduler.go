@@ -211,3 +211,6 @@ func (w *world) endThreads() {
 		t.stop()
 	}
 }
+
+// AdmitBulk holds nothing back, since the model's writes are small.
+func (scheduler) AdmitBulk(time.Time, int, float64) time.Duration { return 0 }

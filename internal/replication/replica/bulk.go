@@ -8,11 +8,13 @@ import (
 
 // The entries behind a bulk write, such as a saved game, wait while it travels, and
 // in a draft it costs a sync of its own. So bulk writes have a queue of their own.
-// While the node has small writes too, a head takes them in spaced batches (journal/write-once.md).
+// While the node has small writes too, a head takes them in batches, at the pace of the background's scheduler (journal/waves.md).
 const (
-	// bulkPause is the time between two such batches, and mostBulk the size of one.
+	// A batch has about bulkBatch bytes, or what has gathered in bulkPause.
+	bulkBatch = 256 << 10
 	bulkPause = 20 * time.Millisecond
-	mostBulk  = 1 << 20
+	// bulkPatience is the wait at which their pressure is full. It is short of maxQueueDelay, so the pace refuses none.
+	bulkPatience = 300 * time.Millisecond
 	// smallWritesLinger is how long after a small write the node counts as having them.
 	smallWritesLinger = 2 * bulkPause
 )
@@ -20,32 +22,48 @@ const (
 // bulkWrites is a head's queue of them.
 type bulkWrites struct {
 	queue queue
-	// next is the earliest time for another batch, and alarmSet the last for which a wake was arranged.
-	next     time.Duration
+	// taken is the time of the last batch, and paid when the scheduler allows the next.
+	taken, paid time.Duration
+	// alarmSet is the last time for which a wake was arranged.
 	alarmSet time.Duration
 }
 
 // takeBulk appends a batch of bulk writes to calls, if one is due.
 func (r *replica) takeBulk(calls []store.Call) []store.Call {
-	b, now := &r.writes.bulk, r.now
-	if b.queue.await(1) == 0 || r.storeIsCrowded() {
+	b, batch := &r.writes.bulk, min(r.set.share(), bulkBatch)
+	queued := b.queue.await(1)
+	if queued == 0 || r.storeIsCrowded() {
 		return calls
 	}
-	if now < b.next && now < time.Duration(r.set.smallWriteAt.Load())+smallWritesLinger {
-		r.wakeForBulk(now)
+	paced, due := r.now < time.Duration(r.set.smallWriteAt.Load())+smallWritesLinger, b.paid
+	if queued < batch {
+		due = max(due, b.taken+bulkPause)
+	}
+	if paced && r.now < due {
+		r.wakeForBulk(due)
 		return calls
 	}
-	b.next = now + bulkPause
-	calls = r.takeCalls(calls, &r.writes.ready.buffers, &b.queue, 1, min(r.set.share(), mostBulk))
-	if b.queue.await(1) > 0 {
-		r.more = true
+	had := len(calls)
+	calls, b.taken = r.takeCalls(calls, &r.writes.ready.buffers, &b.queue, 1, batch), r.now
+	if paced && len(calls) > had {
+		r.payForBulk(calls[had:])
 	}
+	r.more = r.more || b.queue.await(1) > 0
 	return calls
 }
 
-func (r *replica) wakeForBulk(now time.Duration) {
-	if b := &r.writes.bulk; b.alarmSet != b.next {
-		b.alarmSet = b.next
-		r.set.Scheduler.After(b.next-now, r.inbox.wake)
+func (r *replica) payForBulk(batch []store.Call) {
+	bytes := 0
+	for i := range batch {
+		bytes += len(batch[i].Request)
+	}
+	wait := r.set.Scheduler.AdmitBulk(r.wall, bytes, float64(r.now-batch[0].Arrived)/float64(bulkPatience))
+	r.writes.bulk.paid = r.now + min(wait, bulkPatience/2)
+}
+
+func (r *replica) wakeForBulk(at time.Duration) {
+	if b := &r.writes.bulk; b.alarmSet != at {
+		b.alarmSet = at
+		r.set.Scheduler.After(at-r.now, r.inbox.wake)
 	}
 }

@@ -33,6 +33,8 @@ type Scheduler interface {
 	NewTask(shard cluster.ShardID, run func(now time.Time)) Task
 	// AddCalls changes the number of calls in progress.
 	AddCalls(n int)
+	// AdmitBulk is as background.Inflow.Admit.
+	AdmitBulk(now time.Time, bytes int, pressure float64) time.Duration
 	Go(job func())
 	// After calls f, which must not wait, unless stop comes first and returns true.
 	After(d time.Duration, f func()) (stop func() bool)

@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"
 )
@@ -26,6 +27,7 @@ const claimPatience = 5 * time.Second
 // Real has the parts of a node that make its Machine.
 type Real struct {
 	Rounds *rounds.Pool
+	Bulk   *background.Inflow
 	FS     vfs.FS
 	Dir    string // holds one folder for each shard
 	Log    *wal.Log
@@ -49,10 +51,17 @@ func (r Real) Machine() (Machine, error) {
 	if stores.catalog, err = openCatalog(r.FS, r.Dir, r.Log.Shards()); err != nil {
 		return Machine{}, err
 	}
-	return Machine{realScheduler{r.Rounds}, realLog{r.Log}, stores, r.Copier, r.Space}, nil
+	return Machine{realScheduler{r.Rounds, r.Bulk}, realLog{r.Log}, stores, r.Copier, r.Space}, nil
 }
 
-type realScheduler struct{ *rounds.Pool }
+type realScheduler struct {
+	*rounds.Pool
+	bulk *background.Inflow
+}
+
+func (s realScheduler) AdmitBulk(now time.Time, bytes int, pressure float64) time.Duration {
+	return s.bulk.Admit(now, bytes, pressure)
+}
 
 func (s realScheduler) NewTask(_ cluster.ShardID, run func(time.Time)) Task {
 	return s.Pool.NewTask(run)

@@ -25,6 +25,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -126,6 +127,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	self := cluster.Peer{Node: name, Run: r.runs}
 	machine, err := Real{
 		Rounds: pool, FS: fs, Dir: shards, Log: log, Stores: stores, Space: n.account(ctx),
+		Bulk:   background.NewScheduler().NewInflow(),
 		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
 	}.Machine()
 	r.must(err)
