@@ -157,8 +157,7 @@ func (n *node) collectCalls(s monitor.Scrape) {
 		s.Gauge("shard_commit_wait_seconds", "Age of the head's oldest uncommitted entry.", r.CommitWait.Seconds(), "shard", shard)
 		s.Gauge("shard_missing_entries", "Committed entries that the replica lacks.", float64(r.Missing), "shard", shard)
 	}
-	count, sum, atMost := n.replicas.CommitTimes()
-	s.Histogram("commit_duration_seconds", "Time from the execution of a batch of writes to its answers.", count, sum.Seconds(), atMost)
+	s.Metric(n.replicas.CommitTimes())
 	away := n.replicas.TurnedAway()
 	for reason, calls := range map[string]uint64{"wrong_node": away.WrongNode.Load(), "overloaded": away.Overloaded.Load(), "deadline": away.TooLate.Load()} {
 		s.Counter("calls_turned_away_total", "Calls that were answered without being run, and may be retried.", float64(calls), "reason", reason)

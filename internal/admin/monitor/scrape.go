@@ -25,11 +25,6 @@ func (s Scrape) Counter(name, help string, value float64, labels ...string) {
 	s.add(prometheus.NewConstMetric(describe(name, help, labels), prometheus.CounterValue, value))
 }
 
-// Histogram adds count observations. atMost has the number at or below each bound.
-func (s Scrape) Histogram(name, help string, count uint64, sum float64, atMost map[float64]uint64) {
-	s.add(prometheus.NewConstHistogram(describe(name, help, nil), count, sum, atMost))
-}
-
 // Metric adds one that its owner keeps, under the name that it has.
 func (s Scrape) Metric(m prometheus.Metric) { s.out <- m }
 

@@ -3,31 +3,24 @@ package replica
 import (
 	"cmp"
 	"io"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 )
 
-const (
-	// The bounds of the commit-time buckets double from firstBound, up to 16 s.
-	firstBound = 250 * time.Microsecond
-	bounds     = 17
-	rateWindow = time.Second
-)
+const rateWindow = time.Second
 
 // meter is what a replica shows to other goroutines. It is written once for
 // each batch or tick, never for each call.
 type meter struct {
 	writes, reads atomic.Uint64
-	// commits has a last bucket for those past every bound.
-	commits    [bounds + 1]atomic.Uint64
-	commitTime atomic.Int64
 	// copied counts the bytes of the newest snapshot.
 	copied atomic.Uint64
 	// reported is the last report to the membership service. Only steps use it.
@@ -41,11 +34,6 @@ type meter struct {
 		began         time.Duration
 		writes, reads uint64
 	}
-}
-
-func (m *meter) committed(took time.Duration) {
-	m.commits[min(bits.Len64(uint64(max(took-1, 0)/firstBound)), bounds)].Add(1)
-	m.commitTime.Add(int64(took))
 }
 
 // startCopy returns what counts the bytes of a snapshot.
@@ -114,23 +102,14 @@ func (s *Set) Readings() []Reading {
 	return readings
 }
 
-// CommitTimes is a histogram of how long the node's entries took from proposal
-// to answer. atMost counts those within each bound, in seconds.
-func (s *Set) CommitTimes() (count uint64, sum time.Duration, atMost map[float64]uint64) {
-	replicas := s.all()
-	atMost = map[float64]uint64{}
-	for bucket := range bounds + 1 {
-		for _, r := range replicas {
-			count += r.meter.commits[bucket].Load()
-		}
-		if bucket < bounds {
-			atMost[(firstBound << bucket).Seconds()] = count
-		}
-	}
-	for _, r := range replicas {
-		sum += time.Duration(r.meter.commitTime.Load())
-	}
-	return count, sum, atMost
+// CommitTimes is a histogram of how long the node's entries took from proposal to answer.
+func (s *Set) CommitTimes() prometheus.Metric { return s.commitTimes }
+
+func newCommitTimes() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "catena_commit_duration_seconds", Help: "Time from the execution of a batch of writes to its answers.",
+		Buckets: prometheus.ExponentialBuckets(250e-6, 2, 17),
+	})
 }
 
 // TurnedAway counts the calls that a node answered without running them.

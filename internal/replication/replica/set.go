@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
@@ -65,8 +67,9 @@ type Set struct {
 	// smallWriteAt is when a head last took writes that are not bulk.
 	smallWriteAt atomic.Int64
 
-	turnedAway TurnedAway
-	limits     limits
+	turnedAway  TurnedAway
+	commitTimes prometheus.Histogram
+	limits      limits
 	// Joiners need a permit to fetch from other nodes' logs, and one to apply.
 	fetchPermits, applyPermits permits
 	replays                    replays
@@ -80,6 +83,7 @@ type Set struct {
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
+	s.commitTimes = newCommitTimes()
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	shards := append(o.Log.Shards(), o.Stores.Folders()...)
 	slices.Sort(shards)

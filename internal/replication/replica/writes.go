@@ -183,7 +183,7 @@ func (r *replica) committed(at cluster.Position) {
 			w.ready.credit.noteClient(run.client, run.calls)
 		}
 		w.proposed[0].answers.send(r.shard)
-		r.meter.committed(r.now - w.proposed[0].began)
+		r.set.commitTimes.Observe((r.now - w.proposed[0].began).Seconds())
 		w.spare = append(w.spare, w.proposed[0].answers)
 	}
 	w.proposed = slices.Delete(w.proposed, 0, 1)
