@@ -22,6 +22,8 @@ import (
 const (
 	// callTimeout is how long a head may take over one entry before another is looked for.
 	callTimeout = 10 * time.Second
+	// lookAgain is how often a call that waits asks whether its head has been replaced.
+	lookAgain = time.Second
 	// statusLife is how long a status serves those who ask for a new one.
 	statusLife = 50 * time.Millisecond
 	// shardsAtOnce bounds the small calls in progress.
@@ -79,6 +81,21 @@ func (c *Cluster) refresh(ctx context.Context) {
 	c.fetched = time.Now()
 }
 
+// whileHead bounds a call to a head. It also ends once the shard has another, since a hung machine closes no connection.
+func (c *Cluster) whileHead(parent context.Context, shard cluster.ShardID, address string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(parent, callTimeout)
+	go func() {
+		defer cancel()
+		for sleep.For(ctx, lookAgain) {
+			c.refresh(ctx)
+			if now, err := c.head(shard); err == nil && now != address {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
 // persist repeats attempt until it succeeds, a node refuses it for good, or patience runs out.
 func (c *Cluster) persist(ctx context.Context, attempt func() error) error {
 	var deadline time.Time
@@ -113,7 +130,7 @@ func (c *Cluster) post(ctx context.Context, client *http.Client, shard cluster.S
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := c.whileHead(ctx, shard, address)
 	defer cancel()
 	url := c.network.URL(address, fmt.Sprintf("%s?shard=%d", restorePath, shard))
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(payload))

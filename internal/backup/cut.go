@@ -71,12 +71,12 @@ func (c *Cluster) Cut(ctx context.Context, shards []cluster.ShardID) (cut *Cut, 
 
 func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, hold time.Duration) error {
 	return parallel.Do(ctx, len(shards), shardsAtOnce, func(ctx context.Context, i int) error {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
 		address, err := c.head(shards[i])
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shards[i], err)
 		}
+		ctx, cancel := c.whileHead(ctx, shards[i], address)
+		defer cancel()
 		conn, err := c.network.Dial(ctx, address, fmt.Sprintf("%s?shard=%d&hold_ms=%d", cutPath, shards[i], hold.Milliseconds()), c.header())
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shards[i], err)

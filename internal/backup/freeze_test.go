@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -296,4 +297,21 @@ func TestAPlannedPowerDown(t *testing.T) {
 	}
 	s.run("thaw")
 	s.commit(catena.NewTxn("p1").Add("gold", 1))
+}
+
+// A machine that has lost its power closes no connection.
+func TestAFreezeLeavesAHungHeadOnceItIsReplaced(t *testing.T) {
+	s := start(t, launch.Settings{Nodes: 4, Shards: 4})
+	s.run("wait")
+	chain := must(s.Chain(t.Context(), 0))
+	chain[0].Pause()
+	// One call to that head would take longer.
+	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
+	defer cancel()
+	var notes strings.Builder
+	if code := cli.Main(ctx, []string{"freeze", "--cluster", chain[1].Address}, &cli.Console{Out: &notes, Err: &notes}); code != 0 {
+		t.Fatalf("exit code %d: %s", code, &notes)
+	}
+	chain[0].Resume()
+	s.expectTurnedAway("after the head's return", catena.ReasonFrozen)
 }
