@@ -152,6 +152,9 @@ On Kestrel's shape at 140,000 trades/s, one pair of runs gave 60.7 µs a trade b
 **It found one bug,** in about one seed of 5,000. If a copy was erased twice while its folder was busy, the first erase's job took back the second's disowning.
 A crash during the second deletion would then have made a sound stand-in look damaged. The job now disowns the database again before it deletes it.
 
+**60,000 seeds** at c2d1197 broke no safety rule. Seed 54,081 did not come to rest: the planner gave a shard again and again to a node
+whose copies are 60% larger than others', and took it back each time. That was not fixed there. A million seeds have not been run with the production replica.
+
 ### Planted faults again
 
 The 47 faults above were written anew for today's code, and the seeds caught 43, of which 38 within 400 seeds. The other five: fetched entries are not checked against the table (739), a snapshot is installed without checking the table (434), the service promotes on a claim from an earlier epoch (2,875), recovery trusts a damaged replica (1,451), recovery takes the highest number, whatever its epoch (533).
