@@ -19,15 +19,15 @@ func Bounded(b Backend) Backend {
 type bounded struct {
 	Backend
 	status func() *Status
-	turns  *semaphore.Weighted
+	slots  *semaphore.Weighted
 }
 
 func (b bounded) Status(context.Context) *Status { return b.status() }
 
 func (b bounded) Call(ctx context.Context, path string, r Request) error {
-	if err := b.turns.Acquire(ctx, 1); err != nil {
+	if err := b.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer b.turns.Release(1)
+	defer b.slots.Release(1)
 	return b.Backend.Call(ctx, path, r)
 }

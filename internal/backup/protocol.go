@@ -31,7 +31,7 @@ const (
 	kindScan
 	kindBlock // encoded records
 	kindError // a text that replaces any answer
-	kindWait  // the scan has not had its turn yet
+	kindWait  // the scan still waits for a slot
 )
 
 // blockSize is the size past which a block takes no further record.

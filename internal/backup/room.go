@@ -14,9 +14,9 @@ import (
 const (
 	// maxShardCuts bounds a shard's checkpoints, each of which keeps old files on the disk.
 	maxShardCuts = 8
-	// waitNotice is how often a command hears that its scan still waits for a turn.
+	// waitNotice is how often a command hears that its scan still waits for a slot.
 	waitNotice = time.Second
-	// unreadTimeout ends a scan whose command has stopped reading, since others may wait for its turn.
+	// unreadTimeout ends a scan whose command has stopped reading, since others may wait for its slot.
 	unreadTimeout = 10 * time.Minute
 )
 
@@ -58,7 +58,7 @@ func (r *room) hosts() []string {
 	return slices.Compact(hosts)
 }
 
-// beginScan waits for a turn, for as long as the command is there.
+// beginScan waits for a slot, for as long as the command is there.
 func (r *room) beginScan(st *stream) error {
 	for {
 		select {

@@ -54,7 +54,7 @@ func (c *verifyCommand) Run(ctx context.Context, console *Console) error {
 	client := seeds.Pin(c.HTTPClient(), status.Cluster)
 	defer client.CloseIdleConnections()
 	verdicts := make([]verdict, len(shards))
-	done := inTurns(shards, func(i int) {
+	done := queueByHead(shards, func(i int) {
 		if ctx.Err() == nil {
 			verdicts[i] = c.compare(ctx, client, status, shards[i].ID)
 		}
@@ -73,9 +73,9 @@ func (c *verifyCommand) Run(ctx context.Context, console *Console) error {
 	return errors.Join(judge(verdicts), err)
 }
 
-// inTurns does the work for each shard in the background, in order for each head.
+// queueByHead does the work for each shard in the background, in order for each head.
 // It returns a channel for each, which is closed when that work is done.
-func inTurns(shards []admin.Shard, work func(i int)) []chan struct{} {
+func queueByHead(shards []admin.Shard, work func(i int)) []chan struct{} {
 	done := make([]chan struct{}, len(shards))
 	byHead := map[cluster.NodeName][]int{}
 	for i, s := range shards {

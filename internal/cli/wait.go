@@ -37,7 +37,7 @@ func (c *waitCommand) wait(ctx context.Context, console *Console, operator *admi
 	var version cluster.MapVersion
 	var since time.Time
 	check := func(s *admin.Status) error {
-		err := c.settled(s)
+		err := c.safeToStop(s)
 		if err != nil || s.Version != version {
 			version, since = s.Version, time.Now()
 		}
@@ -60,8 +60,8 @@ func (c *waitCommand) wait(ctx context.Context, console *Console, operator *admi
 	}
 }
 
-// settled returns nil when any one process can be stopped safely.
-func (c *waitCommand) settled(s *admin.Status) error {
+// safeToStop returns nil when any one process can be stopped safely.
+func (c *waitCommand) safeToStop(s *admin.Status) error {
 	if err := launch.Whole(s, nil); err != nil {
 		return err
 	}

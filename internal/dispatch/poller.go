@@ -134,8 +134,8 @@ func (p *poller) startPollLocked(address string, now instant) {
 // fourth poll may go anywhere, since the map that says who is up may be long out of date.
 func (p *poller) choose(w *worry) (string, bool) {
 	type pick struct {
-		address string
-		turn    int
+		address   string
+		favourite int
 	}
 	var all []string
 	var favourite string

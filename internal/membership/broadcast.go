@@ -15,9 +15,9 @@ import (
 
 // A repair needs only a few bytes for each node that it concerns, and those go
 // out at once as previews. The whole map is for clients, and after a large
-// failure its copies for all nodes are hundreds of megabytes. So nodes take turns
+// failure its copies for all nodes are hundreds of megabytes. So nodes queue
 // for it: in a quick lane while clients ask them for the map, and otherwise in
-// one that is too slow to compete with anything. A node asks anew for each turn
+// one that is too slow to compete with anything. A node asks anew for each update
 // in the quick lane, so that updates cannot pile up in the socket of a busy one,
 // ahead of its previews.
 const (
@@ -34,7 +34,7 @@ const (
 
 // lane spaces updates out, first come first served.
 type lane struct {
-	// held is sent to by the stream whose turn it is.
+	// held is sent to by the stream that holds the lane.
 	held  chan struct{}
 	bytes *rate.Limiter
 }
@@ -43,7 +43,7 @@ func newLane(bytesPerSecond rate.Limit) lane {
 	return lane{held: make(chan struct{}, 1), bytes: rate.NewLimiter(bytesPerSecond, mapBurst)}
 }
 
-// take waits for a turn. It gives up when one of the channels is received from.
+// take waits until the lane is free. It gives up when one of the channels is received from.
 func (l lane) take(closed, moved <-chan struct{}) bool {
 	select {
 	case l.held <- struct{}{}:
@@ -54,7 +54,7 @@ func (l lane) take(closed, moved <-chan struct{}) bool {
 	return false
 }
 
-// end gives the next turn once the frame has been paid for.
+// end frees the lane once the frame has been paid for.
 func (l lane) end(frame []byte) {
 	if wait := l.bytes.ReserveN(time.Now(), min(len(frame)+FrameCost, mapBurst)).Delay(); wait > time.Millisecond {
 		time.AfterFunc(wait, func() { <-l.held })

@@ -223,8 +223,8 @@ func (c *crowd) kill(count int) {
 	}
 }
 
-// settled reports whether every live herald has a map whose chains are open and alive.
-func (c *crowd) settled() bool {
+// mapsAreCurrent reports whether every live herald has a map whose chains are open and alive.
+func (c *crowd) mapsAreCurrent() bool {
 	m, dead := c.newest.Load(), *c.dead.Load()
 	return m != nil && !slices.ContainsFunc(m.Shards, func(config *cluster.Config) bool {
 		return !config.Open || slices.ContainsFunc(config.Members, func(m cluster.Member) bool { return dead[m.Node] })
@@ -264,7 +264,7 @@ func BenchmarkScale(b *testing.B) {
 		proc := must(procfs.NewProc(leader().Process.Pid))(b)
 		before, began, received := must(proc.Stat())(b), time.Now(), c.received.Load()
 		do()
-		eventually(b, event+" is over", c.settled)
+		eventually(b, event+" is over", c.mapsAreCurrent)
 		after := must(proc.Stat())(b)
 		m := c.newest.Load()
 		var epochs cluster.Epoch

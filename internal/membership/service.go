@@ -133,7 +133,7 @@ func (s *service) run(ctx context.Context) error {
 func (s *service) decide(c command) {
 	s.outcome = c.outcome
 	if s.term == 0 {
-		s.settle(group.ErrNotLeader)
+		s.endChange(group.ErrNotLeader)
 		return
 	}
 	s.mu.Lock()
@@ -149,11 +149,11 @@ func (s *service) decide(c command) {
 	}
 	s.mu.Unlock()
 	if err != nil {
-		s.settle(admin.Refuse(err))
+		s.endChange(admin.Refuse(err))
 		return
 	}
 	if change == nil {
-		s.settle(nil)
+		s.endChange(nil)
 		return
 	}
 	s.nextChange = time.Now().Add(time.Duration(sessions) * GapPerSession)
@@ -163,12 +163,12 @@ func (s *service) decide(c command) {
 	}
 	s.proposed.change, s.proposed.data = change, data
 	if s.inFlight = true; err != nil {
-		s.settle(err)
+		s.endChange(err)
 	}
 }
 
-// settle ends the change in flight.
-func (s *service) settle(err error) {
+// endChange ends the change in flight.
+func (s *service) endChange(err error) {
 	if s.outcome != nil {
 		s.outcome <- err
 	}
@@ -210,9 +210,9 @@ func (s *service) apply(u *group.Update) error {
 	s.mu.Unlock()
 
 	if !sameTerm {
-		s.settle(group.ErrNotLeader)
+		s.endChange(group.ErrNotLeader)
 	} else if len(changes) > 0 {
-		s.settle(refusal)
+		s.endChange(refusal)
 	}
 	if u.Compact != nil {
 		// Only this goroutine changes the state, so it reads it without the mutex.
@@ -281,7 +281,7 @@ func (s *service) announceLocked() {
 
 // stop gives up planning before it closes the streams, so that it takes none of them for a failed node.
 func (s *service) stop() {
-	s.settle(group.ErrNotLeader)
+	s.endChange(group.ErrNotLeader)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.term != 0 {

@@ -3,7 +3,7 @@
 //
 // A buffer counts its holders, and is reused when the last has released it. Releasing
 // is only a saving: a buffer that some holder just forgets goes to the garbage
-// collector. So only the usual path releases, and a doubt is settled by not releasing.
+// collector. So only the usual path releases, and a path that is in doubt does not.
 package buffer
 
 import (

@@ -19,12 +19,12 @@ const (
 // Callers that find it busy share the next round and its result, which they must
 // not change. So no result is older than the call. ask must end by itself.
 func Shared[T any](ask func(context.Context) T) func() T {
-	turns, pace := make(chan struct{}, roundsAtOnce), rate.NewLimiter(roundsPerSecond, roundsPerSecond)
+	slots, pace := make(chan struct{}, roundsAtOnce), rate.NewLimiter(roundsPerSecond, roundsPerSecond)
 	var mu sync.Mutex
 	var next func() T
 	round := func() T {
-		turns <- struct{}{}
-		defer func() { <-turns }()
+		slots <- struct{}{}
+		defer func() { <-slots }()
 		_ = pace.Wait(context.Background()) // it fails only when its context ends
 		mu.Lock()
 		next = nil

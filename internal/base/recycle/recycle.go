@@ -1,7 +1,7 @@
 // Package recycle reuses objects that one goroutine takes and another gives back.
 //
 // With a sync.Pool, each such object is stolen from another core's queue, and is then first touched
-// when it is needed. Here they cross over in bundles, and are fetched a few turns ahead.
+// when it is needed. Here they cross over in bundles, and are prefetched a few objects ahead.
 package recycle
 
 import (
@@ -12,7 +12,7 @@ import (
 
 const (
 	bundleSize = 32
-	// ahead is how many turns before its own an object is fetched.
+	// ahead is how many objects are taken between the prefetch of one and its use.
 	ahead = 4
 )
 

@@ -7,7 +7,7 @@ import (
 )
 
 func TestObjectsAreReusedAndHaveOneUserAtATime(t *testing.T) {
-	const takers, turns = 4, 20_000
+	const takers, takes = 4, 20_000
 	pool := Pool[atomic.Bool]{Soon: func(used *atomic.Bool) {
 		if used.Load() {
 			t.Error("an object that is in use was about to be handed out")
@@ -19,7 +19,7 @@ func TestObjectsAreReusedAndHaveOneUserAtATime(t *testing.T) {
 		passed := make(chan *atomic.Bool, 3*bundleSize)
 		all.Go(func() {
 			defer close(passed)
-			for range turns {
+			for range takes {
 				used := pool.Get()
 				if used == nil {
 					used = new(atomic.Bool)

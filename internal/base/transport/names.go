@@ -74,14 +74,14 @@ func (n *names) await(ctx context.Context, host string) ([]net.IPAddr, error) {
 		go n.run(s, host)
 	}
 	n.mu.Unlock()
-	var settle <-chan time.Time
+	var useLast <-chan time.Time
 	if last != nil {
-		settle = time.After(freshWait - time.Since(s.began))
+		useLast = time.After(freshWait - time.Since(s.began))
 	}
 	select {
 	case <-s.done:
 		return s.found, s.err
-	case <-settle:
+	case <-useLast:
 		return last, nil
 	case <-ctx.Done():
 		return nil, &net.DNSError{Name: host, Err: "DNS has not answered yet", UnwrapErr: ctx.Err(), IsTimeout: true}

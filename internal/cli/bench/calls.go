@@ -183,7 +183,7 @@ func (s *slot) checkSnapshot(snapshot *catena.Snapshot) error {
 	return nil
 }
 
-// expect prefetches what settle needs.
+// expect prefetches what conclude needs.
 func (s *slot) expect() {
 	if s.kind == kindTrade {
 		s.worker.ledger.expect(&s.trade)
@@ -193,11 +193,11 @@ func (s *slot) expect() {
 	}
 }
 
-// settle draws the consequences of a call that has ended, and returns its outcome.
-func (s *slot) settle() catena.Outcome {
+// conclude draws the consequences of a call that has ended, and returns its outcome.
+func (s *slot) conclude() catena.Outcome {
 	w, outcome := s.worker, catena.OutcomeOf(s.err)
 	if w.config.Kestrel != nil {
-		if err := s.settleKestrel(outcome); err != nil {
+		if err := s.concludeKestrel(outcome); err != nil {
 			w.noteFlaw(fmt.Errorf("in %s, %w", w.Partition(s.trade.realm), err))
 		}
 	}

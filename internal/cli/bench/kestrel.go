@@ -187,8 +187,8 @@ func (s *slot) expectKestrel() {
 	}
 }
 
-// settleKestrel tells the witness of a get or a write that has ended, or brings a player online.
-func (s *slot) settleKestrel(outcome catena.Outcome) error {
+// concludeKestrel tells the witness of a get or a write that has ended, or brings a player online.
+func (s *slot) concludeKestrel(outcome catena.Outcome) error {
 	w := s.worker
 	switch {
 	case s.kind == kindRead && s.err == nil:

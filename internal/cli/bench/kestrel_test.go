@@ -113,7 +113,7 @@ func TestAReadIsCheckedAgainstWritesInFlight(t *testing.T) {
 		s.kind, s.trade, s.floors = kindRead, trade{realm: 1, buyer: 7}, least
 		s.onGold(catena.Snapshot{Values: []catena.Value{{Kind: catena.Counter, Version: version, Counter: gold}}}, nil)
 		s.ending = s.worker.ended[0].ending
-		return s.settleKestrel(catena.Applied)
+		return s.concludeKestrel(catena.Applied)
 	}
 	before := b.witness.floors(1, 7)
 	if err := get(before, 9, 500); err != nil {

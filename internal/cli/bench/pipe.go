@@ -151,7 +151,7 @@ func (p *pipe) runStream(ctx context.Context, slots []*slot) {
 		for {
 			message, err := stream.Receive()
 			if err == nil {
-				err = sent.settle(message.GetAnswers())
+				err = sent.takeAnswers(message.GetAnswers())
 			}
 			if errors.Is(err, errStrayAnswer) {
 				p.noteFlaw(err)
@@ -202,7 +202,7 @@ func (u *owed) add(slots []*slot) bool {
 	return failure == nil
 }
 
-func (u *owed) settle(answers []*api.Answer) error {
+func (u *owed) takeAnswers(answers []*api.Answer) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for _, a := range answers {

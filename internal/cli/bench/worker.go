@@ -181,7 +181,7 @@ func (w *worker) account(group []handedBack) {
 	}
 	for i := range group {
 		s := group[i].slot
-		outcome := s.settle()
+		outcome := s.conclude()
 		w.recorder.record(s, outcome, w.phase.WarmUp, w.phase.end())
 		if observe := w.config.Observe; observe != nil {
 			observe(Call{s.trade.realm, w.phase.started.Add(s.intended), s.ended - s.intended, outcome, s.kind.isTrade()})

@@ -16,7 +16,7 @@ import (
 
 func TestAFolderKeepsItsSettings(t *testing.T) {
 	dir := t.TempDir()
-	made, isNew, err := settle(dir, Settings{Nodes: 1, Replicas: 1})
+	made, isNew, err := settingsFor(dir, Settings{Nodes: 1, Replicas: 1})
 	if want := (Settings{1, 16, 1, 1, 1, time.Hour, 7400, false}); err != nil || !isNew || made != want {
 		t.Fatalf("got %+v, %t, %v; want %+v", made, isNew, err, want)
 	}
@@ -24,7 +24,7 @@ func TestAFolderKeepsItsSettings(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, given := range []Settings{{}, made, {Nodes: 1}} {
-		if kept, isNew, err := settle(dir, given); err != nil || isNew || kept != made {
+		if kept, isNew, err := settingsFor(dir, given); err != nil || isNew || kept != made {
 			t.Errorf("with %+v: got %+v, %t, %v", given, kept, isNew, err)
 		}
 	}
@@ -32,7 +32,7 @@ func TestAFolderKeepsItsSettings(t *testing.T) {
 		"--nodes": {Nodes: 2}, "--shards": {Shards: 2}, "--replicas": {Replicas: 2}, "--min-copies": {MinCopies: 2},
 		"--racks": {Racks: 2}, "--id-window": {IDWindow: 2}, "--port": {Port: 2},
 	} {
-		if _, _, err := settle(dir, given); err == nil || !strings.HasPrefix(err.Error(), flag+" is 2") {
+		if _, _, err := settingsFor(dir, given); err == nil || !strings.HasPrefix(err.Error(), flag+" is 2") {
 			t.Errorf("with another %s: got %v", flag, err)
 		}
 	}

@@ -107,8 +107,8 @@ type settingsFile struct {
 	Settings
 }
 
-// settle returns the settings for a folder, and whether the folder is new.
-func settle(dir string, given Settings) (_ Settings, isNew bool, _ error) {
+// settingsFor returns the settings for a folder, and whether the folder is new.
+func settingsFor(dir string, given Settings) (_ Settings, isNew bool, _ error) {
 	path := filepath.Join(dir, settingsName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -68,7 +68,7 @@ func Up(ctx context.Context, o Options, out io.Writer) error {
 // prepare leaves a new folder untouched unless every check passes.
 func prepare(o Options) (plan *Plan, isNew bool, err error) {
 	plan = &Plan{Dir: o.Dir}
-	if plan.Settings, isNew, err = settle(o.Dir, o.Settings); err != nil {
+	if plan.Settings, isNew, err = settingsFor(o.Dir, o.Settings); err != nil {
 		return nil, false, err
 	}
 	if plan.NodeMemory, err = o.divideMemory(plan.Nodes); err != nil {

@@ -37,7 +37,7 @@ func (g *Group) Run(ctx context.Context) error {
 			g.mu.Unlock()
 		case <-g.wake:
 		}
-		if err := g.turn(ctx); err != nil {
+		if err := g.handleReady(ctx); err != nil {
 			return err
 		}
 	}
@@ -78,8 +78,8 @@ func (g *Group) startRaft(ctx context.Context, v verdict) error {
 	return g.emit(ctx, first)
 }
 
-// turn does one round of what Raft has ready: store, then send, then apply.
-func (g *Group) turn(ctx context.Context) error {
+// handleReady does one round of what Raft has ready: store, then send, then apply.
+func (g *Group) handleReady(ctx context.Context) error {
 	g.mu.Lock()
 	compact, unseated := g.compaction, g.unseated
 	g.compaction = nil

@@ -22,11 +22,11 @@ func (p *Planner) balance() bool {
 	moved = p.level(nodes) || moved
 	// A node may gain room at any time, which would not have the homes balanced again.
 	p.unbalanced = p.unbalanced || slices.ContainsFunc(nodes, func(n *node) bool { return n.passedOver })
-	return p.turn() || moved
+	return p.balanceEnds() || moved
 }
 
-// settled reports whether s is at home and healthy, so that its home may change.
-func (p *Planner) settled(s *shard) bool {
+// homeMayChange reports whether s is at home and healthy.
+func (p *Planner) homeMayChange(s *shard) bool {
 	config := &s.record.Config
 	if config.Epoch == 0 {
 		return len(s.home) > 0
@@ -62,7 +62,7 @@ func (p *Planner) spread(nodes []*node) (moved bool) {
 		crowded := distinct(s.home, rackOf) < min(len(s.home), len(racks)) ||
 			distinct(s.home, func(n *node) string { return n.Host }) < min(len(s.home), len(hosts))
 		for _, from := range s.home {
-			if !from.record.Draining && !from.outOfRoom() && !crowded || !p.settled(s) {
+			if !from.record.Draining && !from.outOfRoom() && !crowded || !p.homeMayChange(s) {
 				continue
 			}
 			if to := p.betterHome(s, from); to != nil && p.hasRoom(s, to) {
@@ -160,7 +160,7 @@ func (p *Planner) gift(from, to *node) *shard {
 	most := -1
 	for _, id := range from.shards {
 		s := p.shards[id]
-		if !slices.Contains(s.home, from) || !p.settled(s) || !p.hasRoom(s, to) {
+		if !slices.Contains(s.home, from) || !p.homeMayChange(s) || !p.hasRoom(s, to) {
 			continue
 		}
 		others := without(s.home, from)
@@ -179,20 +179,20 @@ func (p *Planner) gift(from, to *node) *shard {
 	return best
 }
 
-// turn reorders homes to even out the heads and the tails.
-func (p *Planner) turn() bool {
-	turns := 0
+// balanceEnds reorders homes to even out the heads and the tails.
+func (p *Planner) balanceEnds() bool {
+	reordered := 0
 	for _, s := range p.shards {
 		head, tail := s.bestEnds()
-		if head == nil || !p.settled(s) || slices.ContainsFunc(s.home, func(n *node) bool { return n.load.copying > 0 }) {
+		if head == nil || !p.homeMayChange(s) || slices.ContainsFunc(s.home, func(n *node) bool { return n.load.copying > 0 }) {
 			continue
 		}
 		p.moveHome(s, slices.Concat([]*node{head}, without(without(s.home, head), tail), []*node{tail}))
-		if turns++; len(p.steps) >= maxSteps && s.record.Config.Epoch > 0 {
+		if reordered++; len(p.steps) >= maxSteps && s.record.Config.Epoch > 0 {
 			break
 		}
 	}
-	return turns > 0
+	return reordered > 0
 }
 
 // bestEnds returns a head and tail with less to do than the present ones, or nil.

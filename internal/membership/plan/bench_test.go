@@ -13,7 +13,7 @@ func largeWorld(b *testing.B) *world {
 	for i := range 5000 {
 		w.add(string(rune('a' + i%4)))
 	}
-	w.settle(5 * time.Second)
+	w.awaitWhole(5 * time.Second)
 	w.run(300 * ms)
 	return w
 }
@@ -53,7 +53,7 @@ func BenchmarkQuarterFails(b *testing.B) {
 		for _, m := range w.machines {
 			m.isolated = false
 		}
-		w.settle(time.Minute)
+		w.awaitWhole(time.Minute)
 		total, longest = 0, 0
 	}
 }

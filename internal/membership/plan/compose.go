@@ -180,7 +180,7 @@ func (p *Planner) doubts(s *shard, n *node) bool {
 	return !p.answered(s, n) && (n.health.Accused() || p.detector.Ignores(n.health) || s.faulty != 0 && len(s.courting) > 0 && p.now >= s.faultAt+p.round())
 }
 
-// finish settles the joiners' roles and the order.
+// finish decides the joiners' roles and the order.
 func (d *draft) finish() []cluster.Member {
 	urgent := d.urgent()
 	for i := range d.members {

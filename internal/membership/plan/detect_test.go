@@ -128,7 +128,7 @@ func TestCutBetweenLiveNodes(t *testing.T) {
 		w.run(time.Minute)
 		w.want(w.epochs()-before <= 4*len(w.committed), "%d epochs in a minute", w.epochs()-before)
 		chain[a].cannotSee = nil
-		w.settle(40 * time.Second)
+		w.awaitWhole(40 * time.Second)
 	}
 }
 
@@ -176,7 +176,7 @@ func TestChainShortensToMinCopiesAndGrowsBack(t *testing.T) {
 	w.want(len(w.chain(0)) == 2 && !w.planner.Explain(0).Available, "chain is %v", w.config(0).Members)
 	w.start(w.machines[0])
 	w.start(w.machines[1])
-	w.settle(time.Second)
+	w.awaitWhole(time.Second)
 	w.want(w.snapshots == 0, "%d snapshots", w.snapshots)
 }
 
@@ -254,7 +254,7 @@ func TestRackFlap(t *testing.T) {
 				w.start(m)
 			}
 		}
-		t.Logf("whole %v after return %d", w.settle(30*time.Second), i+1)
+		t.Logf("whole %v after return %d", w.awaitWhole(30*time.Second), i+1)
 	}
 	t.Logf("longest wait %v", w.longest)
 	w.want(w.snapshots == 0 && w.longest < 500*ms, "%d snapshots, longest wait %v", w.snapshots, w.longest)

@@ -16,7 +16,7 @@ func TestNewLeadersGoOnWithTheGracePeriod(t *testing.T) {
 		w.elect()
 	}
 	w.want(w.now-start >= grace, "the rebuild started after %v", w.now-start)
-	w.settle(5 * time.Second)
+	w.awaitWhole(5 * time.Second)
 	w.run(time.Second)
 	clock := w.state.clock
 	w.run(5 * time.Second)
@@ -34,7 +34,7 @@ func TestTimeWithoutALeaderUsesUpNoGrace(t *testing.T) {
 	w.run(4 * time.Second)
 	w.want(w.state.Version() == version, "the map went from version %d to %d", version, w.state.Version())
 	w.start(m)
-	w.settle(5 * time.Second)
+	w.awaitWhole(5 * time.Second)
 	w.want(w.snapshots == 0, "%d snapshots", w.snapshots)
 }
 

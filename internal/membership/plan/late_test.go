@@ -178,7 +178,7 @@ func TestOnlyAForcedRecoveryBeginsAnEra(t *testing.T) {
 		w.start(chain[1])
 		w.wantWaiting(20*time.Second, "may be only on", chain[2])
 		goOn(chain[2])
-		w.settle(6 * time.Minute)
+		w.awaitWhole(6 * time.Minute)
 		w.want(w.config(0).Era == cluster.Era(era), "recovery %d ends in era %d", era, w.config(0).Era)
 	}
 }

@@ -49,7 +49,7 @@ func TestTheEndsOfASlowLinkArePartedUntilItIsWell(t *testing.T) {
 		if !lasting {
 			setPace(quick, a, b)
 		}
-		w.settle(15 * time.Second)
+		w.awaitWhole(15 * time.Second)
 		w.run(time.Minute)
 		w.want((w.shared(a, b) == 0) == lasting && (w.snapshots > 0) == lasting, "they share %d chains, after %d snapshots", w.shared(a, b), w.snapshots)
 	}

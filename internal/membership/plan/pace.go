@@ -21,7 +21,7 @@ type step struct {
 	entrants []*node
 }
 
-// improve moves a chain with no fault towards its home, when its turn has come.
+// improve moves a chain with no fault towards its home, or queues it if too many steps are under way.
 func (p *Planner) improve(s *shard, members []cluster.Member) {
 	if len(p.steps) >= maxSteps && !p.exposed(s) && !slices.Equal(members, s.record.Config.Members) {
 		if !s.queued {
@@ -41,13 +41,13 @@ func (p *Planner) improve(s *shard, members []cluster.Member) {
 	p.steps = append(p.steps, step{s, s.record.Config.Epoch, p.now, entrants})
 }
 
-// exposed reports whether s has too few copies or racks to wait for a turn.
+// exposed reports whether s has too few copies or racks to wait in the queue.
 func (p *Planner) exposed(s *shard) bool {
 	config := &s.record.Config
 	return len(config.Members) < p.settings.Replicas || len(config.FullMembers()) < min(2, p.settings.Replicas) || p.narrow(s.members)
 }
 
-// pace ends the steps that are over or stuck, and gives their turns to others.
+// pace ends the steps that are over or stuck, and lets as many queued shards go on.
 func (p *Planner) pace() {
 	p.steps = slices.DeleteFunc(p.steps, func(st step) bool {
 		config := &st.shard.record.Config
@@ -60,12 +60,12 @@ func (p *Planner) pace() {
 		}
 		return true
 	})
-	turns := min(len(p.queue), max(maxSteps-len(p.steps), 0))
-	for _, s := range p.queue[:turns] {
+	released := min(len(p.queue), max(maxSteps-len(p.steps), 0))
+	for _, s := range p.queue[:released] {
 		s.queued = false
 		p.touch(s)
 	}
-	p.queue = p.queue[turns:]
+	p.queue = p.queue[released:]
 }
 
 // mayReturn reports whether a node that needs only some log may enter one more

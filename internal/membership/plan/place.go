@@ -168,7 +168,7 @@ func (p *Planner) placeFirst() {
 			n := p.pickHome(rest[0], set)
 			set, room = append(set, n), min(room, share-n.load.homes)
 		}
-		// Each full turn of the order gives every node one head and one tail.
+		// Each full rotation of the order gives every node one head and one tail.
 		count := max(1, room-room%width)
 		for i, s := range rest[:count] {
 			p.setHome(s, slices.Concat(set[i%width:], set[:i%width]))

@@ -103,7 +103,7 @@ func TestFirstPlacementWaitsForTheNodes(t *testing.T) {
 		w.add("rack")
 	}
 	w.wantWaiting(9*time.Second, "4 nodes are up, and 5 are expected")
-	w.settle(2 * time.Second)
+	w.awaitWhole(2 * time.Second)
 }
 
 func TestShardThatNeverOpenedStartsAfresh(t *testing.T) {
@@ -113,7 +113,7 @@ func TestShardThatNeverOpenedStartsAfresh(t *testing.T) {
 		m.wipe()
 		w.start(m)
 	}
-	w.settle(2 * time.Second)
+	w.awaitWhole(2 * time.Second)
 }
 
 func TestDamagedReplicaJoinsAShardThatNeverOpened(t *testing.T) {
@@ -124,7 +124,7 @@ func TestDamagedReplicaJoinsAShardThatNeverOpened(t *testing.T) {
 	for _, m := range w.machines {
 		w.start(m)
 	}
-	w.settle(2 * time.Second)
+	w.awaitWhole(2 * time.Second)
 }
 
 // restKeepingCopies rests, and checks that no chain ever has fewer than three full members.
@@ -174,7 +174,7 @@ func TestWipedNodeIsRefilledUnderTheThrottle(t *testing.T) {
 		w.step()
 		w.want(w.planner.nodes[m.Node].load.copying <= 2, "too many copies at once")
 	}
-	w.settle(5 * time.Second)
+	w.awaitWhole(5 * time.Second)
 }
 
 func TestDrainAndRemove(t *testing.T) {
@@ -222,7 +222,7 @@ func TestRollingRestart(t *testing.T) {
 			w.kill(m)
 			w.run(time.Second)
 			w.start(m)
-			w.settle(time.Second)
+			w.awaitWhole(time.Second)
 		}
 		w.want(w.longest <= 40*ms && w.snapshots == 0, "waited %v, copied %d snapshots", w.longest, w.snapshots)
 	}

@@ -48,7 +48,7 @@ type Planner struct {
 	changed []*shard
 	unsaved []*node
 
-	// steps are the planned epochs under way, and queue the shards that wait for a turn.
+	// steps are the planned epochs under way, and queue the shards that wait to take one.
 	steps []step
 	queue []*shard
 

@@ -23,7 +23,7 @@ func (w *world) span(id cluster.ShardID) int {
 func (w *world) awaitSpan(racks int) {
 	w.t.Helper()
 	w.rest(time.Minute)
-	w.settle(10 * time.Second)
+	w.awaitWhole(10 * time.Second)
 	for id := range cluster.ShardID(len(w.committed)) {
 		e := w.planner.Explain(id)
 		w.want(w.span(id) == racks && e.Whole && !e.OneRack, "shard %d spans %d racks, not %d: %+v", id, w.span(id), racks, e)
@@ -240,7 +240,7 @@ func TestANodeWithoutARackIsNoSecondRack(t *testing.T) {
 		expectTwoRacks := func() {
 			t.Helper()
 			w.rest(time.Minute)
-			w.settle(10 * time.Second)
+			w.awaitWhole(10 * time.Second)
 			for id := range cluster.ShardID(len(w.committed)) {
 				racks := map[string]bool{}
 				for _, m := range w.chain(id) {

@@ -62,7 +62,7 @@ func storm(t testing.TB, seed int) *world {
 		w.heal(m)
 	}
 	w.rest(time.Minute)
-	w.settle(10 * time.Second)
+	w.awaitWhole(10 * time.Second)
 	// A node that kept failing gets its share back only once it is forgiven, which may be seconds after the rest.
 	w.await(10*time.Second, "every node is forgiven", func() bool {
 		return !slices.ContainsFunc(w.planner.ring, func(n *node) bool { return w.planner.detector.Chronic(n.health) })

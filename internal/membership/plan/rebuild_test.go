@@ -33,7 +33,7 @@ func TestEmptyMembersPlaceNothingWhileAnotherClustersNodesAsk(t *testing.T) {
 	if w.state.Placed() {
 		t.Fatal("a second cluster was founded")
 	}
-	w.settle(10 * time.Second)
+	w.awaitWhole(10 * time.Second)
 }
 
 func TestRebuildRefusals(t *testing.T) {

@@ -40,7 +40,7 @@ type ShardRecord struct {
 	// that they had. It covers everyone since the chain was last whole.
 	Former []cluster.Member `json:"former,omitempty"`
 	Alarms []Alarm          `json:"alarms,omitempty"`
-	// AcceptLoss lets a recovery settle for what is left, until an epoch opens.
+	// AcceptLoss lets a recovery make do with what is left, until an epoch opens.
 	AcceptLoss bool `json:"accept_loss,omitempty"`
 	// Without lists the nodes that an operator lets a recovery do without, until an epoch opens.
 	Without []cluster.NodeName `json:"without,omitempty"`

@@ -32,7 +32,7 @@ func TestWholeClusterRestart(t *testing.T) {
 		w.start(m)
 		w.run(20 * ms)
 	}
-	t.Logf("whole %v after the last start", w.settle(3*time.Second))
+	t.Logf("whole %v after the last start", w.awaitWhole(3*time.Second))
 	w.want(w.snapshots == 0, "%d snapshots", w.snapshots)
 	w.wantEven()
 }
@@ -55,7 +55,7 @@ func TestMembersFailOneByOneAndTheLastLosesItsDisk(t *testing.T) {
 				w.start(chain[i])
 				w.run(time.Minute)
 			}
-			w.settle(time.Second)
+			w.awaitWhole(time.Second)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func TestRecoveryWithTwoBadDisks(t *testing.T) {
 	}
 	w.wantWaiting(2*time.Minute, "declare its disk destroyed", chain[2])
 	w.start(chain[2])
-	w.settle(2 * time.Second)
+	w.awaitWhole(2 * time.Second)
 }
 
 func TestTwoDisksAreEnoughOnlyOnTheOperatorsWord(t *testing.T) {
@@ -98,7 +98,7 @@ func TestTwoDisksAreEnoughOnlyOnTheOperatorsWord(t *testing.T) {
 	w.want(slices.Equal(w.planner.Explain(0).RecoversWithout, []cluster.NodeName{late.Node}), "explained as %+v", w.planner.Explain(0))
 	w.commit(w.planner.RecoverWithout([]string{late.Rack}))
 	w.elect()
-	w.settle(6 * time.Minute)
+	w.awaitWhole(6 * time.Minute)
 	// The call is safe to repeat.
 	w.commit(w.planner.RecoverWithout([]string{late.Rack}))
 	_, err := w.planner.Remove(late.Node)
@@ -123,7 +123,7 @@ func TestOneDiskIsEnoughOnlyAfterTheDeclarations(t *testing.T) {
 	w.commit(w.planner.DeclareDestroyed(chain[1].Node))
 	w.wantWaiting(time.Minute, "declare its disk destroyed", chain[2])
 	w.commit(w.planner.DeclareDestroyed(chain[2].Node))
-	w.settle(2 * time.Second)
+	w.awaitWhole(2 * time.Second)
 	w.commit(w.planner.Remove(chain[2].Node))
 }
 
@@ -161,7 +161,7 @@ func TestLossNeedsTheOperator(t *testing.T) {
 		w.commit(w.planner.AcceptLoss(0))
 		w.awaitWrites(2 * time.Second)
 		w.want(w.committed[0] == kept+1 && !w.state.Shard(0).AcceptLoss, "history resumed at %d, not after %d", w.committed[0], kept)
-		w.settle(2 * time.Second)
+		w.awaitWhole(2 * time.Second)
 	}
 }
 
@@ -185,7 +185,7 @@ func TestAssemblerThatDiesIsReplaced(t *testing.T) {
 	w.kill(assembler)
 	assembler.wipe()
 	w.start(assembler)
-	w.settle(3 * time.Second)
+	w.awaitWhole(3 * time.Second)
 }
 
 func TestLateClaimsAreIgnored(t *testing.T) {
@@ -228,7 +228,7 @@ func TestDamagedMemberIsRebuiltInPlace(t *testing.T) {
 	w := newWorld(t, 5, 5, 1, Options{})
 	chain := w.chain(0)
 	chain[0].copies[0].damaged = true
-	w.settle(time.Second)
+	w.awaitWhole(time.Second)
 	w.want(slices.Equal(w.chain(0), chain) && w.snapshots == 1, "chain is %v after %d snapshots", w.config(0).Members, w.snapshots)
 }
 
@@ -241,14 +241,14 @@ func TestDamagedReplicaHasNoDiskInARecovery(t *testing.T) {
 	w.start(chain[1])
 	w.wantWaiting(time.Minute, "declare its disk destroyed", chain[2])
 	w.start(chain[2])
-	w.settle(2 * time.Second)
+	w.awaitWhole(2 * time.Second)
 }
 
 func TestAlarmKeepsAReplicaOutAndItsDataSafe(t *testing.T) {
 	w := newWorld(t, 5, 5, 1, Options{})
 	m := w.chain(0)[1]
 	m.copies[0].alarm = "told to drop a committed entry"
-	w.settle(time.Second)
+	w.awaitWhole(time.Second)
 	w.kill(m)
 	m.copies[0].alarm = ""
 	w.elect()
@@ -272,7 +272,7 @@ func TestCopiesAreDroppedOnlyOnceTheChainIsWhole(t *testing.T) {
 	w.start(m)
 	w.run(5 * time.Second)
 	w.want(m.copies[0] != nil, "the copy went during the rebuild")
-	w.settle(10 * time.Second)
+	w.awaitWhole(10 * time.Second)
 	w.run(100 * ms)
 	record := w.state.Shard(0)
 	w.want(m.copies[0] == nil && len(record.Config.Drop)+len(record.Former) == 0, "record is %+v", record)

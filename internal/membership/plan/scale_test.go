@@ -82,7 +82,7 @@ func TestStarvedNodesStopEvictingEachOther(t *testing.T) {
 	w.starve(w.machines[:20], 800*ms, 5*time.Second)
 	w.want(w.places(w.machines[23]) == 0, "a silent node is still in its chains")
 	w.machines[23].isolated = false
-	t.Logf("whole after %v", w.settle(3*time.Second))
+	t.Logf("whole after %v", w.awaitWhole(3*time.Second))
 	w.run(5 * time.Second)
 	w.longest = 0
 	w.isolate(w.machines[0])
@@ -94,7 +94,7 @@ func TestFewStarvedNodesAreReplaced(t *testing.T) {
 	w := newWorld(t, 24, 4, 48, Options{})
 	w.starve(w.rack("rack1")[:2], 800*ms, time.Minute)
 	w.want(w.longest <= 500*ms, "waited %v", w.longest)
-	w.settle(15 * time.Second)
+	w.awaitWhole(15 * time.Second)
 }
 
 func TestStarvedMinorityIsRiddenOut(t *testing.T) {
@@ -109,7 +109,7 @@ func TestShortStallsOnAMinorityAreRiddenOut(t *testing.T) {
 	w := newWorld(t, 24, 4, 48, Options{})
 	for i := range 100 {
 		if i == 20 {
-			w.settle(5 * time.Second)
+			w.awaitWhole(5 * time.Second)
 			w.changes = nil
 		}
 		w.machines[i%6].stalledAt = w.now
@@ -168,7 +168,7 @@ func TestNodeReturnsOnlyOnceItsDiskIsProven(t *testing.T) {
 	w.run(time.Minute)
 	w.want(w.places(m) == 0 && w.epochs() == 0, "it is in %d chains, after %d epochs", w.places(m), w.epochs())
 	m.unproven = false
-	w.settle(2 * time.Second)
+	w.awaitWhole(2 * time.Second)
 
 	// Where all disks are slow, waiting for a quick one would never end.
 	w.kill(m)
@@ -177,7 +177,7 @@ func TestNodeReturnsOnlyOnceItsDiskIsProven(t *testing.T) {
 	for _, m := range w.machines {
 		m.unproven = true
 	}
-	w.settle(5 * time.Second)
+	w.awaitWhole(5 * time.Second)
 }
 
 func TestAnUnprovenStandInFillsItsGapIfNoOtherNodeCan(t *testing.T) {
@@ -185,7 +185,7 @@ func TestAnUnprovenStandInFillsItsGapIfNoOtherNodeCan(t *testing.T) {
 	w.machines[1].unproven = true
 	w.kill(w.machines[0])
 	w.run(5 * time.Second)
-	w.settle(10 * time.Second)
+	w.awaitWhole(10 * time.Second)
 }
 
 func TestStandInsNeedFewNewLinks(t *testing.T) {

@@ -59,7 +59,7 @@ func TestASlowNodeIsReplacedAndNamedAndReturnsOnceWell(t *testing.T) {
 			w.run(time.Minute)
 			w.want(w.epochs() == 0 && w.info(m).SlowCause == g.String(), "%v: %d epochs while it stays slow", g, w.epochs())
 			setPace(quick, m)
-			w.settle(5 * time.Second)
+			w.awaitWhole(5 * time.Second)
 			w.want(w.snapshots == 0 && w.longest <= 100*ms, "%v: %d snapshots, and a wait of %v", g, w.snapshots, w.longest)
 		}
 	}
@@ -192,7 +192,7 @@ func TestANodeThatStaysSlowEndsInWholeChains(t *testing.T) {
 	w := pacedWorld(t, 8, 4, 16, Options{StandInGrace: 10 * time.Second})
 	setPace(paceOf(cluster.Trip, 0.05), w.machines[0])
 	w.run(10 * time.Second)
-	w.settle(10 * time.Second)
+	w.awaitWhole(10 * time.Second)
 	w.want(w.places(w.machines[0]) == 0, "it is in %d chains", w.places(w.machines[0]))
 }
 
@@ -268,5 +268,5 @@ func TestAStalledDiskReturnsOnlyOnceItIsAsQuickAsItsPeers(t *testing.T) {
 	w.run(time.Minute)
 	w.want(w.planner.nodes[m.Node].is(detect.Slow) && w.places(m) == 0 && w.epochs() == 6, "%d epochs", w.epochs())
 	setPace(quick, m)
-	w.settle(3 * time.Second)
+	w.awaitWhole(3 * time.Second)
 }

@@ -279,7 +279,7 @@ func (p *Planner) obstacle(n *node) (obstacle string) {
 	for _, id := range n.shards {
 		switch s := p.shards[id]; {
 		case !slices.Contains(s.members, n):
-		case !p.settled(s):
+		case !p.homeMayChange(s):
 			if problem := p.Explain(id).Problem; obstacle == "" && problem != "" {
 				obstacle = fmt.Sprintf("its drain waits for shard %d: %s", id, problem)
 			}

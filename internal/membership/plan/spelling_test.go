@@ -24,7 +24,7 @@ func TestRecordedSpellingsOfARackBecomeOneEvenForAbsentNodes(t *testing.T) {
 	for _, rack := range []string{"east", "west", "north"} {
 		w.add(rack)
 	}
-	w.settle(5 * time.Second)
+	w.awaitWhole(5 * time.Second)
 	w.kill(w.machines...)
 	for i, rack := range []string{"rack1", "Rack1", "rack1 # top row"} {
 		w.state.nodes.get(w.machines[i].Node).Rack = rack

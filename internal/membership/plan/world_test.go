@@ -113,7 +113,7 @@ func newWorld(t testing.TB, nodes, racks, shards int, options Options) *world {
 	for i := range nodes {
 		w.add(fmt.Sprint("rack", i%racks))
 	}
-	w.settle(5 * time.Second)
+	w.awaitWhole(5 * time.Second)
 	w.run(time.Second)
 	w.longest, w.changes = 0, nil
 	return w
@@ -208,8 +208,8 @@ func (w *world) await(limit time.Duration, what string, done func() bool) time.D
 	return w.now - start
 }
 
-// settle waits until every chain is whole, at home, and taking writes.
-func (w *world) settle(limit time.Duration) time.Duration {
+// awaitWhole waits until every chain is whole, at home, and taking writes.
+func (w *world) awaitWhole(limit time.Duration) time.Duration {
 	w.t.Helper()
 	return w.await(limit, "every chain is whole", func() bool {
 		for i, s := range w.planner.shards {

@@ -27,8 +27,8 @@ const (
 	// burst is the most that is written to a connection at once.
 	burst = 256 << 10
 	// At a low rate the pieces are smaller, so that this many receivers each get
-	// one in a second. One that waits too long for its turn gives up.
-	turnsPerSecond = 256
+	// one in a second. One that waits too long for its piece gives up.
+	piecesPerSecond = 256
 )
 
 // ReadLog returns one batch of consecutive entries from the start of span, or
@@ -92,7 +92,7 @@ type throttled struct {
 }
 
 func (t throttled) Write(p []byte) (written int, err error) {
-	piece := min(int(t.limiter.Limit())/turnsPerSecond+1, burst)
+	piece := min(int(t.limiter.Limit())/piecesPerSecond+1, burst)
 	for written < len(p) && err == nil {
 		n := min(len(p)-written, piece)
 		if err = t.limiter.WaitN(t.ctx, n); err == nil {

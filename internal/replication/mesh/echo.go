@@ -12,7 +12,7 @@ import (
 	"example.com/catena/internal/base/transport"
 )
 
-// A link's two ends measure it with echoes. An echo is sent at the link's turn, so on an idle link it shares
+// A link's two ends measure it with echoes. An echo is sent in the link's own tick, so on an idle link it shares
 // the beat's packet. It has the sender's clock, and the receiver's last one moved on by the time for which the
 // sender kept it. What that is behind the receiver's clock is a round trip, whenever the echo was sent.
 
@@ -61,11 +61,11 @@ func (q *quality) setStream(conn net.Conn) {
 
 func (q *quality) lossLocked() float64 { return max(q.lost, 0) / max(q.sent, lossMemory) }
 
-// next returns the echo to send now, if there is a stream, and the link has its turn or owes an answer.
-func (q *quality) next(now time.Duration, turn bool) (e echo, due bool) {
+// next returns the echo to send now, if there is a stream, and one is scheduled or the link owes an answer.
+func (q *quality) next(now time.Duration, scheduled bool) (e echo, due bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.conn == nil || !turn && !q.last.Answer {
+	if q.conn == nil || !scheduled && !q.last.Answer {
 		return e, false
 	}
 	packets, kept := transport.CountPackets(q.conn), lossMemory/max(q.sent, lossMemory)
@@ -100,8 +100,8 @@ func (q *quality) read(now time.Duration) (trip time.Duration, loss float64, ok 
 
 func (l *link) sendEcho() {
 	watched := l.mesh.ticks < l.watchedTill
-	turn := l.witness || watched || l.neighbour && (l.mesh.ticks+l.turn)%l.mesh.round == 0
-	if e, due := l.quality.next(l.mesh.clock(), turn); due {
+	scheduled := l.witness || watched || l.neighbour && (l.mesh.ticks+l.phase)%l.mesh.round == 0
+	if e, due := l.quality.next(l.mesh.clock(), scheduled); due {
 		e.Answer = l.witness || watched
 		l.sender.SendLater(echoShard, func(b []byte) []byte {
 			b, _ = binary.Append(b, binary.LittleEndian, e) // it fails only for a type of no fixed size

@@ -54,7 +54,7 @@ type link struct {
 	leftSilent  bool // it was silent when it ceased to be a neighbour
 	quiet       int  // ticks in which the peer has owed a byte; negative while it is excused
 	excuses     bool // the peer has sent a beat with a promise, so it honours ours
-	turn        int  // the link's place in the mesh's round
+	phase       int  // the link's place in the mesh's round
 	resting     int  // ticks for which our last beat excuses us
 	unused      int  // ticks without a message, while no neighbour
 }
@@ -107,7 +107,7 @@ func (l *link) tick() {
 // beat sends an empty frame. In the place of a shard it says within how many ticks the next byte will follow.
 func (l *link) beat() {
 	if round := l.mesh.round; l.excuses {
-		l.resting = round - 1 - (l.mesh.ticks+l.turn)%round
+		l.resting = round - 1 - (l.mesh.ticks+l.phase)%round
 	}
 	l.sender.SendLater(cluster.ShardID(l.resting+1), func(b []byte) []byte { return b })
 }

@@ -4,8 +4,8 @@
 // cannot hold up another, and any byte on a stream shows that its sender lives.
 //
 // A node owes each neighbour a byte in every tick. A link with nothing else to
-// send pays with a beat, which also excuses it until its next turn. Neighbours
-// have their turns in different ticks, so one of them always expects a byte, and
+// send pays with a beat, which also excuses it until its own tick in the next round. Neighbours
+// own different ticks, so one of them always expects a byte, and
 // a node's death is noticed as soon as if it sent to all.
 package mesh
 
@@ -38,7 +38,7 @@ const (
 	SilentTicks = 8
 	// A busy link can leave two ticks between bytes.
 	leastSilentTicks = 3
-	// An idle link has a turn at least once in this many ticks. A cut of that link alone is found so much later.
+	// An idle link sends a beat at least once in this many ticks. A cut of that link alone is found so much later.
 	// The beat after a lost one must come before the limit on silence, since older kernels resend too late.
 	longestRound = SilentTicks - 2
 	// A new neighbour may hear of the chain later than we did.
@@ -77,7 +77,7 @@ type Mesh struct {
 	// links is replaced as a whole, under mu, so that Send takes no lock.
 	links atomic.Pointer[map[cluster.Peer]*link]
 	mu    sync.Mutex
-	// ticks counts the calls of Tick, and round is how many pass between a link's turns.
+	// ticks counts the calls of Tick, and round is how many pass between an idle link's beats.
 	ticks, round int
 	silentTicks  int
 	onTrial      bool
@@ -111,7 +111,7 @@ func (m *Mesh) SetNeighbours(peers map[cluster.Peer]bool) {
 	defer m.mu.Unlock()
 	m.round = min(len(peers), longestRound)
 	for i, p := range slices.SortedFunc(maps.Keys(peers), byName) {
-		m.linkLocked(p).turn = i % m.round
+		m.linkLocked(p).phase = i % m.round
 	}
 	for p, l := range *m.links.Load() {
 		l.setNeighbour(peers[p])

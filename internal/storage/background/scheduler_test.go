@@ -47,17 +47,17 @@ func TestClassesGetTheirNeedsAndShareWhatTheLogLeaves(t *testing.T) {
 		s := newScheduler()
 		a, b := s.NewClass(Steady(100*mib)), s.NewClass(Steady(10*mib))
 		s.NewClass(Steady(mib))
-		settled := func(each func()) []float64 {
+		steady := func(each func()) []float64 {
 			for range 4 {
 				rates(s, each, a, b)
 			}
 			return rates(s, each, a, b)
 		}
-		got := settled(func() { trouble(s) })
+		got := steady(func() { trouble(s) })
 		wantAbout(t, name, got[0], 100+leastAllowance/mib/2)
 		wantAbout(t, name, got[1], 10+leastAllowance/mib/2)
 		// A disk that is always slow is not slowed by the background work.
-		got = settled(func() { s.noteSyncLocked(2500 * time.Microsecond) })
+		got = steady(func() { s.noteSyncLocked(2500 * time.Microsecond) })
 		wantAbout(t, "after "+name, got[0], 100+mostAllowance/mib/2)
 		wantAbout(t, "after "+name, got[1], 10+mostAllowance/mib/2)
 	}

@@ -87,7 +87,7 @@ func newBenchNode(b *testing.B, s scenario) *benchNode {
 		n.market.load(r)
 		r.flush()
 	}
-	n.settle()
+	n.quiesce()
 	n.market.named = s.named
 	return n
 }
@@ -100,8 +100,8 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// settle flushes, and waits until the compactions have stopped writing.
-func (n *benchNode) settle() {
+// quiesce flushes, and waits until the compactions have stopped writing.
+func (n *benchNode) quiesce() {
 	for _, r := range n.replicas {
 		r.flush()
 	}
@@ -128,7 +128,7 @@ func (n *benchNode) measure(b *testing.B, unit string, draw func(*replica, []Cal
 		}
 		r.owner.poll()
 	}
-	n.settle()
+	n.quiesce()
 	b.ReportMetric(float64(cpuTime()-cpu-n.excluded)/float64(b.N), "cpu-ns/"+unit)
 	b.ReportMetric(float64(n.written.Load()-written)/float64(b.N), "disk-B/"+unit)
 	b.ReportMetric(0, "ns/op")

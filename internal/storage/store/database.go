@@ -30,7 +30,7 @@ type database struct {
 	users  sync.WaitGroup
 	shut   func() error
 
-	// queued says that flushInTurn is running, and asked that it owes another flush.
+	// queued says that flushInOrder is running, and asked that it owes another flush.
 	queued, asked atomic.Bool
 
 	// writer is used only by tasks.

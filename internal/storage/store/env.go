@@ -78,10 +78,10 @@ type Env struct {
 	discarding sync.Mutex
 	// flushSlots bounds the flushes that run at once.
 	flushSlots *semaphore.Weighted
-	// flushTurn is held by the one shard whose unhurried flush is under way.
-	flushTurn *semaphore.Weighted
-	// upgradeTurn is held by the one database that is moving values to packs.
-	upgradeTurn *semaphore.Weighted
+	// flushSlot is held by the one shard whose unhurried flush is under way.
+	flushSlot *semaphore.Weighted
+	// upgradeSlot is held by the one database that is moving values to packs.
+	upgradeSlot *semaphore.Weighted
 	flushCost   flushCost
 	classes     classes
 }
@@ -127,7 +127,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.disk.Reuse(o.Spares)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots = semaphore.NewWeighted(int64(max(2, cores.Count())))
-	e.flushTurn, e.upgradeTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	e.flushSlot, e.upgradeSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	return e, nil
 }
 

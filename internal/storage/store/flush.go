@@ -30,7 +30,7 @@ func (s *Shard) Flush() {
 func (s *Shard) AwaitFlush(ctx context.Context) error { return s.db.Load().awaitFlush(ctx) }
 
 func (d *database) flushInOrder() {
-	for slot := d.shard.env.flushTurn; slot.Acquire(d.ctx, 1) == nil; {
+	for slot := d.shard.env.flushSlot; slot.Acquire(d.ctx, 1) == nil; {
 		d.asked.Store(false)
 		_ = d.awaitFlush(d.ctx)
 		slot.Release(1)

@@ -104,7 +104,7 @@ const (
 )
 
 // RestoreStep is one entry of a restore, a freeze or a thaw. Each replica judges it when it applies
-// it, and ignores one that is out of turn. So a step may be sent any number of
+// it, and ignores one that is out of order. So a step may be sent any number of
 // times, and one that arrives late does no harm.
 type RestoreStep struct {
 	Kind   StepKind

@@ -28,7 +28,7 @@ func TestCaptureHasNoLaterWrite(t *testing.T) {
 	}
 }
 
-func TestRestoreIgnoresStepsOutOfTurn(t *testing.T) {
+func TestRestoreIgnoresStepsOutOfOrder(t *testing.T) {
 	env := newEnv(t, vfs.NewMem(), 64<<20)
 	old, r := openReplica(t, env, "old"), openReplica(t, env, "new")
 	old.write(add("gold", 5))

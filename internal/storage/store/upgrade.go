@@ -46,24 +46,24 @@ func (d *database) finishUpgrade() error {
 	})
 	for err == nil && from != nil {
 		err = d.whenItFits(func() (err error) {
-			from, err = d.upgradeInTurn(from)
+			from, err = d.upgradeInSlot(from)
 			return err
 		})
 	}
 	return err
 }
 
-// upgradeInTurn takes one step, and returns where the next starts. A node takes one at a time.
-func (d *database) upgradeInTurn(from []byte) ([]byte, error) {
+// upgradeInSlot takes one step, and returns where the next starts. A node takes one at a time.
+func (d *database) upgradeInSlot(from []byte) ([]byte, error) {
 	// A step needs room for a second copy of its values, which users' writes must not lack.
 	if d.disk.Cramped() {
 		return from, syscall.ENOSPC
 	}
-	turn := d.shard.env.upgradeTurn
-	if err := turn.Acquire(d.ctx, 1); err != nil {
+	slot := d.shard.env.upgradeSlot
+	if err := slot.Acquire(d.ctx, 1); err != nil {
 		return from, err
 	}
-	defer turn.Release(1)
+	defer slot.Release(1)
 	var next []byte
 	done := make(chan error, 1)
 	// As a task, a step has the rows to itself: no flush can change one that it has read.

@@ -39,8 +39,8 @@ const (
 // survey finds them by sampling the tables, which also works after a restart.
 type reclaimer struct {
 	*DB
-	// settledSize is the size of the tables when a survey last left nothing for later.
-	settledSize int64
+	// cleanSize is the size of the tables when a survey last left nothing for later.
+	cleanSize int64
 	// full says that the disk was full at the last tick.
 	full bool
 }
@@ -49,7 +49,7 @@ func (d *DB) reclaimRegularly(ctx context.Context) {
 	r := reclaimer{DB: d}
 	for waited := surveyEveryIfFull; sleep.For(ctx, surveyEveryIfFull); waited += surveyEveryIfFull {
 		if full := d.shared.full.Load(); full != r.full {
-			r.full, r.settledSize = full, 0
+			r.full, r.cleanSize = full, 0
 		}
 		if r.full || waited%surveyEvery == 0 {
 			r.survey(ctx)
@@ -67,7 +67,7 @@ func (r *reclaimer) survey(ctx context.Context) {
 	}
 	// Any compaction starts with a merge of level 0, however little it frees.
 	worthwhile := max(min(size, r.shared.baseSize)/int64(2*oneIn), leastDead)
-	if size == r.settledSize || size < max(worthwhile, busy) {
+	if size == r.cleanSize || size < max(worthwhile, busy) {
 		return
 	}
 	step := size / surveySamples
@@ -80,7 +80,7 @@ func (r *reclaimer) survey(ctx context.Context) {
 	if freed >= worthwhile && freed < busy {
 		return
 	}
-	if r.settledSize = size; freed >= worthwhile {
+	if r.cleanSize = size; freed >= worthwhile {
 		r.compact(ctx, ranges)
 	}
 }
@@ -102,7 +102,7 @@ func (r *reclaimer) compact(ctx context.Context, ranges []pebble.KeyRange) {
 	for _, keys := range ranges {
 		// Pebble reports a compaction's failure as a background error too.
 		if r.gate.order(ctx, r.db, keys) != nil {
-			r.settledSize = 0
+			r.cleanSize = 0
 			return
 		}
 	}

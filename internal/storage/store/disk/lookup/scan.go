@@ -95,7 +95,7 @@ func (s *Scanner) begin(v *view, start, end []byte) {
 		c.depth, c.tables, c.from, c.blocks, c.read = depth, layer, append(c.from[:0], start...), c.blocks[:0], 0
 		if s.nextBlock(c) {
 			s.open = slices.Insert(s.open, 0, c)
-			s.settle()
+			s.sinkFirst()
 		}
 	}
 }
@@ -118,14 +118,14 @@ func (s *Scanner) step() {
 		more = s.nextBlock(c)
 	}
 	if more {
-		s.settle()
+		s.sinkFirst()
 	} else {
 		s.open = slices.Delete(s.open, 0, 1)
 	}
 }
 
-// settle moves the first cursor back to its place. Most rows lie in one layer, so that seldom takes more than one comparison.
-func (s *Scanner) settle() {
+// sinkFirst moves the first cursor back to its place. Most rows lie in one layer, so that seldom takes more than one comparison.
+func (s *Scanner) sinkFirst() {
 	for i := 1; i < len(s.open); i++ {
 		a, b := s.open[i-1], s.open[i]
 		if order := bytes.Compare(a.key, b.key); order < 0 || order == 0 && a.depth < b.depth {
