@@ -127,7 +127,7 @@ At d2e31de, 93 of 5.3 million seeds failed. All but four were in the part of a r
 | 1 | 9144175 | Within the contract. Only a former member had a memo, and the last chain's folders had none. No member of the memo's chain had its disk, so the shard asked for `accept-loss` | Fixed: a copy that is newer than all memos counts as with no memos |
 | 1 | 146096 | `recover --without` took a node 35 ms after the rebuild that it had asked for. Its chain of one went on answering reads | Fixed: after a rebuild the node must be down |
 | 1 | 2170436 | A node with a copy was declared destroyed and came back. No record named it, so its copy was never dropped | Fixed |
-| 1 | 10064763 | A joiner had a database of a lost history below its trimmed table, which a salvage chose and the next recovery gave up | Open. See the end |
+| 1 | 10064763 | A joiner had a database of a lost history below its trimmed table, which a salvage chose and the next recovery gave up | Fixed. See the end |
 | 1 | 926442 | The model operator named a running node as stopped, and went on without it for another shard's sake. Its chain of one went on committing | The check's fault. Without leases nothing can seal such a chain. The operator now looks at all the node's shards |
 | 3 | 905027, 16323052, 3104396 | An order from before the recovery reached the disk after it. The check allowed that for a table but went on demanding the write, and did not allow it for a `discard` | The check's fault. One rule now covers every way to lose a write |
 | 4 | 11150868, 15001191 | A replica that knew entries as committed applied them after it had the seal of the recovery that lost them. It served nothing, and kept them | The check's fault. It now goes by the replica's table, not its epoch |
@@ -144,6 +144,23 @@ With those fixed, I ran a build in which every run goes beyond the contract, and
 | 1 of 60,000 | A salvage began its table at a database's last write. A later recovery took that write for an opening entry, and dropped it. The salvage had also left out a log that it could have had | Fixed |
 | 1 of 200,000 | The model operator never accepted a loss while a member of the last chain was running, even a sealed one | The model's fault |
 
-After these fixes, **1 of 220,000 fresh seeds fails,** with the crowded disks left out. It is of 10064763's kind. A joiner has a database of a history
-that was lost before, below its trimmed table and a log of the current one. A salvage chooses that database and never opens an epoch. The next recovery returns
-to the current history, and judges the joiner by its log alone, so a snapshot replaces the database. I have not traced how that database was let in.
+After these fixes 1 of 220,000 fresh seeds failed, 1149360, with the crowded disks left out. As in 10064763, a snapshot replaced a joiner's database of a lost history.
+That was only where the check noticed. In both, the node had discarded that database and then come back on a copy of its disk from before the discard.
+In 1149360 that copy listed the run that had passed the check, so the service let it in, and the simulator excused just that. A verdict now [holds for one run](forced-recoveries.md#folders) (c2d1197).
+
+A second reading of the checks that had been changed, by a model that had not changed them, found this:
+
+| Change | Verdict |
+|---|---|
+| The operator looks at all of a node's shards | Right. It spares only a chain whose members all run unsealed |
+| An order from before the recovery may lose a write | Right for a table and an erase. It also forgot a write at an earlier epoch's snapshot, which keeps it. Tightened |
+| A replica may apply lost commits until it takes a new table | Right. They go only into a copy of that same history |
+| A chain in one rack may have one more epoch, which never opens | Right, and stricter: no open one may be published again |
+| The new input of `TestASalvageBelowATrimmedTableEndsOnItsOwnTable` | Right. It fails without the branch that it is for, and the old case has its own test |
+
+The check had also never looked at entries dropped below a trimmed table. With that, and no excuse for copies of a disk, 3 of 4,000 seeds failed before the fix, and none of them after it.
+The reading also found that a write at the start of a salvaged table still passed for an opening entry, if the database was of another epoch or empty.
+
+With every run beyond the contract, 1 of 45,000 seeds then failed, 2029293: a member came back on such a copy, and with no spare node its `discard` waited for good.
+The service now ends the open epoch for any member that is to discard its copy (46c8d72). After that, with the production replica in the simulator, **none of 72,211 such seeds fails.**
+That is too few to rule out a fault as rare as the one above was. The crowded disks were left out.

@@ -27,7 +27,11 @@ But a machine that boots on the wrong volume does just this, and a scripted case
 | Ask every node at every start | A round trip in each restart, for good |
 | **Keep the last forced history and the runs that passed. Check any other copy, unless its memo shows that it has been a member since** | Chosen. It costs a table of 16 epochs in the record of each shard that was ever forced |
 
-Without it, 29 of 4,000 seeds fail. A copy of a folder that was taken during the very run that passed cannot be told from it, and the simulator still excuses that.
+Without it, 29 of 4,000 seeds fail.
+
+At first a verdict covered every folder that listed the run which passed. But one run can have the lost writes, discard them and pass, and a snapshot from before the discard lists it too.
+So a verdict now holds only for that very run, and a copy from before the recovery is checked at each start. The record keeps the last write of each copy that passed,
+since its 16 epochs may not reach back to it, and a restart would then raise a false alarm.
 
 ## Versions
 

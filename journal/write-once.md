@@ -114,6 +114,10 @@ A round no longer waits for drafts (204e725). Each shard syncs its own, and only
 | Write the drafts with no sync, and let the round's flush cover them | Not built. It is true of ext4 and XFS with direct I/O, and promised by neither |
 | **Log the entry at once, and hold back the shard's ticket** | Kept. A mark says how far all values are synced. A start forgets what a shard logged from its first torn value on, since a gap would leave a recovery nothing to assemble |
 
+A second reading found two faults at a start (562ac57). After a failed sync, Linux keeps the bytes in the page cache and calls them clean, so a restart took values for durable
+that the disk lacked. A start now drops a draft's cache before it checks. That is tested on a model of the cache, not on a failing disk. And a torn record cost its shard
+an intact one of the same entry in that segment. Of twelve planted faults the tests had missed three: two marks that claim too much, and a shard that is not woken. They now catch all.
+
 The cluster below kept its data, and a throwaway switched settings every 2 to 4 s. Builds and tests filled the machine's other 15 cores, and a trade
 took 100 to 120 µs of CPU, twice that of a quiet machine. Figures are the median p99 of four to nine turns, and **compare only within a row.**
 
