@@ -94,15 +94,20 @@ func (l *workload) scanReceipts(p *partition) error {
 	return nil
 }
 
-// probe demands that a write and a read succeed on enough partitions to meet every shard.
+// probe demands that a write and a read succeed on every shard.
 func (l *workload) probe() error {
+	return l.probeShards(func(_ catena.Result, err error) error { return err })
+}
+
+// probeShards writes to enough partitions to meet every shard, has judge look at each write's end, and demands that a read succeeds.
+func (l *workload) probeShards(judge func(catena.Result, error) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience/3)
 	defer cancel()
 	var group errgroup.Group
 	for i := range 8 * shards {
 		group.Go(func() error {
 			client, name := l.clients[i%len(l.clients)].client, fmt.Sprint(l.prefix, "probe-", i)
-			if _, err := client.Commit(ctx, catena.NewTxn(name).WithID(catena.NamedID(fmt.Sprint(l.tags.Add(1)))).Add("n", 1)); err != nil {
+			if err := judge(client.Commit(ctx, catena.NewTxn(name).WithID(catena.NamedID(fmt.Sprint(l.tags.Add(1)))).Add("n", 1))); err != nil {
 				return err
 			}
 			_, err := client.Get(ctx, name, "n")

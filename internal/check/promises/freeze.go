@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"syscall"
@@ -85,19 +84,10 @@ func (n *nemesis) attempt(kind string, limit time.Duration) error {
 
 // probeFrozen demands that every shard answers a read, and tells a write that it is frozen.
 func (l *workload) probeFrozen() error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience/3)
-	defer cancel()
-	var group errgroup.Group
-	for i := range 8 * shards {
-		group.Go(func() error {
-			client, name := l.clients[i%len(l.clients)].client, fmt.Sprint(l.prefix, "probe-", i)
-			result, err := client.Commit(ctx, catena.NewTxn(name).WithID(catena.NamedID(fmt.Sprint(l.tags.Add(1)))).Add("n", 1))
-			if got := replyOf(result, err); got.Reason != frozen {
-				return fmt.Errorf("a write to a frozen cluster ended with %+v", got)
-			}
-			_, err = client.Get(ctx, name, "n")
-			return err
-		})
-	}
-	return group.Wait()
+	return l.probeShards(func(result catena.Result, err error) error {
+		if got := replyOf(result, err); got.Reason != frozen {
+			return fmt.Errorf("a write to a frozen cluster ended with %+v", got)
+		}
+		return nil
+	})
 }

@@ -44,7 +44,7 @@ func newTestChain(roles ...cluster.Role) *testChain {
 func (c *testChain) add(disk Disk) *testHost {
 	h := &testHost{chain: c, entries: map[cluster.Seq]cluster.Entry{}}
 	peer := cluster.Peer{Node: cluster.NodeName(fmt.Sprint("n", len(c.hosts))), Run: cluster.RunID(len(c.hosts) + 1)}
-	h.Replica = New(0, peer, disk, h)
+	h.Replica = New(0, peer, disk, h, UsualLimits)
 	c.hosts = append(c.hosts, h)
 	return h
 }

@@ -80,13 +80,8 @@ func (r *Replica) LimitBacklog(share int) {
 
 // New starts a replica from what the node has on disk. It is a member of
 // nothing until Configure says so.
-func New(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host) *Replica {
-	return NewWithLimits(shard, self, disk, host, UsualLimits)
-}
-
-// NewWithLimits is New with other limits. With tiny ones a short run reaches
-// the paths that otherwise take gigabytes.
-func NewWithLimits(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host, limits Limits) *Replica {
+// With tiny limits, a short run reaches the paths that otherwise take gigabytes.
+func New(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host, limits Limits) *Replica {
 	r := &Replica{
 		shard: shard, self: self, host: host, limits: limits, most: limits,
 		log: newLedger(disk), applied: disk.Database, commit: disk.Database.Seq, damaged: disk.Damaged,

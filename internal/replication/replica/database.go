@@ -40,7 +40,7 @@ func (r *replica) begin(db Store) {
 	}
 	log.Absorbed(disk.Database.Seq)
 	r.holding = holding{log: log, usesFolder: db != nil, absorbed: disk.Database, damaged: disk.Damaged}
-	r.chain = chain.NewWithLimits(r.shard, r.set.Self, disk, host{r}, r.set.Sizes.Chain)
+	r.chain = chain.New(r.shard, r.set.Self, disk, host{r}, r.set.Sizes.Chain)
 	if o := r.set.Observer; o != nil {
 		o.Began(r.shard, r.chain)
 	}

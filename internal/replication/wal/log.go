@@ -230,13 +230,6 @@ func (l *Log) Await(t chain.Ticket) {
 	_ = l.awaitLocked(t)
 }
 
-// awaitAll waits until every ticket so far is synced.
-func (l *Log) awaitAll() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.awaitLocked(l.ticket)
-}
-
 // awaitLocked waits until t is synced.
 func (l *Log) awaitLocked(t chain.Ticket) error {
 	l.awaited = max(l.awaited, t)

@@ -16,6 +16,13 @@ import (
 	"example.com/catena/internal/base/durable"
 )
 
+// awaitAll waits until every ticket so far is synced.
+func (l *Log) awaitAll() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.awaitLocked(l.ticket)
+}
+
 func sized(seq cluster.Seq, size int) cluster.Entry {
 	return cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: seq}, Payload: bytes.Repeat([]byte{byte(seq)}, size)}
 }
