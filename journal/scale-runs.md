@@ -98,7 +98,7 @@ These runs have the present failure detector, and up to as many nodes and shards
 
 The 236 machines had 1 ms added to every sync and 0.25 ms to every packet sent. They were a quarter to a half busy with no load, mostly in their tunnels, and the slowest were full after a rack's loss. Those stalled their chains again and again. The cluster was whole at the end, unattended.
 
-Most of those packets were the nodes' signs of life, which [now take turns](../docs/architecture.md#the-membership-service). 440 nodes on 40 such machines, with 2,000 trades/s, ran three times without that change and three times with it, alternately:
+Most of those packets were the nodes' signs of life, which [now take turns](../docs/membership.md#finding-failures). 440 nodes on 40 such machines, with 2,000 trades/s, ran three times without that change and three times with it, alternately:
 
 | | Without (c959fcd) | With (696dee0) |
 |---|---|---|
