@@ -70,6 +70,8 @@ I had expected the shared rule to end the loops. With it, with moves that are ca
 | A copy was larger than its source, and filled the node only once it was complete | A forecast is remembered for each node and shard. After two misses the node needs more room than it had then, or 10 minutes |
 | A drain stopped for good, with room everywhere. A balance had run in the same step as a change to the shard, and nothing asked for another | Every change asks for one. This had nothing to do with disks |
 | That memory kept a roomy node out, after another program had filled it twice | It explains no miss by more than twice the shard and the slack |
+| Found later, by seed 54081: that bound let a node in, and the room that its new copy took put it below the bound. It was dropped, had its room back, and was let in again, 350 epochs in a minute | Misses count only against a node that is not a home of the shard |
+| From reading that bound: a copy that is wrong by more would be tried for ever | The bound doubles with each further miss |
 
 A back-off in time would have covered every cause of a miss, but never comes to rest. Letting a copy finish whatever it does to the disk rests at once, on a node whose chains all refuse writes. Neither was built.
 

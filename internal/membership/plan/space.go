@@ -104,19 +104,31 @@ func (p *Planner) estimate(s *shard, n *node) (cluster.Fit, int64) {
 	return n.disk.Fit(n.copies, then)
 }
 
-// fit is the estimate, unless one that was as good has missed twice. Once may have been chance.
+// fit is the estimate, unless the node has refused the copy, or earlier misses speak against giving it one again.
+// They do not count against a home node: the room that its own copy takes would have it dropped, and its return would follow.
 func (p *Planner) fit(s *shard, n *node) cluster.Fit {
 	if n.disk.Size == 0 {
 		return cluster.Roomy
 	}
 	fit, room := p.estimate(s, n)
-	last := p.forecast(s, n)
-	// A wrong size explains no miss by more than a copy, its merge and the slack. Another program may have caused that.
-	doubted := min(last.room, 2*s.size+n.disk.Slack) + n.disk.Leeway()
-	if slices.Contains(n.disk.Refused, s.id) || last.misses > 1 && room <= doubted {
+	if slices.Contains(n.disk.Refused, s.id) || !slices.Contains(s.home, n) && p.forecast(s, n).rulesOut(room, s.size, &n.disk) {
 		return cluster.NoFit
 	}
 	return fit
+}
+
+// rulesOut reports whether an estimate that leaves so much room is no better than those that have missed. Once may have been chance.
+func (f forecast) rulesOut(room, size int64, d *cluster.Disk) bool {
+	if f.misses < 2 {
+		return false
+	}
+	// A wrong size seldom explains more than a copy, its merge and the slack, and another program may have caused the rest.
+	// Each further miss doubles that, so misses end whatever their cause.
+	doubted := max(2*size+d.Slack, 1)
+	for i := 2; i < f.misses && doubted < f.room; i++ {
+		doubted *= 2
+	}
+	return room <= min(f.room, doubted)+d.Leeway()
 }
 
 func (p *Planner) forecast(s *shard, n *node) forecast {

@@ -217,3 +217,43 @@ func TestOnlyANodeThatNobodyCouldRelieveIsIrreplaceable(t *testing.T) {
 	delete(d, spare)
 	expect(false, "with a spare that has room")
 }
+
+// reportClaims tells of a disk on which each of m's chains takes so many bytes from the moment that m joins it.
+func (w *world) reportClaims(m *machine, capacity, size int64) {
+	disk := cluster.Disk{Size: 1 << 20, Margin: diskMargin, Shards: map[cluster.ShardID]int64{}}
+	for _, s := range w.planner.shards {
+		if s.record.Config.Index(m.Peer) >= 0 {
+			disk.Shards[s.id], capacity = size, capacity-size
+		}
+	}
+	disk.Claimable = max(capacity, 0)
+	disk.Balance(capacity, cluster.DiskOK)
+	w.planner.ReportDisk(w.now, m.Peer, disk)
+}
+
+func TestWrongEstimatesEnd(t *testing.T) {
+	start := func(t *testing.T) (run func(capacity, size int64) (chains int)) {
+		w := newWorld(t, 3, 3, 2, Options{})
+		small := w.add("rack3")
+		small.registered = w.planner.Register(w.now, small.Registration) == nil
+		return func(capacity, size int64) int {
+			disks{}.run(w, 40*time.Second, func() { w.reportClaims(small, capacity, size) })
+			w.expectWhole()
+			return w.chainsOf(small)
+		}
+	}
+	t.Run("a copy that fits is not given up for earlier misses", func(t *testing.T) {
+		run := start(t)
+		if run(shardSize+diskMargin+10, 3*shardSize) > 0 {
+			t.Fatal("a node keeps a copy that fills its disk")
+		}
+		if run(3*shardSize+20, shardSize*3/2) != 1 {
+			t.Error("with room for it, the node does not get its share")
+		}
+	})
+	t.Run("however wrong they are", func(t *testing.T) {
+		if start(t)(10*shardSize, 11*shardSize) > 0 {
+			t.Error("a node keeps a copy that fills its disk")
+		}
+	})
+}
