@@ -95,6 +95,10 @@ Twelve cores give each of 300,000 trades/s 40 µs. No row is above a fifth of th
 - **Many clients** are bound by packets on both sides. With 30 clients at 10,000 trades/s a trade took 315 µs, where the target is 130. Each of its three answers is a packet of its own, at 15 µs. At 100,000/s the generator's four cores were full, a third of them in the kernel. They were also full at 83,000 trades/s from 1,000 blocking clients, with the servers at 5 cores of 12.
 - **Not tried:** one confirmation for all chains between two nodes, since they already share a packet and all of the chain's code is 5 µs; and sending payloads without a copy, which is 0.5. Profile-guided builds had gained 1%, and I did not try them again.
 
+## Small players, ten times the memory
+
+**150,000 trades/s still does not hold.** After 10 s at 100,000 its p99 was 57 ms, and 17 without the long slices; the step at 100,000 had 15 and 55. Those are single runs of 8 s, at 69 µs a trade and over 10 of the 12 cores. Straight after the load, that rate is an overload for 10 s, while the load's merges go on: about 160,000 calls failed and the longest wait was 5.4 s, in both of two runs. Without the long slices 194,000 failed. I did not run an earlier build that way.
+
 ## The stalls of 580 and 800 ms
 
 One came back: waits of up to 957 ms for 4 s, at 160,000 trades/s, for reads as for writes. In that run the host withheld about 1 s from each core, against 0.2 s or less in the runs before it. In a later run a probe saw it withhold 10 to 30% of all 16 cores at once, for seconds, while the kernel never stalled to compact memory. Nodes that need three quarters of their cores fall behind under that, and the queue is the stall. **That is the likely cause, and not a proven one:** the probe was not running during the stall itself.
