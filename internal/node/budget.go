@@ -27,8 +27,6 @@ type budget struct {
 const (
 	// program is the code and the runtime's own memory, which the heap limit does not see.
 	program = int64(40 * bytesize.MiB)
-	// burst is about what a heap at its limit takes before a collection ends, such as a few of the greatest entries.
-	burst = int64(64 * bytesize.MiB)
 	// maxReplay bounds the log that a restart has to apply again, and so its time.
 	maxReplay = int64(768 * bytesize.MiB)
 	// measureEvery is how often the heap limit follows the memory outside the heap.
@@ -71,8 +69,8 @@ func (b budget) limitHeap(ctx context.Context, offHeap int64) {
 
 // heap leaves a margin, since the limit is soft, and never so little that the node would only collect.
 func (b budget) heap(offHeap, outside int64) int64 {
-	margin := max(b.total/16, min(b.total/8, burst))
-	return max(b.total-max(program+offHeap, outside+margin), b.total/8)
+	margin := b.total / 8
+	return max(b.total-max(program+offHeap, outside+margin), margin)
 }
 
 // borrowed lets a crowded heap have room that is planned for others, while they

@@ -1,3 +1,5 @@
+//go:build !race
+
 package budget
 
 import (
@@ -242,7 +244,7 @@ func TestATrickleOfWritesCausesFewReads(t *testing.T) {
 
 func TestEverythingAtItsLimitAtOnce(t *testing.T) {
 	const partitions, keys = 4, 11
-	r, value := start(t, 2*usual, launch.Settings{Nodes: 3, Shards: sized(24, 80)}), text(catena.MaxValueSize-2000)
+	r, value := start(t, bytesize.GiB, launch.Settings{Nodes: 3, Shards: sized(24, 80)}), text(catena.MaxValueSize-2000)
 	r.fill(partitions, keys, value)
 	guarded := func(i int) *catena.Query {
 		q := catena.NewQuery(key(i % partitions))

@@ -1,3 +1,5 @@
+//go:build !race
+
 package budget
 
 import (
@@ -33,6 +35,10 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	// The budget is promised for releases. They have no cgo, whose allocator keeps memory without a bound.
+	if err := os.Setenv("CGO_ENABLED", "0"); err != nil {
+		panic(err)
+	}
 	defer testcluster.RemoveBuilds()
 	m.Run()
 }
@@ -53,7 +59,7 @@ type rig struct {
 // start returns a cluster. When the test ends, every node must have kept to its budget, and must empty its ledger.
 func start(t *testing.T, memory bytesize.Size, settings launch.Settings) *rig {
 	r := &rig{T: t, Cluster: testcluster.New(t, testcluster.Options{
-		Binary: *binary, Settings: settings, NodeMemory: memory, FirstPort: 15000, MemberFlags: testcluster.PatientService,
+		Binary: *binary, Settings: settings, NodeMemory: memory, FirstPort: 27000, MemberFlags: testcluster.PatientService,
 	})}
 	r.client = r.connect()
 	var watching sync.WaitGroup

@@ -17,7 +17,7 @@ import (
 var (
 	// address is one node's.
 	address string
-	// batchAddress is another's, since a node has room for only two of the greatest requests at once.
+	// batchAddress is another's, since a node has room for few of the greatest requests at once.
 	batchAddress string
 	client       *catena.Client
 )
