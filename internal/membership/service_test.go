@@ -106,6 +106,15 @@ func TestCallWaitsForANodeToFindTheServiceAgain(t *testing.T) {
 	check(t, r.admin.Drain(t.Context(), "n3"))
 }
 
+// A node's streams outlast the members for a moment, so it takes them for reachable.
+func TestCallSaysThatTheServiceIsUnreachableBeforeTheStreamsEnd(t *testing.T) {
+	r := startRig(t)
+	for _, m := range r.members {
+		m.listener.Store(nil)
+	}
+	wantError(t, r.admin.Drain(t.Context(), "n3"), "unreachable from this node")
+}
+
 func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
 	r := startRig(t)
 	leader := r.leader()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -135,17 +136,20 @@ func (r relay) unreached(addresses []string) (members []admin.ServiceMember) {
 	return members
 }
 
+// Call tries for a little while, since the links lag both ways: members may have just gone, or just come back.
 func (r relay) Call(ctx context.Context, path string, request admin.Request) error {
-	// The members may have just come back, while the links wait to dial again.
 	waiting, cancel := context.WithTimeout(ctx, 2*maxRedial)
 	defer cancel()
-	reached, _ := r.members()
-	for ; len(reached) == 0; reached, _ = r.members() {
+	for {
+		reached, _ := r.members()
+		client := r.client(reached)
+		err := client.Call(ctx, path, request)
+		client.Close()
+		if _, answered := errors.AsType[*transport.StatusError](err); err == nil || answered {
+			return err
+		}
 		if !sleep.For(waiting, minRedial) {
-			return errors.New("the membership service is unreachable from this node")
+			return fmt.Errorf("the membership service is unreachable from this node: %w", err)
 		}
 	}
-	client := r.client(reached)
-	defer client.Close()
-	return client.Call(ctx, path, request)
 }
