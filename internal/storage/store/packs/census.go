@@ -10,8 +10,12 @@ import (
 	"example.com/catena/internal/storage/store/disk"
 )
 
-// deadProbes is how many of a pack's probes find a dead value when its waste is at the limit. So a tighter limit takes more probes.
-const deadProbes = 4
+const (
+	// deadProbes is how many of a full pack's probes find a dead value when its waste is at the limit. So a tighter limit takes more probes.
+	deadProbes = 4
+	// A smaller pack gets fewer, but at least as many as one of this size.
+	smallPack = FullPack * 3 / 8
+)
 
 // census is a database's packs, in order, with what is known of each.
 type census struct {
@@ -24,8 +28,6 @@ type census struct {
 type pack struct {
 	first, last []byte
 	fileSize    int64
-	// checked says that all of its values have been looked up.
-	checked bool
 	// live has a few of the live ones, each with the size that it stands for. A list of all would grow with the database.
 	live []item
 }
@@ -38,7 +40,7 @@ func takeCensus(ctx context.Context, db *disk.DB, wasteInLive int64) (*census, e
 	n := &census{db: db, probes: deadProbes * int(wasteInLive+1), packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
 	for i, table := range tables {
 		n.packs[i] = pack{first: table.First, last: table.Last, fileSize: table.Size}
-		if err := n.survey(ctx, i, false); err != nil {
+		if _, err := n.survey(ctx, i, false); err != nil {
 			return nil, err
 		}
 	}
@@ -73,39 +75,43 @@ func unlisted(fileSize int64, items []item) int64 {
 	return max(fileSize, 0)
 }
 
-// check looks up every value of some packs.
-func (n *census) check(ctx context.Context, from, to int) error {
+// clean looks up every value of some packs, and rewrites them unless their probes promised much more waste than they have.
+func (n *census) clean(ctx context.Context, from, to int, class *background.Class) error {
+	promised := wasteShare(n.usage[from:to])
+	var kept []item
 	for i := from; i < to; i++ {
-		if n.packs[i].checked {
-			continue
-		}
-		if err := n.survey(ctx, i, true); err != nil {
+		live, err := n.survey(ctx, i, true)
+		if err != nil {
 			return err
 		}
+		kept = append(kept, live...)
 	}
-	return nil
+	if wasteShare(n.usage[from:to]) < promised*3/4 {
+		return nil
+	}
+	return n.rewrite(ctx, from, to, kept, class)
 }
 
-// survey looks up all values of a pack, or a sample.
-func (n *census) survey(ctx context.Context, i int, all bool) error {
+// survey looks up all values of a pack, or a sample, and returns those that are alive.
+func (n *census) survey(ctx context.Context, i int, all bool) ([]item, error) {
 	p := &n.packs[i]
 	items, err := readList(n.db, p.first, p.last)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	last, _, _, err := splitName(p.last)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	u := usage{newest: last.version, dead: unlisted(p.fileSize, items)}
-	if p.checked = all; !all {
-		items = sample(items, n.probes)
+	if !all {
+		items = sample(items, n.probes*int(min(max(p.fileSize, smallPack), FullPack))/FullPack)
 	}
 	live, err := keepLive(ctx, n.db, items)
 	u.live = sizeOf(live)
 	u.dead += sizeOf(items) - u.live
 	n.usage[i], p.live = u, n.fewOf(live)
-	return err
+	return live, err
 }
 
 // fewOf returns one pack's part of the witnesses.
@@ -146,18 +152,7 @@ func liveIn(packs []pack) (live []item) {
 }
 
 // rewrite replaces packs with one of their live values, atomically.
-func (n *census) rewrite(ctx context.Context, from, to int, class *background.Class) error {
-	var kept []item
-	for _, p := range n.packs[from:to] {
-		items, err := readList(n.db, p.first, p.last)
-		if err == nil {
-			items, err = keepLive(ctx, n.db, items)
-		}
-		if err != nil {
-			return err
-		}
-		kept = append(kept, items...)
-	}
+func (n *census) rewrite(ctx context.Context, from, to int, kept []item, class *background.Class) error {
 	end := append(slices.Clone(n.packs[to-1].last), 0)
 	err := n.db.Replace(ctx, n.packs[from].first, end, class, func(batch *disk.Batch) error {
 		return n.db.Read(func(r *disk.Reader) error { return writePacks(batch, stored(r, kept)) })
@@ -166,7 +161,7 @@ func (n *census) rewrite(ctx context.Context, from, to int, class *background.Cl
 		n.packs, n.usage = slices.Delete(n.packs, from, to), slices.Delete(n.usage, from, to)
 		return err
 	}
-	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, true, n.fewOf(kept)}
+	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, n.fewOf(kept)}
 	n.packs = slices.Replace(n.packs, from, to, merged)
 	n.usage = slices.Replace(n.usage, from, to, usage{live: sizeOf(kept), newest: n.usage[to-1].newest})
 	return err

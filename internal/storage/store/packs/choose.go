@@ -24,6 +24,12 @@ func total(packs []usage) (live, waste int64) {
 	return live, max(waste-fileWaste, 0)
 }
 
+// wasteShare returns the part of some packs that rewriting them would save.
+func wasteShare(packs []usage) float64 {
+	live, waste := total(packs)
+	return float64(waste) / float64(live+waste+1)
+}
+
 // choose returns the adjacent packs that are most worth rewriting as one, or none if that would save nothing.
 //
 // Young values die soon, so a young pack's live bytes would be copied in vain,

@@ -2,7 +2,6 @@ package packs
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -141,13 +140,7 @@ func (c *Collector) act(ctx context.Context, n *census) (done bool, err error) {
 			return true, nil
 		}
 		c.enter(live, waste-live/limit)
-		if slices.ContainsFunc(n.packs[from:to], func(p pack) bool { return !p.checked }) {
-			if err := c.shared.withMemory(ctx, func() error { return n.check(ctx, from, to) }); err != nil {
-				return false, err
-			}
-			continue
-		}
-		if err := c.shared.withMemory(ctx, func() error { return n.rewrite(ctx, from, to, c.shared.class) }); err != nil || c.outdatedBy(0) {
+		if err := c.shared.withMemory(ctx, func() error { return n.clean(ctx, from, to, c.shared.class) }); err != nil || c.outdatedBy(0) {
 			return false, err
 		}
 	}
