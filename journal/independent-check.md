@@ -309,3 +309,51 @@ The runs that went past 128 MiB have `--large`, for which the budget is not prom
 **The upgrade,** at d2e31de. Builds of d587147 and of 659e095 each made a cluster of five nodes, with 4,000 saves of 52 KB, counters and 61,000 request IDs. Each cluster was killed twice with `kill -9`, the second time after a backup and 400 more saves. The new build opened both sets of folders, and restored both backups into another number of nodes and shards. Every export was equal, as were the versions of the saves and their counters. A hundred named IDs replayed their outcomes, 14 refusals among them, and `verify` passed.
 
 The `bench trade` of d587147 then ran against the new servers, and passed every audit. It had no error through the Go client, with named IDs, retries, refusals and `Update`, nor with applied trades over gRPC and JSON. Over those two it counts a refusal as an error, which is the change of statuses that the changelog's first two upgrade steps are for.
+
+## Fair shares, the ledger and freezes
+
+The checker is now the package `internal/check/promises`. It starts its servers with the launcher of `catena up`, and a test keeps all its other files to the public client and the schema. A seventh model compared the guarantees with the tables above. The requirements' five promises are unchanged.
+
+| Promise | Added check |
+|---|---|
+| Calls that pass each other in a backlog, or wait for credit or memory, keep all promises | `--hogs`: 500 small writes, 100 saves or 24 scans of a megabyte go to one partition at once. The same model judges them |
+| A scan or a range guard that runs in slices sees one state | A write into the range follows right behind a commit with up to 16 guards on 10,000 keys or a megabyte, or races it by another route |
+| Nothing is applied, refused or cancelled between the return of `freeze` and the call of `thaw` | Both commands are in the history. No ID gets its fate within a freeze, and all calls in it see one state, so a write that was in doubt cannot land either |
+| A freeze outlasts every failure that loses no write, and reads go on | `--freezes`: any episode can run in a frozen cluster, also a rebuild or a full disk. Half of the commands meet a crash. A thaw is killed on its way to paused nodes, and must not undo the next freeze |
+| `FROZEN` comes only during a freeze, leaves the ID free, and never hides an outcome | The model, for every call |
+| Saves in drafts survive crashes | As before, but a run now fails unless the metrics show drafts. Only `torture power-loss` tears writes |
+| The ledger returns to zero | After the faults the calls stop, and each account of each node must be seen empty |
+| A node keeps to `--memory` | Without `--large`, a higher peak now fails the run |
+
+Eight more planted defects test the rules for freezes. As a control, a head that let writes into a held range **passed** the first version, whose race was left to chance: 11 wide guards applied in 25 s, and none was overtaken. With the write right behind the guard, the same seed reported it twice.
+
+**Still not checked here:** the waits of a quiet partition, clients that never read, `--await-restore` and the cut-over, all of which have tests of their own; and the lists above.
+
+### What it found
+
+No history broke a guarantee.
+
+**Background work starved on a saturated host.** In seed 501 a `verify` had not ended after 90 s. [Each yield of a core cost a time slice](background-work.md#small-bursts-and-giving-up-the-core), so checksums ran at a fraction of their need. Copies for a repair give way by the same code. After the fix that whole episode took 33 s, on a host that was less busy.
+
+**A thaw took 20.6 s with two nodes paused,** although their shards had new heads within a second. It waited 10 s for each old head, and then once more, since its status was old. The cluster was half frozen meanwhile. Now a call to a head ends when the status names another.
+
+**The checker was wrong twice.** It demanded an empty ledger while its own gRPC streams were open, each of which rightly holds 16 KiB; it now closes them first. And `--disk` failed with a relative `--dir`.
+
+### Runs
+
+On 15 shared cores and a RAM disk, two at once, at load averages of 45 to 260. "Large" is `--no-forced --saves 16 --large 2 --archive 64`.
+
+| Build | Seed | Flags | Calls | Result |
+|---|---|---|---|---|
+| e9a8583, with the checker as it was | 501 | `--saves 12` | | The slow `verify` |
+| | 502 | `--folders`, large | 288,047 | Passed |
+| | 503 | `--crashes --three-racks`, large | 405,405 | Passed |
+| | 504 | `--disk 400 --saves 16 --large 1` | 321,089 | Passed |
+| Near 183f3d5 | 501 | `--saves 12` | | The checker's error with streams |
+| | 505 | `--crashes --hogs 2 --large 2`, 20 s | 126,706 | Passed |
+| | 5 | `torture power-loss --trial saves`; `--kestrel` | 24,396; 71,629 | Passed |
+| The freeze before it landed | 506 | `--freezes 200` | 551,863 | Passed, with 10 freezes |
+| | 507 | `--disk 400 --saves 16 --large 1` | 275,141 | Passed |
+| | 501 | `--saves 12` | 478,884 | Passed |
+| 0321be6 | 512 | `--folders`, large | 307,464 | Passed. It drew no freeze, so a run now begins with one |
+| | 513 | `--crashes --three-racks --freezes 100 --hogs 2`, large | 384,215 | Passed. One run of a node peaked at 131 MiB of 128 |

@@ -54,8 +54,12 @@ func (n *nemesis) run(until time.Time) error {
 	if n.load.options.ThreeRacks && n.load.options.Disk == 0 {
 		episodes = append(episodes, slices.Repeat([]step{n.leaveOneRack}, 1+len(episodes)/4)...)
 	}
-	if n.load.options.Disk == 0 {
+	if n.load.options.Disk == 0 && n.load.options.Freezes > 0 {
 		episodes = n.addFreezes(episodes)
+		// A short run may not get to any of those.
+		if err := steps(n.wait(1500), n.whileFrozen(n.blackout)); err != nil {
+			return err
+		}
 	}
 	for {
 		for _, i := range n.random.Perm(len(episodes)) {
