@@ -357,3 +357,10 @@ On 15 shared cores and a RAM disk, two at once, at load averages of 45 to 260. "
 | | 501 | `--saves 12` | 478,884 | Passed |
 | 0321be6 | 512 | `--folders`, large | 307,464 | Passed. It drew no freeze, so a run now begins with one |
 | | 513 | `--crashes --three-racks --freezes 100 --hogs 2`, large | 384,215 | Passed. One run of a node peaked at 131 MiB of 128 |
+| 8d4b5f4 | 521 | `--saves 12` | 521,058 | Passed |
+| | 522 | `--folders`, large | 476,696 | Passed |
+| | 523 | `--crashes --three-racks --freezes 50 --hogs 2`, large | 327,059 | Passed |
+| | 524 | `--disk 400 --saves 16 --large 1` | 393,334 | Passed |
+| | 521 | `torture power-loss --trial saves`; `--kestrel` | 23,008; 87,313 | Passed |
+
+The six runs at 8d4b5f4 took 11 minutes together. They had 12 freezes, and no node of the checker passed its budget.
