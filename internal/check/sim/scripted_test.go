@@ -240,7 +240,7 @@ func TestFrozenTailAnswersNothingStale(t *testing.T) {
 				read := s.replicaAt(tail).submit(0)
 				s.release(late)
 				s.runFor(time.Second)
-				s.require(!read.executed, "the old tail does not hold the new read back")
+				s.require(!read.executed && read.answer == 0, "the old tail does not hold the new read back")
 			})
 		})
 	}

@@ -298,7 +298,13 @@ func (c *chainTest) compare() {
 }
 
 func (c *chainTest) finish() {
-	c.finishLongReads()
+	// The head has all entries now, so its long writes must come to an end too.
+	for _, r := range []*replica{c.head, c.follower} {
+		for len(r.holds.byPartition) > 0 {
+			r.until(func() bool { c.collect(r); return len(c.held[r]) > 0 })
+			c.runHeld(r)
+		}
+	}
 	c.compare()
 	for _, r := range []*replica{c.head, c.follower} {
 		if r.Damaged() {
