@@ -198,6 +198,12 @@ Of 29 faults in the replica the seeds caught 25. The one about a backlogged call
 A scripted case catches the job's end that reaches a later copy, and a unit test the member with no database. I believe that the other two are harmless alone.
 A head that stays the head keeps its entries. One that is deposed and restored in one batch takes no message in between, and so drops none.
 
+## An overload that never ended
+
+Seed 30470 left a drain waiting for an overload to pass, 30 s after the faults. Every heartbeat came 116 ms late. The simulated nodes worked their
+interval out from all machines, one of which had died before it registered, and the detector from the nodes that it knew. Real nodes are told the
+interval, from a count that is never above the detector's, so the fault was the model's. Its nodes now take the service's count too.
+
 ## The drill
 
 The failure detector and the map's distribution changed after the only run on 1,000 machines, and the random runs report no times.

@@ -330,3 +330,17 @@ func TestStrayCopyReportedDuringASilenceIsDropped(t *testing.T) {
 		s.await("the erasure", func() bool { return s.counts[Erasures] == 1 })
 	})
 }
+
+// Nodes take their interval from the service. One worked out from more nodes than it knows would make every heartbeat late.
+func TestNodesThatNeverRegisterCauseNoOverload(t *testing.T) {
+	chosen := calmSettings(3, 3, 1)
+	chosen.planner.HeartbeatRate = 3
+	playWith(t, chosen, func(s script) {
+		n := s.addNode()
+		n.mute = period{s.now, forever}
+		s.start(n)
+		s.runFor(10 * time.Second)
+		silence, _ := s.service.leader.planner.Limits()
+		s.require(silence <= s.planner.WithDefaults().Silence, "a calm cluster has raised its time-outs")
+	})
+}

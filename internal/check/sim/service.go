@@ -246,7 +246,7 @@ func (p *process) beat() {
 		return
 	}
 	health := p.health()
-	p.nextHeartbeat, p.lastHealth = p.now+p.planner.HeartbeatEvery(len(p.nodes))-tick, health
+	p.nextHeartbeat, p.lastHealth = p.now+p.heartbeatEvery()-tick, health
 	p.tell(nil, func(s *session, now time.Duration) {
 		s.closed = s.leader.planner.Heartbeat(now, p.peer, health) != nil
 		if s.leader.planner.HasWork() {
