@@ -46,7 +46,7 @@ type Options struct {
 }
 
 // PatientService has the MemberFlags for a test that needs no node to be replaced. On a busy test
-// machine a node can wait for a core for half a second, and the defaults rightly replace such a node.
+// machine a node can get no core for half a second, which nothing tells from a frozen one.
 var PatientService = []string{"--failure-timeout", "10s", "--slow-from", "10s"}
 
 // Cluster is a set of processes.

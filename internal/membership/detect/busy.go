@@ -14,7 +14,7 @@ import (
 // differ much more than speeds do, so the margin is applied twice.
 //
 // A node that does much work and has to wait for a core will also pause, for a collection or behind its own
-// threads. It may do so for twice the margin of those waits, and for three times if it has far more work than its peers.
+// threads. The margin is applied twice to those waits too, and once more if it has far more work than its peers.
 const (
 	// easyCPU is a share of a node's cores.
 	easyCPU = 0.15
