@@ -25,6 +25,8 @@ type Need struct {
 	PerSecond float64
 	// Pressure is its debt, as a part of that at which calls have to wait.
 	Pressure float64
+	// MakeUp is how much lost time it makes up for, beyond catchUp. Something else must then bound its bursts.
+	MakeUp time.Duration
 }
 
 // boost is 1.4 at a quarter of the pressure, 4 at half and 23 at three quarters.
@@ -115,7 +117,7 @@ func (c *Class) pay(now time.Time, bytes int, need Need, looks tally, lost time.
 	defer s.mu.Unlock()
 	s.reviseLocked(now)
 	s.looks = tally{s.looks.all + looks.all, s.looks.bad + looks.bad}
-	if earliest := now.Add(-catchUp - lost); c.due.Before(earliest) {
+	if earliest := now.Add(-catchUp - lost - need.MakeUp); c.due.Before(earliest) {
 		c.due = earliest
 	}
 	rate := (need.PerSecond + s.allowance/float64(max(s.sharers, 1))) * need.boost()

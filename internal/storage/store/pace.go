@@ -13,6 +13,8 @@ const (
 	longestRound = 10 * time.Second
 	// leastPace is the bytes a second that work with no deadline needs.
 	leastPace = 24 << 20
+	// copyMakeUp is the longest wait that a copy makes up for. With more, its bursts show in the calls' waits.
+	copyMakeUp = 10 * time.Millisecond
 	// intakeWindow is the time over which the rate of entries is measured.
 	intakeWindow = 500 * time.Millisecond
 )
@@ -24,10 +26,12 @@ type classes struct {
 
 func (e *Env) addClasses(o Options) {
 	add := o.Scheduler.NewClass
+	// A missing copy is a risk, so a busy node still gives copies two fifths of their rate. Each
+	// end also waits for the other, and must make that up. The whole rate bounds the bursts.
+	copying := func() background.Need { return background.Need{PerSecond: float64(o.CopyRate) * 2 / 5, MakeUp: copyMakeUp} }
 	e.classes = classes{
 		flushes: add(e.flushesNeed), upgrade: add(e.upgradeNeed), checksums: add(background.Steady(leastPace)),
-		// A missing copy is a risk, so a busy node still gives copies half of their rate.
-		sending: add(background.Steady(float64(o.CopyRate) / 2)), receiving: add(background.Steady(float64(o.CopyRate) / 2)),
+		sending: add(copying), receiving: add(copying),
 	}
 }
 
