@@ -36,3 +36,34 @@ Unless a row says otherwise, each figure is from one run of `go run ./cmd/tortur
 In every run that finished, no write was lost or doubled, no answer was wrong, and each node stayed within its memory budget.
 
 Runs differ, and so does the machine: the same cluster's peak was 544,000 trades/s in `crash` and 799,000 in `membership`. On a faster day, commit bba0672 took 86 to 113 ms for a kill and 757 to 1,216 ms in `rack-flap`. One build before bba0672 missed two targets of `overload`, with a p99 of 238 ms for refusals and 86 ms afterwards.
+
+## The scenarios at 0685073
+
+Each figure is from one run of `go run ./cmd/torture SCENARIO` at commit 0685073. **All nodes, the membership service and the load shared 8 cores and one disk.** The load is the reference trade in an open loop, at half of the peak that the run measures first, unless a rate is given.
+
+| Scenario and load | Failure | Target | Measured |
+|---|---|---|---|
+| `crash`: 5 nodes, 16 shards, 109,000 trades/s | A head, a middle, a tail is killed | Longest wait 250 ms | **Missed:** 293, 300 and 302 ms, against 149 with no fault |
+| | Each is frozen | 500 ms | Met: 415, 368 and 445 ms |
+| | Each is cut off | 500 ms | Met: 414, 317 and 410 ms |
+| `disk-stall`, cached: 6 nodes, 80 shards, 183,000 trades/s | Writes to one node's databases stall for 2 s | p99 10 ms | **Missed:** 123 ms, as with no fault |
+| | Its whole disk stalls for 2 s, and for 60 s | Longest wait 500 ms | **Missed:** 552 and 551 ms |
+| `disk-stall`, cold: nodes of 256 MiB, 64,000 trades/s | Database writes stall for 2 s | p99 10 ms | **Missed:** 115 ms, against 172 with no fault |
+| | The whole disk, for 2 s and for 60 s | Longest wait 500 ms | **Missed:** 711 ms and 5.8 s. In the long stall 150,000 trades were turned away, and the other chains' p99 was 1.8 s |
+| `rack-flap --rate 20000 --stand-in-grace 40s`: 120 nodes of 128 MiB, 4 racks, 600 shards. That is too much for 8 cores: the median wait with no fault was 1.2 s | 30 nodes vanish, five times | Writes within 1 s | **Missed:** 10 to 13 s, and 91,000 trades were turned away |
+| | | On three disks, and no snapshot | Met |
+| | They return | Whole in 30 s | **Missed:** 110 s |
+| | They stay away | An unattended rebuild | Met. With the default grace of five minutes, at 88bf5bf, it **failed:** the membership service kept changing its leader |
+| `join`: one shard, 5,000 trades/s, data in memory | A new replica copies 5 GB | Full in 60 s | **Missed:** 64 s |
+| | | p99 10 ms | Met: 4.9 ms |
+| | The source is killed halfway, on a link with 25 ms of delay | The join finishes | Met. The longest wait was 295 ms |
+| `power-loss`: 5 nodes, 141,000 trades/s | Everything dies and loses unsynced writes, whole or in part | Serving in 10 s | Met: 3.7 and 4.6 s |
+| | Again, with two of a chain's disks empty, and then old | The same | Met: 4.4 and 6.5 s |
+| `membership`: 5 nodes, 146,000 trades/s | The leader dies or freezes; an empty disk | No new epoch, and p99 within twice the calm 82 ms | Met: 61 to 111 ms |
+| | No quorum for a minute; an old disk | The same | No new epoch. **Missed:** 205 and 188 ms |
+| `overload`, trial `trades`: 3 nodes of one core | Ten times the peak for 30 s | 80% of the peak, and no eviction | Met: 98% of 162,000 trades/s |
+| | | Refusals have a p99 of 100 ms | Met: 59 ms |
+| | | 2 s later, p99 is within twice the calm one | **Missed:** 246 against 78 ms |
+| `overload`, trial `large-values`: 6 nodes of 256 MiB with 80 replicas each | 1 MiB is written to every shard at once; again while a node is stopped; again as it returns | Within the memory budget | Met: 231 MiB |
+
+In these runs no write was lost or doubled, no answer was wrong, and each node stayed within its memory budget. [Runs differ](fault-coverage.md#the-whole-suite-on-8-cores) by a factor of two or more.

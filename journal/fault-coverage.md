@@ -101,7 +101,7 @@ No run lost or doubled a write, or gave a wrong answer.
 
 - **`join`** needed more disk than there was, and that showed a fault. The drain chose a node with room for the copy but not for its merge. The claim made it full, it left the
   chain, had room, and joined again: 1,900 epochs in three minutes, with a p99 of 115 ms. A drain now waits for room (88bf5bf). A repair may still choose such a node, and I have not tested whether it loops.
-- **`rack-flap`** had a load average of 350 on its 8 cores. The membership service had 19 leaders in 14 minutes, and each began the five minutes of grace afresh. That is not fixed.
+- **`rack-flap`** had a load average of 350 on its 8 cores. The membership service had 19 leaders in 14 minutes, and each began the five minutes of grace afresh. That was [fixed later](starved-leader.md).
   On 16 cores with data in memory and 40 s of grace, 455a072 had longest waits of 1.5 to 3.0 s, and was whole 4.1 s after the last return.
   My very first run also failed, because the machine took its outgoing ports from 16384 up, and one was a node's. `--first-port 12000` avoids that.
 - **Comparisons of replicas** now give way to the load. They took most of `mixed`, which made only 18 or 19 rounds, and up to about three minutes each in `disks`, which is when the rig gives up.

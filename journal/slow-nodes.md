@@ -102,3 +102,80 @@ They are in `rules_test.go`. These are scenarios made to need the rule, which sh
 
 It did not get to its 500 ms. At 20,000 trades/s on 16 cores its five flaps took 0.8 to 1.8 s at 8f2a1b8, and 1.5 to 3.0 s at 455a072, each in one run on a machine that others used.
 On 8 cores, which were full, d587147 took 2.2 to 4.0 s and 9f8f64c 1.6 to 3.3, with one node short because its port was taken. No run copied a snapshot for a flap, and all were whole within 8 s.
+
+Later runs are in [a rack's failover](starved-leader.md).
+
+## On twelve machines
+
+Twelve machines of 4 cores, in four racks, took Kestrel's shape at 40,000 trades/s from three others, at commit 8f2a1b8 and without TLS. Their network was tunnelled through their own cores, so the calm p99 was 33 to 74 ms, and the calm longest wait 60 to 170 ms.
+
+| Fault | Longest wait, ms | Replaced after | p99 from 2 s on, ms |
+|---|---|---|---|
+| A node is killed, three times | 160 to 237 | At once | 37 to 47 |
+| A node freezes, five times | 193 to 289 | At once | 40 to 52 |
+| A node is cut off, twice; a rack is | 198, 202; 251 | At once | 35 to 45 |
+| One node's packets are 20, 50 or 150 ms late | 138, 213, 241 | 1.3, 1.3, 0.3 s | 49 to 52 |
+| It loses 2% of its packets | 98 | 1.3 s | 40 |
+| It is stopped for 40 ms in every 50 | 160 | 1.6 s | 52 |
+| Its disk is capped at 200 operations, or 10 MiB, a second | 249, 332 | 0.3 s | 33, 49 |
+| All nodes lose 1% of their packets | 132 | Nobody | 55 |
+
+At 455a072, 110 s of overload replaced one node, whose disk had finished nothing for 1.6 s. Four minutes at 80% of the peak replaced one twice, for stalls of about half a second. With no fault injected, machines whose disks had spells of 12 to 60 ms for a sync were replaced during those spells.
+
+## The second round
+
+### Overload still evicted
+
+I logged each change of a node's state with its gauges.
+
+| What I saw | The change | Afterwards |
+|---|---|---|
+| A gateway with 0.2 to 0.5 of its cores in use and waits of 12 to 77 ms for one fell silent for 185 to 280 ms | Its own waits for a core excuse a pause, 16 times over, and 64 times if it is alone in its work | One change of state in a like run, and no failure. See below for a fuller machine |
+| Eight nodes on five cores at 80% of the peak: three silences of 0.4 to 1.1 s in twelve minutes | Eight times the median node's waits excuse one | None in 30 minutes. The run with 0.1% loss had none even before |
+| Twelve machines: one stall of 1.6 s in an overload, and two of 0.5 s at 80% | Strain applies the margin to a node's writes, and to the disks' lasting queues | None in 200 s at 80% and 100 s of overload on one set of machines. On a second set, two at 80% (one machine, 0.7 and 0.4 s, at 50 to 60 MB/s) and one in the overload (3.7 s) |
+| While a third of the disks had stalled in the last 5 s, any disk got 5 s | Four times those disks' stalls, one that goes on included | A dead disk is found in under 2 s in the model |
+| Any strain put the silence back at 250 ms, and nodes learnt of its end up to a second late | No step. The limit follows the waits | Worst freeze on 16 cores: 134 ms, against 211 before |
+
+I left the last three stalls alone. To excuse them, `easyWrites` would have to come down to about what Kestrel's peak writes.
+
+**The contract's tests keep their time-outs of 10 s.** With the defaults, on 15 cores at a load average of 90, three runs replaced one node. With the race detector one run replaced them over a dozen times.
+Those nodes went from idle to silent for 130 to 900 ms, with no gauge raised before. Nothing outside the process tells that from a freeze, which is to cost 150 ms.
+
+### One slow link
+
+| Option | Verdict |
+|---|---|
+| Report it as a cut | A cut shortens a chain that has no spare, and each neighbour of a slow node would report one. Not built |
+| Each node names its slowest link if that is alone in being slow, and both ends must agree | **Chosen.** Heartbeats keep their size |
+
+The ends go on measuring the link after they have parted, so they do not have to meet to learn that it is well. Two things were wrong at first. On twelve flooded machines pairs of nodes were parted about 30 times in five minutes.
+I had not logged whether as slow or as cut, so heavy writes now excuse both, and the next run had none. And on a noisy machine the ends met again, so a link that is slow now stays so on one end's word.
+
+### A stuck replica
+
+The other members could have asked for a new epoch, which a stuck replica would then fail to take. But they have nothing waiting if the head is the stuck one, and a database that applies nothing never delays an opening. So its own node reports it.
+That has run in the simulator and with a real replica whose step hangs, but not on a cluster of processes.
+
+### The cold stall
+
+The 5.8 s were not the failover, as far as three more runs show. The node was replaced 0.3 to 0.7 s into the stall of 60 s, and the longest waits were 1.6 s at 47,000 trades/s, 3.6 s at 71,000 and 1.1 s at 20,000. In the second they came in waves 10, 25 and 40 s later,
+on all chains, with the cores 93% busy. I did not find what the waves are. The calm p99 on those machines was 66 to 98 ms, so they cannot show the target of 10.
+
+### The 5 GB join
+
+A copy was promised half of `--copy-rate`, but each end waits for the other, and made up only 2 ms of that. One run of each on 8 cores, with data in memory:
+
+| Promised rate; time made up | Full after | p99 |
+|---|---|---|
+| 100 MiB/s; 2 ms | 70 and 67 s | 8.2 and 6.7 ms |
+| 100 MiB/s; 100 ms more | 45 s | 10.8 ms |
+| 100 MiB/s; 10 ms more | 46 s | 13.8 ms |
+| 80 MiB/s; 10 ms more | 55 s | 7.9 ms (chosen) |
+
+### Each new rule taken out
+
+I removed 18 in turn. For nine no scenario got worse, and each of those now has one in `busy_test.go` or `link_test.go`. As before, they were made to need the rule.
+
+### What is left of a failover
+
+Five runs on 16 cores at 48e1b35 gave 112 to 139 ms for a kill, 115 to 134 for a freeze, 112 to 135 for a cut and 105 to 133 for a stalled disk. Finding the fault takes 75 to 100 of those. A killed node's sockets close only once the kernel has freed its memory, 55 to 70 ms after the signal.

@@ -26,7 +26,7 @@ its mutex and were timed when they got it, so the nodes looked late, and the tim
 |---|---|
 | Readers queue heartbeats with their times, and the planner no longer rests (88fb359) | The time-out stayed at 250 ms |
 | The leader does not decode its own change | 62 and 34 ms |
-| A stand-in that has answered is not chosen again, nodes that cannot win are skipped, and the sample ends at 32 once there is a flawless one (e2f7b09) | 115 to 48 ms of planning for 120 nodes. BENCH |
+| A stand-in that has answered is not chosen again, nodes that cannot win are skipped, and the sample ends at 32 once there is a flawless one (e2f7b09) | 115 to 48 ms of planning for 120 nodes. For a quarter of 5,000 nodes (`BenchmarkQuarterFails`), 7.0 to 1.5 s, and the longest decision 3.1 to 0.3 s |
 | Tried: the nodes' short time slices for the members too | Nothing that I could tell from noise. Not kept |
 | Tried: holding a failed node's record back, so that it does not take Raft's turn before the epochs | One commit of 3 to 7 ms in the traces. It delayed records that recoveries wait for. Not kept |
 
@@ -69,4 +69,4 @@ I did not record which pauses had unseated the earlier ones. A leader also sends
 
 The first version counted the detector's time, which leaves out the leader's pauses. On 8 cores five minutes then took seven, and the scenario failed (fixed in 93491cd).
 The next run failed too, with 597 of 600 chains rebuilt. Nodes had hung up their streams, as they do after 3 s without a word, and a closed stream with a neighbour's complaint counted as a death (fixed in 15cc708).
-FLAP
+The third passed: the rebuild began after 300 s and took about two minutes. It had only half a minute to spare, on a machine whose calm p99 was 1.9 s.
