@@ -28,7 +28,9 @@ func (e *Env) addClasses(o Options) {
 	add := o.Scheduler.NewClass
 	// A missing copy is a risk, so a busy node still gives copies two fifths of their rate. Each
 	// end also waits for the other, and must make that up. The whole rate bounds the bursts.
-	copying := func() background.Need { return background.Need{PerSecond: float64(o.CopyRate) * 2 / 5, MakeUp: copyMakeUp} }
+	copying := func() background.Need {
+		return background.Need{PerSecond: float64(o.CopyRate) * 2 / 5, MakeUp: copyMakeUp}
+	}
 	e.classes = classes{
 		flushes: add(e.flushesNeed), upgrade: add(e.upgradeNeed), checksums: add(background.Steady(leastPace)),
 		sending: add(copying), receiving: add(copying),
