@@ -1,6 +1,6 @@
-# The fault scenarios in earlier builds
+# Runs of the fault scenarios
 
-[Failures](../docs/failures.md#measured-times) has the present figures. These are from before [slow nodes](slow-nodes.md) were noticed,
+[Failures](../docs/failures.md#measured-times) has the present figures, and [the last section](#the-latest-runs-against-their-targets) their targets. The first runs are from before [slow nodes](slow-nodes.md) were noticed,
 with fixed time-outs of 250 ms, and on a larger machine.
 
 Unless a row says otherwise, each figure is from one run of `go run ./cmd/torture SCENARIO` at commit a2a42d4, on an AMD EPYC (Zen 5) virtual machine. **All nodes, the membership service and the load shared 20 cores and one disk,** and other clusters ran beside `disks` and `mixed`. The load is the reference trade in an open loop, at half of the peak that the run measures first, unless a rate is given. A wait is timed at the client, from when the trade was due. A target is missed if any trade in its window was turned away. [Scale](../docs/scale.md) has the same faults on separate machines.
@@ -67,3 +67,60 @@ Each figure is from one run of `go run ./cmd/torture SCENARIO` at commit 0685073
 | `overload`, trial `large-values`: 6 nodes of 256 MiB with 80 replicas each | 1 MiB is written to every shard at once; again while a node is stopped; again as it returns | Within the memory budget | Met: 231 MiB |
 
 In these runs no write was lost or doubled, no answer was wrong, and each node stayed within its memory budget. [Runs differ](fault-coverage.md#the-whole-suite-on-8-cores) by a factor of two or more.
+
+## The latest runs, against their targets
+
+A wait is timed at the client, from when the trade was due. A target is missed if any trade in its window was turned away. Each figure is from one run of `go run ./cmd/torture SCENARIO` on one virtual machine with AMD EPYC processors, unless it says otherwise. The nodes, the membership service and the load shared its cores, and runs differ by a factor of two. [Slow nodes](slow-nodes.md#the-second-round) tells how they came about, and [Scale](../docs/scale.md) has larger clusters.
+
+### One slow or failed node
+
+In `slow`, 8 nodes and 40 shards take Kestrel's shape at 26,664 trades/s, which is its peak for each node. Data is in memory. The calm p99 is 7 ms on 16 cores, and 20 to 55 ms on 8.
+
+| One node | Target for the longest wait | 16 cores, worst of five | 8 cores, worst of five |
+|---|---|---|---|
+| Is killed | 100 ms | **Missed:** 139 ms | 195 ms |
+| Freezes | 150 ms | 134 ms | 331 ms |
+| Is cut off | 150 ms | 135 ms | 224 ms |
+| Has its whole disk stall | 150 ms | 133 ms | 431 ms |
+
+| On 8 cores | The p99 is back within twice the calm one after; the target is 2 s |
+|---|---|
+| A node's syncs are 20, 50 or 150 ms slow | 2.2 s at most: **missed** for 50 ms |
+| Its reads are, or it loses 2% of its packets | It never leaves that range |
+| Its packets are slow | 1.1 s at most |
+| It is stopped for 40 ms in every 50 | 0.7 s |
+| One link is 20 or 50 ms slow | 1.5 s at most |
+
+Status names each slow node or link, and the cause. Nobody is replaced when all nodes lose 1% of their packets, have slow syncs or slow packets, or when one shard is flooded. Nor is anyone in 30 minutes at 80% of the peak on 5 cores, with or without 0.1% loss, although the p99 is then 0.8 s and 1% of the trades are turned away.
+
+### The other scenarios
+
+These are on 8 cores and one disk. The load is the reference trade in an open loop, at half of the peak unless a rate is given.
+
+| Scenario and load | Failure | Target | Measured |
+|---|---|---|---|
+| `crash`: 5 nodes, 111,000 trades/s, calm p99 66 ms | A head, a middle, a tail is killed | Longest wait 250 ms | **Missed:** 273 to 438 ms |
+| | Each is frozen, or cut off | 500 ms | 349 to 503 ms: **missed** in one of six |
+| `disk-stall`, cold: 6 nodes of 256 MiB, 71,000 trades/s, calm p99 66 ms | One node's database writes stall for 2 s | p99 10 ms | **Missed:** 238 ms |
+| | Its whole disk stalls for 2 s | Longest wait 500 ms | **Missed:** 501 ms |
+| | For 60 s | The same | **Missed:** 3.6 s, long after the failover, and 33,000 trades were turned away |
+| `join`: one shard, 5,000 trades/s, data in memory | A new replica copies 5 GB | Full in 60 s, with a p99 of 10 ms | 55 s and 7.9 ms |
+| `power-loss`: 5 nodes, 141,000 trades/s | Everything dies and loses unsynced writes, also with two of a chain's disks empty or old | Serving in 10 s | 3.7 to 6.5 s |
+| `membership`: 5 nodes, 146,000 trades/s | The leader dies or freezes; an empty disk | No new epoch, and p99 within twice the calm 82 ms | 61 to 111 ms |
+| | No quorum for a minute; an old disk | The same | No new epoch. **Missed:** 205 and 188 ms |
+| `overload`: 3 nodes of one core | Ten times the peak for 30 s | 80% of the peak, no eviction, refusals within 100 ms, and calm 2 s later | Met |
+
+### A rack flaps
+
+30 of 120 nodes, with 600 shards, vanish and return. The targets are a longest wait of 500 ms at 20,000 trades/s and 1 s at 200,000, and whole chains in 30 s. No flap copies a snapshot.
+
+| Where | Trades/s | Calm p99 or longest wait | Longest wait of a flap | Of a return | Trades turned away |
+|---|---|---|---|---|---|
+| 20 machines of 4 cores | 20,000 | Longest 90 ms | **Missed:** 0.6 to 0.8 s | 0.3 s | None |
+| | 200,000 | Longest 310 ms | **Missed:** 1.0 to 1.4 s | 1.1 s | None |
+| `rack-flap --rate 20000` on 16 cores | 20,000 | p99 86 ms | **Missed:** 1.2 to 1.8 s | 5.0 s, and whole in 13 s | None |
+| On 8 cores, which it overloads | 20,000 | p99 1.9 s | 10 s | Whole in 67 s | 29,000 |
+
+On 8 cores the rack then stayed away, and its replicas were rebuilt unattended after the five minutes.
+
+No check of these runs found a write lost or doubled, a wrong answer, or a node over its memory budget.

@@ -86,7 +86,7 @@ A second reading of every change to a test from 919ae8e to 5e3be74, by a model t
 ## The whole suite on 8 cores
 
 Every scenario ran at full size on three builds, each on a virtual machine of its own with 8 cores (AMD EPYC) and 24 GB of free disk.
-`slow` had its data in memory, and 3 minutes for its trials with no faulty node. `mixed` ran for 8 minutes. [Failures](../docs/failures.md#measured-times) has the last build's times.
+`slow` had its data in memory, and 3 minutes for its trials with no faulty node. `mixed` ran for 8 minutes. [Another entry](failure-runs.md#the-scenarios-at-0685073) has the last build's times.
 
 | Scenario | d2e31de | 88bf5bf | 0685073 |
 |---|---|---|---|
