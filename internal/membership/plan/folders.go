@@ -48,7 +48,11 @@ func (c Checked) passed(lastWrite cluster.Position) bool {
 
 // precedes reports whether the copy has taken a table since the recovery, which only one that was let in does.
 func (c Checked) precedes(h *cluster.Holdings) bool {
-	return len(c.Table) > 0 && len(h.Table) > 0 && h.Table[len(h.Table)-1].Epoch > c.seal()
+	return len(c.Table) > 0 && tookTableAfter(h, c.seal())
+}
+
+func tookTableAfter(h *cluster.Holdings, seal cluster.Epoch) bool {
+	return len(h.Table) > 0 && h.Table[len(h.Table)-1].Epoch > seal
 }
 
 // folder says that a node had a copy of the shard when it registered. That is known

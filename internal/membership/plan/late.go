@@ -152,7 +152,7 @@ func (p *Planner) checkLate(s *shard) {
 		if holdings == nil || n.gone() || s.record.alarmed(n.Node) {
 			continue
 		}
-		switch last, lost := leftOut(holdings, s.record.historyFor(n.Node)); {
+		switch last, lost := leftOut(holdings, s.record.historyFor(n.Node, holdings)); {
 		case !lost || s.record.Checked.passed(last) || s.record.Checked.precedes(holdings):
 			p.admitLate(s, n, last)
 		case !s.missedByAssembly(n):
@@ -172,9 +172,14 @@ func (p *Planner) admitLate(s *shard, n *node, lastWrite cluster.Position) {
 	})
 }
 
-// historyFor returns what a late node's copy is to be checked against.
-func (r *ShardRecord) historyFor(name cluster.NodeName) cluster.EpochTable {
-	return r.Late[slices.IndexFunc(r.Late, func(l LateNodes) bool { return slices.Contains(l.Nodes, name) })].Table
+// historyFor returns what a late node's copy is to be checked against. One that has taken a table since the
+// recovery which it is late for was let in then, so only the last recovery can have left its writes out.
+func (r *ShardRecord) historyFor(name cluster.NodeName, h *cluster.Holdings) cluster.EpochTable {
+	l := r.Late[slices.IndexFunc(r.Late, func(l LateNodes) bool { return slices.Contains(l.Nodes, name) })]
+	if len(r.Checked.Table) > 0 && tookTableAfter(h, l.seal()) {
+		return r.Checked.Table
+	}
+	return l.Table
 }
 
 // missedByAssembly reports whether n has come while the recovery that went on

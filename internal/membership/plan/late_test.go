@@ -237,7 +237,7 @@ func TestALateNodeIsCheckedAgainstAHistoryWithATrimmedTable(t *testing.T) {
 		r := &ShardRecord{Config: cluster.Config{Epoch: 20, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{"late"}, Assembly: assembly}}}
 		r.setLate([]LateNodes{{Nodes: []cluster.NodeName{"late"}, Table: cluster.EpochTable{position(10, 1), position(12, 21)}}})
 		r.force(nil)
-		if _, lost := leftOut(kept, r.historyFor("late")); lost != c.lost {
+		if _, lost := leftOut(kept, r.historyFor("late", kept)); lost != c.lost {
 			t.Errorf("%s: the writes count as left out: %v", name, lost)
 		}
 	}
@@ -329,5 +329,24 @@ func TestACopyThatPassedPassesAgainAfterARestart(t *testing.T) {
 		w.planner.Report(w.now, n.Peer, cluster.Report{Epoch: s.record.Config.Epoch, Holdings: holdings})
 		w.planner.checkLate(s)
 		w.want(s.record.alarmed(n.Node) == (last != write) && s.record.Checked.covers(n) == (last == write), "after %v the record is %+v", last, s.record)
+	}
+}
+
+func TestACopyFromBetweenTwoForcedRecoveriesIsJudgedByTheSecond(t *testing.T) {
+	r := ShardRecord{
+		Late:    []LateNodes{{Nodes: []cluster.NodeName{"n"}, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}, {Epoch: 2, Seq: 10}}}},
+		Checked: Checked{Table: cluster.EpochTable{{Epoch: 3, Seq: 11}, {Epoch: 5, Seq: 20}}},
+	}
+	before, between := cluster.EpochTable{{Epoch: 1, Seq: 1}}, cluster.EpochTable{{Epoch: 1, Seq: 1}, {Epoch: 2, Seq: 10}, {Epoch: 3, Seq: 11}}
+	for _, c := range []struct {
+		table cluster.EpochTable
+		last  cluster.Seq
+		lost  bool
+	}{{before, 9, false}, {before, 10, true}, {between, 19, false}, {between, 20, true}} {
+		at := cluster.Position{Epoch: c.table.Owner(c.last), Seq: c.last}
+		h := &cluster.Holdings{Table: c.table, Database: at, Last: at}
+		if _, lost := leftOut(h, r.historyFor("n", h)); lost != c.lost {
+			t.Errorf("a copy that ends at %v has writes left out: %v", at, lost)
+		}
 	}
 }
