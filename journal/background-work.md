@@ -102,3 +102,19 @@ take at its need, with 100 ms to spare, and the same job made 22.8. A node that 
 ## What is left
 A flush ends in the middle of a draft and cuts off the rest, and I take that to be most of the remaining discards. Flushing a shard
 just as its draft fills would end them.
+
+A trace at 90,000 trades/s bears that out. Three nodes flush nine times a second and cut 8 MiB each time, and the device discarded 79 MB/s in 164 requests.
+**Those are most of its long waits:** 1 to 9% of the batches that took under 0.5 ms had a discard, and 64 to 75% of those that took 1 to 4 ms.
+
+| Change alone | Trades' p99, ms | Kept |
+|---|---|---|
+| Free 256 KiB at a time; 64 KiB, at 90,000/s | 24.1; 27.9, against 22.5 | No: a discard costs about 0.5 ms however small it is |
+| Free a whole cut at once, at 60,000/s | 15.6 against 12.4 | No |
+| Drafts of 4 MiB, at 90,000/s, with the pool still full of larger files | 26.8 in the run after 22.5 | No |
+
+So the cuts have to go, not to shrink. Flushing at a draft's end, or giving the last draft before a flush a short spare, is not built.
+
+## Look-ups of the collector
+Whether saves were alive took 7 of a trade's 61 µs. For 23,000 saves a node made 20,000 probes, looked up 40,000 values of the packs that it had chosen, and then those that it rewrote again.
+A pack is now rewritten on the strength of that one check, unless it has under three quarters of the waste that its probes promised, and a small pack gets fewer probes.
+In the next profile, taken on the disk, checks were 3% of the CPU and the rest of the census about 1.

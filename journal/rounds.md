@@ -110,3 +110,18 @@ On this host the rows that scheduling cannot touch were two to five times their 
 - Go takes a goroutine from a busy thread's queue only after a nap of 3 µs, which the node's timer slack may make 500. I took that for the reason why earlier help gained nothing. Avoiding it gained nothing either.
 - Two settings halved the p99 in five turns each, and did nothing in nine.
 - My first comparisons ran one build after the other, and showed the rounds as slower. They showed the host.
+
+## The clock on a disk
+
+Gets took 2.7 ms at the median on Kestrel's shape, and touch no disk. I suspected that a node is deaf while its loop syncs the log: Go's poller hands a
+thread to the goroutine that it wakes, and starts no other to go on polling. These are medians of five to nine turns of 2 s, on a crowded machine.
+
+| At 60,000 trades/s | Gets' p50, ms | Trades' p50 and p99 | µs a trade |
+|---|---|---|---|
+| As it is | 2.7 | 4.8 and 12.4 | 109 |
+| An empty goroutine before each sync, to wake a thread | 2.7 | 4.8 and 14.5 | 112 |
+| The same when help is called | 2.6 | 4.8 and 12.3 | 113 |
+| That, and no clock | 1.3 | 3.4 and 12.0 | 124 |
+| No clock, in another run | 1.4 against 2.6 | 3.2 and 13.4, against 4.3 and 12.4 | 119 against 104 |
+
+The guess was wrong: a trace showed rounds 340 µs apart at the median and 640 at the p99. The clock itself costs 1.2 ms of the median and saves an eighth of the CPU. It does not move the p99, so it stays.
