@@ -16,6 +16,8 @@ const (
 	ticksInRate = 4
 	// The limit ends once it is unusedCredit times what clients need.
 	unusedCredit = 16
+	// A swing is remembered for about ticksInSwing ticks.
+	ticksInSwing = 64
 )
 
 // credit is how many of a replica's reads, or of its small writes, each client may have under way. There is no limit
@@ -33,6 +35,9 @@ type credit struct {
 
 	// base is the time of a call that waits for no other.
 	base time.Duration
+	// swing is the most that the wait has lately fallen from lastWait, that of the tick before, with no limit.
+	// The queue of an overload only grows, so that much is the chain's own unevenness.
+	swing, lastWait time.Duration
 	// loweredAt is when the limit last fell.
 	loweredAt time.Duration
 	// lateTicks counts the ticks in a row in which calls took too long.
@@ -108,7 +113,12 @@ func (c *credit) next(limit float64, now time.Duration, refused bool) float64 {
 	if c.base == 0 || wait < c.base || c.rateOfAll*wait.Seconds() <= fewCalls {
 		c.base = wait
 	}
-	target := 2*c.base + targetWait
+	c.swing -= c.swing / ticksInSwing
+	if limit == 0 {
+		c.swing = max(c.swing, c.lastWait-wait)
+	}
+	c.lastWait = wait
+	target := 2*(c.base+c.swing) + targetWait
 	earned := max(c.rate*target.Seconds(), 1)
 	if limit > 0 && wait > target*3/4 {
 		// The queue fills whatever it is allowed, so a base that was judged too high would never be corrected.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -91,6 +92,22 @@ func TestAChainThatHasBecomeSlowKeepsItsRate(t *testing.T) {
 			if rate, _ := m.run(5*time.Second, 10, 100, chain*time.Millisecond); rate < 19.9 {
 				t.Errorf("a chain of %d ms (gradually: %v) answers %.1f of 20 calls a millisecond, with a limit of %d", chain, gradually, rate, m.calls.Load())
 			}
+		}
+	}
+}
+
+func TestAChainWhoseTimeVariesKeepsItsRate(t *testing.T) {
+	const length, spell = 40 * time.Second, 40 * time.Millisecond
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		m := newCreditModel(1)
+		var answered float64
+		for m.now < length {
+			rate, _ := m.run(spell, 2, 100, time.Duration(5+random.IntN(100))*time.Millisecond)
+			answered += rate * float64(spell) / float64(length)
+		}
+		if answered < 1.98 {
+			t.Errorf("seed %d: a replica with room for 100 calls a millisecond answers %.2f of 2", seed, answered)
 		}
 	}
 }
