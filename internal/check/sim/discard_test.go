@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
 )
 
@@ -36,4 +38,34 @@ func TestADiscardWaitsForAFreshWordFromAFullCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The report of a new copy would replace that of the erase, which the service waits for.
+func TestAMemberBeginsNoNewCopyWhileItIsToDiscardOne(t *testing.T) {
+	play(t, 2, 2, func(s script) {
+		s.alarmTime = time.Hour
+		late := s.outvote(1)
+		right := late.disk.clone()
+		s.beyond = true
+		s.replaceDisk(late, disk{})
+		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+		s.await("the assembly", func() bool { return s.config.Recovery.Assembly != nil })
+		s.start(late)
+		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+		s.remount(late, right)
+		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
+		s.await("the order", func() bool { return len(s.config.Discard) > 0 })
+		// The member that raised the alarm can be one that has just been named as a joiner.
+		order := *s.config
+		order.Members = slices.Clone(order.Members)
+		order.Members[1] = cluster.Member{Peer: late.latest.peer, Role: cluster.Joiner}
+		s.await("the erase", func() bool { return s.replicaAt(late) == nil })
+		late.latest.configure(&order)
+		late.latest.endBatch()
+		s.runFor(ms)
+		s.require(s.replicaAt(late) == nil, "a new copy has begun")
+		s.await("a whole chain", func() bool { return s.unsettled() == nil })
+	})
 }

@@ -160,7 +160,8 @@ func (s *Set) Configure(settings cluster.Settings, changed []*cluster.Config) {
 		r := s.getOrStart(c.Shard)
 		r.whole.Store(c.Whole(settings.Replicas))
 		r.inbox.do(func() {
-			if named {
+			// The service must hear of a discarded copy's end, and a new copy's reports would replace that one.
+			if named && !slices.Contains(c.Discard, s.Self) {
 				r.open()
 			}
 			r.configure(c)
