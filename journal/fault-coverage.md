@@ -164,3 +164,40 @@ The reading also found that a write at the start of a salvaged table still passe
 With every run beyond the contract, 1 of 45,000 seeds then failed, 2029293: a member came back on such a copy, and with no spare node its `discard` waited for good.
 The service now ends the open epoch for any member that is to discard its copy (46c8d72). After that, with the production replica in the simulator, **none of 72,211 such seeds fails.**
 That is too few to rule out a fault as rare as the one above was. The crowded disks were left out.
+
+## The suite and a million seeds at cc33d98
+
+Each scenario ran once at full size, alone on a virtual machine of 8 cores (AMD EPYC), with 32 GB of memory and 24 GB of free disk. `slow` and `join` had their data in memory, and `slow` had 3 minutes for its trials with no faulty node.
+`rack-flap` was not among them, nor `disk-stall --kestrel`, whose 33 GB do not fit.
+
+| Scenario | Verdict | Missed targets |
+|---|---|---|
+| `crash`, 144,000 trades/s | Passed | Cutting the middle off cost 726 ms and 65,330 trades, and the tail 615 trades |
+| `disk-stall` | Passed | p99 in the database's stall: 74 ms cached, 57 ms cold. In the disk's stall of 60 s: 538 ms cached; 1,468 ms cold, with 26,257 failed trades and a p99 of 623 ms on the other chains |
+| `slow`, nine trials | Passed | `syncs`: status named no node at 150 ms. `reads`: 82 against 26 ms on other chains at 50 ms. `link`: 3.3 s to recover, and 6 further epochs. `failures`: 150 to 177 ms against 150, and 151 against 100 for a kill |
+| `join` | Passed | p99 of 11.8 ms during the copy |
+| `join --kestrel` | **Failed**, out of room | 60.7 s for the copy; 768 ms at the source's death. 20,159 trades failed during the copy over the slow link |
+| `membership` | Passed | An old disk: 254 against 47 ms |
+| `overload` | Passed | Refusals had a p99 of 754 ms |
+| `power-loss` (also `--kestrel`), `links`, `disks`, `disk-full`, `last-disk`, `retry` | Passed | |
+| `mixed`, 14 minutes, seeds 1 and 3 | Passed: 55 and 37 rounds, 225 MiB of 256 | |
+
+In `join --kestrel` both copies finished. The killed source then came back for a third, four copies filled the 30 GB that served as their disk, and the machine ran out of memory and froze. No audit ran, so the scenario is unchecked at this size. It needs a larger disk.
+
+Five of the seeds 1 to 1,000,000 failed, with `-tags faults`:
+
+| Seed | Cause | State |
+|---|---|---|
+| 463109 | A joiner discarded its copy and at once began a new one, whose report replaced that of the erase. The order then stood for good, and the service ended each epoch as it opened | Fixed: no copy begins while the order stands (89c5450) |
+| 531153, 975535 | A drain waits for a node whose one place for an incoming copy is held by a copy that it has refused for want of room. Status gives no reason. The default is two places | Open |
+| 891311 | Beyond the contract. A node erased its copy twice, and came back each time on an earlier copy of its disk. As a joiner after the next recovery it dropped writes that an earlier one had left out, with no new order | Open. I have not decided whether the system or the check is wrong |
+| 233726 | A kept copy was still there at the deadline. The last recovery came 31 s into the 60 that are allowed | Open. Probably the model operator had not yet had its turn |
+
+With that fix and [the credit's](twelve-machines.md), none of the seeds 1 to 220,000 fails, and five runs were repeated, on machines of other speeds. All passed:
+
+| Scenario | Missed targets |
+|---|---|
+| `crash`, 191,000 trades/s | 258 to 268 ms for a kill. No trade failed in a cut |
+| `overload` | Refusals had a p99 of 164 ms. The useful rate was 88% of the peak, against 109% before |
+| `disk-stall`, `cold` | 74 ms; 545 ms in the stall of 2 s; 1,819 ms, 14,104 failed trades and 557 ms on the other chains in that of 60 s |
+| `slow`, `link` and `packets` | `link`: 4.8 s to recover, 8 further epochs, and status named one end |

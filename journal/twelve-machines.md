@@ -42,3 +42,15 @@ At 120,000 the nodes' machines were 68 to 79% busy, no save failed, and no node 
 d587147 has no `--lasting-saves`, and ran with `--online 0.5`, which lets more saves die in memory. It also evicted nodes four times during the load of the data. The last row had no step of 40,000 before it.
 
 So the [credit](ledger.md#credit) very likely causes the refusals. My reading of the code, which these runs do not prove: a limit is what a client gets done in the target wait *at the node*, and the base of that target is the shortest wait ever seen. Here the chain's time varies severalfold by itself, and a call also spends two hops outside the node. A limit then allows fewer calls than a round trip needs, the rate falls, and the next limit follows it down. On one machine neither happens.
+
+The credit's model then showed the same. With a chain that takes 5 to 105 ms, drawn anew every 40 ms, a replica at 2% of its capacity answered 60 to 72% of its calls.
+
+| Tried in a model with hops to the client, on a chain of 5 to 105 ms | Runs of ten in which a call waited half a second for credit |
+|---|---|
+| No change | 10 |
+| The limit grows faster; also falls only after three late ticks; also never falls by more than an eighth | 10 each |
+| The target allows for the *swing*: the most that the wait has lately fallen with no limit | 7 |
+| The target allows for twice the swing (f8d71bc) | 0 |
+
+An overload's queue only grows, so a fall is the chain's own unevenness. With a chain of 5 to 205 ms two runs of ten still starve.
+**That change has not run on the twelve machines.** After an uneven spell it also sets a limit later, so it does nothing for the overload's rows above, and may make them worse.
