@@ -84,3 +84,33 @@ NODE_CORES=4 scripts/measure.sh "--nodes 3 --shards 15 --memory 12GiB" "kestrel 
 **No rate is known to hold on the disk.** Steps of 10 s there had a p99 of 5.8 ms at 60,000 trades/s and 8.2 at 70,000, but 22 at 50,000. Longer runs meet stalls of writes whose cause is not known. [PostgreSQL](../peers/README.md#kestrels-shape) held no rate on that disk either: its worst 10 s was 18 ms at 5,000 trades/s, and 13 at 3,000.
 
 From 48 to 58% of the saves were overwritten before their flush, which real players' would not be. Each of those would add a write to the database. At full size, databases and logs took 1.55 and 1.62 times the players' data. That includes the request IDs, which grow for `--id-window`.
+
+## Kestrel's shape before saves were always written once
+
+[`catena bench kestrel --lasting-saves`](../docs/cli.md#kestrels-shape) runs gets, saves and logins beside the trades, on players of 75 KB and three nodes of 4 cores. A rate *holds* if trades and gets keep a p99 of 10 ms, and saves and logins 50 ms: over the whole run on a disk, and in every 10 s with the files in memory. Each line is three runs.
+
+| Command | p99, ms | CPU µs a trade | Disk bytes a trade |
+|---|---|---|---|
+| `REALMS=300 WARM_UP=5s LOAD_CORES=12-19 scripts/kestrel.sh /dev/shm 20s 100000` | 7.4, 6.7, 7.0 | 45 to 50 | 13,200 |
+| The same at `150000` | 8.8, 8.9, 9.0 | 43 to 44 | 12,100 |
+| `scripts/kestrel.sh /var/tmp 120s 60000` | 408, 119, 1,917 | 68 to 74 | 13,500 |
+
+Both rates in memory hold for those 20 s; no longer run was made. At 150,000 about 15% of the saves were overwritten before their flush, which real players' would not be.
+
+**The disk does not hold 60,000 trades/s for two minutes,** and calls failed in two of the three runs. All replicas wrote 800 MB/s to it, and a bare sync beside them had a p99 of 22 to 29 ms. Databases, logs and spare files took 2.1 times the 11 GB of live data. [PostgreSQL](../peers/README.md#kestrels-shape), with three shards on that disk, had a p99 of 18 ms at 5,000 trades/s and 28 ms at 15,000, in one run of 25 s each.
+
+Trades wait longer during a wave of saves. In one run at 50,000 trades/s on a shared machine, with `--write-once`, their p99 was 48 ms in the waves and 15 ms between them.
+
+### The switch for writing saves once
+
+[`catena node --write-once`](../docs/cli.md) trades syncs for bytes. These are three runs of 12 s each way on the disk, in turn, with 250 realms, and 100,000 after 60,000 on one cluster.
+
+| | Default | `--write-once` |
+|---|---|---|
+| Disk bytes a trade | 12,200 to 12,700 | 7,900 to 8,400 |
+| p99 at 60,000 trades/s, ms | 8.5, 7.1, 8.0 | 16, 9.8, 17 |
+| p99 at 100,000 | 41, 15, 13 | 116, 35, 22 |
+
+## Cold players in 0.3.0
+
+**The p99 is above 10 ms from 60,000 trades/s on.** With `--steps 60000,100000,150000 --duration 6s --warm-up 2s` straight after the load, three runs of release 0.3.0 had 14 to 21 ms at 60,000 trades/s, 14 to 22 at 100,000, and 12 to 74 at 150,000. This release had 57 ms at 150,000 in one run, on a machine whose other cores were saturated. Offered straight after the load, that rate overloaded the nodes for 10 s, with failed calls and waits of up to 5.4 s.

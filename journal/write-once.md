@@ -131,3 +131,32 @@ took 100 to 120 µs of CPU, twice that of a quiet machine. Figures are the media
 
 At 80,000/s, while the host stole 17 to 21% of the CPU, both ways were overloaded. Without drafts the p99 stayed above a second. With them the backlog
 drained, to 334 ms in one of two turns. So drafts are now the only way (71f609e), and the switch is gone. Joiners, and a shard with no spare draft, still log their values whole.
+
+## Against the roofline
+The reference (2ca34e6) and cc33d98 ran in turn for 120 s, on a host whose cores were about half as fast as on a calm day, with little else on the machine.
+
+| Build | Trades/s | p99, ms | A bare sync's p99 | Bytes a trade | µs a trade |
+|---|---|---|---|---|---|
+| Reference | 25,000 | 9.5 | 5.5 | 14,000 | 235 |
+| | 40,000, with 4% of the CPU stolen | 20.9 | 9.5 | 13,400 | 166 |
+| | 60,000, two hours before, with 5% stolen | 37.4 | 16.1 | 13,500 | 120 |
+| cc33d98 | 40,000 | 9.9, 11.1 | 3.0, 3.5 | 8,400 | 132, 137 |
+| | 50,000 | 12.3 | 3.8 | 8,500 | 117 |
+
+**That is about 1.6 times the reference's rate, where the target is 2,** and both rates only just hold. On a calm host, for 35 s at 80,000/s, the reference had 224, 18 and 2,095 ms
+and this build 15, 311 and 39, at 88 and 63 µs. Those disks stall by themselves, so the medians differ by less than the runs do.
+
+| The device's time at 90,000 trades/s | Share, by the costs above |
+|---|---|
+| 790 MB/s | 55% |
+| 14,000 requests a second, a third of them inodes with a new time | Up to 38% |
+| 164 discards a second | 8% |
+| Busy, as traced | 69% |
+
+The costs were taken while the machine was more crowded, so they add up to more than the trace. The bytes are within 1,000 of their floor of 6,000 and collection. What stands in the way:
+
+- **The device is full at about 130,000 trades/s,** by that trace, and not at the 180,000 of the quicker disks. A p99 of 10 ms needs it well under half full, since a trade makes up to six trips through its queue on the slowest of three nodes.
+- **A median of 4.3 ms leaves 5.7 for the tail.** A round of the log takes 0.5. The rest is five hops through [clocked rounds](rounds.md#the-clock-on-a-disk), and gets, which touch no disk, have a p99 of 5.5 by themselves.
+- **A draft's sync** takes 1.4 ms at the median and 6 at the p99, of which 0.25 is the start of its goroutine. About a tenth of them append, and take 2 ms.
+- **[Discards](background-work.md#what-is-left)** are most of the device's long batches. This is the one that a change of ours could remove.
+- **Not tried:** two rounds of the log in flight, which would spare a trade the wait for the round before its own.
