@@ -85,6 +85,14 @@ On real processes, with two shards of 40 MiB and a new node with a disk of 88 Mi
 | With the two earlier fixes | 0, unexplained | 0, unexplained |
 | Now | 0, and status says why | 0, and status says why |
 
+## A refused copy kept its turn
+
+Seeds 531153 and 975535, two of a million, ended with a drain that stood still unexplained. The only node with room for the drained shard had refused a larger one, and stayed that chain's joiner since no other node could take it. The throttle counted that as a copy under way, so the node's turn never came. Repairs use the same throttle, and would have waited too.
+
+Naming the refused copy in status would have satisfied the check, and left the operator to add space that the move does not need. Now a refused copy counts for neither its node nor its sources. The price is that copies that resume together, when space is added, can exceed the throttle.
+
+Reading the drain's explanation against its conditions gave two more silent waits, which it now names: a turn behind a real copy, and a successor that has not joined a chain that is otherwise whole.
+
 ## Waiting for a spare that does not exist
 
 The pause of 2 s came each time that a disk became full, and a disk at its limit does that again and again. The leader now says in its pings whether any of a low node's chains could replace it, and pings at once when a disk's state changes. Without that hope, or without a leader, the node asks for no pause.

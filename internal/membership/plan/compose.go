@@ -167,11 +167,21 @@ func (d *draft) mayCopy(n *node) bool {
 	return false
 }
 
-// hasRoom reports whether the throttle lets n start a copy of s. Any full member
-// may be the source, so each counts for its share of one.
-func (p *Planner) hasRoom(s *shard, n *node) bool {
-	busy := func(source *node) bool { return source.load.feeding >= p.options.Rebuilds*p.settings.Replicas }
-	return n.load.copying < p.options.Rebuilds && !slices.ContainsFunc(s.members, busy)
+// hasRoom reports whether the throttle lets n start a copy of s.
+func (p *Planner) hasRoom(s *shard, n *node) bool { return p.bottleneck(s, n) == nil }
+
+// bottleneck returns the node whose other copies keep n from starting one of s, or nil.
+// Any full member may be the source, so each counts for its share of one.
+func (p *Planner) bottleneck(s *shard, n *node) *node {
+	if n.load.copying >= p.options.Rebuilds {
+		return n
+	}
+	for _, source := range s.members {
+		if source.load.feeding >= p.options.Rebuilds*p.settings.Replicas {
+			return source
+		}
+	}
+	return nil
 }
 
 // doubts reports whether n may have failed along with a member of s. Machines

@@ -131,6 +131,12 @@ func (p *Planner) noteStep(s *shard, r *ShardRecord) {
 	}
 }
 
+// copies reports whether the member at index i is filling its gap. One that has no
+// room for the copy may wait for good, so it takes no turn from the others.
+func (s *shard) copies(i int) bool {
+	return s.record.Config.Members[i].Role == cluster.Joiner && !slices.Contains(s.members[i].disk.Refused, s.id)
+}
+
 func (s *shard) count(d int) {
 	s.forgetIncoming()
 	for _, n := range s.home {
@@ -141,9 +147,9 @@ func (s *shard) count(d int) {
 		s.home[len(s.home)-1].load.homeTails += d
 	}
 	full := len(s.record.Config.FullMembers())
-	for i, m := range s.record.Config.Members {
+	for i := range s.members {
 		s.members[i].load.members += d
-		if m.Role == cluster.Joiner {
+		if s.copies(i) {
 			s.members[i].load.copying += d
 			for _, source := range s.members[:full] {
 				source.load.feeding += d

@@ -42,7 +42,18 @@ func (p *Planner) ReportDisk(now time.Duration, peer cluster.Peer, d cluster.Dis
 	if d.State != n.disk.State || !slices.Equal(d.Refused, n.disk.Refused) {
 		p.touchNode(n)
 	}
+	// The loads depend on what the node refuses.
+	recounted := n.shards
+	if slices.Equal(d.Refused, n.disk.Refused) {
+		recounted = nil
+	}
+	for _, id := range recounted {
+		p.shards[id].count(-1)
+	}
 	n.disk, n.summed = d, false
+	for _, id := range recounted {
+		p.shards[id].count(+1)
+	}
 	for _, id := range n.shards {
 		p.shards[id].measure()
 	}
@@ -279,36 +290,6 @@ func (s *shard) explainRefusals(e *Explanation) {
 
 // sizeText rounds up to whole MiB.
 func sizeText(bytes int64) string { return fmt.Sprintf("%d MiB", (bytes+1<<20-1)>>20) }
-
-// obstacle says why n's drain does not end, or why it is not given its share.
-func (p *Planner) obstacle(n *node) (obstacle string) {
-	if !n.record.Draining {
-		if n.passedOver && !n.lowOnRoom() && n.welcome() {
-			return "it has too little room for another shard and its merge, so it holds less than its share"
-		}
-		return ""
-	}
-	for _, id := range n.shards {
-		switch s := p.shards[id]; {
-		case !slices.Contains(s.members, n):
-		case !p.homeMayChange(s):
-			if problem := p.Explain(id).Problem; obstacle == "" && problem != "" {
-				obstacle = fmt.Sprintf("its drain waits for shard %d: %s", id, problem)
-			}
-		case p.detector.Overloaded():
-			return "its drain waits until the cluster is no longer overloaded"
-		default:
-			to := p.pickHome(s, without(s.home, n))
-			if to == nil {
-				return fmt.Sprintf("its drain waits, since no other node can take shard %d now: add a node, or bring one back", id)
-			}
-			if p.fit(s, to) >= cluster.Filling {
-				return fmt.Sprintf("its drain waits, since no other node has room for shard %d (%s) and its merge: add space or a node", id, sizeText(s.sizeOn(n)))
-			}
-		}
-	}
-	return obstacle
-}
 
 // noteNoRoom names the full disks that a recovery waits for, and reports whether that is all
 // to be said. Their data is still there, so nobody may be told to accept its loss.
