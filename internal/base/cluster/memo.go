@@ -21,6 +21,9 @@ type Memo struct {
 	Highest Epoch `json:"highest,omitzero"`
 	// Held says that the node has a copy. It is not stored.
 	Held bool `json:"held,omitzero"`
+	// Taken is the newest epoch in that copy's table. Unlike Epoch, it shows that the copy
+	// took part in a chain, and did not merely hear of one. It is not stored either.
+	Taken Epoch `json:"taken,omitzero"`
 }
 
 // After returns the memo once the node has had c, and whether that is another.

@@ -29,6 +29,14 @@ func (t EpochTable) Owner(seq Seq) Epoch {
 // Has reports whether the entry at p belongs to this history.
 func (t EpochTable) Has(p Position) bool { return p.Epoch != 0 && t.Owner(p.Seq) == p.Epoch }
 
+// Newest returns the last epoch of the table, or zero if it is empty.
+func (t EpochTable) Newest() Epoch {
+	if len(t) == 0 {
+		return 0
+	}
+	return t[len(t)-1].Epoch
+}
+
 // Start is the first number that the table speaks of.
 func (t EpochTable) Start() Seq {
 	if len(t) == 0 {

@@ -104,6 +104,28 @@ func TestASnapshotFromBeforeADiscardIsCheckedAgain(t *testing.T) {
 	}
 }
 
+// A node that starts on such a snapshot may be told of a chain that still names its last run. Its memo then lists it as a member.
+func TestASnapshotThatHasOnlyHeardOfALaterChainIsChecked(t *testing.T) {
+	play(t, 3, 3, func(s script) {
+		s.alarmTime = time.Minute
+		late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		s.start(late)
+		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+		snapshot := late.disk.clone()
+		s.runFor(2 * time.Minute)
+		s.require(s.config.Index(late.latest.peer) >= 0, "the emptied folder has not rejoined")
+		heard, _ := snapshot.memos[0].After(s.config)
+		snapshot.memos = withMemo(snapshot.memos, heard)
+		s.stop(late, false)
+		s.runFor(time.Minute)
+		s.replaceDisk(late, snapshot)
+		s.start(late)
+		s.runFor(30 * time.Second)
+		s.requireKept(late, lost)
+		s.runFor(time.Minute)
+	})
+}
+
 func TestAFolderFromAfterAForcedRecoveryRaisesNoAlarm(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })

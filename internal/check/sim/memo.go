@@ -19,28 +19,28 @@ func findMemo(memos []cluster.Memo, id cluster.ShardID) (int, bool) {
 	return slices.BinarySearchFunc(memos, id, func(m cluster.Memo, id cluster.ShardID) int { return int(m.Shard) - int(id) })
 }
 
-// promised returns the epoch of the last history that p has logged for a shard, synced or not.
-func (p *process) promised(s *shard) cluster.Epoch {
+// lastHistory returns the last that p has logged for a shard, synced or not.
+func (p *process) lastHistory(s *shard) cluster.History {
 	stored := p.node.disk.copyOf(s)
 	if stored == nil {
-		return 0
+		return cluster.History{}
 	}
-	promised := stored.history.Promised
+	history := stored.history
 	for _, w := range p.unsynced {
 		switch {
 		case w.by == nil || w.by.shard != s:
 		case w.history != nil:
-			promised = w.history.Promised
+			history = *w.history
 		case w.erase:
-			promised = 0
+			history = cluster.History{}
 		}
 	}
-	return promised
+	return history
 }
 
 // remember logs what c adds to its shard's memo, as the log does.
 func (p *process) remember(c *cluster.Config) {
-	if !c.Names(p.peer) && p.promised(p.shards[c.Shard]) == 0 {
+	if !c.Names(p.peer) && p.lastHistory(p.shards[c.Shard]).Promised == 0 {
 		return
 	}
 	var old cluster.Memo
@@ -57,15 +57,15 @@ func (p *process) remember(c *cluster.Config) {
 func (p *process) currentMemos() []cluster.Memo {
 	memos := slices.Clone(p.memos)
 	for _, stored := range p.node.disk.copies {
-		promised := p.promised(stored.shard)
-		if promised == 0 {
+		history := p.lastHistory(stored.shard)
+		if history.Promised == 0 {
 			continue
 		}
 		i, found := findMemo(memos, stored.shard.id)
 		if !found {
 			memos = slices.Insert(memos, i, cluster.Memo{Shard: stored.shard.id})
 		}
-		memos[i].Held, memos[i].Highest = true, max(memos[i].Highest, promised)
+		memos[i].Held, memos[i].Highest, memos[i].Taken = true, max(memos[i].Highest, history.Promised), history.Table.Newest()
 	}
 	return memos
 }

@@ -28,7 +28,7 @@ type CheckedCopy struct {
 	LastWrite cluster.Position `json:"last_write,omitzero"`
 }
 
-func (c Checked) seal() cluster.Epoch { return c.Table[len(c.Table)-1].Epoch }
+func (c Checked) seal() cluster.Epoch { return c.Table.Newest() }
 
 // with returns c once peer's copy has passed.
 func (c Checked) with(peer cluster.Peer, lastWrite cluster.Position) Checked {
@@ -48,11 +48,7 @@ func (c Checked) passed(lastWrite cluster.Position) bool {
 
 // precedes reports whether the copy has taken a table since the recovery, which only one that was let in does.
 func (c Checked) precedes(h *cluster.Holdings) bool {
-	return len(c.Table) > 0 && tookTableAfter(h, c.seal())
-}
-
-func tookTableAfter(h *cluster.Holdings, seal cluster.Epoch) bool {
-	return len(h.Table) > 0 && h.Table[len(h.Table)-1].Epoch > seal
+	return len(c.Table) > 0 && h.Table.Newest() > c.seal()
 }
 
 // folder says that a node had a copy of the shard when it registered. That is known
@@ -60,8 +56,9 @@ func tookTableAfter(h *cluster.Holdings, seal cluster.Epoch) bool {
 type folder struct {
 	of      *node
 	session int
-	// memberIn is an epoch in which the folder was in the chain, or zero.
-	memberIn cluster.Epoch
+	// taken is the newest epoch in the copy's table. A chain that names one of the folder's
+	// runs would prove nothing, since a snapshot from earlier in that run lists it too.
+	taken cluster.Epoch
 }
 
 func (f folder) stale() bool { return f.session != f.of.session }
@@ -72,10 +69,7 @@ func (p *Planner) noteFolder(n *node, memos []cluster.Memo) {
 		if !m.Held || int(m.Shard) >= len(p.shards) {
 			continue
 		}
-		f, s := folder{of: n, session: n.session}, p.shards[m.Shard]
-		if i := indexOf(m.Members, n.Node); i >= 0 && n.hasDisk(m.Members[i].Run) {
-			f.memberIn = m.Epoch
-		}
+		f, s := folder{of: n, session: n.session, taken: m.Taken}, p.shards[m.Shard]
 		s.folders = append(slices.DeleteFunc(s.folders, folder.stale), f)
 	}
 }
@@ -91,7 +85,7 @@ func (p *Planner) doubtFolders(s *shard) {
 	var doubted []cluster.NodeName
 	for _, f := range s.folders {
 		switch n := f.of; {
-		case f.stale(), f.memberIn > r.Checked.seal(), r.Checked.covers(n), r.Config.Index(n.Peer) >= 0:
+		case f.stale(), f.taken > r.Checked.seal(), r.Checked.covers(n), r.Config.Index(n.Peer) >= 0:
 		case slices.Contains(r.Config.Late, n.Node), startsOver && r.Config.Asks(n.Node):
 		default:
 			doubted = append(doubted, n.Node)

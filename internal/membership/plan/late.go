@@ -16,7 +16,7 @@ type LateNodes struct {
 	Table cluster.EpochTable `json:"table"`
 }
 
-func (l LateNodes) seal() cluster.Epoch { return l.Table[len(l.Table)-1].Epoch }
+func (l LateNodes) seal() cluster.Epoch { return l.Table.Newest() }
 
 // partsFrom returns the first number at which a later recovery's history may differ from the Table. A history that
 // differs at its very start, in an epoch from before the seal, parted somewhere in what was trimmed from it.
@@ -176,7 +176,7 @@ func (p *Planner) admitLate(s *shard, n *node, lastWrite cluster.Position) {
 // recovery which it is late for was let in then, so only the last recovery can have left its writes out.
 func (r *ShardRecord) historyFor(name cluster.NodeName, h *cluster.Holdings) cluster.EpochTable {
 	l := r.Late[slices.IndexFunc(r.Late, func(l LateNodes) bool { return slices.Contains(l.Nodes, name) })]
-	if len(r.Checked.Table) > 0 && tookTableAfter(h, l.seal()) {
+	if len(r.Checked.Table) > 0 && h.Table.Newest() > l.seal() {
 		return r.Checked.Table
 	}
 	return l.Table

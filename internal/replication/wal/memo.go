@@ -33,6 +33,7 @@ func (l *Log) Memos() []cluster.Memo {
 	for id, s := range l.shards {
 		if m := s.memo; !s.forgotten() {
 			m.Shard, m.Held, m.Highest = id, !s.empty(), max(m.Highest, s.history.Promised)
+			m.Taken = s.history.Table.Newest()
 			memos = append(memos, m)
 		}
 	}

@@ -32,7 +32,7 @@ func TestMemoIsSyncedWithTheHistoryAndOutlivesTheCopy(t *testing.T) {
 	l.Remember(&cluster.Config{Shard: 9, Epoch: 1, Members: left.Members}, self)
 	l.Remember(joined, self)
 	l.Await(l.Shard(3).SaveHistory(cluster.History{Promised: 5, Table: cluster.EpochTable{{Epoch: 5, Seq: 1}}}))
-	afterPowerLoss(cluster.Memo{Shard: 3, Epoch: 5, Members: joined.Members, Opened: 4, Highest: 5, Held: true})
+	afterPowerLoss(cluster.Memo{Shard: 3, Epoch: 5, Members: joined.Members, Opened: 4, Highest: 5, Held: true, Taken: 5})
 
 	l.Remember(left, self)
 	l.Remember(joined, self)
