@@ -69,3 +69,18 @@ func TestAMemberBeginsNoNewCopyWhileItIsToDiscardOne(t *testing.T) {
 		s.await("a whole chain", func() bool { return s.unsettled() == nil })
 	})
 }
+
+func TestCommandsThatChangeNothingDoNotHoldUpADiscard(t *testing.T) {
+	play(t, 3, 3, func(s script) {
+		s.alarmTime = time.Hour
+		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		s.start(late)
+		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
+		for range 2 * patience / tick {
+			s.order(func(*plan.Planner) (*plan.Change, error) { return nil, nil })
+		}
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
+		s.runFor(patience)
+		s.require(s.unsettled() == nil, "the copy is still kept")
+	})
+}

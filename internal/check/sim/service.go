@@ -145,21 +145,22 @@ func (w *world) plan() {
 	})
 }
 
-// nextCommand returns the change for the oldest command, which stays queued until that commits.
+// nextCommand returns the change for the oldest command that makes one, which stays queued until that commits.
+// The others take no time, or a burst of them would hold up the operator for longer than a cluster has to settle.
 func (w *world) nextCommand(l *leader) *plan.Change {
-	if len(w.service.commands) == 0 {
-		return nil
-	}
-	oldest := w.service.commands[0]
-	change, err := oldest(l.planner)
-	if change == nil {
+	for len(w.service.commands) > 0 {
+		oldest := w.service.commands[0]
+		change, err := oldest(l.planner)
+		if err != nil {
+			w.logf("a command is refused: %v", err)
+			w.after(10*tick, func() { w.order(oldest) })
+		}
+		if change != nil {
+			return change
+		}
 		w.service.commands = w.service.commands[1:]
 	}
-	if err != nil {
-		w.logf("a command is refused: %v", err)
-		w.after(10*tick, func() { w.order(oldest) })
-	}
-	return change
+	return nil
 }
 
 func (w *world) order(c command) { w.service.commands = append(w.service.commands, c) }
