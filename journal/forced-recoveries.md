@@ -33,6 +33,10 @@ At first a verdict covered every folder that listed the run which passed. But on
 So a verdict now holds only for that very run, and a copy from before the recovery is checked at each start. The record keeps the last write of each copy that passed,
 since its 16 epochs may not reach back to it, and a restart would then raise a false alarm.
 
+The exemption for a memo had the same hole, and one seed in a million found it (891311). A node starts on such a snapshot, and is told of a chain that still
+names its last run. Its memo now lists it as a member since the recovery, and the next start on that folder is not checked. A memo says what a node has heard,
+not what its copy has done. So a registration now carries the newest epoch of the copy's own table, which is the proof that the check itself accepts.
+
 ## Versions
 
 | Option | Why not |
@@ -74,3 +78,6 @@ It also found faults in my first version. Two were old ones, and both need a tab
 - A late copy whose last entry was its table's first opening passed as having no writes, whatever its database held.
 - A salvage that ended below the table's start ordered an assembly that no node could carry out, for ever.
 - I had capped a jump at a 32nd of the numbers left. A shard that fell back 17 generations then went on below the lost versions.
+
+One failure (seed 233726) was the simulator's. Its operator gave one command in a tick, even one that changed nothing, and a burst of faults had queued 3,000.
+The discard's turn came after the deadline. Such commands now take no time. The deadline and the checks are the same.
