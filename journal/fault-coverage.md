@@ -189,7 +189,7 @@ Five of the seeds 1 to 1,000,000 failed, with `-tags faults`:
 | Seed | Cause | State |
 |---|---|---|
 | 463109 | A joiner discarded its copy and at once began a new one, whose report replaced that of the erase. The order then stood for good, and the service ended each epoch as it opened | Fixed: no copy begins while the order stands (89c5450) |
-| 531153, 975535 | A drain waits for a node whose one place for an incoming copy is held by a copy that it has refused for want of room. Status gives no reason. The default is two places | Open |
+| 531153, 975535 | A drain waits for a node whose one place for an incoming copy is held by a copy that it has refused for want of room. Status gives no reason. The default is two places | Fixed: see [disk space](disk-space.md#a-refused-copy-kept-its-turn) |
 | 891311 | Beyond the contract. A node erased its copy twice, and came back each time on an earlier copy of its disk. As a joiner after the next recovery it dropped writes that an earlier one had left out, with no new order | Fixed in the system: see [forced recoveries](forced-recoveries.md) |
 | 233726 | A kept copy was still there at the deadline. The last recovery came 31 s into the 60 that are allowed | Fixed in the simulator: the operator's discard stood behind 2,000 idle commands, which took a tick each |
 

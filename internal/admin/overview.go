@@ -93,7 +93,8 @@ func (c *Client) Overview(ctx context.Context) (*Overview, error) {
 	o := new(Overview)
 	err := c.read(ctx, func(address string, id cluster.ID) (bool, error) {
 		*o = Overview{}
-		err := c.do(ctx, id, statusTimeout+activityTimeout, http.MethodGet, c.network.URL(address, OverviewPath), nil, o)
+		// Without a quorum the server may itself spend most of statusTimeout on the members, before it asks the nodes.
+		err := c.do(ctx, id, 2*statusTimeout+activityTimeout, http.MethodGet, c.network.URL(address, OverviewPath), nil, o)
 		return err == nil, err
 	})
 	if err != nil {

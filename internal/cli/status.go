@@ -54,6 +54,9 @@ func (c *statusCommand) asksNodes(s *admin.Status) bool {
 func askNodes(ctx context.Context, operator *admin.Client, s *admin.Status) *admin.Overview {
 	asked, err := operator.Overview(ctx)
 	if err != nil {
+		if !s.Current {
+			s.Problem += ". The nodes could not be asked either, so some that are listed as up may be dead"
+		}
 		return &admin.Overview{Status: s}
 	}
 	if s.Current {
