@@ -201,3 +201,14 @@ With that fix and [the credit's](twelve-machines.md), none of the seeds 1 to 220
 | `overload` | Refusals had a p99 of 164 ms. The useful rate was 88% of the peak, against 109% before |
 | `disk-stall`, `cold` | 74 ms; 545 ms in the stall of 2 s; 1,819 ms, 14,104 failed trades and 557 ms on the other chains in that of 60 s |
 | `slow`, `link` and `packets` | `link`: 4.8 s to recover, 8 further epochs, and status named one end |
+
+## The last checks, at 79b3ada
+
+| Check | Result |
+|---|---|
+| `join --kestrel`, on a disk with room, and `rack-flap --rate 20000` (both at 46dd770 with the two fixes above) | Both passed. They shared the machine with each other and with the whole test suite, at a load average of 200 to 430, so their times mean nothing: `rack-flap` had waits of 11 s and 174,000 failed trades |
+| The independent check, six runs at 250a22c | Passed: 2.1 million calls, and the power cuts among saves |
+| Seeds 1 to 1,000,000 | **Two fail: 143943 and 790886.** A head answers a request that "has not committed", just after a forced recovery has declared entries lost. In the first it is 2 ms later, on its own tail's acknowledgement. So the write may have committed under the old epoch, and the check be wrong. Neither is traced |
+| `TestPromisesHoldUnderFaults`, beside all of that | **Failed once of twice:** a shard stayed unavailable with up to f nodes cut off. The record broke no promise. The cause is not known |
+
+Without a quorum, `catena status` could list a dead node as up. I first blamed a time-out, which did fall back in silence. The cause was that each server keeps its overview for a second.

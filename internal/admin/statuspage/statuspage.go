@@ -48,18 +48,30 @@ func Routes(mux *http.ServeMux, network *transport.Network, status func(context.
 	mux.HandleFunc("GET /{$}", s.servePage)
 	mux.Handle("GET /assets/{file}", http.FileServerFS(assets))
 	mux.HandleFunc("GET "+admin.OverviewPath, func(w http.ResponseWriter, r *http.Request) {
-		transport.WriteJSON(w, s.overview(r.Context()))
+		transport.WriteJSON(w, s.overviewForACommand(r.Context()))
 	})
 }
 
 func (s *server) overview(ctx context.Context) *admin.Overview {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.newest == nil || time.Since(s.newest.Time) > freshFor {
+	if s.newest == nil || time.Since(s.newest.Time) >= freshFor {
 		// Others share the result, so one viewer who leaves must not spoil it.
 		s.newest = s.gather(context.WithoutCancel(ctx))
 	}
 	return s.newest
+}
+
+// overviewForACommand lets the last overview expire if it was made without a quorum. The nodes' answers are then
+// the only word on who is alive, and a command, unlike the page, does not look again a second later.
+func (s *server) overviewForACommand(ctx context.Context) *admin.Overview {
+	asked := time.Now()
+	o := s.overview(ctx)
+	if o.Status.Current || o.Time.After(asked) {
+		return o
+	}
+	time.Sleep(time.Until(o.Time.Add(freshFor)))
+	return s.overview(ctx)
 }
 
 func (s *server) servePage(w http.ResponseWriter, r *http.Request) {
