@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -46,6 +47,8 @@ func run(m *testing.M) error {
 		Binary: binary, Dir: dir, FirstPort: 22000, Settings: launch.Settings{Nodes: 4, Shards: 4},
 		// A change of head has calls sent again, and their answers then differ from those of a first attempt.
 		MemberFlags: testcluster.PatientService,
+		// The tests send the greatest requests of every kind at once, for which docs/memory.md asks for more than the default.
+		NodeMemory: 2 * bytesize.GiB,
 	})
 	if err != nil {
 		return err
