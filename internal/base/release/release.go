@@ -10,7 +10,7 @@ import (
 // Raft's entries, the chains' messages and the copies. Servers whose numbers
 // differ refuse each other. Raise it once for each release in which a message
 // changes its form or its meaning. Servers that name no number count as 1.
-const Protocol = 2
+const Protocol = 3
 
 // Name returns the module's version, which the go command derives from the tag or the commit.
 var Name = sync.OnceValue(func() string {
