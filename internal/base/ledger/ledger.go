@@ -34,6 +34,8 @@ type Ledger struct {
 	Replication Account
 	// Each kind of background work has its own, since a checksum may take an hour and a merge must not wait for it.
 	Merges, Collection, Checksums Account
+	// Copies has the buffers of the snapshots that a node sends and receives, and Backups what backups and exports read.
+	Copies, Backups Account
 
 	floor int64
 	// borrowed is what the accounts have of the common part.
@@ -61,7 +63,8 @@ func (l *Ledger) Accounts() iter.Seq2[string, *Account] {
 		_ = yield("gateway", &l.Gateway) && yield("gateway_large", &l.GatewayLarge) &&
 			yield("forwarded", &l.Forwarded) && yield("calls", &l.Calls) &&
 			yield("large_writes", &l.LargeWrites) && yield("reads", &l.Reads) && yield("replication", &l.Replication) &&
-			yield("merges", &l.Merges) && yield("collection", &l.Collection) && yield("checksums", &l.Checksums)
+			yield("merges", &l.Merges) && yield("collection", &l.Collection) && yield("checksums", &l.Checksums) &&
+			yield("copies", &l.Copies) && yield("backups", &l.Backups)
 	}
 }
 
