@@ -34,6 +34,8 @@ type echo struct {
 	Loss float32
 	// Answer asks for an echo, from a peer that may be no neighbour.
 	Answer bool
+	// Unheard is for how many ticks the sender has had no byte from the receiver.
+	Unheard uint16
 }
 
 // quality is what is known of a link's speed.
@@ -99,10 +101,10 @@ func (q *quality) read(now time.Duration) (trip time.Duration, loss float64, ok 
 }
 
 func (l *link) sendEcho() {
-	watched := l.mesh.ticks < l.watchedTill
+	watched := l.mesh.ticks < l.watchedTill || l.checked()
 	scheduled := l.witness || watched || l.neighbour && (l.mesh.ticks+l.phase)%l.mesh.round == 0
 	if e, due := l.quality.next(l.mesh.clock(), scheduled); due {
-		e.Answer = l.witness || watched
+		e.Answer, e.Unheard = l.witness || watched, uint16(l.way.unheard)
 		l.sender.SendLater(echoShard, func(b []byte) []byte {
 			b, _ = binary.Append(b, binary.LittleEndian, e) // it fails only for a type of no fixed size
 			return b
@@ -116,7 +118,10 @@ func (m *Mesh) hearEcho(from cluster.Peer, body []byte) {
 		return
 	}
 	if l := (*m.links.Load())[from]; l != nil || e.Answer {
-		m.link(from).quality.hear(m.clock(), e)
+		l = m.link(from)
+		l.heard.Store(true)
+		l.way.echo.Store(&e)
+		l.quality.hear(m.clock(), e)
 	}
 }
 

@@ -45,6 +45,7 @@ type link struct {
 	// promised is what the peer's beat said, if one came since the last tick. See beat.
 	promised atomic.Uint32
 	quality  quality
+	way      way
 
 	// Guarded by the mesh's mutex.
 	neighbour   bool
@@ -62,6 +63,7 @@ type link struct {
 func newLink(m *Mesh, peer cluster.Peer) *link {
 	ctx, cancel := context.WithCancel(m.ctx)
 	l := &link{mesh: m, peer: peer, sender: transport.NewSenderIn(m.Rounds, m.QueueLimit).Charge(m.Memory), close: cancel}
+	l.way.unheard, l.way.echoAge = longAgo, longAgo
 	go l.run(ctx)
 	return l
 }
@@ -88,6 +90,7 @@ func (l *link) tick() {
 	if sent || heard || l.neighbour {
 		l.unused = 0
 	}
+	l.way.tick(heard)
 	if !l.neighbour {
 		return
 	}
@@ -98,9 +101,6 @@ func (l *link) tick() {
 		if !sent && !excused {
 			l.beat()
 		}
-	}
-	if l.quiet > 0 && l.quiet%redialTicks == 0 && l.streaming.Load() {
-		l.redial()
 	}
 }
 

@@ -62,7 +62,7 @@ type Options struct {
 	Deliver func(from cluster.Peer, shard cluster.ShardID, message []byte, in *buffer.Buffer)
 	// Reset says that messages to a peer may have been lost, and that the link works again.
 	Reset func(cluster.Peer)
-	// CutChanged says that Cut has a new answer.
+	// CutChanged says that Cut or Reached has a new answer.
 	CutChanged func()
 	Logger     *slog.Logger
 }
@@ -127,16 +127,20 @@ func (m *Mesh) SetSilence(d time.Duration) {
 
 // Cut lists the neighbours that are silent or refuse connections.
 func (m *Mesh) Cut() []cluster.Peer {
+	return m.peers(func(l *link) bool { return l.neighbour && (l.silent || l.refused.Load()) })
+}
+
+// peers lists, by name, those with such a link.
+func (m *Mesh) peers(such func(*link) bool) (peers []cluster.Peer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var cut []cluster.Peer
 	for p, l := range *m.links.Load() {
-		if l.neighbour && (l.silent || l.refused.Load()) {
-			cut = append(cut, p)
+		if such(l) {
+			peers = append(peers, p)
 		}
 	}
-	slices.SortFunc(cut, byName)
-	return cut
+	slices.SortFunc(peers, byName)
+	return peers
 }
 
 func byName(a, b cluster.Peer) int { return cmp.Compare(a.Node, b.Node) }
@@ -147,12 +151,15 @@ func (m *Mesh) Tick() {
 	m.mu.Lock()
 	m.ticks++
 	for p, l := range *m.links.Load() {
-		wasSilent := l.silent
-		l.tick()
+		wasSilent, wasReached := l.silent, l.way.reached
+		if l.tick(); l.streamIsDead() {
+			l.redial()
+		}
 		l.sendEcho()
 		l.sender.Flush()
 		l.silent = l.quiet >= m.silentTicks
-		changed = changed || l.neighbour && wasSilent != l.silent
+		l.way.reached = l.checked() && l.way.works(m.silentTicks)
+		changed = changed || l.neighbour && wasSilent != l.silent || wasReached != l.way.reached
 		if l.unused > unusedTicks {
 			l.close()
 			m.editLinks(func(links map[cluster.Peer]*link) { delete(links, p) })

@@ -24,6 +24,7 @@ type testNode struct {
 	delivered  chan string
 	cutChanged chan struct{}
 	reset      chan struct{}
+	port       *port
 }
 
 func startRounds(t *testing.T) *rounds.Pool {
@@ -58,7 +59,8 @@ func pair(t *testing.T) (a, b *testNode) {
 			Logger:     slog.New(slog.DiscardHandler),
 		})
 		server := network.Server(http.Handler(n.Mesh))
-		go func() { _ = server.Serve(l) }()
+		n.port = &port{Listener: l}
+		go func() { _ = server.Serve(n.port) }()
 		n.stop = func() { _ = server.Close(); cancel() }
 		t.Cleanup(n.stop)
 		return n

@@ -1,0 +1,89 @@
+package mesh
+
+import (
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// port numbers its connections from one, and loses all that comes on those up to dead.
+type port struct {
+	net.Listener
+	accepted, dead atomic.Int64
+}
+
+func (p *port) Accept() (net.Conn, error) {
+	conn, err := p.Listener.Accept()
+	return &lossy{conn, p, p.accepted.Add(1)}, err
+}
+
+type lossy struct {
+	net.Conn
+	port   *port
+	number int64
+}
+
+func (c *lossy) Read(b []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(b); err != nil || c.number > c.port.dead.Load() {
+			return n, err
+		}
+	}
+}
+
+// tickUntil ticks both nodes, far more quickly than a server does.
+func tickUntil(t *testing.T, a, b *testNode, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never: %s", what)
+		}
+		for _, n := range [...]*testNode{a, b} {
+			n.Tick()
+			for len(n.reset)+len(n.cutChanged) > 0 {
+				select {
+				case <-n.reset:
+				case <-n.cutChanged:
+				}
+			}
+		}
+	}
+}
+
+func TestTheSenderOfADeadStreamDialsAgain(t *testing.T) {
+	a, b := pair(t)
+	say(a, b, "hello")
+	say(b, a, "hello")
+	b.port.dead.Store(b.port.accepted.Load())
+	tickUntil(t, a, b, "b misses a", func() bool { return len(b.Cut()) > 0 })
+	tickUntil(t, a, b, "b hears a again", func() bool { return len(b.Cut()) == 0 })
+}
+
+func TestACheckPassesOnlyWhileBothDirectionsWork(t *testing.T) {
+	for _, dead := range []string{"the way there", "the way back"} {
+		a, b := pair(t)
+		a.SetNeighbours(nil)
+		b.SetNeighbours(nil)
+		peers, port := []cluster.Peer{b.Self}, b.port
+		if dead == "the way back" {
+			port = a.port
+		}
+		reached := func() bool {
+			a.Check(peers)
+			return slices.Equal(a.Reached(), peers)
+		}
+		tickUntil(t, a, b, "the check passes", reached)
+		port.dead.Store(1 << 30)
+		tickUntil(t, a, b, "the check fails without "+dead, func() bool { return !reached() })
+		port.dead.Store(port.accepted.Load())
+		tickUntil(t, a, b, "the check passes on new streams", reached)
+		tickUntil(t, a, b, "the check runs out", func() bool { return len(a.Reached()) == 0 })
+		if len(a.Cut())+len(b.Reached()) > 0 {
+			t.Errorf("a reports %v as cut, and b %v as reached", a.Cut(), b.Reached())
+		}
+	}
+}
