@@ -207,7 +207,7 @@ func (s *Shard) runCall(w *scratch, call *Call, r *request, run func(*request) e
 	if call.lacksMemory() {
 		return errNoMemory
 	}
-	if err := s.resume(call, &w.view); err != nil {
+	if err := s.resume(call, r, &w.view); err != nil {
 		return err
 	}
 	err := run(r)

@@ -12,9 +12,9 @@ import (
 // each its newest applied value. It records long runs of dead rows as gaps,
 // so each such row is passed once rather than by every scan.
 type diskCursor struct {
-	view    *view
-	end     []byte
-	content bool
+	view       *view
+	start, end []byte
+	content    bool
 	// changed says that memory may have newer values for the rows.
 	changed bool
 	// at is the least name that may come next, as far as the rest of page does not say more.
@@ -59,7 +59,9 @@ func (c *diskCursor) next() error {
 			continue
 		}
 		if bytes.Compare(name, c.at) < 0 {
-			c.dead += min(c.dead, 1)
+			if c.dead += min(c.dead, 1); bytes.Compare(name, c.start) < 0 {
+				c.page.visited = c.offset
+			}
 			continue
 		}
 		// The disk lacked a cut that hides one of its rows, so memory lists every name written under it since.

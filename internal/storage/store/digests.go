@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/rows"
@@ -26,7 +27,9 @@ type digests struct {
 	// partitions has each partition's digests in the order of their starts.
 	partitions map[string][]digest
 	count      int
-	unusedFor  int
+	// size is about their bytes, which count as cache.
+	size      int64
+	unusedFor int
 	// floor is the highest rank that has been evicted. It only rises, so a digest that is not used again falls behind.
 	floor int
 }
@@ -67,6 +70,7 @@ func (d *digests) add(partition []byte, guard *wire.Op, keys int, operations int
 	}
 	list := d.partitions[string(partition)]
 	before := len(list)
+	d.size -= sizeOfDigests(partition, list)
 	list = slices.DeleteFunc(list, func(g digest) bool { return g.stale })
 	list = slices.Insert(list, firstAfter(list, guard.Key), digest{
 		start: bytes.Clone(guard.Key), end: bytes.Clone(guard.Value), sum: guard.Digest, keys: keys, rank: d.floor + keys*operations,
@@ -79,6 +83,14 @@ func (d *digests) add(partition []byte, guard *wire.Op, keys int, operations int
 		list[i].reach = reach
 	}
 	d.partitions[string(partition)], d.count, d.unusedFor = list, d.count+len(list)-before, 0
+	d.size += sizeOfDigests(partition, list)
+}
+
+func sizeOfDigests[Name string | []byte](partition Name, list []digest) (size int64) {
+	for i := range list {
+		size += int64(unsafe.Sizeof(list[i])) + int64(len(list[i].start)+len(list[i].end))
+	}
+	return size + int64(min(len(list), 1)*len(partition))
 }
 
 // evict drops a quarter of the digests: the stale ones, and then those of the lowest rank.
@@ -93,13 +105,14 @@ func (d *digests) evict() {
 		}
 	}
 	slices.SortFunc(sound, func(a, b *digest) int { return cmp.Compare(b.rank, a.rank) })
-	d.count = min(len(sound), maxDigests/4*3)
+	d.count, d.size = min(len(sound), min(d.count, maxDigests)*3/4), 0
 	for _, g := range sound[d.count:] {
 		g.stale, d.floor = true, max(d.floor, g.rank)
 	}
 	for partition, list := range d.partitions {
 		if list = slices.DeleteFunc(list, func(g digest) bool { return g.stale }); len(list) > 0 {
 			d.partitions[partition] = slices.Clone(list)
+			d.size += sizeOfDigests(partition, list)
 		} else {
 			delete(d.partitions, partition)
 		}
@@ -135,11 +148,7 @@ func (d *digests) apply(changes []change) {
 
 // seesApplied reports whether the call sees a guard's range just as the applied state has it.
 func (v *view) seesApplied(guard *wire.Op) bool {
-	if !v.uncommitted {
-		return true
-	}
-	v.work += v.shard.overlay.searchWork()
-	return !v.shard.overlay.touches(v.partition.Name, guard.Key, guard.Value)
+	return !v.uncommitted || !touchesRange(v.pendingChanges(), guard.Key, guard.Value)
 }
 
 // holdsWhenApplied reports whether op is a range guard that is known to hold in the applied state.
@@ -149,15 +158,20 @@ func (v *view) holdsWhenApplied(op *wire.Op) bool {
 
 // Recall implements txn.RangeMemory.
 func (v *view) Recall(guard *wire.Op) (holds bool, _ error) {
-	if v.work >= v.shard.env.slice {
+	if v.hasDoneASlice() {
 		return false, errPaused
 	}
-	return v.holdsWhenApplied(guard) && v.seesApplied(guard), nil
+	if holds = v.holdsWhenApplied(guard) && v.seesApplied(guard); holds {
+		v.endSetUp()
+	}
+	return holds, nil
 }
 
 // Remember implements txn.RangeMemory.
 func (v *view) Remember(guard *wire.Op, keys int) {
 	if keys >= leastWatchedKeys && v.seesApplied(guard) {
 		v.shard.digests.add(v.partition.Name, guard, keys, v.operations)
+		// Poll keeps the shard to its budget.
+		v.shard.wake()
 	}
 }

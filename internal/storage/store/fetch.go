@@ -25,6 +25,8 @@ const (
 	deadPageSize  = 64 << 10
 	// No page is read on a guess for a call whose pages have this many bytes.
 	guessedPages = 1 << 20
+	// leastGuesses is more pages than a trip reads if they are full.
+	leastGuesses = 2 * guessedPages / fullPageSize
 )
 
 // fetch is what a parked call needs from the disk and what has been read for it.
@@ -36,6 +38,8 @@ type fetch struct {
 	partition []byte
 	// request and names hold the bytes of the call and of its keys, since the caller may reuse its own.
 	request, names []byte
+	// ownsRequest says that the call has been parked before, and so runs on its own copy.
+	ownsRequest bool
 	// stored is the key being read.
 	stored []byte
 
@@ -49,8 +53,8 @@ type fetch struct {
 	size, replied, trips int
 	// call is set during a trip.
 	call *Call
-	// frugal says that no page is read on a guess.
-	frugal bool
+	// frugal says that no page is read on a guess, and cutShort that the last trip left some such out.
+	frugal, cutShort bool
 	// charge is what the call adds to Parked, and key stands for its partition.
 	charge int
 	key    fair.Key
@@ -115,7 +119,7 @@ type page struct {
 	buffer *[]byte
 	// usedAfter is the last trip after which the call used the page.
 	usedAfter int
-	// visited is the offset of the last row that a scan has visited.
+	// visited is the offset of the last row that a scan has visited, or has begun after.
 	visited int
 	// next, if set, is a page of the one key past the limit, without its large value.
 	next *page
@@ -130,7 +134,11 @@ type expiringID struct {
 	emptyFrom, emptyUntil ids.Millis
 }
 
+// keep returns a part of the request in memory that lasts as long as the call.
 func (f *fetch) keep(name []byte) []byte {
+	if f.ownsRequest {
+		return name
+	}
 	f.names = append(f.names, name...)
 	return f.names[len(f.names)-len(name) : len(f.names) : len(f.names)]
 }
@@ -253,7 +261,8 @@ func (f *fetch) readPages(r *disk.Reader) error {
 		}
 		f.size, size = f.size+len(p.rows), size+len(p.rows)
 	}
-	f.pages = f.pages[:f.pagesRead]
+	f.cutShort = f.pagesRead < len(f.pages)
+	f.pages = slices.Delete(f.pages, f.pagesRead, len(f.pages))
 	for _, p := range f.pages[first:] {
 		if p.next != nil {
 			f.pages, f.size = append(f.pages, p.next), f.size+len(p.next.rows)
@@ -325,35 +334,4 @@ func (p *page) notePassed(r *disk.Reader) {
 	if passed := r.Passed(); passed >= rows.LeastGap {
 		p.rows = (&wire.Value{Kind: wire.Counter, Counter: passed}).Append(wire.AppendBytes(p.rows, ""))
 	}
-}
-
-func (f *fetch) readExpiring(r *disk.Reader) error {
-	e := f.expiring
-	if e == nil || e.read {
-		return nil
-	}
-	at := ids.TimeOf(e.id[:])
-	e.read, e.emptyFrom, e.emptyUntil = true, at, ids.Never
-	visit := func(key, records []byte) (bool, error) {
-		found, err := timeOfKey(key)
-		if err != nil || found > at {
-			e.emptyUntil = min(e.emptyUntil, found)
-			return false, err
-		}
-		e.emptyFrom = at + 1
-		verdict, err := ids.Search(records, f.partition, e.id[:])
-		if err != nil || (verdict != nil && len(verdict) <= fingerprintSize) {
-			return false, corrupt("the record of a request ID")
-		}
-		if verdict != nil {
-			e.verdict = bytes.Clone(verdict)
-		}
-		return true, nil
-	}
-	for _, space := range [...]rows.Space{spaceStray, spaceTimely} {
-		if err := r.Scan(timeKey(nil, space, at), []byte{byte(space) + 1}, visit); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
@@ -139,12 +138,8 @@ func (w *flushWriter) write(b *disk.Batch, g *generation) error {
 		end = max(first, newest+1)
 	}
 	sorted := g.ids.Sort()
-	var key []byte
 	writeIDs := func(space rows.Space, first, end ids.Millis) error {
-		return sorted.Each(first, end, func(at ids.Millis, records []byte) error {
-			key = binary.BigEndian.AppendUint64(timeKey(key[:0], space, at), uint64(g.meta.position.Seq))
-			return b.Set(key, records)
-		})
+		return writeExpiring(b, sorted, g.meta.position.Seq, space, first, end)
 	}
 	if err := writeIDs(spaceStray, edge, first); err != nil {
 		return err

@@ -33,7 +33,7 @@ func timeKey(b []byte, space rows.Space, at ids.Millis) []byte {
 	return binary.BigEndian.AppendUint64(append(b, byte(space)), uint64(at))
 }
 
-// timeKeySize is the length of a whole key of IDs, which ends with its flush's sequence number.
+// timeKeySize is the length of a whole key of IDs, which ends with a bucket and its flush's sequence number.
 const timeKeySize = 1 + 8 + 8
 
 func timeOfKey(key []byte) (ids.Millis, error) {

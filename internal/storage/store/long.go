@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"sort"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/txn"
@@ -57,12 +58,43 @@ func (l *longCall) defers() bool { return len(l.deferred) > 0 }
 // holds is a shard's long calls.
 type holds struct {
 	byPartition map[string]*longCall
-	// waiting are parked until any hold ends.
-	waiting []Call
+	// waiting are parked until a hold ends, in the order in which they arrived.
+	waiting []waiter
 	// deferred is the bytes that all holders defer.
 	deferred int
 	// draining says that a flush or an entry waits until that is zero. No hold begins meanwhile.
 	draining bool
+}
+
+type waiter struct {
+	Call
+	partition string
+}
+
+func (h *holds) wait(w waiter) {
+	at := sort.Search(len(h.waiting), func(i int) bool { return h.waiting[i].Arrived > w.Arrived })
+	h.waiting = slices.Insert(h.waiting, at, w)
+}
+
+// wakeWaiters hands back the short calls, and then the first long one of each partition that is free.
+// That one takes the hold or ends, and either way the next is woken after it.
+func (s *Shard) wakeWaiters() {
+	var short, long []Call
+	h, woken := &s.holds, map[string]bool{}
+	h.waiting = slices.DeleteFunc(h.waiting, func(w waiter) bool {
+		switch {
+		case w.long == nil:
+			short = append(short, w.Call)
+		case h.byPartition[w.partition] == nil && !woken[w.partition]:
+			long, woken[w.partition] = append(long, w.Call), true
+		default:
+			return false
+		}
+		return true
+	})
+	if len(short)+len(long) > 0 {
+		s.handBack(append(short, long...), true)
+	}
 }
 
 func (s *Shard) holder(partition []byte) *longCall {
@@ -73,12 +105,16 @@ func (s *Shard) holder(partition []byte) *longCall {
 }
 
 // resume gives a holder's view its progress. Another call gets errHeld if it must not run now.
-func (s *Shard) resume(call *Call, v *view) error {
+func (s *Shard) resume(call *Call, r *request, v *view) error {
 	switch holder := s.holder(v.partition.Name); {
 	case call.long.holding():
 		v.holding, v.progress = true, call.long.progress
 	case call.long != nil && (holder != nil || s.holds.draining), holder != nil && holder.defers():
 		return errHeld
+	case call.long != nil:
+		// Taking the hold before it fetches anything, a call that has waited never fetches in vain.
+		s.beginHold(call.long, r)
+		v.holding = true
 	}
 	return nil
 }
@@ -96,7 +132,7 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 		return nil
 	}
 	v, cold := &w.view, errors.Is(why, errCold)
-	if !v.holding && v.work >= v.shard.env.slice && !errors.Is(why, errHeld) {
+	if !v.holding && v.isLong() && !errors.Is(why, errHeld) {
 		call.long = new(longCall)
 		if s.holder(r.Partition) == nil && !s.holds.draining {
 			s.beginHold(call.long, r)
@@ -110,7 +146,7 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 		if c := call.claim; c != nil {
 			c.Set(min(c.Held(), c.awaited))
 		}
-		s.holds.waiting = append(s.holds.waiting, s.keep(call, r, newFetch(nil, 0)))
+		s.holds.wait(waiter{s.keep(call, r, newFetch(nil, 0)), string(r.Partition)})
 		return nil
 	}
 	if v.holding {
@@ -126,6 +162,13 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 	}
 	s.handBack([]Call{s.keep(call, r, v.fetch)}, true)
 	return nil
+}
+
+// isLong reports whether a call that has stopped is to keep its progress. Pages count although the
+// call has not reached their rows, since only a call with progress can let go of those that it has passed.
+func (v *view) isLong() bool {
+	slice := v.shard.env.slice
+	return v.work >= slice || v.lacking != nil && v.fetch != nil && v.fetch.size/bytesInWork >= slice
 }
 
 // dropPassedPages frees the pages that the run has used, and that the next will not begin in.
@@ -146,6 +189,7 @@ func (s *Shard) beginHold(l *longCall, r *request) {
 
 // endHold applies what the call has deferred. If the call runs again, it starts afresh.
 func (s *Shard) endHold(l *longCall) {
+	defer s.wakeWaiters()
 	if !l.holding() {
 		return
 	}
@@ -158,13 +202,6 @@ func (s *Shard) endHold(l *longCall) {
 	if h.draining && h.deferred == 0 {
 		h.draining = false
 		s.wake()
-	}
-	if len(h.waiting) > 0 {
-		// The short calls go first, or each would wait for all the long ones.
-		short := slices.DeleteFunc(slices.Clone(h.waiting), func(c Call) bool { return c.long != nil })
-		long := slices.DeleteFunc(h.waiting, func(c Call) bool { return c.long == nil })
-		h.waiting = nil
-		s.handBack(append(short, long...), true)
 	}
 }
 
@@ -183,6 +220,10 @@ func (s *Shard) dropHolds() {
 		s.holds.deferred, l.deferred = s.holds.deferred-len(l.deferred), nil
 		s.endHold(l)
 	}
+	for _, w := range s.holds.waiting {
+		s.handBack([]Call{w.Call}, true)
+	}
+	s.holds.waiting = nil
 }
 
 // mayFreeze reports whether the tables have all that is applied. If not, they soon will, and wake comes then.

@@ -135,6 +135,7 @@ func (m *memory) press() {
 func (s *Shard) measure() int64 {
 	active, frozen, cache := s.rows.Sizes()
 	activeIDs, frozenIDs, keptIDs := s.ids.Sizes()
+	cache += s.digests.size
 	excess := cache - s.rows.IndexSize() + keptIDs
 	if s.frozen > s.servedAt+1 {
 		excess *= unreadWeight
@@ -163,10 +164,14 @@ func (s *Shard) keepToBudget() {
 	}
 }
 
-// evict frees some cache, and reports whether there was any. IDs may have a quarter of it.
+// evict frees some cache, and reports whether there was any. IDs and digests may each have a quarter of it.
 func (s *Shard) evict() bool {
 	if s.rows.Wasteful() {
 		return s.rows.Evict()
+	}
+	if 4*s.digests.size > s.use.cache.Load() {
+		s.digests.evict()
+		return true
 	}
 	if _, _, keptIDs := s.ids.Sizes(); 4*keptIDs > s.use.cache.Load() {
 		return s.ids.Evict()

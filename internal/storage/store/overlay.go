@@ -196,39 +196,32 @@ func (o *overlay) hiding(partition, name []byte, version wire.Version) ([]byte, 
 	return nil, false
 }
 
-// searchWork is the work of looking at every change, as touches and changed do.
-func (o *overlay) searchWork() (work int) {
-	for _, l := range [...]*layer{o.older, o.newer} {
-		if l != nil {
-			work += len(l.changes)
-		}
-	}
-	return work
-}
-
-// touches reports whether a write or a deleted prefix falls into a range.
-func (o *overlay) touches(partition, start, end []byte) bool {
+// changesOf returns the writes and deleted prefixes in a partition's data, and how many changes it has searched.
+func (o *overlay) changesOf(partition []byte) (changes []*change, searched int) {
 	for _, l := range [...]*layer{o.older, o.newer} {
 		for i := 0; l != nil && i < len(l.changes); i++ {
-			c := &l.changes[i]
-			if c.key.Space == rows.Data && bytes.Equal(c.key.Partition, partition) && wire.Before(c.key.Name, end) &&
-				(bytes.Compare(c.key.Name, start) >= 0 || c.value.Kind == deletedPrefix && bytes.HasPrefix(start, c.key.Name)) {
-				return true
+			if c := &l.changes[i]; c.key.Space == rows.Data && bytes.Equal(c.key.Partition, partition) {
+				changes = append(changes, c)
 			}
+			searched++
 		}
 	}
-	return false
+	return changes, searched
 }
 
-// changed returns in order the names of the data rows written in a range.
-func (o *overlay) changed(partition, start, end []byte) (names [][]byte) {
-	for _, l := range [...]*layer{o.older, o.newer} {
-		for i := 0; l != nil && i < len(l.changes); i++ {
-			c := &l.changes[i]
-			if c.key.Space == rows.Data && c.value.Kind != deletedPrefix && bytes.Equal(c.key.Partition, partition) &&
-				bytes.Compare(c.key.Name, start) >= 0 && wire.Before(c.key.Name, end) {
-				names = append(names, c.key.Name)
-			}
+// touchesRange reports whether one of a partition's changes falls into a range.
+func touchesRange(changes []*change, start, end []byte) bool {
+	return slices.ContainsFunc(changes, func(c *change) bool {
+		return wire.Before(c.key.Name, end) &&
+			(bytes.Compare(c.key.Name, start) >= 0 || c.value.Kind == deletedPrefix && bytes.HasPrefix(start, c.key.Name))
+	})
+}
+
+// writtenIn returns in order the names that a partition's changes write in a range.
+func writtenIn(changes []*change, start, end []byte) (names [][]byte) {
+	for _, c := range changes {
+		if c.value.Kind != deletedPrefix && bytes.Compare(c.key.Name, start) >= 0 && wire.Before(c.key.Name, end) {
+			names = append(names, c.key.Name)
 		}
 	}
 	slices.SortFunc(names, bytes.Compare)

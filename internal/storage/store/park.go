@@ -51,6 +51,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		v.fetch = newFetch(s.db.Load(), s.flushed)
 	}
 	f := v.fetch
+	f.ownsRequest = call.fetch != nil
 	f.partition, f.replied = f.keep(r.Partition), v.replied
 	v.dropDeadPages()
 	if v.lackingValue != nil {
@@ -59,6 +60,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	if r.Kind != wire.KindRead {
 		v.wantID(r)
 	}
+	v.guesses = f.pagesToGuess()
 	for i := range r.ops {
 		if op := &r.ops[i]; !v.holdsWhenApplied(op) {
 			v.wantOperands(op, v.holding && v.progress.Begun(i))
@@ -126,13 +128,25 @@ func (v *view) wantOperands(op *wire.Op, begun bool) {
 	}
 }
 
+// pagesToGuess returns how many first pages are worth asking for. Wishes that a trip leaves out would be made again before each.
+func (f *fetch) pagesToGuess() int {
+	switch {
+	case f.frugal:
+		return 0
+	case f.cutShort:
+		return leastGuesses
+	}
+	return wire.MaxOps
+}
+
 // wantPage asks for the first page of an operation's range.
 func (v *view) wantPage(op *wire.Op) {
 	f, content := v.fetch, op.Code == wire.OpScan
 	start, end, _ := v.outsideGaps(op.Key, op.Value)
-	if f.frugal || !wire.Before(start, end) || f.pageAt(start, content) != nil {
+	if v.guesses == 0 || !wire.Before(start, end) || f.pageAt(start, content) != nil {
 		return
 	}
+	v.guesses--
 	p := &page{start: f.keep(start), end: f.keep(end), content: content, budget: fullPageSize}
 	if content {
 		p.limit = op.N

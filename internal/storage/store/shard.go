@@ -128,6 +128,7 @@ func (s *Shard) freeCache() {
 	if s.rows != nil {
 		s.rows.FreeCache()
 		s.ids.FreeCache()
+		s.digests = digests{}
 		s.measure()
 	}
 }

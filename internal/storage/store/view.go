@@ -28,11 +28,19 @@ type view struct {
 	lackingValue *fetchedRow
 	// outdated says that Scan met rows or values which the next flush takes off the disk.
 	outdated bool
+	// guesses is how many more pages the call may ask for before it needs them.
+	guesses int
 	// operations counts the call's guards and operations.
 	operations int
 	// work is what this run has done in ranges (see sliceWork).
-	work     int
-	progress txn.Progress
+	work int
+	// setUp is the part of it that came before the run's first new key, once resumed is set. The next run may have to repeat it.
+	setUp   int
+	resumed bool
+	// pending has the partition's uncommitted changes, once pendingKnown is set.
+	pending      []*change
+	pendingKnown bool
+	progress     txn.Progress
 	// holding says that the call holds its partition.
 	holding bool
 }
@@ -107,15 +115,15 @@ func (v *view) verdict(space rows.Space, id []byte) ([]byte, error) {
 // with the pages read from the disk; where both have a name, memory is newer.
 func (v *view) Scan(start, end []byte, contents int64, visit func([]byte, *wire.Value) bool) error {
 	applied := v.shard.rows.Added(v.partition.Name, start)
-	stored := diskCursor{view: v, at: start, deadFrom: start, end: end, content: contents > 0, changed: applied.Changed}
+	stored := diskCursor{view: v, start: start, at: start, deadFrom: start, end: end, content: contents > 0, changed: applied.Changed}
 	if err := stored.next(); err != nil {
 		return err
 	}
 	var uncommitted [][]byte
 	if v.uncommitted {
-		uncommitted = v.shard.overlay.changed(v.partition.Name, start, end)
-		v.work += v.shard.overlay.searchWork()
+		uncommitted = writtenIn(v.pendingChanges(), start, end)
 	}
+	v.endSetUp()
 	for {
 		name := applied.Peek()
 		if len(uncommitted) > 0 && (name == nil || bytes.Compare(uncommitted[0], name) < 0) {
@@ -148,7 +156,7 @@ func (v *view) Scan(start, end []byte, contents int64, visit func([]byte, *wire.
 				stored.page.visited = stored.offset
 			}
 			// Only a visit is progress, so only here may the run end.
-			if v.work >= v.shard.env.slice {
+			if v.hasDoneASlice() {
 				return errPaused
 			}
 			contents--
@@ -162,3 +170,25 @@ func (v *view) Scan(start, end []byte, contents int64, visit func([]byte, *wire.
 		}
 	}
 }
+
+// pendingChanges searches the shard's uncommitted changes once in a run, and charges its caller for a look at those that it returns.
+func (v *view) pendingChanges() []*change {
+	if !v.pendingKnown {
+		var searched int
+		v.pending, searched = v.shard.overlay.changesOf(v.partition.Name)
+		v.pendingKnown, v.work = true, v.work+searched
+	}
+	v.work += len(v.pending)
+	return v.pending
+}
+
+// endSetUp notes that the run has found its way back to where the last one stopped.
+func (v *view) endSetUp() {
+	if !v.resumed {
+		v.resumed, v.setUp = true, v.work
+	}
+}
+
+// hasDoneASlice reports whether the run may end. It must have done as much new work as its
+// set-up took, so that all runs of a call together take at most twice its own work.
+func (v *view) hasDoneASlice() bool { return v.work >= max(v.shard.env.slice, 2*v.setUp) }

@@ -1,13 +1,15 @@
 // Package ids remembers expiring request IDs. An ID carries its own time, and
 // that time is its index: the disk holds one value for each millisecond of each
 // flush, so a flush sorts by a number that is nearly in order already, expiry is
-// a range deletion, and a restart loads nothing.
+// a range deletion, and a restart loads nothing. A crowded millisecond has one value for each Bucket.
 //
 // In memory, records are appended to segments, which only a head ever hashes.
 // Most IDs are newer than all that the disk alone has, and need no read.
 package ids
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"example.com/catena/internal/base/wire"
 )
 
@@ -46,6 +48,21 @@ func (r *Record) Decode(d *wire.Decoder) {
 
 // TimeOf returns the time in an expiring ID.
 func TimeOf(id []byte) Millis { return Millis((*wire.UUID)(id).Millis()) }
+
+// Bucket is a part of the IDs of one millisecond. A caller may give any number of IDs
+// the same time, and a search must not have to read them all. The numbers are stored.
+type Bucket uint32
+
+const (
+	// Whole is all IDs of a millisecond. Every other bucket has the top one of BucketBits set.
+	Whole      Bucket = 0
+	BucketBits        = 24
+)
+
+// BucketOf returns the bucket that an ID has if its millisecond is crowded.
+func BucketOf(partition, id []byte) Bucket {
+	return Bucket(xxh3.HashSeed(id, xxh3.Hash(partition))>>(64-BucketBits)) | 1<<(BucketBits-1)
+}
 
 // Search returns the verdict of an expiring ID in a run of encoded records, or nil.
 func Search(records, partition, id []byte) ([]byte, error) {

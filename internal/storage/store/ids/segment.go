@@ -169,24 +169,54 @@ func (g *Generation) Sort() Sorted {
 	return Sorted{g.timely.pool, runs}
 }
 
-// Each visits each millisecond from first up to end that has IDs, with their encoded records.
-func (s Sorted) Each(first, end Millis, visit func(at Millis, records []byte) error) error {
-	var records []byte
+// Each visits the records of each millisecond from first up to end, in the order of their keys. Those that
+// take at most crowd bytes come together, with the bucket Whole. Others come bucket by bucket.
+func (s Sorted) Each(first, end Millis, crowd int, visit func(at Millis, bucket Bucket, records []byte) error) error {
+	type place struct {
+		bucket Bucket
+		ref    arena.Ref
+	}
+	var (
+		places  []place
+		size    int
+		records []byte
+	)
 	for i, r := range s.runs {
 		if r.at < first || r.at >= end {
 			continue
 		}
 		for ref := r.span.Start; ref < r.span.End; {
-			var encoded []byte
-			_, encoded, ref = read(s.pool, ref)
-			records = append(records, encoded...)
+			_, encoded, next := read(s.pool, ref)
+			places, size, ref = append(places, place{Whole, ref}), size+len(encoded), next
 		}
-		if i+1 == len(s.runs) || s.runs[i+1].at != r.at {
-			if err := visit(r.at, records); err != nil {
+		if i+1 < len(s.runs) && s.runs[i+1].at == r.at {
+			continue
+		}
+		if size > crowd {
+			for j := range places {
+				places[j].bucket = bucketAt(s.pool, places[j].ref)
+			}
+			slices.SortFunc(places, func(a, b place) int { return cmp.Compare(a.bucket, b.bucket) })
+		}
+		for j, p := range places {
+			_, encoded, _ := read(s.pool, p.ref)
+			if records = append(records, encoded...); j+1 < len(places) && places[j+1].bucket == p.bucket {
+				continue
+			}
+			if err := visit(r.at, p.bucket, records); err != nil {
 				return err
 			}
 			records = records[:0]
 		}
+		places, size = places[:0], 0
 	}
 	return nil
+}
+
+func bucketAt(p *arena.Pool, ref arena.Ref) Bucket {
+	var r Record
+	_, encoded, _ := read(p, ref)
+	d := wire.NewDecoder(encoded)
+	r.Decode(&d)
+	return BucketOf(r.Partition, r.ID)
 }

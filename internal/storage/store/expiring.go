@@ -1,0 +1,89 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/rows"
+)
+
+// A search reads every value of its millisecond that is not split into buckets. One flush writes
+// to a millisecond of spaceTimely, and any number to one of spaceStray, whose values must be smaller.
+const (
+	timelyCrowd = 64 << 10
+	strayCrowd  = 512
+)
+
+// seqBits is how many low bits of a flush's sequence number a key has, below its bucket. They
+// tell apart the flushes of one ID window.
+const seqBits = 64 - ids.BucketBits
+
+func bucketKey(b []byte, space rows.Space, at ids.Millis, bucket ids.Bucket, seq cluster.Seq) []byte {
+	return binary.BigEndian.AppendUint64(timeKey(b, space, at), uint64(bucket)<<seqBits|uint64(seq)&(1<<seqBits-1))
+}
+
+// hasBucket is for a key that timeOfKey has accepted.
+func hasBucket(key []byte) bool { return key[timeKeySize-8] >= 0x80 }
+
+// writeExpiring writes one flush's IDs with the times from first up to end.
+func writeExpiring(b *disk.Batch, sorted ids.Sorted, seq cluster.Seq, space rows.Space, first, end ids.Millis) error {
+	crowd := strayCrowd
+	if space == spaceTimely {
+		crowd = timelyCrowd
+	}
+	var key []byte
+	return sorted.Each(first, end, crowd, func(at ids.Millis, bucket ids.Bucket, records []byte) error {
+		key = bucketKey(key[:0], space, at, bucket, seq)
+		return b.Set(key, records)
+	})
+}
+
+func (f *fetch) readExpiring(r *disk.Reader) error {
+	e := f.expiring
+	if e == nil || e.read {
+		return nil
+	}
+	e.read, e.emptyFrom, e.emptyUntil = true, ids.TimeOf(e.id[:]), ids.Never
+	for _, space := range [...]rows.Space{spaceStray, spaceTimely} {
+		if err := e.search(r, space, f.partition); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// search reads the ID's millisecond, but of its buckets only the ID's own, and finds the next time that has any ID.
+func (e *expiringID) search(r *disk.Reader, space rows.Space, partition []byte) error {
+	at, end := ids.TimeOf(e.id[:]), []byte{byte(space) + 1}
+	var crowded bool
+	visit := func(key, records []byte) (bool, error) {
+		found, err := timeOfKey(key)
+		if err != nil || found > at {
+			e.emptyUntil = min(e.emptyUntil, found)
+			return false, err
+		}
+		if e.emptyFrom = at + 1; hasBucket(key) && !crowded {
+			crowded = true
+			return false, nil
+		}
+		verdict, err := ids.Search(records, partition, e.id[:])
+		if err != nil || (verdict != nil && len(verdict) <= fingerprintSize) {
+			return false, corrupt("the record of a request ID")
+		}
+		if verdict != nil {
+			e.verdict = bytes.Clone(verdict)
+		}
+		return true, nil
+	}
+	if err := r.Scan(timeKey(nil, space, at), end, visit); err != nil || !crowded {
+		return err
+	}
+	bucket := ids.BucketOf(partition, e.id[:])
+	if err := r.Scan(bucketKey(nil, space, at, bucket, 0), append(bucketKey(nil, space, at, bucket, 1<<seqBits-1), 0), visit); err != nil {
+		return err
+	}
+	return r.Scan(timeKey(nil, space, at+1), end, visit)
+}
