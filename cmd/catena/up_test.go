@@ -132,3 +132,17 @@ func TestUpSaysWhyAChildCouldNotStart(t *testing.T) {
 	up.exits(failure)
 	s.must(launch.CheckPorts(port, 6))
 }
+
+func TestUpIsReadyAfterANodeWasRemoved(t *testing.T) {
+	port := freePorts(t, 5)
+	s := newShell(t, launch.Loopback(port))
+	args := []string{"up", "--dir", t.TempDir(), "--port", strconv.Itoa(port), "--nodes", "2", "--replicas", "1", "--shards", "2", "--memory", "512MiB"}
+	up := s.start(s.command(args...))
+	up.await("ready")
+	s.ok("drain", "node2")
+	s.ok("wait")
+	s.ok("remove", "node2")
+	up.signal(syscall.SIGTERM)
+	up.exits(0)
+	s.start(s.command(args...)).await("ready")
+}

@@ -39,6 +39,8 @@ type Status struct {
 	Membership []ServiceMember `json:"membership"`
 	Nodes      []Node          `json:"nodes"`
 	Shards     []Shard         `json:"shards"`
+	// Removed lists the nodes that an operator has removed, and that have not returned empty.
+	Removed []cluster.NodeName `json:"removed,omitempty"`
 	// Rebuild is set while the service waits to be rebuilt. Only a node then lists nodes and shards, as it last knew them.
 	Rebuild *RebuildNeed `json:"rebuild,omitempty"`
 }

@@ -37,6 +37,7 @@ func (s *service) takeLocked(a arrival) {
 	if a.up == nil {
 		s.removeLocked(a.at, a.from)
 	} else {
+		a.from.heardAt = time.Now()
 		s.receiveLocked(a.at, a.from, a.up)
 	}
 }

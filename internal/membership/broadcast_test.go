@@ -36,7 +36,8 @@ func TestTurnsAreGivenOneAtATimeAndPaidFor(t *testing.T) {
 func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := &Options{Shards: 2, Replicas: 1, MinCopies: 1}
-		s := newService(o, nil, slog.New(slog.DiscardHandler))
+		s := newService(o, slog.New(slog.DiscardHandler))
+		s.now = func() time.Duration { return 0 }
 		s.state = plan.NewState("c", o.settings())
 		s.leadLocked(1)
 		s.slow.take(nil, nil)

@@ -34,7 +34,7 @@ func (s *service) standing() (leading bool, version cluster.MapVersion) {
 	if s.state != nil {
 		version = s.state.Version()
 	}
-	return s.term != 0, version
+	return s.term != 0 && s.group.Leads(), version
 }
 
 func (s *service) limits() (silence, stall time.Duration) {

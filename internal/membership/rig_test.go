@@ -1,11 +1,13 @@
 package membership
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -18,6 +20,7 @@ import (
 	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/agent"
+	"example.com/catena/internal/membership/feed"
 )
 
 var network = new(transport.Network)
@@ -54,8 +57,10 @@ type member struct {
 	listener atomic.Pointer[runListener]
 	// silent makes every connection to the member swallow its bytes.
 	silent atomic.Bool
-	stop   func()
-	ended  chan error
+	// deafToNodes does the same to the nodes' streams alone, and slow holds all bytes up.
+	deafToNodes, slow atomic.Bool
+	stop              func()
+	ended             chan error
 }
 
 func newMember(t *testing.T, name string) *member {
@@ -71,7 +76,7 @@ func newMember(t *testing.T, name string) *member {
 			if err != nil {
 				return
 			}
-			if l := m.listener.Load(); l == nil || !l.hand(&mutableConn{conn, &m.silent}) {
+			if l := m.listener.Load(); l == nil || !l.hand(&mutableConn{Conn: conn, member: m}) {
 				_ = conn.Close()
 			}
 		}
@@ -136,22 +141,38 @@ func (l *runListener) Close() error {
 
 type mutableConn struct {
 	net.Conn
-	silent *atomic.Bool
+	member   *member
+	fromNode atomic.Bool
+}
+
+func (c *mutableConn) silent() bool {
+	return c.member.silent.Load() || c.fromNode.Load() && c.member.deafToNodes.Load()
 }
 
 func (c *mutableConn) Read(p []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(p); err != nil || !c.silent.Load() {
+		n, err := c.Conn.Read(p)
+		if bytes.Contains(p[:n], []byte(path.Base(feed.Path)+" HTTP/")) {
+			c.fromNode.Store(true)
+		}
+		waitWhile(&c.member.slow)
+		if err != nil || !c.silent() {
 			return n, err
 		}
 	}
 }
 
 func (c *mutableConn) Write(p []byte) (int, error) {
-	if c.silent.Load() {
+	if c.silent() {
 		return len(p), nil
 	}
 	return c.Conn.Write(p)
+}
+
+func waitWhile(flag *atomic.Bool) {
+	for flag.Load() {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // answer plays a replica that always has all the data.
@@ -169,9 +190,11 @@ type node struct {
 	name    cluster.NodeName
 	address string
 	cut     atomic.Pointer[[]cluster.Peer]
-	peer    cluster.Peer
-	stop    func()
-	ended   chan error
+	// hung holds its heartbeats up.
+	hung  atomic.Bool
+	peer  cluster.Peer
+	stop  func()
+	ended chan error
 }
 
 func startNode(t *testing.T, number int, id cluster.ID, addresses []string) *node {
@@ -192,7 +215,10 @@ func startNode(t *testing.T, number int, id cluster.ID, addresses []string) *nod
 			id = b.Cluster
 			return nil
 		},
-		Health: func() cluster.Health { return cluster.Health{Cut: *n.cut.Load()} },
+		Health: func() cluster.Health {
+			waitWhile(&n.hung)
+			return cluster.Health{Cut: *n.cut.Load()}
+		},
 		OnMap: func(v *agent.View, changed []*cluster.Config) {
 			m := v.Map()
 			if m.Version < version || m.Cluster != id {

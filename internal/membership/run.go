@@ -6,6 +6,7 @@
 //   - Nodes are sent only state that Raft has committed.
 //   - A planner lives for one term of leadership, and starts only when every
 //     entry of earlier terms is applied.
+//   - Its clock runs only while the leader is in contact with a quorum.
 //   - At most one change is in flight.
 package membership
 
@@ -44,7 +45,8 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	alive, stop := context.WithCancel(ctx)
 	defer stop()
 	parts, running := errgroup.WithContext(alive)
-	g, err := openGroup(running, o, faultfs.Wrap(vfs.Default, o.Dir), logger)
+	s := newService(o, logger)
+	g, err := openGroup(running, o, faultfs.Wrap(vfs.Default, o.Dir), s.hears, logger)
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -52,8 +54,8 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 		return err
 	}
 	defer g.Close()
+	s.group, s.now = g, g.Clock
 
-	s := newService(o, g, logger)
 	mux := http.NewServeMux()
 	g.Routes(mux)
 	seeds.Routes(mux, s.clusterID)
@@ -71,6 +73,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	parts.Go(func() error { return g.Run(running) })
 	parts.Go(func() error { return s.run(running) })
 	parts.Go(func() error { return s.narrate(running) })
+	parts.Go(func() error { return s.handOverIfDeaf(running) })
 	if err := parts.Wait(); ctx.Err() == nil {
 		return err
 	}

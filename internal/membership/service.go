@@ -31,10 +31,11 @@ const (
 
 // service applies the committed log, and runs the planner while it leads.
 type service struct {
-	options     *Options
-	group       *group.Group
+	options *Options
+	group   *group.Group
+	// now is the planner's clock. It stands while the leader has no quorum, so that nobody looks silent then.
+	now         func() time.Duration
 	logger      *slog.Logger
-	began       time.Time
 	news        wake.Flag
 	commands    chan command
 	arrivals    chan arrival
@@ -75,17 +76,15 @@ type command struct {
 	outcome chan<- error
 }
 
-func newService(o *Options, g *group.Group, logger *slog.Logger) *service {
+// newService returns a service that lacks its group and its clock.
+func newService(o *Options, logger *slog.Logger) *service {
 	return &service{
-		options: o, group: g, logger: logger, began: time.Now(), news: wake.New(), commands: make(chan command),
+		options: o, logger: logger, news: wake.New(), commands: make(chan command),
 		arrivals: make(chan arrival, maxArrivals), stopped: make(chan struct{}),
 		quick: newLane(QuickRate), slow: newLane(SlowRate),
 		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]*update{},
 	}
 }
-
-// now is the planner's clock.
-func (s *service) now() time.Duration { return time.Since(s.began) }
 
 func (s *service) run(ctx context.Context) error {
 	defer s.stop()
@@ -124,9 +123,16 @@ func (s *service) run(ctx context.Context) error {
 			timer.Reset(gap)
 			continue
 		}
-		s.decide(command{decide: func(p *plan.Planner) (*plan.Change, error) { return p.Plan(s.now()), nil }})
+		s.decide(command{decide: s.planLocked})
 		timer.Reset(PlanEvery)
 	}
+}
+
+func (s *service) planLocked(p *plan.Planner) (*plan.Change, error) {
+	if s.awaitsNodesLocked() {
+		return nil, nil
+	}
+	return p.Plan(s.now()), nil
 }
 
 // decide proposes the change that c comes up with, if any.
@@ -229,11 +235,12 @@ func (s *service) apply(u *group.Update) error {
 func (s *service) decode(u *group.Update) (*plan.State, []*plan.Change, error) {
 	state := s.state
 	if u.Restore {
-		state = plan.NewState(s.group.Cluster(), s.options.settings())
+		state = plan.NewState(s.group.Cluster(), s.group.Settings())
 		if len(u.Snapshot) > 0 {
 			if err := json.Unmarshal(u.Snapshot, state); err != nil {
 				return nil, nil, fmt.Errorf("read a snapshot: %w", err)
 			}
+			state.Found(s.group.Settings())
 		}
 	}
 	changes := make([]*plan.Change, len(u.Entries))

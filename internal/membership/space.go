@@ -17,12 +17,12 @@ const snapshotAfter = 8 << 20
 
 // openGroup opens the member's folder, and keeps a reserve in it until ctx ends.
 // A write that finds the disk full takes from that, and then waits for space.
-func openGroup(ctx context.Context, o *Options, disk vfs.FS, logger *slog.Logger) (*group.Group, error) {
+func openGroup(ctx context.Context, o *Options, disk vfs.FS, hears func() int, logger *slog.Logger) (*group.Group, error) {
 	// No write to a Raft log can be put off, so none counts as a table's.
 	account := space.New(ctx, space.Options{FS: disk, Dir: o.Dir, IsTable: func(string) bool { return false }, Logger: logger})
 	g, err := group.Open(group.Options{
 		Name: o.Name, Dir: o.Dir, Address: o.Advertise, Peers: o.Peers, Settings: o.settings(),
-		SnapshotAfter: snapshotAfter, FS: account.Files(), Network: &o.Network, Logger: logger,
+		SnapshotAfter: snapshotAfter, FS: account.Files(), Network: &o.Network, Logger: logger, Hears: hears,
 		OutOfSpace: func() bool { return account.Disk().State == cluster.DiskExhausted },
 	})
 	if err != nil {

@@ -23,7 +23,7 @@ func TestASyncThatFindsNoSpaceStopsTheMember(t *testing.T) {
 		}
 		return nil
 	}))
-	g := must(openGroup(t.Context(), &m.Options, disk, m.Logger))(t)
+	g := must(openGroup(t.Context(), &m.Options, disk, nil, m.Logger))(t)
 	defer g.Close()
 	ended := make(chan error, 1)
 	go func() { ended <- g.Run(t.Context()) }()

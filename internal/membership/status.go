@@ -55,8 +55,9 @@ func (s *service) describe(leading bool) *admin.Status {
 	if s.state == nil {
 		return admin.Describe(nil)
 	}
-	status := admin.Describe((*cluster.Map)(nil).With(s.state.Delta(0)))
-	status.Current = leading && s.planner != nil
+	all := s.state.Delta(0)
+	status := admin.Describe((*cluster.Map)(nil).With(all))
+	status.Current, status.Removed = leading && s.planner != nil, all.Removed
 	planner := s.planner
 	if !status.Current {
 		planner = plan.NewPlanner(s.state, s.options.Planning(), s.now())

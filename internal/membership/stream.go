@@ -29,7 +29,8 @@ type stream struct {
 	wake, stale, moved wake.Flag
 
 	// The service's mutex guards the rest.
-	notice *[]byte
+	notice  *[]byte
+	heardAt time.Time
 	// peer is zero outside a session.
 	peer    cluster.Peer
 	version cluster.MapVersion

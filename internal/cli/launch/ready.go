@@ -48,7 +48,7 @@ func Poll(ctx context.Context, operator *admin.Client, check func(*admin.Status)
 }
 
 // Ready returns nil if every shard is open, and the status knows the present
-// run of each of the nodes that is alive. Without that, it could still describe
+// run of each of the nodes that is alive and has not been removed. Without that, it could still describe
 // the cluster as it was before a restart.
 func Ready(s *admin.Status, nodes []*Process) error {
 	if !s.Ready {
@@ -58,7 +58,7 @@ func Ready(s *admin.Status, nodes []*Process) error {
 		known := func(n admin.Node) bool {
 			return string(n.Name) == p.Name && n.PID == p.PID() && n.State.Works()
 		}
-		if p.State() == nil && !slices.ContainsFunc(s.Nodes, known) {
+		if p.State() == nil && !slices.ContainsFunc(s.Nodes, known) && !slices.Contains(s.Removed, cluster.NodeName(p.Name)) {
 			return fmt.Errorf("%s is not up yet", p.Name)
 		}
 	}

@@ -241,14 +241,14 @@ func (a *Agent) previewed(d *cluster.Delta) error {
 	return nil
 }
 
-// nextMessage returns what l is to send now, and when it is to ask again. It
-// returns nil unless l leads to the leader.
+// nextMessage returns what l is to send now, and when it is to ask again. A member that
+// does not lead gets only a sign of life, by which the members tell which of them hears most nodes.
 func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.leader != l {
 		l.session = 0
-		return nil, 0
+		return &feed.Up{}, feed.PingEvery
 	}
 	up := &feed.Up{Audience: a.hasAudienceLocked()}
 	if l.session != l.leading {

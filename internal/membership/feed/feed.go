@@ -54,6 +54,8 @@ type Down struct {
 	Silence time.Duration `json:"silence_ns,omitempty"`
 	// Probe asks for a heartbeat now.
 	Probe bool `json:"probe,omitempty"`
+	// Check comes with a probe. It lists the peers whose links the node is to try for some seconds.
+	Check []cluster.Peer `json:"check,omitempty"`
 	// Clock is a ping. It has the member's time, in Unix milliseconds.
 	Clock int64 `json:"clock,omitempty"`
 	// Irreplaceable comes with the leader's pings. It says that no node would take this one's places if its disk were full.

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,8 +46,10 @@ type Answer struct {
 	Settings cluster.Settings `json:"settings"`
 	standing
 	Leading bool `json:"leading"`
-	// Waiting, if not empty, says what it needs before it can take part: answers, or space on its disk.
+	// Waiting, if not empty, says what it needs before it can take part: answers, or its disk.
 	Waiting string `json:"waiting,omitempty"`
+	// Hears counts the storage nodes that reach it.
+	Hears int `json:"hears,omitempty"`
 	// Fresh says that an entry proposed after the question arrived is committed.
 	Fresh bool `json:"fresh,omitempty"`
 }
@@ -78,14 +81,41 @@ func (g *Group) answer() *Answer {
 		Format: wireFormat, Name: o.Name, Address: o.Address, PID: os.Getpid(), Dir: o.Dir, Release: release.Name(),
 		Peers: o.Peers, Settings: o.Settings,
 	}
+	if o.Hears != nil {
+		a.Hears = o.Hears()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a.standing = g.disk.standing()
-	a.Waiting, a.Leading = g.waitingFor, g.node != nil && g.node.BasicStatus().RaftState == raft.StateLeader
-	if g.waitsForSpace() {
-		a.Waiting = "its disk is full; free some space on it"
-	}
+	a.Waiting, a.Leading = cmp.Or(g.heldUpLocked(), g.waitingFor), g.leadsLocked()
 	return a
+}
+
+// heldUpLocked says why Raft stands still, if it does.
+func (g *Group) heldUpLocked() string {
+	switch {
+	case g.options.OutOfSpace != nil && g.options.OutOfSpace() && g.disk.writes.Load() > 0:
+		return "its disk is full; free some space on it"
+	case g.standsStillLocked():
+		return "its disk does not answer"
+	}
+	return ""
+}
+
+// standsStillLocked reports whether Raft has had no tick for so long that it would have stepped down, or been replaced.
+func (g *Group) standsStillLocked() bool {
+	return g.node != nil && time.Since(g.tickedAt) > electionTicks*slowestTick
+}
+
+func (g *Group) leadsLocked() bool {
+	return g.node != nil && g.node.BasicStatus().RaftState == raft.StateLeader && !g.standsStillLocked()
+}
+
+// Leads reports whether this member leads, and has lately had a quorum.
+func (g *Group) Leads() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.leadsLocked()
 }
 
 func (g *Group) ask(ctx context.Context, address, path string, timeout time.Duration) (*Answer, error) {
@@ -183,6 +213,11 @@ func (g *Group) Survey(ctx context.Context) []Sighting {
 		addresses = self.Peers
 	}
 	answers := g.askAll(ctx, addresses, surveyTimeout)
+	// A member that has been away may not know the present ones, nor that it is no longer one of them.
+	if roster, _ := (&inquiry{self: self, answers: answers}).roster(); self.Charter != nil && roster.Version > self.Committed.Version {
+		addresses = roster.Addresses()
+		answers = g.askAll(ctx, addresses, surveyTimeout)
+	}
 	sightings := make([]Sighting, len(addresses))
 	var term uint64
 	g.mu.Lock()

@@ -76,6 +76,8 @@ type Options struct {
 	Logger        *slog.Logger
 	// OutOfSpace, if not nil, reports whether a write to FS is likely to wait for space.
 	OutOfSpace func() bool
+	// Hears, if not nil, counts the storage nodes that reach this member.
+	Hears func() int
 }
 
 // Update is one step of the committed log. Its parts apply in the order of the fields.
@@ -100,10 +102,13 @@ type Group struct {
 	disk    *disk
 	client  *http.Client
 	updates chan Update
+	inbox   chan delivery
 	wake    wake.Flag
 	workers sync.WaitGroup
 	// leastTick is a time.Duration.
 	leastTick atomic.Int64
+	// contact changes under the mutex.
+	contact atomic.Pointer[contact]
 
 	// These belong to the goroutine of Run.
 	applied       position
@@ -115,9 +120,10 @@ type Group struct {
 	// node is nil until the start rule has been met.
 	node *raft.RawNode
 	// leading is Update.Leading. Only the goroutine of Run writes it.
-	leading uint64
-	id      uint64
-	floor   position
+	leading  uint64
+	id       uint64
+	tickedAt time.Time
+	floor    position
 	// rejoined is the term of the leader that the start left in place, or zero.
 	rejoined uint64
 	// roster is the one at the applied entry, and newest the latest heard of.
@@ -156,12 +162,14 @@ func Open(o Options) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Group{
+	g := &Group{
 		options: o, disk: d, client: o.Network.HTTPClient(), tick: tick, waitingFor: "starting",
-		updates: make(chan Update, 16), wake: wake.New(),
+		updates: make(chan Update, 16), inbox: make(chan delivery, maxDeliveries), wake: wake.New(),
 		addresses: map[uint64]string{}, outboxes: map[uint64]*outbox{}, freshEntries: map[string]wake.Flag{},
 		excused: map[string]bool{}, lastHeard: map[string]*Answer{}, incompatible: map[string]string{},
-	}, nil
+	}
+	g.contact.Store(&contact{zero: time.Now(), until: time.Now()})
+	return g, nil
 }
 
 // Close releases the folder, after Run has returned.
@@ -178,6 +186,9 @@ func (g *Group) Cluster() cluster.ID {
 	return ""
 }
 
+// Settings returns those that the cluster was founded with. It may be called from the first update on.
+func (g *Group) Settings() cluster.Settings { return g.disk.standing().Charter.Settings }
+
 // Updates must be read promptly, since Raft waits while it is full.
 func (g *Group) Updates() <-chan Update { return g.updates }
 
@@ -193,12 +204,22 @@ func (g *Group) Propose(term uint64, data []byte) error {
 }
 
 func (g *Group) proposeLocked(kind byte, data []byte) error {
-	// With forwarding off and no limit on uncommitted entries, Raft refuses for no other reason.
+	// With forwarding off and no limit on uncommitted entries, Raft refuses only unless it leads, or while it hands over.
 	if g.node == nil || g.node.Propose(append([]byte{kind}, data...)) != nil {
 		return ErrNotLeader
 	}
 	g.wake.Raise()
 	return nil
+}
+
+// HandOver asks the member at address to take the lead, if this one has it.
+func (g *Group) HandOver(address string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if id := g.roster.id(address); id != 0 && g.leadsLocked() {
+		g.node.TransferLeader(id)
+		g.wake.Raise()
+	}
 }
 
 func (g *Group) commitFreshEntry(ctx context.Context) error {

@@ -23,6 +23,8 @@ const (
 	senderHeader = "Catena-Sender"
 	// maxBatch bounds a member's queue, and so also a snapshot.
 	maxBatch = 64 << 20
+	// maxDeliveries bounds the batches that wait while a write does, which for space may be days. Raft sends the rest again.
+	maxDeliveries = 256
 	// A batch may take sendTimeout, and a second more for each slowestLink bytes.
 	sendTimeout = time.Second
 	slowestLink = 1 << 20
@@ -34,6 +36,9 @@ type outbox struct {
 	batch       []byte
 	hasSnapshot bool
 	wake        wake.Flag
+	// answeredAt is when the member last took a batch, and failing says that it did not take the latest.
+	answeredAt time.Time
+	failing    bool
 }
 
 // sendLocked queues m, or drops it if the queue is full: Raft sends again.
@@ -63,10 +68,14 @@ func (g *Group) deliver(ctx context.Context, id uint64, box *outbox) {
 		case <-ctx.Done():
 			return
 		case <-box.wake:
+		case <-time.After(pulseEvery):
 		}
 		g.mu.Lock()
 		batch, hasSnapshot := box.batch, box.hasSnapshot
 		box.batch, box.hasSnapshot = nil, false
+		if len(batch) == 0 && g.wantsPulseLocked(id) {
+			batch = []byte{wireFormat}
+		}
 		g.mu.Unlock()
 		if len(batch) == 0 {
 			continue
@@ -75,6 +84,10 @@ func (g *Group) deliver(ctx context.Context, id uint64, box *outbox) {
 		_, err := g.post(ctx, box.address, messagesPath, bytes.NewReader(batch), timeout)
 		g.mu.Lock()
 		g.reportLocked(id, hasSnapshot, err == nil)
+		if box.failing = err != nil; err == nil {
+			box.answeredAt = time.Now()
+			g.noteContactLocked()
+		}
 		g.mu.Unlock()
 	}
 }
@@ -107,20 +120,34 @@ func (g *Group) serveMessages(w http.ResponseWriter, r *http.Request) {
 	g.mu.Unlock()
 	if !started {
 		http.Error(w, "this member has not started Raft yet", http.StatusServiceUnavailable)
-	} else if transport.SameCluster(w, r, g.Cluster()) {
-		g.step(messages, sender)
+		return
+	}
+	if !transport.SameCluster(w, r, g.Cluster()) || len(messages) == 0 {
+		return
+	}
+	select {
+	case g.inbox <- delivery{messages, sender, time.Now()}:
+	default:
+		http.Error(w, "this member is waiting for its disk", http.StatusServiceUnavailable)
 	}
 }
 
-func (g *Group) step(messages []raftpb.Message, sender string) {
+// delivery is a batch that waits for the goroutine of Run.
+type delivery struct {
+	messages []raftpb.Message
+	sender   string
+	at       time.Time
+}
+
+func (g *Group) step(d delivery) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for i := range messages {
-		m := &messages[i]
+	for i := range d.messages {
+		m := &d.messages[i]
 		g.unseated = g.unseated || m.To > g.id
-		if m.To == g.id && g.heedsLocked(m) && !g.pilesUpLocked(m) {
+		if m.To == g.id && g.heedsLocked(m) {
 			if g.addresses[m.From] == "" {
-				g.addresses[m.From] = sender
+				g.addresses[m.From] = d.sender
 			}
 			if g.overratedLocked(m) {
 				// Any message of a later term moves Raft to it, which unseats the leader.
@@ -131,9 +158,8 @@ func (g *Group) step(messages []raftpb.Message, sender string) {
 		}
 	}
 	if s := g.node.BasicStatus(); s.Lead != raft.None {
-		g.gaps.hear(time.Now(), s.Term)
+		g.gaps.hear(d.at, s.Term)
 	}
-	g.wake.Raise()
 }
 
 func decodeBatch(batch []byte) ([]raftpb.Message, error) {

@@ -74,3 +74,18 @@ func (g *Group) proposeReplacement(oldAddress, newAddress string, changed func(R
 	defer g.wake.Raise()
 	return false, g.node.ProposeConfChange(g.roster.replacement(oldAddress, newAddress))
 }
+
+// reviewSeat stops a member that was replaced while it hung or was cut off. No leader calls it any more, so it has to ask.
+func (g *Group) reviewSeat(ctx context.Context, stop context.CancelCauseFunc) {
+	for sleep.For(ctx, floorReview) {
+		g.mu.Lock()
+		leaderless := g.node.BasicStatus().Lead == raft.None
+		g.mu.Unlock()
+		if !leaderless {
+			continue
+		}
+		if err := g.inquire(ctx).checkSeat(); err != nil {
+			stop(err)
+		}
+	}
+}

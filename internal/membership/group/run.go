@@ -9,11 +9,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Run takes part in the group until ctx ends or the disk fails.
+// Run takes part in the group until ctx ends, the disk fails or the member is no longer one.
 func (g *Group) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer g.workers.Wait()
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	// The wait is not deferred: a panic may hold the mutex that the workers need, and must end the process.
+	err := g.drive(ctx, cancel)
+	cancel(err)
+	g.workers.Wait()
+	return context.Cause(ctx)
+}
+
+// drive is the only goroutine that gives Raft a message or a tick, and it gives none while a Ready is out.
+// A snapshot takes effect as it is stepped, so the Ready's older entries would be applied on top of it.
+func (g *Group) drive(ctx context.Context, stop context.CancelCauseFunc) error {
 	v, err := g.begin(ctx)
 	if err != nil {
 		return err
@@ -22,6 +30,7 @@ func (g *Group) Run(ctx context.Context) error {
 		return err
 	}
 	g.workers.Go(func() { g.reviewFloor(ctx) })
+	g.workers.Go(func() { g.reviewSeat(ctx, stop) })
 	// Go's race detector can crash when goroutines of one synctest bubble receive
 	// from timers that are due already, as they would be with a wait of zero.
 	timer := time.NewTimer(time.Nanosecond)
@@ -33,8 +42,14 @@ func (g *Group) Run(ctx context.Context) error {
 		case <-timer.C:
 			g.mu.Lock()
 			g.node.Tick()
+			g.tickedAt = time.Now()
 			timer.Reset(g.nextTickLocked())
 			g.mu.Unlock()
+		case d := <-g.inbox:
+			g.step(d)
+			for range len(g.inbox) {
+				g.step(<-g.inbox)
+			}
 		case <-g.wake:
 		}
 		if err := g.handleReady(ctx); err != nil {
@@ -64,7 +79,7 @@ func (g *Group) startRaft(ctx context.Context, v verdict) error {
 	}
 	var first Update
 	g.mu.Lock()
-	g.node, g.id, g.floor, g.waitingFor = node, id, v.floor, ""
+	g.node, g.id, g.floor, g.waitingFor, g.tickedAt = node, id, v.floor, "", time.Now()
 	if v.led {
 		g.rejoined = v.term
 	}
@@ -158,6 +173,7 @@ func (g *Group) restoreLocked(s raftpb.Snapshot, u *Update) (err error) {
 	u.Restore = true
 	g.roster, u.Snapshot, err = decodeSnapshot(s.Data)
 	g.learnLocked(g.roster)
+	g.noteContactLocked()
 	return err
 }
 

@@ -93,11 +93,11 @@ func (q *inquiry) judge() (verdict, error) {
 	if err := charter.admits(q.self.Settings); err != nil {
 		return verdict{}, err
 	}
+	if err := q.checkSeat(); err != nil {
+		return verdict{}, err
+	}
 	roster, _ := q.roster()
 	if roster.id(q.self.Address) == 0 {
-		if q.self.Committed.id(q.self.Address) != 0 {
-			return verdict{}, fmt.Errorf("%s was replaced and is no longer a member; the members are %s", q.self.Address, list(roster.Addresses()))
-		}
 		return verdict{}, waitf("%s is not one of the members (%s); it joins when an operator replaces one of them with it", q.self.Address, list(roster.Addresses()))
 	}
 	v := verdict{charter: *charter, roster: roster}
@@ -120,6 +120,14 @@ func (q *inquiry) judge() (verdict, error) {
 		return verdict{}, waitf(why+". %s", list(absent), offer(absent))
 	}
 	return v, nil
+}
+
+// checkSeat fails if this member has been replaced.
+func (q *inquiry) checkSeat() error {
+	if roster, _ := q.roster(); roster.id(q.self.Address) == 0 && q.self.Committed.id(q.self.Address) != 0 {
+		return fmt.Errorf("%s was replaced and is no longer a member; the members are %s", q.self.Address, list(roster.Addresses()))
+	}
+	return nil
 }
 
 // absent returns the addresses that must answer and have not, and whether most members have.

@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+)
+
+func TestALeaderThatNoNodeReachesHandsOver(t *testing.T) {
+	r := startRig(t)
+	leader := r.leader()
+	leader.deafToNodes.Store(true)
+	r.killAndRepair()
+}
+
+func TestALeaderThatIsCutOffWithItsRackDeclaresNobodyDown(t *testing.T) {
+	r := startRig(t)
+	leader := r.leader()
+	before := r.await("the cluster is whole", func(s *admin.Status) bool { return s.Whole })
+	// The first node shares the leader's rack, and loses all others when the leader does.
+	var others []cluster.Peer
+	for _, n := range r.nodes[1:] {
+		others = append(others, n.peer)
+	}
+	cut := func(on bool) {
+		for _, m := range r.others(leader) {
+			m.slow.Store(on)
+		}
+		for _, n := range r.nodes[1:] {
+			n.hung.Store(on)
+		}
+	}
+	cut(true)
+	r.nodes[0].cut.Store(&others)
+	time.Sleep(350 * time.Millisecond)
+	r.nodes[0].cut.Store(new([]cluster.Peer))
+	r.nodes[0].Nudge()
+	cut(false)
+	time.Sleep(time.Second)
+	after := r.await("the cluster is whole", func(s *admin.Status) bool { return s.Whole })
+	if !slices.EqualFunc(before.Shards, after.Shards, func(a, b admin.Shard) bool { return a.Epoch == b.Epoch }) {
+		t.Errorf("the chains went from %+v to %+v", before.Shards, after.Shards)
+	}
+}
+
+func TestAwaitRestoreCountsOnlyAtTheFirstStart(t *testing.T) {
+	r := startRig(t)
+	for _, m := range r.members {
+		m.stop()
+		m.AwaitRestore = true
+	}
+	for _, m := range r.members {
+		m.start(t)
+	}
+	if s := r.await("the service is back", func(s *admin.Status) bool { return s.Current }); s.Settings.AwaitRestore {
+		t.Fatal("the cluster awaits a restore")
+	}
+	r.killAndRepair()
+}
