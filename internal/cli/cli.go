@@ -64,6 +64,8 @@ type commands struct {
 type Console struct {
 	In       io.Reader
 	Out, Err io.Writer
+	// flush, if not nil, must follow the last write to Err.
+	flush func()
 }
 
 // note tells the person at the console something that is not the command's result.
@@ -112,6 +114,11 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		console.note("catena: %v\nAdd --help to see the usage.", err)
 		return exitUsage
 	}
+	defer func() {
+		if console.flush != nil {
+			console.flush()
+		}
+	}()
 	if err := command.Run(); err != nil {
 		console.note("catena: %v", err)
 		return exitCode(err)
