@@ -61,3 +61,26 @@ func TestNoGoldIsStranded(t *testing.T) {
 	}
 	expect(90, 1)
 }
+
+func TestATradeThatMeetsOtherKeysChangesNothing(t *testing.T) {
+	client, ctx := connect(t), t.Context()
+	for _, txn := range []*catena.Txn{
+		catena.NewTxn(alice.Realm).SetCounter(alice.Gold(), 100).Put(alice.Stock("sword"), []byte("steel")).SetCounter(trade.Pending+"gold", 500),
+		catena.NewTxn(bob.Realm).SetCounter(bob.Stock("sword"), 1).SetCounter(bob.Stock("axe"), 1),
+	} {
+		if _, err := client.Commit(ctx, txn); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, deal := range []trade.Trade{
+		{ID: "the stock is no counter", Buyer: alice, Seller: bob, Item: "sword", Price: 10},
+		{ID: "gold", Buyer: alice, Seller: bob, Item: "axe", Price: 10},
+		{ID: "the buyer is among the records", Buyer: trade.Player{Realm: alice.Realm, Name: "escrow"}, Seller: bob, Item: "axe", Price: 10},
+	} {
+		sold, _ := trade.Run(ctx, client, &deal)
+		has, err := client.Read(ctx, catena.NewQuery(alice.Realm).Get(alice.Gold(), trade.Pending+"gold").Scan(catena.Prefix(trade.Pending), 0))
+		if err != nil || sold || has.Values[0].Counter != 100 || has.Values[1].Counter != 500 || len(has.Pages[0].Items) != 1 {
+			t.Fatalf("the trade %q: sold is %t, and the buyer's realm has %+v, %v", deal.ID, sold, has, err)
+		}
+	}
+}

@@ -17,6 +17,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
+	"strings"
 	"unicode/utf8"
 
 	"example.com/catena"
@@ -54,6 +56,9 @@ type Trade struct {
 // Pending is the prefix of the trades in a buyer's realm that are open and not settled.
 const Pending = "escrow/"
 
+// maxStock leaves room for the items of all trades that are open.
+const maxStock = math.MaxInt64 / 2
+
 // The seller's realm hears from buyers of many realms, so the ID names the buyer's.
 func (t *Trade) step(name string) catena.ID {
 	return catena.NamedID(fmt.Sprintf("trade %q %q %s", t.Buyer.Realm, t.ID, name))
@@ -72,6 +77,11 @@ func (t *Trade) check() error {
 		// The record is JSON, which would change any other bytes.
 		if field.text == "" || !utf8.ValidString(field.text) {
 			return fmt.Errorf("the %s, %q, is empty or is not UTF-8", field.name, field.text)
+		}
+	}
+	for _, p := range []Player{t.Buyer, t.Seller} {
+		if strings.Contains(p.Name, "/") || strings.HasPrefix(p.Gold(), Pending) {
+			return fmt.Errorf("the keys of the player %q would be among those of another, or of the pending trades", p.Name)
 		}
 	}
 	// A key for stock is longer than the one for gold, and a partition has the limit of a key.
@@ -97,7 +107,10 @@ func Run(ctx context.Context, s Store, t *Trade) (sold bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	open := catena.NewTxn(t.Buyer.Realm).WithID(t.step("open")).Spend(t.Buyer.Gold(), t.Price).Put(Pending+t.ID, record)
+	// Step 3 must be able to add the item, and the record must replace nothing.
+	open := catena.NewTxn(t.Buyer.Realm).WithID(t.step("open")).
+		Require(catena.AtMost(t.Buyer.Stock(t.Item), maxStock), catena.Absent(Pending+t.ID)).
+		Spend(t.Buyer.Gold(), t.Price).Put(Pending+t.ID, record)
 	if opened, err := applied(s.Commit(ctx, open)); !opened {
 		return false, err
 	}
