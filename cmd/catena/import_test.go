@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -18,18 +20,18 @@ func TestImportReplacesAValueOnlyIfTold(t *testing.T) {
 	s.ok("add", "p", "gold", "70")
 	s.ok("put", "p", "name", "Zoë")
 	s.ok("add", "p", "zero", "0")
-	before := s.ok("export")
+	before := s.export()
 	s.with(lines).fails(refused, `nothing was imported: line 2: the key "gold" of partition "p" exists with another value, and so do 1 more`, "import")
-	s.prints(before, "export")
+	s.holds(before)
 
 	s.with(lines).prints("imported 4 keys\n", "import", "--overwrite")
-	s.prints(lines, "export")
+	s.holds(lines)
 
 	// An interrupted import has left some keys, whose versions a rerun must not touch.
 	s.ok("delete", "p", "gold")
 	kept := s.ok("scan", "p", "name", "--json")
 	s.with(`{"partition":"p","key":"name","value":"overruled"}`+"\n"+lines).prints("imported 4 keys\n", "import")
-	s.prints(lines, "export")
+	s.holds(lines)
 	s.prints(kept, "scan", "p", "name", "--json")
 }
 
@@ -41,4 +43,21 @@ func TestImportComparesWithValuesThatFillSeveralReplies(t *testing.T) {
 		fmt.Fprintf(&lines, `{"partition":"p","key":"%d","value":"v"}`+"\n", i)
 	}
 	s.with(lines.String()).fails(refused, "and so do 2 more", "import")
+}
+
+// export returns the content of an export to a file.
+func (s shell) export() string {
+	s.Helper()
+	file := filepath.Join(s.TempDir(), "export.jsonl")
+	s.ok("export", file)
+	content, err := os.ReadFile(file)
+	s.must(err)
+	return string(content)
+}
+
+func (s shell) holds(lines string) {
+	s.Helper()
+	if got := s.export(); got != lines {
+		s.Errorf("the cluster holds %q, want %q", got, lines)
+	}
 }

@@ -72,7 +72,7 @@ func TestAKilledClusterOfRelease020OpensWhole(t *testing.T) {
 		up.await("ready")
 		checkOldIDs(s)
 		s.prints("105\n", "add", "realm-2", "gold", "100", "--id", "late-order")
-		if got := sortedLines(s.ok("export")); !slices.Equal(got, sortedLines(want.String())) {
+		if got := sortedLines(s.export()); !slices.Equal(got, sortedLines(want.String())) {
 			t.Fatalf("the keys are %.70q", got)
 		}
 		s.ok("wait", "--timeout", patience.String())
@@ -89,7 +89,7 @@ func TestABackupOfRelease020Restores(t *testing.T) {
 	s.must(err)
 	s.ok("restore", filepath.Join(dir, "backup"))
 	checkOldIDs(s)
-	if got := sortedLines(s.ok("export")); !slices.Equal(got, sortedLines(string(want))) {
+	if got := sortedLines(s.export()); !slices.Equal(got, sortedLines(string(want))) {
 		t.Fatalf("the keys are %.70q", got)
 	}
 }

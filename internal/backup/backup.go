@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/time/rate"
 
-	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/storage/store"
@@ -34,15 +31,12 @@ type Options struct {
 
 // Backup copies the cluster into a folder that is new or empty. It reads at
 // most bytesPerSecond from the nodes, unless that is zero.
-func (c *Cluster) Backup(ctx context.Context, o Options, bytesPerSecond int64) (*Manifest, error) {
-	if err := durable.MakeDir(vfs.Default, o.Dir); err != nil {
+func (c *Cluster) Backup(ctx context.Context, o Options, bytesPerSecond int64) (_ *Manifest, err error) {
+	folder, err := claimFolder(o.Dir)
+	if err != nil {
 		return nil, err
 	}
-	if names, err := os.ReadDir(o.Dir); err != nil {
-		return nil, err
-	} else if len(names) > 0 {
-		return nil, fmt.Errorf("%s is not empty; a backup needs a folder of its own", o.Dir)
-	}
+	defer func() { err = errors.Join(err, folder.release()) }()
 	limiter := rate.NewLimiter(rate.Inf, 0)
 	if bytesPerSecond > 0 {
 		limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), blockSize)
@@ -50,12 +44,12 @@ func (c *Cluster) Backup(ctx context.Context, o Options, bytesPerSecond int64) (
 	for cuts := 1; ; cuts++ {
 		m, err := c.copyCut(ctx, o, limiter)
 		if err == nil {
-			return m, m.write(o.Dir)
+			return m, folder.complete(m)
+		}
+		if err := folder.clear(c.AllShards()); err != nil {
+			return nil, err
 		}
 		if _, lost := errors.AsType[lostError](err); !lost || cuts == maxCuts {
-			for _, shard := range c.AllShards() {
-				_ = os.Remove(shardPath(o.Dir, shard))
-			}
 			return nil, err
 		}
 		fmt.Fprintf(o.Progress, "starting again from a new cut, because %v\n", err)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,6 +80,16 @@ func (c *Cluster) refresh(ctx context.Context) {
 		c.status = status
 	}
 	c.fetched = time.Now()
+}
+
+// hasLeft reports whether a new status has no node with that address in the shard's chain.
+func (c *Cluster) hasLeft(ctx context.Context, shard cluster.ShardID, address string) bool {
+	c.refresh(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(c.status.Nodes, func(n admin.Node) bool {
+		return n.Address == address && slices.ContainsFunc(c.status.Shards[shard].Members, func(m admin.Member) bool { return m.Node == n.Name })
+	})
 }
 
 // whileHead bounds a call to a head. It also ends once the shard has another, since a hung machine closes no connection.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
 )
@@ -36,8 +38,13 @@ type Part struct {
 	Shard cluster.ShardID `json:"-"`
 	store.Summary
 	Access cluster.Access `json:"access,omitempty"`
-	Pause  time.Duration  `json:"pause_ns"`
+	// Restoring is how servers of protocol 1 say that the access is cluster.Restoring.
+	Restoring bool          `json:"restoring,omitempty"`
+	Pause     time.Duration `json:"pause_ns"`
+
 	stream *stream
+	// left reports whether the node that keeps the part is no longer in the shard's chain.
+	left func(context.Context) bool
 }
 
 // lostError says that a head failed to hand its part over. Only a new cut can make up for that.
@@ -81,7 +88,9 @@ func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, 
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shards[i], err)
 		}
-		cut.Parts[i] = &Part{Shard: shards[i], stream: newStream(conn, shards[i])}
+		cut.Parts[i] = &Part{Shard: shards[i], stream: newStream(conn, shards[i]), left: func(ctx context.Context) bool {
+			return c.hasLeft(ctx, shards[i], address)
+		}}
 		return nil
 	})
 }
@@ -112,12 +121,19 @@ func (c *Cut) askAll(ctx context.Context, k kind, patience time.Duration, take f
 // CheckWhole returns an error if the cut has only part of what a restore is loading.
 func (c *Cut) CheckWhole() error {
 	for _, p := range c.Parts {
-		switch p.Access {
-		case cluster.Restoring:
-			return fmt.Errorf("shard %d is in the middle of a restore, which must be finished first", p.Shard)
-		case cluster.AwaitsRestore:
-			return fmt.Errorf("shard %d has no data yet, since it awaits a restore", p.Shard)
+		if err := p.checkWhole(); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (p *Part) checkWhole() error {
+	switch {
+	case p.Access == cluster.Restoring || p.Restoring:
+		return fmt.Errorf("shard %d is in the middle of a restore, which must be finished first", p.Shard)
+	case p.Access == cluster.AwaitsRestore:
+		return fmt.Errorf("shard %d has no data yet, since it awaits a restore", p.Shard)
 	}
 	return nil
 }
@@ -160,7 +176,7 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 		if err := st.SetDeadline(time.Now().Add(scanTimeout)); err != nil {
 			return lost(err)
 		}
-		switch k, body, err := st.receive(); {
+		switch k, body, err := p.receive(ctx); {
 		case err != nil:
 			return lost(err)
 		case k == kindWait:
@@ -175,4 +191,24 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 			return lost(errors.New("it was damaged on the way"))
 		}
 	}
+}
+
+// receive gives up on a node that is silent and has left the chain, since a hung machine closes no connection.
+// One that has left and still sends can finish its part.
+func (p *Part) receive(ctx context.Context) (kind, []byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for pause := waitNotice + lookAgain; sleep.For(ctx, pause); pause = lookAgain {
+			if p.left(ctx) && ctx.Err() == nil {
+				cancel(errors.New("the node is silent, and has left the chain"))
+				_ = p.stream.SetReadDeadline(time.Now())
+			}
+		}
+	}()
+	k, body, err := p.stream.receive()
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return k, body, err
 }

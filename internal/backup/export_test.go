@@ -3,7 +3,12 @@ package backup
 import (
 	"context"
 	"net"
+	"net/http"
+	"sync/atomic"
 	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/store"
 )
 
 // Hold takes only the first half of a cut, and returns the second.
@@ -47,4 +52,18 @@ func (c *Cluster) SlowCut(ctx context.Context, step time.Duration) (cut *Cut, _ 
 		return err
 	})
 	return cut, err
+}
+
+// Loaded counts the records that an unfinished restore has stored.
+func (c *Cluster) Loaded(ctx context.Context) (int64, error) {
+	var records atomic.Int64
+	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		var origin store.Origin
+		err := c.post(ctx, client, shard, nil, &origin)
+		for _, count := range origin.Loaded {
+			records.Add(int64(count))
+		}
+		return err
+	})
+	return records.Load(), err
 }

@@ -79,7 +79,7 @@ func (d *digest) String() string { return hex.EncodeToString(d.hash.Sum(nil)) }
 
 // writeFile stores the blocks that fill hands over, and adds the bytes that it writes to total.
 func writeFile(path string, total *atomic.Int64, fill func(take func(block []byte) error) error) (f ShardFile, err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return f, err
 	}

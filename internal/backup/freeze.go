@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,24 +81,23 @@ func (c *Cluster) Probe(ctx context.Context) ([]cluster.Access, error) {
 	})
 }
 
-// eachShard makes an attempt on every shard before it persists on any, so that shards which are unavailable hold up no other.
+// eachShard makes rounds of attempts on all shards that are not done, so that those which are unavailable keep no other from its turn.
 func (c *Cluster) eachShard(ctx context.Context, attempt func(context.Context, *http.Client, cluster.ShardID) error) error {
 	client := c.network.HTTPClient()
 	defer client.CloseIdleConnections()
 	done := make([]bool, c.Settings.Shards)
-	if err := parallel.Do(ctx, len(done), shardsAtOnce, func(ctx context.Context, i int) error {
-		done[i] = attempt(ctx, client, cluster.ShardID(i)) == nil
-		return nil
-	}); err != nil {
-		return err
-	}
-	return parallel.Do(ctx, len(done), shardsAtOnce, func(ctx context.Context, i int) error {
-		if done[i] {
+	return c.persist(ctx, func() error {
+		failures := make([]error, len(done))
+		err := parallel.Do(ctx, len(done), shardsAtOnce, func(ctx context.Context, i int) error {
+			if done[i] {
+				return nil
+			}
+			if err := attempt(ctx, client, cluster.ShardID(i)); err != nil {
+				failures[i] = fmt.Errorf("shard %d: %w", i, err)
+			}
+			done[i] = failures[i] == nil
 			return nil
-		}
-		if err := c.persist(ctx, func() error { return attempt(ctx, client, cluster.ShardID(i)) }); err != nil {
-			return fmt.Errorf("shard %d: %w", i, err)
-		}
-		return nil
+		})
+		return cmp.Or(err, cmp.Or(failures...))
 	})
 }

@@ -24,7 +24,7 @@ func TestExportAndImport(t *testing.T) {
 {"partition":"forms","key":"text","value":"é <\"\n\u0000"}
 {"partition":"forms","key_bytes":"/w==","value_bytes":"/gE="}
 `
-	if got := old.run("export", "--partition", "forms"); got != forms {
+	if got := old.export("--partition", "forms"); got != forms {
 		t.Errorf("got\n%swant\n%s", got, forms)
 	}
 	fill(old, 20)
@@ -45,7 +45,7 @@ func TestExportAndImport(t *testing.T) {
 	}
 	s.run("import", file)
 	sorted := func(text string) []string { return slices.Sorted(strings.Lines(text)) }
-	if got, want := sorted(s.run("export")), sorted(string(must(os.ReadFile(file)))); !slices.Equal(got, want) {
+	if got, want := sorted(s.export()), sorted(string(must(os.ReadFile(file)))); !slices.Equal(got, want) {
 		t.Errorf("the %d lines differ from the %d that were imported", len(got), len(want))
 	}
 
@@ -55,7 +55,50 @@ func TestExportAndImport(t *testing.T) {
 		t.Fatalf("exit code %d", code)
 	}
 	want := strings.ReplaceAll(forms, "forms", "copy") + `{"partition":"copy","key":"k","counter":"2"}` + "\n"
-	if got := s.run("export", "--partition", "copy"); !slices.Equal(sorted(got), sorted(want)) {
+	if got := s.export("--partition", "copy"); !slices.Equal(sorted(got), sorted(want)) {
 		t.Errorf("got\n%swant\n%s", got, want)
+	}
+}
+
+// export returns the content of an export to a file.
+func (s *site) export(flags ...string) string {
+	file := filepath.Join(s.t.TempDir(), "export.jsonl")
+	s.run(append([]string{"export", file}, flags...)...)
+	return string(must(os.ReadFile(file)))
+}
+
+func TestImportTakesOnlyAWholeStream(t *testing.T) {
+	s := start(t, launch.Settings{Nodes: 3, Shards: 1})
+	s.commit(catena.NewTxn("p").Add("a", 1).Add("b", 2).Add("c", 3))
+	lines := slices.Collect(strings.Lines(s.run("export")))
+	for count := range len(lines) + 1 {
+		want := exitInvalid
+		if count == len(lines) {
+			want = 0
+		}
+		if got := s.export("--partition", "copy"); got != "" {
+			t.Fatalf("a broken stream left %s", got)
+		}
+		if out, code := s.command(strings.Join(lines[:count], ""), io.Discard, "import", "--partition", "copy"); code != want {
+			t.Errorf("%d of %d lines gave exit code %d and %q", count, len(lines), code, out)
+		}
+	}
+	empty := filepath.Join(t.TempDir(), "empty.jsonl")
+	s.run("export", empty, "--partition", "none")
+	s.run("import", empty)
+}
+
+const exitInvalid = 8
+
+func TestOverwriteLeavesEqualKeysAlone(t *testing.T) {
+	s := start(t, launch.Settings{Nodes: 3, Shards: 1})
+	version := s.commit(catena.NewTxn("p").Add("equal", 1).Add("other", 1)).Version
+	lines := `{"key":"equal","counter":1}` + "\n" + `{"key":"other","counter":2}` + "\n" + `{"key":"new","counter":3}`
+	if _, code := s.command(lines, io.Discard, "import", "--partition", "p", "--overwrite"); code != 0 {
+		t.Fatalf("exit code %d", code)
+	}
+	values := must(s.client.Read(t.Context(), catena.NewQuery("p").Get("equal", "other", "new"))).Values
+	if values[0].Version != version || values[1].Counter != 2 || values[2].Counter != 3 {
+		t.Errorf("the keys, of version %d before, are %+v", version, values)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,11 +59,17 @@ func (r *restore) load(ctx context.Context, source cluster.ShardID, file io.Read
 	err := readBlocks(file, func(block []byte) error {
 		return Records(block, func(record *store.Record, encoded []byte) error { return l.add(ctx, record, encoded) })
 	})
-	for _, ln := range l.lanes {
+	var records uint64
+	for target, ln := range l.lanes {
 		if err == nil {
 			err = ln.flush(ctx)
 		}
 		close(ln.full)
+		r.due[target].Add(ln.seen)
+		records += ln.seen
+	}
+	if want := r.manifest.Shards[source].Counts; err == nil && records != uint64(want.Keys+want.IDs) {
+		err = fmt.Errorf("it has %d records, and the manifest says %d", records, want.Keys+want.IDs)
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", shardPath(r.Dir, source), err)
@@ -104,6 +111,9 @@ func (l *loader) laneTo(ctx context.Context, target cluster.ShardID) *lane {
 		return ln
 	}
 	skip := l.origins[target].Loaded[l.source]
+	if l.origins[target].Stage == store.Restored {
+		skip = math.MaxUint64
+	}
 	ln := &lane{skip: skip, filling: batch{after: skip}, full: make(chan batch)}
 	l.lanes[target] = ln
 	l.senders.Go(func() error {
@@ -121,7 +131,7 @@ func (l *loader) send(ctx context.Context, target cluster.ShardID, b batch) erro
 	step := store.RestoreStep{Kind: store.LoadRecords, Backup: l.manifest.Checksum, Source: l.source, After: b.after, Records: b.records}
 	origin, err := l.take(ctx, target, &step)
 	if loaded := origin.Loaded[l.source]; err == nil && loaded < b.through {
-		return fmt.Errorf("shard %d has %d records from the backup's shard %d instead of %d; is another restore running?", target, loaded, l.source, b.through)
+		return fmt.Errorf("shard %d has %d records from the backup's shard %d instead of %d; either it has lost some, or another restore is running", target, loaded, l.source, b.through)
 	}
 	return err
 }

@@ -73,6 +73,15 @@ func (s *site) command(in string, notes io.Writer, args ...string) (out string, 
 	return result.String(), code
 }
 
+// impatiently runs a command that is to fail, with a short --timeout.
+func (s *site) impatiently(command string) (notes string, code int) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), 2*patience)
+	defer cancel()
+	var all strings.Builder
+	code = cli.Main(ctx, []string{command, "--cluster", s.Address(), "--timeout", "2s"}, &cli.Console{Out: io.Discard, Err: &all})
+	return all.String(), code
+}
+
 func (s *site) run(args ...string) string {
 	s.t.Helper()
 	var notes strings.Builder

@@ -21,7 +21,9 @@ import (
 
 // format numbers the layout of the manifest and of the shards' files. See docs/backup.md.
 const (
-	format       = 1
+	format = 2
+	// firstFormat differs only in that all its request IDs have short fingerprints.
+	firstFormat  = 1
 	manifestFile = "manifest.json"
 )
 
@@ -103,11 +105,11 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	// Another format may have other types in its fields, which stops none of the rest from being read.
 	err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\uFEFF")), m)
 	switch {
-	case m.Format != format && m.Format != 0:
-		return nil, fmt.Errorf("has format %d, and this version knows only format %d", m.Format, format)
+	case m.Format > format:
+		return nil, fmt.Errorf("has format %d, and this version knows only formats %d to %d", m.Format, firstFormat, format)
 	case err != nil:
 		return nil, fmt.Errorf("is damaged: %w", err)
-	case m.Checksum != m.sum() || m.Format != format || len(m.Shards) == 0:
+	case m.Checksum != m.sum() || m.Format < firstFormat || len(m.Shards) == 0:
 		return nil, errors.New("is damaged: its checksum does not match")
 	}
 	return m, nil

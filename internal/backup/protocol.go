@@ -31,7 +31,7 @@ const (
 	kindScan
 	kindBlock // encoded records
 	kindError // a text that replaces any answer
-	kindWait  // the scan still waits for a slot
+	kindWait  // the scan still waits for a slot or for memory
 )
 
 // blockSize is the size past which a block takes no further record.

@@ -55,6 +55,8 @@ type restore struct {
 	http     *http.Client
 	// origins has each shard's, as of the last step that all took.
 	origins []store.Origin
+	// due counts the backup's records that belong to each shard, in the files that have been read.
+	due []atomic.Uint64
 }
 
 // Restore fills an empty cluster from a backup, or carries on where a restore of the same backup stopped.
@@ -63,7 +65,10 @@ func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &restore{Cluster: c, Options: o, manifest: m, http: c.network.HTTPClient(), origins: make([]store.Origin, c.Settings.Shards)}
+	r := &restore{
+		Cluster: c, Options: o, manifest: m, http: c.network.HTTPClient(),
+		origins: make([]store.Origin, c.Settings.Shards), due: make([]atomic.Uint64, c.Settings.Shards),
+	}
 	defer r.http.CloseIdleConnections()
 	begin, err := m.firstStep()
 	if err != nil {
@@ -72,7 +77,7 @@ func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
 	if err := r.everywhere(ctx, nil); err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Stage != store.Restored }) {
+	if r.count(store.Restored) == len(r.origins) {
 		return nil, errors.New("the cluster is not empty: the restore of this backup into it has finished")
 	}
 	if err := m.check(ctx, o); err != nil {
@@ -86,8 +91,11 @@ func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
 }
 
 func (r *restore) fill(ctx context.Context, begin *store.RestoreStep) error {
-	if r.any(store.Restoring) {
+	if r.count(store.Restoring) > 0 {
 		fmt.Fprintln(r.Progress, "carrying on with an unfinished restore of this backup")
+	}
+	if done := r.count(store.Restored); done > 0 {
+		fmt.Fprintf(r.Progress, "%d of %d shards have this backup already, and keep all that was written to them since\n", done, len(r.origins))
 	}
 	if slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Frozen }) {
 		fmt.Fprintln(r.Progress, "the cluster is frozen, and will take no writes until `catena thaw`")
@@ -95,17 +103,37 @@ func (r *restore) fill(ctx context.Context, begin *store.RestoreStep) error {
 	if err := r.everywhere(ctx, begin); err != nil {
 		return err
 	}
-	// No shard finishes before all are loaded.
-	if !r.any(store.Restored) {
-		if err := r.manifest.readAll(ctx, r.Options, "restored", r.load); err != nil {
-			return err
-		}
+	if err := r.manifest.readAll(ctx, r.Options, "restored", r.load); err != nil {
+		return err
 	}
-	return r.everywhere(ctx, &store.RestoreStep{Kind: store.FinishRestore, Backup: r.manifest.Checksum})
+	if err := r.finish(ctx); err != nil {
+		return err
+	}
+	// A recovery may have taken a shard back while the others finished.
+	if err := r.everywhere(ctx, nil); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Stage != store.Restored }); i >= 0 {
+		return fmt.Errorf("shard %d has lost records that were loaded into it", i)
+	}
+	return nil
 }
 
-func (r *restore) any(stage store.Stage) bool {
-	return slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Stage == stage })
+// finish opens each shard that has all of its records. The shard itself counts them, at the entry that opens it.
+func (r *restore) finish(ctx context.Context) error {
+	return parallel.Do(ctx, len(r.due), shardsAtOnce, func(ctx context.Context, i int) error {
+		_, err := r.take(ctx, cluster.ShardID(i), &store.RestoreStep{Kind: store.FinishRestore, Backup: r.manifest.Checksum, After: r.due[i].Load()})
+		return err
+	})
+}
+
+func (r *restore) count(stage store.Stage) (shards int) {
+	for _, o := range r.origins {
+		if o.Stage == stage {
+			shards++
+		}
+	}
+	return shards
 }
 
 // firstStep starts the versions a gap above the backup's, which the old cluster takes years to cross.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -135,7 +136,7 @@ func TestDamagedBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 		{manifest, "never finished", nil},
 		{manifest, "is damaged", func(b []byte) []byte { return b[:len(b)/2] }},
 		{manifest, "checksum does not match", replace(`"version": "`, `"version": "1`)},
-		{manifest, "has format 2", replace(`"format": 1`, `"format": 2`)},
+		{manifest, "has format 3", replace(`"format": 2`, `"format": 3`)},
 		{manifest, "is damaged", func([]byte) []byte { return must(os.ReadFile(filepath.Join(later, manifest))) }},
 	} {
 		dir := t.TempDir()
@@ -163,9 +164,18 @@ func TestOneRefusalMakesAClusterNotEmpty(t *testing.T) {
 	}
 }
 
-// failSecondRead makes a file a pipe that yields all of it once, and then only
-// its first three quarters. It calls midway when half of it has been read again.
+// failSecondRead has a file yield only its first three quarters the second time. It calls midway when half of it has been read again.
 func failSecondRead(t *testing.T, path string, midway func()) (repair func()) {
+	content := must(os.ReadFile(path))
+	return pipeSecondRead(t, path, func(pipe io.Writer) {
+		_, _ = pipe.Write(content[:len(content)/2])
+		midway()
+		_, _ = pipe.Write(content[len(content)/2 : len(content)/4*3])
+	})
+}
+
+// pipeSecondRead makes a file a pipe that yields all of it once, and then what second writes.
+func pipeSecondRead(t *testing.T, path string, second func(io.Writer)) (repair func()) {
 	content := must(os.ReadFile(path))
 	newPipe := func() {
 		if err := errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)); err != nil {
@@ -180,9 +190,7 @@ func failSecondRead(t *testing.T, path string, midway func()) (repair func()) {
 		_ = pipe.Close()
 		pipe = must(os.OpenFile(path, os.O_WRONLY, 0))
 		defer pipe.Close()
-		_, _ = pipe.Write(content[:len(content)/2])
-		midway()
-		_, _ = pipe.Write(content[len(content)/2 : len(content)/4*3])
+		second(pipe)
 	}()
 	return func() { check(t, errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600))) }
 }
@@ -201,7 +209,7 @@ func TestInterruptedRestoreCarriesOn(t *testing.T) {
 	s.refuses("Run the same command again", "restore", dir, "--parallel", "1")
 	repair()
 	counts, _ := must(backup.ReadManifest(dir)).Total()
-	if loaded := len(s.records()); loaded == 0 || loaded >= int(counts.Keys+counts.IDs) {
+	if loaded := must(s.heads().Loaded(t.Context())); loaded == 0 || loaded >= counts.Keys+counts.IDs {
 		t.Fatalf("%d of %+v were loaded; want only some", loaded, counts)
 	}
 

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,29 +11,58 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/quota"
+	"example.com/catena/internal/base/sleep"
 )
 
 const (
 	// maxShardCuts bounds a shard's checkpoints, each of which keeps old files on the disk.
 	maxShardCuts = 8
-	// waitNotice is how often a command hears that its scan still waits for a slot.
+	// maxShardSteps bounds a shard's steps of a restore, a freeze or a thaw. A stalled chain keeps them
+	// after their commands have given up, so no other shard may depend on their places.
+	maxShardSteps = 8
+	// waitNotice is how often a command hears that its scan still waits for a slot or for memory.
 	waitNotice = time.Second
 	// unreadTimeout ends a scan whose command has stopped reading, since others may wait for its slot.
 	unreadTimeout = 10 * time.Minute
 )
 
-// room bounds what backups and exports hold on a node.
+// room bounds what backups, exports and restores hold on a node.
 type room struct {
 	scans chan struct{}
 
 	mu sync.Mutex
 	// cuts has the host of the command behind each cut.
-	cuts map[cluster.ShardID][]string
+	cuts  map[cluster.ShardID][]string
+	steps map[cluster.ShardID]chan struct{}
 }
 
 func newRoom() *room {
-	return &room{scans: make(chan struct{}, quota.OpenFiles().Scans()), cuts: map[cluster.ShardID][]string{}}
+	return &room{
+		scans: make(chan struct{}, quota.OpenFiles().Scans()),
+		cuts:  map[cluster.ShardID][]string{}, steps: map[cluster.ShardID]chan struct{}{},
+	}
 }
+
+func (r *room) stepPlaces(shard cluster.ShardID) chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.steps[shard] == nil {
+		r.steps[shard] = make(chan struct{}, maxShardSteps)
+	}
+	return r.steps[shard]
+}
+
+// beginStep waits for a place, and returns false if ctx ends first.
+func (r *room) beginStep(ctx context.Context, shard cluster.ShardID) bool {
+	select {
+	case r.stepPlaces(shard) <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (r *room) endStep(shard cluster.ShardID) { <-r.stepPlaces(shard) }
 
 func (r *room) beginCut(shard cluster.ShardID, host string) error {
 	r.mu.Lock()
@@ -60,16 +91,34 @@ func (r *room) hosts() []string {
 
 // beginScan waits for a slot, for as long as the command is there.
 func (r *room) beginScan(st *stream) error {
-	for {
+	return st.whileWaiting(func(ctx context.Context) error {
 		select {
 		case r.scans <- struct{}{}:
 			return nil
-		case <-time.After(waitNotice):
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
-		if err := st.send(kindWait, nil); err != nil {
-			return err
+	})
+}
+
+// whileWaiting tells the command now and then that wait has not returned. It ends wait if the command has gone.
+func (s *stream) whileWaiting(wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	var notices sync.WaitGroup
+	defer notices.Wait()
+	defer cancel(nil)
+	notices.Go(func() {
+		for sleep.For(ctx, waitNotice) {
+			if err := s.sendPatiently(kindWait, nil); err != nil {
+				cancel(err)
+			}
 		}
-	}
+	})
+	return wait(ctx)
+}
+
+func (s *stream) sendPatiently(k kind, body []byte) error {
+	return errors.Join(s.SetWriteDeadline(time.Now().Add(unreadTimeout)), s.send(k, body))
 }
 
 func (r *room) endScan() { <-r.scans }

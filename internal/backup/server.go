@@ -1,8 +1,8 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,23 +21,24 @@ import (
 )
 
 const (
-	// A node has at most maxSteps steps of a restore in memory, of at most maxStep bytes each.
-	maxSteps = 8
-	maxStep  = wire.MaxMessage
+	// maxStep bounds a step of a restore. A head holds copiesOfStep times as much: as it came, in its entry, in the log and on the link.
+	maxStep      = wire.MaxMessage
+	copiesOfStep = 4
+	// maxSwitch is more than any step without records has.
+	maxSwitch = 1 << 10
 )
 
 type server struct {
 	replicas *replica.Set
 	newest   func() *cluster.Map
 	logger   *slog.Logger
-	steps    chan struct{}
 	room     *room
 }
 
 // Routes adds a node's part in backups and restores to mux. newest returns the node's map, or nil.
 // hosts lists where the commands run that hold a cut.
 func Routes(mux *http.ServeMux, replicas *replica.Set, newest func() *cluster.Map, logger *slog.Logger) (hosts func() []string) {
-	s := &server{replicas, newest, logger, make(chan struct{}, maxSteps), newRoom()}
+	s := &server{replicas, newest, logger, newRoom()}
 	mux.HandleFunc("GET "+cutPath, s.serveCut)
 	mux.HandleFunc("POST "+restorePath, s.serveRestore)
 	return s.room.hosts
@@ -96,19 +97,28 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 			s.logger.Warn("a cut's files stay until the next start", "shard", st.shard, "error", err)
 		}
 	}()
-	summary, _ := json.Marshal(Part{Summary: capture.Summary, Access: capture.Access, Pause: hold.Lasted}) // it holds only numbers and a word
+	part := Part{Shard: st.shard, Summary: capture.Summary, Access: capture.Access, Pause: hold.Lasted}
+	summary, _ := json.Marshal(part) // it holds only numbers and a word
 	if err := st.send(kindCut, summary); err != nil {
 		return err
 	}
-	return s.sendRecords(st, capture)
-}
-
-func (s *server) sendRecords(st *stream, capture *store.Capture) error {
-	var wanted store.Selection
 	request, err := st.expect(kindScan)
 	if err != nil {
 		return err
 	}
+	// The node decides, so that no command of any release can copy a part of a restore.
+	if err := part.checkWhole(); err != nil {
+		return err
+	}
+	return s.sendRecords(st, capture, request)
+}
+
+// scanMemory is what a scan holds once it has made a block of this size: an open database,
+// and the greatest value so far in the table's block, in its row, in the block and in its frame.
+func scanMemory(block int) int { return 1<<20 + 4*block }
+
+func (s *server) sendRecords(st *stream, capture *store.Capture, request []byte) error {
+	var wanted store.Selection
 	if err := json.Unmarshal(request, &wanted); err != nil {
 		return err
 	}
@@ -120,20 +130,32 @@ func (s *server) sendRecords(st *stream, capture *store.Capture) error {
 	}
 	defer s.room.endScan()
 	var block []byte
-	hash := xxh3.New()
+	hash, lease := xxh3.New(), s.replicas.Ledger.Backups.Lease()
+	defer lease.Release()
+	// The next block may have the greatest value. While a block is sent, which takes as long as its reader likes, only what is used stays reserved.
+	reserve := func() error {
+		return st.whileWaiting(func(ctx context.Context) error { return lease.Await(ctx, scanMemory(blockSize+wire.MaxValue)) })
+	}
 	flush := func() error {
 		_, _ = hash.Write(block)
-		err := errors.Join(st.SetWriteDeadline(time.Now().Add(unreadTimeout)), st.send(kindBlock, block))
+		lease.Set(scanMemory(cap(block)))
+		err := st.sendPatiently(kindBlock, block)
 		block = block[:0]
 		// A scan that never blocks would keep a processor from the replicas for 10 ms at a time.
 		runtime.Gosched()
 		return err
 	}
-	err = capture.Scan(wanted, func(r *store.Record) error {
+	if err := reserve(); err != nil {
+		return err
+	}
+	err := capture.Scan(wanted, func(r *store.Record) error {
 		if block = r.Append(block); len(block) < blockSize {
 			return nil
 		}
-		return flush()
+		if err := flush(); err != nil {
+			return err
+		}
+		return reserve()
 	}, func() { _ = st.Close() })
 	if err == nil && len(block) > 0 {
 		err = flush()
@@ -154,14 +176,22 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this node has not joined a cluster yet", http.StatusServiceUnavailable)
 		return
 	}
+	if int(shard) >= len(m.Shards) {
+		http.Error(w, fmt.Sprintf("there is no shard %d", shard), http.StatusBadRequest)
+		return
+	}
 	if r.ContentLength < 0 || r.ContentLength > maxStep {
 		http.Error(w, fmt.Sprintf("a step of a restore needs a stated length of at most %d bytes", maxStep), http.StatusBadRequest)
 		return
 	}
-	select {
-	case s.steps <- struct{}{}:
-		defer func() { <-s.steps }()
-	case <-r.Context().Done():
+	if !s.room.beginStep(r.Context(), shard) {
+		return
+	}
+	defer s.room.endStep(shard)
+	lease := s.replicas.Ledger.LargeWrites.Lease()
+	defer lease.Release()
+	// Freezes and thaws must get through, whatever large writes hold.
+	if r.ContentLength > maxSwitch && lease.Await(r.Context(), copiesOfStep*int(r.ContentLength)) != nil {
 		return
 	}
 	// A sender that falls silent must not keep its place.

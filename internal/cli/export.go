@@ -8,9 +8,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/catena"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/backup/jsonl"
+	"example.com/catena/internal/base/durable"
 )
 
 // onePartition refuses a --partition that is empty, as from an unset variable, rather than take it for all.
@@ -39,7 +42,7 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 	var keys int64
 	export := func(out io.Writer) error {
 		return c.withHeads(ctx, func(heads *backup.Cluster) (err error) {
-			keys, err = jsonl.Export(ctx, heads, partition, out, console.Err)
+			keys, err = jsonl.Export(ctx, heads, partition, c.File == "-", out, console.Err)
 			return err
 		})
 	}
@@ -56,8 +59,8 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 
 // writeWhole makes a new file, which has its name only once write has succeeded.
 func writeWhole(path string, write func(io.Writer) error) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s exists already", path)
+	if err := requireAbsent(path); err != nil {
+		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
@@ -70,7 +73,20 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := requireAbsent(path); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+}
+
+func requireAbsent(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists already", path)
+	}
+	return nil
 }
 
 type importCommand struct {
@@ -122,8 +138,12 @@ func openRereadable(path string, in io.Reader) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	var size int64
 	if err = os.Remove(spool.Name()); err == nil {
-		_, err = io.Copy(spool, in)
+		size, err = io.Copy(spool, in)
+	}
+	if err == nil && size == 0 {
+		err = invalid(errors.New("nothing was imported: the input is empty, as it is when an export fails before its first line. Only a FILE may be empty"))
 	}
 	if err == nil {
 		_, err = spool.Seek(0, io.SeekStart)

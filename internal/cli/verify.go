@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/verify"
 )
 
@@ -35,6 +38,8 @@ const (
 	shardsPerHead  = 2
 	shardsAtOnce   = 512
 	verifyAttempts = 5
+	// lookAgain is how often a head that is comparing must show that it is alive.
+	lookAgain = time.Second
 )
 
 func (c *verifyCommand) Run(ctx context.Context, console *Console) error {
@@ -134,21 +139,25 @@ func judge(verdicts []verdict) error {
 	return nil
 }
 
-// compare tries again, with a new status, while the chain is changing.
+// compare tries again, with a new status, while the chain is changing. It gives up on a chain that stays as it is for --timeout.
 func (c *verifyCommand) compare(ctx context.Context, client *http.Client, status *admin.Status, shard cluster.ShardID) verdict {
 	var first string
-	for attempt := 1; ; attempt++ {
+	for attempt, began := 1, time.Now(); ; attempt++ {
 		result, err := c.askHead(ctx, client, status, shard)
 		if err == nil {
 			return verdict{Result: result, RepeatedAfter: first}
 		}
-		if attempt == verifyAttempts || ctx.Err() != nil || !admin.Passing(err) {
-			return verdict{Result: verify.Result{Shard: shard}, Error: err.Error()}
+		failed := verdict{Result: verify.Result{Shard: shard}, Error: err.Error()}
+		if attempt == verifyAttempts || !admin.Passing(err) || !sleep.For(ctx, time.Duration(attempt)*200*time.Millisecond) {
+			return failed
 		}
 		first = cmp.Or(first, err.Error())
-		time.Sleep(time.Duration(attempt) * 200 * time.Millisecond)
+		epoch := status.Shards[shard].Epoch
 		if fresh, err := c.status(ctx); err == nil && int(shard) < len(fresh.Shards) {
 			status = fresh
+		}
+		if attempt > 1 && status.Shards[shard].Epoch == epoch && time.Since(began) > c.Timeout {
+			return failed
 		}
 	}
 }
@@ -158,5 +167,31 @@ func (c *verifyCommand) askHead(ctx context.Context, client *http.Client, status
 	if head == "" {
 		return verify.Result{}, errors.New("it has no head")
 	}
+	// A comparison may take an hour, and a hung machine closes no connection.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for sleep.For(ctx, lookAgain) {
+			if err := c.ping(ctx, client, head); err != nil {
+				cancel(fmt.Errorf("the head at %s no longer answers: %w", head, err))
+			}
+		}
+	}()
 	return verify.Ask(ctx, client, c.URL(head, verify.Path), shard)
+}
+
+func (c *verifyCommand) ping(ctx context.Context, client *http.Client, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.URL(address, seeds.Path), nil)
+	if err != nil {
+		return err
+	}
+	body, err := transport.Fetch(client, req)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(io.Discard, body)
+	return err
 }

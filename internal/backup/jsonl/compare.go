@@ -34,13 +34,15 @@ type clashes struct {
 	count int64
 }
 
-func (c *clashes) add(r row) {
+func (c *clashes) add(rows []row) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.count == 0 || r.line < c.first.line {
-		c.first = r
+	for _, r := range rows {
+		if c.count == 0 || r.line < c.first.line {
+			c.first = r
+		}
+		c.count++
 	}
-	c.count++
 }
 
 func (c *clashes) err() error {
@@ -50,8 +52,8 @@ func (c *clashes) err() error {
 	return &ClashError{Line: c.first.line, Partition: string(c.first.partition), Key: string(c.first.key), Keys: c.count}
 }
 
-// compare reads the keys of rows. It returns the rows whose keys are missing, and notes those with another value in found.
-func compare(ctx context.Context, client *catena.Client, partition string, rows []row, found *clashes) (missing []row, _ error) {
+// compare reads the keys of rows. It returns the rows whose keys are missing, and those whose keys have another value.
+func compare(ctx context.Context, client *catena.Client, partition string, rows []row) (missing, other []row, _ error) {
 	q := catena.NewQuery(partition)
 	for _, r := range rows {
 		q.Get(string(r.key))
@@ -60,21 +62,21 @@ func compare(ctx context.Context, client *catena.Client, partition string, rows 
 	if len(rows) > 1 && errors.Is(err, catena.ErrInvalid) && !errors.Is(err, catena.ErrWrongCluster) {
 		// The stored values are too large for one reply.
 		for half := range slices.Chunk(rows, (len(rows)+1)/2) {
-			more, err := compare(ctx, client, partition, half, found)
+			moreMissing, moreOther, err := compare(ctx, client, partition, half)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			missing = append(missing, more...)
+			missing, other = append(missing, moreMissing...), append(other, moreOther...)
 		}
-		return missing, nil
+		return missing, other, nil
 	}
 	for i, v := range s.Values {
 		switch r := rows[i]; {
 		case !v.Exists():
 			missing = append(missing, r)
 		case v.Kind != catena.Kind(r.value.Kind) || v.Counter != r.value.Counter || !bytes.Equal(v.Bytes, r.value.Bytes):
-			found.add(r)
+			other = append(other, r)
 		}
 	}
-	return missing, err
+	return missing, other, err
 }

@@ -13,8 +13,9 @@ import (
 )
 
 // Export writes a partition's keys, or all if partition is empty, as they were
-// at one instant. It returns how many. status takes lines for people.
-func Export(ctx context.Context, c *backup.Cluster, partition string, out, status io.Writer) (int64, error) {
+// at one instant. It returns how many. status takes lines for people. An output
+// that others may read although it is not complete must be marked.
+func Export(ctx context.Context, c *backup.Cluster, partition string, marked bool, out, status io.Writer) (int64, error) {
 	shards := c.AllShards()
 	if partition != "" {
 		shards = []cluster.ShardID{cluster.ShardOf(partition, len(shards))}
@@ -31,7 +32,7 @@ func Export(ctx context.Context, c *backup.Cluster, partition string, out, statu
 	defer progress.Show(status, func() string {
 		return fmt.Sprintf("exported %d keys, %d of %d shards", keys.Load(), finished.Load(), len(shards))
 	})()
-	lines := &lineWriter{out: out}
+	lines := &lineWriter{out: out, marked: marked}
 	for _, part := range cut.Parts {
 		err := part.Scan(ctx, store.Selection{KeysOnly: true, Partition: []byte(partition)}, func(block []byte) error {
 			count, err := lines.write(block)
@@ -46,28 +47,45 @@ func Export(ctx context.Context, c *backup.Cluster, partition string, out, statu
 	return keys.Load(), lines.finish()
 }
 
-// lineWriter keeps the end of its last line back until finish. An export that
-// dies so ends in a bad line, and an import at the other end of a pipe refuses it.
+// lineWriter keeps the end of its newest line back, since it does not know yet whether that is the last.
 type lineWriter struct {
 	out     io.Writer
+	marked  bool
+	lines   int64
 	pending []byte
 }
 
 func (w *lineWriter) write(block []byte) (count int64, _ error) {
+	w.pending = w.pending[:0]
 	err := backup.Records(block, func(r *store.Record, _ []byte) error {
-		w.pending = appendLine(w.pending, r)
+		if w.lines > 0 {
+			w.endLine(firstMark, w.lines == 1)
+		}
+		w.pending = appendFields(w.pending, r)
+		w.lines++
 		count++
 		return nil
 	})
-	if err != nil || count == 0 {
+	if err != nil {
 		return 0, err
 	}
-	_, err = w.out.Write(w.pending[:len(w.pending)-len(lineEnd)])
-	w.pending = append(w.pending[:0], lineEnd...)
+	_, err = w.out.Write(w.pending)
 	return count, err
 }
 
+func (w *lineWriter) endLine(mark string, due bool) {
+	if w.marked && due {
+		w.pending = append(w.pending, mark...)
+	}
+	w.pending = append(w.pending, lineEnd...)
+}
+
 func (w *lineWriter) finish() error {
+	if w.lines == 0 {
+		return nil
+	}
+	w.pending = w.pending[:0]
+	w.endLine(lastMark, w.lines > 1)
 	_, err := w.out.Write(w.pending)
 	return err
 }

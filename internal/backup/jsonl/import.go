@@ -64,7 +64,8 @@ func (m *importer) check(ctx context.Context) error {
 func (m *importer) findClashes(ctx context.Context) error {
 	var found clashes
 	_, _, err := m.eachBatch(ctx, "compared", func(ctx context.Context, b *batch) error {
-		_, err := compare(ctx, m.client, b.partition, b.rows, &found)
+		_, other, err := compare(ctx, m.client, b.partition, b.rows)
+		found.add(other)
 		return err
 	})
 	if err != nil {
@@ -99,31 +100,46 @@ func (m *importer) eachBatch(ctx context.Context, verb string, work func(context
 	return keys, d.doneLine, err
 }
 
-// store commits a batch. Unless it may overwrite, each key that it writes is
-// guarded as absent, so a value that another writer has put there meanwhile stays.
+// store commits the rows whose keys do not have their values yet. Unless it may overwrite, each key
+// that it writes is guarded as absent, so a value that another writer has put there meanwhile stays.
 func (m *importer) store(ctx context.Context, b *batch) error {
-	for rows := b.rows; len(rows) > 0; {
-		txn := catena.NewTxn(b.partition)
-		for _, r := range rows {
-			key := string(r.key)
-			if !m.Overwrite {
-				txn.Guard(catena.Absent(key))
-			}
-			if r.value.Kind == wire.Counter {
-				txn.SetCounter(key, r.value.Counter)
-			} else {
-				txn.Put(key, r.value.Bytes)
-			}
+	if m.Overwrite {
+		missing, other, err := compare(ctx, m.client, b.partition, b.rows)
+		if err != nil {
+			return err
 		}
-		_, err := m.client.Commit(ctx, txn)
+		return m.commit(ctx, b.partition, append(missing, other...))
+	}
+	for rows := b.rows; ; {
+		err := m.commit(ctx, b.partition, rows)
 		if !errors.Is(err, catena.ErrConflict) {
 			return err
 		}
 		var found clashes
-		rows, err = compare(ctx, m.client, b.partition, rows, &found)
-		if err := cmp.Or(err, found.err()); err != nil {
-			return err
+		missing, other, err := compare(ctx, m.client, b.partition, rows)
+		if found.add(other); err != nil || len(other) > 0 {
+			return cmp.Or(err, found.err())
+		}
+		rows = missing
+	}
+}
+
+func (m *importer) commit(ctx context.Context, partition string, rows []row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	txn := catena.NewTxn(partition)
+	for _, r := range rows {
+		key := string(r.key)
+		if !m.Overwrite {
+			txn.Guard(catena.Absent(key))
+		}
+		if r.value.Kind == wire.Counter {
+			txn.SetCounter(key, r.value.Counter)
+		} else {
+			txn.Put(key, r.value.Bytes)
 		}
 	}
-	return nil
+	_, err := m.client.Commit(ctx, txn)
+	return err
 }

@@ -27,8 +27,8 @@ const (
 	lineEnd = "}\n"
 )
 
-// appendLine adds a key's line.
-func appendLine(b []byte, r *store.Record) []byte {
+// appendFields adds a key's line, but for lineEnd.
+func appendFields(b []byte, r *store.Record) []byte {
 	b = appendField(append(b, '{'), "partition", r.Partition)
 	b = appendField(append(b, ','), "key", r.Name)
 	if r.Value.Kind == wire.Counter {
@@ -36,7 +36,7 @@ func appendLine(b []byte, r *store.Record) []byte {
 	} else {
 		b = appendField(append(b, ','), "value", r.Value.Bytes)
 	}
-	return append(b, lineEnd...)
+	return b
 }
 
 func appendField(b []byte, name string, content []byte) []byte {

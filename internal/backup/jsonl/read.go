@@ -3,12 +3,10 @@ package jsonl
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"example.com/catena/internal/base/wire"
 )
@@ -26,10 +24,15 @@ func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e
 
 // readRows visits each row. The rows go into the partition into, if that is not empty.
 func readRows(in io.Reader, into string, visit func(row) error) error {
-	lines := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+	text, err := asUTF8(in)
+	if err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(text)
 	lines.Buffer(make([]byte, 64<<10), maxLine)
 	var (
 		p      parser
+		ends   marks
 		number int64
 		named  []byte // the first partition that a line has named
 		target = []byte(into)
@@ -53,6 +56,7 @@ func readRows(in io.Reader, into string, visit func(row) error) error {
 		if err != nil {
 			return &LineError{number, err}
 		}
+		ends.note(lines.Bytes(), number)
 		r.line = number
 		if err := visit(r); err != nil {
 			return err
@@ -61,5 +65,5 @@ func readRows(in io.Reader, into string, visit func(row) error) error {
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
 		return &LineError{number + 1, fmt.Errorf("it is over the limit of %d bytes", maxLine)}
 	}
-	return lines.Err()
+	return cmp.Or(lines.Err(), ends.err())
 }

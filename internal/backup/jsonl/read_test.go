@@ -2,11 +2,14 @@ package jsonl
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"unicode/utf16"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
@@ -22,17 +25,17 @@ func readAll(text, into string) (rows []row, _ error) {
 }
 
 func lineOf(r row) string {
-	return string(appendLine(nil, &store.Record{Partition: r.partition, Name: r.key, Value: r.value}))
+	return string(appendFields(nil, &store.Record{Partition: r.partition, Name: r.key, Value: r.value})) + lineEnd
 }
 
 func TestSpellingsOfOneLine(t *testing.T) {
 	const want = `{"partition":"p","key":"é?>","counter":"1000"}` + "\n"
-	var utf16 bytes.Buffer
+	var wide bytes.Buffer
 	for _, r := range "\uFEFF" + want {
-		utf16.Write([]byte{byte(r), byte(r >> 8)})
+		wide.Write([]byte{byte(r), byte(r >> 8)})
 	}
 	for _, text := range []string{
-		want, "\uFEFF\r\n \r\n" + strings.TrimSpace(want) + "\r\n\r\n", utf16.String(),
+		want, "\uFEFF\r\n \r\n" + strings.TrimSpace(want) + "\r\n\r\n", wide.String(),
 		` { "counter" : 1000, "key" : "\u00e9?>", "partition" : "p", "version": "7" }`,
 		`{"partition_bytes":"cA==","key_bytes":"w6k/Pg==","counter":1e3}`,
 		`{"partition":"p","key_bytes":"w6k_Pg","counter":1000.0}`,
@@ -79,23 +82,65 @@ func TestBadLineIsNamed(t *testing.T) {
 	}
 }
 
-func TestUnfinishedExportIsRefused(t *testing.T) {
+func streamOf(t *testing.T, keys int) string {
 	var out strings.Builder
-	w := &lineWriter{out: &out}
-	r := store.Record{Kind: store.KeyRecord, Partition: []byte("p"), Name: []byte("k"), Value: wire.Value{Kind: wire.Counter, Version: 1}}
-	for range 2 {
+	w := &lineWriter{out: &out, marked: true}
+	for i := range keys {
+		r := store.Record{Kind: store.KeyRecord, Partition: []byte("p"), Name: fmt.Append(nil, i), Value: wire.Value{Kind: wire.Counter, Version: 1}}
 		if _, err := w.write(r.Append(nil)); err != nil {
 			t.Fatal(err)
-		}
-		if _, err := readAll(out.String(), ""); err == nil {
-			t.Errorf("%q was accepted", &out)
 		}
 	}
 	if err := w.finish(); err != nil {
 		t.Fatal(err)
 	}
-	if rows, err := readAll(out.String(), ""); err != nil || len(rows) != 2 {
-		t.Errorf("%q gave %v, %v", &out, rows, err)
+	return out.String()
+}
+
+func TestAnExportThatBreaksAnywhereIsRefused(t *testing.T) {
+	for keys := 1; keys <= 4; keys++ {
+		stream := streamOf(t, keys)
+		for size := 1; size <= len(stream); size++ {
+			rows, err := readAll(stream[:size], "")
+			if whole := size >= len(stream)-len("\n"); (err == nil) != whole || whole && len(rows) != keys {
+				t.Errorf("%q of %d keys gave %d rows and %v", stream[:size], keys, len(rows), err)
+			}
+		}
+	}
+}
+
+func TestWholeExportsMayBeJoinedOrSorted(t *testing.T) {
+	stream := streamOf(t, 3)
+	lines := slices.Collect(strings.Lines(stream))
+	slices.Reverse(lines)
+	for _, text := range []string{stream + stream, strings.Join(lines, ""), strings.ReplaceAll(stream, "\n", "\r\n")} {
+		if _, err := readAll(text, ""); err != nil {
+			t.Errorf("%q gave %v", text, err)
+		}
+	}
+	if _, err := readAll(lines[2]+stream, ""); !strings.Contains(fmt.Sprint(err), "line 1: the export that begins here has broken off") {
+		t.Errorf("a broken export before a whole one gave %v", err)
+	}
+}
+
+func TestUTF16IsTakenOnlyAsItIs(t *testing.T) {
+	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
+		read := func(key ...uint16) ([]row, error) {
+			var text []byte
+			for _, unit := range slices.Concat(utf16.Encode([]rune("\uFEFF"+`{"partition":"p","key":"`)), key, utf16.Encode([]rune(`","value":""}`))) {
+				text = order.AppendUint16(text, unit)
+			}
+			return readAll(string(text), "")
+		}
+		const good = "\uFFFD\U0001F5E1é"
+		if rows, err := read(utf16.Encode([]rune(good))...); err != nil || string(rows[0].key) != good {
+			t.Errorf("%v: a good key gave %v, %v", order, rows, err)
+		}
+		for _, key := range [][]uint16{{0xd800}, {0xdc00, 'a'}, {0xd800, 0xd800, 0xdc00}} {
+			if rows, err := read(key...); err == nil {
+				t.Errorf("%v: the key %x became %q", order, key, rows[0].key)
+			}
+		}
 	}
 }
 

@@ -2,8 +2,9 @@ package jsonl
 
 import (
 	"bytes"
+	"crypto/sha256"
 
-	"github.com/zeebo/xxh3"
+	"example.com/catena/internal/base/wire"
 )
 
 // repeats finds the lines that a later line for the same key overrules. A key
@@ -13,11 +14,11 @@ type repeats struct {
 	// greatest has each partition's greatest key so far.
 	greatest map[string]*[]byte
 	// lastLine has the last line of each key that came out of order.
-	lastLine map[xxh3.Uint128]int64
+	lastLine map[keyHash]int64
 }
 
 func newRepeats() *repeats {
-	return &repeats{greatest: map[string]*[]byte{}, lastLine: map[xxh3.Uint128]int64{}}
+	return &repeats{greatest: map[string]*[]byte{}, lastLine: map[keyHash]int64{}}
 }
 
 // note takes every row, in the order of the lines.
@@ -35,4 +36,10 @@ func (p *repeats) note(r row) {
 // overruled may be asked once all rows have been noted.
 func (p *repeats) overruled(r row) bool { return len(p.lastLine) > 0 && p.lastLine[r.hash()] > r.line }
 
-func (r *row) hash() xxh3.Uint128 { return xxh3.Hash128Seed(r.key, xxh3.Hash(r.partition)) }
+// keyHash stands for a partition and a key. Players choose those, and two with one hash would lose a line.
+type keyHash [16]byte
+
+func (r *row) hash() keyHash {
+	sum := sha256.Sum256(append(wire.AppendBytes(nil, r.partition), r.key...))
+	return keyHash(sum[:])
+}

@@ -45,8 +45,10 @@ func (s *Set) asHead(ctx context.Context, shard cluster.ShardID, task func(r *re
 
 // proposeThen proposes an entry. It calls then with nil when that is the last
 // one applied, or with an error if the replica steps down first.
-func (r *replica) proposeThen(payload []byte, then func(error)) {
-	r.writes.proposed = append(r.writes.proposed, proposal{at: r.chain.Propose(payload), began: r.now, then: then})
+func (r *replica) proposeThen(payload []byte, then func(error)) cluster.Position {
+	at := r.chain.Propose(payload)
+	r.writes.proposed = append(r.writes.proposed, proposal{at: at, began: r.now, then: then})
+	return at
 }
 
 // pause leaves writes in their queue until resume is called, once, in a step.

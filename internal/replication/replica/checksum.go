@@ -9,13 +9,10 @@ import (
 )
 
 // ProposeChecksum has every replica of a shard that this node leads compute a
-// checksum of its state at the returned position, if that entry commits.
+// checksum of its state at the returned position. It returns once that entry has committed.
 func (s *Set) ProposeChecksum(ctx context.Context, shard cluster.ShardID) (cluster.Position, error) {
 	var at cluster.Position
-	err := s.asHead(ctx, shard, func(r *replica, done func(error)) {
-		at = r.chain.Propose(store.ChecksumPayload())
-		done(nil)
-	})
+	err := s.asHead(ctx, shard, func(r *replica, done func(error)) { at = r.proposeThen(store.ChecksumPayload(), done) })
 	if err != nil {
 		return cluster.Position{}, err
 	}

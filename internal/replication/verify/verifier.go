@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	checksumPath = "/internal/v1/checksum"
-	condemnPath  = "/internal/v1/condemn"
-	maxPoll      = time.Second
-	callTimeout  = 5 * time.Second
+	checksumPath  = "/internal/v1/checksum"
+	condemnPath   = "/internal/v1/condemn"
+	maxPoll       = time.Second
+	callTimeout   = 5 * time.Second
+	commitTimeout = 10 * time.Second
 	// A background comparison that takes this long is left for the next round.
 	backgroundTimeout = time.Hour
 )
@@ -115,7 +116,7 @@ func (v *Verifier) compare(ctx context.Context, shard cluster.ShardID) (*Result,
 	if m == nil || int(shard) >= len(m.Shards) {
 		return nil, fmt.Errorf("there is no shard %d", shard)
 	}
-	at, err := v.Replicas.ProposeChecksum(ctx, shard)
+	at, err := v.propose(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +139,17 @@ func (v *Verifier) compare(ctx context.Context, shard cluster.ShardID) (*Result,
 		_ = body.Close()
 	}
 	return result, nil
+}
+
+// propose gives up on a chain that commits nothing. With no membership service, no new epoch would end the wait.
+func (v *Verifier) propose(ctx context.Context, shard cluster.ShardID) (cluster.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	at, err := v.Replicas.ProposeChecksum(ctx, shard)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("the chain of shard %d has committed nothing for %v", shard, commitTimeout)
+	}
+	return at, err
 }
 
 // await polls a member for its sum. A member that finds its files damaged on

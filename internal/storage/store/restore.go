@@ -40,6 +40,14 @@ type Origin struct {
 // Origin returns the origin as of the last entry applied.
 func (s *Shard) Origin() Origin { return s.applied.origin }
 
+// records counts what an unfinished restore has loaded.
+func (o *Origin) records() (count uint64) {
+	for _, loaded := range o.Loaded {
+		count += loaded
+	}
+	return count
+}
+
 // One of these tags, and then Switches, precede the stage of a shard that has ever been frozen or thawed.
 const (
 	thawedTag = 0xfd
@@ -115,7 +123,8 @@ type RestoreStep struct {
 	Edge    ids.Millis
 
 	// LoadRecords takes encoded records from one of the backup's shards, if
-	// exactly After have been taken from it. A switch counts only after exactly After others.
+	// exactly After have been taken from it. FinishRestore needs at least After from all of them,
+	// and a switch counts only after exactly After others.
 	Source  cluster.ShardID
 	After   uint64
 	Records []byte
@@ -207,7 +216,7 @@ func (s *Shard) applyRestore(d *wire.Decoder) error {
 		maps.Copy(loaded, origin.Loaded)
 		loaded[step.Source] += count
 		origin.Loaded = loaded
-	case step.Kind == FinishRestore && ours:
+	case step.Kind == FinishRestore && ours && origin.records() >= step.After:
 		origin.Stage, origin.Loaded = Restored, nil
 	}
 	return nil
