@@ -14,7 +14,7 @@ import (
 
 var byteOrderMark = []byte("\uFEFF")
 
-// Unmarshal reads a request from JSON. It refuses an unknown field, or a null, by name.
+// Unmarshal reads a request from JSON. It refuses bad syntax, and an unknown field or a null by name.
 func Unmarshal(document []byte, into proto.Message) error {
 	document = bytes.TrimPrefix(document, byteOrderMark)
 	if len(bytes.TrimSpace(document)) == 0 {
@@ -23,7 +23,7 @@ func Unmarshal(document []byte, into proto.Message) error {
 	if jsonElements(document) > maxElements {
 		return errTooManyElements
 	}
-	if err := refuseNull(document); err != nil {
+	if err := checkStrictly(document); err != nil {
 		return err
 	}
 	if err := protojson.Unmarshal(document, into); err != nil {

@@ -3,24 +3,23 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// refuseNull returns an error that names a document's first null. Protobuf's JSON
-// takes a null for a field that was left out, so a floor, a condition or a limit
-// would vanish without a word. Bad syntax is left for the decoder to report.
-func refuseNull(document []byte) error {
-	if !bytes.Contains(document, []byte("null")) {
-		return nil
-	}
+// checkStrictly refuses what protobuf's JSON would let pass: bad syntax, such as the number 100e, and a null. It takes
+// a null for a field that was left out, so a floor, a condition or a limit would vanish without a word.
+func checkStrictly(document []byte) error {
 	for d := jsontext.NewDecoder(bytes.NewBuffer(document)); ; {
 		token, err := d.ReadToken()
-		if err != nil {
-			return nil //nolint:nilerr // the document has ended, or is not JSON
-		}
-		if token.Kind() == 'n' && d.StackDepth() > 0 {
+		switch {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return fmt.Errorf("JSON: %.300s", strings.TrimPrefix(err.Error(), "jsontext: "))
+		case token.Kind() == 'n' && d.StackDepth() > 0:
 			return fmt.Errorf("JSON: the field %.200q is null, which is also how JavaScript writes NaN; give it a value, or leave it out",
 				fieldPath(d.StackPointer()))
 		}

@@ -54,3 +54,13 @@ func TestTheWordNullIsText(t *testing.T) {
 		t.Fatalf("got %v, %v", &request, err)
 	}
 }
+
+func TestOnlyJSONIsTaken(t *testing.T) {
+	for _, number := range []string{`-100e`, `100E`, `1.0e`, `100e+`, `01`, `+1`, `1.`, `"100e"`, `"100e,"`, `"1,000"`} {
+		for _, rest := range []string{``, ` `, `,"floor":0`, `,"floor":null`} {
+			if document := `{"ops":[{"key":"k","add":` + number + rest + `}]}`; Unmarshal([]byte(document), new(api.CommitRequest)) == nil {
+				t.Errorf("%s was taken", document)
+			}
+		}
+	}
+}
