@@ -248,3 +248,28 @@ func TestManyCallsThroughFailovers(t *testing.T) {
 		t.Fatalf("%d of %d calls were applied", y.outcomes[Applied].Load(), calls)
 	}
 }
+
+func TestEveryCloseReturnsAfterTheCallbacks(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c := f.client(&Options{Timeout: time.Minute})
+	entered, closed := make(chan struct{}), make(chan bool, 2)
+	var returned atomic.Bool
+	if err := c.CommitAsync(t.Context(), put("p"), func(Result, error) {
+		close(entered)
+		time.Sleep(200 * time.Millisecond)
+		returned.Store(true)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	closeIt := func() {
+		c.Close()
+		closed <- returned.Load()
+	}
+	f.nodes[0].next()
+	go closeIt()
+	receive(t, entered)
+	go closeIt()
+	if !receive(t, closed) || !receive(t, closed) {
+		t.Fatal("a Close returned while the callback ran")
+	}
+}

@@ -57,6 +57,7 @@ type Dispatcher struct {
 	life    context.Context
 	end     context.CancelCauseFunc
 	running sync.WaitGroup
+	closing sync.Once
 
 	watcher watcher
 	poller  poller
@@ -81,10 +82,13 @@ func New(options Options) *Dispatcher {
 }
 
 // Close finishes the calls in progress, and returns when every goroutine has ended.
+// So does a second call at the same time.
 func (d *Dispatcher) Close() {
-	d.stop(ErrClosed)
-	d.running.Wait()
-	d.poller.http.CloseIdleConnections()
+	d.closing.Do(func() {
+		d.stop(ErrClosed)
+		d.running.Wait()
+		d.poller.http.CloseIdleConnections()
+	})
 }
 
 // stop ends the calls in progress, and all later ones, for a cause.
