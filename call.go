@@ -189,8 +189,7 @@ func (k *call) judge(o *wire.Outcome, d *wire.Decoder) *Error {
 	}
 	// These answers are not recorded under the ID, so they say nothing about an
 	// earlier attempt that is still on its way.
-	unrecorded := e.Outcome == Conflict || e.Outcome == Retryable || e.Outcome == Invalid && e.Reason != ReasonIDReused
-	if unrecorded && k.InDoubt && !k.isRead() {
+	if !e.recorded() && k.InDoubt && !k.isRead() {
 		unknown := k.unanswered(e.Reason, nil, "an earlier attempt may have arrived, and the last one got: "+e.Error())
 		unknown.conflicted = e.Outcome == Conflict
 		return unknown

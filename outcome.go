@@ -177,6 +177,16 @@ func (e *Error) Is(target error) bool { return target == outcomeErrors[e.Outcome
 // Unwrap returns the context's error, ErrClosed or an ErrWrongCluster, if that ended the call.
 func (e *Error) Unwrap() error { return e.cause }
 
+// recorded reports whether the ID's record decided the outcome, so that no repeat can change it.
+func (e *Error) recorded() bool {
+	return e.Outcome == Refused || e.Outcome == TooOld || e.Reason == ReasonIDReused
+}
+
+// foundIDFree reports whether a write's last attempt got an answer that a head gives only to an ID without an outcome.
+func (e *Error) foundIDFree() bool {
+	return e.Outcome == Conflict || e.conflicted || e.Reason == ReasonFrozen || e.Reason == ReasonDiskFull || e.Reason == ReasonClockAhead
+}
+
 func invalid(id ID, message string) *Error {
 	return &Error{Outcome: Invalid, Reason: ReasonBadRequest, Op: -1, ID: id, Message: message}
 }

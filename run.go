@@ -14,21 +14,19 @@ import (
 // zero. Its changes are those of Txn, and are sent when the function returns nil.
 //
 // After a read fails the run cannot commit, and the function should return the
-// error. Each key and each page that is read counts as one operation.
+// error. Each key that it gets and each range that it scans counts as one operation.
 type Run struct {
 	ctx    context.Context
 	client *Client
-	// txn has a guard for each read so far, and the changes.
-	txn Txn
-	// got and pages are what has been read.
-	got     map[string]Value
-	pages   []*Page
+	// txn has the changes.
+	txn     Txn
+	seen    seen
 	version Version
 	failure *Error
 }
 
 func newRun(ctx context.Context, c *Client, partition string) *Run {
-	return &Run{ctx: ctx, client: c, txn: *NewTxn(partition), got: map[string]Value{}}
+	return &Run{ctx: ctx, client: c, txn: *NewTxn(partition), seen: seen{got: map[string]Value{}}}
 }
 
 // Put is Txn.Put.
@@ -77,19 +75,18 @@ func (r *Run) GetMany(keys ...string) ([]Value, error) {
 	var wanted []string
 	for i, key := range keys {
 		origins[i] = trace(changes, key)
-		if _, known := r.stored(origins[i].key); origins[i].stored && !known {
+		if _, known := r.seen.value(origins[i].key); origins[i].stored && !known {
 			wanted = append(wanted, origins[i].key)
 		}
 	}
 	slices.Sort(wanted)
 	if wanted = slices.Compact(wanted); len(wanted) > 0 {
-		s, err := r.read(NewQuery(r.txn.partition).Get(wanted...))
+		s, err := r.read(NewQuery(r.txn.partition).Get(wanted...), len(wanted))
 		if err != nil {
 			return nil, err
 		}
 		for i, key := range wanted {
-			r.got[key] = s.Values[i]
-			r.txn.Guard(VersionIs(key, s.Values[i].Version))
+			r.seen.addValue(key, s.Values[i])
 		}
 	}
 	values := make([]Value, len(keys))
@@ -100,7 +97,7 @@ func (r *Run) GetMany(keys ...string) ([]Value, error) {
 }
 
 // A page of a run's scan has at most leastPage keys, or one in pageShare of those before it.
-// So no read keeps a replica busy for long, and the guards of any scan that fits in memory fit a request.
+// So no read keeps a replica busy for long, and a large scan has few guards.
 const (
 	leastPage = 10_000
 	pageShare = 64
@@ -109,20 +106,21 @@ const (
 // Scan reads the first limit keys of a range, or all of them if limit is zero.
 // The run conflicts if a key is added, changed or removed in the part it read.
 func (r *Run) Scan(rest Range, limit int) ([]Item, error) {
+	if limit < 0 {
+		_, err := r.read(NewQuery(r.txn.partition).Scan(rest, limit), 1)
+		return nil, err
+	}
 	var parts [][]Item
-	for count := 0; ; {
+	for count, changes := 0, r.changes(); ; {
 		want := max(leastPage, count/pageShare)
-		if limit != 0 {
-			want = min(want, limit-count)
+		if limit > 0 {
+			want = min(want, min(want, limit-count)+removedFrom(changes, rest))
 		}
-		s, err := r.read(NewQuery(r.txn.partition).Scan(rest, want))
+		page, err := r.nextPage(changes, rest, want)
 		if err != nil {
 			return nil, err
 		}
-		page := &s.Pages[0]
-		r.txn.Guard(page.Unchanged())
-		r.pages = append(r.pages, page)
-		items, err := r.withChanges(page)
+		items, err := r.withChanges(changes, page)
 		if err != nil {
 			return nil, err
 		}
@@ -136,6 +134,48 @@ func (r *Run) Scan(rest Range, limit int) ([]Item, error) {
 	}
 }
 
+// removedFrom counts the single keys that the changes take out of a range. A page may hold all of them.
+func removedFrom(changes []wire.Op, rest Range) (keys int) {
+	for _, op := range changes {
+		if (op.Code == wire.OpDelete || op.Code == wire.OpMove) && rest.Contains(string(op.Key)) {
+			keys++
+		}
+	}
+	return keys
+}
+
+// nextPage returns up to want stored keys from the start of rest. It reads none that the run has read already, or has deleted by a prefix.
+func (r *Run) nextPage(changes []wire.Op, rest Range, want int) (*Page, error) {
+	for _, op := range changes {
+		if op.Code == wire.OpDeletePrefix && strings.HasPrefix(rest.Start, string(op.Key)) {
+			return pageUpTo(string(wire.PrefixEnd(op.Key)), rest, nil), nil
+		}
+	}
+	if items, covered, known := r.seen.from(rest.Start); known {
+		if len(items) > want {
+			return pageUpTo(items[want].Key, rest, items[:want]), nil
+		}
+		return pageUpTo(covered.End, rest, items), nil
+	}
+	s, err := r.read(NewQuery(r.txn.partition).Scan(rest, want), 1)
+	if err != nil {
+		return nil, err
+	}
+	r.seen.addPage(s.Pages[0])
+	return &s.Pages[0], nil
+}
+
+// pageUpTo returns the page of rest that is made of items, which are all the keys before end.
+func pageUpTo(end string, rest Range, items []Item) *Page {
+	if end != "" && rest.Contains(end) {
+		return &Page{Items: items, Next: end, Covered: Range{rest.Start, end}}
+	}
+	if rest.End != "" {
+		items = items[:placeOf(items, rest.End)]
+	}
+	return &Page{Items: items, Covered: rest}
+}
+
 // ownCopy joins items into a list that the function may change without harm to the run.
 func ownCopy(parts [][]Item) []Item {
 	items := slices.Concat(parts...)
@@ -146,8 +186,7 @@ func ownCopy(parts [][]Item) []Item {
 }
 
 // withChanges returns a page's range as the run's changes leave it.
-func (r *Run) withChanges(page *Page) ([]Item, error) {
-	changes := r.changes()
+func (r *Run) withChanges(changes []wire.Op, page *Page) ([]Item, error) {
 	if len(changes) == 0 {
 		return page.Items, nil
 	}
@@ -176,34 +215,26 @@ func (r *Run) withChanges(page *Page) ([]Item, error) {
 	return items, err
 }
 
-// stored returns a key's value as the run has read it, if it has.
-func (r *Run) stored(key string) (_ Value, known bool) {
-	if v, ok := r.got[key]; ok {
-		return v, true
-	}
-	for _, page := range slices.Backward(r.pages) {
-		if !page.Covered.Contains(key) {
-			continue
-		}
-		i, found := slices.BinarySearchFunc(page.Items, key, func(item Item, key string) int { return strings.Compare(item.Key, key) })
-		if found {
-			return page.Items[i].Value, true
-		}
-		return Value{}, true
-	}
-	return Value{}, false
-}
-
-// read runs q on a snapshot in which all earlier reads still hold.
-func (r *Run) read(q *Query) (Snapshot, error) {
+// read runs q, which has so many operations, on a snapshot in which all earlier reads still hold.
+func (r *Run) read(q *Query, operations int) (Snapshot, error) {
 	if r.failure != nil {
 		return Snapshot{}, r.failure
 	}
-	q.guards = r.txn.guards
+	q.guards = r.seen.guardsBeside(operations)
 	s, err := r.client.Read(r.ctx, q)
 	r.version = s.Version
 	r.failure, _ = errors.AsType[*Error](err)
 	return s, err
+}
+
+// finish returns the run's changes, under a guard for all that it has read.
+func (r *Run) finish() *Txn {
+	operations := 0
+	for d := wire.NewDecoder(r.txn.ops); d.More(); operations++ {
+		new(wire.Op).Decode(&d)
+	}
+	r.txn.guards = r.seen.guardsBeside(operations)
+	return &r.txn
 }
 
 func (r *Run) changes() (changes []wire.Op) {
@@ -258,7 +289,7 @@ func trace(changes []wire.Op, key string) origin {
 func (o *origin) value(r *Run) Value {
 	v := o.written
 	if o.stored {
-		v, _ = r.stored(o.key)
+		v, _ = r.seen.value(o.key)
 	}
 	if o.added && v.Kind != Bytes {
 		v = Value{Kind: Counter, Counter: v.Counter + o.sum}

@@ -27,6 +27,7 @@ func (c *Client) Update(ctx context.Context, partition string, fn func(*Run) err
 // UpdateWithID is Update under the caller's ID, so that it can be repeated
 // from any process. If the ID has an outcome already, that is returned,
 // whatever fn does now. Otherwise an error from fn cancels the ID for good.
+// A call that ends before it has learnt whether there is one returns ErrUnknown.
 // The zero ID is invalid, and fn does not run.
 func (c *Client) UpdateWithID(ctx context.Context, partition string, id ID, fn func(*Run) error) (Result, error) {
 	if err := id.check(); err != nil {
@@ -45,6 +46,8 @@ type update struct {
 	shared bool
 	// inDoubt says that one of this call's runs may still commit.
 	inDoubt bool
+	// seenFree says that the head has found the ID without an outcome since this call began.
+	seenFree bool
 }
 
 // The wait before a rerun is random, below a bound that doubles from the time
@@ -77,10 +80,7 @@ func (u *update) loop(ctx context.Context, fn func(*Run) error) (Result, error) 
 		lost.count++
 		bound = min(max(2*bound, took), maxRerunRuns*took, maxRerunWait)
 		if !sleep.For(ctx, rand.N(bound)) {
-			if u.inDoubt {
-				return u.settle(ctx, err)
-			}
-			return Result{}, lost.explain(ctx.Err())
+			return u.fail(ctx, lost.explain(ctx.Err()))
 		}
 	}
 }
@@ -100,44 +100,84 @@ func (l *lostRuns) explain(cause error) *Error {
 }
 
 // once makes one run, and says whether it met a conflict.
-func (u *update) once(ctx context.Context, fn func(*Run) error) (_ Result, conflict bool, err error) {
+func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, conflict bool, err error) {
 	run := newRun(ctx, u.client, u.partition)
 	err = fn(run)
 	switch {
 	case run.failure != nil && run.failure.Outcome == Conflict:
+		// If every run lost in its reads, none would meet the ID's outcome, and the deadline leaves no time to ask.
+		if result, recorded, err := u.look(ctx); recorded {
+			return result, false, err
+		}
 		return Result{}, true, run.failure
-	case run.failure != nil && !u.inDoubt:
-		// The function did not get to decide, so the ID stays free for another try.
-		return Result{}, false, run.failure
 	case run.failure != nil:
-		err = run.failure
+		// The function did not get to decide, so the ID stays free for another try.
+		result, err = u.fail(ctx, run.failure)
 	case err == nil && len(run.txn.ops) == 0 && run.txn.flaw == "" && !u.inDoubt && !u.shared:
 		// The last read revalidated all the others, so it is the transaction's place in the order.
-		return Result{Version: run.version}, false, nil
+		result = Result{Version: run.version}
 	case err == nil:
 		return u.commit(ctx, run)
-	case !u.inDoubt && !u.shared:
-		return Result{}, false, err
+	case u.inDoubt || u.shared:
+		result, err = u.settle(ctx, err)
 	}
-	result, err := u.settle(ctx, err)
 	return result, false, err
 }
 
 func (u *update) commit(ctx context.Context, run *Run) (_ Result, conflict bool, err error) {
-	run.txn.WithID(u.id).AsRun().inDoubt = u.inDoubt
+	txn := run.finish()
+	txn.WithID(u.id).AsRun().inDoubt = u.inDoubt
 	// A function that has decided to do nothing has that decision recorded.
-	run.txn.meant = run.txn.meant || run.txn.isEmpty()
-	result, err := u.client.Commit(ctx, &run.txn)
+	txn.meant = txn.meant || txn.isEmpty()
+	result, err := u.client.Commit(ctx, txn)
 	e, failed := errors.AsType[*Error](err)
 	switch {
-	case !failed:
+	case !failed || e.recorded():
 	case e.Outcome == Conflict || e.conflicted:
-		u.inDoubt = e.conflicted
+		u.inDoubt, u.seenFree = e.conflicted, true
 		return Result{}, true, err
-	case u.inDoubt && e.Outcome == Invalid && e.Reason != ReasonIDReused:
-		result, err = u.settle(ctx, err)
+	case e.Outcome != Unknown && !e.foundIDFree():
+		result, err = u.fail(ctx, e)
 	}
 	return result, false, err
+}
+
+// fail is the only way out for a failure that the ID's record had no part in. Such a failure
+// says that nothing has changed, so it stands only if no run has committed and none of this call's can.
+func (u *update) fail(ctx context.Context, failure *Error) (Result, error) {
+	if u.inDoubt {
+		return u.settle(ctx, failure)
+	}
+	result, recorded, err := u.look(ctx)
+	e, _ := errors.AsType[*Error](err)
+	switch {
+	case recorded:
+		return result, err
+	case !u.shared || u.seenFree:
+		return Result{}, failure
+	case e.Outcome == Invalid && e.cause == nil:
+		// No request can be made with this partition, ID or certificate.
+		return Result{}, e
+	}
+	return Result{}, &Error{
+		Outcome: Unknown, Reason: e.Reason, Op: -1, ID: u.id, cause: e.cause,
+		Message: fmt.Sprintf("the ID may have an outcome from another call, and this one could not find out; it ended as %v", failure),
+	}
+}
+
+// look asks for a shared ID's outcome, and unlike Resolve leaves an ID without one free.
+// It sends a run whose guards cannot both hold, since the head replays before it checks any.
+func (u *update) look(ctx context.Context) (_ Result, recorded bool, _ error) {
+	if !u.shared {
+		return Result{}, false, nil
+	}
+	result, err := u.client.Commit(ctx, NewTxn(u.partition).WithID(u.id).AsRun().Guard(Exists("k"), Absent("k")))
+	e, failed := errors.AsType[*Error](err)
+	if !failed || e.recorded() {
+		return result, true, err
+	}
+	u.seenFree = u.seenFree || e.foundIDFree()
+	return Result{}, false, err
 }
 
 // settle returns failure once it is sure that no run commits, or else what it found out.

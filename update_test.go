@@ -120,3 +120,19 @@ func TestASwallowedConflictStillReruns(t *testing.T) {
 	node.next().answer(applied)
 	p.expect(Applied)
 }
+
+func TestASharedUpdateThatCannotAskIsUnknown(t *testing.T) {
+	for name, reads := range map[string][]wire.Outcome{"in a read": nil, "after a conflict": {conflict}} {
+		t.Run(name, func(t *testing.T) {
+			p, node := beginUpdate(t, NamedID("order-1"), buy)
+			for _, o := range reads {
+				node.next().answer(o)
+			}
+			node.next()
+			p.cancel()
+			if e, _ := errors.AsType[*Error](p.expect(Unknown).err); e.ID != NamedID("order-1") || !errors.Is(e, context.Canceled) {
+				t.Fatalf("got %+v", e)
+			}
+		})
+	}
+}

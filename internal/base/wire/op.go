@@ -48,6 +48,17 @@ func (c OpCode) IsQuery() bool { return c == OpGet || c == OpScan }
 // Digest sums up the keys and versions in a range.
 type Digest [16]byte
 
+// MaxGuardedKeyBytes is the length of all keys in a range, beyond which its condition fails.
+const MaxGuardedKeyBytes = MaxMessage
+
+// Plus returns the digest of two ranges that share no key. Each half is a sum of hashes.
+func (d Digest) Plus(other Digest) Digest {
+	for _, at := range [...]int{0, 8} {
+		binary.BigEndian.PutUint64(d[at:], binary.BigEndian.Uint64(d[at:])+binary.BigEndian.Uint64(other[at:]))
+	}
+	return d
+}
+
 // The bounds of an add that has none.
 const (
 	NoFloor   = math.MinInt64

@@ -260,7 +260,7 @@ func TestARunReadsItsOwnChanges(t *testing.T) {
 }
 
 func randomStep(run *catena.Run, random *rand.Rand, pick func() string) {
-	switch n := random.Int64N(100); random.IntN(10) {
+	switch n := random.Int64N(100); random.IntN(13) {
 	case 0:
 		run.Put(pick(), fmt.Append(nil, n))
 	case 1, 2, 3:
@@ -275,6 +275,8 @@ func randomStep(run *catena.Run, random *rand.Rand, pick func() string) {
 		to := pick()
 		run.Delete(to)
 		run.Move(pick(), to)
+	case 9, 10, 11:
+		_, _ = run.Scan(catena.Range{Start: pick(), End: pick()}, random.IntN(4)) // a failure would fail the run
 	default:
 		_, _ = run.Get(pick()) // a failure would fail the run
 	}
