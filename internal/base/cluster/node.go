@@ -35,6 +35,8 @@ type Health struct {
 	Unproven bool `json:",omitempty"`
 	// Cut lists the neighbours whose link is broken or has gone silent.
 	Cut []Peer
+	// Reached lists those of the peers that the service asked about with which a link works in both directions.
+	Reached []Peer `json:",omitempty"`
 	// Stuck lists the replicas that have made no progress for a while, although they should have.
 	Stuck []StuckReplica `json:",omitempty"`
 	// Leaving asks for the node's roles to be handed over before it stops.

@@ -10,6 +10,8 @@ type Report struct {
 	Epoch Epoch
 	// WantOpen is the tail's request to record the epoch as open.
 	WantOpen bool
+	// Unopened says that the service recorded the epoch as open a while ago, and yet its opening entry has not committed.
+	Unopened bool `json:",omitempty"`
 	// CaughtUp is a joiner's claim to be promoted: it durably has no gap, and
 	// the opening entry is committed.
 	CaughtUp bool

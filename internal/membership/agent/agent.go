@@ -37,6 +37,8 @@ type Options struct {
 	Racks RackMemory
 	// Health is called for every heartbeat, and must not block.
 	Health func() cluster.Health
+	// Check is given the peers whose links the leader wants tried. It must not block, and may be nil.
+	Check func([]cluster.Peer)
 	// TryDisk makes one small synced write. It is called after a stall, from one
 	// goroutine. If it is nil, a disk is trusted as soon as its stall ends.
 	TryDisk func() error

@@ -20,6 +20,8 @@ type epochState struct {
 	opening cluster.Seq
 	// mayCommit is set once the service has recorded the epoch as open.
 	mayCommit bool
+	// openedTicks counts the ticks since then.
+	openedTicks int
 
 	up   upstream
 	down downstream

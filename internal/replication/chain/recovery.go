@@ -6,6 +6,9 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
+// unopenedTicks is how long the tail may need to hear that its epoch is open.
+const unopenedTicks = 10
+
 // seal is a replica's part in a recovery.
 type seal struct {
 	taken bool
@@ -65,7 +68,8 @@ func (r *Replica) report() {
 	now := cluster.Report{
 		Shard: r.shard, Epoch: r.epoch(), WantOpen: r.wantsOpen(), CaughtUp: r.caughtUp,
 		Holdings: r.seal.holdings, Assembled: assembled, AssemblyStuck: r.seal.assembling && !assembled && r.fill.stuck,
-		Damaged: r.damaged, Alarm: r.alarm,
+		Unopened: r.isMember() && !r.isOpen() && r.openedTicks > unopenedTicks,
+		Damaged:  r.damaged, Alarm: r.alarm,
 	}
 	if r.reported == nil || *r.reported != now {
 		r.reported = new(now)

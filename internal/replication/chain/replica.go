@@ -170,6 +170,9 @@ func (r *Replica) Tick() {
 	if !r.isMember() {
 		return
 	}
+	if r.mayCommit {
+		r.openedTicks++
+	}
 	r.up.asked = false
 	waiting := !r.isOpen() || r.commit < r.last
 	if r.writeWatch.stalled(waiting, uint64(r.commit)) {
