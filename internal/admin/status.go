@@ -107,7 +107,10 @@ type Node struct {
 	// Release is that of the node's latest run. It is empty if the answering process does not know it.
 	Release string `json:"release,omitempty"`
 	// Replicas counts the chains that the node is a member of.
-	Replicas int  `json:"replicas"`
+	Replicas int `json:"replicas"`
+	// NeededBy counts the shards that keep the node from being removed. That includes
+	// those that have no chain, or a stand-in in its place. Only a current status knows it.
+	NeededBy int  `json:"needed_by"`
 	Disk     Disk `json:"disk,omitzero"`
 	// SlowCause is set for a slow node, if that is known: "cpu", "loss", "network", "sync" or "read".
 	SlowCause string `json:"slow_cause,omitempty"`

@@ -20,7 +20,7 @@ type nodeArgs struct {
 
 type drainCommand struct {
 	nodeArgs `embed:""`
-	NoWait   bool `help:"Return at once, instead of when the node is empty."`
+	NoWait   bool `help:"Return at once, instead of when no shard needs the node."`
 }
 
 func (c *drainCommand) Run(ctx context.Context, console *Console) error {
@@ -49,18 +49,30 @@ func (c *drainCommand) progress(ctx context.Context, operator *admin.Client) (pr
 	if err != nil {
 		return err.Error(), false, nil
 	}
-	i := slices.IndexFunc(s.Nodes, func(n admin.Node) bool { return n.Name == c.Node })
-	switch {
-	case !s.Current:
-		return s.Problem, false, nil
-	case i < 0 || s.Nodes[i].Replicas == 0:
-		return "", true, nil
-	case !s.Nodes[i].Draining:
-		return "", true, fmt.Errorf("%s was undrained meanwhile", c.Node)
+	return drainProgress(s, c.Node)
+}
+
+// drainProgress says what the drain of a node waits for, or how it has ended.
+func drainProgress(s *admin.Status, name cluster.NodeName) (progress string, done bool, _ error) {
+	if !s.Current || s.Rebuild != nil || len(s.Nodes) == 0 {
+		return printable(s.Problem), false, nil
 	}
-	progress = fmt.Sprintf("replicas left on %s: %d", c.Node, s.Nodes[i].Replicas)
-	if obstacle := s.Nodes[i].Obstacle; obstacle != "" {
-		progress += "; " + printable(obstacle)
+	i := slices.IndexFunc(s.Nodes, func(n admin.Node) bool { return n.Name == name })
+	if i < 0 {
+		// It has been removed, which the service allows only once no shard needs it.
+		return "", true, nil
+	}
+	n := &s.Nodes[i]
+	left := max(n.Replicas, n.NeededBy)
+	switch {
+	case !n.Draining:
+		return "", true, fmt.Errorf("%s was undrained meanwhile", name)
+	case left == 0:
+		return "", true, nil
+	}
+	progress = fmt.Sprintf("shards that still need %s: %d", name, left)
+	if n.Obstacle != "" {
+		progress += "; " + printable(n.Obstacle)
 	}
 	return progress, false, nil
 }

@@ -46,13 +46,7 @@ func (p *Planner) Undrain(name cluster.NodeName) (*Change, error) {
 // Remove retires a node that no shard needs any more.
 func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 	return p.editNode(name, func(n *node, r *NodeRecord) error {
-		needs := 0
-		for _, id := range n.shards {
-			s := p.shards[id].record
-			if indexOf(s.Config.Members, name) >= 0 || s.barred(name) || !p.whole(p.shards[id]) && slices.Contains(s.holders(), name) {
-				needs++
-			}
-		}
+		needs := len(p.needing(n))
 		switch {
 		case n.gone():
 		case len(p.alarmedShards(n)) > 0:
@@ -67,6 +61,18 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 		*r = NodeRecord{Node: cluster.Node{Name: name, Run: n.Run, State: cluster.NodeDown}, Removed: true}
 		return nil
 	})
+}
+
+// needing returns the shards that cannot do without n yet: those in whose chains it is, those that
+// must look at its copy, and those that are not whole and of which it may hold a piece.
+func (p *Planner) needing(n *node) (shards []*shard) {
+	for _, id := range n.shards {
+		s := p.shards[id]
+		if r := s.record; slices.Contains(s.members, n) || r.barred(n.Node) || !p.whole(s) && slices.Contains(r.holders(), n.Node) {
+			shards = append(shards, s)
+		}
+	}
+	return shards
 }
 
 // listed returns the node that has this name in the map, or nil.

@@ -39,6 +39,8 @@ type NodeInfo struct {
 	NodeRecord
 	// Replicas counts the chains that the node is in.
 	Replicas int `json:"replicas"`
+	// NeededBy counts the shards that keep it from being removed, sealed ones included.
+	NeededBy int `json:"needed_by"`
 	// Why says what keeps the node out of chains, if anything does.
 	Why string `json:"why,omitempty"`
 	// Obstacle says why its drain does not end, or why it is not given its share.
@@ -54,7 +56,11 @@ func (p *Planner) Nodes() []NodeInfo {
 	var infos []NodeInfo
 	for _, v := range p.state.nodes.after(0) {
 		if n := p.nodes[v.Record.Name]; n != nil && !v.Record.Removed {
-			infos = append(infos, NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n), Obstacle: p.obstacle(n), SlowCause: n.slowCause(), Disk: n.disk})
+			info := NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n), Obstacle: p.obstacle(n), SlowCause: n.slowCause(), Disk: n.disk}
+			if !n.gone() {
+				info.NeededBy = len(p.needing(n))
+			}
+			infos = append(infos, info)
 		}
 	}
 	slices.SortFunc(infos, func(a, b NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
@@ -75,7 +81,7 @@ func (p *Planner) why(n *node) string {
 		return fmt.Sprintf("its disk has not answered for %v", n.health.DiskWait().Round(10*time.Millisecond))
 	case n.is(detect.Leaving):
 		return "it is shutting down"
-	case n.record.Draining && n.load.members > 0:
+	case n.record.Draining && len(p.needing(n)) > 0:
 		return "it is being drained"
 	case n.record.Draining:
 		return "it is drained, and can be removed"
@@ -111,22 +117,7 @@ func (p *Planner) Explain(id cluster.ShardID) Explanation {
 	default:
 		p.explainChain(s, &e)
 	}
-	for _, n := range p.lookUp(s.record.Config.Late) {
-		if !n.gone() && !s.record.alarmed(n.Node) {
-			e.note("it was recovered without %s, whose copy is checked when it returns", n.Node)
-		}
-	}
-	for _, a := range s.record.Alarms {
-		switch {
-		case a.Discard:
-			e.note("%s is to discard its copy", a.Node)
-		case a.Unwanted:
-			e.note("%s is to discard its copy once a node with a full copy answers", a.Node)
-		default:
-			e.KeptBy = append(e.KeptBy, a.Node)
-			e.note("%s keeps its copy and stays out: %s", a.Node, a.Reason)
-		}
-	}
+	p.explainKept(s, &e)
 	return e
 }
 
@@ -208,64 +199,4 @@ func (p *Planner) usableNodes() int {
 		}
 	}
 	return count
-}
-
-func (p *Planner) explainRecovery(s *shard, e *Explanation) {
-	switch {
-	case !s.record.Unsure:
-		e.note("no full member stayed up")
-	case s.record.Config.Recovery.Assembly == nil:
-		e.Unsure = true
-		e.note("the rebuilt membership service cannot tell which of its chains was the last")
-	}
-	if a := s.record.Config.Recovery.Assembly; a != nil {
-		if n := p.node(a.Assembler.Node); p.assembled(s) {
-			e.note("%s has a full copy again", n.Node)
-			if p.explainWaitForRack(s, []*node{n}, e); !e.NeedsRack {
-				e.note("it waits for the %d nodes of min-copies", p.settings.MinCopies)
-			}
-		} else {
-			e.note("%s is assembling a copy up to entry %v", e.waitFor(n), a.End)
-		}
-		return
-	}
-	t := p.tally(s)
-	_, obstacle := p.assemble(s, t)
-	absent := slices.Clone(t.unreported)
-	for _, c := range t.pieces {
-		if !c.from.usable() {
-			absent = append(absent, c.from)
-		}
-	}
-	if s.explainRivals(t, e) {
-		return
-	}
-	if obstacle != noObstacle && e.noteNoRoom(t, absent) {
-		return
-	}
-	switch obstacle {
-	case noObstacle:
-		e.note("collecting the last reports")
-		return
-	case tooFewReports:
-		e.note("the newest writes may be only on %s: start each again, or declare its disk destroyed", e.waitFor(t.silent...))
-		e.RecoversWithout = namesOf(p.dispensable(s))
-		return
-	case noDisk:
-		e.note("every member of the last open epoch has lost its disk: %s", e.waitFor(p.nodesOf(s.record.LastOpen)...))
-	case rolledBack:
-		e.note("the members' disks are older than writes that were committed")
-	case gap:
-		e.note("the nodes that are up lack some older writes")
-	case noAssembler:
-		e.note("no node that is up can assemble a copy")
-	}
-	if len(absent) > 0 {
-		e.note("%s may have what is missing", e.waitFor(absent...))
-	}
-	if s.record.AcceptLoss && len(t.expected) == 0 && p.salvage(s, t) == nil && p.blank(s) == nil {
-		e.note("the loss is accepted, but no node that is up is free to drop its copy: start one with an empty folder")
-		return
-	}
-	e.note("bring back a disk that has the data, or accept the loss")
 }

@@ -93,7 +93,7 @@ func (s *State) Shard(id cluster.ShardID) *ShardRecord { return s.shards.get(id)
 
 // Apply makes the change, or returns an error and changes nothing.
 func (s *State) Apply(c *Change) error {
-	if err := checkFormat("change", c.Format); err != nil {
+	if err := CheckFormat("change", c.Format); err != nil {
 		return err
 	}
 	if c.Base != s.version {
@@ -183,7 +183,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 	var snap snapshot
 	err := json.Unmarshal(data, &snap)
 	// Another format may fail to decode, and then its number is the better message.
-	if err := cmp.Or(checkFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
+	if err := cmp.Or(CheckFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
 		return err
 	}
 	next := State{binding: snap.Binding, version: snap.Version, clock: snap.Clock, behind: snap.Behind}
@@ -206,7 +206,8 @@ func (s *State) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-func checkFormat(what string, format int) error {
+// CheckFormat says why a change or a snapshot of that format cannot be read.
+func CheckFormat(what string, format int) error {
 	if format != Format {
 		return fmt.Errorf("membership %s format %d is unknown: this version reads format %d", what, format, Format)
 	}

@@ -1,0 +1,83 @@
+package plan
+
+import "slices"
+
+// explainKept names the nodes whose copies must stay as they are.
+func (p *Planner) explainKept(s *shard, e *Explanation) {
+	for _, n := range p.lookUp(s.record.Config.Late) {
+		if !n.gone() && !s.record.alarmed(n.Node) {
+			e.note("it was recovered without %s, whose copy is checked when it returns", n.Node)
+		}
+	}
+	for _, a := range s.record.Alarms {
+		switch {
+		case a.Discard:
+			e.note("%s is to discard its copy", a.Node)
+		case a.Unwanted:
+			e.note("%s is to discard its copy once a node with a full copy answers", a.Node)
+		default:
+			e.KeptBy = append(e.KeptBy, a.Node)
+			e.note("%s keeps its copy and stays out: %s", a.Node, a.Reason)
+		}
+	}
+}
+
+func (p *Planner) explainRecovery(s *shard, e *Explanation) {
+	switch {
+	case !s.record.Unsure:
+		e.note("no full member stayed up")
+	case s.record.Config.Recovery.Assembly == nil:
+		e.Unsure = true
+		e.note("the rebuilt membership service cannot tell which of its chains was the last")
+	}
+	if a := s.record.Config.Recovery.Assembly; a != nil {
+		if n := p.node(a.Assembler.Node); p.assembled(s) {
+			e.note("%s has a full copy again", n.Node)
+			if p.explainWaitForRack(s, []*node{n}, e); !e.NeedsRack {
+				e.note("it waits for the %d nodes of min-copies", p.settings.MinCopies)
+			}
+		} else {
+			e.note("%s is assembling a copy up to entry %v", e.waitFor(n), a.End)
+		}
+		return
+	}
+	t := p.tally(s)
+	_, obstacle := p.assemble(s, t)
+	absent := slices.Clone(t.unreported)
+	for _, c := range t.pieces {
+		if !c.from.usable() {
+			absent = append(absent, c.from)
+		}
+	}
+	if s.explainRivals(t, e) {
+		return
+	}
+	if obstacle != noObstacle && e.noteNoRoom(t, absent) {
+		return
+	}
+	switch obstacle {
+	case noObstacle:
+		e.note("collecting the last reports")
+		return
+	case tooFewReports:
+		e.note("the newest writes may be only on %s: start each again, or declare its disk destroyed", e.waitFor(t.silent...))
+		e.RecoversWithout = namesOf(p.dispensable(s))
+		return
+	case noDisk:
+		e.note("every member of the last open epoch has lost its disk: %s", e.waitFor(p.nodesOf(s.record.LastOpen)...))
+	case rolledBack:
+		e.note("the members' disks are older than writes that were committed")
+	case gap:
+		e.note("the nodes that are up lack some older writes")
+	case noAssembler:
+		e.note("no node that is up can assemble a copy")
+	}
+	if len(absent) > 0 {
+		e.note("%s may have what is missing", e.waitFor(absent...))
+	}
+	if s.record.AcceptLoss && len(t.expected) == 0 && p.salvage(s, t) == nil && p.blank(s) == nil {
+		e.note("the loss is accepted, but no node that is up is free to drop its copy: start one with an empty folder")
+		return
+	}
+	e.note("bring back a disk that has the data, or accept the loss")
+}
