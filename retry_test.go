@@ -269,7 +269,7 @@ func TestEveryCloseReturnsAfterTheCallbacks(t *testing.T) {
 	go closeIt()
 	receive(t, entered)
 	go closeIt()
-	if !receive(t, closed) || !receive(t, closed) {
+	if first, second := receive(t, closed), receive(t, closed); !first || !second {
 		t.Fatal("a Close returned while the callback ran")
 	}
 }

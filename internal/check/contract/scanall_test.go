@@ -55,7 +55,7 @@ func TestARunThatWritersStarveSaysSo(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	_, err := client.Update(ctx, p, func(run *catena.Run) error {
-		if _, err := run.Scan(catena.Range{}, 0); err != nil {
+		if _, err := run.Scan(catena.Prefix("hot"), 0); err != nil {
 			return err
 		}
 		commit(t, catena.NewTxn(p).Add("hot", 1))
@@ -63,7 +63,7 @@ func TestARunThatWritersStarveSaysSo(t *testing.T) {
 		if deadline, _ := ctx.Deadline(); time.Until(deadline) < 500*time.Millisecond {
 			<-ctx.Done()
 		}
-		_, err := run.Scan(catena.Range{}, 0)
+		_, err := run.Scan(catena.Prefix("other"), 0)
 		return err
 	})
 	if !errors.Is(err, catena.ErrConflict) || !strings.Contains(err.Error(), "starved by writers") {
