@@ -253,8 +253,8 @@ func (s *service) decode(u *group.Update) (*plan.State, []*plan.Change, error) {
 		if err := json.Unmarshal(data, changes[i]); err != nil {
 			return nil, nil, fmt.Errorf("read a committed change: %w", err)
 		}
-		if format := changes[i].Format; format != plan.Format {
-			return nil, nil, fmt.Errorf("the change format %d is unknown; this program reads %d", format, plan.Format)
+		if err := plan.CheckFormat("change", changes[i].Format); err != nil {
+			return nil, nil, err
 		}
 	}
 	return state, changes, nil

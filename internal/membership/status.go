@@ -71,7 +71,7 @@ func (s *service) describe(leading bool) *admin.Status {
 		d := details[n.Name]
 		n.PID, n.Dir, n.Release, n.Draining = d.PID, d.Dir, d.Release, d.Draining
 		if status.Current {
-			n.SlowCause, n.Obstacle = d.SlowCause, d.Obstacle
+			n.SlowCause, n.Obstacle, n.NeededBy = d.SlowCause, d.Obstacle, d.NeededBy
 			n.Problem, n.Disk = d.Why, admin.DescribeDisk(&d.Disk)
 		}
 	}
