@@ -125,6 +125,9 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 		switch {
 		case err != nil:
 		case down.Probe:
+			if check := l.agent.options.Check; check != nil && len(down.Check) > 0 && known {
+				check(down.Check)
+			}
 			l.wake.Raise()
 		case down.Notice != nil:
 			known, err = true, l.agent.noticed(running, l, down.Notice)

@@ -18,6 +18,9 @@ func (d *Detector) Chronic(n *Node) bool {
 	return n.strikes > 1 && n.hold >= d.longestHold() && !d.forgiven(n)
 }
 
+// Steady reports whether n has no failure that is held against it.
+func (d *Detector) Steady(n *Node) bool { return n.strikes == 0 || d.forgiven(n) }
+
 func (d *Detector) longestHold() time.Duration { return d.options.MaxBackoff / 3 }
 
 func (d *Detector) forgiven(n *Node) bool {
@@ -33,7 +36,15 @@ func (d *Detector) strike(n *Node, floor time.Duration) {
 		n.heldTill = d.now + n.hold
 		return
 	}
-	if d.forgiven(n) || d.Overloaded() {
+	if d.Overloaded() {
+		n.strikes = 0
+	}
+	d.count(n, floor)
+}
+
+// count adds a strike, and begins the hold for it.
+func (d *Detector) count(n *Node, floor time.Duration) {
+	if d.forgiven(n) {
 		n.strikes = 0
 	}
 	n.strikes++

@@ -69,9 +69,13 @@ func (d *Detector) Register(n *Node, run cluster.RunID, rack string) {
 			d.strike(n, 0)
 		}
 		n.health, n.cuts, n.stuck, n.closed, n.failed, n.late = cluster.Health{}, nil, nil, true, false, peak{}
+		n.checks = nil
 	}
 	d.hear(n)
 	n.peer.Run, n.rack, n.registered = run, rack, true
+	if len(n.checks) > 0 {
+		d.order(n)
+	}
 	d.Judge(n)
 }
 
@@ -80,7 +84,8 @@ func (d *Detector) Heartbeat(n *Node, h cluster.Health) {
 	d.hear(n)
 	d.noteHiccups(n, &h)
 	d.noteCuts(n, h.Cut)
-	n.health, n.health.Cut, n.health.Stuck = h, nil, nil
+	d.noteReached(n, h.Reached)
+	n.health, n.health.Cut, n.health.Reached, n.health.Stuck = h, nil, nil, nil
 	d.noteStuck(n, h.Stuck)
 	if h.Pace != nil {
 		d.notePace(n)

@@ -35,9 +35,19 @@ type links struct {
 	accused bool
 	// quarrels counts the cuts, either way, between this node and live ones.
 	quarrels int
-	// parted lists the nodes from which a cut has separated this one lately, oldest first.
-	parted   []cut
+	// parted lists the nodes from which a cut has separated this one lately, or still does.
+	parted []parting
+	// waryTill is a moment after the last proof of a cut in one of its chains.
+	waryTill time.Duration
 	slowLink slowLink
+	checking
+}
+
+type parting struct {
+	from *Node
+	// at is when the cut was last known to stand, and mended is set once a check has passed.
+	at     time.Duration
+	mended bool
 }
 
 type cut struct {
@@ -84,10 +94,8 @@ func (n *Node) cutTo(to *Node) (cut, bool) {
 func (d *Detector) weighCuts() {
 	for _, n := range d.nodes {
 		n.accused, n.quarrels = false, 0
-		if len(n.parted) > 0 && d.now-n.parted[0].since >= d.cluster.PartedFor {
-			n.parted = n.parted[1:]
-			d.cluster.Changed(n.peer.Node)
-		}
+		d.weighPartings(n)
+		d.weighChecks(n)
 	}
 	for _, n := range d.nodes {
 		if len(n.cuts) == 0 || !n.State.InContact() {
@@ -139,24 +147,67 @@ func (n *Node) Guilt() int { return n.quarrels + len(n.parted) }
 // Part records that n was taken out of a chain for its cut from other. They may
 // then stop being neighbours, and nobody would report the cut any more.
 func (d *Detector) Part(n, other *Node) {
+	again := n.wasParted(other)
 	for _, pair := range [][2]*Node{{n, other}, {other, n}} {
 		a, b := pair[0], pair[1]
-		a.parted = append(slices.DeleteFunc(a.parted, func(c cut) bool { return c.to == b }), cut{to: b, since: d.now})
+		a.parted = append(slices.DeleteFunc(a.parted, func(c parting) bool { return c.from == b }), parting{from: b, at: d.now})
 	}
-	if d.now >= n.heldTill {
+	if d.now < n.heldTill {
+		return
+	}
+	// The evictions for cuts look like an overload. That must not excuse a link which passes its checks and fails in every chain.
+	if again {
+		d.count(n, d.options.Patience)
+	} else {
 		d.strike(n, d.options.Patience)
-		d.Judge(n)
 	}
+	d.Judge(n)
+}
+
+// weighPartings has each cut checked until it is mended, and forgets it some time after that.
+func (d *Detector) weighPartings(n *Node) {
+	for i := range n.parted {
+		switch c := &n.parted[i]; {
+		case c.mended || !n.State.InContact() || !c.from.State.InContact():
+		case d.Check(n, c.from) == Reached:
+			c.mended = true
+			d.cluster.Changed(n.peer.Node)
+		default:
+			c.at = d.now
+		}
+	}
+	had := len(n.parted)
+	if n.parted = slices.DeleteFunc(n.parted, func(c parting) bool { return d.now-c.at >= d.cluster.PartedFor }); len(n.parted) < had {
+		d.cluster.Changed(n.peer.Node)
+	}
+}
+
+// Alert says that one of n's chains has a cut.
+func (d *Detector) Alert(n *Node) { n.waryTill = d.now + d.Patience() }
+
+// Wary reports whether n has been near a cut lately, so that its other links may be cut too.
+func (d *Detector) Wary(n *Node) bool { return len(n.parted) > 0 || d.now < n.waryTill }
+
+// CutOff reports whether a cut still parts n from a live node.
+func (n *Node) CutOff() bool {
+	return slices.ContainsFunc(n.parted, func(c parting) bool { return !c.mended && c.from.State.InContact() })
+}
+
+func (n *Node) wasParted(other *Node) bool {
+	return slices.ContainsFunc(n.parted, func(c parting) bool { return c.from == other })
 }
 
 // PartedFrom reports whether a cut has lately separated n from other, or a slow link does.
 func (n *Node) PartedFrom(other *Node) bool {
-	return n.FarFrom(other) || slices.ContainsFunc(n.parted, func(c cut) bool { return c.to == other })
+	return n.FarFrom(other) || n.wasParted(other) || n.Unreachable(other)
 }
 
-// Apart reports whether n and other are believed not to reach each other right now.
+// HeldFrom reports whether n's back-off is, or may be, for a cut from other.
+func (n *Node) HeldFrom(other *Node) bool { return n.Held && n.wasParted(other) }
+
+// Apart reports whether one of the two says that it does not hear the other.
 func (n *Node) Apart(other *Node) bool {
 	_, out := n.cutTo(other)
 	_, in := other.cutTo(n)
-	return out || in || n.Held && n.PartedFrom(other) && !n.FarFrom(other)
+	return out || in
 }

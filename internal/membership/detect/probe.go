@@ -14,9 +14,9 @@ type hearing struct {
 	heardAt, dueAt     time.Duration
 	// steadyAt is when the present unbroken run of heartbeats began.
 	steadyAt time.Duration
-	// asked is set from a probe until the next heartbeat, and askedAt is when it was sent.
-	asked   bool
-	askedAt time.Duration
+	// asked is set from a probe until the next heartbeat, and askDue until the probe is sent, at askedAt.
+	asked, askDue bool
+	askedAt       time.Duration
 }
 
 // HeardAt returns when the node last spoke, on the detector's clock.
@@ -34,7 +34,7 @@ func (n *Node) Expected() bool { return n.asked && !n.closed && !n.State.Gone() 
 // Ask has n probed, unless it has been.
 func (d *Detector) Ask(n *Node) {
 	if n.registered && !n.closed && !n.asked {
-		n.asked, n.askedAt = true, d.now
+		n.asked, n.askDue, n.askedAt = true, true, d.now
 		d.probes = append(d.probes, n)
 	}
 }
@@ -43,10 +43,13 @@ func (d *Detector) Ask(n *Node) {
 func (d *Detector) Probes() []cluster.Peer {
 	var peers []cluster.Peer
 	for _, n := range d.probes {
-		if n.asked {
-			n.askedAt, n.dueAt = d.now, min(n.dueAt, d.now)
+		if n.askDue && n.asked || n.orderDue {
 			peers = append(peers, n.peer)
 		}
+		if n.askDue && n.asked {
+			n.askedAt, n.dueAt = d.now, min(n.dueAt, d.now)
+		}
+		n.askDue, n.orderDue = false, false
 	}
 	d.probes = d.probes[:0]
 	return peers

@@ -12,8 +12,8 @@ import (
 // conflicts or evens a load without raising them, so the steps come to an end.
 func (p *Planner) balance() bool {
 	welcome := p.welcomeNodes()
-	// A node that keeps failing would take back the shards that have just left it. Nothing tells when that is over.
-	nodes := slices.DeleteFunc(welcome, func(n *node) bool { return p.detector.Chronic(n.health) })
+	// A node that keeps failing, or is cut off, would take back the shards that have just left it. Nothing tells when that is over.
+	nodes := slices.DeleteFunc(welcome, func(n *node) bool { return p.detector.Chronic(n.health) || n.cutOff() })
 	p.unbalanced = p.unbalanced || len(nodes) < len(welcome)
 	for _, n := range nodes {
 		n.passedOver = false
@@ -61,6 +61,8 @@ func (p *Planner) spread(nodes []*node) (moved bool) {
 	for _, s := range p.shards {
 		crowded := distinct(s.home, rackOf) < min(len(s.home), len(racks)) ||
 			distinct(s.home, func(n *node) string { return n.Host }) < min(len(s.home), len(hosts))
+		// A cut may be why, and nothing tells which other nodes are behind it.
+		crowded = crowded && !slices.ContainsFunc(s.home, (*node).cutOff)
 		for _, from := range s.home {
 			if !from.record.Draining && !from.outOfRoom() && !crowded || !p.homeMayChange(s) {
 				continue

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 // draft is the member list of an epoch in the making.
@@ -15,16 +16,24 @@ type draft struct {
 	// founding is set for a shard that has never been open. It is empty, so
 	// every member with a sound database is full from the start.
 	founding bool
+	// anew is set if the chain builds on a copy that is not a full member's.
+	anew bool
+	// out lists the members that are left on the other side of a cut.
+	out []*node
+	// checking and thwarted are set if a node was not taken because its check is under way, or has failed.
+	checking, thwarted bool
 }
 
-// compose returns the members that s should have next, which may be those it has.
-func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
-	d := draft{p: p, s: s}
+// compose returns the chain that s should have next, which may be the one it has.
+func (p *Planner) compose(s *shard, t *triage) *draft {
+	d := &draft{p: p, s: s}
 	config := &s.record.Config
 	for i, m := range config.Members {
 		switch claim := s.claim(s.members[i], m.Peer); {
 		case t.of[i] == damaged:
 			d.add(m.Peer, cluster.Joiner)
+		case t.of[i] == severed:
+			d.out = append(d.out, s.members[i])
 		case t.of[i] != sound:
 		case config.Open && claim.CaughtUp && !claim.Damaged:
 			d.add(m.Peer, cluster.Full)
@@ -32,23 +41,23 @@ func (p *Planner) compose(s *shard, t *triage) []cluster.Member {
 			d.add(m.Peer, m.Role)
 		}
 	}
-	d.keepFull(t, condition.ailing)
+	d.keepFull(t, func(c condition) bool { return c == stalled || c == leaving })
 	d.keepFull(t, func(c condition) bool { return c == stuck })
 	d.fill()
 	d.relieve()
 	d.dropSlow()
 	// With nobody to take its place, a slow member is better than a short chain.
-	// So is a cut one, for as long as the cut may be mere slowness.
 	for i, m := range config.Members {
 		if !t.of[i].ailing() || d.has(m.Node) || !d.short() {
 			continue
 		}
 		p.retry(s, p.options.Heartbeat)
-		if t.of[i] == stalled || t.of[i] == severed && p.until(s, s.faultAt+p.patience()) {
+		if t.of[i] == stalled {
 			d.add(m.Peer, m.Role)
 		}
 	}
-	return d.finish()
+	d.finish()
+	return d
 }
 
 // keepFull falls back on the full members in such a condition, if the draft has none.
@@ -74,7 +83,9 @@ func (p *Planner) found(s *shard) {
 	}
 	d := draft{p: p, s: s, founding: true}
 	d.fill()
-	p.publish(s, d.finish())
+	if !p.awaitsChecks(s, d.short() && d.checking) {
+		p.publish(s, d.finish())
+	}
 }
 
 // around returns the chain to build on one full member.
@@ -128,7 +139,11 @@ func (d *draft) fill() {
 
 // eligible reports whether n could work in the chain beside others.
 func (d *draft) eligible(n *node, others []*node) bool {
-	if !n.usable() || slices.Contains(others, n) || d.s.record.barred(n.Node) {
+	if !n.usable() || slices.Contains(others, n) || slices.Contains(d.out, n) || d.s.record.barred(n.Node) {
+		return false
+	}
+	// A link may pass its check and still fail a chain. Only a chain that must take the risk does so at once.
+	if slices.ContainsFunc(others, func(o *node) bool { return n.health.HeldFrom(o.health) }) && !d.urgent() && d.length() > 0 {
 		return false
 	}
 	// A damaged replica cannot be a founder, but it can copy from one.
@@ -140,8 +155,8 @@ func (d *draft) admits(n *node) bool {
 	if !n.usable() || n.record.Draining || (n.health.Held || d.avoids(n)) && !d.urgent() || d.shuns(n) || d.s.wasStuck(n) {
 		return false
 	}
-	if d.eligible(n, d.p.nodesOf(d.members)) && !d.p.doubts(d.s, n) {
-		return d.mayCopy(n)
+	if others := d.p.nodesOf(d.members); d.eligible(n, others) && !d.p.doubts(d.s, n) {
+		return d.mayCopy(n) && d.reach(n, others) == detect.Reached
 	}
 	d.p.retry(d.s, d.p.options.Patience/4)
 	return false

@@ -68,10 +68,18 @@ func (n *node) partedFrom(others []*node) bool {
 	return slices.ContainsFunc(others, func(o *node) bool { return n.health.PartedFrom(o.health) })
 }
 
-// cutFrom reports whether n is believed not to reach one of others right now.
+// cutFrom reports whether n and one of others say that they do not hear each other.
 func (n *node) cutFrom(others []*node) bool {
 	return slices.ContainsFunc(others, func(o *node) bool { return n.health.Apart(o.health) })
 }
+
+// unreachable reports whether n has failed a check with one of others.
+func (n *node) unreachable(others []*node) bool {
+	return slices.ContainsFunc(others, func(o *node) bool { return n.health.Unreachable(o.health) })
+}
+
+// cutOff reports whether a cut that has parted n from another node still stands.
+func (n *node) cutOff() bool { return n.health.CutOff() }
 
 func (p *Planner) patience() time.Duration { return p.detector.Patience() }
 

@@ -118,7 +118,8 @@ func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *no
 
 // suits reports whether n may become a home of s beside others.
 func (p *Planner) suits(s *shard, n *node, others []*node) bool {
-	return n.welcome() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !n.partedFrom(others) && !p.narrowWith(n, others)
+	return n.welcome() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !n.partedFrom(others) && !p.narrowWith(n, others) &&
+		(slices.Contains(s.members, n) || !n.unreachable(s.members))
 }
 
 // pickHome returns the best further home of s beside others.
@@ -251,11 +252,11 @@ func (p *Planner) abandoned(s *shard, n *node) bool {
 	if len(members) == 0 {
 		return false
 	}
-	if p.outgrown(s, n) {
+	if p.outgrown(s, n) || n.unreachable(s.members) && !slices.Contains(s.record.holders(), n.Node) {
 		return true
 	}
 	if p.waitOut(s, n) || slices.Contains(s.members, n) {
 		return false
 	}
-	return !n.welcome() || n.cutFrom(s.members) || slices.ContainsFunc(s.members, func(m *node) bool { return n.health.FarFrom(m.health) })
+	return !n.welcome() || n.unreachable(s.members) || slices.ContainsFunc(s.members, func(m *node) bool { return n.health.FarFrom(m.health) })
 }

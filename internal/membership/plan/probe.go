@@ -21,6 +21,11 @@ func (p *Planner) Probes(now time.Duration) []cluster.Peer {
 	return p.detector.Probes()
 }
 
+// Checks returns the peers whose links a probe of that node must have it try.
+func (p *Planner) Checks(name cluster.NodeName) []cluster.Peer {
+	return p.detector.Checks(p.node(name).health)
+}
+
 // HasWork reports whether an event has left a shard to decide.
 func (p *Planner) HasWork() bool { return len(p.dirty) > 0 }
 

@@ -124,6 +124,9 @@ func (p *Planner) explainRacks(s *shard, t *triage, e *Explanation) {
 		e.OneRack = true
 		e.note("all its full copies are in %s", rackPhrase(full))
 	}
+	if len(t.cuts) > 0 {
+		return
+	}
 	left := slices.Clone(s.members)
 	for i, c := range t.of {
 		if c.fault() {

@@ -35,8 +35,8 @@ func (c condition) ailing() bool { return c == stalled || c == leaving || c == s
 // triage holds the conditions of a chain's members.
 type triage struct {
 	of []condition
-	// partings pairs each severed member with the node it cannot reach.
-	partings [][2]*node
+	// cuts pairs the severed members, the earlier one first.
+	cuts [][2]*node
 }
 
 func (p *Planner) triage(s *shard) triage {
@@ -44,7 +44,13 @@ func (p *Planner) triage(s *shard) triage {
 	for i, m := range s.record.Config.Members {
 		t.of[i] = p.condition(s, s.members[i], m)
 	}
-	for p.severOne(s, &t) {
+	connected := func(i int) bool { return t.of[i] == sound || t.of[i] == severed }
+	for i, n := range s.members {
+		for j, o := range s.members[:i] {
+			if connected(i) && connected(j) && (p.severed(s, n, o) || p.severed(s, o, n)) {
+				t.of[i], t.of[j], t.cuts = severed, severed, append(t.cuts, [2]*node{o, n})
+			}
+		}
 	}
 	return t
 }
@@ -53,7 +59,7 @@ func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
 	switch {
 	case n.Peer != m.Peer || n.gone() || s.record.alarmed(m.Node):
 		return lost
-	case n.is(detect.Failed) || n.health.State.Gone() && p.missedStep(s, n):
+	case n.is(detect.Failed) || n.health.State.Gone() && s.missedStep():
 		return failed
 	case !n.inContact():
 		return unheard
@@ -69,47 +75,11 @@ func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
 	return sound
 }
 
-// missedStep reports whether an absent member may not know the configuration.
-// It then holds its chain up although its neighbours can reach it.
-func (p *Planner) missedStep(s *shard, n *node) bool {
-	return !s.record.Config.Open || s.stepAt > 0 && n.health.HeardAt() < s.stepAt+p.options.Heartbeat
-}
-
-// severOne picks one end of a cut between sound members, and reports whether
-// there was a cut. It never picks the last sound full member.
-func (p *Planner) severOne(s *shard, t *triage) bool {
-	var worst []int
-	var parting [2]*node
-	for i, n := range s.members {
-		var others []*node
-		for j, o := range s.members {
-			if t.of[i] == sound && t.of[j] == sound && (p.severed(s, n, o) || p.severed(s, o, n)) {
-				others = append(others, o)
-			}
-		}
-		if len(others) == 0 || t.onlySoundFull(s, i) {
-			continue
-		}
-		// A chain may be unable to go on without its one member in a second rack.
-		spared := 1
-		if p.narrow(without(s.members, n)) {
-			spared = 0
-		}
-		// Among equals the later member goes: a joiner before a full one, and the head last.
-		if rank := []int{len(others), spared, n.health.Guilt(), i}; slices.Compare(rank, worst) > 0 {
-			worst, parting = rank, [2]*node{n, others[0]}
-		}
-	}
-	if worst != nil {
-		t.of[worst[len(worst)-1]] = severed
-		t.partings = append(t.partings, parting)
-	}
-	return worst != nil
-}
-
-func (t *triage) onlySoundFull(s *shard, i int) bool {
-	full := t.of[:len(s.record.Config.FullMembers())]
-	return i < len(full) && !slices.Contains(full[:i], sound) && !slices.Contains(full[i+1:], sound)
+// missedStep reports whether an absent member may not know the configuration, or that
+// it is open. It then holds its chain up although its neighbours can reach it.
+func (s *shard) missedStep() bool {
+	config := &s.record.Config
+	return !config.Open || slices.ContainsFunc(s.reports, func(r report) bool { return r.Unopened && r.Epoch == config.Epoch && !r.stale() })
 }
 
 // hasFull reports whether a full member can carry the chain into a new epoch.
@@ -129,7 +99,12 @@ func (p *Planner) repair(s *shard) {
 	}
 	if faulty&^s.faulty != 0 {
 		s.endCourting()
-		s.faultAt = p.now
+		s.faultAt, s.checkingSince = p.now, 0
+	}
+	if len(t.cuts) > 0 {
+		for _, n := range s.members {
+			p.detector.Alert(n.health)
+		}
 	}
 	s.faulty = faulty
 	p.noteStuck(s, &t)
@@ -140,9 +115,13 @@ func (p *Planner) repair(s *shard) {
 		p.found(s)
 	case faulty != 0:
 		p.replace(s, &t)
-	case (config.Open || p.narrow(s.members)) && !slices.Contains(t.of, unheard):
-		// A member that the leader cannot reach would not learn of a planned change.
-		p.improve(s, p.compose(s, &t))
+	case !config.Open && !p.narrow(s.members):
+	case slices.Contains(t.of, unheard):
+		p.bypass(s, &t)
+	default:
+		if d := p.choose(s, &t); d != nil {
+			p.improve(s, d.members)
+		}
 		if p.whole(s) {
 			p.dropCopies(s)
 		}
@@ -174,11 +153,44 @@ func (p *Planner) replace(s *shard, t *triage) {
 		p.found(s)
 		return
 	}
-	p.publish(s, p.compose(s, t))
-	for _, parting := range t.partings {
-		if !slices.Contains(s.members, parting[0]) {
-			p.detector.Part(parting[0].health, parting[1].health)
+	epoch := s.record.Config.Epoch
+	switch d := p.choose(s, t); {
+	case d == nil:
+	case d.anew:
+		p.leave(s, s.fullNodes(), d)
+	default:
+		p.publish(s, d.members)
+	}
+	if s.record.Config.Epoch != epoch {
+		p.part(s, t.cuts)
+	}
+}
+
+// bypass deals with a working chain of which the leader cannot reach a member. That one would not learn
+// of a planned change, so the chain goes on without it if a change is due and it loses no length.
+func (p *Planner) bypass(s *shard, t *triage) {
+	with, rest := triage{of: slices.Clone(t.of)}, triage{of: slices.Clone(t.of)}
+	for i, n := range s.members {
+		if t.of[i] != unheard {
+			continue
 		}
+		if !n.health.State.Gone() {
+			return
+		}
+		with.of[i], rest.of[i] = sound, failed
+	}
+	if !rest.hasFull(s) {
+		return
+	}
+	wanted := p.compose(s, &with)
+	leaves := func(n *node) bool { return n.record.Draining || n.outOfRoom() }
+	if slices.Equal(wanted.members, s.record.Config.Members) && !slices.ContainsFunc(s.members, leaves) {
+		return
+	}
+	// Another node may become free at any time, which would not have the shard decided again.
+	p.retry(s, p.options.Patience/4)
+	if d := p.compose(s, &rest); !d.short() || d.length() > len(s.members) {
+		p.improve(s, d.members)
 	}
 }
 

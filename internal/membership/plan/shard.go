@@ -39,6 +39,12 @@ type shard struct {
 	faultAt time.Duration
 	// courting lists the stand-ins that were asked for a heartbeat since then.
 	courting []*node
+	// scouts are the spare nodes whose links to the members have been checked in this epoch, oldest
+	// first. checkingSince is when the chain began to wait for checks, or zero.
+	scouts        []*node
+	checkingSince time.Duration
+	// passedOver lists the nodes whose copies a recovery should rather do without. See passOver.
+	passedOver []*node
 	// missed lists the runs that were stuck in an epoch, until they move again.
 	missed []missedEpoch
 	// unwantedAt is when an operator last asked this leader to discard a copy.
@@ -120,11 +126,11 @@ func (p *Planner) set(s *shard, r *ShardRecord) {
 func (p *Planner) noteStep(s *shard, r *ShardRecord) {
 	old, next := &s.record.Config, &r.Config
 	if next.Epoch != old.Epoch {
-		s.epochAt, s.faulty = p.now, 0
+		s.epochAt, s.faulty, s.scouts, s.checkingSince = p.now, 0, nil, 0
 		s.unopened++
 	}
 	if next.Open {
-		s.unopened = 0
+		s.unopened, s.passedOver = 0, nil
 	}
 	if next.Epoch != old.Epoch || next.Open != old.Open || next.Recovery != old.Recovery {
 		s.stepAt = p.now

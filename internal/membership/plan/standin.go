@@ -14,23 +14,20 @@ const (
 	quickSample = 32
 )
 
-// spare picks a stand-in, from another rack if the chain needs one. A doubtful
-// node is taken only to avoid a short chain.
-func (d *draft) spare() *node {
+// cheapestSpare picks a stand-in that is no scout yet, from another rack if the chain needs one, and rather
+// not from those of avoid. A doubtful node is taken only to avoid a short chain.
+func (d *draft) cheapestSpare(others, avoid []*node) *node {
 	p, s := d.p, d.s
-	others := p.nodesOf(d.members)
-	if p.racks.lackSecond && p.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
-		return nil
-	}
 	// The choice was made before these were asked for a heartbeat, and stands if they have given one.
 	for _, n := range s.courting {
-		if c, ok := d.standInCost(n, others, d.leastCost(n, others)); ok && c.doubt == 0 && c.unheard == 0 {
+		if c, ok := d.standInCost(n, others, d.leastCost(n, others)); ok && c.doubt == 0 && c.unheard == 0 && !slices.Contains(s.scouts, n) {
 			return n
 		}
 	}
 	var best choice
 	weigh := func(n *node) {
-		if least := d.leastCost(n, others); best.node == nil || least.less(best.cost) {
+		least := d.leastCost(n, others)
+		if least.conflict += conflict(n, avoid); (best.node == nil || least.less(best.cost)) && !slices.Contains(s.scouts, n) {
 			c, ok := d.standInCost(n, others, least)
 			best.weigh(n, c, ok)
 		}
@@ -68,7 +65,7 @@ func (d *draft) leastCost(n *node, others []*node) cost {
 // standInCost completes c, and reports whether n can stand in at all.
 func (d *draft) standInCost(n *node, others []*node, c cost) (cost, bool) {
 	p, s := d.p, d.s
-	if !d.eligible(n, others) || p.narrowWith(n, others) || !d.founding && s.record.Config.Index(n.Peer) >= 0 {
+	if !d.eligible(n, others) || p.narrowWith(n, others) || !d.founding && !d.anew && s.record.Config.Index(n.Peer) >= 0 {
 		return c, false
 	}
 	// A short chain is better than one that does not open.

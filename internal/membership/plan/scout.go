@@ -1,0 +1,83 @@
+package plan
+
+import (
+	"slices"
+
+	"example.com/catena/internal/membership/detect"
+)
+
+// Cuts come in sets: a node, a rack or a switch loses many links at once. So near
+// a cut no node joins a chain on trust. Its links to the others are checked first, which stops no chain.
+
+const (
+	// scoutsAtOnce is how many spare nodes a chain has checked at a time, and maxScouts how many it keeps checking.
+	scoutsAtOnce, maxScouts = 3, 16
+)
+
+// reach returns the worst of n's links to others. It takes them for sound unless one of these nodes is near a cut.
+func (d *draft) reach(n *node, others []*node) detect.Reach {
+	wary := func(o *node) bool { return d.p.detector.Wary(o.health) }
+	if !wary(n) && !slices.ContainsFunc(others, wary) {
+		return detect.Reached
+	}
+	worst := detect.Reached
+	for _, o := range others {
+		worst = max(worst, d.p.detector.Check(n.health, o.health))
+	}
+	if worst != detect.Reached {
+		// A verdict may concern two nodes that the record does not name. Asking again also keeps the checks going.
+		d.p.retry(d.s, d.p.options.Heartbeat)
+	}
+	d.checking, d.thwarted = d.checking || worst == detect.Checking, d.thwarted || worst == detect.Unreached
+	return worst
+}
+
+// spare picks a stand-in that is known to reach the members, and has some more checked if there is none.
+func (d *draft) spare() *node {
+	s, others := d.s, d.p.nodesOf(d.members)
+	if d.p.racks.lackSecond && d.p.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
+		return nil
+	}
+	var best choice
+	var pending []*node
+	for _, n := range s.scouts {
+		c, ok := d.standInCost(n, others, d.leastCost(n, others))
+		if !ok {
+			continue
+		}
+		switch d.reach(n, others) {
+		case detect.Reached:
+			best.weigh(n, c, true)
+		case detect.Checking:
+			pending = append(pending, n)
+		case detect.Unreached:
+		}
+	}
+	// Those under way count as members for the next pick, which so falls on another rack.
+	for tries := 0; best.node == nil && len(pending) < scoutsAtOnce && tries < maxScouts; tries++ {
+		n := d.cheapestSpare(others, pending)
+		if n == nil {
+			break
+		}
+		switch d.reach(n, others) {
+		case detect.Reached:
+			return n
+		case detect.Checking:
+			pending = append(pending, n)
+		case detect.Unreached:
+		}
+		s.scouts = append(s.scouts[max(len(s.scouts)+1-maxScouts, 0):], n)
+	}
+	return best.node
+}
+
+// awaitsChecks reports whether s should wait for checks that are under way. In a large cluster some always are, so the wait is bounded.
+func (p *Planner) awaitsChecks(s *shard, checking bool) bool {
+	if !checking || s.checkingSince == 0 {
+		s.checkingSince = 0
+		if checking {
+			s.checkingSince = p.now
+		}
+	}
+	return checking && p.until(s, s.checkingSince+2*p.patience())
+}

@@ -1,0 +1,232 @@
+package plan
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// A cut leaves a chain with sides: sets of members that all reach each other. The chain
+// goes on with one that can be filled up to its length, even if that has the fewest
+// members, since the others are then the ones that are cut off. If no side with a full member
+// can be, the shard is sealed and assembled from the other copies.
+
+// side has a bit for each member that stays.
+type side uint64
+
+func (k side) has(i int) bool { return k&(1<<i) != 0 }
+
+// sides returns those worth trying, best first: each member's largest, all but one member, and each member alone.
+func (t *triage) sides(s *shard) []side {
+	var all side
+	for i, c := range t.of {
+		if c == sound || c == severed {
+			all |= 1 << i
+		}
+	}
+	var sides []side
+	for i, n := range s.members {
+		if !all.has(i) {
+			continue
+		}
+		largest, nodes := side(1)<<i, []*node{n}
+		for j, o := range s.members {
+			if j != i && all.has(j) && !o.cutFrom(nodes) {
+				largest, nodes = largest|1<<j, append(nodes, o)
+			}
+		}
+		sides = append(sides, largest, all&^(1<<i), 1<<i)
+	}
+	// Among equals the earlier member stays: a full one before a joiner, and the head first.
+	rank := func(k side) []int {
+		guilt := 0
+		for i, n := range s.members {
+			if k.has(i) {
+				guilt += n.health.Guilt()
+			}
+		}
+		return []int{-s.fullIn(k), -bits.OnesCount64(uint64(k)), guilt, -int(bits.Reverse64(uint64(k)) >> 1)}
+	}
+	slices.SortFunc(sides, func(a, b side) int { return slices.Compare(rank(a), rank(b)) })
+	return slices.Compact(sides)
+}
+
+func (s *shard) fullIn(k side) int {
+	return bits.OnesCount64(uint64(k) & (1<<len(s.fullNodes()) - 1))
+}
+
+// draftSide returns the chain to build on one side, or nil if that is not known to hold together or has no full member.
+func (p *Planner) draftSide(s *shard, t *triage, k side) (_ *draft, checking bool) {
+	only, among := triage{of: slices.Clone(t.of)}, draft{p: p, s: s}
+	var kept []*node
+	for i, n := range s.members {
+		switch {
+		case k.has(i):
+			only.of[i] = sound
+			among.reach(n, kept)
+			kept = append(kept, n)
+		case t.of[i] == sound:
+			only.of[i] = severed
+		}
+	}
+	if among.thwarted || !only.hasFull(s) {
+		return nil, false
+	}
+	// The spare nodes are checked meanwhile.
+	d := p.compose(s, &only)
+	if among.checking || countFull(d.members) == 0 {
+		return nil, among.checking
+	}
+	return d, d.checking
+}
+
+// choose returns the next chain of s, which may be the present one or too short to publish, or nil while s waits for checks.
+func (p *Planner) choose(s *shard, t *triage) *draft {
+	best := &draft{p: p, s: s, thwarted: true}
+	if len(t.cuts) == 0 {
+		if best = p.compose(s, t); !best.short() || !best.checking && !best.thwarted {
+			s.checkingSince = 0
+			return best
+		}
+	}
+	// hope is the most full members of a side that may yet be filled up.
+	checking, hope := best.checking, 0
+	if checking {
+		hope = countFull(best.members)
+	}
+	for _, k := range t.sides(s) {
+		d, pending := p.draftSide(s, t, k)
+		switch {
+		case d != nil && !d.short() && hope > s.fullIn(k) && p.awaitsChecks(s, true):
+			return nil
+		case d != nil && !d.short():
+			return d
+		case pending:
+			checking, hope = true, max(hope, s.fullIn(k))
+		}
+		if d != nil && d.length() > best.length() {
+			best = d
+		}
+	}
+	if s.faulty == 0 {
+		if p.awaitsChecks(s, checking) && !slices.Equal(best.members, s.record.Config.Members) && len(best.members) <= len(s.members) {
+			return nil
+		}
+		return best
+	}
+	elsewhere, pending := p.elsewhere(s, best, s.fullNodes())
+	// A cut may be mere slowness, which is better than a short chain or a seal.
+	if p.awaitsChecks(s, elsewhere == nil && pending || checking) || len(t.cuts) > 0 && p.until(s, s.faultAt+p.patience()) {
+		return nil
+	}
+	return cmp.Or(elsewhere, best)
+}
+
+// length is that of a chain that may take writes, and otherwise zero.
+func (d *draft) length() int {
+	if len(d.members) < d.p.settings.MinCopies || d.narrow() {
+		return 0
+	}
+	return min(len(d.members), d.p.settings.Replicas)
+}
+
+// elsewhere returns a longer chain than this one on a copy that is not among full, if one is known to hold together.
+// That takes a seal, which may show that the other copies are not enough. So each node is passed over only once.
+func (p *Planner) elsewhere(s *shard, than *draft, full []*node) (best *draft, checking bool) {
+	if !slices.ContainsFunc(full, func(n *node) bool { return s.turn(n) == 0 && n.inContact() }) {
+		return nil, false
+	}
+	for _, n := range p.lookUp(s.record.holders()) {
+		if slices.Contains(full, n) || s.turn(n) > 0 || !n.usable() || s.record.barred(n.Node) || s.damaged(n) {
+			continue
+		}
+		d := &draft{p: p, s: s, anew: true, founding: s.record.Config.Recovery == nil && s.record.lastOpen() == nil}
+		d.add(n.Peer, cluster.Full)
+		d.fill()
+		d.finish()
+		if checking = checking || d.checking; d.length() > than.length() {
+			best, than = d, d
+		}
+	}
+	if best != nil && best.short() && checking && p.awaitsChecks(s, true) {
+		return nil, true
+	}
+	return best, checking
+}
+
+// leave gives up the full members of s for the chain that elsewhere has found.
+func (p *Planner) leave(s *shard, full []*node, d *draft) {
+	if d.founding {
+		p.publish(s, d.members)
+		return
+	}
+	for _, n := range full {
+		s.passOver(n)
+	}
+	p.seal(s)
+}
+
+// buildOn starts a chain on the copy that a recovery has assembled, unless its node is cut off.
+func (p *Planner) buildOn(s *shard, assembler cluster.Peer) {
+	d := &draft{p: p, s: s}
+	d.add(assembler, cluster.Full)
+	d.fill()
+	d.finish()
+	if d.short() && (d.checking || d.thwarted) {
+		full := []*node{p.node(assembler.Node)}
+		elsewhere, pending := p.elsewhere(s, d, full)
+		if p.awaitsChecks(s, elsewhere == nil && pending || d.checking) {
+			return
+		}
+		if elsewhere != nil {
+			p.leave(s, full, elsewhere)
+			return
+		}
+	}
+	p.publish(s, d.members)
+}
+
+// passOver puts n last among the nodes that may assemble s, until an epoch opens.
+func (s *shard) passOver(n *node) { s.passedOver = append(without(s.passedOver, n), n) }
+
+// turn is zero unless n has been passed over, and higher the later that was.
+func (s *shard) turn(n *node) int { return slices.Index(s.passedOver, n) + 1 }
+
+// part records the cuts that a new epoch or seal has ended, against the end that is out of the chain.
+func (p *Planner) part(s *shard, cuts [][2]*node) {
+	for _, ends := range cuts {
+		if slices.Contains(s.members, ends[0]) {
+			slices.Reverse(ends[:])
+		}
+		if !slices.Contains(s.members, ends[0]) {
+			p.detector.Part(ends[0].health, ends[1].health)
+		}
+	}
+}
+
+// explainCutOff names the nodes that cannot join these for a cut, and reports whether there are any.
+func (p *Planner) explainCutOff(s *shard, nodes []*node, e *Explanation) (found bool) {
+	for _, n := range nodes {
+		var far []string
+		for _, o := range slices.Concat(s.home, s.scouts) {
+			if !slices.Contains(nodes, o) && o.usable() && n.health.Unreachable(o.health) && !slices.Contains(far, string(o.Node)) {
+				far = append(far, string(o.Node))
+			}
+		}
+		if len(far) > 0 {
+			found = true
+			e.note("the network does not connect %s with %s", n.Node, strings.Join(far, ", "))
+		}
+	}
+	return found
+}
+
+// explainCuts names the cuts that keep a chain short, or its home nodes out.
+func (p *Planner) explainCuts(s *shard, t *triage, e *Explanation) {
+	if len(t.cuts) > 0 || !p.whole(s) {
+		p.explainCutOff(s, s.members, e)
+	}
+}
