@@ -17,8 +17,6 @@ import (
 // writeTimeout ends the stream of a node that has stopped reading.
 const writeTimeout = 30 * time.Second
 
-var probe = feed.Encode(&feed.Down{Probe: true})
-
 // stream leads to one node. It has no queue: it notes what the node was last
 // sent, and its writer sends one update from there to the newest version. So a
 // slow node holds one frame, which it shares with others that are equally far.
@@ -239,7 +237,8 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 		return func() []byte { return feed.Encode(down) }
 	case c.inSession() && c.probed:
 		c.probed = false
-		return func() []byte { return probe }
+		down := &feed.Down{Probe: true, Check: s.planner.Checks(c.peer.Node)}
+		return func() []byte { return feed.Encode(down) }
 	case c.inSession() && c.concerned:
 		down := &feed.Down{Heartbeat: s.heartbeatLocked()}
 		if s.state.Placed() {

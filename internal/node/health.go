@@ -75,7 +75,8 @@ func (n *node) onMap(v *agent.View, changed []*cluster.Config) {
 func (n *node) currentHealth() cluster.Health {
 	h := &n.health
 	return cluster.Health{
-		DiskWait: time.Duration(h.diskWait.Load()), Cut: n.mesh.Cut(), Stuck: n.replicas.Stuck(), Leaving: h.leaving.Load(), Pace: h.pace.Load(),
+		DiskWait: time.Duration(h.diskWait.Load()), Cut: n.mesh.Cut(), Reached: n.mesh.Reached(),
+		Stuck: n.replicas.Stuck(), Leaving: h.leaving.Load(), Pace: h.pace.Load(),
 	}
 }
 

@@ -157,6 +157,7 @@ func (n *node) start(ctx context.Context) error {
 			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Release: release.Name(), Runs: runs,
 		},
 		Health: n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
+		Check: func(peers []cluster.Peer) { n.mesh.Check(peers) },
 	})
 	n.mesh = mesh.New(ctx, mesh.Options{
 		Network: &n.Network, Rounds: n.rounds, Self: n.self, Map: n.newestMap, QueueLimit: n.budget.link, Memory: &n.memory.Replication,

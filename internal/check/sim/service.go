@@ -118,10 +118,10 @@ func (w *world) plan() {
 		}
 	}
 	for _, peer := range l.planner.Probes(w.now + l.skew) {
-		if p := w.byName[peer.Node].latest; w.timed {
-			p.sendDown(p.nudge)
+		if p, checks := w.byName[peer.Node].latest, l.planner.Checks(peer.Node); w.timed {
+			p.sendDown(func() { p.check(checks); p.nudge() })
 		} else if p.peer == peer {
-			p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), p.beat)
+			p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), func() { p.check(checks); p.beat() })
 		}
 	}
 	if l.proposal == nil {
@@ -214,6 +214,7 @@ type agent struct {
 	// lastDelivery keeps one process's messages to the service in order.
 	lastDelivery, nextHeartbeat time.Duration
 	lastHealth                  cluster.Health
+	checks                      []check
 }
 
 // session is a connection to one leader. It delivers in order or breaks.
@@ -237,7 +238,7 @@ func (p *process) keepInTouch() {
 	}
 	h, last := p.health(), p.lastHealth
 	stalling := max(h.DiskWait, last.DiskWait) > tick
-	if p.now >= p.nextHeartbeat || stalling || h.Leaving != last.Leaving || !slices.Equal(h.Cut, last.Cut) {
+	if p.now >= p.nextHeartbeat || stalling || h.Leaving != last.Leaving || !slices.Equal(h.Cut, last.Cut) || !slices.Equal(h.Reached, last.Reached) {
 		p.beat()
 	}
 }
@@ -301,7 +302,7 @@ func (p *process) disconnect() {
 }
 
 func (p *process) health() cluster.Health {
-	h := cluster.Health{Leaving: p.leaving, Pace: p.pace()}
+	h := cluster.Health{Reached: p.reached(), Leaving: p.leaving, Pace: p.pace()}
 	if len(p.unsynced) > 0 {
 		h.DiskWait = p.now - p.syncStarted
 	}

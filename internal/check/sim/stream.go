@@ -101,7 +101,7 @@ func (p *process) tickStream() {
 			p.nudge()
 		}
 	}
-	if p.session == nil {
+	if p.session == nil || !slices.Equal(p.reached(), p.lastHealth.Reached) {
 		p.nudge()
 	}
 	if p.nextPing == 0 {
@@ -138,7 +138,8 @@ func (p *process) sendUp() {
 			}
 		}
 	}
-	var health cluster.Health
+	health := cluster.Health{Reached: p.reached()}
+	p.lastHealth = health
 	for _, n := range p.neighbours {
 		if n.silent {
 			health.Cut = append(health.Cut, n.other.peer)

@@ -171,6 +171,7 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 		}
 	}
 	s.explainRefusals(e)
+	p.explainCuts(s, &t, e)
 	p.explainRacks(s, &t, e)
 	e.Whole = e.Available && p.whole(s)
 	if !r.Config.Open {

@@ -18,10 +18,9 @@ func (p *Planner) obstacle(n *node) string {
 		return ""
 	}
 	var queued, unsettled string
-	for _, id := range n.shards {
-		switch s := p.shards[id]; {
-		case !slices.Contains(s.members, n):
-		case !p.homeMayChange(s):
+	for _, s := range p.needing(n) {
+		switch id := s.id; {
+		case !slices.Contains(s.members, n) || !p.homeMayChange(s):
 			if problem := p.whyUnsettled(s); unsettled == "" && problem != "" {
 				unsettled = fmt.Sprintf("its drain waits for shard %d: %s", id, problem)
 			}

@@ -24,11 +24,16 @@ func (d *draft) reach(n *node, others []*node) detect.Reach {
 	for _, o := range others {
 		worst = max(worst, d.p.detector.Check(n.health, o.health))
 	}
-	if worst != detect.Reached {
-		// A verdict may concern two nodes that the record does not name. Asking again also keeps the checks going.
+	// A verdict may concern two nodes that the record does not name. Asking again also keeps the checks going.
+	switch worst {
+	case detect.Checking:
+		d.checking = true
 		d.p.retry(d.s, d.p.options.Heartbeat)
+	case detect.Unreached:
+		d.thwarted = true
+		d.p.retry(d.s, d.p.options.Patience/4)
+	case detect.Reached:
 	}
-	d.checking, d.thwarted = d.checking || worst == detect.Checking, d.thwarted || worst == detect.Unreached
 	return worst
 }
 

@@ -112,9 +112,6 @@ func (p *Planner) choose(s *shard, t *triage) *draft {
 		}
 	}
 	if s.faulty == 0 {
-		if p.awaitsChecks(s, checking) && !slices.Equal(best.members, s.record.Config.Members) && len(best.members) <= len(s.members) {
-			return nil
-		}
 		return best
 	}
 	elsewhere, pending := p.elsewhere(s, best, s.fullNodes())

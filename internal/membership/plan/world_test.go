@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -33,8 +34,10 @@ type machine struct {
 	// unproven is set while its disk fails the trial.
 	unproven bool
 	// pace, if set, gives its heartbeats one.
-	pace     func() *cluster.Pace
-	probed   bool
+	pace   func() *cluster.Pace
+	probed bool
+	// checks has, for each link that it was told to try, when that began and when it ends.
+	checks   map[cluster.Peer][2]time.Duration
 	beatAt   time.Duration
 	lastSaid cluster.Health
 	copies   map[cluster.ShardID]*replica
@@ -131,7 +134,7 @@ func (w *world) add(rack string) *machine {
 func (w *world) start(m *machine) {
 	w.lastRun++
 	m.Run, m.Runs = w.lastRun, append(slices.Clone(m.Runs), w.lastRun)
-	m.running, m.registered, m.leaving, m.stalledAt = true, false, false, 0
+	m.running, m.registered, m.leaving, m.stalledAt, m.checks = true, false, false, 0, map[cluster.Peer][2]time.Duration{}
 }
 
 func (w *world) kill(machines ...*machine) {
@@ -264,9 +267,24 @@ func (w *world) step() {
 		w.timePlan(time.Since(start))
 	}
 	for _, peer := range w.planner.Probes(w.now) {
-		w.byName[peer.Node].probed = true
+		w.probe(w.byName[peer.Node])
 	}
 	w.commit(change, nil)
+}
+
+func (w *world) probe(m *machine) {
+	m.probed = true
+	for _, peer := range w.planner.Checks(m.Node) {
+		span := m.checks[peer]
+		if span[1] <= w.now {
+			span[0] = w.now
+		}
+		m.checks[peer] = [2]time.Duration{span[0], w.now + 5*time.Second}
+	}
+}
+
+func (m *machine) reaches(o *machine) bool {
+	return m.up() && o.up() && !slices.Contains(m.cannotSee, o) && !slices.Contains(o.cannotSee, m)
 }
 
 // beat sends a heartbeat if one is due, or there is news.
@@ -287,6 +305,12 @@ func (w *world) health(m *machine) cluster.Health {
 	if m.stalledAt > 0 {
 		h.DiskWait = w.now - m.stalledAt
 	}
+	for peer, span := range m.checks {
+		if o := w.byName[peer.Node]; o.Peer == peer && m.reaches(o) && w.now >= span[0]+50*ms && w.now < span[1] {
+			h.Reached = append(h.Reached, peer)
+		}
+	}
+	slices.SortFunc(h.Reached, func(a, b cluster.Peer) int { return cmp.Compare(a.Node, b.Node) })
 	for _, id := range w.planner.nodes[m.Node].shards {
 		config := w.config(id)
 		if config.Index(m.Peer) < 0 {
@@ -396,7 +420,7 @@ func (w *world) gather(r *replica, id cluster.ShardID, a *cluster.Assembly) {
 	for before := cluster.Seq(1 << 60); before != r.prefix; {
 		before = r.prefix
 		for _, peer := range a.Sources {
-			if m := w.byName[peer.Node]; m.up() && m.copies[id] != nil {
+			if m := w.byName[peer.Node]; m.reaches(w.byName[a.Assembler.Node]) && m.copies[id] != nil {
 				r.prefix = max(r.prefix, m.copies[id].prefix)
 				for _, span := range m.copies[id].log {
 					if span.First <= r.prefix+1 {
