@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -41,13 +40,6 @@ func MakeDir(fsys vfs.FS, dir string) error {
 		return err
 	}
 	return nil
-}
-
-// Unreadable reports whether the error of a read says that the disk cannot give
-// those bytes back: a bad sector, or a checksum of the device or file system that fails.
-func Unreadable(err error) bool {
-	errno, _ := errors.AsType[syscall.Errno](err)
-	return errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG
 }
 
 // ReadFile returns a file's content.

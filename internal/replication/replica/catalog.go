@@ -2,10 +2,8 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -36,21 +34,27 @@ type catalog struct {
 	saved  int
 }
 
-// openCatalog keeps those of the logged shards that are listed. If the file is
-// missing or damaged, any of them may have had a database.
-func openCatalog(fsys vfs.FS, dir string, logged []cluster.ShardID) (*catalog, error) {
+// openCatalog keeps those of the log's shards that are listed. If the file is missing or damaged, the log alone judges.
+func openCatalog(fsys vfs.FS, dir string, log Log) (*catalog, error) {
 	c := &catalog{fs: fsys, path: fsys.PathJoin(dir, catalogFile), shards: map[cluster.ShardID]bool{}, version: 1}
 	data, err := durable.ReadFile(fsys, c.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Unreadable(err) {
+	if err != nil && !durable.Lost(err) {
 		return nil, fmt.Errorf("read the list of databases: %w", err)
 	}
 	listed, intact := decodeCatalog(data)
-	for _, shard := range logged {
-		if !intact || slices.Contains(listed, shard) {
+	for _, shard := range log.Shards() {
+		if intact && slices.Contains(listed, shard) || !intact && restsOnDatabase(log.Shard(shard)) {
 			c.shards[shard] = true
 		}
 	}
 	return c, c.save(c.version)
+}
+
+// restsOnDatabase reports whether only a database can say where a copy's history ends. A log that has
+// entries says so itself, and Floor tells whether it has let go of earlier ones. The first release's logs have no Floor.
+func restsOnDatabase(log ShardLog) bool {
+	history, spans := log.Held()
+	return len(history.Table) > 0 && len(spans) == 0
 }
 
 func (c *catalog) has(shard cluster.ShardID) bool {

@@ -73,26 +73,52 @@ func TestAnErasedCopyCanStandInAgain(t *testing.T) {
 	}
 }
 
-// Folders of earlier versions have no catalog.
-func TestWithoutACatalogEveryCopyHadADatabase(t *testing.T) {
-	for name, harm := range map[string]func(string) error{
-		"missing": os.Remove,
-		"empty":   func(path string) error { return os.Truncate(path, 0) },
-		"zeroed":  func(path string) error { return os.WriteFile(path, make([]byte, 4), 0o600) },
-		"cut":     func(path string) error { return os.Truncate(path, 4) },
-	} {
+var catalogHarms = map[string]func(string) error{
+	"missing": os.Remove,
+	"empty":   func(path string) error { return os.Truncate(path, 0) },
+	"zeroed":  func(path string) error { return os.WriteFile(path, make([]byte, 4), 0o600) },
+	"cut":     func(path string) error { return os.Truncate(path, 3) },
+}
+
+func TestTheLossOfTheCatalogCostsAStandInNothing(t *testing.T) {
+	for name, harm := range catalogHarms {
 		r := newRig(t)
-		r.soleCopy().stop()
-		catalog := filepath.Join(r.shardDir("a"), "..", catalogFile)
-		r.must(harm(catalog))
-		a := r.start("a")
-		if a.isDamaged() {
+		a := r.soleCopy()
+		r.standIn(a, 2, r.start("b")).stop()
+		r.must(harm(filepath.Join(r.shardDir("b"), "..", catalogFile)))
+		b := r.start("b")
+		b.configure(&cluster.Config{Epoch: 3, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{"b"}}})
+		r.until("b reports what it holds", func() bool { return b.report.Load().Holdings != nil })
+		if report := b.report.Load(); report.Damaged || report.Holdings.Last.Epoch != 2 {
+			t.Errorf("%s: it reports %+v, and holds %+v", name, report, report.Holdings)
+		}
+	}
+}
+
+func TestWithoutACatalogADatabaseThatIsGoneLosesNoWriteUnnoticed(t *testing.T) {
+	for name, harm := range catalogHarms {
+		r := newRig(t)
+		a := r.soleCopy()
+		b := r.start("b")
+		r.open(2, a.as(cluster.Full), b.as(cluster.Joiner))
+		r.until("b has caught up", func() bool { return b.report.Load().CaughtUp })
+		a.stop()
+		b.stop()
+		catalogOf := func(node cluster.NodeName) string { return filepath.Join(r.shardDir(node), "..", catalogFile) }
+		r.must(harm(catalogOf("a")))
+		if a = r.start("a"); a.isDamaged() {
 			t.Errorf("%s: a database that is there counts as damaged", name)
 		}
 		a.stop()
-		r.must(errors.Join(harm(catalog), os.RemoveAll(r.shardDir("a"))))
-		if !r.start("a").isDamaged() {
-			t.Errorf("%s: a database that is gone counts as sound", name)
+		for _, node := range []cluster.NodeName{"a", "b"} {
+			r.must(errors.Join(harm(catalogOf(node)), os.RemoveAll(r.shardDir(node))))
+			if n := r.start(node); !n.isDamaged() {
+				r.open(3, n.as(cluster.Full))
+				c := n.connect()
+				if o, _ := c.expect(c.call(put("first", "key", 100<<10)), wire.Applied); !o.Replay {
+					t.Errorf("%s: %s counts as sound, and has lost a write", name, node)
+				}
+			}
 		}
 	}
 }

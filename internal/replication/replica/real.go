@@ -48,7 +48,7 @@ func (r Real) Machine() (Machine, error) {
 			stores.folders = append(stores.folders, cluster.ShardID(id))
 		}
 	}
-	if stores.catalog, err = openCatalog(r.FS, r.Dir, r.Log.Shards()); err != nil {
+	if stores.catalog, err = openCatalog(r.FS, r.Dir, realLog{r.Log}); err != nil {
 		return Machine{}, err
 	}
 	return Machine{realScheduler{r.Rounds, r.Bulk}, realLog{r.Log}, stores, r.Copier, r.Space}, nil

@@ -55,8 +55,9 @@ type file struct {
 	drafted int64
 	// handle is open until the file's last round, and belongs to its writer.
 	handle vfs.File
-	// block is the size of the handle's blocks.
+	// block is the size of the handle's blocks, and inode that of its file.
 	block int
+	inode uint64
 	// scarred says that a part of the file is known to be bad. It is not
 	// recycled, and a start leaves it to the reads to check its records.
 	scarred bool
@@ -143,14 +144,16 @@ func (l *Log) path(f *file) string { return l.fs.PathJoin(l.dir, f.name()) }
 // recycles old, or if that is nil, a spare. The salt tells its records from the stale ones.
 func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, err error) {
 	f := newFile(number, false)
+	var length int64
 	if old != nil {
-		if err := l.fs.Rename(l.path(old), l.path(f)); err != nil {
+		if length, err = l.recycle(old, f); err != nil {
 			return nil, err
 		}
-		f.size = old.size
-	} else {
-		f.size = uint32(l.takeSpare(l.path(f), int64(size)) / maxBlockSize * maxBlockSize)
 	}
+	if length == 0 {
+		length = l.takeSpare(l.path(f), int64(size)) / maxBlockSize * maxBlockSize
+	}
+	f.size = uint32(length)
 	if f.handle, err = l.fs.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
@@ -161,12 +164,51 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 		l.meter.Zeros.Add(uint64(f.size - start))
 	}
 	if err == nil {
+		f.inode, err = inodeOf(f.handle.Stat())
+	}
+	if err == nil {
 		err = durable.SyncDir(l.fs, l.dir)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
+}
+
+// recycle gives a dead segment f's name, and returns its length. It returns zero, and leaves
+// neither name, if the file is not the log's to write over, or is not as the log left it.
+func (l *Log) recycle(old, f *file) (int64, error) {
+	if err := l.fs.Rename(l.path(old), l.path(f)); errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	info, err := l.fs.Stat(l.path(f))
+	if err != nil {
+		return 0, err
+	}
+	if _, links := durable.Identify(info); links > 1 || info.Size() < int64(old.size) {
+		return 0, l.fs.RemoveAll(l.path(f))
+	}
+	return int64(old.size), nil
+}
+
+func inodeOf(info fs.FileInfo, err error) (uint64, error) {
+	if err != nil {
+		return 0, err
+	}
+	inode, _ := durable.Identify(info)
+	return inode, nil
+}
+
+// checkInPlace fails unless a start would find the segment. One that has been removed
+// or replaced, alone or with the whole folder, takes writes and syncs as before.
+func (l *Log) checkInPlace(f *file) error {
+	inode, err := inodeOf(l.fs.Stat(l.path(f)))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && inode != f.inode {
+		return fmt.Errorf("%s is in use, but it or its folder has been removed, moved or replaced", f.name())
+	}
+	return err
 }
 
 // zerosNeed has the next segment ready before the present one is full.
@@ -239,10 +281,10 @@ func (l *Log) load(f *file, n uint32, buf []byte) ([]byte, error) {
 // blame turns the error of a read of a file into damage, if it speaks of the file rather than the system.
 func blame(name string, err error) error {
 	switch {
-	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("%w: %s: the file is missing or cut short", ErrDamaged, name)
 	case durable.Unreadable(err):
 		return fmt.Errorf("%w: %w", errUnreadable, err)
+	case errors.Is(err, io.EOF) || durable.Lost(err):
+		return fmt.Errorf("%w: %s: the file is missing or cut short", ErrDamaged, name)
 	}
 	return err
 }

@@ -21,6 +21,7 @@
 //  7. A shard's ticket is synced only once the values of its earlier records
 //     are, and a checkpoint is written only once all earlier values are. So
 //     a start may forget what a shard logged from its first torn value on.
+//  8. A ticket is synced only if its segment was still in the log's folder after the sync.
 package wal
 
 import (

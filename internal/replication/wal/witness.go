@@ -1,8 +1,6 @@
 package wal
 
 import (
-	"errors"
-	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +12,8 @@ import (
 const (
 	// witnessEvery is the least time between two writes of the witness.
 	witnessEvery = 50 * time.Millisecond
+	// lookEvery is how often an idle log makes sure that its folder is still there.
+	lookEvery = 250 * time.Millisecond
 	// witnessSize is one sector. The place and its checksum are at its start.
 	witnessSize = 512
 	placeSize   = 8 + 4
@@ -64,7 +64,7 @@ func newWitness(fsys vfs.FS, dir string) witness {
 // readWitness returns the zero place unless the file is intact.
 func (l *Log) readWitness() (place, error) {
 	b, err := durable.ReadFile(l.fs, l.witness.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Unreadable(err) {
+	if err != nil && !durable.Lost(err) {
 		return place{}, err
 	}
 	if len(b) < placeSize+4 || le.Uint32(b[placeSize:]) != payloadSum(b[:placeSize]) {
@@ -90,14 +90,29 @@ func (l *Log) testify() error {
 	return err
 }
 
+// lookForSegment is for a log that has no rounds. Its node would pass for a copy of its shards until the next write.
+func (l *Log) lookForSegment() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f := l.filling.file
+	if err := l.unlocked(func() error { return l.checkInPlace(f) }); f == l.filling.file {
+		return err
+	}
+	return nil
+}
+
 func (l *Log) runWitness() {
 	for {
+		var err error
 		select {
 		case <-l.witness.moved:
+			err = l.testify()
+		case <-time.After(lookEvery):
+			err = l.lookForSegment()
 		case <-l.witness.stopped:
 			return
 		}
-		if err := l.testify(); err != nil {
+		if err != nil {
 			l.mu.Lock()
 			l.failLocked(err)
 			l.mu.Unlock()

@@ -103,6 +103,9 @@ func (l *Log) writeRound(next *round) (*round, error) {
 	if err == nil {
 		err = r.file.handle.SyncData()
 	}
+	if err == nil {
+		err = l.checkInPlace(r.file)
+	}
 	if err != nil {
 		return r, err
 	}

@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -107,8 +108,8 @@ func TestRefusals(t *testing.T) {
 
 	data, err := durable.ReadFile(fs, path)
 	must(t, err)
-	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte("format 2"), []byte("format 3"), 1)))
-	refused(t, fs, "n1", `format version "3"`)
+	must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte("format 3"), []byte("format 4"), 1)))
+	refused(t, fs, "n1", `format version "4"`)
 	for _, path := range []string{path, testDir + "/" + identityCopy} {
 		must(t, durable.ReplaceFile(fs, path, bytes.Replace(data, []byte(`"c"`), []byte(`"b"`), 1)))
 	}
@@ -118,6 +119,40 @@ func TestRefusals(t *testing.T) {
 	edited := "\ufeff" + strings.ReplaceAll(string(data), "\n", "\r\n\r\n")
 	must(t, durable.ReplaceFile(fs, path, []byte(edited)))
 	start(t, fs, true)
+}
+
+func TestAnyHarmToTheIdentityButAnotherVersionCostsNothing(t *testing.T) {
+	fs, path := vfs.NewMem(), testDir+"/"+identityFile
+	f, _ := start(t, fs, true)
+	must(t, errors.Join(f.Bind(cluster.Binding{Cluster: "c"}), f.Close()))
+	data, err := durable.ReadFile(fs, path)
+	must(t, err)
+	for at := range data {
+		harmed := [][]byte{data[:at]}
+		for bit := 0; bit < 8 && at != len(formatPrefix); bit++ {
+			flipped := bytes.Clone(data)
+			flipped[at] ^= 1 << bit
+			harmed = append(harmed, flipped)
+		}
+		for _, content := range harmed {
+			must(t, durable.ReplaceFile(fs, path, bytes.Clone(content)))
+			f, err := Open(fs, testDir, "n1")
+			if err != nil || f.Binding().Cluster != "c" {
+				t.Fatalf("with %q the start ended with %v", content, err)
+			}
+			must(t, f.Close())
+		}
+	}
+}
+
+func TestTheFoldersOfEarlierReleasesOpen(t *testing.T) {
+	const body = `{"node":"n1","cluster":"c","runs":[7]}`
+	for version := 1; version < formatVersion; version++ {
+		id, err := decodeIdentity(fmt.Appendf(nil, "%s%d\n%s\n%s\n", formatPrefix, version, body, checksum([]byte(body))))
+		if err != nil || id.Node != "n1" || !slices.Equal(id.Runs, []cluster.RunID{7}) {
+			t.Errorf("version %d gives %+v (%v)", version, id, err)
+		}
+	}
 }
 
 func TestForeignFolderIsLeftAlone(t *testing.T) {

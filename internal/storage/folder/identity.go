@@ -6,16 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strconv"
 	"strings"
 
 	"example.com/catena/internal/base/cluster"
 )
 
 const (
-	formatPrefix  = "catena node folder, format "
-	formatVersion = "2"
-	// The log of a folder in this version lacks some kinds of record, and is otherwise the same.
-	earlierVersion = "1"
+	formatPrefix = "catena node folder, format "
+	// formatVersion covers all that is in the folder. An earlier one's log and databases lack some kinds of record, and are otherwise the same.
+	formatVersion = 3
 )
 
 var errDamaged = errors.New("it is damaged")
@@ -35,7 +35,7 @@ func (id identity) encode() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fmt.Appendf(nil, "%s%s\n%s\n%s\n", formatPrefix, formatVersion, body, checksum(body)), nil
+	return fmt.Appendf(nil, "%s%d\n%s\n%s\n", formatPrefix, formatVersion, body, checksum(body)), nil
 }
 
 func checksum(body []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(body)) }
@@ -51,12 +51,16 @@ func decodeIdentity(data []byte) (identity, error) {
 	if len(lines) == 0 || !strings.HasPrefix(lines[0], formatPrefix) {
 		return id, fmt.Errorf("%w, or not a Catena node's", errDamaged)
 	}
-	if version := lines[0][len(formatPrefix):]; version != formatVersion && version != earlierVersion {
-		return id, fmt.Errorf("it has format version %q, and this build reads only versions %s and %s", version, earlierVersion, formatVersion)
+	version, err := strconv.ParseUint(lines[0][len(formatPrefix):], 10, 32)
+	if err != nil || version == 0 {
+		return id, fmt.Errorf("%w: its first line has no format version", errDamaged)
+	}
+	if version > formatVersion {
+		return id, fmt.Errorf(`it has format version "%d", and this build reads only versions up to %d`, version, formatVersion)
 	}
 	if len(lines) != 3 || lines[2] != checksum([]byte(lines[1])) {
 		return id, fmt.Errorf("%w: the checksum does not match", errDamaged)
 	}
-	err := json.Unmarshal([]byte(lines[1]), &id)
+	err = json.Unmarshal([]byte(lines[1]), &id)
 	return id, err
 }

@@ -61,6 +61,8 @@ type Options struct {
 	IsCopy func(name string) bool
 	// Spares count as free space, since they yield to any write. It may be nil.
 	Spares *spares.Pool
+	// Fatal, if set, is told of a failed sync, so that the process stops whatever its caller makes of the error.
+	Fatal  func(error)
 	Logger *slog.Logger
 }
 

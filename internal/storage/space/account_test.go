@@ -162,7 +162,7 @@ func TestTheReserveServesAStartOnAFullDisk(t *testing.T) {
 func TestTablesLeaveHalfOfTheReserveAndOtherFilesWaitForSpace(t *testing.T) {
 	r := newRig(t)
 	r.fillToTheLastByte()
-	if err := r.write("table", 3*mib); !RanOut(err) {
+	if err := r.write("table", 3*mib); !durable.RanOut(err) {
 		t.Fatalf("a table got %v", err)
 	}
 	if held, wanted := r.reserve.sizes(); held != wanted/2 {

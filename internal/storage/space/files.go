@@ -1,33 +1,29 @@
 package space
 
 import (
-	"errors"
 	"io"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/sleep"
 )
-
-// RanOut reports whether err is for want of space.
-func RanOut(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // Files returns a file system in which an operation that finds no space is given the spare files, and then some of the reserve.
 //
 // Tables may take only half of that, and then fail. Temporary copies may take all,
 // and then fail, since they would otherwise wait for what they hold themselves.
 // Everything else is small and cannot be left half done, so it may take all, and
-// then waits for space. To the rest of the node that is a stalled disk. A sync is
-// never repeated, since the kernel may have dropped what it could not write.
+// then waits for space. To the rest of the node that is a stalled disk. A sync that fails,
+// for whatever cause and file, returns a durable.SyncFailure and is passed to Fatal.
 func (a *Account) Files() vfs.FS { return files{a.FS, a} }
 
 // insist repeats an operation on the named file for as long as it may.
 func (a *Account) insist(name string, op func() error) error {
 	for waited := false; ; {
 		err := op()
-		if err == nil || !RanOut(err) {
+		if err == nil || !durable.RanOut(err) {
 			return err
 		}
 		a.due.Raise()
@@ -81,6 +77,10 @@ func (s files) ReuseForWrite(oldname, newname string, c vfs.DiskWriteCategory) (
 	return s.open(newname, func() (vfs.File, error) { return s.FS.ReuseForWrite(oldname, newname, c) })
 }
 
+func (s files) OpenDir(name string) (vfs.File, error) {
+	return s.open(name, func() (vfs.File, error) { return s.FS.OpenDir(name) })
+}
+
 // Lock makes the file if there is none.
 func (s files) Lock(name string) (lock io.Closer, err error) {
 	err = s.account.insist(name, func() (err error) {
@@ -127,4 +127,24 @@ func (f *file) WriteAt(p []byte, offset int64) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+func (f *file) Sync() error     { return f.synced(f.File.Sync()) }
+func (f *file) SyncData() error { return f.synced(f.File.SyncData()) }
+
+// SyncTo takes the error of earlier writes, which the last sync would then not report.
+func (f *file) SyncTo(length int64) (fullSync bool, err error) {
+	fullSync, err = f.File.SyncTo(length)
+	return fullSync, f.synced(err)
+}
+
+func (f *file) synced(err error) error {
+	if err == nil {
+		return nil
+	}
+	err = durable.SyncFailure{Name: f.name, Cause: err}
+	if fatal := f.account.Fatal; fatal != nil {
+		fatal(err)
+	}
+	return err
 }

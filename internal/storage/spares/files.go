@@ -2,12 +2,12 @@ package spares
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/durable"
 )
 
 // Files returns the file system that feeds the pool. What is removed with RemoveAll
@@ -57,7 +57,7 @@ func (f files) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	inode, _ := identify(info)
+	inode, _ := durable.Identify(info)
 	f.pool.countReader(inode, 1)
 	r := reader{file, sync.OnceFunc(func() { f.pool.countReader(inode, -1) })}
 	// The file may have been removed and taken before this reader was counted. No name is used twice.
@@ -83,10 +83,4 @@ func (p *Pool) countReader(inode uint64, change int) {
 	if p.readers[inode] += change; p.readers[inode] == 0 {
 		delete(p.readers, inode)
 	}
-}
-
-// identify returns a file's inode, and how many names it has.
-func identify(info fs.FileInfo) (inode, links uint64) {
-	stat := info.Sys().(*syscall.Stat_t)
-	return stat.Ino, uint64(stat.Nlink) //nolint:unconvert // its type depends on the platform
 }

@@ -24,6 +24,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/background"
 )
@@ -146,7 +147,7 @@ func (p *Pool) examine(path string) (*spare, bool) {
 	if err != nil || !info.Mode().IsRegular() {
 		return nil, false
 	}
-	inode, links := identify(info)
+	inode, links := durable.Identify(info)
 	return &spare{path: path, inode: inode, size: info.Size()}, links == 1
 }
 

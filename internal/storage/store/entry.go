@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
@@ -92,40 +90,6 @@ func decodeIssuer(d *wire.Decoder) cluster.Issuer {
 	return cluster.Issuer{Era: cluster.Era(d.Uvarint()), Epoch: cluster.Epoch(d.Uvarint())}
 }
 
-// fingerprint stands for a request's body. A verdict is one, followed by the encoded outcome.
-type fingerprint uint64
-
-const (
-	fingerprintSize = 8
-	// anyBody is what a resolve records. It matches every request.
-	anyBody fingerprint = 0
-	// anyUpdate is every update's, since their runs differ.
-	anyUpdate fingerprint = 1
-)
-
-func fingerprintOf(r *wire.Request) fingerprint {
-	switch r.Kind {
-	case wire.KindResolve:
-		return anyBody
-	case wire.KindUpdate:
-		return anyUpdate
-	}
-	f := xxh3.Hash(r.Ops)
-	if len(r.Guards) > 0 {
-		f = xxh3.HashSeed(r.Guards, f)
-	}
-	return max(fingerprint(f), anyUpdate+1)
-}
-
-func (f fingerprint) matches(verdict []byte) bool {
-	recorded := fingerprint(binary.LittleEndian.Uint64(verdict))
-	return f == recorded || f == anyBody || recorded == anyBody
-}
-
-func appendVerdict(b []byte, f fingerprint, o *wire.Outcome) []byte {
-	return o.Append(binary.LittleEndian.AppendUint64(b, uint64(f)))
-}
-
 // deletedPrefix follows the kinds of value, as what a change can be.
 const deletedPrefix = wire.Counter + 1
 
@@ -172,12 +136,12 @@ func decodeTransaction(d *wire.Decoder, changes []change) (_ []change, record []
 	record = d.Unread()
 	r.Decode(d)
 	record = record[:len(record)-d.Len()]
-	if len(r.Verdict) <= fingerprintSize+1 || len(record) > ids.MaxRecord || len(r.Partition) > wire.MaxPartition || len(r.ID) > wire.MaxID {
+	if !wellFormed(r.Verdict) || len(record) > ids.MaxRecord || len(r.Partition) > wire.MaxPartition || len(r.ID) > wire.MaxID {
 		d.Fail()
 		return changes, nil
 	}
 	var version wire.Version
-	if outcome := wire.NewDecoder(r.Verdict[fingerprintSize:]); wire.Status(outcome.Byte()) == wire.Applied {
+	if outcome := wire.NewDecoder(outcomeIn(r.Verdict)); wire.Status(outcome.Byte()) == wire.Applied {
 		version = wire.Version(outcome.Uvarint())
 	}
 	partition, space := rows.NewPartition(r.Partition), spaceTimely

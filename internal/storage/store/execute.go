@@ -168,10 +168,10 @@ func (x *execution) run(r *request) error {
 }
 
 func (x *execution) replay(r *request, verdict []byte) error {
-	if !fingerprintOf(&r.Request).matches(verdict) {
+	if !answers(verdict, &r.Request) {
 		return errIDReused
 	}
-	x.reply = append(x.reply[:0], verdict[fingerprintSize:]...)
+	x.reply = append(x.reply[:0], outcomeIn(verdict)...)
 	x.reply[0] |= wire.ReplayBit
 	return nil
 }
@@ -180,11 +180,11 @@ func (x *execution) replay(r *request, verdict []byte) error {
 func (x *execution) record(r *request, result *txn.Result) {
 	x.start()
 	space, id := r.id()
-	x.reply = appendVerdict(x.reply[:0], fingerprintOf(&r.Request), &result.Outcome)
+	x.reply = appendVerdict(x.reply[:0], &r.Request, &result.Outcome)
 	record := ids.Record{Partition: r.Partition, ID: id, Named: space == spaceNamed, Verdict: x.reply}
 	first := len(x.payload)
 	x.payload = appendTransaction(x.payload, &record, result)
-	x.reply = append(x.reply[:0], x.reply[fingerprintSize:]...)
+	x.reply = append(x.reply[:0], outcomeIn(x.reply)...)
 
 	o := &x.overlay
 	x.layer.add(x.payload[first:])

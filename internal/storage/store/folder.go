@@ -109,18 +109,23 @@ func (e *Env) Expect(shardDir string, least cluster.Seq) error {
 	case least > 0:
 		// Pebble takes a bad record for the end of its manifest. If it opened the
 		// database for writing, it would delete the tables that the rest describes.
-		err = e.inspect(dir, func(_ *disk.DB, m meta) error {
-			if m.position.Seq < least {
-				return fmt.Errorf("the database ends at entry %d, but it had reached entry %d: %w", m.position.Seq, least, disk.ErrCorrupt)
-			}
-			return nil
-		})
+		err = e.expectEntry(dir, least)
 	}
 	if !disk.IsCorrupt(err) {
 		return err
 	}
 	e.logger.Error("a database cannot be trusted", "dir", dir, "cause", err)
 	return e.markDamaged(dir, err)
+}
+
+// expectEntry fails unless a start would find that entry in the database in dir.
+func (e *Env) expectEntry(dir string, least cluster.Seq) error {
+	return e.inspect(dir, func(_ *disk.DB, m meta) error {
+		if m.position.Seq < least {
+			return fmt.Errorf("the database ends at entry %d, but it had reached entry %d: %w", m.position.Seq, least, disk.ErrCorrupt)
+		}
+		return nil
+	})
 }
 
 // markDamaged leaves no mark for a block that cannot be read. Such a block gives no

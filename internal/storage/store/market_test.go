@@ -156,7 +156,7 @@ func (m *market) entry(b []byte, version wire.Version, now time.Time) []byte {
 		}
 		result := txn.Result{Outcome: wire.Outcome{Status: wire.Applied, Version: version, Counters: counters[:]}, Writes: writes[:]}
 		id := uuidAt(now, m.Uint64())
-		m.ops = appendVerdict(m.ops[:0], fingerprint(m.Uint64()), &result.Outcome)
+		m.ops = result.Outcome.Append(binary.LittleEndian.AppendUint64(m.ops[:0], m.Uint64()))
 		b = appendTransaction(b, &ids.Record{Partition: m.realm(), ID: id[:], Named: m.named, Verdict: m.ops}, &result)
 	}
 	return b

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/big"
@@ -155,7 +154,7 @@ func (p partitionModel) keys(start, end []byte) []string {
 func (p partitionModel) digest(keys []string) wire.Digest {
 	var sum txn.Sum
 	for _, k := range keys {
-		sum.Add(binary.BigEndian.AppendUint64([]byte(k), uint64(p[k].Version)))
+		sum.AddKey([]byte(k), p[k].Version)
 	}
 	return sum.Digest()
 }

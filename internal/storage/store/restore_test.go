@@ -67,7 +67,7 @@ func TestRestoreIgnoresStepsOutOfOrder(t *testing.T) {
 
 // FuzzRestore checks that a step which a head accepts can be applied, flushed and read back.
 func FuzzRestore(f *testing.F) {
-	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, anyBody, &wire.Outcome{Status: wire.Applied, Version: 1})}
+	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, &wire.Request{Kind: wire.KindResolve}, &wire.Outcome{Status: wire.Applied, Version: 1})}
 	var records []byte
 	for _, r := range []Record{
 		{KeyRecord, []byte("p"), []byte("k"), wire.Value{Kind: wire.Counter, Version: 1}},

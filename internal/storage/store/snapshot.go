@@ -36,7 +36,7 @@ func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) (err error) {
 		defer d.leave()
 		err := e.disk.Verify(path)
 		if err != nil {
-			d.fail(err)
+			d.failCopy(err)
 		}
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/space"
@@ -57,22 +58,13 @@ func IsCopy(path string) bool {
 	return strings.HasPrefix(filepath.Base(path), scratchPrefix) || strings.HasPrefix(filepath.Base(filepath.Dir(path)), scratchPrefix)
 }
 
-// failCopy deals with an error in making or reading a checkpoint. Want of space harms only the one who asked for it.
-func (d *database) failCopy(err error) {
-	if space.RanOut(err) {
-		d.shard.env.logger.Warn("the disk has no space or no inodes for a checkpoint", "shard", d.shard.id, "cause", err)
-		return
-	}
-	d.fail(err)
-}
-
 // writeAgainAfter is the pause after a write that found no space.
 const writeAgainAfter = time.Second
 
 // whenItFits repeats background work until the disk has space for it.
 func (d *database) whenItFits(work func() error) error {
 	for {
-		if err := work(); !space.RanOut(err) {
+		if err := work(); !durable.RanOut(err) {
 			return err
 		}
 		if !sleep.For(d.ctx, writeAgainAfter) {

@@ -2,28 +2,40 @@ package txn
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/base/wire"
 )
 
-// Sum is a digest of a set of items, in whatever order they are added.
+// Sum is a digest of a set of items, in whatever order they are added. That of two
+// sets together is the sum of theirs, half by half, so clients can join adjacent ranges.
 type Sum struct{ hi, lo uint64 }
 
-// Add includes an item, which must not be in the set yet.
+// Add includes an item, which must not be in the set yet. It guards against chance, and not against chosen items.
 func (s *Sum) Add(item []byte) {
 	h := xxh3.Hash128(item)
 	s.hi, s.lo = s.hi+h.Hi, s.lo+h.Lo
+}
+
+// countBits has room for the keys of any range that a digest can stand for, since their names fit in a reply.
+const countBits = 24
+
+// AddKey includes a key of a range. Players choose keys, and can bring any sum of their hashes to
+// any value. So it is the number of keys and the sum of their versions that show a change: deletes
+// lower the first, and if writes make up for them, those raise the second, since each has a version above all before.
+//
+// The hash in the remaining bits tells apart other ranges, and histories that a forced recovery has parted.
+func (s *Sum) AddKey(key []byte, version wire.Version) {
+	s.hi += uint64(version)
+	s.lo += xxh3.HashSeed(key, uint64(version))<<countBits + 1
 }
 
 // Digest returns the sum's bytes.
 func (s *Sum) Digest() wire.Digest { return xxh3.Uint128{Hi: s.hi, Lo: s.lo}.Bytes() }
 
 func (e *Executor) addKey(w *walk, key []byte, version wire.Version) {
-	e.item = binary.BigEndian.AppendUint64(append(e.item[:0], key...), uint64(version))
-	w.sum.Add(e.item)
+	w.sum.AddKey(key, version)
 	w.keys++
 	w.size += len(key)
 }

@@ -59,8 +59,6 @@ type Executor struct {
 	// written indexes result.Writes once it is too long to search.
 	written map[string]int
 	value   wire.Value
-	// item is scratch for sums.
-	item []byte
 }
 
 const longWriteList = 16

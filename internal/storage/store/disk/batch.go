@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/diskmeter"
-	"example.com/catena/internal/storage/space"
 )
 
 // Batch is an atomic change. It is a series of files whose ranges do not
@@ -45,8 +45,8 @@ func (b *Batch) commit(build func(*Batch) error, ingest func() error) error {
 	if err = cmp.Or(err, b.EndFile()); err != nil {
 		return errors.Join(err, b.discard())
 	}
-	if err = b.db.change(ingest); space.RanOut(err) {
-		// Only a sync fails so here, and then the batch must not be tried again.
+	if err = b.db.change(ingest); durable.RanOut(err) {
+		// The manifest may have a part of the change, so the batch must not be tried again.
 		return errors.New("ingest a batch: " + err.Error())
 	}
 	return err

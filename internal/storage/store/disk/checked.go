@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +24,7 @@ const (
 	columnarVersion = 6
 )
 
-// checkedFS reports a block that the disk cannot read as corruption, since it costs
+// checkedFS reports a file that is lost, wholly or in part, as corruption, since it costs
 // only the database that has it. Files that are opened for writing are left alone.
 //
 // It also opens only tables of the versions above. No checksum covers the version
@@ -58,10 +60,13 @@ func (d checkedDir) Sync() error {
 
 func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := c.FS.Open(name, options...)
-	if err != nil {
-		return nil, blameUnreadable(err)
+	if errors.Is(err, fs.ErrNotExist) {
+		// Pebble asks for files that need not exist, and does not unwrap the answer.
+		return nil, err
+	} else if err != nil {
+		return nil, blameLost(err)
 	}
-	if f = (checkedFile{f}); !HoldsData(name) {
+	if f = (checkedFile{f, name}); !HoldsData(name) {
 		return f, nil
 	}
 	if err := checkVersion(f); err != nil {
@@ -73,23 +78,30 @@ func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	return checkedTable{f, name}, nil
 }
 
-func blameUnreadable(err error) error {
-	if err != nil && durable.Unreadable(err) {
+func blameLost(err error) error {
+	if err != nil && durable.Lost(err) {
 		return fmt.Errorf("%w: %w", err, ErrCorrupt)
 	}
 	return err
 }
 
-type checkedFile struct{ vfs.File }
+type checkedFile struct {
+	vfs.File
+	name string
+}
 
 func (f checkedFile) Read(p []byte) (int, error) {
 	n, err := f.File.Read(p)
-	return n, blameUnreadable(err)
+	return n, blameLost(err)
 }
 
+// ReadAt is asked only for bytes that a table has had, since a table says where its blocks are.
 func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	return n, blameUnreadable(err)
+	if errors.Is(err, io.EOF) && n < len(p) && HoldsData(f.name) {
+		err = fmt.Errorf("%s: %w", f.name, durable.ErrCutShort)
+	}
+	return n, blameLost(err)
 }
 
 func checkVersion(table vfs.File) error {

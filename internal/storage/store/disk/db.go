@@ -19,9 +19,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/storage/background"
-	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
@@ -145,7 +145,7 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
-			if space.RanOut(err) {
+			if durable.RanOut(err) {
 				time.Sleep(mergeAgainAfter)
 			} else if !errors.Is(err, errAbandoned) {
 				once.Do(func() { failed(err) })

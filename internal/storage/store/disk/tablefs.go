@@ -40,6 +40,14 @@ func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return t.FS.Create(name, category)
 }
 
+// Lock lets a database that is open be inspected too. The node's lock on its folder keeps other processes out.
+func (t *tableFS) Lock(name string) (io.Closer, error) {
+	if t.db.options.ReadOnly {
+		return io.NopCloser(nil), nil
+	}
+	return t.FS.Lock(name)
+}
+
 // createTable makes a file for a table, of a spare if one has about that size. It later sets size to the table's own.
 func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.Int64, job *background.Job) (f vfs.File, err error) {
 	if s := d.shared; s.spares.Take(path, size.Load()) > 0 {
