@@ -36,6 +36,8 @@ func (p *Planner) noteState(n *node) {
 		n.welcomeAt = p.now
 	}
 	n.wasWelcome = n.welcome()
+	n.unwelcome.note(p.now, !n.welcome())
+	n.unfit.note(p.now, !n.is(detect.Up) || n.health.Unproven())
 	p.save(n)
 	p.touchNode(n)
 }

@@ -65,6 +65,56 @@ func (p *Planner) waitOut(s *shard, n *node) bool {
 	return true
 }
 
+// overdue reports whether the grace period of the home node n is over, and it cannot be in the chain now.
+func (p *Planner) overdue(s *shard, n *node) bool {
+	if len(s.members) == 0 || isFull(s.record.Config.Members, n.Node) || p.waitOut(s, n) || slices.Contains(s.members, n) {
+		return false
+	}
+	return !n.welcome() || n.partedFromChain(s)
+}
+
+// partedFromChain reports whether a cut or a slow link keeps n out of s at present.
+func (n *node) partedFromChain(s *shard) bool {
+	return n.unreachable(s.members) || slices.ContainsFunc(s.members, func(m *node) bool { return n.health.FarFrom(m.health) })
+}
+
+// hiccupPatience is how many times Options.Patience a node's trouble must last to be more than a hiccup.
+const hiccupPatience = 5
+
+// givesWay reports whether heir takes the place of the overdue n. That costs a whole copy, while n may lack only
+// seconds of its own, or be in the middle of one. And where all disks stall in turn, each heir would soon be overdue too.
+// So a node that has only had hiccups gives way to none but a steady one, and only if the copy can begin at once.
+func (p *Planner) givesWay(s *shard, n, heir *node) bool {
+	grace, steady := p.options.StandInGrace, p.detector.Steady(heir.health)
+	lasting := grace
+	if steady {
+		lasting = min(grace, hiccupPatience*p.options.Patience)
+	}
+	switch {
+	case n.partedFromChain(s), n.unfit.hasLasted(p.now, lasting), n.unwelcome.hasLasted(p.now, max(grace, p.options.MaxBackoff)):
+		return true
+	case !steady || !p.detector.Chronic(n.health):
+		return false
+	}
+	return p.hasRoom(s, heir) && len(s.fullNodes()) >= p.settings.Replicas-1
+}
+
+// spell is a node's present stretch of some trouble. A new leader takes the trouble that it finds to be old.
+type spell struct {
+	over, timed bool
+	since       time.Duration
+}
+
+func (s *spell) note(now time.Duration, troubled bool) {
+	if !troubled || s.over {
+		*s = spell{over: !troubled, timed: true, since: now}
+	}
+}
+
+func (s *spell) hasLasted(now, d time.Duration) bool {
+	return !s.over && (!s.timed || now-s.since >= d)
+}
+
 // onlyClock reports whether c leaves the map, and so its version, as they are.
 func (c *Change) onlyClock() bool {
 	return c.Clock > 0 && len(c.Nodes)+len(c.Shards) == 0 && c.Behind == "" && c.Rebuild == nil

@@ -31,6 +31,8 @@ type node struct {
 	welcomeAt  time.Duration
 	wasWelcome bool
 	entering   int
+	// unfit is the time in which it has been away, slow or stalled, and unwelcome includes its back-offs.
+	unfit, unwelcome spell
 
 	// shards lists, sorted, the shards whose records name the node.
 	shards []cluster.ShardID

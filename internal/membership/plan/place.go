@@ -198,15 +198,15 @@ func (p *Planner) quietBeforePlacing(nodes int) time.Duration {
 func (p *Planner) rehome(s *shard) {
 	home := s.home
 	for i := range max(len(home), p.settings.Replicas) {
-		others := home
+		others, needed := home, true
 		if i < len(home) {
-			if !p.abandoned(s, home[i]) && !p.yieldsPlace(home, i) {
+			if needed = p.abandoned(s, home[i]) || p.yieldsPlace(home, i); !needed && !p.overdue(s, home[i]) {
 				continue
 			}
 			others = without(home, home[i])
 		}
 		heir := p.heir(s, others)
-		if heir == nil || slices.Contains(home, heir) {
+		if heir == nil || slices.Contains(home, heir) || !needed && !p.givesWay(s, home[i], heir) {
 			p.retry(s, p.options.Patience/4)
 			continue
 		}
@@ -240,7 +240,7 @@ func (p *Planner) heir(s *shard, others []*node) *node {
 	return nil
 }
 
-// abandoned reports whether s should stop waiting for its home node n.
+// abandoned reports whether s cannot have its home node n, however long it waits.
 func (p *Planner) abandoned(s *shard, n *node) bool {
 	members := s.record.Config.Members
 	if isFull(members, n.Node) {
@@ -249,14 +249,5 @@ func (p *Planner) abandoned(s *shard, n *node) bool {
 	if n.gone() || n.record.Draining || s.record.alarmed(n.Node) {
 		return true
 	}
-	if len(members) == 0 {
-		return false
-	}
-	if p.outgrown(s, n) || n.unreachable(s.members) && !slices.Contains(s.record.holders(), n.Node) {
-		return true
-	}
-	if p.waitOut(s, n) || slices.Contains(s.members, n) {
-		return false
-	}
-	return !n.welcome() || n.unreachable(s.members) || slices.ContainsFunc(s.members, func(m *node) bool { return n.health.FarFrom(m.health) })
+	return len(members) > 0 && (p.outgrown(s, n) || n.unreachable(s.members) && !slices.Contains(s.record.holders(), n.Node))
 }

@@ -2,8 +2,6 @@ package bulk
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,12 +11,8 @@ import (
 	"example.com/catena/internal/base/transport"
 )
 
-const (
-	// A source that sends nothing for this long is given up. Before a snapshot
-	// it has to flush its tables.
-	entriesPatience  = 2 * time.Second
-	snapshotPatience = 15 * time.Second
-)
+// A source that sends no entries for this long is given up.
+const entriesPatience = 2 * time.Second
 
 // Client fetches copies.
 type Client struct {
@@ -51,18 +45,6 @@ func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster
 		return nil, err
 	}
 	return decodeEntries(body)
-}
-
-// Snapshot opens a stream of source's database, and says about how many bytes that takes.
-func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID) (_ io.ReadCloser, size int64, _ error) {
-	stream, err := c.Request(ctx, http.MethodGet, source.Node, fmt.Sprintf("%s?shard=%d", snapshotPath, shard), snapshotPatience)
-	if err != nil {
-		return nil, 0, err
-	}
-	if err := binary.Read(stream, binary.BigEndian, &size); err != nil {
-		return nil, 0, errors.Join(err, stream.Close())
-	}
-	return stream, size, nil
 }
 
 // Request calls a path on a node of this cluster. It fails, as does reading

@@ -7,11 +7,12 @@ package bulk
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -40,17 +41,25 @@ type Server struct {
 	readLog ReadLog
 	store   func(cluster.ShardID) *store.Shard
 	limiter *rate.Limiter
+	keptFor time.Duration
+
+	mu       sync.Mutex
+	outgoing map[transfer]*outgoing
 }
 
 // NewServer sends at most bytesPerSecond in all. store returns nil for a shard that the node lacks.
 func NewServer(readLog ReadLog, store func(cluster.ShardID) *store.Shard, bytesPerSecond int64) *Server {
-	return &Server{readLog, store, rate.NewLimiter(rate.Limit(bytesPerSecond), 8*burst)}
+	return &Server{
+		readLog: readLog, store: store, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), 8*burst),
+		keptFor: keptFor, outgoing: map[transfer]*outgoing{},
+	}
 }
 
 // Routes adds the server's paths to mux.
 func (s *Server) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+entriesPath, s.serveEntries)
 	mux.HandleFunc("GET "+snapshotPath, s.serveSnapshot)
+	mux.HandleFunc("DELETE "+snapshotPath, s.endSnapshot)
 }
 
 func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
@@ -67,22 +76,6 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 	body := appendEntries(nil, entries)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = throttled{r.Context(), w, s.limiter}.Write(body)
-}
-
-func (s *Server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
-	var shard cluster.ShardID
-	if !transport.Number(w, r, "shard", &shard) {
-		return
-	}
-	db := s.store(shard)
-	if db == nil {
-		http.Error(w, fmt.Sprintf("this node has no copy of shard %d", shard), http.StatusNotFound)
-		return
-	}
-	size, _ := db.Size()
-	if binary.Write(w, binary.BigEndian, size) != nil || db.WriteSnapshot(r.Context(), throttled{r.Context(), w, s.limiter}) != nil {
-		panic(http.ErrAbortHandler)
-	}
 }
 
 type throttled struct {

@@ -1,6 +1,10 @@
 package chain
 
-import "example.com/catena/internal/base/cluster"
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
 
 // retryTicks is the pause after every source has been tried in vain.
 const retryTicks = 4
@@ -20,6 +24,9 @@ type filler struct {
 	pause   int
 	// stuck is set from a pass that found nothing until the next progress.
 	stuck bool
+	// beyond is set while read is for entries after the snapshot, and asked counts the sources that lacked those.
+	beyond bool
+	asked  int
 }
 
 func (f *filler) startPass() { f.tried, f.lacking = 0, nil }
@@ -33,10 +40,13 @@ const (
 	installing
 )
 
-// snapshot outlives epochs, since a committed state is on every later history.
+// snapshot outlives epochs, since a committed state is on every later history. It also
+// outlives the replica's place in the chain, which a short stall is enough to lose.
 type snapshot struct {
 	state snapshotState
 	job   JobID
+	// begun is the commit point when it was asked for, and at its position once it is staged.
+	begun cluster.Seq
 	at    cluster.Position
 }
 
@@ -51,32 +61,42 @@ func (r *Replica) fillGaps() {
 	needy := found || r.damaged
 	// A joiner waits for the opening, so as not to compete with it for the disk.
 	active := r.seal.assembling || r.isMember() && r.role != cluster.Full && r.isOpen()
-	outside := !r.isMember() && !r.seal.taken
 	switch {
-	case !needy || outside:
+	case !needy || r.alarm != "":
 		r.discardSnapshot()
 	case !active:
 	case r.snapshot.state == staged:
 		r.judgeSnapshot(gap)
-	case r.snapshot.state == noSnapshot && r.role != cluster.StandIn:
+	case r.role == cluster.StandIn || r.fill.read.job != 0 || r.fill.pause > 0 || r.fill.tickets[0] > r.log.synced:
+	case r.snapshot.state == noSnapshot:
 		r.tryNextSource(gap)
+	default:
+		r.fillBeyondSnapshot()
+	}
+}
+
+// fillBeyondSnapshot fetches what the replica has missed since its copy began. The
+// sources' logs may no longer have that when the copy ends, and it would then need another.
+func (r *Replica) fillBeyondSnapshot() {
+	f := &r.fill
+	if gap, found := r.log.held.gapAfter(r.snapshot.begun, r.fillTarget()); found && len(f.sources) > 0 {
+		f.beyond = true
+		r.startRead(&f.read, f.sources[f.asked%len(f.sources)], gap)
 	}
 }
 
 func (r *Replica) tryNextSource(gap cluster.Span) {
 	f := &r.fill
-	if f.read.job != 0 || f.pause > 0 || f.tickets[0] > r.log.synced {
-		return
-	}
 	if r.damaged {
 		// No log can mend a database.
 		f.lacking, f.tried = append(f.lacking, f.sources[f.tried:]...), len(f.sources)
 	}
 	switch {
 	case f.tried < len(f.sources):
+		f.beyond = false
 		r.startRead(&f.read, f.sources[f.tried], gap)
 	case len(f.lacking) > 0:
-		r.snapshot = snapshot{state: copying, job: r.newJob()}
+		r.snapshot = snapshot{state: copying, job: r.newJob(), begun: r.commit}
 		r.host.FetchSnapshot(r.snapshot.job, f.lacking[0])
 		f.lacking = f.lacking[1:]
 	default:
@@ -88,6 +108,10 @@ func (r *Replica) tryNextSource(gap cluster.Span) {
 func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
 	f := &r.fill
 	entries = r.finishRead(&f.read, entries, err)
+	if len(entries) == 0 && f.beyond {
+		f.asked, f.pause = f.asked+1, retryTicks
+		return
+	}
 	if len(entries) == 0 {
 		if err == nil {
 			f.lacking = append(f.lacking, f.sources[f.tried])
@@ -101,7 +125,9 @@ func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
 			f.tickets[1] = r.log.append(r.host, e)
 		}
 	}
-	r.extend()
+	if r.extend(); f.beyond {
+		return
+	}
 	f.sources[0], f.sources[f.tried] = f.sources[f.tried], f.sources[0]
 	f.startPass()
 	f.stuck = false
@@ -128,7 +154,7 @@ func (r *Replica) judgeSnapshot(gap cluster.Span) {
 	onTable := at == cluster.Position{} || r.log.history.Table.Has(at)
 	if !onTable || at.Seq < r.applied.Seq || !r.damaged && at.Seq < gap.First || !r.mendedBy(at) {
 		r.discardSnapshot()
-		r.tryNextSource(gap)
+		r.fillGaps()
 		return
 	}
 	r.snapshot.state, r.replay = installing, replay{}
@@ -158,4 +184,11 @@ func (r *Replica) discardSnapshot() {
 // gapless reports whether a sound database and the synced log reach seq between them.
 func (r *Replica) gapless(seq cluster.Seq) bool {
 	return !r.damaged && r.snapshot.state != installing && r.log.historySynced() && r.log.durable.runEnd(0) >= seq
+}
+
+// gapAfter is firstGap for the numbers above after.
+func (s spans) gapAfter(after, limit cluster.Seq) (cluster.Span, bool) {
+	s = slices.Clone(s)
+	s.add(cluster.Span{First: 1, Last: after})
+	return s.firstGap(limit)
 }

@@ -8,28 +8,43 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/ship"
 )
 
 var errGone = errors.New("the shard's database was closed, replaced or found damaged")
 
-// WriteSnapshot writes a copy of the shard to w, with at least all that was
-// applied when it was called. It may be called from any goroutine but the
-// owner, whose next Poll it waits for. If a file is corrupt it fails, and the shard is damaged.
-func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) (err error) {
+// sendingMemory is what sending a checkpoint takes: a buffer, and the blocks of the file that is being verified.
+const sendingMemory = 2 << 20
+
+// AwaitSending reserves the memory for making and sending one checkpoint. So it bounds how many are sent at once.
+func (s *Shard) AwaitSending(ctx context.Context) (*ledger.Lease, error) {
+	lease := s.env.ledger.Copies.Lease()
+	return &lease, lease.Await(ctx, sendingMemory)
+}
+
+// Checkpoint is a copy of a shard that can be sent. It keeps its files on the disk until Discard.
+type Checkpoint struct {
+	env    *Env
+	dir    string
+	sender *ship.Sender
+}
+
+// Checkpoint makes a copy with at least all that was applied when it was called. It
+// may be called from any goroutine but the owner, whose next Poll it waits for.
+func (s *Shard) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 	e, d := s.env, s.db.Load()
 	if err := d.awaitFlush(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	dir := e.scratchDir(s.dir, ForSending)
 	names, err := d.checkpoint(dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer func() { err = errors.Join(err, e.fs.RemoveAll(dir)) }()
 	// Damage must not spread to the replica that gets the copy.
-	return ship.Send(ctx, e.fs, dir, names, io.MultiWriter(w, e.classes.sending.NewJob(ctx)), func(path string) error {
+	sender := ship.NewSender(e.fs, dir, names, func(path string) error {
 		if !d.enter() {
 			return errGone
 		}
@@ -40,7 +55,17 @@ func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) (err error) {
 		}
 		return err
 	})
+	return &Checkpoint{e, dir, sender}, nil
 }
+
+// Send writes the copy's stream to w, but for its first from bytes, which an earlier call has written.
+// If a file is corrupt it fails, and the shard is damaged.
+func (c *Checkpoint) Send(ctx context.Context, w io.Writer, from int64) error {
+	return c.sender.Send(ctx, io.MultiWriter(w, c.env.classes.sending.NewJob(ctx)), from)
+}
+
+// Discard deletes the copy.
+func (c *Checkpoint) Discard() error { return c.env.fs.RemoveAll(c.dir) }
 
 // checkpoint makes a copy in dir and lists it, before Erase can remove any of it.
 func (d *database) checkpoint(dir string) (names []string, err error) {
@@ -70,8 +95,12 @@ type Snapshot struct {
 // Discard deletes a snapshot that was not installed.
 func (s *Snapshot) Discard() error { return s.env.fs.RemoveAll(s.dir) }
 
-// ReceiveSnapshot stages and syncs what WriteSnapshot wrote, in the folder of the shard that is to install it.
+// ReceiveSnapshot stages and syncs what a Checkpoint has sent, in the folder of the shard that is to install it.
 func (e *Env) ReceiveSnapshot(ctx context.Context, shardDir string, r io.Reader) (*Snapshot, error) {
+	// It must not wait for memory: its sender holds some, and two nodes may be sending to each other.
+	lease := e.ledger.Copies.Lease()
+	lease.Set(ship.BufferSize)
+	defer lease.Release()
 	s := &Snapshot{env: e, dir: e.scratchDir(shardDir, ForReceiving)}
 	if err := s.receive(ctx, r); err != nil {
 		return nil, errors.Join(fmt.Errorf("receive a snapshot: %w", err), s.Discard())

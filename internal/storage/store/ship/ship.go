@@ -20,51 +20,13 @@ import (
 
 const (
 	magic = "catena snapshot 2\n"
-	// step is how much is copied at a time, and how much a file may grow before
-	// its writing starts, so that its sync has little left to do.
+	// BufferSize is how much either end copies at a time.
+	BufferSize = 256 << 10
+	// step is how much a file may grow before its writing starts, so that its sync has little left to do.
 	step = 1 << 20
 )
 
 var plainName = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._-]*$`)
-
-// Send writes the named files of dir to w, each once verify has accepted its path.
-func Send(ctx context.Context, fs vfs.FS, dir string, names []string, w io.Writer, verify func(string) error) error {
-	hash := xxh3.New()
-	out, buffer := io.MultiWriter(w, hash), make([]byte, step)
-	if _, err := io.WriteString(out, magic); err != nil {
-		return err
-	}
-	for _, name := range names {
-		path := fs.PathJoin(dir, name)
-		if err := verify(path); err != nil {
-			return err
-		}
-		f, err := fs.Open(path, vfs.SequentialReadsOption)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(sendFile(ctx, out, name, f, buffer), f.Close()); err != nil {
-			return err
-		}
-	}
-	if _, err := out.Write([]byte{0}); err != nil {
-		return err
-	}
-	_, err := w.Write(hash.Sum(nil))
-	return err
-}
-
-func sendFile(ctx context.Context, w io.Writer, name string, f vfs.File, buffer []byte) error {
-	info, err := f.Stat()
-	if err != nil {
-		return err
-	}
-	header := append([]byte{byte(len(name))}, name...)
-	if _, err := w.Write(binary.BigEndian.AppendUint64(header, uint64(info.Size()))); err != nil {
-		return err
-	}
-	return copyExactly(ctx, w, f, uint64(info.Size()), buffer)
-}
 
 func copyExactly(ctx context.Context, w io.Writer, r io.Reader, size uint64, buffer []byte) error {
 	for size > 0 {
@@ -94,7 +56,7 @@ func fill(r io.Reader, b []byte) error {
 // Receive creates and syncs the files of a stream in dir, which it does not sync. After an error they are of no use.
 func Receive(ctx context.Context, fs vfs.FS, dir string, r io.Reader) error {
 	hash := xxh3.New()
-	in, buffer := io.TeeReader(r, hash), make([]byte, step)
+	in, buffer := io.TeeReader(r, hash), make([]byte, BufferSize)
 	if err := fill(in, buffer[:len(magic)]); err != nil {
 		return err
 	}

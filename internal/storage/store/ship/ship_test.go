@@ -15,7 +15,7 @@ func FuzzReceive(f *testing.F) {
 	if err := durable.ReplaceFile(source, "/000001.sst", []byte("content")); err != nil {
 		f.Fatal(err)
 	}
-	if err := Send(f.Context(), source, "/", []string{"000001.sst"}, stream, func(string) error { return nil }); err != nil {
+	if err := NewSender(source, "/", []string{"000001.sst"}, func(string) error { return nil }).Send(f.Context(), stream, 0); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(stream.Bytes())

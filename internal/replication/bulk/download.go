@@ -1,0 +1,118 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"syscall"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
+)
+
+const (
+	// A connection that is silent for streamPatience is replaced. A source that then sends nothing for snapshotPatience is given up.
+	streamPatience   = 5 * time.Second
+	snapshotPatience = 10 * time.Second
+	reconnectPause   = 200 * time.Millisecond
+)
+
+// download is a snapshot's stream, over as many connections as it takes.
+type download struct {
+	client *Client
+	ctx    context.Context
+	source cluster.Peer
+	shard  cluster.ShardID
+
+	snapshotHeader
+	// body is nil between connections.
+	body     io.ReadCloser
+	received int64
+}
+
+// Snapshot opens a stream of source's database, and says about how many bytes that takes.
+func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID) (_ io.ReadCloser, size int64, _ error) {
+	d := &download{client: c, ctx: ctx, source: source, shard: shard}
+	if err := d.connect(new(time.Now())); err != nil {
+		return nil, 0, err
+	}
+	return d, d.Size, nil
+}
+
+func (d *download) path() string {
+	return fmt.Sprintf("%s?shard=%d&to=%s&id=%d&from=%d", snapshotPath, d.shard, url.QueryEscape(string(d.client.self)), d.ID, d.received)
+}
+
+// connect waits for a source that says it is getting ready, but only while it is in the chain: its disk may have stalled for good.
+// hopeful is when the source last gave reason to wait.
+func (d *download) connect(hopeful *time.Time) error {
+	body, err := d.client.Request(d.ctx, http.MethodGet, d.source.Node, d.path(), streamPatience)
+	if err != nil {
+		return err
+	}
+	for state := []byte{notReady}; err == nil && state[0] == notReady; {
+		if _, err = io.ReadFull(body, state); err == nil && state[0] == notReady && d.sourceIsWanted() {
+			*hopeful = time.Now()
+		} else if err == nil && time.Since(*hopeful) >= snapshotPatience {
+			err = fmt.Errorf("node %q has left the chain, and has sent nothing for %v", d.source.Node, snapshotPatience)
+		}
+	}
+	if err == nil {
+		err = binary.Read(body, binary.BigEndian, &d.snapshotHeader)
+	}
+	if err != nil {
+		return errors.Join(err, body.Close())
+	}
+	d.body = body
+	return nil
+}
+
+func (d *download) sourceIsWanted() bool {
+	m := d.client.newest()
+	return int(d.shard) < len(m.Shards) && (m.Shards[d.shard].Index(d.source) >= 0 || m.Shards[d.shard].Asks(d.source.Node))
+}
+
+func (d *download) Read(p []byte) (n int, err error) {
+	for hopeful := (time.Time{}); ; {
+		if d.body == nil {
+			hopeful = cmp.Or(hopeful, time.Now())
+			err = d.connect(&hopeful)
+		}
+		if d.body != nil {
+			n, err = d.body.Read(p)
+			if d.received += int64(n); err == nil || err == io.EOF { //nolint:errorlint // a wrapped one is a broken connection
+				return n, err
+			}
+			_ = d.body.Close()
+			if d.body = nil; n > 0 {
+				return n, nil
+			}
+		}
+		_, refused := errors.AsType[*transport.StatusError](err)
+		hopeless := !hopeful.IsZero() && time.Since(hopeful) >= snapshotPatience
+		if refused || errors.Is(err, syscall.ECONNREFUSED) || hopeless || !sleep.For(d.ctx, reconnectPause) {
+			return 0, err
+		}
+	}
+}
+
+// Close tells the source, which would otherwise keep the snapshot for a while.
+func (d *download) Close() (err error) {
+	if d.body != nil {
+		err = d.body.Close()
+	}
+	path := d.path()
+	go func() {
+		if answer, err := d.client.Request(context.WithoutCancel(d.ctx), http.MethodDelete, d.source.Node, path, entriesPatience); err == nil {
+			_ = answer.Close()
+		}
+	}()
+	return err
+}

@@ -1,0 +1,100 @@
+package ship
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+// Sender writes the stream of files that do not change, and can go on from any byte that it has written.
+type Sender struct {
+	fs     vfs.FS
+	dir    string
+	names  []string
+	verify func(string) error
+	// The first verified files are accepted, and hash covers the first hashed bytes of the stream.
+	verified int
+	hashed   int64
+	hash     *xxh3.Hasher
+}
+
+// NewSender sends the named files of dir, each once verify has accepted its path.
+func NewSender(fs vfs.FS, dir string, names []string, verify func(string) error) *Sender {
+	return &Sender{fs: fs, dir: dir, names: names, verify: verify, hash: xxh3.New()}
+}
+
+// Send writes the stream to w, but for its first from bytes. Calls must not overlap.
+func (s *Sender) Send(ctx context.Context, w io.Writer, from int64) error {
+	if from < 0 || from > s.hashed+int64(s.hash.Size()) {
+		return fmt.Errorf("the stream cannot go on from byte %d, since only %d were sent", from, s.hashed)
+	}
+	p, buffer := &pass{Sender: s, to: w, from: from}, make([]byte, BufferSize)
+	if _, err := io.WriteString(p, magic); err != nil {
+		return err
+	}
+	for i, name := range s.names {
+		path := s.fs.PathJoin(s.dir, name)
+		if i == s.verified {
+			if err := s.verify(path); err != nil {
+				return err
+			}
+			s.verified++
+		}
+		f, err := s.fs.Open(path, vfs.SequentialReadsOption)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(p.sendFile(ctx, name, f, buffer), f.Close()); err != nil {
+			return err
+		}
+	}
+	if _, err := p.Write([]byte{0}); err != nil {
+		return err
+	}
+	return p.send(s.hash.Sum(nil))
+}
+
+// pass is one call of Send, which has come to byte at of the stream.
+type pass struct {
+	*Sender
+	to       io.Writer
+	at, from int64
+}
+
+func (p *pass) sendFile(ctx context.Context, name string, f vfs.File, buffer []byte) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	header, size := append([]byte{byte(len(name))}, name...), info.Size()
+	if _, err := p.Write(binary.BigEndian.AppendUint64(header, uint64(size))); err != nil {
+		return err
+	}
+	skipped := min(max(min(p.from, p.hashed)-p.at, 0), size)
+	if p.at += skipped; skipped == 0 {
+		return copyExactly(ctx, p, f, uint64(size), buffer)
+	}
+	return copyExactly(ctx, p, io.NewSectionReader(f, skipped, size-skipped), uint64(size-skipped), buffer)
+}
+
+// Write takes the next bytes of the stream.
+func (p *pass) Write(b []byte) (int, error) {
+	if fresh := p.at + int64(len(b)) - p.hashed; fresh > 0 {
+		_, _ = p.hash.Write(b[int64(len(b))-fresh:]) // it never fails
+		p.hashed += fresh
+	}
+	return len(b), p.send(b)
+}
+
+func (p *pass) send(b []byte) (err error) {
+	if known := max(p.from-p.at, 0); known < int64(len(b)) {
+		_, err = p.to.Write(b[known:])
+	}
+	p.at += int64(len(b))
+	return err
+}
