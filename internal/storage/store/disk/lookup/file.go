@@ -34,12 +34,16 @@ type file struct {
 	// filter has a zero handle if there is none.
 	filter  part
 	indexes []index
+	// stride says that the last index, and each that ends a group of so many, has its key.
+	stride int
 	// deleted is in order, with no overlap.
 	deleted []pebble.KeyRange
 	// rowsSize and deletedSize are the bytes that the rows and the deleted ranges take. The rows come first.
 	rowsSize, deletedSize uint64
 	// size is what it has taken from Memory. The table's mutex guards it.
 	size int64
+	// mapSize is the part of that which it cannot do without.
+	mapSize int64
 
 	// reading is held shared during a read. disk is nil once it is closed.
 	reading sync.RWMutex
@@ -67,6 +71,12 @@ type index struct {
 	last []byte
 }
 
+// The keys of a table's indexes may take leastIndexKeys bytes, or this part of its rows. Long keys would take up to a fifth.
+const (
+	indexKeysInRows = 1024
+	leastIndexKeys  = 16 << 10
+)
+
 // itemOverhead is about what an index or a deleted range takes beside its keys.
 const itemOverhead = 64
 
@@ -82,10 +92,11 @@ func openFile(t *table) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{id: fileID(lastFileID.Add(1)), disk: disk}
+	f := &file{id: fileID(lastFileID.Add(1)), disk: disk, stride: 1}
 	if err := f.survey(t); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
+	f.mapSize = f.size
 	return f, nil
 }
 
@@ -126,6 +137,7 @@ func (f *file) survey(t *table) (err error) {
 		return err
 	}
 	if r.Attributes.Has(sstable.AttributeTwoLevelIndex) {
+		defer t.tables.memory.borrow(int64(top.Length))()
 		return f.divide(top)
 	}
 	f.indexes = []index{{part: part{handle: top}, last: t.last}}
@@ -163,18 +175,38 @@ func (f *file) divide(top block.Handle) error {
 	for entry := b.rows.First(); entry != nil; entry = b.rows.Next() {
 		count, keysSize = count+1, keysSize+len(entry.K.UserKey)
 	}
-	// A search waits less for keys that lie together.
-	keys := make([]byte, 0, keysSize)
-	f.indexes, f.size = make([]index, 0, count), f.size+int64(count*itemOverhead+keysSize)
+	f.stride = 1 + keysSize/int(max(f.rowsSize/indexKeysInRows, leastIndexKeys))
+	var keys []byte
+	ends := make([]int, 0, count)
+	f.indexes = make([]index, 0, count)
 	for entry := b.rows.First(); entry != nil; entry = b.rows.Next() {
 		handle, n := block.DecodeHandle(entry.InPlaceValue())
 		if n == 0 {
 			return pebble.ErrCorruption
 		}
-		keys = append(keys, entry.K.UserKey...)
-		f.indexes = append(f.indexes, index{part: part{handle: handle}, last: keys[len(keys)-len(entry.K.UserKey):]})
+		if f.indexes = append(f.indexes, index{part: part{handle: handle}}); len(f.indexes)%f.stride == 0 || len(f.indexes) == count {
+			keys = append(keys, entry.K.UserKey...)
+		}
+		ends = append(ends, len(keys))
+	}
+	// A search waits less for keys that lie together.
+	keys, f.size = bytes.Clone(keys), f.size+int64(count*itemOverhead+len(keys))
+	start := 0
+	for i, end := range ends {
+		f.indexes[i].last, start = keys[start:end], end
 	}
 	return nil
+}
+
+// groupFor returns the indexes among which the key's is. The last of them reaches the key, and only that has its own key at hand.
+func (f *file) groupFor(key []byte) []index {
+	group := func(i int) []index {
+		return f.indexes[min(i*f.stride, len(f.indexes)):min((i+1)*f.stride, len(f.indexes))]
+	}
+	return group(sort.Search((len(f.indexes)+f.stride-1)/f.stride, func(i int) bool {
+		g := group(i)
+		return bytes.Compare(key, g[len(g)-1].last) <= 0
+	}))
 }
 
 // shrink rewrites an index with its keys' common starts left out, which about halves it. It passes nil on.

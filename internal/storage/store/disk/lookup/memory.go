@@ -1,9 +1,12 @@
 package lookup
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -11,6 +14,9 @@ const (
 	sweepEvery = 5 * time.Second
 	// maxOpen is the number of open tables past which the unread ones are closed.
 	maxOpen = 4096
+	// The open tables' maps may take half of the limit, or leastMaps.
+	leastMaps      = 1 << 20
+	openingInLimit = 4
 )
 
 // Memory is the room that a node's lookups have for filters and indexes.
@@ -19,6 +25,10 @@ const (
 type Memory struct {
 	limit int64
 	used  atomic.Int64
+	// maps is the part of used that the open tables cannot do without.
+	maps atomic.Int64
+	// opening bounds the bytes that are read to open tables, to a part of the limit.
+	opening *semaphore.Weighted
 	// nextSweep is in Unix nanoseconds.
 	nextSweep atomic.Int64
 	// lastRank is at least the rank of every filter that is kept. It changes under mu.
@@ -29,7 +39,16 @@ type Memory struct {
 }
 
 // NewMemory returns room for limit bytes.
-func NewMemory(limit int64) *Memory { return &Memory{limit: limit, open: map[*table]struct{}{}} }
+func NewMemory(limit int64) *Memory {
+	return &Memory{limit: limit, opening: semaphore.NewWeighted(limit / openingInLimit), open: map[*table]struct{}{}}
+}
+
+// borrow waits for room to read a block that is not kept, and returns the function that gives it back.
+func (m *Memory) borrow(size int64) (giveBack func()) {
+	size = min(size, m.limit/openingInLimit)
+	_ = m.opening.Acquire(context.Background(), size) // the context never ends
+	return func() { m.opening.Release(size) }
+}
 
 // rank orders blocks by the reads that a byte of them saves, the most first. A filter's rank is
 // its level: any level's filters save about a read in each lookup, and the deeper level's are several times larger.
@@ -79,8 +98,31 @@ func (m *Memory) dropFilterAfter(r rank) bool {
 
 func (m *Memory) give(size int64) { m.used.Add(-size) }
 
-func (m *Memory) join(t *table, size int64) {
-	m.used.Add(size)
+// makeWayFor follows the opening of a table, which no lookup can do without. It shuts others, in no order, while the maps take too much.
+func (m *Memory) makeWayFor(opened *table) {
+	for m.maps.Load() > max(m.limit/2, leastMaps) {
+		other := m.anyBut(opened)
+		if other == nil {
+			return
+		}
+		other.shut()
+	}
+}
+
+func (m *Memory) anyBut(spared *table) *table {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for t := range m.open {
+		if t != spared {
+			return t
+		}
+	}
+	return nil
+}
+
+func (m *Memory) join(t *table, f *file) {
+	m.used.Add(f.size)
+	m.maps.Add(f.mapSize)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.open[t] = struct{}{}; len(m.open) > maxOpen {
@@ -88,8 +130,9 @@ func (m *Memory) join(t *table, size int64) {
 	}
 }
 
-func (m *Memory) leave(t *table, size int64) {
-	m.give(size)
+func (m *Memory) leave(t *table, f *file) {
+	m.give(f.size)
+	m.maps.Add(-f.mapSize)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.open, t)

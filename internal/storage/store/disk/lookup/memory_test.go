@@ -135,3 +135,29 @@ func TestMemoryIsBoundedAndGivenBack(t *testing.T) {
 		t.Fatalf("%d bytes and %d tables are left", m.used.Load(), len(m.open))
 	}
 }
+
+func TestTablesWithLongKeysKeepToTheLimit(t *testing.T) {
+	const tables, keysInTable, limit = 48, 500, 2 * leastMaps
+	m := NewMemory(limit)
+	f := newFixture(t, m)
+	long := func(n int) []byte { return fmt.Appendf(nil, "long-%01000d", n) }
+	for n := 0; n < 2*tables*keysInTable; n += 2 {
+		must(t, f.db.Set(long(n), key(n), pebble.NoSync))
+		if n%(2*keysInTable) == 0 {
+			must(t, f.db.Flush())
+		}
+	}
+	must(t, f.db.Flush())
+	f.Changed()
+	b := Buffer{passing: true}
+	for n := 0; n < 2*tables*keysInTable; n += 37 {
+		b.Forget()
+		value, result := f.Get(f.db, long(n), &b)
+		if n%2 == 0 && (result != Found || string(value) != string(key(n))) || n%2 == 1 && result != Absent {
+			t.Fatalf("key %d: %q with result %d", n, value, result)
+		}
+		if used := m.used.Load(); used > limit/2 {
+			t.Fatalf("the tables take %d bytes", used)
+		}
+	}
+}

@@ -65,21 +65,31 @@ func resultOf(key *pebble.InternalKey) Result {
 
 // loadIndex points b at the index that would list the key's block.
 func (t *table) loadIndex(f *file, key []byte, b *Buffer) Result {
-	i := sort.Search(len(f.indexes), func(i int) bool { return bytes.Compare(key, f.indexes[i].last) <= 0 })
-	if i == len(f.indexes) {
+	group := f.groupFor(key)
+	if len(group) == 0 {
 		return deeper
 	}
-	index := f.indexes[i].content()
-	if index == nil && !b.passing {
-		index = t.keep(f, &f.indexes[i].part, indexRank(t.filterRank()))
-	}
-	if index == nil {
-		index = f.read(f.indexes[i].handle, &b.bytes)
-	}
-	if !b.start(index, false) {
+	readable := true
+	i := sort.Search(len(group)-1, func(i int) bool {
+		readable = readable && t.startIndex(f, &group[i], b)
+		return !readable || b.rows.SeekGE(key, 0) != nil
+	})
+	if !readable || !t.startIndex(f, &group[i], b) {
 		return Unsure
 	}
 	return Found
+}
+
+// startIndex points b at an index, and reports whether that can be read.
+func (t *table) startIndex(f *file, x *index, b *Buffer) bool {
+	content := x.content()
+	if content == nil && !b.passing {
+		content = t.keep(f, &x.part, indexRank(t.filterRank()))
+	}
+	if content == nil {
+		content = f.read(x.handle, &b.bytes)
+	}
+	return b.start(content, false)
 }
 
 // load reads the block of rows that would have the key into b.
@@ -108,13 +118,22 @@ func (t *table) file() *file {
 	if f := t.open.Load(); f != nil {
 		return f
 	}
+	f := t.openOnce()
+	if f != nil {
+		// No table's mutex may be held while another is shut.
+		t.tables.memory.makeWayFor(t)
+	}
+	return f
+}
+
+func (t *table) openOnce() *file {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.open.Load() == nil && !t.retired {
 		f, err := openFile(t)
 		if t.retired = err != nil; err == nil {
 			t.open.Store(f)
-			t.tables.memory.join(t, f.size)
+			t.tables.memory.join(t, f)
 		}
 	}
 	return t.open.Load()
@@ -180,7 +199,7 @@ func (t *table) shut() {
 	t.mu.Lock()
 	f := t.open.Swap(nil)
 	if f != nil {
-		t.tables.memory.leave(t, f.size)
+		t.tables.memory.leave(t, f)
 	}
 	t.mu.Unlock()
 	if f != nil {
