@@ -23,11 +23,16 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 		s.holds.draining = true
 		return false
 	}
-	room := s.env.memory.hasRoom(s)
-	if s.env.memory.setStarved(s, !room); !room {
-		s.flushNow()
-		return false
+	m := &s.env.memory
+	if !m.hasRoom(s) {
+		// Room that comes after the second look brings a wake.
+		if m.setStarved(s, true); !m.hasRoom(s) {
+			s.flushNow()
+			m.press()
+			return false
+		}
 	}
+	m.setStarved(s, false)
 	kind, err := s.applyPayload(e.Payload)
 	if err != nil {
 		s.db.Load().damage(fmt.Errorf("entry %v cannot be applied: %w", e.Position, err))

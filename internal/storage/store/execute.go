@@ -26,6 +26,7 @@ type Clock struct {
 }
 
 // An entry ends once it has passed fullEntry. So does one whose replies have, since they are held until it commits.
+// An entry names a transaction's partition once, and the tables in each row, so that counts too.
 const fullEntry = 1 << 20
 
 var (
@@ -45,6 +46,8 @@ type execution struct {
 	layer   *layer
 	// expected is a guess at the size of the payload.
 	expected, replied int
+	// names is the bytes of the partitions' names in the rows.
+	names int
 }
 
 // Execute runs commits, updates and resolves in order against the newest state,
@@ -78,7 +81,7 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 	}
 	enough := func() bool {
 		x.replied += len(x.reply)
-		return len(x.payload) > fullEntry || x.replied > fullEntry
+		return len(x.payload)+x.names > fullEntry || x.replied > fullEntry
 	}
 	used, _ = s.serve(x.scratch, calls, false, x.run, enough, reply)
 	return x.payload, used
@@ -185,6 +188,7 @@ func (x *execution) record(r *request, result *txn.Result) {
 	first := len(x.payload)
 	x.payload = appendTransaction(x.payload, &record, result)
 	x.reply = append(x.reply[:0], outcomeIn(x.reply)...)
+	x.names += len(r.Partition) * len(result.Writes)
 
 	o := &x.overlay
 	x.layer.add(x.payload[first:])

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -203,5 +205,46 @@ func TestAShardThatIsClosingLeavesItsCacheToOthers(t *testing.T) {
 			<-leaving.db.Load().ctx.Done()
 			staying.fillWithin(e.memory.limit)
 		})
+	}
+}
+
+// wideCalls write 1,000 counters each, whose rows take a hundred times their request.
+func wideCalls(r *replica, count int) (calls []Call) {
+	for n := range count {
+		var ops []wire.Op
+		for j := range wire.MaxOps {
+			ops = append(ops, wire.Op{Code: wire.OpSetCounter, Key: fmt.Append(nil, n, "/", j)})
+		}
+		request := commitAt(r.clock.Wall, uint64(n), ops...)
+		request.Partition = bytes.Repeat([]byte("p"), wire.MaxPartition)
+		calls = append(calls, callOf(request))
+	}
+	return calls
+}
+
+func TestLongNamesOfPartitionsKeepTheTablesWithinTheirBudget(t *testing.T) {
+	var stall sync.RWMutex
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		stall.RLock()
+		defer stall.RUnlock()
+		return nil
+	}))
+	e := newEnv(t, fs, 32<<20)
+	replicas := openReplicas(t, e, numbered("s", 40)...)
+	head := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "head")
+	head.executeAll(wideCalls(head, 8), func(*Call, []byte) {})
+
+	stall.Lock()
+	for _, r := range replicas {
+		r.Apply(head.log[0])
+	}
+	used := e.pool.Used()
+	stall.Unlock()
+	if used > e.memory.limit {
+		t.Fatalf("%d of %d bytes are used", used, e.memory.limit)
+	}
+	// Those that were refused have no flush of their own to wait for.
+	for _, r := range slices.Backward(replicas) {
+		r.catchUp(head.log[:1])
 	}
 }
