@@ -7,7 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/packs"
 )
@@ -33,6 +36,9 @@ type database struct {
 	// queued says that flushInOrder is running, and asked that it owes another flush.
 	queued, asked atomic.Bool
 
+	// heldUp is raised again and again while a task waits for space or for a merge.
+	heldUp wake.Flag
+
 	// writer is used only by tasks.
 	writer    flushWriter
 	collector *packs.Collector
@@ -51,7 +57,7 @@ type database struct {
 }
 
 func (s *Shard) openDatabase(number int) (*database, meta, error) {
-	d := &database{shard: s, number: number, dir: s.env.databaseDir(s.dir, number)}
+	d := &database{shard: s, number: number, heldUp: wake.New(), dir: s.env.databaseDir(s.dir, number)}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.shut = sync.OnceValue(d.close)
 	d.users.Add(1)
@@ -188,5 +194,25 @@ func (d *database) runTasks(task func() error) {
 		}
 		d.mu.Unlock()
 		d.leave()
+	}
+}
+
+// inTurn starts work once it has one of the node's slots, and waits until the work has closed its channel.
+// If the tasks are held up it gives the slot back meanwhile, since other databases may be able to go on, and to free the space.
+func (d *database) inTurn(slot *semaphore.Weighted, start func() (done <-chan struct{})) error {
+	if err := slot.Acquire(d.ctx, 1); err != nil {
+		return err
+	}
+	release := sync.OnceFunc(func() { slot.Release(1) })
+	defer release()
+	for done := start(); ; {
+		select {
+		case <-done:
+			return nil
+		case <-d.heldUp:
+			release()
+		case <-d.ctx.Done():
+			return d.ctx.Err()
+		}
 	}
 }

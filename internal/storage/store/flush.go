@@ -29,25 +29,30 @@ func (s *Shard) Flush() {
 func (s *Shard) AwaitFlush(ctx context.Context) error { return s.db.Load().awaitFlush(ctx) }
 
 func (d *database) flushInOrder() {
-	for slot := d.shard.env.flushSlot; slot.Acquire(d.ctx, 1) == nil; {
+	flush := func() <-chan struct{} {
 		d.asked.Store(false)
-		_ = d.awaitFlush(d.ctx)
-		slot.Release(1)
+		return d.askForFlush()
+	}
+	for d.inTurn(d.shard.env.flushSlot, flush) == nil {
 		if d.queued.Store(false); !d.asked.Load() || d.queued.Swap(true) {
 			return
 		}
 	}
 }
 
-// awaitFlush has the owner flush at its next Poll, and waits until that is on disk.
-func (d *database) awaitFlush(ctx context.Context) error {
+// askForFlush has the owner flush at its next Poll. The channel is closed when that is on disk.
+func (d *database) askForFlush() <-chan struct{} {
 	flushed := make(chan struct{})
 	d.mu.Lock()
 	d.flushWaiters = append(d.flushWaiters, flushed)
 	d.mu.Unlock()
 	d.shard.wake()
+	return flushed
+}
+
+func (d *database) awaitFlush(ctx context.Context) error {
 	select {
-	case <-flushed:
+	case <-d.askForFlush():
 		return nil
 	case <-d.ctx.Done():
 		return errGone
@@ -91,7 +96,7 @@ type generation struct {
 }
 
 func (d *database) flush(g *generation) error {
-	if err := d.disk.WaitForRoom(d.ctx); err != nil {
+	if err := d.disk.WaitForRoom(d.ctx, d.heldUp.Raise); err != nil {
 		return err
 	}
 	slots := d.shard.env.flushSlots

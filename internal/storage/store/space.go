@@ -67,7 +67,7 @@ func (d *database) whenItFits(work func() error) error {
 		if err := work(); !durable.RanOut(err) {
 			return err
 		}
-		if !sleep.For(d.ctx, writeAgainAfter) {
+		if d.heldUp.Raise(); !sleep.For(d.ctx, writeAgainAfter) {
 			return d.ctx.Err()
 		}
 	}

@@ -82,3 +82,23 @@ func TestAFlushWaitsForSpace(t *testing.T) {
 		t.Fatalf("the counter is %d, and an old ID gives %+v", r.get("n").Counter, o)
 	}
 }
+
+func TestAFlushThatWaitsForSpaceHoldsUpNoOtherShard(t *testing.T) {
+	var failures atomic.Int64
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(op.Path, "large/") {
+			failures.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	replicas := openReplicas(t, newEnv(t, fs, 8<<20), "large", "small")
+	large, small := replicas[0], replicas[1]
+	large.write(put("a", nil))
+	large.Flush()
+	large.until(func() bool { return large.frozen > 0 })
+	small.write(wire.Op{Code: wire.OpDeletePrefix, Key: []byte("saves/")})
+	if small.flush(); failures.Load() == 0 || large.Durable().Seq > 0 {
+		t.Fatal("the first flush was not held up")
+	}
+}

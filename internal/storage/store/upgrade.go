@@ -59,33 +59,32 @@ func (d *database) upgradeInSlot(from []byte) ([]byte, error) {
 	if d.disk.Cramped() {
 		return from, syscall.ENOSPC
 	}
-	slot := d.shard.env.upgradeSlot
-	if err := slot.Acquire(d.ctx, 1); err != nil {
+	var (
+		next   []byte
+		failed error
+	)
+	step := func() <-chan struct{} {
+		done := make(chan struct{})
+		// As a task, a step has the rows to itself: no flush can change one that it has read.
+		d.enqueue(func() error {
+			defer close(done)
+			next, failed = d.moveToPacks(from)
+			return nil
+		})
+		return done
+	}
+	if err := d.inTurn(d.shard.env.upgradeSlot, step); err != nil {
 		return from, err
 	}
-	defer slot.Release(1)
-	var next []byte
-	done := make(chan error, 1)
-	// As a task, a step has the rows to itself: no flush can change one that it has read.
-	d.enqueue(func() (err error) {
-		next, err = d.moveToPacks(from)
-		done <- err
-		return nil
-	})
-	select {
-	case err := <-done:
-		if err != nil {
-			return from, err
-		}
-		return next, nil
-	case <-d.ctx.Done():
-		return from, d.ctx.Err()
+	if failed != nil {
+		return from, failed
 	}
+	return next, nil
 }
 
 // moveToPacks takes one step. It returns where the next starts, or nil after the last.
 func (d *database) moveToPacks(from []byte) (next []byte, err error) {
-	if err := d.disk.WaitForRoom(d.ctx); err != nil {
+	if err := d.disk.WaitForRoom(d.ctx, d.heldUp.Raise); err != nil {
 		return nil, err
 	}
 	var (

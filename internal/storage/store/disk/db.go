@@ -64,8 +64,8 @@ type Shared struct {
 	// baseSize is the size that the level below level 0 aims at.
 	baseSize int64
 
-	flushes, merges, reclaiming *background.Class
-	slots                       *slots
+	flushes, merges, reclaiming, surveys *background.Class
+	slots                                *slots
 }
 
 // Sizes are a node's limits, in bytes.
@@ -84,7 +84,7 @@ func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, flushes 
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
 		flushes:  flushes, slots: slots,
-		merges: scheduler.NewClass(slots.mergesNeed), reclaiming: scheduler.NewClass(slots.reclaimingNeed),
+		merges: scheduler.NewClass(slots.mergesNeed), reclaiming: scheduler.NewClass(slots.reclaimingNeed), surveys: scheduler.NewClass(slots.surveysNeed),
 	}
 }
 
@@ -145,9 +145,7 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
-			if durable.RanOut(err) {
-				time.Sleep(mergeAgainAfter)
-			} else if !errors.Is(err, errAbandoned) {
+			if !durable.RanOut(err) && !errors.Is(err, errAbandoned) {
 				once.Do(func() { failed(err) })
 				time.Sleep(retryPause)
 			}
@@ -248,14 +246,16 @@ func (s *Shared) Verify(path string) error {
 }
 
 // WaitForRoom returns once compactions have caught up enough for another Batch.
-// Pebble itself does not hold back ingestion.
-func (d *DB) WaitForRoom(ctx context.Context) error {
+// Pebble itself does not hold back ingestion. heldUp is called again and again meanwhile.
+func (d *DB) WaitForRoom(ctx context.Context, heldUp func()) error {
 	for {
 		if d.gate.measure(d.db); d.gate.depth.Load() < stallAt {
 			return nil
 		}
+		heldUp()
 		select {
 		case <-d.gate.roomy:
+		case <-time.After(mergeAgainAfter):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

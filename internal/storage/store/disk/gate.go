@@ -4,12 +4,15 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/catena/internal/base/cores"
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wake"
 )
 
@@ -38,6 +41,9 @@ const (
 type slots struct {
 	// running bounds the compactions under way, and replacing the calls of Replace.
 	running, replacing *semaphore.Weighted
+	// surveying bounds the surveys under way. dueSurveys counts them, and those that wait.
+	surveying  *semaphore.Weighted
+	dueSurveys atomic.Int64
 	// alone is held by each while the disk is cramped.
 	alone *semaphore.Weighted
 	// memory is the account given to ChargeMerges, or nil.
@@ -55,7 +61,7 @@ func compactionSlots() int64 { return int64(max(2, cores.Count()/3)) }
 func newSlots() *slots {
 	return &slots{
 		running: semaphore.NewWeighted(compactionSlots()), replacing: semaphore.NewWeighted(compactionSlots()),
-		alone: semaphore.NewWeighted(1),
+		alone: semaphore.NewWeighted(1), surveying: semaphore.NewWeighted(surveySlots),
 	}
 }
 
@@ -90,6 +96,8 @@ type gate struct {
 	debt atomic.Int64
 	// reclaiming says that compactions have been ordered to get space back.
 	reclaiming atomic.Bool
+	// ranOut says that the last compaction found no space.
+	ranOut atomic.Bool
 }
 
 func newGate(baseSize int64, slots *slots) *gate {
@@ -167,14 +175,37 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 				g.delay.Store(0)
 				g.largest.Store(g.largest.Load() / 2)
 			}
-			g.roomy.Raise()
+			if g.roomy.Raise(); g.ranOut.Swap(false) {
+				sleep.For(ctx, mergeAgainAfter)
+			}
 			continue
+		}
+		var overdue <-chan time.Time
+		if g.depth.Load() >= deepAt {
+			overdue = time.After(mergeAgainAfter)
 		}
 		select {
 		case <-g.poked:
+		case <-overdue:
+			// Pebble looks for a compaction only after an event, and this is the cheapest.
+			_ = db.NewSnapshot().Close() // it has no error
 		case <-ctx.Done():
 		}
 	}
+}
+
+// excuse has a merge that finds no space count as cancelled. After a failure Pebble
+// would leave its tables alone for 30 s, in which level 0 can fill up and stop all flushes.
+//
+// An ordered compaction fails, or else Pebble would repeat it for ever.
+func (g *gate) excuse(err error) error {
+	if !durable.RanOut(err) {
+		return err
+	}
+	if g.ranOut.Store(true); g.reclaiming.Load() {
+		return err
+	}
+	return pebble.ErrCancelledCompaction
 }
 
 // order has a range compacted, and waits until that is done, or until both ctx and run have ended.

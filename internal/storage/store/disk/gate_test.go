@@ -115,7 +115,7 @@ func TestDatabasesShareSlotsToCompact(t *testing.T) {
 		for range hurryAt + 2 {
 			must(t, d.Write(func(b *Batch) error { return b.Set([]byte("key"), []byte("value")) }))
 		}
-		must(t, d.WaitForRoom(t.Context()))
+		must(t, d.WaitForRoom(t.Context(), func() {}))
 		databases = append(databases, d)
 	}
 	if lagging := s.slots.behind[len(s.slots.behind)-1].Load(); lagging != 2 || s.slots.pressure() != 1 {
@@ -133,7 +133,7 @@ func TestLayersOfLargeValuesAreMergedEarly(t *testing.T) {
 	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
 	layers := func() int32 { return d.db.Metrics().Levels[0].Sublevels }
 	for range deepAt - 1 {
-		must(t, d.WaitForRoom(t.Context()))
+		must(t, d.WaitForRoom(t.Context(), func() {}))
 		must(t, d.Write(func(b *Batch) error { return b.Set([]byte("key"), make([]byte, 1<<20)) }))
 		if layers() > deepAt/2 {
 			t.Fatalf("level 0 has %d layers", layers())

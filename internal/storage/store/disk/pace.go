@@ -32,6 +32,11 @@ func (s *slots) reclaimingNeed() background.Need {
 	return background.Need{PerSecond: reclaimPace, Pressure: s.pressure()}
 }
 
+// surveysNeed has those that are due done before the next are.
+func (s *slots) surveysNeed() background.Need {
+	return background.Need{PerSecond: float64(s.dueSurveys.Load()) * surveySamples * sampleCost / surveyEvery.Seconds()}
+}
+
 // compactionJob is for one table of the compaction under way.
 func (d *DB) compactionJob() *background.Job {
 	if d.gate.reclaiming.Load() {

@@ -2,19 +2,23 @@ package disk
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
 const (
 	surveyEvery   = 15 * time.Second
 	surveySamples = 512
+	// sampleCost is about the bytes that a sample reads, in all layers.
+	sampleCost = 16 << 10
+	// surveySlots is how many of a node's databases take samples at once.
+	surveySlots = 2
 	// A range is worth a compaction once one byte in deadOneIn is dead.
 	deadOneIn = 8
 	// On a full disk writes are waiting for the space, so it is sought sooner, and where there is less.
@@ -47,7 +51,9 @@ type reclaimer struct {
 
 func (d *DB) reclaimRegularly(ctx context.Context) {
 	r := reclaimer{DB: d}
-	for waited := surveyEveryIfFull; sleep.For(ctx, surveyEveryIfFull); waited += surveyEveryIfFull {
+	// A node's databases open together, and would order their compactions together too.
+	for waited := rand.N(surveyEvery); sleep.For(ctx, surveyEveryIfFull-waited%surveyEveryIfFull); {
+		waited += surveyEveryIfFull - waited%surveyEveryIfFull
 		if full := d.shared.full.Load(); full != r.full {
 			r.full, r.cleanSize = full, 0
 		}
@@ -71,10 +77,10 @@ func (r *reclaimer) survey(ctx context.Context) {
 		return
 	}
 	step := size / surveySamples
-	if rough := busy / roughSamples; rough > step && r.deadBytes(rough) < busy/2 {
+	if rough := busy / roughSamples; rough > step && r.deadBytes(ctx, rough) < busy/2 {
 		return
 	}
-	samples := r.tables.Sample(r.db, []byte{Apart}, step, background.NewCourtesy().GiveWay)
+	samples := r.sample(ctx, step)
 	ranges, dead := deadRanges(samples, oneIn, int(max(r.shared.baseSize/step, 1)))
 	freed := int64(dead) * step
 	if freed >= worthwhile && freed < busy {
@@ -85,9 +91,23 @@ func (r *reclaimer) survey(ctx context.Context) {
 	}
 }
 
+// sample looks at one byte in every step, as background work. It returns none if ctx ends before its turn.
+func (r *reclaimer) sample(ctx context.Context, step int64) []lookup.Sample {
+	slots := r.shared.slots
+	slots.dueSurveys.Add(1)
+	defer slots.dueSurveys.Add(-1)
+	if slots.surveying.Acquire(ctx, 1) != nil {
+		return nil
+	}
+	defer slots.surveying.Release(1)
+	job := r.shared.surveys.NewJob(ctx)
+	// Once ctx has ended the job no longer waits, and no compaction follows.
+	return r.tables.Sample(r.db, []byte{Apart}, step, func() { _ = job.Spend(sampleCost) })
+}
+
 // deadBytes estimates them from one sample in every step.
-func (r *reclaimer) deadBytes(step int64) (dead int64) {
-	for _, s := range r.tables.Sample(r.db, []byte{Apart}, step, background.NewCourtesy().GiveWay) {
+func (r *reclaimer) deadBytes(ctx context.Context, step int64) (dead int64) {
+	for _, s := range r.sample(ctx, step) {
 		if s.Dead {
 			dead += step
 		}

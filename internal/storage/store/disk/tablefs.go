@@ -29,7 +29,11 @@ type tableFS struct {
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if HoldsData(name) {
-		return t.db.createTable(name, category, &t.db.mergedSize, t.db.compactionJob())
+		f, err := t.db.createTable(name, category, &t.db.mergedSize, t.db.compactionJob())
+		if err != nil {
+			return nil, t.db.gate.excuse(err)
+		}
+		return mergedFile{f, t.db.gate}, nil
 	}
 	// Pebble points at a new manifest before it has synced that file's name.
 	if strings.HasPrefix(t.PathBase(name), manifestMarker) {
@@ -47,6 +51,21 @@ func (t *tableFS) Lock(name string) (io.Closer, error) {
 	}
 	return t.FS.Lock(name)
 }
+
+// mergedFile is a table that a compaction writes.
+type mergedFile struct {
+	vfs.File
+	gate *gate
+}
+
+func (f mergedFile) Write(b []byte) (int, error) {
+	n, err := f.File.Write(b)
+	return n, f.gate.excuse(err)
+}
+
+func (f mergedFile) Sync() error     { return f.gate.excuse(f.File.Sync()) }
+func (f mergedFile) SyncData() error { return f.gate.excuse(f.File.SyncData()) }
+func (f mergedFile) Close() error    { return f.gate.excuse(f.File.Close()) }
 
 // createTable makes a file for a table, of a spare if one has about that size. It later sets size to the table's own.
 func (d *DB) createTable(path string, work vfs.DiskWriteCategory, size *atomic.Int64, job *background.Job) (f vfs.File, err error) {
