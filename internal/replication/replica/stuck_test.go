@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
@@ -30,4 +31,28 @@ func TestAReplicaWhoseStepHangsIsReportedUntilItMoves(t *testing.T) {
 		t.Fatalf("the hanging member reports %v, and the other %v", hanging, waiting)
 	}
 	r.until("it is no longer reported", func() bool { return len(b.Stuck()) == 0 })
+}
+
+func TestAReplicaWhoseTablesStayFullIsReported(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	s, c := a.stall(anyOperation), a.connect()
+	for n := 0; !a.Stores.Starved(); n++ {
+		tag := c.call(put(fmt.Sprint(n), fmt.Sprint(n), 1<<20))
+		r.until("the write is answered", func() bool { return c.reply(tag) != nil || a.Stores.Starved() })
+	}
+	tick := func(count int) []cluster.StuckReplica {
+		for range count {
+			a.Tick()
+			a.inside(func(*replica) {})
+		}
+		return a.Stuck()
+	}
+	early, late := tick(2*stuckAfter), tick(stuckAfterIfStarved)
+	s.end()
+	if len(early) != 0 || len(late) != 1 {
+		t.Fatalf("it reports %v at first, and %v later", early, late)
+	}
+	r.until("it is no longer reported", func() bool { return len(tick(1)) == 0 })
 }
