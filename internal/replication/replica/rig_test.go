@@ -63,6 +63,8 @@ type testNode struct {
 	beforeIO atomic.Pointer[func(errorfs.Op)]
 	// beforeLogRead, if set, runs before the node reads its own log.
 	beforeLogRead atomic.Pointer[func()]
+	// logCrowded stands for a log with a great backlog.
+	logCrowded atomic.Bool
 	// taken is how much of the disk the node believes to be in use.
 	taken  atomic.Int64
 	cancel context.CancelCauseFunc
@@ -135,7 +137,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 		Self: self, Machine: machine, Sizes: UsualSizes, Ledger: memory,
 		Rounds: pool, Peers: carrier{r, self},
 		Report: func(report cluster.Report) { n.report.Store(&report) },
-		Fatal:  cancel, Logger: slog.New(slog.DiscardHandler),
+		Fatal:  cancel, LogCrowded: n.logCrowded.Load, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		r.must(log.Close())

@@ -170,13 +170,16 @@ func (r *replica) introduce(c *cluster.Config) {
 
 // headLimits is for a head, which is always a member.
 func (r *replica) headLimits() (shortage store.Shortage, window int) {
-	return r.set.limits.over(r.config.Load().Members, r.set.share())
+	return r.set.limits.over(r.config.Load().Members, r.set.window())
 }
 
 // fetchEntries takes nothing from other nodes while the log may have no space for it.
 func (r *replica) fetchEntries(source cluster.Peer, span cluster.Span) ([]cluster.Entry, error) {
 	if source != r.set.Self && r.set.Space.Disk().State == cluster.DiskExhausted {
 		return nil, errors.New("the disk is full")
+	}
+	if source != r.set.Self && r.set.logCrowded() {
+		return nil, errors.New("the log is waiting for the disk")
 	}
 	return r.set.Copier.Entries(r.set.ctx, source, r.shard, span)
 }

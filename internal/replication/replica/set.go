@@ -37,6 +37,8 @@ type Options struct {
 	Report func(cluster.Report)
 	// ClockDoubt gives store.Clock.Doubt. If it is nil, the node's clock is trusted.
 	ClockDoubt func(now time.Time) time.Duration
+	// LogCrowded is wal.Log.Crowded. If it is nil, the log takes any backlog.
+	LogCrowded func() bool
 	// Fatal stops the node, by ending the context that Start was given.
 	Fatal  func(error)
 	Logger *slog.Logger

@@ -32,6 +32,8 @@ type stepping struct {
 	source *buffer.Buffer
 	// counted is the replica's part in the calls that set the pace of the rounds.
 	counted int
+
+	heldBack heldBack
 }
 
 // run is the replica's task. What a step leaves comes after the round's writes to streams.
@@ -83,22 +85,6 @@ func (r *replica) step(now time.Time, budget int) (more bool) {
 	r.noteReplay(r.serving() && r.chain.Replaying())
 	r.endStep()
 	return more
-}
-
-func (r *replica) receive() {
-	m := &r.message
-	for _, in := range r.batch.messages {
-		if err := m.Decode(in.body); err != nil {
-			r.logger.Warn("message dropped", "from", in.from, "error", err)
-			continue
-		}
-		r.source = in.buffer
-		r.chain.Receive(in.from, m)
-		clear(m.Payloads)
-		in.buffer.Release()
-	}
-	r.source = nil
-	clear(r.batch.messages)
 }
 
 func (r *replica) advance() {

@@ -51,9 +51,10 @@ const (
 	// A log starts with small segments, so that a quiet node stays small.
 	firstSegmentSize = 1 << 20
 	maxSegmentSize   = 32 << 20
-	// maxBacklog keeps offsets within 32 bits. The caller's flow control
-	// must stay well below it, because Append cannot wait.
+	// maxBacklog keeps offsets within 32 bits. Append cannot wait, so
+	// callers hold their entries back from CrowdedAt on (see Crowded).
 	maxBacklog = 1 << 30
+	CrowdedAt  = maxBacklog / 4
 )
 
 // Options configure a log. All but TakeSpare and Scheduler are required.
@@ -95,6 +96,8 @@ type Log struct {
 	roundsSynced, synced atomic.Uint64
 	// end is the number of bytes logged and synced.
 	end atomic.Int64
+	// crowded is set whenever the backlog reaches CrowdedAt, and cleared by Crowded.
+	crowded atomic.Bool
 
 	mu sync.Mutex
 	// syncedTo is where the last synced round that matters ends.

@@ -26,8 +26,10 @@ const (
 func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
 	l.ticket++
 	fill := l.filling
-	if fill.size()+l.drafts.unsyncedBytes+r.size() > maxBacklog {
+	if backlog := l.backlogLocked() + r.size(); backlog > maxBacklog {
 		l.failLocked(errors.New("more than 1 GiB is waiting for the disk"))
+	} else if backlog >= CrowdedAt {
+		l.crowded.Store(true)
 	}
 	if l.err != nil {
 		return l.ticket
@@ -38,6 +40,19 @@ func (l *Log) addLocked(r *record, sum uint32) chain.Ticket {
 		l.callWriter()
 	}
 	return l.ticket
+}
+
+func (l *Log) backlogLocked() int { return l.filling.size() + l.drafts.unsyncedBytes }
+
+// Crowded reports whether so much waits for the disk that no further entry may be appended. Nothing announces the end of that.
+func (l *Log) Crowded() bool {
+	if !l.crowded.Load() {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.crowded.Store(l.backlogLocked() >= CrowdedAt)
+	return l.crowded.Load()
 }
 
 func (l *Log) noteLocked(k kind, shard cluster.ShardID, payload []byte) chain.Ticket {
