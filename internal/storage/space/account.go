@@ -59,6 +59,8 @@ type Options struct {
 	IsTable func(name string) bool
 	// IsCopy, if set, tells the files and folders of temporary copies, whose makers can give up.
 	IsCopy func(name string) bool
+	// LongestLog, if set, is the length that a file which is appended to may reach.
+	LongestLog int64
 	// Spares count as free space, since they yield to any write. It may be nil.
 	Spares *spares.Pool
 	// Fatal, if set, is told of a failed sync, so that the process stops whatever its caller makes of the error.
@@ -186,6 +188,7 @@ func (a *Account) measure(b Books) error {
 		free = 0
 	}
 	free += a.Spares.Bytes() - a.reserve.refill(min(size/partsInDisk, maxReserve), free)
+	a.stockBlanks(usage, free)
 
 	a.mu.Lock()
 	a.size, a.free, a.unwritten = size, free, unwritten

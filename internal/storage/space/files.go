@@ -3,6 +3,7 @@ package space
 import (
 	"io"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,11 @@ func (a *Account) Files() vfs.FS { return files{a.FS, a} }
 
 // insist repeats an operation on the named file for as long as it may.
 func (a *Account) insist(name string, op func() error) error {
+	return a.insistOrMove(name, op, func(int64) bool { return false })
+}
+
+// insistOrMove is insist for a write, which can also be helped by a move into the reserve that leaves keep pieces.
+func (a *Account) insistOrMove(name string, op func() error, move func(keep int64) bool) error {
 	for waited := false; ; {
 		err := op()
 		if err == nil || !durable.RanOut(err) {
@@ -31,7 +37,7 @@ func (a *Account) insist(name string, op func() error) error {
 		if table {
 			keep = pieces / 2
 		}
-		if a.Spares.Yield() || a.reserve.giveUp(keep) {
+		if a.Spares.Yield() || a.reserve.giveUp(keep) || move(keep) {
 			continue
 		}
 		a.noteRanOut()
@@ -109,22 +115,50 @@ type file struct {
 	vfs.File
 	account *Account
 	name    string
+
+	// moving is held shared during a write, and guards broken: the error of a move that was left half done.
+	moving sync.RWMutex
+	broken error
+}
+
+// write runs op, which needs blocks up to the place that end returns. end is given the file's length, and returns zero if the file must not move.
+func (f *file) write(op func() error, end func(length int64) int64) error {
+	attempt := func() error {
+		f.moving.RLock()
+		defer f.moving.RUnlock()
+		if f.broken != nil {
+			return f.broken
+		}
+		return op()
+	}
+	return f.account.insistOrMove(f.name, attempt, func(keep int64) bool {
+		f.moving.Lock()
+		defer f.moving.Unlock()
+		info, err := f.Stat()
+		return err == nil && f.moveIntoReserve(end(info.Size()), keep)
+	})
 }
 
 func (f *file) Write(p []byte) (written int, err error) {
-	err = f.account.insist(f.name, func() error {
+	err = f.write(func() error {
 		n, err := f.File.Write(p[written:])
 		written += max(n, 0)
 		return err
-	})
+	}, func(length int64) int64 { return length + int64(len(p)-written) })
 	return written, err
 }
 
-// WriteAt repeats the whole write, which keeps it aligned for direct I/O.
+// WriteAt repeats the whole write, which keeps it aligned for direct I/O. Others
+// may be reading what such a file has, or rely on its inode, so only an empty one moves.
 func (f *file) WriteAt(p []byte, offset int64) (written int, err error) {
-	err = f.account.insist(f.name, func() (err error) {
+	err = f.write(func() (err error) {
 		written, err = f.File.WriteAt(p, offset)
 		return err
+	}, func(length int64) int64 {
+		if length > 0 {
+			return 0
+		}
+		return offset + int64(len(p))
 	})
 	return written, err
 }

@@ -12,7 +12,7 @@ import (
 // The reserve is given up in pieces, since another program may take whatever a write leaves over.
 const pieces = 32
 
-// reserve is empty files with blocks allocated to them. They are never synced or read.
+// reserve is empty files with blocks allocated to them.
 type reserve struct {
 	fs  vfs.FS
 	dir string
@@ -23,13 +23,18 @@ type reserve struct {
 	mu sync.Mutex
 	// allocated counts the pieces that this run has given blocks. A copied folder has the files without them.
 	allocated int64
+	// withheld says that the file system has kept the last piece that was freed, and has had no space for us since.
+	withheld bool
+	// blanks has the names of the blanks, by size. stocked has the sizes whose files this run has given blocks.
+	blanks  map[int64][]string
+	stocked map[int64]bool
 }
 
 // find takes over the pieces of an earlier run, which a start on a full disk needs.
 func (r *reserve) find(fs vfs.FS, dataDir string) {
 	r.fs, r.dir = fs, fs.PathJoin(dataDir, "reserve")
 	names, _ := fs.List(r.dir) // without the folder there is no reserve
-	r.count.Store(int64(min(len(names), pieces)))
+	r.count.Store(int64(min(len(names)-r.findBlanks(names), pieces)))
 }
 
 func (r *reserve) path(piece int64) string { return r.fs.PathJoin(r.dir, fmt.Sprint(piece)) }
@@ -45,6 +50,7 @@ func (r *reserve) refill(size, free int64) (taken int64) {
 	defer r.mu.Unlock()
 	piece := size / pieces
 	r.pieceSize.Store(piece)
+	r.withheld = r.withheld && free == 0
 	for r.allocated < pieces {
 		isNew := r.allocated == r.count.Load()
 		// What a write has just been given must not be taken back from it.
@@ -52,7 +58,7 @@ func (r *reserve) refill(size, free int64) (taken int64) {
 			break
 		}
 		// A piece that cannot be made is missing, which the account counts against the room.
-		if err := r.allocate(r.allocated, piece); err != nil && isNew {
+		if err := r.allocate(r.path(r.allocated), piece); err != nil && isNew {
 			_ = r.fs.Remove(r.path(r.allocated))
 			break
 		}
@@ -64,27 +70,34 @@ func (r *reserve) refill(size, free int64) (taken int64) {
 	return taken
 }
 
-func (r *reserve) allocate(piece, size int64) error {
+func (r *reserve) allocate(path string, size int64) error {
 	if err := r.fs.MkdirAll(r.dir, 0o750); err != nil {
 		return err
 	}
-	f, err := r.fs.OpenReadWrite(r.path(piece), vfs.WriteCategoryUnspecified)
+	f, err := r.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	return errors.Join(f.Preallocate(0, size), f.Close())
 }
 
-// giveUp frees a piece, unless only keep are left. It reports whether it has.
+// giveUp frees a piece, unless only keep are left or that is of no use. It reports whether it has.
 func (r *reserve) giveUp(keep int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.count.Load() <= keep {
+	if r.count.Load() <= keep || r.withheld {
 		return false
 	}
+	before, _ := r.fs.GetDiskUsage(r.dir) // without the figures nothing counts as withheld
+	// If this frees nothing, the write fails again and takes the next.
+	_ = r.fs.Remove(r.takeLastLocked())
+	after, err := r.fs.GetDiskUsage(r.dir)
+	r.withheld = err == nil && after.AvailBytes == 0 && after.UsedBytes < before.UsedBytes
+	return true
+}
+
+func (r *reserve) takeLastLocked() (path string) {
 	last := r.count.Add(-1)
 	r.allocated = min(r.allocated, last)
-	// If this frees nothing, the write fails again and takes the next.
-	_ = r.fs.Remove(r.path(last))
-	return true
+	return r.path(last)
 }

@@ -1,0 +1,91 @@
+package space
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/fault/sized"
+)
+
+// rootsDisk has a share for root. Once that is overdrawn, no block that is freed can be had again.
+type rootsDisk struct {
+	*sized.Disk
+	overdrawn atomic.Bool
+}
+
+func newRootsDisk(dir string) *rootsDisk {
+	d := &rootsDisk{}
+	d.Disk = &sized.Disk{FS: vfs.Default, Dir: dir, Limits: func() (size, taken int64) {
+		if d.overdrawn.Load() {
+			return 8 * diskSize, 8 * diskSize
+		}
+		return 8 * diskSize, 0
+	}}
+	return d
+}
+
+func (d *rootsDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := d.Disk.GetDiskUsage(path)
+	usage.TotalBytes += diskSize
+	usage.UsedBytes = uint64(diskuse.Allocated(d.Dir))
+	return usage, err
+}
+
+func TestTheReserveServesWhereFreedBlocksGoToRoot(t *testing.T) {
+	r, dir := &rig{t: t}, t.TempDir()
+	disk := newRootsDisk(dir)
+	start := func() {
+		r.Account = New(t.Context(), Options{FS: disk, Dir: dir, IsTable: func(string) bool { return false }, LongestLog: 4 * mib, Logger: slog.New(slog.DiscardHandler)})
+	}
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	start()
+	r.look()
+	disk.overdrawn.Store(true)
+
+	// A write that waited for space would hang this test.
+	start()
+	for range leastSmallBlanks - 1 {
+		must(r.write("identity", 100))
+	}
+	if held := r.reserve.count.Load(); held != pieces-1 {
+		t.Fatalf("small files have left %d pieces", held)
+	}
+	fs, path := r.Files(), filepath.Join(dir, "log")
+	log, err := fs.Create(path+durable.TempSuffix, vfs.WriteCategoryUnspecified)
+	must(err)
+	must(fs.Rename(path+durable.TempSuffix, path))
+	var want []byte
+	for n := byte(1); len(want) < 3*mib; n++ {
+		record := bytes.Repeat([]byte{n}, 1000*int(n))
+		want = append(want, record...)
+		_, err := log.Write(record)
+		must(err)
+		must(log.SyncData())
+	}
+	must(log.Close())
+
+	segment, err := fs.OpenReadWrite(filepath.Join(dir, "segment"), vfs.WriteCategoryUnspecified)
+	must(err)
+	for at := 0; at < mib; at += mib / 4 {
+		_, err := segment.WriteAt(want[at:at+mib/4], int64(at))
+		must(err)
+	}
+	must(segment.Close())
+	for name, want := range map[string][]byte{"log": want, "segment": want[:mib], "identity": make([]byte, 100)} {
+		if got, err := os.ReadFile(filepath.Join(dir, name)); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s has %d bytes, and should have %d others (%v)", name, len(got), len(want), err)
+		}
+	}
+}
