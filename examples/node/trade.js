@@ -3,7 +3,7 @@
 //   npm ci && npm run generate && node trade.js [ORDER-ID]
 import { setTimeout as sleep } from "node:timers/promises";
 import { Code, ConnectError } from "@connectrpc/connect";
-import { nodes, op } from "./cluster.js";
+import { disconnect, nodes, op } from "./cluster.js";
 import { CommitResponseSchema, Outcome, Reason } from "./gen/catena/v1/catena_pb.js";
 
 const partition = "node-shop";
@@ -42,3 +42,4 @@ if (reply.outcome === Outcome.APPLIED) {
 } else {
   console.log(`${order}: refused at operation ${reply.op}: ${Reason[reply.reason]}`);
 }
+disconnect();
