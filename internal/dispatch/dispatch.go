@@ -8,7 +8,8 @@
 //   - Each accepted call is finished exactly once.
 //   - A shard's calls wait in that shard's own bounded queue, so a stalled
 //     shard holds up no other.
-//   - With no call in progress, no timer runs and nothing is sent.
+//   - With no call in progress, no timer runs and nothing is sent, as long as one
+//     connection is open and the cluster keeps its nodes.
 package dispatch
 
 import (
@@ -61,6 +62,7 @@ type Dispatcher struct {
 
 	watcher watcher
 	poller  poller
+	standby standby
 
 	// routes is nil until the first map arrives. Calls wait in unrouted until then.
 	routes   atomic.Pointer[routes]
@@ -78,6 +80,7 @@ func New(options Options) *Dispatcher {
 	d.poller = poller{owner: d, seeds: options.Seeds, http: options.Network.HTTPClient(), taste: maphash.MakeSeed(), asking: map[string]bool{}}
 	d.poller.cluster = options.Cluster
 	d.watcher.start(d)
+	d.standby.start(d)
 	return d
 }
 

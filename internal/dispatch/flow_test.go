@@ -4,38 +4,55 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 )
 
-// traffic offers a lane calls, and plays a node that answers so many of them each millisecond.
+// traffic offers a lane calls, and plays a node that answers so many of them each
+// millisecond, each after its delay at the earliest. It refuses those that find maxQueued before them.
 type traffic struct {
 	*lane
-	t   *testing.T
-	now instant
+	t     *testing.T
+	now   instant
+	delay time.Duration
 	// These count since the start of the last run.
-	answered, refused int
-	longest           time.Duration
+	answered, refused, sentAgain int
+	longest                      time.Duration
 }
 
-func (r *traffic) run(length time.Duration, offered, capacity, credit int) {
-	r.answered, r.refused, r.longest = 0, 0, 0
-	applied := (&wire.Outcome{Status: wire.Applied}).Append(nil)
+const (
+	maxQueued = 3000
+	patience  = time.Hour
+)
+
+var (
+	applied    = (&wire.Outcome{Status: wire.Applied}).Append(nil)
+	overloaded = (&wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonOverloaded}).Append(nil)
+)
+
+func (r *traffic) run(length time.Duration, offered, capacity int) {
+	r.answered, r.refused, r.sentAgain, r.longest = 0, 0, 0, 0
 	for end := r.now + length; r.now < end; r.now += time.Millisecond {
 		for range offered {
-			if r.add(&Call{Request: make([]byte, 100), ctx: r.t.Context(), startedAt: r.now, deadline: time.Hour}, r.now) != nil {
+			if r.add(&Call{Request: make([]byte, 100), ctx: r.t.Context(), deadline: r.now + patience}, r.now) != nil {
 				r.refused++
 			}
 		}
 		r.pull(nil, r.link, r.now)
-		if r.flow.calls > credit && r.flow.credit == credit && credit > 0 && r.now > end-length/2 {
-			r.t.Fatalf("%d calls are under way on a credit of %d", r.flow.calls, credit)
-		}
 		var answers []answer
-		for i := range min(capacity, r.sent.Len()) {
-			answers = append(answers, answer{r.firstSent + uint64(i), applied})
+		for i, place := 0, 0; i < r.sent.Len(); i++ {
+			switch k := *r.sent.At(i); {
+			case k == nil:
+				continue
+			case place < capacity && r.now-k.sentAt >= r.delay:
+				answers = append(answers, answer{r.firstSent + uint64(i), applied})
+			case place >= maxQueued:
+				answers, r.sentAgain = append(answers, answer{r.firstSent + uint64(i), overloaded}), r.sentAgain+1
+			}
+			place++
 		}
-		for _, k := range r.receive(answers, credit, nil, r.now) {
-			r.answered, r.longest = r.answered+1, max(r.longest, r.now-k.startedAt)
+		for _, k := range r.receive(answers, nil, r.now) {
+			r.answered, r.longest = r.answered+1, max(r.longest, r.now-(k.deadline-patience))
 		}
 		r.refused += len(r.tick(r.now, false).overdue)
 		r.watched = true
@@ -44,30 +61,41 @@ func (r *traffic) run(length time.Duration, offered, capacity, credit int) {
 
 func newTraffic(t *testing.T) *traffic { return &traffic{lane: newHeldLane(t), t: t, now: time.Second} }
 
-func TestAnOverloadIsRefusedAndTheRestWaitsLittle(t *testing.T) {
-	for _, offered := range []int{12, 20, 100} {
+func TestAnOverloadIsRefusedAndTheRestWaitsNoLongerThanTheRoomAllows(t *testing.T) {
+	for _, offered := range []int{15, 100} {
 		r := newTraffic(t)
-		r.run(time.Second, 5, 10, 500)
-		if r.run(4*time.Second, offered, 10, 500); r.longest > overloadAfter+maxWaitInLane {
-			t.Errorf("as %d calls a millisecond began, one took %v", offered, r.longest)
+		r.run(time.Second, 5, 10)
+		r.run(5*time.Second, offered, 10)
+		// The room is the least one, which has 0.92 s of these calls, and a second's answers.
+		if r.run(time.Second, offered, 10); r.longest > 2*time.Second || r.answered < 9950 || r.refused == 0 || r.sentAgain > 2*r.answered {
+			t.Errorf("at %d calls a millisecond %d were answered, %d refused and %d sent again, and one took %v", offered, r.answered, r.refused, r.sentAgain, r.longest)
 		}
-		if r.run(2*time.Second, offered, 10, 500); r.longest > 100*time.Millisecond || r.answered < 19_900 {
-			t.Errorf("at %d calls a millisecond %d were answered, and one took %v", offered, r.answered, r.longest)
-		}
-		r.run(100*time.Millisecond, 5, 10, 500)
-		if r.run(time.Second, 5, 10, 500); r.refused > 0 {
+		r.run(100*time.Millisecond, 5, 10)
+		if r.run(time.Second, 5, 10); r.refused > 0 {
 			t.Errorf("%d calls were refused after the overload", r.refused)
+		}
+	}
+}
+
+func TestAChainWhoseTimeVariesRefusesNoCall(t *testing.T) {
+	r := newTraffic(t)
+	for step := range 60 {
+		if r.delay = time.Duration(step%20) * 15 * time.Millisecond; step%25 == 24 {
+			r.delay = time.Second
+		}
+		if r.run(200*time.Millisecond, 2, 100); r.refused > 0 {
+			t.Fatalf("%d calls were refused while one took %v", r.refused, r.delay)
 		}
 	}
 }
 
 func TestAFailoverRefusesNoCall(t *testing.T) {
 	r := newTraffic(t)
-	r.run(3*time.Second, 50, 100, 0)
-	r.run(500*time.Millisecond, 50, 0, 0)
+	r.run(3*time.Second, 50, 100)
+	r.run(500*time.Millisecond, 50, 0)
 	refused := r.refused
-	// The new head is busy with the backlog, and gives little credit.
-	if r.run(3*time.Second, 50, 70, 3500); refused+r.refused > 0 || r.flow.held > maxInFlight {
+	// The new head is busy with the backlog.
+	if r.run(3*time.Second, 50, 70); refused+r.refused > 0 || r.flow.held > maxInFlight {
 		t.Fatalf("%d calls were refused in the stall and %d after it, and %d bytes are left", refused, r.refused, r.flow.held)
 	}
 }
@@ -75,10 +103,25 @@ func TestAFailoverRefusesNoCall(t *testing.T) {
 func TestBurstsThatDrainAreNoOverload(t *testing.T) {
 	r := newTraffic(t)
 	for range 10 {
-		r.run(time.Millisecond, 5000, 50, 0)
+		r.run(time.Millisecond, 5000, 50)
 		refused := r.refused
-		if r.run(300*time.Millisecond, 0, 50, 0); refused+r.refused > 0 {
+		if r.run(300*time.Millisecond, 0, 50); refused+r.refused > 0 {
 			t.Fatalf("%d calls of a burst were refused", refused+r.refused)
 		}
+	}
+}
+
+func TestAPartitionsLargeWritesKeepNoOthersBack(t *testing.T) {
+	l := newHeldLane(t)
+	l.sentOf = map[fair.Key]int{}
+	send := func(partition string) (sent bool) {
+		request := wire.Request{Kind: wire.KindCommit, Partition: []byte(partition), Ops: make([]byte, 200_000)}
+		l.add(&Call{Request: request.Append(nil), Blocking: true, ctx: t.Context(), deadline: time.Hour}, time.Second)
+		return len(l.pull(nil, l.link, time.Second)) > 0
+	}
+	for send("held") {
+	}
+	if other, again := send("other"), send("other"); !other || again {
+		t.Fatalf("want room for one call of another partition; the first was sent: %v, the second: %v", other, again)
 	}
 }

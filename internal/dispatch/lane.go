@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/transport"
@@ -32,6 +33,8 @@ type lane struct {
 	// shed has the calls that the next tick ends.
 	shed []*Call
 	flow flow
+	// sentOf counts each partition's calls in flight. Only a lane of large writes has it, since a few of those fill a flow.
+	sentOf map[fair.Key]int
 
 	// quietSince is when the lane began to wait for its next final answer. It is
 	// zero once every call has had one, but not when calls have merely expired.
@@ -70,7 +73,7 @@ func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 	switch {
 	case l.closed:
 		return nil, &Failure{Reason: wire.ReasonDeadline, Cause: context.Cause(l.owner.life)}
-	case !k.Blocking && !l.flow.mayHold(l.waiting.Len(), now) && !l.waiting.crowdsOut(k):
+	case !k.Blocking && !l.flow.mayHold() && !l.waiting.crowdsOut(k):
 		return nil, errFull
 	}
 	l.hold(k, now)
@@ -112,7 +115,7 @@ func (l *lane) hold(k *Call, now instant) {
 // enlist has the link pull at its next write, if there is anything to send.
 // It returns the link if no such write is planned yet.
 func (l *lane) enlist(now instant) *link {
-	if l.scheduled || l.link == nil || l.waiting.Len() == 0 || !l.flow.maySend(now) {
+	if l.scheduled || l.link == nil || !l.maySend(now) {
 		return nil
 	}
 	l.scheduled = true
@@ -120,6 +123,35 @@ func (l *lane) enlist(now instant) *link {
 		return l.link
 	}
 	return nil
+}
+
+// maySend reports whether takeNext has a call.
+func (l *lane) maySend(now instant) bool {
+	if l.waiting.Len() == 0 || now < l.flow.resumeAt {
+		return false
+	}
+	// The calls of a few partitions, which may all wait for a long one, do not keep another's back.
+	return l.hasRoomInFlight() || l.sentOf != nil && len(l.sentOf) < fewPartitions && !l.flow.probing && l.waiting.hasOtherThan(l.sentOf)
+}
+
+func (l *lane) hasRoomInFlight() bool { return l.flow.fits(l.flow.inFlight+1, l.flow.calls+1) }
+
+func (l *lane) takeNext() *Call {
+	if l.hasRoomInFlight() {
+		return l.waiting.PopFront()
+	}
+	return l.waiting.popOtherThan(l.sentOf)
+}
+
+// countInFlight adds a call to those in flight, or with a change of -1 takes it away.
+func (l *lane) countInFlight(k *Call, change int) {
+	l.flow.inFlight, l.flow.calls = l.flow.inFlight+change*k.cost(), l.flow.calls+change
+	if l.sentOf != nil {
+		key := itemOf(k).Key
+		if l.sentOf[key] += change; l.sentOf[key] == 0 {
+			delete(l.sentOf, key)
+		}
+	}
 }
 
 // schedule follows each change, and sees to the next write and the next tick.
@@ -159,9 +191,9 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	}
 	start, sentBefore := len(b), l.sent.Len()
 	l.waiting.prefetch()
-	for l.waiting.Len() > 0 && l.flow.maySend(now) && len(b)-start < frameTarget {
-		k := l.waiting.PopFront()
-		if l.hopeless(k, now) {
+	for l.maySend(now) && len(b)-start < frameTarget {
+		k := l.takeNext()
+		if k.overdue(now) != nil {
 			l.shed = append(l.shed, k)
 			continue
 		}
@@ -172,7 +204,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		b = wire.AppendCall(b, tag, k.deadline-now, k.Request)
 		k.sentAt = now
 		l.sent.PushBack(k)
-		l.flow.inFlight, l.flow.calls = l.flow.inFlight+k.cost(), l.flow.calls+1
+		l.countInFlight(k, 1)
 	}
 	if len(b) > start {
 		transport.EndFrame(b[start:])
@@ -182,20 +214,14 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	return b
 }
 
-// hopeless reports whether a call is not worth sending. Once an overload has begun, the
-// calls that it has queued would otherwise keep every later one waiting.
-func (l *lane) hopeless(k *Call, now instant) bool {
-	return k.overdue(now) != nil || !k.Blocking && !k.InDoubt && l.flow.tooLong(now-k.startedAt, now-l.quietSince, now)
-}
-
 // answer is a reply to the attempt with that number.
 type answer struct {
 	number uint64
 	reply  []byte
 }
 
-// receive takes answers with the credit of their frame, and appends the calls that they finish to done.
-func (l *lane) receive(answers []answer, credit int, done []*Call, now instant) []*Call {
+// receive takes answers, and appends the calls that they finish to done.
+func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 	prefetch.Write(l)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -211,15 +237,11 @@ func (l *lane) receive(answers []answer, credit int, done []*Call, now instant) 
 			continue
 		}
 		k := l.land(int(i))
-		l.flow.credit = credit
 		// Calls that waited for an operator would hold up those behind them, such as the deletes on a full disk.
 		if status, reason := wire.Peek(a.reply); status == wire.Retryable && !reason.Lasts() || status == wire.Unknown {
 			k.InDoubt = k.InDoubt || status == wire.Unknown
 			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
-			if l.flow.refused(now-l.quietSince, now); reason != wire.ReasonOverloaded {
-				// One call is enough to find out when the node serves the shard.
-				l.flow.credit = 1
-			}
+			l.flow.refused(reason == wire.ReasonOverloaded, now-l.quietSince, now)
 			l.waiting.PushFront(k)
 		} else {
 			k.Reply, done, served = a.reply, append(done, k), served+k.cost()
@@ -227,7 +249,7 @@ func (l *lane) receive(answers []answer, credit int, done []*Call, now instant) 
 	}
 	l.trimSent()
 	if len(done) > before {
-		l.flow.served(served, now-l.quietSince)
+		l.flow.served(len(done)-before, served, now-l.quietSince)
 		if l.quietSince, l.misrouted = now, false; l.flow.held == 0 {
 			l.quietSince = 0
 		}
@@ -240,7 +262,7 @@ func (l *lane) receive(answers []answer, credit int, done []*Call, now instant) 
 func (l *lane) land(i int) *Call {
 	k := *l.sent.At(i)
 	*l.sent.At(i) = nil
-	l.flow.inFlight, l.flow.calls = l.flow.inFlight-k.cost(), l.flow.calls-1
+	l.countInFlight(k, -1)
 	l.link.unanswered.Add(-1)
 	return k
 }
@@ -272,7 +294,7 @@ func (l *lane) retarget(to *link, now instant) (from *link) {
 	if from = l.link; from != to {
 		l.recall()
 		l.link, l.misrouted = to, false
-		l.flow.credit = 0
+		l.flow.lift()
 	}
 	// A new map may also mean that the same node is ready now.
 	l.flow.resumeAt = 0

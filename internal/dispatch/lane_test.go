@@ -34,35 +34,13 @@ func TestDoubtOutlastsTheAttempts(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		l, k := newHeldLane(t), &Call{Request: []byte("r"), Owner: finisher(func() {}), ctx: ctx, deadline: time.Hour}
 		l.add(k, time.Second)
-		if len(l.pull(nil, l.link, time.Second)) == 0 || len(l.receive([]answer{{0, first.Append(nil)}}, 0, nil, time.Second)) > 0 {
+		if len(l.pull(nil, l.link, time.Second)) == 0 || len(l.receive([]answer{{0, first.Append(nil)}}, nil, time.Second)) > 0 {
 			t.Fatalf("the call was not sent, or %+v finished it", first)
 		}
 		cancel()
 		l.owner.watcher.endOverdue(l.tick(time.Second, true).overdue, "", time.Second)
 		if k.InDoubt != (first.Status == wire.Unknown) || k.Failure == nil || !errors.Is(k.Failure.Cause, context.Canceled) {
 			t.Errorf("after %+v the call ended with %+v; in doubt: %v", first, k.Failure, k.InDoubt)
-		}
-	}
-}
-
-func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
-	for name, c := range map[string]struct {
-		call   Call
-		credit int
-		quiet  time.Duration
-		want   bool
-	}{
-		"late":        {Call{}, 1, 0, true},
-		"fresh":       {Call{startedAt: time.Second}, 1, 0, false},
-		"no overload": {Call{}, 0, 0, false},
-		"a stall":     {Call{}, 1, time.Second / 2, false},
-		"blocking":    {Call{Blocking: true}, 1, 0, false},
-		"in doubt":    {Call{InDoubt: true}, 1, 0, false},
-	} {
-		l := lane{flow: newFlow(maxInFlight), quietSince: time.Second - c.quiet}
-		l.flow.credit, c.call.ctx, c.call.deadline = c.credit, t.Context(), time.Hour
-		if l.hopeless(&c.call, time.Second) != c.want {
-			t.Errorf("%s: want %v", name, c.want)
 		}
 	}
 }
@@ -79,8 +57,7 @@ func TestABusyPartitionLeavesRoomInItsLane(t *testing.T) {
 	if add("quiet") != nil || add("busy") == nil {
 		t.Fatal("want room for the quiet partition, and none for the busy one")
 	}
-	applied := (&wire.Outcome{Status: wire.Applied}).Append(nil)
-	l.receive([]answer{{0, applied}, {1, applied}}, 0, nil, time.Second)
+	l.receive([]answer{{0, applied}, {1, applied}}, nil, time.Second)
 	if frame := l.pull(nil, l.link, time.Second); !bytes.Contains(frame, []byte("quiet")) {
 		t.Fatalf("with room for two calls, the lane sent %q", frame)
 	}

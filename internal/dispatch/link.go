@@ -60,6 +60,8 @@ type link struct {
 
 	// heardAt is when bytes last arrived, and unheard how many were written since.
 	heardAt, unheard atomic.Int64
+	// deaf says that the reader waits for memory, so that the silence is not the node's.
+	deaf atomic.Bool
 	// owedSince, which only the watcher uses, is when it first saw the present silence.
 	owedSince instant
 	lastError atomic.Pointer[error]
@@ -71,7 +73,8 @@ const (
 	maxRedial   = 200 * time.Millisecond
 
 	// A connection that stays silent for silenceLimit, plus the time that its
-	// requests take at a megabyte a second, is replaced.
+	// requests take at a megabyte a second, is replaced. A node that receives or
+	// works sends empty frames, so this does not limit how long a call may take.
 	silenceLimit   = 2 * time.Second
 	silencePerByte = time.Microsecond
 )
@@ -87,11 +90,23 @@ func (n *link) add(l *lane) (first bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.ready = append(n.ready, l)
+	n.startLocked()
+	return len(n.ready) == 1
+}
+
+// connect makes one attempt, with no call to send.
+func (n *link) connect() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.startLocked()
+	n.wake.Raise()
+}
+
+func (n *link) startLocked() {
 	if !n.started {
 		n.started = true
 		n.owner.running.Go(n.run)
 	}
-	return len(n.ready) == 1
 }
 
 // takeReady swaps the list of ready lanes for the space of an old one.
@@ -140,6 +155,8 @@ func (n *link) session() error {
 	n.heard()
 	n.setConn(conn)
 	defer n.setConn(nil)
+	n.owner.standby.connected()
+	defer n.owner.standby.disconnected()
 
 	ctx, fail := context.WithCancelCause(n.life)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -167,36 +184,36 @@ func (n *link) read(ctx context.Context, conn net.Conn, lanes []*lane) error {
 		defer lease.Release()
 	}
 	for {
-		body, err := nextFrame(ctx, frames, lease)
+		body, err := n.nextFrame(ctx, frames, lease)
 		if err != nil {
 			return err
 		}
 		now, stride := instant(n.heardAt.Load()), uint64(len(lanes))
 		var current *lane
-		credit := 0
 		d := wire.NewDecoder(body)
 		for d.More() {
 			tag, reply := wire.DecodeAnswer(&d)
 			if d.Err() != nil {
 				break
 			}
-			if tag == wire.CreditTag {
-				credit = wire.DecodeCredit(reply)
+			if tag == wire.NodesTag {
+				n.owner.standby.told(new(wire.NewDecoder(reply)).Uvarint())
 				continue
 			}
 			l := lanes[uint64(tag)%stride]
 			if l != current && len(run) > 0 {
-				done, run = current.receive(run, credit, done, now), run[:0]
+				done, run = current.receive(run, done, now), run[:0]
 			}
 			current, run = l, append(run, answer{uint64(tag) / stride, reply})
 		}
 		if len(run) > 0 {
-			done, run = current.receive(run, credit, done, now), run[:0]
+			done, run = current.receive(run, done, now), run[:0]
 		}
 		if len(body) >= wire.Large {
 			clear(run[:cap(run)])
 		}
-		if len(done) >= finishTogether || !frames.Buffered() || d.Err() != nil {
+		// The calls in done have left their lanes, where no deadline or Close finds them. So they may stay only while nothing can wait or fail.
+		if len(done) >= finishTogether || !smallFrameIsBuffered(frames) || d.Err() != nil {
 			done = n.finish(done, now)
 		}
 		if d.Err() != nil {
@@ -205,12 +222,23 @@ func (n *link) read(ctx context.Context, conn net.Conn, lanes []*lane) error {
 	}
 }
 
+func smallFrameIsBuffered(frames *transport.FrameReader) bool {
+	if !frames.Buffered() {
+		return false
+	}
+	size, _ := frames.NextSize() // Buffered has checked it
+	return size < wire.Large
+}
+
 // nextFrame ends the reservation for the last frame, and makes one for the next. lease may be nil.
-func nextFrame(ctx context.Context, frames *transport.FrameReader, lease *ledger.Lease) ([]byte, error) {
+func (n *link) nextFrame(ctx context.Context, frames *transport.FrameReader, lease *ledger.Lease) ([]byte, error) {
 	if lease.Release(); lease != nil {
 		size, err := frames.NextSize()
 		if err == nil && size >= wire.Large {
+			n.deaf.Store(true)
 			err = lease.Await(ctx, size)
+			n.heard()
+			n.deaf.Store(false)
 		}
 		if err != nil {
 			return nil, err
@@ -262,7 +290,7 @@ func (n *link) heard() {
 // watcher calls it for each lane that has calls, and says if any were sent.
 func (n *link) dropIfSilent(inFlight bool, now instant) {
 	unheard := n.unheard.Load()
-	if !inFlight && unheard == 0 {
+	if !inFlight && unheard == 0 || n.deaf.Load() {
 		return
 	}
 	if n.owedSince <= instant(n.heardAt.Load()) {

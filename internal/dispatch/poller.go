@@ -103,6 +103,15 @@ func (p *poller) consider(w *worry, now instant) {
 	}
 }
 
+// pollAny starts a poll for a client that has a map.
+func (p *poller) pollAny(now instant) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if address, ok := p.choose(&worry{lasting: true}); ok && len(p.asking) < maxPolls {
+		p.startPollLocked(address, now)
+	}
+}
+
 // leastPeriodLocked goes by the quicker poll, so that one slow node does not delay a failover.
 func (p *poller) leastPeriodLocked() time.Duration {
 	return min(pollsApart*min(p.took[0], p.took[1]), slowestPeriod)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -126,7 +127,7 @@ func (d *Dispatcher) newRoutes(settings cluster.Settings) *routes {
 	for i := range r.lanes {
 		l := &lane{owner: d, shard: cluster.ShardID(i / r.perShard), index: uint64(i), stride: uint64(len(r.lanes))}
 		if l.flow = newFlow(least); i%r.perShard == int(largeWrites) {
-			l.flow = newFlow(8 * least)
+			l.flow, l.sentOf = newFlow(8*least), map[fair.Key]int{}
 		}
 		r.lanes[i] = l
 	}

@@ -26,6 +26,8 @@ type bubble struct {
 	// The node answers each call after answerAfter, unless its request is "ignore", and gives the map after mapAfter.
 	answerAfter, mapAfter time.Duration
 	polls, writes         atomic.Int64
+	// changes counts the versions of the map after the first.
+	changes atomic.Uint64
 }
 
 var bubbleMap = cluster.Delta{
@@ -54,7 +56,9 @@ func (b *bubble) HTTPClient() *http.Client        { return &http.Client{Transpor
 func (b *bubble) RoundTrip(*http.Request) (*http.Response, error) {
 	b.polls.Add(1)
 	time.Sleep(b.mapAfter)
-	body, err := json.Marshal(bubbleMap)
+	newest := bubbleMap
+	newest.Version += cluster.MapVersion(b.changes.Load())
+	body, err := json.Marshal(newest)
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, err
 }
 

@@ -21,7 +21,8 @@ import (
 
 func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+wire.ClientPath, n.replicas.ServeClient)
+	nodesSince := (&nodeList{newest: n.newestMap}).since
+	mux.HandleFunc("GET "+wire.ClientPath, func(w http.ResponseWriter, r *http.Request) { n.replicas.ServeClient(w, r, nodesSince) })
 	mux.HandleFunc("GET "+cluster.StatsPath, n.serveStats)
 	n.monitorRoutes(mux)
 	mux.Handle("GET "+mesh.Path, n.mesh)
@@ -54,6 +55,14 @@ func (n *node) clusterID() cluster.ID {
 		return v.Cluster
 	}
 	return n.folder.Binding().Cluster
+}
+
+// shardCount is zero until the node has a map.
+func (n *node) shardCount() int {
+	if m := n.newestMap(); m != nil {
+		return m.Settings.Shards
+	}
+	return 0
 }
 
 // awaitMap turns the cluster's own traffic away until the node has a map. The operator gets an answer all the same.

@@ -9,8 +9,9 @@ import (
 
 // Lease is one holder's bytes on an account. It is not safe for concurrent use, and must not be copied once it holds any.
 type Lease struct {
-	account     *Account
-	held        int
+	account *Account
+	// over is the part of held that overdraws the account.
+	held, over  int
 	overdrawing bool
 }
 
@@ -24,6 +25,9 @@ func (l *Lease) Held() int {
 	}
 	return l.held
 }
+
+// Overdraws reports whether the lease has the account's overdraft, and so could grow without bound.
+func (l *Lease) Overdraws() bool { return l.overdrawing }
 
 // Fit has the lease hold at least total bytes, if that leaves as many free.
 func (l *Lease) Fit(total int) bool {
@@ -69,7 +73,7 @@ func (l *Lease) overdrawLocked(total int) bool {
 	}
 	a.add(-l.held)
 	a.overdrawn.Store(int64(total))
-	a.overdraft, l.overdrawing, l.held = true, true, total
+	a.overdraft, l.overdrawing, l.held, l.over = true, true, total, total
 	return true
 }
 
@@ -112,7 +116,11 @@ func (l *Lease) Set(total int) {
 		return
 	}
 	if l.held = total; l.overdrawing {
-		if a.overdrawn.Store(int64(total)); change < 0 && 2*total <= a.Free() {
+		// The overdraft is paid back first, so a holder that keeps getting other leases' bytes does not keep it.
+		ordinary := min(l.over+change, 0)
+		l.over += change - ordinary
+		a.add(ordinary)
+		if a.overdrawn.Store(int64(l.over)); change < 0 && 2*l.over <= a.Free() {
 			l.EndOverdraft()
 		}
 		return
@@ -143,28 +151,14 @@ func (l *Lease) EndOverdraft() {
 	a := l.account
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.add(l.held)
+	a.add(l.over)
 	a.overdrawn.Store(0)
-	a.overdraft, l.overdrawing = false, false
+	a.overdraft, l.overdrawing, l.over = false, false, 0
 	a.grantLocked()
 }
 
-// Take moves the bytes of another lease of the same account to l.
+// Take moves the bytes of another lease of the same account to l. Those that took room go on taking it.
 func (l *Lease) Take(from *Lease) {
-	total := l.held + from.held
-	if a := l.account; l.overdrawing || from.overdrawing {
-		ordinary := l.ordinary() + from.ordinary()
-		a.overdrawn.Store(int64(total))
-		a.add(-ordinary)
-		l.overdrawing = true
-	}
-	l.held, from.held, from.overdrawing = total, 0, false
-}
-
-// ordinary is the lease's part of Account.used.
-func (l *Lease) ordinary() int {
-	if l.overdrawing {
-		return 0
-	}
-	return l.held
+	l.held, l.over, l.overdrawing = l.held+from.held, l.over+from.over, l.overdrawing || from.overdrawing
+	from.held, from.over, from.overdrawing = 0, 0, false
 }

@@ -79,7 +79,7 @@ func (l *Ledger) Reserved() (bytes int) {
 // Account is the memory of one kind of work.
 type Account struct {
 	ledger *Ledger
-	// used leaves out the lease that overdraws, whose bytes are in overdrawn. That one takes no room from others.
+	// used leaves out the bytes that overdraw, which are in overdrawn. They take no room from others.
 	used, overdrawn atomic.Int64
 	// waiting is the length of line, and shortages counts the reservations that found no room.
 	waiting, shortages atomic.Int64

@@ -90,13 +90,13 @@ func TestAWriteIsCutOnlyIfItStandsStillWhileOthersLackMemory(t *testing.T) {
 		from, to := io.Pipe()
 		var cut atomic.Bool
 		go func() {
-			_, _ = l.Reads.Write(to, make([]byte, 100*piece), patience, func() { cut.Store(from.Close() == nil) })
+			_, _ = l.Reads.Write(to, make([]byte, 100*Piece), patience, func() { cut.Store(from.Close() == nil) })
 		}()
 		if time.Sleep(time.Minute); cut.Load() {
 			t.Fatal("it was cut though nobody lacked memory")
 		}
 		for range 20 {
-			_, _ = io.CopyN(io.Discard, from, piece)
+			_, _ = io.CopyN(io.Discard, from, Piece)
 			synctest.Wait()
 			other.Reserve(100 * floor)
 			time.Sleep(patience / 2)
@@ -110,4 +110,44 @@ func TestAWriteIsCutOnlyIfItStandsStillWhileOthersLackMemory(t *testing.T) {
 		}
 		holder.Release()
 	})
+}
+
+func TestASlowTransferIsCutOnlyWhileOthersLackMemory(t *testing.T) {
+	for step, limit := range map[int]time.Duration{1: 2 * patience, Piece: longestTransfer + 2*patience} {
+		for _, lacking := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				l := New(floor)
+				holder, other := l.Reads.Lease(), l.Reads.Lease()
+				holder.Reserve(100 * floor)
+				var cut atomic.Bool
+				w := l.Reads.Watch(patience, func() { cut.Store(true) })
+				defer w.Stop()
+				if lacking {
+					go func() { _ = other.Await(t.Context(), 100*floor) }()
+				}
+				for began := time.Now(); time.Since(began) < limit; w.Moved(step) {
+					time.Sleep(patience / 3)
+				}
+				if cut.Load() != lacking {
+					t.Errorf("in steps of %d bytes, with memory lacking: %v, cut: %v", step, lacking, cut.Load())
+				}
+			})
+		}
+	}
+}
+
+func TestAHolderThatTakesOtherLeasesPassesTheOverdraftOn(t *testing.T) {
+	l := New(floor)
+	holder, first, other := l.Reads.Lease(), l.Reads.Lease(), l.Reads.Lease()
+	first.Reserve(10 * floor)
+	holder.Take(&first)
+	next := l.Reads.Lease()
+	next.Reserve(2 * floor)
+	free := l.Reads.Free()
+	if holder.Take(&next); l.Reads.Free() != free {
+		t.Errorf("%d bytes are free, and %d were before a lease changed hands", l.Reads.Free(), free)
+	}
+	if holder.Set(2 * floor); !other.Reserve(10 * floor) {
+		t.Error("the overdraft did not come free with the bytes that it was for")
+	}
 }

@@ -30,6 +30,8 @@ type Gate interface {
 	// Admit is asked once before each frame, with the length of its body and at least the first gateSees bytes. If it
 	// returns a function, the stream waits for that. Memory for a large frame is taken only once it is admitted.
 	Admit(size int, start []byte) (wait func(context.Context) error)
+	// Took says how many bytes have come. It follows Heard.
+	Took(bytes int)
 }
 
 // gateSees has room for the numbers that start a call.
@@ -150,7 +152,9 @@ func (in *Inlet) read(read func([]byte) (int, error), now func() time.Time) (n i
 	}
 	n, err := read(c.room(need))
 	if c.took(n); n > 0 {
-		in.receiver.Heard(now())
+		if in.receiver.Heard(now()); in.gate != nil {
+			in.gate.Took(n)
+		}
 	}
 	if _, next = in.deliver(); err != nil {
 		next = failure(err)

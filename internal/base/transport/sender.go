@@ -83,6 +83,9 @@ func (s *Sender) Adopt(lease *ledger.Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lease != nil && lease != nil {
+		// Send has charged for the frame as well.
+		lease.Set(min(lease.Held(), s.Backlog()))
+		s.lease.Set(max(s.lease.Held()-lease.Held(), 0))
 		s.lease.Take(lease)
 		s.chargeLocked()
 	}

@@ -32,21 +32,10 @@ func DecodeCall(d *Decoder) (tag Tag, patience time.Duration, request []byte) {
 	return tag, patience, request
 }
 
-// CreditTag is that of no call, so a client that knows no credit ignores it. It may start a frame of answers, and its
-// reply is then a number: how many such calls the client may have under way for that shard. Otherwise there is no limit.
-const CreditTag = Tag(math.MaxUint64)
-
-// AppendCredit starts a frame of answers with a limit.
-func AppendCredit(b []byte, calls int) []byte {
-	var number [binary.MaxVarintLen64]byte
-	return AppendAnswer(b, CreditTag, binary.AppendUvarint(number[:0], uint64(calls)))
-}
-
-// DecodeCredit reads the reply that goes with CreditTag. The limit is at least one call.
-func DecodeCredit(reply []byte) int {
-	d := NewDecoder(reply)
-	return int(min(max(d.Uvarint(), 1), math.MaxInt32))
-}
+// NodesTag is that of no call, so a client that does not know it ignores it. Its reply is the version of the map
+// from which on the cluster has had its present nodes. That is all that an idle client needs to keep up with.
+// The highest tag has another meaning to some released clients.
+const NodesTag = Tag(math.MaxUint64 - 1)
 
 // AppendAnswer adds a reply, which starts with an Outcome, to a frame.
 func AppendAnswer(b []byte, tag Tag, reply []byte) []byte {

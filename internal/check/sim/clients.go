@@ -94,10 +94,6 @@ func (c *client) Send(id cluster.ShardID, encode func([]byte) []byte) bool {
 	c.frame = encode(c.frame[:0])
 	for d := wire.NewDecoder(c.frame); d.More(); {
 		tag, reply := wire.DecodeAnswer(&d)
-		if tag == wire.CreditTag {
-			// A client that ignores its credit must be served rightly too.
-			continue
-		}
 		if tag >= wire.Tag(len(c.attempts)) || c.attempts[tag].client != c || c.attempts[tag].to.shard.id != id || c.attempts[tag].answer != 0 {
 			c.failf("%v answers call %d of shard %d twice, or to the wrong client", c.peer, tag, id)
 		}

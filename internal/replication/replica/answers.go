@@ -22,7 +22,7 @@ var (
 type answers struct {
 	encoded []byte
 	runs    []run
-	tally   tallyOfCalls
+	calls   int
 }
 
 type run struct {
@@ -33,7 +33,7 @@ type run struct {
 func (a *answers) add(call *store.Call, reply []byte) {
 	c, start := call.Origin.(*client), len(a.encoded)
 	a.encoded = wire.AppendAnswer(a.encoded, call.Tag, reply)
-	a.tally.add(call)
+	a.calls++
 	call.Lease().Release()
 	if n := len(a.runs); n > 0 && a.runs[n-1].client == c && start-a.runs[n-1].start < wire.Large {
 		a.runs[n-1].end = len(a.encoded)
@@ -46,7 +46,7 @@ func (a *answers) add(call *store.Call, reply []byte) {
 // send sends the answers and leaves a empty.
 func (a *answers) send(shard cluster.ShardID) {
 	for _, r := range a.runs {
-		r.client.send(shard, func(b []byte) []byte { return append(b, a.encoded[r.start:r.end]...) })
+		r.client.send(shard, r.calls, func(b []byte) []byte { return append(b, a.encoded[r.start:r.end]...) })
 	}
 	a.reset()
 }
@@ -54,7 +54,7 @@ func (a *answers) send(shard cluster.ShardID) {
 // sendInstead gives every call the one reply, and leaves a empty.
 func (a *answers) sendInstead(shard cluster.ShardID, reply []byte) {
 	for _, r := range a.runs {
-		r.client.send(shard, func(b []byte) []byte {
+		r.client.send(shard, r.calls, func(b []byte) []byte {
 			for d := wire.NewDecoder(a.encoded[r.start:r.end]); d.More(); {
 				tag, _ := wire.DecodeAnswer(&d)
 				b = wire.AppendAnswer(b, tag, reply)
@@ -67,7 +67,7 @@ func (a *answers) sendInstead(shard cluster.ShardID, reply []byte) {
 
 func (a *answers) reset() {
 	clear(a.runs)
-	a.encoded, a.runs, a.tally = a.encoded[:0], a.runs[:0], tallyOfCalls{}
+	a.encoded, a.runs, a.calls = a.encoded[:0], a.runs[:0], 0
 	if cap(a.encoded) > 2*wire.Large {
 		a.encoded = nil
 	}
@@ -85,13 +85,14 @@ func (f frame) decode(calls []store.Call) []store.Call {
 		}
 		calls = append(calls, store.Call{Origin: f.client, Tag: tag, Arrived: f.arrived, Deadline: f.arrived + patience, Request: request})
 	}
+	f.client.owed.Add(int64(len(calls) - first - 1))
 	return calls
 }
 
 // refuse gives every call in the frame the one reply.
 func (f frame) refuse(shard cluster.ShardID, reply []byte) {
 	f.lease.Release()
-	f.client.send(shard, func(b []byte) []byte {
+	f.client.send(shard, 1, func(b []byte) []byte {
 		calls := 0
 		for d := wire.NewDecoder(f.body); d.More(); calls++ {
 			if tag, _, _ := wire.DecodeCall(&d); d.Err() == nil {

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"example.com/catena/internal/base/fair"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -32,7 +35,7 @@ type bulkWrites struct {
 func (r *replica) takeBulk(calls []store.Call) []store.Call {
 	b, batch := &r.writes.bulk, min(r.set.share(), bulkBatch)
 	queued := b.queue.await(1)
-	if queued == 0 || r.storeIsCrowded() {
+	if queued == 0 {
 		return calls
 	}
 	paced, due := r.now < time.Duration(r.set.smallWriteAt.Load())+smallWritesLinger, b.paid
@@ -45,11 +48,24 @@ func (r *replica) takeBulk(calls []store.Call) []store.Call {
 	}
 	had := len(calls)
 	calls, b.taken = r.takeCalls(calls, &r.writes.ready.buffers, &b.queue, 1, batch), r.now
+	if r.storeIsCrowded() {
+		calls = calls[:had+len(slices.DeleteFunc(calls[had:], r.refuseIfBehindParked))]
+	}
 	if paced && len(calls) > had {
 		r.payForBulk(calls[had:])
 	}
 	r.more = r.more || b.queue.await(1) > 0
 	return calls
+}
+
+// refuseIfBehindParked refuses a bulk write whose partition has calls in a crowded store.
+// In the backlog it would keep the memory that other partitions' writes need to come in.
+func (r *replica) refuseIfBehindParked(call store.Call) bool {
+	behind := r.store.HasParked(fair.KeyOf(wire.PartitionOf(call.Request)))
+	if behind {
+		r.dismiss(&call, overloaded)
+	}
+	return behind
 }
 
 func (r *replica) payForBulk(batch []store.Call) {

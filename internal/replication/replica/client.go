@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"net"
 	"net/http"
@@ -17,14 +18,16 @@ import (
 )
 
 const (
-	// A client that takes no answer for this long is disconnected.
-	writeTimeout = 30 * time.Second
-	// While others lack memory, so is one whose frame stands still for this long. A sound client sends its calls again.
+	// A client is disconnected if a frame, in either direction, does not move by a ledger.Piece in this time.
+	standstillTimeout = 30 * time.Second
+	// While others lack memory, it has only this long. A sound client sends its calls again.
 	stallTimeout = time.Second
-	// So is one that sends nothing for this long. It connects again when it has a call.
+	// So is one that sends nothing for this long. It connects again if it needs to.
 	idleTimeout = 10 * time.Minute
 	// And one with more calls in a frame than this, which the Go client cannot fit into one.
 	maxFrameCalls = 1 << 16
+	// signOfLifeEvery is well within the 2 s of silence after which the Go client takes a connection for dead.
+	signOfLifeEvery = 500 * time.Millisecond
 )
 
 // Answers takes those of one client, as a transport.Sender does.
@@ -54,8 +57,12 @@ type client struct {
 	forbidden []byte
 	// heardAt is when its bytes last came.
 	heardAt atomic.Int64
-	// traffic is that of its last frame. The Go client has a connection for each kind.
-	traffic atomic.Int32
+	// owed counts its calls that have no answer yet. A frame that is not decoded counts as one.
+	owed atomic.Int64
+	// intake is the state of the frame that is being read, frames counts those that have come, and taken all bytes.
+	intake atomic.Int32
+	taken  atomic.Int64
+	frames atomic.Int64
 	// arriving, if set, is the memory of the large frame that is being read, and watchdog sees to it that the frame comes.
 	arriving *ledger.Lease
 	watchdog *ledger.Watchdog
@@ -65,32 +72,37 @@ type client struct {
 	set *Set
 }
 
+// The states of client.intake.
+const (
+	betweenFrames = iota
+	awaitingMemory
+	receiving
+)
+
 // Write is for what the connection did not take at once.
 func (c *client) Write(p []byte) (int, error) {
-	if err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	return c.set.Ledger.Reads.Write(timedWriter{c.conn}, p, stallTimeout, c.hangUp)
+}
+
+type timedWriter struct{ net.Conn }
+
+func (w timedWriter) Write(piece []byte) (int, error) {
+	if err := w.SetWriteDeadline(time.Now().Add(standstillTimeout)); err != nil {
 		return 0, err
 	}
-	return c.set.Ledger.Reads.Write(c.conn, p, stallTimeout, c.hangUp)
+	return w.Conn.Write(piece)
 }
 
 func (c *client) TryWrite(p []byte) int { return transport.TryWrite(c.conn, p) }
 
-// send queues a frame of answers, unless the connection has ended.
-func (c *client) send(shard cluster.ShardID, encode func([]byte) []byte) {
-	limit := 0
-	if r := c.set.all()[shard]; r != nil {
-		limit = r.creditFor(traffic(c.traffic.Load()))
-	}
-	c.sender.Send(shard, func(b []byte) []byte {
-		if limit > 0 {
-			b = wire.AppendCredit(b, limit)
-		}
-		return encode(b)
-	})
+// send queues a frame that settles so much of what is owed, unless the connection has ended.
+func (c *client) send(shard cluster.ShardID, settled int, encode func([]byte) []byte) {
+	c.owed.Add(-int64(settled))
+	c.sender.Send(shard, encode)
 }
 
 // behind reports whether the answers that the client has not read have their part of the
-// memory. It then gets no more results of reads, and its further calls are left unread.
+// memory. It then gets no more results of short reads, and its further calls are left unread.
 func (c *client) behind() bool {
 	unread := c.sender.Backlog()
 	return unread >= wire.Large && unread > c.set.Ledger.Reads.Free()/4
@@ -101,8 +113,8 @@ func (s *Set) newSender() *transport.Sender {
 	return transport.NewSenderIn(s.Rounds, math.MaxInt).Charge(&s.Ledger.Reads)
 }
 
-// ServeClient speaks the client protocol on an upgraded connection until it ends.
-func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
+// ServeClient speaks the client protocol on an upgraded connection until it ends. nodesSince returns the reply for wire.NodesTag.
+func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request, nodesSince func() uint64) {
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return
@@ -121,35 +133,59 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request) {
 		sender.Close()
 		hangUp()
 	}()
-	go c.tend(ctx)
+	go c.tend(ctx, nodesSince)
 	_ = inlet.Run(ctx) // the client finds out, and connects again
 	c.watchdog.Stop()
 	c.arriving.Release()
 }
 
-// tend hangs up on an idle client. While calls wait for memory it sends empty frames, or
-// the client would take the connection for dead, and its calls would lose their places in the line.
-func (c *client) tend(ctx context.Context) {
+// tend hangs up on a client that is idle, or whose frame stands still. It sends empty frames while the node
+// receives a call or works on one. Or the client would take the connection for dead, and the work would start again.
+// It also tells the client when the cluster has other nodes.
+func (c *client) tend(ctx context.Context, nodesSince func() uint64) {
 	defer c.hangUp()
-	for l := c.set.Ledger; sleep.For(ctx, time.Second) && c.set.now()-time.Duration(c.heardAt.Load()) < idleTimeout; {
-		if l.Calls.Awaited() || l.LargeWrites.Awaited() || l.Reads.Awaited() {
+	// A frame last made progress at movedAt, when frames and moved were so high.
+	var taken, moved, frames int64
+	var told uint64
+	for movedAt := c.set.now(); sleep.For(ctx, signOfLifeEvery); {
+		now, intake, before := c.set.now(), c.intake.Load(), taken
+		if taken = c.taken.Load(); intake != receiving || taken-moved >= ledger.Piece || c.frames.Load() != frames {
+			movedAt, moved, frames = now, taken, c.frames.Load()
+		}
+		if since := nodesSince(); since != told {
+			told = since
+			c.sender.Send(0, func(b []byte) []byte { return wire.AppendAnswer(b, wire.NodesTag, binary.AppendUvarint(nil, since)) })
+		}
+		busy := c.owed.Load() > 0 || intake == awaitingMemory || intake == receiving && taken > before
+		switch {
+		case now-movedAt >= standstillTimeout:
+			return
+		case busy:
 			c.sender.Send(0, func(b []byte) []byte { return b })
+		case now-time.Duration(c.heardAt.Load()) >= idleTimeout:
+			return
 		}
 	}
 }
 
-func (c *client) Heard(now time.Time) {
-	c.heardAt.Store(int64(now.Sub(c.set.started)))
-	c.watchdog.Moved()
+func (c *client) Heard(now time.Time) { c.heardAt.Store(int64(now.Sub(c.set.started))) }
+
+// Took implements transport.Gate.
+func (c *client) Took(bytes int) {
+	c.taken.Add(int64(bytes))
+	c.watchdog.Moved(bytes)
 }
 
 // Admit implements transport.Gate.
 func (c *client) Admit(size int, start []byte) (wait func(context.Context) error) {
-	if size < wire.Large && !c.behind() {
+	if c.intake.Store(receiving); size < wire.Large && !c.behind() {
 		return nil
 	}
 	account, total := &c.set.Ledger.Calls, size
-	if c.largeWrites = size >= wire.Large && wire.StartsLarge(start); c.largeWrites {
+	if c.forbidden != nil {
+		// One who may only read gets none of the memory that writes need to come in.
+		account = &c.set.Ledger.Reads
+	} else if c.largeWrites = size >= wire.Large && wire.StartsLarge(start); c.largeWrites {
 		account, total = &c.set.Ledger.LargeWrites, copiesOfWrite*size
 	}
 	c.arriving = new(account.Lease())
@@ -157,6 +193,7 @@ func (c *client) Admit(size int, start []byte) (wait func(context.Context) error
 		c.watchdog = account.Watch(stallTimeout, c.hangUp)
 		return nil
 	}
+	c.intake.Store(awaitingMemory)
 	return func(ctx context.Context) error {
 		for c.behind() {
 			select {
@@ -169,6 +206,7 @@ func (c *client) Admit(size int, start []byte) (wait func(context.Context) error
 			return err
 		}
 		c.watchdog = account.Watch(stallTimeout, c.hangUp)
+		c.intake.Store(receiving)
 		c.Heard(time.Now())
 		return nil
 	}
@@ -183,6 +221,8 @@ func (c *client) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
 	}
 	c.arriving, c.watchdog, c.largeWrites = nil, nil, false
 	c.set.submit(shard, f)
+	c.frames.Add(1)
+	c.intake.Store(betweenFrames)
 }
 
 // submit queues a frame by the kind of its first call.
@@ -194,7 +234,7 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 		f.client.hangUp()
 		return
 	}
-	if !isRead(first) && f.client.forbidden != nil {
+	if f.client.owed.Add(1); !isRead(first) && f.client.forbidden != nil {
 		f.refuse(shard, f.client.forbidden)
 		return
 	}
@@ -207,15 +247,9 @@ func (s *Set) submit(shard cluster.ShardID, f frame) {
 		f.refuse(shard, overloaded)
 		return
 	}
-	kind := trafficOf(first)
-	f.client.traffic.Store(int32(kind))
-	q, credit := r.entranceFor(kind)
 	// A queue always has its share. Beyond that it may, like a lease, hold as much as it leaves free.
-	switch accepted, wake := q.push(f, max(s.Ledger.Calls.Free(), s.share())); {
+	switch accepted, wake := r.queueFor(first).push(f, max(s.Ledger.Calls.Free(), s.share())); {
 	case !accepted:
-		if credit != nil {
-			credit.refused.Store(true)
-		}
 		f.refuse(shard, overloaded)
 	case wake:
 		r.inbox.wake()
@@ -234,39 +268,12 @@ func (f frame) overfull() bool {
 
 func isRead(request []byte) bool { return wire.Kind(request[0]) == wire.KindRead }
 
-// traffic is a kind of call that has a queue of its own.
-type traffic int32
-
-const (
-	smallWrite traffic = iota
-	largeWrite
-	read
-)
-
-func trafficOf(request []byte) traffic {
+func (r *replica) queueFor(request []byte) *queue {
 	switch {
 	case isRead(request):
-		return read
+		return &r.reads.queue
 	case len(request) >= wire.Large:
-		return largeWrite
+		return &r.writes.bulk.queue
 	}
-	return smallWrite
-}
-
-// entranceFor returns no credit for large writes, which are paced by their wait for memory.
-func (r *replica) entranceFor(kind traffic) (*queue, *credit) {
-	switch kind {
-	case read:
-		return &r.reads.queue, &r.reads.ready.credit
-	case largeWrite:
-		return &r.writes.bulk.queue, nil
-	}
-	return &r.writes.queue, &r.writes.ready.credit
-}
-
-func (r *replica) creditFor(kind traffic) int {
-	if _, credit := r.entranceFor(kind); credit != nil {
-		return int(credit.calls.Load())
-	}
-	return 0
+	return &r.writes.queue
 }

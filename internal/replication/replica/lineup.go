@@ -39,8 +39,8 @@ type lineup struct {
 	// batch is what next has taken from the backlog, and taken has the same calls as items.
 	batch []store.Call
 	taken []fair.Item[backlogged]
-
-	credit credit
+	// resumedFirst says that the last batch ended before any of its resumed calls.
+	resumedFirst bool
 }
 
 type backlogged struct {
@@ -74,7 +74,7 @@ func (r *replica) storeIsCrowded() bool {
 	return calls >= maxParked || bytes >= r.set.share()
 }
 
-// next returns calls to run, from the backlog at most so many. The caller then tells ran how many it used.
+// next returns calls to run, from each part of the backlog at most so many. The caller then tells ran how many it used.
 func (r *replica) next(l *lineup, most int) []store.Call {
 	crowded := r.storeIsCrowded()
 	if l.backlog() == 0 && !crowded {
@@ -85,24 +85,35 @@ func (r *replica) next(l *lineup, most int) []store.Call {
 	if crowded {
 		allowed = func(partition fair.Key) bool { return !r.store.HasParked(partition) }
 	}
+	takeFresh := func() {
+		if !crowded || r.store.ParkedPartitions() < fewPartitions {
+			r.fill(l, &l.fresh, allowed, most)
+		}
+	}
+	// A long call's slice ends the batch, so only those before it run. It goes last, unless that has cost it its turn.
+	if !l.resumedFirst {
+		takeFresh()
+	}
+	if r.fill(l, &l.resumed, nil, most); l.resumedFirst {
+		takeFresh()
+	}
+	return l.batch
+}
+
+// fill adds at most so many calls of one part of the backlog to the batch.
+func (r *replica) fill(l *lineup, part *fair.Queue[backlogged], allowed func(fair.Key) bool, most int) {
 	// A call waits for a few steps on its way, so these must be short.
-	room, freshLeft := min(fullBatch, r.set.batch()), !crowded || r.store.ParkedPartitions() < fewPartitions
-	take := func(q *fair.Queue[backlogged], allowed func(fair.Key) bool) bool {
-		item, ok := q.Pop(allowed)
+	for room, had := min(fullBatch, r.set.batch()), len(l.batch); room > 0 && len(l.batch)-had < most; {
+		item, ok := part.Pop(allowed)
 		switch {
 		case !ok:
+			return
 		case item.Value.call.Deadline < r.now:
 			r.dismiss(&item.Value.call, tooLate)
 		default:
 			l.batch, l.taken, room = append(l.batch, item.Value.call), append(l.taken, item), room-item.Size
 		}
-		return ok
 	}
-	for room > 0 && len(l.batch) < most && (freshLeft || l.resumed.Len() > 0) {
-		freshLeft = freshLeft && take(&l.fresh, allowed)
-		take(&l.resumed, nil)
-	}
-	return l.batch
 }
 
 // ran is told how many of the calls from next were used.
@@ -111,6 +122,8 @@ func (r *replica) ran(l *lineup, used int) {
 		l.arrived = slices.Delete(l.arrived, 0, used)
 		return
 	}
+	firstResumed := slices.IndexFunc(l.taken, func(item fair.Item[backlogged]) bool { return item.Value.call.Resumed() })
+	l.resumedFirst = firstResumed >= used
 	for _, item := range slices.Backward(l.taken[used:]) {
 		l.partFor(&item.Value.call).Return(item)
 	}
@@ -137,7 +150,6 @@ func (r *replica) postpone(l *lineup) {
 		case call.Resumed():
 		case oldest != nil && (full && l.fresh.HasItsShare(key) || r.now-oldest.Value.since > maxQueueDelay):
 			r.dismiss(call, overloaded)
-			l.credit.refused.Store(true)
 			continue
 		case len(call.Request) < wire.Large:
 			call.Request = bytes.Clone(call.Request)

@@ -34,6 +34,76 @@ func (c *testClient) answered() int {
 	return len(c.replies)
 }
 
+var scanOfAll = (&wire.Request{Kind: wire.KindRead, Partition: []byte("p"), Ops: (&wire.Op{Code: wire.OpScan}).Append(nil)}).Append(nil)
+
+// fill gives the partition so many empty values.
+func (c *testClient) fill(keys int) {
+	for first := 0; first < keys; first += wire.MaxOps {
+		request := wire.Request{Kind: wire.KindCommit, Partition: []byte("p"), Name: []byte(strconv.Itoa(first))}
+		for n := range wire.MaxOps {
+			request.Ops = (&wire.Op{Code: wire.OpPut, Key: []byte(strconv.Itoa(first + n))}).Append(request.Ops)
+		}
+		c.expect(c.call(request.Append(nil)), wire.Applied)
+	}
+}
+
+// beginLongCommit starts a commit whose guard passes 100,000 keys, in about 50 slices. It returns once that holds the partition.
+func beginLongCommit(t *testing.T) (r *rig, busy *testClient, tag wire.Tag, step func(int) bool) {
+	r = newRig(t)
+	r.floor = 8 * minShare
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	busy = a.connect()
+	busy.fill(100_000)
+	step = a.stepByHand()
+	tag = busy.call(commit("long", wire.Op{Code: wire.OpRangeIs}))
+	stepUntil(r, step, func() bool {
+		parked, _ := a.all()[0].store.Parked()
+		return parked > 0
+	})
+	return r, busy, tag, step
+}
+
+// versionOf waits for a write's answer. Versions count the commits.
+func (c *testClient) versionOf(tag wire.Tag, step func(int) bool) wire.Version {
+	stepUntil(c.node.rig, step, func() bool { return c.reply(tag) != nil })
+	o, _ := c.expect(tag, wire.Applied)
+	return o.Version
+}
+
+func TestManyCallsRunBetweenTwoSlicesOfALongOne(t *testing.T) {
+	const calls = 1000
+	_, busy, _, step := beginLongCommit(t)
+	behind := busy.call(increment("behind the long one"))
+	var trades [][]byte
+	for n := range calls {
+		trades = append(trades, inPartition(fmt.Sprint("quiet", n%200), increment(strconv.Itoa(n))))
+	}
+	quiet := busy.node.connect()
+	quiet.call(trades...)
+	held, ahead := busy.versionOf(behind, step), 0
+	for tag := range wire.Tag(calls) {
+		if quiet.versionOf(tag+1, step) < held {
+			ahead++
+		}
+	}
+	if ahead < calls {
+		t.Fatalf("only %d of %d other calls ran during the long one", ahead, calls)
+	}
+}
+
+func TestSavesThatWaitForALongCallHoldUpNoOtherPartitions(t *testing.T) {
+	r, busy, _, step := beginLongCommit(t)
+	head := busy.node.all()[0]
+	first := busy.call(put("first", "key", head.set.share()))
+	stepUntil(r, step, head.storeIsCrowded)
+	busy.call(put("second", "key", wire.Large))
+	other := busy.call(inPartition("quiet", put("id", "key", wire.Large)))
+	if busy.versionOf(other, step) > busy.versionOf(first, step) {
+		t.Fatal("another partition's save waited for the long call")
+	}
+}
+
 func TestAQuietPartitionsWritePassesAnothersBacklog(t *testing.T) {
 	r := newRig(t)
 	a := r.start("a")
@@ -95,17 +165,10 @@ func TestAQuietPartitionsReadPassesAnothersScans(t *testing.T) {
 	a := r.start("a")
 	r.open(1, a.as(cluster.Full))
 	busy, quiet := a.connect(), a.connect()
-	for first := 0; first < 50_000; first += wire.MaxOps {
-		request := wire.Request{Kind: wire.KindCommit, Partition: []byte("p"), Name: []byte(strconv.Itoa(first))}
-		for n := range wire.MaxOps {
-			request.Ops = (&wire.Op{Code: wire.OpPut, Key: []byte(strconv.Itoa(first + n))}).Append(request.Ops)
-		}
-		busy.expect(busy.call(request.Append(nil)), wire.Applied)
-	}
+	busy.fill(50_000)
 	quiet.expect(quiet.call(inPartition("quiet", put("id", "key", 1))), wire.Applied)
 	scanner, step := a.connect(), a.stepByHand()
-	scan := (&wire.Request{Kind: wire.KindRead, Partition: []byte("p"), Ops: (&wire.Op{Code: wire.OpScan}).Append(nil)}).Append(nil)
-	scanner.call(slices.Repeat([][]byte{scan}, 3)...)
+	scanner.call(slices.Repeat([][]byte{scanOfAll}, 3)...)
 	reads := 0
 	stepUntil(r, step, func() bool {
 		// Each read is sent once the last has left the replica, which does not depend on when its answer arrives.

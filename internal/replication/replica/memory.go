@@ -7,6 +7,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -24,11 +25,27 @@ type leases struct {
 	calls, entries ledger.Lease
 	// large has what the large writes among them reserved, and moved what writes reserved for values that they read.
 	large, moved ledger.Lease
+	// moves has each entry's part of moved, and executed that of the entry being made.
+	moves    ring.Queue[move]
+	executed int
 
 	// stuck says that the head has applied none of its entries since movedAt, for maxQueueDelay. Any goroutine may read it.
 	stuck   atomic.Bool
 	applied cluster.Seq
 	movedAt time.Duration
+}
+
+type move struct {
+	seq   cluster.Seq
+	bytes int
+}
+
+// endEntry follows the proposal of an entry.
+func (l *leases) endEntry(seq cluster.Seq) {
+	if l.executed > 0 {
+		l.moves.PushBack(move{seq, l.executed})
+		l.executed = 0
+	}
 }
 
 func (r *replica) openLeases() {
@@ -56,8 +73,8 @@ func (r *replica) updateLeases() {
 	if held := l.large.Held(); held > 0 {
 		l.large.Track(min(held, copiesOfWrite*(writes+unapplied)))
 	}
-	if held := l.moved.Held(); held > 0 {
-		l.moved.Track(min(held, copiesOfWrite*unapplied))
+	for l.moves.Len() > 0 && (unapplied == 0 || l.moves.At(0).seq <= r.chain.Progress().Applied) {
+		l.moved.Set(l.moved.Held() - l.moves.PopFront().bytes)
 	}
 }
 

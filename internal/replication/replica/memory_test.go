@@ -181,3 +181,24 @@ func TestAReadWaitsForMemoryAndAnEraseGivesAllBack(t *testing.T) {
 	other.Release()
 	a.awaitEmptyLedger()
 }
+
+func TestAMoveGivesItsMemoryBackWhileOtherEntriesAreUnderWay(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c := a.connect()
+	c.expect(c.call(put("value", "from", largeValue)), wire.Applied)
+	step, head := a.stepByHand(), a.all()[0]
+	move := c.call(commit("move", wire.Op{Code: wire.OpMove, Key: []byte("from"), Value: []byte("to")}))
+	stepUntil(r, step, func() bool { return head.leases.moved.Held() > 0 })
+	moved := head.leases.moves.At(0).seq
+	for n := 0; head.chain.Progress().Applied < moved; n++ {
+		// The step that applies the move proposes one of these.
+		c.call(put(fmt.Sprint(n), "other", largeValue))
+		step(stepBudget)
+		time.Sleep(time.Millisecond)
+	}
+	if c.expect(move, wire.Applied); head.leases.moved.Held() > 0 {
+		t.Fatalf("the move still holds %d bytes", head.leases.moved.Held())
+	}
+}

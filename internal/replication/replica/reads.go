@@ -76,9 +76,10 @@ func (r *replica) answerReads(calls []store.Call) (used int) {
 	return used
 }
 
+// wouldGoUnread spares a call that has come far. A sound client is behind for moments, and in one of them each long call would lose all its work.
 func wouldGoUnread(call store.Call) bool {
 	c := call.Origin.(*client)
-	return c.behind() || c.sender.Closed()
+	return c.behind() && !call.Slow() || c.sender.Closed()
 }
 
 // confirmReads starts a round for the queued reads.
@@ -105,16 +106,12 @@ func (r *replica) readsDue() bool {
 func (r *replica) answerRead(call *store.Call, reply []byte) {
 	r.budget -= readCost + len(reply)
 	c := call.Origin.(*client)
-	if c.behind() {
+	if wouldGoUnread(*call) {
 		reply = overloaded
 		r.set.turnedAway.count(reply, 1)
 	}
-	var one tallyOfCalls
-	one.add(call)
-	r.reads.ready.credit.note(one, r.now)
-	r.reads.ready.credit.noteClient(c, 1)
 	if len(reply) >= wire.Large {
-		c.send(r.shard, func(b []byte) []byte { return wire.AppendAnswer(b, call.Tag, reply) })
+		c.send(r.shard, 1, func(b []byte) []byte { return wire.AppendAnswer(b, call.Tag, reply) })
 		c.sender.Adopt(call.Lease())
 		return
 	}

@@ -129,8 +129,6 @@ func (r *replica) tick() {
 	r.chain.Tick()
 	r.publish()
 	r.watchProgress()
-	r.writes.ready.credit.adjust(r.now)
-	r.reads.ready.credit.adjust(r.now)
 	r.tendStore(r.now)
 	stale := r.now - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)

@@ -100,7 +100,8 @@ func (r *replica) propose() bool {
 		r.source.Release()
 		r.source = nil
 		w.proposed, w.held = append(w.proposed, p), w.held+len(p.answers.encoded)
-		w.calls += p.answers.tally.calls
+		w.calls += p.answers.calls
+		r.leases.endEntry(p.at.Seq)
 	} else {
 		w.spare = append(w.spare, p.answers)
 	}
@@ -113,6 +114,7 @@ func (r *replica) propose() bool {
 // answerWrite keeps a write's answer for its entry, and the memory that it has reserved until that is applied.
 func (r *replica) answerWrite(call *store.Call, reply []byte) {
 	if lease := call.Lease(); lease != nil {
+		r.leases.executed += lease.Held()
 		r.leases.moved.Take(lease)
 	}
 	r.writes.executed.add(call, reply)
@@ -177,11 +179,7 @@ func (r *replica) committed(at cluster.Position) {
 		then(nil)
 	} else {
 		w.held -= len(w.proposed[0].answers.encoded)
-		w.calls -= w.proposed[0].answers.tally.calls
-		w.ready.credit.note(w.proposed[0].answers.tally, r.now)
-		for _, run := range w.proposed[0].answers.runs {
-			w.ready.credit.noteClient(run.client, run.calls)
-		}
+		w.calls -= w.proposed[0].answers.calls
 		w.proposed[0].answers.send(r.shard)
 		r.set.commitTimes.Observe((r.now - w.proposed[0].began).Seconds())
 		w.spare = append(w.spare, w.proposed[0].answers)

@@ -1,0 +1,121 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+)
+
+// byHand is a bubble whose connections the test serves, and whose client reserves memory as a gateway's does.
+type byHand struct {
+	*bubble
+	memory *ledger.Ledger
+	conns  chan net.Conn
+}
+
+func (h *byHand) Account() *ledger.Account { return &h.memory.Forwarded }
+
+func (h *byHand) Dial(context.Context, string, string, http.Header) (net.Conn, error) {
+	near, far := net.Pipe()
+	h.conns <- far
+	return near, nil
+}
+
+func withConnsByHand(t *testing.T, test func(*byHand)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &byHand{&bubble{t: t}, ledger.New(wire.Large), make(chan net.Conn, 100)}
+		h.Dispatcher = New(Options{Cluster: "c", Timeout: 10 * time.Second, Network: h})
+		defer h.Close()
+		if err := h.learn(&bubbleMap); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		test(h)
+	})
+}
+
+func (h *byHand) must(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func frameOf(tag wire.Tag, reply []byte) []byte {
+	frame := wire.AppendAnswer(transport.BeginFrame(nil, 0), tag, reply)
+	transport.EndFrame(frame)
+	return frame
+}
+
+// begin starts a call, and returns its tag once the node has it.
+func (h *byHand) begin(conn *net.Conn, ended chan<- error) wire.Tag {
+	go func() {
+		_, err := h.call(context.Background(), "r", false)
+		ended <- err
+	}()
+	if *conn == nil {
+		*conn = <-h.conns
+	}
+	_, body, err := transport.NewFrameReader(*conn).Next()
+	h.must(err)
+	tag, _, _ := wire.DecodeCall(new(wire.NewDecoder(body)))
+	return tag
+}
+
+func TestAnAnswerBeforeOneThatWaitsForMemoryEndsItsCall(t *testing.T) {
+	withConnsByHand(t, func(h *byHand) {
+		var conn net.Conn
+		large := append(applied[:len(applied):len(applied)], make([]byte, 3*wire.Large)...)
+		// Large answers make the client read far ahead.
+		for ended, i := make(chan error), 0; i < 10; i++ {
+			frame := frameOf(h.begin(&conn, ended), large)
+			_, _ = conn.Write(frame)
+			h.must(<-ended)
+		}
+		others := h.Account().Lease()
+		others.Reserve(100 * wire.Large)
+		first, second := make(chan error, 1), make(chan error, 1)
+		small := frameOf(h.begin(&conn, first), applied)
+		both := append(small, frameOf(h.begin(&conn, second), large)...)
+		go func() { _, _ = conn.Write(both) }()
+		if time.Sleep(time.Minute); len(first) == 0 || len(second) == 0 {
+			t.Fatalf("the first call has ended: %v, and the second: %v", len(first) > 0, len(second) > 0)
+		}
+		if first, second := <-first, <-second; first != nil || !errors.Is(second, context.DeadlineExceeded) {
+			t.Fatalf("the calls ended with %v and %v", first, second)
+		}
+	})
+}
+
+func TestAnIdleClientFollowsItsClusterToOtherNodes(t *testing.T) {
+	withConnsByHand(t, func(h *byHand) {
+		var conn net.Conn
+		ended := make(chan error)
+		frame := frameOf(h.begin(&conn, ended), applied)
+		_, _ = conn.Write(frame)
+		h.must(<-ended)
+		// The node closes an idle connection, and would have no way left to tell the client anything.
+		_ = conn.Close()
+		if time.Sleep(time.Hour); len(h.conns) != 1 {
+			t.Fatalf("the client has opened %d connections", len(h.conns))
+		}
+		conn = <-h.conns
+		h.changes.Add(1)
+		_, _ = conn.Write(frameOf(wire.NodesTag, []byte{2}))
+		if time.Sleep(time.Minute); h.routes.Load().chart.Version != 2 {
+			t.Fatal("the client has not fetched the map")
+		}
+		polls := h.polls.Load()
+		if time.Sleep(24 * time.Hour); h.polls.Load() != polls {
+			t.Fatal("the client goes on polling")
+		}
+	})
+}

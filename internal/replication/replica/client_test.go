@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+// dial opens a real connection to the node.
+func (n *testNode) dial() (net.Conn, *transport.FrameReader) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.ServeClient(w, r, func() uint64 { return 0 }) }))
+	n.rig.Cleanup(server.Close)
+	conn, err := new(transport.Network).Dial(context.Background(), server.Listener.Addr().String(), wire.ClientPath, nil)
+	n.rig.must(err)
+	n.rig.Cleanup(func() { _ = conn.Close() })
+	n.rig.must(conn.SetDeadline(time.Now().Add(patience)))
+	return conn, transport.NewFrameReader(conn)
+}
+
+func frameOf(requests ...[]byte) []byte {
+	frame := transport.BeginFrame(nil, 0)
+	for i, request := range requests {
+		frame = wire.AppendCall(frame, wire.Tag(i), time.Hour, request)
+	}
+	transport.EndFrame(frame)
+	return frame
+}
+
+func TestANodeShowsThatItIsAliveOnlyWhileItReceivesOrWorks(t *testing.T) {
+	m := newManyChains(t, true)
+	r := m.node.rig
+	conn, frames := m.node.dial()
+	expectSignOfLife := func(when string) {
+		t.Helper()
+		if _, body, err := frames.Next(); err != nil || len(body) > 0 {
+			t.Fatalf("%s the client got %q, %v", when, body, err)
+		}
+	}
+	frame := frameOf(put("a", "key", 1000), increment("b"), increment("c"))
+	for range 2 {
+		_, err := conn.Write(frame[:100])
+		r.must(err)
+		frame = frame[100:]
+		expectSignOfLife("in a slow frame")
+	}
+	_, err := conn.Write(frame)
+	r.must(err)
+	for range 3 {
+		expectSignOfLife("during a slow commit")
+	}
+	m.heal()
+	for answers := 0; answers < 3; {
+		_, body, err := frames.Next()
+		r.must(err)
+		for d := wire.NewDecoder(body); d.More(); answers++ {
+			wire.DecodeAnswer(&d)
+		}
+	}
+	// One may have been on its way.
+	r.must(conn.SetDeadline(time.Now().Add(4 * signOfLifeEvery)))
+	for range 2 {
+		if _, _, err := frames.Next(); errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
+	t.Fatal("an idle client gets signs of life")
+}
+
+func TestAFrameThatTricklesGivesWayToOtherWrites(t *testing.T) {
+	m := newManyChains(t, false)
+	conn, _ := m.node.dial()
+	frame := frameOf(put("slow", "key", wire.MaxValue))
+	go func() {
+		for n, err := conn.Write(frame[:100]); err == nil; n++ {
+			time.Sleep(stallTimeout / 10)
+			_, err = conn.Write(frame[n : n+1])
+		}
+	}()
+	m.node.rig.until("the frame has the overdraft", func() bool { return m.node.Ledger.LargeWrites.Reserved() > 0 })
+	m.expect(m.put(0, largeValue), wire.Applied)
+}
+
+func TestAReadersFrameTakesNoMemoryFromWrites(t *testing.T) {
+	n := newRig(t).start("a")
+	c, body := n.connect(), wire.AppendCall(nil, 1, time.Hour, put("id", "key", wire.MaxValue))
+	c.forbidden = (&wire.Outcome{Status: wire.Invalid}).Append(nil)
+	c.Admit(len(body), body)
+	if held := n.Ledger.LargeWrites.Reserved() + n.Ledger.Calls.Reserved(); held > 0 {
+		t.Errorf("it holds %d bytes", held)
+	}
+	c.Frame(0, body, nil)
+	c.expect(1, wire.Invalid)
+	n.awaitEmptyLedger()
+}
+
+// backedUp is a connection whose backlog the test sets.
+type backedUp struct {
+	Answers
+	backlog int
+}
+
+func (b *backedUp) Backlog() int { return b.backlog }
+
+// beforeSlices is a store that says when it is given a long read to go on with.
+type beforeSlices struct {
+	Store
+	notify func()
+}
+
+func (s beforeSlices) Read(calls []store.Call, reply func(*store.Call, []byte)) (used, work int) {
+	if calls[0].Slow() {
+		s.notify()
+	}
+	return s.Store.Read(calls, reply)
+}
+
+func TestALongReadOutlastsAMomentInWhichItsClientIsBehind(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c := a.connect()
+	c.fill(20_000)
+	sender := &backedUp{Answers: c.sender}
+	c.sender = sender
+	step, head := a.stepByHand(), a.all()[0]
+	head.store = beforeSlices{head.store, func() { sender.backlog = 1 << 30 }}
+	tag := c.call(scanOfAll)
+	stepUntil(r, step, func() bool { return c.reply(tag) != nil })
+	if c.expect(tag, wire.Applied); sender.backlog == 0 {
+		t.Fatal("the read was not long")
+	}
+}
