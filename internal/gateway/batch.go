@@ -60,6 +60,7 @@ func (s service) Batch(ctx context.Context, b *batch) (*api.Answers, error) {
 		return nil, connect.NewError(connect.CodeUnavailable, errFull)
 	}
 	x := newExchange(s, c)
+	x.replyRoom = maxReply - len(b.calls)*failureSize - (len(b.calls)-1)*answerOverhead
 	x.start(ctx, b)
 	ordered := make([]*api.Answer, len(b.calls))
 	for _, a := range x.awaitAll() {

@@ -137,7 +137,8 @@ func newStreamRig(t *testing.T, patience time.Duration) *streamRig {
 		t.Fatal(err)
 	}
 	t.Cleanup(c.Close)
-	all := newStreams(service{c}, ledger.New(floor), connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, connect.WithCodec(protoCodec{})))
+	memory := ledger.New(floor)
+	all := newStreams(service{c, &lines{memory: memory, shards: func() int { return 0 }}}, memory)
 	all.patience = patience
 	mux := http.NewServeMux()
 	mux.Handle(api.CatenaStreamProcedure, all)

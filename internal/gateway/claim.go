@@ -7,17 +7,19 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"example.com/catena"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 )
 
 const (
-	// A request's body must arrive in bodyTimeout, and its answer must have left in callTimeout.
+	// A request's body must arrive in bodyTimeout, and its calls end after callTimeout. Their answer then has bodyTimeout to leave.
 	bodyTimeout = 30 * time.Second
 	callTimeout = 2 * time.Minute
 	// While others lack memory, a large message may stand still for only stallTimeout.
@@ -30,14 +32,12 @@ const (
 	goroutineOverhead = 8 << 10
 	// A claim of up to smallClaim is on an account that larger ones cannot fill.
 	smallClaim = copies * wire.Large
-	// maxInflation is the most by which gzip can expand a body.
-	maxInflation = 1032
 )
 
 var errFull = errors.New("the node has no room for more gRPC and JSON calls; nothing happened, so try again")
 
-func noRoom(outcome catena.Outcome) error {
-	return &catena.Error{Outcome: outcome, Reason: catena.ReasonOverloaded, Op: -1, Message: errFull.Error()}
+func noRoom(outcome catena.Outcome, why error) error {
+	return &catena.Error{Outcome: outcome, Reason: catena.ReasonOverloaded, Op: -1, Message: why.Error()}
 }
 
 // claim is one request's memory in the ledger. A body is charged as its bytes arrive, so announcing
@@ -46,6 +46,17 @@ type claim struct {
 	memory       *ledger.Ledger
 	small, large ledger.Lease
 	isJSON       bool
+	// paced says that the request is a stream, which waits for memory however little it holds.
+	paced bool
+	// charge finds room for n more bytes of the message that is arriving, and returns the total for that message.
+	charge func(n int) (total int, ok bool)
+	// request is the context of the HTTP request, which came at arrived.
+	request context.Context
+	arrived time.Time
+	// called says that a call may have been made.
+	called bool
+	// writing says that a write to the caller is under way.
+	writing atomic.Bool
 
 	mu sync.Mutex
 	// deadlines is nil once the handler has returned.
@@ -59,25 +70,33 @@ func claimOf(ctx context.Context) *claim { return ctx.Value(claimKey{}).(*claim)
 func newClaim(memory *ledger.Ledger, w http.ResponseWriter, r *http.Request) *claim {
 	return &claim{
 		memory: memory, small: memory.Gateway.Lease(), large: memory.GatewayLarge.Lease(), deadlines: http.NewResponseController(w),
-		isJSON: strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json"),
+		isJSON: strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json"), request: r.Context(), arrived: time.Now(),
 	}
 }
 
 // admit gives each request a claim.
 func admit(memory *ledger.Ledger, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		now, c := time.Now(), newClaim(memory, w, r)
+		c := newClaim(memory, w, r)
 		defer c.release()
 		// These fail only on a connection that is closed already.
-		_ = c.deadlines.SetReadDeadline(now.Add(bodyTimeout))
-		_ = c.deadlines.SetWriteDeadline(now.Add(callTimeout))
-		r = r.WithContext(context.WithValue(r.Context(), claimKey{}, c))
-		next.ServeHTTP(c.meter(w, r, func(n int) (int, bool) {
+		_ = c.deadlines.SetReadDeadline(c.arrived.Add(bodyTimeout))
+		_ = c.deadlines.SetWriteDeadline(c.arrived.Add(callTimeout + bodyTimeout))
+		c.charge = func(n int) (int, bool) {
 			total := min(max(c.held(), goroutineOverhead)+n, copies*maxBody)
-			// The unread bytes of a body that waits would hold up the other calls of an HTTP/2 connection.
-			return total, c.reserve(total) || r.ProtoMajor == 1 && c.await(r.Context(), total)
-		}), r)
+			return total, c.reserve(total) || c.await(c.request, total)
+		}
+		next.ServeHTTP(c.meter(w, r))
 	})
+}
+
+// begin precedes a request's calls. It returns their context, which ends within callTimeout whatever the caller has asked for.
+func (c *claim) begin(ctx context.Context) context.Context {
+	c.called = true
+	if _, asked := ctx.Deadline(); asked {
+		return within(ctx, c.arrived.Add(callTimeout))
+	}
+	return ctx
 }
 
 func (c *claim) held() int { return c.small.Held() + c.large.Held() }
@@ -102,14 +121,36 @@ func (c *claim) reserve(total int) bool {
 
 // await is reserve for a large claim, but waits for as long as a call may take.
 func (c *claim) await(ctx context.Context, total int) bool {
+	if total <= smallClaim {
+		return false
+	}
 	// What it holds meanwhile must not keep small ones out.
-	if total <= smallClaim || !c.large.Fit(c.held()) {
+	if c.large.Held() > 0 || c.large.Fit(c.held()) {
+		c.small.Release()
+	} else if 2*c.memory.Gateway.Free() < c.memory.Floor() {
+		return false
+	}
+	if !c.awaitFor(ctx, &c.large, total) {
 		return false
 	}
 	c.small.Release()
-	ctx, cancel := context.WithTimeout(ctx, catena.DefaultTimeout)
+	return true
+}
+
+// awaitFor goes by the deadline of ctx, which may have no timer.
+func (c *claim) awaitFor(ctx context.Context, lease *ledger.Lease, total int) bool {
+	deadline, _ := within(ctx, time.Now().Add(catena.DefaultTimeout)).Deadline()
+	waiting, cancel := context.WithDeadline(c.request, deadline)
 	defer cancel()
-	return c.large.Await(ctx, total) == nil
+	return lease.Await(waiting, total) == nil
+}
+
+// account is the one that the claim is on.
+func (c *claim) account() *ledger.Account {
+	if c.large.Held() > 0 {
+		return &c.memory.GatewayLarge
+	}
+	return &c.memory.Gateway
 }
 
 // set is for giving bytes back.
@@ -137,38 +178,58 @@ func (c *claim) cut(setDeadline func(*http.ResponseController, time.Time) error)
 	}
 }
 
-func (c *claim) cutReads()  { c.cut((*http.ResponseController).SetReadDeadline) }
-func (c *claim) cutWrites() { c.cut((*http.ResponseController).SetWriteDeadline) }
+func (c *claim) cutReads() { c.cut((*http.ResponseController).SetReadDeadline) }
 
-// meter has r's body fail unless charge finds room for it, and returns the writer for the response. charge
-// also returns the total for the message so far. A caller that stalls in a large message is cut off if others lack memory.
-func (c *claim) meter(w http.ResponseWriter, r *http.Request, charge func(n int) (total int, ok bool)) http.ResponseWriter {
-	body := &meteredBody{ReadCloser: r.Body, claim: c, weight: copies, charge: charge}
-	for _, header := range [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
-		if r.Header.Get(header) == "gzip" {
-			body.weight = maxInflation
+// cutWrites closes the connection if it has to. In HTTP/2 a deadline only queues a frame, which a caller that is paused never takes.
+func (c *claim) cutWrites() {
+	c.cut((*http.ResponseController).SetWriteDeadline)
+	time.AfterFunc(stallTimeout/2, func() {
+		if c.writing.Load() {
+			transport.HangUp(c.request)
 		}
-	}
-	r.Body = body
-	return meteredWriter{w, c}
+	})
+}
+
+// meter returns the writer and the request for the handler. The body fails unless charge finds
+// room for it. A caller that stalls in a message is cut off if others lack the memory which that holds.
+func (c *claim) meter(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, *http.Request) {
+	r = r.WithContext(context.WithValue(r.Context(), claimKey{}, c))
+	r.Body = &meteredBody{ReadCloser: r.Body, claim: c}
+	return meteredWriter{w, c}, r
 }
 
 type meteredBody struct {
 	io.ReadCloser
-	claim  *claim
-	weight int
-	charge func(n int) (total int, ok bool)
+	claim *claim
+	// blocked is the time spent in reads for the last so many bytes, which are less than a ledger.Piece.
+	blocked time.Duration
+	bytes   int
 }
 
-func (b *meteredBody) Read(p []byte) (int, error) {
-	var watchdog *ledger.Watchdog
-	if total, _ := b.charge(0); total > smallClaim {
-		watchdog = b.claim.memory.GatewayLarge.Watch(stallTimeout, b.claim.cutReads)
+func (b *meteredBody) Read(p []byte) (n int, err error) {
+	if total, _ := b.claim.charge(0); total <= smallClaim {
+		b.blocked, b.bytes = 0, 0
+		n, err = b.ReadCloser.Read(p)
+	} else {
+		n, err = b.readWatched(p)
 	}
+	if _, ok := b.claim.charge(copies * n); n > 0 && !ok {
+		return 0, connect.NewError(connect.CodeUnavailable, errFull)
+	}
+	return n, err
+}
+
+// readWatched leaves out the time between two reads, in which the body may have waited for memory.
+func (b *meteredBody) readWatched(p []byte) (int, error) {
+	account, began := &b.claim.memory.GatewayLarge, time.Now()
+	if b.blocked >= stallTimeout && account.Awaited() {
+		b.claim.cutReads()
+	}
+	watchdog := account.Watch(stallTimeout, b.claim.cutReads)
 	n, err := b.ReadCloser.Read(p)
 	watchdog.Stop()
-	if _, ok := b.charge(n * b.weight); n > 0 && !ok {
-		return 0, connect.NewError(connect.CodeUnavailable, errFull)
+	if b.blocked, b.bytes = b.blocked+time.Since(began), b.bytes+n; b.bytes >= ledger.Piece {
+		b.blocked, b.bytes = 0, 0
 	}
 	return n, err
 }
@@ -178,14 +239,26 @@ type meteredWriter struct {
 	claim *claim
 }
 
-func (w meteredWriter) Write(p []byte) (int, error) {
-	if len(p) < wire.Large {
-		return w.ResponseWriter.Write(p)
+// watched returns the account for which a write may be cut. A stream's leases belong to its other goroutines.
+func (w meteredWriter) watched() *ledger.Account {
+	if w.claim.paced {
+		return &w.claim.memory.GatewayLarge
 	}
-	return w.claim.memory.GatewayLarge.Write(w.ResponseWriter, p, stallTimeout, w.claim.cutWrites)
+	return w.claim.account()
+}
+
+func (w meteredWriter) Write(p []byte) (int, error) {
+	w.claim.writing.Store(true)
+	defer w.claim.writing.Store(false)
+	return w.watched().Write(w.ResponseWriter, p, stallTimeout, w.claim.cutWrites)
 }
 
 func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // Flush is what connect looks for. A failure shows in the next write.
-func (w meteredWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
+func (w meteredWriter) Flush() {
+	w.claim.writing.Store(true)
+	defer w.claim.writing.Store(false)
+	defer w.watched().Watch(stallTimeout, w.claim.cutWrites).Stop()
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
+}

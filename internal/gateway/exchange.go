@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena"
@@ -16,6 +17,15 @@ import (
 // maxTimeout leaves a batch's answers time to be sent within callTimeout.
 const maxTimeout = 100 * time.Second
 
+// These bound the bytes in a reply: of a failure's message, which JSON may double, of what surrounds an answer, and of a counter.
+const (
+	failureSize    = 2 * (maxMessage + len("..."))
+	answerOverhead = 2 * itemOverhead
+	counterSize    = len(`"-9223372036854775808",`)
+)
+
+var errReplyFull = errors.New("the other answers leave no room for this call's; nothing happened, so send it again")
+
 // exchange makes the calls of one batch or stream, and gathers their answers.
 // One goroutine starts calls, and one takes answers. Each call gets exactly one.
 type exchange struct {
@@ -24,6 +34,8 @@ type exchange struct {
 	started uint64
 	// answered is raised when there are answers to take, and when no more will come.
 	answered wake.Flag
+	// awaitsMemory says that one of the reads does.
+	awaitsMemory atomic.Bool
 
 	mu      sync.Mutex
 	claim   *claim
@@ -32,6 +44,10 @@ type exchange struct {
 	answers []answer
 	// unsent is the cost of the calls that have ended, until their answers have left.
 	unsent int
+	// waiting has the cost of the calls in progress, by line.
+	waiting map[*line]int
+	// replyRoom is the bytes that are left of a batch's one reply, once each call has failureSize.
+	replyRoom int
 }
 
 // answer comes with the memory that its call holds.
@@ -45,12 +61,15 @@ type ticket struct {
 	exchange *exchange
 	index    uint64
 	cost     int
-	answer   api.Answer
-	applied  api.Answer_Applied
+	// place is zero until the call is made. queued is its part of the exchange's waiting.
+	place   place
+	queued  int
+	answer  api.Answer
+	applied api.Answer_Applied
 }
 
 func newExchange(s service, c *claim) *exchange {
-	return &exchange{service: s, claim: c, answered: wake.New()}
+	return &exchange{service: s, claim: c, answered: wake.New(), waiting: map[*line]int{}}
 }
 
 // start begins the calls of a batch, whose cost the claim must hold.
@@ -119,29 +138,130 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 	x := t.exchange
 	switch request := call.GetRequest().(type) {
 	case *api.Call_Commit:
+		if err := t.admit(request.Commit.GetPartition(), false, len(request.Commit.GetOps())*counterSize); err != nil {
+			t.written(catena.Result{}, noRoom(catena.Retryable, err))
+			return
+		}
 		x.service.commit(ctx, request.Commit, txn, t.written)
 	case *api.Call_Read:
-		x.service.read(ctx, request.Read, x.claim.isJSON, t.grow, t.read)
+		if err := t.admit(request.Read.GetPartition(), true, 0); err != nil {
+			t.read(failedRead(noRoom(catena.Retryable, err)))
+			return
+		}
+		t.startRead(ctx, request.Read, 0)
 	case *api.Call_Resolve:
-		if !t.grow(goroutineOverhead) {
+		err := t.admit(request.Resolve.GetPartition(), false, 0)
+		if err == nil {
+			err = t.grow(goroutineOverhead, 0)
+		}
+		if err != nil {
 			// Failing to ask must not read as "the write did not happen".
-			t.written(catena.Result{}, noRoom(catena.Unknown))
+			t.written(catena.Result{}, noRoom(catena.Unknown, err))
 			return
 		}
 		go func() { t.written(x.service.resolve(ctx, request.Resolve)) }()
 	}
 }
 
-// grow gives the call n more bytes, unless the answers that wait already have the exchange's share.
-func (t *ticket) grow(n int) bool {
+// admit gives the call its place in a line, and room for an answer of that size.
+func (t *ticket) admit(partition string, isRead bool, size int) error {
+	x := t.exchange
+	l := x.service.lines.of(partition, isRead)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	keeps := t.cost
+	switch {
+	case x.inReply(size) > x.replyRoom:
+		return errReplyFull
+	case x.claim.paced && l.calls.Load() >= fewCalls && l.stalled() && x.stalledLocked() >= x.claim.share():
+		// A stream's calls for stalled shards have a share of their own.
+		return errShardFull
+	case !x.claim.paced && x.waiting[l] == 0:
+		// A batch keeps all its memory until its last call has ended.
+		keeps = x.claim.held()
+	}
+	p, ok := x.service.lines.join(l, x.claim, keeps)
+	if !ok {
+		return errShardFull
+	}
+	t.place, t.queued, x.replyRoom = p, t.cost, x.replyRoom-x.inReply(size)
+	x.waiting[l] += t.cost
+	return nil
+}
+
+// inReply is what an answer of that size takes of replyRoom. A stream has many replies.
+func (x *exchange) inReply(size int) int {
+	if x.claim.paced {
+		return 0
+	}
+	return max(size-failureSize, 0)
+}
+
+// stalledLocked is the cost of the calls that wait for stalled shards.
+func (x *exchange) stalledLocked() (cost int) {
+	for l, waiting := range x.waiting {
+		if l.stalled() {
+			cost += waiting
+		}
+	}
+	return cost
+}
+
+// startRead takes the bytes that the call has for its answer already. If they are too few and the node has no more, it
+// waits for them and reads again, as a single read does. Only one call waits at a time, since it may then get the overdraft.
+func (t *ticket) startRead(ctx context.Context, req *api.ReadRequest, prepaid int) {
+	x, lacking := t.exchange, 0
+	x.service.read(ctx, req, x.claim.isJSON, func(size int) bool {
+		more := max(copies*size-prepaid, 0)
+		err := t.grow(more, size)
+		if errors.Is(err, errFull) && more > smallClaim && x.awaitsMemory.CompareAndSwap(false, true) {
+			lacking = more
+		}
+		return err == nil
+	}, func(r *api.ReadResponse) {
+		if lacking == 0 {
+			t.read(r)
+			return
+		}
+		go func() {
+			granted := t.awaitMemory(ctx, lacking)
+			if x.awaitsMemory.Store(false); granted {
+				t.startRead(ctx, req, prepaid+lacking)
+			} else {
+				t.read(r)
+			}
+		}()
+	})
+}
+
+func (t *ticket) awaitMemory(ctx context.Context, n int) bool {
+	x := t.exchange
+	c, lease := x.claim, x.claim.memory.GatewayLarge.Lease()
+	if !c.awaitFor(ctx, &lease, n) {
+		return false
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	c.large.Take(&lease)
+	c.large.Set(c.held())
+	c.small.Release()
+	t.cost += n
+	return true
+}
+
+// grow gives the call n more bytes and room for an answer of that size, unless the answers that wait already have the exchange's share.
+func (t *ticket) grow(n, size int) error {
 	x := t.exchange
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.unsent >= 2*copies*x.claim.share() || !x.claim.reserve(x.claim.held()+n) {
-		return false
+	switch {
+	case n > 0 && x.unsent >= 2*copies*x.claim.share() || x.inReply(size) > x.replyRoom:
+		return errReplyFull
+	case !x.claim.reserve(x.claim.held() + n):
+		return errFull
 	}
-	t.cost += n
-	return true
+	t.cost, x.replyRoom = t.cost+n, x.replyRoom-x.inReply(size)
+	return nil
 }
 
 func (t *ticket) written(result catena.Result, err error) {
@@ -165,10 +285,17 @@ func (t *ticket) read(r *api.ReadResponse) {
 func (t *ticket) fail(f *api.CallFailure) { t.answer.Result = &api.Answer_Failure{Failure: f} }
 
 func (t *ticket) end() {
-	x := t.exchange
+	x, outcome := t.exchange, catena.Applied
+	if f := t.answer.GetFailure(); f != nil {
+		outcome = catena.Outcome(f.GetOutcome())
+	}
 	t.answer.Index = &t.index
+	t.place.leave(outcome)
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	if x.waiting[t.place.line] -= t.queued; x.waiting[t.place.line] == 0 {
+		delete(x.waiting, t.place.line)
+	}
 	x.answers, x.unsent = append(x.answers, answer{&t.answer, t.cost}), x.unsent+t.cost
 	if x.running--; len(x.answers) == 1 || x.running == 0 {
 		x.answered.Raise()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -35,6 +36,9 @@ var failures = map[api.Outcome]struct {
 	api.Outcome_TOO_OLD:   {connect.CodeOutOfRange, http.StatusGone},
 }
 
+// finerStatuses are those of invalid requests that have their own.
+var finerStatuses = map[connect.Code]int{connect.CodePermissionDenied: http.StatusForbidden, connect.CodeResourceExhausted: http.StatusTooManyRequests}
+
 // conclude returns an applied response as it is, and any other as the detail of an error.
 func conclude[R response](r R) (none R, _ error) {
 	if r.GetOutcome() == api.Outcome_APPLIED {
@@ -51,13 +55,15 @@ func conclude[R response](r R) (none R, _ error) {
 
 // plainFailures puts the outcome at the top of an error's body, where it is in a
 // success. Connect would leave it in base64, for a generated client to unpack.
-func plainFailures(next http.Handler) http.Handler {
+func plainFailures(procedure string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		held := &heldFailure{ResponseWriter: w}
 		if next.ServeHTTP(held, r); held.status == 0 {
 			return
 		}
-		status, body, err := unpack(held.status, held.body.Bytes())
+		// Failing to ask must not read as "the write did not happen".
+		inDoubt := claimOf(r.Context()).called || procedure == api.CatenaResolveProcedure
+		status, body, err := unpack(held.body.Bytes(), inDoubt)
 		if err != nil {
 			// Connect refuses a content type that it does not know with no body.
 			status, body = held.status, held.body.Bytes()
@@ -68,7 +74,7 @@ func plainFailures(next http.Handler) http.Handler {
 }
 
 // unpack turns a Connect error into the status and the body for a short name.
-func unpack(status int, document []byte) (int, []byte, error) {
+func unpack(document []byte, inDoubt bool) (int, []byte, error) {
 	var failure struct {
 		Code    connect.Code
 		Message string
@@ -78,10 +84,9 @@ func unpack(status int, document []byte) (int, []byte, error) {
 		return 0, nil, err
 	}
 	if len(failure.Details) == 0 {
-		body, err := json.Marshal(map[string]string{
-			"code": failure.Code.String(), "message": failure.Message, "outcome": outcomeOfBare(failure.Code).String(),
-		})
-		return status, append(body, '\n'), err
+		outcome := outcomeOfBare(failure.Code, inDoubt)
+		body, err := json.Marshal(map[string]string{"code": failure.Code.String(), "message": failure.Message, "outcome": outcome.String()})
+		return cmp.Or(finerStatuses[failure.Code], failures[outcome].status), append(body, '\n'), err
 	}
 	value, err := base64.RawStdEncoding.DecodeString(failure.Details[0].Value)
 	if err != nil {
@@ -96,16 +101,16 @@ func unpack(status int, document []byte) (int, []byte, error) {
 }
 
 // outcomeOfBare is the outcome of an error that this node made with no response in it.
-func outcomeOfBare(code connect.Code) api.Outcome {
+func outcomeOfBare(code connect.Code, inDoubt bool) api.Outcome {
 	switch code {
 	case connect.CodeInvalidArgument, connect.CodeResourceExhausted, connect.CodePermissionDenied,
 		connect.CodeFailedPrecondition, connect.CodeUnimplemented:
 		return api.Outcome_INVALID
-	case connect.CodeUnavailable:
-		return api.Outcome_RETRYABLE
-	default:
+	}
+	if inDoubt {
 		return api.Outcome_UNKNOWN
 	}
+	return api.Outcome_RETRYABLE
 }
 
 // heldFailure passes a success on, and keeps a failure back.

@@ -23,28 +23,37 @@ import (
 	"example.com/catena/internal/base/transport"
 )
 
-// Routes serves each call under its gRPC name, and under a short one such as /v1/commit. own returns the node's cluster.
-func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, memory *ledger.Ledger) {
-	s := service{c}
-	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxBody),
-		// Compressing a small response costs more than the call.
-		connect.WithCompressMinBytes(64<<10),
-		connect.WithCodec(protoCodec{}),
-		connect.WithCodec(jsonCodec("json")),
-		connect.WithCodec(jsonCodec("json; charset=utf-8")),
-	)
+// Routes serves each call under its gRPC name, and under a short one such as /v1/commit.
+// own returns the node's cluster, and shards its number of shards, or zero.
+func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, shards func() int, memory *ledger.Ledger) {
+	s := service{c, &lines{memory: memory, shards: shards}}
 	route := func(short, procedure string, h http.Handler) {
-		h = checkCluster(own, admit(memory, h))
-		mux.Handle(short, explainMisuse(plainFailures(h)))
-		mux.Handle(procedure, explainMisuse(h))
+		h = checkCluster(own, h)
+		mux.Handle(short, explainMisuse(admit(memory, plainFailures(procedure, h))))
+		mux.Handle(procedure, explainMisuse(admit(memory, h)))
 	}
-	route("/v1/commit", api.CatenaCommitProcedure, connect.NewUnaryHandlerSimple(api.CatenaCommitProcedure, s.Commit, options))
-	route("/v1/read", api.CatenaReadProcedure, connect.NewUnaryHandlerSimple(api.CatenaReadProcedure, s.Read, options))
-	route("/v1/resolve", api.CatenaResolveProcedure, connect.NewUnaryHandlerSimple(api.CatenaResolveProcedure, s.Resolve, options))
-	route("/v1/batch", api.CatenaBatchProcedure, connect.NewUnaryHandlerSimple(api.CatenaBatchProcedure, s.Batch, options))
-	streams := newStreams(s, memory, connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, options))
-	mux.Handle(api.CatenaStreamProcedure, explainMisuse(checkCluster(own, streams)))
+	route("/v1/commit", api.CatenaCommitProcedure, unary(api.CatenaCommitProcedure, s.Commit))
+	route("/v1/read", api.CatenaReadProcedure, unary(api.CatenaReadProcedure, s.Read))
+	route("/v1/resolve", api.CatenaResolveProcedure, unary(api.CatenaResolveProcedure, s.Resolve))
+	route("/v1/batch", api.CatenaBatchProcedure, unary(api.CatenaBatchProcedure, s.Batch))
+	mux.Handle(api.CatenaStreamProcedure, explainMisuse(checkCluster(own, newStreams(s, memory))))
+}
+
+var options = connect.WithHandlerOptions(
+	connect.WithReadMaxBytes(maxBody),
+	// Compressing a small response costs more than the call.
+	connect.WithCompressMinBytes(64<<10),
+	connect.WithCodec(protoCodec{}),
+	connect.WithCodec(jsonCodec("json")),
+	connect.WithCodec(jsonCodec("json; charset=utf-8")),
+)
+
+func unary[Request, Response any](procedure string, call func(context.Context, *Request) (*Response, error)) http.Handler {
+	return inflating(func(more ...connect.HandlerOption) http.Handler {
+		return connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, req *Request) (*Response, error) {
+			return call(claimOf(ctx).begin(ctx), req)
+		}, append(more, options)...)
+	})
 }
 
 // explainMisuse answers the usual mistakes with curl, which connect refuses without a word.
@@ -65,7 +74,10 @@ func explainMisuse(next http.Handler) http.Handler {
 
 // service uses the client's asynchronous calls because their queues are
 // bounded for each shard, however many requests the HTTP server lets in.
-type service struct{ client *catena.Client }
+type service struct {
+	client *catena.Client
+	lines  *lines
+}
 
 // mayWrite checks the caller's role, since the node's client has a higher one.
 func mayWrite(ctx context.Context) error {
@@ -79,13 +91,18 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 	if err := mayWrite(ctx); err != nil {
 		return nil, err
 	}
-	// A body that came compressed has not been charged for its copies.
-	if c, cost := claimOf(ctx), copies*proto.Size(req); !c.reserve(cost) && !c.await(ctx, cost) {
-		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable)))
+	c := claimOf(ctx)
+	// A body that came compressed has been charged in both forms.
+	c.set(min(c.held(), goroutineOverhead+copies*proto.Size(req)))
+	p, ok := s.lines.join(s.lines.of(req.GetPartition(), false), c, c.held())
+	if !ok {
+		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable, errShardFull)))
 	}
 	done := make(chan *api.CommitResponse, 1)
 	s.commit(ctx, req, new(catena.Txn), func(r catena.Result, err error) { done <- CommitResponse(r, err) })
-	return conclude(<-done)
+	r := <-done
+	p.leave(catena.Outcome(r.GetOutcome()))
+	return conclude(r)
 }
 
 // commit calls done exactly once, perhaps before it returns. It builds the request in txn, which may then be reused.
@@ -106,21 +123,30 @@ func (s service) commit(ctx context.Context, req *api.CommitRequest, txn *catena
 func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
 	c, done := claimOf(ctx), make(chan *api.ReadResponse, 1)
 	for request := c.held(); ; {
+		p, ok := s.lines.join(s.lines.of(req.GetPartition(), true), c, c.held())
+		if !ok {
+			return conclude(failedRead(noRoom(catena.Retryable, errShardFull)))
+		}
 		lacking := 0
-		s.read(ctx, req, c.isJSON, func(cost int) bool {
-			if !c.reserve(request + cost) {
-				lacking = request + cost
+		s.read(ctx, req, c.isJSON, func(size int) bool {
+			if total := request + copies*size; !c.reserve(total) {
+				lacking = total
 			}
 			return lacking == 0
 		}, func(r *api.ReadResponse) { done <- r })
-		if r := <-done; lacking == 0 || !c.await(ctx, lacking) {
+		r := <-done
+		if lacking == 0 {
+			p.leave(catena.Outcome(r.GetOutcome()))
+			return conclude(r)
+		}
+		if p.leave(catena.Applied); !c.await(ctx, lacking) {
 			return conclude(r)
 		}
 	}
 }
 
-// read calls done as commit does. First it asks reserve for the memory that the answer takes.
-func (s service) read(ctx context.Context, req *api.ReadRequest, isJSON bool, reserve func(cost int) bool, done func(*api.ReadResponse)) {
+// read calls done as commit does. First it asks reserve for room for an answer of about that size.
+func (s service) read(ctx context.Context, req *api.ReadRequest, isJSON bool, reserve func(size int) bool, done func(*api.ReadResponse)) {
 	q, err := query(req)
 	if err == nil {
 		err = s.client.ReadAsync(ctx, q, func(s catena.Snapshot, err error) {
@@ -129,8 +155,8 @@ func (s service) read(ctx context.Context, req *api.ReadRequest, isJSON bool, re
 			switch {
 			case err != nil:
 				done(failedRead(err))
-			case !reserve(copies * size):
-				done(failedRead(noRoom(catena.Retryable)))
+			case !reserve(size):
+				done(failedRead(noRoom(catena.Retryable, errFull)))
 			default:
 				done(f.snapshot(keys, s))
 			}
@@ -145,7 +171,15 @@ func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.Com
 	if err := mayWrite(ctx); err != nil {
 		return nil, err
 	}
-	return conclude(CommitResponse(s.resolve(ctx, req)))
+	c := claimOf(ctx)
+	p, ok := s.lines.join(s.lines.of(req.GetPartition(), false), c, c.held())
+	if !ok {
+		// Failing to ask must not read as "the write did not happen".
+		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Unknown, errShardFull)))
+	}
+	result, err := s.resolve(ctx, req)
+	p.leave(catena.OutcomeOf(err))
+	return conclude(CommitResponse(result, err))
 }
 
 func (s service) resolve(ctx context.Context, req *api.ResolveRequest) (catena.Result, error) {

@@ -25,14 +25,16 @@ const floor = 6 << 20
 
 // closedGateway has a closed client, so a request that passes every check ends as retryable.
 // What needs a cluster is tested in internal/check/contract.
-func closedGateway(t *testing.T) http.Handler {
+func closedGateway(t *testing.T) http.Handler { return closedGatewayIn(t, ledger.New(floor)) }
+
+func closedGatewayIn(t *testing.T, memory *ledger.Ledger) http.Handler {
 	c, err := catena.NewClient("127.0.0.1:1", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	c.Close()
 	mux := http.NewServeMux()
-	Routes(mux, c, func() cluster.ID { return "ours" }, ledger.New(floor))
+	Routes(mux, c, func() cluster.ID { return "ours" }, func() int { return 0 }, memory)
 	return mux
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// maxBody bounds a request and the reply to a read. It leaves room for the greatest of either in base64.
 	maxBody = 2 * catena.MaxRequestSize
+	// maxReply bounds the estimate for a reply. It leaves room for what surrounds that, and for gzip to make it longer.
+	maxReply = maxBody - 16<<10
 	// maxElements bounds the fields of a request, and the keys that a read's scans return. Two bytes can
 	// decode to an element of a hundred, so a limit on bytes alone does not bound the memory.
 	maxElements = 32 * catena.MaxOperations

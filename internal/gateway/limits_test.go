@@ -16,6 +16,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/base/ledger"
 )
 
 func post(h http.Handler, kind, encoding string, body io.Reader) *httptest.ResponseRecorder {
@@ -38,7 +39,8 @@ func put(size int) []byte {
 }
 
 func TestBodiesInProgressAreBounded(t *testing.T) {
-	h, large := closedGateway(t), put(catena.MaxValueSize)
+	memory := ledger.New(floor)
+	h, large := closedGatewayIn(t, memory), put(catena.MaxValueSize)
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)
 	if _, err := packer.Write(large); err != nil || packer.Close() != nil {
@@ -63,23 +65,22 @@ func TestBodiesInProgressAreBounded(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	expect(errFull, "", large)
-	expect(errFull, "gzip", packed.Bytes())
 	expect(catena.ErrClosed, "", put(100))
 
-	// In HTTP/1 a body holds up no other call, so it waits.
-	waited := make(chan *httptest.ResponseRecorder)
-	go func() {
-		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/commit", bytes.NewReader(large))
-		r.Header.Set("Content-Type", "application/json")
-		h.ServeHTTP(w, r)
-		waited <- w
-	}()
-	time.Sleep(100 * time.Millisecond)
+	waited := make(chan *httptest.ResponseRecorder, 2)
+	go func() { waited <- post(h, "application/json", "", bytes.NewReader(large)) }()
+	go func() { waited <- post(h, "application/json", "gzip", bytes.NewReader(packed.Bytes())) }()
+	for !memory.GatewayLarge.Awaited() {
+		if time.Sleep(time.Millisecond); len(waited) > 0 {
+			t.Fatalf("a body that had no room got %s", (<-waited).Body)
+		}
+	}
 	_ = sender.Close()
 	<-ended
-	if w := <-waited; !isRetryable(w, catena.ErrClosed) {
-		t.Errorf("a body that could wait got %d: %s", w.Code, w.Body)
+	for range 2 {
+		if w := <-waited; !isRetryable(w, catena.ErrClosed) {
+			t.Errorf("a body that waited got %d: %s", w.Code, w.Body)
+		}
 	}
 	for range 5 {
 		expect(catena.ErrClosed, "", large)

@@ -53,7 +53,7 @@ func formFor(req *api.ReadRequest, keys []string, s catena.Snapshot, isJSON bool
 	if !isJSON {
 		return form{binary: req.GetBinary()}, replySize(keys, s, func(s string) int { return len(s) })
 	}
-	if size = replySize(keys, s, jsonLength); size <= maxBody && !req.GetBinary() {
+	if size = replySize(keys, s, jsonLength); size <= maxReply && !req.GetBinary() {
 		return form{}, size
 	}
 	return form{binary: true}, replySize(keys, s, base64Length)

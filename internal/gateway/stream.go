@@ -38,8 +38,11 @@ type streams struct {
 	watch   sync.Once
 }
 
-func newStreams(s service, memory *ledger.Ledger, next http.Handler) *streams {
-	all := &streams{service: s, memory: memory, next: next, patience: bodyTimeout}
+func newStreams(s service, memory *ledger.Ledger) *streams {
+	all := &streams{service: s, memory: memory, patience: bodyTimeout}
+	all.next = inflating(func(more ...connect.HandlerOption) http.Handler {
+		return connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, append(more, options)...)
+	})
 	all.serving, all.stop = context.WithCancel(context.Background())
 	return all
 }
@@ -48,8 +51,7 @@ func newStreams(s service, memory *ledger.Ledger, next http.Handler) *streams {
 // stops reading, so HTTP/2's flow control holds back a caller that floods it or takes no answers.
 type stream struct {
 	*exchange
-	all     *streams
-	request context.Context
+	all *streams
 	// freed is raised when answers have left.
 	freed wake.Flag
 	// receiving and sending run out when a message takes too long.
@@ -73,13 +75,15 @@ func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		all.watch.Do(func() { server.RegisterOnShutdown(all.stop) })
 	}
 	c := newClaim(all.memory, w, r)
-	s := &stream{exchange: newExchange(all.service, c), all: all, request: r.Context(), freed: wake.New()}
+	s := &stream{exchange: newExchange(all.service, c), all: all, freed: wake.New()}
 	// Setting a deadline for each message instead would cost more than a small message.
 	s.receiving, s.sending = stoppedTimer(c.cutReads), stoppedTimer(c.cutWrites)
-	defer context.AfterFunc(all.serving, c.cutReads)()
 	defer s.release()
-	r = r.WithContext(context.WithValue(r.Context(), streamKey{}, s))
-	all.next.ServeHTTP(c.meter(w, r, s.charge), r)
+	// The timers take the place of the server's deadlines.
+	_, _ = c.deadlines.SetReadDeadline(time.Time{}), c.deadlines.SetWriteDeadline(time.Time{})
+	defer context.AfterFunc(all.serving, c.cutReads)()
+	c.paced, c.charge = true, s.charge
+	all.next.ServeHTTP(c.meter(w, r.WithContext(context.WithValue(r.Context(), streamKey{}, s))))
 }
 
 func stoppedTimer(f func()) *time.Timer {
@@ -116,7 +120,7 @@ func serveStream(ctx context.Context, conn *connect.BidiStream[batch, api.Answer
 func (s *stream) receiveAll(ctx context.Context, receive func() (*batch, error)) error {
 	for ctx.Err() == nil {
 		for !s.mayReceive() {
-			<-s.freed
+			s.awaitChange()
 		}
 		s.receiving.Reset(idleTimeout)
 		b, err := receive()
@@ -139,7 +143,17 @@ func (s *stream) receiveAll(ctx context.Context, receive func() (*batch, error))
 func (s *stream) mayReceive() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.claim.held() < s.claim.share() && s.unsent < answersTarget
+	// Calls that wait for a stalled shard do not count, or they would hold up all others.
+	held, share := s.claim.held(), s.claim.share()
+	return s.unsent < answersTarget && (held < share || !s.claim.large.Overdraws() && held-s.stalledLocked() < share)
+}
+
+// awaitChange returns when answers have left, or a shard may have become stalled.
+func (s *stream) awaitChange() {
+	select {
+	case <-s.freed:
+	case <-time.After(stalledAfter / 4):
+	}
 }
 
 // charge reserves memory for bytes of the message that is arriving.
@@ -171,7 +185,7 @@ func (s *stream) chargeLocked(total int) bool {
 	}
 	for total > s.arriving && !s.claim.reserve(s.claim.held()-s.arriving+total) {
 		if s.claim.held() == s.arriving {
-			if !s.claim.await(s.request, total) {
+			if !s.claim.await(s.claim.request, total) {
 				return false
 			}
 			break

@@ -44,7 +44,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 
 	// The gateway checks the cluster's ID itself, and refuses in its caller's protocol.
 	front := http.NewServeMux()
-	gateway.Routes(front, client, n.clusterID, n.memory)
+	gateway.Routes(front, client, n.clusterID, n.shardCount, n.memory)
 	front.Handle("/", seeds.Guard(n.clusterID, n.awaitMap(mux)))
 	return front, nil
 }

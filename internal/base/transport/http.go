@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"strconv"
-	"strings"
 )
 
 // Number reads a number from the request's query. If it cannot, it answers the
@@ -40,23 +37,4 @@ func Fetch(client *http.Client, req *http.Request) (io.ReadCloser, error) {
 		return nil, ResponseError(resp)
 	}
 	return resp.Body, nil
-}
-
-// refuseWebPages keeps a page in the operator's browser away from the port. A
-// page of another site is stopped by its origin. One whose own name was made to
-// resolve to loopback is stopped by that name.
-func (n *Network) refuseWebPages(h http.Handler) http.Handler {
-	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		host := (&url.URL{Host: r.Host}).Hostname()
-		if _, err := netip.ParseAddr(host); err != nil && !n.Insecure && !n.Secure() && !strings.EqualFold(host, "localhost") {
-			http.Error(w, fmt.Sprintf("the host name %q is refused on loopback; use localhost or an IP address", host), http.StatusForbidden)
-			return
-		}
-		// Any page may send a GET, and some that are not for clients are costly.
-		if site := r.Header.Get("Sec-Fetch-Site"); (site == "cross-site" || site == "same-site") && roleFor(r) > Reader {
-			http.Error(w, "a page of another site may not use this path", http.StatusForbidden)
-			return
-		}
-		h.ServeHTTP(w, r)
-	}))
 }

@@ -12,15 +12,18 @@ import (
 
 // serveWithin returns the address of a server with these limits.
 func serveWithin(t *testing.T, l limits) string {
+	return serveWith(t, new(Network), l, func(http.ResponseWriter, *http.Request) {})
+}
+
+func serveWith(t *testing.T, n *Network, l limits, h http.HandlerFunc) string {
 	usual := portLimits
 	defer func() { portLimits = usual }()
 	portLimits = l
-	var n Network
 	listener, err := n.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := n.Server(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server := n.Server(h)
 	t.Cleanup(func() { _ = server.Close() })
 	go func() { _ = server.Serve(listener) }()
 	return listener.Addr().String()
@@ -53,7 +56,7 @@ const (
 )
 
 func TestAConnectionOverTheLimitWaitsForAnother(t *testing.T) {
-	address := serveWithin(t, limits{connections: upTo(1), greeting: time.Hour, idle: time.Hour})
+	address := serveWithin(t, limits{connections: upTo(1), greeting: time.Hour, idle: time.Hour, standstill: time.Hour})
 	first := send(t, address, getRoot)
 	statusLine(first)
 	second := send(t, address, getRoot)
@@ -69,7 +72,7 @@ func TestAConnectionOverTheLimitWaitsForAnother(t *testing.T) {
 }
 
 func TestClientsLeaveRoomForServersAndForQuestions(t *testing.T) {
-	address := serveWithin(t, limits{connections: upTo(4), greeting: time.Hour, idle: time.Hour})
+	address := serveWithin(t, limits{connections: upTo(4), greeting: time.Hour, idle: time.Hour, standstill: time.Hour})
 	expect := func(conn net.Conn, status string) {
 		t.Helper()
 		if line := statusLine(conn); !strings.Contains(line, status) {
@@ -95,7 +98,7 @@ func TestClientsLeaveRoomForServersAndForQuestions(t *testing.T) {
 
 func TestSilentConnectionsAreClosed(t *testing.T) {
 	const short = 50 * time.Millisecond
-	for text, l := range map[string]limits{"": {upTo(1), short, time.Hour}, getRoot[:20]: {upTo(1), short, time.Hour}, getRoot: {upTo(1), time.Hour, short}} {
+	for text, l := range map[string]limits{"": {upTo(1), short, time.Hour, time.Hour}, getRoot[:20]: {upTo(1), short, time.Hour, time.Hour}, getRoot: {upTo(1), time.Hour, short, time.Hour}} {
 		if _, err := io.ReadAll(send(t, serveWithin(t, l), text)); err != nil {
 			t.Errorf("after %q: %v", text, err)
 		}

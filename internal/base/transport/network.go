@@ -30,6 +30,9 @@ type Network struct {
 	Insecure bool   `help:"Allow listening on an address other than loopback without TLS, and so without authentication."`
 	// MaxClients, if not zero, is how many connections of clients the process has memory for.
 	MaxClients int `kong:"-"`
+
+	// ownHost is that of the address which CheckServer was given.
+	ownHost string
 }
 
 // limits bound what the callers of one port can hold.
@@ -40,12 +43,25 @@ type limits struct {
 	greeting time.Duration
 	// idle is the time between two requests.
 	idle time.Duration
+	// standstill is the time for one read of a body, or one piece of a response.
+	standstill time.Duration
 }
 
-var portLimits = limits{connections: func() int { return quota.OpenFiles().Connections() }, greeting: 10 * time.Second, idle: 5 * time.Minute}
+var portLimits = limits{
+	connections: func() int { return quota.OpenFiles().Connections() },
+	greeting:    10 * time.Second, idle: 5 * time.Minute, standstill: 30 * time.Second,
+}
+
+// StreamWindow is the most of an HTTP/2 request that waits in memory for its handler to read it.
+// It cannot be less, since a caller may send that much before it has seen the server's settings.
+const StreamWindow = 64 << 10
 
 const (
 	maxHeaders = 64 << 10
+	// A connection's window has room for those of all its requests, so one that is not read holds up no other.
+	maxStreams = 250
+	// http2Frame is the least that the protocol allows. Each connection keeps a buffer of that size.
+	http2Frame = 16 << 10
 	// complainEvery keeps a caller that retries a failing handshake from flooding the log.
 	complainEvery = 10 * time.Second
 )
@@ -81,8 +97,13 @@ func (n *Network) Server(h http.Handler) *http.Server {
 		h = authorize(h)
 	}
 	s := &http.Server{
-		Handler: n.refuseWebPages(h), ReadHeaderTimeout: portLimits.greeting, IdleTimeout: portLimits.idle, MaxHeaderBytes: maxHeaders,
-		ConnContext: noteSocket, Protocols: new(http.Protocols), ErrorLog: log.New(&serverLog{handshakes: rate.Sometimes{Interval: complainEvery}}, "", 0),
+		Handler:           withDeadlines(portLimits.standstill, n.refuseWebPages(h)),
+		ReadHeaderTimeout: portLimits.greeting, IdleTimeout: portLimits.idle, MaxHeaderBytes: maxHeaders,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: http2Frame, WriteByteTimeout: portLimits.standstill,
+			MaxReceiveBufferPerStream: StreamWindow, MaxReceiveBufferPerConnection: (maxStreams + 1) * StreamWindow,
+		},
+		ConnState: closeIfNoRequestIn(portLimits.greeting), ConnContext: noteSocket, Protocols: new(http.Protocols), ErrorLog: log.New(&serverLog{handshakes: rate.Sometimes{Interval: complainEvery}}, "", 0),
 	}
 	s.Protocols.SetHTTP1(true)
 	s.Protocols.SetHTTP2(true)

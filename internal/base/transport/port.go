@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/wake"
@@ -53,6 +54,8 @@ type port struct {
 type accepted struct {
 	*socket
 	port *port
+	// greeting is set by closeIfNoRequestIn.
+	greeting atomic.Pointer[time.Timer]
 
 	// The port's mutex guards the rest.
 	class class
@@ -170,13 +173,42 @@ type acceptedKey struct{}
 
 // noteSocket lets a connection's requests find its place in the port.
 func noteSocket(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, acceptedKey{}, innermost(conn))
+}
+
+func innermost(conn net.Conn) net.Conn {
 	for {
 		wrapper, wrapped := conn.(interface{ NetConn() net.Conn })
 		if !wrapped {
-			return context.WithValue(ctx, acceptedKey{}, conn)
+			return conn
 		}
 		conn = wrapper.NetConn()
 	}
+}
+
+// closeIfNoRequestIn limits the time for a connection's first headers in HTTP/2, where
+// ReadHeaderTimeout covers only the preface. The connection counts as idle from then on.
+func closeIfNoRequestIn(limit time.Duration) func(net.Conn, http.ConnState) {
+	return func(conn net.Conn, state http.ConnState) {
+		a, counted := innermost(conn).(*accepted)
+		switch {
+		case !counted:
+		case state == http.StateIdle && a.greeting.Load() == nil:
+			a.greeting.Store(time.AfterFunc(limit, func() {
+				if a.isNewcomer() {
+					_ = a.Close()
+				}
+			}))
+		case state == http.StateClosed && a.greeting.Load() != nil:
+			a.greeting.Load().Stop()
+		}
+	}
+}
+
+func (a *accepted) isNewcomer() bool {
+	a.port.mu.Lock()
+	defer a.port.mu.Unlock()
+	return a.class == newcomer
 }
 
 // admit gives each request's connection its place. A guest is not let in to a stream

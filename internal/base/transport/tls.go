@@ -26,14 +26,14 @@ func (n *Network) Check() error {
 // certificate would otherwise show only in the logs of its peers.
 // From then on, a renewed certificate is used only if it passes the same check.
 func (n *Network) CheckServer(address string) error {
-	if !n.Secure() {
+	host, _, _ := net.SplitHostPort(address)
+	if n.ownHost = host; !n.Secure() {
 		return nil
 	}
 	s, err := n.source()
 	if err != nil {
 		return err
 	}
-	host, _, _ := net.SplitHostPort(address)
 	if err := s.refresh().checkServer(host); err != nil {
 		return fmt.Errorf("the certificate %q cannot serve at %s: %w", n.Cert, address, err)
 	}

@@ -33,8 +33,8 @@ func replyIn(a *api.Answer, call string) ([]byte, error) {
 	return nil, fmt.Errorf("the answer is neither a success nor a failure: %v", a)
 }
 
-func viaJSONBatch(ctx context.Context, call string, request []byte) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+batchAddress+"/v1/batch", bytes.NewReader(amongBadCalls(call, request)))
+func viaJSONBatch(ctx context.Context, address, call string, request []byte) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/v1/batch", bytes.NewReader(amongBadCalls(call, request)))
 	if err != nil {
 		return nil, err
 	}
@@ -52,8 +52,8 @@ func viaJSONBatch(ctx context.Context, call string, request []byte) ([]byte, err
 	return replyIn(got.GetAnswers()[1], call)
 }
 
-func viaStream() caller {
-	stub := newStub(batchAddress)
+func viaStream(address string) caller {
+	stub := newStub(address)
 	return func(ctx context.Context, call string, request []byte) ([]byte, error) {
 		var calls api.Calls
 		if err := gateway.Unmarshal(amongBadCalls(call, request), &calls); err != nil {
@@ -100,7 +100,7 @@ func stream(ctx context.Context, stub api.CatenaClient, calls []*api.Call) ([]*a
 // Every order is sent twice, all at once, and the gold pays for only some.
 func TestEachCallAmongManyHasItsOwnOutcome(t *testing.T) {
 	const orders, gold = 500, 300
-	stub := newStub(batchAddress)
+	stub := newStub(address)
 	for name, send := range map[string]func([]*api.Call) ([]*api.Answer, error){
 		"stream": func(calls []*api.Call) ([]*api.Answer, error) { return stream(t.Context(), stub, calls) },
 		"batch": func(calls []*api.Call) ([]*api.Answer, error) {
@@ -140,7 +140,7 @@ func TestTheReadsOfABatchCannotFillTheNode(t *testing.T) {
 	p := newPartition()
 	commit(t, catena.NewTxn(p).Put("save", make([]byte, 1<<20)))
 	call := &api.Call{TimeoutMs: 60_000, Request: &api.Call_Read{Read: &api.ReadRequest{Partition: p, Get: []string{"save"}}}}
-	got, err := newStub(batchAddress).Batch(t.Context(), &api.Calls{Calls: slices.Repeat([]*api.Call{call}, 40)})
+	got, err := newStub(address).Batch(t.Context(), &api.Calls{Calls: slices.Repeat([]*api.Call{call}, 40)})
 	answered := 0
 	for _, a := range got.GetAnswers() {
 		if a.GetSnapshot() != nil {

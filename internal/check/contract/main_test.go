@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -18,9 +17,7 @@ import (
 var (
 	// address is one node's.
 	address string
-	// batchAddress is another's, since a node has room for few of the greatest requests at once.
-	batchAddress string
-	client       *catena.Client
+	client  *catena.Client
 )
 
 func TestMain(m *testing.M) {
@@ -45,16 +42,14 @@ func run(m *testing.M) error {
 	defer cancel()
 	cluster, err := testcluster.Start(ctx, testcluster.Options{
 		Binary: binary, Dir: dir, FirstPort: 22000, Settings: launch.Settings{Nodes: 4, Shards: 4},
-		// A change of head has calls sent again, and their answers then differ from those of a first attempt.
+		// These tests tell first attempts from replays. TestScriptsAcrossChangesOfHead has the default time-outs.
 		MemberFlags: testcluster.PatientService,
-		// The tests send the greatest requests of every kind at once, for which docs/memory.md asks for more than the default.
-		NodeMemory: 2 * bytesize.GiB,
 	})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	address, batchAddress = cluster.Nodes()[0].Address, cluster.Nodes()[1].Address
+	address = cluster.Nodes()[0].Address
 	if client, err = catena.NewClient(address, &catena.Options{Timeout: time.Minute}); err != nil {
 		return err
 	}

@@ -165,18 +165,33 @@ func scripts() map[string][]step {
 
 type caller func(ctx context.Context, call string, request []byte) (reply []byte, err error)
 
+// doors has each way to make a call at a node.
+func doors(address string) map[string]caller {
+	at := func(via func(context.Context, string, string, []byte) ([]byte, error)) caller {
+		return func(ctx context.Context, call string, request []byte) ([]byte, error) {
+			return via(ctx, address, call, request)
+		}
+	}
+	return map[string]caller{"JSON": at(viaJSON), "gRPC": viaGRPC(address), "JSON batch": at(viaJSONBatch), "stream": viaStream(address)}
+}
+
+// document returns the step's whole request.
+func (s step) document(partition string) []byte {
+	fields := fmt.Sprintf(`{"partition":%q,`, partition)
+	if s.call == "commit" && !strings.Contains(s.request, `id":`) {
+		fields += fmt.Sprintf(`"expiring_id":"%v",`, catena.NewExpiringID())
+	}
+	return []byte(fields + s.request[1:])
+}
+
 func TestScripts(t *testing.T) {
-	for door, call := range map[string]caller{"JSON": viaJSON, "gRPC": viaGRPC(), "JSON batch": viaJSONBatch, "stream": viaStream()} {
+	for door, call := range doors(address) {
 		for name, steps := range scripts() {
 			t.Run(door+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				partition := newPartition()
 				for i, s := range steps {
-					fields := fmt.Sprintf(`{"partition":%q,`, partition)
-					if s.call == "commit" && !strings.Contains(s.request, `id":`) {
-						fields += fmt.Sprintf(`"expiring_id":"%v",`, catena.NewExpiringID())
-					}
-					reply, err := call(t.Context(), s.call, []byte(fields+s.request[1:]))
+					reply, err := call(t.Context(), s.call, s.document(partition))
 					if err != nil || !contains(parse(t, reply), parse(t, []byte(s.reply))) {
 						t.Fatalf("step %d: %.300s\ngot  %.600s %v\nwant %.300s", i, s.request, reply, err, s.reply)
 					}
@@ -193,7 +208,7 @@ func TestAPagesGuardRevalidatesIt(t *testing.T) {
 		Outcome string
 		Pages   []struct{ Guard json.RawMessage }
 	}) {
-		body, err := viaJSON(t.Context(), "read", fmt.Appendf(nil, `{"partition":%q,%s}`, p, request))
+		body, err := viaJSON(t.Context(), address, "read", fmt.Appendf(nil, `{"partition":%q,%s}`, p, request))
 		if err != nil || json.Unmarshal(body, &reply) != nil {
 			t.Fatalf("got %s, %v", body, err)
 		}
@@ -207,7 +222,7 @@ func TestAPagesGuardRevalidatesIt(t *testing.T) {
 	}
 }
 
-func viaJSON(ctx context.Context, call string, request []byte) ([]byte, error) {
+func viaJSON(ctx context.Context, address, call string, request []byte) ([]byte, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/v1/"+call, bytes.NewReader(request))
 	if err != nil {
 		return nil, err
@@ -228,13 +243,14 @@ func viaJSON(ctx context.Context, call string, request []byte) ([]byte, error) {
 	return reply, nil
 }
 
-// signs has the HTTP status and the gRPC code of the outcomes that a healthy cluster gives.
+// signs has the HTTP status and the gRPC code of each outcome.
 var signs = map[string]struct {
 	status int
 	code   connect.Code
 }{
 	"APPLIED": {200, 0}, "REFUSED": {422, connect.CodeFailedPrecondition}, "CONFLICT": {409, connect.CodeAborted},
 	"INVALID": {400, connect.CodeInvalidArgument}, "TOO_OLD": {410, connect.CodeOutOfRange},
+	"RETRYABLE": {503, connect.CodeUnavailable}, "UNKNOWN": {500, connect.CodeUnknown},
 }
 
 func outcomeIn(reply []byte) string {
@@ -249,7 +265,7 @@ func newStub(address string) api.CatenaClient {
 	return api.NewCatenaClient(&http.Client{Transport: h2}, "http://"+address, connect.WithGRPC())
 }
 
-func viaGRPC() caller {
+func viaGRPC(address string) caller {
 	stub := newStub(address)
 	return func(ctx context.Context, call string, request []byte) ([]byte, error) {
 		switch call {

@@ -108,15 +108,20 @@ func TestScansWithALimitPassWhatTheRunHasDeleted(t *testing.T) {
 	}
 }
 
-// Pages of one key stand for those that large values fill.
+// Pages of one key stand for those that large values fill, and the gets for most of their guards.
 func TestARunReadsMorePagesThanARequestHasGuards(t *testing.T) {
-	const keys = catena.MaxOperations + 50
+	const keys = 100
 	p, runs := newPartition(), 0
 	name := func(i int) string { return fmt.Sprintf("k%04d", i) }
 	fillCounters(t, p, keys, name)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	result, err := client.Update(ctx, p, func(run *catena.Run) error {
+		var missing []string
+		for i := range catena.MaxOperations - keys/2 {
+			missing = append(missing, fmt.Sprint("missing", i))
+		}
+		_, _ = run.GetMany(missing...) // a failure would fail the next read
 		sum := int64(0)
 		for rest := (catena.Range{End: name(keys)}); ; {
 			items, err := run.Scan(rest, 1)

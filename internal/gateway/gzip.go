@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"compress/gzip"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"connectrpc.com/connect"
+)
+
+// inflating serves a compressed request with a handler of its own, whose decompressor charges the request's claim.
+// The size of a message shows only as it is inflated, and connect does not tell a decompressor whose it is.
+func inflating(handler func(...connect.HandlerOption) http.Handler) http.Handler {
+	plain := handler()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		headers := []string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"}
+		if !slices.ContainsFunc(headers, func(name string) bool { return r.Header.Get(name) == "gzip" }) {
+			plain.ServeHTTP(w, r)
+			return
+		}
+		handler(connect.WithCompression("gzip",
+			func() connect.Decompressor { return &inflater{claim: claimOf(r.Context())} },
+			func() connect.Compressor { return gzip.NewWriter(io.Discard) },
+		)).ServeHTTP(w, r)
+	})
+}
+
+type inflater struct {
+	gzip.Reader
+	claim *claim
+	size  int
+}
+
+func (z *inflater) Reset(compressed io.Reader) error {
+	z.size = 0
+	return z.Reader.Reset(compressed)
+}
+
+func (z *inflater) Read(p []byte) (int, error) {
+	n, err := z.Reader.Read(p)
+	if z.size += n; z.size > maxBody {
+		// Connect would inflate all the rest, to name its size.
+		return 0, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the message is larger than %d bytes", maxBody))
+	}
+	if _, ok := z.claim.charge(copies * n); n > 0 && !ok {
+		return 0, connect.NewError(connect.CodeUnavailable, errFull)
+	}
+	return n, err
+}

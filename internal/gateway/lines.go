@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
+)
+
+// A call holds its memory until its shard answers, so a shard that does not would take all that there is.
+// The gateway therefore counts what each shard's calls hold, and refuses those that would keep other shards' out.
+const (
+	// A shard is stalled once its calls have had no answer for stalledAfter, which is longer than a failover.
+	stalledAfter = 500 * time.Millisecond
+	// A shard may always have fewCalls, however large and slow they are.
+	fewCalls = 4
+)
+
+var errShardFull = errors.New("the node has no room for more calls that wait for this shard; nothing happened, so try again")
+
+// lines has two for each shard, since its reads may go on while its writes wait.
+type lines struct {
+	memory *ledger.Ledger
+	// shards is zero while the number is not known. All calls are in unrouted then.
+	shards   func() int
+	all      atomic.Pointer[[]line]
+	unrouted line
+}
+
+// line counts calls in progress.
+type line struct {
+	calls atomic.Int64
+	// small and large are the bytes that they hold on each of the gateway's accounts.
+	small, large atomic.Int64
+	// movedAt is when one was last answered, or the first came, since started.
+	movedAt atomic.Int64
+}
+
+var started = time.Now()
+
+func (all *lines) of(partition string, isRead bool) *line {
+	if all.all.Load() == nil {
+		shards := all.shards()
+		if shards == 0 {
+			return &all.unrouted
+		}
+		all.all.CompareAndSwap(nil, new(make([]line, 2*shards)))
+	}
+	list := *all.all.Load()
+	i := 2 * int(cluster.ShardOf(partition, len(list)/2))
+	if isRead {
+		i++
+	}
+	return &list[i]
+}
+
+func (l *line) stalled() bool {
+	return l.calls.Load() > 0 && time.Since(started)-time.Duration(l.movedAt.Load()) >= stalledAfter
+}
+
+// place is one call's part of a line. The zero value is in none.
+type place struct {
+	line  *line
+	tally *atomic.Int64
+	bytes int
+}
+
+// join adds a call that keeps so many bytes of c, unless its line holds more than it leaves free. Large calls can
+// wait for memory, so those of a shard that answers are never refused. Small ones cannot, and come faster than a stall shows.
+func (all *lines) join(l *line, c *claim, bytes int) (_ place, ok bool) {
+	p, account := place{l, &l.small, bytes}, &all.memory.Gateway
+	large := c.paced || c.large.Held() > 0
+	if large {
+		p.tally, account = &l.large, &all.memory.GatewayLarge
+	}
+	if l.calls.Load() >= fewCalls && int(p.tally.Load()) > account.Free() && (l.stalled() || !large && all.shards() > 1) {
+		return place{}, false
+	}
+	if l.calls.Load() == 0 {
+		l.movedAt.Store(int64(time.Since(started)))
+	}
+	l.calls.Add(1)
+	p.tally.Add(int64(bytes))
+	return p, true
+}
+
+// leave takes the call's outcome.
+func (p place) leave(outcome catena.Outcome) {
+	if p.line == nil {
+		return
+	}
+	if outcome == catena.Applied || outcome == catena.Refused || outcome == catena.Conflict {
+		p.line.movedAt.Store(int64(time.Since(started)))
+	}
+	p.line.calls.Add(-1)
+	p.tally.Add(-int64(p.bytes))
+}

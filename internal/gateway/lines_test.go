@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/catena/api"
+)
+
+func TestAStalledShardHoldsUpNoOtherOnAStream(t *testing.T) {
+	for _, size := range []int{10, 75_000} {
+		n := newTestNode(t, floor)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		s, err := n.stub(nil).Stream(ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		context.AfterFunc(ctx, func() { _, _ = s.CloseRequest(), s.CloseResponse() })
+		// Those for the stalled shard would take the stream's share twice over.
+		pairs := 2 * (5 * floor / 8) / (copies*size + callOverhead)
+		go func() {
+			for range pairs {
+				_ = s.Send(&api.Calls{Calls: []*api.Call{patientSave(stalled, size), patientSave(sound, size)}})
+			}
+		}()
+		for applied := 0; applied < pairs; {
+			got, err := s.Receive()
+			if err != nil {
+				t.Fatalf("%d of %d calls of %d bytes to the sound shard were applied: %v", applied, pairs, size, err)
+			}
+			for _, a := range got.GetAnswers() {
+				if a.GetApplied() != nil {
+					applied++
+				} else if a.GetIndex()%2 == 1 || a.GetFailure().GetOutcome() != api.Outcome_RETRYABLE {
+					t.Fatalf("got %v", a)
+				}
+			}
+		}
+	}
+}
+
+func TestAStalledShardLeavesMemoryForOtherRequests(t *testing.T) {
+	const floor = 256 << 10
+	single := func(size int) func(context.Context, api.CatenaClient, string) string {
+		return func(ctx context.Context, stub api.CatenaClient, partition string) string {
+			if _, err := stub.Commit(ctx, save(partition, make([]byte, size))); err != nil {
+				return err.Error()
+			}
+			return ""
+		}
+	}
+	for name, call := range map[string]func(context.Context, api.CatenaClient, string) (failure string){
+		"small calls": single(10),
+		"large calls": single(40_000),
+		"batches": func(ctx context.Context, stub api.CatenaClient, partition string) string {
+			calls := append(slices.Repeat([]*api.Call{patientSave(sound, 1000)}, 35), patientSave(partition, 10))
+			got, err := stub.Batch(ctx, &api.Calls{Calls: calls})
+			if err != nil {
+				return err.Error()
+			}
+			return got.GetAnswers()[len(calls)-1].GetFailure().GetMessage()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNode(t, floor)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var refusal atomic.Pointer[string]
+			stub := n.stub(nil)
+			for sent := 0; refusal.Load() == nil; sent++ {
+				before := n.memory.Reserved()
+				go func() { refusal.CompareAndSwap(nil, new(call(ctx, stub, stalled))) }()
+				n.until("the call waits or is refused", func() bool { return n.memory.Reserved() > before || refusal.Load() != nil })
+				if sent == 1 {
+					time.Sleep(2 * stalledAfter)
+				}
+			}
+			if !strings.Contains(*refusal.Load(), errShardFull.Error()) {
+				t.Fatalf("a call to the stalled shard got %q", *refusal.Load())
+			}
+			if failure := call(ctx, stub, sound); failure != "" {
+				t.Fatalf("a call to the sound shard got %q", failure)
+			}
+		})
+	}
+}
