@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -74,13 +75,29 @@ func RecoverCommand(without []string) string {
 }
 
 func (f *findings) keptCopies(s *Status) {
-	kept := s.KeptCopies()
-	for _, node := range slices.SortedFunc(maps.Keys(kept), CompareNames) {
-		shards := "shard"
-		if len(kept[node]) > 1 {
-			shards = "shards"
+	for _, node := range slices.SortedFunc(maps.Keys(s.KeptCopies()), CompareNames) {
+		var missing, unknown []cluster.ShardID
+		for _, shard := range s.Shards {
+			if slices.Contains(shard.TooOld, node) {
+				unknown = append(unknown, shard.ID)
+			} else if slices.Contains(shard.KeptBy, node) {
+				missing = append(missing, shard.ID)
+			}
 		}
-		f.add(fmt.Sprintf("node %s has writes that are missing from %s %s, and may have been acknowledged. Save its folder if they matter, and then run: %s",
-			node, shards, Some(kept[node]), Command("discard", string(node))))
+		var facts []string
+		if len(missing) > 0 {
+			facts = append(facts, fmt.Sprintf("has writes that are missing from %s, and may have been acknowledged", shardsPhrase(missing)))
+		}
+		if len(unknown) > 0 {
+			facts = append(facts, fmt.Sprintf("has a folder that is too old to compare with %s, so it is not known whether a recovery left any of its writes out", shardsPhrase(unknown)))
+		}
+		f.add(fmt.Sprintf("node %s %s. Save its folder if they matter, and then run: %s", node, strings.Join(facts, ". It also "), Command("discard", string(node))))
 	}
+}
+
+func shardsPhrase(ids []cluster.ShardID) string {
+	if len(ids) == 1 {
+		return "shard " + Some(ids)
+	}
+	return "shards " + Some(ids)
 }

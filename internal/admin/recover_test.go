@@ -51,3 +51,12 @@ func TestARebuildIsNamedOnlyWhenMostMembersAreDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatIsTooOldToCompareIsNotSaidToHaveMissingWrites(t *testing.T) {
+	a := []cluster.NodeName{"a"}
+	var f findings
+	f.keptCopies(&Status{Shards: []Shard{{ID: 3, KeptBy: a, TooOld: a}}})
+	if len(f) != 1 || strings.Contains(f[0], "missing") || !strings.Contains(f[0], "too old to compare with shard 3") {
+		t.Errorf("the findings are %q", f)
+	}
+}

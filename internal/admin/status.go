@@ -145,6 +145,8 @@ type Shard struct {
 	Unsure bool `json:"unsure,omitempty"`
 	// KeptBy lists the nodes that keep a copy with writes which the chain lacks.
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
+	// TooOld lists those among them whose copies are too old to tell. The chain may have all their writes.
+	TooOld []cluster.NodeName `json:"too_old,omitempty"`
 }
 
 // Member is a node's place in a chain.

@@ -21,7 +21,7 @@ type Member struct {
 // Config is all that the membership service has to say about one shard. It
 // states a condition rather than an event, so a node needs only the newest one
 // and may get it many times. Within an epoch Members never changes; Open,
-// Recovery.Assembly and the orders to other nodes may be filled in later.
+// Recovery and the orders to other nodes may be filled in later.
 type Config struct {
 	Shard ShardID `json:"shard"`
 	// Epoch is zero until the shard is first placed.
@@ -41,7 +41,7 @@ type Config struct {
 	Drop []Peer `json:"drop,omitempty"`
 	// Discard is like Drop, but on an operator's word, so it overrules an alarm.
 	Discard []Peer `json:"discard,omitempty"`
-	// Late lists the nodes that a recovery went on without. They must report their holdings.
+	// Late lists the nodes whose copies may have writes that a recovery left out. They must report their holdings.
 	Late []NodeName `json:"late,omitempty"`
 }
 

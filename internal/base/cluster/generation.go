@@ -42,12 +42,12 @@ func (b Binding) FirstEpoch() Epoch {
 	return Epoch(b.Generation)*generationSpan + Epoch(b.Rebuild%epochStarts)*epochStride + 1
 }
 
-// rivalDistance is more epochs than a shard has under one rebuild, and less than nearly any two rebuilds begin apart.
+// rivalDistance is more than lies between a shard's neighbouring epochs under one rebuild, and less than nearly any two rebuilds begin apart.
 const rivalDistance = 10_000_000
 
-// Rivals reports whether the epochs are of two rebuilds that took one generation. Their numbers do not say which came later.
-func (e Epoch) Rivals(other Epoch) bool {
-	return e.Generation() == other.Generation() && e.Generation() > 0 && max(e, other)-min(e, other) > rivalDistance
+// SharesRebuild reports whether two epochs that are near each other in a shard's history are of one rebuild, and not of two that took one generation.
+func (e Epoch) SharesRebuild(other Epoch) bool {
+	return e.Generation() == other.Generation() && max(e, other)-min(e, other) <= rivalDistance
 }
 
 // Allows says why a folder that has b must refuse the maps of a service that has next.

@@ -26,6 +26,10 @@ type Report struct {
 	Damaged bool
 	// Alarm, if not empty, says why the replica keeps its data and stays out.
 	Alarm string
+	// Kept is the committed entry that the alarm is about.
+	Kept Position `json:",omitzero"`
+	// Taken is the epoch of a member, and otherwise the newest in the copy's table.
+	Taken Epoch `json:",omitempty"`
 	// Access is the shard's, as far as the replica has applied it. It steers nothing.
 	Access Access `json:",omitempty"`
 	// Erased says that the node no longer has a copy. It is the last report.
@@ -41,4 +45,6 @@ type Holdings struct {
 	Log []Span
 	// Last is the highest entry held anywhere.
 	Last Position
+	// Committed is the highest entry that the replica knows to have committed, held or not.
+	Committed Position
 }

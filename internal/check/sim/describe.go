@@ -48,6 +48,12 @@ func describeConfig(c *cluster.Config) string {
 	if c.Recovery != nil {
 		text += fmt.Sprintf(" sealed, asked %v, assembly %+v", c.Recovery.Asked, c.Recovery.Assembly)
 	}
+	if len(c.Late) > 0 {
+		text += fmt.Sprintf(" late %v", c.Late)
+	}
+	if len(c.Discard) > 0 {
+		text += fmt.Sprintf(" discard %v", c.Discard)
+	}
 	if len(c.Drop) > 0 {
 		text += fmt.Sprintf(" drop %v", c.Drop)
 	}

@@ -34,7 +34,9 @@ func TestADiscardWaitsForAFreshWordFromAFullCopy(t *testing.T) {
 				stored := late.disk.copyOf(s.shard)
 				s.require(stored != nil && stored.holds(lost), "the only copy that is up was erased")
 				s.runFor(5 * time.Second)
-				s.await("a whole chain with no further order", func() bool { return s.unsettled() == nil })
+				s.await("the lapse of the word", func() bool { return s.leading() && len(s.explain().KeptBy) > 0 })
+				s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
+				s.await("a whole chain", func() bool { return s.unsettled() == nil })
 			})
 		})
 	}

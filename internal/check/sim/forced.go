@@ -9,7 +9,7 @@ import (
 )
 
 // Some runs end beyond the contract: so many disks are lost or old that shards go on only
-// on an operator's word, and without acknowledged writes. Two promises are left. A node that was asked keeps
+// on an operator's word, and without acknowledged writes. Two promises are left. Every node keeps
 // such writes until the operator discards them, and no version that the lost history issued comes again.
 
 // exceedContract strikes a settled cluster a few times, among the usual faults, and lets it settle again.
@@ -39,7 +39,10 @@ func (w *world) exceedContract() {
 		n := pick(w.random, w.nodes...)
 		before := n.disk.clone()
 		w.ruinDisks()
-		w.runFor(w.faultTime)
+		if w.runFor(w.upTo(w.faultTime)); w.chance(0.5) {
+			w.ruinAgain()
+		}
+		w.runFor(w.faultTime / 2)
 		if w.chance(0.5) {
 			w.remount(n, before)
 		}
@@ -52,8 +55,7 @@ func (w *world) darkness() time.Duration {
 	return w.upTo(pick(w.random, w.faultTime, w.faultTime, 4*w.faultTime))
 }
 
-// ruinDisks cuts all power. One member of each chain keeps its disk, so that the loss can be
-// noticed, and mostly stays dark. The other disks may come back empty or old.
+// ruinDisks cuts all power. One member of most chains keeps its disk, and mostly stays dark. The other disks may come back empty, old or scarred.
 func (w *world) ruinDisks() {
 	ruined := func(m cluster.Member) bool { return !w.byName[m.Node].kept(m.Run) }
 	if w.stateLost || slices.ContainsFunc(w.shards, func(s *shard) bool { return !s.config.Open || slices.ContainsFunc(s.config.Members, ruined) }) {
@@ -62,7 +64,7 @@ func (w *world) ruinDisks() {
 	var spared []*node
 	for _, s := range w.shards {
 		isSpared := func(m cluster.Member) bool { return slices.Contains(spared, w.byName[m.Node]) }
-		if !slices.ContainsFunc(s.config.Members, isSpared) {
+		if !slices.ContainsFunc(s.config.Members, isSpared) && w.chance(0.8) {
 			spared = append(spared, w.byName[pick(w.random, s.config.Members...).Node])
 		}
 	}
@@ -76,11 +78,41 @@ func (w *world) ruinDisks() {
 		default:
 			w.outage(n, true, w.upTo(2*tick))
 			if w.chance(0.9) {
-				w.replaceDisk(n, pick(w.random, disk{}, n.image.clone(), n.image.clone()))
+				w.replaceDisk(n, pick(w.random, disk{}, n.image.clone(), n.image.clone(), w.scarred(n)))
 				w.noteLostWrites(n)
 			}
 		}
 	}
+}
+
+// ruinAgain takes a disk from each shard that is being recovered, after its node may have shown what it had.
+func (w *world) ruinAgain() {
+	for _, s := range w.shards {
+		if recovery := s.config.Recovery; recovery != nil && !w.stateLost {
+			n := w.byName[pick(w.random, recovery.Asked...)]
+			if recovery.Assembly != nil {
+				n = w.byName[recovery.Assembly.Assembler.Node]
+			}
+			if !n.destroyed {
+				w.outage(n, true, w.upTo(2*tick))
+				w.replaceDisk(n, pick(w.random, disk{}, n.image.clone()))
+				w.noteLostWrites(n)
+			}
+		}
+	}
+}
+
+// scarred returns the disk of a stopped node once a bad block has taken some entries out of its log, and with them its list of runs.
+func (w *world) scarred(n *node) disk {
+	d := n.disk.clone()
+	d.runs = nil
+	for _, c := range d.copies {
+		if len(c.log) > 0 && w.chance(0.7) {
+			first := w.random.IntN(len(c.log))
+			clear(c.log[first:min(first+pick(w.random, 1, 1, 3), len(c.log))])
+		}
+	}
+	return d
 }
 
 // remount gives n back an earlier disk, if every chain can spare the one that it has.
@@ -115,7 +147,7 @@ func (s *shard) leadsTo(write, database cluster.Position) bool {
 
 // forceRecoveries has an impatient operator end the wait of any shard whose last chain has stopped or is sealed.
 func (w *world) forceRecoveries() {
-	w.after(w.upTo(8*tick), w.forceRecoveries)
+	w.after(w.upTo(8*tick/time.Duration(1+len(w.shards)/10)), w.forceRecoveries)
 	s := pick(w.random, w.shards...)
 	w.order(func(p *plan.Planner) (*plan.Change, error) {
 		running := slices.ContainsFunc(s.opened, func(m cluster.Member) bool { return w.runsUnsealed(s, m) })
@@ -158,13 +190,16 @@ func (w *world) servesUnsealed(n *node) bool {
 	})
 }
 
-// restsOnWord reports whether an operator's word may stand in for something in the recovery that r orders.
-func (w *world) restsOnWord(r *plan.ShardRecord) bool {
-	destroyed := slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool { return w.byName[m.Node].declaredDestroyed })
-	return destroyed || r.AcceptLoss || r.Rebuilt || len(r.Without) > 0
+// mayLose reports whether the recovery that r orders may rest on an operator's word, or on no member that has kept running.
+func (w *world) mayLose(s *shard, r *plan.ShardRecord) bool {
+	survivor := slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool {
+		n := w.byName[m.Node]
+		return slices.Contains(r.Config.Recovery.Assembly.Sources, m.Peer) && !s.damagedAt(n) && !n.declaredDestroyed
+	})
+	return !survivor || r.Rebuilt || wordIn(r) != noWord
 }
 
-// followAssembly makes the history that of a forced recovery, and notes who has the acknowledged writes that it lacks.
+// followAssembly makes the history that of a recovery, and notes who has the acknowledged writes that it lacks.
 func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 	before := s.history
 	s.adopt(r.Config.Recovery.Assembly, r.Config.Epoch)
@@ -174,8 +209,7 @@ func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 	}
 	w.logf("shard %d loses the entries from %v on", s.id, lost[0].Position)
 	w.counts[LostHistories]++
-	for _, name := range r.Config.Recovery.Asked {
-		n := w.byName[name]
+	for _, n := range w.nodes {
 		stored := n.disk.copyOf(s)
 		if stored == nil {
 			continue
@@ -189,12 +223,18 @@ func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 	}
 }
 
-// adopt replaces the history with the committed entries that lead to the assembly's end. They may be of one that was lost before.
-func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
+// lastCommitted returns the last entry of an assembly that has ever committed.
+func (s *shard) lastCommitted(a *cluster.Assembly) cluster.Position {
 	last := a.End
 	for last.Seq > 0 && s.everCommitted[last] == nil {
 		last = cluster.Position{Epoch: a.Table.Owner(last.Seq - 1), Seq: last.Seq - 1}
 	}
+	return last
+}
+
+// adopt replaces the history with the committed entries that lead to the assembly's end. They may be of one that was lost before.
+func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
+	last := s.lastCommitted(a)
 	history := make([]committed, last.Seq)
 	clear(s.seqOf)
 	for ; last.Seq > 0; last = s.everCommitted[last].follows {
@@ -212,6 +252,23 @@ func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
 
 // sleptThroughCut reports whether r is still in an epoch from before the last recovery that replaced the history.
 func (r *replica) sleptThroughCut() bool { return r.config != nil && r.config.Epoch < r.shard.cutAt }
+
+// answersLate reports whether a call arrived before a recovery lost its write, and r has yet to hear of that. The write
+// had committed in r's own history, so the answer is that of one which left in time and was slow in the network.
+func (r *replica) answersLate(a *attempt) bool {
+	if !r.sleptThroughCut() || a.cutAt == r.shard.cutAt {
+		return false
+	}
+	commit := r.chain.Progress().Commit
+	for c := r.shard.everCommitted[cluster.Position{Epoch: r.table.Owner(commit), Seq: commit}]; c != nil; c = r.shard.everCommitted[c.follows] {
+		for w := range writesOf(c.Payload) {
+			if w.id == a.id {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // committedAt returns the entry that r may take for committed at a position, or nil. Until a replica
 // takes a table of the history that a forced recovery chose, it may apply the commits that were lost in it.

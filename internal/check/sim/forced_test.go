@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/replication/chain"
 )
 
 // goOnAlone loses the service, and has it rebuilt and its shard forced from the survivor's folder alone.
@@ -42,6 +43,7 @@ func TestTheOperatorChoosesBetweenTwoRebuildsThatHeardNoNodeInCommon(t *testing.
 			s.requireWaitFor(winner, loser)
 			s.require(strings.Contains(s.explain().Problem, "two earlier rebuilds"), "the service does not say why it waits")
 			s.stop(loser, false)
+			s.runFor(5 * time.Second)
 			s.order(func(p *plan.Planner) (*plan.Change, error) { return p.AcceptLoss(s.id) })
 			s.write()
 			s.start(loser)
@@ -221,5 +223,78 @@ func TestAMemberThatComesBackOnAnUnseenFolderCanDiscardIt(t *testing.T) {
 			s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
 			s.await("a whole chain", func() bool { return s.unsettled() == nil })
 		}
+	})
+}
+
+// The abandoned history has been through two rebuilds, and the one that has served since through one.
+func TestARebuildDoesNotPreferAHistoryForItsGeneration(t *testing.T) {
+	calm := calmSettings(2, 2, 1)
+	calm.cluster.MinCopies, calm.alarmTime = 1, time.Hour
+	playWith(t, calm, func(s script) {
+		s.write()
+		s.runFor(tick)
+		s.beyond = true
+		s.loseEverything(false, s.nodes[0])
+		s.rebuildFrom(1)
+		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+		for _, n := range s.nodes {
+			s.goOnAlone(n)
+			s.write()
+		}
+		s.loseEverything(false, s.nodes...)
+		s.rebuildFrom(2)
+		s.requireWaitFor(s.nodes...)
+	})
+}
+
+// The only node that has heard of the newest chain has no copy, and is switched off before a new leader can hear it.
+func TestARebuildKeepsWhatTheMemosProve(t *testing.T) {
+	playUnsettled(t, 5, 2, func(s script) {
+		s.write()
+		stale, drained := s.members()[0], s.members()[1]
+		s.leaveBehind(stale)
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Drain(drained.name) })
+		for deadline := s.now + 5*time.Minute; drained.disk.copyOf(s.shard) != nil; s.runFor(time.Second) {
+			s.require(s.now < deadline, "the node is not drained")
+		}
+		s.write()
+		s.beyond = true
+		newest := s.members()
+		s.loseEverything(false)
+		for _, n := range newest {
+			s.replaceDisk(n, disk{})
+			n.destroyed = true
+		}
+		for _, n := range s.nodes {
+			s.start(n)
+		}
+		s.rebuildFrom(len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.disk.binding.Cluster == "" })))
+		s.stop(drained, true)
+		s.depose()
+		s.elect()
+		s.requireWaitFor()
+	})
+}
+
+// The write has committed, and the head hears of that only after a recovery has lost it.
+func TestAHeadMayAnswerACallFromBeforeALossLate(t *testing.T) {
+	playUnsettled(t, 3, 2, func(s script) {
+		s.write()
+		head, tail := s.members()[0], s.members()[1]
+		acks := s.hold(func(e envelope) bool { return e.to == head && (e.delta != nil || isKind(e, chain.KindAck)) })
+		id := s.propose(head)
+		s.await("the commit", func() bool { return s.seqOf[id-1] != 0 })
+		s.beyond = true
+		head.mute = head.mute.extended(s.now, time.Hour)
+		s.outage(tail, true, tick)
+		s.replaceDisk(tail, disk{})
+		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.AcceptLoss(s.id) })
+		s.await("the loss", func() bool { return s.seqOf[id-1] == 0 })
+		late := s.replicaAt(head)
+		acks.deliveries = acks.deliveries[:1]
+		s.release(acks)
+		s.await("the answer", func() bool { return s.lastWrite == id })
+		s.require(!late.answersLate(&attempt{id: id, cutAt: s.cutAt}), "a call from after the loss may be answered")
+		s.require(!late.answersLate(&attempt{id: s.newRequest()}), "a write that never committed may be answered")
 	})
 }

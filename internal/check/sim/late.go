@@ -40,7 +40,7 @@ func (w *world) outvoteLateNode(_ *node, length time.Duration) {
 		w.powerCut([]*node{late}, length)
 		for _, m := range members {
 			if n := w.byName[m.Node]; n != late && !n.destroyed {
-				w.swapDisk(n, n.image.clone(), length)
+				w.swapDisk(n, pick(w.random, n.image.clone(), n.image.clone(), w.scarred(n)), length)
 			}
 		}
 	})
@@ -106,40 +106,28 @@ func (s *shard) forgetLeftOut(n *node) {
 	s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n })
 }
 
-// sealAnswer says that a run has reported its holdings under an epoch.
-type sealAnswer struct {
-	peer  cluster.Peer
-	epoch cluster.Epoch
-}
-
-// deliverReport hands a report to the leader. An answer that was only sent does not count as heard.
-func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Report) {
-	l.planner.Report(now, p.peer, report)
-	if s := p.shards[report.Shard]; report.Holdings != nil {
-		s.answers = append(s.answers, sealAnswer{p.peer, report.Epoch})
-	}
-}
-
 // observeRecord follows the operator's orders and the alarms. It runs before s.config changes.
 func (w *world) observeRecord(r *plan.ShardRecord) {
 	s := w.shards[r.Config.Shard]
+	if w.trace != nil && (len(r.Rifts) > 0 || r.Config.Recovery != nil) {
+		w.logf("shard %d has the rifts %v, the alarms %v, the evidence %v, and the words %v %v for %v", s.id, r.Rifts, r.Alarms, r.Evidence, r.AcceptLoss, r.Without, r.Reach)
+	}
 	for _, name := range r.Without {
 		if n := w.byName[name]; !slices.Contains(s.givenUp, n) {
 			s.givenUp = append(s.givenUp, n)
 		}
 	}
 	if now, was := r.Config.Recovery, s.config.Recovery; now != nil && now.Assembly != nil && (was == nil || was.Assembly == nil) {
-		s.forced = s.forced || w.restsOnWord(r)
-		s.everForced = s.everForced || s.forced && !r.Rebuilt
-		w.noteLeftOut(s, r)
-		if s.forced && s.beyond {
+		s.doubted = s.doubted || w.mayLose(s, r)
+		if w.noteLeftOut(s, r); s.beyond {
 			w.followAssembly(s, r)
 		}
 	}
+	w.observeEvidence(s, r)
 	for _, a := range r.Alarms {
 		n := w.byName[a.Node]
-		if len(s.givenUp) == 0 && !w.doubted(r, n, a) {
-			w.failf("%s has an alarm for shard %d, although no recovery did without a node: %s", n.name, s.id, a.Reason)
+		if !slices.Contains(s.alarms, a.Write) && !s.hasCause(a) {
+			w.failf("%s has a false alarm for shard %d: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {
 			s.forgetLeftOut(n)
@@ -147,34 +135,16 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 			w.answerAlarm(s, n)
 		}
 	}
+	s.alarms = s.alarms[:0]
+	for _, a := range r.Alarms {
+		s.alarms = append(s.alarms, a.Write)
+	}
 }
 
-// doubted reports whether there may be cause for the alarm. After a rebuild or a forced
-// recovery, the service cannot tell a write that was left out from one that never committed.
-func (w *world) doubted(r *plan.ShardRecord, n *node, a plan.Alarm) bool {
-	s := w.shards[r.Config.Shard]
-	stored := n.disk.copyOf(s)
-	switch {
-	case w.counts[Rebuilds] == 0 && !s.everForced:
-		return false
-	case a.Discard || !n.kept(a.Run) || stored == nil || stored.damaged:
-		return true
-	case s.beyond:
-		// The history may since have returned to the one that the copy has.
-		return true
-	}
-	// The history that the copy is checked against may no longer reach back to its last write.
-	for _, late := range r.Late {
-		if slices.Contains(late.Nodes, n.name) && max(stored.lastWrite(), 1) < late.Table.Start() {
-			return true
-		}
-	}
-	// The service sees only positions. So it knows an opening entry, but not one that only had replays to answer.
-	table := stored.history.Table
-	return slices.ContainsFunc(stored.log, func(e cluster.Entry) bool {
-		mayBeWrite := len(e.Payload) > 0 || table.Has(e.Position) && !slices.Contains(table, e.Position)
-		return mayBeWrite && !s.hasCommitted(e.Position)
-	})
+// hasCause reports whether a new alarm is about an entry that the history lacks, or admits that it may not be.
+// Only after a recovery that is in doubt can the service not tell such an entry from one that never committed.
+func (s *shard) hasCause(a plan.Alarm) bool {
+	return s.doubted && (a.Vague || !s.hasCommitted(a.Write))
 }
 
 func (s *shard) hasCommitted(at cluster.Position) bool {
@@ -203,20 +173,20 @@ func (w *world) answerAlarm(s *shard, n *node) {
 	})
 }
 
-// noteLeftOut looks at the disks of the nodes that an assembly does without.
+// noteLeftOut looks at the disks of the nodes that an assembly does without. For all that the service can tell, any write past its end was acknowledged.
 func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
-	history := r.Config.Recovery.Assembly.History(r.Config.Epoch)
+	end := r.Config.Recovery.Assembly.End
 	for _, name := range r.Without {
 		n := w.byName[name]
 		w.counts[LateNodes]++
-		// An earlier recovery's verdict stands where this history does not reach.
-		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n && l.at.Seq >= history.Start() })
+		// This recovery may have taken in what an earlier one left out.
+		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n && s.everCommitted[l.at] == nil })
 		stored := n.disk.copyOf(s)
 		if stored == nil || s.damagedAt(n) {
 			continue
 		}
 		for _, e := range stored.log {
-			if len(e.Payload) > 0 && e.Seq >= history.Start() && !history.Has(e.Position) {
+			if len(e.Payload) > 0 && e.Position.Compare(end) > 0 {
 				s.leftOut = append(s.leftOut, leftOutWrite{n, e.Position, r.Config.Epoch})
 			}
 		}
@@ -234,14 +204,4 @@ func (p *process) giveUp(s *shard, orderedIn cluster.Epoch, loses func(cluster.P
 		}
 	}
 	s.leftOut = slices.DeleteFunc(s.leftOut, lost)
-}
-
-// lastWrite is the number of the copy's last entry that has a payload, or its database's position if that is later.
-func (c *shardCopy) lastWrite() cluster.Seq {
-	for _, e := range slices.Backward(c.log) {
-		if len(e.Payload) > 0 {
-			return max(e.Seq, c.database.Seq)
-		}
-	}
-	return c.database.Seq
 }

@@ -46,7 +46,8 @@ func (w *world) strikeService(n *node, length time.Duration) {
 				w.destroy(victim, length)
 			}
 		}
-		if !w.witnessed(nil) {
+		// With no folder of the cluster left, nothing would ask for a rebuild.
+		if !w.witnessed(nil) || !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.disk.binding.Cluster != "" }) {
 			return
 		}
 		w.loseState(w.oldState != nil && w.chance(0.5))
@@ -117,8 +118,11 @@ func (w *world) planAfterLoss(l *leader) *plan.Change {
 	return change
 }
 
-// checkAdmitted sees that a node which has acted in a later epoch is not let in.
+// checkAdmitted sees that a node which has acted in a later epoch is not let in. Its new session has no answers yet.
 func (p *process) checkAdmitted(r *cluster.Registration) {
+	for _, s := range p.shards {
+		s.forgetAnswer(p.peer.Node)
+	}
 	for _, m := range r.Memos {
 		if c := &p.service.state.Shard(m.Shard).Config; m.Highest > c.Epoch {
 			p.failf("the service admits %v, which has had epoch %d, with %s", p.peer, m.Highest, describeConfig(c))
@@ -207,7 +211,7 @@ func (w *world) observeChange(change *plan.Change) {
 	w.counts[Rebuilds]++
 	w.stateLost, w.rolledBack = false, false
 	for _, s := range w.shards {
-		s.config = &cluster.Config{}
+		s.config, s.evidence, s.alarms = &cluster.Config{}, evidence{}, nil
 	}
 	// A machine may have been destroyed just after it reported.
 	for _, n := range w.nodes {

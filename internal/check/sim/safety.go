@@ -125,7 +125,7 @@ func (r *replica) checkInstall() {
 func (r *replica) checkAnswer(a *attempt, o *wire.Outcome) {
 	switch isWrite := a.id != 0; {
 	case o.Status == wire.Applied && isWrite:
-		if r.observe(); r.shard.seqOf[a.id-1] == 0 {
+		if r.observe(); r.shard.seqOf[a.id-1] == 0 && !r.answersLate(a) {
 			r.failf("%v answers request %d of shard %d, which has not committed", r.peer, a.id, r.shard.id)
 		}
 	case o.Status == wire.Retryable && isWrite && a.executed:
@@ -148,7 +148,7 @@ func (r *replica) checkRead(read *attempt) {
 }
 
 func (r *replica) checkReport(report cluster.Report) {
-	mayHaveLost := r.shard.beyond && (r.shard.everForced || r.counts[Rebuilds] > 0)
+	mayHaveLost := r.shard.beyond && r.shard.doubted
 	if report.Alarm != "" && !mayHaveLost {
 		r.failf("%v raises an alarm for shard %d within the contract: %s", r.peer, r.shard.id, report.Alarm)
 	}

@@ -113,7 +113,7 @@ func (w *world) plan() {
 	case w.stateLost:
 		l.proposal = w.planAfterLoss(l)
 	default:
-		if l.proposal = l.planner.Plan(w.now + l.skew); l.proposal == nil && l.planner.Halted() == nil {
+		if l.proposal = w.planChecked(l); l.proposal == nil && l.planner.Halted() == nil {
 			l.proposal, obeyed = w.nextCommand(l), true
 		}
 	}

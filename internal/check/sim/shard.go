@@ -40,12 +40,13 @@ type shard struct {
 	beyond bool
 	// cutAt is the seal of the last recovery that replaced the history.
 	cutAt cluster.Epoch
-	// forced is set from a recovery that may rest on an operator's word until an epoch opens, and everForced for good.
-	forced, everForced bool
+	// doubted is set once a recovery has gone by restarted members' folders, or by an operator's word.
+	doubted bool
 	// leftOut has the writes on their disks that a recovery did not take in.
 	leftOut []leftOutWrite
-	// answers has the reports of holdings that have reached the latest leader.
-	answers []sealAnswer
+	// alarms has the write of each in the last record.
+	alarms []cluster.Position
+	evidence
 }
 
 type committed struct {
@@ -148,7 +149,7 @@ func (w *world) observeConfig(c *cluster.Config) {
 	}
 	s.config = c
 	if c.Open {
-		s.unopened, s.opened, s.forced = nil, c.Members, false
+		s.unopened, s.opened = nil, c.Members
 		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return s.hasCommitted(l.at) })
 	} else if len(c.Members) > 0 {
 		s.unopened = append(s.unopened, c.Members)

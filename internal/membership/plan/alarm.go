@@ -7,46 +7,105 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
+// Alarm says that a copy has writes which the chain lacks. It keeps the node late, whatever folder that starts on, until
+// a recovery takes the writes in, the copy is erased on an operator's word, or the disk is declared destroyed.
+type Alarm struct {
+	// Peer is the run that has shown the copy.
+	cluster.Peer
+	Reason string `json:"reason"`
+	// Write is the last such write. It tells one copy from another.
+	Write cluster.Position `json:"write,omitzero"`
+	// Vague says that the chain may have it after all.
+	Vague bool `json:"vague,omitempty"`
+	// Unwanted is an operator's word that this copy is to be erased. It lapses at a seal.
+	Unwanted bool `json:"unwanted,omitempty"`
+	// Discard orders the run to erase it. It stands only while that run and a full copy are in contact.
+	Discard bool `json:"discard,omitempty"`
+}
+
+func leftOutAlarm(peer cluster.Peer, write cluster.Position, rift *Rift) Alarm {
+	reason := "it has writes up to entry %v, which a recovery left out, and which may have been acknowledged"
+	if rift.Vague {
+		reason = "it ends at entry %v, which is too old for the service to tell whether the shard has its writes"
+	}
+	return Alarm{Peer: peer, Reason: fmt.Sprintf(reason, write), Write: write, Vague: rift.Vague}
+}
+
+// alarm returns the node's, or nil.
+func (r *ShardRecord) alarm(name cluster.NodeName) *Alarm {
+	if i := slices.IndexFunc(r.Alarms, func(a Alarm) bool { return a.Node == name }); i >= 0 {
+		return &r.Alarms[i]
+	}
+	return nil
+}
+
+func (r *ShardRecord) alarmed(name cluster.NodeName) bool { return r.alarm(name) != nil }
+
+// raise records a, in the place of any alarm that its node has.
+func (r *ShardRecord) raise(a Alarm) {
+	r.Alarms = slices.Clone(r.Alarms)
+	if old := r.alarm(a.Node); old != nil {
+		*old = a
+	} else {
+		r.Alarms = append(r.Alarms, a)
+	}
+	r.makeLate(a.Node)
+}
+
+// forgetDiscards prepares a seal, under which a kept copy may turn out to be the last.
+func (r *ShardRecord) forgetDiscards() {
+	for _, a := range r.Alarms {
+		a.Unwanted, a.Discard = false, false
+		r.raise(a)
+	}
+}
+
 // noteAlarms records the replicas' alarms, so that they outlast a restart of the
 // node or of the leader, and forgets those whose copy is gone.
 func (p *Planner) noteAlarms(s *shard) {
 	alarms := slices.DeleteFunc(slices.Clone(s.record.Alarms), func(a Alarm) bool {
 		n := p.node(a.Node)
-		report, hasCopy := s.report(n)
-		return n.gone() || n.session > 0 && (!n.hasDisk(a.Run) || a.Discard && (n.listedCopies && !hasCopy || report.Erased))
+		report, _ := s.report(n)
+		return n.gone() || report.Erased && n.Peer == a.Peer
 	})
-	for _, r := range s.reports {
-		known := slices.ContainsFunc(alarms, func(a Alarm) bool { return a.Node == r.from.Node })
-		if r.Alarm != "" && !r.stale() && !r.from.gone() && !known {
-			alarms = append(alarms, Alarm{Peer: r.from.Peer, Reason: r.Alarm})
-		}
-	}
-	if !slices.Equal(alarms, s.record.Alarms) {
+	if len(alarms) < len(s.record.Alarms) {
 		p.edit(s, func(r *ShardRecord) { r.Alarms = alarms })
+	}
+	for _, report := range s.reports {
+		// A recovery since the report has made the node late, and may have taken its writes in.
+		judged := report.Epoch < s.record.Rifts.until() && report.Epoch != s.record.Config.Epoch
+		if n := report.from; report.Alarm != "" && !report.stale() && !judged && !n.gone() && !s.record.alarmed(n.Node) {
+			p.edit(s, func(r *ShardRecord) { r.raise(Alarm{Peer: n.Peer, Reason: report.Alarm, Write: report.Kept}) })
+		}
 	}
 	p.confirmDiscards(s)
 	p.orderDiscards(s)
 }
 
-// confirmDiscards lets unwanted copies go once a node with a full copy has been heard since the
-// operator's word. A node counts as in contact for a while after its death, so contact is not enough.
+// confirmDiscards lets an unwanted copy go once its node has shown it, and a node with a full copy has been
+// heard since. A node counts as in contact for a while after its death, so contact is not enough.
 func (p *Planner) confirmDiscards(s *shard) {
-	if !slices.ContainsFunc(s.record.Alarms, func(a Alarm) bool { return a.Unwanted && !a.Discard }) {
-		return
-	}
-	full := p.fullCopies(s)
-	if !slices.ContainsFunc(full, func(n *node) bool { return n.health.HeardAt() > s.unwantedAt }) {
-		for _, n := range full {
-			p.await(s, n)
+	for _, a := range s.record.Alarms {
+		if !a.Unwanted {
+			continue
 		}
-		return
-	}
-	p.edit(s, func(r *ShardRecord) {
-		r.Alarms = slices.Clone(r.Alarms)
-		for i, a := range r.Alarms {
-			r.Alarms[i].Discard = a.Discard || a.Unwanted
+		n, full := p.node(a.Node), p.fullCopies(s)
+		switch present := n.inContact() && len(full) > 0; {
+		case a.Discard && present && n.Peer == a.Peer:
+		case a.Discard:
+			a.Discard, s.unwantedAt = false, p.now
+			p.edit(s, func(r *ShardRecord) { r.raise(a) })
+		case !present || s.claim(n, n.Peer).Holdings == nil:
+			s.unwantedAt = p.now
+		case slices.ContainsFunc(full, func(n *node) bool { return n.health.HeardAt() > s.unwantedAt }):
+			a.Peer, a.Discard = n.Peer, true
+			p.edit(s, func(r *ShardRecord) { r.raise(a) })
+		default:
+			for _, n := range full {
+				p.await(s, n)
+			}
 		}
-	})
+	}
 }
 
 // orderDiscards passes on an operator's word to erase a copy. A member of the last
@@ -61,7 +120,7 @@ func (p *Planner) orderDiscards(s *shard) {
 			// The chain may have no other node to go on with, and only an epoch that has ended can be amended below.
 			p.suspend(s)
 		}
-		discard = append(discard, p.node(a.Node).Peer)
+		discard = append(discard, a.Peer)
 	}
 	if slices.Equal(discard, s.record.Config.Discard) {
 		return
@@ -123,10 +182,9 @@ func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change
 	}
 	for _, s := range shards {
 		s.unwantedAt = p.now
-		p.edit(s, func(r *ShardRecord) {
-			r.Alarms = slices.Clone(r.Alarms)
-			r.Alarms[slices.IndexFunc(r.Alarms, func(a Alarm) bool { return a.Node == name })].Unwanted = true
-		})
+		a := *s.record.alarm(name)
+		a.Unwanted = true
+		p.edit(s, func(r *ShardRecord) { r.raise(a) })
 	}
 	return p.change(), nil
 }

@@ -3,7 +3,6 @@ package plan
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -57,11 +56,11 @@ func (s *State) surpassedBy(r *cluster.Registration) string {
 		if record := s.Shard(m.Shard); record != nil {
 			c = record.Config
 		}
-		switch {
-		case m.Highest > c.Epoch:
+		if m.Highest > c.Epoch {
 			return fmt.Sprintf("node %s has epoch %d of shard %d, and the service only %d", r.Node, m.Highest, m.Shard, c.Epoch)
-		case m.Epoch == c.Epoch && !slices.Equal(m.Members, c.Members), m.Sealed == c.Epoch && len(c.Members) > 0, m.Opened == c.Epoch && !c.Open && c.Epoch > 0:
-			return fmt.Sprintf("node %s has another epoch %d of shard %d than the service", r.Node, c.Epoch, m.Shard)
+		}
+		if epoch := s.pasts[m.Shard].contradicted(m); epoch != 0 {
+			return fmt.Sprintf("node %s has another epoch %d of shard %d than the service", r.Node, epoch, m.Shard)
 		}
 	}
 	return ""

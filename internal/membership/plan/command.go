@@ -95,28 +95,3 @@ func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *NodeRecord) 
 	}
 	return &Change{Format: Format, Base: p.synced, Nodes: []*NodeRecord{&record}}, nil
 }
-
-// AcceptLoss lets a shard that cannot be recovered in full carry on from what
-// the reachable nodes hold. Acknowledged writes may be lost.
-func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
-	p.sync()
-	if int(id) >= len(p.shards) {
-		return nil, fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", id, len(p.shards)-1)
-	}
-	s := p.shards[id]
-	if s.record.lastOpen() == nil {
-		return nil, fmt.Errorf("shard %d has never taken a write, so it has nothing to lose", id)
-	}
-	for i, m := range s.record.Config.FullMembers() {
-		n := s.members[i]
-		if c := p.condition(s, n, m); c != lost && c != damaged && !n.health.State.Down() {
-			return nil, fmt.Errorf("shard %d has lost nothing: node %q has a full copy", id, m.Node)
-		}
-	}
-	// The word holds until an epoch opens. Another seal would only void the reports and begin the wait for them anew.
-	if !s.record.AcceptLoss {
-		p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without = true, nil })
-		p.seal(s)
-	}
-	return p.change(), nil
-}

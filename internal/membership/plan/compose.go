@@ -88,14 +88,6 @@ func (p *Planner) found(s *shard) {
 	}
 }
 
-// around returns the chain to build on one full member.
-func (p *Planner) around(s *shard, full cluster.Peer) []cluster.Member {
-	d := draft{p: p, s: s}
-	d.add(full, cluster.Full)
-	d.fill()
-	return d.finish()
-}
-
 func (d *draft) add(peer cluster.Peer, role cluster.Role) {
 	d.members = append(d.members, cluster.Member{Peer: peer, Role: role})
 }

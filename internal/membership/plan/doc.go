@@ -16,9 +16,10 @@
 //   - With three racks or more and a MinCopies of two or more, an epoch is
 //     published, opens and counts as whole only with members in two racks.
 //   - A copy is dropped only while its chain is whole, or after Planner.Discard.
-//   - History is cut short only after Planner.AcceptLoss or Planner.RecoverWithout.
-//   - A node that a recovery went on without joins no chain of that shard, and
-//     keeps its copy, until its holdings show that no write was left out.
+//   - No recovery ends below what is proven to have committed, unless Planner.AcceptLoss
+//     stands. An operator's word stands only while all that it was given for can be had.
+//   - A copy from before a recovery that no running member vouched for joins no chain, and
+//     is not dropped, until its holdings show that none of its writes was left out.
 //   - Once a node has known more than the State, only Planner.Rebuild changes it.
 //
 // Time-outs decide when to act, and none bears on safety.

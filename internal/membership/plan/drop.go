@@ -21,7 +21,7 @@ func (p *Planner) dropCopies(s *shard) {
 		n := p.node(peer.Node)
 		return n.gone() || n.inContact() || keeps(n)
 	})
-	s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.Erased || r.stale() })
+	s.forgetErased()
 	for _, report := range s.reports {
 		// Contact does not matter here. If the record did not name the node, its
 		// return would not have the shard decided again.
@@ -42,11 +42,8 @@ func (p *Planner) keepCopies(s *shard) {
 		return
 	}
 	p.edit(s, func(r *ShardRecord) {
-		r.Former = slices.Clone(r.Former)
 		for _, peer := range r.Config.Drop {
-			if indexOf(r.Former, peer.Node) < 0 {
-				r.Former = append(r.Former, cluster.Member{Peer: peer, Role: cluster.Joiner})
-			}
+			r.remember(peer)
 		}
 		r.Config.Drop = nil
 	})

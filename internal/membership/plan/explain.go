@@ -32,6 +32,8 @@ type Explanation struct {
 	Unsure bool `json:"unsure,omitempty"`
 	// KeptBy lists the nodes that keep a copy under an alarm.
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
+	// TooOld lists those among them whose writes the chain may have after all.
+	TooOld []cluster.NodeName `json:"too_old,omitempty"`
 }
 
 // NodeInfo says how a node is doing.

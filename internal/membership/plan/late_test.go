@@ -17,7 +17,7 @@ var forcingOrders = map[string]func(*Planner, cluster.NodeName) (*Change, error)
 
 // A node leaves its chain with writes that the others then lose, since their folders come back as older copies.
 // It is absent when the operator goes on without the stand-in, so its copy is the only record of those writes.
-func TestRecoverWithoutKeepsTheCopyOfAFormerMember(t *testing.T) {
+func TestAForcedRecoveryKeepsTheCopyOfAFormerMember(t *testing.T) {
 	w := newWorld(t, 6, 6, 1, Options{StandInGrace: 10 * time.Second})
 	chain := w.chain(0)
 	former, restored, older := chain[2], chain[:2], w.committed[0]
@@ -32,9 +32,10 @@ func TestRecoverWithoutKeepsTheCopyOfAFormerMember(t *testing.T) {
 	}
 	w.wantWaiting(20*time.Second, "may be only on", standIn)
 
-	// The operator's word gives up what the older copies lack.
-	w.committed[0] = older
-	w.commit(w.planner.RecoverWithout([]string{string(standIn.Node)}))
+	// The older copies lack an epoch that has opened.
+	_, err := w.planner.RecoverWithout([]string{string(standIn.Node)})
+	w.want(err != nil, "a word that should lose nothing is taken")
+	w.commit(w.planner.AcceptLoss(0))
 	w.awaitWrites(10 * time.Second)
 	t.Logf("%s has %d acknowledged entries, history resumes after %d, and the late nodes are %v", former.Node, former.copies[0].prefix, older, w.config(0).Late)
 	w.run(30 * time.Second)
@@ -63,6 +64,7 @@ func TestASecondSealKeepsTheCopyOfALateNode(t *testing.T) {
 			w.commit(goOn(w.planner, holder.Node))
 			w.await(10*time.Second, "a new epoch", func() bool { return len(w.config(0).Members) > 0 })
 			w.want(!w.config(0).Open && slices.Contains(w.config(0).Late, holder.Node), "the record is %+v", w.state.Shard(0))
+			at, first := holder.copies[0].at, holder.copies[0].table[0]
 			head, opening := w.chain(0)[0], cluster.Position{Epoch: w.config(0).Epoch, Seq: acknowledged/2 + 1}
 
 			w.kill(restored...)
@@ -72,10 +74,10 @@ func TestASecondSealKeepsTheCopyOfALateNode(t *testing.T) {
 			w.start(holder)
 			w.await(10*time.Second, "a second seal", func() bool { return w.config(0).Recovery != nil })
 			// The model's own reports know nothing of opening entries.
-			report := cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{Table: cluster.EpochTable{at(1), opening},
+			report := cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{Table: cluster.EpochTable{first, opening},
 				Database: at(opening.Seq - 1), Log: []cluster.Span{{First: opening.Seq, Last: opening.Seq}}, Last: opening}}
 			w.report(head, report)
-			report.Holdings = &cluster.Holdings{Table: cluster.EpochTable{at(1)}, Log: []cluster.Span{{First: 1, Last: acknowledged}}, Last: at(acknowledged)}
+			report.Holdings = &cluster.Holdings{Table: cluster.EpochTable{first}, Log: []cluster.Span{{First: 1, Last: acknowledged}}, Last: at(acknowledged)}
 			w.report(holder, report)
 			w.await(10*time.Second, "a second assembly", func() bool { return w.config(0).Recovery.Assembly != nil })
 
@@ -87,7 +89,7 @@ func TestASecondSealKeepsTheCopyOfALateNode(t *testing.T) {
 }
 
 // A node that has the only good copy answers the seal of an accept-loss, and is cut off
-// before the assembly is ordered. The recovery goes on without it, so its copy must be kept.
+// before the assembly is ordered. The word lapses. Given again, it goes on without the node, whose copy must be kept.
 func TestAcceptLossKeepsTheCopyOfANodeThatReportedAndLeft(t *testing.T) {
 	for name, reportsFirst := range map[string]bool{"cut off before the seal": false, "cut off after its report": true} {
 		t.Run(name, func(t *testing.T) {
@@ -107,6 +109,8 @@ func TestAcceptLossKeepsTheCopyOfANodeThatReportedAndLeft(t *testing.T) {
 			w.commit(w.planner.AcceptLoss(0))
 			w.run(100 * ms)
 			w.isolate(holder)
+			w.wantWaiting(20*time.Second, "word has lapsed")
+			w.commit(w.planner.AcceptLoss(0))
 			w.awaitWrites(10 * time.Second)
 			t.Logf("%d entries were acknowledged, history resumes at %d, and the late nodes are %v", acknowledged, w.committed[0], w.config(0).Late)
 			w.run(30 * time.Second)
@@ -141,8 +145,6 @@ func TestALateNodeIsCheckedAgainstEveryForcedRecovery(t *testing.T) {
 	w.commit(w.planner.AcceptLoss(0))
 	w.awaitWrites(10 * time.Second)
 	w.start(late)
-	w.run(time.Second)
-	w.report(late, cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{Table: cluster.EpochTable{at(1)}, Last: at(late.copies[0].prefix)}})
 	w.run(time.Second)
 	w.want(w.state.Shard(0).alarmed(late.Node), "the only copy of the first writes has no alarm: %+v", w.state.Shard(0))
 }
@@ -183,25 +185,24 @@ func TestOnlyAForcedRecoveryBeginsAnEra(t *testing.T) {
 	}
 }
 
-func TestADatabaseBelowATrimmedTableCountsAsWrites(t *testing.T) {
-	opening := cluster.Position{Epoch: 5, Seq: 52}
-	h := &cluster.Holdings{Table: cluster.EpochTable{opening}, Database: opening, Last: opening}
-	if _, lost := leftOut(h, cluster.EpochTable{{Epoch: 8, Seq: 1}}); !lost {
-		t.Error("an empty history passes for one with the database's writes")
-	}
+// salvage returns the order that an accepted loss leads to, in a shard whose last open epoch is above all that the answers name.
+func salvage(s *shard, answers *tally) *cluster.Assembly {
+	r := *s.record
+	r.Config, s.record = cluster.Config{Epoch: 40, Follows: 39}, &r
+	return answers.order(s, answers.sources, r.farthest(answers.sources))
 }
 
 func TestASalvageBelowATrimmedTableEndsOnItsOwnTable(t *testing.T) {
 	w := newWorld(t, 3, 3, 1, Options{})
 	s, database := w.planner.shards[0], cluster.Position{Epoch: 9, Seq: 26}
-	answers := &tally{forced: true, pieces: []piece{
-		{s.members[0], &cluster.Holdings{}},
-		{s.members[1], &cluster.Holdings{Table: cluster.EpochTable{{Epoch: 11, Seq: 33}}, Database: database, Last: database}},
-		{s.members[2], &cluster.Holdings{
+	answers := &tally{forced: true, sources: []piece{
+		{from: s.members[0], Holdings: &cluster.Holdings{}},
+		{from: s.members[1], Holdings: &cluster.Holdings{Table: cluster.EpochTable{{Epoch: 11, Seq: 33}}, Database: database, Last: database}},
+		{from: s.members[2], Holdings: &cluster.Holdings{
 			Table: cluster.EpochTable{{Epoch: 11, Seq: 33}}, Log: []cluster.Span{{First: 33, Last: 39}}, Last: cluster.Position{Epoch: 11, Seq: 39},
 		}},
 	}}
-	a := w.planner.salvage(s, answers)
+	a := salvage(s, answers)
 	w.want(a != nil && a.End == database && a.History(20).Has(a.End), "the assembly is %+v", a)
 }
 
@@ -209,7 +210,7 @@ func TestAnAcceptedLossAsksForANodeIfEveryCopyMustBeKept(t *testing.T) {
 	w := newWorld(t, 3, 3, 1, Options{})
 	w.kill(w.machines...)
 	for _, m := range w.machines {
-		*m.copies[0] = replica{log: []cluster.Span{{First: 10, Last: w.committed[0]}}}
+		*m.copies[0] = replica{table: w.tables[0], log: []cluster.Span{{First: 10, Last: w.committed[0]}}}
 		w.start(m)
 	}
 	w.wantWaiting(20*time.Second, "accept the loss")
@@ -219,32 +220,8 @@ func TestAnAcceptedLossAsksForANodeIfEveryCopyMustBeKept(t *testing.T) {
 	w.await(10*time.Second, "three alarms", func() bool { return len(w.planner.Explain(0).KeptBy) == 3 })
 }
 
-// The second recovery goes on from disks of another history, whose table was trimmed above the place where the two part.
-func TestALateNodeIsCheckedAgainstAHistoryWithATrimmedTable(t *testing.T) {
-	position := func(epoch cluster.Epoch, seq cluster.Seq) cluster.Position {
-		return cluster.Position{Epoch: epoch, Seq: seq}
-	}
-	kept := &cluster.Holdings{Table: cluster.EpochTable{position(10, 1)}, Last: position(10, 9)}
-	for name, c := range map[string]struct {
-		opening cluster.Position
-		lost    bool
-	}{
-		"an older epoch, past the first recovery's end":   {position(6, 70), true},
-		"an older epoch, before the first recovery's end": {position(6, 15), true},
-		"an epoch that followed the first recovery":       {position(14, 70), false},
-	} {
-		assembly := &cluster.Assembly{Table: cluster.EpochTable{c.opening}, End: position(c.opening.Epoch, 80)}
-		r := &ShardRecord{Config: cluster.Config{Epoch: 20, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{"late"}, Assembly: assembly}}}
-		r.setLate([]LateNodes{{Nodes: []cluster.NodeName{"late"}, Table: cluster.EpochTable{position(10, 1), position(12, 21)}}})
-		r.force(nil)
-		if _, lost := leftOut(kept, r.historyFor("late", kept)); lost != c.lost {
-			t.Errorf("%s: the writes count as left out: %v", name, lost)
-		}
-	}
-}
-
 // A node that is asked as a blank may turn out to have a copy, such as an old folder's. No chain has named it.
-func TestASealAsksEveryNodeWhoseVerdictItForgets(t *testing.T) {
+func TestASealAsksEveryNodeThatKeepsACopy(t *testing.T) {
 	w := newWorld(t, 6, 6, 1, Options{})
 	chain := w.chain(0)
 	w.kill(chain...)
@@ -255,13 +232,13 @@ func TestASealAsksEveryNodeWhoseVerdictItForgets(t *testing.T) {
 	keeper := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(recovery.Asked, m.Node) })]
 	s := w.planner.shards[0]
 	w.planner.edit(s, func(r *ShardRecord) {
-		r.Config.Recovery = &cluster.Recovery{Asked: append(slices.Clip(recovery.Asked), keeper.Node), Assembly: recovery.Assembly}
-		r.force(nil)
+		r.Config.Recovery = &cluster.Recovery{Asked: append(slices.Clip(recovery.Asked), keeper.Node)}
+		r.assign(recovery.Assembly, &tally{forced: true})
 		r.Alarms = []Alarm{{Peer: keeper.Peer}}
 	})
 	for range 2 {
 		w.planner.seal(s)
-		w.want(s.record.barred(keeper.Node) || slices.Contains(s.record.Config.Recovery.Asked, keeper.Node), "%s is forgotten: %+v", keeper.Node, s.record)
+		w.want(s.record.barred(keeper.Node) && slices.Contains(s.record.Config.Recovery.Asked, keeper.Node), "%s is forgotten: %+v", keeper.Node, s.record)
 	}
 }
 
@@ -273,15 +250,16 @@ func TestASalvageDoesNotGoOnFromADatabaseBelowTheTable(t *testing.T) {
 	log := &cluster.Holdings{
 		Table: cluster.EpochTable{{Epoch: 30, Seq: 71}}, Log: []cluster.Span{{First: 71, Last: 75}}, Last: cluster.Position{Epoch: 30, Seq: 75},
 	}
-	answers := &tally{forced: true, pieces: []piece{
-		{s.members[0], &cluster.Holdings{}},
-		{s.members[1], &cluster.Holdings{Table: cluster.EpochTable{{Epoch: 29, Seq: 60}}, Database: database, Last: database}},
-		{s.members[2], log},
+	answers := &tally{forced: true, sources: []piece{
+		{from: s.members[0], Holdings: &cluster.Holdings{}},
+		{from: s.members[1], Holdings: &cluster.Holdings{Table: cluster.EpochTable{{Epoch: 29, Seq: 60}}, Database: database, Last: database}},
+		{from: s.members[2], Holdings: log},
 	}}
-	answers.disks = answers.pieces[2:]
-	a, _ := w.planner.assemble(s, answers)
+	answers.sources[2].tip = log.Last
+	answers.pieces, answers.disks, answers.best = answers.sources, answers.sources[2:], s.record.farthest(answers.sources)
+	a, _ := answers.assemble(s)
 	w.want(a == nil, "the assembly is %+v", a)
-	a = w.planner.salvage(s, answers)
+	a = salvage(s, answers)
 	w.want(a != nil && a.End == database && a.History(40).Has(database), "the salvage is %+v", a)
 }
 
@@ -289,64 +267,15 @@ func TestASalvageDoesNotGoOnFromADatabaseBelowTheTable(t *testing.T) {
 func TestASalvageGoesOnAlongTheTableOfItsDatabase(t *testing.T) {
 	w := newWorld(t, 3, 3, 1, Options{})
 	s, end := w.planner.shards[0], cluster.Position{Epoch: 4, Seq: 32}
-	answers := &tally{forced: true, pieces: []piece{
-		{s.members[0], &cluster.Holdings{
+	answers := &tally{forced: true, sources: []piece{
+		{from: s.members[0], Holdings: &cluster.Holdings{
 			Table: cluster.EpochTable{{Epoch: 12, Seq: 38}}, Log: []cluster.Span{{First: 44, Last: 45}}, Last: cluster.Position{Epoch: 12, Seq: 45},
 		}},
-		{s.members[1], &cluster.Holdings{
+		{from: s.members[1], Holdings: &cluster.Holdings{
 			Table: cluster.EpochTable{{Epoch: 4, Seq: 29}}, Database: cluster.Position{Epoch: 4, Seq: 30}, Log: []cluster.Span{{First: 31, Last: 32}}, Last: end,
 		}},
-		{s.members[2], &cluster.Holdings{}},
+		{from: s.members[2], Holdings: &cluster.Holdings{}},
 	}}
-	a := w.planner.salvage(s, answers)
+	a := salvage(s, answers)
 	w.want(a != nil && a.End == end && a.Table.Start() == 29, "the salvage is %+v", a)
-}
-
-// A salvage may begin its table at a database's last write, which its assembler then keeps in the log.
-func TestAWriteAtTheStartOfATableIsNoOpening(t *testing.T) {
-	write := cluster.Position{Epoch: 4, Seq: 30}
-	history := cluster.EpochTable{{Epoch: 3, Seq: 1}, {Epoch: 4, Seq: 25}, {Epoch: 20, Seq: 30}}
-	for _, database := range []cluster.Position{{Epoch: 4, Seq: 29}, {Epoch: 3, Seq: 10}, {}} {
-		h := &cluster.Holdings{Table: cluster.EpochTable{write}, Database: database, Log: []cluster.Span{{First: 30, Last: 30}}, Last: write}
-		if last, lost := leftOut(h, history); !lost || last != write {
-			t.Errorf("with a database at %v the last write is %v, and left out: %v", database, last, lost)
-		}
-	}
-}
-
-// The table that a shard keeps for good is short.
-func TestACopyThatPassedPassesAgainAfterARestart(t *testing.T) {
-	w := newWorld(t, 4, 3, 1, Options{})
-	s := w.planner.shards[0]
-	n := w.planner.ring[slices.IndexFunc(w.planner.ring, func(n *node) bool { return !slices.Contains(s.members, n) })]
-	write, table := cluster.Position{Epoch: 2, Seq: 7}, cluster.EpochTable{{Epoch: 40, Seq: 90}, {Epoch: 41, Seq: 95}}
-	for _, last := range []cluster.Position{write, {Epoch: 2, Seq: 8}} {
-		w.planner.edit(s, func(r *ShardRecord) {
-			r.Checked = Checked{Table: table}.with(cluster.Peer{Node: n.Node, Run: n.Run + 1}, write)
-			r.setLate([]LateNodes{{Nodes: []cluster.NodeName{n.Node}, Table: table}})
-		})
-		holdings := &cluster.Holdings{Table: cluster.EpochTable{{Epoch: 2, Seq: 1}}, Database: last, Last: last}
-		w.planner.Report(w.now, n.Peer, cluster.Report{Epoch: s.record.Config.Epoch, Holdings: holdings})
-		w.planner.checkLate(s)
-		w.want(s.record.alarmed(n.Node) == (last != write) && s.record.Checked.covers(n) == (last == write), "after %v the record is %+v", last, s.record)
-	}
-}
-
-func TestACopyFromBetweenTwoForcedRecoveriesIsJudgedByTheSecond(t *testing.T) {
-	r := ShardRecord{
-		Late:    []LateNodes{{Nodes: []cluster.NodeName{"n"}, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}, {Epoch: 2, Seq: 10}}}},
-		Checked: Checked{Table: cluster.EpochTable{{Epoch: 3, Seq: 11}, {Epoch: 5, Seq: 20}}},
-	}
-	before, between := cluster.EpochTable{{Epoch: 1, Seq: 1}}, cluster.EpochTable{{Epoch: 1, Seq: 1}, {Epoch: 2, Seq: 10}, {Epoch: 3, Seq: 11}}
-	for _, c := range []struct {
-		table cluster.EpochTable
-		last  cluster.Seq
-		lost  bool
-	}{{before, 9, false}, {before, 10, true}, {between, 19, false}, {between, 20, true}} {
-		at := cluster.Position{Epoch: c.table.Owner(c.last), Seq: c.last}
-		h := &cluster.Holdings{Table: c.table, Database: at, Last: at}
-		if _, lost := leftOut(h, r.historyFor("n", h)); lost != c.lost {
-			t.Errorf("a copy that ends at %v has writes left out: %v", at, lost)
-		}
-	}
 }

@@ -209,7 +209,8 @@ func (p *Planner) memosByShard(callers []caller) [][]memo {
 // newest chain, all that have a copy, and all that are absent. A shard that
 // nobody knows of is given to the fallback, where it can only start empty.
 func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback cluster.NodeName) *ShardRecord {
-	asked := slices.Clone(newestChain(memos).Members)
+	chain := newestChain(memos)
+	asked := slices.Clone(chain.Members)
 	ask := func(name cluster.NodeName) {
 		if indexOf(asked, name) < 0 {
 			asked = append(asked, cluster.Member{Peer: cluster.Peer{Node: name}, Role: cluster.Joiner})
@@ -224,6 +225,7 @@ func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback
 		ask(fallback)
 	}
 	r := &ShardRecord{Unsure: true, Rebuilt: true}
+	r.noteChain(chain)
 	for _, m := range asked[:min(len(asked), p.settings.Replicas)] {
 		r.Home = append(r.Home, m.Node)
 	}

@@ -107,7 +107,7 @@ func TestLateNodesShareOneCopyOfTheHistory(t *testing.T) {
 	}
 	p.Report(0, a.Peer, cluster.Report{Epoch: state.Shard(0).Config.Epoch, Holdings: &cluster.Holdings{Table: cluster.EpochTable{end}, Last: end, Database: end}})
 	record := p.Plan(0).Shards[0]
-	text, err := json.Marshal(record.Late)
+	text, err := json.Marshal(record.Rifts)
 	if copies := strings.Count(string(text), "4242"); err != nil || len(record.Config.Late) != 30 || copies != 1 {
 		t.Errorf("%d late nodes have %d copies of the history (%v)", len(record.Config.Late), copies, err)
 	}

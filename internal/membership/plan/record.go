@@ -40,10 +40,13 @@ type ShardRecord struct {
 	// that they had. It covers everyone since the chain was last whole.
 	Former []cluster.Member `json:"former,omitempty"`
 	Alarms []Alarm          `json:"alarms,omitempty"`
-	// AcceptLoss lets a recovery make do with what is left, until an epoch opens.
-	AcceptLoss bool `json:"accept_loss,omitempty"`
-	// Without lists the nodes that an operator lets a recovery do without, until an epoch opens.
-	Without []cluster.NodeName `json:"without,omitempty"`
+	// Evidence is gathered under seals.
+	Evidence Evidence `json:"evidence,omitzero"`
+	// AcceptLoss lets a recovery make do with what is left, and Without lists the nodes that an operator lets
+	// it do without. Each word stands until an epoch opens, or a recovery falls short of Reach.
+	AcceptLoss bool               `json:"accept_loss,omitempty"`
+	Without    []cluster.NodeName `json:"without,omitempty"`
+	Reach      cluster.Position   `json:"reach,omitzero"`
 	// Unsure is set from a rebuild of the service until it knows the last open epoch.
 	// LastOpen then lists all the nodes that may have been in it.
 	Unsure bool `json:"unsure,omitempty"`
@@ -52,22 +55,10 @@ type ShardRecord struct {
 	Rebuilt bool `json:"rebuilt,omitempty"`
 	// ForcedAt is the seal at which a recovery last came to rest on an operator's word. See forced.
 	ForcedAt cluster.Epoch `json:"forced_at,omitzero"`
-	// Late has the nodes of Config.Late, with the history that each is to be checked against.
-	Late []LateNodes `json:"late,omitempty"`
-	// Checked is zero until a recovery has been forced.
-	Checked Checked `json:"checked,omitzero"`
-}
-
-// Alarm says that a copy has writes which the chain lacks. It keeps the node out
-// of the chain, and its copy safe, for as long as the node has that run's disk.
-type Alarm struct {
-	cluster.Peer
-	Reason string `json:"reason"`
-	// Unwanted is an operator's word that the copy is to be erased.
-	Unwanted bool `json:"unwanted,omitempty"`
-	// Discard is set once a node with a full copy has answered after that word.
-	// The copy is then erased, which ends the alarm.
-	Discard bool `json:"discard,omitempty"`
+	Rifts    Rifts         `json:"rifts,omitempty"`
+	// Passed has, for each node, the last run that has shown a copy with no write in them.
+	Passed []cluster.Peer `json:"passed,omitempty"`
+	format1
 }
 
 // lastOpen returns the members of the last open epoch, or nil if there was none.
@@ -79,23 +70,17 @@ func (r *ShardRecord) lastOpen() []cluster.Member {
 }
 
 // forced reports whether a recovery since the last open epoch has rested on an operator's word. Later seals
-// are then in doubt too, whoever answers: the opening entry that it left behind outranks the writes that it left out.
+// are then forced too, whoever answers, since they may go on from the copy that it assembled.
 func (r *ShardRecord) forced() bool { return r.ForcedAt > r.Config.LastOpened() }
 
 func (r *ShardRecord) isHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
 
-func (r *ShardRecord) alarmed(name cluster.NodeName) bool {
-	return slices.ContainsFunc(r.Alarms, func(a Alarm) bool { return a.Node == name })
-}
-
 // barred reports whether the node's copy must stay as it is, and so out of the chain.
-func (r *ShardRecord) barred(name cluster.NodeName) bool {
-	return r.alarmed(name) || slices.Contains(r.Config.Late, name)
-}
+func (r *ShardRecord) barred(name cluster.NodeName) bool { return r.alarmed(name) || r.late(name) }
 
 // holders returns, sorted, the nodes that may hold a piece of the shard.
 func (r *ShardRecord) holders() []cluster.NodeName {
-	var names []cluster.NodeName
+	names := slices.Clone(r.Config.Late)
 	for _, m := range slices.Concat(r.Config.Members, r.LastOpen, r.Former) {
 		names = append(names, m.Node)
 	}
@@ -112,19 +97,27 @@ func (r *ShardRecord) holders() []cluster.NodeName {
 // Concerned returns, sorted, the nodes that must hear of the record at once.
 // Any other has no part in the shard, or will report a copy and so get one.
 func (r *ShardRecord) Concerned() []cluster.NodeName {
-	names := slices.Concat(r.holders(), r.Home, r.Config.Late)
-	for _, a := range r.Alarms {
-		names = append(names, a.Node)
-	}
+	names := slices.Concat(r.holders(), r.Home)
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// remember has every seal ask a node that may have a copy, until the chain is whole.
+func (r *ShardRecord) remember(peer cluster.Peer) {
+	if indexOf(r.Former, peer.Node) < 0 {
+		r.Former = append(slices.Clip(r.Former), cluster.Member{Peer: peer, Role: cluster.Joiner})
+	}
 }
 
 // next returns the record of the following epoch. With no members it is a seal.
 func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 	next := *r
 	next.Config = cluster.Config{
-		Shard: r.Config.Shard, Epoch: r.Config.Epoch + 1, Follows: r.Config.LastOpened(), Era: r.Config.Era, Members: members, Late: r.Config.Late,
+		Shard: r.Config.Shard, Epoch: max(r.Config.Epoch+1, r.Rifts.until()), Follows: r.Config.LastOpened(), Era: r.Config.Era,
+		Members: members, Late: r.Config.Late,
+	}
+	if r.Config.Open {
+		next.Evidence, next.Reach = Evidence{}, cluster.Position{}
 	}
 	next.LastOpen = r.lastOpen()
 	next.Former = slices.Clone(r.Former)

@@ -160,7 +160,7 @@ func TestLossNeedsTheOperator(t *testing.T) {
 		w.wantWaiting(10*time.Minute, "accept the loss")
 		w.commit(w.planner.AcceptLoss(0))
 		w.awaitWrites(2 * time.Second)
-		w.want(w.committed[0] == kept+1 && !w.state.Shard(0).AcceptLoss, "history resumed at %d, not after %d", w.committed[0], kept)
+		w.want(w.committed[0] == kept+2 && !w.state.Shard(0).AcceptLoss, "history resumed at %d, not after %d and an opening entry", w.committed[0], kept)
 		w.awaitWhole(2 * time.Second)
 	}
 }
@@ -259,6 +259,9 @@ func TestAlarmKeepsAReplicaOutAndItsDataSafe(t *testing.T) {
 	w.kill(m)
 	m.wipe()
 	w.start(m)
+	w.run(2 * time.Second)
+	w.want(w.state.Shard(0).alarmed(m.Node), "a start on another volume ends the alarm")
+	w.commit(w.planner.Discard(m.Node, nil))
 	w.run(2 * time.Second)
 	w.want(w.planner.Explain(0).Problem == "", "explained as %+v", w.planner.Explain(0))
 }

@@ -6,18 +6,27 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// Two rebuilds that hear no node in common take one generation, and a shard may be forced to go on after
-// both. Either history may be the one that has served since, so only an operator can choose between them.
+// A shard may be forced to go on after a rebuild that has not heard of another, or of a chain that is still running.
+// Either history may be the one that has served since, whatever their numbers, so only an operator can choose between them.
 
-// rivals returns the nodes with writes of such a rebuild, if the highest report's history went through the other.
-func (t *tally) rivals() (nodes []*node) {
+// rivals returns the nodes with writes of such a rebuild or chain, which the highest report's history lacks.
+func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 	if len(t.pieces) == 0 {
 		return nil
 	}
 	table := highest(t.pieces).Table
 	for _, c := range t.pieces {
-		last, lost := leftOut(c.Holdings, table)
-		if lost && slices.ContainsFunc(table, func(opening cluster.Position) bool { return opening.Epoch.Rivals(last.Epoch) }) {
+		write, rift := riftsIn(table).leftOut(c.Holdings)
+		if rift == nil {
+			continue
+		}
+		// A table that was trimmed past the write's generation may have gone through its rebuild.
+		spans := !rift.Vague || table[0].Epoch.Generation() <= write.Epoch.Generation()
+		shares := slices.ContainsFunc(table, func(opening cluster.Position) bool { return opening.Epoch.SharesRebuild(write.Epoch) })
+		running := slices.ContainsFunc(s.memos, func(m memo) bool {
+			return m.from == c.from.Node && m.Opened == m.Epoch && m.Epoch == c.Table.Newest() && p.ranOn(s, m.Epoch, m.Members)
+		})
+		if running || write.Epoch.Generation() > 0 && spans && !shares {
 			nodes = append(nodes, c.from)
 		}
 	}
@@ -25,8 +34,8 @@ func (t *tally) rivals() (nodes []*node) {
 }
 
 // explainRivals says which nodes have which history, and reports whether that is what s waits for.
-func (s *shard) explainRivals(t *tally, e *Explanation) bool {
-	rivals := t.rivals()
+func (p *Planner) explainRivals(s *shard, t *tally, e *Explanation) bool {
+	rivals := p.rivals(s, t)
 	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss {
 		return false
 	}
@@ -36,7 +45,7 @@ func (s *shard) explainRivals(t *tally, e *Explanation) bool {
 			others = append(others, c.from)
 		}
 	}
-	e.note("two earlier rebuilds did not hear of each other, and the shard went on after both: one history is on %s, and the other on %s. "+
-		"Stop the nodes that have the one to give up, and accept the loss", e.waitFor(rivals...), e.waitFor(others...))
+	e.note("the shard has two histories, from two earlier rebuilds that did not hear of each other, or from one that missed a running chain: one is on %s, and the other on %s. "+
+		"Stop the nodes that have the one to give up, and once they show as down, accept the loss (`catena accept-loss %d`)", e.waitFor(rivals...), e.waitFor(others...), s.id)
 	return true
 }

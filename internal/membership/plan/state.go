@@ -12,9 +12,6 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// Format is the version of the JSON forms of State and Change.
-const Format = 1
-
 // ErrOutdated is Apply's answer to a Change that was made from another version.
 var ErrOutdated = errors.New("the change was made from another version of the state")
 
@@ -43,6 +40,7 @@ type State struct {
 	behind string
 	nodes  history[cluster.NodeName, *NodeRecord]
 	shards history[cluster.ShardID, *ShardRecord]
+	pasts  map[cluster.ShardID]past
 }
 
 // maxReplicas keeps a chain, joiners included, within the bits of shard.faulty.
@@ -121,9 +119,20 @@ func (s *State) Apply(c *Change) error {
 		s.nodes.put(n.Name, n, s.version)
 	}
 	for _, r := range c.Shards {
-		s.shards.put(r.Config.Shard, r, s.version)
+		s.putShard(r.upgraded(c.Format), s.version)
 	}
 	return nil
+}
+
+func (s *State) putShard(r *ShardRecord, v cluster.MapVersion) {
+	id := r.Config.Shard
+	s.shards.put(id, r, v)
+	if s.pasts == nil {
+		s.pasts = map[cluster.ShardID]past{}
+	}
+	if p := s.pasts[id].with(&r.Config, s.Settings().Shards); len(p) > 0 {
+		s.pasts[id] = p
+	}
 }
 
 // Delta returns what changed after since, at a cost in step with its size. The
@@ -171,11 +180,12 @@ type snapshot struct {
 	Behind  string                    `json:"behind,omitempty"`
 	Nodes   []versioned[*NodeRecord]  `json:"nodes"`
 	Shards  []versioned[*ShardRecord] `json:"shards"`
+	Pasts   map[cluster.ShardID]past  `json:"pasts,omitempty"`
 }
 
 // MarshalJSON encodes a snapshot. Equal states give equal bytes.
 func (s *State) MarshalJSON() ([]byte, error) {
-	return json.Marshal(snapshot{Format, s.binding, s.version, s.clock, s.behind, s.nodes.after(0), s.shards.after(0)})
+	return json.Marshal(snapshot{Format, s.binding, s.version, s.clock, s.behind, s.nodes.after(0), s.shards.after(0), s.pasts})
 }
 
 // UnmarshalJSON replaces s with a snapshot. A Planner of s must be made anew.
@@ -186,7 +196,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 	if err := cmp.Or(CheckFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
 		return err
 	}
-	next := State{binding: snap.Binding, version: snap.Version, clock: snap.Clock, behind: snap.Behind}
+	next := State{binding: snap.Binding, version: snap.Version, clock: snap.Clock, behind: snap.Behind, pasts: snap.Pasts}
 	for _, n := range snap.Nodes {
 		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
 			return errors.New("the membership snapshot holds a damaged node record")
@@ -194,23 +204,16 @@ func (s *State) UnmarshalJSON(data []byte) error {
 		next.nodes.put(n.Record.Name, n.Record, n.Version)
 	}
 	for _, r := range snap.Shards {
-		if r.Record == nil || int(r.Record.Config.Shard) >= snap.Settings.Shards || !next.shards.accepts(r.Version, snap.Version) {
+		if r.Record == nil || int(r.Record.Config.Shard) >= snap.Settings.Shards || !next.shards.accepts(r.Version, snap.Version) ||
+			!next.pasts[r.Record.Config.Shard].leadsTo(r.Record.Config.Epoch) {
 			return errors.New("the membership snapshot holds a damaged shard record")
 		}
-		next.shards.put(r.Record.Config.Shard, r.Record, r.Version)
+		next.putShard(r.Record.upgraded(snap.Format), r.Version)
 	}
 	if n := len(next.shards.latest); n != snap.Settings.Shards {
 		return fmt.Errorf("the membership snapshot holds %d of %d shards", n, snap.Settings.Shards)
 	}
 	*s = next
-	return nil
-}
-
-// CheckFormat says why a change or a snapshot of that format cannot be read.
-func CheckFormat(what string, format int) error {
-	if format != Format {
-		return fmt.Errorf("membership %s format %d is unknown: this version reads format %d", what, format, Format)
-	}
 	return nil
 }
 

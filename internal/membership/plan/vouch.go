@@ -43,6 +43,27 @@ func newestChain(memos []memo) (newest cluster.Memo) {
 	return newest
 }
 
+// noteChain keeps what a memo adds to the evidence. Its node may have no copy, and so not be waited for.
+func (r *ShardRecord) noteChain(m cluster.Memo) {
+	if m.Epoch > r.Evidence.Epoch {
+		r.Evidence.Epoch, r.Evidence.Members = m.Epoch, m.Members
+	}
+	r.Config.Follows = max(r.Config.Follows, m.Opened)
+}
+
+// ranOn reports whether every member of an epoch has kept running, and heard of nothing after it before this rebuild.
+func (p *Planner) ranOn(s *shard, epoch cluster.Epoch, members []cluster.Member) bool {
+	for _, member := range members {
+		stayed := p.node(member.Node).Peer == member.Peer && slices.ContainsFunc(s.memos, func(m memo) bool {
+			return m.from == member.Node && m.Epoch == epoch && (m.Sealed == 0 || m.Sealed.Generation() == p.state.binding.Generation)
+		})
+		if !stayed {
+			return false
+		}
+	}
+	return true
+}
+
 // vouch makes an Unsure shard's recovery an ordinary one, if the memos prove that
 // the newest chain is the last that opened.
 //
@@ -54,17 +75,15 @@ func (p *Planner) vouch(s *shard) {
 	if !s.record.Unsure {
 		return
 	}
-	chain, generation := newestChain(s.memos), p.state.binding.Generation
-	stayed := func(member cluster.Member) bool {
-		return p.node(member.Node).Peer == member.Peer && slices.ContainsFunc(s.memos, func(m memo) bool {
-			return m.from == member.Node && m.Epoch == chain.Epoch && (m.Sealed == 0 || m.Sealed.Generation() == generation)
-		})
+	if m := newestChain(s.memos); m.Epoch > s.record.Evidence.Epoch || m.Opened > s.record.Config.Follows {
+		p.edit(s, func(r *ShardRecord) { r.noteChain(m) })
 	}
+	chain := s.record.Evidence
 	// Only the nodes that the operator named are passed over, and those have no run yet.
 	due := func(n *node) bool { return n.session == 0 && n.Run != 0 && !n.gone() }
 	switch {
-	case chain.Epoch == 0 || chain.Opened != chain.Epoch || chain.Epoch.Generation() == generation:
-	case slices.ContainsFunc(chain.Members, func(m cluster.Member) bool { return !stayed(m) }):
+	case chain.Epoch == 0 || s.record.Config.Follows != chain.Epoch || chain.Epoch.Generation() == p.state.binding.Generation:
+	case !p.ranOn(s, chain.Epoch, chain.Members):
 	case slices.ContainsFunc(p.nodesOf(s.record.LastOpen), due):
 	default:
 		p.edit(s, func(r *ShardRecord) {
@@ -74,20 +93,23 @@ func (p *Planner) vouch(s *shard) {
 	}
 }
 
-// weighUnsure corrects the tally of a shard that is Unsure. A member that has run all
+// weighUnsure finds the disks of a shard that is Unsure. A member that has run all
 // along proves nothing, and the end of history may be with any node. That end
-// is believed only if the folders show no loss: a member of the newest chain
-// has its disk, and a copy reaches the newest epoch that is known to have opened.
+// is believed only if a member of the newest chain has its disk.
 func (p *Planner) weighUnsure(s *shard, t *tally) {
-	t.survivor, t.disks = false, nil
-	if len(t.pieces) == 0 {
+	chain := s.record.Evidence
+	sound := slices.DeleteFunc(slices.Clone(t.pieces), func(c piece) bool {
+		i := indexOf(chain.Members, c.from.Node)
+		return !c.sound() || i >= 0 && c.Last.Epoch >= chain.Epoch && !c.from.hasDisk(chain.Members[i].Run)
+	})
+	if len(sound) == 0 {
 		return
 	}
-	chain, end := newestChain(s.memos), highest(t.pieces).Last
+	end := highest(sound).Last
 	// A member that was not asked has no copy, so with its disk it shows that the chain never opened.
 	witnessed := slices.ContainsFunc(chain.Members, func(m cluster.Member) bool {
 		n := p.node(m.Node)
-		reported := slices.ContainsFunc(t.pieces, func(c piece) bool { return c.from == n })
+		reported := slices.ContainsFunc(sound, func(c piece) bool { return c.from == n })
 		return n.hasDisk(m.Run) && (reported || !s.record.Config.Asks(m.Node))
 	})
 	// The folders of release 0.2.0 have no memos, so a copy may be of a later chain than any
@@ -95,7 +117,7 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	if chain.Epoch == 0 || chain.Epoch < end.Epoch || chain.Epoch.Generation() == s.record.Config.Epoch.Generation() {
 		witnessed = end.Seq > 0
 	}
-	if witnessed && end.Epoch >= chain.Opened && len(t.rivals()) == 0 {
-		t.disks = t.pieces
+	if witnessed && len(p.rivals(s, t)) == 0 {
+		t.disks = sound
 	}
 }

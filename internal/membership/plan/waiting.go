@@ -2,10 +2,10 @@ package plan
 
 import "slices"
 
-// explainKept names the nodes whose copies must stay as they are.
+// explainKept names the nodes whose copies must stay as they are, and each word of an operator that stands.
 func (p *Planner) explainKept(s *shard, e *Explanation) {
 	for _, n := range p.lookUp(s.record.Config.Late) {
-		if !n.gone() && !s.record.alarmed(n.Node) {
+		if !n.gone() && !s.record.alarmed(n.Node) && s.claim(n, n.Peer).Holdings == nil {
 			e.note("it was recovered without %s, whose copy is checked when it returns", n.Node)
 		}
 	}
@@ -14,11 +14,19 @@ func (p *Planner) explainKept(s *shard, e *Explanation) {
 		case a.Discard:
 			e.note("%s is to discard its copy", a.Node)
 		case a.Unwanted:
-			e.note("%s is to discard its copy once a node with a full copy answers", a.Node)
+			e.note("%s is to discard its copy once it and a node with a full copy answer", a.Node)
 		default:
-			e.KeptBy = append(e.KeptBy, a.Node)
+			if e.KeptBy = append(e.KeptBy, a.Node); a.Vague {
+				e.TooOld = append(e.TooOld, a.Node)
+			}
 			e.note("%s keeps its copy and stays out: %s", a.Node, a.Reason)
 		}
+	}
+	switch r := s.record; {
+	case r.AcceptLoss:
+		e.note("an operator has accepted the loss, as long as the entries up to %v can be had", r.Reach)
+	case r.hasWord():
+		e.note("an operator has let it go on without %s, as long as the entries up to %v can be had", joinNames(r.Without), r.Reach)
 	}
 }
 
@@ -33,6 +41,9 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	if a := s.record.Config.Recovery.Assembly; a != nil {
 		if n := p.node(a.Assembler.Node); p.assembled(s) {
 			e.note("%s has a full copy again", n.Node)
+			if p.explainCutOff(s, []*node{n}, e) {
+				return
+			}
 			if p.explainWaitForRack(s, []*node{n}, e); !e.NeedsRack {
 				e.note("it waits for the %d nodes of min-copies", p.settings.MinCopies)
 			}
@@ -42,14 +53,17 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 		return
 	}
 	t := p.tally(s)
-	_, obstacle := p.assemble(s, t)
+	_, obstacle := t.assemble(s)
 	absent := slices.Clone(t.unreported)
 	for _, c := range t.pieces {
 		if !c.from.usable() {
 			absent = append(absent, c.from)
 		}
 	}
-	if s.explainRivals(t, e) {
+	if r := s.record; !r.hasWord() && t.best.tip.Compare(r.Reach) < 0 {
+		e.note("an operator's word has lapsed, since the entries up to %v that it was given for cannot be had", r.Reach)
+	}
+	if p.explainRivals(s, t, e) {
 		return
 	}
 	if obstacle != noObstacle && e.noteNoRoom(t, absent) {
@@ -61,7 +75,10 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 		return
 	case tooFewReports:
 		e.note("the newest writes may be only on %s: start each again, or declare its disk destroyed", e.waitFor(t.silent...))
-		e.RecoversWithout = namesOf(p.dispensable(s))
+		e.RecoversWithout = namesOf(t.dispensable(s))
+		if o := t.shortfall(s.record, t.best, true); o == rolledBack || o == gap {
+			e.note("the nodes that are up lack some writes, so the only other way on is to accept the loss (`catena accept-loss %d`)", s.id)
+		}
 		return
 	case noDisk:
 		e.note("every member of the last open epoch has lost its disk: %s", e.waitFor(p.nodesOf(s.record.LastOpen)...))
@@ -75,9 +92,9 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	if len(absent) > 0 {
 		e.note("%s may have what is missing", e.waitFor(absent...))
 	}
-	if s.record.AcceptLoss && len(t.expected) == 0 && p.salvage(s, t) == nil && p.blank(s) == nil {
-		e.note("the loss is accepted, but no node that is up is free to drop its copy: start one with an empty folder")
+	if s.record.AcceptLoss && len(t.expected) == 0 && t.order(s, t.sources, t.best) == nil && p.blank(s) == nil {
+		e.note("the loss is accepted, but no node that is up is free to drop its copy: start one with an empty folder and a new name")
 		return
 	}
-	e.note("bring back a disk that has the data, or accept the loss")
+	e.note("bring back a disk that has the data, or accept the loss (`catena accept-loss %d`)", s.id)
 }

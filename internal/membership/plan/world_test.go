@@ -45,8 +45,9 @@ type machine struct {
 	fresh []cluster.ShardID
 }
 
-// replica models a copy in a history that never forks: a prefix and later spans.
+// replica models a copy: a prefix and later spans of the history that its table names.
 type replica struct {
+	table      cluster.EpochTable
 	prefix     cluster.Seq
 	log        []cluster.Span
 	damaged    bool
@@ -92,6 +93,7 @@ type world struct {
 	timePlan func(time.Duration)
 
 	committed []cluster.Seq
+	tables    []cluster.EpochTable
 	commitAt  []time.Duration
 	longest   time.Duration
 	snapshots int
@@ -103,7 +105,7 @@ func emptyWorld(t testing.TB, shards int, options Options) *world {
 	w := &world{
 		t: t, options: options, byName: map[cluster.NodeName]*machine{}, copyTime: 300 * ms,
 		state:     NewState("test", cluster.Settings{Shards: shards, Replicas: 3, MinCopies: 2}),
-		committed: make([]cluster.Seq, shards), commitAt: make([]time.Duration, shards),
+		committed: make([]cluster.Seq, shards), commitAt: make([]time.Duration, shards), tables: make([]cluster.EpochTable, shards),
 	}
 	w.elect()
 	return w
@@ -329,7 +331,7 @@ func (w *world) health(m *machine) cluster.Health {
 
 func (w *world) report(m *machine, report cluster.Report) {
 	r := m.copyOf(report.Shard)
-	report.Damaged, report.Alarm = r.damaged, r.alarm
+	report.Damaged, report.Alarm, report.Taken = r.damaged, r.alarm, r.table.Newest()
 	if m.informed() && (r.lastReport == nil || *r.lastReport != report) {
 		r.lastReport = &report
 		w.planner.Report(w.now, m.Peer, report)
@@ -337,14 +339,13 @@ func (w *world) report(m *machine, report cluster.Report) {
 }
 
 func (w *world) stepShard(c *cluster.Config) {
-	for _, peer := range c.Drop {
+	for _, peer := range slices.Concat(c.Drop, c.Discard) {
 		if m := w.byName[peer.Node]; m.Peer == peer && m.informed() && m.copies[c.Shard] != nil {
 			delete(m.copies, c.Shard)
 			w.planner.Report(w.now, peer, cluster.Report{Shard: c.Shard, Epoch: c.Epoch, Erased: true})
 		}
 	}
-	if c.Recovery != nil {
-		w.stepRecovery(c)
+	if w.answerAsks(c); c.Recovery != nil {
 		return
 	}
 	chain := w.chain(c.Shard)
@@ -373,7 +374,7 @@ func (w *world) stepShard(c *cluster.Config) {
 			r.everFull = r.everFull || role == cluster.Full
 			report.CaughtUp = role != cluster.Full && r.prefix == w.committed[c.Shard] && !r.damaged
 		}
-		if m.Peer == c.Members[i].Peer {
+		if m.Peer == c.Members[i].Peer && !c.Asks(m.Node) {
 			w.report(m, report)
 		}
 	}
@@ -391,25 +392,50 @@ func (w *world) catchUp(r *replica, id cluster.ShardID) {
 	r.prefix, r.log, r.damaged, r.everFull, r.copyTicks = w.committed[id], nil, false, true, 0
 }
 
-func at(seq cluster.Seq) cluster.Position {
-	return cluster.Position{Epoch: cluster.Epoch(min(seq, 1)), Seq: seq}
+// logOpenings gives the members of each epoch that c opens its table and its opening entry.
+func (w *world) logOpenings(c *Change) {
+	for _, record := range c.Shards {
+		config, id := &record.Config, record.Config.Shard
+		if !config.Open || w.config(id).LastOpened() == config.Epoch {
+			continue
+		}
+		w.committed[id]++
+		w.tables[id] = w.tables[id].Branch(cluster.Position{Epoch: config.Epoch, Seq: w.committed[id]})
+		for _, member := range config.Members {
+			if m := w.byName[member.Node]; slices.Contains(m.Runs, member.Run) {
+				m.copyOf(id).append(w.committed[id])
+				m.copyOf(id).table = w.tables[id]
+			}
+		}
+	}
 }
 
-func (w *world) stepRecovery(c *cluster.Config) {
-	for _, name := range c.Recovery.Asked {
+func (r *replica) at(seq cluster.Seq) cluster.Position {
+	return cluster.Position{Epoch: r.table.Owner(seq), Seq: seq}
+}
+
+// answerAsks has the nodes report their holdings, and an assembler gather its copy.
+func (w *world) answerAsks(c *cluster.Config) {
+	asked := c.Late
+	if c.Recovery != nil {
+		asked = slices.Concat(asked, c.Recovery.Asked)
+	}
+	for _, name := range asked {
 		m := w.byName[name]
-		if !m.informed() || m.stalledAt > 0 {
+		if !m.informed() || m.stalledAt > 0 || slices.Contains(c.Discard, m.Peer) {
 			continue
 		}
 		r := m.copyOf(c.Shard)
 		report := cluster.Report{Shard: c.Shard, Epoch: c.Epoch, Holdings: &cluster.Holdings{
-			Table: cluster.EpochTable{at(1)}, Database: at(r.prefix), Log: slices.Clone(r.log), Last: at(r.last()),
+			Table: r.table, Database: r.at(r.prefix), Log: slices.Clone(r.log), Last: r.at(r.last()),
 		}}
 		if last := r.lastReport; last != nil && last.Epoch == c.Epoch && last.Holdings != nil {
 			report.Holdings = last.Holdings
 		}
-		if a := c.Recovery.Assembly; a != nil && a.Assembler == m.Peer {
+		if c.Recovery != nil && c.Recovery.Assembly != nil && c.Recovery.Assembly.Assembler == m.Peer {
+			a := c.Recovery.Assembly
 			w.gather(r, c.Shard, a)
+			r.table, r.prefix = a.History(c.Epoch), min(r.prefix, a.End.Seq)
 			report.Assembled, report.AssemblyStuck = r.prefix >= a.End.Seq, r.prefix < a.End.Seq
 		}
 		w.report(m, report)
@@ -446,6 +472,7 @@ func (w *world) commit(c *Change, err error) {
 			w.t.Fatalf("at %v: %v\nfrom %+v\nto   %+v", w.now, err, w.state.Shard(r.Config.Shard), r)
 		}
 	}
+	w.logOpenings(c)
 	if err := w.state.Apply(c); err != nil {
 		w.t.Fatal(err)
 	}
@@ -462,7 +489,7 @@ func (w *world) check(old, next *ShardRecord) error {
 	}
 	if to.Recovery != nil && to.Recovery.Assembly != nil {
 		if end := to.Recovery.Assembly.End.Seq; next.AcceptLoss {
-			w.committed[id] = end
+			w.committed[id], w.tables[id] = end, to.Recovery.Assembly.Table
 		} else if end < w.committed[id] {
 			return fmt.Errorf("history ends at %d, but %d was committed", end, w.committed[id])
 		}
@@ -472,7 +499,7 @@ func (w *world) check(old, next *ShardRecord) error {
 		return fmt.Errorf("an epoch changed")
 	case to.Epoch == from.Epoch || to.Recovery != nil:
 		return nil
-	case to.Epoch != from.Epoch+1 || to.Open:
+	case to.Epoch != max(from.Epoch+1, next.Rifts.until()) || to.Open:
 		return fmt.Errorf("a step was skipped")
 	case len(to.FullMembers()) == 0 || len(to.FullMembers()) != countFull(to.Members) || len(to.Members) < w.state.Settings().MinCopies:
 		return fmt.Errorf("a malformed chain")

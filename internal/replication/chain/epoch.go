@@ -98,6 +98,10 @@ func (r *Replica) enterEpoch(c *cluster.Config) {
 		floor = r.floor
 	}
 	r.config, r.epochState = c, epochState{}
+	if c.Recovery != nil {
+		// The recovery may return to this copy's history. Any other table raises the alarm again.
+		r.alarm, r.kept = "", cluster.Position{}
+	}
 	index, full := c.Index(r.self), c.FullMembers()
 	if index < 0 || len(full) == 0 || r.alarm != "" {
 		return
@@ -145,7 +149,7 @@ func (r *Replica) adoptTable(table cluster.EpochTable) bool {
 	for _, known := range [...]cluster.Position{r.applied, r.position(r.commit)} {
 		if known.Epoch != 0 && known.Seq >= table.Start() && !table.Has(known) {
 			r.alarm = fmt.Sprintf("epoch %d would drop the committed entry %v", r.config.Epoch, known)
-			r.role = ""
+			r.role, r.kept = "", known
 			return false
 		}
 	}

@@ -42,7 +42,10 @@ func (r *Replica) followAssembly(order *cluster.Assembly) {
 func (r *Replica) holdings() *cluster.Holdings {
 	logged := slices.Clone(r.log.durable)
 	logged.remove(cluster.Span{First: 1, Last: r.log.absorbed.Seq})
-	h := &cluster.Holdings{Table: r.log.history.Table, Log: logged, Last: r.log.absorbed}
+	h := &cluster.Holdings{Table: r.log.history.Table, Log: logged, Last: r.log.absorbed, Committed: r.applied}
+	if committed := r.position(r.commit); committed.Compare(h.Committed) > 0 {
+		h.Committed = committed
+	}
 	if len(logged) > 0 {
 		if last := r.position(logged.highest()); last.Compare(h.Last) > 0 {
 			h.Last = last
@@ -69,7 +72,11 @@ func (r *Replica) report() {
 		Shard: r.shard, Epoch: r.epoch(), WantOpen: r.wantsOpen(), CaughtUp: r.caughtUp,
 		Holdings: r.seal.holdings, Assembled: assembled, AssemblyStuck: r.seal.assembling && !assembled && r.fill.stuck,
 		Unopened: r.isMember() && !r.isOpen() && r.openedTicks > unopenedTicks,
-		Damaged:  r.damaged, Alarm: r.alarm,
+		Damaged:  r.damaged, Alarm: r.alarm, Kept: r.kept, Taken: r.log.history.Table.Newest(),
+	}
+	if r.isMember() {
+		// The table is on its way, and is worth no report of its own.
+		now.Taken = now.Epoch
 	}
 	if r.reported == nil || *r.reported != now {
 		r.reported = new(now)

@@ -61,8 +61,10 @@ type Replica struct {
 	// lost is the last entry that the log has lost, among those that a mark may have covered.
 	lost cluster.Seq
 
-	damaged  bool
+	damaged bool
+	// alarm says why the replica stays out, and kept is the committed entry that it would have dropped.
 	alarm    string
+	kept     cluster.Position
 	erased   bool
 	reported *cluster.Report
 	lastJob  JobID

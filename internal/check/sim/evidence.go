@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/plan"
+)
+
+// Beyond the contract a recovery may lose writes, but never against what the service has been shown,
+// and never more than an operator's word was given for.
+
+// evidence is the truth about what the service has been shown of a shard, since its last epoch opened.
+type evidence struct {
+	// answers has each node's latest holdings, if they have reached the latest leader in the node's present session.
+	answers []sealAnswer
+	// proven is the highest committed entry that a leader has had the time to record, and proposed that of its change in flight.
+	proven, proposed cluster.Position
+	// lastOpened is zero after a rebuild.
+	lastOpened cluster.Epoch
+	// word is what stood in the last record, and vouched the last committed entry that an assembly has had under it.
+	word    word
+	vouched cluster.Position
+}
+
+type word int
+
+const (
+	noWord word = iota
+	recoverWithout
+	acceptLoss
+)
+
+// sealAnswer is a run's holdings under an epoch.
+type sealAnswer struct {
+	peer  cluster.Peer
+	epoch cluster.Epoch
+	*cluster.Holdings
+}
+
+func (s *shard) forgetAnswer(name cluster.NodeName) {
+	s.answers = slices.DeleteFunc(s.answers, func(a sealAnswer) bool { return a.peer.Node == name })
+}
+
+// deliverReport hands a report to the leader. An answer that was only sent does not count as heard.
+func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Report) {
+	l.planner.Report(now, p.peer, report)
+	s := p.shards[report.Shard]
+	if s.forgetAnswer(p.peer.Node); report.Holdings != nil {
+		s.answers = append(s.answers, sealAnswer{p.peer, report.Epoch, report.Holdings})
+	}
+}
+
+// planChecked returns the leader's next change, once it has held that against the answers to each seal.
+func (w *world) planChecked(l *leader) *plan.Change {
+	change := l.planner.Plan(w.now + l.skew)
+	if l.planner.Halted() != nil {
+		return change
+	}
+	for _, s := range w.shards {
+		if s.proposed = s.proven; s.config.Recovery == nil {
+			continue
+		}
+		for _, a := range s.answers {
+			if a.epoch == s.config.Epoch && slices.Contains(s.config.Recovery.Asked, a.peer.Node) && a.Database.Compare(s.proposed) > 0 {
+				s.proposed = a.Database
+			}
+		}
+		if change == nil {
+			s.proven = s.proposed
+			continue
+		}
+		for _, r := range change.Shards {
+			if now := r.Config.Recovery; r.Config.Shard == s.id && now != nil && now.Assembly != nil && s.config.Recovery.Assembly == nil {
+				w.checkAssembly(l, s, r)
+			}
+		}
+	}
+	return change
+}
+
+// checkAssembly sees that a recovery ends no lower than its evidence and its word allow, and passes over no write that it could fetch.
+func (w *world) checkAssembly(l *leader, s *shard, r *plan.ShardRecord) {
+	a := r.Config.Recovery.Assembly
+	last := s.lastCommitted(a)
+	// An epoch that may have opened can have left earlier commits out, on an earlier word.
+	reached := last
+	for _, opening := range a.Table {
+		if settled := opening.Epoch <= s.lastOpened || opening.Epoch.Generation() < r.Config.Epoch.Generation(); settled && opening.Compare(reached) > 0 {
+			reached = opening
+		}
+	}
+	opened := func(opening cluster.Position) bool { return opening.Epoch == s.lastOpened }
+	switch {
+	case wordIn(r) == s.word && reached.Compare(s.vouched) < 0:
+		w.failf("shard %d goes on from %v on a word that was given for %v", s.id, last, s.vouched)
+	case r.AcceptLoss:
+	case reached.Compare(s.proposed) < 0:
+		w.failf("shard %d goes on from %v, although a node has shown that %v committed", s.id, last, s.proposed)
+	case s.lastOpened > 0 && !slices.ContainsFunc(a.Table, opened):
+		w.failf("shard %d goes on from %v, although epoch %d has opened", s.id, last, s.lastOpened)
+	}
+	if !s.hasCommitted(last) || last.Seq == s.committed() {
+		return
+	}
+	next, nodes := s.position(last.Seq+1), l.planner.Nodes()
+	for _, answer := range s.answers {
+		up := slices.ContainsFunc(nodes, func(n plan.NodeInfo) bool { return n.Name == answer.peer.Node && n.Why == "" })
+		logs := slices.ContainsFunc(answer.Log, func(span cluster.Span) bool { return span.First <= next.Seq && next.Seq <= span.Last })
+		if up && logs && answer.epoch == r.Config.Epoch && answer.Table.Start() == 1 && answer.Table.Has(next) && next.Compare(a.End) > 0 {
+			w.failf("shard %d goes on from %v, although %v is up and has the committed %v", s.id, last, answer.peer, next)
+		}
+	}
+}
+
+func wordIn(r *plan.ShardRecord) word {
+	switch {
+	case r.AcceptLoss:
+		return acceptLoss
+	case len(r.Without) > 0:
+		return recoverWithout
+	}
+	return noWord
+}
+
+// observeEvidence follows a record that has been committed. It runs before s.config changes.
+func (w *world) observeEvidence(s *shard, r *plan.ShardRecord) {
+	c := &r.Config
+	if wordIn(r) != s.word {
+		s.word, s.vouched = wordIn(r), cluster.Position{}
+	}
+	switch s.proven = s.proposed; {
+	case c.Open:
+		s.proven, s.proposed, s.lastOpened = cluster.Position{}, cluster.Position{}, c.Epoch
+	case c.Recovery == nil:
+	case c.Epoch > s.config.Epoch && slices.ContainsFunc(r.Alarms, func(a plan.Alarm) bool { return a.Unwanted }):
+		w.failf("the word to discard a copy of shard %d outlasts a seal", s.id)
+	case c.Recovery.Assembly != nil && s.word != noWord:
+		s.vouched = s.lastCommitted(c.Recovery.Assembly)
+	}
+}

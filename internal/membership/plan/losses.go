@@ -1,0 +1,103 @@
+package plan
+
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// A new epoch that a running member vouches for drops only entries that never committed. Any other recovery
+// goes by folders, which may be older copies, so what follows its end may have been acknowledged. A shard
+// remembers each such place for good. That judges a copy of any age, with no table of the epochs in between.
+
+// Rift is the entries that one recovery left out, if there were any: all after End and before the epoch Until.
+type Rift struct {
+	End   cluster.Position `json:"end,omitzero"`
+	Until cluster.Epoch    `json:"until"`
+	// Vague says that the service has forgotten which of those entries the history has.
+	Vague bool `json:"vague,omitempty"`
+}
+
+// Rifts are those of the shard's present history, oldest first. They do not overlap.
+type Rifts []Rift
+
+// maxRifts bounds a shard's record. Beyond it the oldest become one vague rift.
+const maxRifts = 32
+
+// around returns the rift that an entry lies in, or nil.
+func (rifts Rifts) around(at cluster.Position) *Rift {
+	for i, rift := range rifts {
+		if at.Compare(rift.End) > 0 && at.Epoch < rift.Until {
+			return &rifts[i]
+		}
+	}
+	return nil
+}
+
+// until returns the first epoch after the last rift. Only a copy that has been looked at takes part in that or a later one.
+func (rifts Rifts) until() cluster.Epoch {
+	if len(rifts) == 0 {
+		return 0
+	}
+	return rifts[len(rifts)-1].Until
+}
+
+// after returns the rifts of a history that goes on from e in the epoch until.
+func (rifts Rifts) after(e ending, until cluster.Epoch) Rifts {
+	if back := rifts.around(e.end); back != nil && back.End.Epoch != e.end.Epoch {
+		// The history returns to one that was given up, whose own rifts are forgotten.
+		rifts = riftsIn(e.table)
+	}
+	rifts = slices.DeleteFunc(slices.Clone(rifts), func(rift Rift) bool { return rift.Until > e.end.Epoch })
+	rifts = append(rifts, Rift{End: e.end, Until: until})
+	if extra := len(rifts) - maxRifts; extra > 0 {
+		rifts[extra] = Rift{End: rifts[0].End, Until: rifts[extra].Until, Vague: true}
+		rifts = rifts[extra:]
+	}
+	return rifts
+}
+
+// riftsIn returns all the rifts that the history of a table may have. A seal takes a number, so there is none between epochs in a row.
+func riftsIn(table cluster.EpochTable) (rifts Rifts) {
+	var before cluster.Epoch
+	for _, opening := range table {
+		switch {
+		case before == 0 && opening.Epoch > 1:
+			rifts = append(rifts, Rift{Until: opening.Epoch, Vague: opening.Seq > 1})
+		case opening.Epoch > before+1:
+			rifts = append(rifts, Rift{End: cluster.Position{Epoch: before, Seq: opening.Seq - 1}, Until: opening.Epoch})
+		}
+		before = opening.Epoch
+	}
+	return rifts
+}
+
+// leftOut returns the last write of a copy that lies in a rift, and that rift, or nil. A log does not tell
+// which of its entries were committed, so any entry but an opening counts.
+func (rifts Rifts) leftOut(h *cluster.Holdings) (cluster.Position, *Rift) {
+	// A salvage may have begun the table in the middle of an epoch, so a logged entry at its start may be a write.
+	logsStart := len(h.Log) > 0 && h.Log[0].First == h.Table.Start() && h.Table.Start() > 1
+	opens := func(at cluster.Position) bool {
+		i := slices.Index(h.Table, at)
+		return i > 0 || i == 0 && !logsStart
+	}
+	// The database may be older than the table reaches, and so of another history than the log.
+	for _, last := range [...]cluster.Position{h.Last, h.Database} {
+		for opens(last) && rifts.around(last) != nil {
+			last = previous(h.Table, last)
+		}
+		// The copy's own table may have been trimmed, and then says nothing of the writes in its database.
+		if last.Epoch == 0 && last.Seq > 0 {
+			last = h.Database
+		}
+		if rift := rifts.around(last); rift != nil {
+			return last, rift
+		}
+	}
+	return cluster.Position{}, nil
+}
+
+// previous returns the entry before at. Its epoch is zero if the table does not speak of it.
+func previous(table cluster.EpochTable, at cluster.Position) cluster.Position {
+	return cluster.Position{Epoch: table.Owner(at.Seq - 1), Seq: at.Seq - 1}
+}

@@ -1,0 +1,93 @@
+package plan
+
+import (
+	"testing"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+func entry(epoch cluster.Epoch, seq cluster.Seq) cluster.Position {
+	return cluster.Position{Epoch: epoch, Seq: seq}
+}
+
+// riftsOf returns those of a history that is known only by its table.
+func riftsOf(table cluster.EpochTable, end cluster.Position, until cluster.Epoch) Rifts {
+	return riftsIn(table).after(ending{table: table, end: end}, until)
+}
+
+func (rifts Rifts) lose(last cluster.Position, table ...cluster.Position) bool {
+	_, rift := rifts.leftOut(&cluster.Holdings{Table: table, Database: last, Last: last})
+	return rift != nil
+}
+
+func TestADatabaseBelowATrimmedTableCountsAsWrites(t *testing.T) {
+	if opening := entry(5, 52); !riftsOf(nil, cluster.Position{}, 9).lose(opening, opening) {
+		t.Error("an empty history passes for one with the database's writes")
+	}
+}
+
+// The second recovery goes on from disks of another history, whose table was trimmed above the place where the two part.
+func TestALateNodeIsCheckedAgainstAHistoryWithATrimmedTable(t *testing.T) {
+	first := Rifts{{End: entry(3, 0), Until: 10}, {End: entry(10, 20), Until: 13}}
+	for name, c := range map[string]struct {
+		opening cluster.Position
+		lost    bool
+	}{
+		"an older epoch, past the first recovery's end":   {entry(6, 70), true},
+		"an older epoch, before the first recovery's end": {entry(6, 15), true},
+		"an epoch that followed the first recovery":       {entry(14, 70), false},
+	} {
+		second := first.after(ending{table: cluster.EpochTable{c.opening}, end: entry(c.opening.Epoch, 80)}, 21)
+		if lost := second.lose(entry(10, 9), entry(10, 1)); lost != c.lost {
+			t.Errorf("%s: the writes count as left out: %v", name, lost)
+		}
+	}
+}
+
+// A salvage may begin its table at a database's last write, which its assembler then keeps in the log.
+func TestAWriteAtTheStartOfATableIsNoOpening(t *testing.T) {
+	write := entry(4, 30)
+	rifts := riftsOf(cluster.EpochTable{entry(3, 1), entry(4, 25)}, entry(4, 29), 21)
+	for _, database := range []cluster.Position{entry(4, 29), entry(3, 10), {}} {
+		h := &cluster.Holdings{Table: cluster.EpochTable{write}, Database: database, Log: []cluster.Span{{First: 30, Last: 30}}, Last: write}
+		if last, rift := rifts.leftOut(h); rift == nil || last != write {
+			t.Errorf("with a database at %v the last write is %v, in %+v", database, last, rift)
+		}
+	}
+}
+
+func TestACopyIsJudgedByEveryRecoveryOfTheHistory(t *testing.T) {
+	before, between := cluster.EpochTable{entry(1, 1)}, cluster.EpochTable{entry(1, 1), entry(3, 10)}
+	rifts := Rifts{}.after(ending{table: before, end: entry(1, 9)}, 3).after(ending{table: between[1:], end: entry(3, 19)}, 6)
+	for _, c := range []struct {
+		table cluster.EpochTable
+		last  cluster.Seq
+		lost  bool
+	}{{before, 9, false}, {before, 10, true}, {between, 19, false}, {between, 20, true}} {
+		if at := entry(c.table.Owner(c.last), c.last); rifts.lose(at, c.table...) != c.lost {
+			t.Errorf("a copy that ends at %v has writes left out: %v", at, !c.lost)
+		}
+	}
+}
+
+func TestARecoveryThatReturnsToAnEarlierHistoryGivesUpTheLater(t *testing.T) {
+	first, second := cluster.EpochTable{entry(1, 1)}, cluster.EpochTable{entry(1, 1), entry(3, 10)}
+	rifts := Rifts{}.after(ending{table: first, end: entry(1, 9)}, 3).after(ending{table: first, end: entry(1, 15)}, 6)
+	if rifts.lose(entry(1, 15), first...) || !rifts.lose(entry(3, 12), second...) {
+		t.Errorf("back in the first history the rifts are %+v", rifts)
+	}
+	rifts = rifts.after(ending{table: second, end: entry(3, 12)}, 9)
+	if !rifts.lose(entry(1, 15), first...) || rifts.lose(entry(3, 12), second...) {
+		t.Errorf("back in the second history the rifts are %+v", rifts)
+	}
+}
+
+func TestTheOldestRiftsBecomeAVagueOne(t *testing.T) {
+	var rifts Rifts
+	for i := range cluster.Epoch(3 * maxRifts) {
+		rifts = rifts.after(ending{end: entry(2*i+1, cluster.Seq(10*i+5))}, 2*i+3)
+	}
+	if rift := rifts.around(entry(1, 6)); len(rifts) != maxRifts || rift == nil || !rift.Vague || rifts.around(entry(1, 5)) != nil {
+		t.Errorf("the rifts are %+v", rifts)
+	}
+}

@@ -1,0 +1,135 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// An operator who lets a recovery go on has seen what it would go on from. So RecoverWithout and AcceptLoss
+// are bound to the most that could be assembled since they were given, and lapse if a recovery reaches less.
+
+func (r *ShardRecord) hasWord() bool { return r.AcceptLoss || len(r.Without) > 0 }
+
+// outreaches reports whether a word stands that was given for more than e.
+func (r *ShardRecord) outreaches(e ending) bool { return r.hasWord() && e.tip.Compare(r.Reach) < 0 }
+
+func (r *ShardRecord) forgetWord() { r.AcceptLoss, r.Without = false, nil }
+
+// giveWord comes before a word is recorded. One that is added to another is bound as that is.
+func (r *ShardRecord) giveWord(reach cluster.Position) {
+	if r.hasWord() {
+		reach = later(reach, r.Reach)
+	}
+	r.Reach = reach
+}
+
+// bindWord holds a word to all that has been within reach since it was given.
+func (p *Planner) bindWord(s *shard, t *tally) {
+	if s.record.hasWord() && t.best.tip.Compare(s.record.Reach) > 0 {
+		p.edit(s, func(r *ShardRecord) { r.Reach = t.best.tip })
+	}
+}
+
+// RecoverWithout lets the shards that wait for these nodes go on without them.
+// A name that no node has stands for the absent nodes of that rack. If the
+// folders of all other members are old copies, acknowledged writes are left out.
+func (p *Planner) RecoverWithout(names []string) (*Change, error) {
+	p.sync()
+	var absent []*node
+	for _, name := range names {
+		nodes, err := p.absentNodes(name)
+		if err != nil {
+			return nil, err
+		}
+		absent = append(absent, nodes...)
+	}
+	needed := false
+	for _, n := range absent {
+		for _, id := range slices.Clone(n.shards) {
+			s := p.shards[id]
+			// The call is safe to repeat, also once the shard has gone on.
+			needed = needed || slices.Contains(s.record.Without, n.Node) || s.record.late(n.Node) && s.record.Config.Recovery == nil
+			if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
+				continue
+			}
+			if t := p.tally(s); slices.Contains(t.dispensable(s), n) {
+				needed = true
+				p.edit(s, func(r *ShardRecord) {
+					r.giveWord(t.best.tip)
+					r.Without = append(slices.Clip(r.Without), n.Node)
+				})
+			}
+		}
+	}
+	if !needed {
+		return nil, fmt.Errorf("no shard can be recovered by going on without %q: the status says what each waits for", names)
+	}
+	return p.change(), nil
+}
+
+// absentNodes returns the node of that name, or else the nodes of that rack that cannot report.
+func (p *Planner) absentNodes(name string) ([]*node, error) {
+	named := []*node{p.listed(cluster.NodeName(name))}
+	if named[0] == nil {
+		rack := cluster.PlaceName(name)
+		named = slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return rack == "" || n.Rack != rack || p.listed(n.Node) == nil })
+	}
+	if len(named) == 0 {
+		return nil, fmt.Errorf("there is no node or rack named %q", name)
+	}
+	absent := slices.DeleteFunc(named, (*node).usable)
+	if len(absent) == 0 {
+		return nil, fmt.Errorf("%q is up, so no recovery has to do without it", name)
+	}
+	return absent, nil
+}
+
+// dispensable returns the absent nodes that s waits for, unless something shows that the others lack writes.
+func (t *tally) dispensable(s *shard) []*node {
+	if t.survivor || s.record.AcceptLoss || t.shortfall(s.record, t.best, true) != noObstacle {
+		return nil
+	}
+	// After a rebuild the whole last chain may be among them. Nothing would then have sealed it, so it must not be running unheard.
+	return slices.DeleteFunc(slices.Clone(t.silent), func(n *node) bool {
+		return n.usable() || s.record.Unsure && !n.inContact() && !n.health.State.Down()
+	})
+}
+
+// AcceptLoss lets a shard that cannot be recovered in full carry on from what
+// the reachable nodes hold. Acknowledged writes may be lost.
+func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
+	p.sync()
+	if int(id) >= len(p.shards) {
+		return nil, fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", id, len(p.shards)-1)
+	}
+	s := p.shards[id]
+	if s.record.lastOpen() == nil {
+		return nil, fmt.Errorf("shard %d has never taken a write, so it has nothing to lose", id)
+	}
+	for i, m := range s.record.Config.FullMembers() {
+		n := s.members[i]
+		if c := p.condition(s, n, m); c != lost && c != damaged && !n.health.State.Down() {
+			return nil, fmt.Errorf("shard %d has lost nothing: node %q has a full copy", id, m.Node)
+		}
+	}
+	if s.record.AcceptLoss {
+		// Another seal would only void the reports and begin the wait for them anew.
+		return p.change(), nil
+	}
+	var reach cluster.Position
+	if recovery := s.record.Config.Recovery; recovery != nil {
+		t, assembly := p.tally(s), recovery.Assembly
+		if assembly == nil {
+			assembly, _ = t.assemble(s)
+		}
+		if assembly != nil {
+			return nil, fmt.Errorf("shard %d has no loss to accept: it is being recovered on node %q, and the status says what it waits for", id, assembly.Assembler.Node)
+		}
+		reach = t.best.tip
+	}
+	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
+	p.seal(s)
+	return p.change(), nil
+}
