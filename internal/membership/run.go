@@ -61,6 +61,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	seeds.Routes(mux, s.clusterID)
 	operator := http.NewServeMux()
 	mux.Handle("/", s.guard(operator))
+	operator.HandleFunc("GET "+feed.NewsPath, s.serveNews)
 	admin.Routes(operator, admin.Bounded(s))
 	monitor.Routes(mux, monitor.Process{Network: &o.Network, Ready: s.ready, Collect: s.collect})
 	statuspage.Routes(operator, &o.Network, s.Status)

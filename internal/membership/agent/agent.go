@@ -118,6 +118,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	if a.options.Racks != nil {
 		a.workers.Go(func() { a.rememberRacks(running, a.options.Racks) })
 	}
+	a.workers.Go(func() { a.exchangeMaps(running) })
 	a.deliverMaps(running)
 	a.workers.Wait()
 	if ctx.Err() != nil {

@@ -77,12 +77,13 @@ func (l *link) outranks(other *link) bool {
 }
 
 // admit sees that the folder is bound to the service that sent d, before the node acts on it.
-func (l *link) admit(d *cluster.Delta) error {
-	b := l.binding
+func (l *link) admit(d *cluster.Delta) error { return l.agent.admit(l.binding, d) }
+
+func (a *Agent) admit(b cluster.Binding, d *cluster.Delta) error {
 	if d.Cluster != b.Cluster || d.Version.Generation() != b.Generation || d.Settings != b.Settings {
-		return fmt.Errorf("version %d of the map of cluster %q does not fit what the member has said about itself", d.Version, d.Cluster)
+		return fmt.Errorf("version %d of the map of cluster %q does not fit what its sender has said about itself", d.Version, d.Cluster)
 	}
-	return l.agent.bind(b)
+	return a.bind(b)
 }
 
 // bind stores b, unless the folder has it already or must refuse it.

@@ -15,15 +15,20 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/membership/feed"
 )
 
 // statusTimeout leaves time to answer from the mirror before the caller gives up.
 const statusTimeout = 2 * time.Second
 
+const noMap = "this node has not heard from the membership service yet"
+
 // Routes serves the map from the mirror, and passes the status and the
 // operator's calls on to the service, so that any node's address will do.
 func (a *Agent) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+cluster.MapPath, a.serveMap)
+	mux.HandleFunc("GET "+feed.NewsPath, a.serveNews)
+	mux.HandleFunc("POST "+feed.NewsPath, a.serveNews)
 	admin.Routes(mux, admin.Bounded(relay{a}))
 }
 
@@ -35,7 +40,7 @@ func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {
 	a.noteAudience()
 	m, delta := a.mirror.since(since)
 	if m == nil {
-		http.Error(w, "this node has not heard from the membership service yet", http.StatusServiceUnavailable)
+		http.Error(w, noMap, http.StatusServiceUnavailable)
 		return
 	}
 	if transport.SameCluster(w, r, m.Cluster) {

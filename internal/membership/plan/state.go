@@ -83,6 +83,9 @@ func (s *State) Binding() cluster.Binding { return s.binding }
 // cluster has no data, and a rebuild may turn it into another.
 func (s *State) Placed() bool { return len(s.Shard(0).Home) > 0 }
 
+// Behind reports whether a node has shown that the state is out of date.
+func (s *State) Behind() bool { return s.behind != "" }
+
 // Version returns the version of the map, which each Apply that changes it raises by one.
 func (s *State) Version() cluster.MapVersion { return s.version }
 

@@ -76,7 +76,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	case tooFewReports:
 		e.note("the newest writes may be only on %s: start each again, or declare its disk destroyed", e.waitFor(t.silent...))
 		e.RecoversWithout = namesOf(t.dispensable(s))
-		if o := t.shortfall(s.record, t.best, true); o == rolledBack || o == gap {
+		if o := t.shortfall(s.record, t.best, true); len(t.expected) == 0 && (o == rolledBack || o == gap) {
 			e.note("the nodes that are up lack some writes, so the only other way on is to accept the loss (`catena accept-loss %d`)", s.id)
 		}
 		return

@@ -1,0 +1,98 @@
+package agent
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+)
+
+// peer is an agent whose service never answers.
+type peer struct {
+	*Agent
+	node   cluster.Node
+	epochs chan cluster.Epoch
+}
+
+func newPeer(t *testing.T, name cluster.NodeName, b cluster.Binding) *peer {
+	network, mux := new(transport.Network), http.NewServeMux()
+	service, server := httptest.NewServer(http.NotFoundHandler()), httptest.NewServer(network.Server(mux).Handler)
+	t.Cleanup(service.Close)
+	t.Cleanup(server.Close)
+	p := &peer{node: cluster.Node{Name: name, Address: server.Listener.Addr().String(), State: cluster.NodeDown}, epochs: make(chan cluster.Epoch, 16)}
+	p.Agent = New(Options{
+		Network: network, Addresses: []string{service.Listener.Addr().String()}, Registration: cluster.Registration{Peer: cluster.Peer{Node: name}},
+		Binding: b, Bind: func(cluster.Binding) error { return nil },
+		Health: func() cluster.Health { return cluster.Health{} },
+		OnMap: func(_ *View, changed []*cluster.Config) {
+			for _, c := range changed {
+				p.epochs <- c.Epoch
+			}
+		},
+	})
+	p.Routes(mux)
+	return p
+}
+
+func (p *peer) have(t *testing.T, epoch cluster.Epoch, nodes ...cluster.Node) {
+	b := p.binding.Load()
+	d := &cluster.Delta{Cluster: b.Cluster, Version: cluster.MapVersion(epoch), Settings: b.Settings, Nodes: nodes, Shards: []*cluster.Config{{Epoch: epoch}}}
+	if err := p.mirror.apply(0, d); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (p *peer) run(t *testing.T) {
+	var running sync.WaitGroup
+	running.Go(func() { _ = p.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+func TestANodeWithoutALeaderTakesANewerEpochFromAPeer(t *testing.T) {
+	first := cluster.Binding{Cluster: "c", Settings: cluster.Settings{Shards: 1}}
+	rebuilt := first
+	rebuilt.Generation, rebuilt.Rebuild = 1, 7
+	for name, c := range map[string]struct {
+		binding cluster.Binding
+		known   bool
+	}{"that it knows": {first, true}, "of a rebuilt service": {rebuilt, true}, "that joined later": {first, false}} {
+		t.Run(name, func(t *testing.T) {
+			old, informed, epoch := newPeer(t, "old", first), newPeer(t, "informed", c.binding), c.binding.FirstEpoch()+5
+			informed.have(t, epoch, old.node, informed.node)
+			if c.known {
+				old.have(t, 1, old.node, informed.node)
+			} else {
+				old.have(t, 1, old.node)
+				informed.leader = &link{}
+				informed.workers.Go(func() { informed.exchangeMaps(t.Context()) })
+				t.Cleanup(informed.workers.Wait)
+			}
+			old.run(t)
+			for heard, limit := cluster.Epoch(0), time.After(time.Minute); heard != epoch; {
+				select {
+				case heard = <-old.epochs:
+				case <-limit:
+					t.Fatalf("the node stays in epoch %d", heard)
+				}
+			}
+		})
+	}
+}
+
+func TestAPeersMapOfAnotherClusterOrRebuildIsRefused(t *testing.T) {
+	ours := cluster.Binding{Cluster: "c", Settings: cluster.Settings{Shards: 1}, Generation: 1, Rebuild: 7}
+	stranger, rival := ours, ours
+	stranger.Cluster, rival.Rebuild = "other", 8
+	for _, theirs := range []cluster.Binding{stranger, rival} {
+		p, other := newPeer(t, "a", ours), newPeer(t, "b", theirs)
+		p.have(t, ours.FirstEpoch())
+		other.have(t, ours.FirstEpoch()+5)
+		if err := p.exchange(t.Context(), p.options.Network.HTTPClient(), other.node.Address, false); err == nil || p.Map().Shards[0].Epoch != ours.FirstEpoch() {
+			t.Errorf("the map of %+v is taken (%v)", theirs, err)
+		}
+	}
+}
