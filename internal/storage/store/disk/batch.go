@@ -26,6 +26,8 @@ type Batch struct {
 	rowWork, packWork vfs.DiskWriteCategory
 	paths             []string
 	file              *sstable.Writer
+	// keys and keyBytes count the rows' keys.
+	keys, keyBytes int64
 }
 
 // Write makes the change that build describes, durably, unless either fails.
@@ -44,6 +46,9 @@ func (b *Batch) commit(build func(*Batch) error, ingest func() error) error {
 	err := build(b)
 	if err = cmp.Or(err, b.EndFile()); err != nil {
 		return errors.Join(err, b.discard())
+	}
+	if b.keys > 0 {
+		b.db.keyLength.Store(b.keyBytes / b.keys)
 	}
 	if err = b.db.change(ingest); durable.RanOut(err) {
 		// The manifest may have a part of the change, so the batch must not be tried again.
@@ -81,7 +86,12 @@ func (b *Batch) needFile() error {
 	if err != nil {
 		return err
 	}
-	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), b.db.options.MakeWriterOptions(0, b.db.db.TableFormat()))
+	o := b.db.options.MakeWriterOptions(0, b.db.db.TableFormat())
+	// A merge holds the index of indexes of every layer, which has a key for each block of the index.
+	const leastKeysInBlock = 16
+	least := leastKeysInBlock * int(b.db.keyLength.Load())
+	o.BlockSize, o.IndexBlockSize = max(o.BlockSize, least), max(o.IndexBlockSize, least)
+	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), o)
 	return nil
 }
 
@@ -100,6 +110,7 @@ func (b *Batch) create(work vfs.DiskWriteCategory, size *atomic.Int64) (vfs.File
 // Set writes a key.
 func (b *Batch) Set(key, value []byte) error {
 	if key[0] < Apart {
+		b.keys, b.keyBytes = b.keys+1, b.keyBytes+int64(len(key))
 		b.db.gate.wrote(len(value))
 		b.db.written.Add(int64(len(key) + len(value)))
 	}

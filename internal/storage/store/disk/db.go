@@ -124,6 +124,8 @@ type DB struct {
 	abandon context.CancelCauseFunc
 	// written is about the bytes of the batches since the last survey for dead data.
 	written atomic.Int64
+	// keyLength is the mean among the rows of the last batch that had any.
+	keyLength atomic.Int64
 	// batchFiles numbers the files of batches.
 	batchFiles atomic.Uint64
 	// mergedSize is the length of the last table that a merge wrote, and flushedSizes of the last batch's first two. The next are much alike.

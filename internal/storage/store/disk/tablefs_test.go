@@ -1,11 +1,14 @@
 package disk
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -41,5 +44,35 @@ func TestALossOfPowerDuringAnOpeningLeavesAManifest(t *testing.T) {
 			}
 			return err
 		}))
+	}
+}
+
+// A merge holds that of every layer at once.
+func TestTheTopIndexOfLongKeysIsASmallPartOfATable(t *testing.T) {
+	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	long := func(space byte, n int) []byte { return fmt.Appendf(nil, "%c%01000d", space, n) }
+	for range 2 {
+		must(t, d.Write(func(b *Batch) error {
+			for n := range 5000 {
+				must(t, b.Set(long('d', n), make([]byte, 20)))
+			}
+			return nil
+		}))
+	}
+	must(t, d.Write(func(b *Batch) error {
+		return b.WriteApart(0, func(f *ApartFile) error {
+			for n := range 1000 {
+				must(t, f.Set(long(Apart, n), make([]byte, 4<<10)))
+			}
+			return nil
+		})
+	}))
+	levels, err := d.db.SSTables(pebble.WithProperties())
+	must(t, err)
+	for _, table := range slices.Concat(levels...) {
+		// The first batch had none before it to go by.
+		if keys := table.Properties.IndexPartitions; table.SmallestSeqNum > levels[len(levels)-1][0].SmallestSeqNum && keys*1000 > table.Size/64 {
+			t.Errorf("the top index of table %s has %d keys, for %d bytes", table.FileNum, keys, table.Size)
+		}
 	}
 }

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// fullIndex is the size at which a block of the index ends.
-	fullIndex = 4 << 10
+	// A block of the index ends at fullIndex bytes and leastInIndex keys. Readers hold the last key of every such block at once.
+	fullIndex    = 4 << 10
+	leastInIndex = 16
 	// handlesInFooter is the room that the footer has for the places of two blocks.
 	handlesInFooter = 4 * binary.MaxVarintLen64
 	twoLevelIndex   = 2
@@ -38,7 +39,7 @@ func (x *Index) Ending(end uint32) ([]byte, error) {
 		p := x.places[i]
 		blockBytes += uint64(p.Size)
 		err = errors.Join(err, part.Add(setKey(key), appendHandle(nil, uint64(p.Offset), int(p.Size)-block.TrailerLen)))
-		if part.EstimatedSize() >= fullIndex || i == len(x.keys)-1 {
+		if part.EstimatedSize() >= fullIndex && part.EntryCount() >= leastInIndex || i == len(x.keys)-1 {
 			err = errors.Join(err, top.Add(setKey(key), e.add(&part)))
 			parts++
 		}

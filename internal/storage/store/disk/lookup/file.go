@@ -10,6 +10,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -34,8 +35,9 @@ type file struct {
 	// filter has a zero handle if there is none.
 	filter  part
 	indexes []index
-	// stride says that the last index, and each that ends a group of so many, has its key.
-	stride int
+	// If the indexes' keys are too long to keep, only one in a group is among indexes. unlisted has the others, so many for each.
+	unlisted   []block.Handle
+	perListing int
 	// deleted is in order, with no overlap.
 	deleted []pebble.KeyRange
 	// rowsSize and deletedSize are the bytes that the rows and the deleted ranges take. The rows come first.
@@ -80,6 +82,8 @@ const (
 // itemOverhead is about what an index or a deleted range takes beside its keys.
 const itemOverhead = 64
 
+const handleSize = int(unsafe.Sizeof(block.Handle{}))
+
 // OwnChecks tells a file system that the reader checks every block of rows itself, and may read several at once.
 type OwnChecks struct{}
 
@@ -92,7 +96,7 @@ func openFile(t *table) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{id: fileID(lastFileID.Add(1)), disk: disk, stride: 1}
+	f := &file{id: fileID(lastFileID.Add(1)), disk: disk}
 	if err := f.survey(t); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
@@ -175,38 +179,34 @@ func (f *file) divide(top block.Handle) error {
 	for entry := b.rows.First(); entry != nil; entry = b.rows.Next() {
 		count, keysSize = count+1, keysSize+len(entry.K.UserKey)
 	}
-	f.stride = 1 + keysSize/int(max(f.rowsSize/indexKeysInRows, leastIndexKeys))
+	f.perListing = keysSize / int(max(f.rowsSize/indexKeysInRows, leastIndexKeys))
+	listed := (count + f.perListing) / (f.perListing + 1)
+	f.indexes, f.unlisted = make([]index, 0, listed), make([]block.Handle, 0, count-listed)
 	var keys []byte
-	ends := make([]int, 0, count)
-	f.indexes = make([]index, 0, count)
-	for entry := b.rows.First(); entry != nil; entry = b.rows.Next() {
-		handle, n := block.DecodeHandle(entry.InPlaceValue())
-		if n == 0 {
+	for entry, n := b.rows.First(), 1; entry != nil; entry, n = b.rows.Next(), n+1 {
+		handle, length := block.DecodeHandle(entry.InPlaceValue())
+		switch {
+		case length == 0:
 			return pebble.ErrCorruption
-		}
-		if f.indexes = append(f.indexes, index{part: part{handle: handle}}); len(f.indexes)%f.stride == 0 || len(f.indexes) == count {
+		case n%(f.perListing+1) == 0 || n == count:
 			keys = append(keys, entry.K.UserKey...)
+			f.indexes = append(f.indexes, index{part: part{handle: handle}, last: keys[len(keys)-len(entry.K.UserKey):]})
+		default:
+			f.unlisted = append(f.unlisted, handle)
 		}
-		ends = append(ends, len(keys))
 	}
 	// A search waits less for keys that lie together.
-	keys, f.size = bytes.Clone(keys), f.size+int64(count*itemOverhead+len(keys))
-	start := 0
-	for i, end := range ends {
-		f.indexes[i].last, start = keys[start:end], end
+	keys, f.size = bytes.Clone(keys), f.size+int64(listed*itemOverhead+len(f.unlisted)*handleSize+len(keys))
+	for i := range f.indexes {
+		x := &f.indexes[i]
+		x.last, keys = keys[:len(x.last)], keys[len(x.last):]
 	}
 	return nil
 }
 
-// groupFor returns the indexes among which the key's is. The last of them reaches the key, and only that has its own key at hand.
-func (f *file) groupFor(key []byte) []index {
-	group := func(i int) []index {
-		return f.indexes[min(i*f.stride, len(f.indexes)):min((i+1)*f.stride, len(f.indexes))]
-	}
-	return group(sort.Search((len(f.indexes)+f.stride-1)/f.stride, func(i int) bool {
-		g := group(i)
-		return bytes.Compare(key, g[len(g)-1].last) <= 0
-	}))
+// unlistedBefore returns the indexes that lie between a listed one and the one before it.
+func (f *file) unlistedBefore(listed int) []block.Handle {
+	return f.unlisted[listed*f.perListing : min((listed+1)*f.perListing, len(f.unlisted))]
 }
 
 // shrink rewrites an index with its keys' common starts left out, which about halves it. It passes nil on.
@@ -283,6 +283,12 @@ func (f *file) readAt(b []byte, offset uint64) bool {
 	}
 	n, _ := f.disk.ReadAt(b, int64(offset))
 	return n == len(b)
+}
+
+func (f *file) closed() bool {
+	f.reading.RLock()
+	defer f.reading.RUnlock()
+	return f.disk == nil
 }
 
 func (f *file) close() {

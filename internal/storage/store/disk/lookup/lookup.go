@@ -173,11 +173,20 @@ func (ts *Tables) Get(db *pebble.DB, key []byte, b *Buffer) ([]byte, Result) {
 	if v.err != nil {
 		return nil, Unsure
 	}
-	value, result := lookIn(b.near.candidatesFor(v, key, b), key, b)
-	if result == Unsure {
-		b.Forget()
+	// A table may be shut during a lookup, to make way for another. Pebble would need more memory for it than a new try.
+	const tries = 8
+	for range tries {
+		candidates := b.near.candidatesFor(v, key, b)
+		value, result := lookIn(candidates, key, b)
+		if result != Unsure {
+			return value, result
+		}
+		shut := slices.ContainsFunc(candidates, func(c candidate) bool { return c.file != nil && c.file.closed() })
+		if b.Forget(); !shut {
+			break
+		}
 	}
-	return value, result
+	return nil, Unsure
 }
 
 func lookIn(candidates []candidate, key []byte, b *Buffer) ([]byte, Result) {

@@ -65,23 +65,28 @@ func resultOf(key *pebble.InternalKey) Result {
 
 // loadIndex points b at the index that would list the key's block.
 func (t *table) loadIndex(f *file, key []byte, b *Buffer) Result {
-	group := f.groupFor(key)
-	if len(group) == 0 {
+	i := sort.Search(len(f.indexes), func(i int) bool { return bytes.Compare(key, f.indexes[i].last) <= 0 })
+	if i == len(f.indexes) {
 		return deeper
 	}
-	readable := true
-	i := sort.Search(len(group)-1, func(i int) bool {
-		readable = readable && t.startIndex(f, &group[i], b)
+	unlisted, readable := f.unlistedBefore(i), true
+	j := sort.Search(len(unlisted), func(j int) bool {
+		readable = readable && b.start(f.read(unlisted[j], &b.bytes), false)
 		return !readable || b.rows.SeekGE(key, 0) != nil
 	})
-	if !readable || !t.startIndex(f, &group[i], b) {
+	var index []byte
+	if j < len(unlisted) {
+		index = f.read(unlisted[j], &b.bytes)
+	} else {
+		index = t.readIndex(f, &f.indexes[i], b)
+	}
+	if !readable || !b.start(index, false) {
 		return Unsure
 	}
 	return Found
 }
 
-// startIndex points b at an index, and reports whether that can be read.
-func (t *table) startIndex(f *file, x *index, b *Buffer) bool {
+func (t *table) readIndex(f *file, x *index, b *Buffer) []byte {
 	content := x.content()
 	if content == nil && !b.passing {
 		content = t.keep(f, &x.part, indexRank(t.filterRank()))
@@ -89,7 +94,7 @@ func (t *table) startIndex(f *file, x *index, b *Buffer) bool {
 	if content == nil {
 		content = f.read(x.handle, &b.bytes)
 	}
-	return b.start(content, false)
+	return content
 }
 
 // load reads the block of rows that would have the key into b.
