@@ -14,31 +14,39 @@ import (
 //   - Anything else, and every SyncFailure: the disk has failed, and the process stops.
 
 // RanOut reports whether err is for want of space.
-func RanOut(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+func RanOut(err error) bool {
+	return !ofSync(err) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
+}
 
 // ErrCutShort says that a file ends before bytes that it is known to have had.
 var ErrCutShort = errors.New("the file is cut short")
 
 // Lost reports whether err says that a file is missing, cut short or unreadable. It must be that of a read, or of an opening.
 func Lost(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCutShort) || Unreadable(err)
+	return !ofSync(err) && errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCutShort) || Unreadable(err)
 }
 
 // Unreadable reports whether the error of a read says that the disk cannot give
 // those bytes back: a bad sector, or a checksum of the device or file system that fails.
 func Unreadable(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
-	return errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG
+	return !ofSync(err) && (errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG)
 }
 
 // SyncFailure is the error of a sync. The kernel may have dropped what it could not write, and a
-// second sync would succeed. So it does not unwrap: no cause may pass for one that allows another try.
+// second sync would succeed. So whatever its cause, it allows no other try.
 type SyncFailure struct {
 	Name  string
 	Cause error
 }
 
 func (f SyncFailure) Error() string { return fmt.Sprintf("sync %s: %v", f.Name, f.Cause) }
+func (f SyncFailure) Unwrap() error { return f.Cause }
+
+func ofSync(err error) bool {
+	_, is := errors.AsType[SyncFailure](err)
+	return is
+}
 
 // Identify returns a file's inode, and how many names it has. A file system without inodes gives 0 and 1.
 func Identify(info fs.FileInfo) (inode, links uint64) {
