@@ -39,6 +39,7 @@ const (
 	SlowNodes
 	RefusedCopies
 	BlockedDrains
+	LastingCuts
 	counters
 )
 
@@ -50,7 +51,7 @@ var counterNames = [counters]string{
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
 	"nodes that a recovery did without", "copies kept under an alarm", "recoveries that lost acknowledged writes",
 	"halts of an old service", "rebuilds of the service", "shards that memos vouch for", "nodes found slow",
-	"copies refused for want of room", "drains that wait for room",
+	"copies refused for want of room", "drains that wait for room", "sets of lasting cuts",
 }
 
 func (c Counter) String() string { return counterNames[c] }

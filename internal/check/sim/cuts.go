@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -35,4 +36,119 @@ func (p *process) reached() (peers []cluster.Peer) {
 		}
 	}
 	return peers
+}
+
+// restTime is longer than any back-off or grace period of a run, so a try that comes with their end shows.
+const restTime = 8 * time.Second
+
+// endureCuts cuts links of up to f nodes, or the path between two racks, and leaves them so. If the
+// other nodes are enough for a chain, every shard must serve and come to rest, and be whole if they are enough for that.
+func (w *world) endureCuts() {
+	sound := w.running()
+	atFault, far := w.drawCutOff(sound)
+	sound = slices.DeleteFunc(sound, func(n *node) bool { return slices.Contains(atFault, n) })
+	oneRack := !slices.ContainsFunc(sound, func(n *node) bool { return n.rack != sound[0].rack })
+	if len(atFault) == 0 || len(sound) < w.cluster.MinCopies || oneRack && w.racks >= 3 && w.cluster.MinCopies >= 2 {
+		return
+	}
+	w.counts[LastingCuts]++
+	enough, spread := len(sound) >= w.cluster.Replicas, time.Duration(0)
+	// A short chain may have had all its members on the side that a later cut splits.
+	if enough && len(atFault) < w.cluster.Replicas {
+		spread = pick(w.random, 0, 0, 300*ms, 3000*ms)
+	}
+	for _, n := range atFault {
+		w.cutOff(n, far, spread)
+	}
+	if w.chance(0.3) {
+		w.after(w.upTo(spread+time.Second), func() { w.failService(nil, w.upTo(w.faultLength)) })
+	}
+	for end := w.now + spread + time.Second + w.faultLength; w.now < end; w.runFor(w.upTo(2 * tick)) {
+		if s := pick(w.random, w.shards...); len(s.config.Members) > 0 {
+			w.sendWrite(s, w.byName[s.config.Members[0].Node], s.newRequest())
+		}
+	}
+	for deadline := w.now + patience; ; w.runFor(2 * tick) {
+		err := w.restless(enough)
+		if err == nil {
+			break
+		}
+		if w.now > deadline {
+			w.failf("not at rest %v after the lasting cuts began: %v", patience, err)
+		}
+	}
+	w.logf("the lasting cuts end")
+	clear(w.cuts)
+	for _, n := range atFault {
+		if n.mute.covers(w.now) {
+			n.latest.session = nil
+			n.mute, n.deaf, n.latest.lastDelivery = period{}, period{}, 0
+		}
+	}
+	w.settle()
+}
+
+// drawCutOff returns the nodes at fault, and those from which they may be cut off.
+func (w *world) drawCutOff(nodes []*node) (atFault, far []*node) {
+	far = slices.Clone(nodes)
+	w.random.Shuffle(len(far), func(i, j int) { far[i], far[j] = far[j], far[i] })
+	outside := func(rack string) func(*node) bool { return func(n *node) bool { return n.rack != rack } }
+	if one, other := far[0].rack, far[len(far)-1].rack; one != other && w.chance(0.25) {
+		atFault = slices.DeleteFunc(slices.Clone(far), outside(one))
+		lacksOthers := func(s *shard) bool {
+			return !slices.ContainsFunc(s.config.Members, func(m cluster.Member) bool { return w.byName[m.Node].rack != one })
+		}
+		if !slices.ContainsFunc(w.shards, lacksOthers) {
+			return atFault, slices.DeleteFunc(far, outside(other))
+		}
+	}
+	atFault = slices.Clone(far[:w.random.IntN(w.cluster.Replicas)])
+	if w.chance(0.5) {
+		far = far[len(atFault):]
+	}
+	return atFault, far
+}
+
+// cutOff has n lose the service, or some or all of its links to far, in one direction or both. Each begins within spread.
+func (w *world) cutOff(n *node, far []*node, spread time.Duration) {
+	if spread == 0 && len(far) > 1 && w.chance(0.1) {
+		w.logf("%s loses the service for good", n.name)
+		n.mute, n.deaf = n.mute.extended(w.now, forever), n.deaf.extended(w.now, forever)
+	}
+	share, ways := pick(w.random, 1, 1, 0.7, 0.3), pick(w.random, 1, 2, 3, 3)
+	for _, other := range far {
+		if other == n || !w.chance(share) {
+			continue
+		}
+		w.after(w.upTo(spread), func() {
+			for way, l := range [...]link{{n, other}, {other, n}} {
+				if ways&(1<<way) != 0 {
+					w.logf("the link from %s to %s is cut for good", l.from.name, l.to.name)
+					w.cuts[l] = w.cuts[l].extended(w.now, forever)
+				}
+			}
+		})
+	}
+}
+
+// restless returns a reason why a shard does not serve, is not whole although it should be, or is still changing.
+func (w *world) restless(whole bool) error {
+	var epochs []cluster.Epoch
+	for _, s := range w.shards {
+		if !s.config.Open || whole && !s.config.Whole(w.cluster.Replicas) {
+			return &shardError{w, s, errNotWhole}
+		}
+		epochs = append(epochs, s.config.Epoch)
+	}
+	// A head that has lost the service as well goes on trying its old chain.
+	if _, err := w.probeCalls(); err != nil {
+		return err
+	}
+	w.runFor(restTime)
+	for i, s := range w.shards {
+		if s.config.Epoch != epochs[i] {
+			return &shardError{w, s, errors.New("the chain keeps changing")}
+		}
+	}
+	return nil
 }

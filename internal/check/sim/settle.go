@@ -95,8 +95,8 @@ func (e *shardError) Error() string {
 	return text
 }
 
-// probe writes to each shard and reads it at each member, and then listens for silence.
-func (w *world) probe() error {
+// probeCalls writes to each shard and reads it at each member. It also reports whether the nodes were silent after that.
+func (w *world) probeCalls() (silent bool, _ error) {
 	type expected struct {
 		write requestID
 		reads int
@@ -116,10 +116,17 @@ func (w *world) probe() error {
 	w.runFor(3 * tick)
 	for i, s := range w.shards {
 		if s.lastWrite != wanted[i].write || s.readsAnswered < wanted[i].reads || s.config.Epoch != wanted[i].epoch {
-			return &shardError{w, s, errors.New("a write or a read went unanswered")}
+			return false, &shardError{w, s, errors.New("a write or a read went unanswered")}
 		}
 	}
-	if w.counts[Messages] != sent {
+	return w.counts[Messages] == sent, nil
+}
+
+// probe is probeCalls, after which nothing may be left to do.
+func (w *world) probe() error {
+	if silent, err := w.probeCalls(); err != nil {
+		return err
+	} else if !silent {
 		return errors.New("idle chains send messages")
 	}
 	for _, n := range w.running() {

@@ -10,7 +10,7 @@
 // Drill runs a fixed script in the same world, and times the repairs.
 //
 // Until then disks are lost only within the contract: see shard.tolerates. Some runs go on beyond it: see exceedContract.
-// Others go on with uneven and full disks: see crowdDisks.
+// Others go on with uneven and full disks: see crowdDisks. The rest go on with cuts that last: see endureCuts.
 package sim
 
 import (
@@ -56,6 +56,8 @@ func Run(o Options) Result {
 			w.exceedContract()
 		} else if w.chance(0.7) {
 			w.crowdDisks()
+		} else {
+			w.endureCuts()
 		}
 	})
 	return Result{Counts: w.counts, Elapsed: w.now, Err: err}

@@ -80,6 +80,11 @@ func (n *node) unreachable(others []*node) bool {
 	return slices.ContainsFunc(others, func(o *node) bool { return n.health.Unreachable(o.health) })
 }
 
+// farFrom reports whether n has a slow link to one of others.
+func (n *node) farFrom(others []*node) bool {
+	return slices.ContainsFunc(others, func(o *node) bool { return n.health.FarFrom(o.health) })
+}
+
 // cutOff reports whether a cut that has parted n from another node still stands.
 func (n *node) cutOff() bool { return n.health.CutOff() }
 

@@ -75,7 +75,7 @@ func (p *Planner) overdue(s *shard, n *node) bool {
 
 // partedFromChain reports whether a cut or a slow link keeps n out of s at present.
 func (n *node) partedFromChain(s *shard) bool {
-	return n.unreachable(s.members) || slices.ContainsFunc(s.members, func(m *node) bool { return n.health.FarFrom(m.health) })
+	return n.unreachable(s.members) || n.farFrom(s.members)
 }
 
 // hiccupPatience is how many times Options.Patience a node's trouble must last to be more than a hiccup.

@@ -47,3 +47,31 @@ func TestAStarvedLeaderDoesNotStretchTheGracePeriod(t *testing.T) {
 		return w.snapshots > 0
 	})
 }
+
+// stallInTurn has each machine's disk stall for two seconds in every round, one at a time.
+func (w *world) stallInTurn(machines []*machine, round time.Duration, rounds int) {
+	for i := range rounds * len(machines) {
+		m := machines[i%len(machines)]
+		m.stalledAt = w.now
+		w.run(2 * time.Second)
+		m.stalledAt = 0
+		w.run(round/time.Duration(len(machines)) - 2*time.Second)
+	}
+}
+
+func TestDisksThatAllStallInTurnKeepTheirShards(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9, 3, 24, Options{StandInGrace: 2 * time.Minute})
+	w.copyTime = time.Minute
+	w.stallInTurn(w.machines, time.Minute, 14)
+	w.want(w.snapshots == 0, "%d copies were begun", w.snapshots)
+	w.awaitWhole(15 * time.Second)
+}
+
+func TestADiskThatAloneKeepsStallingGivesWayToSteadyOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 9, 3, 24, Options{StandInGrace: 2 * time.Minute})
+	w.stallInTurn(w.machines[:1], time.Minute, 14)
+	w.want(w.places(w.machines[0]) == 0, "it is still in %d chains", w.places(w.machines[0]))
+	w.awaitWhole(time.Second)
+}

@@ -118,8 +118,14 @@ func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *no
 
 // suits reports whether n may become a home of s beside others.
 func (p *Planner) suits(s *shard, n *node, others []*node) bool {
-	return n.welcome() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !n.partedFrom(others) && !p.narrowWith(n, others) &&
-		(slices.Contains(s.members, n) || !n.unreachable(s.members))
+	if !n.welcome() || slices.Contains(others, n) || s.record.alarmed(n.Node) || p.narrowWith(n, others) {
+		return false
+	}
+	// A member works with the chain, so any of the others from which a cut parts it are the ones to go.
+	if slices.Contains(s.members, n) {
+		return !n.farFrom(others)
+	}
+	return !n.partedFrom(others) && !n.unreachable(s.members)
 }
 
 // pickHome returns the best further home of s beside others.

@@ -27,6 +27,8 @@ type Planner struct {
 	// clock is the service's, which is the caller's plus clockOffset. clockDue asks for a Change that records it.
 	clock, clockOffset time.Duration
 	clockDue           bool
+	// ledFrom is the service's clock at the start of this leadership.
+	ledFrom time.Duration
 
 	// behind, if not empty, says how a node has shown that the state is out of date.
 	behind string
@@ -68,6 +70,7 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		random:   rand.New(rand.NewPCG(uint64(state.version), 0)),
 	}
 	p.detector, p.clock, p.clockOffset = p.newDetector(now), state.clock, state.clock-now
+	p.ledFrom = p.clock
 	for i := range p.settings.Shards {
 		p.shards = append(p.shards, &shard{id: cluster.ShardID(i), record: &ShardRecord{}})
 	}

@@ -17,7 +17,9 @@ const (
 // reach returns the worst of n's links to others. It takes them for sound unless one of these nodes is near a cut.
 func (d *draft) reach(n *node, others []*node) detect.Reach {
 	wary := func(o *node) bool { return d.p.detector.Wary(o.health) }
-	if !wary(n) && !slices.ContainsFunc(others, wary) {
+	// An earlier leader may have known of a cut that keeps a home node away.
+	absence, away := d.s.record.absence(n.Node)
+	if (!away || absence.Since > d.p.ledFrom) && !wary(n) && !slices.ContainsFunc(others, wary) {
 		return detect.Reached
 	}
 	worst := detect.Reached

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,4 +35,52 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("intact is %v, but got %q and %v", intact, content, err)
 		}
 	})
+}
+
+// brokenAfter takes so many bytes, and then fails.
+type brokenAfter struct {
+	bytes.Buffer
+	limit int
+}
+
+func (b *brokenAfter) Write(p []byte) (int, error) {
+	n, _ := b.Buffer.Write(p[:min(len(p), b.limit-b.Len())])
+	if n < len(p) {
+		return n, io.ErrClosedPipe
+	}
+	return n, nil
+}
+
+func TestAStreamGoesOnFromAnyByteThatWasSent(t *testing.T) {
+	source, names := vfs.NewMem(), []string{"a", "empty", "large"}
+	for i, size := range []int{10, 0, 2*BufferSize + 10} {
+		if err := durable.ReplaceFile(source, "/"+names[i], bytes.Repeat([]byte("catena!"), size)[:size]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	verified := 0
+	newSender := func() *Sender { return NewSender(source, "/", names, func(string) error { verified++; return nil }) }
+	var whole bytes.Buffer
+	if err := newSender().Send(t.Context(), &whole, 0); err != nil {
+		t.Fatal(err)
+	}
+	for sent := 0; sent < whole.Len(); sent++ {
+		if sent > 100 && sent < whole.Len()-20 && sent%50021 != 0 {
+			continue
+		}
+		for _, lost := range []int{0, min(sent, 9), sent / 2} {
+			verified = 0
+			s, got := newSender(), &brokenAfter{limit: sent}
+			if s.Send(t.Context(), struct{ io.Writer }{got}, 0) == nil {
+				t.Fatal("a broken stream gave no error")
+			}
+			got.Truncate(sent - lost)
+			if err := s.Send(t.Context(), &got.Buffer, int64(sent-lost)); err != nil || !bytes.Equal(got.Bytes(), whole.Bytes()) || verified != len(names) {
+				t.Fatalf("after %d bytes, of which %d were lost: %v, with %d bytes and %d files verified", sent, lost, err, got.Len(), verified)
+			}
+		}
+	}
+	if newSender().Send(t.Context(), io.Discard, 100) == nil {
+		t.Error("a stream went on from a byte that was never sent")
+	}
 }
