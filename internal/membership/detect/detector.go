@@ -29,6 +29,8 @@ type Detector struct {
 	byName map[cluster.NodeName]*Node
 	// probes lists the nodes to ask for a heartbeat.
 	probes []*Node
+	// cutsStand is set while a cut that has parted two live nodes is not mended.
+	cutsStand bool
 	limits
 }
 

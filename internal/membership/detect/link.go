@@ -92,10 +92,12 @@ func (n *Node) cutTo(to *Node) (cut, bool) {
 
 // weighCuts works out who is accused.
 func (d *Detector) weighCuts() {
+	d.cutsStand = false
 	for _, n := range d.nodes {
 		n.accused, n.quarrels = false, 0
 		d.weighPartings(n)
 		d.weighChecks(n)
+		d.cutsStand = d.cutsStand || n.State.InContact() && n.CutOff()
 	}
 	for _, n := range d.nodes {
 		if len(n.cuts) == 0 || !n.State.InContact() {
@@ -144,14 +146,18 @@ func (d *Detector) excuse(n *Node) time.Duration { return max(d.pauseFor(n), d.s
 // with a bad network, or one that complains wrongly, has trouble with others too.
 func (n *Node) Guilt() int { return n.quarrels + len(n.parted) }
 
-// Part records that n was taken out of a chain for its cut from other. They may
-// then stop being neighbours, and nobody would report the cut any more.
-func (d *Detector) Part(n, other *Node) {
-	again := n.wasParted(other)
+// Separate records that a cut keeps two nodes from sharing a chain. They are then no neighbours, and nobody would report it.
+func (d *Detector) Separate(n, other *Node) {
 	for _, pair := range [][2]*Node{{n, other}, {other, n}} {
 		a, b := pair[0], pair[1]
 		a.parted = append(slices.DeleteFunc(a.parted, func(c parting) bool { return c.from == b }), parting{from: b, at: d.now})
 	}
+}
+
+// Part is Separate for a cut that has stopped a chain, out of which n was taken.
+func (d *Detector) Part(n, other *Node) {
+	again := n.wasParted(other)
+	d.Separate(n, other)
 	if d.now < n.heldTill {
 		return
 	}
@@ -185,8 +191,8 @@ func (d *Detector) weighPartings(n *Node) {
 // Alert says that one of n's chains has a cut.
 func (d *Detector) Alert(n *Node) { n.waryTill = d.now + d.Patience() }
 
-// Wary reports whether n has been near a cut lately, so that its other links may be cut too.
-func (d *Detector) Wary(n *Node) bool { return len(n.parted) > 0 || d.now < n.waryTill }
+// Wary reports whether n's links may be cut although nobody says so: a cut stands somewhere, or one of its chains has just had one.
+func (d *Detector) Wary(n *Node) bool { return d.cutsStand || d.now < n.waryTill }
 
 // CutOff reports whether a cut still parts n from a live node.
 func (n *Node) CutOff() bool {

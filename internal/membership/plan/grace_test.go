@@ -1,8 +1,11 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/base/cluster"
 )
 
 func TestNewLeadersGoOnWithTheGracePeriod(t *testing.T) {
@@ -63,8 +66,16 @@ func TestDisksThatAllStallInTurnKeepTheirShards(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 9, 3, 24, Options{StandInGrace: 2 * time.Minute})
 	w.copyTime = time.Minute
+	var homes [][]cluster.NodeName
+	for _, s := range w.planner.shards {
+		homes = append(homes, s.record.Home)
+	}
 	w.stallInTurn(w.machines, time.Minute, 14)
-	w.want(w.snapshots == 0, "%d copies were begun", w.snapshots)
+	for _, c := range w.changes {
+		for _, r := range c.Shards {
+			w.want(slices.Equal(r.Home, homes[r.Config.Shard]), "shard %d moved from %v to %v", r.Config.Shard, homes[r.Config.Shard], r.Home)
+		}
+	}
 	w.awaitWhole(15 * time.Second)
 }
 

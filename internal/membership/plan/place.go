@@ -202,6 +202,7 @@ func (p *Planner) quietBeforePlacing(nodes int) time.Duration {
 // rehome replaces the home nodes that are not coming back, fills a short home, and
 // gives a place in a narrow one to another rack.
 func (p *Planner) rehome(s *shard) {
+	p.noteSeparations(s)
 	home := s.home
 	for i := range max(len(home), p.settings.Replicas) {
 		others, needed := home, true

@@ -6,15 +6,15 @@ import (
 	"example.com/catena/internal/membership/detect"
 )
 
-// Cuts come in sets: a node, a rack or a switch loses many links at once. So near
-// a cut no node joins a chain on trust. Its links to the others are checked first, which stops no chain.
+// Cuts come in sets: a node, a rack or a switch loses many links at once. So while
+// there is a cut no node joins a chain on trust. Its links to the others are checked first, which stops no chain.
 
 const (
 	// scoutsAtOnce is how many spare nodes a chain has checked at a time, and maxScouts how many it keeps checking.
 	scoutsAtOnce, maxScouts = 3, 16
 )
 
-// reach returns the worst of n's links to others. It takes them for sound unless one of these nodes is near a cut.
+// reach returns the worst of n's links to others. It takes them for sound unless the detector is wary.
 func (d *draft) reach(n *node, others []*node) detect.Reach {
 	wary := func(o *node) bool { return d.p.detector.Wary(o.health) }
 	// An earlier leader may have known of a cut that keeps a home node away.
@@ -87,4 +87,15 @@ func (p *Planner) awaitsChecks(s *shard, checking bool) bool {
 		}
 	}
 	return checking && p.until(s, s.checkingSince+2*p.patience())
+}
+
+// noteSeparations records the cuts that keep home nodes out of s, so that the balance gives those no further shards.
+func (p *Planner) noteSeparations(s *shard) {
+	for _, n := range s.home {
+		for _, m := range s.members {
+			if n.health.Unreachable(m.health) && n.usable() && m.usable() && !slices.Contains(s.members, n) {
+				p.detector.Separate(n.health, m.health)
+			}
+		}
+	}
 }
