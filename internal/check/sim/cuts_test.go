@@ -175,3 +175,19 @@ func TestATailThatMissesTheOpeningIsReplacedByTheNextLeader(t *testing.T) {
 		s.write()
 	})
 }
+
+func TestAChainWhoseOnlyFullMemberStallsForGoodGoesOnFromTheOtherCopies(t *testing.T) {
+	playUnsettled(t, 4, 2, func(s script) {
+		s.write()
+		members := s.members()
+		s.copy = forever
+		s.stop(members[1], false)
+		s.evicted(members[1])
+		s.write()
+		members[0].diskStall = period{s.now, forever}
+		s.propose(members[0])
+		s.start(members[1])
+		s.await("a chain without the stalled disk", func() bool { return s.leadsWithout(members[0]) })
+		s.write()
+	})
+}

@@ -178,6 +178,9 @@ func (r *rig) startCluster() {
 	if r.standInGrace > 0 {
 		o.MemberFlags = []string{"--stand-in-grace", r.standInGrace.String()}
 	}
+	if r.copyRate > 0 {
+		o.NodeFlags = []string{"--copy-rate", r.copyRate.String()}
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
 	var err error

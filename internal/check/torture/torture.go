@@ -61,11 +61,14 @@ var Scenarios = []Scenario{
 	{"disk-stall", "a node's database stalls, and then its whole disk", diskStall},
 	{"slow", "a node's syncs, reads or packets are slow, it loses packets, or it is starved of CPU; and all are", slow},
 	{"rack-flap", "a rack vanishes and returns, and at last stays away", rackFlap},
+	{"leader-flap", "the rack with the membership leader is cut off for a moment, again and again", leaderFlap},
 	{"join", "a replica copies a large shard, and then loses its source", join},
+	{"stalled-copy", "the disk of a replica that copies a large shard stalls again and again", stalledCopy},
 	{"power-loss", "everything dies and loses unsynced writes, also with old and empty disks", powerLoss},
 	{"membership", "the membership service loses its leader, its quorum and its disks", membership},
 	{"overload", "nodes of one core are offered ten times their peak, and small nodes a flood of large values", overload},
 	{"links", "links are reset and cut, and replies are lost", links},
+	{"lasting-cuts", "nodes or racks lose each other for good, but not the membership service", lastingCuts},
 	{"disks", "disks fill up, break, flip bits and go back in time", disks},
 	{"disk-full", "disks fill with data, or are filled by another program", diskFull},
 	{"last-disk", "a chain fails member by member, and the last one loses its disk", lastDisk},
@@ -91,6 +94,8 @@ type trial struct {
 	volatile bool
 	// diskSize, if set, gives each node a disk of that size.
 	diskSize bytesize.Size
+	// copyRate, if set, replaces the nodes' default.
+	copyRate bytesize.Size
 	// oneCore pins each node to a core of its own.
 	oneCore bool
 	script  func(*rig)

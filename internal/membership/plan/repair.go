@@ -153,6 +153,10 @@ func (p *Planner) replace(s *shard, t *triage) {
 		p.found(s)
 		return
 	}
+	if d := p.pastStall(s, t); d != nil {
+		p.leave(s, s.fullNodes(), d)
+		return
+	}
 	epoch := s.record.Config.Epoch
 	switch d := p.choose(s, t); {
 	case d == nil:

@@ -154,6 +154,22 @@ func (p *Planner) elsewhere(s *shard, than *draft, full []*node) (best *draft, c
 	return best, checking
 }
 
+// pastStall returns a chain on the other copies if the only full members have stalled or stuck for good, and a
+// former one is up with its disk. If the others lack something, the recovery waits for the same disk as the chain did.
+func (p *Planner) pastStall(s *shard, t *triage) *draft {
+	works := func(c condition) bool { return c <= unheard || c == leaving || c == severed }
+	wasFull := func(m cluster.Member) bool {
+		n := p.node(m.Node)
+		return m.Role == cluster.Full && n.usable() && n.hasDisk(m.Run)
+	}
+	if slices.ContainsFunc(t.of[:len(s.fullNodes())], works) || !slices.ContainsFunc(s.record.Former, wasFull) ||
+		p.until(s, s.faultAt+hiccupPatience*p.patience()) {
+		return nil
+	}
+	d, _ := p.elsewhere(s, &draft{p: p, s: s}, s.fullNodes())
+	return d
+}
+
 // leave gives up the full members of s for the chain that elsewhere has found.
 func (p *Planner) leave(s *shard, full []*node, d *draft) {
 	if d.founding {
