@@ -73,7 +73,7 @@ func leaderFlap(o *Options) []trial {
 				r.writeToEveryShard()
 			}), away+time.Second)
 			down := slices.DeleteFunc(r.status().Nodes, func(n admin.Node) bool {
-				return n.State != admin.NodeState(cluster.NodeDown) || !slices.Contains(sound, r.cluster.Process(string(n.Name)))
+				return n.State != cluster.NodeDown || !slices.Contains(sound, r.cluster.Process(string(n.Name)))
 			})
 			r.none("node of a sound rack declared down", len(down))
 		}
