@@ -139,7 +139,8 @@ func TestANodeThatIsHeldOutAfterCutsJoinsAChainOnItsLastCopy(t *testing.T) {
 		s.runFor(5 * time.Second)
 		s.require(s.leadsWithout(held), "the node is not held out")
 		s.stop(members[1], false)
-		s.await("a chain with the held node", func() bool { return s.leadsWithout(members[1]) })
+		s.runFor(time.Second)
+		s.require(s.leadsWithout(members[1]), "the chain waits for the back-off")
 		s.write()
 	})
 }
@@ -178,7 +179,7 @@ func TestATailThatMissesTheOpeningIsReplacedByTheNextLeader(t *testing.T) {
 
 func TestAChainWhoseOnlyFullMemberStallsForGoodGoesOnFromTheOtherCopies(t *testing.T) {
 	playUnsettled(t, 4, 2, func(s script) {
-		s.write()
+		s.writeAbsorbed(3)
 		members := s.members()
 		s.copy = forever
 		s.stop(members[1], false)

@@ -58,9 +58,15 @@ func TestTheSenderOfADeadStreamDialsAgain(t *testing.T) {
 	a, b := pair(t)
 	say(a, b, "hello")
 	say(b, a, "hello")
-	b.port.dead.Store(b.port.accepted.Load())
-	tickUntil(t, a, b, "b misses a", func() bool { return len(b.Cut()) > 0 })
-	tickUntil(t, a, b, "b hears a again", func() bool { return len(b.Cut()) == 0 })
+	// So b keeps its own stream, and a never misses it.
+	b.SetNeighbours(nil)
+	streams := b.port.accepted.Load()
+	b.port.dead.Store(streams)
+	tickUntil(t, a, b, "a dials again", func() bool {
+		b.Watch(a.Self)
+		b.Send(a.Self, 1, func(beat []byte) []byte { return beat })
+		return b.port.accepted.Load() > streams
+	})
 }
 
 func TestACheckPassesOnlyWhileBothDirectionsWork(t *testing.T) {
