@@ -42,7 +42,7 @@ type check struct {
 	wantedAt, dueAt time.Duration
 }
 
-func (d *Detector) checkTime() time.Duration { return d.options.Patience/2 + d.leeway }
+func (d *Detector) checkTime() time.Duration { return d.options.Patience/2 + d.Leeway() }
 
 func (d *Detector) wanted(c *check) bool { return d.now-c.wantedAt < renewCheck }
 

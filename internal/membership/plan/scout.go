@@ -19,7 +19,7 @@ func (d *draft) reach(n *node, others []*node) detect.Reach {
 	wary := func(o *node) bool { return d.p.detector.Wary(o.health) }
 	// An earlier leader may have known of a cut that keeps a home node away.
 	absence, away := d.s.record.absence(n.Node)
-	if (!away || absence.Since > d.p.ledFrom) && !wary(n) && !slices.ContainsFunc(others, wary) {
+	if (!away || absence.Since > d.p.ledFrom) && !wary(n) && !slices.ContainsFunc(others, wary) && !n.unreachable(others) {
 		return detect.Reached
 	}
 	worst := detect.Reached
@@ -86,7 +86,7 @@ func (p *Planner) awaitsChecks(s *shard, checking bool) bool {
 			s.checkingSince = p.now
 		}
 	}
-	return checking && p.until(s, s.checkingSince+2*p.patience())
+	return checking && p.until(s, s.checkingSince+2*p.patience()+p.detector.Leeway())
 }
 
 // noteSeparations records the cuts that keep home nodes out of s, so that the balance gives those no further shards.
