@@ -87,7 +87,7 @@ func (d *download) Read(p []byte) (n int, err error) {
 		}
 		if d.body != nil {
 			n, err = d.body.Read(p)
-			if d.received += int64(n); err == nil || err == io.EOF { //nolint:errorlint // a wrapped one is a broken connection
+			if d.received += int64(n); err == nil || err == io.EOF {
 				return n, err
 			}
 			_ = d.body.Close()
