@@ -43,7 +43,7 @@ type Holdings struct {
 	Database Position
 	// Log lists the logged entries, in order.
 	Log []Span
-	// Last is the highest entry held anywhere.
+	// Last is the highest entry held anywhere, or that a damaged copy has had.
 	Last Position
 	// Committed is the highest entry that the replica knows to have committed, held or not.
 	Committed Position

@@ -209,6 +209,10 @@ func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 	}
 	w.logf("shard %d loses the entries from %v on", s.id, lost[0].Position)
 	w.counts[LostHistories]++
+	if unnoticed := r.ForcedAt <= r.Config.LastOpened(); unnoticed && s.stampAt(s.committed()).issuer.Era < r.Config.Era {
+		// The era's first write is lost with no trace, so its random jump is made again. Versions are then apart, but not in order.
+		s.highest = 0
+	}
 	for _, n := range w.nodes {
 		stored := n.disk.copyOf(s)
 		if stored == nil {

@@ -111,6 +111,9 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	}
 	memos := p.memosByShard(callers)
 	for id := range cluster.ShardID(p.settings.Shards) {
+		if err := p.checkNumbers(id, memos[id]); err != nil {
+			return nil, err
+		}
 		r := p.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
 		r.Config.Shard, r.Config.Epoch = id, binding.FirstEpoch()
 		change.Shards = append(change.Shards, r)

@@ -134,3 +134,33 @@ func TestRebuiltServiceTurnsAwayNodesThatItCannotTrust(t *testing.T) {
 		}
 	}
 }
+
+// reuseEpochs has an old copy of the service go on with a member that has missed all since the copy was taken. Then a
+// node returns that was in other chains under those numbers, the last so many epochs ahead, and the service is to be rebuilt.
+func reuseEpochs(t *testing.T, ahead int) error {
+	w := newWorld(t, 5, 5, 1, Options{})
+	chain := w.chain(0)
+	informed, others := chain[0], w.config(0).Members[:2]
+	w.kill(chain[:2]...)
+	w.run(10 * time.Second)
+	ours := w.config(0)
+	register := func(m *machine, memo cluster.Memo) {
+		r := m.Registration
+		memo.Opened, memo.Highest, memo.Taken, memo.Held = memo.Epoch, memo.Epoch, memo.Epoch, true
+		r.Binding, r.Memos = w.state.Binding(), []cluster.Memo{memo}
+		w.want(w.planner.Register(w.now, r) != nil, "the service is not halted")
+	}
+	register(informed, cluster.Memo{Epoch: cluster.Epoch(int(ours.Epoch) + ahead), Members: others})
+	register(chain[2], cluster.Memo{Epoch: ours.Epoch, Members: ours.Members})
+	need := w.planner.NeedsRebuild()
+	_, err := w.planner.Rebuild(Attestation{Nodes: len(need.Reported) + len(need.Absent), Stopped: need.Absent}, 7)
+	return err
+}
+
+func TestARebuildRefusesTwoHistoriesUnderOneEpoch(t *testing.T) {
+	for _, ahead := range []int{-1, 0} {
+		if err := reuseEpochs(t, ahead); err == nil || !strings.Contains(err.Error(), "different histories of shard 0") {
+			t.Errorf("with a node that is %d epochs ahead, the error is %v", ahead, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
@@ -31,6 +32,27 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 		}
 	}
 	return nodes
+}
+
+// checkNumbers refuses a rebuild from copies that took part in two chains of one number, as an older copy of the service
+// may have ordered. A position then names two entries, and no recovery could tell the histories apart.
+func (p *Planner) checkNumbers(id cluster.ShardID, memos []memo) error {
+	ours := p.state.pasts[id]
+	for _, m := range memos {
+		if !m.Held || m.Epoch == 0 || m.Taken != m.Epoch {
+			continue
+		}
+		mark, _ := ours.find(m.Epoch)
+		reused := mark != nil && mark.Sum != 0 && mark.Sum != sumMembers(m.Members)
+		for _, other := range memos {
+			twin := other.Epoch == m.Epoch && !slices.Equal(other.Members, m.Members)
+			if other.Held && other.Taken >= m.Epoch && (twin || reused && ours.contradicted(other.Memo) == 0) {
+				return fmt.Errorf("nodes %q and %q have different histories of shard %d under epoch %d, which an older copy of the service has used again: "+
+					"stop the nodes that have the one to give up, save their folders, empty them, and name them with --destroyed", m.from, other.from, id, m.Epoch)
+			}
+		}
+	}
+	return nil
 }
 
 // explainRivals says which nodes have which history, and reports whether that is what s waits for.

@@ -156,7 +156,7 @@ func (r *Replica) adoptTable(table cluster.EpochTable) bool {
 	fork := r.log.history.Table.Fork(table)
 	r.log.saveHistory(r.host, cluster.History{Promised: r.config.Epoch, Table: table})
 	r.replay = replay{}
-	r.lost = min(r.lost, fork-1)
+	r.lost, r.had = min(r.lost, fork-1), min(r.had, fork-1)
 	r.recent.dropFrom(fork)
 	r.recent.dropThrough(table.Start() - 1)
 	kept := min(r.last, fork-1)

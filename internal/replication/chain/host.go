@@ -56,4 +56,6 @@ type Disk struct {
 	Log []cluster.Span
 	// Damaged says that the database's content is lost or wrong.
 	Damaged bool
+	// Floor is the highest entry that the copy has had, and that the log lacks.
+	Floor cluster.Seq
 }

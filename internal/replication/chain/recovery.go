@@ -46,13 +46,15 @@ func (r *Replica) holdings() *cluster.Holdings {
 	if committed := r.position(r.commit); committed.Compare(h.Committed) > 0 {
 		h.Committed = committed
 	}
-	if len(logged) > 0 {
-		if last := r.position(logged.highest()); last.Compare(h.Last) > 0 {
-			h.Last = last
-		}
-	}
-	if !r.damaged {
+	last := logged.highest()
+	if r.damaged {
+		// What the damage has taken still shows how far the history went.
+		last = max(last, r.had, r.lost)
+	} else {
 		h.Database = r.log.absorbed
+	}
+	if at := r.position(last); at.Compare(h.Last) > 0 {
+		h.Last = at
 	}
 	return h
 }

@@ -60,6 +60,8 @@ type Replica struct {
 
 	// lost is the last entry that the log has lost, among those that a mark may have covered.
 	lost cluster.Seq
+	// had is Disk.Floor, as far as that is on the table.
+	had cluster.Seq
 
 	damaged bool
 	// alarm says why the replica stays out, and kept is the committed entry that it would have dropped.
@@ -86,7 +88,7 @@ func (r *Replica) LimitBacklog(share int) {
 func New(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host, limits Limits) *Replica {
 	r := &Replica{
 		shard: shard, self: self, host: host, limits: limits, most: limits,
-		log: newLedger(disk), applied: disk.Database, commit: disk.Database.Seq, damaged: disk.Damaged,
+		log: newLedger(disk), applied: disk.Database, commit: disk.Database.Seq, damaged: disk.Damaged, had: disk.Floor,
 	}
 	r.extend()
 	return r

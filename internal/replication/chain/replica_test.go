@@ -209,3 +209,13 @@ func TestDamagedFullMemberOpensNoEpochButStallsNoOpenOne(t *testing.T) {
 		t.Fatalf("the epoch opens on a damaged member: %+v", tail.latest)
 	}
 }
+
+func TestADamagedCopyReportsHowFarItHadCome(t *testing.T) {
+	c := &testChain{}
+	h := c.add(Disk{History: cluster.History{Promised: 3, Table: cluster.EpochTable{{Epoch: 3, Seq: 1}}}, Damaged: true, Floor: 40})
+	h.Configure(&cluster.Config{Epoch: 4, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{h.self.Node}}})
+	c.run()
+	if got := h.latest.Holdings; got == nil || got.Last != (cluster.Position{Epoch: 3, Seq: 40}) || got.Database.Seq != 0 || len(got.Log) > 0 {
+		t.Errorf("the holdings are %+v", got)
+	}
+}
