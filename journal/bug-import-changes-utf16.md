@@ -6,6 +6,6 @@
 
 **Cause.** The library's decoder replaces what it cannot decode, before the strict JSON parser sees it.
 
-**Fix.** A small decoder turns such a unit into a byte that is not UTF-8, so the parser refuses its line by number. Looking for U+FFFD afterwards would have refused valid text. The same reading found that repeated keys were told apart by XXH3, which chosen keys can defeat; that is now SHA-256.
+**Fix.** A small decoder turns such a unit into a byte that is not UTF-8, so the parser refuses its line by number. Looking for U+FFFD afterwards would have refused valid text.
 
 **Test.** `TestUTF16IsTakenOnlyAsItIs`.

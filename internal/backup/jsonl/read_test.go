@@ -156,3 +156,19 @@ func FuzzLines(f *testing.F) {
 		}
 	})
 }
+
+// XXH3, seeded with the partition's hash, gives the first and the last of these keys one value.
+func TestAChosenKeyOverrulesNoOther(t *testing.T) {
+	rows := []row{
+		{partition: []byte("realm-691"), key: []byte("bob/gold"), line: 1},
+		{partition: []byte("realm-381"), key: []byte("zzz"), line: 2},
+		{partition: []byte("realm-381"), key: []byte("mpuhSvGQ"), line: 3},
+	}
+	repeats := newRepeats()
+	for _, r := range rows {
+		repeats.note(r)
+	}
+	if i := slices.IndexFunc(rows, repeats.overruled); i >= 0 {
+		t.Errorf("line %d would be left out", rows[i].line)
+	}
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"sync"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
@@ -31,6 +32,9 @@ type Capture struct {
 	// taken is closed once the checkpoint is made, or has failed with err.
 	taken chan struct{}
 	err   error
+	// files is held while the checkpoint is made or removed. None is made once it is discarded.
+	files     sync.Mutex
+	discarded bool
 }
 
 // Capture keeps the applied state. It returns at once: the flush and the
@@ -45,6 +49,11 @@ func (s *Shard) Capture() *Capture {
 	s.freeze()
 	d.enqueue(func() error {
 		defer close(c.taken)
+		c.files.Lock()
+		defer c.files.Unlock()
+		if c.discarded {
+			return nil
+		}
 		if c.err = d.disk.Checkpoint(c.dir); c.err != nil {
 			d.failCopy(c.err)
 		}
@@ -63,6 +72,9 @@ func (c *Capture) await() {
 // Discard deletes the capture.
 func (c *Capture) Discard() error {
 	c.await()
+	c.files.Lock()
+	defer c.files.Unlock()
+	c.discarded = true
 	env := c.db.shard.env
 	env.discarding.Lock()
 	defer env.discarding.Unlock()

@@ -53,11 +53,11 @@ func TimeOf(id []byte) Millis { return Millis((*wire.UUID)(id).Millis()) }
 // the same time, and a search must not have to read them all. The numbers are stored.
 type Bucket uint32
 
-const (
-	// Whole is all IDs of a millisecond. Every other bucket has the top one of BucketBits set.
-	Whole      Bucket = 0
-	BucketBits        = 24
-)
+// Whole is all IDs of a millisecond. Every other bucket has the top one of BucketBits set.
+const Whole Bucket = 0
+
+// BucketBits is the size of a Bucket.
+const BucketBits = 24
 
 // BucketOf returns the bucket that an ID has if its millisecond is crowded.
 func BucketOf(partition, id []byte) Bucket {
