@@ -19,7 +19,7 @@ const snapshotAfter = 8 << 20
 // A write that finds the disk full takes from that, and then waits for space.
 func openGroup(ctx context.Context, o *Options, disk vfs.FS, hears func() int, logger *slog.Logger) (*group.Group, error) {
 	// No write to a Raft log can be put off, so none counts as a table's.
-	account := space.New(ctx, space.Options{FS: disk, Dir: o.Dir, IsTable: func(string) bool { return false }, Logger: logger})
+	account := space.New(ctx, space.Options{FS: disk, Dir: o.Dir, IsTable: func(string) bool { return false }, LongestLog: 2 * snapshotAfter, Logger: logger})
 	g, err := group.Open(group.Options{
 		Name: o.Name, Dir: o.Dir, Address: o.Advertise, Peers: o.Peers, Settings: o.settings(),
 		SnapshotAfter: snapshotAfter, FS: account.Files(), Network: &o.Network, Logger: logger, Hears: hears,

@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,8 +16,9 @@ func TestACaptureIsNotRemovedWhileItIsMade(t *testing.T) {
 		close(linking)
 		<-resume
 	})
+	var flushed atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpLink {
+		if op.Kind == errorfs.OpLink && flushed.Load() {
 			hold()
 		}
 		return nil
@@ -24,6 +26,7 @@ func TestACaptureIsNotRemovedWhileItIsMade(t *testing.T) {
 	r := newOwner().open(t, newEnv(t, fs, 8<<20), "shard")
 	r.write(put("key", nil))
 	r.flush()
+	flushed.Store(true)
 	capture := r.Capture()
 	<-linking
 	closed, discarded := make(chan error), make(chan error)
