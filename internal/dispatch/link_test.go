@@ -74,23 +74,22 @@ func TestAnAnswerBeforeOneThatWaitsForMemoryEndsItsCall(t *testing.T) {
 	withConnsByHand(t, func(h *byHand) {
 		var conn net.Conn
 		large := append(applied[:len(applied):len(applied)], make([]byte, 3*wire.Large)...)
-		// Large answers make the client read far ahead.
-		for ended, i := make(chan error), 0; i < 10; i++ {
-			frame := frameOf(h.begin(&conn, ended), large)
-			_, _ = conn.Write(frame)
-			h.must(<-ended)
+		// As answers come the client reads further ahead, and soon has both frames at once.
+		for range 20 {
+			others := h.Account().Lease()
+			others.Reserve(100 * wire.Large)
+			first, second := make(chan error, 1), make(chan error, 1)
+			small := frameOf(h.begin(&conn, first), applied)
+			both := append(small, frameOf(h.begin(&conn, second), large)...)
+			go func() { _, _ = conn.Write(both) }()
+			if time.Sleep(2 * silenceLimit); len(first) == 0 || len(second) > 0 {
+				t.Fatalf("the first call has ended: %v, and the second: %v", len(first) > 0, len(second) > 0)
+			}
+			others.Release()
+			h.must(errors.Join(<-first, <-second))
 		}
-		others := h.Account().Lease()
-		others.Reserve(100 * wire.Large)
-		first, second := make(chan error, 1), make(chan error, 1)
-		small := frameOf(h.begin(&conn, first), applied)
-		both := append(small, frameOf(h.begin(&conn, second), large)...)
-		go func() { _, _ = conn.Write(both) }()
-		if time.Sleep(time.Minute); len(first) == 0 || len(second) == 0 {
-			t.Fatalf("the first call has ended: %v, and the second: %v", len(first) > 0, len(second) > 0)
-		}
-		if first, second := <-first, <-second; first != nil || !errors.Is(second, context.DeadlineExceeded) {
-			t.Fatalf("the calls ended with %v and %v", first, second)
+		if len(h.conns) > 0 {
+			t.Fatal("the client took its own wait for the node's silence")
 		}
 	})
 }

@@ -73,6 +73,8 @@ func TestTheGreatestSavesOfOneConnectionWaitTheirTurn(t *testing.T) {
 	}
 }
 
+var uncompressed = connect.WithAcceptCompression("gzip", nil, nil)
+
 // pausable is the connection of a process that can be stopped.
 type pausable struct {
 	net.Conn
@@ -90,7 +92,7 @@ func (p pausable) Read(b []byte) (int, error) {
 func TestAPausedCallerInHTTP2LosesItsMemoryToOthers(t *testing.T) {
 	n := newTestNode(t, floor)
 	var paused atomic.Bool
-	stub := n.stub(func(conn net.Conn) net.Conn { return pausable{conn, &paused, t.Context().Done()} })
+	stub := n.stub(func(conn net.Conn) net.Conn { return pausable{conn, &paused, t.Context().Done()} }, uncompressed)
 	if _, err := stub.Read(t.Context(), readOf(1)); err != nil {
 		t.Fatal(err)
 	}
@@ -123,7 +125,7 @@ func TestABatchsReplyKeepsToItsLimit(t *testing.T) {
 			read := readOf(size)
 			read.Binary = true
 			calls := append(slices.Repeat([]*api.Call{{Request: &api.Call_Read{Read: read}, TimeoutMs: 100_000}}, count), patientSave(sound, 1))
-			got, err := n.stub(nil, append(options, connect.WithReadMaxBytes(maxBody), connect.WithAcceptCompression("gzip", nil, nil))...).Batch(t.Context(), &api.Calls{Calls: calls})
+			got, err := n.stub(nil, append(options, connect.WithReadMaxBytes(maxBody), uncompressed)...).Batch(t.Context(), &api.Calls{Calls: calls})
 			if err != nil {
 				t.Fatalf("%d reads of %d bytes in %s: %v", count, size, name, err)
 			}
