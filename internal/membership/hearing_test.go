@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +18,6 @@ func TestALeaderThatNoNodeReachesHandsOver(t *testing.T) {
 func TestALeaderThatIsCutOffWithItsRackDeclaresNobodyDown(t *testing.T) {
 	r := startRig(t)
 	leader := r.leader()
-	before := r.await("the cluster is whole", func(s *admin.Status) bool { return s.Whole })
 	// The first node shares the leader's rack, and loses all others when the leader does.
 	var others []cluster.Peer
 	for _, n := range r.nodes[1:] {
@@ -33,6 +31,7 @@ func TestALeaderThatIsCutOffWithItsRackDeclaresNobodyDown(t *testing.T) {
 			n.hung.Store(on)
 		}
 	}
+	r.nodes[0].sawDown.Store(false)
 	cut(true)
 	r.nodes[0].cut.Store(&others)
 	time.Sleep(350 * time.Millisecond)
@@ -40,9 +39,9 @@ func TestALeaderThatIsCutOffWithItsRackDeclaresNobodyDown(t *testing.T) {
 	r.nodes[0].Nudge()
 	cut(false)
 	time.Sleep(time.Second)
-	after := r.await("the cluster is whole", func(s *admin.Status) bool { return s.Whole })
-	if !slices.EqualFunc(before.Shards, after.Shards, func(a, b admin.Shard) bool { return a.Epoch == b.Epoch }) {
-		t.Errorf("the chains went from %+v to %+v", before.Shards, after.Shards)
+	r.await("the cluster is whole", func(s *admin.Status) bool { return s.Whole })
+	if r.nodes[0].sawDown.Load() {
+		t.Error("a map has shown a node as down")
 	}
 }
 

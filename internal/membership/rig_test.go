@@ -190,6 +190,8 @@ type node struct {
 	name    cluster.NodeName
 	address string
 	cut     atomic.Pointer[[]cluster.Peer]
+	// sawDown says that a map has had a node that is down.
+	sawDown atomic.Bool
 	// hung holds its heartbeats up.
 	hung  atomic.Bool
 	peer  cluster.Peer
@@ -221,6 +223,11 @@ func startNode(t *testing.T, number int, id cluster.ID, addresses []string) *nod
 		},
 		OnMap: func(v *agent.View, changed []*cluster.Config) {
 			m := v.Map()
+			for _, other := range m.Nodes {
+				if other.State == cluster.NodeDown {
+					n.sawDown.Store(true)
+				}
+			}
 			if m.Version < version || m.Cluster != id {
 				t.Errorf("%s got version %d of %q after version %d of %q", n.name, m.Version, m.Cluster, version, id)
 			}

@@ -135,12 +135,17 @@ func TestScansThatWaitForEachOtherFetchTheirRowsOnce(t *testing.T) {
 }
 
 func TestRowsThatNoScanReachesDoNotMakeAReadInvalid(t *testing.T) {
-	r, keys := fillSaves(t)
+	const players = 60
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
+	r.forgetful = true
+	for n := range players {
+		r.write(put(fmt.Sprint(n, "/gold"), nil), put(fmt.Sprint(n, "/save"), make([]byte, 1<<20)))
+	}
+	r.chill()
 	var scans []wire.Op
-	for _, key := range keys[1:] {
-		before := string(keyNumber(len(scans))) + "+"
-		r.write(put(before+"1", nil), put(before+"2", nil))
-		scans = append(scans, wire.Op{Code: wire.OpScan, Key: []byte(before), Value: wire.PrefixEnd(key), N: 1})
+	for n := range players {
+		r.write(put(fmt.Sprint(n, "/event/1"), nil), put(fmt.Sprint(n, "/event/2"), nil), put(fmt.Sprint(n, "/event/3"), nil))
+		scans = append(scans, prefixScan(fmt.Append(nil, n, "/"), 3))
 	}
 	if got := r.outcome(readOf(scans...)); got.Status != wire.Applied {
 		t.Fatalf("got %+v", got)
