@@ -16,12 +16,14 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-// oldPort is the first of the cluster in cluster-0.2.0.zip, whose members' folders hold their addresses.
+// oldPort is the first of each cluster in testdata, whose members' folders hold their addresses.
 const oldPort = 30860
 
-// unpackRelease020 returns a folder with what testdata/cluster-0.2.0.sh has made.
-func unpackRelease020(s shell) string {
-	archive, err := zip.OpenReader("testdata/cluster-0.2.0.zip")
+var releases = []string{"0.2.0", "0.3.0", "0.4.0"}
+
+// unpack returns a folder with what testdata/cluster.sh has made with a release.
+func unpack(s shell, release string) string {
+	archive, err := zip.OpenReader("testdata/cluster-" + release + ".zip")
 	s.must(err)
 	defer archive.Close()
 	dir := s.TempDir()
@@ -48,6 +50,7 @@ func awaitOldPorts(t *testing.T) {
 
 func checkOldIDs(s shell) {
 	s.prints("12\n", "add", "realm-1", "gold", "7", "--expiring-id", "01980000-0000-7000-8000-000000000001")
+	s.fails(invalid, "different request", "add", "realm-1", "gold", "6", "--id", "order")
 	for realm := 1; realm <= 6; realm++ {
 		s.prints("5\n", "add", "realm-"+strconv.Itoa(realm), "gold", "5", "--id", "order")
 	}
@@ -55,10 +58,16 @@ func checkOldIDs(s shell) {
 
 func sortedLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
 
-func TestAKilledClusterOfRelease020OpensWhole(t *testing.T) {
+func TestAKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) { openKilledCluster(t, release) })
+	}
+}
+
+func openKilledCluster(t *testing.T, release string) {
 	awaitOldPorts(t)
 	s := newShell(t, launch.Loopback(oldPort))
-	dir := filepath.Join(unpackRelease020(s), "cluster")
+	dir := filepath.Join(unpack(s, release), "cluster")
 	var want strings.Builder
 	for realm, gold := range []int{112, 105, 105, 105, 105, 105} {
 		name := fmt.Sprint("realm-", realm+1)
@@ -82,9 +91,15 @@ func TestAKilledClusterOfRelease020OpensWhole(t *testing.T) {
 	}
 }
 
-func TestABackupOfRelease020Restores(t *testing.T) {
+func TestABackupOfEachReleaseRestores(t *testing.T) {
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) { restoreOldBackup(t, release) })
+	}
+}
+
+func restoreOldBackup(t *testing.T, release string) {
 	_, s := smallCluster(t, 3)
-	dir := unpackRelease020(s)
+	dir := unpack(s, release)
 	want, err := os.ReadFile(filepath.Join(dir, "backup.jsonl"))
 	s.must(err)
 	s.ok("restore", filepath.Join(dir, "backup"))
@@ -92,4 +107,6 @@ func TestABackupOfRelease020Restores(t *testing.T) {
 	if got := sortedLines(s.export()); !slices.Equal(got, sortedLines(string(want))) {
 		t.Fatalf("the keys are %.70q", got)
 	}
+	// The export of that release imports, and differs in no key.
+	s.ok("import", filepath.Join(dir, "backup.jsonl"))
 }

@@ -38,6 +38,8 @@ type server struct {
 
 	mu     sync.Mutex
 	newest *admin.Overview
+	// begun is when the questions for newest began.
+	begun time.Time
 }
 
 // Routes serves the page at / and its overview at admin.OverviewPath. The nodes
@@ -48,35 +50,27 @@ func Routes(mux *http.ServeMux, network *transport.Network, status func(context.
 	mux.HandleFunc("GET /{$}", s.servePage)
 	mux.Handle("GET /assets/{file}", http.FileServerFS(assets))
 	mux.HandleFunc("GET "+admin.OverviewPath, func(w http.ResponseWriter, r *http.Request) {
-		transport.WriteJSON(w, s.overviewForACommand(r.Context()))
+		// A command, unlike the page, does not look again a second later.
+		transport.WriteJSON(w, s.overview(r.Context(), time.Now()))
 	})
 }
 
-func (s *server) overview(ctx context.Context) *admin.Overview {
+// overview returns one whose questions began at since or later. The nodes are asked at most once in freshFor, so that may take as long.
+func (s *server) overview(ctx context.Context, since time.Time) *admin.Overview {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.newest == nil || time.Since(s.newest.Time) >= freshFor {
+	if s.newest == nil || s.begun.Before(since) {
+		time.Sleep(time.Until(s.begun.Add(freshFor)))
 		// Others share the result, so one viewer who leaves must not spoil it.
+		s.begun = time.Now()
 		s.newest = s.gather(context.WithoutCancel(ctx))
 	}
 	return s.newest
 }
 
-// overviewForACommand lets the last overview expire if it was made without a quorum. The nodes' answers are then
-// the only word on who is alive, and a command, unlike the page, does not look again a second later.
-func (s *server) overviewForACommand(ctx context.Context) *admin.Overview {
-	asked := time.Now()
-	o := s.overview(ctx)
-	if o.Status.Current || o.Time.After(asked) {
-		return o
-	}
-	time.Sleep(time.Until(o.Time.Add(freshFor)))
-	return s.overview(ctx)
-}
-
 func (s *server) servePage(w http.ResponseWriter, r *http.Request) {
 	var html bytes.Buffer
-	if err := page.Execute(&html, newView(s.overview(r.Context()), r.URL.Query())); err != nil {
+	if err := page.Execute(&html, newView(s.overview(r.Context(), time.Now().Add(-freshFor)), r.URL.Query())); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}

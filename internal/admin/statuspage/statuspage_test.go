@@ -85,3 +85,19 @@ func TestTheClusterIsAskedOnlyForViewersAndOnceForAll(t *testing.T) {
 		}
 	})
 }
+
+func TestACommandGetsNoOverviewFromBeforeItsQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked []time.Time
+		s := &server{gather: func(context.Context) *admin.Overview {
+			asked = append(asked, time.Now())
+			time.Sleep(freshFor / 4)
+			return &admin.Overview{Time: time.Now(), Status: &admin.Status{Current: true}}
+		}}
+		s.overview(t.Context(), time.Now())
+		s.overview(t.Context(), time.Now())
+		if len(asked) != 2 || asked[1].Sub(asked[0]) != freshFor {
+			t.Errorf("the cluster was asked at %v", asked)
+		}
+	})
+}

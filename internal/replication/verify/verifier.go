@@ -44,7 +44,7 @@ type Verifier struct {
 	Call   func(ctx context.Context, method string, node cluster.NodeName, path string, patience time.Duration) (io.ReadCloser, error)
 	Logger *slog.Logger
 
-	// busy holds the shards being compared: a replica keeps only its newest sum.
+	// busy has a channel for each shard being compared, which is closed at the end: a replica keeps only its newest sum.
 	busy sync.Map
 }
 
@@ -108,10 +108,11 @@ func (v *Verifier) Run(ctx context.Context, period time.Duration) {
 }
 
 func (v *Verifier) compare(ctx context.Context, shard cluster.ShardID) (*Result, error) {
-	if _, taken := v.busy.LoadOrStore(shard, true); taken {
-		return nil, fmt.Errorf("shard %d is being verified already", shard)
+	end, err := v.takeTurn(ctx, shard)
+	if err != nil {
+		return nil, err
 	}
-	defer v.busy.Delete(shard)
+	defer end()
 	m := v.Map()
 	if m == nil || int(shard) >= len(m.Shards) {
 		return nil, fmt.Errorf("there is no shard %d", shard)
@@ -139,6 +140,24 @@ func (v *Verifier) compare(ctx context.Context, shard cluster.ShardID) (*Result,
 		_ = body.Close()
 	}
 	return result, nil
+}
+
+// takeTurn waits until no other comparison of the shard is under way.
+func (v *Verifier) takeTurn(ctx context.Context, shard cluster.ShardID) (end func(), _ error) {
+	for ended := make(chan struct{}); ; {
+		other, taken := v.busy.LoadOrStore(shard, ended)
+		if !taken {
+			return func() {
+				v.busy.Delete(shard)
+				close(ended)
+			}, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // propose gives up on a chain that commits nothing. With no membership service, no new epoch would end the wait.

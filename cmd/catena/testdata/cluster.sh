@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Makes cluster-0.2.0.zip in the current folder. The argument is the program of release 0.2.0.
+# Makes cluster-RELEASE.zip in the current folder. The arguments are a released program and its release.
 set -euo pipefail
-catena=$1 zip=$PWD/cluster-0.2.0.zip work=$(mktemp -d)
+catena=$1 zip=$PWD/cluster-$2.zip work=$(mktemp -d)
 export CATENA_CLUSTER=127.0.0.1:30860
 cd "$work"
 "$catena" up --dir cluster --nodes 4 --shards 4 --port 30860 --memory 1GiB --id-window 500000h &
