@@ -33,7 +33,7 @@ type Config struct {
 	Open bool `json:"open,omitempty"`
 	// Follows is the last epoch before this one that opened, or zero if none is known.
 	Follows Epoch `json:"follows,omitzero"`
-	// Era is the one in which the head issues versions. It rises only under a seal.
+	// Era is the one in which the head issues versions. It rises when a history may have been lost.
 	Era Era `json:"era,omitzero"`
 	// Recovery is set when Epoch is a seal.
 	Recovery *Recovery `json:"recovery,omitempty"`

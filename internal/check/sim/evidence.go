@@ -47,7 +47,7 @@ func (s *shard) forgetAnswer(name cluster.NodeName) {
 func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Report) {
 	l.planner.Report(now, p.peer, report)
 	s := p.shards[report.Shard]
-	if s.forgetAnswer(p.peer.Node); report.Holdings != nil {
+	if s.forgetAnswer(p.peer.Node); report.Holdings != nil && p.admittedBy[p.node] == l.planner {
 		s.answers = append(s.answers, sealAnswer{p.peer, report.Epoch, report.Holdings})
 	}
 }

@@ -78,7 +78,7 @@ func (w *world) ruinDisks() {
 		default:
 			w.outage(n, true, w.upTo(2*tick))
 			if w.chance(0.9) {
-				w.replaceDisk(n, pick(w.random, disk{}, n.image.clone(), n.image.clone(), w.scarred(n)))
+				w.replaceDisk(n, pick(w.random, disk{}, w.oldOrScarred(n), w.oldOrScarred(n)))
 				w.noteLostWrites(n)
 			}
 		}
@@ -102,10 +102,13 @@ func (w *world) ruinAgain() {
 	}
 }
 
-// scarred returns the disk of a stopped node once a bad block has taken some entries out of its log, and with them its list of runs.
-func (w *world) scarred(n *node) disk {
+// oldOrScarred returns the image of a stopped node's disk, or the disk once a bad block has taken some entries out of its log, and with them its list of runs.
+func (w *world) oldOrScarred(n *node) disk {
+	if w.chance(0.6) {
+		return n.image.clone()
+	}
 	d := n.disk.clone()
-	d.runs = nil
+	d.runs, w.scars = nil, true
 	for _, c := range d.copies {
 		if len(c.log) > 0 && w.chance(0.7) {
 			first := w.random.IntN(len(c.log))

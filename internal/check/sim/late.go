@@ -12,6 +12,7 @@ import (
 // powerCut stops everything. The late nodes come back well after the others.
 func (w *world) powerCut(late []*node, length time.Duration) {
 	w.failService(nil, length)
+	w.order(func(p *plan.Planner) (*plan.Change, error) { return p.Restarted(), nil })
 	for _, n := range w.nodes {
 		if slices.Contains(late, n) {
 			w.outage(n, true, length+w.faultLength+w.upTo(w.faultTime/2))
@@ -40,7 +41,7 @@ func (w *world) outvoteLateNode(_ *node, length time.Duration) {
 		w.powerCut([]*node{late}, length)
 		for _, m := range members {
 			if n := w.byName[m.Node]; n != late && !n.destroyed {
-				w.swapDisk(n, pick(w.random, n.image.clone(), n.image.clone(), w.scarred(n)), length)
+				w.swapDisk(n, w.oldOrScarred(n), length)
 			}
 		}
 	})

@@ -21,6 +21,10 @@ type disaster struct {
 	operating bool
 	// rebuildKnewRacks is set if a node that asked for the last rebuild knew of three racks.
 	rebuildKnewRacks bool
+	// admittedBy has the planner that each node last registered with. A rebuild replaces it within a term.
+	admittedBy map[*node]*plan.Planner
+	// scars is set once a log has lost entries and the list of its runs.
+	scars bool
 }
 
 // strikeService loses all members' folders, or puts older ones back. Machines may go with them.
@@ -120,6 +124,10 @@ func (w *world) planAfterLoss(l *leader) *plan.Change {
 
 // checkAdmitted sees that a node which has acted in a later epoch is not let in. Its new session has no answers yet.
 func (p *process) checkAdmitted(r *cluster.Registration) {
+	if p.admittedBy == nil {
+		p.admittedBy = map[*node]*plan.Planner{}
+	}
+	p.admittedBy[p.node] = p.service.leader.planner
 	for _, s := range p.shards {
 		s.forgetAnswer(p.peer.Node)
 	}
@@ -147,9 +155,21 @@ func (w *world) operate() {
 			// No node has anything that the older state lacks. The operator starts afresh all the same.
 			w.loseState(false)
 			w.elect()
+		case w.scars && !w.faulty && !w.stateLost:
+			w.acceptScars()
 		}
 	}
 	loop()
+}
+
+// acceptScars ends the wait for entries that a scarred log lacks. A rebuilt service cannot tell such a hole from the gap of a
+// joiner, which lies among committed entries. Within the contract the word must lose nothing, and the usual checks see to that.
+func (w *world) acceptScars() {
+	for _, s := range w.shards {
+		if r := w.service.state.Shard(s.id); r.Unsure && !r.AcceptLoss && !s.beyond && w.now > s.epochAt+patience/2 {
+			w.order(func(p *plan.Planner) (*plan.Change, error) { return unlessRefused(p.AcceptLoss(s.id)), nil })
+		}
+	}
 }
 
 // rebuild gives the operator's order, with the truth about the nodes that have not reported.

@@ -95,7 +95,7 @@ func (p *Planner) confirmDiscards(s *shard) {
 		case a.Discard:
 			a.Discard, s.unwantedAt = false, p.now
 			p.edit(s, func(r *ShardRecord) { r.raise(a) })
-		case !present || s.claim(n, n.Peer).Holdings == nil:
+		case !present || !s.shows(n, &a):
 			s.unwantedAt = p.now
 		case slices.ContainsFunc(full, func(n *node) bool { return n.health.HeardAt() > s.unwantedAt }):
 			a.Peer, a.Discard = n.Peer, true
@@ -106,6 +106,16 @@ func (p *Planner) confirmDiscards(s *shard) {
 			}
 		}
 	}
+}
+
+// shows reports whether n's run has shown the copy that a is about, or one with nothing to keep.
+func (s *shard) shows(n *node, a *Alarm) bool {
+	holdings := s.claim(n, n.Peer).Holdings
+	if holdings == nil {
+		return false
+	}
+	write, rift := s.record.Rifts.leftOut(holdings)
+	return rift == nil || write == a.Write
 }
 
 // orderDiscards passes on an operator's word to erase a copy. A member of the last

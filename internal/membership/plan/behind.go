@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -64,6 +65,44 @@ func (s *State) surpassedBy(r *cluster.Registration) string {
 		}
 	}
 	return ""
+}
+
+// epochScatter bounds the jump of a shard's epochs when it goes on without nodes that may know better. They may have
+// used the next numbers under a later copy of the service, and two histories must never give one position to two entries.
+const epochScatter = 1_000_000
+
+// Restarted returns the first change of a service whose members have all been stopped, and so may be on older folders.
+func (p *Planner) Restarted() *Change {
+	if p.sync(); p.behind != "" {
+		return nil
+	}
+	for _, s := range p.shards {
+		if s.record.lastOpen() != nil && !s.record.Unconfirmed {
+			p.edit(s, func(r *ShardRecord) { r.Unconfirmed = true })
+		}
+	}
+	return p.change()
+}
+
+// confirm trusts the record once every member has registered with its disk. One of them would have known of any later epoch.
+func (p *Planner) confirm(s *shard) {
+	unheard := func(m cluster.Member) bool {
+		n := p.node(m.Node)
+		return n.session == 0 || !n.hasDisk(m.Run)
+	}
+	if r := s.record; r.Unconfirmed && !slices.ContainsFunc(r.Config.Members, unheard) && !slices.ContainsFunc(r.LastOpen, unheard) {
+		p.edit(s, func(r *ShardRecord) { r.Unconfirmed = false })
+	}
+}
+
+// stepAside moves a new chain that is Unconfirmed to epochs and versions of its own, unless a forced recovery has.
+// The members' runs are random, and no run takes the orders of two such services.
+func (r *ShardRecord) stepAside() {
+	if r.Unconfirmed = false; r.forced() {
+		return
+	}
+	r.Config.Epoch += cluster.Epoch(sumMembers(r.Config.Members) % epochScatter)
+	r.Config.Era = r.Config.Era.Next(r.Config.Epoch)
 }
 
 // halt returns the change that records the service as behind, unless that has been

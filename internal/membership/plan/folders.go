@@ -60,8 +60,9 @@ func (s *shard) knownCopies() (copies []folder) {
 	return copies
 }
 
-// doubtFolders makes each node late whose copy is older than the last rift, and has not been looked at.
+// doubtFolders compares the nodes' folders with the record. It makes each node late whose copy is older than the last rift, and has not been looked at.
 func (p *Planner) doubtFolders(s *shard) {
+	p.confirm(s)
 	r := s.record
 	if len(r.Rifts) == 0 {
 		return

@@ -2,12 +2,14 @@ package plan
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 )
 
 // survivor registers a node of another cluster than the world's, with a copy of each of so many shards.
@@ -135,14 +137,20 @@ func TestRebuiltServiceTurnsAwayNodesThatItCannotTrust(t *testing.T) {
 	}
 }
 
-// reuseEpochs has an old copy of the service go on with a member that has missed all since the copy was taken. Then a
-// node returns that was in other chains under those numbers, the last so many epochs ahead, and the service is to be rebuilt.
+// reuseEpochs has the service and all nodes go on from older folders. Then a node starts on its later one, which was
+// in other chains under the same numbers, the last so many epochs ahead, and the service is to be rebuilt.
 func reuseEpochs(t *testing.T, ahead int) error {
 	w := newWorld(t, 5, 5, 1, Options{})
 	chain := w.chain(0)
 	informed, others := chain[0], w.config(0).Members[:2]
-	w.kill(chain[:2]...)
-	w.run(10 * time.Second)
+	w.kill(w.machines...)
+	w.elect()
+	w.commit(w.planner.Restarted(), nil)
+	for _, m := range w.machines {
+		w.start(m)
+	}
+	w.awaitWhole(10 * time.Second)
+	w.kill(informed)
 	ours := w.config(0)
 	register := func(m *machine, memo cluster.Memo) {
 		r := m.Registration
@@ -163,4 +171,13 @@ func TestARebuildRefusesTwoHistoriesUnderOneEpoch(t *testing.T) {
 			t.Errorf("with a node that is %d epochs ahead, the error is %v", ahead, err)
 		}
 	}
+}
+
+// The later folder's memo names only its newest chain, and its table only numbers.
+func TestARebuildSeesThatAFolderWhichIsFarAheadIsOfAnotherHistory(t *testing.T) {
+	var broken error
+	if reuseEpochs(t, 3) == nil {
+		broken = errors.New("the service is rebuilt from two histories that have used the same epochs")
+	}
+	knownbug.Shows(t, "reused epochs after a rollback of the whole cluster", broken)
 }

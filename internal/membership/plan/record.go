@@ -53,6 +53,8 @@ type ShardRecord struct {
 	// Rebuilt is set from a rebuild of the service until an epoch opens. The service has
 	// forgotten which nodes were late or had alarms, so it checks every copy.
 	Rebuilt bool `json:"rebuilt,omitempty"`
+	// Unconfirmed is set from a restart of the whole service until the members have shown that the record is the newest, or the next chain.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// ForcedAt is the seal at which a recovery last came to rest on an operator's word. See forced.
 	ForcedAt cluster.Epoch `json:"forced_at,omitzero"`
 	Rifts    Rifts         `json:"rifts,omitempty"`
@@ -118,6 +120,9 @@ func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 	}
 	if r.Config.Open {
 		next.Evidence, next.Reach = Evidence{}, cluster.Position{}
+	}
+	if r.Unconfirmed && len(members) > 0 {
+		next.stepAside()
 	}
 	next.LastOpen = r.lastOpen()
 	next.Former = slices.Clone(r.Former)

@@ -91,10 +91,6 @@ func (s *shard) askedAt(nodes []*node) time.Duration {
 	return at
 }
 
-// epochScatter bounds the jump of the epochs after a forced recovery. The service may be an older copy of itself, and the absent nodes
-// may have used the numbers that come next. Two histories must never give one position to two entries.
-const epochScatter = 1_000_000
-
 // assign orders an assembly, and judges every copy by its history. After a forced recovery
 // versions go on in a new era, and the nodes that have not answered are late.
 func (r *ShardRecord) assign(a *cluster.Assembly, t *tally) {
