@@ -32,3 +32,16 @@ func TestOneClockAheadForManyWindowsLeavesNoTrace(t *testing.T) {
 		t.Fatalf("an ID from before the fault: %+v", o)
 	}
 }
+
+func TestAnIDThatWasTooOldStaysSoUnderAnotherClock(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
+	grant := commitAt(r.clock.Wall.Add(-r.clock.Window-5*time.Second), 1, add("gold", 100))
+	if o := r.outcome(&wire.Request{Kind: wire.KindResolve, Partition: grant.Partition, Expiring: grant.Expiring}); o.Status != wire.TooOld {
+		t.Fatalf("Resolve gave %+v", o)
+	}
+	r.chill()
+	r.clock.Wall = r.clock.Wall.Add(-30 * time.Second)
+	if o := r.outcome(grant); o.Status != wire.TooOld || o.Replay || r.get("gold").Kind != wire.Missing {
+		t.Fatalf("a late attempt gave %+v", o)
+	}
+}

@@ -134,8 +134,6 @@ func (x *execution) run(r *request) error {
 		return err
 	case verdict != nil:
 		return x.replay(r, verdict)
-	case expiring && at < x.oldest:
-		return errTooOld
 	case expiring && at > x.clock+ids.Millis(ids.MaxAhead.Milliseconds()):
 		return errClockAhead
 	}
@@ -147,6 +145,11 @@ func (x *execution) run(r *request) error {
 		return restriction(cluster.Frozen)
 	case x.shortage.bars(r):
 		return x.shortage
+	case expiring && at < x.oldest:
+		// Only this head's clock says so. Unless it is recorded, for any body, a head whose clock differs would run the ID.
+		r.Kind = wire.KindResolve
+		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
+		return nil
 	case r.Kind == wire.KindResolve:
 		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled}})
 		return nil
@@ -171,6 +174,9 @@ func (x *execution) run(r *request) error {
 }
 
 func (x *execution) replay(r *request, verdict []byte) error {
+	if wire.Status(outcomeIn(verdict)[0]) == wire.TooOld {
+		return errTooOld
+	}
 	if !answers(verdict, &r.Request) {
 		return errIDReused
 	}
