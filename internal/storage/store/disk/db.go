@@ -45,6 +45,8 @@ func blameContent(err error) error {
 
 const (
 	openFiles = 4096
+	// tablesInBase bounds the size of a table on a node with little memory.
+	tablesInBase = 4
 	// retryPause slows the loop in which Pebble retries a failed compaction.
 	retryPause = 20 * time.Millisecond
 )
@@ -196,6 +198,10 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 	// A filter is read whole, so the files that have one are small. The last level has none:
 	// it would take most of the memory, and help only with keys that do not exist.
 	o.TargetFileSizes = [len(o.Levels)]int64{16 << 20, 8 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20}
+	// A merge holds the whole index of the table that it writes, and with long keys that is as large as the table.
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = min(o.TargetFileSizes[level], s.baseSize/tablesInBase)
+	}
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Blocks of rows cost a third less to write than blocks of columns, and are what package lookup reads.
