@@ -91,3 +91,12 @@ func TestTheOldestRiftsBecomeAVagueOne(t *testing.T) {
 		t.Errorf("the rifts are %+v", rifts)
 	}
 }
+
+// Epoch 22 dropped the entry 21.71 and never opened. Epoch 24 took the entry up, and all its members but one are lost.
+func TestTheOpeningOfAnEpochThatMayNotHaveOpenedHidesNoWrite(t *testing.T) {
+	r := ShardRecord{Config: cluster.Config{Epoch: 26, Follows: 24}}
+	r.follow(ending{table: cluster.EpochTable{entry(21, 1), entry(22, 71)}, end: entry(22, 71)}, &tally{forced: true})
+	if table := (cluster.EpochTable{entry(21, 1), entry(24, 72)}); !r.Rifts.lose(entry(24, 72), table...) || r.Rifts.lose(entry(21, 70), table...) {
+		t.Errorf("the rifts are %+v", r.Rifts)
+	}
+}

@@ -1,0 +1,24 @@
+# What is left when no evidence survives
+
+Several losses had been written down as limits. Most had evidence that the service forgot or ignored, and are fixed. In each case below two runs look the same to every process that is up, and the promises demand that one of them goes on.
+
+| Limit | What is left | The run that looks the same |
+|---|---|---|
+| `discard` erases the last copy | The full copies are lost while the order is on its way | They are lost a moment after the erasure |
+| An old chain runs on | It reaches no process that has the newer map | The service has no quorum, and a healthy chain must carry on. A lease would stop both |
+| A stale last copy is served | More than f disks are harmed, the chain has not changed since the copy was taken, and no other copy has more | A power cut at the moment of the copy, with f harmed disks. The shard must come back by itself |
+| `recover --without` or `destroyed` loses writes | The same, or after a rebuild the last chain is among the absent nodes and no memo names it | The absent nodes have nothing newer, which is what the operator has said |
+| An old service puts old nodes to work | No node that knows better has reported | A restart of the service at the moment of the copy |
+| An abandoned history is recovered | It went on after a rebuild, and the other is of no rebuild and has stopped, or is older than the table reaches | An ordinary forced recovery, whose lost writes have turned up. They are kept under an alarm in both |
+
+`accept-loss` loses what it says, and no more than was out of reach while it stood. In every row but the first, a folder that later turns up with the missing writes keeps them or halts the service. [One case](bug-old-service-reuses-epochs.md) after such a halt is still open.
+
+## Versions
+
+A version can repeat only if the new history does not know how far the lost one went. It skips 2^24 for each epoch and 2^48 for each era that the service has counted, so the count itself must be lost or too coarse:
+
+- Two rebuilds take one generation, a generation had more than 64 eras before a rebuild, or a whole restore is lost. No surviving file has the count, and 40 random bits keep the histories apart.
+- A loss with no trace takes the first write of an era. The jump is made again with other random bits, so versions are apart but not in order. The simulator found this once it lost writes with no command.
+- A loss with no trace takes more than 2^24 writes of one epoch. To skip an era at each power cut would pass 2^53 after 32 of them.
+
+A floor from the clock would order them, but no safety rule depends on a clock.
