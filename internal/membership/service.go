@@ -44,6 +44,8 @@ type service struct {
 
 	// These belong to the goroutine of run.
 	inFlight bool
+	// warm is set once this process has followed a leader, or has told its own planner that there was none.
+	warm bool
 	// outcome, if not nil, is owed the fate of the change in flight.
 	outcome    chan<- error
 	nextChange time.Time
@@ -129,6 +131,12 @@ func (s *service) run(ctx context.Context) error {
 }
 
 func (s *service) planLocked(p *plan.Planner) (*plan.Change, error) {
+	if !s.warm {
+		s.warm = true
+		if change := p.Restarted(); change != nil {
+			return change, nil
+		}
+	}
 	if s.awaitsNodesLocked() {
 		return nil, nil
 	}
@@ -202,6 +210,7 @@ func (s *service) apply(u *group.Update) error {
 		clear(s.updates)
 	}
 	s.group.Tolerate(time.Duration(max(state.NodeCount(), s.options.Nodes)) * TolerancePerNode)
+	s.warm = s.warm || u.Followed
 	sameTerm := u.Leading == s.term
 	if !sameTerm {
 		s.leadLocked(u.Leading)

@@ -92,6 +92,8 @@ type Update struct {
 	// Leading is the term in which this member leads, once it has been given
 	// every entry of earlier terms. Otherwise it is zero.
 	Leading uint64
+	// Followed says that another member has led since this process started.
+	Followed bool
 	// Compact, if not nil, wants the state as it is after this update.
 	Compact func(state []byte)
 }
@@ -115,6 +117,7 @@ type Group struct {
 	members       raftpb.ConfState
 	sinceSnapshot int
 	tick          time.Duration
+	followed      bool
 
 	mu sync.Mutex
 	// node is nil until the start rule has been met.

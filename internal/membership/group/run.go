@@ -152,10 +152,12 @@ func (g *Group) advanceLocked(ctx context.Context, ready raft.Ready) (u Update, 
 	g.node.Advance(ready)
 
 	g.leading = 0
-	if s := g.node.BasicStatus(); s.RaftState == raft.StateLeader && s.Term == g.applied.Term {
+	s := g.node.BasicStatus()
+	if s.RaftState == raft.StateLeader && s.Term == g.applied.Term {
 		g.leading = s.Term
 	}
-	u.Leading, u.Roster = g.leading, g.newest
+	g.followed = g.followed || s.Lead != raft.None && s.Lead != s.ID
+	u.Leading, u.Followed, u.Roster = g.leading, g.followed, g.newest
 	if g.sinceSnapshot > g.options.SnapshotAfter {
 		g.sinceSnapshot = 0
 		index, members, roster := g.applied.Index, g.members, g.roster

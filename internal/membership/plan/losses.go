@@ -81,8 +81,12 @@ func (rifts Rifts) leftOut(h *cluster.Holdings) (cluster.Position, *Rift) {
 		i := slices.Index(h.Table, at)
 		return i > 0 || i == 0 && !logsStart
 	}
-	// The database may be older than the table reaches, and so of another history than the log.
-	for _, last := range [...]cluster.Position{h.Last, h.Database} {
+	suspects := []cluster.Position{h.Last}
+	if !h.Table.Has(h.Database) {
+		// It may be of another history than the log.
+		suspects = append(suspects, h.Database)
+	}
+	for _, last := range suspects {
 		for opens(last) && rifts.around(last) != nil {
 			last = previous(h.Table, last)
 		}

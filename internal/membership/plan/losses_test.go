@@ -96,7 +96,15 @@ func TestTheOldestRiftsBecomeAVagueOne(t *testing.T) {
 func TestTheOpeningOfAnEpochThatMayNotHaveOpenedHidesNoWrite(t *testing.T) {
 	r := ShardRecord{Config: cluster.Config{Epoch: 26, Follows: 24}}
 	r.follow(ending{table: cluster.EpochTable{entry(21, 1), entry(22, 71)}, end: entry(22, 71)}, &tally{forced: true})
-	if table := (cluster.EpochTable{entry(21, 1), entry(24, 72)}); !r.Rifts.lose(entry(24, 72), table...) || r.Rifts.lose(entry(21, 70), table...) {
+	if table := (cluster.EpochTable{entry(21, 1), entry(24, 72)}); !r.Rifts.lose(entry(24, 72), table...) || r.Rifts.lose(entry(21, 70), table...) || r.Rifts.around(entry(22, 71)) != nil {
 		t.Errorf("the rifts are %+v", r.Rifts)
+	}
+}
+
+// An idle shard's database may stay where it is through any number of power cuts.
+func TestAMemberWhoseDatabaseLiesInAVagueRiftPasses(t *testing.T) {
+	h := &cluster.Holdings{Table: cluster.EpochTable{entry(3, 1), entry(99, 8)}, Database: entry(3, 7), Log: []cluster.Span{{First: 8, Last: 8}}, Last: entry(99, 8)}
+	if write, rift := (Rifts{{Until: 50, Vague: true}}).leftOut(h); rift != nil {
+		t.Errorf("the entry %v counts as left out", write)
 	}
 }

@@ -120,21 +120,24 @@ func (r *ShardRecord) follow(e ending, t *tally) {
 		r.Rifts = riftsIn(e.table)
 	}
 	if t.forced || !t.survivor || before.until() > r.Config.LastOpened() {
-		r.Rifts, r.Passed = r.Rifts.after(ending{table: e.table, end: r.firmEnd(e, t)}, r.Config.Epoch+1), nil
+		for _, opening := range r.unproven(e, t) {
+			r.Rifts = r.Rifts.after(ending{table: e.table, end: previous(e.table, opening)}, opening.Epoch)
+		}
+		r.Rifts, r.Passed = r.Rifts.after(e, r.Config.Epoch+1), nil
 	}
 	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool {
 		return a.Write.Seq <= e.end.Seq && e.table.Has(a.Write) || before.around(a.Write) != nil && r.Rifts.around(a.Write) == nil
 	})
 }
 
-// firmEnd returns e's end, less the openings that a later epoch may have overruled. An epoch that never opened
+// unproven returns the openings at e's end that a later epoch may have overruled. An epoch that never opened
 // does not stand for the entries that it dropped: another may have taken them up, and committed them.
-func (r *ShardRecord) firmEnd(e ending, t *tally) cluster.Position {
-	end, opened, absorbed := e.end, r.Config.LastOpened(), base(t.sources, e.table, e.end.Seq)
-	for slices.Contains(e.table, end) && end.Seq > absorbed.Seq && end.Epoch != opened && (end.Epoch < opened || r.Unsure) {
-		end = previous(e.table, end)
+func (r *ShardRecord) unproven(e ending, t *tally) (openings []cluster.Position) {
+	opened, absorbed := r.Config.LastOpened(), base(t.sources, e.table, e.end.Seq)
+	for at := e.end; slices.Contains(e.table, at) && at.Seq > absorbed.Seq && at.Epoch != opened && (at.Epoch < opened || r.Unsure); at = previous(e.table, at) {
+		openings = slices.Insert(openings, 0, at)
 	}
-	return end
+	return openings
 }
 
 // assembled reports whether the assembler of a sealed shard has its full copy.
