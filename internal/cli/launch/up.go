@@ -37,7 +37,7 @@ type Options struct {
 
 const (
 	// stopGrace is how long the children may take to stop before they are killed.
-	stopGrace = 6 * time.Second
+	stopGrace = 15 * time.Second
 	// wholeGrace is how long "ready" waits for replicas that are catching up.
 	wholeGrace = 3 * time.Second
 	// reportEvery is how often a slow start says what it waits for.
