@@ -14,7 +14,7 @@ type Call struct {
 	// InDoubt says that an attempt may have arrived whose outcome is not known.
 	InDoubt bool
 	// Blocking says that a goroutine waits for the call. That bounds the number
-	// of such calls, so they are not turned away.
+	// of such calls, so they are neither turned away nor shed.
 	Blocking bool
 	// Request is an encoded wire.Request.
 	Request []byte
@@ -23,9 +23,10 @@ type Call struct {
 	Reply   []byte
 	Failure *Failure
 
-	ctx      context.Context
-	deadline instant
-	sentAt   instant
+	ctx       context.Context
+	deadline  instant
+	startedAt instant
+	sentAt    instant
 	// polled says that only a tick can tell whether the context has ended.
 	polled bool
 }
@@ -46,7 +47,10 @@ type Failure struct {
 	Detail string
 }
 
-var errFull = &Failure{Reason: wire.ReasonOverloaded, Detail: "the client's queue for this shard is full"}
+var (
+	errFull = &Failure{Reason: wire.ReasonOverloaded, Detail: "the client's queue for this shard is full"}
+	errShed = &Failure{Reason: wire.ReasonOverloaded, Detail: "the shard is overloaded, and the call has waited too long in the client's queue"}
+)
 
 const (
 	// callOverhead stands for a call's memory beside its request.
@@ -66,7 +70,7 @@ func (d *Dispatcher) Start(ctx context.Context, partition string, k *Call, now t
 		wait = deadline.Sub(now)
 	}
 	wait = min(wait, maxWait)
-	k.ctx, k.deadline = ctx, at+wait
+	k.ctx, k.deadline, k.startedAt = ctx, at+wait, at
 	k.polled = !k.Blocking && ctx.Done() != nil
 	return d.enqueue(partition, k, at)
 }
@@ -110,8 +114,10 @@ func (k *Call) overdue(now instant) error {
 	return k.ctx.Err()
 }
 
-// giveUp finishes a call that has no answer.
+// giveUp finishes a call for a cause, or without one because it was shed.
 func (k *Call) giveUp(cause error, detail string) {
-	k.Failure = &Failure{Reason: wire.ReasonDeadline, Cause: cause, Detail: detail}
+	if k.Failure = errShed; cause != nil {
+		k.Failure = &Failure{Reason: wire.ReasonDeadline, Cause: cause, Detail: detail}
+	}
 	k.Owner.Finish()
 }

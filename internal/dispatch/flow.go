@@ -3,7 +3,8 @@ package dispatch
 import "time"
 
 // flow decides how much a lane may send and hold. Calls that the node has no room for
-// wait here, where one that ends is retryable, not unknown. Only a full lane refuses any.
+// wait here, where one that ends is retryable, not unknown. A lane refuses calls only if it is
+// full, or if a queue stands both in the node and here. No estimate of how long a call should take has a part in that.
 type flow struct {
 	// held is the cost of every call in the lane, and inFlight of the sent ones, of which there are calls.
 	held, inFlight, calls int
@@ -16,6 +17,10 @@ type flow struct {
 
 	// room bounds held, for asynchronous calls. It is leastRoom and about a second's answers, enough to ride out a failover.
 	leastRoom, room int
+	// stalled is a recent time without answers. It is excused twice over, since the calls that it left take time to drain.
+	stalled time.Duration
+	// overloadedUntil is a time before which the queue counts as standing.
+	overloadedUntil instant
 }
 
 const (
@@ -23,14 +28,41 @@ const (
 	maxInFlight = 2 << 20
 	// allRoom is about the least room of all lanes of one class together.
 	allRoom = 64 << 20
-	// lookBack is how long a lane remembers its rate.
+	// A queue stands once a call has waited overloadAfter, which lets a burst pass. Calls may then wait for maxWaitInLane.
+	overloadAfter = 500 * time.Millisecond
+	maxWaitInLane = 100 * time.Millisecond
+	// fewWaiting calls are no queue, however long each takes.
+	fewWaiting = 64
+	// lookBack is how long a lane remembers its rate, a stall and an overload.
 	lookBack = time.Second
 )
 
 func newFlow(leastRoom int) flow { return flow{leastRoom: leastRoom, room: leastRoom} }
 
-// mayHold reports whether there is room. A call of any size passes while there is any.
-func (f *flow) mayHold() bool { return f.held < f.room }
+// mayHold reports whether there is room, and notes a refusal. A call of any size passes while there is any.
+func (f *flow) mayHold(waiting int, now instant) bool {
+	if f.heldBack(waiting) && now < f.overloadedUntil && 2*waiting > f.limit {
+		f.overloadedUntil = now + lookBack
+		return false
+	}
+	return f.held < f.room
+}
+
+// heldBack reports whether many calls wait here after the node has said that it is full.
+func (f *flow) heldBack(waiting int) bool { return f.limit > 0 && !f.probing && waiting > fewWaiting }
+
+// tooLong reports whether a call's wait shows a standing queue, and notes that.
+func (f *flow) tooLong(waiting int, waited, quiet time.Duration, now instant) bool {
+	longest := overloadAfter + 2*max(f.stalled, quiet)
+	if now < f.overloadedUntil {
+		longest = maxWaitInLane
+	}
+	if !f.heldBack(waiting) || waited <= longest {
+		return false
+	}
+	f.overloadedUntil = now + lookBack
+	return true
+}
 
 // fits reports whether so many calls, of that cost, may be under way.
 func (f *flow) fits(cost, calls int) bool {
@@ -43,6 +75,7 @@ func (f *flow) served(calls, cost int, quiet time.Duration) {
 	forgotten := float64(min(quiet, worryAfter)) / float64(lookBack)
 	f.held -= cost
 	f.room = min(f.room+cost-int(float64(f.room-f.leastRoom)*forgotten), allRoom)
+	f.stalled = max(f.stalled-time.Duration(float64(f.stalled)*forgotten), quiet)
 	if f.probing || f.held == 0 {
 		f.lift()
 	} else if f.limit > 0 {

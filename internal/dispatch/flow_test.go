@@ -12,18 +12,14 @@ import (
 // millisecond, each after its delay at the earliest. It refuses those that find maxQueued before them.
 type traffic struct {
 	*lane
-	t     *testing.T
-	now   instant
-	delay time.Duration
+	t         *testing.T
+	now       instant
+	delay     time.Duration
+	maxQueued int
 	// These count since the start of the last run.
 	answered, refused, sentAgain int
 	longest                      time.Duration
 }
-
-const (
-	maxQueued = 3000
-	patience  = time.Hour
-)
 
 var (
 	applied    = (&wire.Outcome{Status: wire.Applied}).Append(nil)
@@ -34,7 +30,7 @@ func (r *traffic) run(length time.Duration, offered, capacity int) {
 	r.answered, r.refused, r.sentAgain, r.longest = 0, 0, 0, 0
 	for end := r.now + length; r.now < end; r.now += time.Millisecond {
 		for range offered {
-			if r.add(&Call{Request: make([]byte, 100), ctx: r.t.Context(), deadline: r.now + patience}, r.now) != nil {
+			if r.add(&Call{Request: make([]byte, 100), ctx: r.t.Context(), startedAt: r.now, deadline: time.Hour}, r.now) != nil {
 				r.refused++
 			}
 		}
@@ -46,33 +42,47 @@ func (r *traffic) run(length time.Duration, offered, capacity int) {
 				continue
 			case place < capacity && r.now-k.sentAt >= r.delay:
 				answers = append(answers, answer{r.firstSent + uint64(i), applied})
-			case place >= maxQueued:
+			case place >= r.maxQueued:
 				answers, r.sentAgain = append(answers, answer{r.firstSent + uint64(i), overloaded}), r.sentAgain+1
 			}
 			place++
 		}
 		for _, k := range r.receive(answers, nil, r.now) {
-			r.answered, r.longest = r.answered+1, max(r.longest, r.now-(k.deadline-patience))
+			r.answered, r.longest = r.answered+1, max(r.longest, r.now-k.startedAt)
 		}
 		r.refused += len(r.tick(r.now, false).overdue)
 		r.watched = true
 	}
 }
 
-func newTraffic(t *testing.T) *traffic { return &traffic{lane: newHeldLane(t), t: t, now: time.Second} }
+func newTraffic(t *testing.T) *traffic {
+	return &traffic{lane: newHeldLane(t), t: t, now: time.Second, maxQueued: 3000}
+}
 
-func TestAnOverloadIsRefusedAndTheRestWaitsNoLongerThanTheRoomAllows(t *testing.T) {
-	for _, offered := range []int{15, 100} {
+func TestAnOverloadIsRefusedAndTheRestWaitsLittle(t *testing.T) {
+	for _, offered := range []int{12, 20, 100} {
 		r := newTraffic(t)
+		r.maxQueued = 500
 		r.run(time.Second, 5, 10)
-		r.run(5*time.Second, offered, 10)
-		// The room is the least one, which has 0.92 s of these calls, and a second's answers.
-		if r.run(time.Second, offered, 10); r.longest > 2*time.Second || r.answered < 9950 || r.refused == 0 || r.sentAgain > 2*r.answered {
-			t.Errorf("at %d calls a millisecond %d were answered, %d refused and %d sent again, and one took %v", offered, r.answered, r.refused, r.sentAgain, r.longest)
+		if r.run(4*time.Second, offered, 10); r.longest > overloadAfter+maxWaitInLane {
+			t.Errorf("as %d calls a millisecond began, one took %v", offered, r.longest)
+		}
+		if r.run(2*time.Second, offered, 10); r.longest > 100*time.Millisecond || r.answered < 19_900 || r.sentAgain > 2*r.answered {
+			t.Errorf("at %d calls a millisecond %d were answered and %d sent again, and one took %v", offered, r.answered, r.sentAgain, r.longest)
 		}
 		r.run(100*time.Millisecond, 5, 10)
 		if r.run(time.Second, 5, 10); r.refused > 0 {
 			t.Errorf("%d calls were refused after the overload", r.refused)
+		}
+	}
+}
+
+func TestAStallOnASlowChainRefusesNoCall(t *testing.T) {
+	r := newTraffic(t)
+	r.delay, r.maxQueued = 240*time.Millisecond, 1000
+	for _, capacity := range []int{100, 0, 100, 100} {
+		if r.run(2*time.Second, 2, capacity); r.refused > 0 {
+			t.Fatalf("%d calls were refused", r.refused)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 	switch {
 	case l.closed:
 		return nil, &Failure{Reason: wire.ReasonDeadline, Cause: context.Cause(l.owner.life)}
-	case !k.Blocking && !l.flow.mayHold() && !l.waiting.crowdsOut(k):
+	case !k.Blocking && !l.flow.mayHold(l.waiting.Len(), now) && !l.waiting.crowdsOut(k):
 		return nil, errFull
 	}
 	l.hold(k, now)
@@ -193,7 +193,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	l.waiting.prefetch()
 	for l.maySend(now) && len(b)-start < frameTarget {
 		k := l.takeNext()
-		if k.overdue(now) != nil {
+		if l.hopeless(k, now) {
 			l.shed = append(l.shed, k)
 			continue
 		}
@@ -212,6 +212,12 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	}
 	l.schedule(now)
 	return b
+}
+
+// hopeless reports whether a call is not worth sending. Once an overload has begun, the
+// calls that it has queued would otherwise keep every later one waiting until its deadline.
+func (l *lane) hopeless(k *Call, now instant) bool {
+	return k.overdue(now) != nil || !k.Blocking && !k.InDoubt && l.flow.tooLong(l.waiting.Len(), now-k.startedAt, now-l.quietSince, now)
 }
 
 // answer is a reply to the attempt with that number.

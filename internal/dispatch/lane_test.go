@@ -45,6 +45,32 @@ func TestDoubtOutlastsTheAttempts(t *testing.T) {
 	}
 }
 
+func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
+	for name, c := range map[string]struct {
+		call           Call
+		limit, waiting int
+		quiet          time.Duration
+		want           bool
+	}{
+		"late":        {Call{}, 1, 100, 0, true},
+		"fresh":       {Call{startedAt: time.Second}, 1, 100, 0, false},
+		"no overload": {Call{}, 0, 100, 0, false},
+		"few calls":   {Call{}, 1, fewWaiting, 0, false},
+		"a stall":     {Call{}, 1, 100, time.Second / 2, false},
+		"blocking":    {Call{Blocking: true}, 1, 100, 0, false},
+		"in doubt":    {Call{InDoubt: true}, 1, 100, 0, false},
+	} {
+		l := lane{flow: newFlow(maxInFlight), quietSince: time.Second - c.quiet}
+		for range c.waiting {
+			l.waiting.PushBack(new(Call))
+		}
+		l.flow.limit, c.call.ctx, c.call.deadline = c.limit, t.Context(), time.Hour
+		if l.hopeless(&c.call, time.Second) != c.want {
+			t.Errorf("%s: want %v", name, c.want)
+		}
+	}
+}
+
 func TestABusyPartitionLeavesRoomInItsLane(t *testing.T) {
 	l := newHeldLane(t)
 	add := func(partition string) *Failure {

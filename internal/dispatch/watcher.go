@@ -119,7 +119,7 @@ func (w *watcher) endOverdue(calls []*Call, detail string, now instant) {
 	mismatch := w.owner.poller.wrongCluster(now)
 	for _, k := range calls {
 		cause := k.overdue(now)
-		if mismatch != nil {
+		if mismatch != nil && cause != nil {
 			k.giveUp(fmt.Errorf("%w: %w", cause, mismatch), "")
 		} else {
 			k.giveUp(cause, detail)
