@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -63,7 +64,7 @@ func upgrade(conn net.Conn, req *http.Request) (net.Conn, error) {
 	if resp.StatusCode != http.StatusSwitchingProtocols {
 		return nil, ResponseError(resp)
 	}
-	return &bufferedConn{conn, reader}, nil
+	return newBufferedConn(conn, reader), nil
 }
 
 // Accept takes over the connection of a request made by Dial. On an error it
@@ -85,7 +86,7 @@ func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 		_ = conn.Close()
 		return nil, err
 	}
-	return &bufferedConn{conn, buffered.Reader}, nil
+	return newBufferedConn(conn, buffered.Reader), nil
 }
 
 // SameCluster answers the request with an error, and returns false, if it is
@@ -126,7 +127,15 @@ func ResponseError(resp *http.Response) error {
 // bufferedConn first returns the bytes that were read along with the handshake.
 type bufferedConn struct {
 	net.Conn
-	handshake *bufio.Reader
+	handshake bytes.Reader
+}
+
+// newBufferedConn does not keep the reader, whose buffer would be much of an idle connection's memory.
+func newBufferedConn(conn net.Conn, handshake *bufio.Reader) *bufferedConn {
+	c := &bufferedConn{Conn: conn}
+	early, _ := handshake.Peek(handshake.Buffered()) // those bytes are there
+	c.handshake.Reset(bytes.Clone(early))
+	return c
 }
 
 // Close does not say goodbye in TLS, which could wait for seconds on a peer that reads nothing.
@@ -143,7 +152,7 @@ func (c *bufferedConn) Close() error {
 func (c *bufferedConn) TryWrite(p []byte) int { return TryWrite(c.Conn, p) }
 
 func (c *bufferedConn) TryRead(p []byte, again func()) (int, error) {
-	if c.handshake.Buffered() > 0 {
+	if c.handshake.Len() > 0 {
 		again()
 		return c.handshake.Read(p)
 	}
@@ -151,7 +160,7 @@ func (c *bufferedConn) TryRead(p []byte, again func()) (int, error) {
 }
 
 func (c *bufferedConn) Read(p []byte) (int, error) {
-	if c.handshake.Buffered() > 0 {
+	if c.handshake.Len() > 0 {
 		return c.handshake.Read(p)
 	}
 	return c.Conn.Read(p)

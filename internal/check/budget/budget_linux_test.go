@@ -17,6 +17,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -166,7 +167,7 @@ func TestOneLargeReadOfEachOfManyReplicas(t *testing.T) {
 }
 
 func TestManyClientsThatEachSaveOnce(t *testing.T) {
-	r, value := start(t, sized(usual, 2*usual), oneNode), text(400_000)
+	r, value := start(t, usual, oneNode), text(400_000)
 	clients := make([]*catena.Client, sized(300, 1000))
 	for i := range clients {
 		clients[i] = r.connect()
@@ -280,4 +281,18 @@ func TestEverythingAtItsLimitAtOnce(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// That has cgo wherever there is a C compiler, and Pebble then takes its blocks from C's allocator.
+func TestTheBudgetHoldsInTheUsualBuildToo(t *testing.T) {
+	if *binary != "" {
+		t.Skip("the program is given")
+	}
+	t.Setenv("CGO_ENABLED", usualCgo)
+	// The tag only keeps the two builds apart.
+	*binary = testcluster.Binary(t, "usual")
+	defer func() { *binary = "" }()
+	t.Run("values", TestAFloodOfTheGreatestValues)
+	t.Run("scans", TestManyScansOfSavedGames)
+	t.Run("clients", TestManyClientsThatEachSaveOnce)
 }

@@ -34,8 +34,11 @@ var (
 	profiles = flag.String("profiles", "", "a folder for heap profiles, taken as the nodes grow")
 )
 
+// usualCgo is the setting that `go install` would have.
+var usualCgo = os.Getenv("CGO_ENABLED")
+
 func TestMain(m *testing.M) {
-	// The budget is promised for releases. They have no cgo, whose allocator keeps memory without a bound.
+	// Releases have no cgo. TestTheBudgetHoldsInTheUsualBuildToo is for the other builds.
 	if err := os.Setenv("CGO_ENABLED", "0"); err != nil {
 		panic(err)
 	}

@@ -113,21 +113,27 @@ func (s *Set) newSender() *transport.Sender {
 	return transport.NewSenderIn(s.Rounds, math.MaxInt).Charge(&s.Ledger.Reads)
 }
 
-// ServeClient speaks the client protocol on an upgraded connection until it ends. nodesSince returns the reply for wire.NodesTag.
+// ServeClient upgrades a connection to the client protocol. nodesSince returns the reply for wire.NodesTag.
 func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request, nodesSince func() uint64) {
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return
 	}
-	ctx, hangUp := context.WithCancel(s.ctx)
-	defer hangUp()
-	sender := s.newSender()
-	c := &client{conn: conn, sender: sender, hangUp: hangUp, set: s}
-	c.Heard(time.Now())
+	c := &client{conn: conn, set: s}
 	if err := transport.Require(r.Context(), transport.Writer); err != nil {
 		c.forbidden = (&wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}).Append(nil)
 	}
-	inlet := transport.NewInlet(s.Rounds, conn, c)
+	// The handler returns, so that the HTTP server's buffers and stack do not last as long as the connection.
+	go c.serve(nodesSince)
+}
+
+func (c *client) serve(nodesSince func() uint64) {
+	ctx, hangUp := context.WithCancel(c.set.ctx)
+	defer hangUp()
+	sender := c.set.newSender()
+	c.sender, c.hangUp = sender, hangUp
+	c.Heard(time.Now())
+	inlet := transport.NewInlet(c.set.Rounds, c.conn, c)
 	go func() {
 		_ = sender.Run(c, ctx.Done())
 		sender.Close()
