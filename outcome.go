@@ -125,7 +125,7 @@ type Version uint64
 type Result struct {
 	ID      ID
 	Version Version
-	// Counters has the new value for each add and SetCounter, in order.
+	// Counters has the new value for each add, spend and SetCounter, in order.
 	Counters []int64
 	// Replay is set if an earlier attempt, from this client or another, did the work.
 	Replay bool

@@ -1,0 +1,11 @@
+# Each busy gRPC connection took 1 MiB
+
+**Found by** the model tester of overloads.
+
+**How it showed.** 600 streams on connections of their own took a node of 256 MiB to 700 MiB.
+
+**Cause.** A stream is held back by not reading it, and Go's server buffers a window of 1 MiB for each connection.
+
+**Fix.** A request's window is 64 KiB, the least that is safe, and frames have 16 KiB. The node then reached 224 MiB. One request now moves at most 64 KiB in a round trip. Those bytes are still outside the ledger, so far more connections need a larger budget.
+
+**Test.** `TestUnreadRequestsInHTTP2TakeLittleAndHoldUpNoOther`.
