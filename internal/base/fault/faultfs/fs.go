@@ -51,10 +51,12 @@ func (d *disk) awaitPowerOff() {
 		<-s.Changed
 	}
 	writes, names, err := d.undo.powerOff(s.TearSeed)
+	// The process's own log has a queue, which would die with it.
+	direct := log.New(os.Stderr, "", log.LstdFlags)
 	if err != nil {
-		log.Fatalf("power off: %v", err)
+		direct.Fatalf("power off: %v", err)
 	}
-	log.Printf("power off: undid %d unsynced writes and %d changes of names", writes, names)
+	direct.Printf("power off: undid %d unsynced writes and %d changes of names", writes, names)
 	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 }
 
