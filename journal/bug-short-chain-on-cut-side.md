@@ -8,6 +8,8 @@
 
 **Fix.** Nodes check links on request, with the mesh's echoes. The planner lists a chain's sides, has spare nodes checked against each, and takes the side that can be filled up. If none with a full member can, it seals the shard and assembles it from the other copies. This replaces the rule that picked one end of a cut. Guessing from the cuts seen so far was rejected: every wrong guess stops a chain, and there are hundreds of pairs between two racks.
 
+The simulator's lasting cuts found one more way to the short chain, in one of 50,000 seeds. The sound side first took a home node that reached its one member and no other, and so could not be filled up either. A draft that cuts leave short is now tried without each newcomer in turn.
+
 **Cost.** A failover takes about 75 ms longer while a cut stands anywhere in the cluster, and up to 2 s longer if the larger side has to be ruled out. Probes and heartbeats have a new field each.
 
-**Test.** `TestAChainGoesOnWithTheSideThatCanBeFilledUp`, `TestAChainWhoseFullMembersAreCutOffIsAssembledFromTheOtherCopies`, the simulator's lasting cuts, and the scenario `lasting-cuts`.
+**Test.** `TestAChainGoesOnWithTheSideThatCanBeFilledUp`, `TestAChainWhoseFullMembersAreCutOffIsAssembledFromTheOtherCopies`, `TestAChainDoesWithoutANodeThatReachesOnlyItsAssembler`, the simulator's lasting cuts, and the scenario `lasting-cuts`.

@@ -192,3 +192,16 @@ func TestAChainWhoseOnlyFullMemberStallsForGoodGoesOnFromTheOtherCopies(t *testi
 		s.write()
 	})
 }
+
+func TestAChainDoesWithoutANodeThatReachesOnlyItsAssembler(t *testing.T) {
+	play(t, 5, 3, func(s script) {
+		members := s.members()
+		s.part(members[:1], members[2:])
+		s.evicted(members[2])
+		s.write()
+		s.part(members[:2], s.allBut(members...))
+		s.await("a chain on the other side", func() bool { return s.leadsWithout(members[:2]...) })
+		s.require(len(s.config.Members) == 3, "the chain is short")
+		s.mend()
+	})
+}

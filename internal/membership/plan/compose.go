@@ -101,8 +101,29 @@ func (d *draft) short() bool { return len(d.members) < d.p.settings.Replicas || 
 // waits for no grace period, back-off or throttle.
 func (d *draft) urgent() bool { return countFull(d.members) < min(2, d.p.settings.Replicas) }
 
-// fill admits the home nodes, lets the surplus go, and adds stand-ins.
+// fill completes the chain. A newcomer may reach the members and no other node, so if
+// cuts leave the chain short, it is tried without each of up to f newcomers in turn.
 func (d *draft) fill() {
+	start := *d
+	start.members = slices.Clone(d.members)
+	d.fillInOrder()
+	for last, tries := *d, 1; last.short() && last.thwarted && tries < d.p.settings.Replicas; tries++ {
+		i := slices.IndexFunc(last.members, func(m cluster.Member) bool { return !start.has(m.Node) })
+		if i < 0 {
+			return
+		}
+		start.out = append(slices.Clip(start.out), d.p.node(last.members[i].Node))
+		last = start
+		last.members = slices.Clone(start.members)
+		last.fillInOrder()
+		if d.checking = d.checking || last.checking; last.length() > d.length() {
+			d.members, d.out = last.members, last.out
+		}
+	}
+}
+
+// fillInOrder admits the home nodes, lets the surplus go, and adds stand-ins.
+func (d *draft) fillInOrder() {
 	for _, n := range d.s.home {
 		if !d.has(n.Node) && d.admits(n) {
 			d.add(n.Peer, cluster.Joiner)
