@@ -123,7 +123,7 @@ const (
 	Reason_CLOCK_AHEAD Reason = 34
 	Reason_OVERLOADED  Reason = 65
 	Reason_DEADLINE    Reason = 66
-	// A node of the shard has no room for the write. Reads and deletes still work.
+	// A node of the shard has no room for the write. Reads still work, and deletes unless the disk is overfull or exhausted.
 	Reason_DISK_FULL Reason = 67
 	// An operator has frozen the cluster, which takes no writes until it is thawed.
 	Reason_FROZEN Reason = 68
