@@ -14,8 +14,8 @@
 |---|---|---|
 | With the credit | 57,000; 1.0 s | 58,000; 1.8 s, and 0.25 s once it had settled |
 | Bounded queues alone | 89,000; 2.5 s | 46,000; 11 s, and 60,000 ended unknown |
-| With shedding | 63,000; 1.4 s | 44,000; 10.5 s, and 8 ended unknown |
+| With shedding | 63,000; 1.4 s | 55,000; 4.7 s, and 1.5 s once it had settled |
 
-The bounded queues alone were not enough, since each client has its own.
+The bounded queues alone were not enough, since each client has its own. With shedding, a few calls at first still waited for 10 s. I suspected the excuse for stalls, and then a queue in the chain; both were wrong. Calls that the node kept refusing were not shed while few waited with them.
 
 **Test.** `TestAChainWhoseTimeVariesRefusesNoCall` and `TestAStallOnASlowChainRefusesNoCall`. The tests of the credit went with it.

@@ -53,11 +53,12 @@ func (f *flow) heldBack(waiting int) bool { return f.limit > 0 && !f.probing && 
 
 // tooLong reports whether a call's wait shows a standing queue, and notes that.
 func (f *flow) tooLong(waiting int, waited, quiet time.Duration, now instant) bool {
-	longest := overloadAfter + 2*max(f.stalled, quiet)
 	if now < f.overloadedUntil {
-		longest = maxWaitInLane
-	}
-	if !f.heldBack(waiting) || waited <= longest {
+		// The queue is kept short now, so it is mostly calls that the node has refused which have waited long.
+		if waited <= maxWaitInLane || f.limit == 0 || f.probing {
+			return false
+		}
+	} else if !f.heldBack(waiting) || waited <= overloadAfter+2*max(f.stalled, quiet) {
 		return false
 	}
 	f.overloadedUntil = now + lookBack

@@ -71,6 +71,14 @@ func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
 	}
 }
 
+func TestInAnOverloadACallThatTheNodeKeepsRefusingIsShed(t *testing.T) {
+	l := lane{flow: newFlow(maxInFlight), quietSince: time.Second}
+	l.flow.limit, l.flow.overloadedUntil = 1, 2*time.Second
+	if !l.hopeless(&Call{ctx: t.Context(), deadline: time.Hour}, time.Second) {
+		t.Fatal("it would be sent again until its deadline, since few calls wait with it")
+	}
+}
+
 func TestABusyPartitionLeavesRoomInItsLane(t *testing.T) {
 	l := newHeldLane(t)
 	add := func(partition string) *Failure {
