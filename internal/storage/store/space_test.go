@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -101,4 +103,29 @@ func TestAFlushThatWaitsForSpaceHoldsUpNoOtherShard(t *testing.T) {
 	if small.flush(); failures.Load() == 0 || large.Durable().Seq > 0 {
 		t.Fatal("the first flush was not held up")
 	}
+}
+
+// A database changes only in order, so the delete waits behind the very rows that it deletes.
+func TestADeleteIsFlushedAlthoughTheRowsBeforeItDoNotFit(t *testing.T) {
+	const room = 256 << 10
+	var failures atomic.Int64
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && op.Offset >= room {
+			failures.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	r := openReplica(t, newEnv(t, fs, 16<<20), "shard")
+	r.write(put("saves/1", make([]byte, 4*room)))
+	r.flushNow()
+	r.write(wire.Op{Code: wire.OpDeletePrefix, Key: []byte("saves/")})
+	r.Flush()
+	var broken error
+	for tries := failures.Load() + 6; broken == nil && r.Durable() != r.Applied(); time.Sleep(time.Millisecond) {
+		if r.Poll(); failures.Load() > tries {
+			broken = errors.New("the earlier flush is tried again and again")
+		}
+	}
+	knownbug.Shows(t, "a delete waits behind its shard's flush that does not fit", broken)
 }
