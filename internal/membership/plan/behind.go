@@ -103,6 +103,13 @@ func (r *ShardRecord) stepAside() {
 	}
 	r.Config.Epoch += cluster.Epoch(sumMembers(r.Config.Members) % epochScatter)
 	r.Config.Era = r.Config.Era.Next(r.Config.Epoch)
+	// A node that ran in the epochs in between may hear of this one from a peer, and then has no memo to halt the service with.
+	if r.Rifts.until() > r.Config.Follows {
+		r.Rifts = slices.Clone(r.Rifts)
+		r.Rifts[len(r.Rifts)-1].Until = r.Config.Epoch
+	} else {
+		r.Rifts, r.Passed = r.Rifts.after(ending{end: cluster.Position{Epoch: r.Config.Follows + 1}}, r.Config.Epoch), nil
+	}
 }
 
 // halt returns the change that records the service as behind, unless that has been

@@ -353,5 +353,10 @@ func TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard(t *testing.T) {
 			t.Errorf("with all members heard (%v), epoch %d is followed by epoch %d in era %d", heard, before.Epoch, c.Epoch, c.Era)
 		}
 		w.awaitWrites(10 * time.Second)
+		if r := chain[0].copies[0]; !heard {
+			r.table = r.table.Branch(entry(before.Epoch+1, r.prefix-3))
+			w.start(chain[0])
+			w.await(10*time.Second, "an alarm for the writes of a later epoch", func() bool { return w.state.Shard(0).alarmed(chain[0].Node) })
+		}
 	}
 }
