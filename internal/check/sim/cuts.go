@@ -44,6 +44,13 @@ const restTime = 8 * time.Second
 // endureCuts cuts links of up to f nodes, or the path between two racks, and leaves them so. If the
 // other nodes are enough for a chain, every shard must serve and come to rest, and be whole if they are enough for that.
 func (w *world) endureCuts() {
+	// A cluster can settle around a fault that has not run out, which would come on top of these.
+	for deadline := w.now + patience; w.stateLost || len(w.cuts) > 0 || slices.ContainsFunc(w.running(), w.outOfTouch); w.runFor(tick) {
+		if w.now > deadline {
+			w.failf("the faults have not run out %v after they stopped", patience)
+		}
+	}
+	w.settle()
 	sound := w.running()
 	atFault, far := w.drawCutOff(sound)
 	sound = slices.DeleteFunc(sound, func(n *node) bool { return slices.Contains(atFault, n) })
@@ -86,6 +93,10 @@ func (w *world) endureCuts() {
 		}
 	}
 	w.settle()
+}
+
+func (w *world) outOfTouch(n *node) bool {
+	return n.mute.covers(w.now) || n.deaf.covers(w.now) || n.isolation.covers(w.now) || n.latest.pause.covers(w.now) || n.diskStall.covers(w.now)
 }
 
 // drawCutOff returns the nodes at fault, and those from which they may be cut off.
