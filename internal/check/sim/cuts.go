@@ -64,7 +64,13 @@ func (w *world) endureCuts() {
 	if enough && len(atFault) < w.cluster.Replicas {
 		spread = pick(w.random, 0, 0, 300*ms, 3000*ms)
 	}
+	// See TestTwoMembersThatLoseTheServiceAndEachOther for two that lose it with no spare nodes.
+	mayLoseService := spread == 0 && len(far) > 1
 	for _, n := range atFault {
+		if mayLoseService && w.chance(0.1) {
+			w.logf("%s loses the service for good", n.name)
+			n.mute, n.deaf, mayLoseService = n.mute.extended(w.now, forever), n.deaf.extended(w.now, forever), enough
+		}
 		w.cutOff(n, far, spread)
 	}
 	if w.chance(0.3) {
@@ -120,12 +126,8 @@ func (w *world) drawCutOff(nodes []*node) (atFault, far []*node) {
 	return atFault, far
 }
 
-// cutOff has n lose the service, or some or all of its links to far, in one direction or both. Each begins within spread.
+// cutOff has n lose some or all of its links to far, in one direction or both. Each begins within spread.
 func (w *world) cutOff(n *node, far []*node, spread time.Duration) {
-	if spread == 0 && len(far) > 1 && w.chance(0.1) {
-		w.logf("%s loses the service for good", n.name)
-		n.mute, n.deaf = n.mute.extended(w.now, forever), n.deaf.extended(w.now, forever)
-	}
 	share, ways := pick(w.random, 1, 1, 0.7, 0.3), pick(w.random, 1, 2, 3, 3)
 	for _, other := range far {
 		if other == n || !w.chance(share) {

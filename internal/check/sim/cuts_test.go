@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 )
 
 // part cuts all links between two sets of nodes, until mend.
@@ -204,4 +205,37 @@ func TestAChainDoesWithoutANodeThatReachesOnlyItsAssembler(t *testing.T) {
 		s.require(len(s.config.Members) == 3, "the chain is short")
 		s.mend()
 	})
+}
+
+func TestASideNeedNotHaveEveryMemberThatItReaches(t *testing.T) {
+	play(t, 6, 4, func(s script) {
+		members := s.members()
+		spares := s.allBut(members...)
+		s.part(members[2:], spares)
+		s.part(members[:1], members[3:])
+		s.await("a chain without them", func() bool {
+			s.require(len(s.config.Members) == 4, "the chain is short, or is sealed")
+			return s.leadsWithout(members[2:]...)
+		})
+		s.mend()
+	})
+}
+
+func TestTwoMembersThatLoseTheServiceAndEachOther(t *testing.T) {
+	lose := func(nodes int) (broken error) {
+		playUnsettled(t, nodes, 3, func(s script) {
+			members := s.members()
+			for _, n := range members[:2] {
+				n.mute, n.deaf = period{s.now, forever}, period{s.now, forever}
+			}
+			s.part(members[:1], members[1:2])
+			s.runFor(time.Minute)
+			_, broken = s.probeCalls()
+		})
+		return broken
+	}
+	if err := lose(5); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "a cut between two members that have both lost the service, with no spare nodes", lose(4))
 }

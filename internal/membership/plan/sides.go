@@ -19,7 +19,7 @@ type side uint64
 
 func (k side) has(i int) bool { return k&(1<<i) != 0 }
 
-// sides returns those worth trying, best first: each member's largest, all but one member, and each member alone.
+// sides returns those worth trying, best first: each member's largest, all but one or two members, and each member alone.
 func (t *triage) sides(s *shard) []side {
 	var all side
 	for i, c := range t.of {
@@ -34,11 +34,12 @@ func (t *triage) sides(s *shard) []side {
 		}
 		largest, nodes := side(1)<<i, []*node{n}
 		for j, o := range s.members {
+			sides = append(sides, all&^(1<<i|1<<j))
 			if j != i && all.has(j) && !o.cutFrom(nodes) {
 				largest, nodes = largest|1<<j, append(nodes, o)
 			}
 		}
-		sides = append(sides, largest, all&^(1<<i), 1<<i)
+		sides = append(sides, largest, 1<<i)
 	}
 	// Among equals the earlier member stays: a full one before a joiner, and the head first.
 	rank := func(k side) []int {
@@ -176,7 +177,12 @@ func (p *Planner) leave(s *shard, full []*node, d *draft) {
 		p.publish(s, d.members)
 		return
 	}
-	for _, n := range full {
+	// Those that the new chain would have as joiners are not cut off from it. One must be passed over, or nothing would change.
+	cutOff := slices.DeleteFunc(slices.Clone(full), func(n *node) bool { return d.has(n.Node) })
+	if len(cutOff) == 0 {
+		cutOff = full
+	}
+	for _, n := range cutOff {
 		s.passOver(n)
 	}
 	p.seal(s)
