@@ -152,6 +152,7 @@ func TestAnUnknownOutcomeCanBeResolved(t *testing.T) {
 	for _, p := range frozen {
 		p.Pause()
 	}
+	s.fails(unknown, `--id 'order-$1'`, "add", "realm", "silver", "1", "--id", "order-$1", "--timeout", "2s")
 	_, message := s.fails(unknown, "catena resolve", "add", "realm", "gold", "1", "--timeout", "2s")
 	for _, p := range frozen {
 		p.Resume()

@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/setting"
+	"example.com/catena/internal/base/shell"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -132,7 +133,7 @@ func (f *writeFlags) commit(ctx context.Context, t *catena.Txn) (result catena.R
 		return err
 	})
 	if errors.Is(err, catena.ErrUnknown) {
-		flag := fmt.Sprintf("--id %q", t.ID())
+		flag := shell.Join("--id", t.ID().String())
 		if t.ID().IsExpiring() {
 			flag = "--expiring-id " + t.ID().String()
 		}
