@@ -36,14 +36,13 @@ func (r *traffic) run(length time.Duration, offered, capacity int) {
 		}
 		r.pull(nil, r.link, r.now)
 		var answers []answer
-		for i, place := 0, 0; i < r.sent.Len(); i++ {
-			switch k := *r.sent.At(i); {
-			case k == nil:
-				continue
+		place := 0
+		for number, k := range r.sent.all() {
+			switch {
 			case place < capacity && r.now-k.sentAt >= r.delay:
-				answers = append(answers, answer{r.firstSent + uint64(i), applied})
+				answers = append(answers, answer{number, applied})
 			case place >= r.maxQueued:
-				answers, r.sentAgain = append(answers, answer{r.firstSent + uint64(i), overloaded}), r.sentAgain+1
+				answers, r.sentAgain = append(answers, answer{number, overloaded}), r.sentAgain+1
 			}
 			place++
 		}

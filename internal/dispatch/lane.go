@@ -3,13 +3,13 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/prefetch"
-	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 )
@@ -27,9 +27,7 @@ type lane struct {
 	mu      sync.Mutex
 	link    *link // nil while the shard has no member
 	waiting waiting
-	// sent has the attempts from number firstSent on, with nil for those that are over.
-	sent      ring.Queue[*Call]
-	firstSent uint64
+	sent    attempts
 	// shed has the calls that the next tick ends.
 	shed []*Call
 	flow flow
@@ -200,10 +198,9 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		if len(b) == start {
 			b = transport.BeginFrame(b, l.shard)
 		}
-		tag := wire.Tag((l.firstSent+uint64(l.sent.Len()))*l.stride + l.index)
+		tag := wire.Tag(l.sent.add(k)*l.stride + l.index)
 		b = wire.AppendCall(b, tag, k.deadline-now, k.Request)
 		k.sentAt = now
-		l.sent.PushBack(k)
 		l.countInFlight(k, 1)
 	}
 	if len(b) > start {
@@ -232,17 +229,17 @@ func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, a := range answers {
-		if i := a.number - l.firstSent; i < uint64(l.sent.Len()) {
-			prefetch.Write(*l.sent.At(int(i)))
+		if k := l.sent.get(a.number); k != nil {
+			prefetch.Write(k)
 		}
 	}
 	before, served := len(done), 0
 	for _, a := range answers {
-		i := a.number - l.firstSent
-		if i >= uint64(l.sent.Len()) || *l.sent.At(int(i)) == nil {
+		k := l.sent.get(a.number)
+		if k == nil {
 			continue
 		}
-		k := l.land(int(i))
+		l.land(a.number, k)
 		// Calls that waited for an operator would hold up those behind them, such as the deletes on a full disk.
 		if status, reason := wire.Peek(a.reply); status == wire.Retryable && !reason.Lasts() || status == wire.Unknown {
 			k.InDoubt = k.InDoubt || status == wire.Unknown
@@ -253,7 +250,7 @@ func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 			k.Reply, done, served = a.reply, append(done, k), served+k.cost()
 		}
 	}
-	l.trimSent()
+	l.sent.trim()
 	if len(done) > before {
 		l.flow.served(len(done)-before, served, now-l.quietSince)
 		if l.quietSince, l.misrouted = now, false; l.flow.held == 0 {
@@ -264,32 +261,24 @@ func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 	return done
 }
 
-// land ends the attempt at position i of sent, and returns its call.
-func (l *lane) land(i int) *Call {
-	k := *l.sent.At(i)
-	*l.sent.At(i) = nil
+// land ends a call's attempt.
+func (l *lane) land(number uint64, k *Call) {
+	l.sent.remove(number)
 	l.countInFlight(k, -1)
 	l.link.unanswered.Add(-1)
-	return k
-}
-
-func (l *lane) trimSent() {
-	for l.sent.Len() > 0 && *l.sent.At(0) == nil {
-		l.sent.PopFront()
-		l.firstSent++
-	}
 }
 
 // recall abandons the attempts in flight, and makes their calls wait again, in order.
 func (l *lane) recall() {
-	for i := l.sent.Len() - 1; i >= 0; i-- {
-		if *l.sent.At(i) != nil {
-			k := l.land(i)
-			k.InDoubt = true
-			l.waiting.PushFront(k)
-		}
+	var recalled []*Call
+	for number, k := range l.sent.all() {
+		l.land(number, k)
+		k.InDoubt, recalled = true, append(recalled, k)
 	}
-	l.trimSent()
+	for _, k := range slices.Backward(recalled) {
+		l.waiting.PushFront(k)
+	}
+	l.sent.trim()
 	l.scheduled = false
 }
 
@@ -379,26 +368,21 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 // It returns when the calls that are left next need a tick.
 func (l *lane) sweep(now instant, thorough bool) (due instant) {
 	due = never
-	for i := 0; thorough && i < l.sent.Len(); i++ {
-		prefetch.Read(*l.sent.At(i))
-	}
-	for i := range l.sent.Len() {
-		switch k := *l.sent.At(i); {
-		case k == nil:
-			continue
-		case k.overdue(now) != nil:
-			l.land(i).InDoubt = true
-			l.shed = append(l.shed, k)
-			continue
-		default:
-			due = min(due, k.due(now))
+	if thorough {
+		for _, k := range l.sent.all() {
+			prefetch.Read(k)
 		}
-		if !thorough {
+	}
+	for number, k := range l.sent.all() {
+		if k.overdue(now) != nil {
+			l.land(number, k)
+			k.InDoubt, l.shed = true, append(l.shed, k)
+		} else if due = min(due, k.due(now)); !thorough {
 			due = now
 			break
 		}
 	}
-	l.trimSent()
+	l.sent.trim()
 	if thorough {
 		l.waiting.deleteFunc(func(k *Call) bool {
 			if k.overdue(now) != nil {

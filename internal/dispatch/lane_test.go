@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,5 +105,31 @@ func TestAnotherClustersMapIsRefused(t *testing.T) {
 	}
 	if err := d.learn(&cluster.Delta{Cluster: "other", Version: 99, Settings: settings}); err == nil || d.routes.Load().chart.Cluster != "test" {
 		t.Fatalf("error %v", err)
+	}
+}
+
+// The watcher looks at every call the less often, the more there are.
+func TestCallsThatOvertookASlowOneNoLongerCount(t *testing.T) {
+	l := newHeldLane(t)
+	send := func() *Call {
+		k := &Call{Request: []byte("r"), ctx: t.Context(), deadline: time.Hour}
+		l.add(k, time.Second)
+		l.pull(nil, l.link, time.Second)
+		return k
+	}
+	slow, lost := send(), send()
+	for number := range uint64(10 * maxGaps) {
+		if k := send(); !slices.Equal(l.receive([]answer{{number + 2, applied}}, nil, time.Second), []*Call{k}) {
+			t.Fatalf("answer %d did not end its call", number)
+		}
+	}
+	if calls := l.tick(time.Second, true).calls; calls != 2 || l.sent.recent.Len() > 2*maxGaps {
+		t.Fatalf("the lane counts %d calls, and keeps %d places", calls, l.sent.recent.Len())
+	}
+	if done := l.receive([]answer{{0, applied}, {0, applied}, {2, applied}}, nil, time.Second); !slices.Equal(done, []*Call{slow}) {
+		t.Fatalf("the slow call's answer ended %v", done)
+	}
+	if overdue := l.tick(time.Hour, true).overdue; !slices.Equal(overdue, []*Call{lost}) || !lost.InDoubt {
+		t.Fatalf("the deadline ended %v", overdue)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -165,12 +166,15 @@ func TestACallEndsWithinATickOfItsContext(t *testing.T) {
 		for _, blocking := range []bool{false, true} {
 			inBubble(t, time.Millisecond, 0, func(b *bubble) {
 				busy, stop := context.WithCancel(context.Background())
+				// The other caller must have ended before the client is closed.
+				var other sync.WaitGroup
+				defer other.Wait()
 				defer stop()
-				go func() {
+				other.Go(func() {
 					for busy.Err() == nil {
 						_, _ = b.call(context.Background(), "r", true)
 					}
-				}()
+				})
 				expect := func(ctx context.Context, want error) {
 					if took, err := b.call(ctx, "ignore", blocking); !errors.Is(err, want) || took < after || took > after+tickPeriod {
 						t.Errorf("blocking %t: got %v after %v, want %v after %v", blocking, err, took, want, after)

@@ -111,7 +111,7 @@ type backedUp struct {
 
 func (b *backedUp) Backlog() int { return b.backlog }
 
-// beforeSlices is a store that says when it is given a long read to go on with.
+// beforeSlices is a store that says when it is given a long call to go on with.
 type beforeSlices struct {
 	Store
 	notify func()
@@ -122,6 +122,13 @@ func (s beforeSlices) Read(calls []store.Call, reply func(*store.Call, []byte)) 
 		s.notify()
 	}
 	return s.Store.Read(calls, reply)
+}
+
+func (s beforeSlices) Execute(calls []store.Call, clock store.Clock, reply func(*store.Call, []byte)) (payload []byte, used int) {
+	if len(calls) > 0 && calls[0].Slow() {
+		s.notify()
+	}
+	return s.Store.Execute(calls, clock, reply)
 }
 
 func TestALongReadOutlastsAMomentInWhichItsClientIsBehind(t *testing.T) {

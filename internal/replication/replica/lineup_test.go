@@ -56,11 +56,10 @@ func beginLongCommit(t *testing.T) (r *rig, busy *testClient, tag wire.Tag, step
 	busy = a.connect()
 	busy.fill(100_000)
 	step = a.stepByHand()
+	head, holds := a.all()[0], false
+	head.store = beforeSlices{head.store, func() { holds = true }}
 	tag = busy.call(commit("long", wire.Op{Code: wire.OpRangeIs}))
-	stepUntil(r, step, func() bool {
-		parked, _ := a.all()[0].store.Parked()
-		return parked > 0
-	})
+	stepUntil(r, step, func() bool { return holds })
 	return r, busy, tag, step
 }
 
