@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/base/knownbug"
 )
 
 const (
@@ -100,6 +102,15 @@ func TestHalfTheFirstHeadersInHTTP2AreCut(t *testing.T) {
 	if _, err := io.ReadAll(send(t, serveWithin(t, l), http2Preface+"\x00\x00\x01\x01\x00\x00\x00\x00\x01\x83")); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestHalfOfLaterHeadersInHTTP2AreCut(t *testing.T) {
+	const whole = "\x00\x00\x0e\x01\x05\x00\x00\x00\x01" + "\x82\x86\x84\x01\x09localhost"
+	l := limits{connections: upTo(1), greeting: time.Second, idle: time.Hour, standstill: time.Hour}
+	conn := send(t, serveWithin(t, l), http2Preface+whole+"\x00\x00\x01\x01\x00\x00\x00\x00\x03\x83")
+	_ = conn.SetDeadline(time.Now().Add(3 * l.greeting))
+	_, err := io.ReadAll(conn)
+	knownbug.MayShow(t, "later headers in HTTP/2 have no time limit of their own", err)
 }
 
 type endless struct{ read *atomic.Int64 }
