@@ -9,3 +9,5 @@
 **Fix.** A request with an `Origin` must name an IP address, `localhost` or the advertised host. Refusing every other name would have broken programs behind a balancer or a second DNS name. The paths that are not for clients take a browser only if it vouches for the request, so over plain HTTP on a LAN `/debug/` needs `curl`. The tests send a browser's headers; no browser was run.
 
 **Test.** `TestAnInsecurePortTellsPagesFromPrograms`.
+
+The first fix also took `Referer` for a sign of a browser. Go's client sends it after a redirect, so `TestATLSClusterUnderLoad` failed, and it was dropped from the signs.

@@ -38,6 +38,7 @@ func (n *Network) isOwnHost(host string) bool {
 }
 
 // fromBrowser goes by headers that a page can at most change. Every browser sends Accept-Language.
+// Referer proves nothing, since programs send it after a redirect.
 func fromBrowser(r *http.Request) bool {
-	return slices.ContainsFunc([]string{"Origin", "Referer", "Sec-Fetch-Site", "Accept-Language"}, func(name string) bool { return r.Header[name] != nil })
+	return slices.ContainsFunc([]string{"Origin", "Sec-Fetch-Site", "Accept-Language"}, func(name string) bool { return r.Header[name] != nil })
 }
