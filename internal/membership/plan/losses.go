@@ -46,7 +46,7 @@ func (rifts Rifts) until() cluster.Epoch {
 func (rifts Rifts) after(e ending, until cluster.Epoch) Rifts {
 	if back := rifts.around(e.end); back != nil && back.End.Epoch != e.end.Epoch {
 		// The history returns to one that was given up, whose own rifts are forgotten.
-		rifts = riftsIn(e.table)
+		rifts = riftsIn(e.table, rifts...)
 	}
 	rifts = slices.DeleteFunc(slices.Clone(rifts), func(rift Rift) bool { return rift.Until > e.end.Epoch })
 	rifts = append(rifts, Rift{End: e.end, Until: until})
@@ -57,14 +57,16 @@ func (rifts Rifts) after(e ending, until cluster.Epoch) Rifts {
 	return rifts
 }
 
-// riftsIn returns all the rifts that the history of a table may have. A seal takes a number, so there is none between epochs in a row.
-func riftsIn(table cluster.EpochTable) (rifts Rifts) {
+// riftsIn returns all the rifts that the history of a table may have. A seal takes a number, so there is none between
+// epochs in a row, unless a recovery of another history has taken up, and so committed, entries that the table drops there.
+func riftsIn(table cluster.EpochTable, others ...Rift) (rifts Rifts) {
 	var before cluster.Epoch
 	for _, opening := range table {
+		takenUp := slices.ContainsFunc(others, func(r Rift) bool { return r.End.Epoch == before && r.End.Seq >= opening.Seq })
 		switch {
 		case before == 0 && opening.Epoch > 1:
 			rifts = append(rifts, Rift{Until: opening.Epoch, Vague: opening.Seq > 1})
-		case opening.Epoch > before+1:
+		case opening.Epoch > before+1 || takenUp:
 			rifts = append(rifts, Rift{End: cluster.Position{Epoch: before, Seq: opening.Seq - 1}, Until: opening.Epoch})
 		}
 		before = opening.Epoch

@@ -108,3 +108,19 @@ func TestAMemberWhoseDatabaseLiesInAVagueRiftPasses(t *testing.T) {
 		t.Errorf("the entry %v counts as left out", write)
 	}
 }
+
+// Epoch 2 dropped the entry 1.10. A recovery without epoch 2 took it up and committed it, and the next one returns to epoch 2.
+func TestAWriteThatOnlyAnAbandonedRecoveryCommittedIsLeftOut(t *testing.T) {
+	at := func(epoch cluster.Epoch, seq cluster.Seq) cluster.Position {
+		return cluster.Position{Epoch: epoch, Seq: seq}
+	}
+	rifts := Rifts{}.after(ending{table: cluster.EpochTable{at(1, 1)}, end: at(1, 10)}, 4).
+		after(ending{table: cluster.EpochTable{at(1, 1), at(2, 10)}, end: at(2, 20)}, 6)
+	abandoned := &cluster.Holdings{Table: cluster.EpochTable{at(1, 1), at(4, 11)}, Database: at(1, 5), Last: at(4, 11)}
+	if write, rift := rifts.leftOut(abandoned); rift == nil || write != at(1, 10) {
+		t.Errorf("the rifts %v find %v in the abandoned copy", rifts, write)
+	}
+	if write, rift := rifts.leftOut(&cluster.Holdings{Table: cluster.EpochTable{at(1, 1)}, Database: at(1, 5), Last: at(1, 9)}); rift != nil {
+		t.Errorf("the rifts %v find %v in a copy that the history has", rifts, write)
+	}
+}
