@@ -9,3 +9,5 @@
 **Fix.** A scan reserves room for the greatest value before each block, on the account `backups`, and keeps only what it uses while the block is sent. Holding the greatest amount throughout would have let one slow reader stop all other backups of a small node. A step of a restore reserves four times its size as a large write.
 
 **Test.** `TestABackupAndARestoreReserveTheirMemory`.
+
+**Left open.** The script gave 115 and 117 MiB on a calm machine. At a load of over 100 its restore reached 129 MiB. The cause of the last part is not known; followers take entries without waiting for room, which is the first place to look. `TestARestoreOfManyShardsAtOnceFitsTheLeastBudget` is marked for it.
