@@ -238,10 +238,12 @@ func (w *world) swapDisk(n *node, other disk, length time.Duration) bool {
 func (w *world) replaceDisk(n *node, other disk) {
 	w.counts[LostDisks]++
 	w.logf("%s gets a disk with the runs %x", n.name, other.runs)
-	n.disk, n.lostRuns = other, w.runs
 	for _, s := range w.shards {
-		s.forgetLeftOut(n)
+		if s.forgetLeftOut(n); s.damagedAt(n) {
+			s.endedDamaged = append(s.endedDamaged, n.disk.runs...)
+		}
 	}
+	n.disk, n.lostRuns = other, w.runs
 }
 
 // rollBack puts an old image back. One taken in the same run is the hardest to see through.

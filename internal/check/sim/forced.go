@@ -197,7 +197,7 @@ func (w *world) servesUnsealed(n *node) bool {
 func (w *world) mayLose(s *shard, r *plan.ShardRecord) bool {
 	survivor := slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool {
 		n := w.byName[m.Node]
-		return slices.Contains(r.Config.Recovery.Assembly.Sources, m.Peer) && !s.damagedAt(n) && !n.declaredDestroyed
+		return slices.Contains(r.Config.Recovery.Assembly.Sources, m.Peer) && !s.damagedIn(n, m.Run) && !n.declaredDestroyed
 	})
 	return !survivor || r.Rebuilt || wordIn(r) != noWord
 }

@@ -75,6 +75,22 @@ func (w *world) witnessed(n *node) bool {
 	return true
 }
 
+// beyondRebuild reports whether faults beyond the contract have left nothing that a lost service could be rebuilt from: no folder
+// of the cluster, or only some from before the settings were stored, whose copies suggest too few shards. It must then order nothing.
+func (w *world) beyondRebuild() bool {
+	bound, shards := false, 0
+	for _, n := range w.nodes {
+		if n.disk.binding.Settings != (cluster.Settings{}) {
+			return false
+		}
+		bound = bound || n.disk.binding.Cluster != ""
+		for _, m := range n.latest.currentMemos() {
+			shards = max(shards, int(m.Shard)+1)
+		}
+	}
+	return w.stateLost && w.shards[0].beyond && (!bound || 0 < shards && shards < len(w.shards))
+}
+
 func (w *world) copyState() {
 	var err error
 	if w.oldState, err = json.Marshal(w.service.state); err != nil {

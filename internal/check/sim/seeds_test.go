@@ -1,18 +1,21 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"example.com/catena/internal/base/knownbug"
-)
-
-// Any change to the protocol changes what a seed does, so one may stop showing its bug without a fix.
-func TestSeedsThatAreKnownToFail(t *testing.T) {
-	for bug, seed := range map[string]uint64{
-		"an alarm that the simulator calls false":           130158,
-		"a service that says not placed beside open chains": 353289,
-		"a recovery that asks for accept-loss":              361297,
+// Any change to the protocol changes what a seed does, so each fault of the system also has a test of its own.
+func TestSeedsThatReachRareStates(t *testing.T) {
+	t.Parallel()
+	for state, seeds := range map[string][]uint64{
+		"a damaged member loses its disk after it has reported":     {130158, 767271, 809688, 975607},
+		"a rebuild finds no settings and no copy":                   {381200, 811908},
+		"nothing is left to rebuild from":                           {353289, 587920, 958714},
+		"only damaged copies have the newest opening":               {361297, 441498},
+		"the last full copy has its database right below its table": {892117},
 	} {
-		t.Run(bug, func(t *testing.T) { knownbug.MayShow(t, bug, Run(Options{Seed: seed}).Err) })
+		for _, seed := range seeds {
+			if err := Run(Options{Seed: seed}).Err; err != nil {
+				t.Errorf("%s, seed %d: %v", state, seed, err)
+			}
+		}
 	}
 }

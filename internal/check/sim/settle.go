@@ -33,6 +33,9 @@ func (w *world) settle() {
 		if err == nil {
 			return
 		}
+		if w.now > deadline && w.beyondRebuild() {
+			return
+		}
 		if w.now > deadline {
 			w.failf("not settled %v after the faults stopped: %v", patience, err)
 		}

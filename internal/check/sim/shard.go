@@ -34,6 +34,8 @@ type shard struct {
 	// up, and the most members that the chain was short of, since it was last whole.
 	losses  []*node
 	missing int
+	// endedDamaged has the runs of each disk that was replaced while its copy was damaged.
+	endedDamaged []cluster.RunID
 	// givenUp has the nodes that the operator has ever let a recovery do without.
 	givenUp []*node
 	// beyond is set once the faults have left the contract.
@@ -120,6 +122,14 @@ func (w *world) whole(s *shard) bool {
 func (s *shard) damagedAt(n *node) bool {
 	c := n.disk.copyOf(s)
 	return c != nil && c.damaged
+}
+
+// damagedIn is damagedAt for the disk that a run of n had, which may have been replaced since the service heard from it.
+func (s *shard) damagedIn(n *node, run cluster.RunID) bool {
+	if n.kept(run) {
+		return s.damagedAt(n)
+	}
+	return slices.Contains(s.endedDamaged, run)
 }
 
 // observeConfig checks and notes what the service has published.

@@ -15,6 +15,18 @@ type ending struct {
 	tip cluster.Position
 }
 
+// hasWritesOf reports whether other has nothing but opening entries that e lacks. A table's first entry may be a write.
+func (e ending) hasWritesOf(other ending) bool {
+	at := other.end
+	for at.Seq > 0 && (at.Seq > e.end.Seq || !e.table.Has(at)) {
+		if slices.Index(other.table, at) < 1 {
+			return false
+		}
+		at = previous(other.table, at)
+	}
+	return true
+}
+
 // obstacle is why a shard cannot be assembled without a risk of loss.
 type obstacle int
 
@@ -46,8 +58,13 @@ func (t *tally) assemble(s *shard) (*cluster.Assembly, obstacle) {
 			}
 		}
 	}
-	if a := t.order(s, t.sources, t.best); a != nil {
-		return a, noObstacle
+	// The best may end in openings that only damaged copies have, and that drop entries of every other. Any ending with all its writes will do.
+	for _, e := range s.record.endings(t.sources) {
+		if e.hasWritesOf(t.best) && t.shortfall(s.record, e, t.excuses) == noObstacle {
+			if a := t.order(s, t.sources, e); a != nil {
+				return a, noObstacle
+			}
+		}
 	}
 	return nil, noAssembler
 }
@@ -82,20 +99,39 @@ func (t *tally) shortfall(r *ShardRecord, e ending, excuses bool) obstacle {
 }
 
 // farthest returns the most that can be assembled from these pieces.
-func (r *ShardRecord) farthest(sources []piece) (best ending) {
+func (r *ShardRecord) farthest(sources []piece) ending {
+	if len(sources) == 0 {
+		return ending{}
+	}
+	return r.endings(sources)[0]
+}
+
+// endings returns what can be assembled along each piece's table, the farthest first.
+func (r *ShardRecord) endings(sources []piece) (endings []ending) {
 	for _, c := range sources {
 		e := ending{end: reach(sources, c.Table, c.Last.Seq)}
 		e.table = slices.DeleteFunc(slices.Clone(c.Table), func(opening cluster.Position) bool { return opening.Seq > e.end.Seq })
-		// A database may be older than the table reaches. Nothing then shows that the later entries follow it, so it is the end.
-		if from := base(sources, c.Table, e.end.Seq); !canFetch(from, e.table) {
+		// A database may be older than the table reaches. It is the end, unless a copy shows that the later entries follow it.
+		switch from := base(sources, c.Table, e.end.Seq); {
+		case canFetch(from, e.table):
+		case slices.ContainsFunc(sources, func(c piece) bool { return c.Database == from && c.leadsInto(e.table) }):
+			e.table = slices.CompactFunc(slices.Insert(e.table, 0, from), func(a, b cluster.Position) bool { return a.Epoch == b.Epoch })
+		default:
 			e.table, e.end = cluster.EpochTable{from}, from
 		}
 		e.tip = r.tip(e.table, e.end)
-		if cmp.Or(e.tip.Compare(best.tip), e.end.Compare(best.end), cmp.Compare(best.table.Start(), e.table.Start())) > 0 {
-			best = e
-		}
+		endings = append(endings, e)
 	}
-	return best
+	slices.SortStableFunc(endings, func(a, b ending) int {
+		return cmp.Or(b.tip.Compare(a.tip), b.end.Compare(a.end), cmp.Compare(a.table.Start(), b.table.Start()))
+	})
+	return endings
+}
+
+// leadsInto reports whether table begins right after the piece's database, and on the piece's own table.
+// A copy takes a table only once the service has found its database to be of that history.
+func (c piece) leadsInto(table cluster.EpochTable) bool {
+	return len(table) > 0 && c.Database.Seq+1 == table.Start() && c.Table.Has(table[0]) && c.databaseOn(c.Table, c.Database.Seq)
 }
 
 // order picks the assembler that has the least to fetch. An assembler drops the entries

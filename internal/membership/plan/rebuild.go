@@ -93,7 +93,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	// Only a cluster's first start says whether it awaits a restore, and the members' flags may have changed since.
 	settings := p.settings
 	settings.AwaitRestore = slices.ContainsFunc(callers, func(c caller) bool { return c.Binding.Settings.AwaitRestore })
-	if err := cmp.Or(checkCallers(callers, settings), a.check(need)); err != nil {
+	if err := cmp.Or(checkCallers(callers, settings, len(a.Stopped) > 0), a.check(need)); err != nil {
 		return nil, err
 	}
 	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: p.state.binding.Generation + 1, Rebuild: id}
@@ -134,7 +134,7 @@ func mayHaveHadRule(callers []caller) bool {
 }
 
 // checkCallers sees that the callers are of one cluster, with the settings that the members were started with.
-func checkCallers(callers []caller, settings cluster.Settings) error {
+func checkCallers(callers []caller, settings cluster.Settings, othersMayReturn bool) error {
 	first, stored, shards := callers[0], false, 0
 	for _, c := range callers {
 		if c.Binding.Cluster != first.Binding.Cluster {
@@ -153,10 +153,11 @@ func checkCallers(callers []caller, settings cluster.Settings) error {
 			shards = max(shards, int(m.Shard)+1)
 		}
 	}
-	// With the wrong number of shards, every key would be looked for in the wrong one.
-	if !stored && shards != settings.Shards {
+	// With the wrong number of shards, every key that is left would be looked for in the wrong one.
+	if keysLeft := shards > 0 || othersMayReturn; !stored && keysLeft && shards != settings.Shards {
 		return fmt.Errorf("the nodes' folders do not say how many shards there are. Their copies suggest %d, but the members were started with --shards %d: "+
-			"start the missing nodes, or start all members with empty folders and the cluster's settings", shards, settings.Shards)
+			"start the missing nodes, or start all members with empty folders and the cluster's settings. "+
+			"If those are its settings and no copy of its last shard is left, restore a backup into a new cluster", shards, settings.Shards)
 	}
 	return nil
 }

@@ -53,6 +53,7 @@ func TestRebuildRefusals(t *testing.T) {
 		"--shards 5 --replicas 3": {[]cluster.Registration{survivor("a", wider, 5)}, Attestation{Nodes: 1}},
 		"copies suggest 1":        {[]cluster.Registration{survivor("a", cluster.Binding{Cluster: "old"}, 1)}, Attestation{Nodes: 1}},
 		"copies suggest 3":        {[]cluster.Registration{survivor("a", cluster.Binding{Cluster: "old"}, 3)}, Attestation{Nodes: 1}},
+		"copies suggest 0":        {[]cluster.Registration{survivor("a", cluster.Binding{Cluster: "old"}, 0)}, Attestation{Nodes: 2, Stopped: names("b")}},
 		"only 2 of the 3 nodes":   {[]cluster.Registration{a}, Attestation{Nodes: 3, Stopped: names("b")}},
 		"--nodes is 1, but 2":     {[]cluster.Registration{a}, Attestation{Nodes: 1, Stopped: names("b")}},
 		`"b" is named twice`:      {[]cluster.Registration{a}, Attestation{Nodes: 3, Stopped: names("b"), Destroyed: names("b")}},
@@ -66,6 +67,14 @@ func TestRebuildRefusals(t *testing.T) {
 		if _, err := p.Rebuild(c.Attestation, 1); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got the error %v, want one with %q", err, want)
 		}
+	}
+}
+
+func TestARebuildNeedsNoProofOfTheNumberOfShardsIfNoCopyIsLeft(t *testing.T) {
+	p := NewPlanner(NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2}), Options{}, 0)
+	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 0))
+	if _, err := p.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7); err != nil {
+		t.Error(err)
 	}
 }
 
