@@ -78,6 +78,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} shards still lack a full copy"
+      - alert: CatenaShardsRestricted
+        expr: max by (access) (catena_cluster_restricted_shards) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards still turn writes away: {{ $labels.access }}"
+          description: "Unless a freeze or a restore is under way, catena status names the command that opens them."
       - alert: CatenaShardsCrowded
         expr: max(catena_cluster_crowded_shards) > 0
         for: 1h

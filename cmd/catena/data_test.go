@@ -34,6 +34,12 @@ func testValues(s shell) {
 		s.prints("", "put", "values", "name", value)
 		s.prints(value+"\n", "get", "values", "name")
 	}
+	for _, value := range []string{"-h", "--help"} {
+		s.fails(usage, "nothing was done", "put", "values", "name", value)
+		s.prints("", "put", "values", "name", "--", value)
+		s.prints(value+"\n", "get", "values", "name")
+		s.ok("put", value)
+	}
 	s.fails(missing, "no key", "get", "another partition", "name")
 	s.prints("", "delete", "values", "name")
 	s.fails(missing, "no key", "get", "values", "name")

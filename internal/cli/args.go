@@ -46,6 +46,17 @@ func allowNegativeNumbers(app *kong.Application, args []string) []string {
 	return slices.Concat(front, []string{"--"}, back)
 }
 
+// printHelp fails if the command has arguments. The -h may then be a script's value, and an exit code of 0 would say that it was stored.
+func printHelp(options kong.HelpOptions, command *kong.Context) error {
+	if err := kong.DefaultHelpPrinter(options, command); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(command.Path, func(p *kong.Path) bool { return p.Positional != nil }) {
+		return errors.New("-h or --help asks for help, so nothing was done; if it is an argument, put -- before it")
+	}
+	return nil
+}
+
 // decodeExactString keeps the bytes that are not UTF-8, which kong's own decoder replaces.
 func decodeExactString(ctx *kong.DecodeContext, target reflect.Value) error {
 	token, err := ctx.Scan.PopValue("string")

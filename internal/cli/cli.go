@@ -98,6 +98,7 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		kong.Description("Catena is a chain-replicated transactional key-value store. Start with `catena up`."),
 		kong.DefaultEnvars("CATENA"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Help(printHelp),
 		kong.WithHyphenPrefixedParameters(true),
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeExactString)),
 		kong.PostBuild(hideServerFlags),

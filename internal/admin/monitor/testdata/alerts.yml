@@ -29,6 +29,15 @@ tests:
       - expr: ALERTS{alertname=~"CatenaShards.*",alertstate="firing"}
         eval_time: 61m
         exp_samples: [{labels: 'ALERTS{alertname="CatenaShardsCrowded",alertstate="firing",severity="ticket"}', value: 1}]
+  - name: shards that stay frozen get a ticket, and a short restore does not
+    interval: 1m
+    input_series:
+      - {series: 'catena_cluster_restricted_shards{instance="a",access="frozen"}', values: 3x20}
+      - {series: 'catena_cluster_restricted_shards{instance="a",access="restoring"}', values: 8x10 0x9}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="CatenaShardsRestricted",alertstate="firing"}[20m]) > bool 0
+        eval_time: 20m
+        exp_samples: [{labels: '{access="frozen",alertname="CatenaShardsRestricted",alertstate="firing",severity="ticket"}', value: 1}]
   - name: a kept copy pages at once
     interval: 1m
     input_series:
