@@ -93,8 +93,18 @@ func (s *site) awaitStatus(what string, holds func(*admin.Status) bool) *admin.S
 
 func (s *site) awaitReports(nodes int) {
 	s.Helper()
-	s.awaitStatus("the nodes have reported", func(status *admin.Status) bool { return status.Rebuild != nil && len(status.Rebuild.Reported) == nodes })
-	if out := s.ok("status"); !strings.Contains(out, "catena rebuild-membership --nodes") {
+	var out string
+	s.awaitStatus("the nodes have reported", func(status *admin.Status) bool {
+		// A member that has yet to start may unseat the leader, and the nodes then report anew.
+		starting := slices.ContainsFunc(status.Membership, func(m admin.ServiceMember) bool { return m.State != admin.ServiceUp })
+		if starting || status.Rebuild == nil || len(status.Rebuild.Reported) != nodes {
+			return false
+		}
+		out = s.ok("status")
+		// Only a leader knows of the rebuild, and an election may come at any time.
+		return !strings.Contains(out, "has no quorum")
+	})
+	if !strings.Contains(out, "catena rebuild-membership --nodes") {
 		s.Errorf("the status does not name the command:\n%s", out)
 	}
 }
