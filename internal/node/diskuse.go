@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store"
 )
@@ -62,7 +63,8 @@ func (n *node) walkFolder() *folderSizes {
 		}
 	}
 	s.log = counter.Allocated(n.folder.LogDir())
-	// Spare files count as free space.
+	// Spare files and the backing count as free space.
+	counter.Allocated(filepath.Join(n.Dir, space.BackingFolder))
 	counter.Allocated(filepath.Join(n.Dir, spares.Folder))
 	s.others = counter.Allocated(n.Dir)
 	return s

@@ -24,7 +24,9 @@ const segmentsInData = 8
 
 func (n *node) newAccount(ctx context.Context) *space.Account {
 	pool := spares.New(spares.Options{FS: faultfs.Wrap(vfs.Default, n.Dir), Dir: n.Dir, KindOf: kindOf, Scheduler: n.scheduler})
-	return space.New(ctx, space.Options{FS: pool.Files(), Dir: n.Dir, IsTable: store.IsTable, IsCopy: store.IsCopy, Spares: pool, Fatal: n.fatal, Logger: n.logger})
+	return space.New(ctx, space.Options{
+		FS: pool.Files(), Dir: n.Dir, IsTable: store.IsTable, IsFlush: store.IsFlush, IsCopy: store.IsCopy, Spares: pool, Fatal: n.fatal, Logger: n.logger,
+	})
 }
 
 func kindOf(path string) spares.Kind {

@@ -8,9 +8,9 @@
 //   - a second copy of the largest shard, which a merge may need;
 //   - slack, for the writes that are on their way when the room ends, and for deletes after that.
 //
-// Other programs may take the free space at any time. So the node also holds a
-// reserve in files of its own, which it gives up piece by piece to writes that
-// would otherwise fail.
+// Other programs may take the free space at any time. So the node holds some in
+// files of its own, which it gives up piece by piece to writes that would otherwise
+// fail: a backing for what is committed but not written yet, and a reserve for all else.
 package space
 
 import (
@@ -57,6 +57,8 @@ type Options struct {
 	Dir string
 	// IsTable tells the files whose writers can give up and try again later.
 	IsTable func(name string) bool
+	// IsFlush, if set, tells those of the tables that store committed changes.
+	IsFlush func(name string) bool
 	// IsCopy, if set, tells the files and folders of temporary copies, whose makers can give up.
 	IsCopy func(name string) bool
 	// LongestLog, if set, is the length that a file which is appended to may reach.
@@ -91,11 +93,12 @@ type Account struct {
 	Options
 	ctx     context.Context
 	reserve reserve
+	backing backing
 
 	disk atomic.Pointer[cluster.Disk]
 	// untilDue is how much may still be logged before the next measurement is due.
-	untilDue atomic.Int64
-	due      wake.Flag
+	untilDue      atomic.Int64
+	due, measured wake.Flag
 
 	mu        sync.Mutex
 	size      int64
@@ -116,8 +119,9 @@ type Account struct {
 // New returns an account that knows nothing until Start. Its file system works at
 // once, and writes that wait for space give up when ctx ends.
 func New(ctx context.Context, o Options) *Account {
-	a := &Account{Options: o, ctx: ctx, due: wake.New(), claims: map[*Claim]struct{}{}, refused: map[cluster.ShardID]time.Time{}}
+	a := &Account{Options: o, ctx: ctx, due: wake.New(), measured: wake.New(), claims: map[*Claim]struct{}{}, refused: map[cluster.ShardID]time.Time{}}
 	a.reserve.find(o.FS, o.Dir)
+	a.backing.find(o.FS, o.Dir)
 	a.disk.Store(new(cluster.Disk))
 	return a
 }
@@ -131,6 +135,7 @@ func (a *Account) Start(b Books) error {
 	}
 	go a.keepSurveying(b)
 	go a.keepMeasuring(b)
+	go a.keepBacking()
 	return nil
 }
 
@@ -177,11 +182,14 @@ func (a *Account) Logged(bytes int) {
 
 func (a *Account) measure(b Books) error {
 	// In this order, bytes that are flushed meanwhile count twice, rather than not at all.
-	unwritten := b.Unwritten()
+	unwritten, backed := b.Unwritten(), a.backing.held.Load()
 	usage, err := a.FS.GetDiskUsage(a.Dir)
 	if err != nil {
 		return err
 	}
+	backed = min(backed, a.backing.held.Load())
+	a.backing.need.Store(unwritten)
+	defer a.measured.Raise()
 	size, free := int64(usage.TotalBytes), int64(usage.AvailBytes)
 	if a.ranOutLately() {
 		// A quota, or a lack of inodes, does not show in the free space.
@@ -191,7 +199,7 @@ func (a *Account) measure(b Books) error {
 	a.stockBlanks(usage, free)
 
 	a.mu.Lock()
-	a.size, a.free, a.unwritten = size, free, unwritten
+	a.size, a.free, a.unwritten = size, free+backed, unwritten
 	a.balanceLocked()
 	a.mu.Unlock()
 	b.Measured(a.Disk())

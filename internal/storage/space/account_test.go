@@ -43,7 +43,8 @@ func newRig(t *testing.T) *rig {
 func (r *rig) restart(dir string) {
 	disk := &sized.Disk{FS: vfs.Default, Dir: dir, Limits: func() (int64, int64) { return diskSize, r.taken.Load() }}
 	isTable := func(name string) bool { return strings.HasSuffix(name, "table.tmp") }
-	r.Account = New(r.t.Context(), Options{FS: disk, Dir: dir, IsTable: isTable, Logger: slog.New(slog.DiscardHandler)})
+	isFlush := func(name string) bool { return strings.HasSuffix(name, "flushed-table.tmp") }
+	r.Account = New(r.t.Context(), Options{FS: disk, Dir: dir, IsTable: isTable, IsFlush: isFlush, Logger: slog.New(slog.DiscardHandler)})
 }
 
 func (r *rig) look() *cluster.Disk {

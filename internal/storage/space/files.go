@@ -11,9 +11,10 @@ import (
 	"example.com/catena/internal/base/sleep"
 )
 
-// Files returns a file system in which an operation that finds no space is given the spare files, and then some of the reserve.
+// Files returns a file system in which an operation that finds no space is given the spare files, the backing, and then some of the reserve.
 //
-// Tables may take only half of that, and then fail. Temporary copies may take all,
+// Merges and temporary copies must leave the backing that is needed, since they can wait for the flushes.
+// Tables may take only half of the reserve, and then fail. Temporary copies may take all,
 // and then fail, since they would otherwise wait for what they hold themselves.
 // Everything else is small and cannot be left half done, so it may take all, and
 // then waits for space. To the rest of the node that is a stalled disk. A sync that fails,
@@ -37,11 +38,12 @@ func (a *Account) insistOrMove(name string, op func() error, move func(keep int6
 		if table {
 			keep = pieces / 2
 		}
-		if a.Spares.Yield() || a.reserve.giveUp(keep) || move(keep) {
+		mayFail := table || a.IsCopy != nil && a.IsCopy(name)
+		if a.Spares.Yield() || a.backing.giveUp(!mayFail || a.IsFlush != nil && a.IsFlush(name)) || a.reserve.giveUp(keep) || move(keep) {
 			continue
 		}
 		a.noteRanOut()
-		if table || a.IsCopy != nil && a.IsCopy(name) {
+		if mayFail {
 			return err
 		}
 		if !waited {

@@ -58,7 +58,7 @@ func (r *reserve) refill(size, free int64) (taken int64) {
 			break
 		}
 		// A piece that cannot be made is missing, which the account counts against the room.
-		if err := r.allocate(r.path(r.allocated), piece); err != nil && isNew {
+		if err := allocate(r.fs, r.path(r.allocated), piece); err != nil && isNew {
 			_ = r.fs.Remove(r.path(r.allocated))
 			break
 		}
@@ -70,11 +70,12 @@ func (r *reserve) refill(size, free int64) (taken int64) {
 	return taken
 }
 
-func (r *reserve) allocate(path string, size int64) error {
-	if err := r.fs.MkdirAll(r.dir, 0o750); err != nil {
+// allocate gives a file blocks, and makes it and its folder if need be.
+func allocate(fs vfs.FS, path string, size int64) error {
+	if err := fs.MkdirAll(fs.PathDir(path), 0o750); err != nil {
 		return err
 	}
-	f, err := r.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

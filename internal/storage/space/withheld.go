@@ -55,12 +55,12 @@ func (r *reserve) stockBlanks(size int64, count int, free int64) {
 	if !r.stocked[size] {
 		r.stocked[size] = true
 		for _, name := range r.blanks[size] {
-			_ = r.allocate(r.fs.PathJoin(r.dir, name), size) // a file that moves into one without blocks moves again
+			_ = allocate(r.fs, r.fs.PathJoin(r.dir, name), size) // a file that moves into one without blocks moves again
 		}
 	}
 	for len(r.blanks[size]) < count {
 		name := fmt.Sprintf(blankFormat, size, rand.Int64())
-		if path := r.fs.PathJoin(r.dir, name); r.allocate(path, size) != nil {
+		if path := r.fs.PathJoin(r.dir, name); allocate(r.fs, path, size) != nil {
 			_ = r.fs.Remove(path) // the next measurement tries again
 			return
 		}

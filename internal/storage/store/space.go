@@ -53,6 +53,9 @@ func (s *Shard) Restrict(shortage Shortage) { s.shortage = shortage }
 // IsTable reports whether the store can do without writing this file for now.
 func IsTable(path string) bool { return disk.HoldsData(path) || disk.IsBatch(path) }
 
+// IsFlush reports whether the file is a table that changes a database, as opposed to the output of a merge.
+func IsFlush(path string) bool { return disk.IsBatch(path) }
+
 // IsCopy reports whether path is the folder of a checkpoint or of a snapshot being received, or a file in one.
 func IsCopy(path string) bool {
 	return strings.HasPrefix(filepath.Base(path), scratchPrefix) || strings.HasPrefix(filepath.Base(filepath.Dir(path)), scratchPrefix)

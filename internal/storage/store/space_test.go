@@ -1,7 +1,10 @@
 package store
 
 import (
-	"errors"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -12,8 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/base/fault/sized"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/space"
 )
 
 func TestAShortageTurnsAwayOnlyNewWritesThatGrow(t *testing.T) {
@@ -105,27 +110,43 @@ func TestAFlushThatWaitsForSpaceHoldsUpNoOtherShard(t *testing.T) {
 	}
 }
 
-// A database changes only in order, so the delete waits behind the very rows that it deletes.
-func TestADeleteIsFlushedAlthoughTheRowsBeforeItDoNotFit(t *testing.T) {
-	const room = 256 << 10
-	var failures atomic.Int64
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWriteAt && op.Offset >= room {
-			failures.Add(1)
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
-	r := openReplica(t, newEnv(t, fs, 16<<20), "shard")
-	r.write(put("saves/1", make([]byte, 4*room)))
-	r.flushNow()
-	r.write(wire.Op{Code: wire.OpDeletePrefix, Key: []byte("saves/")})
-	r.Flush()
-	var broken error
-	for tries := failures.Load() + 6; broken == nil && r.Durable() != r.Applied(); time.Sleep(time.Millisecond) {
-		if r.Poll(); failures.Load() > tries {
-			broken = errors.New("the earlier flush is tried again and again")
-		}
+// A database changes only in order, so the delete waits for the rows before it, whether or not it deletes them.
+func TestADeleteIsFlushedAlthoughOthersHaveTakenTheSpaceForTheRowsBeforeIt(t *testing.T) {
+	// The disk's reserve has 2 MiB for tables.
+	const size, save = 64 << 20, 1 << 20
+	for _, deleted := range []string{"old/", "new/"} {
+		t.Run(deleted, func(t *testing.T) {
+			var taken atomic.Int64
+			dir := t.TempDir()
+			disk := &sized.Disk{FS: vfs.Default, Dir: dir, Limits: func() (int64, int64) { return size, taken.Load() }}
+			ctx, stop := context.WithCancel(t.Context())
+			account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: IsTable, IsFlush: IsFlush, Logger: slog.New(slog.DiscardHandler)})
+			env := newEnv(t, account.Files(), 128<<20)
+			r := openReplica(t, env, filepath.Join(dir, "shard"))
+			defer stop()
+			check(t, account.Start(space.Books{Survey: env.Survey, Unwritten: env.Unflushed, Measured: func(*cluster.Disk) {}}))
+			putSaves := func(prefix string) {
+				for i := range 10 {
+					r.write(put(fmt.Sprint(prefix, i), make([]byte, save)))
+				}
+			}
+			eventually := func(what string, done func() bool) {
+				t.Helper()
+				for deadline := time.Now().Add(patience); !done(); time.Sleep(time.Millisecond) {
+					if r.Poll(); time.Now().After(deadline) {
+						t.Fatal("waited in vain until", what)
+					}
+				}
+			}
+			putSaves("old/")
+			r.flush()
+			putSaves("new/")
+			eventually("the folder has the space for all that is committed", func() bool { return diskuse.Allocated(dir) > (4+20)*save })
+			taken.Store(size - diskuse.Allocated(dir))
+			r.flushNow()
+			r.write(wire.Op{Code: wire.OpDeletePrefix, Key: []byte(deleted)})
+			r.Flush()
+			eventually("the delete has freed its space", func() bool { return r.Durable() == r.Applied() && env.sizeOf(r.dir) < 11*save })
+		})
 	}
-	knownbug.Shows(t, "a delete waits behind its shard's flush that does not fit", broken)
 }

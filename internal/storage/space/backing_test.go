@@ -1,0 +1,51 @@
+package space
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/base/durable"
+)
+
+func (r *rig) commit(unwritten int64, now time.Time) {
+	r.unwritten = unwritten
+	r.look()
+	r.back(now)
+}
+
+func TestTheBackingTakesNoRoomAndGoesWithItsNeed(t *testing.T) {
+	r, now := newRig(t), time.Now()
+	idle := diskuse.Allocated(r.Dir)
+	expectHeld := func(what string, wantMiB int64) {
+		t.Helper()
+		if held := (diskuse.Allocated(r.Dir) - idle) / mib; held != wantMiB {
+			t.Fatalf("%s the folder holds %d MiB more, and should hold %d", what, held, wantMiB)
+		}
+	}
+	r.commit(16*mib, now)
+	expectHeld("with entries to flush", 20)
+	r.expect("with entries to flush", 40, cluster.DiskOK)
+	r.commit(4*mib, now.Add(surplusLasts/2))
+	expectHeld("just after a flush", 20)
+	r.expect("just after a flush", 52, cluster.DiskOK)
+	r.commit(4*mib, now.Add(surplusLasts))
+	expectHeld("later", 5)
+	r.commit(0, now.Add(2*surplusLasts))
+	expectHeld("when idle", 0)
+}
+
+func TestOnlyAFlushGetsTheBackingThatIsNeededAlsoAfterAStart(t *testing.T) {
+	r := newRig(t)
+	r.commit(16*mib, time.Now())
+	r.fillToTheLastByte()
+	r.restart(r.Dir)
+	r.commit(16*mib, time.Now())
+	if err := r.write("table", 8*mib); !durable.RanOut(err) {
+		t.Fatalf("a merge got %v", err)
+	}
+	if err := r.write("flushed-table", 15*mib); err != nil {
+		t.Fatal(err)
+	}
+}
