@@ -65,7 +65,10 @@ func (c *Cluster) copyCut(ctx context.Context, o Options, limiter *rate.Limiter)
 	if err := cut.CheckWhole(); err != nil {
 		return nil, err
 	}
-	m := &Manifest{Format: format, Cluster: c.ID, Taken: time.Now().UTC(), Shards: make([]ShardFile, len(cut.Parts))}
+	m := &Manifest{Cluster: c.ID, Taken: time.Now().UTC(), Shards: make([]ShardFile, len(cut.Parts))}
+	for _, part := range cut.Parts {
+		m.Format = max(m.Format, part.format())
+	}
 	fmt.Fprintf(o.Progress, "cut %d shards; writes were paused for at most %v\n", len(cut.Parts), cut.Pause.Round(100*time.Microsecond))
 	if frozen := cut.frozen(); frozen == len(cut.Parts) {
 		fmt.Fprintln(o.Progress, "the cluster is frozen, so this backup has all its writes")

@@ -17,7 +17,6 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/storage/store"
 )
 
 const (
@@ -136,7 +135,7 @@ func (c *Cluster) AllShards() []cluster.ShardID {
 }
 
 // post commits an entry on a shard, and reads the shard's origin after it.
-func (c *Cluster) post(ctx context.Context, client *http.Client, shard cluster.ShardID, payload []byte, origin *store.Origin) error {
+func (c *Cluster) post(ctx context.Context, client *http.Client, shard cluster.ShardID, payload []byte, origin *restoreAnswer) error {
 	address, err := c.head(shard)
 	if err != nil {
 		return err

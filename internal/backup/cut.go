@@ -37,6 +37,7 @@ type Cut struct {
 type Part struct {
 	Shard cluster.ShardID `json:"-"`
 	store.Summary
+	speaks
 	Access cluster.Access `json:"access,omitempty"`
 	// Restoring is how servers of protocol 1 say that the access is cluster.Restoring.
 	Restoring bool          `json:"restoring,omitempty"`
@@ -168,7 +169,7 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 		}
 		return lostError{fmt.Errorf("the copy of shard %d from %v failed: %w", p.Shard, st.RemoteAddr(), err)}
 	}
-	request, _ := json.Marshal(wanted) // it holds only a flag and bytes
+	request, _ := json.Marshal(scanRequest{wanted, speaks{format}}) // it holds only a flag, bytes and a number
 	if err := errors.Join(st.SetDeadline(time.Now().Add(scanTimeout)), st.send(kindScan, request)); err != nil {
 		return lost(err)
 	}

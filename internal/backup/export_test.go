@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
 )
 
 // Hold takes only the first half of a cut, and returns the second.
@@ -58,7 +57,7 @@ func (c *Cluster) SlowCut(ctx context.Context, step time.Duration) (cut *Cut, _ 
 func (c *Cluster) Loaded(ctx context.Context) (int64, error) {
 	var records atomic.Int64
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
-		var origin store.Origin
+		var origin restoreAnswer
 		err := c.post(ctx, client, shard, nil, &origin)
 		for _, count := range origin.Loaded {
 			records.Add(int64(count))
@@ -66,4 +65,13 @@ func (c *Cluster) Loaded(ctx context.Context) (int64, error) {
 		return err
 	})
 	return records.Load(), err
+}
+
+// Request sends a scan's request as it is, and returns the head's refusal.
+func (p *Part) Request(request string) error {
+	if err := p.stream.send(kindScan, []byte(request)); err != nil {
+		return err
+	}
+	_, _, err := p.stream.receive()
+	return err
 }

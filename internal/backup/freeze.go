@@ -42,7 +42,7 @@ var (
 func (c *Cluster) switchAll(ctx context.Context, kind store.StepKind) error {
 	access := make([]cluster.Access, c.Settings.Shards)
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
-		var before, after store.Origin
+		var before, after restoreAnswer
 		if err := c.post(ctx, client, shard, nil, &before); err != nil {
 			return err
 		}
@@ -74,7 +74,7 @@ func (c *Cluster) switchAll(ctx context.Context, kind store.StepKind) error {
 func (c *Cluster) Probe(ctx context.Context) ([]cluster.Access, error) {
 	access := make([]cluster.Access, c.Settings.Shards)
 	return access, c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
-		var origin store.Origin
+		var origin restoreAnswer
 		err := c.post(ctx, client, shard, nil, &origin)
 		access[shard] = origin.Access(c.Settings.AwaitRestore)
 		return err

@@ -9,13 +9,14 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/storage/store"
 )
 
 // Both paths take the parameter "shard", and are served by that shard's head.
 const (
 	// cutPath is a stream of messages. It also takes "hold_ms".
 	cutPath = "/admin/v1/cut"
-	// restorePath takes a POST of an entry's payload, which may be empty, and answers with a store.Origin.
+	// restorePath takes a POST of an entry's payload, which may be empty, and answers with a restoreAnswer.
 	restorePath = "/admin/v1/restore"
 )
 
@@ -26,13 +27,32 @@ type kind byte
 const (
 	kindHold kind = iota + 1
 	kindCut       // the answer is a Part as JSON
-	// kindScan carries a store.Selection as JSON. Any number of kindBlock come
+	// kindScan carries a scanRequest as JSON. Any number of kindBlock come
 	// before the answer, which is a hash of them.
 	kindScan
 	kindBlock // encoded records
 	kindError // a text that replaces any answer
 	kindWait  // the scan still waits for a slot or for memory
 )
+
+// speaks names the newest format of a backup that the sender knows. The command and the nodes may be of
+// different releases, and a node that stored records of a later format would misread their request IDs.
+type speaks struct {
+	Format int `json:"format"`
+}
+
+// format is the first one for a sender that names none.
+func (s speaks) format() int { return max(s.Format, firstFormat) }
+
+type scanRequest struct {
+	store.Selection
+	speaks
+}
+
+type restoreAnswer struct {
+	store.Origin
+	speaks
+}
 
 // blockSize is the size past which a block takes no further record.
 const blockSize = 256 << 10

@@ -163,13 +163,18 @@ func (r *restore) everywhere(ctx context.Context, step *store.RestoreStep) error
 type takenError struct{ error }
 
 // take commits a step on a shard, and returns the shard's origin after it.
-func (r *restore) take(ctx context.Context, shard cluster.ShardID, step *store.RestoreStep) (origin store.Origin, _ error) {
+func (r *restore) take(ctx context.Context, shard cluster.ShardID, step *store.RestoreStep) (store.Origin, error) {
 	var payload []byte
 	if step != nil {
 		payload = step.Payload(time.Now())
 	}
-	if err := r.persist(ctx, func() error { return r.post(ctx, r.http, shard, payload, &origin) }); err != nil {
-		return origin, fmt.Errorf("shard %d: %w", shard, err)
+	var answer restoreAnswer
+	if err := r.persist(ctx, func() error { return r.post(ctx, r.http, shard, payload, &answer) }); err != nil {
+		return store.Origin{}, fmt.Errorf("shard %d: %w", shard, err)
+	}
+	origin := answer.Origin
+	if answer.format() < r.manifest.Format {
+		return origin, fmt.Errorf("the backup has format %d, and the head of shard %d knows only format %d; upgrade the cluster", r.manifest.Format, shard, answer.format())
 	}
 	if origin.Stage == store.Empty || origin.Backup == r.manifest.Checksum {
 		return origin, nil

@@ -97,7 +97,7 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 			s.logger.Warn("a cut's files stay until the next start", "shard", st.shard, "error", err)
 		}
 	}()
-	part := Part{Shard: st.shard, Summary: capture.Summary, Access: capture.Access, Pause: hold.Lasted}
+	part := Part{Shard: st.shard, Summary: capture.Summary, speaks: speaks{format}, Access: capture.Access, Pause: hold.Lasted}
 	summary, _ := json.Marshal(part) // it holds only numbers and a word
 	if err := st.send(kindCut, summary); err != nil {
 		return err
@@ -118,9 +118,12 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 func scanMemory(block int) int { return 1<<20 + 4*block }
 
 func (s *server) sendRecords(st *stream, capture *store.Capture, request []byte) error {
-	var wanted store.Selection
+	var wanted scanRequest
 	if err := json.Unmarshal(request, &wanted); err != nil {
 		return err
+	}
+	if !wanted.KeysOnly && wanted.format() < format {
+		return fmt.Errorf("this node's backups have format %d, and the command knows only format %d; upgrade the command", format, wanted.format())
 	}
 	if len(wanted.Partition) > wire.MaxPartition {
 		return wire.TooLong("partition", len(wanted.Partition), wire.MaxPartition)
@@ -148,7 +151,7 @@ func (s *server) sendRecords(st *stream, capture *store.Capture, request []byte)
 	if err := reserve(); err != nil {
 		return err
 	}
-	err := capture.Scan(wanted, func(r *store.Record) error {
+	err := capture.Scan(wanted.Selection, func(r *store.Record) error {
 		if block = r.Append(block); len(block) < blockSize {
 			return nil
 		}
@@ -212,5 +215,5 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	transport.WriteJSON(w, origin)
+	transport.WriteJSON(w, restoreAnswer{origin, speaks{format}})
 }

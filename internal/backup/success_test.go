@@ -119,6 +119,16 @@ func TestAHeadHandsOverNoShardThatLacksItsRestore(t *testing.T) {
 	}
 }
 
+func TestACommandOfAnEarlierReleaseGetsKeysButNoRequestIDs(t *testing.T) {
+	heads := start(t, launch.Settings{Nodes: 3, Shards: 2}).heads()
+	cut := must(heads.Cut(t.Context(), heads.AllShards()))
+	defer cut.Close()
+	check(t, cut.Parts[0].Request(`{"KeysOnly":true,"Partition":null}`))
+	if err := cut.Parts[1].Request(`{"KeysOnly":false,"Partition":null}`); !strings.Contains(fmt.Sprint(err), "upgrade the command") {
+		t.Errorf("the scan for a backup gave %v", err)
+	}
+}
+
 func TestABackupLeavesAHungHeadThatHasLeftTheChain(t *testing.T) {
 	s := start(t, launch.Settings{Nodes: 4, Shards: 1})
 	s.run("wait")
