@@ -29,15 +29,20 @@ func (b *backend) Call(context.Context, string, Request) error {
 	return b.err
 }
 
+// serve starts a process of the cluster with that ID.
+func (b *backend) serve(t *testing.T, id cluster.ID) *httptest.Server {
+	mux := http.NewServeMux()
+	Routes(mux, b)
+	seeds.Routes(mux, func() cluster.ID { return id })
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server
+}
+
 func clientOf(t *testing.T, backends ...*backend) *Client {
 	var addresses []string
 	for _, b := range backends {
-		mux := http.NewServeMux()
-		Routes(mux, b)
-		seeds.Routes(mux, func() cluster.ID { return "test" })
-		server := httptest.NewServer(mux)
-		t.Cleanup(server.Close)
-		addresses = append(addresses, server.Listener.Addr().String())
+		addresses = append(addresses, b.serve(t, "test").Listener.Addr().String())
 	}
 	c := NewClient(new(transport.Network), addresses)
 	t.Cleanup(c.Close)
@@ -58,6 +63,26 @@ func TestStatusPrefersCurrentThenNewest(t *testing.T) {
 		if s, err := c.Status(t.Context()); err != nil || s.Version != want {
 			t.Errorf("got %+v, %v, want version %d", s, err, want)
 		}
+	}
+}
+
+func TestAClientOutlivesTheAddressThatItWasGiven(t *testing.T) {
+	given, stranger, other := &backend{status: Status{Current: true}}, new(backend), &backend{status: Status{Version: 2, Current: true}}
+	for _, server := range []*httptest.Server{stranger.serve(t, "another"), other.serve(t, "test")} {
+		given.status.Nodes = append(given.status.Nodes, Node{Address: server.Listener.Addr().String(), State: cluster.NodeUp})
+	}
+	server := given.serve(t, "test")
+	c := NewClient(new(transport.Network), []string{server.Listener.Addr().String()})
+	defer c.Close()
+	if _, err := c.Status(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	server.Close()
+	if err := c.Drain(t.Context(), "n"); err != nil || stranger.calls.Load() != 0 {
+		t.Errorf("the call gave %v, and another cluster got %d", err, stranger.calls.Load())
+	}
+	if s, err := c.Status(t.Context()); err != nil || s.Version != 2 {
+		t.Errorf("got %+v, %v", s, err)
 	}
 }
 

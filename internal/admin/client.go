@@ -80,6 +80,8 @@ type Client struct {
 	cluster cluster.ID
 	// favourite is the address that gave the last current status.
 	favourite string
+	// learnt has addresses from the last current status, so that a command outlives the processes that it was given.
+	learnt []string
 }
 
 // NewClient returns a client of the cluster on which the addresses, of nodes or of members, agree.
@@ -118,6 +120,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	if newest == nil {
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
+	c.learn(newest)
 	return newest, nil
 }
 

@@ -21,7 +21,7 @@ func (c *Client) reach(ctx context.Context, try attempt) error {
 	if c.direct {
 		return tryEach(slices.Values(c.addresses), want, try)
 	}
-	survey := seeds.Ask(ctx, c.http, c.network.URL, c.addresses, want)
+	survey := seeds.Ask(ctx, c.http, c.network.URL, c.candidates(), want)
 	defer survey.Close()
 	id, err := survey.Verdict()
 	if want != "" && errors.Is(err, seeds.ErrWrongCluster) {
@@ -35,6 +35,37 @@ func (c *Client) reach(ctx context.Context, try attempt) error {
 	id = c.cluster
 	c.mu.Unlock()
 	return tryEach(survey.Addresses(id), id, try)
+}
+
+// nodesLearnt is how many nodes a client remembers beside the members. It may come to ask them all.
+const nodesLearnt = 3
+
+// learn notes the members, and some nodes that are up, far apart in the list and so likely in different racks.
+func (c *Client) learn(s *Status) {
+	if !s.Current {
+		return
+	}
+	var addresses []string
+	up := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return n.State != cluster.NodeUp })
+	for i := range min(nodesLearnt, len(up)) {
+		addresses = append(addresses, up[i*len(up)/min(nodesLearnt, len(up))].Address)
+	}
+	for _, m := range s.Membership {
+		addresses = append(addresses, m.Address)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.learnt = addresses
+}
+
+// candidates has the learnt addresses only once the cluster's ID guards against those that have passed to another.
+func (c *Client) candidates() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cluster == "" {
+		return c.addresses
+	}
+	return slices.Concat(c.addresses, c.learnt)
 }
 
 func tryEach(addresses iter.Seq[string], id cluster.ID, try attempt) error {

@@ -177,6 +177,7 @@ func TestReplaceMember(t *testing.T) {
 	wantError(t, r.admin.ReplaceMember(t.Context(), gone.Listen, fresh.Listen), "start the new member")
 	fresh.start(t)
 	r.members = append(r.members, fresh)
+	wantError(t, r.admin.ReplaceMember(t.Context(), fresh.Listen, gone.Listen), "the old address comes first")
 	check(t, r.admin.ReplaceMember(t.Context(), gone.Listen, fresh.Listen))
 	check(t, r.admin.ReplaceMember(t.Context(), gone.Listen, fresh.Listen))
 	r.await("the new member is up", func(s *admin.Status) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -20,6 +21,11 @@ func (g *Group) PrepareReplacement(ctx context.Context, oldAddress, newAddress s
 	q := g.inquire(ctx)
 	roster, _ := q.roster()
 	if replaced(roster, oldAddress, newAddress) {
+		// A call that is repeated looks like one with its addresses swapped, but has a new member that runs.
+		if absent, _ := q.absent(); slices.Contains(absent, newAddress) {
+			return fmt.Errorf("%s is no member, and %s is one that does not answer: the old address comes first. If the replacement has been made, start the new member",
+				oldAddress, newAddress)
+		}
 		return nil
 	}
 	if err := q.checkStopped(oldAddress); err != nil {

@@ -1,0 +1,11 @@
+# Backup and restore died with the node that they were given
+
+**Found by** the model tester of the operator's tools.
+
+**How it showed.** With the manual's `--cluster node1:7400`, both failed with "connection refused" when node1 died, although the shard had a new head within 100 ms.
+
+**Cause.** The operator's client asked only the given addresses for a newer status.
+
+**Fix.** That client remembers the members and three nodes from each current status, and asks them too, pinned to the cluster's ID. So `drain`, `wait`, `verify`, `freeze` and `thaw` gain as well. A new command still needs an address that answers.
+
+**Test.** `TestAClientOutlivesTheAddressThatItWasGiven`, which failed before the fix.
