@@ -21,12 +21,13 @@ type Client struct {
 	network *transport.Network
 	http    *http.Client
 	newest  func() *cluster.Map
+	waits   waits
 }
 
 // NewClient returns a client that finds nodes on the newest map, and reads
 // self's entries with readLog.
 func NewClient(self cluster.NodeName, readLog ReadLog, network *transport.Network, newest func() *cluster.Map) *Client {
-	return &Client{self, readLog, network, network.HTTPClient(), newest}
+	return &Client{self: self, readLog: readLog, network: network, http: network.HTTPClient(), newest: newest}
 }
 
 // Entries is ReadLog on source.

@@ -40,7 +40,8 @@ type download struct {
 // Snapshot opens a stream of source's database, and says about how many bytes that takes.
 func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID) (_ io.ReadCloser, size int64, _ error) {
 	d := &download{client: c, ctx: ctx, source: source, shard: shard}
-	if err := d.connect(new(time.Now())); err != nil {
+	err := d.connect(new(time.Now()))
+	if c.waits.note(origin{source.Node, shard}, err); err != nil {
 		return nil, 0, err
 	}
 	return d, d.Size, nil
@@ -50,18 +51,18 @@ func (d *download) path() string {
 	return fmt.Sprintf("%s?shard=%d&to=%s&id=%d&from=%d", snapshotPath, d.shard, url.QueryEscape(string(d.client.self)), d.ID, d.received)
 }
 
-// connect waits for a source that says it is getting ready, but only while it is in the chain: its disk may have stalled for good.
-// hopeful is when the source last gave reason to wait.
+// connect waits for a source that says it is getting ready, as long as mostWaits allows. hopeful is when the source last said so.
 func (d *download) connect(hopeful *time.Time) error {
 	body, err := d.client.Request(d.ctx, http.MethodGet, d.source.Node, d.path(), streamPatience)
 	if err != nil {
 		return err
 	}
-	for state := []byte{notReady}; err == nil && state[0] == notReady; {
-		if _, err = io.ReadFull(body, state); err == nil && state[0] == notReady && d.sourceIsWanted() {
-			*hopeful = time.Now()
-		} else if err == nil && time.Since(*hopeful) >= snapshotPatience {
-			err = fmt.Errorf("node %q has left the chain, and has sent nothing for %v", d.source.Node, snapshotPatience)
+	for state, waited := []byte{notReady}, 0; err == nil; waited++ {
+		if _, err = io.ReadFull(body, state); err != nil || state[0] != notReady {
+			break
+		}
+		if *hopeful = time.Now(); waited >= d.mostWaits() {
+			err = fmt.Errorf("node %q %w after %v", d.source.Node, errNotReady, time.Duration(waited)*notReadyEvery)
 		}
 	}
 	if err == nil {
@@ -72,6 +73,18 @@ func (d *download) connect(hopeful *time.Time) error {
 	}
 	d.body = body
 	return nil
+}
+
+// mostWaits is how often the source may say that it is not ready.
+func (d *download) mostWaits() int {
+	switch {
+	case !d.sourceIsWanted():
+		return firstWaits
+	case d.received > 0:
+		// Another source would begin at zero.
+		return longestWaits
+	}
+	return d.client.waits.allowed(origin{d.source.Node, d.shard})
 }
 
 func (d *download) sourceIsWanted() bool {
@@ -97,7 +110,7 @@ func (d *download) Read(p []byte) (n int, err error) {
 		}
 		_, refused := errors.AsType[*transport.StatusError](err)
 		hopeless := !hopeful.IsZero() && time.Since(hopeful) >= snapshotPatience
-		if refused || errors.Is(err, syscall.ECONNREFUSED) || hopeless || !sleep.For(d.ctx, reconnectPause) {
+		if refused || errors.Is(err, errNotReady) || errors.Is(err, syscall.ECONNREFUSED) || hopeless || !sleep.For(d.ctx, reconnectPause) {
 			return 0, err
 		}
 	}

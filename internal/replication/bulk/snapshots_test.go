@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -149,4 +150,23 @@ func TestASnapshotWaitsForMemoryAndItsReceiverIsToldToWait(t *testing.T) {
 	_, err = io.Copy(io.Discard, body)
 	n.must(err)
 	n.until("the memory is free", func() bool { return n.memory.Copies.Reserved() == 0 })
+}
+
+func TestASourceThatIsNotReadyIsGivenUpAndHasLongerTheNextTime(t *testing.T) {
+	n := newSource(t)
+	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(make([]byte, 3*firstWaits))
+		n.mux.ServeHTTP(w, r)
+	}))
+	c.newest().Shards = []*cluster.Config{{Members: []cluster.Member{{Peer: source, Role: cluster.Full}}}}
+	for range 2 {
+		if _, _, err := c.Snapshot(t.Context(), source, 0); !errors.Is(err, errNotReady) {
+			t.Fatalf("a source that is in the chain and not ready gave %v", err)
+		}
+	}
+	stream, _, err := c.Snapshot(t.Context(), source, 0)
+	n.must(err)
+	_, err = n.env.ReceiveSnapshot(t.Context(), "copy", stream)
+	n.must(errors.Join(err, stream.Close()))
+	n.until("the checkpoints are deleted", func() bool { return n.checkpoints() == 0 })
 }
