@@ -10,4 +10,4 @@
 
 **Test.** `TestABackupAndARestoreReserveTheirMemory`.
 
-**Left open.** The script gave 115 and 117 MiB on a calm machine. At a load of over 100 its restore reached 129 MiB. The cause of the last part is not known; followers take entries without waiting for room, which is the first place to look. `TestARestoreOfManyShardsAtOnceFitsTheLeastBudget` is marked for it.
+The script then gave 115 and 117 MiB on a calm machine, but more on a crowded one. That had [other causes](bug-followers-pass-memory.md).

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/launch"
@@ -34,11 +33,9 @@ func TestARestoreOfManyShardsAtOnceFitsTheLeastBudget(t *testing.T) {
 		Binary: *binary, Settings: launch.Settings{Nodes: 3, Shards: shards}, NodeMemory: small, FirstPort: 27000, MemberFlags: testcluster.PatientService,
 	})
 	run(c, "restore")
-	var broken error
 	for _, node := range c.Nodes() {
 		if peak := bytesize.Size(old.status(node).VmHWM); peak > small {
-			broken = fmt.Errorf("%s had %d MiB of %v", node.Name, peak/bytesize.MiB, small)
+			t.Errorf("%s had %d MiB of %v", node.Name, peak/bytesize.MiB, small)
 		}
 	}
-	knownbug.MayShow(t, "a restore can take a small node just past its budget", broken)
 }

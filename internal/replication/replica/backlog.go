@@ -1,19 +1,30 @@
 package replica
 
 import (
-	"slices"
-
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 )
 
-// The log takes only so much while its disk stalls. Heads' windows keep a node well below that, but each may be
-// passed by an entry of any size, and other nodes choose their own. So while the log is crowded, no replica adds
-// an entry: a head proposes none, a joiner fetches none, and those that arrive wait. The ticks start them again.
+// Heads' windows bound what a node is sent, but each may be passed by an entry of any size, and other
+// nodes choose their own. So a node whose disk falls behind stops taking entries:
+//
+//   - While the log is crowded, a head proposes none, a joiner fetches none, and a follower takes none.
+//   - While the followers' backlog is full, each takes no more than its shares.
+//
+// Both wait only for the node's own disk, so no two nodes can wait for each other. An entry that is
+// turned away stays with the predecessor, and is asked for again once there is room for it.
 
-// mostInWindows bounds the sum of a node's windows.
-const mostInWindows = wal.CrowdedAt / 2
+const (
+	// mostInWindows bounds the sum of a node's windows.
+	mostInWindows = wal.CrowdedAt / 2
+	// followerShares is what a follower needs for small entries: a window, and as much that is committed.
+	followerShares = 2
+	// floorsInBacklog is the size of the followers' backlog, in floors of the ledger.
+	floorsInBacklog = 2
+	// It takes this many replicas to fill the backlog, so one whose flush is stuck holds up no other.
+	leastInBacklog = 4
+)
 
 func (s *Set) logCrowded() bool { return s.LogCrowded != nil && s.LogCrowded() }
 
@@ -25,70 +36,80 @@ func (s *Set) window() int {
 	return min(s.share(), max(mostInWindows/int(max(s.open.Load(), 1)), minShare))
 }
 
-// heldBack is the messages that wait for the log, from the first that has entries on.
-type heldBack struct {
-	messages []message
-	lease    ledger.Lease
+func (s *Set) backlogLimit() int { return floorsInBacklog * s.Ledger.Floor() }
+
+// follower is a replica's part in the bounds on what the node takes.
+type follower struct {
+	// backlog is its part of the set's.
+	backlog int
+	// turnedAway is the size of the entry from predecessor that waits for room, or zero.
+	turnedAway  int
+	predecessor cluster.Peer
 }
 
-// receive gives the chain the messages that were held back, and then the step's.
-func (r *replica) receive() {
-	h, arrived := &r.heldBack, r.batch.messages
-	if len(h.messages) == 0 {
-		arrived = arrived[r.pass(arrived):]
-		if len(arrived) > 0 {
-			h.lease = r.set.Ledger.Replication.Lease()
-			h.keep(arrived)
-		}
-	} else {
-		h.keep(arrived)
-		h.messages = slices.Delete(h.messages, 0, r.pass(h.messages))
-		h.keep(nil)
+// countBacklog enters a follower's entries if they pass its shares and wait for the log or the database.
+func (r *replica) countBacklog(unapplied int) {
+	part := 0
+	if s := r.set; unapplied > followerShares*s.share() && !r.chain.IsHead() && r.waitsForDisk() {
+		part = min(unapplied, s.backlogLimit()/leastInBacklog+1)
 	}
-	clear(r.batch.messages)
+	if in := &r.follower; part != in.backlog {
+		r.set.backlog.Add(int64(part - in.backlog))
+		in.backlog = part
+	}
 }
 
-// pass returns how many of the messages the chain has taken.
-func (r *replica) pass(messages []message) int {
+func (r *replica) waitsForDisk() bool {
+	p := r.chain.Progress()
+	return r.synced < chain.Ticket(r.lastTicket.Load()) || r.chain.Serving() && p.Applied < p.Commit
+}
+
+// hasRoomFor reports whether a follower may take so many more bytes of entries.
+func (r *replica) hasRoomFor(bytes int) bool {
+	s := r.set
+	if s.logCrowded() {
+		return false
+	}
+	if s.backlog.Load() < int64(s.backlogLimit()) {
+		return true
+	}
+	// A failover must not wait for other shards' flushes. It brings only what was under way before.
+	_, unapplied := r.chain.Uncommitted()
+	c := r.config.Load()
+	return unapplied+bytes <= followerShares*s.share() || c == nil || !c.Open
+}
+
+// receive gives the chain the step's messages.
+func (r *replica) receive() {
+	if in := &r.follower; in.turnedAway > 0 && r.hasRoomFor(in.turnedAway) {
+		in.turnedAway = 0
+		r.chain.LinkReset(in.predecessor)
+	}
 	m := &r.message
-	defer func() { r.source = nil }()
-	for i, in := range messages {
+	for _, in := range r.batch.messages {
 		if err := m.Decode(in.body); err != nil {
 			r.logger.Warn("message dropped", "from", in.from, "error", err)
 			continue
 		}
-		if len(m.Payloads) > 0 && r.set.logCrowded() {
-			clear(m.Payloads)
-			return i
-		}
+		r.keepToRoom(in.from, m)
 		r.source = in.buffer
 		r.chain.Receive(in.from, m)
 		clear(m.Payloads)
 		in.buffer.Release()
 	}
-	return len(messages)
+	r.source = nil
+	clear(r.batch.messages)
 }
 
-// keep loses what comes beyond a whole frame's worth, as the inbox does.
-func (h *heldBack) keep(arrived []message) {
+// keepToRoom cuts off the entries that there is no room for. The rest of the message lets the earlier ones commit.
+func (r *replica) keepToRoom(from cluster.Peer, m *chain.Message) {
 	bytes := 0
-	for _, m := range h.messages {
-		bytes += len(m.body)
-	}
-	for _, m := range arrived {
-		if bytes >= transport.MaxFrame {
-			m.buffer.Release()
-			continue
+	for i, payload := range m.Payloads {
+		if bytes += len(payload); !r.hasRoomFor(bytes) {
+			r.follower.turnedAway, r.follower.predecessor = max(len(payload), 1), from
+			clear(m.Payloads[i:])
+			m.Payloads = m.Payloads[:i]
+			return
 		}
-		h.messages, bytes = append(h.messages, m), bytes+len(m.body)
-	}
-	h.lease.Track(bytes)
-}
-
-// drop is for a copy that has ended.
-func (h *heldBack) drop() {
-	if len(h.messages) > 0 {
-		h.lease.Release()
-		h.messages = nil
 	}
 }

@@ -1,7 +1,13 @@
 package replica
 
 import (
+	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
@@ -31,8 +37,8 @@ func TestNoEntryGoesToACrowdedLog(t *testing.T) {
 	a.Tick()
 	r.until("the head has logged it", func() bool { return logged(a)[0] != before[0] })
 	third := c.call(put("third", "key", 1<<20))
-	r.until("the tail holds both back", func() (both bool) {
-		b.inside(func(r *replica) { both = r.heldBack.lease.Held() > 0 })
+	r.until("the tail has turned both away", func() (both bool) {
+		b.inside(func(r *replica) { both = r.follower.turnedAway >= 1<<20 })
 		return both
 	})
 	if logged(b)[0] != before[0] || c.reply(second) != nil {
@@ -52,4 +58,83 @@ func TestTheWindowsFitTheLogAtAnyMemory(t *testing.T) {
 			t.Errorf("%d replicas have %d bytes each", replicas, s.window())
 		}
 	}
+}
+
+// stalledLog holds up the writes of a node's log while its gate is locked.
+func stalledLog(gate *sync.RWMutex) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, ".log") {
+			gate.RLock()
+			defer gate.RUnlock()
+		}
+		return nil
+	}))
+}
+
+func TestAFollowerThatFallsBehindTakesNoMoreThanItHasRoomFor(t *testing.T) {
+	const shards, value = 24, 1 << 20
+	var gate sync.RWMutex
+	r := newRig(t)
+	r.floor = 1 << 30
+	a := r.start("a")
+	r.floor, r.disk = value, stalledLog(&gate)
+	b := r.start("b")
+	for shard := range cluster.ShardID(shards) {
+		c := []*cluster.Config{{Shard: shard, Epoch: 1, Members: []cluster.Member{a.as(cluster.Full), b.as(cluster.Full)}, Open: true}}
+		b.Configure(cluster.Settings{Shards: shards, IDWindow: time.Hour}, c)
+		a.Configure(cluster.Settings{Shards: shards, IDWindow: time.Hour}, c)
+		r.until("the head leads", func() bool { return a.CheckHead(shard) == nil })
+	}
+	m := &manyChains{testClient: a.connect(), shards: shards}
+
+	gate.Lock()
+	release := sync.OnceFunc(gate.Unlock)
+	defer release()
+	var tags []wire.Tag
+	for shard := range cluster.ShardID(shards) {
+		tags = append(tags, m.put(shard, value))
+		r.until("the follower has dealt with the entry", func() (dealt bool) {
+			b.insideShard(shard, func(r *replica) { dealt = r.follower.turnedAway > 0 || r.leases.entries.Held() > 0 })
+			return dealt
+		})
+	}
+	if held := b.Ledger.Replication.Reserved(); held > (leastInBacklog+1)*value {
+		t.Fatalf("the follower holds %d of the %d entries", held/value, shards)
+	}
+
+	release()
+	for _, tag := range tags {
+		r.until("the write is answered", func() bool {
+			b.Tick()
+			return m.reply(tag) != nil
+		})
+		m.expect(tag, wire.Applied)
+	}
+	b.awaitEmptyLedger()
+	if left := b.backlog.Load(); left != 0 {
+		t.Fatalf("%d bytes are left in the backlog", left)
+	}
+}
+
+func TestAFullBacklogHoldsUpNoSmallWriteAndNoFailover(t *testing.T) {
+	r := newRig(t)
+	r.floor = minShare
+	a, b := r.start("a"), r.start("b")
+	members := []cluster.Member{a.as(cluster.Full), b.as(cluster.Full)}
+	r.open(1, members...)
+	b.backlog.Add(int64(b.backlogLimit()))
+	c := a.connect()
+	c.expectCount(c.call(increment("small")), 1, false)
+	c.call(put("large", "key", 1<<20))
+	r.until("the large write is turned away", func() (turned bool) {
+		b.inside(func(r *replica) { turned = r.follower.turnedAway > 0 })
+		return turned
+	})
+	for _, n := range []*testNode{b, a} {
+		n.configure(&cluster.Config{Epoch: 2, Members: members})
+	}
+	r.until("the next epoch can open", func() bool {
+		b.Tick()
+		return b.report.Load().WantOpen
+	})
 }

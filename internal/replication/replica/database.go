@@ -88,7 +88,7 @@ func (r *replica) eraseCopy() {
 	r.leases.stuck.Store(false)
 	r.set.open.Add(-1)
 	r.discardSnapshot()
-	r.heldBack.drop()
+	r.follower.turnedAway = 0
 	f, log, usedFolder := &r.folder, r.log, r.usesFolder
 	if usedFolder {
 		log.Disown(true)

@@ -10,6 +10,10 @@ import (
 type host struct{ *replica }
 
 func (h host) Send(to cluster.Peer, m *chain.Message) {
+	// Entries that are sent again would only be turned away again.
+	if m.Kind == chain.KindResend && h.follower.turnedAway > 0 {
+		return
+	}
 	if m.Unhurried {
 		h.set.Peers.SendLater(to, h.shard, m.Append)
 	} else {

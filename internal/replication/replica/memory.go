@@ -11,9 +11,9 @@ import (
 	"example.com/catena/internal/base/wire"
 )
 
-// A member must take what its predecessor sends, so a write is admitted only at its head. A large one
-// reserves its memory before it is read, and keeps that until it is applied. Each node leads about
-// as many chains as it follows in each other place, so the reservation stands for those copies too.
+// A write is admitted at its head. A large one reserves its memory before it is read, and keeps that until it
+// is applied. Each node leads about as many chains as it follows in each other place, so the reservation stands
+// for those copies too, as long as the node keeps up with the others. backlog.go has the bounds for one that does not.
 //
 // copiesOfWrite counts them: at the head the frame, the entry and the link's queue, and the entry at another member.
 const copiesOfWrite = 4
@@ -70,6 +70,7 @@ func (r *replica) updateLeases() {
 	l, writes := &r.leases, r.writes.ready.size()+parked
 	l.calls.Track(writes + r.reads.ready.size() + r.writes.held + overlay)
 	l.entries.Track(unapplied)
+	r.countBacklog(unapplied)
 	if held := l.large.Held(); held > 0 {
 		l.large.Track(min(held, copiesOfWrite*(writes+unapplied)))
 	}

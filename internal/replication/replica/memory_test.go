@@ -62,20 +62,10 @@ func (m *manyChains) put(shard cluster.ShardID, size int) wire.Tag {
 	return m.tag
 }
 
-// inside runs task in a step of a replica, and waits for it.
-func (m *manyChains) inside(shard cluster.ShardID, task func(*replica)) {
-	r, done := m.node.all()[shard], make(chan struct{})
-	r.inbox.do(func() {
-		defer close(done)
-		task(r)
-	})
-	<-done
-}
-
 // outwait has a head with an entry under way run out of patience, so that no test depends on how long it takes.
 func (m *manyChains) outwait(shard cluster.ShardID) {
 	m.node.rig.until("the head is stuck", func() (stuck bool) {
-		m.inside(shard, func(r *replica) {
+		m.node.insideShard(shard, func(r *replica) {
 			r.watchProgress()
 			r.leases.movedAt -= maxQueueDelay
 			r.watchProgress()
@@ -87,7 +77,7 @@ func (m *manyChains) outwait(shard cluster.ShardID) {
 
 func (m *manyChains) awaitMoving(shard cluster.ShardID) {
 	m.node.rig.until("the head moves again", func() (moved bool) {
-		m.inside(shard, func(r *replica) {
+		m.node.insideShard(shard, func(r *replica) {
 			r.watchProgress()
 			moved = !r.leases.stuck.Load()
 		})

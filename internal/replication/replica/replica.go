@@ -34,6 +34,7 @@ type replica struct {
 	message chain.Message // scratch
 
 	leases    leases
+	follower  follower
 	writes    writes
 	reads     reads
 	immediate answers // sent at the end of the step

@@ -231,8 +231,10 @@ func (n *testNode) drop(epoch cluster.Epoch) {
 }
 
 // inside runs task in a step of the replica, and waits for it.
-func (n *testNode) inside(task func(*replica)) {
-	r, done := n.all()[0], make(chan struct{})
+func (n *testNode) inside(task func(*replica)) { n.insideShard(0, task) }
+
+func (n *testNode) insideShard(shard cluster.ShardID, task func(*replica)) {
+	r, done := n.all()[shard], make(chan struct{})
 	r.inbox.do(func() {
 		defer close(done)
 		task(r)

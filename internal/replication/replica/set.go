@@ -66,6 +66,8 @@ type Set struct {
 	running  sync.WaitGroup
 	open     atomic.Int64 // replicas that have a copy
 	settings atomic.Pointer[cluster.Settings]
+	// backlog is the bytes of followers' entries that wait for the disk. See countBacklog.
+	backlog atomic.Int64
 	// smallWriteAt is when a head last took writes that are not bulk.
 	smallWriteAt atomic.Int64
 

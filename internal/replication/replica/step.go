@@ -32,8 +32,6 @@ type stepping struct {
 	source *buffer.Buffer
 	// counted is the replica's part in the calls that set the pace of the rounds.
 	counted int
-
-	heldBack heldBack
 }
 
 // run is the replica's task. What a step leaves comes after the round's writes to streams.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"example.com/catena/internal/storage/store/disk"
 )
 
 // A generation of this size asks for a flush, which bounds the time that one takes.
@@ -50,6 +52,9 @@ type memory struct {
 	mu     sync.Mutex
 	shards []*Shard
 }
+
+// tables is what the open databases leave of the limit. More of them than a budget is meant for must still leave the tables enough to work with.
+func (m *memory) tables() int64 { return max(m.limit-m.count.Load()*disk.OpenMemory, m.limit/3*2) }
 
 func (m *memory) join(s *Shard) {
 	m.mu.Lock()
@@ -100,7 +105,7 @@ func (m *memory) setStarved(s *Shard, starved bool) {
 // One entry can take many times a shard's part of that quarter, so the sum is bounded too.
 func (m *memory) hasRoom(s *Shard) bool {
 	limit := m.changeLimit()
-	return m.dirty() <= limit/5*3 || s.use.dirty()*m.count.Load() <= limit/4 && m.dirty() <= m.limit/8*7
+	return m.dirty() <= limit/5*3 || s.use.dirty()*m.count.Load() <= limit/4 && m.dirty() <= m.tables()/8*7
 }
 
 // wakeStarved follows the release of changes, since a shard may be waiting for another's flush.
@@ -117,16 +122,16 @@ func (m *memory) wakeStarved() {
 	}
 }
 
-func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.limit }
+func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.tables() }
 
 // short reports whether the budget is nearly used up, so that a new row would push out another.
-func (m *memory) short() bool { return m.dirty()+m.cache.Load() > m.limit/16*15 }
+func (m *memory) short() bool { return m.dirty()+m.cache.Load() > m.tables()/16*15 }
 
 // mustEvict reports whether the budget is used up and s has at least an average excess. If
 // it is passed even so, the owner of the most is held up, and any excess has to go.
 func (m *memory) mustEvict(s *Shard) bool {
-	over, own := m.dirty()+m.cache.Load()-m.limit, s.use.excess.Load()
-	return over > 0 && own > 0 && (own*m.count.Load() >= m.excess.Load() || over > m.limit/32)
+	over, own := m.dirty()+m.cache.Load()-m.tables(), s.use.excess.Load()
+	return over > 0 && own > 0 && (own*m.count.Load() >= m.excess.Load() || over > m.tables()/32)
 }
 
 // press asks other shards for what the budget needs. Flushes start early, at a

@@ -16,6 +16,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/disk"
 )
 
 // fillCall writes about 50 kB of new keys.
@@ -97,12 +98,12 @@ func TestBudgetFollowsDemand(t *testing.T) {
 			r := busy[n%len(busy)]
 			r.executeAll(fillCall(r, int(r.Applied().Seq)), func(*Call, []byte) {})
 			r.owner.poll()
-			if used := e.pool.Used(); used > e.memory.limit*21/20 {
+			if used := e.pool.Used(); used > e.memory.tables()*21/20 {
 				t.Fatalf("%d of %d bytes are used", used, e.memory.limit)
 			}
 		}
 	}
-	share := func(r *replica) int64 { return 100 * (r.use.dirty() + r.use.cache.Load()) / e.memory.limit }
+	share := func(r *replica) int64 { return 100 * (r.use.dirty() + r.use.cache.Load()) / e.memory.tables() }
 	if fill(all[:1]); share(all[0]) < 80 {
 		t.Fatalf("the only busy shard has %d%%", share(all[0]))
 	}
@@ -155,6 +156,12 @@ func (r *replica) fillWithin(limit int64) {
 			r.t.Fatalf("%d of %d bytes are used", used, limit)
 		}
 	}
+}
+
+func TestOpenDatabasesTakeTheirMemoryFromTheTables(t *testing.T) {
+	const databases = 20
+	e := newEnv(t, vfs.NewMem(), 32<<20)
+	openReplicas(t, e, numbered("", databases)...)[0].fillWithin(e.memory.limit - databases*disk.OpenMemory)
 }
 
 func TestAnOwnerThatIsHeldUpStopsNoEviction(t *testing.T) {

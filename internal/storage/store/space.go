@@ -93,7 +93,7 @@ func (e *Env) Fit(bytes int64) {
 func (e *Env) SetFull(full bool) { e.disk.SetFull(full) }
 
 // changeLimit is the budget of which changes may take a part.
-func (m *memory) changeLimit() int64 { return min(cmp.Or(m.diskLimit.Load(), m.limit), m.limit) }
+func (m *memory) changeLimit() int64 { return min(cmp.Or(m.diskLimit.Load(), m.limit), m.tables()) }
 
 // Unflushed is about the bytes that the shards have applied and have yet to write.
 func (e *Env) Unflushed() int64 { return e.memory.dirty() }

@@ -51,6 +51,9 @@ const (
 	retryPause = 20 * time.Millisecond
 )
 
+// OpenMemory is about the heap that Pebble takes for an open database, whatever it holds.
+const OpenMemory = 256 << 10
+
 // Shared is what the databases of one node have in common.
 type Shared struct {
 	fs      vfs.FS
