@@ -19,10 +19,20 @@ type arrival struct {
 	at time.Duration
 }
 
+func (a arrival) isHello() bool { return a.up != nil && a.up.Hello != nil }
+
+// arrive returns from a hello only once that has been taken, so that nothing which follows passes one that is held.
 func (s *service) arrive(from *stream, up *feed.Up) {
+	a := arrival{from, up, s.now()}
 	select {
-	case s.arrivals <- arrival{from, up, s.now()}:
+	case s.arrivals <- a:
 	case <-s.stopped:
+	}
+	if a.isHello() {
+		select {
+		case <-from.greeted:
+		case <-s.stopped:
+		}
 	}
 }
 
@@ -36,8 +46,30 @@ func (s *service) takeArrivalsLocked() {
 func (s *service) takeLocked(a arrival) {
 	if a.up == nil {
 		s.removeLocked(a.at, a.from)
-	} else {
-		a.from.heardAt = time.Now()
-		s.receiveLocked(a.at, a.from, a.up)
+		return
 	}
+	a.from.heardAt = time.Now()
+	// A node that knows more than the leader halts the service. A follower may have applied
+	// the change in flight already, and given it to the node, so a hello is judged only after it.
+	if a.isHello() && s.inFlight {
+		s.held = append(s.held, a)
+		return
+	}
+	if s.receiveLocked(a.at, a.from, a.up); a.isHello() {
+		a.from.greeted.Raise()
+	}
+}
+
+// takeHeld must follow the end of a change, before the next is decided.
+func (s *service) takeHeld() {
+	if len(s.held) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range s.held {
+		a.at = s.now()
+		s.takeLocked(a)
+	}
+	s.held = nil
 }

@@ -7,7 +7,7 @@
 //   - A planner lives for one term of leadership, and starts only when every
 //     entry of earlier terms is applied.
 //   - Its clock runs only while the leader is in contact with a quorum.
-//   - At most one change is in flight.
+//   - At most one change is in flight, and no node registers meanwhile.
 package membership
 
 import (

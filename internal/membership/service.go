@@ -44,6 +44,8 @@ type service struct {
 
 	// These belong to the goroutine of run.
 	inFlight bool
+	// held has the hellos that wait for the change in flight, at most one from each stream.
+	held []arrival
 	// warm is set once this process has followed a leader, or has told its own planner that there was none.
 	warm bool
 	// outcome, if not nil, is owed the fate of the change in flight.
@@ -187,6 +189,7 @@ func (s *service) endChange(err error) {
 		s.outcome <- err
 	}
 	s.inFlight, s.outcome = false, nil
+	s.takeHeld()
 }
 
 func (s *service) apply(u *group.Update) error {

@@ -25,6 +25,8 @@ type stream struct {
 	// wake is for the writer of small frames, and stale for that of updates.
 	// The latter leaves the slow lane when moved is raised.
 	wake, stale, moved wake.Flag
+	// greeted is for the reader, once its hello has been taken.
+	greeted wake.Flag
 
 	// The service's mutex guards the rest.
 	notice  *[]byte
@@ -44,7 +46,7 @@ type stream struct {
 }
 
 func newStream(conn net.Conn) *stream {
-	return &stream{conn: conn, wake: wake.New(), stale: wake.New(), moved: wake.New()}
+	return &stream{conn: conn, wake: wake.New(), stale: wake.New(), moved: wake.New(), greeted: wake.New()}
 }
 
 func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
