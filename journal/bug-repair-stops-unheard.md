@@ -8,8 +8,8 @@
 
 **Fix.** Once a change is due, or a member is to be drained, the chain goes on without the absent member, if it keeps a full member and its length.
 
-The simulator's lasting cuts then showed that nobody reports a cut between two such members. Both are now replaced after 5 s, if there are spare nodes for them. **Without those the bug is open:** the chain may well be working, and a leader that reaches few nodes must not shorten chains on a guess. A fix needs the third member to pass on what the two say.
+The simulator's lasting cuts then showed that nobody reports a cut between two such members, which is [another bug](bug-two-members-unheard.md).
 
 **Cost.** That chain has one full copy fewer until the node is back or its replica is rebuilt.
 
-**Test.** `TestAMemberThatHasLostTheServiceHoldsUpNoRepair`. `TestTwoMembersThatLoseTheServiceAndEachOther` has the second case, and its open part as an expected failure.
+**Test.** `TestAMemberThatHasLostTheServiceHoldsUpNoRepair`.

@@ -75,7 +75,7 @@ func (n *node) onMap(v *agent.View, changed []*cluster.Config) {
 func (n *node) currentHealth() cluster.Health {
 	h := &n.health
 	return cluster.Health{
-		DiskWait: time.Duration(h.diskWait.Load()), Cut: n.mesh.Cut(), Reached: n.mesh.Reached(),
+		DiskWait: time.Duration(h.diskWait.Load()), Cut: n.mesh.Cut(), Reached: n.mesh.Reached(), Hearsay: n.mesh.Hearsay(),
 		Stuck: n.replicas.Stuck(), Leaving: h.leaving.Load(), Pace: h.pace.Load(),
 	}
 }
@@ -99,6 +99,7 @@ func (n *node) watch(ctx context.Context) {
 		if silence := n.agent.Silence(); silence > 0 {
 			n.mesh.SetSilence(silence)
 		}
+		n.mesh.SetUnheard(n.agent.Unheard())
 		n.rounds.Relieve()
 		n.mesh.Tick()
 		if elapsed%cluster.Tick == 0 {

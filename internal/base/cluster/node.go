@@ -37,12 +37,21 @@ type Health struct {
 	Cut []Peer
 	// Reached lists those of the peers that the service asked about with which a link works in both directions.
 	Reached []Peer `json:",omitempty"`
+	// Hearsay has the cuts of those neighbours that the service does not hear.
+	Hearsay []Hearsay `json:",omitempty"`
 	// Stuck lists the replicas that have made no progress for a while, although they should have.
 	Stuck []StuckReplica `json:",omitempty"`
 	// Leaving asks for the node's roles to be handed over before it stops.
 	Leaving bool
 	// Pace is nil until the node has measured it. It is never changed.
 	Pace *Pace `json:",omitempty"`
+}
+
+// Hearsay is what a node has told a neighbour, since it cannot tell the service.
+type Hearsay struct {
+	From Peer
+	// Cut lists the runs of its own neighbours that have been silent for a second or more.
+	Cut []RunID
 }
 
 // StuckReplica is a replica that takes no events, or applies none of its committed entries.

@@ -38,6 +38,34 @@ func (p *process) reached() (peers []cluster.Peer) {
 	return peers
 }
 
+// chainMates lists the runs that p believes to share a chain with it.
+func (p *process) chainMates() (peers []cluster.Peer) {
+	for _, r := range p.places {
+		if r.told == nil || r.told.Index(p.peer) < 0 {
+			continue
+		}
+		for _, m := range r.told.Members {
+			if m.Peer != p.peer && !slices.Contains(peers, m.Peer) {
+				peers = append(peers, m.Peer)
+			}
+		}
+	}
+	return peers
+}
+
+// untold lists the cuts that p tells its neighbours of, since the service does not hear it.
+func (p *process) untold() (runs []cluster.RunID) {
+	if p.dead || !p.node.mute.covers(p.now) {
+		return nil
+	}
+	for _, peer := range p.chainMates() {
+		if p.blocked(link{p.byName[peer.Node], p.node}, mesh.HearsayTicks*mesh.TickEvery) {
+			runs = append(runs, peer.Run)
+		}
+	}
+	return runs
+}
+
 // restTime is longer than any back-off or grace period of a run, so a try that comes with their end shows.
 const restTime = 8 * time.Second
 
@@ -64,12 +92,11 @@ func (w *world) endureCuts() {
 	if enough && len(atFault) < w.cluster.Replicas {
 		spread = pick(w.random, 0, 0, 300*ms, 3000*ms)
 	}
-	// See TestTwoMembersThatLoseTheServiceAndEachOther for two that lose it with no spare nodes.
 	mayLoseService := spread == 0 && len(far) > 1
 	for _, n := range atFault {
 		if mayLoseService && w.chance(0.1) {
 			w.logf("%s loses the service for good", n.name)
-			n.mute, n.deaf, mayLoseService = n.mute.extended(w.now, forever), n.deaf.extended(w.now, forever), enough
+			n.mute, n.deaf = n.mute.extended(w.now, forever), n.deaf.extended(w.now, forever)
 		}
 		w.cutOff(n, far, spread)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // part cuts all links between two sets of nodes, until mend.
@@ -221,21 +220,39 @@ func TestASideNeedNotHaveEveryMemberThatItReaches(t *testing.T) {
 	})
 }
 
+// loseTheService has the first two members lose it, and returns them.
+func (s script) loseTheService() (one, other []*node) {
+	members := s.members()
+	for _, n := range members[:2] {
+		n.mute, n.deaf = period{s.now, forever}, period{s.now, forever}
+	}
+	return members[:1], members[1:2]
+}
+
 func TestTwoMembersThatLoseTheServiceAndEachOther(t *testing.T) {
-	lose := func(nodes int) (broken error) {
+	for _, nodes := range []int{4, 5} {
 		playUnsettled(t, nodes, 3, func(s script) {
-			members := s.members()
-			for _, n := range members[:2] {
-				n.mute, n.deaf = period{s.now, forever}, period{s.now, forever}
-			}
-			s.part(members[:1], members[1:2])
+			one, other := s.loseTheService()
+			epoch := s.config.Epoch
 			s.runFor(time.Minute)
-			_, broken = s.probeCalls()
+			s.require(s.config.Epoch == epoch, "a working chain was changed")
+			s.part(one, other)
+			s.await("a chain without them", func() bool { return s.leadsWithout(one[0], other[0]) })
+			s.write()
 		})
-		return broken
 	}
-	if err := lose(5); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "a cut between two members that have both lost the service, with no spare nodes", lose(4))
+}
+
+func TestStatusKnowsOfACutBetweenTwoMembersThatCannotBeReplaced(t *testing.T) {
+	playUnsettled(t, 3, 3, func(s script) {
+		available := func() bool { return s.service.leader.planner.Explain(s.config.Shard).Available }
+		one, other := s.loseTheService()
+		s.runFor(time.Minute)
+		s.require(available(), "a working chain is called unavailable")
+		s.part(one, other)
+		s.runFor(5 * time.Second)
+		s.require(!available(), "a stopped chain is called available")
+		s.mend()
+		s.write()
+	})
 }

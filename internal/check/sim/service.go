@@ -311,14 +311,11 @@ func (p *process) health() cluster.Health {
 			h.Stuck = append(h.Stuck, stuck)
 		}
 	}
-	for _, r := range p.places {
-		if r.told == nil || r.told.Index(p.peer) < 0 {
-			continue
-		}
-		for _, m := range r.told.Members {
-			if m.Peer != p.peer && p.seemsCut(m.Peer) && !slices.Contains(h.Cut, m.Peer) {
-				h.Cut = append(h.Cut, m.Peer)
-			}
+	for _, peer := range p.chainMates() {
+		if p.seemsCut(peer) {
+			h.Cut = append(h.Cut, peer)
+		} else if cut := p.byName[peer.Node].latest.untold(); len(cut) > 0 {
+			h.Hearsay = append(h.Hearsay, cluster.Hearsay{From: peer, Cut: cut})
 		}
 	}
 	return h

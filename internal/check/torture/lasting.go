@@ -31,7 +31,28 @@ func lastingCuts(o *Options) []trial {
 			r.endure("the path between two racks is down", func() { r.cut(peers(r.rackOf(nodes[0])...), r.rackOf(nodes[1])...) })
 			r.chainsKeptTheirLength()
 		}},
+		{name: "unheard", Settings: launch.Settings{Nodes: 4, Shards: 1}, realms: 10, script: func(r *rig) {
+			r.cutUnheard("a head and its middle lose the service and each other", func(chain []*process, service fault.Peers) {
+				r.cut(service, chain[0])
+				r.cut(append(service, chain[0].Address), chain[1])
+			})
+			r.cutUnheard("the service does not hear a middle, which does not hear its head", func(chain []*process, service fault.Peers) {
+				r.set(func(s *fault.Switches) { s.CutOut, s.CutIn = service, peers(chain[0]) }, chain[1])
+			})
+		}},
 	}
+}
+
+// cutUnheard begins a cut of which only nodes know that cannot tell the service. The shard must go on while it lasts.
+func (r *rig) cutUnheard(label string, begin func(chain []*process, service fault.Peers)) {
+	chain := r.wholeChain()
+	r.note(label, r.during(label, func() {
+		begin(chain, peers(r.cluster.Members()...))
+		r.awaitReplaced(chain[1])
+		r.writeToEveryShard()
+	}))
+	r.comeBack(chain...)
+	r.rest()
 }
 
 // endure begins a cut, and ends it only after every shard has taken a write and become whole.

@@ -68,7 +68,7 @@ var Scenarios = []Scenario{
 	{"membership", "the membership service loses its leader, its quorum and its disks", membership},
 	{"overload", "nodes of one core are offered ten times their peak, and small nodes a flood of large values", overload},
 	{"links", "links are reset and cut, and replies are lost", links},
-	{"lasting-cuts", "nodes or racks lose each other for good, but not the membership service", lastingCuts},
+	{"lasting-cuts", "nodes or racks lose each other for good, and some the membership service too", lastingCuts},
 	{"disks", "disks fill up, break, flip bits and go back in time", disks},
 	{"disk-full", "disks fill with data, or are filled by another program", diskFull},
 	{"last-disk", "a chain fails member by member, and the last one loses its disk", lastDisk},

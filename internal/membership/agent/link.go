@@ -39,8 +39,8 @@ type link struct {
 	wake    wake.Flag
 	// complained is when a failure was last logged. Only the reader uses it.
 	complained time.Time
-	// irreplaceable is as in the member's last ping.
-	irreplaceable atomic.Bool
+	// irreplaceable and unheard are as in the member's last ping.
+	irreplaceable, unheard atomic.Bool
 
 	// The agent's mutex guards the rest.
 	connected bool
@@ -144,6 +144,7 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 		case down.Clock != 0 && known:
 			l.agent.clocked(l, time.UnixMilli(down.Clock))
 			l.irreplaceable.Store(down.Irreplaceable)
+			l.unheard.Store(down.Unheard)
 		case down.Refusal != "":
 			l.refused(down)
 		}

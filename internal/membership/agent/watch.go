@@ -15,6 +15,13 @@ func (a *Agent) InContact() bool {
 	return a.leader != nil
 }
 
+// Unheard reports whether the node's heartbeats reach no leader, as far as it can tell.
+func (a *Agent) Unheard() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.leader == nil || a.leader.unheard.Load()
+}
+
 // Refusal returns why the service has turned the node away, or nothing. Such a
 // node gets no new maps, so its own may go on showing it as up.
 func (a *Agent) Refusal() string {

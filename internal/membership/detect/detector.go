@@ -71,7 +71,7 @@ func (d *Detector) Register(n *Node, run cluster.RunID, rack string) {
 			d.strike(n, 0)
 		}
 		n.health, n.cuts, n.stuck, n.closed, n.failed, n.late = cluster.Health{}, nil, nil, true, false, peak{}
-		n.checks = nil
+		n.checks, n.hearsay = nil, nil
 	}
 	d.hear(n)
 	n.peer.Run, n.rack, n.registered = run, rack, true
@@ -87,7 +87,8 @@ func (d *Detector) Heartbeat(n *Node, h cluster.Health) {
 	d.noteHiccups(n, &h)
 	d.noteCuts(n, h.Cut)
 	d.noteReached(n, h.Reached)
-	n.health, n.health.Cut, n.health.Reached, n.health.Stuck = h, nil, nil, nil
+	n.hearsay = h.Hearsay
+	n.health, n.health.Cut, n.health.Reached, n.health.Hearsay, n.health.Stuck = h, nil, nil, nil, nil
 	d.noteStuck(n, h.Stuck)
 	if h.Pace != nil {
 		d.notePace(n)

@@ -31,7 +31,9 @@ type Link struct {
 type links struct {
 	// cuts lists the neighbours that this node cannot reach.
 	cuts []cut
-	// accused is set while a steady neighbour cannot reach this node.
+	// hearsay has the cuts that its neighbours have told it of.
+	hearsay []cluster.Hearsay
+	// accused is set while a steady neighbour cannot reach this node, or passes on that it has a cut.
 	accused bool
 	// quarrels counts the cuts, either way, between this node and live ones.
 	quarrels int
@@ -100,7 +102,7 @@ func (d *Detector) weighCuts() {
 		d.cutsStand = d.cutsStand || n.State.InContact() && n.CutOff()
 	}
 	for _, n := range d.nodes {
-		if len(n.cuts) == 0 || !n.State.InContact() {
+		if len(n.cuts)+len(n.hearsay) == 0 || !n.State.InContact() {
 			continue
 		}
 		// A node that has just come back still lists the neighbours it lost.
@@ -120,7 +122,23 @@ func (d *Detector) weighCuts() {
 				c.to.quarrels++
 			}
 		}
+		for _, h := range n.hearsay {
+			d.weighHearsay(h)
+		}
 	}
+}
+
+// weighHearsay accuses a node that has lost both the service and a neighbour. Its chain has stopped, and
+// it could take part in no repair. A neighbour that has failed, or has only just come back, is not held against it.
+func (d *Detector) weighHearsay(h cluster.Hearsay) {
+	n := d.byName[h.From.Node]
+	if n == nil || n.peer != h.From || n.accused || n.State != Absent && n.State != Lost {
+		return
+	}
+	n.accused = slices.ContainsFunc(d.cluster.Neighbours(n.peer.Node), func(o *Node) bool {
+		steady := o.State.InContact() && d.now-o.steadyAt >= d.Patience()
+		return slices.Contains(h.Cut, o.peer.Run) && (steady || o.State == Absent || o.State == Lost)
+	})
 }
 
 // Link returns the state of a's way to b. To be a cut, a silence must go on for proof after both its report and from.

@@ -46,7 +46,7 @@ type Hello struct {
 	Registration cluster.Registration `json:"registration"`
 }
 
-// Down is a message from a member. Besides Heartbeat, Silence, Irreplaceable and NotLeader, one of its fields is set.
+// Down is a message from a member. Besides Heartbeat, Silence, Irreplaceable, Unheard and NotLeader, one of its fields is set.
 type Down struct {
 	// Heartbeat, if not zero, is the longest gap that the node may leave between messages.
 	Heartbeat time.Duration `json:"heartbeat_ns,omitempty"`
@@ -59,9 +59,11 @@ type Down struct {
 	// Clock is a ping. It has the member's time, in Unix milliseconds.
 	Clock int64 `json:"clock,omitempty"`
 	// Irreplaceable comes with the leader's pings. It says that no node would take this one's places if its disk were full.
-	Irreplaceable bool    `json:"irreplaceable,omitempty"`
-	Notice        *Notice `json:"notice,omitempty"`
-	Update        *Update `json:"update,omitempty"`
+	Irreplaceable bool `json:"irreplaceable,omitempty"`
+	// Unheard comes with them too. It says that the node's heartbeats do not arrive.
+	Unheard bool    `json:"unheard,omitempty"`
+	Notice  *Notice `json:"notice,omitempty"`
+	Update  *Update `json:"update,omitempty"`
 	// Preview has only the changes that concern the node. Once the shards are placed, one follows
 	// every accepted Hello. An Update will repeat it, perhaps much later, and may also overtake it.
 	Preview *cluster.Delta `json:"preview,omitempty"`

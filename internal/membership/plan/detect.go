@@ -46,6 +46,9 @@ func (n *node) is(state detect.State) bool { return n.health.State == state }
 
 func (n *node) inContact() bool { return n.health.State.InContact() }
 
+// Hears reports whether the heartbeats of a node that has registered arrive.
+func (p *Planner) Hears(name cluster.NodeName) bool { return p.node(name).inContact() }
+
 // Limits returns how long a node may be silent, and a disk stalled, at present.
 func (p *Planner) Limits() (silence, stall time.Duration) { return p.detector.Limits() }
 

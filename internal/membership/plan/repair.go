@@ -172,10 +172,8 @@ func (p *Planner) replace(s *shard, t *triage) {
 
 // bypass deals with a working chain of which the leader cannot reach a member. That one would not learn
 // of a planned change, so the chain goes on without it if a change is due and it loses no length.
-// Nobody could report a cut between two such members, so a change is also due once two have been away for long.
 func (p *Planner) bypass(s *shard, t *triage) {
 	with, rest := triage{of: slices.Clone(t.of)}, triage{of: slices.Clone(t.of)}
-	absent, heardAt := 0, time.Duration(0)
 	for i, n := range s.members {
 		if t.of[i] != unheard {
 			continue
@@ -184,15 +182,13 @@ func (p *Planner) bypass(s *shard, t *triage) {
 			return
 		}
 		with.of[i], rest.of[i] = sound, failed
-		absent, heardAt = absent+1, max(heardAt, n.health.HeardAt())
 	}
 	if !rest.hasFull(s) {
 		return
 	}
 	wanted := p.compose(s, &with)
 	leaves := func(n *node) bool { return n.record.Draining || n.outOfRoom() }
-	if slices.Equal(wanted.members, s.record.Config.Members) && !slices.ContainsFunc(s.members, leaves) &&
-		(absent < 2 || p.until(s, heardAt+hiccupPatience*p.patience())) {
+	if slices.Equal(wanted.members, s.record.Config.Members) && !slices.ContainsFunc(s.members, leaves) {
 		return
 	}
 	// Another node may become free at any time, which would not have the shard decided again.

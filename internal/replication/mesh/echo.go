@@ -27,7 +27,7 @@ const (
 	witnesses = 5
 )
 
-// echo is a frame's body.
+// echo is a frame's body. Runs may follow it; see hearsay.go.
 type echo struct {
 	Clock, Returned time.Duration
 	// Loss is the share of the sender's packets that were lost.
@@ -107,20 +107,21 @@ func (l *link) sendEcho() {
 		e.Answer, e.Unheard = l.witness || watched, uint16(l.way.unheard)
 		l.sender.SendLater(echoShard, func(b []byte) []byte {
 			b, _ = binary.Append(b, binary.LittleEndian, e) // it fails only for a type of no fixed size
-			return b
+			return appendRuns(b, l.mesh.untold)
 		})
 	}
 }
 
 func (m *Mesh) hearEcho(from cluster.Peer, body []byte) {
 	var e echo
-	if _, err := binary.Decode(body, binary.LittleEndian, &e); err != nil {
+	size, err := binary.Decode(body, binary.LittleEndian, &e)
+	if err != nil {
 		return
 	}
 	if l := (*m.links.Load())[from]; l != nil || e.Answer {
 		l = m.link(from)
 		l.heard.Store(true)
-		l.way.echo.Store(&e)
+		l.way.echo.Store(&heardEcho{e, decodeRuns(body[size:])})
 		l.quality.hear(m.clock(), e)
 	}
 }

@@ -81,6 +81,8 @@ type Mesh struct {
 	ticks, round int
 	silentTicks  int
 	onTrial      bool
+	// untold lists the cuts that the echoes carry.
+	untold []cluster.RunID
 }
 
 // New returns a mesh whose links last until ctx ends.

@@ -19,13 +19,13 @@ const (
 // way is what is known of whether a link's bytes arrive. Times are in ticks.
 type way struct {
 	// echo is the peer's, if one came since the last tick.
-	echo atomic.Pointer[echo]
+	echo atomic.Pointer[heardEcho]
 
 	// The rest is guarded by the mesh's mutex.
 
 	// unheard is the age of the peer's last byte, and echoAge that of its last echo, which is said.
 	unheard, echoAge int
-	said             echo
+	said             heardEcho
 	// trusted is for how long the present stream has had bytes to carry.
 	trusted     int
 	checkedTill int
