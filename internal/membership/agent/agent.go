@@ -92,7 +92,7 @@ const firstHeartbeat = 100 * time.Millisecond
 func New(o Options) *Agent {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	a := &Agent{
-		rosters: rosters{own: o.Addresses},
+		rosters: rosters{own: feed.Roster{Members: o.Addresses}},
 		options: o, trial: trial{due: wake.New()}, newMap: wake.New(), links: map[string]*link{}, heartbeat: firstHeartbeat,
 		reports: map[cluster.ShardID]cluster.Report{}, unsent: map[cluster.ShardID]struct{}{},
 	}
@@ -108,9 +108,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	running, fail := context.WithCancelCause(ctx)
 	a.fail = fail
-	a.mu.Lock()
-	a.linkToLocked(running, a.options.Addresses)
-	a.mu.Unlock()
+	a.relink(running)
 	if a.options.TryDisk != nil {
 		// Nothing waits for this, since a stalled disk may never let it end.
 		go a.trial.run(running, a.options.TryDisk, a.Nudge)
@@ -176,8 +174,15 @@ func (a *Agent) nudgeLocked() {
 	}
 }
 
-// linkToLocked keeps a link to exactly these addresses.
-func (a *Agent) linkToLocked(ctx context.Context, addresses []string) {
+// relink keeps a link to exactly the members in the rosters.
+func (a *Agent) relink(ctx context.Context) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.relinkLocked(ctx)
+}
+
+func (a *Agent) relinkLocked(ctx context.Context) {
+	addresses := slices.Concat(a.rosters.own.Members, a.rosters.empty)
 	for address, l := range a.links {
 		if !slices.Contains(addresses, address) {
 			l.stop()

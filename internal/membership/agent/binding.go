@@ -13,10 +13,8 @@ import (
 
 // rosters are the members that the node keeps links to.
 type rosters struct {
-	// own are those of the node's cluster, as of that generation and version.
-	own        []string
-	generation cluster.Generation
-	version    uint64
+	// own are those of the node's cluster.
+	own feed.Roster
 	// empty are those of a service that has taken their place with empty folders.
 	// Its leader must hear the node, so that it can be rebuilt.
 	empty []string
@@ -37,17 +35,17 @@ func (a *Agent) noticed(ctx context.Context, l *link, n *feed.Notice) error {
 	if l.stranger = foreign && n.Placed; l.stranger {
 		return fmt.Errorf("this node's folder belongs to cluster %q, but the membership service at %s belongs to cluster %q", ours.Cluster, l.address, n.Binding.Cluster)
 	}
-	r := &a.rosters
+	r, theirs := &a.rosters, feed.Roster{Generation: n.Binding.Generation, Version: n.RosterVersion, Members: n.Members}
 	switch {
 	case foreign:
 		r.empty = n.Members
-	case cmp.Or(cmp.Compare(n.Binding.Generation, r.generation), cmp.Compare(n.RosterVersion, r.version)) > 0 && len(n.Members) > 0:
-		*r = rosters{own: n.Members, generation: n.Binding.Generation, version: n.RosterVersion}
+	case theirs.Supersedes(r.own):
+		*r = rosters{own: theirs}
 	case n.Leading > 0:
 		r.empty = nil
 	}
 	l.binding, l.foreign, l.leading = n.Binding, foreign, n.Leading
-	a.linkToLocked(ctx, slices.Concat(r.own, r.empty))
+	a.relinkLocked(ctx)
 	a.chooseLeaderLocked()
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 // A forced recovery may go on without a chain that is still running, and only a newer map stops that. So a node
 // that no leader feeds takes the map from any process that has it. It asks the others in turn, and since it
 // cannot ask those that joined after its own map, the nodes also offer theirs to those that show as down.
+// The members' addresses come along, since all that the node knows may have been replaced.
 
 const (
 	// exchangeEvery grows by exchangeShare for each node, which bounds the calls of a whole cluster.
@@ -43,6 +44,9 @@ func (a *Agent) exchangeMaps(ctx context.Context) {
 		if m == nil {
 			// The node runs no chain.
 			continue
+		}
+		if unfed {
+			a.relink(ctx)
 		}
 		pause = exchangeEvery + time.Duration(len(m.Nodes))*exchangeShare
 		if unfed != wasUnfed {
@@ -113,7 +117,9 @@ func (a *Agent) exchange(ctx context.Context, client *http.Client, address strin
 // news needs a map.
 func (a *Agent) news(since cluster.MapVersion) feed.News {
 	_, delta := a.mirror.since(since)
-	return feed.News{Binding: *a.binding.Load(), Delta: *delta}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return feed.News{Binding: *a.binding.Load(), Delta: *delta, Roster: a.rosters.own}
 }
 
 // takeNews reads another process's news, acts on it if no leader feeds this node, and returns its version.
@@ -122,6 +128,7 @@ func (a *Agent) takeNews(since cluster.MapVersion, body io.Reader) (cluster.MapV
 	if err := json.NewDecoder(io.LimitReader(body, feed.MaxNews)).Decode(&news); err != nil {
 		return 0, fmt.Errorf("read a map: %w", err)
 	}
+	a.takeRoster(&news)
 	d := &news.Delta
 	if d.Version <= a.Map().Version || !a.unfed() {
 		return d.Version, nil
@@ -134,6 +141,15 @@ func (a *Agent) takeNews(since cluster.MapVersion, body io.Reader) (cluster.MapV
 	}
 	a.newMap.Raise()
 	return d.Version, nil
+}
+
+// takeRoster adopts later members of a service that the node may follow. The next turn of exchangeMaps links to them.
+func (a *Agent) takeRoster(news *feed.News) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.leader == nil && a.binding.Load().Allows(news.Binding) == nil && news.Roster.Supersedes(a.rosters.own) {
+		a.rosters.own = news.Roster
+	}
 }
 
 func (a *Agent) serveNews(w http.ResponseWriter, r *http.Request) {

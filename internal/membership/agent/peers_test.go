@@ -3,12 +3,14 @@ package agent
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/membership/feed"
 )
 
 // peer is an agent whose service never answers.
@@ -83,6 +85,25 @@ func TestANodeWithoutALeaderTakesANewerEpochFromAPeer(t *testing.T) {
 	}
 }
 
+func TestANodeThatMissedTheReplacementOfAllMembersLearnsOfThemFromAPeer(t *testing.T) {
+	dialled := make(chan struct{})
+	notify := sync.OnceFunc(func() { close(dialled) })
+	member := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { notify() }))
+	t.Cleanup(member.Close)
+	b := cluster.Binding{Cluster: "c", Settings: cluster.Settings{Shards: 1}}
+	away, informed := newPeer(t, "away", b), newPeer(t, "informed", b)
+	informed.rosters.own = feed.Roster{Version: 4, Members: []string{member.Listener.Addr().String()}}
+	for _, p := range []*peer{away, informed} {
+		p.have(t, 1, away.node, informed.node)
+	}
+	away.run(t)
+	select {
+	case <-dialled:
+	case <-time.After(time.Minute):
+		t.Fatal("the node never dials the new member")
+	}
+}
+
 func TestAPeersMapOfAnotherClusterOrRebuildIsRefused(t *testing.T) {
 	ours := cluster.Binding{Cluster: "c", Settings: cluster.Settings{Shards: 1}, Generation: 1, Rebuild: 7}
 	stranger, rival := ours, ours
@@ -91,8 +112,12 @@ func TestAPeersMapOfAnotherClusterOrRebuildIsRefused(t *testing.T) {
 		p, other := newPeer(t, "a", ours), newPeer(t, "b", theirs)
 		p.have(t, ours.FirstEpoch())
 		other.have(t, ours.FirstEpoch()+5)
+		other.rosters.own.Generation = theirs.Generation
 		if err := p.exchange(t.Context(), p.options.Network.HTTPClient(), other.node.Address, false); err == nil || p.Map().Shards[0].Epoch != ours.FirstEpoch() {
 			t.Errorf("the map of %+v is taken (%v)", theirs, err)
+		}
+		if !slices.Equal(p.rosters.own.Members, p.options.Addresses) {
+			t.Errorf("the members of %+v are taken", theirs)
 		}
 	}
 }
