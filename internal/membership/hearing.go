@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/group"
 )
 
 // The leader judges the nodes by what it hears of them, so it must allow for faults in its own network.
@@ -19,9 +20,9 @@ const (
 
 // awaitsNodesLocked reports whether the leader has just been cut off, and has not yet heard all nodes again that it
 // heard before. TCP tries each stream again only after about as long as the cut lasted, so Raft's may be the first.
-func (s *service) awaitsNodesLocked() bool {
-	outage := s.group.LastOutage()
-	if time.Since(outage.End) > 2*outage.End.Sub(outage.Start) {
+// However long it lasted, a node that lives replaces a silent stream.
+func (s *service) awaitsNodesLocked(outage group.Outage) bool {
+	if time.Since(outage.End) > min(2*outage.End.Sub(outage.Start), feed.SilenceLimit+feed.DialTimeout) {
 		return false
 	}
 	before := outage.Start.Add(-3 * s.heartbeatLocked())

@@ -2,10 +2,12 @@ package membership
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/group"
 )
 
 func TestALeaderThatNoNodeReachesHandsOver(t *testing.T) {
@@ -13,6 +15,20 @@ func TestALeaderThatNoNodeReachesHandsOver(t *testing.T) {
 	leader := r.leader()
 	leader.deafToNodes.Store(true)
 	r.killAndRepair()
+}
+
+func TestTheWaitForNodesAfterALongOutageEndsOnceTheyWouldHaveDialledAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newService(new(Options), nil)
+		outage := group.Outage{Start: time.Now().Add(-time.Hour), End: time.Now()}
+		s.sessions["dead"] = &stream{heardAt: outage.Start.Add(time.Second)}
+		if time.Sleep(3 * time.Second); !s.awaitsNodesLocked(outage) {
+			t.Error("the leader does not wait for a node that has yet to give up its stream")
+		}
+		if time.Sleep(3 * time.Second); s.awaitsNodesLocked(outage) {
+			t.Error("the leader still repairs nothing")
+		}
+	})
 }
 
 func TestALeaderThatIsCutOffWithItsRackDeclaresNobodyDown(t *testing.T) {

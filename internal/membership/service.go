@@ -139,7 +139,7 @@ func (s *service) planLocked(p *plan.Planner) (*plan.Change, error) {
 			return change, nil
 		}
 	}
-	if s.awaitsNodesLocked() {
+	if s.awaitsNodesLocked(s.group.LastOutage()) {
 		return nil, nil
 	}
 	return p.Plan(s.now()), nil

@@ -17,10 +17,6 @@ import (
 )
 
 const (
-	dialTimeout = 2 * time.Second
-	// silenceLimit replaces a stream that may have died without a word. A change
-	// of leader does not wait for it.
-	silenceLimit = 3 * feed.PingEvery
 	// A member that comes back may be elected at once, and nodes must find it
 	// before it gives up on them.
 	minRedial = 20 * time.Millisecond
@@ -70,7 +66,7 @@ func (l *link) run(running, linked context.Context) {
 		}
 		a.chooseLeaderLocked()
 		a.mu.Unlock()
-		if time.Since(began) > silenceLimit {
+		if time.Since(began) > feed.SilenceLimit {
 			delay = minRedial
 		}
 		if !sleep.For(linked, delay/2+rand.N(delay/2)) {
@@ -91,7 +87,7 @@ func (l *link) complain(message, reason string) {
 
 // stream returns why it ended.
 func (l *link) stream(running, linked context.Context) error {
-	dialing, cancel := context.WithTimeout(linked, dialTimeout)
+	dialing, cancel := context.WithTimeout(linked, feed.DialTimeout)
 	conn, err := l.agent.options.Network.Dial(dialing, l.address, feed.Path, nil)
 	cancel()
 	if err != nil {
@@ -189,11 +185,11 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 	}
 }
 
-// watchful fails a read when nothing arrives for silenceLimit.
+// watchful fails a read when nothing arrives for feed.SilenceLimit.
 type watchful struct{ net.Conn }
 
 func (w watchful) Read(p []byte) (int, error) {
-	if err := w.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+	if err := w.SetReadDeadline(time.Now().Add(feed.SilenceLimit)); err != nil {
 		return 0, err
 	}
 	return w.Conn.Read(p)

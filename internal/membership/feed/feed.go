@@ -25,8 +25,14 @@ const Path = "/internal/membership/feed"
 // MaxShards keeps a whole map well inside one frame.
 const MaxShards = 1 << 14
 
-// PingEvery is the gap between two pings on a stream.
-const PingEvery = time.Second
+const (
+	// PingEvery is the gap between two pings on a stream.
+	PingEvery = time.Second
+	// After SilenceLimit a node replaces a stream, which may have died without a word. A change of leader does not wait for it.
+	SilenceLimit = 3 * PingEvery
+	// DialTimeout ends a node's attempt at a new stream.
+	DialTimeout = 2 * time.Second
+)
 
 // Up is a message from a node. Its parts apply in the order of the fields.
 type Up struct {
