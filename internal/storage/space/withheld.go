@@ -148,6 +148,10 @@ func (f *file) moveInto(blank, name string) error {
 		return err
 	}
 	defer to.Close()
+	// A crash during a move leaves content in the blank. Cutting that off would free its blocks.
+	if info, err := to.Stat(); err != nil || info.Size() > 0 {
+		return cmp.Or(err, fs.ErrExist)
+	}
 	// The kernel's own copy might share the old blocks, in place of filling these.
 	if _, err := io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from}); err != nil {
 		return err

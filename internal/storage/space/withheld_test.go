@@ -2,6 +2,7 @@ package space
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -87,5 +88,23 @@ func TestTheReserveServesWhereFreedBlocksGoToRoot(t *testing.T) {
 		if got, err := os.ReadFile(filepath.Join(dir, name)); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("%s has %d bytes, and should have %d others (%v)", name, len(got), len(want), err)
 		}
+	}
+}
+
+func TestNoFileMovesIntoABlankThatACrashHasLeftHalfWritten(t *testing.T) {
+	r, dir := &rig{t: t}, t.TempDir()
+	disk := newRootsDisk(dir)
+	r.Account = New(t.Context(), Options{FS: disk, Dir: dir, IsTable: func(string) bool { return false }, Logger: slog.New(slog.DiscardHandler)})
+	r.look()
+	blank, err := os.OpenFile(filepath.Join(r.reserve.dir, r.reserve.blanks[smallBlank][0]), os.O_WRONLY, 0)
+	if err == nil {
+		_, err = blank.WriteString("the content of another file")
+	}
+	disk.overdrawn.Store(true)
+	if err := errors.Join(err, blank.Close(), r.write("identity", 3)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := os.ReadFile(filepath.Join(dir, "identity")); len(got) != 3 {
+		t.Fatalf("the file has %q (%v)", got, err)
 	}
 }
