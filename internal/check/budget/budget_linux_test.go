@@ -136,6 +136,20 @@ func TestCollectingHalfOfManyValues(t *testing.T) {
 	r.rest()
 }
 
+func TestScansOfHalfDeletedPartitionsEnd(t *testing.T) {
+	const partitions, keys, step = 16, 9000, 500
+	r := start(t, small, launch.Settings{Nodes: 1, Replicas: 1, MinCopies: 1, Shards: 16})
+	r.fill(partitions, keys, text(4<<10))
+	r.each(partitions*keys/step, 8, func(i int) error {
+		txn := catena.NewTxn(key(i % partitions))
+		for k := 0; k < step; k += 2 {
+			txn.Delete(key(i/partitions*step + k))
+		}
+		return r.commit(txn)
+	})
+	r.each(sized(32, 160), 4, func(i int) error { return r.scan(r.client, key(i%partitions), keys/2) })
+}
+
 // flush writes enough to push all earlier changes to the disk.
 func (r *rig) flush() {
 	r.each(400, 8, func(i int) error { return r.commit(catena.NewTxn(key(i%16)).Put("filler"+key(i), text(250_000))) })

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -78,6 +79,10 @@ var catalogHarms = map[string]func(string) error{
 	"empty":   func(path string) error { return os.Truncate(path, 0) },
 	"zeroed":  func(path string) error { return os.WriteFile(path, make([]byte, 4), 0o600) },
 	"cut":     func(path string) error { return os.Truncate(path, 3) },
+	"unsummed": func(path string) error {
+		data, err := os.ReadFile(path)
+		return errors.Join(err, os.Truncate(path, int64(len(data)-crc32.Size)))
+	},
 }
 
 func TestTheLossOfTheCatalogCostsAStandInNothing(t *testing.T) {
@@ -175,5 +180,23 @@ func TestALossOfPowerWhileADatabaseIsMadeOrErased(t *testing.T) {
 			t.Fatalf("after cut %d it reports %+v, and holds %+v", i, report, report.Holdings)
 		}
 		b.stop()
+	}
+}
+
+// The first release's logs do not say which entries they have let go of.
+func TestWithoutACatalogALogWithNoEntryMissesItsDatabase(t *testing.T) {
+	for name, harm := range catalogHarms {
+		r := newRig(t)
+		a := r.start("a")
+		a.Log.Await(a.Log.Shard(0).SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}}))
+		a.stop()
+		if a = r.start("a"); a.isDamaged() {
+			t.Fatal("a copy that the catalog does not list counts as damaged")
+		}
+		a.stop()
+		r.must(harm(filepath.Join(r.shardDir("a"), "..", catalogFile)))
+		if !r.start("a").isDamaged() {
+			t.Errorf("%s: a database that may be gone counts as sound", name)
+		}
 	}
 }

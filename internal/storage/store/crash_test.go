@@ -201,19 +201,25 @@ func withReplica(t *testing.T, fs vfs.FS, dir string, use func(*replica)) {
 	check(t, errors.Join(r.Close(), e.Close()))
 }
 
-// checksumOfLiveFiles is checksum, but has a second try if the first fails on a sound
-// database. A merge may have dropped a damaged table of dead rows that the checkpoint still had.
-func (r *replica) checksumOfLiveFiles() [16]byte {
+// checksumAfterHarm is checksum for a shard that may be found damaged. It may fail on a sound one
+// only if a merge has dropped the harmed table, which the checkpoint still had. It is then taken again.
+func (r *replica) checksumAfterHarm(harmed string) [16]byte {
 	at := r.Applied()
 	at.Seq++
 	r.apply(cluster.Entry{Position: at, Payload: ChecksumPayload()})
-	if r.until(func() bool { return r.Checksum().At == at || r.Damaged() }); r.Checksum().Err != nil && !r.Damaged() {
-		d := r.db.Load()
-		d.mu.Lock()
-		d.checksum = Checksum{}
-		d.mu.Unlock()
-		r.apply(cluster.Entry{Position: at, Payload: ChecksumPayload()})
+	if r.until(func() bool { return r.Checksum().At == at || r.Damaged() }); r.Damaged() || r.Checksum().Err == nil {
+		return r.Checksum().Sum
 	}
+	for deadline := time.Now().Add(patience); !disk.HoldsData(harmed) || r.env.sizeOf(harmed) > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatalf("the shard keeps %s and counts as sound, but its checksum got %v", harmed, r.Checksum().Err)
+		}
+	}
+	d := r.db.Load()
+	d.mu.Lock()
+	d.checksum = Checksum{}
+	d.mu.Unlock()
+	r.apply(cluster.Entry{Position: at, Payload: ChecksumPayload()})
 	return r.awaitChecksum(at)
 }
 
@@ -242,7 +248,7 @@ func TestFlippedBitsAndLostFiles(t *testing.T) {
 			}
 			withReplica(t, image, "s", func(r *replica) {
 				seq := r.Applied().Seq
-				if sum := r.checksumOfLiveFiles(); !r.Damaged() && sum != h.sum(seq) {
+				if sum := r.checksumAfterHarm(path); !r.Damaged() && sum != h.sum(seq) {
 					t.Fatalf("harm %d to %s went unnoticed at %d", try, name, seq)
 				} else if r.Damaged() {
 					found++

@@ -225,11 +225,12 @@ func (r *replica) checksum() (sum [16]byte) {
 }
 
 func (r *replica) awaitChecksum(position cluster.Position) [16]byte {
-	r.until(func() bool { return r.Checksum().At == position || r.Damaged() })
-	c := r.Checksum()
-	if !r.Damaged() {
-		check(r.t, c.Err)
+	r.t.Helper()
+	if r.until(func() bool { return r.Checksum().At == position || r.Damaged() }); r.Damaged() {
+		r.t.Fatal("the shard is damaged")
 	}
+	c := r.Checksum()
+	check(r.t, c.Err)
 	return c.Sum
 }
 

@@ -77,11 +77,12 @@ func (r *replica) holdUncommitted(changes int) {
 }
 
 // Each seed mixes rows on the disk, deletes of all kinds, new rows in memory, a large value after them, and uncommitted changes.
+// It also draws how much memory there is, and how many scans wait for each other.
 func TestTheWorkOfScansAndGuardsFollowsTheirRows(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			r := openReplica(t, newEnv(t, vfs.NewMem(), 256<<20), "shard")
+			r := openReplica(t, newEnv(t, vfs.NewMem(), []int64{256 << 20, 16 << 20, 2 << 20}[seed/12*(1+seed/4%2)]), "shard")
 			r.forgetful = true
 			stored, added, large := 1000*random.IntN(30), 1000*random.IntN(30), random.IntN(2)*(3<<20)
 			r.fillNumbered(stored)
@@ -110,6 +111,13 @@ func TestTheWorkOfScansAndGuardsFollowsTheirRows(t *testing.T) {
 			runs := 4*own/sliceWork + 30
 			if e := r.measureEffort(runs, readOf(wire.Op{Code: wire.OpScan})); e.work > 4*own {
 				t.Errorf("a scan of %d units took %+v", own, e)
+			}
+			herd := make([]*wire.Request, 2+seed%7)
+			for i := range herd {
+				herd[i] = readOf(wire.Op{Code: wire.OpScan})
+			}
+			if e := r.measureEffort(len(herd)*runs, herd...); e.work > 4*len(herd)*own {
+				t.Errorf("%d scans of %d units took %+v", len(herd), own, e)
 			}
 			commit := commitAt(r.clock.Wall.Add(2*time.Second), 0, put("total", nil))
 			commit.Guards = encodeOps([]wire.Op{r.guardOf(nil, nil)})
