@@ -10,13 +10,6 @@
 
 A halt is not enough, since the rebuild would then mix the histories. So a shard that goes on without nodes that may know better jumps by a random number of epochs: after a forced recovery, and after a restart of the whole service while a member has not come back with its folder. The rebuild also refuses copies that are known to have used one number twice.
 
-**Still open.** If the service and every node of a chain go on from older copies, nobody is missing, and nothing jumps. A later folder halts the service. If it is more epochs ahead, its memo and table are just what a true successor would have, and a rebuild may mix the two.
+That left [the rollback of all folders at once](bug-all-folders-rolled-back.md).
 
-| Option | Why not |
-|---|---|
-| Jump after every full restart | Each jump needs an era of versions, and 32 of those pass 2^53 |
-| Jump whenever a leader has not heard a member | The same, at each failure that takes the leader along |
-| A random mark for each epoch in the table | It would close the hole, but changes the log's, the database's and the backups' formats |
-| Refuse each rebuild that hears both an old and a newer copy | That is the usual case after a rollback |
-
-**Test.** `TestAnOldServiceIsHaltedByAMemoOfAnyEpochThatItHasReused`, `TestTwoCopiesOfTheServiceGoOnInDifferentEpochs`, `TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard` and `TestARebuildRefusesTwoHistoriesUnderOneEpoch`. `TestARebuildSeesThatAFolderWhichIsFarAheadIsOfAnotherHistory` is expected to fail.
+**Test.** `TestAnOldServiceIsHaltedByAMemoOfAnyEpochThatItHasReused`, `TestTwoCopiesOfTheServiceGoOnInDifferentEpochs`, `TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard` and `TestARebuildRefusesTwoHistoriesUnderOneEpoch`.

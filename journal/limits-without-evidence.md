@@ -9,9 +9,9 @@ Several losses had been written down as limits. Most had evidence that the servi
 | A stale last copy is served | More than f disks are harmed, the chain has not changed since the copy was taken, and no other copy has more | A power cut at the moment of the copy, with f harmed disks. The shard must come back by itself |
 | `recover --without` or `destroyed` loses writes | The same, or after a rebuild the last chain is among the absent nodes and no memo names it | The absent nodes have nothing newer, which is what the operator has said |
 | An old service puts old nodes to work | No node that knows better has reported | A restart of the service at the moment of the copy |
-| An abandoned history is recovered | It went on after a rebuild, and the other is of no rebuild and has stopped, or is older than the table reaches | An ordinary forced recovery, whose lost writes have turned up. They are kept under an alarm in both |
+| An abandoned history is recovered | The other has stopped, and has no write in an epoch of its own, or is older than the table reaches | An ordinary forced recovery, whose lost writes have turned up. They are kept under an alarm in both |
 
-`accept-loss` loses what it says, and no more than was out of reach while it stood. In every row but the first, a folder that later turns up with the missing writes keeps them or halts the service. [One case](bug-old-service-reuses-epochs.md) after such a halt is still open.
+`accept-loss` loses what it says, and no more than was out of reach while it stood. In every row but the first, a folder that later turns up with the missing writes keeps them or halts the service.
 
 ## Versions
 
@@ -19,6 +19,6 @@ A version can repeat only if the new history does not know how far the lost one 
 
 - Two rebuilds take one generation, a generation had more than 64 eras before a rebuild, or a whole restore is lost. No surviving file has the count, and 40 random bits keep the histories apart.
 - A loss with no trace takes the first write of an era. The jump is made again with other random bits, so versions are apart but not in order. The simulator found this once it lost writes with no command.
-- A loss with no trace takes more than 2^24 writes of one epoch. To skip an era at each power cut would pass 2^53 after 32 of them.
+- A loss with no trace takes more than 2^24 writes of one epoch, or the service's folders go back too. To skip an era at each power cut would pass 2^53 after 32 of them. So the epoch jumps at random, and 20 bits keep the histories apart. Before that, such versions repeated for certain.
 
 A floor from the clock would order them, but no safety rule depends on a clock.

@@ -41,7 +41,7 @@ func TestTheOperatorChoosesBetweenTwoRebuildsThatHeardNoNodeInCommon(t *testing.
 			s.loseEverything(false, s.nodes...)
 			s.rebuildFrom(2)
 			s.requireWaitFor(winner, loser)
-			s.require(strings.Contains(s.explain().Problem, "two earlier rebuilds"), "the service does not say why it waits")
+			s.require(strings.Contains(s.explain().Problem, "two histories"), "the service does not say why it waits")
 			s.stop(loser, false)
 			s.runFor(5 * time.Second)
 			s.order(func(p *plan.Planner) (*plan.Change, error) { return p.AcceptLoss(s.id) })

@@ -67,8 +67,8 @@ func (s *State) surpassedBy(r *cluster.Registration) string {
 	return ""
 }
 
-// epochScatter bounds the jump of a shard's epochs when it goes on without nodes that may know better. They may have
-// used the next numbers under a later copy of the service, and two histories must never give one position to two entries.
+// epochScatter bounds the jump of a shard's epochs when it goes on from folders alone, or without nodes that may know better.
+// A later copy of the service may have used the next numbers, and two histories must never give one position to two entries.
 const epochScatter = 1_000_000
 
 // Restarted returns the first change of a service whose members have all been stopped, and so may be on older folders.
@@ -84,32 +84,46 @@ func (p *Planner) Restarted() *Change {
 	return p.change()
 }
 
-// confirm trusts the record once every member has registered with its disk. One of them would have known of any later epoch.
+// confirm trusts the record once every member has registered with its disk. If all have kept running, one would have known
+// of any later epoch. If none has, the recovery takes epochs of its own anyway.
 func (p *Planner) confirm(s *shard) {
-	unheard := func(m cluster.Member) bool {
-		n := p.node(m.Node)
-		return n.session == 0 || !n.hasDisk(m.Run)
+	if !s.record.Unconfirmed {
+		return
 	}
-	if r := s.record; r.Unconfirmed && !slices.ContainsFunc(r.Config.Members, unheard) && !slices.ContainsFunc(r.LastOpen, unheard) {
+	members, running := slices.Concat(s.record.Config.Members, s.record.LastOpen), 0
+	for _, m := range members {
+		switch n := p.node(m.Node); {
+		case n.session == 0 || !n.hasDisk(m.Run):
+			return
+		case n.Peer == m.Peer:
+			running++
+		}
+	}
+	if running == 0 || running == len(members) {
 		p.edit(s, func(r *ShardRecord) { r.Unconfirmed = false })
 	}
 }
 
 // stepAside moves a new chain that is Unconfirmed to epochs and versions of its own, unless a forced recovery has.
 // The members' runs are random, and no run takes the orders of two such services.
-func (r *ShardRecord) stepAside() {
+func (r *ShardRecord) stepAside(before *cluster.Config) {
 	if r.Unconfirmed = false; r.forced() {
 		return
 	}
 	r.Config.Epoch += cluster.Epoch(sumMembers(r.Config.Members) % epochScatter)
 	r.Config.Era = r.Config.Era.Next(r.Config.Epoch)
 	// A node that ran in the epochs in between may hear of this one from a peer, and then has no memo to halt the service with.
-	if r.Rifts.until() > r.Config.Follows {
+	if r.Rifts.until() > before.Epoch {
 		r.Rifts = slices.Clone(r.Rifts)
 		r.Rifts[len(r.Rifts)-1].Until = r.Config.Epoch
-	} else {
-		r.Rifts, r.Passed = r.Rifts.after(ending{end: cluster.Position{Epoch: r.Config.Follows + 1}}, r.Config.Epoch), nil
+		return
 	}
+	// The openings of the epochs that never opened may be on the history, and so must not lie in the rift.
+	end := cluster.Position{Epoch: before.Epoch + 1}
+	if recovery := before.Recovery; recovery != nil && recovery.Assembly != nil {
+		end = later(recovery.Assembly.End, cluster.Position{Epoch: r.Config.Follows + 1})
+	}
+	r.Rifts, r.Passed = r.Rifts.after(ending{end: end}, r.Config.Epoch), nil
 }
 
 // halt returns the change that records the service as behind, unless that has been

@@ -298,15 +298,16 @@ func TestAnOldServiceIsHaltedByAMemoOfAnyEpochThatItHasReused(t *testing.T) {
 	}
 	w.awaitWhole(10 * time.Second)
 	w.changeEpoch(w.machines[0])
-	seal, others := first.Epoch+1, first.Members[:2]
+	seal, second, others := first.Epoch+1, w.state.Shard(0).Rifts.until(), first.Members[:2]
 	for name, c := range map[string]struct {
 		cluster.Memo
 		halts bool
 	}{
 		"its own first chain":       {cluster.Memo{Epoch: first.Epoch, Members: first.Members, Opened: first.Epoch, Sealed: seal, Highest: seal}, false},
 		"a chain for its seal":      {cluster.Memo{Epoch: seal, Members: others, Highest: seal}, true},
-		"other members":             {cluster.Memo{Epoch: seal + 1, Members: others, Highest: seal + 1}, true},
-		"a seal for its chain":      {cluster.Memo{Sealed: seal + 1, Highest: seal + 1}, true},
+		"other members":             {cluster.Memo{Epoch: second, Members: others, Highest: second}, true},
+		"a seal for its chain":      {cluster.Memo{Sealed: second, Highest: second}, true},
+		"an epoch that it skipped":  {cluster.Memo{Epoch: second - 1, Members: others, Highest: second - 1}, true},
 		"its seal as having opened": {cluster.Memo{Opened: seal, Highest: seal}, true},
 	} {
 		w.elect()
@@ -334,6 +335,28 @@ func TestTwoCopiesOfTheServiceGoOnInDifferentEpochs(t *testing.T) {
 	}
 	if epochs[0] == epochs[1] {
 		t.Errorf("both go on in epoch %d", epochs[0])
+	}
+}
+
+// The member that runs may have been cut off while the others went on, and they and the service may since have gone back to older folders.
+func TestARestartedServiceStepsAsideIfOnlySomeMembersHaveRestarted(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	before := *w.config(0)
+	w.kill(w.machines[:2]...)
+	w.elect()
+	w.commit(w.planner.Restarted(), nil)
+	w.start(w.machines[0])
+	w.start(w.machines[1])
+	w.await(time.Minute, "a new epoch", func() bool { return w.config(0).Epoch > before.Epoch })
+	w.want(w.config(0).Epoch > before.Epoch+1, "epoch %d is followed by the next", before.Epoch)
+}
+
+// An epoch that never opened leaves its opening entry on the history, and a database may stop just there.
+func TestAStepAsideLeavesNoOpeningOfTheHistoryInItsRift(t *testing.T) {
+	chain := []cluster.Member{{Peer: cluster.Peer{Node: "a", Run: 77}, Role: cluster.Full}}
+	r := &ShardRecord{Config: cluster.Config{Epoch: 5, Follows: 4, Members: chain}, Unconfirmed: true}
+	if rifts := r.next(chain).Rifts; rifts.around(entry(5, 30)) != nil || rifts.around(entry(6, 31)) == nil {
+		t.Errorf("after epoch 5 the rifts are %v", rifts)
 	}
 }
 

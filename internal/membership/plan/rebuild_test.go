@@ -2,14 +2,12 @@ package plan
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // survivor registers a node of another cluster than the world's, with a copy of each of so many shards.
@@ -146,47 +144,66 @@ func TestRebuiltServiceTurnsAwayNodesThatItCannotTrust(t *testing.T) {
 	}
 }
 
-// reuseEpochs has the service and all nodes go on from older folders. Then a node starts on its later one, which was
-// in other chains under the same numbers, the last so many epochs ahead, and the service is to be rebuilt.
-func reuseEpochs(t *testing.T, ahead int) error {
-	w := newWorld(t, 5, 5, 1, Options{})
-	chain := w.chain(0)
-	informed, others := chain[0], w.config(0).Members[:2]
-	w.kill(w.machines...)
-	w.elect()
-	w.commit(w.planner.Restarted(), nil)
-	for _, m := range w.machines {
-		w.start(m)
-	}
-	w.awaitWhole(10 * time.Second)
-	w.kill(informed)
-	ours := w.config(0)
-	register := func(m *machine, memo cluster.Memo) {
-		r := m.Registration
-		memo.Opened, memo.Highest, memo.Taken, memo.Held = memo.Epoch, memo.Epoch, memo.Epoch, true
-		r.Binding, r.Memos = w.state.Binding(), []cluster.Memo{memo}
-		w.want(w.planner.Register(w.now, r) != nil, "the service is not halted")
-	}
-	register(informed, cluster.Memo{Epoch: cluster.Epoch(int(ours.Epoch) + ahead), Members: others})
-	register(chain[2], cluster.Memo{Epoch: ours.Epoch, Members: ours.Members})
-	need := w.planner.NeedsRebuild()
-	_, err := w.planner.Rebuild(Attestation{Nodes: len(need.Reported) + len(need.Absent), Stopped: need.Absent}, 7)
-	return err
-}
-
+// Two copies of the service may draw the same number, or be of a release that drew none.
 func TestARebuildRefusesTwoHistoriesUnderOneEpoch(t *testing.T) {
-	for _, ahead := range []int{-1, 0} {
-		if err := reuseEpochs(t, ahead); err == nil || !strings.Contains(err.Error(), "different histories of shard 0") {
-			t.Errorf("with a node that is %d epochs ahead, the error is %v", ahead, err)
+	for _, behind := range []cluster.Epoch{1, 0} {
+		w := newWorld(t, 5, 5, 1, Options{})
+		w.changeEpoch(w.chain(0)[0])
+		chain, ours := w.chain(0), w.config(0)
+		for i, memo := range []cluster.Memo{{Epoch: ours.Epoch - behind, Members: ours.Members[:2]}, {Epoch: ours.Epoch, Members: ours.Members}} {
+			r := chain[i].Registration
+			memo.Opened, memo.Highest, memo.Taken, memo.Held = memo.Epoch, memo.Epoch, memo.Epoch, true
+			r.Binding, r.Memos = w.state.Binding(), []cluster.Memo{memo}
+			w.want(w.planner.Register(w.now, r) != nil, "the service is not halted")
+		}
+		need := w.planner.NeedsRebuild()
+		_, err := w.planner.Rebuild(Attestation{Nodes: len(need.Reported) + len(need.Absent), Stopped: need.Absent}, 7)
+		if err == nil || !strings.Contains(err.Error(), "different histories of shard 0") {
+			t.Errorf("with a node that is %d epochs behind, the error is %v", behind, err)
 		}
 	}
 }
 
-// The later folder's memo names only its newest chain, and its table only numbers.
-func TestARebuildSeesThatAFolderWhichIsFarAheadIsOfAnotherHistory(t *testing.T) {
-	var broken error
-	if reuseEpochs(t, 3) == nil {
-		broken = errors.New("the service is rebuilt from two histories that have used the same epochs")
+// goOnFromCopies returns a world that has started on copies of all folders, which are the same each time, and has
+// then been through so many repairs. Its runs differ from those of any other attempt, as random ones do.
+func goOnFromCopies(t *testing.T, attempt cluster.RunID, repairs int) *world {
+	w := newWorld(t, 3, 3, 1, Options{})
+	w.kill(w.machines...)
+	w.elect()
+	w.commit(w.planner.Restarted(), nil)
+	w.lastRun += 100 * attempt
+	for _, m := range w.machines {
+		w.start(m)
 	}
-	knownbug.Shows(t, "reused epochs after a rollback of the whole cluster", broken)
+	w.awaitWhole(10 * time.Second)
+	for range repairs {
+		w.changeEpoch(w.machines[1])
+	}
+	w.run(time.Second)
+	return w
+}
+
+// One node starts on its folder from before everything was rolled back. Either history may have the higher epochs.
+func TestARebuildSeesThatAFolderWhichIsFarAheadIsOfAnotherHistory(t *testing.T) {
+	for attempt := range cluster.RunID(2) {
+		lost, w := goOnFromCopies(t, attempt, 2), goOnFromCopies(t, 1-attempt, 0)
+		w.kill(w.machines...)
+		for i, m := range w.machines {
+			c := w.config(0)
+			if i == 0 {
+				c, m.Runs, m.copies = lost.config(0), lost.machines[0].Runs, lost.machines[0].copies
+			}
+			m.Binding, m.Memos = w.state.Binding(), []cluster.Memo{{Epoch: c.Epoch, Members: c.Members, Opened: c.Epoch, Highest: c.Epoch, Taken: c.Epoch, Held: true}}
+			w.lastRun += 1000
+			w.start(m)
+		}
+		w.run(time.Second)
+		change, err := w.planner.Rebuild(Attestation{Nodes: 3}, 7)
+		w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
+		for _, m := range w.machines {
+			m.Binding = w.state.Binding()
+		}
+		w.elect()
+		w.wantWaiting(20*time.Second, "two histories", w.machines...)
+	}
 }

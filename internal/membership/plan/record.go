@@ -122,7 +122,7 @@ func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 		next.Evidence, next.Reach = Evidence{}, cluster.Position{}
 	}
 	if r.Unconfirmed && len(members) > 0 {
-		next.stepAside()
+		next.stepAside(&r.Config)
 	}
 	next.LastOpen = r.lastOpen()
 	next.Former = slices.Clone(r.Former)

@@ -97,9 +97,11 @@ func (r *ShardRecord) assign(a *cluster.Assembly, t *tally) {
 	seal, asked := r.Config.Epoch, r.Config.Recovery.Asked
 	r.Config.Recovery = &cluster.Recovery{Asked: asked, Assembly: a}
 	r.follow(ending{table: a.Table, end: a.End}, t)
-	if t.forced {
-		// A run's ID is random, and no run takes the orders of two such services.
+	if t.forced || !t.survivor {
+		// Nothing shows that the folders, the service's included, are not older copies. A run's ID is random, and no run takes the orders of two such services.
 		r.Rifts[len(r.Rifts)-1].Until += cluster.Epoch(a.Assembler.Run % epochScatter)
+	}
+	if t.forced {
 		if r.makeLate(asked...); !r.forced() {
 			r.ForcedAt, r.Config.Era = seal, r.Config.Era.Next(seal)
 		}

@@ -7,10 +7,10 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// A shard may be forced to go on after a rebuild that has not heard of another, or of a chain that is still running.
+// A shard may go on from older folders, or after a rebuild that has not heard of another, or of a chain that is still running.
 // Either history may be the one that has served since, whatever their numbers, so only an operator can choose between them.
 
-// rivals returns the nodes with writes of such a rebuild or chain, which the highest report's history lacks.
+// rivals returns the nodes with writes that the highest report's history lacks, in an epoch that it never had or of a chain that runs on.
 func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 	if len(t.pieces) == 0 {
 		return nil
@@ -21,13 +21,15 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 		if rift == nil {
 			continue
 		}
-		// A table that was trimmed past the write's generation may have gone through its rebuild.
-		spans := !rift.Vague || table[0].Epoch.Generation() <= write.Epoch.Generation()
-		shares := slices.ContainsFunc(table, func(opening cluster.Position) bool { return opening.Epoch.SharesRebuild(write.Epoch) })
+		forked := write.Epoch != rift.End.Epoch
+		if first := table[0].Epoch; rift.Vague {
+			// A trimmed table may have had the write's epoch, unless that is of a rival rebuild.
+			forked = first.Generation() > 0 && first.Generation() == write.Epoch.Generation() && !first.SharesRebuild(write.Epoch)
+		}
 		running := slices.ContainsFunc(s.memos, func(m memo) bool {
 			return m.from == c.from.Node && m.Opened == m.Epoch && m.Epoch == c.Table.Newest() && p.ranOn(s, m.Epoch, m.Members)
 		})
-		if running || write.Epoch.Generation() > 0 && spans && !shares {
+		if running || forked {
 			nodes = append(nodes, c.from)
 		}
 	}
@@ -67,7 +69,7 @@ func (p *Planner) explainRivals(s *shard, t *tally, e *Explanation) bool {
 			others = append(others, c.from)
 		}
 	}
-	e.note("the shard has two histories, from two earlier rebuilds that did not hear of each other, or from one that missed a running chain: one is on %s, and the other on %s. "+
+	e.note("the shard has two histories, since it went on from older folders or without some nodes: one is on %s, and the other on %s. "+
 		"Stop the nodes that have the one to give up, and once they show as down, accept the loss (`catena accept-loss %d`)", e.waitFor(rivals...), e.waitFor(others...), s.id)
 	return true
 }
