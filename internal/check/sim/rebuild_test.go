@@ -210,3 +210,51 @@ func TestOldServiceHaltsForGoodAndItsOrdersAreRefusedAfterARebuild(t *testing.T)
 		}
 	})
 }
+
+// The head reaches only the service, and has a write in flight that the members which ran on show to be uncommitted.
+func TestARebuiltShardPassesOverAnAssemblerThatNobodyReaches(t *testing.T) {
+	play(t, 5, 3, func(s script) {
+		s.write()
+		head := s.members()[0]
+		s.loseState(false)
+		s.part([]*node{head}, s.allBut(head))
+		s.propose(head)
+		s.elect()
+		s.rebuildFrom(len(slices.DeleteFunc(s.allBut(), func(n *node) bool { return n.disk.binding.Cluster == "" })))
+		s.await("a chain on the other copies", func() bool { return s.leadsWithout(head) })
+		s.write()
+		s.mend()
+	})
+}
+
+// After a power cut one member has every write. Of the two others, one has only the older and one only the newer.
+func TestAForcedRecoveryPassesOverAnAssemblerThatNobodyReaches(t *testing.T) {
+	for _, word := range []string{"recover --without", "accept-loss"} {
+		t.Run(word, func(t *testing.T) {
+			playUnsettled(t, 4, 3, func(s script) {
+				s.writeAbsorbed(3)
+				cutOff, dark, former := s.members()[0], s.members()[1], s.members()[2]
+				s.stop(former, true)
+				s.evicted(former)
+				s.write()
+				s.runFor(tick)
+				for _, n := range s.nodes {
+					s.stop(n, true)
+				}
+				s.part([]*node{cutOff}, s.allBut(cutOff))
+				for _, n := range s.allBut(dark) {
+					s.start(n)
+				}
+				s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
+				s.order(func(p *plan.Planner) (*plan.Change, error) {
+					if word == "accept-loss" {
+						return p.AcceptLoss(s.id)
+					}
+					return p.RecoverWithout([]string{string(dark.name)})
+				})
+				s.await("a chain on the other copies", func() bool { return s.leadsWithout(cutOff) })
+				s.write()
+			})
+		})
+	}
+}

@@ -50,23 +50,38 @@ func (t *tally) assemble(s *shard) (*cluster.Assembly, obstacle) {
 	if o := t.shortfall(s.record, t.best, t.excuses); o != noObstacle {
 		return nil, o
 	}
-	// A node that reaches the service and not its peers must not pin the recovery.
-	if others := slices.DeleteFunc(slices.Clone(t.sources), func(c piece) bool { return s.turn(c.from) > 0 }); !t.forced && len(others) < len(t.sources) {
-		if e := s.record.farthest(others); t.shortfall(s.record, e, false) == noObstacle {
-			if a := t.order(s, others, e); a != nil {
-				return a, noObstacle
-			}
-		}
-	}
 	// The best may end in openings that only damaged copies have, and that drop entries of every other. Any ending with all its writes will do.
-	for _, e := range s.record.endings(t.sources) {
-		if e.hasWritesOf(t.best) && t.shortfall(s.record, e, t.excuses) == noObstacle {
-			if a := t.order(s, t.sources, e); a != nil {
-				return a, noObstacle
+	// One with fewer does only to pass a node over, and if no operator's word is bound to them or stands in for the proof that they never committed.
+	spare := !s.record.hasWord() && (t.survivor || !t.forced)
+	a := t.orderAny(s, func(e ending, passesOver bool) bool {
+		return (e.hasWritesOf(t.best) || passesOver && spare) && t.shortfall(s.record, e, t.excuses) == noObstacle
+	})
+	if a == nil {
+		return nil, noAssembler
+	}
+	return a, noObstacle
+}
+
+// salvage returns the order to assemble the most that can be had, or nil if no node may.
+func (t *tally) salvage(s *shard) *cluster.Assembly {
+	return t.orderAny(s, func(e ending, _ bool) bool { return e.tip == t.best.tip })
+}
+
+// orderAny returns the order for the farthest ending that suffices and has an assembler, or nil. It first
+// tries without the nodes that were passed over: one that reaches the service and not its peers must not pin the recovery.
+func (t *tally) orderAny(s *shard, suffices func(e ending, passesOver bool) bool) *cluster.Assembly {
+	others := slices.DeleteFunc(slices.Clone(t.sources), func(c piece) bool { return s.turn(c.from) > 0 })
+	for _, sources := range [...][]piece{others, t.sources} {
+		for _, e := range s.record.endings(sources) {
+			if !suffices(e, len(sources) < len(t.sources)) {
+				continue
+			}
+			if a := t.order(s, sources, e); a != nil {
+				return a
 			}
 		}
 	}
-	return nil, noAssembler
+	return nil
 }
 
 // shortfall says why e may lack acknowledged writes, if the members that have not reported do not have more.

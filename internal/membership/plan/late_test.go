@@ -189,7 +189,8 @@ func TestOnlyAForcedRecoveryBeginsAnEra(t *testing.T) {
 func salvage(s *shard, answers *tally) *cluster.Assembly {
 	r := *s.record
 	r.Config, s.record = cluster.Config{Epoch: 40, Follows: 39}, &r
-	return answers.order(s, answers.sources, r.farthest(answers.sources))
+	answers.best = r.farthest(answers.sources)
+	return answers.salvage(s)
 }
 
 func TestASalvageBelowATrimmedTableEndsOnItsOwnTable(t *testing.T) {

@@ -68,7 +68,7 @@ func (p *Planner) recover(s *shard) {
 	}
 	assembly, _ := t.assemble(s)
 	if assembly == nil && s.record.AcceptLoss && len(t.expected) == 0 && !p.until(s, s.epochAt+p.options.Patience) {
-		if assembly = t.order(s, t.sources, t.best); assembly == nil && p.blank(s) != nil {
+		if assembly = t.salvage(s); assembly == nil && p.blank(s) != nil {
 			p.seal(s)
 			return
 		}

@@ -92,7 +92,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	if len(absent) > 0 {
 		e.note("%s may have what is missing", e.waitFor(absent...))
 	}
-	if s.record.AcceptLoss && len(t.expected) == 0 && t.order(s, t.sources, t.best) == nil && p.blank(s) == nil {
+	if s.record.AcceptLoss && len(t.expected) == 0 && t.salvage(s) == nil && p.blank(s) == nil {
 		e.note("the loss is accepted, but no node that is up is free to drop its copy: start one with an empty folder and a new name")
 		return
 	}

@@ -219,3 +219,15 @@ func TestADamagedCopyReportsHowFarItHadCome(t *testing.T) {
 		t.Errorf("the holdings are %+v", got)
 	}
 }
+
+func TestHoldingsWaitUntilTheSealIsDurable(t *testing.T) {
+	h := newTestChain(full).hosts[0]
+	h.Configure(&cluster.Config{Epoch: 2, Recovery: &cluster.Recovery{Asked: []cluster.NodeName{h.self.Node}}})
+	if h.Flush(); h.latest.Holdings != nil {
+		t.Fatal("the holdings are reported before any sync")
+	}
+	h.Synced(h.ticket)
+	if h.Flush(); h.latest.Holdings == nil {
+		t.Fatal("the holdings are not reported after the sync")
+	}
+}
