@@ -108,9 +108,10 @@ func (w *world) oldOrScarred(n *node) disk {
 		return n.image.clone()
 	}
 	d := n.disk.clone()
-	d.runs, w.scars = nil, true
+	d.runs = nil
 	for _, c := range d.copies {
 		if len(c.log) > 0 && w.chance(0.7) {
+			c.shard.scarred = true
 			first := w.random.IntN(len(c.log))
 			clear(c.log[first:min(first+pick(w.random, 1, 1, 3), len(c.log))])
 		}
@@ -193,13 +194,18 @@ func (w *world) servesUnsealed(n *node) bool {
 	})
 }
 
-// mayLose reports whether the recovery that r orders may rest on an operator's word, or on no member that has kept running.
-func (w *world) mayLose(s *shard, r *plan.ShardRecord) bool {
-	survivor := slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool {
+// hasSurvivor reports whether the recovery that r orders has heard a member that has kept running, with a sound copy.
+func (w *world) hasSurvivor(s *shard, r *plan.ShardRecord) bool {
+	return slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool {
 		n := w.byName[m.Node]
 		return slices.Contains(r.Config.Recovery.Assembly.Sources, m.Peer) && !s.damagedIn(n, m.Run) && !n.declaredDestroyed
 	})
-	return !survivor || r.Rebuilt || wordIn(r) != noWord
+}
+
+// restsOnWord reports whether an operator's word may stand in for something in the recovery that r orders.
+func (w *world) restsOnWord(r *plan.ShardRecord) bool {
+	destroyed := slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool { return w.byName[m.Node].declaredDestroyed })
+	return destroyed || r.Rebuilt || wordIn(r) != noWord
 }
 
 // followAssembly makes the history that of a recovery, and notes who has the acknowledged writes that it lacks.
@@ -212,9 +218,14 @@ func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 	}
 	w.logf("shard %d loses the entries from %v on", s.id, lost[0].Position)
 	w.counts[LostHistories]++
+	for _, m := range r.LastOpen {
+		if n := w.byName[m.Node]; !s.forced && n.kept(m.Run) && !s.damagedAt(n) {
+			w.failf("shard %d loses %v with no word from the operator, although %v has its disk", s.id, lost[0].Position, m.Peer)
+		}
+	}
 	if unnoticed := r.ForcedAt <= r.Config.LastOpened(); unnoticed && s.stampAt(s.committed()).issuer.Era < r.Config.Era {
-		// The era's first write is lost with no trace, so its random jump is made again. Versions are then apart, but not in order.
-		s.highest = 0
+		// The era's first write is lost with no trace, so its random jump is made again. Its versions are then apart, but not in order.
+		s.highest = s.highestBefore(r.Config.Era)
 	}
 	for _, n := range w.nodes {
 		stored := n.disk.copyOf(s)
@@ -242,7 +253,10 @@ func (s *shard) lastCommitted(a *cluster.Assembly) cluster.Position {
 // adopt replaces the history with the committed entries that lead to the assembly's end. They may be of one that was lost before.
 func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
 	last := s.lastCommitted(a)
-	history := make([]committed, last.Seq)
+	if last == s.position(s.committed()) {
+		return
+	}
+	history, before := make([]committed, last.Seq), slices.Clone(s.seqOf)
 	clear(s.seqOf)
 	for ; last.Seq > 0; last = s.everCommitted[last].follows {
 		c := *s.everCommitted[last]
@@ -255,6 +269,11 @@ func (s *shard) adopt(a *cluster.Assembly, seal cluster.Epoch) {
 		}
 	}
 	s.history, s.cutAt = history, seal
+	for i, seq := range before {
+		if seq != 0 && s.seqOf[i] == 0 {
+			s.lostIn[requestID(i+1)] = seal
+		}
+	}
 }
 
 // sleptThroughCut reports whether r is still in an epoch from before the last recovery that replaced the history.
@@ -263,7 +282,7 @@ func (r *replica) sleptThroughCut() bool { return r.config != nil && r.config.Ep
 // answersLate reports whether a call arrived before a recovery lost its write, and r has yet to hear of that. The write
 // had committed in r's own history, so the answer is that of one which left in time and was slow in the network.
 func (r *replica) answersLate(a *attempt) bool {
-	if !r.sleptThroughCut() || a.cutAt == r.shard.cutAt {
+	if lostIn := r.shard.lostIn[a.id]; a.cutAt >= lostIn || r.config == nil || r.config.Epoch >= lostIn {
 		return false
 	}
 	commit := r.chain.Progress().Commit

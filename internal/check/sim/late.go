@@ -119,7 +119,9 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 		}
 	}
 	if now, was := r.Config.Recovery, s.config.Recovery; now != nil && now.Assembly != nil && (was == nil || was.Assembly == nil) {
-		s.doubted = s.doubted || w.mayLose(s, r)
+		if s.forced = s.forced || w.restsOnWord(r); s.forced || !w.hasSurvivor(s, r) {
+			s.noteDoubt(r)
+		}
 		if w.noteLeftOut(s, r); s.beyond {
 			w.followAssembly(s, r)
 		}
@@ -142,10 +144,27 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 	}
 }
 
+// doubt is the entries after end and before a seal, of which the service cannot tell whether they committed.
+type doubt struct {
+	end  cluster.Position
+	seal cluster.Epoch
+}
+
+// noteDoubt notes what the recovery that r orders leaves out. A rebuilt service has forgotten the fate of all earlier entries.
+func (s *shard) noteDoubt(r *plan.ShardRecord) {
+	d := doubt{seal: r.Config.Epoch}
+	if !r.Rebuilt {
+		d.end = s.lastCommitted(r.Config.Recovery.Assembly)
+	}
+	s.doubts = append(s.doubts, d)
+}
+
 // hasCause reports whether a new alarm is about an entry that the history lacks, or admits that it may not be.
 // Only after a recovery that is in doubt can the service not tell such an entry from one that never committed.
 func (s *shard) hasCause(a plan.Alarm) bool {
-	return s.doubted && (a.Vague || !s.hasCommitted(a.Write))
+	return slices.ContainsFunc(s.doubts, func(d doubt) bool {
+		return a.Vague || !s.hasCommitted(a.Write) && a.Write.Compare(d.end) > 0 && a.Write.Epoch < d.seal
+	})
 }
 
 func (s *shard) hasCommitted(at cluster.Position) bool {
@@ -176,12 +195,12 @@ func (w *world) answerAlarm(s *shard, n *node) {
 
 // noteLeftOut looks at the disks of the nodes that an assembly does without. For all that the service can tell, any write past its end was acknowledged.
 func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
-	end := r.Config.Recovery.Assembly.End
+	table, end := r.Config.Recovery.Assembly.Table, r.Config.Recovery.Assembly.End
 	for _, name := range r.Without {
 		n := w.byName[name]
 		w.counts[LateNodes]++
 		// This recovery may have taken in what an earlier one left out.
-		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n && s.everCommitted[l.at] == nil })
+		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n && l.at.Seq <= end.Seq && table.Has(l.at) })
 		stored := n.disk.copyOf(s)
 		if stored == nil || s.damagedAt(n) {
 			continue

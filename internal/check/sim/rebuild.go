@@ -23,8 +23,6 @@ type disaster struct {
 	rebuildKnewRacks bool
 	// admittedBy has the planner that each node last registered with. A rebuild replaces it within a term.
 	admittedBy map[*node]*plan.Planner
-	// scars is set once a log has lost entries and the list of its runs.
-	scars bool
 }
 
 // strikeService loses all members' folders, or puts older ones back. Machines may go with them.
@@ -171,7 +169,7 @@ func (w *world) operate() {
 			// No node has anything that the older state lacks. The operator starts afresh all the same.
 			w.loseState(false)
 			w.elect()
-		case w.scars && !w.faulty && !w.stateLost:
+		case !w.faulty && !w.stateLost:
 			w.acceptScars()
 		}
 	}
@@ -182,7 +180,7 @@ func (w *world) operate() {
 // joiner, which lies among committed entries. Within the contract the word must lose nothing, and the usual checks see to that.
 func (w *world) acceptScars() {
 	for _, s := range w.shards {
-		if r := w.service.state.Shard(s.id); r.Unsure && !r.AcceptLoss && !s.beyond && w.now > s.epochAt+patience/2 {
+		if r := w.service.state.Shard(s.id); s.scarred && r.Unsure && !r.AcceptLoss && !s.beyond && w.now > s.epochAt+patience/2 {
 			w.order(func(p *plan.Planner) (*plan.Change, error) { return unlessRefused(p.AcceptLoss(s.id)), nil })
 		}
 	}

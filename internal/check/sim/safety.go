@@ -148,9 +148,9 @@ func (r *replica) checkRead(read *attempt) {
 }
 
 func (r *replica) checkReport(report cluster.Report) {
-	mayHaveLost := r.shard.beyond && r.shard.doubted
+	mayHaveLost := r.shard.cutAt > 0
 	if report.Alarm != "" && !mayHaveLost {
-		r.failf("%v raises an alarm for shard %d within the contract: %s", r.peer, r.shard.id, report.Alarm)
+		r.failf("%v raises an alarm for shard %d, which has lost no commit: %s", r.peer, r.shard.id, report.Alarm)
 	}
 	if report.Damaged && !r.stored.damaged {
 		r.failf("%v finds a hole in its sound copy of shard %d", r.peer, r.shard.id)

@@ -42,8 +42,14 @@ type shard struct {
 	beyond bool
 	// cutAt is the seal of the last recovery that replaced the history.
 	cutAt cluster.Epoch
-	// doubted is set once a recovery has gone by restarted members' folders, or by an operator's word.
-	doubted bool
+	// lostIn has, for each request, the seal of the last recovery that lost its write.
+	lostIn map[requestID]cluster.Epoch
+	// forced is set from a recovery that may rest on an operator's word until an epoch opens.
+	forced bool
+	// doubts has what each recovery left out that went by restarted members' folders, or by an operator's word.
+	doubts []doubt
+	// scarred is set once a log has lost entries along with the list of its runs.
+	scarred bool
 	// leftOut has the writes on their disks that a recovery did not take in.
 	leftOut []leftOutWrite
 	// alarms has the write of each in the last record.
@@ -61,7 +67,7 @@ type committed struct {
 
 func newShard(id cluster.ShardID) *shard {
 	return &shard{
-		id: id, config: &cluster.Config{}, everCommitted: map[cluster.Position]*committed{},
+		id: id, config: &cluster.Config{}, everCommitted: map[cluster.Position]*committed{}, lostIn: map[requestID]cluster.Epoch{},
 		versions: versions{issued: map[uint64]stampID{}},
 	}
 }
@@ -159,7 +165,7 @@ func (w *world) observeConfig(c *cluster.Config) {
 	}
 	s.config = c
 	if c.Open {
-		s.unopened, s.opened = nil, c.Members
+		s.unopened, s.opened, s.forced = nil, c.Members, false
 		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return s.hasCommitted(l.at) })
 	} else if len(c.Members) > 0 {
 		s.unopened = append(s.unopened, c.Members)

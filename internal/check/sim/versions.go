@@ -34,6 +34,16 @@ func (s *shard) stampAt(seq cluster.Seq) stamp {
 	return stamp{}
 }
 
+// highestBefore returns the last version that has committed in an earlier era.
+func (v *versions) highestBefore(era cluster.Era) (highest uint64) {
+	for version, id := range v.issued {
+		if v.stamps[id].issuer.Era < era {
+			highest = max(highest, version)
+		}
+	}
+	return highest
+}
+
 // nextStamp does what the real head's store does.
 func (d *database) nextStamp(issuer cluster.Issuer) stampID {
 	s := d.shard

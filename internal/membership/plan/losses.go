@@ -45,8 +45,7 @@ func (rifts Rifts) until() cluster.Epoch {
 // after returns the rifts of a history that goes on from e in the epoch until.
 func (rifts Rifts) after(e ending, until cluster.Epoch) Rifts {
 	if back := rifts.around(e.end); back != nil && back.End.Epoch != e.end.Epoch {
-		// The history returns to one that was given up, whose own rifts are forgotten.
-		rifts = riftsIn(e.table, rifts...)
+		rifts = rifts.returnTo(e.table)
 	}
 	rifts = slices.DeleteFunc(slices.Clone(rifts), func(rift Rift) bool { return rift.Until > e.end.Epoch })
 	rifts = append(rifts, Rift{End: e.end, Until: until})
@@ -55,6 +54,21 @@ func (rifts Rifts) after(e ending, until cluster.Epoch) Rifts {
 		rifts = rifts[extra:]
 	}
 	return rifts
+}
+
+// returnTo returns the rifts of a history that was given up. Its own are forgotten, but not those from before it parted from the present one.
+func (rifts Rifts) returnTo(table cluster.EpochTable) Rifts {
+	var shared cluster.Epoch
+	for _, opening := range table {
+		if rifts.around(opening) != nil {
+			break
+		}
+		shared = opening.Epoch
+	}
+	return slices.Concat(
+		slices.DeleteFunc(slices.Clone(rifts), func(rift Rift) bool { return rift.Until > shared }),
+		slices.DeleteFunc(riftsIn(table, rifts...), func(rift Rift) bool { return rift.Until <= shared }),
+	)
 }
 
 // riftsIn returns all the rifts that the history of a table may have. A seal takes a number, so there is none between

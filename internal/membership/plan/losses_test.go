@@ -124,3 +124,12 @@ func TestAWriteThatOnlyAnAbandonedRecoveryCommittedIsLeftOut(t *testing.T) {
 		t.Errorf("the rifts %v find %v in a copy that the history has", rifts, write)
 	}
 }
+
+// Epoch 3 was a seal that a running member vouched for, so the entries that epoch 4 dropped never committed.
+func TestAReturnToALostHistoryDoubtsNothingFromBeforeTheFork(t *testing.T) {
+	table := cluster.EpochTable{entry(2, 1), entry(4, 13), entry(6, 17)}
+	rifts := Rifts{{End: entry(4, 15), Until: 8}}.after(ending{table: table, end: entry(6, 17)}, 10)
+	if rifts.lose(entry(2, 13), entry(2, 1)) || !rifts.lose(entry(4, 17), table[:2]...) || !rifts.lose(entry(8, 20), entry(8, 16)) {
+		t.Errorf("the rifts are %v", rifts)
+	}
+}

@@ -499,7 +499,8 @@ func (w *world) check(old, next *ShardRecord) error {
 		return fmt.Errorf("an epoch changed")
 	case to.Epoch == from.Epoch || to.Recovery != nil:
 		return nil
-	case to.Epoch != max(from.Epoch+1, next.Rifts.until()) || to.Open:
+	case to.Epoch != max(from.Epoch+1, next.Rifts.until()) || to.Open,
+		to.Epoch > from.Epoch+1 && from.Recovery == nil && !old.Unconfirmed, to.Epoch > from.Epoch+2*epochScatter:
 		return fmt.Errorf("a step was skipped")
 	case len(to.FullMembers()) == 0 || len(to.FullMembers()) != countFull(to.Members) || len(to.Members) < w.state.Settings().MinCopies:
 		return fmt.Errorf("a malformed chain")
