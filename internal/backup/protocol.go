@@ -69,10 +69,15 @@ func newStream(conn net.Conn, shard cluster.ShardID) *stream {
 	return &stream{Conn: conn, shard: shard, frames: transport.NewFrameReader(conn)}
 }
 
-func (s *stream) send(k kind, body []byte) error {
+// frame is valid until the next one.
+func (s *stream) frame(k kind, body []byte) []byte {
 	s.out = append(append(transport.BeginFrame(s.out[:0], s.shard), byte(k)), body...)
 	transport.EndFrame(s.out)
-	_, err := s.Write(s.out)
+	return s.out
+}
+
+func (s *stream) send(k kind, body []byte) error {
+	_, err := s.Write(s.frame(k, body))
 	return err
 }
 

@@ -139,10 +139,14 @@ func (s *server) sendRecords(st *stream, capture *store.Capture, request []byte)
 	reserve := func() error {
 		return st.whileWaiting(func(ctx context.Context) error { return lease.Await(ctx, scanMemory(blockSize+wire.MaxValue)) })
 	}
-	flush := func() error {
+	flush := func() (err error) {
 		_, _ = hash.Write(block)
 		lease.Set(scanMemory(cap(block)))
-		err := st.sendPatiently(kindBlock, block)
+		if wanted.KeysOnly {
+			err = st.sendExported(&s.replicas.Ledger.Backups, block)
+		} else {
+			err = st.sendPatiently(kindBlock, block)
+		}
 		block = block[:0]
 		// A scan that never blocks would keep a processor from the replicas for 10 ms at a time.
 		runtime.Gosched()

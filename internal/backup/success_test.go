@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store"
@@ -209,6 +211,26 @@ func TestABackupAndARestoreReserveTheirMemory(t *testing.T) {
 	<-paused
 	defer chain[1].Resume()
 	eventually(t, "a step is in the ledger", func() bool { return reservedAt(t, chain[0], "large_writes") > 0 })
+}
+
+func TestAnExportThatNobodyReadsKeepsNoBackupWaiting(t *testing.T) {
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	for i := range 12 {
+		s.commit(catena.NewTxn("p").Put(fmt.Sprint(i), make([]byte, wire.MaxValue)))
+	}
+	heads := s.heads()
+	cut := must(heads.Cut(t.Context(), heads.AllShards()))
+	backUp := sync.OnceFunc(func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+		defer cancel()
+		if _, err := heads.Backup(ctx, backup.Options{Dir: t.TempDir(), Parallel: 1, Progress: io.Discard}, 0); err != nil {
+			t.Errorf("the backup: %v", err)
+		}
+	})
+	err := eachRecord(t.Context(), cut, store.Selection{KeysOnly: true}, func(*store.Record, []byte) error { backUp(); return nil })
+	if !strings.Contains(fmt.Sprint(err), "was not read for") {
+		t.Errorf("the export gave %v", err)
+	}
 }
 
 func (s *site) reserved(account string) float64 { return reservedAt(s.t, s.Nodes()[0], account) }
