@@ -19,6 +19,9 @@ import (
 // in the form of a pack, and the flush gives that same file to the database.
 // A draft is only a saving: an entry that finds none is logged whole, and a
 // flush that is lent none writes the values from memory.
+//
+// A draft has its blocks before any record refers to it. Such a record cannot be taken
+// back, so the whole log would wait behind a draft that found no space.
 
 // spareDrafts is how many unused drafts the keeper has ready, once a shard has wanted one.
 const spareDrafts = 8
@@ -46,6 +49,8 @@ type draft struct {
 	id draftID
 	// size is the length of the spare that it was made of, or zero.
 	used, size uint32
+	// allocated is how far it has blocks, which may be past its length.
+	allocated uint32
 	// ticket is the last one that wrote to it.
 	ticket chain.Ticket
 	values []draftedValue
@@ -62,7 +67,7 @@ type drafts struct {
 	all   map[draftID]bool
 	lent  map[draftID]bool
 	spare []*draft
-	// longest is about the most that a draft has held lately. A flush cuts off the rest of its file.
+	// longest is about the most that a draft has needed lately. A flush cuts off the rest of its file.
 	longest uint32
 	// wanted says that spares are to be kept.
 	wanted bool
@@ -110,21 +115,41 @@ func (s *Shard) appendHollow(h *hollowed, values []packs.Value) (_ chain.Ticket,
 // draftLocked returns the draft that can take so many bytes, or nil.
 func (s *Shard) draftLocked(size uint32) *draft {
 	l := s.log
-	if n := len(s.drafts); n > 0 && s.drafts[n-1].used+size <= l.roomOf(s.drafts[n-1]) {
-		return s.drafts[n-1]
+	needed := size
+	if n := len(s.drafts); n > 0 {
+		d := s.drafts[n-1]
+		if d.used+size <= l.roomOf(d) && l.hasBlocksLocked(d, size) {
+			return d
+		}
+		needed += d.used
 	}
+	// The next spares have room to grow.
+	l.drafts.longest = max(l.drafts.longest-l.drafts.longest/spareDrafts, 2*needed)
+	l.dropSparesLocked(func(d *draft) bool { return 2*d.allocated <= l.spareSizeLocked() && !l.hasBlocksLocked(d, size) })
 	if !l.drafts.wanted {
 		l.drafts.wanted = true
 		l.callKeeperLocked()
 	}
-	if len(l.drafts.spare) == 0 {
+	i := slices.IndexFunc(l.drafts.spare, func(d *draft) bool { return l.hasBlocksLocked(d, size) })
+	if i < 0 {
 		return nil
 	}
-	d := l.drafts.spare[0]
-	l.drafts.longest -= l.drafts.longest / spareDrafts
-	s.drafts, l.drafts.spare = append(s.drafts, d), l.drafts.spare[1:]
+	d := l.drafts.spare[i]
+	s.drafts, l.drafts.spare = append(s.drafts, d), slices.Delete(l.drafts.spare, i, i+1)
 	l.callKeeperLocked()
 	return d
+}
+
+// hasBlocksLocked reports whether d has them for an extension of that size, which is written in whole blocks.
+func (l *Log) hasBlocksLocked(d *draft, size uint32) bool {
+	block := l.filling.file.block
+	return roundUp(int(d.used), block)+roundUp(int(size), block) <= int(d.allocated)
+}
+
+// spareSizeLocked is how many bytes of blocks a new spare is given.
+func (l *Log) spareSizeLocked() uint32 {
+	size := min(int64(l.drafts.longest), int64(l.fullDraft()), l.target/(2*spareDrafts))
+	return uint32(roundUp(int(max(size, 1)), maxBlockSize))
 }
 
 func (l *Log) fullDraft() uint32 { return min(packs.FullPack, 2*l.segmentSize) }
@@ -202,19 +227,23 @@ func (l *Log) takeDeadDraftsLocked() (dead []draftID) {
 
 // prepareDraftsLocked makes spares, whose names are durable before any record refers to them.
 func (l *Log) prepareDraftsLocked() error {
-	if !l.drafts.wanted || len(l.drafts.spare) == spareDrafts {
+	if !l.drafts.wanted || len(l.drafts.spare) >= spareDrafts {
 		return nil
 	}
-	made, size := make([]*draft, spareDrafts-len(l.drafts.spare)), min(int64(l.drafts.longest), int64(l.fullDraft()), l.target/(2*spareDrafts))
+	made, size := make([]*draft, spareDrafts-len(l.drafts.spare)), l.spareSizeLocked()
 	err := l.unlocked(func() error {
 		for i := range made {
 			made[i] = &draft{id: draftID(rand.Uint64())}
 			// A record has the checksum of each of its values, so no stale block can pass for one.
 			path := l.draftPath(made[i].id)
-			made[i].size = uint32(l.takeSpare(path, size))
+			made[i].size = uint32(l.takeSpare(path, int64(size)))
 			f, err := l.fs.OpenReadWrite(path, diskmeter.Packs)
 			if err != nil {
 				return err
+			}
+			// A file system that cannot preallocate has no reserve either, so nothing is lost by going on.
+			if made[i].allocated = made[i].size; made[i].size < size && !durable.RanOut(f.Preallocate(0, int64(size))) {
+				made[i].allocated = size
 			}
 			if err := f.Close(); err != nil {
 				return err
@@ -231,10 +260,10 @@ func (l *Log) prepareDraftsLocked() error {
 	return nil
 }
 
-// shedDraftsLocked has the spares that take space replaced by some that suit a lower target.
-func (l *Log) shedDraftsLocked() {
+// dropSparesLocked has spares replaced by some that suit the present load and target.
+func (l *Log) dropSparesLocked(unfit func(*draft) bool) {
 	before := len(l.drafts.spare)
-	l.drafts.spare = slices.DeleteFunc(l.drafts.spare, func(d *draft) bool { return d.size > 0 })
+	l.drafts.spare = slices.DeleteFunc(l.drafts.spare, unfit)
 	if len(l.drafts.spare) < before {
 		l.callKeeperLocked()
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
+	small "example.com/catena/internal/base/fault/sized"
 	"example.com/catena/internal/storage/store/disk/blocks"
 	"example.com/catena/internal/storage/store/packs"
 )
@@ -162,5 +164,39 @@ func TestHarmToADraftCostsOnlyItsShard(t *testing.T) {
 				must(t, l.Close())
 			})
 		}
+	}
+}
+
+// The log stops here if a write finds no space. On a node it would wait.
+func TestNoRecordRefersToADraftThatFindsNoSpace(t *testing.T) {
+	var full atomic.Bool
+	dir := t.TempDir()
+	disk := &small.Disk{FS: vfs.Default, Dir: dir, Limits: func() (size, taken int64) {
+		if full.Load() {
+			return 1 << 30, 1 << 30
+		}
+		return 1 << 30, 0
+	}}
+	l := mustOpen(t, Options{FS: disk, Dir: filepath.Join(dir, "log"), SizeCap: 64 << 20, FlushAfter: 32 << 20})
+	defer func() { must(t, l.Close()) }()
+	payload, last := bytes.Repeat([]byte("save"), 10_000), cluster.Seq(0)
+	appendSave := func() {
+		last++
+		e := cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: last}, Payload: payload}
+		l.Await(l.Shard(0).AppendDrafting(e, []packs.Value{{Name: fmt.Append(nil, last), End: len(payload)}}))
+	}
+	l.mu.Lock()
+	l.drafts.wanted = true
+	must(t, l.prepareDraftsLocked())
+	l.mu.Unlock()
+	appendSave()
+	full.Store(true)
+	for range 3 * spareDrafts {
+		appendSave()
+	}
+	entries, err := l.Read(0, from(1), 8<<20)
+	drafts, done := l.Drafts(0, last)
+	if done(); err != nil || len(entries) != int(last) || len(drafts) == 0 {
+		t.Fatalf("read %d of %d entries, with %d drafts: %v", len(entries), last, len(drafts), err)
 	}
 }

@@ -20,7 +20,7 @@ func (l *Log) Fit(bytes int64) {
 		target = min(1<<(bits.Len64(uint64(max(bytes, leastTarget)))-1), l.sizeCap)
 	}
 	if target < l.target {
-		l.shedDraftsLocked()
+		l.dropSparesLocked(func(d *draft) bool { return d.allocated > 0 })
 	}
 	if target != l.target {
 		l.target, l.flushAfter = target, l.mostUnflushed

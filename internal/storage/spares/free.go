@@ -122,7 +122,7 @@ func (p *Pool) shorten(path string, from, to int64, spend func(int) error, freed
 	return nil
 }
 
-// Cut ends a file at size, and tells spend of the work. The file's next sync makes that durable.
+// Cut ends a file and its blocks at size, and tells spend of the work. The file's next sync makes that durable.
 func (p *Pool) Cut(path string, size int64, spend func(int) error) error {
 	if p == nil {
 		return nil
@@ -130,6 +130,10 @@ func (p *Pool) Cut(path string, size int64, spend func(int) error) error {
 	info, err := p.fs.Stat(path)
 	if err != nil {
 		return err
+	}
+	if info.Size() == size {
+		// A draft may have blocks past its end.
+		return p.truncate(path, size)
 	}
 	return p.shorten(path, info.Size(), size, spend, func(int64) {})
 }

@@ -3,6 +3,7 @@ package spares
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/storage/background"
 )
 
@@ -163,4 +165,15 @@ func TestSparesYieldToAWrite(t *testing.T) {
 		t.Error("one spare did not yield exactly once")
 	}
 	f.wantBytes(0)
+}
+
+func TestACutFreesTheBlocksPastTheEnd(t *testing.T) {
+	f := roomy(t)
+	path := f.write("1.table", mib)
+	file, err := f.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	f.must(err)
+	f.must(errors.Join(file.Preallocate(0, 8*mib), file.Close(), f.Cut(path, mib, func(int) error { return nil })))
+	if held := diskuse.Allocated(path); held >= 2*mib {
+		t.Fatalf("the file has %d bytes of blocks", held)
+	}
 }
