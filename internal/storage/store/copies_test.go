@@ -124,3 +124,44 @@ func TestASyncThatFindsNoSpaceIsFatalAndNotRepeated(t *testing.T) {
 		})
 	}
 }
+
+// The audit lists the folder before a flush adds its table, and reads the manifest while that flush syncs it.
+func TestAnAuditThatMeetsAFlushCondemnsNoDatabase(t *testing.T) {
+	var (
+		r                 *replica
+		auditing, flushes atomic.Bool
+	)
+	syncing, audited := make(chan struct{}), make(chan struct{})
+	r = filled(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case !isManifest(vfs.Default.PathBase(op.Path)):
+		case op.Kind == errorfs.OpOpen && auditing.Swap(false):
+			flushes.Store(true)
+			r.flushNow()
+			<-syncing
+		case op.Kind == errorfs.OpFileSync && flushes.Swap(false):
+			close(syncing)
+			<-audited
+		}
+		return nil
+	})))
+	r.write(put("new", nil))
+	auditing.Store(true)
+	proof := r.db.Load().audit(disk.ErrCorrupt)
+	if close(audited); proof != nil || auditing.Load() {
+		t.Fatalf("the audit found %v, and met the flush: %v", proof, !auditing.Load())
+	}
+}
+
+// Pebble copies a table that it cannot link.
+func TestACheckpointWithNoInodeForItsTablesIsNotCalledDamaged(t *testing.T) {
+	r := filled(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpLink && disk.HoldsData(op.Path) || op.Kind == errorfs.OpCreate && disk.HoldsData(op.Path) && IsCopy(op.Path) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	if _, err := r.trySnapshot(); !durable.RanOut(err) || disk.IsCorrupt(err) {
+		t.Fatalf("the snapshot ended with %v", err)
+	}
+}

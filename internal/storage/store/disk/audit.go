@@ -12,11 +12,16 @@ import (
 const auditTries = 5
 
 // Audit returns the damage that the database's files have, or nil if it can prove none. open must Inspect
-// the database's own folder. Merges remove files meanwhile, so an error counts only if its files are still in use after it.
+// the database's own folder. Flushes and merges change it meanwhile, so an error counts only if the same tables are in use after it.
 func (d *DB) Audit(ctx context.Context, open func() error) error {
 	for range auditTries {
 		before := d.tableFiles()
-		if err := open(); !IsCorrupt(err) {
+		err := open()
+		if IsCorrupt(err) {
+			// A change is in the manifest before its tables are in use, and may have come after the listing of the folder. It can do that only once.
+			err = open()
+		}
+		if !IsCorrupt(err) {
 			break
 		} else if slices.Equal(before, d.tableFiles()) {
 			return err

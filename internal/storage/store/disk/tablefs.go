@@ -28,7 +28,8 @@ type tableFS struct {
 }
 
 func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if HoldsData(name) {
+	// A table in another folder is a checkpoint's copy of one that could not be linked.
+	if HoldsData(name) && name == t.PathJoin(t.db.dir, t.PathBase(name)) {
 		f, err := t.db.createTable(name, category, &t.db.mergedSize, t.db.compactionJob())
 		if err != nil {
 			return nil, t.db.gate.excuse(err)
