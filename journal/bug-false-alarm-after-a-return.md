@@ -8,4 +8,6 @@
 
 **Fix.** Only those after the fork are guessed. The earlier ones are the present history's, and known.
 
-**Test.** `TestAReturnToALostHistoryDoubtsNothingFromBeforeTheFork`.
+Seed 45525 showed the same waste of knowledge. A salvage that ended at an opening entry doubted the writes which that epoch had dropped, although the service remembered that it had opened. It now looks that up.
+
+**Test.** `TestAReturnToALostHistoryDoubtsNothingFromBeforeTheFork` and `TestTheOpeningOfAnEpochThatIsKnownToHaveOpenedOverrulesEarlierWrites`.

@@ -8,4 +8,8 @@
 
 **Fix.** Such a place is a rift too if an earlier recovery ended beyond it. Seed 130158 of the same run is not mended. Its alarm follows a damaged member's report, and the check judges by the disk that the node has after it was destroyed, so the check looks wrong there.
 
-**Test.** `TestAWriteThatOnlyAnAbandonedRecoveryCommittedIsLeftOut`.
+**Again, after a rebuild** (seed 1602260, in the lead's million). A rebuilt service has forgotten the earlier recoveries, so it saw no rift there, and dropped such a copy. The special case is now gone: wherever rifts are guessed from a table, there is one before every epoch, which is how 80ec400 judged copies. Looking at the copy's own later openings was rejected, since a copy that only served as a source has none.
+
+**Cost.** After a rebuild, a head that had left with writes in flight gets an alarm, and so does a copy that is older than the last 32 rifts. Such a shard's record keeps up to 32 rifts.
+
+**Test.** `TestAWriteThatOnlyAnAbandonedRecoveryCommittedIsLeftOut` and `TestARebuildDoubtsEveryEntryThatItsHistoryDropped`.

@@ -67,23 +67,20 @@ func (rifts Rifts) returnTo(table cluster.EpochTable) Rifts {
 	}
 	return slices.Concat(
 		slices.DeleteFunc(slices.Clone(rifts), func(rift Rift) bool { return rift.Until > shared }),
-		slices.DeleteFunc(riftsIn(table, rifts...), func(rift Rift) bool { return rift.Until <= shared }),
+		slices.DeleteFunc(riftsIn(table), func(rift Rift) bool { return rift.Until <= shared }),
 	)
 }
 
-// riftsIn returns all the rifts that the history of a table may have. A seal takes a number, so there is none between
-// epochs in a row, unless a recovery of another history has taken up, and so committed, entries that the table drops there.
-func riftsIn(table cluster.EpochTable, others ...Rift) (rifts Rifts) {
-	var before cluster.Epoch
-	for _, opening := range table {
-		takenUp := slices.ContainsFunc(others, func(r Rift) bool { return r.End.Epoch == before && r.End.Seq >= opening.Seq })
+// riftsIn returns all the rifts that the history of a table may have. There may be one before any
+// epoch, even with no seal between: a recovery of another history may have taken up, and so committed, what that epoch dropped.
+func riftsIn(table cluster.EpochTable) (rifts Rifts) {
+	for i, opening := range table {
 		switch {
-		case before == 0 && opening.Epoch > 1:
+		case i > 0:
+			rifts = append(rifts, Rift{End: previous(table, opening), Until: opening.Epoch})
+		case opening.Epoch > 1:
 			rifts = append(rifts, Rift{Until: opening.Epoch, Vague: opening.Seq > 1})
-		case opening.Epoch > before+1 || takenUp:
-			rifts = append(rifts, Rift{End: cluster.Position{Epoch: before, Seq: opening.Seq - 1}, Until: opening.Epoch})
 		}
-		before = opening.Epoch
 	}
 	return rifts
 }

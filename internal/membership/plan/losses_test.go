@@ -133,3 +133,20 @@ func TestAReturnToALostHistoryDoubtsNothingFromBeforeTheFork(t *testing.T) {
 		t.Errorf("the rifts are %v", rifts)
 	}
 }
+
+// Epoch 2 dropped the entry 1.10. A recovery that the rebuilt service knows nothing of took it up, and committed it.
+func TestARebuildDoubtsEveryEntryThatItsHistoryDropped(t *testing.T) {
+	r := ShardRecord{Config: cluster.Config{Epoch: 50, Follows: 9}, Rebuilt: true}
+	r.follow(ending{table: cluster.EpochTable{entry(1, 1), entry(2, 10), entry(9, 20)}, end: entry(9, 25)}, &tally{forced: true})
+	if abandoned := (cluster.EpochTable{entry(1, 1), entry(4, 11)}); !r.Rifts.lose(entry(4, 11), abandoned...) || r.Rifts.lose(entry(1, 9), entry(1, 1)) {
+		t.Errorf("the rifts are %v", r.Rifts)
+	}
+}
+
+func TestTheOpeningOfAnEpochThatIsKnownToHaveOpenedOverrulesEarlierWrites(t *testing.T) {
+	r := ShardRecord{Config: cluster.Config{Epoch: 26, Follows: 24}}
+	r.follow(ending{table: cluster.EpochTable{entry(21, 1), entry(22, 71)}, end: entry(22, 71)}, &tally{forced: true, past: past{{Epoch: 22, Opened: true}}})
+	if r.Rifts.lose(entry(21, 73), entry(21, 1)) {
+		t.Errorf("the rifts are %v", r.Rifts)
+	}
+}

@@ -137,6 +137,9 @@ func (r *ShardRecord) follow(e ending, t *tally) {
 func (r *ShardRecord) unproven(e ending, t *tally) (openings []cluster.Position) {
 	opened, absorbed := r.Config.LastOpened(), base(t.sources, e.table, e.end.Seq)
 	for at := e.end; slices.Contains(e.table, at) && at.Seq > absorbed.Seq && at.Epoch != opened && (at.Epoch < opened || r.Unsure); at = previous(e.table, at) {
+		if m, _ := t.past.find(at.Epoch); m != nil && m.Opened {
+			break
+		}
 		openings = slices.Insert(openings, 0, at)
 	}
 	return openings
@@ -189,6 +192,8 @@ func (c piece) sound() bool { return !c.damaged && !c.old }
 
 // tally sorts the answers to a seal.
 type tally struct {
+	// past tells which of the earlier epochs opened.
+	past past
 	// pieces are all the reports. Each is evidence, and those of usable nodes are sources.
 	pieces, sources []piece
 	// best is the most that the sources have.
@@ -209,7 +214,7 @@ type tally struct {
 }
 
 func (p *Planner) tally(s *shard) *tally {
-	t, r := &tally{}, s.record
+	t, r := &tally{past: p.state.pasts[s.id]}, s.record
 	for _, n := range p.lookUp(r.Config.Recovery.Asked) {
 		i := indexOf(r.LastOpen, n.Node)
 		switch holdings := s.claim(n, n.Peer).Holdings; {

@@ -98,8 +98,9 @@ func (r *Replica) enterEpoch(c *cluster.Config) {
 		floor = r.floor
 	}
 	r.config, r.epochState = c, epochState{}
-	if c.Recovery != nil {
-		// The recovery may return to this copy's history. Any other table raises the alarm again.
+	if c.Recovery != nil || c.Asks(r.self.Node) {
+		// A recovery may return to this copy's history, also one whose seal was missed. The service has recorded
+		// the alarm or will judge the copy, and any other table raises it again.
 		r.alarm, r.kept = "", cluster.Position{}
 	}
 	index, full := c.Index(r.self), c.FullMembers()

@@ -231,3 +231,17 @@ func TestHoldingsWaitUntilTheSealIsDurable(t *testing.T) {
 		t.Fatal("the holdings are not reported after the sync")
 	}
 }
+
+// The replica may have missed the seal of a recovery that took its entries in.
+func TestAnAlarmIsLeftToTheServiceOnceThatLooksAtTheCopy(t *testing.T) {
+	h := newTestChain(full).hosts[0]
+	h.Configure(&cluster.Config{Epoch: 2, Recovery: &cluster.Recovery{Assembly: &cluster.Assembly{Assembler: h.self}}})
+	h.Configure(&cluster.Config{Epoch: 3})
+	if h.chain.run(); h.latest.Alarm == "" {
+		t.Fatal("there is no alarm")
+	}
+	h.Configure(&cluster.Config{Epoch: 5, Late: []cluster.NodeName{h.self.Node}})
+	if h.chain.run(); h.latest.Alarm != "" || h.latest.Holdings == nil {
+		t.Fatalf("the report is %+v", h.latest)
+	}
+}
