@@ -97,10 +97,10 @@ func (r *restore) fill(ctx context.Context, begin *store.RestoreStep) error {
 	if done := r.count(store.Restored); done > 0 {
 		fmt.Fprintf(r.Progress, "%d of %d shards have this backup already, and keep all that was written to them since\n", done, len(r.origins))
 	}
-	if slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Frozen }) {
-		fmt.Fprintln(r.Progress, "the cluster is frozen, and will take no writes until `catena thaw`")
-	}
 	if err := r.everywhere(ctx, begin); err != nil {
+		return err
+	}
+	if err := r.keepFrozen(ctx); err != nil {
 		return err
 	}
 	if err := r.manifest.readAll(ctx, r.Options, "restored", r.load); err != nil {
@@ -117,6 +117,26 @@ func (r *restore) fill(ctx context.Context, begin *store.RestoreStep) error {
 		return fmt.Errorf("shard %d has lost records that were loaded into it", i)
 	}
 	return nil
+}
+
+// keepFrozen freezes the shards that are to be filled, if any other is frozen. One that was emptied has
+// lost its freeze too, and would take writes while the old cluster of a cut-over still answers reads.
+func (r *restore) keepFrozen(ctx context.Context) error {
+	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Frozen }) {
+		return nil
+	}
+	fmt.Fprintln(r.Progress, "the cluster is frozen, and what is restored will take no writes until `catena thaw`")
+	return parallel.Do(ctx, len(r.origins), shardsAtOnce, func(ctx context.Context, i int) error {
+		before := r.origins[i]
+		if before.Frozen || before.Stage == store.Restored {
+			return nil
+		}
+		after, err := r.take(ctx, cluster.ShardID(i), &store.RestoreStep{Kind: store.Freeze, After: before.Switches})
+		if err == nil && !after.Frozen {
+			err = fmt.Errorf("shard %d: another freeze or thaw is under way", i)
+		}
+		return err
+	})
 }
 
 // finish opens each shard that has all of its records. The shard itself counts them, at the entry that opens it.

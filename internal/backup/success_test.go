@@ -50,6 +50,17 @@ func TestARestoreFillsAShardThatWasLostAfterIt(t *testing.T) {
 	}
 }
 
+func TestARestoreIntoAFrozenClusterFreezesAShardThatWasLost(t *testing.T) {
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
+	s.run("freeze")
+	s.loseShard(0)
+	s.run("restore", dir)
+	if got := must(s.heads().Probe(t.Context())); !slices.Equal(got, []cluster.Access{cluster.Frozen, cluster.Frozen}) {
+		t.Errorf("the shards' access is %q", got)
+	}
+}
+
 func TestARestoreFailsIfAShardIsLostAfterItsLoad(t *testing.T) {
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
 	fill(old, 1)
