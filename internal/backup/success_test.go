@@ -27,13 +27,13 @@ import (
 
 // loseShard empties the disk of a shard with one replica, and accepts that.
 func (s *site) loseShard(shard cluster.ShardID) {
-	node := must(s.Chain(s.t.Context(), shard))[0]
+	node, before := must(s.Chain(s.t.Context(), shard))[0], must(s.Status(s.t.Context())).Shards[shard].Epoch
 	node.Kill()
 	check(s.t, errors.Join(os.RemoveAll(node.Dir), node.Start()))
 	eventually(s.t, "the shard is back, empty", func() bool {
 		s.command("", io.Discard, "accept-loss", fmt.Sprint(shard))
 		status, err := s.Status(s.t.Context())
-		return err == nil && status.Shards[shard].Available && status.Shards[shard].Access == cluster.AwaitsRestore
+		return err == nil && status.Shards[shard].Epoch > before && status.Shards[shard].Available && status.Shards[shard].Access == cluster.AwaitsRestore
 	})
 }
 
@@ -54,6 +54,7 @@ func TestARestoreIntoAFrozenClusterFreezesAShardThatWasLost(t *testing.T) {
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
 	s.run("freeze")
+	s.run("restore", dir)
 	s.loseShard(0)
 	s.run("restore", dir)
 	if got := must(s.heads().Probe(t.Context())); !slices.Equal(got, []cluster.Access{cluster.Frozen, cluster.Frozen}) {
