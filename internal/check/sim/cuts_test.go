@@ -220,6 +220,26 @@ func TestASideNeedNotHaveEveryMemberThatItReaches(t *testing.T) {
 	})
 }
 
+func TestAShortChainCrossesACutByTheOneNodeThatReachesBothSides(t *testing.T) {
+	playUnsettled(t, 5, 3, func(s script) {
+		cutOff := s.members()[:2]
+		others := s.allBut(cutOff...)
+		for _, n := range others {
+			s.stop(n, false)
+		}
+		s.await("a short chain", func() bool { return s.leadsWithout(others...) })
+		s.write()
+		s.part(cutOff[:1], others[1:])
+		s.part(cutOff[1:], others)
+		for _, n := range others {
+			s.start(n)
+		}
+		s.runFor(10 * time.Second)
+		s.require(s.leadsWithout(cutOff...), "the chain stays short")
+		s.write()
+	})
+}
+
 // loseTheService has the first two members lose it, and returns them.
 func (s script) loseTheService() (one, other []*node) {
 	members := s.members()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/detect"
 )
 
 // A cut leaves a chain with sides: sets of members that all reach each other. The chain
@@ -113,6 +114,9 @@ func (p *Planner) choose(s *shard, t *triage) *draft {
 		}
 	}
 	if s.faulty == 0 {
+		if best.short() && best.thwarted && !checking {
+			return cmp.Or(p.crossing(s, best), best)
+		}
 		return best
 	}
 	elsewhere, pending := p.elsewhere(s, best, s.fullNodes())
@@ -121,6 +125,40 @@ func (p *Planner) choose(s *shard, t *triage) *draft {
 		return nil
 	}
 	return cmp.Or(elsewhere, best)
+}
+
+// crossing returns a chain that copies s to a node whose side can be filled up, if one reaches
+// a member of the short chain. A copy that is under way is waited for, since its node may be such a one.
+func (p *Planner) crossing(s *shard, short *draft) *draft {
+	if !slices.Equal(short.members, s.record.Config.FullMembers()) {
+		return nil
+	}
+	for _, n := range slices.Concat(s.home, s.scouts) {
+		if short.has(n.Node) || !n.welcome() || s.wasStuck(n) || p.fit(s, n) >= cluster.Filling {
+			continue
+		}
+		for i, m := range short.members {
+			d, source := &draft{p: p, s: s, members: []cluster.Member{m}}, s.members[i:i+1]
+			if !d.eligible(n, source) || d.reach(n, source) != detect.Reached || p.chainOn(s, n).short() {
+				continue
+			}
+			d.add(n.Peer, cluster.Joiner)
+			d.fill()
+			if d.finish(); d.length() >= short.length() {
+				return d
+			}
+		}
+	}
+	return nil
+}
+
+// chainOn returns the chain that s would have if n had its only full copy.
+func (p *Planner) chainOn(s *shard, n *node) *draft {
+	d := &draft{p: p, s: s, anew: true, founding: s.record.Config.Recovery == nil && s.record.lastOpen() == nil}
+	d.add(n.Peer, cluster.Full)
+	d.fill()
+	d.finish()
+	return d
 }
 
 // length is that of a chain that may take writes, and otherwise zero.
@@ -141,10 +179,7 @@ func (p *Planner) elsewhere(s *shard, than *draft, full []*node) (best *draft, c
 		if slices.Contains(full, n) || s.turn(n) > 0 || !n.usable() || s.record.barred(n.Node) || s.damaged(n) {
 			continue
 		}
-		d := &draft{p: p, s: s, anew: true, founding: s.record.Config.Recovery == nil && s.record.lastOpen() == nil}
-		d.add(n.Peer, cluster.Full)
-		d.fill()
-		d.finish()
+		d := p.chainOn(s, n)
 		if checking = checking || d.checking; d.length() > than.length() {
 			best, than = d, d
 		}
