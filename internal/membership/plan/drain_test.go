@@ -56,6 +56,17 @@ func TestARefusedCopyHoldsUpNoOther(t *testing.T) {
 	w.want(n.load.copying == 2, "with room again, %d copies count", n.load.copying)
 }
 
+func TestADrainingStandInIsFilledIfNoOtherNodeCanBe(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{StandInGrace: time.Second})
+	spare, s := w.add("rack3"), w.planner.shards[0]
+	w.run(5 * time.Second)
+	w.commit(w.planner.Drain(spare.Node))
+	w.kill(w.machines[0])
+	w.await(time.Minute, "three full copies", func() bool { return w.chainsOf(spare) == 1 && w.planner.whole(s) })
+	w.add("rack4")
+	w.await(time.Minute, "the end of the drain", func() bool { return w.chainsOf(spare) == 0 && w.planner.whole(s) })
+}
+
 func TestADrainNamesTheCopyThatItWaitsBehind(t *testing.T) {
 	w, drained, target, copied := drainBehindACopy(t)
 	other := 1 - copied.id

@@ -212,7 +212,7 @@ func (p *Planner) rehome(s *shard) {
 			}
 			others = without(home, home[i])
 		}
-		heir := p.heir(s, others)
+		heir := p.heir(s, others, i >= len(home) || !home[i].record.Draining)
 		if heir == nil || slices.Contains(home, heir) || !needed && !p.givesWay(s, home[i], heir) {
 			p.retry(s, p.options.Patience/4)
 			continue
@@ -225,7 +225,8 @@ func (p *Planner) rehome(s *shard) {
 }
 
 // heir prefers a node that is in the chain already, and so has some or all of the data.
-func (p *Planner) heir(s *shard, others []*node) *node {
+// One that is being drained must not follow another, or the two would take turns.
+func (p *Planner) heir(s *shard, others []*node, mayDrain bool) *node {
 	// Nothing can be copied before a second rack is back, and that may bring the old home back too.
 	if p.racks.lackSecond {
 		return nil
@@ -238,9 +239,13 @@ func (p *Planner) heir(s *shard, others []*node) *node {
 	if n := p.pickHome(s, others); n != nil {
 		return n
 	}
-	// A disk may never pass its trial, and a slow copy is better than a gap for good.
+	// A disk may never pass its trial, and a drain never find room. A copy on such a node is better than a gap for good.
 	for _, n := range s.members {
-		if (n.health.Unproven() || n.is(detect.Slow)) && n.usable() && !n.record.Draining && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !p.narrowWith(n, others) {
+		lastResort := n.health.Unproven() || n.is(detect.Slow)
+		if n.record.Draining {
+			lastResort = mayDrain
+		}
+		if lastResort && n.usable() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !p.narrowWith(n, others) {
 			return n
 		}
 	}
