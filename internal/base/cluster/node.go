@@ -37,7 +37,7 @@ type Health struct {
 	Cut []Peer
 	// Reached lists those of the peers that the service asked about with which a link works in both directions.
 	Reached []Peer `json:",omitempty"`
-	// Hearsay has the cuts of those neighbours that the service does not hear.
+	// Hearsay has the troubles of those neighbours that the service does not hear.
 	Hearsay []Hearsay `json:",omitempty"`
 	// Stuck lists the replicas that have made no progress for a while, although they should have.
 	Stuck []StuckReplica `json:",omitempty"`
@@ -51,7 +51,42 @@ type Health struct {
 type Hearsay struct {
 	From Peer
 	// Cut lists the runs of its own neighbours that have been silent for a second or more.
-	Cut []RunID
+	Cut     []RunID `json:",omitempty"`
+	Trouble Trouble `json:",omitzero"`
+}
+
+// Trouble sums up what would make the service replace a node that it hears. It is zero for a node that is well.
+type Trouble struct {
+	// Halt is the longest time for which the disk, or one of the replicas, has done nothing that it should have.
+	Halt time.Duration
+	// Slowness is the highest lasting reading of any gauge.
+	Slowness  float32
+	OutOfRoom bool
+}
+
+// Lesser troubles get no node replaced, and are not worth passing on.
+const (
+	leastHalt     = time.Second
+	leastSlowness = 0.005
+)
+
+// Trouble sums up h and the state of the node's disk.
+func (h *Health) Trouble(disk DiskState) Trouble {
+	t := Trouble{Halt: h.DiskWait, OutOfRoom: disk >= DiskFull}
+	for _, r := range h.Stuck {
+		t.Halt = max(t.Halt, r.For)
+	}
+	if t.Halt < leastHalt {
+		t.Halt = 0
+	}
+	if h.Pace != nil {
+		for _, r := range h.Pace.Of {
+			if r.Known && r.Least >= leastSlowness {
+				t.Slowness = max(t.Slowness, r.Least)
+			}
+		}
+	}
+	return t
 }
 
 // StuckReplica is a replica that takes no events, or applies none of its committed entries.

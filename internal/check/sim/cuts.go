@@ -53,17 +53,22 @@ func (p *process) chainMates() (peers []cluster.Peer) {
 	return peers
 }
 
-// untold lists the cuts that p tells its neighbours of, since the service does not hear it.
-func (p *process) untold() (runs []cluster.RunID) {
+// untold is what p tells its neighbours if the service does not hear it.
+func (p *process) untold() cluster.Hearsay {
+	const lasting = mesh.HearsayTicks * mesh.TickEvery
+	said := cluster.Hearsay{From: p.peer}
 	if p.dead || !p.node.mute.covers(p.now) {
-		return nil
+		return said
 	}
+	h := p.progress()
+	h.Pace = p.pace()
+	said.Trouble = h.Trouble(p.drawnDisk().State)
 	for _, peer := range p.chainMates() {
-		if p.blocked(link{p.byName[peer.Node], p.node}, mesh.HearsayTicks*mesh.TickEvery) {
-			runs = append(runs, peer.Run)
+		if p.blocked(link{p.byName[peer.Node], p.node}, lasting) {
+			said.Cut = append(said.Cut, peer.Run)
 		}
 	}
-	return runs
+	return said
 }
 
 // restTime is longer than any back-off or grace period of a run, so a try that comes with their end shows.

@@ -263,6 +263,34 @@ func TestTwoMembersThatLoseTheServiceAndEachOther(t *testing.T) {
 	}
 }
 
+func TestAMemberThatHasLostTheServiceAndIsSlowGivesWayToASpareNode(t *testing.T) {
+	playUnsettled(t, 4, 3, func(s script) {
+		head := s.members()[0]
+		head.mute, head.deaf = period{s.now, forever}, period{s.now, forever}
+		s.runFor(time.Minute)
+		s.require(s.members()[0] == head, "a sound member was replaced")
+		head.slow = slowness{period{s.now, forever}, cluster.Sync, 50 * ms}
+		s.runFor(2 * time.Second)
+		head.slow = slowness{}
+		s.require(s.leadsWithout(head) && len(s.config.Members) == 3, "the member keeps its place")
+		s.write()
+	})
+}
+
+func TestAMemberThatHasLostTheServiceAndStallsIsLeftOutWithoutASpareNode(t *testing.T) {
+	playUnsettled(t, 3, 3, func(s script) {
+		head := s.members()[0]
+		head.mute, head.deaf = period{s.now, forever}, period{s.now, forever}
+		s.runFor(time.Minute)
+		s.require(len(s.config.Members) == 3, "a working chain was shortened")
+		head.diskStall = period{s.now, forever}
+		s.propose(head)
+		s.runFor(10 * time.Second)
+		s.require(s.leadsWithout(head), "the stalled member holds its chain up")
+		s.write()
+	})
+}
+
 func TestStatusKnowsOfACutBetweenTwoMembersThatCannotBeReplaced(t *testing.T) {
 	playUnsettled(t, 3, 3, func(s script) {
 		available := func() bool { return s.service.leader.planner.Explain(s.config.Shard).Available }

@@ -301,8 +301,8 @@ func (p *process) disconnect() {
 	p.session = nil
 }
 
-func (p *process) health() cluster.Health {
-	h := cluster.Health{Reached: p.reached(), Leaving: p.leaving, Pace: p.pace()}
+// progress is the part of p's health that is about its disk and its replicas.
+func (p *process) progress() (h cluster.Health) {
 	if len(p.unsynced) > 0 {
 		h.DiskWait = p.now - p.syncStarted
 	}
@@ -311,11 +311,17 @@ func (p *process) health() cluster.Health {
 			h.Stuck = append(h.Stuck, stuck)
 		}
 	}
+	return h
+}
+
+func (p *process) health() cluster.Health {
+	h := p.progress()
+	h.Reached, h.Leaving, h.Pace = p.reached(), p.leaving, p.pace()
 	for _, peer := range p.chainMates() {
 		if p.seemsCut(peer) {
 			h.Cut = append(h.Cut, peer)
-		} else if cut := p.byName[peer.Node].latest.untold(); len(cut) > 0 {
-			h.Hearsay = append(h.Hearsay, cluster.Hearsay{From: peer, Cut: cut})
+		} else if said := p.byName[peer.Node].latest.untold(); len(said.Cut) > 0 || said.Trouble != (cluster.Trouble{}) {
+			h.Hearsay = append(h.Hearsay, said)
 		}
 	}
 	return h

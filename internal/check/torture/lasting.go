@@ -36,14 +36,20 @@ func lastingCuts(o *Options) []trial {
 				r.cut(service, chain[0])
 				r.cut(append(service, chain[0].Address), chain[1])
 			})
+		}},
+		// With no spare node, only what the neighbours pass on gets the middle out of its chain.
+		{name: "unheard-no-spare", Settings: launch.Settings{Nodes: 3, Shards: 1}, realms: 10, script: func(r *rig) {
 			r.cutUnheard("the service does not hear a middle, which does not hear its head", func(chain []*process, service fault.Peers) {
 				r.set(func(s *fault.Switches) { s.CutOut, s.CutIn = service, peers(chain[0]) }, chain[1])
+			})
+			r.cutUnheard("a middle loses the service, and its disk stalls", func(chain []*process, service fault.Peers) {
+				r.set(func(s *fault.Switches) { s.CutOut, s.CutIn, s.StallDisk = service, service, true }, chain[1])
 			})
 		}},
 	}
 }
 
-// cutUnheard begins a cut of which only nodes know that cannot tell the service. The shard must go on while it lasts.
+// cutUnheard begins a fault of which only nodes know that cannot tell the service. The shard must go on while it lasts.
 func (r *rig) cutUnheard(label string, begin func(chain []*process, service fault.Peers)) {
 	chain := r.wholeChain()
 	r.note(label, r.during(label, func() {

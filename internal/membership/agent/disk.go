@@ -32,6 +32,13 @@ func (a *Agent) MayBeReplaced() bool {
 	return a.leader != nil && !a.leader.irreplaceable.Load()
 }
 
+func (r *diskReport) state() (state cluster.DiskState) {
+	if r.newest != nil {
+		state = r.newest.State
+	}
+	return state
+}
+
 func (r *diskReport) urgent() bool {
 	return r.sent == nil || r.sent.State != r.newest.State || !slices.Equal(r.sent.Refused, r.newest.Refused)
 }

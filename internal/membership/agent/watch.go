@@ -3,6 +3,8 @@ package agent
 import (
 	"cmp"
 	"time"
+
+	"example.com/catena/internal/base/cluster"
 )
 
 // Silence returns how long a neighbour may be silent before the leader wants to know, or zero until one has said.
@@ -15,11 +17,16 @@ func (a *Agent) InContact() bool {
 	return a.leader != nil
 }
 
-// Unheard reports whether the node's heartbeats reach no leader, as far as it can tell.
-func (a *Agent) Unheard() bool {
+// Unheard reports whether the node's heartbeats reach no leader, as far as it can tell, and if so what ails it.
+func (a *Agent) Unheard() (bool, cluster.Trouble) {
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.leader == nil || a.leader.unheard.Load()
+	unheard, disk := a.leader == nil || a.leader.unheard.Load(), a.disk.state()
+	a.mu.Unlock()
+	if !unheard {
+		return false, cluster.Trouble{}
+	}
+	h := a.options.Health()
+	return true, h.Trouble(disk)
 }
 
 // Refusal returns why the service has turned the node away, or nothing. Such a

@@ -31,10 +31,12 @@ type Link struct {
 type links struct {
 	// cuts lists the neighbours that this node cannot reach.
 	cuts []cut
-	// hearsay has the cuts that its neighbours have told it of.
+	// hearsay has what its neighbours have told it in place of the service.
 	hearsay []cluster.Hearsay
-	// accused is set while a steady neighbour cannot reach this node, or passes on that it has a cut.
+	// accused is set while a steady neighbour cannot reach this node, or passes on that it holds a chain up.
 	accused bool
+	// saidToAil lasts until the node is heard again.
+	saidToAil bool
 	// quarrels counts the cuts, either way, between this node and live ones.
 	quarrels int
 	// parted lists the nodes from which a cut has separated this one lately, or still does.
@@ -62,6 +64,9 @@ type cut struct {
 
 // Accused reports whether a steady neighbour cannot reach the node.
 func (n *Node) Accused() bool { return n.accused }
+
+// SaidToAil reports whether the node, which the leader does not hear, has told a neighbour that it is slow or out of room.
+func (n *Node) SaidToAil() bool { return n.saidToAil }
 
 func (d *Detector) noteCuts(n *Node, peers []cluster.Peer) {
 	var cuts []cut
@@ -128,14 +133,18 @@ func (d *Detector) weighCuts() {
 	}
 }
 
-// weighHearsay accuses a node that has lost both the service and a neighbour. Its chain has stopped, and
+// weighHearsay accuses a node that has lost the service, and has halted or lost a neighbour too. Its chain has stopped, and
 // it could take part in no repair. A neighbour that has failed, or has only just come back, is not held against it.
 func (d *Detector) weighHearsay(h cluster.Hearsay) {
 	n := d.byName[h.From.Node]
 	if n == nil || n.peer != h.From || n.accused || n.State != Absent && n.State != Lost {
 		return
 	}
-	n.accused = slices.ContainsFunc(d.cluster.Neighbours(n.peer.Node), func(o *Node) bool {
+	if ails := h.Trouble.OutOfRoom || seconds(h.Trouble.Slowness) > d.slowFrom(n); ails && !n.saidToAil {
+		n.saidToAil = true
+		d.cluster.Changed(n.peer.Node)
+	}
+	n.accused = h.Trouble.Halt >= d.stuckLimit(n) || slices.ContainsFunc(d.cluster.Neighbours(n.peer.Node), func(o *Node) bool {
 		steady := o.State.InContact() && d.now-o.steadyAt >= d.Patience()
 		return slices.Contains(h.Cut, o.peer.Run) && (steady || o.State == Absent || o.State == Lost)
 	})

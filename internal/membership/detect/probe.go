@@ -84,5 +84,5 @@ func (d *Detector) hear(n *Node) {
 		}
 	}
 	n.heardAt, n.dueAt = d.now, d.now+d.heartbeatEvery()
-	n.closed, n.failed, n.asked = false, false, false
+	n.closed, n.failed, n.asked, n.saidToAil = false, false, false, false
 }

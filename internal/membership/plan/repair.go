@@ -187,7 +187,7 @@ func (p *Planner) bypass(s *shard, t *triage) {
 		return
 	}
 	wanted := p.compose(s, &with)
-	leaves := func(n *node) bool { return n.record.Draining || n.outOfRoom() }
+	leaves := func(n *node) bool { return n.record.Draining || n.outOfRoom() || n.health.SaidToAil() }
 	if slices.Equal(wanted.members, s.record.Config.Members) && !slices.ContainsFunc(s.members, leaves) {
 		return
 	}

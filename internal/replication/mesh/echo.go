@@ -36,6 +36,8 @@ type echo struct {
 	Answer bool
 	// Unheard is for how many ticks the sender has had no byte from the receiver.
 	Unheard uint16
+	// Trouble is zero while the service hears the sender.
+	Trouble cluster.Trouble
 }
 
 // quality is what is known of a link's speed.
@@ -104,7 +106,7 @@ func (l *link) sendEcho() {
 	watched := l.mesh.ticks < l.watchedTill || l.checked()
 	scheduled := l.witness || watched || l.neighbour && (l.mesh.ticks+l.phase)%l.mesh.round == 0
 	if e, due := l.quality.next(l.mesh.clock(), scheduled); due {
-		e.Answer, e.Unheard = l.witness || watched, uint16(l.way.unheard)
+		e.Answer, e.Unheard, e.Trouble = l.witness || watched, uint16(l.way.unheard), l.mesh.trouble
 		l.sender.SendLater(echoShard, func(b []byte) []byte {
 			b, _ = binary.Append(b, binary.LittleEndian, e) // it fails only for a type of no fixed size
 			return appendRuns(b, l.mesh.untold)

@@ -7,8 +7,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// Only the end that hears nothing knows of a cut. If the service does not hear that node, the cut would stop
-// its chain unnoticed. So such a node lists its cuts in its echoes, and its other neighbours pass them on.
+// A node alone knows that it hears nothing of a neighbour, or that it has some other trouble. If the service does
+// not hear it, its chain would suffer unnoticed. So such a node says these things in its echoes, and its neighbours pass them on.
 
 // HearsayTicks is how long a neighbour must have been silent for that. By then a new stream has been tried.
 const HearsayTicks = redialTicks
@@ -19,13 +19,15 @@ type heardEcho struct {
 	cut []cluster.RunID
 }
 
-// SetUnheard says whether the node's own reports fail to reach the service. Call it before each Tick.
-func (m *Mesh) SetUnheard(unheard bool) {
+// SetUnheard says whether the node's own reports fail to reach the service, and what ails it. Call it before each Tick.
+func (m *Mesh) SetUnheard(unheard bool, trouble cluster.Trouble) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.untold = m.untold[:0]; !unheard {
+	m.untold, m.trouble = m.untold[:0], cluster.Trouble{}
+	if !unheard {
 		return
 	}
+	m.trouble = trouble
 	for p, l := range *m.links.Load() {
 		if l.neighbour && l.silent && l.quiet >= HearsayTicks {
 			m.untold = append(m.untold, p.Run)
@@ -33,13 +35,13 @@ func (m *Mesh) SetUnheard(unheard bool) {
 	}
 }
 
-// Hearsay returns, by name, the cuts that neighbours have lately told of.
+// Hearsay returns, by name, what neighbours have lately told of.
 func (m *Mesh) Hearsay() (all []cluster.Hearsay) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for p, l := range *m.links.Load() {
-		if l.neighbour && len(l.way.said.cut) > 0 && l.way.echoAge < redialTicks {
-			all = append(all, cluster.Hearsay{From: p, Cut: l.way.said.cut})
+		if said := l.way.said; l.neighbour && (len(said.cut) > 0 || said.Trouble != cluster.Trouble{}) && l.way.echoAge < redialTicks {
+			all = append(all, cluster.Hearsay{From: p, Cut: said.cut, Trouble: said.Trouble})
 		}
 	}
 	slices.SortFunc(all, func(a, b cluster.Hearsay) int { return byName(a.From, b.From) })

@@ -3,6 +3,7 @@ package mesh
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -11,11 +12,12 @@ func TestANeighbourPassesOnTheCutsOfANodeThatTheServiceDoesNotHear(t *testing.T)
 	a, b := pair(t)
 	silent := cluster.Peer{Node: "c", Run: 1 << 60}
 	a.SetNeighbours(map[cluster.Peer]bool{b.Self: true, silent: true})
-	want := []cluster.Hearsay{{From: a.Self, Cut: []cluster.RunID{silent.Run}}}
+	trouble := cluster.Trouble{Halt: time.Minute, Slowness: 0.5, OutOfRoom: true}
+	want := []cluster.Hearsay{{From: a.Self, Cut: []cluster.RunID{silent.Run}, Trouble: trouble}}
 	tickUntil(t, a, b, "b knows of the cut", func() bool {
-		a.SetUnheard(true)
+		a.SetUnheard(true, trouble)
 		return reflect.DeepEqual(b.Hearsay(), want)
 	})
-	a.SetUnheard(false)
+	a.SetUnheard(false, trouble)
 	tickUntil(t, a, b, "b leaves it to a", func() bool { return len(b.Hearsay()) == 0 })
 }

@@ -81,8 +81,9 @@ type Mesh struct {
 	ticks, round int
 	silentTicks  int
 	onTrial      bool
-	// untold lists the cuts that the echoes carry.
-	untold []cluster.RunID
+	// untold lists the cuts that the echoes carry, along with trouble. See SetUnheard.
+	untold  []cluster.RunID
+	trouble cluster.Trouble
 }
 
 // New returns a mesh whose links last until ctx ends.
