@@ -83,6 +83,12 @@ func TestImportTakesOnlyAWholeStream(t *testing.T) {
 			t.Errorf("%d of %d lines gave exit code %d and %q", count, len(lines), code, out)
 		}
 	}
+	if got, want := strings.Join(strings.Fields(strings.Join(lines, "")), ""), strings.ReplaceAll(s.export("--partition", "p"), "\n", ""); got != want {
+		t.Errorf("but for its white space the stream is %s, and the file %s", got, want)
+	}
+	if got, want := s.export("--partition", "copy"), strings.ReplaceAll(s.export("--partition", "p"), `"p"`, `"copy"`); got != want || len(lines) != 3 {
+		t.Errorf("a stream of %d lines left %s, want %s", len(lines), got, want)
+	}
 	empty := filepath.Join(t.TempDir(), "empty.jsonl")
 	s.run("export", empty, "--partition", "none")
 	s.run("import", empty)
