@@ -46,13 +46,14 @@ func (p *Planner) compose(s *shard, t *triage) *draft {
 	d.fill()
 	d.relieve()
 	d.dropSlow()
-	// With nobody to take its place, a slow member is better than a short chain.
+	// With nobody to take its place, a slow member is better than a short chain. A joiner that waits for
+	// space is not: its own pieces of the shard may be what fills the disk, and no delete could reach those.
 	for i, m := range config.Members {
 		if !t.of[i].ailing() || d.has(m.Node) || !d.short() {
 			continue
 		}
 		p.retry(s, p.options.Heartbeat)
-		if t.of[i] == stalled {
+		if t.of[i] == stalled && (m.Role == cluster.Full || s.members[i].disk.State < cluster.DiskExhausted) {
 			d.add(m.Peer, m.Role)
 		}
 	}

@@ -257,3 +257,17 @@ func TestWrongEstimatesEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestAJoinerThatWaitsForSpaceDoesNotStopItsChain(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{StandInGrace: time.Second})
+	w.copyTime = time.Hour
+	w.kill(w.machines[0])
+	joiner := w.add("rack3")
+	w.run(5 * time.Second)
+	w.want(w.chainsOf(joiner) == 1, "the chain is %v", w.config(0).Members)
+	joiner.stalledAt = w.now
+	w.run(5 * time.Second)
+	w.want(w.chainsOf(joiner) == 1, "a mere stall has shortened the chain")
+	w.planner.ReportDisk(w.now, joiner.Peer, cluster.Disk{Size: 1 << 20, State: cluster.DiskExhausted})
+	w.await(time.Second, "writes resume", func() bool { return w.commitAt[0] == w.now })
+}
