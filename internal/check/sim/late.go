@@ -153,8 +153,11 @@ type doubt struct {
 // noteDoubt notes what the recovery that r orders leaves out. A rebuilt service has forgotten the fate of all earlier entries.
 func (s *shard) noteDoubt(r *plan.ShardRecord) {
 	d := doubt{seal: r.Config.Epoch}
-	if !r.Rebuilt {
-		d.end = s.lastCommitted(r.Config.Recovery.Assembly)
+	if a := r.Config.Recovery.Assembly; !r.Rebuilt {
+		// An epoch that never opened overrules nothing. That a later one kept its opening entry is not on record.
+		for d.end = s.lastCommitted(a); slices.Contains(a.Table, d.end) && !slices.Contains(s.everOpened, d.end.Epoch); {
+			d.end = cluster.Position{Epoch: a.Table.Owner(d.end.Seq - 1), Seq: d.end.Seq - 1}
+		}
 	}
 	s.doubts = append(s.doubts, d)
 }

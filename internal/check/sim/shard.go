@@ -15,6 +15,8 @@ type shard struct {
 	// epochAt is when its epoch began, and opened has the members of the last that opened.
 	epochAt time.Duration
 	opened  []cluster.Member
+	// everOpened lists the epochs that have.
+	everOpened []cluster.Epoch
 	// unopened has the members of each chain since the last that opened.
 	unopened [][]cluster.Member
 	// history holds the committed entries, from number one.
@@ -162,6 +164,9 @@ func (w *world) observeConfig(c *cluster.Config) {
 				s.readers = append(s.readers, n)
 			}
 		}
+	}
+	if c.Open && c.Epoch != s.config.LastOpened() {
+		s.everOpened = append(s.everOpened, c.Epoch)
 	}
 	s.config = c
 	if c.Open {
