@@ -4,7 +4,9 @@ import (
 	"archive/zip"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -286,4 +288,39 @@ func TestRebuildFromAFolderOfRelease020(t *testing.T) {
 	}
 	s.must(s.StartAll())
 	s.checkIntact()
+}
+
+// awaitRefusal returns once the node says that the service has turned it away with these words.
+func (s *site) awaitRefusal(node *testcluster.Process, words string) {
+	s.Helper()
+	s.awaitStatus("the node is turned away", func(*admin.Status) bool {
+		reply, err := http.Get("http://" + node.Address + "/readyz")
+		if err != nil {
+			return false
+		}
+		defer reply.Body.Close()
+		reason, err := io.ReadAll(reply.Body)
+		return err == nil && strings.Contains(string(reason), words)
+	})
+}
+
+func TestRebuildDoesNotCountARemovedNodeForOneThatIsMissing(t *testing.T) {
+	s := newSite(t, 4)
+	s.pay(1)
+	nodes, removed := s.Nodes()[:3], s.Nodes()[3]
+	s.ok("drain", removed.Name)
+	s.ok("remove", removed.Name)
+	s.awaitRefusal(removed, "was removed")
+	s.KillAll()
+	s.wipe(s.Members()...)
+	s.startEach(append(s.Members(), removed)...)
+	s.awaitRefusal(removed, "turned this node away")
+	if need := s.status().Rebuild; need != nil {
+		t.Fatalf("the removed node asks for a rebuild: %+v", need)
+	}
+	s.startEach(nodes...)
+	s.awaitReports(3)
+	s.fails(failure, "only 3 of the 4 nodes", "rebuild-membership", "--nodes", "4")
+	s.ok("rebuild-membership", "--nodes", "3")
+	s.pay(2)
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
+	"example.com/catena/internal/membership/plan"
 )
 
 // writeTimeout ends the stream of a node that has stopped reading.
@@ -235,7 +236,7 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 		c.notice = notice
 		return func() []byte { return *notice }
 	case c.refusal != nil:
-		down := &feed.Down{Refusal: c.refusal.Error(), NotLeader: errors.Is(c.refusal, group.ErrNotLeader)}
+		down := &feed.Down{Refusal: c.refusal.Error(), NotLeader: errors.Is(c.refusal, group.ErrNotLeader), Removed: errors.Is(c.refusal, plan.ErrRemoved)}
 		c.refusal = nil
 		return func() []byte { return feed.Encode(down) }
 	case c.inSession() && c.probed:

@@ -155,8 +155,10 @@ func (n *node) start(ctx context.Context) error {
 		Network: &n.Network, Addresses: n.Membership, Binding: n.folder.Binding(), Bind: n.folder.Bind, Memos: n.log.Memos, Racks: n.folder,
 		Registration: cluster.Registration{
 			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Release: release.Name(), Runs: runs,
+			Removed: n.folder.Removed(),
 		},
-		Health: n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
+		StoreRemoved: n.folder.StoreRemoved,
+		Health:       n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
 		Check: func(peers []cluster.Peer) { n.mesh.Check(peers) },
 	})
 	n.mesh = mesh.New(ctx, mesh.Options{

@@ -21,6 +21,8 @@ type Registration struct {
 	Memos []Memo
 	// Racks is how many the cluster had in the last map that the folder knows of.
 	Racks int
+	// Removed says that the service has turned the folder away for good.
+	Removed bool `json:",omitempty"`
 }
 
 // Stall is the Health.DiskWait at which a disk counts as stalled.

@@ -31,6 +31,8 @@ type Options struct {
 	Binding      cluster.Binding
 	Bind         func(cluster.Binding) error
 	Registration cluster.Registration
+	// StoreRemoved makes the folder's later runs register as removed. It may be nil.
+	StoreRemoved func() error
 	// Memos is called for every registration, and must not block.
 	Memos func() []cluster.Memo
 	// Racks may be nil.
@@ -64,6 +66,8 @@ type Agent struct {
 	// acting is held while Bind or OnMap runs, and to change binding.
 	acting  sync.Mutex
 	binding atomic.Pointer[cluster.Binding]
+	// removed is set once the service has said so, and stored once the folder has that.
+	removed, stored atomic.Bool
 
 	mu      sync.Mutex
 	links   map[string]*link

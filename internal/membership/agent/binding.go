@@ -126,10 +126,23 @@ func (a *Agent) act(v *View, changed []*cluster.Config) {
 	a.options.OnMap(v, slices.DeleteFunc(changed, func(c *cluster.Config) bool { return c.Epoch.Generation() < generation }))
 }
 
+// noteRemoved keeps the node from counting in a rebuild. A write that fails is tried again at the next refusal.
+func (a *Agent) noteRemoved() {
+	a.removed.Store(true)
+	if a.options.StoreRemoved == nil || a.stored.Load() {
+		return
+	}
+	if err := a.options.StoreRemoved(); err != nil {
+		a.options.Logger.Warn("the node's removal is not stored yet", "error", err)
+		return
+	}
+	a.stored.Store(true)
+}
+
 // registration says who the node is, and what it knows now.
 func (a *Agent) registration() cluster.Registration {
 	r := a.options.Registration
-	r.Binding, r.Memos = *a.binding.Load(), a.options.Memos()
+	r.Binding, r.Memos, r.Removed = *a.binding.Load(), a.options.Memos(), r.Removed || a.removed.Load()
 	if a.options.Racks != nil {
 		r.Racks = a.options.Racks.Racks()
 	}

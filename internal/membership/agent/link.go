@@ -151,6 +151,9 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 }
 
 func (l *link) refused(down *feed.Down) {
+	if down.Removed {
+		l.agent.noteRemoved()
+	}
 	l.complain("the membership service turned this node away, which will try again", down.Refusal)
 	l.agent.mu.Lock()
 	defer l.agent.mu.Unlock()

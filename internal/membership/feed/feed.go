@@ -77,6 +77,8 @@ type Down struct {
 	Refusal string `json:"refusal,omitempty"`
 	// NotLeader comes with a refusal that says nothing about the node.
 	NotLeader bool `json:"not_leader,omitempty"`
+	// Removed comes with a refusal that holds for as long as the node has its folder.
+	Removed bool `json:"removed,omitempty"`
 }
 
 // Notice is what a member says about itself.

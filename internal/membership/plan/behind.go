@@ -15,6 +15,9 @@ import (
 // ErrBehind refuses everything but a rebuild, once a node has known more than the service.
 var ErrBehind = errors.New("the membership service is older than the nodes' folders, and orders nothing until an operator runs `catena rebuild-membership`")
 
+// ErrRemoved refuses the folder of a node that an operator has removed. It follows the node's name.
+var ErrRemoved = errors.New("was removed from the cluster: it can join again only with an empty folder")
+
 // admit decides whether r is a node of this service's cluster and generation. It
 // keeps the registrations of the nodes that a rebuild would start from.
 func (p *Planner) admit(r *cluster.Registration) error {
@@ -24,6 +27,9 @@ func (p *Planner) admit(r *cluster.Registration) error {
 	}
 	foreign := theirs.Cluster != "" && theirs.Cluster != ours.Cluster
 	switch {
+	case r.Removed:
+		// In a rebuild it would be counted for a node that is missing.
+		return fmt.Errorf("node %q %w", r.Node, ErrRemoved)
 	case foreign && p.state.Placed():
 		return fmt.Errorf("this is cluster %q, not %q", ours.Cluster, theirs.Cluster)
 	case foreign:

@@ -191,7 +191,7 @@ func (p *Planner) checkClaim(n *node, r cluster.Registration) error {
 	sameFolder := slices.Contains(r.Runs, n.record.Run) || n.record.Run == 0 && r.HoldsCopies()
 	switch {
 	case n.record.Removed && sameFolder:
-		return fmt.Errorf("node %q was removed from the cluster: it can join again only with an empty folder", r.Node)
+		return fmt.Errorf("node %q %w", r.Node, ErrRemoved)
 	case n.Run == 0 || r.Run == n.Run || successor:
 		return nil
 	case n.hasDisk(r.Run):

@@ -26,6 +26,8 @@ type identity struct {
 	cluster.Binding
 	// Racks is how many the cluster had in the last map.
 	Racks int `json:"racks,omitzero"`
+	// Removed is set once the node has heard that it was removed from the cluster.
+	Removed bool `json:"removed,omitempty"`
 	// Runs lists the runs whose writes the folder still has, oldest first.
 	Runs []cluster.RunID `json:"runs"`
 }
