@@ -58,8 +58,9 @@ type link struct {
 	// gathered counts the calls that have come since the last write, up to enoughCalls.
 	gathered atomic.Int64
 
-	// heardAt is when bytes last arrived, and unheard how many were written since.
-	heardAt, unheard atomic.Int64
+	// heardAt is when bytes last arrived, and unheard says that some were written since.
+	heardAt atomic.Int64
+	unheard atomic.Bool
 	// deaf says that the reader waits for memory, so that the silence is not the node's.
 	deaf atomic.Bool
 	// owedSince, which only the watcher uses, is when it first saw the present silence.
@@ -72,11 +73,9 @@ const (
 	minRedial   = 5 * time.Millisecond
 	maxRedial   = 200 * time.Millisecond
 
-	// A connection that stays silent for silenceLimit, plus the time that its
-	// requests take at a megabyte a second, is replaced. A node that receives or
-	// works sends empty frames, so this does not limit how long a call may take.
-	silenceLimit   = 2 * time.Second
-	silencePerByte = time.Microsecond
+	// A connection that stays silent for silenceLimit is replaced. A node that receives
+	// or works sends empty frames, so this does not limit how long a call may take.
+	silenceLimit = 2 * time.Second
 )
 
 func newLink(d *Dispatcher, to endpoint) *link {
@@ -283,20 +282,19 @@ func (h hearing) Read(p []byte) (int, error) {
 
 func (n *link) heard() {
 	n.heardAt.Store(int64(n.owner.now()))
-	n.unheard.Store(0)
+	n.unheard.Store(false)
 }
 
 // dropIfSilent closes a connection that has owed answers for too long. The
 // watcher calls it for each lane that has calls, and says if any were sent.
 func (n *link) dropIfSilent(inFlight bool, now instant) {
-	unheard := n.unheard.Load()
-	if !inFlight && unheard == 0 || n.deaf.Load() {
+	if !inFlight && !n.unheard.Load() || n.deaf.Load() {
 		return
 	}
 	if n.owedSince <= instant(n.heardAt.Load()) {
 		n.owedSince = now
 	}
-	if now-n.owedSince < silenceLimit+time.Duration(unheard)*silencePerByte {
+	if now-n.owedSince < silenceLimit {
 		return
 	}
 	n.mu.Lock()

@@ -118,3 +118,22 @@ func TestAnIdleClientFollowsItsClusterToOtherNodes(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionIsReplacedForSilenceAloneHoweverMuchItWasSent(t *testing.T) {
+	withConnsByHand(t, func(h *byHand) {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		go func() { _, _ = h.call(ctx, string(make([]byte, wire.MaxMessage)), true) }()
+		conn := <-h.conns
+		for range 20 {
+			time.Sleep(silenceLimit / 2)
+			_, err := conn.Write(frameOf(wire.NodesTag, []byte{1}))
+			h.must(err)
+		}
+		_ = conn.Close()
+		<-h.conns
+		if time.Sleep(silenceLimit + maxRedial + 2*worryAfter); len(h.conns) == 0 {
+			t.Fatal("the client still waits on the silent connection")
+		}
+	})
+}

@@ -92,7 +92,7 @@ func (n *link) gather() {
 	if len(w.buffer) == 0 {
 		return
 	}
-	n.unheard.Add(int64(len(w.buffer)))
+	n.unheard.Store(true)
 	w.unsent, w.nextAt = w.buffer, now+time.Duration(n.roundTrip.Load())/pausesPerRoundTrip
 	if len(w.buffer) <= maxDirect {
 		w.unsent = w.buffer[transport.TryWrite(w.conn, w.buffer):]
