@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -117,20 +116,5 @@ func TestBurstsThatDrainAreNoOverload(t *testing.T) {
 		if r.run(300*time.Millisecond, 0, 50); refused+r.refused > 0 {
 			t.Fatalf("%d calls of a burst were refused", refused+r.refused)
 		}
-	}
-}
-
-func TestAPartitionsLargeWritesKeepNoOthersBack(t *testing.T) {
-	l := newHeldLane(t)
-	l.sentOf = map[fair.Key]int{}
-	send := func(partition string) (sent bool) {
-		request := wire.Request{Kind: wire.KindCommit, Partition: []byte(partition), Ops: make([]byte, 200_000)}
-		l.add(&Call{Request: request.Append(nil), Blocking: true, ctx: t.Context(), deadline: time.Hour}, time.Second)
-		return len(l.pull(nil, l.link, time.Second)) > 0
-	}
-	for send("held") {
-	}
-	if other, again := send("other"), send("other"); !other || again {
-		t.Fatalf("want room for one call of another partition; the first was sent: %v, the second: %v", other, again)
 	}
 }

@@ -31,8 +31,8 @@ type lane struct {
 	// shed has the calls that the next tick ends.
 	shed []*Call
 	flow flow
-	// sentOf counts each partition's calls in flight. Only a lane of large writes has it, since a few of those fill a flow.
-	sentOf map[fair.Key]int
+	// shares is nil unless the flow has lately been full, so a lane that keeps up does not pay for it.
+	shares *shares
 
 	// quietSince is when the lane began to wait for its next final answer. It is
 	// zero once every call has had one, but not when calls have merely expired.
@@ -128,27 +128,36 @@ func (l *lane) maySend(now instant) bool {
 	if l.waiting.Len() == 0 || now < l.flow.resumeAt {
 		return false
 	}
-	// The calls of a few partitions, which may all wait for a long one, do not keep another's back.
-	return l.hasRoomInFlight() || l.sentOf != nil && len(l.sentOf) < fewPartitions && !l.flow.probing && l.waiting.hasOtherThan(l.sentOf)
+	if l.hasRoomInFlight() {
+		return true
+	}
+	if l.shares == nil {
+		l.shares = sharesOf(&l.sent)
+	}
+	l.waiting.alternate()
+	return l.shares.allowance(&l.flow) > 0 && l.waiting.backlog.Has(l.mayOvertake)
 }
 
 func (l *lane) hasRoomInFlight() bool { return l.flow.fits(l.flow.inFlight+1, l.flow.calls+1) }
+
+// mayOvertake reports whether a partition may send although the flow is full.
+func (l *lane) mayOvertake(partition fair.Key) bool {
+	return l.shares.of[partition].cost < l.shares.allowance(&l.flow)
+}
 
 func (l *lane) takeNext() *Call {
 	if l.hasRoomInFlight() {
 		return l.waiting.PopFront()
 	}
-	return l.waiting.popOtherThan(l.sentOf)
+	item, _ := l.waiting.backlog.Pop(l.mayOvertake)
+	return item.Value
 }
 
 // countInFlight adds a call to those in flight, or with a change of -1 takes it away.
 func (l *lane) countInFlight(k *Call, change int) {
 	l.flow.inFlight, l.flow.calls = l.flow.inFlight+change*k.cost(), l.flow.calls+change
-	if l.sentOf != nil {
-		key := itemOf(k).Key
-		if l.sentOf[key] += change; l.sentOf[key] == 0 {
-			delete(l.sentOf, key)
-		}
+	if l.shares != nil {
+		l.shares.count(k, change)
 	}
 }
 
@@ -186,6 +195,9 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	l.scheduled = false
 	if f := &l.flow; !f.fits(f.held, f.calls+l.waiting.Len()) {
 		l.waiting.alternate()
+	} else if f.fits(2*f.held, 2*(f.calls+l.waiting.Len())) {
+		// A flow that is nearly full would have its calls counted anew again and again.
+		l.shares = nil
 	}
 	start, sentBefore := len(b), l.sent.Len()
 	l.waiting.prefetch()
@@ -244,7 +256,10 @@ func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 		if status, reason := wire.Peek(a.reply); status == wire.Retryable && !reason.Lasts() || status == wire.Unknown {
 			k.InDoubt = k.InDoubt || status == wire.Unknown
 			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
-			l.flow.refused(reason == wire.ReasonOverloaded, now-l.quietSince, now)
+			// That one call's time has run out says nothing about what the node will take.
+			if reason != wire.ReasonDeadline {
+				l.flow.refused(reason == wire.ReasonOverloaded, now-l.quietSince, now)
+			}
 			l.waiting.PushFront(k)
 		} else {
 			k.Reply, done, served = a.reply, append(done, k), served+k.cost()

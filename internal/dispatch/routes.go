@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -127,7 +126,7 @@ func (d *Dispatcher) newRoutes(settings cluster.Settings) *routes {
 	for i := range r.lanes {
 		l := &lane{owner: d, shard: cluster.ShardID(i / r.perShard), index: uint64(i), stride: uint64(len(r.lanes))}
 		if l.flow = newFlow(least); i%r.perShard == int(largeWrites) {
-			l.flow, l.sentOf = newFlow(8*least), map[fair.Key]int{}
+			l.flow = newFlow(8 * least)
 		}
 		r.lanes[i] = l
 	}

@@ -7,7 +7,7 @@ import (
 	"example.com/catena/internal/base/wire"
 )
 
-// A lane that is full of the calls of fewer than fewPartitions still takes quietCalls bytes for another.
+// A lane that is full of the calls of fewer than fewPartitions still takes, and sends, quietCalls bytes for another.
 const (
 	fewPartitions = 8
 	quietCalls    = 16 << 10
@@ -74,24 +74,6 @@ func (w *waiting) crowdsOut(k *Call) bool {
 	w.alternate()
 	own := w.backlog.SizeOf(itemOf(k).Key)
 	return w.backlog.Keys() < fewPartitions && own < quietCalls && own < w.backlog.Size()
-}
-
-// hasOtherThan reports whether a call waits that is of none of the partitions.
-func (w *waiting) hasOtherThan(partitions map[fair.Key]int) bool {
-	w.alternate()
-	others := w.backlog.Keys()
-	for key := range partitions {
-		if w.backlog.Oldest(key) != nil {
-			others--
-		}
-	}
-	return others > 0
-}
-
-// popOtherThan takes the call that hasOtherThan has found.
-func (w *waiting) popOtherThan(partitions map[fair.Key]int) *Call {
-	item, _ := w.backlog.Pop(func(key fair.Key) bool { return partitions[key] == 0 })
-	return item.Value
 }
 
 func (w *waiting) deleteFunc(unwanted func(*Call) bool) {

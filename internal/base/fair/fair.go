@@ -101,14 +101,24 @@ func (q *Queue[T]) count(item Item[T]) *flow[T] {
 
 // Pop removes the first item of the next key that is allowed, and puts that key last. A nil allowed allows all.
 func (q *Queue[T]) Pop(allowed func(Key) bool) (item Item[T], ok bool) {
+	if f := q.next(allowed); f != nil {
+		return q.pop(f), true
+	}
+	return item, false
+}
+
+// Has reports whether Pop would find an item.
+func (q *Queue[T]) Has(allowed func(Key) bool) bool { return q.next(allowed) != nil }
+
+func (q *Queue[T]) next(allowed func(Key) bool) *flow[T] {
 	f := q.first
 	for range len(q.byKey) {
 		if allowed == nil || allowed(f.items.At(0).Key) {
-			return q.pop(f), true
+			return f
 		}
 		f = f.next
 	}
-	return item, false
+	return nil
 }
 
 func (q *Queue[T]) pop(f *flow[T]) Item[T] {
