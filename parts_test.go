@@ -74,6 +74,16 @@ func TestACallThatEndsInDoubtIsUnknown(t *testing.T) {
 	}
 }
 
+func TestGuardsJoinAcrossOneThatOverlaps(t *testing.T) {
+	var s seen
+	for _, covered := range []Range{{"c", "d"}, {"a", "m"}, {"m", "z"}} {
+		s.addPage(Page{Covered: covered})
+	}
+	if !s.fits(MaxOperations-2) || s.spans[0].Range != (Range{"a", "z"}) || s.spans[1].Range != (Range{"c", "d"}) {
+		t.Fatalf("the guards cover %v", s.spans)
+	}
+}
+
 func FuzzReply(f *testing.F) {
 	value := wire.Value{Kind: wire.Bytes, Version: 1, Bytes: []byte("v")}
 	f.Add((&wire.PageEnd{}).Append(value.Append(wire.AppendBytes(value.Append(applied.Append(nil)), "k"))))

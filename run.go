@@ -81,7 +81,8 @@ func (r *Run) GetMany(keys ...string) ([]Value, error) {
 	}
 	slices.Sort(wanted)
 	if wanted = slices.Compact(wanted); len(wanted) > 0 {
-		s, err := r.read(NewQuery(r.txn.partition).Get(wanted...), len(wanted))
+		r.makeRoom(len(wanted) + 1)
+		s, err := r.read(NewQuery(r.txn.partition).Get(wanted...))
 		if err != nil {
 			return nil, err
 		}
@@ -107,7 +108,7 @@ const (
 // The run conflicts if a key is added, changed or removed in the part it read.
 func (r *Run) Scan(rest Range, limit int) ([]Item, error) {
 	if limit < 0 {
-		_, err := r.read(NewQuery(r.txn.partition).Scan(rest, limit), 1)
+		_, err := r.read(NewQuery(r.txn.partition).Scan(rest, limit))
 		return nil, err
 	}
 	var parts [][]Item
@@ -146,10 +147,8 @@ func removedFrom(changes []wire.Op, rest Range) (keys int) {
 
 // nextPage returns up to want stored keys from the start of rest. It reads none that the run has read already, or has deleted by a prefix.
 func (r *Run) nextPage(changes []wire.Op, rest Range, want int) (*Page, error) {
-	for _, op := range changes {
-		if op.Code == wire.OpDeletePrefix && strings.HasPrefix(rest.Start, string(op.Key)) {
-			return pageUpTo(string(wire.PrefixEnd(op.Key)), rest, nil), nil
-		}
+	if deleted, found := deletedPrefixOf(changes, rest.Start); found {
+		return pageUpTo(deleted.End, rest, nil), nil
 	}
 	if items, covered, known := r.seen.from(rest.Start); known {
 		if len(items) > want {
@@ -157,12 +156,53 @@ func (r *Run) nextPage(changes []wire.Op, rest Range, want int) (*Page, error) {
 		}
 		return pageUpTo(covered.End, rest, items), nil
 	}
-	s, err := r.read(NewQuery(r.txn.partition).Scan(rest, want), 1)
+	r.makeRoom(2, rest.Start)
+	return r.readPage(rest, want)
+}
+
+func (r *Run) readPage(rest Range, want int) (*Page, error) {
+	s, err := r.read(NewQuery(r.txn.partition).Scan(rest, want))
 	if err != nil {
 		return nil, err
 	}
 	r.seen.addPage(s.Pages[0])
 	return &s.Pages[0], nil
+}
+
+// deletedPrefixOf returns the range of a prefix of key that the changes delete.
+func deletedPrefixOf(changes []wire.Op, key string) (_ Range, found bool) {
+	for _, op := range changes {
+		if op.Code == wire.OpDeletePrefix && strings.HasPrefix(key, string(op.Key)) {
+			return Prefix(string(op.Key)), true
+		}
+	}
+	return Range{}, false
+}
+
+// makeRoom sees to it, if it can, that the guards fit into a request with so many operations. A scan that has passed
+// over a deleted prefix has a guard on each side, so that prefix is read after all. This takes a request of one
+// operation, for which every other read leaves room. ahead is where a scan is about to go on.
+func (r *Run) makeRoom(operations int, ahead ...string) {
+	for r.failure == nil && !r.seen.fits(operations) {
+		gap, found := r.deletedGap(ahead)
+		if !found {
+			return
+		}
+		_, _ = r.readPage(gap, leastPage) // r.failure has the error
+	}
+}
+
+// deletedGap returns a range between two that the run reads, all of which it has deleted by prefixes.
+func (r *Run) deletedGap(ahead []string) (_ Range, found bool) {
+	changes := r.changes()
+	for gap := range r.seen.gaps(ahead) {
+		for deleted, found := deletedPrefixOf(changes, gap.Start); found; deleted, found = deletedPrefixOf(changes, deleted.End) {
+			if deleted.End == "" || deleted.End >= gap.End {
+				return gap, true
+			}
+		}
+	}
+	return Range{}, false
 }
 
 // pageUpTo returns the page of rest that is made of items, which are all the keys before end.
@@ -215,26 +255,26 @@ func (r *Run) withChanges(changes []wire.Op, page *Page) ([]Item, error) {
 	return items, err
 }
 
-// read runs q, which has so many operations, on a snapshot in which all earlier reads still hold.
-func (r *Run) read(q *Query, operations int) (Snapshot, error) {
+// read runs q on a snapshot in which all earlier reads still hold.
+func (r *Run) read(q *Query) (Snapshot, error) {
 	if r.failure != nil {
 		return Snapshot{}, r.failure
 	}
-	q.guards = r.seen.guardsBeside(operations)
+	q.guards = r.seen.guards
 	s, err := r.client.Read(r.ctx, q)
 	r.version = s.Version
 	r.failure, _ = errors.AsType[*Error](err)
 	return s, err
 }
 
-// finish returns the run's changes, under a guard for all that it has read.
-func (r *Run) finish() *Txn {
+// finish puts the run's changes under a guard for all that it has read. It may read, and so fail.
+func (r *Run) finish() {
 	operations := 0
 	for d := wire.NewDecoder(r.txn.ops); d.More(); operations++ {
 		new(wire.Op).Decode(&d)
 	}
-	r.txn.guards = r.seen.guardsBeside(operations)
-	return &r.txn
+	r.makeRoom(operations)
+	r.txn.guards = r.seen.guards
 }
 
 func (r *Run) changes() (changes []wire.Op) {

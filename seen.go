@@ -1,6 +1,7 @@
 package catena
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -55,21 +56,30 @@ func (s *seen) addPage(page Page) {
 	s.pages = append(s.pages, Page{Items: page.Items, Covered: page.Covered})
 }
 
-// guardsBeside returns the guards for a request with so many operations. Those of adjoining pages are
-// joined only when they would not fit, since a replica sums each guard that it has not seen before.
-func (s *seen) guardsBeside(operations int) []byte {
-	if len(s.got)+len(s.spans)+operations <= MaxOperations {
-		return s.guards
+// fits reports whether the guards fit into a request with so many operations. Those of adjoining pages
+// are joined only when they would not, since a replica sums each guard that it has not seen before.
+func (s *seen) fits(operations int) bool {
+	room := MaxOperations - operations - len(s.got)
+	if len(s.spans) > room {
+		s.join()
 	}
+	return len(s.spans) <= room
+}
+
+func (s *seen) join() {
 	slices.SortStableFunc(s.spans, func(a, b span) int { return strings.Compare(a.Start, b.Start) })
 	var joined []span
+	// Spans may overlap, so the one that another adjoins need not be the last.
+	endingAt := map[string]int{}
 	for _, next := range s.spans {
-		if n := len(joined); n > 0 && joined[n-1].adjoins(next.Range) && joined[n-1].keyBytes+next.keyBytes <= wire.MaxGuardedKeyBytes {
-			last := &joined[n-1]
+		i, found := endingAt[next.Start]
+		if found && joined[i].adjoins(next.Range) && joined[i].keyBytes+next.keyBytes <= wire.MaxGuardedKeyBytes {
+			last := &joined[i]
 			last.End, last.digest, last.keyBytes = next.End, last.digest.Plus(next.digest), last.keyBytes+next.keyBytes
 		} else {
-			joined = append(joined, next)
+			i, joined = len(joined), append(joined, next)
 		}
+		endingAt[next.End] = i
 	}
 	s.spans, s.guards = joined, nil
 	for _, key := range slices.Sorted(maps.Keys(s.got)) {
@@ -78,7 +88,23 @@ func (s *seen) guardsBeside(operations int) []byte {
 	for _, read := range s.spans {
 		s.addGuard(read.guard())
 	}
-	return s.guards
+}
+
+// gaps yields the range from the end of each span to the start of the next, or to one of ahead, if they do not adjoin.
+func (s *seen) gaps(ahead []string) iter.Seq[Range] {
+	starts := slices.Clone(ahead)
+	for _, read := range s.spans {
+		starts = append(starts, read.Start)
+	}
+	slices.Sort(starts)
+	return func(yield func(Range) bool) {
+		for _, read := range s.spans {
+			i, adjoins := slices.BinarySearch(starts, read.End)
+			if read.End != "" && read.Contains(read.Start) && !adjoins && i < len(starts) && !yield(Range{read.End, starts[i]}) {
+				return
+			}
+		}
+	}
 }
 
 // from returns the items from key on of a page that covers it, and that page's range.

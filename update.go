@@ -102,7 +102,9 @@ func (l *lostRuns) explain(cause error) *Error {
 // once makes one run, and says whether it met a conflict.
 func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, conflict bool, err error) {
 	run := newRun(ctx, u.client, u.partition)
-	err = fn(run)
+	if err = fn(run); err == nil {
+		run.finish()
+	}
 	switch {
 	case run.failure != nil && run.failure.Outcome == Conflict:
 		// If every run lost in its reads, none would meet the ID's outcome, and the deadline leaves no time to ask.
@@ -125,7 +127,7 @@ func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, 
 }
 
 func (u *update) commit(ctx context.Context, run *Run) (_ Result, conflict bool, err error) {
-	txn := run.finish()
+	txn := &run.txn
 	txn.WithID(u.id).AsRun().inDoubt = u.inDoubt
 	// A function that has decided to do nothing has that decision recorded.
 	txn.meant = txn.meant || txn.isEmpty()

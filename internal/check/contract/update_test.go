@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -140,5 +141,45 @@ func TestARunReadsMorePagesThanARequestHasGuards(t *testing.T) {
 	})
 	if err != nil || runs != 2 || result.Counters[0] != keys+1 {
 		t.Fatalf("got %+v and %v after %d runs", result, err, runs)
+	}
+}
+
+// A scan passes over what the run has deleted, so its pages do not adjoin. Each run has just as many operations as it may.
+func TestAScanAmongDeletedPrefixesIsOneOperation(t *testing.T) {
+	player := func(i int) string { return fmt.Sprintf("%04d/", i) }
+	for what, c := range map[string]struct{ getsBefore, deleted, getsAfter, puts int }{
+		"changes":     {deleted: 50, puts: 949},
+		"gets before": {getsBefore: 998, deleted: 1},
+		"gets after":  {deleted: 50, getsAfter: 949},
+	} {
+		p := newPartition()
+		fillCounters(t, p, catena.MaxOperations, func(i int) string { return fmt.Sprint(player(i/10), i%10) })
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		var found []string
+		_, err := client.Update(ctx, p, func(run *catena.Run) error {
+			var others []string
+			for i := range c.getsBefore + c.getsAfter + c.puts {
+				others = append(others, fmt.Sprint("other", i))
+			}
+			_, _ = run.GetMany(others[:c.getsBefore]...) // a failure would fail the next read
+			for i := range c.deleted {
+				run.DeletePrefix(player(i))
+			}
+			first, err := run.Scan(catena.Range{}, 1)
+			if err != nil {
+				return err
+			}
+			if found = append(found, first[0].Key); len(found) == 1 {
+				commit(t, catena.NewTxn(p).Add("0000between", 1))
+			}
+			for _, key := range others[:c.puts] {
+				run.Put(key, nil)
+			}
+			_, err = run.GetMany(others[:c.getsAfter]...)
+			return err
+		})
+		if cancel(); err != nil || !slices.Equal(found, []string{player(c.deleted) + "0", "0000between"}) {
+			t.Errorf("beside %s the runs found %q, and ended with %v", what, found, err)
+		}
 	}
 }
