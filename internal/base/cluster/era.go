@@ -23,6 +23,13 @@ const (
 // Next returns the era that a recovery under this seal begins.
 func (e Era) Next(seal Epoch) Era { return max(e, Era(seal.Generation())*generationSpan) + 1 }
 
+// Past returns the last era whose range of versions a history in e can have reached, after so many epochs in all its
+// eras. Each epoch skips some versions, so enough jumps cross a gap. Half of one is left for the writes themselves.
+func (e Era) Past(epochs Epoch) Era {
+	const epochsInGap = VersionGap / epochGap
+	return e + Era((epochs+epochsInGap/2)/epochsInGap)
+}
+
 // rank is the number of gaps between the era's versions and those of era zero.
 func (e Era) rank() uint64 {
 	return uint64(e/generationSpan)*erasInGeneration + uint64(e%generationSpan)

@@ -117,7 +117,7 @@ func (r *ShardRecord) stepAside(before *cluster.Config) {
 		return
 	}
 	r.Config.Epoch += cluster.Epoch(sumMembers(r.Config.Members) % epochScatter)
-	r.Config.Era = r.Config.Era.Next(r.Config.Epoch)
+	r.beginEra()
 	// A node that ran in the epochs in between may hear of this one from a peer, and then has no memo to halt the service with.
 	if r.Rifts.until() > before.Epoch {
 		r.Rifts = slices.Clone(r.Rifts)

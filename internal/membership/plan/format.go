@@ -33,7 +33,9 @@ func (r *ShardRecord) upgraded(format int) *ShardRecord {
 		return r
 	}
 	next, table := *r, r.CheckedTable.Table
-	next.format1 = format1{}
+	if next.format1 = (format1{}); r.Config.Epoch.Generation() > 0 {
+		next.Origin = r.Config.Epoch
+	}
 	for _, late := range r.LateTables {
 		if late.Table.Newest() > table.Newest() || late.Table.Newest() == table.Newest() && len(late.Table) > len(table) {
 			table = late.Table

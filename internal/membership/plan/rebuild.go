@@ -115,7 +115,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 			return nil, err
 		}
 		r := p.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
-		r.Config.Shard, r.Config.Epoch = id, binding.FirstEpoch()
+		r.Config.Shard, r.Config.Epoch, r.Origin = id, binding.FirstEpoch(), binding.FirstEpoch()
 		change.Shards = append(change.Shards, r)
 	}
 	return change, nil

@@ -57,7 +57,9 @@ type ShardRecord struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// ForcedAt is the seal at which a recovery last came to rest on an operator's word. See forced.
 	ForcedAt cluster.Epoch `json:"forced_at,omitzero"`
-	Rifts    Rifts         `json:"rifts,omitempty"`
+	// Origin is the epoch at which the service began to count, or zero before any rebuild.
+	Origin cluster.Epoch `json:"origin,omitzero"`
+	Rifts  Rifts         `json:"rifts,omitempty"`
 	// Passed has, for each node, the last run that has shown a copy with no write in them.
 	Passed []cluster.Peer `json:"passed,omitempty"`
 	format1
@@ -74,6 +76,11 @@ func (r *ShardRecord) lastOpen() []cluster.Member {
 // forced reports whether a recovery since the last open epoch has rested on an operator's word. Later seals
 // are then forced too, whoever answers, since they may go on from the copy that it assembled.
 func (r *ShardRecord) forced() bool { return r.ForcedAt > r.Config.LastOpened() }
+
+// beginEra has versions go on above all that the shard can have issued.
+func (r *ShardRecord) beginEra() {
+	r.Config.Era = r.Config.Era.Past(r.Config.Epoch - r.Origin).Next(r.Config.Epoch)
+}
 
 func (r *ShardRecord) isHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
 

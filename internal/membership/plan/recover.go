@@ -103,7 +103,8 @@ func (r *ShardRecord) assign(a *cluster.Assembly, t *tally) {
 	}
 	if t.forced {
 		if r.makeLate(asked...); !r.forced() {
-			r.ForcedAt, r.Config.Era = seal, r.Config.Era.Next(seal)
+			r.ForcedAt = seal
+			r.beginEra()
 		}
 	}
 	for _, c := range t.pieces {
