@@ -17,6 +17,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
@@ -42,11 +43,11 @@ type rig struct {
 	diskSize int64
 }
 
-func start(t *testing.T, settings launch.Settings, diskSize int64) *rig {
+func start(t *testing.T, settings launch.Settings, diskSize int64, memberFlags ...string) *rig {
 	t.Parallel()
 	r := &rig{T: t, diskSize: diskSize}
 	r.Cluster = testcluster.New(t, testcluster.Options{
-		Binary: testcluster.Binary(t, "faults"), Settings: settings, MemberFlags: testcluster.PatientService, FirstPort: 17000,
+		Binary: testcluster.Binary(t, "faults"), Settings: settings, MemberFlags: append(memberFlags, testcluster.PatientService...), FirstPort: 17000,
 		Prepare: func(c *launch.Command) {
 			r.must((&fault.Switches{Self: c.Address, DiskSize: r.diskSize}).Write(c.Dir + ".faults"))
 			c.Env = append(c.Env, fault.Variable+"="+c.Dir+".faults")
@@ -152,6 +153,31 @@ func TestANodeWithNoRoomForAMergeIsGivenNothingAndStatusSaysSo(t *testing.T) {
 
 	r.setDisk(small, 1000*mib, 0)
 	r.awaitStatus("it is drained, and can be removed")
+}
+
+// The shard fits the new node, but not together with what that has logged as a stand-in.
+func TestARepairFromTheLogsLeavesTheReserveAlone(t *testing.T) {
+	r := start(t, launch.Settings{Nodes: 3, Shards: 1}, 0, "--stand-in-grace", "5s")
+	r.putSaves("p", 80)
+	r.flush()
+	r.diskSize = 100 * mib
+	_, err := r.AddNode()
+	r.must(err)
+	r.awaitStatus("node4")
+	r.must(r.Nodes()[2].Stop(patience))
+	for i := range 30 {
+		// A refusal for want of room is right.
+		_, _ = r.client.Commit(r.Context(), catena.NewTxn("p").Put(fmt.Sprint("save-", i), make([]byte, mib)))
+	}
+	var broken error
+	for end := time.Now().Add(15 * time.Second); broken == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		for _, n := range r.status().Nodes {
+			if n.Disk.State == cluster.DiskExhausted {
+				broken = errors.New("the node has used up its reserve, and no other program has taken any space")
+			}
+		}
+	}
+	knownbug.MayShow(t, "a repair from the logs can exhaust a disk that is too small for it", broken)
 }
 
 func TestADiskThatBecomesFullCollectsItsDeadSaves(t *testing.T) {
