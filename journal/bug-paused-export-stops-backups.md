@@ -1,11 +1,13 @@
-# An export that nobody read stopped all backups
+# A backup or an export that paused stopped all others
 
-**Found by** the model tester of the operator's tools, in the fix that put backups into the ledger.
+**Found by** two model testers of the operator's tools, in the fix that put backups into the ledger.
 
-**How it showed.** On nodes of 256 MiB with values of 4 MiB, one `catena export | less` kept every backup at "copied 2 of 3 shards" for up to ten minutes.
+**How it showed.** On nodes of 256 MiB with values of 4 MiB, one `catena export | less` kept every backup at "copied 2 of 3 shards" for up to ten minutes. So did a backup that hung, and one with a low `--rate` delayed others.
 
-**Cause.** The export's scan kept the account's overdraft while it waited for its reader.
+**Cause.** A scan kept its memory, and with it the account's overdraft, while it waited for its reader.
 
-**Fix.** An export's blocks are sent under the ledger's watchdog, which ends it after 10 s without progress if others lack memory. The command names that cause. Ending the overdraft instead would have left the memory without a bound. Backups get no watchdog, since one with a low `--rate` would end its own scans; one that is stopped by a signal can still hold others up for ten minutes.
+**A failed attempt.** Exports were first sent under the ledger's watchdog. That left hung backups as they were, and it ended exports that were read slowly but steadily, since a socket shows progress only when much of its buffer has drained.
 
-**Test.** `TestAnExportThatNobodyReadsKeepsNoBackupWaiting`, which failed before the fix.
+**Fix.** The command asks for each block when it is ready to read all of it. A scan that has waited for a second in all closes its database, gives up its slot and its memory, and goes on from its last block at the next request. Only a command that stops in the middle of a block meets the watchdog. Cost: a round trip for each block, and a slow command's blocks are read twice.
+
+**Test.** `TestACommandThatPausesKeepsNoOtherWaitingAndMissesNothing`. Its first form, with one paused export, failed before either fix.

@@ -6,6 +6,6 @@
 
 **Cause.** "The first is no member and the second is one" counted as a repeated call, even if the second was the dead member.
 
-**Fix.** It counts as one only if the second answers. Otherwise the call is refused, and names the order.
+**Fix.** A seat records whose place it took, and only a call that names that address is a repeat. Any other is refused, and the error names the order. A first fix asked only whether the second address answers; the next tester swapped the addresses while the old member still ran.
 
 **Test.** `TestReplaceMember`, which failed before the fix.

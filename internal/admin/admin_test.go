@@ -67,7 +67,7 @@ func TestStatusPrefersCurrentThenNewest(t *testing.T) {
 }
 
 func TestAClientOutlivesTheAddressThatItWasGiven(t *testing.T) {
-	given, stranger, other := &backend{status: Status{Current: true}}, new(backend), &backend{status: Status{Version: 2, Current: true}}
+	given, stranger, other := new(backend), new(backend), &backend{status: Status{Version: 2, Current: true}}
 	for _, server := range []*httptest.Server{stranger.serve(t, "another"), other.serve(t, "test")} {
 		given.status.Nodes = append(given.status.Nodes, Node{Address: server.Listener.Addr().String(), State: cluster.NodeUp})
 	}

@@ -80,7 +80,7 @@ type Client struct {
 	cluster cluster.ID
 	// favourite is the address that gave the last current status.
 	favourite string
-	// learnt has addresses from the last current status, so that a command outlives the processes that it was given.
+	// learnt has addresses from the last current status, or else the first, so that a command outlives the processes that it was given.
 	learnt []string
 }
 

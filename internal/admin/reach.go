@@ -42,9 +42,6 @@ const nodesLearnt = 3
 
 // learn notes the members, and some nodes that are up, far apart in the list and so likely in different racks.
 func (c *Client) learn(s *Status) {
-	if !s.Current {
-		return
-	}
 	var addresses []string
 	up := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return n.State != cluster.NodeUp })
 	for i := range min(nodesLearnt, len(up)) {
@@ -55,7 +52,9 @@ func (c *Client) learn(s *Status) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.learnt = addresses
+	if s.Current || len(c.learnt) == 0 {
+		c.learnt = addresses
+	}
 }
 
 // candidates has the learnt addresses only once the cluster's ID guards against those that have passed to another.

@@ -163,13 +163,9 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 	st := p.stream
 	defer st.Close()
 	defer context.AfterFunc(ctx, func() { _ = st.Close() })()
-	var longestTake time.Duration
 	lost := func(err error) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
-		}
-		if wanted.KeysOnly && longestTake >= unreadExport {
-			err = fmt.Errorf("%w; the output was not read for %v, and a node ends such an export if others need its memory", err, longestTake.Round(time.Second))
 		}
 		return lostError{fmt.Errorf("the copy of shard %d from %v failed: %w", p.Shard, st.RemoteAddr(), err)}
 	}
@@ -187,11 +183,13 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 		case k == kindWait:
 		case k == kindBlock:
 			_, _ = hash.Write(body)
-			began := time.Now()
 			if err := take(body); err != nil {
 				return err
 			}
-			longestTake = max(longestTake, time.Since(began))
+			if p.paces() {
+				// If the node has gone, the next read says why.
+				_ = errors.Join(st.SetDeadline(time.Now().Add(scanTimeout)), st.send(kindBlock, nil))
+			}
 		case k == kindScan && bytes.Equal(body, hash.Sum(nil)):
 			return nil
 		default:

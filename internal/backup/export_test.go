@@ -14,7 +14,7 @@ import (
 func (c *Cluster) Hold(ctx context.Context, limit time.Duration) (finish func() error, _ error) {
 	cut := &Cut{Parts: make([]*Part, c.Settings.Shards)}
 	ask := func(k kind) error { return cut.askAll(ctx, k, time.Minute, func(*Part, []byte) error { return nil }) }
-	if err := c.dial(ctx, cut, c.AllShards(), limit); err != nil {
+	if err := c.persist(ctx, func() error { return c.dial(ctx, cut, c.AllShards(), limit) }); err != nil {
 		return nil, err
 	}
 	return func() error {

@@ -30,7 +30,8 @@ const (
 	// kindScan carries a scanRequest as JSON. Any number of kindBlock come
 	// before the answer, which is a hash of them.
 	kindScan
-	kindBlock // encoded records
+	// kindBlock carries encoded records. The command answers each with an empty one, once it is ready for more.
+	kindBlock
 	kindError // a text that replaces any answer
 	kindWait  // the scan still waits for a slot or for memory
 )
@@ -43,6 +44,9 @@ type speaks struct {
 
 // format is the first one for a sender that names none.
 func (s speaks) format() int { return max(s.Format, firstFormat) }
+
+// paces reports whether the sender knows the answers to kindBlock, which came with the second format.
+func (s speaks) paces() bool { return s.format() > firstFormat }
 
 type scanRequest struct {
 	store.Selection

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/quota"
 	"example.com/catena/internal/base/sleep"
 )
@@ -23,11 +22,8 @@ const (
 	maxShardSteps = 8
 	// waitNotice is how often a command hears that its scan still waits for a slot or for memory.
 	waitNotice = time.Second
-	// unreadTimeout ends a scan whose command has stopped reading, since others may wait for its slot.
+	// unreadTimeout ends a scan whose command has stopped reading, since its checkpoint keeps old files on the disk.
 	unreadTimeout = 10 * time.Minute
-	// unreadExport ends an export sooner if others lack memory. It may feed a pipe that nobody reads,
-	// whereas a backup pauses only to keep its rate, often while its own other scans wait.
-	unreadExport = 10 * time.Second
 )
 
 // room bounds what backups, exports and restores hold on a node.
@@ -123,15 +119,6 @@ func (s *stream) whileWaiting(wait func(context.Context) error) error {
 
 func (s *stream) sendPatiently(k kind, body []byte) error {
 	return errors.Join(s.SetWriteDeadline(time.Now().Add(unreadTimeout)), s.send(k, body))
-}
-
-// sendExported is sendPatiently for a block of an export, which holds memory of the account.
-func (s *stream) sendExported(account *ledger.Account, block []byte) error {
-	if err := s.SetWriteDeadline(time.Now().Add(unreadTimeout)); err != nil {
-		return err
-	}
-	_, err := account.Write(s, s.frame(kindBlock, block), unreadExport, func() { _ = s.Close() })
-	return err
 }
 
 func (r *room) endScan() { <-r.scans }

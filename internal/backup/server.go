@@ -1,17 +1,13 @@
 package backup
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
@@ -111,66 +107,6 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 		return err
 	}
 	return s.sendRecords(st, capture, request)
-}
-
-// scanMemory is what a scan holds once it has made a block of this size: an open database,
-// and the greatest value so far in the table's block, in its row, in the block and in its frame.
-func scanMemory(block int) int { return 1<<20 + 4*block }
-
-func (s *server) sendRecords(st *stream, capture *store.Capture, request []byte) error {
-	var wanted scanRequest
-	if err := json.Unmarshal(request, &wanted); err != nil {
-		return err
-	}
-	if !wanted.KeysOnly && wanted.format() < format {
-		return fmt.Errorf("this node's backups have format %d, and the command knows only format %d; upgrade the command", format, wanted.format())
-	}
-	if len(wanted.Partition) > wire.MaxPartition {
-		return wire.TooLong("partition", len(wanted.Partition), wire.MaxPartition)
-	}
-	if err := s.room.beginScan(st); err != nil {
-		return err
-	}
-	defer s.room.endScan()
-	var block []byte
-	hash, lease := xxh3.New(), s.replicas.Ledger.Backups.Lease()
-	defer lease.Release()
-	// The next block may have the greatest value. While a block is sent, which takes as long as its reader likes, only what is used stays reserved.
-	reserve := func() error {
-		return st.whileWaiting(func(ctx context.Context) error { return lease.Await(ctx, scanMemory(blockSize+wire.MaxValue)) })
-	}
-	flush := func() (err error) {
-		_, _ = hash.Write(block)
-		lease.Set(scanMemory(cap(block)))
-		if wanted.KeysOnly {
-			err = st.sendExported(&s.replicas.Ledger.Backups, block)
-		} else {
-			err = st.sendPatiently(kindBlock, block)
-		}
-		block = block[:0]
-		// A scan that never blocks would keep a processor from the replicas for 10 ms at a time.
-		runtime.Gosched()
-		return err
-	}
-	if err := reserve(); err != nil {
-		return err
-	}
-	err := capture.Scan(wanted.Selection, func(r *store.Record) error {
-		if block = r.Append(block); len(block) < blockSize {
-			return nil
-		}
-		if err := flush(); err != nil {
-			return err
-		}
-		return reserve()
-	}, func() { _ = st.Close() })
-	if err == nil && len(block) > 0 {
-		err = flush()
-	}
-	if err != nil {
-		return err
-	}
-	return st.send(kindScan, hash.Sum(nil))
 }
 
 func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {

@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -225,23 +224,32 @@ func TestABackupAndARestoreReserveTheirMemory(t *testing.T) {
 	eventually(t, "a step is in the ledger", func() bool { return reservedAt(t, chain[0], "large_writes") > 0 })
 }
 
-func TestAnExportThatNobodyReadsKeepsNoBackupWaiting(t *testing.T) {
+func TestACommandThatPausesKeepsNoOtherWaitingAndMissesNothing(t *testing.T) {
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
-	for i := range 12 {
+	for i := range 6 {
 		s.commit(catena.NewTxn("p").Put(fmt.Sprint(i), make([]byte, wire.MaxValue)))
 	}
-	heads := s.heads()
+	// These end in blocks of request IDs.
+	for i := range 600 {
+		s.commit(catena.NewTxn("p").Add("count", 1).WithID(catena.NamedID(fmt.Sprint(i, strings.Repeat("x", 100)))))
+		s.commit(catena.NewTxn(fmt.Sprint(i, strings.Repeat("p", 200))).Put("k", make([]byte, 300)))
+	}
+	heads, want := s.heads(), s.records()
 	cut := must(heads.Cut(t.Context(), heads.AllShards()))
-	backUp := sync.OnceFunc(func() {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
-		defer cancel()
-		if _, err := heads.Backup(ctx, backup.Options{Dir: t.TempDir(), Parallel: 1, Progress: io.Discard}, 0); err != nil {
-			t.Errorf("the backup: %v", err)
+	defer cut.Close()
+	var got []string
+	check(t, cut.Parts[0].Scan(t.Context(), store.Selection{}, func(block []byte) error {
+		eventually(t, "the scan has let go of its memory", func() bool { return s.reserved("backups") == 0 })
+		if len(got) == 0 {
+			s.backup()
 		}
-	})
-	err := eachRecord(t.Context(), cut, store.Selection{KeysOnly: true}, func(*store.Record, []byte) error { backUp(); return nil })
-	if !strings.Contains(fmt.Sprint(err), "was not read for") {
-		t.Errorf("the export gave %v", err)
+		return backup.Records(block, func(_ *store.Record, encoded []byte) error {
+			got = append(got, string(encoded))
+			return nil
+		})
+	}))
+	if slices.Sort(got); !slices.Equal(got, want) {
+		t.Errorf("a scan that paused at each block gave %d records, and one that did not %d", len(got), len(want))
 	}
 }
 

@@ -173,6 +173,7 @@ func TestReplaceMember(t *testing.T) {
 	fresh := newMember(t, "m3")
 	fresh.Peers = []string{kept[0].Listen, kept[1].Listen, fresh.Listen}
 	wantError(t, r.admin.ReplaceMember(t.Context(), gone.Listen, fresh.Listen), "still running")
+	wantError(t, r.admin.ReplaceMember(t.Context(), fresh.Listen, gone.Listen), "the old address comes first")
 	gone.stop()
 	wantError(t, r.admin.ReplaceMember(t.Context(), gone.Listen, fresh.Listen), "start the new member")
 	fresh.start(t)

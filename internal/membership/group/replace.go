@@ -21,18 +21,13 @@ func (g *Group) PrepareReplacement(ctx context.Context, oldAddress, newAddress s
 	q := g.inquire(ctx)
 	roster, _ := q.roster()
 	if replaced(roster, oldAddress, newAddress) {
-		// A call that is repeated looks like one with its addresses swapped, but has a new member that runs.
-		if absent, _ := q.absent(); slices.Contains(absent, newAddress) {
-			return fmt.Errorf("%s is no member, and %s is one that does not answer: the old address comes first. If the replacement has been made, start the new member",
-				oldAddress, newAddress)
-		}
 		return nil
+	}
+	if roster.id(newAddress) != 0 {
+		return fmt.Errorf("%s is a member already; the old address comes first, and then the new one", newAddress)
 	}
 	if err := q.checkStopped(oldAddress); err != nil {
 		return err
-	}
-	if roster.id(newAddress) != 0 {
-		return fmt.Errorf("%s is a member already", newAddress)
 	}
 	comer, err := g.ask(ctx, newAddress, askPath, askTimeout)
 	if err != nil {
@@ -45,7 +40,7 @@ func (g *Group) PrepareReplacement(ctx context.Context, oldAddress, newAddress s
 }
 
 func replaced(r Roster, oldAddress, newAddress string) bool {
-	return r.id(oldAddress) == 0 && r.id(newAddress) != 0
+	return r.id(oldAddress) == 0 && slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Address == newAddress && s.Replaced == oldAddress })
 }
 
 // Replace commits a replacement that PrepareReplacement has allowed.

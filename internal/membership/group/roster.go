@@ -61,6 +61,8 @@ func (c *Charter) firstSnapshot() raftpb.Snapshot {
 type Seat struct {
 	ID      uint64 `json:"id"`
 	Address string `json:"address"`
+	// Replaced is the address that the seat was taken over from. It tells a repeated call from a mistaken one.
+	Replaced string `json:"replaced,omitempty"`
 }
 
 // Roster lists the members, by rising ID. Its version rises with each replacement.
@@ -89,7 +91,7 @@ func (r Roster) id(address string) uint64 {
 // replacement returns the change that swaps two members in one joint step. It
 // carries the whole next roster.
 func (r Roster) replacement(oldAddress, newAddress string) raftpb.ConfChangeV2 {
-	leaver, comer := r.id(oldAddress), Seat{ID: r.Seats[len(r.Seats)-1].ID + 1, Address: newAddress}
+	leaver, comer := r.id(oldAddress), Seat{ID: r.Seats[len(r.Seats)-1].ID + 1, Address: newAddress, Replaced: oldAddress}
 	stayers := slices.DeleteFunc(slices.Clone(r.Seats), func(s Seat) bool { return s.ID == leaver })
 	return raftpb.ConfChangeV2{
 		Changes: []raftpb.ConfChangeSingle{

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"example.com/catena/internal/base/cluster"
@@ -101,10 +102,20 @@ func (s Selection) bounds() (start, end []byte) {
 	return start, wire.PrefixEnd(start)
 }
 
-// Scan visits the keys in order and then the IDs, until visit fails. A record
-// is valid until visit returns. The database cannot be closed or replaced
-// during a scan, so interrupt is then called, and must make visit return.
-func (c *Capture) Scan(wanted Selection, visit func(*Record) error, interrupt func()) error {
+// Cursor is a place between two records of a capture. The zero value is its start.
+type Cursor []byte
+
+// Visitor takes what a scan finds. An error ends the scan, and arguments are valid only during a call.
+type Visitor struct {
+	Record func(*Record) error
+	// Passed, if set, is told each place from which a later scan can go on.
+	Passed func(Cursor) error
+	// Interrupt must make the others return. The database cannot be closed or replaced until they have.
+	Interrupt func()
+}
+
+// Scan visits the keys in order and then the IDs.
+func (c *Capture) Scan(wanted Selection, from Cursor, visit Visitor) error {
 	d := c.db
 	if c.await(); d.ctx.Err() != nil || !d.enter() {
 		return errGone
@@ -113,13 +124,17 @@ func (c *Capture) Scan(wanted Selection, visit func(*Record) error, interrupt fu
 	if c.err != nil {
 		return c.err
 	}
-	defer context.AfterFunc(d.ctx, interrupt)()
+	defer context.AfterFunc(d.ctx, visit.Interrupt)()
 	var refused error
 	pass := func(r *Record) bool {
-		refused = visit(r)
+		refused = visit.Record(r)
 		return refused == nil
 	}
 	start, end := wanted.bounds()
+	if len(from) > 0 {
+		// A cursor is the last stored key that was passed.
+		start = append(slices.Clip(from), 0)
+	}
 	err := d.shard.env.inspect(c.dir, func(db *disk.DB, m meta) error {
 		if m.position != c.Position {
 			return corrupt("the position of a checkpoint")
@@ -127,7 +142,11 @@ func (c *Capture) Scan(wanted Selection, visit func(*Record) error, interrupt fu
 		var record Record
 		return db.Read(func(r *disk.Reader) error {
 			return scanContent(db, r, start, end, func(key, value []byte) (bool, error) {
-				return record.each(key, value, c.Edge, pass)
+				more, err := record.each(key, value, c.Edge, pass)
+				if more && err == nil && visit.Passed != nil {
+					refused = visit.Passed(key)
+				}
+				return more && refused == nil, err
 			})
 		})
 	})

@@ -220,7 +220,7 @@ func TestACaptureKeepsValuesThatAreCollected(t *testing.T) {
 		t.Fatalf("the packs have %v bytes", sizes)
 	}
 	keep := func(record *Record) error { got[string(record.Name)] = bytes.Clone(record.Value.Bytes); return nil }
-	check(t, capture.Scan(Selection{KeysOnly: true}, keep, func() {}))
+	check(t, capture.Scan(Selection{KeysOnly: true}, nil, Visitor{Record: keep, Interrupt: func() {}}))
 	check(t, capture.Discard())
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("the capture has %v", slices.Sorted(maps.Keys(got)))
