@@ -76,8 +76,12 @@ func TestAnAnswerBeforeOneThatWaitsForMemoryEndsItsCall(t *testing.T) {
 		large := append(applied[:len(applied):len(applied)], make([]byte, 3*wire.Large)...)
 		// As answers come the client reads further ahead, and soon has both frames at once.
 		for range 20 {
+			// The client gives the last frame's memory back only after its call has ended.
+			synctest.Wait()
 			others := h.Account().Lease()
-			others.Reserve(100 * wire.Large)
+			if !others.Reserve(100 * wire.Large) {
+				t.Fatal("the client still holds memory")
+			}
 			first, second := make(chan error, 1), make(chan error, 1)
 			small := frameOf(h.begin(&conn, first), applied)
 			both := append(small, frameOf(h.begin(&conn, second), large)...)
