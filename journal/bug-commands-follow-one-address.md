@@ -6,6 +6,6 @@
 
 **Cause.** The operator's client asked only the given addresses for a newer status.
 
-**Fix.** That client remembers the members and three nodes from each current status, or from its first if the service has no leader (the next tester found that missing), and asks them too, pinned to the cluster's ID. So `drain`, `wait`, `verify`, `freeze` and `thaw` gain as well. A new command still needs an address that answers.
+**Fix.** That client remembers the members and three nodes from each current status, or from its first if the service has no leader (the next tester found that missing), and asks them too, pinned to the cluster's ID. So `drain`, `wait`, `freeze` and `thaw` gain as well. `verify` made a new client for each status, as the next tester found, and now keeps one. A new command still needs an address that answers.
 
-**Test.** `TestAClientOutlivesTheAddressThatItWasGiven`, which failed before the fix.
+**Test.** `TestAClientOutlivesTheAddressThatItWasGiven` and `TestVerifyOutlivesTheNodeThatItWasGiven`, which failed before the fix.

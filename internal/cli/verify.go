@@ -43,7 +43,11 @@ const (
 )
 
 func (c *verifyCommand) Run(ctx context.Context, console *Console) error {
-	status, err := c.status(ctx)
+	return c.withAdmin(func(operator *admin.Client) error { return c.run(ctx, console, operator) })
+}
+
+func (c *verifyCommand) run(ctx context.Context, console *Console, operator *admin.Client) error {
+	status, err := operator.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -61,7 +65,7 @@ func (c *verifyCommand) Run(ctx context.Context, console *Console) error {
 	verdicts := make([]verdict, len(shards))
 	done := queueByHead(shards, func(i int) {
 		if ctx.Err() == nil {
-			verdicts[i] = c.compare(ctx, client, status, shards[i].ID)
+			verdicts[i] = c.compare(ctx, operator, client, status, shards[i].ID)
 		}
 	})
 	for i := range shards {
@@ -140,7 +144,7 @@ func judge(verdicts []verdict) error {
 }
 
 // compare tries again, with a new status, while the chain is changing. It gives up on a chain that stays as it is for --timeout.
-func (c *verifyCommand) compare(ctx context.Context, client *http.Client, status *admin.Status, shard cluster.ShardID) verdict {
+func (c *verifyCommand) compare(ctx context.Context, operator *admin.Client, client *http.Client, status *admin.Status, shard cluster.ShardID) verdict {
 	var first string
 	for attempt, began := 1, time.Now(); ; attempt++ {
 		result, err := c.askHead(ctx, client, status, shard)
@@ -153,7 +157,7 @@ func (c *verifyCommand) compare(ctx context.Context, client *http.Client, status
 		}
 		first = cmp.Or(first, err.Error())
 		epoch := status.Shards[shard].Epoch
-		if fresh, err := c.status(ctx); err == nil && int(shard) < len(fresh.Shards) {
+		if fresh, err := operator.Status(ctx); err == nil && int(shard) < len(fresh.Shards) {
 			status = fresh
 		}
 		if attempt > 1 && status.Shards[shard].Epoch == epoch && time.Since(began) > c.Timeout {

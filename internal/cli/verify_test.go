@@ -9,9 +9,43 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/verify"
 )
+
+func TestVerifyOutlivesTheNodeThatItWasGiven(t *testing.T) {
+	var nodes []admin.Node
+	var servers []*httptest.Server
+	for i := range 2 {
+		mux := http.NewServeMux()
+		seeds.Routes(mux, func() cluster.ID { return "test" })
+		// Each node says that it is the head, and the first dies when it is asked to compare.
+		mux.HandleFunc(admin.StatusPath, func(w http.ResponseWriter, _ *http.Request) {
+			chain := admin.Shard{Epoch: cluster.Epoch(i), Members: []admin.Member{{Node: nodes[i].Name}}}
+			transport.WriteJSON(w, admin.Status{Cluster: "test", Current: true, Nodes: nodes, Shards: []admin.Shard{chain}})
+		})
+		mux.HandleFunc(verify.Path, func(w http.ResponseWriter, _ *http.Request) {
+			if i == 0 {
+				_ = servers[0].Listener.Close()
+				servers[0].CloseClientConnections()
+			}
+			transport.WriteJSON(w, verify.Result{Equal: true})
+		})
+		server := httptest.NewUnstartedServer(mux)
+		defer server.Close()
+		address := server.Listener.Addr().String()
+		servers, nodes = append(servers, server), append(nodes, admin.Node{Name: cluster.NodeName(address), Address: address, State: cluster.NodeUp})
+	}
+	for _, server := range servers {
+		server.Start()
+	}
+	var out strings.Builder
+	if code := Main(t.Context(), []string{"verify", "--cluster", nodes[0].Address}, &Console{Out: &out, Err: &out}); code != 0 {
+		t.Errorf("exit code %d: %s", code, &out)
+	}
+}
 
 func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 	const reason = `shard 0 on node "db2": the chain changed during the comparison`
@@ -32,7 +66,7 @@ func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 	c := verifyCommand{clusterFlags: clusterFlags{Cluster: address, Timeout: 100 * time.Millisecond}}
 
 	for _, want := range []bool{true, false} {
-		v := c.compare(t.Context(), head.Client(), status, 0)
+		v := c.compare(t.Context(), admin.NewClient(&c.Network, []string{address}), head.Client(), status, 0)
 		if text := v.String(); !v.Equal || strings.Contains(text, reason) != want {
 			t.Errorf("after %d requests, verify printed %q", asked.Load(), text)
 		}
