@@ -50,3 +50,7 @@ Four had a unit or scripted test. I did not plant those again.
 | Holdings are reported before the seal is synced | It now has `TestHoldingsWaitUntilTheSealIsDurable`, which fails with the fault planted |
 | An answer goes by its number alone | Harmless, by reading. A replica that stays the head opens after all that it has pledged, so its numbers keep their entries. One that does not has answered its proposals |
 | A head that is deposed and restored in one batch does not step down | Harmless, by reading. It took no table in between, so the epoch between cannot have opened with it, and it is as if the map had skipped that epoch |
+
+## Changed since
+
+Seed 2249188 failed with "finds a hole in its sound copy". The hole was real. The model had taken the chain's word that a snapshot mended the copy, while the news of a bad block was still on its way to the paused replica. It now takes that word only once the chain has heard of every loss.

@@ -99,7 +99,8 @@ func (r *replica) observe() {
 	if r.chain == nil {
 		return
 	}
-	if r.verdictDue {
+	// The chain cannot tell before it has heard of every loss.
+	if r.verdictDue && len(r.losses) == 0 {
 		p := r.chain.Progress()
 		r.verdictDue, r.stored.damaged = p.Copying && p.Damaged, p.Damaged && (r.stored.damaged || !p.Copying)
 	}
