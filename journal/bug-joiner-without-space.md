@@ -6,8 +6,8 @@
 
 **Cause.** With no node to take its place, a stalled member was kept, since stalls end. One that waits for space which its own unfinished copy has taken does not.
 
-**Fix.** A member without a full copy leaves once its disk is exhausted and stalled.
+**Fix.** A member without a full copy leaves, and none joins, while its disk is exhausted and the chain works without it. My first fix waited for the disk to stall too. In one run of four it never did, since the head had stopped sending.
 
 **Cost.** The chain is one member short until that node has space or another is added.
 
-**Test.** `TestAJoinerThatWaitsForSpaceDoesNotStopItsChain`.
+**Test.** `TestAJoinerThatWaitsForSpaceDoesNotStopItsChain` and `TestAJoinerWithAnExhaustedDiskStaysOutUntilItHasSpace`.

@@ -43,17 +43,17 @@ func (p *Planner) compose(s *shard, t *triage) *draft {
 	}
 	d.keepFull(t, func(c condition) bool { return c == stalled || c == leaving })
 	d.keepFull(t, func(c condition) bool { return c == stuck })
+	d.dropExhausted()
 	d.fill()
 	d.relieve()
 	d.dropSlow()
-	// With nobody to take its place, a slow member is better than a short chain. A joiner that waits for
-	// space is not: its own pieces of the shard may be what fills the disk, and no delete could reach those.
+	// With nobody to take its place, a slow member is better than a short chain.
 	for i, m := range config.Members {
 		if !t.of[i].ailing() || d.has(m.Node) || !d.short() {
 			continue
 		}
 		p.retry(s, p.options.Heartbeat)
-		if t.of[i] == stalled && (m.Role == cluster.Full || s.members[i].disk.State < cluster.DiskExhausted) {
+		if t.of[i] == stalled && (m.Role == cluster.Full || !d.blockedBy(s.members[i])) {
 			d.add(m.Peer, m.Role)
 		}
 	}
@@ -153,7 +153,7 @@ func (d *draft) fillInOrder() {
 
 // eligible reports whether n could work in the chain beside others.
 func (d *draft) eligible(n *node, others []*node) bool {
-	if !n.usable() || slices.Contains(others, n) || slices.Contains(d.out, n) || d.s.record.barred(n.Node) {
+	if !n.usable() || slices.Contains(others, n) || slices.Contains(d.out, n) || d.s.record.barred(n.Node) || d.blockedBy(n) {
 		return false
 	}
 	// A link may pass its check and still fail a chain. Only a chain that must take the risk does so at once.

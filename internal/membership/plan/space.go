@@ -268,6 +268,23 @@ func (d *draft) shuns(n *node) bool {
 		!slices.ContainsFunc(d.p.nodesOf(d.members), (*node).outOfRoom)
 }
 
+// blockedBy reports whether n, as a joiner, would stop even the deletes of a chain that works without it.
+// Its own pieces of the shard may be what fills its disk, and no delete could reach those.
+func (d *draft) blockedBy(n *node) bool {
+	return n.exhausted() && d.length() > 0 && !slices.ContainsFunc(d.p.nodesOf(d.members), (*node).exhausted)
+}
+
+func (n *node) exhausted() bool { return n.disk.State == cluster.DiskExhausted }
+
+// dropExhausted lets the joiners go that block the chain.
+func (d *draft) dropExhausted() {
+	rest := *d
+	rest.members = slices.DeleteFunc(slices.Clone(d.members), func(m cluster.Member) bool { return m.Role != cluster.Full && d.p.node(m.Node).exhausted() })
+	if slices.ContainsFunc(d.p.nodesOf(d.members), rest.blockedBy) {
+		d.members = rest.members
+	}
+}
+
 // whyNoRoom describes a disk that is at least low.
 func whyNoRoom(d *cluster.Disk) string {
 	switch d.State {

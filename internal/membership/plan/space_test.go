@@ -271,3 +271,17 @@ func TestAJoinerThatWaitsForSpaceDoesNotStopItsChain(t *testing.T) {
 	w.planner.ReportDisk(w.now, joiner.Peer, cluster.Disk{Size: 1 << 20, State: cluster.DiskExhausted})
 	w.await(time.Second, "writes resume", func() bool { return w.commitAt[0] == w.now })
 }
+
+func TestAJoinerWithAnExhaustedDiskStaysOutUntilItHasSpace(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{StandInGrace: time.Second})
+	w.copyTime = time.Hour
+	w.kill(w.machines[0])
+	joiner := w.add("rack3")
+	w.run(5 * time.Second)
+	epochs := w.epochs()
+	w.planner.ReportDisk(w.now, joiner.Peer, cluster.Disk{Size: 1 << 20, State: cluster.DiskExhausted})
+	w.run(time.Minute)
+	w.want(w.chainsOf(joiner) == 0 && w.epochs() == epochs+1, "after %d epochs the chain is %v", w.epochs()-epochs, w.config(0).Members)
+	w.planner.ReportDisk(w.now, joiner.Peer, cluster.Disk{Size: 1 << 20, Room: 1 << 19, Claimable: 1 << 19})
+	w.await(time.Second, "its return", func() bool { return w.chainsOf(joiner) == 1 })
+}
