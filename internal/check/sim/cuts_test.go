@@ -240,6 +240,22 @@ func TestAShortChainCrossesACutByTheOneNodeThatReachesBothSides(t *testing.T) {
 	})
 }
 
+func TestAnAssemblyDoesWithoutTheUncommittedEntriesOfAStandInThatIsCutOff(t *testing.T) {
+	playUnsettled(t, 7, 4, func(s script) {
+		s.write()
+		members := s.members()
+		s.part(members[:2], members[2:])
+		s.await("two stand-ins", func() bool { return s.leadsWithout(members[2:]...) && len(s.config.Members) == 4 })
+		s.write()
+		cutOff := s.members()[:3]
+		s.part(cutOff, s.allBut(cutOff...))
+		s.propose(cutOff[0])
+		s.runFor(10 * time.Second)
+		s.require(s.leadsWithout(cutOff...) && len(s.config.Members) == 4, "the chain stays behind the cut")
+		s.write()
+	})
+}
+
 // loseTheService has the first two members lose it, and returns them.
 func (s script) loseTheService() (one, other []*node) {
 	members := s.members()

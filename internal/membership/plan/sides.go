@@ -220,6 +220,13 @@ func (p *Planner) leave(s *shard, full []*node, d *draft) {
 	for _, n := range cutOff {
 		s.passOver(n)
 	}
+	// Any other copy on their side may have entries that never committed, which the assembler would try to fetch.
+	chain := p.nodesOf(d.members)
+	for _, n := range p.lookUp(s.record.holders()) {
+		if s.turn(n) == 0 && !slices.Contains(full, n) && !d.has(n.Node) && (n.cutFrom(chain) || n.unreachable(chain)) {
+			s.passOver(n)
+		}
+	}
 	p.seal(s)
 }
 
