@@ -1,11 +1,18 @@
-# Connections are outside the ledger
+# Connections were outside the ledger
 
 **Found by** the model that fixed the gateway's memory, with more connections than the script for HTTP/2's buffers has.
 
-**How it showed.** A node of 256 MiB reached 247 MiB with 1,900 busy gRPC connections, and 296 with 3,500. One of 128 MiB reached 133 with 1,900.
+**How it showed.** A node of 256 MiB reached 296 with 3,500 busy gRPC connections. With full tables and caches, 4,000 callers took one of 128 MiB to 132 and 137 with streams, to 181 with half a frame of the Go client each, and to 247 with half of long headers.
 
-**Cause.** A connection's buffers and goroutines are reserved nowhere, and a node admits more connections than its margin holds.
+**Cause.** The port counted connections and not their memory. It allowed a client for each 64 KiB of the whole budget, of which the heap has a third, and three times as many that had no place. A stream was charged 16 KiB and holds 80. Incomplete headers and small frames, and requests in HTTP/2, were charged nothing.
 
-**Attempt.** A lower cap on connections did not help. It is open.
+**Fix.** The port has an allowance in bytes, and each of those things takes its measured size from it. That replaces the count of clients and the streams' lease in the ledger. It is no account of the ledger, since connections last, and would keep the common part from all work. New sockets wait in the kernel while the allowance is full. The six kinds of crowd now leave the node of 128 MiB at 111 to 113.
 
-**Test.** `TestAllTheConnectionsThatANodeAdmitsFitItsBudget`, marked as a known bug.
+**Cost.** A node of 256 MiB takes 570 streams where it took 2,000, and 380 with a connection each. The manual had promised 600 of those, which was measured only with empty tables. Idle streams pay for a full window too, since any may be held back later.
+
+**What went wrong.**
+- A lower cap on clients alone did not help, since those that were turned away took as much.
+- With few places for newcomers, a burst of 4,000 TLS handshakes closed each other after their 250 ms, and none got in. One that waits for the server is now spared, and one in its handshake has 2 s.
+- Streams that were about to be refused filled their windows first, and took the node to 126. The handler now runs before the next frame is read, and a refusal drops the body.
+
+**Test.** `TestAllTheConnectionsThatANodeAdmitsFitItsBudget`, on the build with cgo. Five of its six cases failed without the fix, one of them because no caller was served. Also `transport/memory_test.go` and `TestOpenStreamsAreBounded`.

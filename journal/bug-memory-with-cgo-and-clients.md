@@ -8,6 +8,6 @@
 
 **Fix.** Builds with cgo fix glibc's threshold for `mmap` at 128 KiB, at the price of two system calls for each such block. The flood then reached 246 MiB at most in four runs. The handler returns after the upgrade, and the clients took 237 MiB.
 
-**Left.** Connections are not in the ledger, and a node admits more of them than were measured.
+Connections were [counted later](bug-connections-outside-the-ledger.md).
 
 **Test.** `TestTheBudgetHoldsInTheUsualBuildToo`, and `TestManyClientsThatEachSaveOnce` at 256 MiB again.

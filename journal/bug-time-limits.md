@@ -6,6 +6,6 @@
 
 **Cause.** Limits were set handler by handler, the 2 min were only a deadline for writing, and `ReadHeaderTimeout` does not cover HTTP/2.
 
-**Fix.** `transport.Server` gives each read of a body and each 64 KiB of a response 30 s, unless the handler sets its own deadline. A call's context ends at 2 min. A connection in HTTP/2 that makes no request in 10 s is closed. Its later headers have only the 5 min of an idle connection, since net/http does not show when they begin. Pings would cover those, but would also close every caller that pauses for 5 s.
+**Fix.** `transport.Server` gives each read of a body and each 64 KiB of a response 30 s, unless the handler sets its own deadline. A call's context ends at 2 min. A connection in HTTP/2 that makes no request in 10 s is closed. Its [later headers](bug-later-headers-in-http2.md) were covered afterwards. Pings would have done that too, but would also close every caller that pauses for 5 s.
 
 **Test.** `TestNoCallOutlastsTheLimit`, and those in `transport/deadlines_test.go`.

@@ -8,7 +8,6 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -127,7 +126,11 @@ type streamRig struct {
 }
 
 func newStreamRig(t *testing.T, patience time.Duration) *streamRig {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return newStreamRigOn(t, new(transport.Network), patience)
+}
+
+func newStreamRigOn(t *testing.T, network *transport.Network, patience time.Duration) *streamRig {
+	listener, err := network.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -142,7 +145,7 @@ func newStreamRig(t *testing.T, patience time.Duration) *streamRig {
 	all.patience = patience
 	mux := http.NewServeMux()
 	mux.Handle(api.CatenaStreamProcedure, all)
-	r := &streamRig{all, t, new(transport.Network).Server(mux), "http://" + listener.Addr().String()}
+	r := &streamRig{all, t, network.Server(mux), "http://" + listener.Addr().String()}
 	go func() { _ = r.server.Serve(listener) }()
 	t.Cleanup(func() { _ = r.server.Close() })
 	return r
@@ -251,19 +254,29 @@ func TestCallersThatTakeNoAnswersHarmOnlyThemselves(t *testing.T) {
 }
 
 func TestOpenStreamsAreBounded(t *testing.T) {
-	r := newStreamRig(t, time.Minute)
-	others := r.memory.GatewayLarge.Lease()
-	others.Set(r.memory.GatewayLarge.Free() - 5*goroutineOverhead)
-	last := r.dial(t.Context())
-	_ = last.Send(reads(1))
-	r.expect(last, 0)
-	surplus := r.dial(t.Context())
-	_ = surplus.Send(reads(1))
-	if _, err := surplus.Receive(); connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Fatal(err)
+	const memory = 2 << 20
+	r := newStreamRigOn(t, &transport.Network{PortMemory: memory}, time.Minute)
+	stub := api.NewCatenaClient(r.connection(), r.url, connect.WithGRPC())
+	var open []*callerStream
+	add := func() bool {
+		s, _ := stub.Stream(t.Context())
+		t.Cleanup(func() { _, _ = s.CloseRequest(), s.CloseResponse() })
+		_ = s.Send(reads(1))
+		_, err := s.Receive()
+		if err == nil {
+			open = append(open, s)
+		} else if connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Fatal(err)
+		}
+		return err == nil
 	}
-	_ = last.CloseRequest()
-	r.until("a place is free", func() bool { return r.memory.Reserved() == others.Held() })
+	for add() {
+		if len(open)*transport.StreamWindow > memory {
+			t.Fatalf("the windows of %d streams do not fit", len(open))
+		}
+	}
+	_ = open[0].CloseRequest()
+	r.until("a place is free", add)
 }
 
 func TestAStreamThatStallsInAMessageIsCutOff(t *testing.T) {
@@ -273,7 +286,7 @@ func TestAStreamThatStallsInAMessageIsCutOff(t *testing.T) {
 	r.expect(idle, 0)
 
 	flood(r.dial(t.Context()), new(atomic.Int64))
-	r.until("only the idle stream holds memory", func() bool { return r.memory.Reserved() == 2*goroutineOverhead })
+	r.untilEmpty()
 
 	body, sender := io.Pipe()
 	defer sender.Close()
@@ -284,7 +297,7 @@ func TestAStreamThatStallsInAMessageIsCutOff(t *testing.T) {
 	}
 	defer resp.Body.Close()
 	_, _ = io.Copy(io.Discard, resp.Body)
-	r.until("only the idle stream holds memory", func() bool { return r.memory.Reserved() == 2*goroutineOverhead })
+	r.untilEmpty()
 
 	_ = idle.Send(reads(1))
 	r.expect(idle, 1)

@@ -12,6 +12,7 @@ import (
 
 	"example.com/catena/api"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wake"
 )
 
@@ -64,13 +65,12 @@ type stream struct {
 type streamKey struct{}
 
 func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	// Idle streams must not take the room of small calls.
-	open := all.memory.GatewayLarge.Lease()
-	defer open.Release()
-	if !open.Fit(2 * goroutineOverhead) {
+	release, ok := transport.HoldBack(r)
+	if !ok {
 		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnavailable, errFull)) // the caller may have gone
 		return
 	}
+	defer release()
 	if server, ok := r.Context().Value(http.ServerContextKey).(*http.Server); ok {
 		all.watch.Do(func() { server.RegisterOnShutdown(all.stop) })
 	}

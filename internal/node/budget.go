@@ -18,6 +18,7 @@ type budget struct {
 	stores int64
 	floor  int64 // of each account in the ledger
 	link   int   // for each peer
+	port   int   // for callers' connections
 
 	// The log's limits follow the memory, since the tables hold what it holds.
 	flushAfter int64
@@ -42,7 +43,7 @@ func divide(memory bytesize.Size) budget {
 	flushAfter := min(total/2, maxReplay)
 	return budget{
 		total: total, stores: usable * 6 / 10, floor: usable / 32, link: int(min(usable/8, int64(64*bytesize.MiB))),
-		flushAfter: flushAfter, logCap: max(2*flushAfter, int64(256*bytesize.MiB)),
+		port: int(usable / 3), flushAfter: flushAfter, logCap: max(2*flushAfter, int64(256*bytesize.MiB)),
 	}
 }
 

@@ -37,9 +37,6 @@ type Options struct {
 // MinMemory is the smallest budget that a node can keep to.
 const MinMemory = 128 * bytesize.MiB
 
-// clientMemory is the part of the budget that each connection of a client needs behind it.
-const clientMemory = 64 * bytesize.KiB
-
 // DefaultMemory is half of the memory that the process may use. The rest is for
 // the page cache, which serves the databases' cold reads and counts against a cgroup's limit too.
 func DefaultMemory() bytesize.Size {
@@ -55,7 +52,7 @@ func (o *Options) complete() (err error) {
 	if o.Memory == 0 {
 		o.Memory = DefaultMemory()
 	}
-	o.MaxClients = int(o.Memory / clientMemory)
+	o.PortMemory = divide(o.Memory).port
 	if cluster.PlaceName(o.Host) == "" {
 		if o.Host, err = os.Hostname(); err != nil {
 			return fmt.Errorf("pass --host, since the host name is unknown: %w", err)

@@ -58,7 +58,12 @@ func (d *deadlines) SetWriteDeadline(t time.Time) error {
 
 func (d *deadlines) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	d.ownWrites.Store(true)
-	return d.control.Hijack()
+	conn, buffered, err := d.control.Hijack()
+	if c, ok := conn.(*served); ok {
+		// No more headers will come.
+		conn = c.Conn
+	}
+	return conn, buffered, err
 }
 
 // timed runs one read or write, unless own is set under the deadline that set gives.
@@ -104,7 +109,7 @@ func (b *timedBody) Read(p []byte) (n int, _ error) {
 // HangUp closes the connection of the request that ctx belongs to, with all its other requests.
 // In HTTP/2 nothing else ends a write to a caller that has stopped reading its socket.
 func HangUp(ctx context.Context) {
-	if conn, ok := ctx.Value(acceptedKey{}).(net.Conn); ok {
-		_ = conn.Close()
+	if c, ok := servedOf(ctx); ok {
+		_ = c.place.Close()
 	}
 }

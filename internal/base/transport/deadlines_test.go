@@ -7,14 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"example.com/catena/internal/base/knownbug"
 )
 
-const (
-	brief        = 100 * time.Millisecond
-	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
-)
+const brief = 100 * time.Millisecond
 
 var impatient = limits{connections: upTo(100), greeting: time.Hour, idle: time.Hour, standstill: brief}
 
@@ -95,22 +90,6 @@ func TestASilentHandlerIsNotCut(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestHalfTheFirstHeadersInHTTP2AreCut(t *testing.T) {
-	l := limits{connections: upTo(1), greeting: time.Second, idle: time.Hour, standstill: time.Hour}
-	if _, err := io.ReadAll(send(t, serveWithin(t, l), http2Preface+"\x00\x00\x01\x01\x00\x00\x00\x00\x01\x83")); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestHalfOfLaterHeadersInHTTP2AreCut(t *testing.T) {
-	const whole = "\x00\x00\x0e\x01\x05\x00\x00\x00\x01" + "\x82\x86\x84\x01\x09localhost"
-	l := limits{connections: upTo(1), greeting: time.Second, idle: time.Hour, standstill: time.Hour}
-	conn := send(t, serveWithin(t, l), http2Preface+whole+"\x00\x00\x01\x01\x00\x00\x00\x00\x03\x83")
-	_ = conn.SetDeadline(time.Now().Add(3 * l.greeting))
-	_, err := io.ReadAll(conn)
-	knownbug.MayShow(t, "later headers in HTTP/2 have no time limit of their own", err)
 }
 
 type endless struct{ read *atomic.Int64 }

@@ -57,6 +57,9 @@ type Inlet struct {
 	// gate may be nil. admitted says that it has been asked about the next frame.
 	gate     Gate
 	admitted bool
+	// place, if set, holds so much of its port's memory for bytes that have been read and not delivered.
+	place *accepted
+	held  int
 	// task is nil if Run reads. again wakes it. It leaves to Run what blocks or ends the stream, and is paused meanwhile.
 	task   *rounds.Task
 	again  func()
@@ -69,6 +72,9 @@ func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
 	in := &Inlet{conn: conn, receiver: receiver, chunks: chunks{reuse: true}, left: make(chan func(context.Context) error, 1)}
 	if in.gate, _ = receiver.(Gate); in.gate != nil {
 		in.chunks.most = wire.Large / 2
+		if stream, ok := conn.(*bufferedConn); ok {
+			in.place = stream.place
+		}
 	}
 	ready := make(chan struct{})
 	defer close(ready)
@@ -158,8 +164,24 @@ func (in *Inlet) read(read func([]byte) (int, error), now func() time.Time) (n i
 	}
 	if _, next = in.deliver(); err != nil {
 		next = failure(err)
+	} else if !in.holdChunk() {
+		next = failure(errNoRoom)
 	}
 	return n, next
+}
+
+// holdChunk finds memory for the part of a frame that has come. That of a large frame is the gate's to find.
+func (in *Inlet) holdChunk() bool {
+	need := 0
+	if len(in.chunks.unread) > 0 {
+		need = min(max(cap(in.chunks.unread), in.chunks.size), wire.Large)
+	}
+	if in.place == nil || need == in.held {
+		return true
+	}
+	change := need - in.held
+	in.held = need
+	return in.place.hold(change, forRequests)
 }
 
 // deliver also returns how many bytes the chunk needs for the next frame to get further.

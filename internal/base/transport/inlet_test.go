@@ -39,7 +39,7 @@ func socketPair(t *testing.T) (near, far net.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = near.Close(), far.Close() })
-	return near, far
+	return near, far.(*served).Conn
 }
 
 // keeper holds the newest few frames, and checks each only when it lets go of it.

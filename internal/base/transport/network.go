@@ -28,8 +28,8 @@ type Network struct {
 	Cert     string `name:"tls-cert" type:"path" placeholder:"FILE" help:"This process's certificate."`
 	Key      string `name:"tls-key" type:"path" placeholder:"FILE" help:"The certificate's private key."`
 	Insecure bool   `help:"Allow listening on an address other than loopback without TLS, and so without authentication."`
-	// MaxClients, if not zero, is how many connections of clients the process has memory for.
-	MaxClients int `kong:"-"`
+	// PortMemory, if not zero, is the bytes that callers' connections to the process may hold.
+	PortMemory int `kong:"-"`
 
 	// ownHost is that of the address which CheckServer was given.
 	ownHost string
@@ -83,18 +83,35 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	limited := fault.Listener(newPort(l, portLimits.connections, cmp.Or(n.MaxClients, math.MaxInt32)))
-	if !n.Secure() {
-		return limited, nil
+	p := newPort(l, portLimits.connections, cmp.Or(n.PortMemory, math.MaxInt), n.Secure())
+	return &listener{Listener: fault.Listener(p), network: n, greeting: portLimits.greeting, complaints: rate.Sometimes{Interval: complainEvery}}, nil
+}
+
+// listener makes the sockets of a port ready for the HTTP server.
+type listener struct {
+	net.Listener
+	network    *Network
+	greeting   time.Duration
+	complaints rate.Sometimes
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
-	return tls.NewListener(limited, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: n.serverConfig}), nil
+	c := &served{Conn: conn, place: innermost(conn).(*accepted), listener: l, heading: true}
+	if l.network.Secure() {
+		c.Conn = tls.Server(conn, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: l.network.serverConfig})
+	}
+	return c, nil
 }
 
 // Server returns a server of HTTP/1.1 and HTTP/2 for a listener from Listen.
 func (n *Network) Server(h http.Handler) *http.Server {
 	h = refuseOtherProtocols(admit(h))
 	if n.Secure() {
-		h = authorize(h)
+		h = withTLSState(authorize(h))
 	}
 	s := &http.Server{
 		Handler:           withDeadlines(portLimits.standstill, n.refuseWebPages(h)),
@@ -103,23 +120,19 @@ func (n *Network) Server(h http.Handler) *http.Server {
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: http2Frame, WriteByteTimeout: portLimits.standstill,
 			MaxReceiveBufferPerStream: StreamWindow, MaxReceiveBufferPerConnection: (maxStreams + 1) * StreamWindow,
 		},
-		ConnState: closeIfNoRequestIn(portLimits.greeting), ConnContext: noteSocket, Protocols: new(http.Protocols), ErrorLog: log.New(&serverLog{handshakes: rate.Sometimes{Interval: complainEvery}}, "", 0),
+		ConnState: noteState, ConnContext: noteSocket, Protocols: new(http.Protocols), ErrorLog: log.New(serverLog{}, "", 0),
 	}
 	s.Protocols.SetHTTP1(true)
-	s.Protocols.SetHTTP2(true)
+	// The listener does TLS itself, so the server knows HTTP/2 by its preface there too.
 	s.Protocols.SetUnencryptedHTTP2(true)
 	return s
 }
 
 // serverLog takes the messages of an http.Server.
-type serverLog struct{ handshakes rate.Sometimes }
+type serverLog struct{}
 
-func (l *serverLog) Write(line []byte) (int, error) {
-	if text := strings.TrimSpace(string(line)); !strings.Contains(text, "TLS handshake error") {
-		slog.Error("the HTTP server failed a call", "error", text)
-	} else if !strings.HasSuffix(text, "EOF") {
-		l.handshakes.Do(func() { slog.Warn("a connection was refused", "error", text) })
-	}
+func (serverLog) Write(line []byte) (int, error) {
+	slog.Error("the HTTP server failed a call", "error", strings.TrimSpace(string(line)))
 	return len(line), nil
 }
 

@@ -3,7 +3,6 @@ package transport
 import (
 	"container/list"
 	"context"
-	"fmt"
 	"net"
 	"net/http"
 	"sync"
@@ -17,9 +16,9 @@ import (
 type class int
 
 const (
-	// A newcomer has sent no request yet.
+	// A newcomer has no place, and no request in progress.
 	newcomer class = iota
-	// A guest found its class full. It gets one answer.
+	// A guest found its class full, and is getting its answer.
 	guest
 
 	client
@@ -32,20 +31,26 @@ const (
 // grace is how long a connection of each of the first two classes is safe from being closed for a new one.
 var grace = [...]time.Duration{newcomer: 250 * time.Millisecond, guest: 5 * time.Second}
 
-// port accepts only so many sockets at once. Clients and operators each have a
-// part of those, and what has no place in a class makes way for new sockets. So
-// whatever they hold, the cluster's own processes get in, and a status gets its answer.
+// handshakeGrace is that of a newcomer from when the server has answered its first bytes.
+const handshakeGrace = 2 * time.Second
+
+// port accepts only as many sockets as it has files and memory for. Clients and operators
+// each have a part of those, and what has no place in a class makes way for new sockets.
+// So whatever they hold, the cluster's own processes get in, and a status gets its answer.
 type port struct {
 	*net.TCPListener
-	// connections returns how many the limit on open files allows now, and maxClients is how many clients the memory does.
+	// connections returns how many the limit on open files allows now.
 	connections func() int
-	maxClients  int
-	freed       wake.Flag
-	closed      chan struct{}
-	close       sync.Once
+	// memory is the bytes for all of them, and tlsMemory what each needs for TLS.
+	memory, tlsMemory int
+	freed             wake.Flag
+	closed            chan struct{}
+	close             sync.Once
 
 	mu   sync.Mutex
 	open int
+	// used is the memory that is held, but for that of being a newcomer or a guest.
+	used int
 	// members lists each class's *accepted, the oldest first.
 	members [gone]list.List
 }
@@ -54,17 +59,26 @@ type port struct {
 type accepted struct {
 	*socket
 	port *port
-	// greeting is set by closeIfNoRequestIn.
-	greeting atomic.Pointer[time.Timer]
+	// placed is set once it has had a lasting place, and greetedAt at the first write to it.
+	placed    atomic.Bool
+	greetedAt atomic.Pointer[time.Time]
 
 	// The port's mutex guards the rest.
 	class class
 	since time.Time
 	place *list.Element
+	// held is its part of the port's used, and requests counts those in progress.
+	held, requests int
+	// asked says that it has made a request.
+	asked bool
 }
 
-func newPort(l *net.TCPListener, connections func() int, maxClients int) *port {
-	return &port{TCPListener: l, connections: connections, maxClients: maxClients, freed: wake.New(), closed: make(chan struct{})}
+func newPort(l *net.TCPListener, connections func() int, memory int, secure bool) *port {
+	p := &port{TCPListener: l, connections: connections, memory: memory, freed: wake.New(), closed: make(chan struct{})}
+	if secure {
+		p.tlsMemory = tlsMemory
+	}
+	return p
 }
 
 // Accept takes the socket before it makes room, so that none is closed without need.
@@ -98,7 +112,7 @@ func (p *port) Close() error {
 func (p *port) enter(a *accepted) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.open >= p.places(peer) {
+	if p.open >= p.places(peer) || !p.fitsNewcomerLocked() {
 		return false
 	}
 	p.open++
@@ -111,26 +125,66 @@ func (p *port) expendable() *accepted {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for class, safe := range grace {
-		if oldest := p.members[class].Front(); oldest != nil && time.Since(oldest.Value.(*accepted).since) > safe {
-			return oldest.Value.(*accepted)
+		for e := p.members[class].Front(); e != nil && time.Since(e.Value.(*accepted).since) > safe; e = e.Next() {
+			if a := e.Value.(*accepted); a.isLateLocked() {
+				return a
+			}
 		}
 	}
 	return nil
 }
 
-// claim reports whether the connection has a lasting place, and gives it one in want if it can.
-func (a *accepted) claim(want class) bool {
-	p := a.port
+// isLateLocked leaves out a newcomer that waits for the server, or is in its handshake.
+// Otherwise those of a crowd would close each other, and none would get in.
+func (a *accepted) isLateLocked() bool {
+	greeted := a.greetedAt.Load()
+	return a.asked || (greeted == nil || time.Since(*greeted) > handshakeGrace) && !a.hasUnread()
+}
+
+func (a *accepted) Write(p []byte) (int, error) {
+	if a.greetedAt.Load() == nil {
+		a.greetedAt.Store(new(time.Now()))
+	}
+	return a.socket.Write(p)
+}
+
+// begin gives the connection a lasting place in want if it has none and can have one, and finds memory for the request.
+// If there is that, end must be called with it.
+func (a *accepted) begin(want class, r *http.Request) (memory int, ok bool) {
+	p, memory := a.port, longHeaders(r)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case a.class > guest:
-	case p.members[want].Len() < p.places(want):
-		a.moveLocked(want)
-	case a.class == newcomer:
+	if a.asked = true; a.class <= guest {
+		own, l := p.memoryOf(want, r), forRequests
+		if want == client {
+			l = forClients
+		}
+		if p.members[want].Len() < p.places(want) && p.fitsLocked(own, l) {
+			a.addLocked(own)
+			a.placed.Store(true)
+			a.moveLocked(want)
+			p.freed.Raise()
+		}
+	}
+	if a.requests > 0 {
+		memory += requestMemory
+	}
+	if !a.holdLocked(memory, forRequests) {
+		return 0, false
+	}
+	if a.requests++; a.class == newcomer {
 		a.moveLocked(guest)
 	}
-	return a.class > guest
+	return memory, true
+}
+
+func (a *accepted) end(memory int) {
+	a.port.mu.Lock()
+	defer a.port.mu.Unlock()
+	a.addLocked(-memory)
+	if a.requests--; a.requests == 0 && a.class == guest {
+		a.moveLocked(newcomer)
+	}
 }
 
 func (a *accepted) moveLocked(to class) {
@@ -146,6 +200,7 @@ func (a *accepted) Close() error {
 	defer p.mu.Unlock()
 	if a.class != gone {
 		p.members[a.class].Remove(a.place)
+		a.addLocked(-a.held)
 		a.class = gone
 		p.open--
 		p.freed.Raise()
@@ -156,12 +211,9 @@ func (a *accepted) Close() error {
 // places is how many connections a class may have. Peers may have all that there are.
 func (p *port) places(c class) int {
 	all := p.connections()
-	if all/4 > p.maxClients {
-		all = 4 * p.maxClients
-	}
 	switch c {
 	case client:
-		return min((all+1)/2, p.maxClients)
+		return (all + 1) / 2
 	case operator:
 		return all / 8
 	default:
@@ -169,11 +221,17 @@ func (p *port) places(c class) int {
 	}
 }
 
-type acceptedKey struct{}
+type servedKey struct{}
 
-// noteSocket lets a connection's requests find its place in the port.
+// noteSocket lets a connection's requests find it.
 func noteSocket(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, acceptedKey{}, innermost(conn))
+	return context.WithValue(ctx, servedKey{}, conn)
+}
+
+// servedOf returns the connection of the request that ctx belongs to, if that came through a port.
+func servedOf(ctx context.Context) (*served, bool) {
+	c, ok := ctx.Value(servedKey{}).(*served)
+	return c, ok
 }
 
 func innermost(conn net.Conn) net.Conn {
@@ -186,44 +244,29 @@ func innermost(conn net.Conn) net.Conn {
 	}
 }
 
-// closeIfNoRequestIn limits the time for a connection's first headers in HTTP/2, where
-// ReadHeaderTimeout covers only the preface. The connection counts as idle from then on.
-func closeIfNoRequestIn(limit time.Duration) func(net.Conn, http.ConnState) {
-	return func(conn net.Conn, state http.ConnState) {
-		a, counted := innermost(conn).(*accepted)
-		switch {
-		case !counted:
-		case state == http.StateIdle && a.greeting.Load() == nil:
-			a.greeting.Store(time.AfterFunc(limit, func() {
-				if a.isNewcomer() {
-					_ = a.Close()
-				}
-			}))
-		case state == http.StateClosed && a.greeting.Load() != nil:
-			a.greeting.Load().Stop()
-		}
-	}
-}
-
-func (a *accepted) isNewcomer() bool {
-	a.port.mu.Lock()
-	defer a.port.mu.Unlock()
-	return a.class == newcomer
-}
-
 // admit gives each request's connection its place. A guest is not let in to a stream
 // or to a client's call, whose outcome would be unknown if its connection had to make way.
 func admit(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		a, counted := r.Context().Value(acceptedKey{}).(*accepted)
+		c, counted := servedOf(r.Context())
+		if !counted {
+			h.ServeHTTP(w, r)
+			return
+		}
 		want, holders := classOf(r)
-		if counted && !a.claim(want) {
+		memory, ok := c.place.begin(want, r)
+		if ok {
+			defer c.place.end(memory)
+		}
+		if !c.place.placed.Load() {
 			w.Header().Set("Connection", "close")
-			if r.Header.Get("Upgrade") != "" || want == client && r.Method == http.MethodPost {
-				http.Error(w, fmt.Sprintf("this process has all the %d connections of %s that its memory and its limit on open files allow; "+
-					"nothing happened, so try again", a.port.places(want), holders), http.StatusServiceUnavailable)
-				return
-			}
+			ok = ok && r.Header.Get("Upgrade") == "" && (want != client || r.Method != http.MethodPost)
+		}
+		if !ok {
+			dropBody(r)
+			http.Error(w, "this process has all the connections and requests of "+holders+" that its memory and its limit on open files allow; "+
+				"nothing happened, so try again", http.StatusServiceUnavailable)
+			return
 		}
 		h.ServeHTTP(w, r)
 	})

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // socket makes its reads and TryWrites without telling the scheduler, which is
@@ -79,6 +81,13 @@ func (s *socket) endRead(err error) (int, error) {
 		return 0, io.EOF
 	}
 	return s.read.n, nil
+}
+
+// hasUnread reports whether bytes have arrived that nobody has read.
+func (s *socket) hasUnread() bool {
+	var unread int
+	_ = s.raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) // a closed socket has none
+	return unread > 0
 }
 
 func (s *socket) TryWrite(p []byte) int {

@@ -5,7 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 )
@@ -52,6 +55,38 @@ func (n *Network) serverConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
 		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: c.authorities, SessionTicketsDisabled: true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
+}
+
+// plainToTLS is what Go's servers say to a caller that does not use TLS.
+const plainToTLS = "Client sent an HTTP request to an HTTPS server."
+
+// handshake leaves the connection with the time for its first headers. It reports a failure as the connection's end, of which the server says nothing.
+func (l *listener) handshake(conn *tls.Conn) error {
+	_ = conn.SetDeadline(time.Now().Add(l.greeting)) // the handshake reports a closed connection
+	err := conn.Handshake()
+	if err == nil {
+		return errors.Join(conn.SetWriteDeadline(time.Time{}), conn.SetReadDeadline(time.Now().Add(l.greeting)))
+	}
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = io.WriteString(plain.Conn, "HTTP/1.0 400 Bad Request\r\n\r\n"+plainToTLS+"\n")
+		_ = plain.Conn.Close()
+	}
+	if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		l.complaints.Do(func() {
+			slog.Warn("a connection was refused", "error", fmt.Sprintf("TLS handshake error from %v: %v", conn.RemoteAddr(), err))
+		})
+	}
+	return io.EOF
+}
+
+// withTLSState gives requests what the HTTP server would if it did TLS itself.
+func withTLSState(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c, ok := servedOf(r.Context()); ok {
+			r.TLS = c.tlsState
+		}
+		h.ServeHTTP(w, r)
+	})
 }
 
 // ClientConfig is the TLS configuration for one connection to host. The server

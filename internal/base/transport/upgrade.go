@@ -86,7 +86,9 @@ func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 		_ = conn.Close()
 		return nil, err
 	}
-	return newBufferedConn(conn, buffered.Reader), nil
+	stream := newBufferedConn(conn, buffered.Reader)
+	stream.place, _ = innermost(conn).(*accepted)
+	return stream, nil
 }
 
 // SameCluster answers the request with an error, and returns false, if it is
@@ -116,7 +118,7 @@ func (e *StatusError) Is(target error) bool {
 func ResponseError(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
 	message := strings.TrimSpace(string(text))
-	if message == "Client sent an HTTP request to an HTTPS server." {
+	if message == plainToTLS {
 		message = "the server uses TLS; pass --tls-ca, --tls-cert and --tls-key, or catena.TLS in Go"
 	}
 	e := &StatusError{resp.StatusCode, message}
@@ -128,6 +130,8 @@ func ResponseError(resp *http.Response) error {
 type bufferedConn struct {
 	net.Conn
 	handshake bytes.Reader
+	// place is nil unless the connection came through a port.
+	place *accepted
 }
 
 // newBufferedConn does not keep the reader, whose buffer would be much of an idle connection's memory.

@@ -302,11 +302,15 @@ func TestTheBudgetHoldsInTheUsualBuildToo(t *testing.T) {
 	if *binary != "" {
 		t.Skip("the program is given")
 	}
-	t.Setenv("CGO_ENABLED", usualCgo)
-	// The tag only keeps the two builds apart.
-	*binary = testcluster.Binary(t, "usual")
-	defer func() { *binary = "" }()
+	useTheUsualBuild(t)
 	t.Run("values", TestAFloodOfTheGreatestValues)
 	t.Run("scans", TestManyScansOfSavedGames)
 	t.Run("clients", TestManyClientsThatEachSaveOnce)
+}
+
+func useTheUsualBuild(t *testing.T) {
+	t.Setenv("CGO_ENABLED", usualCgo)
+	// The tag only keeps the two builds apart.
+	*binary = testcluster.Binary(t, "usual")
+	t.Cleanup(func() { *binary = "" })
 }
