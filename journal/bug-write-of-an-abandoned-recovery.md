@@ -10,6 +10,8 @@
 
 **Again, after a rebuild** (seed 1602260, in the lead's million). A rebuilt service has forgotten the earlier recoveries, so it saw no rift there, and dropped such a copy. The special case is now gone: wherever rifts are guessed from a table, there is one before every epoch, which is how 80ec400 judged copies. Looking at the copy's own later openings was rejected, since a copy that only served as a source has none.
 
-**Cost.** After a rebuild, a head that had left with writes in flight gets an alarm, and so does a copy that is older than the last 32 rifts. Such a shard's record keeps up to 32 rifts.
+That went too far (seed 2476783): a head that had left with writes in flight could no longer assemble, and no other node could. Another history needs epochs of its own. So the places after the table's last gap count only if a node is silent or reports a later epoch. `TestARebuildDoubtsTheLastDroppedEntriesOnlyWhileANodeIsSilent` has both cases.
+
+**Cost.** After a rebuild, a head that had left with writes in flight may get an alarm, and so may a copy that is older than the last 32 rifts. Such a shard's record keeps up to 32 rifts.
 
 **Test.** `TestAWriteThatOnlyAnAbandonedRecoveryCommittedIsLeftOut` and `TestARebuildDoubtsEveryEntryThatItsHistoryDropped`.

@@ -27,9 +27,9 @@ func TestACopyWhoseDatabaseEndsRightBelowItsTableIsRecovered(t *testing.T) {
 }
 
 // The sound member was the head, and has writes in flight that the damaged one dropped as it took the next epoch.
-// If that epoch has a write too, neither may be dropped.
+// If that epoch has a write too, it has opened, and overrules them.
 func TestARebuiltShardGoesOnWithoutAnOpeningThatOnlyADamagedCopyHas(t *testing.T) {
-	for last, recovers := range map[cluster.Seq]bool{33: true, 34: false} {
+	for last, end := range map[cluster.Seq]cluster.Position{33: entry(4, 43), 34: entry(5, 34)} {
 		w := newWorld(t, 3, 3, 1, Options{})
 		s := w.planner.shards[0]
 		s.record = &ShardRecord{Config: cluster.Config{Epoch: cluster.Binding{Generation: 1}.FirstEpoch(), Follows: 4}, Unsure: true, Rebuilt: true}
@@ -43,6 +43,6 @@ func TestARebuiltShardGoesOnWithoutAnOpeningThatOnlyADamagedCopyHas(t *testing.T
 		all := []piece{sound, harmed}
 		answers := &tally{forced: true, pieces: all, sources: all, disks: all[:1], best: s.record.farthest(all)}
 		a, _ := answers.assemble(s)
-		w.want((a != nil) == recovers && (a == nil || a.End == sound.Last), "with a damaged log up to %v the assembly is %+v", harmed.Last, a)
+		w.want(a != nil && a.End == end, "with a damaged log up to %v the assembly is %+v", harmed.Last, a)
 	}
 }

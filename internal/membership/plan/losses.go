@@ -85,6 +85,15 @@ func riftsIn(table cluster.EpochTable) (rifts Rifts) {
 	return rifts
 }
 
+// untilLastGap drops the rifts after the last that has room for another history's epochs.
+// Their entries can have been taken up only by a history that is newer than all of these.
+func (rifts Rifts) untilLastGap() Rifts {
+	for n := len(rifts); n > 0 && rifts[n-1].Until == rifts[n-1].End.Epoch+1; n-- {
+		rifts = rifts[:n-1]
+	}
+	return rifts
+}
+
 // leftOut returns the last write of a copy that lies in a rift, and that rift, or nil. A log does not tell
 // which of its entries were committed, so any entry but an opening counts.
 func (rifts Rifts) leftOut(h *cluster.Holdings) (cluster.Position, *Rift) {

@@ -150,3 +150,14 @@ func TestTheOpeningOfAnEpochThatIsKnownToHaveOpenedOverrulesEarlierWrites(t *tes
 		t.Errorf("the rifts are %v", r.Rifts)
 	}
 }
+
+// The head of epoch 7 left with writes in flight, and may be the only node that can assemble the shard.
+func TestARebuildDoubtsTheLastDroppedEntriesOnlyWhileANodeIsSilent(t *testing.T) {
+	for _, silent := range [][]*node{nil, {{}}} {
+		r := ShardRecord{Config: cluster.Config{Epoch: 50, Follows: 8}, Rebuilt: true}
+		r.follow(ending{table: cluster.EpochTable{entry(7, 235), entry(8, 289)}, end: entry(8, 293)}, &tally{forced: true, unreported: silent})
+		if r.Rifts.lose(entry(7, 306), entry(7, 235)) != (silent != nil) {
+			t.Errorf("with %d silent nodes the rifts are %v", len(silent), r.Rifts)
+		}
+	}
+}

@@ -120,7 +120,11 @@ func (r *ShardRecord) assign(a *cluster.Assembly, t *tally) {
 func (r *ShardRecord) follow(e ending, t *tally) {
 	before := r.Rifts
 	if r.Rebuilt {
-		r.Rifts = riftsIn(e.table)
+		// A newer history would be on a node that is silent, or show in a report.
+		newer := func(c piece) bool { return c.Last.Epoch > e.end.Epoch }
+		if r.Rifts = riftsIn(e.table); len(t.unreported) == 0 && !slices.ContainsFunc(t.pieces, newer) {
+			r.Rifts = r.Rifts.untilLastGap()
+		}
 	}
 	if t.forced || !t.survivor || before.until() > r.Config.LastOpened() {
 		for _, opening := range r.unproven(e, t) {
