@@ -57,21 +57,54 @@ func newTraffic(t *testing.T) *traffic {
 	return &traffic{lane: newHeldLane(t), t: t, now: time.Second, maxQueued: 3000}
 }
 
+// The manual's times, apart from the constants that they check: a queue stands after a call has waited
+// for burstPasses, and calls then wait for at most waitInOverload. A replica's own queue takes nodeQueues.
+const (
+	burstPasses    = 500 * time.Millisecond
+	waitInOverload = 100 * time.Millisecond
+	nodeQueues     = 500 * time.Millisecond
+)
+
 func TestAnOverloadIsRefusedAndTheRestWaitsLittle(t *testing.T) {
 	for _, offered := range []int{12, 20, 100} {
 		r := newTraffic(t)
 		r.maxQueued = 500
 		r.run(time.Second, 5, 10)
-		if r.run(4*time.Second, offered, 10); r.longest > overloadAfter+maxWaitInLane {
+		if r.run(4*time.Second, offered, 10); r.longest > burstPasses+waitInOverload {
 			t.Errorf("as %d calls a millisecond began, one took %v", offered, r.longest)
 		}
-		if r.run(2*time.Second, offered, 10); r.longest > 100*time.Millisecond || r.answered < 19_900 || r.sentAgain > 2*r.answered {
+		if r.run(2*time.Second, offered, 10); r.longest > waitInOverload || r.answered < 19_900 || r.sentAgain > r.answered/5 {
 			t.Errorf("at %d calls a millisecond %d were answered and %d sent again, and one took %v", offered, r.answered, r.sentAgain, r.longest)
 		}
 		r.run(100*time.Millisecond, 5, 10)
 		if r.run(time.Second, 5, 10); r.refused > 0 {
 			t.Errorf("%d calls were refused after the overload", r.refused)
 		}
+	}
+}
+
+func TestBehindAReplicasFullQueueACallWaitsLittleMore(t *testing.T) {
+	const capacity = 10
+	for _, offered := range []int{20, 100} {
+		r := newTraffic(t)
+		r.maxQueued = capacity * int(nodeQueues/time.Millisecond)
+		r.run(time.Second, 5, capacity)
+		if r.run(3*time.Second, offered, capacity); r.longest > nodeQueues+burstPasses+waitInOverload {
+			t.Errorf("as %d calls a millisecond began, one took %v", offered, r.longest)
+		}
+		if r.run(time.Second, offered, capacity); r.longest > nodeQueues+waitInOverload || r.answered < 9950 {
+			t.Errorf("at %d calls a millisecond %d were answered, and one took %v", offered, r.answered, r.longest)
+		}
+	}
+}
+
+func TestOneRefusalDoesNotSlowALaneForLong(t *testing.T) {
+	r := newTraffic(t)
+	r.delay, r.maxQueued = 10*time.Millisecond, 0
+	r.run(time.Millisecond, 10, 100)
+	r.maxQueued = 3000
+	if r.run(2*time.Second, 10, 100); r.refused > 0 || r.waiting.Len() > 0 {
+		t.Fatalf("%d calls were refused, and %d wait", r.refused, r.waiting.Len())
 	}
 }
 
@@ -97,6 +130,18 @@ func TestAChainWhoseTimeVariesRefusesNoCall(t *testing.T) {
 	}
 }
 
+// The chain's time alone keeps calls waiting here, for room in flight.
+func TestOnlyANodesRefusalShowsAnOverload(t *testing.T) {
+	r := newTraffic(t)
+	r.delay, r.maxQueued = 400*time.Millisecond, 1<<20
+	r.flow.leastRoom, r.flow.room = allRoom, allRoom
+	r.run(time.Millisecond, 50_000, 100)
+	refused := r.refused
+	if r.run(3*time.Second, 0, 100); refused+r.refused > 0 || r.answered != 50_000 {
+		t.Fatalf("%d calls were refused, and %d answered", refused+r.refused, r.answered)
+	}
+}
+
 func TestAFailoverRefusesNoCall(t *testing.T) {
 	r := newTraffic(t)
 	r.run(3*time.Second, 50, 100)
@@ -116,5 +161,16 @@ func TestBurstsThatDrainAreNoOverload(t *testing.T) {
 		if r.run(300*time.Millisecond, 0, 50); refused+r.refused > 0 {
 			t.Fatalf("%d calls of a burst were refused", refused+r.refused)
 		}
+	}
+}
+
+func TestABurstPassesThoughTheNodeRefusesSomeOfIt(t *testing.T) {
+	const capacity = 10
+	r := newTraffic(t)
+	r.maxQueued = 500
+	r.run(time.Millisecond, capacity*int(burstPasses/time.Millisecond), capacity)
+	refused, sentAgain := r.refused, r.sentAgain
+	if r.run(time.Second, 0, capacity); refused+r.refused > 0 || sentAgain == 0 {
+		t.Fatalf("the node refused %d calls, and the lane %d", sentAgain, refused+r.refused)
 	}
 }

@@ -75,7 +75,10 @@ func TestAStandingQueueShedsOnlyWhatItMay(t *testing.T) {
 func TestInAnOverloadACallThatTheNodeKeepsRefusingIsShed(t *testing.T) {
 	l := lane{flow: newFlow(maxInFlight), quietSince: time.Second}
 	l.flow.limit, l.flow.overloadedUntil = 1, 2*time.Second
-	if !l.hopeless(&Call{ctx: t.Context(), deadline: time.Hour}, time.Second) {
+	if l.hopeless(&Call{ctx: t.Context(), startedAt: time.Second - waitInOverload, deadline: time.Hour}, time.Second) {
+		t.Fatal("it is shed before its time")
+	}
+	if !l.hopeless(&Call{ctx: t.Context(), startedAt: time.Second - waitInOverload - 1, deadline: time.Hour}, time.Second) {
 		t.Fatal("it would be sent again until its deadline, since few calls wait with it")
 	}
 }
@@ -121,6 +124,9 @@ func TestCallsThatOvertookASlowOneNoLongerCount(t *testing.T) {
 	for number := range uint64(10 * maxGaps) {
 		if k := send(); !slices.Equal(l.receive([]answer{{number + 2, applied}}, nil, time.Second), []*Call{k}) {
 			t.Fatalf("answer %d did not end its call", number)
+		}
+		if number == maxGaps/2 && l.tick(time.Second, true).calls != 2 {
+			t.Fatal("the lane counts calls that have ended")
 		}
 	}
 	if calls := l.tick(time.Second, true).calls; calls != 2 || l.sent.recent.Len() > 2*maxGaps {
