@@ -8,6 +8,8 @@
 
 **Fix.** One rule for all lanes, in `shares.go`. While fewer than eight partitions have 16 KiB in flight each, the others together have the whole room. And while fewer than eight have anything in flight, another may send one call, also after a refusal. A call that came too late no longer limits its lane. Giving every lane the old rule would have left the other partitions seven calls at a time between them, and cost every call a map. So partitions are counted only from when a flow is full until it is half empty.
 
+A lane that the held partition had filled also refused other partitions' asynchronous calls once seven of them waited. It now takes them while they alone would have room.
+
 The script now gives 0.03 s for both clients. A call that is refused again and again still goes before its own partition's.
 
-**Test.** `TestHeldPartitionsSmallWritesKeepNoOthersBack`, `TestARefusedCallKeepsNoOtherPartitionBack` and `TestACallThatCameTooLateKeepsNoneBack`.
+**Test.** `TestHeldPartitionsSmallWritesKeepNoOthersBack`, `TestALaneFullOfAHeldPartitionsCallsTakesThoseOfManyOthers`, `TestARefusedCallKeepsNoOtherPartitionBack` and `TestACallThatCameTooLateKeepsNoneBack`.

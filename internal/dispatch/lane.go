@@ -71,7 +71,7 @@ func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 	switch {
 	case l.closed:
 		return nil, &Failure{Reason: wire.ReasonDeadline, Cause: context.Cause(l.owner.life)}
-	case !k.Blocking && !l.flow.mayHold(l.waiting.Len(), now) && !l.waiting.crowdsOut(k):
+	case !k.Blocking && !l.flow.mayHold(l.waiting.Len(), now) && !l.waiting.crowdsOut(k) && !l.shares.crowdsOut(k, &l.flow, &l.waiting.backlog):
 		return nil, errFull
 	}
 	l.hold(k, now)

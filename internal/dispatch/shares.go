@@ -13,13 +13,13 @@ func (l load) plus(other load, times int) load {
 // in the node for a long one, and must not keep the others' calls back meanwhile.
 type shares struct {
 	of map[fair.Key]load
-	// busy sums the partitions that have quietCalls or more, of which there are busyPartitions.
+	// busyPartitions are those that have quietCalls or more, and busy is their sum.
+	busyPartitions map[fair.Key]bool
 	busy           load
-	busyPartitions int
 }
 
 func sharesOf(sent *attempts) *shares {
-	s := &shares{of: map[fair.Key]load{}}
+	s := &shares{of: map[fair.Key]load{}, busyPartitions: map[fair.Key]bool{}}
 	for _, k := range sent.all() {
 		s.count(k, 1)
 	}
@@ -31,8 +31,15 @@ func (s *shares) count(k *Call, change int) {
 	key := itemOf(k).Key
 	before := s.of[key]
 	after := before.plus(load{k.cost(), 1}, change)
-	s.countIfBusy(before, -1)
-	s.countIfBusy(after, 1)
+	wasBusy, isBusy := before.cost >= quietCalls, after.cost >= quietCalls
+	if wasBusy {
+		s.busy = s.busy.plus(before, -1)
+	}
+	if isBusy {
+		s.busy, s.busyPartitions[key] = s.busy.plus(after, 1), true
+	} else if wasBusy {
+		delete(s.busyPartitions, key)
+	}
 	if after.calls == 0 {
 		delete(s.of, key)
 	} else {
@@ -40,17 +47,11 @@ func (s *shares) count(k *Call, change int) {
 	}
 }
 
-func (s *shares) countIfBusy(partition load, change int) {
-	if partition.cost >= quietCalls {
-		s.busy, s.busyPartitions = s.busy.plus(partition, change), s.busyPartitions+change
-	}
-}
-
 // allowance returns the cost in flight below which a partition may send although the flow is full.
 // If it is not zero, fewer than fewPartitions have that much.
 func (s *shares) allowance(f *flow) int {
 	switch {
-	case s.busyPartitions < fewPartitions && f.fits(f.inFlight-s.busy.cost+1, f.calls-s.busy.calls+1):
+	case len(s.busyPartitions) < fewPartitions && f.fits(f.inFlight-s.busy.cost+1, f.calls-s.busy.calls+1):
 		// The quiet partitions together have the room that they would have without the busy ones.
 		return quietCalls
 	case len(s.of) < fewPartitions:
@@ -58,4 +59,16 @@ func (s *shares) allowance(f *flow) int {
 		return 1
 	}
 	return 0
+}
+
+// crowdsOut reports whether it is only the busy partitions' calls, sent or in the backlog, that leave no room for k. s may be nil.
+func (s *shares) crowdsOut(k *Call, f *flow, backlog *fair.Queue[*Call]) bool {
+	if s == nil || len(s.busyPartitions) == 0 || s.allowance(f) < quietCalls {
+		return false
+	}
+	key, quiet := itemOf(k).Key, f.held-s.busy.cost
+	for busy := range s.busyPartitions {
+		quiet -= backlog.SizeOf(busy)
+	}
+	return s.of[key].cost+backlog.SizeOf(key) < quietCalls && quiet < f.room
 }

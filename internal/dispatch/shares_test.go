@@ -93,3 +93,21 @@ func TestACallThatCameTooLateKeepsNoneBack(t *testing.T) {
 		t.Fatal("the next call waits for the answer to a long one")
 	}
 }
+
+func TestALaneFullOfAHeldPartitionsCallsTakesThoseOfManyOthers(t *testing.T) {
+	l := newHeldLane(t)
+	add := func(partition string) (taken bool) {
+		request := wire.Request{Kind: wire.KindCommit, Partition: []byte(partition)}
+		return l.add(&Call{Request: request.Append(nil), ctx: t.Context(), deadline: time.Hour}, time.Second) == nil
+	}
+	for add("held") {
+		l.pull(nil, l.link, time.Second)
+	}
+	others := 0
+	for l.flow.held < 3*l.flow.room && add(fmt.Sprint("realm-", others)) {
+		others++
+	}
+	if others < 1000 || l.flow.held >= 3*l.flow.room || add("held") {
+		t.Fatalf("the lane took %d other calls, and holds %d bytes in a room of %d", others, l.flow.held, l.flow.room)
+	}
+}
