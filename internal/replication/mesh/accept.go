@@ -45,11 +45,15 @@ func (s incoming) Heard(time.Time) {
 }
 
 func (s incoming) Frame(shard cluster.ShardID, message []byte, in *buffer.Buffer) {
-	if shard == echoShard {
+	switch {
+	case shard == paddingShard:
+	case shard == echoShard:
 		s.mesh.hearEcho(s.from, message)
-	} else if len(message) > 0 {
+	case len(message) > 0:
 		s.mesh.Deliver(s.from, shard, message, in)
-	} else if l := (*s.mesh.links.Load())[s.from]; l != nil {
-		l.promised.Store(uint32(shard))
+	default:
+		if l := (*s.mesh.links.Load())[s.from]; l != nil {
+			l.promised.Store(uint32(shard))
+		}
 	}
 }

@@ -203,6 +203,9 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 		_, _ = conn.Read(make([]byte, 1))
 		hangUp()
 	}()
+	if _, err := conn.Write(padding); err != nil {
+		return err
+	}
 	if l.lost.Swap(false) {
 		l.mesh.Reset(l.peer)
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 )
 
 // Hearing a peer says nothing of the way to it, which is another connection. So
@@ -15,6 +16,17 @@ const (
 	// CheckTicks is for how long Check has a link tried. An unused link lasts longer.
 	CheckTicks = unusedTicks / 2
 )
+
+// paddingShard marks a frame that says nothing.
+const paddingShard = echoShard - 1
+
+// padding begins every stream, and is larger than a jumbo packet. A path that drops only
+// large packets would otherwise pass every check, and stop each chain that is then put on it.
+var padding = func() []byte {
+	frame := append(transport.BeginFrame(nil, paddingShard), make([]byte, 10<<10)...)
+	transport.EndFrame(frame)
+	return frame
+}()
 
 // way is what is known of whether a link's bytes arrive. Times are in ticks.
 type way struct {

@@ -14,22 +14,26 @@ import (
 type port struct {
 	net.Listener
 	accepted, dead atomic.Int64
+	// narrow loses a connection from its first large packet on, as a path with too small an MTU does.
+	narrow atomic.Bool
 }
 
 func (p *port) Accept() (net.Conn, error) {
 	conn, err := p.Listener.Accept()
-	return &lossy{conn, p, p.accepted.Add(1)}, err
+	return &lossy{Conn: conn, port: p, number: p.accepted.Add(1)}, err
 }
 
 type lossy struct {
 	net.Conn
 	port   *port
 	number int64
+	choked bool
 }
 
 func (c *lossy) Read(b []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(b); err != nil || c.number > c.port.dead.Load() {
+		n, err := c.Conn.Read(b)
+		if c.choked = c.choked || n > 1448 && c.port.narrow.Load(); err != nil || !c.choked && c.number > c.port.dead.Load() {
 			return n, err
 		}
 	}
@@ -92,4 +96,27 @@ func TestACheckPassesOnlyWhileBothDirectionsWork(t *testing.T) {
 			t.Errorf("a reports %v as cut, and b %v as reached", a.Cut(), b.Reached())
 		}
 	}
+}
+
+func TestACheckFailsOnAPathThatDropsLargePackets(t *testing.T) {
+	a, b := pair(t)
+	a.SetNeighbours(nil)
+	b.SetNeighbours(nil)
+	reached := func() bool {
+		a.Check([]cluster.Peer{b.Self})
+		return len(a.Reached()) > 0
+	}
+	tickUntil(t, a, b, "the check passes", reached)
+	b.port.narrow.Store(true)
+	b.port.dead.Store(b.port.accepted.Load())
+	tickUntil(t, a, b, "the stream is dead", func() bool { return !reached() })
+	streams := b.port.accepted.Load()
+	tickUntil(t, a, b, "several new streams have been tried", func() bool {
+		if reached() {
+			t.Fatal("the check passes, although no large message would arrive")
+		}
+		return b.port.accepted.Load() >= streams+3
+	})
+	b.port.narrow.Store(false)
+	tickUntil(t, a, b, "the check passes on the mended path", reached)
 }
