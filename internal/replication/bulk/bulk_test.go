@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
 )
@@ -98,6 +101,22 @@ func TestASourceThatGoesSilentIsGivenUp(t *testing.T) {
 			t.Errorf("%s: got %v", path, err)
 		}
 	}
+}
+
+func TestASourceThatOnlyTricklesIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for sleep.For(r.Context(), entriesPatience/20) {
+			_, _ = w.Write([]byte{0})
+			_ = http.NewResponseController(w).Flush()
+		}
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*entriesPatience)
+	defer cancel()
+	if _, err := c.Entries(ctx, source, 3, cluster.Span{First: 7, Last: 9}); err == nil {
+		t.Fatal("an answer without an end gave no error")
+	}
+	knownbug.MayShow(t, "a joiner stays with a source whose copy only trickles", ctx.Err())
 }
 
 type writerFunc func([]byte) (int, error)
