@@ -122,19 +122,9 @@ func (b *bundleRoute) depart() {
 	}
 }
 
-// hangUp breaks the stream, if one is open. The next call opens another.
-func (b *bundleRoute) hangUp() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.stream != nil {
-		b.stream.end(context.Canceled)
-	}
-}
-
 // A callStream matches the answers on one Stream with its calls.
 type callStream struct {
 	broken context.Context
-	end    context.CancelCauseFunc
 
 	departures chan departure
 
@@ -157,7 +147,7 @@ func (s *callStream) carry(calls *api.Calls, passengers []*passenger) {
 
 func (b *bundleRoute) openStream() *callStream {
 	ctx, end := context.WithCancelCause(b.life)
-	s := &callStream{broken: ctx, end: end, departures: make(chan departure), waiting: map[uint64]*passenger{}}
+	s := &callStream{broken: ctx, departures: make(chan departure), waiting: map[uint64]*passenger{}}
 	stream, err := b.client.Stream(ctx)
 	if err != nil {
 		end(err)

@@ -17,19 +17,10 @@ func (p *process) notePeak() {
 	}
 }
 
-// excuseRuns exempts the nodes' runs so far. The present ones get values of 4 MiB in the
-// check of the limits, and the documents leave those outside the budget.
-func (c *cluster) excuseRuns() error {
-	for _, p := range c.nodes {
-		p.excused = len(p.peaks) + 1
-	}
-	return nil
-}
-
 func (c *cluster) checkBudget() error {
 	for _, p := range c.nodes {
 		for run, peak := range p.peaks {
-			if run >= p.excused && peak > nodeMemory {
+			if peak > nodeMemory {
 				return fmt.Errorf("run %d of %v had %.1f MiB resident, with a budget of %d", run+1, p, peak, nodeMemory)
 			}
 		}

@@ -80,9 +80,6 @@ func (l *workload) demandEmptyLedgers() error {
 			if time.Since(began) > patience {
 				return fmt.Errorf("%v after the last call began, %s still holds %v", patience, address, held)
 			}
-			for _, route := range l.bundles {
-				route.hangUp() // an open stream has a reservation
-			}
 			var now map[string]float64
 			now, err = l.scrape(address, reservedBytes)
 			maps.DeleteFunc(held, func(account string, _ float64) bool { return now[account] == 0 })

@@ -28,7 +28,6 @@ type process struct {
 	advertised string       // its proxy's address, if there is one
 	proxy      net.Listener // open only while it runs, so that a dead process refuses connections
 	peaks      []float64    // of resident MiB, one for each run that was stopped
-	excused    int          // how many of the peaks may pass the budget
 }
 
 func (p *process) String() string { return p.Name }

@@ -150,7 +150,7 @@ func recordOwn(ctx context.Context, o *Options, h *history, c *cluster) (err err
 		// The audit must find everything on the disks, so the calls end with a blackout.
 		return steps(func() error { return n.run(time.Now().Add(o.Duration)) }, n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.blackout)
 	}
-	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries, c.excuseRuns,
+	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries,
 		func() error { return record(l, faults) }, n.healed, l.audit, n.healed, c.verify)
 }
 

@@ -31,7 +31,7 @@ func runOwn(t *testing.T, o *Options) {
 	}
 	defer ports.Release()
 	// The run's folder is not the test's, so that it outlives a failure.
-	o.Binary, o.Port = binary, ports.First
+	o.Binary, o.Port, o.Budget = binary, ports.First, !testcluster.DetectsRaces()
 	if err := Run(t.Context(), o); err != nil {
 		t.Fatal(err)
 	}

@@ -31,7 +31,7 @@ func Build(tags ...string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(dir, "catena")
-	if _, err := goCommand("build", "-buildvcs=false", fmt.Sprint("-race=", detectsRaces()), "-tags", joined, "-o", path, program); err != nil {
+	if _, err := goCommand("build", "-buildvcs=false", fmt.Sprint("-race=", DetectsRaces()), "-tags", joined, "-o", path, program); err != nil {
 		_ = os.RemoveAll(dir)
 		return "", err
 	}

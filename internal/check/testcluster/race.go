@@ -9,15 +9,15 @@ import (
 	"sync"
 )
 
-// detectsRaces reports whether this program has the race detector. The programs that it builds then have it too.
-var detectsRaces = sync.OnceValue(func() bool {
+// DetectsRaces reports whether this program has the race detector. The programs that it builds then have it too.
+var DetectsRaces = sync.OnceValue(func() bool {
 	info, known := debug.ReadBuildInfo()
 	return known && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 })
 
 // raced returns the first race in any run of the process. Its exit code would not show one, since tests kill it.
 func (p *Process) raced() error {
-	if !detectsRaces() {
+	if !DetectsRaces() {
 		return nil
 	}
 	log, _ := os.ReadFile(p.Log) // a process that never ran has none
