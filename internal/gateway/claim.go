@@ -45,7 +45,9 @@ func noRoom(outcome catena.Outcome, why error) error {
 type claim struct {
 	memory       *ledger.Ledger
 	small, large ledger.Lease
-	isJSON       bool
+	// port is what the request holds of the memory for connections.
+	port   int
+	isJSON bool
 	// paced says that the request is a stream, which waits for memory however little it holds.
 	paced bool
 	// charge finds room for n more bytes of the message that is arriving, and returns the total for that message.
@@ -79,6 +81,7 @@ func admit(memory *ledger.Ledger, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := newClaim(memory, w, r)
 		defer c.release()
+		c.port = transport.HeldMemory(r.Context())
 		// These fail only on a connection that is closed already.
 		_ = c.deadlines.SetReadDeadline(c.arrived.Add(bodyTimeout))
 		_ = c.deadlines.SetWriteDeadline(c.arrived.Add(callTimeout + bodyTimeout))

@@ -169,7 +169,7 @@ func (t *ticket) admit(partition string, isRead bool, size int) error {
 	l := x.service.lines.of(partition, isRead)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	keeps := t.cost
+	keeps, port := t.cost, 0
 	switch {
 	case x.inReply(size) > x.replyRoom:
 		return errReplyFull
@@ -178,9 +178,9 @@ func (t *ticket) admit(partition string, isRead bool, size int) error {
 		return errShardFull
 	case !x.claim.paced && x.waiting[l] == 0:
 		// A batch keeps all its memory until its last call has ended.
-		keeps = x.claim.held()
+		keeps, port = x.claim.held(), x.claim.port
 	}
-	p, ok := x.service.lines.join(l, x.claim, keeps)
+	p, ok := x.service.lines.join(l, x.claim, keeps, port)
 	if !ok {
 		return errShardFull
 	}

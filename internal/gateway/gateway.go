@@ -94,7 +94,7 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 	c := claimOf(ctx)
 	// A body that came compressed has been charged in both forms.
 	c.set(min(c.held(), goroutineOverhead+copies*proto.Size(req)))
-	p, ok := s.lines.join(s.lines.of(req.GetPartition(), false), c, c.held())
+	p, ok := s.lines.join(s.lines.of(req.GetPartition(), false), c, c.held(), c.port)
 	if !ok {
 		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable, errShardFull)))
 	}
@@ -123,7 +123,7 @@ func (s service) commit(ctx context.Context, req *api.CommitRequest, txn *catena
 func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
 	c, done := claimOf(ctx), make(chan *api.ReadResponse, 1)
 	for request := c.held(); ; {
-		p, ok := s.lines.join(s.lines.of(req.GetPartition(), true), c, c.held())
+		p, ok := s.lines.join(s.lines.of(req.GetPartition(), true), c, c.held(), c.port)
 		if !ok {
 			return conclude(failedRead(noRoom(catena.Retryable, errShardFull)))
 		}
@@ -172,7 +172,7 @@ func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.Com
 		return nil, err
 	}
 	c := claimOf(ctx)
-	p, ok := s.lines.join(s.lines.of(req.GetPartition(), false), c, c.held())
+	p, ok := s.lines.join(s.lines.of(req.GetPartition(), false), c, c.held(), c.port)
 	if !ok {
 		// Failing to ask must not read as "the write did not happen".
 		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Unknown, errShardFull)))

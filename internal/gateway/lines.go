@@ -8,6 +8,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/transport"
 )
 
 // A call holds its memory until its shard answers, so a shard that does not would take all that there is.
@@ -35,6 +36,8 @@ type line struct {
 	calls atomic.Int64
 	// small and large are the bytes that they hold on each of the gateway's accounts.
 	small, large atomic.Int64
+	// port is what their requests hold of the memory for connections.
+	port atomic.Int64
 	// movedAt is when one was last answered, or the first came, since started.
 	movedAt atomic.Int64
 }
@@ -65,13 +68,14 @@ func (l *line) stalled() bool {
 type place struct {
 	line  *line
 	tally *atomic.Int64
-	bytes int
+	// bytes is its part of tally, and port that of the line's.
+	bytes, port int
 }
 
-// join adds a call that keeps so many bytes of c, unless its line holds more than it leaves free. Large calls can
+// join adds a call that keeps so many bytes of c and of the port, unless its line holds more than it leaves free. Large calls can
 // wait for memory, so those of a shard that answers are never refused. Small ones cannot, and come faster than a stall shows.
-func (all *lines) join(l *line, c *claim, bytes int) (_ place, ok bool) {
-	p, account := place{l, &l.small, bytes}, &all.memory.Gateway
+func (all *lines) join(l *line, c *claim, bytes, port int) (_ place, ok bool) {
+	p, account := place{l, &l.small, bytes, port}, &all.memory.Gateway
 	large := c.paced || c.large.Held() > 0
 	if large {
 		p.tally, account = &l.large, &all.memory.GatewayLarge
@@ -79,11 +83,15 @@ func (all *lines) join(l *line, c *claim, bytes int) (_ place, ok bool) {
 	if l.calls.Load() >= fewCalls && int(p.tally.Load()) > account.Free() && (l.stalled() || !large && all.shards() > 1) {
 		return place{}, false
 	}
+	if port > 0 && l.calls.Load() >= fewCalls && l.stalled() && int(l.port.Load()) > transport.FreeMemory(c.request) {
+		return place{}, false
+	}
 	if l.calls.Load() == 0 {
 		l.movedAt.Store(int64(time.Since(started)))
 	}
 	l.calls.Add(1)
 	p.tally.Add(int64(bytes))
+	l.port.Add(int64(port))
 	return p, true
 }
 
@@ -97,4 +105,5 @@ func (p place) leave(outcome catena.Outcome) {
 	}
 	p.line.calls.Add(-1)
 	p.tally.Add(-int64(p.bytes))
+	p.line.port.Add(-int64(p.port))
 }

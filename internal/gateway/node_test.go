@@ -37,7 +37,10 @@ func partitionOn(shard cluster.ShardID) (name string) {
 }
 
 func newTestNode(t *testing.T, floor int64) *testNode {
-	var network transport.Network
+	return newTestNodeOn(t, new(transport.Network), floor)
+}
+
+func newTestNodeOn(t *testing.T, network *transport.Network, floor int64) *testNode {
 	listener, err := network.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

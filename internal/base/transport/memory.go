@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"context"
 	"errors"
+	"math"
 	"net/http"
 )
 
@@ -115,4 +117,27 @@ func dropBody(r *http.Request) {
 	if r.ProtoMajor > 1 {
 		_ = r.Body.Close()
 	}
+}
+
+// HeldMemory is a request's part of what its connection holds. ctx is the request's.
+func HeldMemory(ctx context.Context) int {
+	c, counted := servedOf(ctx)
+	if !counted {
+		return 0
+	}
+	c.place.port.mu.Lock()
+	defer c.place.port.mu.Unlock()
+	return c.place.held / max(c.place.requests, 1)
+}
+
+// FreeMemory is what is left for new clients of the port that a request came through.
+func FreeMemory(ctx context.Context) int {
+	c, counted := servedOf(ctx)
+	if !counted {
+		return math.MaxInt
+	}
+	p := c.place.port
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(p.memory/8*int(forClients)-p.used, 0)
 }
