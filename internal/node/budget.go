@@ -58,7 +58,7 @@ func (b budget) limitHeap(ctx context.Context, offHeap int64) {
 	debug.SetGCPercent(400)
 	for {
 		outside := residentOutsideGo()
-		own, borrowed, pause := b.heap(offHeap, outside), b.borrowed(outside, liveHeap()), measureEvery
+		own, borrowed, pause := b.heap(offHeap, outside), b.borrowed(outside, measureHeap()), measureEvery
 		if borrowed > own || outside > b.total/4 {
 			pause = measureCrowdedEvery
 		}
@@ -70,24 +70,29 @@ func (b budget) limitHeap(ctx context.Context, offHeap int64) {
 
 // heap leaves a margin, since the limit is soft, and never so little that the node would only collect.
 func (b budget) heap(offHeap, outside int64) int64 {
-	margin := b.total / 8
-	return max(b.total-max(program+offHeap, outside+margin), margin)
+	return max(b.total-max(program+offHeap, outside+b.total/5), b.total/8)
 }
 
-// borrowed lets a crowded heap have room that is planned for others, while they
-// leave it unused. Near its limit a heap is collected over and over, the queues
-// grow meanwhile, and that leaves it less room still.
-func (b budget) borrowed(outside, live int64) int64 {
+// borrowed lets a crowded heap have part of the margin, and room that is planned for
+// others while they leave it unused. Near its limit a heap is collected over and over,
+// the queues grow meanwhile, and that leaves it less room still.
+//
+// The room follows what a collection costs. Large values cost it nothing, and they are what
+// carries a heap past its limit before a collection has ended. So the room is kept free for that.
+func (b budget) borrowed(outside int64, h heapUse) int64 {
 	if outside == 0 {
 		return 0
 	}
-	return min(3*live, b.total-outside-b.total/8)
+	return min(h.live+min(2*h.live, 4*h.scanned), b.total-outside-b.total/8)
 }
 
-func liveHeap() int64 {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	return int64(live[0].Value.Uint64())
+// heapUse has the bytes that the last collection left, and those that one has to search for pointers.
+type heapUse struct{ live, scanned int64 }
+
+func measureHeap() heapUse {
+	use := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(use)
+	return heapUse{live: int64(use[0].Value.Uint64()), scanned: int64(use[1].Value.Uint64())}
 }
 
 // residentOutsideGo returns the memory that the heap limit does not see, or zero if the system does not say.

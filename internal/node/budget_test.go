@@ -23,12 +23,29 @@ func TestTheHeapGivesWayToMemoryOutsideIt(t *testing.T) {
 func TestACrowdedHeapBorrowsOnlyWhatIsUnused(t *testing.T) {
 	b := divide(MinMemory)
 	live := b.total / 4
-	if got := b.borrowed(b.total/4, live); got < 2*live {
+	if got := b.borrowed(b.total/4, heapUse{live, live / 2}); got < 2*live {
 		t.Errorf("with half of the memory unused, a heap of %d may grow to %d", live, got)
 	}
 	for outside := int64(0); outside <= b.total; outside += b.total / 32 {
-		if got := b.borrowed(outside, b.total); got > 0 && (outside == 0 || got+outside >= b.total) {
+		if got := b.borrowed(outside, heapUse{b.total, b.total}); got > 0 && (outside == 0 || got+outside >= b.total) {
 			t.Errorf("with %d bytes outside it, the heap may have %d of %d", outside, got, b.total)
+		}
+	}
+}
+
+func TestAHeapOfLargeValuesLeavesRoomToPassItsLimit(t *testing.T) {
+	b := divide(256 * bytesize.MiB)
+	values := make([][]byte, 20)
+	for i := range values {
+		values[i] = make([]byte, 4*bytesize.MiB)
+	}
+	runtime.GC()
+	use := measureHeap()
+	runtime.KeepAlive(values)
+	tables := b.stores * 5 / 8
+	for _, outside := range []int64{tables / 2, tables + program/2} {
+		if free := b.total - outside - max(b.heap(tables, outside), b.borrowed(outside, use)); free < b.total/5 {
+			t.Errorf("a heap of %+v, with %d bytes outside it, leaves %d free", use, outside, free)
 		}
 	}
 }
