@@ -29,6 +29,14 @@ The budget package stays out of builds with the race detector, whose own memory 
 
 At d52e0e0, on three shared cores, `TestPromisesHoldUnderFaults` and `TestScripts` each passed 45 times of 45. Their old failures did not repeat. `TestScriptsAcrossChangesOfHead` [failed once](bug-stream-refused-beside-large-calls.md).
 
-## Not reviewed here
+## Other changed tests
 
-`TestBodiesInProgressAreBounded`, the contract's memory and time-outs, the tests of export and restore, and `awaitReports`.
+These were only read.
+
+| Test | Verdict |
+|---|---|
+| `TestBodiesInProgressAreBounded` | A body without room now waits, as the manual says, where it was refused. The test is looser in one way: it sends a plain and a compressed body together, and passes if either waits. `TestCompressedSavesAreChargedByTheirSize` covers the second's charge |
+| The contract's nodes | They have 256 MiB again. `TestScriptsAcrossChangesOfHead` has the default time-outs, but stops changing heads early if the callers' node becomes the head |
+| `TestInterruptedRestoreCarriesOn` | As strict. It asks the heads how much is loaded, where it read the records. The last comparison of all records is unchanged |
+| Exports compared as files, not as output | As strict. `TestImportTakesOnlyAWholeStream` ties the two forms together, and broken streams are now tried at every byte |
+| `awaitReports` | As strict about the command's name. It asks again only after a status with no quorum |
