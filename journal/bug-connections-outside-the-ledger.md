@@ -10,7 +10,10 @@
 
 **Cost.** A node of 256 MiB takes 570 streams where it took 2,000, and 380 with a connection each. The manual had promised 600 of those, which was measured only with empty tables. Idle streams pay for a full window too, since any may be held back later.
 
+A second reader tried a port large enough for those 600 again. Crowds in TLS then took the node to 257 and 258 MiB, so it stays. 1,000 Go clients in TLS with three connections each had taken the old node to 292 MiB; about 400 such fit now.
+
 **What went wrong.**
+- The fix [kept servers and new clients out](bug-crowd-keeps-servers-out.md) in its turn.
 - A lower cap on clients alone did not help, since those that were turned away took as much.
 - With few places for newcomers, a burst of 4,000 TLS handshakes closed each other after their 250 ms, and none got in. One that waits for the server is now spared, and one in its handshake has 2 s.
 - Streams that were about to be refused filled their windows first, and took the node to 126. The handler now runs before the next frame is read, and a refusal drops the body.

@@ -33,8 +33,9 @@ var errNoRoom = errors.New("the port has no memory for what the connection has s
 type level int
 
 const (
-	forClients  level = 6
-	forRequests level = 7
+	forQuestions level = 1
+	forClients   level = 6
+	forRequests  level = 7
 )
 
 // fitsLocked leaves newcomers and guests out, or a burst of them would have all turned away. They soon get a place or
@@ -45,6 +46,12 @@ func (p *port) fitsLocked(bytes int, l level) bool {
 
 func (p *port) fitsNewcomerLocked() bool {
 	return p.used+(p.members[newcomer].Len()+p.members[guest].Len()+1)*(newcomerMemory+p.tlsMemory) <= p.memory
+}
+
+func (p *port) hasRoom(bytes int, l level) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.fitsLocked(bytes, l)
 }
 
 // memoryOf is what a connection holds once this request has given it a class. Those of servers are as many as the cluster needs, and not counted.

@@ -48,6 +48,17 @@ func TestClientsThatFillTheMemoryLeaveSomeForOthers(t *testing.T) {
 	}
 }
 
+func TestConnectionsThatOnlyAskedLeaveTheRoomToCalls(t *testing.T) {
+	const places = 64
+	address := serveWith(t, &Network{PortMemory: places * http1Memory}, roomy, func(http.ResponseWriter, *http.Request) {})
+	for i := range places / 2 {
+		statusLine(send(t, address, getRoot))
+		if line := statusLine(send(t, address, postCommit)); !strings.Contains(line, "200") {
+			t.Fatalf("client %d got %q", i, line)
+		}
+	}
+}
+
 func TestTheRequestsOfOneConnectionTakeMemory(t *testing.T) {
 	const memory, requests = 64 * requestMemory, 100
 	entered, leave := make(chan struct{}), make(chan struct{})

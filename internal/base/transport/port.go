@@ -62,6 +62,8 @@ type accepted struct {
 	// placed is set once it has had a lasting place, and greetedAt at the first write to it.
 	placed    atomic.Bool
 	greetedAt atomic.Pointer[time.Time]
+	// awaited says that the server is in a read, and so not at work on what it has read.
+	awaited atomic.Bool
 
 	// The port's mutex guards the rest.
 	class class
@@ -83,12 +85,25 @@ func newPort(l *net.TCPListener, connections func() int, memory int, secure bool
 
 // Accept takes the socket before it makes room, so that none is closed without need.
 func (p *port) Accept() (net.Conn, error) {
-	conn, err := p.AcceptTCP()
-	if err != nil {
-		return nil, err
+	for {
+		conn, err := p.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		if a := (&accepted{socket: newSocket(conn), port: p}); p.awaitRoom(a) {
+			return a, nil
+		}
+		_ = conn.Close()
 	}
-	a := &accepted{socket: newSocket(conn), port: p}
+}
+
+// awaitRoom gives up on a socket that has spent its grace in the system's queue, if it is silent, or holds up others
+// while clients are turned away. If each had its turn, a server behind a crowd would never get in before it gave up.
+func (p *port) awaitRoom(a *accepted) bool {
 	for !p.enter(a) {
+		if a.silence() > grace[newcomer] && (!a.hasUnread() || queued(p.TCPListener) > 0 && !p.hasRoom(p.tlsMemory+http2Memory, forClients)) {
+			return false
+		}
 		if expendable := p.expendable(); expendable != nil {
 			_ = expendable.Close()
 			continue
@@ -97,15 +112,14 @@ func (p *port) Accept() (net.Conn, error) {
 		case <-p.freed:
 		case <-time.After(grace[newcomer] / 10):
 		case <-p.closed:
-			_ = conn.Close()
-			return nil, net.ErrClosed
+			return false
 		}
 	}
-	return a, nil
+	return true
 }
 
 func (p *port) Close() error {
-	p.close.Do(func() { close(p.closed) })
+	defer p.close.Do(func() { close(p.closed) })
 	return p.TCPListener.Close()
 }
 
@@ -137,8 +151,19 @@ func (p *port) expendable() *accepted {
 // isLateLocked leaves out a newcomer that waits for the server, or is in its handshake.
 // Otherwise those of a crowd would close each other, and none would get in.
 func (a *accepted) isLateLocked() bool {
-	greeted := a.greetedAt.Load()
-	return a.asked || (greeted == nil || time.Since(*greeted) > handshakeGrace) && !a.hasUnread()
+	if a.asked {
+		return true
+	}
+	if greeted := a.greetedAt.Load(); greeted != nil {
+		return time.Since(*greeted) > handshakeGrace && !a.hasUnread()
+	}
+	return !a.hasUnread() && a.awaited.Load()
+}
+
+func (a *accepted) Read(p []byte) (int, error) {
+	a.awaited.Store(true)
+	defer a.awaited.Store(false)
+	return a.socket.Read(p)
 }
 
 func (a *accepted) Write(p []byte) (int, error) {
@@ -254,13 +279,18 @@ func admit(h http.Handler) http.Handler {
 			return
 		}
 		want, holders := classOf(r)
+		upgrade, call := r.Header.Get("Upgrade") != "", want == client && r.Method == http.MethodPost
+		// Each Go client fetches the map on a connection of its own, which would take more room than its calls.
+		if want == client && !upgrade && !call && !c.place.placed.Load() && !c.place.port.hasRoom(http1Memory, forQuestions) {
+			w.Header().Set("Connection", "close")
+		}
 		memory, ok := c.place.begin(want, r)
 		if ok {
 			defer c.place.end(memory)
 		}
 		if !c.place.placed.Load() {
 			w.Header().Set("Connection", "close")
-			ok = ok && r.Header.Get("Upgrade") == "" && (want != client || r.Method != http.MethodPost)
+			ok = ok && !upgrade && !call
 		}
 		if !ok {
 			dropBody(r)

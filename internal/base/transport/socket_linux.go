@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -88,6 +89,27 @@ func (s *socket) hasUnread() bool {
 	var unread int
 	_ = s.raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) // a closed socket has none
 	return unread > 0
+}
+
+// silence is the time since bytes last arrived, or since the connection was made.
+func (s *socket) silence() time.Duration {
+	return time.Duration(tcpInfo(s.raw).Last_data_recv) * time.Millisecond
+}
+
+// queued is how many sockets wait to be accepted.
+func queued(l *net.TCPListener) int {
+	raw, _ := l.SyscallConn() // it fails only for a nil listener
+	return int(tcpInfo(raw).Unacked)
+}
+
+// tcpInfo is zero for a closed socket.
+func tcpInfo(raw syscall.RawConn) (info unix.TCPInfo) {
+	_ = raw.Control(func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
+		}
+	})
+	return info
 }
 
 func (s *socket) TryWrite(p []byte) int {

@@ -2,10 +2,17 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 type socket struct{ *net.TCPConn }
 
 func newSocket(conn *net.TCPConn) *socket { return &socket{conn} }
 
 func (s *socket) hasUnread() bool { return false }
+
+func (s *socket) silence() time.Duration { return 0 }
+
+func queued(*net.TCPListener) int { return 0 }

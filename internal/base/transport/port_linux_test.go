@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"math"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestSilentSocketsDoNotStandInLineBeforeOthers(t *testing.T) {
+	address := serveWithin(t, limits{connections: upTo(1), greeting: time.Hour, idle: time.Hour, standstill: time.Hour})
+	holder := send(t, address, getRoot)
+	statusLine(holder)
+	silent := []net.Conn{send(t, address, ""), send(t, address, "")}
+	server := send(t, address, "GET "+wirePath("/internal/link")+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	for _, conn := range silent {
+		_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+		if _, err := io.ReadAll(conn); err != nil {
+			t.Fatalf("a silent socket kept its place in the line: %v", err)
+		}
+	}
+	_ = holder.Close()
+	if line := statusLine(server); !strings.Contains(line, "200") {
+		t.Fatalf("the server got %q", line)
+	}
+}
+
+func TestNoLineStandsBeforeAPortThatIsFullOfClients(t *testing.T) {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := newPort(l, upTo(10), 8*newcomerMemory, false)
+	defer p.Close()
+	p.used = p.memory / 8 * int(forRequests)
+	send(t, l.Addr().String(), postCommit)
+	busy, err := p.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer busy.Close()
+	go func() { _, _ = p.Accept() }()
+	next := send(t, l.Addr().String(), postCommit)
+	send(t, l.Addr().String(), postCommit)
+	_ = next.SetDeadline(time.Now().Add(10 * time.Second))
+	if _, err := io.ReadAll(next); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("a caller kept its place in the line")
+	}
+}
+
+func TestANewcomerIsNotLateWhileTheServerIs(t *testing.T) {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := newPort(l, upTo(1), math.MaxInt, false)
+	defer p.Close()
+	send(t, l.Addr().String(), "x")
+	conn, err := p.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	read := func() { _, _ = conn.Read(make([]byte, 1)) }
+	read()
+	if time.Sleep(2 * grace[newcomer]); p.expendable() != nil {
+		t.Fatal("it would be closed while the server works on its bytes")
+	}
+	go read()
+	for began := time.Now(); p.expendable() == nil; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it is kept although the server waits for it")
+		}
+	}
+}
