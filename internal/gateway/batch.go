@@ -57,6 +57,7 @@ func (s service) Batch(ctx context.Context, b *batch) (*api.Answers, error) {
 	// The body has been charged already.
 	c := claimOf(ctx)
 	if !c.reserve(b.cost) && !c.await(ctx, b.cost) {
+		c.called = false
 		return nil, connect.NewError(connect.CodeUnavailable, errFull)
 	}
 	x := newExchange(s, c)

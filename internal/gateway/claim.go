@@ -55,6 +55,8 @@ type claim struct {
 	// request is the context of the HTTP request, which came at arrived.
 	request context.Context
 	arrived time.Time
+	// waited is how long the request, or a stream's latest message, has waited for memory.
+	waited time.Duration
 	// called says that a call may have been made.
 	called bool
 	// writing says that a write to the caller is under way.
@@ -122,7 +124,7 @@ func (c *claim) reserve(total int) bool {
 	return true
 }
 
-// await is reserve for a large claim, but waits for as long as a call may take.
+// await is reserve for a large claim, but waits. All the waits of one message together last as long as a call may take.
 func (c *claim) await(ctx context.Context, total int) bool {
 	if total <= smallClaim {
 		return false
@@ -133,7 +135,9 @@ func (c *claim) await(ctx context.Context, total int) bool {
 	} else if 2*c.memory.Gateway.Free() < c.memory.Floor() {
 		return false
 	}
-	if !c.awaitFor(ctx, &c.large, total) {
+	began := time.Now()
+	granted := c.awaitFor(within(ctx, began.Add(catena.DefaultTimeout-c.waited)), &c.large, total)
+	if c.waited += time.Since(began); !granted {
 		return false
 	}
 	c.small.Release()

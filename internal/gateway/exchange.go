@@ -24,7 +24,10 @@ const (
 	counterSize    = len(`"-9223372036854775808",`)
 )
 
-var errReplyFull = errors.New("the other answers leave no room for this call's; nothing happened, so send it again")
+var (
+	errReplyFull      = errors.New("the other answers leave no room for this call's; nothing happened, so send it again")
+	errOutcomeLeftOut = errors.New("the other answers leave no room for this ID's outcome; resolve it again")
+)
 
 // exchange makes the calls of one batch or stream, and gathers their answers.
 // One goroutine starts calls, and one takes answers. Each call gets exactly one.
@@ -138,7 +141,11 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 	x := t.exchange
 	switch request := call.GetRequest().(type) {
 	case *api.Call_Commit:
-		if err := t.admit(request.Commit.GetPartition(), false, len(request.Commit.GetOps())*counterSize); err != nil {
+		partition, err := request.Commit.GetPartition(), errShardFull
+		if l := x.service.lines.of(partition, false); !x.holdsBack(l) || l.awaitAnswer(ctx) {
+			err = t.admit(partition, false, len(request.Commit.GetOps())*counterSize)
+		}
+		if err != nil {
 			t.written(catena.Result{}, noRoom(catena.Retryable, err))
 			return
 		}
@@ -159,8 +166,28 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 			t.written(catena.Result{}, noRoom(catena.Unknown, err))
 			return
 		}
-		go func() { t.written(x.service.resolve(ctx, request.Resolve)) }()
+		go t.resolve(ctx, request.Resolve)
 	}
+}
+
+// holdsBack reports whether a commit must await an answer in its line. The calls after it
+// wait too, so it does only if the line is stalled.
+func (x *exchange) holdsBack(l *line) bool {
+	if !l.stalled() {
+		return false
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.claim.large.Overdraws()
+}
+
+// resolve learns the number of counters only from the answer.
+func (t *ticket) resolve(ctx context.Context, req *api.ResolveRequest) {
+	result, err := t.exchange.service.resolve(ctx, req)
+	if err == nil && t.grow(0, len(result.Counters)*counterSize) != nil {
+		result, err = catena.Result{}, noRoom(catena.Unknown, errOutcomeLeftOut)
+	}
+	t.written(result, err)
 }
 
 // admit gives the call its place in a line, and room for an answer of that size.

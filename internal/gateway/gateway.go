@@ -94,7 +94,11 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 	c := claimOf(ctx)
 	// A body that came compressed has been charged in both forms.
 	c.set(min(c.held(), goroutineOverhead+copies*proto.Size(req)))
-	p, ok := s.lines.join(s.lines.of(req.GetPartition(), false), c, c.held(), c.port)
+	l := s.lines.of(req.GetPartition(), false)
+	if c.large.Overdraws() && !l.awaitAnswer(ctx) {
+		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable, errShardFull)))
+	}
+	p, ok := s.lines.join(l, c, c.held(), c.port)
 	if !ok {
 		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable, errShardFull)))
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,7 @@ import (
 const (
 	// A shard is stalled once its calls have had no answer for stalledAfter, which is longer than a failover.
 	stalledAfter = 500 * time.Millisecond
-	// A shard may always have fewCalls, however large and slow they are.
+	// A shard may have fewCalls, however slow they are, unless one overdraws.
 	fewCalls = 4
 )
 
@@ -60,8 +61,23 @@ func (all *lines) of(partition string, isRead bool) *line {
 	return &list[i]
 }
 
-func (l *line) stalled() bool {
-	return l.calls.Load() > 0 && time.Since(started)-time.Duration(l.movedAt.Load()) >= stalledAfter
+func (l *line) stalled() bool { return l.stillFor(stalledAfter) }
+
+func (l *line) stillFor(d time.Duration) bool {
+	return l.calls.Load() > 0 && time.Since(started)-time.Duration(l.movedAt.Load()) >= d
+}
+
+// awaitAnswer holds a commit back until one of the calls before it is answered, and reports whether to make it. It is for the
+// holder of the overdraft, which all large calls may need: once a commit is made, its memory stays until its shard answers.
+// There is only one such holder, so it polls, and answers need wake nobody.
+func (l *line) awaitAnswer(ctx context.Context) bool {
+	deadline, _ := within(ctx, time.Now().Add(stallTimeout)).Deadline()
+	for before := l.movedAt.Load(); l.calls.Load() > 0 && l.movedAt.Load() == before; time.Sleep(time.Millisecond) {
+		if l.stillFor(stallTimeout) || ctx.Err() != nil || time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
 }
 
 // place is one call's part of a line. The zero value is in none.

@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -21,7 +23,7 @@ import (
 )
 
 // testNode is a gateway in front of two shards. One answers at once, and the other never does.
-// The value of a key has as many bytes as the key says.
+// The value of a key has as many bytes as the key says, and a resolve finds the longest outcome.
 type testNode struct {
 	t       *testing.T
 	address string
@@ -95,7 +97,11 @@ func serveShards(w http.ResponseWriter, r *http.Request) {
 func replyTo(request []byte) []byte {
 	var r wire.Request
 	_ = r.Decode(request)
-	reply := (&wire.Outcome{Status: wire.Applied}).Append(nil)
+	outcome := wire.Outcome{Status: wire.Applied}
+	if r.Kind == wire.KindResolve {
+		outcome.Counters = slices.Repeat([]int64{math.MinInt64}, catena.MaxOperations)
+	}
+	reply := outcome.Append(nil)
 	if r.Kind != wire.KindRead {
 		return reply
 	}

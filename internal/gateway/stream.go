@@ -174,7 +174,7 @@ func (s *stream) admit(b *batch) bool {
 	if !s.chargeLocked(b.cost) {
 		return false
 	}
-	s.arriving = 0
+	s.arriving, s.claim.waited = 0, 0
 	return true
 }
 
