@@ -6,9 +6,9 @@
 
 **Cause.** A line admitted four calls of any size, so stalled calls came to hold the one overdraft of `gateway_large`. Its stream was then not read, and other large calls waited. Each piece of a body had its own 10 s to wait for memory.
 
-**Fix.** A single commit that overdraws is not made until a call before it in its line is answered. One of a stream or batch is held back so if its line is stalled. After 2 s without an answer it is refused, which is truly retryable, since it was never sent. That fixes 2 and 3. The waits of one message now share 10 s.
+**Fix.** A single commit that overdraws is not made until a call before it in its line is answered. One of a stream or batch is held back so if its line is stalled. After 2 s without an answer it is refused, which is truly retryable, since it was never sent. In one run of the tester's script the three waits then were 1.1, 1.3 and 1.5 s. The waits of one message now share 10 s.
 
-**Not fixed.** Case 1, and any other in which the overdraft goes to commits whose line is empty, or on a stream or in a batch not yet seen to stall. Nothing tells such a shard from a sound one before the commit is made. These were thought through and not built:
+**Not fixed.** The overdraft may still go to commits whose line is empty, or on a stream or in a batch not yet seen to stall. Case 1 passes because each partition's first save fits, and the later ones find their lines stalled. Nothing tells such a shard from a sound one before the commit is made. These were thought through and not built:
 
 - Ending the calls as `UNKNOWN` while others lack memory. A shard that is only slow might never finish one.
 - Refusing large commits to idle lines. That refuses sound shards' calls.

@@ -53,33 +53,32 @@ func TestBodiesInProgressAreBounded(t *testing.T) {
 		}
 	}
 
-	slow, sender := io.Pipe()
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		post(h, "application/json", "", slow)
-	}()
-	// A read is charged after it returns, so only the next write shows that it has been.
-	for _, size := range []int{maxBody - 1<<20, 1} {
-		if _, err := sender.Write(make([]byte, size)); err != nil {
-			t.Fatal(err)
+	for encoding, body := range map[string][]byte{"": large, "gzip": packed.Bytes()} {
+		slow, sender := io.Pipe()
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			post(h, "application/json", "", slow)
+		}()
+		// A read is charged after it returns, so only the next write shows that it has been.
+		for _, size := range []int{maxBody - 1<<20, 1} {
+			if _, err := sender.Write(make([]byte, size)); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	expect(catena.ErrClosed, "", put(100))
+		expect(catena.ErrClosed, "", put(100))
 
-	waited := make(chan *httptest.ResponseRecorder, 2)
-	go func() { waited <- post(h, "application/json", "", bytes.NewReader(large)) }()
-	go func() { waited <- post(h, "application/json", "gzip", bytes.NewReader(packed.Bytes())) }()
-	for !memory.GatewayLarge.Awaited() {
-		if time.Sleep(time.Millisecond); len(waited) > 0 {
-			t.Fatalf("a body that had no room got %s", (<-waited).Body)
+		waited := make(chan *httptest.ResponseRecorder, 1)
+		go func() { waited <- post(h, "application/json", encoding, bytes.NewReader(body)) }()
+		for !memory.GatewayLarge.Awaited() {
+			if time.Sleep(time.Millisecond); len(waited) > 0 {
+				t.Fatalf("a body of %d bytes that had no room got %s", len(body), (<-waited).Body)
+			}
 		}
-	}
-	_ = sender.Close()
-	<-ended
-	for range 2 {
+		_ = sender.Close()
+		<-ended
 		if w := <-waited; !isRetryable(w, catena.ErrClosed) {
-			t.Errorf("a body that waited got %d: %s", w.Code, w.Body)
+			t.Errorf("a body of %d bytes that waited got %d: %s", len(body), w.Code, w.Body)
 		}
 	}
 	for range 5 {
