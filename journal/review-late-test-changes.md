@@ -24,3 +24,5 @@ By a model reviewer that had written none of them. A row that names no run was j
 |---|---|
 | Any snapshot mends a copy, whatever `mendedBy` says | Seeds 1 to 4,000, since the model takes the chain's word. At the newest commit also the chain's tests, and those of the simulator and the replica that are named for snapshots or damage |
 | A return to a lost history guesses all rifts | Seeds 1 to 4,000. `TestAReturnToALostHistoryDoubtsNothingFromBeforeTheFork` catches it |
+
+`TestBudgetFollowsDemand` now has its own figure for the tables' part, and `TestAScanBeyondTheLimitWaitsForAnotherToEnd` covers the limit on scans.

@@ -93,17 +93,19 @@ func TestBudgetFollowsDemand(t *testing.T) {
 	if used := e.pool.Used(); used != 0 {
 		t.Fatalf("idle shards hold %d bytes", used)
 	}
+	// So many open databases leave the tables only their least part.
+	tables := e.memory.limit / 3 * 2
 	fill := func(busy []*replica) {
 		for n := range 1000 {
 			r := busy[n%len(busy)]
 			r.executeAll(fillCall(r, int(r.Applied().Seq)), func(*Call, []byte) {})
 			r.owner.poll()
-			if used := e.pool.Used(); used > e.memory.tables()*21/20 {
+			if used := e.pool.Used(); used > tables*21/20 {
 				t.Fatalf("%d of %d bytes are used", used, e.memory.limit)
 			}
 		}
 	}
-	share := func(r *replica) int64 { return 100 * (r.use.dirty() + r.use.cache.Load()) / e.memory.tables() }
+	share := func(r *replica) int64 { return 100 * (r.use.dirty() + r.use.cache.Load()) / tables }
 	if fill(all[:1]); share(all[0]) < 80 {
 		t.Fatalf("the only busy shard has %d%%", share(all[0]))
 	}
