@@ -1,0 +1,13 @@
+# Small writes wait behind large ones of many other shards
+
+**Not fixed.**
+
+**Found by** the model tester of the promises.
+
+**How it showed.** With no fault, writes of 16 bytes to their own partitions took up to 7 to 12 s beside 200 writers of 399 kB. That was on three nodes of 128 MiB with 96 shards, on a busy machine. Before 3a80cc3 the worst was 2.4 s, and with 24 shards it is 0.9 s.
+
+**Likely cause.** Once unflushed changes pass seven eighths of the tables, `hasRoom` refuses even a shard that has none, and the shards that wait have no order. 3a80cc3 made the tables smaller, so that bound is reached sooner.
+
+**Tried,** by the tester, in two runs each. With no entries turned away the worst was 12 to 15 s, so that is not the cause. With the old size of the tables it was 2.9 to 4.5 s, and without the bound 1.6 to 3.7 s. The bound guards the memory budget, so it stays.
+
+**Test.** `TestASmallEntryThatWaitsIsNotPassedOverByLargeOnes`, marked as a known bug. It chooses the order in which the owners run, and measures no time.
