@@ -8,3 +8,7 @@ None of these is fixed. Each test is marked as a known bug.
 | [A scarred log needs `accept-loss` after a rebuild](review-simulator-checks.md) | `TestAScarredLogNeedsNoOperatorAfterARebuild` | Only the head fails, and the hole lies among its uncommitted writes. The service is lost before the next epoch opens. With a sound log the shard recovers alone. The operator's word loses nothing |
 | [Copies from before a first epoch share epochs](bug-all-folders-rolled-back.md) | `TestCopiesFromBeforeTheFirstEpochOpenedShareNoEpoch` | Both copies take writes in epoch 2. The test does not go on to mix their folders |
 | [A burst at the start of a stall fills the port](bug-stalled-calls-fill-the-port.md) | `TestABurstAtTheStartOfAStallLeavesThePortsMemoryForOtherCallers` | With a port of 2 MiB, a call to the sound shard gets 503. It depends on timing |
+
+## One that did not show
+
+[A spare that is too small](bug-repair-from-logs-exhausts-disk.md) was once seen to become a full member, stay `exhausted`, and have deletes refused. That did not repeat in seven runs with a shard of 80 MiB and disks of 105 to 112 MiB, two of them by the finder's script. In five the spare used up its reserve and ended outside the chain, which took writes. In two, at 112 MiB, it became a full member whose disk was only `full`. So it has no test of its own, and is not known to be fixed. `TestARepairFromTheLogsLeavesTheReserveAlone` checks the reserve, but neither the promotion nor deletes.
