@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"slices"
@@ -16,6 +18,16 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
+// copyRunning copies a node's folder to one that ends in ".old". It begins again if the node renames or removes a file meanwhile.
+func copyRunning(p *testcluster.Process) (err error) {
+	for range 10 {
+		if err = errors.Join(os.RemoveAll(p.Dir+".old"), os.CopyFS(p.Dir+".old", os.DirFS(p.Dir))); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
 // restartWithOldCopies stores "old", copies the folders of node1 and node2 while they run, stores
 // "new", kills everything, and starts all but node3 again, with the copies in place of those folders.
 func restartWithOldCopies(t *testing.T) (*testcluster.Cluster, shell) {
@@ -23,7 +35,7 @@ func restartWithOldCopies(t *testing.T) (*testcluster.Cluster, shell) {
 	s, copied := newShell(t, c.Address()), c.Nodes()[:2]
 	s.ok("put", "realm", "key", "old")
 	for _, p := range copied {
-		s.must(os.CopyFS(p.Dir+".old", os.DirFS(p.Dir)))
+		s.must(copyRunning(p))
 	}
 	s.ok("put", "realm", "key", "new")
 	c.KillAll()

@@ -57,7 +57,7 @@ func TestNoGuardFromALostHistoryHolds(t *testing.T) {
 			s.must(err)
 			copied := c.Nodes()[:2]
 			for _, p := range copied {
-				s.must(os.CopyFS(p.Dir+".old", os.DirFS(p.Dir)))
+				s.must(copyRunning(p))
 			}
 			_, err = setGold(1000)
 			s.must(err)
