@@ -76,7 +76,13 @@ func TestAStalledShardLeavesMemoryForOtherRequests(t *testing.T) {
 			for sent := 0; refusal.Load() == nil; sent++ {
 				before := n.memory.Reserved()
 				go func() { refusal.CompareAndSwap(nil, new(call(ctx, stub, stalled))) }()
-				n.until("the call waits or is refused", func() bool { return n.memory.Reserved() > before || refusal.Load() != nil })
+				n.until("the call waits or is refused", func() bool {
+					// A batch takes memory with its first bytes, and waits only once its last call has been made.
+					if name == "batches" {
+						return n.unanswered.Load() > int64(sent) || refusal.Load() != nil
+					}
+					return n.memory.Reserved() > before || refusal.Load() != nil
+				})
 				if sent == 1 {
 					time.Sleep(2 * stalledAfter)
 				}

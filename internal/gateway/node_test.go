@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ type testNode struct {
 	t       *testing.T
 	address string
 	memory  *ledger.Ledger
+	// unanswered counts the calls that have reached the stalled shard.
+	unanswered atomic.Int64
 }
 
 var sound, stalled = partitionOn(0), partitionOn(1)
@@ -47,7 +50,7 @@ func newTestNodeOn(t *testing.T, network *transport.Network, floor int64) *testN
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &testNode{t, listener.Addr().String(), ledger.New(floor)}
+	n := &testNode{t: t, address: listener.Addr().String(), memory: ledger.New(floor)}
 	client, err := catena.NewClient(n.address, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -56,7 +59,7 @@ func newTestNodeOn(t *testing.T, network *transport.Network, floor int64) *testN
 	Routes(mux, client, own, func() int { return 2 }, n.memory)
 	seeds.Routes(mux, own)
 	mux.HandleFunc(cluster.MapPath, n.serveMap)
-	mux.HandleFunc(wire.ClientPath, serveShards)
+	mux.HandleFunc(wire.ClientPath, n.serveShards)
 	server := network.Server(mux)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -75,7 +78,7 @@ func (n *testNode) serveMap(w http.ResponseWriter, _ *http.Request) {
 	})
 }
 
-func serveShards(w http.ResponseWriter, r *http.Request) {
+func (n *testNode) serveShards(w http.ResponseWriter, r *http.Request) {
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return
@@ -85,8 +88,12 @@ func serveShards(w http.ResponseWriter, r *http.Request) {
 		var shard cluster.ShardID
 		var body []byte
 		shard, body, err = frames.Next()
-		for d := wire.NewDecoder(body); shard == 0 && d.More(); {
+		for d := wire.NewDecoder(body); d.More(); {
 			tag, _, request := wire.DecodeCall(&d)
+			if shard != 0 {
+				n.unanswered.Add(1)
+				continue
+			}
 			frame := wire.AppendAnswer(transport.BeginFrame(nil, 0), tag, replyTo(request))
 			transport.EndFrame(frame)
 			_, err = conn.Write(frame)
