@@ -73,12 +73,13 @@ func TestAStalledShardLeavesMemoryForOtherRequests(t *testing.T) {
 			defer cancel()
 			var refusal atomic.Pointer[string]
 			stub := n.stub(nil)
-			for sent := 0; refusal.Load() == nil; sent++ {
+			sent := 0
+			for ; refusal.Load() == nil; sent++ {
 				before := n.memory.Reserved()
 				go func() { refusal.CompareAndSwap(nil, new(call(ctx, stub, stalled))) }()
 				n.until("the call waits or is refused", func() bool {
-					// A batch takes memory with its first bytes, and waits only once its last call has been made.
-					if name == "batches" {
+					// A large request takes memory with its first bytes, and waits only once its last call has been made.
+					if name != "small calls" {
 						return n.unanswered.Load() > int64(sent) || refusal.Load() != nil
 					}
 					return n.memory.Reserved() > before || refusal.Load() != nil
@@ -89,6 +90,10 @@ func TestAStalledShardLeavesMemoryForOtherRequests(t *testing.T) {
 			}
 			if !strings.Contains(*refusal.Load(), errShardFull.Error()) {
 				t.Fatalf("a call to the stalled shard got %q", *refusal.Load())
+			}
+			// So few large requests hold more than they leave free. A later refusal would be that of the overdraft.
+			if waiting := sent - 1; name != "small calls" && waiting > fewCalls {
+				t.Fatalf("%d requests wait for the stalled shard", waiting)
 			}
 			if failure := call(ctx, stub, sound); failure != "" {
 				t.Fatalf("a call to the sound shard got %q", failure)
