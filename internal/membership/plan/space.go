@@ -27,6 +27,8 @@ type forecast struct {
 	// misses counts the times in a row that the shard had to leave the node again for want of room.
 	misses   int
 	missedAt time.Duration
+	// diskSize is that of the disk at the last miss. The misses say nothing of a larger one.
+	diskSize int64
 }
 
 // missesLast ends that memory, since the cause may pass.
@@ -144,7 +146,7 @@ func (f forecast) rulesOut(room, size int64, d *cluster.Disk) bool {
 
 func (p *Planner) forecast(s *shard, n *node) forecast {
 	f := n.forecasts[s.id]
-	if p.now >= f.missedAt+missesLast {
+	if p.now >= f.missedAt+missesLast || n.disk.Size > f.diskSize+n.disk.Leeway() {
 		f.misses = 0
 	}
 	return f
@@ -158,7 +160,7 @@ func (p *Planner) noteForecasts(s *shard, home []*node) {
 		case !slices.Contains(s.home, n):
 			_, f.room = p.estimate(s, n)
 		case leaves && n.inContact() && p.fit(s, n) >= cluster.Filling:
-			f.misses, f.missedAt = f.misses+1, p.now
+			f.misses, f.missedAt, f.diskSize = f.misses+1, p.now, n.disk.Size
 		case leaves:
 			delete(n.forecasts, s.id)
 			continue

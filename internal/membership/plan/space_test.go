@@ -219,8 +219,8 @@ func TestOnlyANodeThatNobodyCouldRelieveIsIrreplaceable(t *testing.T) {
 }
 
 // reportClaims tells of a disk on which each of m's chains takes so many bytes from the moment that m joins it.
-func (w *world) reportClaims(m *machine, capacity, size int64) {
-	disk := cluster.Disk{Size: 1 << 20, Margin: diskMargin, Shards: map[cluster.ShardID]int64{}}
+func (w *world) reportClaims(m *machine, diskSize, capacity, size int64) {
+	disk := cluster.Disk{Size: diskSize, Margin: diskMargin, Shards: map[cluster.ShardID]int64{}}
 	for _, s := range w.planner.shards {
 		if s.record.Config.Index(m.Peer) >= 0 {
 			disk.Shards[s.id], capacity = size, capacity-size
@@ -232,12 +232,14 @@ func (w *world) reportClaims(m *machine, capacity, size int64) {
 }
 
 func TestWrongEstimatesEnd(t *testing.T) {
+	var diskSize int64
 	start := func(t *testing.T) (run func(capacity, size int64) (chains int)) {
+		diskSize = 1 << 20
 		w := newWorld(t, 3, 3, 2, Options{})
 		small := w.add("rack3")
 		small.registered = w.planner.Register(w.now, small.Registration) == nil
 		return func(capacity, size int64) int {
-			disks{}.run(w, 40*time.Second, func() { w.reportClaims(small, capacity, size) })
+			disks{}.run(w, 40*time.Second, func() { w.reportClaims(small, diskSize, capacity, size) })
 			w.expectWhole()
 			return w.chainsOf(small)
 		}
@@ -248,6 +250,17 @@ func TestWrongEstimatesEnd(t *testing.T) {
 			t.Fatal("a node keeps a copy that fills its disk")
 		}
 		if run(3*shardSize+20, shardSize*3/2) != 1 {
+			t.Error("with room for it, the node does not get its share")
+		}
+	})
+	t.Run("a larger disk is not judged by the misses of the old one", func(t *testing.T) {
+		run := start(t)
+		if run(10*shardSize, 11*shardSize) > 0 {
+			t.Fatal("a node keeps a copy that fills its disk")
+		}
+		// Another program has filled the old disk, and keeps what it took.
+		diskSize += 9 * shardSize
+		if run(9*shardSize, shardSize) != 1 {
 			t.Error("with room for it, the node does not get its share")
 		}
 	})
