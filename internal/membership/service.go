@@ -46,7 +46,7 @@ type service struct {
 	inFlight bool
 	// held has the hellos that wait for the change in flight, at most one from each stream.
 	held []arrival
-	// warm is set once this process has followed a leader, or has told its own planner that there was none.
+	// warm is set if this process began with an empty folder, has followed a leader, or has told its own planner that there was none.
 	warm bool
 	// outcome, if not nil, is owed the fate of the change in flight.
 	outcome    chan<- error

@@ -111,7 +111,6 @@ func (w *world) oldOrScarred(n *node) disk {
 	d.runs = nil
 	for _, c := range d.copies {
 		if len(c.log) > 0 && w.chance(0.7) {
-			c.shard.scarred = true
 			first := w.random.IntN(len(c.log))
 			clear(c.log[first:min(first+pick(w.random, 1, 1, 3), len(c.log))])
 		}

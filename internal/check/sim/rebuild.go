@@ -169,21 +169,9 @@ func (w *world) operate() {
 			// No node has anything that the older state lacks. The operator starts afresh all the same.
 			w.loseState(false)
 			w.elect()
-		case !w.faulty && !w.stateLost:
-			w.acceptScars()
 		}
 	}
 	loop()
-}
-
-// acceptScars ends the wait for entries that a scarred log lacks. A rebuilt service cannot tell such a hole from the gap of a
-// joiner, which lies among committed entries. Within the contract the word must lose nothing, and the usual checks see to that.
-func (w *world) acceptScars() {
-	for _, s := range w.shards {
-		if r := w.service.state.Shard(s.id); s.scarred && r.Unsure && !r.AcceptLoss && !s.beyond && w.now > s.epochAt+patience/2 {
-			w.order(func(p *plan.Planner) (*plan.Change, error) { return unlessRefused(p.AcceptLoss(s.id)), nil })
-		}
-	}
 }
 
 // rebuild gives the operator's order, with the truth about the nodes that have not reported.

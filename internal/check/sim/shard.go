@@ -50,8 +50,6 @@ type shard struct {
 	forced bool
 	// doubts has what each recovery left out that went by restarted members' folders, or by an operator's word.
 	doubts []doubt
-	// scarred is set once a log has lost entries along with the list of its runs.
-	scarred bool
 	// leftOut has the writes on their disks that a recovery did not take in.
 	leftOut []leftOutWrite
 	// alarms has the write of each in the last record.

@@ -83,7 +83,7 @@ func (p *Planner) Restarted() *Change {
 		return nil
 	}
 	for _, s := range p.shards {
-		if s.record.lastOpen() != nil && !s.record.Unconfirmed {
+		if !s.record.Unconfirmed {
 			p.edit(s, func(r *ShardRecord) { r.Unconfirmed = true })
 		}
 	}
@@ -91,7 +91,7 @@ func (p *Planner) Restarted() *Change {
 }
 
 // confirm trusts the record once every member has registered with its disk. If all have kept running, one would have known
-// of any later epoch. If none has, the recovery takes epochs of its own anyway.
+// of any later epoch. If none has, the recovery takes epochs of its own anyway, but a shard that has never opened needs no recovery.
 func (p *Planner) confirm(s *shard) {
 	if !s.record.Unconfirmed {
 		return
@@ -105,7 +105,7 @@ func (p *Planner) confirm(s *shard) {
 			running++
 		}
 	}
-	if running == 0 || running == len(members) {
+	if running == 0 && s.record.lastOpen() != nil || running > 0 && running == len(members) {
 		p.edit(s, func(r *ShardRecord) { r.Unconfirmed = false })
 	}
 }

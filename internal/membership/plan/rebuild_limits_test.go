@@ -24,6 +24,18 @@ func (w *world) loseService() {
 	w.elect()
 }
 
+// rebuild lets the nodes report, and rebuilds the service from them.
+func (w *world) rebuild(a Attestation) {
+	w.t.Helper()
+	w.run(time.Second)
+	change, err := w.planner.Rebuild(a, uint32(w.lastRun))
+	w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
+	for _, m := range w.machines {
+		m.Binding = w.state.Binding()
+	}
+	w.elect()
+}
+
 func TestARebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
 	w := newWorld(t, 5, 5, 1, Options{})
 	spares := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return w.places(m) > 0 })
@@ -59,52 +71,59 @@ func TestAScarredLogNeedsNoOperatorAfterARebuild(t *testing.T) {
 			head.Runs, head.copies[0].log = nil, []cluster.Span{{First: 1, Last: last}, {First: last + 2, Last: last + 2}}
 		}
 		w.start(head)
-		w.run(time.Second)
-		change, err := w.planner.Rebuild(Attestation{Nodes: 3}, 7)
-		w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
-		for _, m := range w.machines {
-			m.Binding = w.state.Binding()
-		}
-		w.elect()
+		w.rebuild(Attestation{Nodes: 3})
 		w.run(time.Minute)
 		return w
 	}
-	w := rebuilt(false)
-	w.want(w.planner.Explain(0).Available, "with a sound log, the shard waits: %s", w.planner.Explain(0).Problem)
-
-	w = rebuilt(true)
-	var broken error
-	if e, acknowledged := w.planner.Explain(0), w.committed[0]; !e.Available {
-		broken = fmt.Errorf("the shard waits, although two nodes have every acknowledged write: %s", e.Problem)
-		w.commit(w.planner.AcceptLoss(0))
-		w.await(time.Minute, "an assembly is ordered", func() bool { return w.config(0).Recovery.Assembly != nil })
-		w.want(w.committed[0] >= acknowledged, "accepting the loss ends the history at %d, before %d", w.committed[0], acknowledged)
-		w.awaitWrites(time.Minute)
+	for _, scarred := range []bool{false, true} {
+		w := rebuilt(scarred)
+		w.want(w.planner.Explain(0).Available, "with a scar (%v), the shard waits: %s", scarred, w.planner.Explain(0).Problem)
 	}
-	knownbug.Shows(t, "after a rebuild, a scarred log can need accept-loss", broken)
+}
+
+// The tail's copy is that of a joiner whose chain went on, and the others are older copies.
+func TestAfterARebuildAGapBeforeTheWritesOfAMemberWithItsDiskIsALoss(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	tail, last := w.chain(0)[2], w.committed[0]
+	w.kill(w.machines...)
+	w.loseService()
+	tail.copies[0].prefix, tail.copies[0].log = 0, []cluster.Span{{First: last + 2, Last: last + 5}}
+	for _, m := range w.machines {
+		w.start(m)
+	}
+	w.rebuild(Attestation{Nodes: 3})
+	w.run(time.Minute)
+	e := w.planner.Explain(0)
+	w.want(!e.Available && strings.Contains(e.Problem, "accept-loss"), "the shard does not wait for an operator: %+v", e)
 }
 
 func TestCopiesFromBeforeTheFirstEpochOpenedShareNoEpoch(t *testing.T) {
-	goOn := func(attempt cluster.RunID) *cluster.Config {
-		w := emptyWorld(t, 1, Options{FirstNodes: 3})
-		for i := range 3 {
-			w.add(fmt.Sprint("rack", i))
+	for moment, reached := range map[string]func(*world) bool{
+		"no node is known":     func(*world) bool { return true },
+		"the shard is placed":  func(w *world) bool { return w.state.Placed() },
+		"its chain is ordered": func(w *world) bool { return w.config(0).Epoch > 0 },
+	} {
+		goOn := func(attempt cluster.RunID) *cluster.Config {
+			w := emptyWorld(t, 1, Options{FirstNodes: 3})
+			for i := range 3 {
+				w.add(fmt.Sprint("rack", i))
+			}
+			if !reached(w) {
+				w.await(time.Minute, moment, func() bool { return reached(w) })
+			}
+			w.want(w.config(0).LastOpened() == 0, "an epoch has opened before the copy")
+			w.kill(w.machines...)
+			w.elect()
+			w.commit(w.planner.Restarted(), nil)
+			w.lastRun += 100 * attempt
+			for _, m := range w.machines {
+				w.start(m)
+			}
+			w.awaitWhole(time.Minute)
+			return w.config(0)
 		}
-		w.await(time.Minute, "the shard is placed", w.state.Placed)
-		w.want(w.config(0).LastOpened() == 0, "an epoch has opened before the copy")
-		w.kill(w.machines...)
-		w.elect()
-		w.commit(w.planner.Restarted(), nil)
-		w.lastRun += 100 * attempt
-		for _, m := range w.machines {
-			w.start(m)
+		if a, b := goOn(1), goOn(2); a.Epoch == b.Epoch {
+			t.Errorf("copied when %s, the chains %v and %v both take writes in epoch %d", moment, a.Members, b.Members, a.Epoch)
 		}
-		w.awaitWhole(time.Minute)
-		return w.config(0)
 	}
-	var broken error
-	if a, b := goOn(1), goOn(2); a.Epoch == b.Epoch {
-		broken = fmt.Errorf("the chains %v and %v both take writes in epoch %d", a.Members, b.Members, a.Epoch)
-	}
-	knownbug.Shows(t, "two copies from before a shard's first epoch opened can share epochs", broken)
 }

@@ -98,9 +98,10 @@ func (p *Planner) vouch(s *shard) {
 // is believed only if a member of the newest chain has its disk.
 func (p *Planner) weighUnsure(s *shard, t *tally) {
 	chain := s.record.Evidence
+	most := s.record.farthest(t.pieces).tip
 	sound := slices.DeleteFunc(slices.Clone(t.pieces), func(c piece) bool {
 		i := indexOf(chain.Members, c.from.Node)
-		return !c.sound() || i >= 0 && c.Last.Epoch >= chain.Epoch && !c.from.hasDisk(chain.Members[i].Run)
+		return !c.sound() || i >= 0 && c.Last.Epoch >= chain.Epoch && !c.from.hasDisk(chain.Members[i].Run) || s.scarred(c, most)
 	})
 	if len(sound) == 0 {
 		return
@@ -120,4 +121,14 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	if witnessed && len(p.rivals(s, t)) == 0 {
 		t.disks = sound
 	}
+}
+
+// scarred reports whether a copy goes on past a hole that nobody can fill, and has no claim to be waited for. Within f failures what
+// follows such a hole has never committed. As in any recovery, only a member that has its disk may say otherwise, or the only trace of a later epoch.
+func (s *shard) scarred(c piece, most cluster.Position) bool {
+	hasDisk := func(m memo) bool {
+		i := indexOf(m.Members, c.from.Node)
+		return i >= 0 && m.Epoch <= c.tip.Epoch && c.from.hasDisk(m.Members[i].Run)
+	}
+	return c.tip.Compare(most) > 0 && c.tip.Epoch <= max(most.Epoch, s.record.Evidence.Epoch) && !slices.ContainsFunc(s.memos, hasDisk)
 }
