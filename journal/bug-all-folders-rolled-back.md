@@ -19,8 +19,10 @@ That alone kept the writes under an alarm, but the rebuild served whichever hist
 
 **Cost.** Epochs are large after the first restart of a whole chain. Versions rise by 2^43 on average at each, and so pass 2^53 after some hundreds. A rebuild asks again about a kept copy of a history that an earlier `accept-loss` gave up.
 
-**A fault of the fix** (seed 2231886). About 32 jumps cross the 2^48 between two eras, so a forced recovery that lost them all went on below the lost versions. A new era now skips as many gaps as all epochs since the last rebuild can have crossed. Counting only those of the last era was tried, and failed the same seed: the lost history keeps its earlier eras' gains too. The jumps from before a rebuild are unknown, so a later loss that reaches back past 16 of those rests on the era's 40 random bits. Adding the epochs in the store was rejected: it cannot count them across a rebuild. `TestAnEraBeginsAboveTheVersionsOfAnyNumberOfJumps` shows it. A restore cannot know of the old cluster's later jumps, so after 16 of them only its random start keeps the two apart.
+**A fault of the fix** (seed 2231886). The jumps took versions across the gaps between eras. That has [its own entry](bug-restarts-disorder-versions.md).
 
-**What is left.** Two copies meet in an epoch with a chance of their number of epochs in a million. Nothing jumps for a copy from before the shard's first epoch opened.
+**A copy from before the first epoch opened** needs no recovery, so nothing jumped. A restarted service now doubts such a shard too, and its first chain steps aside. A member that began with an empty folder does not count as restarted, so a new cluster still starts at epoch 1. `TestCopiesFromBeforeTheFirstEpochOpenedShareNoEpoch` failed for a copy of each stage.
+
+**What is left.** Two copies meet in an epoch with a chance of their number of epochs in a million. A first chain does not step aside if the restarted service's first leader dies before its first change. Two copies then share epochs only if that happens to each that restarted.
 
 **Test.** `TestARebuildSeesThatAFolderWhichIsFarAheadIsOfAnotherHistory` fails without either half. It used to make up a memo three epochs ahead of the service's, which no service would now issue. It now runs both histories from the same copies, and requires the question, not a refusal. Also `TestARestartedServiceStepsAsideIfOnlySomeMembersHaveRestarted` and `TestAStepAsideLeavesNoOpeningOfTheHistoryInItsRift`.

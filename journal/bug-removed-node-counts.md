@@ -8,8 +8,15 @@
 
 **Fix.** The refusal that a removed node gets is marked, and the node stores that in its identity. It says so in each registration, and is then turned away before it can be counted.
 
-**What is left.** A node that was off at its removal, and is first started for the rebuild, has no such mark. The other nodes' maps name it only in memory, and without its run, so they could not tell it from a new folder under the same name.
+**A node that was off at its removal** had no such mark, and was still counted. So the map now has the last run of each removed node, and every node stores that list with the map's version and shows it when it registers. A rebuild takes the newest list, leaves out each caller whose folder has such a run, and records the removals again. The run tells the removed folder from a new one of the same name. Where the service never knew a run, the new folder's own later list does.
 
-**Cost.** One optional field each in the identity, the registration and the refusal.
+| Option | Why not |
+|---|---|
+| Nodes store the names of all nodes | Each registration would grow with the cluster, and all of them come at every change of leader |
+| Nodes keep every removal that they have ever heard of | A node that an earlier rebuild let back in would be left out of the next |
 
-**Test.** `TestRebuildDoesNotCountARemovedNodeForOneThatIsMissing`.
+**What is left.** A removal that no surviving folder has stored is not known. Nodes store it within half a second of the map.
+
+**Cost.** Optional fields in the identity, the map, the registration and the refusal. One write of the identity on each node for each removal.
+
+**Test.** `TestRebuildDoesNotCountARemovedNodeForOneThatIsMissing`, `TestRebuildDoesNotCountANodeThatWasOffAtItsRemoval` on real processes, `TestARebuildDoesNotCountANodeThatWasOffAtItsRemoval` and `TestARebuildCountsANewFolderUnderTheNameOfARemovedNode`.

@@ -16,6 +16,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/check/testcluster"
 )
 
@@ -322,5 +323,31 @@ func TestRebuildDoesNotCountARemovedNodeForOneThatIsMissing(t *testing.T) {
 	s.awaitReports(3)
 	s.fails(failure, "only 3 of the 4 nodes", "rebuild-membership", "--nodes", "4")
 	s.ok("rebuild-membership", "--nodes", "3")
+	s.pay(2)
+}
+
+func TestRebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
+	s := newSite(t, 4)
+	s.pay(1)
+	nodes, removed := s.Nodes()[:3], s.Nodes()[3]
+	s.ok("drain", removed.Name)
+	removed.Kill()
+	s.ok("remove", removed.Name)
+	s.awaitStatus("a folder has the removal", func(*admin.Status) bool {
+		identity, _ := os.ReadFile(filepath.Join(nodes[0].Dir, "identity"))
+		return strings.Contains(string(identity), removed.Name)
+	})
+	s.KillAll()
+	s.wipe(s.Members()...)
+	s.startEach(append(s.Members(), removed)...)
+	s.awaitReports(1)
+	s.startEach(nodes...)
+	s.awaitStatus("only the others have reported", func(status *admin.Status) bool {
+		return status.Rebuild != nil && len(status.Rebuild.Reported) == 3 && !slices.Contains(status.Rebuild.Reported, cluster.NodeName(removed.Name))
+	})
+	s.awaitReports(3)
+	s.fails(failure, "only 3 of the 4 nodes", "rebuild-membership", "--nodes", "4")
+	s.ok("rebuild-membership", "--nodes", "3")
+	s.awaitRefusal(removed, "was removed")
 	s.pay(2)
 }

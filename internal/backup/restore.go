@@ -156,8 +156,8 @@ func (r *restore) count(stage store.Stage) (shards int) {
 	return shards
 }
 
-// firstStep starts the versions a gap above the backup's, which the old cluster takes years to cross.
-// A random jump, over a share of the numbers that are left, keeps two restores of one backup apart. Neither needs a clock.
+// firstStep starts the versions above those that the old cluster has issued since the backup, through hundreds of forced
+// recoveries or thousands of restarts. The random part keeps two restores of one backup apart. Neither needs a clock.
 func (m *Manifest) firstStep() (*store.RestoreStep, error) {
 	step := &store.RestoreStep{Kind: store.BeginRestore, Backup: m.Checksum}
 	for _, f := range m.Shards {
@@ -167,7 +167,7 @@ func (m *Manifest) firstStep() (*store.RestoreStep, error) {
 	if step.Version > math.MaxInt64-cluster.VersionGap*cluster.VersionShare {
 		return nil, fmt.Errorf("the backup's versions reach %d, which leaves no room for another restore; use export and import", step.Version)
 	}
-	step.Version += cluster.VersionGap + rand.N((wire.Version(math.MaxInt64)-step.Version)/cluster.VersionShare)
+	step.Version = wire.Version(cluster.Leap(uint64(step.Version), rand.Uint64()))
 	return step, nil
 }
 

@@ -152,7 +152,7 @@ func (n *node) start(ctx context.Context) error {
 	}
 	go n.budget.limitHeap(ctx, n.stores.OffHeap())
 	n.agent = agent.New(agent.Options{
-		Network: &n.Network, Addresses: n.Membership, Binding: n.folder.Binding(), Bind: n.folder.Bind, Memos: n.log.Memos, Racks: n.folder,
+		Network: &n.Network, Addresses: n.Membership, Binding: n.folder.Binding(), Bind: n.folder.Bind, Memos: n.log.Memos, Memory: n.folder,
 		Registration: cluster.Registration{
 			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Release: release.Name(), Runs: runs,
 			Removed: n.folder.Removed(),

@@ -35,6 +35,8 @@ type Config struct {
 	Follows Epoch `json:"follows,omitzero"`
 	// Era is the one in which the head issues versions. It rises when a history may have been lost.
 	Era Era `json:"era,omitzero"`
+	// Origin is the epoch from which heads count the versions that they skip, or zero before any rebuild.
+	Origin Epoch `json:"origin,omitzero"`
 	// Recovery is set when Epoch is a seal.
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// Drop orders these runs to erase their copy, unless they have seen a later epoch.

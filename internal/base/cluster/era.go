@@ -16,6 +16,8 @@ const (
 	erasInGeneration = 64
 	// epochGap exceeds the versions that a head can have issued and not seen committed. Its uncommitted entries take less than 16 MiB, plus the last transaction.
 	epochGap = 1 << 24
+	// epochsInGap is how many epochs skip as many versions as an era does.
+	epochsInGap = VersionGap / epochGap
 	// versionScatter bounds the random part of a jump.
 	versionScatter = VersionGap / (4 * erasInGeneration)
 )
@@ -23,48 +25,69 @@ const (
 // Next returns the era that a recovery under this seal begins.
 func (e Era) Next(seal Epoch) Era { return max(e, Era(seal.Generation())*generationSpan) + 1 }
 
-// Past returns the last era whose range of versions a history in e can have reached, after so many epochs in all its
-// eras. Each epoch skips some versions, so enough jumps cross a gap. Half of one is left for the writes themselves.
-func (e Era) Past(epochs Epoch) Era {
-	const epochsInGap = VersionGap / epochGap
-	return e + Era((epochs+epochsInGap/2)/epochsInGap)
-}
-
 // rank is the number of gaps between the era's versions and those of era zero.
 func (e Era) rank() uint64 {
 	return uint64(e/generationSpan)*erasInGeneration + uint64(e%generationSpan)
 }
 
+// After returns the generation that follows g, in which a shard has had so many epochs. Jumps of the epochs may
+// take a quarter of a generation's room for versions. For any more, generations are left out.
+func (g Generation) After(epochs Epoch) Generation {
+	const room = erasInGeneration * epochsInGap
+	return g + 1 + Generation((epochs+room*3/4)/room)
+}
+
 // Issuer names the head that issues versions. The zero value stands for that of the first epoch.
 type Issuer struct {
-	Era   Era
+	Era Era
+	// Epoch is counted from the generation's origin.
 	Epoch Epoch
 }
 
-// Follows reports whether i is a later head than earlier, and so must Resume.
+// Issuer names the head of c.
+func (c *Config) Issuer() Issuer { return Issuer{Era: c.Era, Epoch: c.Epoch - c.Origin} }
+
+// Follows reports whether i is another head than earlier, and so must Resume.
 func (i Issuer) Follows(earlier Issuer) bool {
-	return i.Era > earlier.Era || i.Epoch > max(earlier.Epoch, 1)
+	return i.Era != earlier.Era || max(i.Epoch, 1) != max(earlier.Epoch, 1)
+}
+
+// place is how many epochGaps a history has skipped by the time of this head. It is the same by whatever way the history came.
+func (i Issuer) place() uint64 {
+	if i.Epoch.Generation() > 0 {
+		// Release 0.4.0 stored the epoch itself. All that is counted lies a gap above.
+		return i.Era.rank() * epochsInGap
+	}
+	return (i.Era.rank()+1)*epochsInGap + uint64(i.Epoch)
 }
 
 // Resume returns the version after which i goes on, in a history whose last version an earlier head issued.
 //
-// Within an era it passes all that the heads in between can have issued without a commit. Such entries
+// For each epoch in between it passes all that a head can have issued without a commit. Such entries
 // may linger on a failed head's disk, and a forced recovery may find nothing newer.
 //
-// Otherwise it leaves a gap for each era in between, since the lost histories may have been through all of them.
+// It also leaves a gap for each era in between, since the lost histories may have been through all of them.
 // The random number keeps apart the histories that eras cannot order: those of two rebuilds that
 // did not hear of each other, of a generation with too many eras, and of a restore that was itself lost.
 func (i Issuer) Resume(earlier Issuer, last, random uint64) uint64 {
+	steps := distance(earlier.place(), i.place())
 	if i.Era <= earlier.Era {
-		return last + distance(uint64(earlier.Epoch%generationSpan), uint64(i.Epoch%generationSpan))*epochGap
+		return last + steps*epochGap
 	}
-	gaps := distance(earlier.Era.rank(), i.Era.rank())
-	if left := math.MaxInt64 - min(last, math.MaxInt64); gaps > left/2/VersionGap {
-		share := left / VersionShare
-		return last + share - random%(share/2+1)
+	if steps = max(steps, epochsInGap); steps > versionsLeft(last)/2/epochGap {
+		return Leap(last, random)
 	}
-	return last + gaps*VersionGap + random%versionScatter
+	return last + steps*epochGap + random%versionScatter
 }
+
+// Leap returns the version after which a history goes on from last, if nothing tells how far another has come since.
+// The first leap is about 2^57 long, or up to twice that.
+func Leap(last, random uint64) uint64 {
+	share := versionsLeft(last) / VersionShare
+	return last + share - random%(share/2+1)
+}
+
+func versionsLeft(last uint64) uint64 { return math.MaxInt64 - min(last, math.MaxInt64) }
 
 // distance is at least one.
 func distance(from, to uint64) uint64 { return max(to, from+1) - from }

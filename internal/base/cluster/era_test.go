@@ -43,3 +43,29 @@ func TestVersionsOutlastAThousandRebuilds(t *testing.T) {
 		era, last = next, resumed
 	}
 }
+
+// A restore knows only the backup's versions, and the old cluster went on.
+func TestALeapPassesThousandsOfRestartsAndRebuilds(t *testing.T) {
+	const backup, longestJump = 1 << 40, 1_000_000
+	later := Issuer{Era: Era(0).Next(Binding{Generation: 3}.FirstEpoch()), Epoch: 4000 * longestJump}
+	issued := later.Resume(Issuer{}, backup, versionScatter-1)
+	for _, random := range []uint64{0, versionsLeft(backup) / VersionShare / 2, math.MaxUint64} {
+		if restored := Leap(backup, random); restored <= issued {
+			t.Errorf("a restore goes on at %d, and the old cluster has come to %d", restored, issued)
+		}
+	}
+}
+
+// Release 0.4.0 stored a rebuilt shard's epoch itself, which is far above any count.
+func TestVersionsGoOnFromAnIssuerThatWasStoredWithoutAnOrigin(t *testing.T) {
+	epoch := Binding{Generation: 1, Rebuild: math.MaxUint32}.FirstEpoch() + 5
+	stored := Issuer{Era: Era(0).Next(epoch), Epoch: epoch}
+	head := (&Config{Era: stored.Era, Epoch: epoch + 9, Origin: epoch + 8}).Issuer()
+	next := head.Resume(stored, 1<<54, 0)
+	if !head.Follows(stored) || next < 1<<54+9*epochGap || next > 1<<54+2*VersionGap {
+		t.Errorf("%+v follows %+v at %d", head, stored, next)
+	}
+	if forced := (Issuer{Era: head.Era.Next(epoch), Epoch: 3}).Resume(stored, 1<<54, 0); forced < next+VersionGap {
+		t.Errorf("a forced recovery from the same copy goes on at %d, after %d", forced, next)
+	}
+}

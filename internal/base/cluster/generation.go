@@ -1,6 +1,9 @@
 package cluster
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Generation counts the rebuilds of a cluster's membership service. Each
 // generation has its own range of epochs and of map versions, above those of all
@@ -42,12 +45,21 @@ func (b Binding) FirstEpoch() Epoch {
 	return Epoch(b.Generation)*generationSpan + Epoch(b.Rebuild%epochStarts)*epochStride + 1
 }
 
-// rivalDistance is more than lies between a shard's neighbouring epochs under one rebuild, and less than nearly any two rebuilds begin apart.
-const rivalDistance = 10_000_000
+// Origins has the first epoch of each earlier rebuild that a folder has followed.
+type Origins []Epoch
 
-// SharesRebuild reports whether two epochs that are near each other in a shard's history are of one rebuild, and not of two that took one generation.
-func (e Epoch) SharesRebuild(other Epoch) bool {
-	return e.Generation() == other.Generation() && max(e, other)-min(e, other) <= rivalDistance
+// After returns the origins of a folder that goes from one binding to the next.
+func (o Origins) After(old, next Binding) Origins {
+	if old.Generation == 0 || old.Generation == next.Generation {
+		return o
+	}
+	return append(slices.Clip(o), old.FirstEpoch())
+}
+
+// Part reports whether two epochs are of two rebuilds that took one generation, as the origin of the higher shows.
+func (o Origins) Part(low, high Epoch) bool {
+	between := func(origin Epoch) bool { return low < origin && origin <= high }
+	return low.Generation() == high.Generation() && slices.ContainsFunc(o, between)
 }
 
 // Allows says why a folder that has b must refuse the maps of a service that has next.

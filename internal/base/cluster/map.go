@@ -31,6 +31,8 @@ type Map struct {
 	Version  MapVersion
 	Settings Settings
 	Nodes    map[NodeName]Node
+	// Removed has the last run of each node that was removed, unless another has taken its name.
+	Removed map[NodeName]RunID
 	// Shards is indexed by ShardID, and holds no nil.
 	Shards []*Config
 }
@@ -51,7 +53,9 @@ type Delta struct {
 	Settings Settings   `json:"settings"`
 	Nodes    []Node     `json:"nodes,omitempty"`
 	Removed  []NodeName `json:"removed,omitempty"`
-	Shards   []*Config  `json:"shards,omitempty"`
+	// LastRuns has those of the removed nodes.
+	LastRuns []Peer    `json:"last_runs,omitempty"`
+	Shards   []*Config `json:"shards,omitempty"`
 }
 
 // With returns the map after d, leaving m as it is. A nil m is the empty map.
@@ -61,20 +65,24 @@ func (m *Map) With(d *Delta) *Map {
 	if m != nil && d.Version <= m.Version {
 		return m
 	}
-	next := &Map{Cluster: d.Cluster, Version: d.Version, Settings: d.Settings, Nodes: map[NodeName]Node{}}
+	next := &Map{Cluster: d.Cluster, Version: d.Version, Settings: d.Settings, Nodes: map[NodeName]Node{}, Removed: map[NodeName]RunID{}}
 	if m != nil && m.Version.Generation() == d.Version.Generation() {
-		next.Nodes, next.Shards = m.Nodes, slices.Clone(m.Shards)
+		next.Nodes, next.Removed, next.Shards = m.Nodes, m.Removed, slices.Clone(m.Shards)
 	}
 	for len(next.Shards) < d.Settings.Shards {
 		next.Shards = append(next.Shards, &Config{Shard: ShardID(len(next.Shards))})
 	}
 	if len(d.Removed) > 0 || slices.ContainsFunc(d.Nodes, func(n Node) bool { return next.Nodes[n.Name] != n }) {
-		next.Nodes = maps.Clone(next.Nodes)
+		next.Nodes, next.Removed = maps.Clone(next.Nodes), maps.Clone(next.Removed)
 		for _, name := range d.Removed {
 			delete(next.Nodes, name)
 		}
+		for _, last := range d.LastRuns {
+			next.Removed[last.Node] = last.Run
+		}
 		for _, n := range d.Nodes {
 			next.Nodes[n.Name] = n
+			delete(next.Removed, n.Name)
 		}
 	}
 	for _, c := range d.Shards {

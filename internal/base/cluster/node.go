@@ -20,7 +20,10 @@ type Registration struct {
 	Since MapVersion
 	Memos []Memo
 	// Racks is how many the cluster had in the last map that the folder knows of.
-	Racks int
+	Racks   int
+	Origins Origins `json:",omitempty"`
+	// Removals are those of the last map that the folder knows of.
+	Removals Removals `json:",omitzero"`
 	// Removed says that the service has turned the folder away for good.
 	Removed bool `json:",omitempty"`
 }

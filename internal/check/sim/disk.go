@@ -8,11 +8,13 @@ import (
 
 // disk is what a node durably has.
 type disk struct {
-	runs    []cluster.RunID
-	binding cluster.Binding
-	memos   []cluster.Memo
-	racks   int
-	copies  []*shardCopy
+	runs     []cluster.RunID
+	binding  cluster.Binding
+	memos    []cluster.Memo
+	racks    int
+	origins  cluster.Origins
+	removals cluster.Removals
+	copies   []*shardCopy
 	// disowned has the shards whose databases the log has disowned, and leftOver those whose files are still there.
 	disowned, leftOver []*shard
 }
@@ -48,7 +50,8 @@ func (d *disk) ensureCopy(s *shard) *shardCopy {
 }
 
 func (d *disk) clone() disk {
-	image := disk{runs: slices.Clone(d.runs), binding: d.binding, memos: d.memos, racks: d.racks, disowned: d.disowned, leftOver: d.leftOver}
+	image := *d
+	image.runs, image.copies = slices.Clone(d.runs), nil
 	for _, c := range d.copies {
 		twin := *c
 		twin.log = slices.Clone(c.log)

@@ -33,10 +33,12 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 	}
 }
 
-// rememberRacks is left out of drills, whose service never loses its state.
-func (p *process) rememberRacks(b cluster.Binding) {
+// rememberMap is left out of drills, whose service never loses its state.
+func (p *process) rememberMap(b cluster.Binding) {
 	if state := p.service.state; !p.timed && !p.stateLost && state.Binding() == b {
-		p.node.disk.racks = cluster.CountRacks(slices.Values(state.Delta(0).Nodes), p.node.disk.racks)
+		d, all := &p.node.disk, state.Delta(0)
+		d.racks = cluster.CountRacks(slices.Values(all.Nodes), d.racks)
+		d.removals, _ = d.removals.After((*cluster.Map)(nil).With(all))
 	}
 }
 

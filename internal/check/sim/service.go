@@ -289,6 +289,7 @@ func (p *process) registration() cluster.Registration {
 	return cluster.Registration{
 		Peer: p.peer, Address: string(p.node.name), Rack: p.node.rack, Host: p.node.host, Runs: slices.Clone(p.node.disk.runs),
 		Binding: p.node.disk.binding, Since: p.version, Memos: p.currentMemos(), Racks: p.node.disk.racks,
+		Origins: p.node.disk.origins, Removals: p.node.disk.removals,
 	}
 }
 
@@ -389,7 +390,7 @@ func (p *process) learn(delta *cluster.Delta, binding cluster.Binding) bool {
 	if !p.bind(binding) {
 		return false
 	}
-	p.rememberRacks(binding)
+	p.rememberMap(binding)
 	if p.versions == nil {
 		p.versions = map[cluster.ShardID]cluster.MapVersion{}
 	}

@@ -35,8 +35,8 @@ type Options struct {
 	StoreRemoved func() error
 	// Memos is called for every registration, and must not block.
 	Memos func() []cluster.Memo
-	// Racks may be nil.
-	Racks RackMemory
+	// Memory may be nil.
+	Memory Memory
 	// Health is called for every heartbeat, and must not block.
 	Health func() cluster.Health
 	// Check is given the peers whose links the leader wants tried. It must not block, and may be nil.
@@ -117,8 +117,8 @@ func (a *Agent) Run(ctx context.Context) error {
 		// Nothing waits for this, since a stalled disk may never let it end.
 		go a.trial.run(running, a.options.TryDisk, a.Nudge)
 	}
-	if a.options.Racks != nil {
-		a.workers.Go(func() { a.rememberRacks(running, a.options.Racks) })
+	if a.options.Memory != nil {
+		a.workers.Go(func() { a.remember(running) })
 	}
 	a.workers.Go(func() { a.exchangeMaps(running) })
 	a.deliverMaps(running)

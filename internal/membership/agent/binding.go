@@ -143,11 +143,12 @@ func (a *Agent) noteRemoved() {
 func (a *Agent) registration() cluster.Registration {
 	r := a.options.Registration
 	r.Binding, r.Memos, r.Removed = *a.binding.Load(), a.options.Memos(), r.Removed || a.removed.Load()
-	if a.options.Racks != nil {
-		r.Racks = a.options.Racks.Racks()
+	if memory := a.options.Memory; memory != nil {
+		r.Racks, r.Removals, r.Origins = memory.Racks(), memory.Removals(), memory.Origins()
 	}
 	if m := a.Map(); m != nil {
 		r.Since = m.Version
+		r.Removals, _ = r.Removals.After(m)
 	}
 	return r
 }

@@ -58,9 +58,14 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 		case !r.Draining && !n.health.State.Down():
 			return fmt.Errorf("node %q is in service: drain it first", name)
 		}
-		*r = NodeRecord{Node: cluster.Node{Name: name, Run: n.Run, State: cluster.NodeDown}, Removed: true}
+		*r = remains(n.Peer)
 		return nil
 	})
+}
+
+// remains is the record of a node that was removed after this run.
+func remains(last cluster.Peer) NodeRecord {
+	return NodeRecord{Node: cluster.Node{Name: last.Node, Run: last.Run, State: cluster.NodeDown}, Removed: true}
 }
 
 // needing returns the shards that cannot do without n yet: those in whose chains it is, those that

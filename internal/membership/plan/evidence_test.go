@@ -383,26 +383,3 @@ func TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard(t *testing.T) {
 		}
 	}
 }
-
-// Each restart of the chain jumps its epochs, and so its versions. Each forced recovery may have lost all that it ever wrote.
-func TestAnEraBeginsAboveTheVersionsOfAnyNumberOfJumps(t *testing.T) {
-	for _, generation := range []cluster.Generation{0, 1} {
-		for _, jumps := range []cluster.Epoch{0, 7, 17, 500} {
-			origin := cluster.Binding{Generation: generation}.FirstEpoch()
-			r := &ShardRecord{Config: cluster.Config{Epoch: origin}, Origin: origin}
-			var last cluster.Issuer
-			var highest uint64
-			for range 5 {
-				r.Config.Recovery, r.Config.Follows = &cluster.Recovery{}, r.Config.Epoch-1
-				r.assign(&cluster.Assembly{}, &tally{forced: true})
-				first := cluster.Issuer{Era: r.Config.Era, Epoch: r.Config.Epoch + 1}
-				if next := first.Resume(cluster.Issuer{}, 0, 0); next <= highest {
-					t.Fatalf("with %d jumps an era in generation %d, version %d follows %d", jumps, generation, next, highest)
-				}
-				r.Config.Epoch += jumps*epochScatter + 3
-				highest, last = first.Resume(last, highest, 0), cluster.Issuer{Era: first.Era, Epoch: r.Config.Epoch - 1}
-				highest = last.Resume(first, highest, 0)
-			}
-		}
-	}
-}

@@ -33,9 +33,7 @@ func (r *ShardRecord) upgraded(format int) *ShardRecord {
 		return r
 	}
 	next, table := *r, r.CheckedTable.Table
-	if next.format1 = (format1{}); r.Config.Epoch.Generation() > 0 {
-		next.Origin = r.Config.Epoch
-	}
+	next.format1 = format1{}
 	for _, late := range r.LateTables {
 		if late.Table.Newest() > table.Newest() || late.Table.Newest() == table.Newest() && len(late.Table) > len(table) {
 			table = late.Table

@@ -187,10 +187,8 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 // return. Any other must wait until the holder has gone.
 func (p *Planner) checkClaim(n *node, r cluster.Registration) error {
 	successor := slices.Contains(r.Runs, n.Run)
-	// A rebuild knows no run of the nodes that it was told of.
-	sameFolder := slices.Contains(r.Runs, n.record.Run) || n.record.Run == 0 && r.HoldsCopies()
 	switch {
-	case n.record.Removed && sameFolder:
+	case n.record.Removed && r.Continues(n.record.Run):
 		return fmt.Errorf("node %q %w", r.Node, ErrRemoved)
 	case n.Run == 0 || r.Run == n.Run || successor:
 		return nil

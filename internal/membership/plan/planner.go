@@ -34,6 +34,8 @@ type Planner struct {
 	behind string
 	// callers are the nodes that wait for a rebuild, sorted by name.
 	callers []caller
+	// removals has the newest that any caller of each cluster has shown.
+	removals map[cluster.ID]cluster.Removals
 
 	nodes map[cluster.NodeName]*node
 	// ring holds the same nodes in shuffled order, so any stretch is a fair sample.
@@ -67,6 +69,7 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		behind:   state.behind,
 		options:  options.WithDefaults(),
 		nodes:    map[cluster.NodeName]*node{},
+		removals: map[cluster.ID]cluster.Removals{},
 		random:   rand.New(rand.NewPCG(uint64(state.version), 0)),
 	}
 	p.detector, p.clock, p.clockOffset = p.newDetector(now), state.clock, state.clock-now

@@ -17,6 +17,18 @@ type caller struct {
 	heardAt time.Duration
 }
 
+// epochs returns how far any shard is known to have come in the caller's generation.
+func (c caller) epochs() cluster.Epoch {
+	first := c.Binding.FirstEpoch()
+	highest := first
+	for _, m := range c.Memos {
+		if m.Highest.Generation() == c.Binding.Generation {
+			highest = max(highest, m.Highest)
+		}
+	}
+	return highest - first
+}
+
 func (p *Planner) noteCaller(r *cluster.Registration) {
 	if r.Binding.Cluster == "" {
 		return
@@ -26,15 +38,25 @@ func (p *Planner) noteCaller(r *cluster.Registration) {
 		p.callers = slices.Insert(p.callers, i, caller{})
 	}
 	p.callers[i] = caller{r, p.now}
+	if r.Removals.Version > p.removals[r.Binding.Cluster].Version {
+		p.removals[r.Binding.Cluster] = r.Removals
+	}
+}
+
+// removed reports whether any caller has known that c's folder was removed, and none has known better.
+func (p *Planner) removed(c caller) bool {
+	runs := p.removals[c.Binding.Cluster].LastRuns
+	i, found := slices.BinarySearchFunc(runs, c.Node, func(last cluster.Peer, name cluster.NodeName) int { return cmp.Compare(last.Node, name) })
+	return found && c.Continues(runs[i].Run)
 }
 
 func findCaller(callers []caller, name cluster.NodeName) (int, bool) {
 	return slices.BinarySearchFunc(callers, name, func(c caller, name cluster.NodeName) int { return cmp.Compare(c.Node, name) })
 }
 
-// calling returns the callers that are still trying.
+// calling returns the callers that are still trying, apart from those that were removed.
 func (p *Planner) calling() []caller {
-	p.callers = slices.DeleteFunc(p.callers, func(c caller) bool { return p.now-c.heardAt > 2*p.options.Patience })
+	p.callers = slices.DeleteFunc(p.callers, func(c caller) bool { return p.now-c.heardAt > 2*p.options.Patience || p.removed(c) })
 	return p.callers
 }
 
@@ -99,7 +121,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: p.state.binding.Generation + 1, Rebuild: id}
 	change := &Change{Format: Format, Base: p.state.version, Rebuild: &binding}
 	for _, c := range callers {
-		binding.Generation = max(binding.Generation, c.Binding.Generation+1)
+		binding.Generation = max(binding.Generation, c.Binding.Generation.After(c.epochs()))
 		change.Nodes = append(change.Nodes, &NodeRecord{Node: mapNode(c.Registration), PID: c.PID, Dir: c.Dir, Release: c.Release})
 	}
 	absent := slices.Concat(a.Stopped, a.Destroyed)
@@ -109,13 +131,18 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 			Node: cluster.Node{Name: name, State: cluster.NodeDown}, MayBeRack: hadRule, Destroyed: slices.Contains(a.Destroyed, name),
 		})
 	}
+	for _, last := range p.removals[binding.Cluster].LastRuns {
+		if _, reported := findCaller(callers, last.Node); !reported && !slices.Contains(absent, last.Node) {
+			change.Nodes = append(change.Nodes, new(remains(last)))
+		}
+	}
 	memos := p.memosByShard(callers)
 	for id := range cluster.ShardID(p.settings.Shards) {
 		if err := p.checkNumbers(id, memos[id]); err != nil {
 			return nil, err
 		}
 		r := p.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
-		r.Config.Shard, r.Config.Epoch, r.Origin = id, binding.FirstEpoch(), binding.FirstEpoch()
+		r.Config.Shard, r.Config.Epoch = id, binding.FirstEpoch()
 		change.Shards = append(change.Shards, r)
 	}
 	return change, nil

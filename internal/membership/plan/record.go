@@ -57,9 +57,7 @@ type ShardRecord struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// ForcedAt is the seal at which a recovery last came to rest on an operator's word. See forced.
 	ForcedAt cluster.Epoch `json:"forced_at,omitzero"`
-	// Origin is the epoch at which the service began to count, or zero before any rebuild.
-	Origin cluster.Epoch `json:"origin,omitzero"`
-	Rifts  Rifts         `json:"rifts,omitempty"`
+	Rifts    Rifts         `json:"rifts,omitempty"`
 	// Passed has, for each node, the last run that has shown a copy with no write in them.
 	Passed []cluster.Peer `json:"passed,omitempty"`
 	format1
@@ -79,7 +77,7 @@ func (r *ShardRecord) forced() bool { return r.ForcedAt > r.Config.LastOpened() 
 
 // beginEra has versions go on above all that the shard can have issued.
 func (r *ShardRecord) beginEra() {
-	r.Config.Era = r.Config.Era.Past(r.Config.Epoch - r.Origin).Next(r.Config.Epoch)
+	r.Config.Era = r.Config.Era.Next(r.Config.Epoch)
 }
 
 func (r *ShardRecord) isHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
@@ -123,7 +121,10 @@ func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 	next := *r
 	next.Config = cluster.Config{
 		Shard: r.Config.Shard, Epoch: max(r.Config.Epoch+1, r.Rifts.until()), Follows: r.Config.LastOpened(), Era: r.Config.Era,
-		Members: members, Late: r.Config.Late,
+		Origin: r.Config.Origin, Members: members, Late: r.Config.Late,
+	}
+	if r.Config.Origin == 0 && r.Config.Epoch.Generation() > 0 {
+		next.Config.Origin = r.Config.Epoch
 	}
 	if r.Config.Open {
 		next.Evidence, next.Reach = Evidence{}, cluster.Position{}

@@ -24,7 +24,7 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 		forked := write.Epoch != rift.End.Epoch
 		if first := table[0].Epoch; rift.Vague {
 			// A trimmed table may have had the write's epoch, unless that is of a rival rebuild.
-			forked = first.Generation() > 0 && first.Generation() == write.Epoch.Generation() && !first.SharesRebuild(write.Epoch)
+			forked = slices.ContainsFunc(t.pieces, func(o piece) bool { return o.from.Origins.Part(write.Epoch, first) })
 		}
 		running := slices.ContainsFunc(s.memos, func(m memo) bool {
 			return m.from == c.from.Node && m.Opened == m.Epoch && m.Epoch == c.Table.Newest() && p.ranOn(s, m.Epoch, m.Members)

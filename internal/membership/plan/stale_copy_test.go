@@ -1,29 +1,17 @@
 package plan
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // The restarts take the epochs far ahead, and trim the stale copy's epoch from the table.
 func TestAStaleCopyIsNotTakenForAnotherHistory(t *testing.T) {
 	w := newWorld(t, 4, 4, 1, Options{})
-	rebuild := func() {
-		w.run(time.Second)
-		change, err := w.planner.Rebuild(Attestation{Nodes: 4}, uint32(w.lastRun))
-		w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
-		for _, m := range w.machines {
-			m.Binding = w.state.Binding()
-		}
-		w.elect()
-	}
 	w.loseService()
-	rebuild()
+	w.rebuild(Attestation{Nodes: 4})
 	w.awaitWhole(time.Minute)
 	w.run(time.Second)
 
@@ -54,13 +42,26 @@ func TestAStaleCopyIsNotTakenForAnotherHistory(t *testing.T) {
 	for _, m := range w.machines {
 		w.start(m)
 	}
-	rebuild()
+	w.rebuild(Attestation{Nodes: 4})
 	w.run(time.Minute)
+	w.want(w.planner.Explain(0).Available, "a shard with one history waits: %s", w.planner.Explain(0).Problem)
+}
 
-	var broken error
-	if e := w.planner.Explain(0); !e.Available {
-		w.want(strings.Contains(e.Problem, "two histories"), "the shard waits for another reason: %s", e.Problem)
-		broken = fmt.Errorf("a shard with one history waits: %s", e.Problem)
+// Each of two rebuilds heard one of the nodes, and the higher history's table no longer reaches back to where they parted.
+func TestTheHistoriesOfRivalRebuildsAreToldApartBelowATrimmedTable(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	w.kill(w.machines...)
+	w.loseService()
+	for i, m := range w.machines {
+		m.Binding.Generation, m.Binding.Rebuild = 1, uint32(1+min(i, 1))
+		epoch, r := m.Binding.FirstEpoch()+3, m.copies[0]
+		r.prefix += cluster.Seq(100 * min(i, 1))
+		r.table = cluster.EpochTable{entry(epoch, r.prefix-5)}
+		m.Memos = []cluster.Memo{{Epoch: epoch, Members: []cluster.Member{{Peer: w.machines[min(i, 1)].Peer, Role: cluster.Full}}, Opened: epoch, Highest: epoch, Taken: epoch, Held: true}}
 	}
-	knownbug.Shows(t, "a second rebuild takes a very old copy for another history", broken)
+	for _, m := range w.machines {
+		w.start(m)
+	}
+	w.rebuild(Attestation{Nodes: 3})
+	w.wantWaiting(20*time.Second, "two histories", w.machines...)
 }

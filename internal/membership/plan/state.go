@@ -145,6 +145,7 @@ func (s *State) Delta(since cluster.MapVersion) *cluster.Delta {
 	for _, n := range s.nodes.after(since) {
 		if n.Record.Removed {
 			d.Removed = append(d.Removed, n.Record.Name)
+			d.LastRuns = append(d.LastRuns, cluster.Peer{Node: n.Record.Name, Run: n.Record.Run})
 		} else {
 			d.Nodes = append(d.Nodes, n.Record.Node)
 		}

@@ -67,9 +67,7 @@ func (r *Replica) epoch() cluster.Epoch {
 }
 
 // Issuer names a replica that is Leading, for the versions that it issues.
-func (r *Replica) Issuer() cluster.Issuer {
-	return cluster.Issuer{Era: r.config.Era, Epoch: r.config.Epoch}
-}
+func (r *Replica) Issuer() cluster.Issuer { return r.config.Issuer() }
 
 // Configure gives the replica the newest configuration of its shard, which it
 // keeps. One from an epoch before any that the replica has seen is ignored.

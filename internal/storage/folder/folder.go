@@ -39,8 +39,8 @@ type Folder struct {
 
 	mu sync.Mutex
 	id identity
-	// racks repeats that of id, for readers who cannot wait for a write.
-	racks atomic.Int64
+	// stored repeats id, for readers who cannot wait for a write.
+	stored atomic.Pointer[identity]
 }
 
 // Open locks dir as the folder of the named node, and creates it if it is
@@ -146,7 +146,7 @@ func (f *Folder) storeLocked(id identity) error {
 		}
 	}
 	f.id = id
-	f.racks.Store(int64(id.Racks))
+	f.stored.Store(&id)
 	return nil
 }
 
@@ -180,7 +180,7 @@ func (f *Folder) Bind(b cluster.Binding) error {
 		return fmt.Errorf("data folder %q belongs to cluster %q, not to %q", f.dir, f.id.Cluster, b.Cluster)
 	}
 	next := f.id
-	next.Binding = b
+	next.Binding, next.Origins = b, f.id.Origins.After(f.id.Binding, b)
 	return f.storeLocked(next)
 }
 

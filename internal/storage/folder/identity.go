@@ -25,7 +25,9 @@ type identity struct {
 	Node cluster.NodeName `json:"node"`
 	cluster.Binding
 	// Racks is how many the cluster had in the last map.
-	Racks int `json:"racks,omitzero"`
+	Racks    int              `json:"racks,omitzero"`
+	Origins  cluster.Origins  `json:"origins,omitempty"`
+	Removals cluster.Removals `json:"removals,omitzero"`
 	// Removed is set once the node has heard that it was removed from the cluster.
 	Removed bool `json:"removed,omitempty"`
 	// Runs lists the runs whose writes the folder still has, oldest first.

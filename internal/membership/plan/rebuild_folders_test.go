@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // loseService starts the service with empty folders. The machines that have a copy of shard 0 remember its chain.
@@ -16,6 +16,9 @@ func (w *world) loseService() {
 	c := w.config(0)
 	for _, m := range w.machines {
 		m.Binding = w.state.Binding()
+		if m.running {
+			m.Removals, _ = m.Removals.After((*cluster.Map)(nil).With(w.state.Delta(0)))
+		}
 		if r := m.copies[0]; r != nil {
 			m.Memos = []cluster.Memo{{Epoch: c.Epoch, Members: c.Members, Opened: c.LastOpened(), Highest: c.Epoch, Taken: r.table.Newest(), Held: true}}
 		}
@@ -31,7 +34,7 @@ func (w *world) rebuild(a Attestation) {
 	change, err := w.planner.Rebuild(a, uint32(w.lastRun))
 	w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
 	for _, m := range w.machines {
-		m.Binding = w.state.Binding()
+		m.Binding, m.Origins = w.state.Binding(), m.Origins.After(m.Binding, w.state.Binding())
 	}
 	w.elect()
 }
@@ -51,11 +54,30 @@ func TestARebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
 
 	w.start(removed)
 	w.run(time.Second)
-	var broken error
-	if _, err := w.planner.Rebuild(Attestation{Nodes: 4}, 7); err == nil {
-		broken = fmt.Errorf("the rebuild counts the removed %s, and goes on without %s", removed.Node, missing.Node)
+	_, err = w.planner.Rebuild(Attestation{Nodes: 4}, 7)
+	w.want(err != nil && strings.Contains(err.Error(), "only 3 of the 4 nodes"), "with the removed node, the error is %v", err)
+
+	w.start(missing)
+	w.rebuild(Attestation{Nodes: 4})
+	err = w.planner.Register(w.now, removed.Registration)
+	w.want(errors.Is(err, ErrRemoved), "the rebuilt service answers the removed node with %v", err)
+}
+
+func TestARebuildCountsANewFolderUnderTheNameOfARemovedNode(t *testing.T) {
+	old := cluster.Binding{Cluster: "old", Settings: cluster.Settings{Shards: 1, Replicas: 3, MinCopies: 2}}
+	for name, c := range map[string]struct {
+		lastRun cluster.RunID
+		own     cluster.MapVersion
+	}{"it has other runs": {lastRun: 9}, "it has a later map, and the removed node's run is unknown": {own: 6}} {
+		p, witness, namesake := NewPlanner(NewState("new", old.Settings), Options{}, 0), survivor("a", old, 1), survivor("b", old, 1)
+		witness.Removals = cluster.Removals{Version: 5, LastRuns: []cluster.Peer{{Node: "b", Run: c.lastRun}}}
+		namesake.Removals.Version = c.own
+		_, _ = p.Register(0, witness), p.Register(0, namesake)
+		change, err := p.Rebuild(Attestation{Nodes: 2}, 7)
+		if err != nil || len(change.Nodes) != 2 {
+			t.Errorf("if %s, the rebuild gives %+v and %v", name, change, err)
+		}
 	}
-	knownbug.Shows(t, "a node that was off at its removal is counted in a rebuild", broken)
 }
 
 // Only the head fails, with two writes that no other node has. The service is lost before the next epoch opens.

@@ -1,0 +1,49 @@
+package agent
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+)
+
+// Memory keeps facts about the cluster through a loss of the service's state. Only the methods that store may block.
+type Memory interface {
+	Racks() int
+	StoreRacks(int) error
+	Removals() cluster.Removals
+	StoreRemovals(cluster.Removals) error
+	Origins() cluster.Origins
+}
+
+const rememberEvery = 500 * time.Millisecond
+
+// remember has its own goroutine, so that no map waits for the disk. A write that fails is tried again.
+func (a *Agent) remember(ctx context.Context) {
+	var stored *cluster.Map
+	for sleep.For(ctx, rememberEvery) {
+		m := a.Map()
+		if m == stored {
+			continue
+		}
+		if err := store(a.options.Memory, m); err != nil {
+			a.options.Logger.Warn("the cluster's racks and removed nodes are not stored yet", "error", err)
+			continue
+		}
+		stored = m
+	}
+}
+
+func store(memory Memory, m *cluster.Map) error {
+	if racks := cluster.CountRacks(maps.Values(m.Nodes), memory.Racks()); racks != memory.Racks() {
+		if err := memory.StoreRacks(racks); err != nil {
+			return err
+		}
+	}
+	if removals, changed := memory.Removals().After(m); changed {
+		return memory.StoreRemovals(removals)
+	}
+	return nil
+}
