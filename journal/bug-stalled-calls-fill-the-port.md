@@ -8,6 +8,8 @@
 
 **Fix.** A shard's line also counts that memory, and a stalled one takes no more calls once it holds more than it leaves free for new clients.
 
-**Left.** Calls that fill the port within the first half second of a stall keep it until their time-out. With 256 MiB that takes 1,700 connections at once.
+That left calls which came within the first half second. So a shard that answers may now have half of the clients' memory, and on a port that is full all the same, a stalled shard's calls [give way](bug-stalled-saves-keep-the-overdraft.md). The bound for a shard that answers cannot be what is free, since idle connections may have all of that. After 2,200 calls at once to a stalled shard, a real node of 256 MiB served none of 40 calls to a sound one before, and all now.
 
-**Test.** `TestAStalledShardLeavesThePortsMemoryForOtherCallers`, whose three cases fail without the fix.
+**Cost.** In a cluster of several shards, a node of 256 MiB has at most about 860 calls in HTTP/1.1 under way for one shard, and refuses more as retryable.
+
+**Test.** `TestAStalledShardLeavesThePortsMemoryForOtherCallers`, whose three cases fail without the first part. `TestABurstAtTheStartOfAStallLeavesThePortsMemoryForOtherCallers` and `TestStalledCallsGiveWayOnAFullPort` fail without the second.

@@ -1,4 +1,4 @@
-# A few stalled saves held up sound shards' calls (partly fixed)
+# A few stalled saves held up sound shards' calls
 
 **Found by** the model tester of the clients.
 
@@ -6,12 +6,18 @@
 
 **Cause.** A line admitted four calls of any size, so stalled calls came to hold the one overdraft of `gateway_large`. Its stream was then not read, and other large calls waited. Each piece of a body had its own 10 s to wait for memory.
 
-**Fix.** A single commit that overdraws is not made until a call before it in its line is answered. One of a stream or batch is held back so if its line is stalled. After 2 s without an answer it is refused, which is truly retryable, since it was never sent. In one run of the tester's script the three waits then were 1.1, 1.3 and 1.5 s. The waits of one message now share 10 s.
+**First fix, since removed.** A commit that overdrew polled until an earlier call of its line was answered, and was refused after 2 s. That left the overdraft to any commit whose line was empty. No rule at the entrance can do better, since nothing tells a stalled shard from a sound one before a call has reached it. The waits of one message share 10 s since then.
 
-**Not fixed.** The overdraft may still go to commits whose line is empty, or on a stream or in a batch not yet seen to stall. Case 1 passes because each partition's first save fits, and the later ones find their lines stalled. Nothing tells such a shard from a sound one before the commit is made. These were thought through and not built:
+**Fix.** One bound now serves both for admitting calls and for keeping them. A call that is beyond its line's bound, or overdraws, gives way once its shard has answered none for 2 s *and* that memory has run out. Its place in the line is its context, which the client asks anyway, so there is no timer and no list of calls. The client ends it, and so it is unknown if an attempt may have arrived. For 2 s afterwards the line takes no such call, or each in a queue would have 2 s to itself. A stream reads on behind a stalled overdraft, and finds room for each message apart from it.
 
-- Ending the calls as `UNKNOWN` while others lack memory. A shard that is only slow might never finish one.
+On real nodes of 256 MiB, twelve saves of 4 MiB went to six stalled partitions. A save to a sound shard was refused after 10 s before, and is applied after 3.4 s now.
+
+**Cost.** A shard that needs over 2 s for every answer looks stalled. While a node's memory has run out, its large writes through that node end as unknown, and need a resolve. Each stalled shard with no earlier call can keep the overdraft for 2 s in turn, so over four such saves in a row can still get a sound one refused as retryable. The first four calls of each line stay unless they overdraw, so hundreds of stalled shards can still fill a small node.
+
+**Not built.**
+
+- Dropping a sent call's bytes and waiting on for its answer. That spares the slow shard, but frees no connection, so calls would have to be ended too.
+- Charging a waiting call once and not four times. It moves the limit, and a few stalled shards reach it again.
 - Refusing large commits to idle lines. That refuses sound shards' calls.
-- Reading on while a stream overdraws. Its memory would have no bound, and other callers would still wait.
 
-**Test.** `TestStalledSavesLeaveTheOverdraftToOthers`, `TestAFewStalledSavesHoldUpNoStream` and `TestAMessagesWaitsForMemoryShareOneLimit` failed before. `TestAShardsFirstStalledSaveHoldsUpNoStream` is marked as a known bug, and shows the simplest form of what is left: one save that overdraws alone.
+**Test.** `TestAShardsFirstStalledSaveHoldsUpNoStream` and the four in `giveway_test.go` fail without the fix. `TestStalledSavesLeaveTheOverdraftToOthers` asked that the fourth save is retryable, since the first fix never sent it. It is sent now, so the test asks for unknown, and also that the other three go on waiting.

@@ -6,8 +6,8 @@
 
 **Cause.** The waiting calls took the stream's whole share of memory, so it was not read. Single calls and batches could fill the gateway's accounts in the same way.
 
-**Fix.** The gateway counts what each shard's reads and writes hold. After half a second without an answer, they no longer count towards a stream's share, and further ones are refused once they hold more than they leave free. So a stream that floods a stalled shard now gets refusals, where it was held back. Ending the waiting calls was not built: a shard that is only slow would never finish one.
+**Fix.** The gateway counts what each shard's reads and writes hold. After half a second without an answer, they no longer count towards a stream's share, and further ones are refused once they hold more than they leave free. So a stream that floods a stalled shard now gets refusals, where it was held back.
 
-**Left.** Large calls that fill the account within that first half second keep it until their time-out.
+Large calls that filled the account within that first half second kept it until their time-out. They now [give way](bug-stalled-saves-keep-the-overdraft.md).
 
 **Test.** `TestAStalledShardHoldsUpNoOtherOnAStream` and `TestAStalledShardLeavesMemoryForOtherRequests`.

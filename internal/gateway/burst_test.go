@@ -1,16 +1,13 @@
 package gateway
 
 import (
-	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -33,11 +30,7 @@ func TestABurstAtTheStartOfAStallLeavesThePortsMemoryForOtherCallers(t *testing.
 		}()
 		n.until("the call waits or is refused", func() bool { return n.memory.Reserved() > before || refusal.Load() != nil })
 	}
-	var broken error
-	if _, err := newCaller().Commit(t.Context(), save(sound, nil)); connect.CodeOf(err) == connect.CodeUnavailable && !strings.Contains(err.Error(), errShardFull.Error()) {
-		broken = fmt.Errorf("a call to the sound shard got: %w", err)
-	} else if err != nil {
-		t.Fatal(err)
+	if _, err := newCaller().Commit(t.Context(), save(sound, nil)); err != nil {
+		t.Fatalf("a call to the sound shard got %v", err)
 	}
-	knownbug.MayShow(t, "calls in the first half second of a stall can fill the port", broken)
 }

@@ -22,7 +22,7 @@ const (
 	// A request's body must arrive in bodyTimeout, and its calls end after callTimeout. Their answer then has bodyTimeout to leave.
 	bodyTimeout = 30 * time.Second
 	callTimeout = 2 * time.Minute
-	// While others lack memory, a large message may stand still for only stallTimeout.
+	// While others lack memory, a large message, or a shard with its calls, may stand still for only stallTimeout.
 	stallTimeout = 2 * time.Second
 
 	// A body is in memory as it came, decoded, encoded for the client, and in the client's connection. An answer goes the other way.
@@ -41,10 +41,12 @@ func noRoom(outcome catena.Outcome, why error) error {
 }
 
 // claim is one request's memory in the ledger. A body is charged as its bytes arrive, so announcing
-// one reserves nothing. Only cut is safe for concurrent use.
+// one reserves nothing. Only cut and overdraws are safe for concurrent use.
 type claim struct {
 	memory       *ledger.Ledger
 	small, large ledger.Lease
+	// overdraws follows large.
+	overdraws atomic.Bool
 	// port is what the request holds of the memory for connections.
 	port   int
 	isJSON bool
@@ -120,11 +122,24 @@ func (c *claim) reserve(total int) bool {
 	if !c.large.Reserve(total) {
 		return false
 	}
-	c.small.Release()
+	c.settle()
 	return true
 }
 
-// await is reserve for a large claim, but waits. All the waits of one message together last as long as a call may take.
+// settle follows each change of the large lease, which then has all the claim's bytes.
+func (c *claim) settle() {
+	c.small.Release()
+	c.overdraws.Store(c.large.Overdraws())
+}
+
+// take adds the bytes of a large lease.
+func (c *claim) take(more *ledger.Lease) {
+	c.large.Take(more)
+	c.large.Set(c.held())
+	c.settle()
+}
+
+// await is reserve for a large claim, but waits.
 func (c *claim) await(ctx context.Context, total int) bool {
 	if total <= smallClaim {
 		return false
@@ -135,13 +150,18 @@ func (c *claim) await(ctx context.Context, total int) bool {
 	} else if 2*c.memory.Gateway.Free() < c.memory.Floor() {
 		return false
 	}
-	began := time.Now()
-	granted := c.awaitFor(within(ctx, began.Add(catena.DefaultTimeout-c.waited)), &c.large, total)
-	if c.waited += time.Since(began); !granted {
+	if !c.awaitForMessage(ctx, &c.large, total) {
 		return false
 	}
-	c.small.Release()
+	c.settle()
 	return true
+}
+
+// awaitForMessage lets all the waits of one message together last as long as a call may take.
+func (c *claim) awaitForMessage(ctx context.Context, lease *ledger.Lease, total int) bool {
+	began := time.Now()
+	defer func() { c.waited += time.Since(began) }()
+	return c.awaitFor(within(ctx, began.Add(catena.DefaultTimeout-c.waited)), lease, total)
 }
 
 // awaitFor goes by the deadline of ctx, which may have no timer.
@@ -164,6 +184,7 @@ func (c *claim) account() *ledger.Account {
 func (c *claim) set(total int) {
 	if c.large.Held() > 0 {
 		c.large.Set(total)
+		c.settle()
 	} else {
 		c.small.Set(total)
 	}

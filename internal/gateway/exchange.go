@@ -141,23 +141,19 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 	x := t.exchange
 	switch request := call.GetRequest().(type) {
 	case *api.Call_Commit:
-		partition, err := request.Commit.GetPartition(), errShardFull
-		if l := x.service.lines.of(partition, false); !x.holdsBack(l) || l.awaitAnswer(ctx) {
-			err = t.admit(partition, false, len(request.Commit.GetOps())*counterSize)
-		}
-		if err != nil {
+		if err := t.admit(ctx, request.Commit.GetPartition(), false, len(request.Commit.GetOps())*counterSize); err != nil {
 			t.written(catena.Result{}, noRoom(catena.Retryable, err))
 			return
 		}
-		x.service.commit(ctx, request.Commit, txn, t.written)
+		x.service.commit(&t.place, request.Commit, txn, t.written)
 	case *api.Call_Read:
-		if err := t.admit(request.Read.GetPartition(), true, 0); err != nil {
+		if err := t.admit(ctx, request.Read.GetPartition(), true, 0); err != nil {
 			t.read(failedRead(noRoom(catena.Retryable, err)))
 			return
 		}
-		t.startRead(ctx, request.Read, 0)
+		t.startRead(&t.place, request.Read, 0)
 	case *api.Call_Resolve:
-		err := t.admit(request.Resolve.GetPartition(), false, 0)
+		err := t.admit(ctx, request.Resolve.GetPartition(), false, 0)
 		if err == nil {
 			err = t.grow(goroutineOverhead, 0)
 		}
@@ -166,19 +162,8 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 			t.written(catena.Result{}, noRoom(catena.Unknown, err))
 			return
 		}
-		go t.resolve(ctx, request.Resolve)
+		go t.resolve(&t.place, request.Resolve)
 	}
-}
-
-// holdsBack reports whether a commit must await an answer in its line. The calls after it
-// wait too, so it does only if the line is stalled.
-func (x *exchange) holdsBack(l *line) bool {
-	if !l.stalled() {
-		return false
-	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return x.claim.large.Overdraws()
 }
 
 // resolve learns the number of counters only from the answer.
@@ -191,7 +176,7 @@ func (t *ticket) resolve(ctx context.Context, req *api.ResolveRequest) {
 }
 
 // admit gives the call its place in a line, and room for an answer of that size.
-func (t *ticket) admit(partition string, isRead bool, size int) error {
+func (t *ticket) admit(ctx context.Context, partition string, isRead bool, size int) error {
 	x := t.exchange
 	l := x.service.lines.of(partition, isRead)
 	x.mu.Lock()
@@ -207,11 +192,10 @@ func (t *ticket) admit(partition string, isRead bool, size int) error {
 		// A batch keeps all its memory until its last call has ended.
 		keeps, port = x.claim.held(), x.claim.port
 	}
-	p, ok := x.service.lines.join(l, x.claim, keeps, port)
-	if !ok {
+	if !x.service.lines.join(ctx, &t.place, l, x.claim, keeps, port) {
 		return errShardFull
 	}
-	t.place, t.queued, x.replyRoom = p, t.cost, x.replyRoom-x.inReply(size)
+	t.queued, x.replyRoom = t.cost, x.replyRoom-x.inReply(size)
 	x.waiting[l] += t.cost
 	return nil
 }
@@ -269,9 +253,7 @@ func (t *ticket) awaitMemory(ctx context.Context, n int) bool {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	c.large.Take(&lease)
-	c.large.Set(c.held())
-	c.small.Release()
+	c.take(&lease)
 	t.cost += n
 	return true
 }

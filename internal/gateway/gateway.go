@@ -87,6 +87,12 @@ func mayWrite(ctx context.Context) error {
 	return nil
 }
 
+// place is for the one call of a request.
+func (s service) place(ctx context.Context, partition string, isRead bool) (_ *place, ok bool) {
+	c, p := claimOf(ctx), new(place)
+	return p, s.lines.join(ctx, p, s.lines.of(partition, isRead), c, c.held(), c.port)
+}
+
 func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {
 	if err := mayWrite(ctx); err != nil {
 		return nil, err
@@ -94,16 +100,12 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 	c := claimOf(ctx)
 	// A body that came compressed has been charged in both forms.
 	c.set(min(c.held(), goroutineOverhead+copies*proto.Size(req)))
-	l := s.lines.of(req.GetPartition(), false)
-	if c.large.Overdraws() && !l.awaitAnswer(ctx) {
-		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable, errShardFull)))
-	}
-	p, ok := s.lines.join(l, c, c.held(), c.port)
+	p, ok := s.place(ctx, req.GetPartition(), false)
 	if !ok {
 		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable, errShardFull)))
 	}
 	done := make(chan *api.CommitResponse, 1)
-	s.commit(ctx, req, new(catena.Txn), func(r catena.Result, err error) { done <- CommitResponse(r, err) })
+	s.commit(p, req, new(catena.Txn), func(r catena.Result, err error) { done <- CommitResponse(r, err) })
 	r := <-done
 	p.leave(catena.Outcome(r.GetOutcome()))
 	return conclude(r)
@@ -127,12 +129,12 @@ func (s service) commit(ctx context.Context, req *api.CommitRequest, txn *catena
 func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
 	c, done := claimOf(ctx), make(chan *api.ReadResponse, 1)
 	for request := c.held(); ; {
-		p, ok := s.lines.join(s.lines.of(req.GetPartition(), true), c, c.held(), c.port)
+		p, ok := s.place(ctx, req.GetPartition(), true)
 		if !ok {
 			return conclude(failedRead(noRoom(catena.Retryable, errShardFull)))
 		}
 		lacking := 0
-		s.read(ctx, req, c.isJSON, func(size int) bool {
+		s.read(p, req, c.isJSON, func(size int) bool {
 			if total := request + copies*size; !c.reserve(total) {
 				lacking = total
 			}
@@ -175,13 +177,12 @@ func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.Com
 	if err := mayWrite(ctx); err != nil {
 		return nil, err
 	}
-	c := claimOf(ctx)
-	p, ok := s.lines.join(s.lines.of(req.GetPartition(), false), c, c.held(), c.port)
+	p, ok := s.place(ctx, req.GetPartition(), false)
 	if !ok {
 		// Failing to ask must not read as "the write did not happen".
 		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Unknown, errShardFull)))
 	}
-	result, err := s.resolve(ctx, req)
+	result, err := s.resolve(p, req)
 	p.leave(catena.OutcomeOf(err))
 	return conclude(CommitResponse(result, err))
 }

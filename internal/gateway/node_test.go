@@ -84,6 +84,14 @@ func (n *testNode) serveShards(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
+	// A client sends its calls again after a silence, and they would be counted twice.
+	go func() {
+		empty := transport.BeginFrame(nil, 0)
+		transport.EndFrame(empty)
+		for err := error(nil); err == nil; _, err = conn.Write(empty) {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
 	for frames := transport.NewFrameReader(conn); err == nil; {
 		var shard cluster.ShardID
 		var body []byte

@@ -16,7 +16,6 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/ledger"
 )
 
@@ -34,13 +33,18 @@ func TestStalledSavesLeaveTheOverdraftToOthers(t *testing.T) {
 			_, err := stub.Commit(ctx, save(stalled, make([]byte, largeSave)))
 			ended <- err
 		}()
-		n.until("the save has arrived", func() bool { return n.memory.Reserved() >= i*copies*largeSave || len(ended) > 0 })
+		n.until("the save has arrived", func() bool { return n.unanswered.Load() >= int64(i) || len(ended) > 0 })
 	}
 	if _, err := stub.Commit(ctx, save(sound, make([]byte, largeSave))); err != nil {
 		t.Fatalf("a save to the sound shard got %v", err)
 	}
-	if err := <-ended; connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Fatalf("the save that overdrew got %v", err)
+	// Only the one that overdrew has ended, and its shard has it.
+	got := api.Failure[*api.CommitResponse](<-ended)
+	if got.GetOutcome() != api.Outcome_UNKNOWN || got.GetReason() != api.Reason_OVERLOADED {
+		t.Fatalf("the save that overdrew got %v", got)
+	}
+	if time.Sleep(stalledAfter); len(ended) > 0 {
+		t.Fatalf("a save that was in nobody's way got %v", <-ended)
 	}
 }
 
@@ -83,7 +87,9 @@ func TestAFewStalledSavesHoldUpNoStream(t *testing.T) {
 
 func TestAShardsFirstStalledSaveHoldsUpNoStream(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "a stalled shard's first saves keep the gateway's overdraft", soundAfterStalled(t, 1, 3*largeSave, 2*stallTimeout))
+	if err := soundAfterStalled(t, 1, 3*largeSave, 30*time.Second); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestAMessagesWaitsForMemoryShareOneLimit(t *testing.T) {

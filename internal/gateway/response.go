@@ -22,6 +22,9 @@ func CommitResponse(r catena.Result, err error) *api.CommitResponse {
 	resp := &api.CommitResponse{Outcome: api.Outcome_UNKNOWN, Message: messageOf(err)}
 	if e, ok := errors.AsType[*catena.Error](err); ok {
 		resp.Outcome, resp.Reason, resp.Replay = api.Outcome(e.Outcome), api.Reason(e.Reason), e.Replay
+		if errors.Is(e, errGaveWay) {
+			resp.Reason = api.Reason_OVERLOADED
+		}
 		if e.Op >= 0 {
 			resp.Op = new(uint32(e.Op))
 		}

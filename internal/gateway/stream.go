@@ -60,6 +60,8 @@ type stream struct {
 
 	// arriving is the charge for the message that is being received. The exchange's mutex guards it.
 	arriving int
+	// behindOverdraft says that the claim overdraws for earlier messages, which are beyond its share. This one needs room of its own.
+	behindOverdraft bool
 }
 
 type streamKey struct{}
@@ -145,7 +147,8 @@ func (s *stream) mayReceive() bool {
 	defer s.mu.Unlock()
 	// Calls that wait for a stalled shard do not count, or they would hold up all others.
 	held, share := s.claim.held(), s.claim.share()
-	return s.unsent < answersTarget && (held < share || !s.claim.large.Overdraws() && held-s.stalledLocked() < share)
+	s.behindOverdraft = held >= share && s.claim.large.Overdraws()
+	return s.unsent < answersTarget && (held < share || held-s.stalledLocked() < share)
 }
 
 // awaitChange returns when answers have left, or a shard may have become stalled.
@@ -178,23 +181,50 @@ func (s *stream) admit(b *batch) bool {
 	return true
 }
 
-// chargeLocked makes arriving the total. If there is no room, it waits, first for the stream's own calls.
+// chargeLocked makes arriving the total. If there is no room, it waits, first for the stream's own calls on shards that answer.
 func (s *stream) chargeLocked(total int) bool {
 	if total <= s.arriving {
 		s.claim.set(s.claim.held() - s.arriving + total)
-	}
-	for total > s.arriving && !s.claim.reserve(s.claim.held()-s.arriving+total) {
-		if s.claim.held() == s.arriving {
-			if !s.claim.await(s.claim.request, total) {
-				return false
-			}
-			break
-		}
-		s.mu.Unlock()
-		<-s.freed
-		s.mu.Lock()
+	} else if !s.growLocked(total) {
+		return false
 	}
 	s.arriving = total
+	return true
+}
+
+func (s *stream) growLocked(total int) bool {
+	for c := s.claim; ; {
+		earlier := c.held() - s.arriving
+		switch s.behindOverdraft = s.behindOverdraft && c.large.Overdraws(); {
+		case !s.behindOverdraft && c.reserve(earlier+total):
+			return true
+		case earlier == 0:
+			return c.await(c.request, total)
+		case s.behindOverdraft || earlier <= s.stalledLocked():
+			return s.awaitApartLocked(total)
+		}
+		s.mu.Unlock()
+		s.awaitChange()
+		s.mu.Lock()
+	}
+}
+
+// awaitApartLocked finds room for the message as if the stream had no calls, and lets those end meanwhile.
+func (s *stream) awaitApartLocked(total int) bool {
+	c, lease := s.claim, s.claim.memory.GatewayLarge.Lease()
+	s.mu.Unlock()
+	granted := c.awaitForMessage(c.request, &lease, total)
+	if s.mu.Lock(); !granted {
+		return false
+	}
+	// Both have the bytes that have arrived. The one that overdraws keeps them, or it would pay its overdraft back with them.
+	if lease.Overdraws() {
+		c.set(c.held() - s.arriving)
+		s.behindOverdraft = false
+	} else {
+		lease.Set(total - s.arriving)
+	}
+	c.take(&lease)
 	return true
 }
 

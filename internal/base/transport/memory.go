@@ -38,10 +38,12 @@ const (
 	forRequests  level = 7
 )
 
+func (p *port) memoryFor(l level) int { return p.memory / 8 * int(l) }
+
 // fitsLocked leaves newcomers and guests out, or a burst of them would have all turned away. They soon get a place or
 // go, and no more come in meanwhile.
 func (p *port) fitsLocked(bytes int, l level) bool {
-	return bytes <= 0 || p.used+bytes <= p.memory/8*int(l)
+	return bytes <= 0 || p.used+bytes <= p.memoryFor(l)
 }
 
 func (p *port) fitsNewcomerLocked() bool {
@@ -146,5 +148,14 @@ func FreeMemory(ctx context.Context) int {
 	p := c.place.port
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(p.memory/8*int(forClients)-p.used, 0)
+	return max(p.memoryFor(forClients)-p.used, 0)
+}
+
+// ClientsMemory is what FreeMemory would be with no connection.
+func ClientsMemory(ctx context.Context) int {
+	c, counted := servedOf(ctx)
+	if !counted {
+		return math.MaxInt
+	}
+	return c.place.port.memoryFor(forClients)
 }
