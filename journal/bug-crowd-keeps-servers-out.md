@@ -10,6 +10,15 @@
 
 **Cost.** Part of such a crowd gets a closed connection instead of HTTP 503. On a busy node each question for the map takes a new connection.
 
-**Left.** A server cannot be told from the crowd before its handshake, so it gets in only by trying again. Callers that stall in a handshake hold a place for 2 s each; that was not tried. Only Linux says how long a socket has waited.
+**Second fix.** That dropped servers with the crowd, so they got in only by trying again. It was thought that a server cannot be told apart before its handshake, but its first bytes can be read without taking them: the path of its request, or in TLS a protocol that it offers. Such a socket is never dropped from the queue, and takes the place of the oldest newcomer that is no server. The word is not checked, and gains only that place. The queue also stood if clients had all their files and not all their memory.
 
-**Test.** The three in `transport/port_linux_test.go`, and `TestConnectionsThatOnlyAskedLeaveTheRoomToCalls`. Each failed without the fix.
+A real node of 128 MiB in TLS had a crowd that kept connecting, on the same three cores:
+
+| Callers | Connections of a server, in how many tries | Longest |
+|---|---|---|
+| 4,000, before; after | 30 in 49; 40 in 40 | 1.3 s; 0.6 s |
+| 8,000, before; after | 9 in 30; 27 in 27 | 4.2 s; 1.4 s |
+
+**Left.** A crowd that overflows the system's queue delays a server before the port sees it. Only Linux says how long a socket has waited, and shows its bytes.
+
+**Test.** The four in `transport/port_linux_test.go`, and `TestConnectionsThatOnlyAskedLeaveTheRoomToCalls`. Each failed without the fix.

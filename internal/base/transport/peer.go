@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,19 @@ import (
 // protocol's number follows. It is in the path, and not in a header, so that a
 // server which knows of no numbers finds no handler, and acts on nothing.
 const peerRoot = "/internal/"
+
+// A server shows that it is one within the first serverStart bytes of a connection: by the
+// path of its request, or in TLS by serverALPN among the protocols that it offers.
+const (
+	serverStart = 512
+	serverALPN  = "catena-server"
+)
+
+func startsAsServer(start []byte) bool {
+	start = start[:min(len(start), serverStart)]
+	_, path, _ := bytes.Cut(start, []byte(" "))
+	return bytes.HasPrefix(path, []byte(peerRoot)) || bytes.Contains(start, []byte(serverALPN))
+}
 
 // releaseHeader names the release of each side of a call between servers.
 const releaseHeader = "Catena-Release"

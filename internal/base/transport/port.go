@@ -64,6 +64,8 @@ type accepted struct {
 	greetedAt atomic.Pointer[time.Time]
 	// awaited says that the server is in a read, and so not at work on what it has read.
 	awaited atomic.Bool
+	// readAsServer is what the first bytes that were read said, and nil before.
+	readAsServer atomic.Pointer[bool]
 
 	// The port's mutex guards the rest.
 	class class
@@ -99,12 +101,19 @@ func (p *port) Accept() (net.Conn, error) {
 
 // awaitRoom gives up on a socket that has spent its grace in the system's queue, if it is silent, or holds up others
 // while clients are turned away. If each had its turn, a server behind a crowd would never get in before it gave up.
+// A server itself takes the place of another newcomer.
 func (p *port) awaitRoom(a *accepted) bool {
 	for !p.enter(a) {
-		if a.silence() > grace[newcomer] && (!a.hasUnread() || queued(p.TCPListener) > 0 && !p.hasRoom(p.tlsMemory+http2Memory, forClients)) {
+		late := a.silence() > grace[newcomer] && (!a.hasUnread() || queued(p.TCPListener) > 0 && p.turnsClientsAway())
+		isServer := a.isServer()
+		if late && !isServer {
 			return false
 		}
-		if expendable := p.expendable(); expendable != nil {
+		expendable := p.expendable()
+		if expendable == nil && isServer {
+			expendable = p.oldestStranger()
+		}
+		if expendable != nil {
 			_ = expendable.Close()
 			continue
 		}
@@ -132,6 +141,24 @@ func (p *port) enter(a *accepted) bool {
 	p.open++
 	a.since, a.place = time.Now(), p.members[newcomer].PushBack(a)
 	return true
+}
+
+func (p *port) turnsClientsAway() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.members[client].Len() >= p.places(client) || !p.fitsLocked(p.tlsMemory+http2Memory, forClients)
+}
+
+// oldestStranger returns a newcomer that is not known to be a server, or nil.
+func (p *port) oldestStranger() *accepted {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for e := p.members[newcomer].Front(); e != nil; e = e.Next() {
+		if a := e.Value.(*accepted); !a.isServer() {
+			return a
+		}
+	}
+	return nil
 }
 
 // expendable returns a connection whose grace is over, or nil.
@@ -163,7 +190,19 @@ func (a *accepted) isLateLocked() bool {
 func (a *accepted) Read(p []byte) (int, error) {
 	a.awaited.Store(true)
 	defer a.awaited.Store(false)
-	return a.socket.Read(p)
+	n, err := a.socket.Read(p)
+	if n > 0 && a.readAsServer.Load() == nil {
+		a.readAsServer.Store(new(startsAsServer(p[:n])))
+	}
+	return n, err
+}
+
+// isServer goes by the caller's own word, which gains it no more than a newcomer's place.
+func (a *accepted) isServer() bool {
+	if read := a.readAsServer.Load(); read != nil {
+		return *read
+	}
+	return startsAsServer(a.peek(serverStart))
 }
 
 func (a *accepted) Write(p []byte) (int, error) {

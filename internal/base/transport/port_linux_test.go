@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math"
 	"net"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -75,5 +77,72 @@ func TestANewcomerIsNotLateWhileTheServerIs(t *testing.T) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("it is kept although the server waits for it")
 		}
+	}
+}
+
+// Callers that get no further have all the places for newcomers, and more wait before and behind the server.
+func TestAServerInACrowdGetsIntoAFullPortAtItsFirstTry(t *testing.T) {
+	for name, n := range map[string]*Network{"plain": {}, "TLS": secureNetwork(t)} {
+		for full, fill := range map[string]func(*port){
+			"memory": func(p *port) { p.used = p.memoryFor(forRequests) },
+			"files": func(p *port) {
+				p.connections, p.open = upTo(4), 2
+				p.members[client].PushBack(nil)
+				p.members[client].PushBack(nil)
+			},
+		} {
+			t.Run(name+", "+full, func(t *testing.T) {
+				t.Parallel()
+				n.dialThroughCrowd(t, fill)
+			})
+		}
+	}
+}
+
+func (n *Network) dialThroughCrowd(t *testing.T, fill func(*port)) {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, address := newPort(l, upTo(1000), 16*(newcomerMemory+tlsMemory), n.Secure()), l.Addr().String()
+	defer p.Close()
+	fill(p)
+	crowd := func() {
+		for range 50 {
+			send(t, address, postCommit)
+		}
+	}
+	crowd()
+	// Nothing reads these, so their grace never ends.
+	for range 2 {
+		conn, err := p.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+	}
+	dialed, waiting := make(chan error, 1), queued(l)
+	go func() {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		conn, err := n.Dial(ctx, address, "/internal/link", nil)
+		if dialed <- err; err == nil {
+			_ = conn.Close()
+		}
+	}()
+	for queued(l) == waiting && len(dialed) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	crowd()
+	time.Sleep(8 * grace[newcomer])
+	server := n.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if conn, err := Accept(w, r); err == nil {
+			_ = conn.Close()
+		}
+	}))
+	defer server.Close()
+	go func() { _ = server.Serve(&listener{Listener: p, network: n, greeting: time.Minute}) }()
+	if err := <-dialed; err != nil {
+		t.Fatal(err)
 	}
 }

@@ -91,6 +91,14 @@ func (s *socket) hasUnread() bool {
 	return unread > 0
 }
 
+// peek returns up to n of those bytes, and leaves them unread.
+func (s *socket) peek(n int) []byte {
+	p := make([]byte, n)
+	n = 0
+	_ = s.raw.Control(func(fd uintptr) { n, _, _ = unix.Recvfrom(int(fd), p, unix.MSG_PEEK|unix.MSG_DONTWAIT) }) // a closed socket has none
+	return p[:max(n, 0)]
+}
+
 // silence is the time since bytes last arrived, or since the connection was made.
 func (s *socket) silence() time.Duration {
 	return time.Duration(tcpInfo(s.raw).Last_data_recv) * time.Millisecond

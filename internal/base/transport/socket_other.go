@@ -13,6 +13,8 @@ func newSocket(conn *net.TCPConn) *socket { return &socket{conn} }
 
 func (s *socket) hasUnread() bool { return false }
 
+func (s *socket) peek(int) []byte { return nil }
+
 func (s *socket) silence() time.Duration { return 0 }
 
 func queued(*net.TCPListener) int { return 0 }

@@ -115,6 +115,9 @@ func (n *Network) handshake(ctx context.Context, conn net.Conn, address string) 
 	if err != nil {
 		return nil, err
 	}
+	if own, err := n.credentials(); err == nil && certificateRole(own.chain[0]) == Node {
+		config.NextProtos = []string{serverALPN, "http/1.1"}
+	}
 	secured := tls.Client(conn, config)
 	err = secured.HandshakeContext(ctx)
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
