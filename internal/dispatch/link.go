@@ -288,7 +288,7 @@ func (n *link) heard() {
 // dropIfSilent closes a connection that has owed answers for too long. The
 // watcher calls it for each lane that has calls, and says if any were sent.
 func (n *link) dropIfSilent(inFlight bool, now instant) {
-	if !inFlight && !n.unheard.Load() || n.deaf.Load() {
+	if !inFlight && !n.unheard.Load() && !n.writer.busy.Load() || n.deaf.Load() {
 		return
 	}
 	if n.owedSince <= instant(n.heardAt.Load()) {

@@ -141,3 +141,25 @@ func TestAConnectionIsReplacedForSilenceAloneHoweverMuchItWasSent(t *testing.T) 
 		}
 	})
 }
+
+// The node was heard after the write began, and the call ends before the silence has lasted. Later calls are never sent.
+func TestASilentConnectionIsReplacedWhileAWriteToItIsBlocked(t *testing.T) {
+	withConnsByHand(t, func(h *byHand) {
+		call := func() {
+			ctx, cancel := context.WithTimeout(context.Background(), silenceLimit/2)
+			defer cancel()
+			_, _ = h.call(ctx, "r", true)
+		}
+		go call()
+		conn := <-h.conns
+		synctest.Wait()
+		_, err := conn.Write(frameOf(wire.NodesTag, []byte{1}))
+		h.must(err)
+		for range 4 {
+			call()
+		}
+		if len(h.conns) == 0 {
+			t.Fatal("the client still waits on the silent connection")
+		}
+	})
+}

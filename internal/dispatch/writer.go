@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/transport"
@@ -21,6 +22,8 @@ type writer struct {
 	buffer, unsent []byte
 	// nextAt is the end of the pause after the last write.
 	nextAt instant
+	// busy needs no mutex, and says that a write is under way. That may outlast its calls, and no other is sent meanwhile.
+	busy atomic.Bool
 }
 
 // A packet costs each end more than several calls do. So while a link waits for
@@ -150,6 +153,8 @@ func (w *writer) flush() error {
 	if len(w.unsent) == 0 {
 		return nil
 	}
+	w.busy.Store(true)
+	defer w.busy.Store(false)
 	if _, err := w.conn.Write(w.unsent); err != nil {
 		return err
 	}
