@@ -7,7 +7,6 @@ None of these is fixed. Each test is marked as a known bug.
 | [A node that was off at its removal is counted](bug-removed-node-counts.md) | `TestARebuildDoesNotCountANodeThatWasOffAtItsRemoval` | A rebuild that is refused for a missing node goes ahead once the removed one starts. The missing node has no copy, so no write is lost here |
 | [A scarred log needs `accept-loss` after a rebuild](review-simulator-checks.md) | `TestAScarredLogNeedsNoOperatorAfterARebuild` | Only the head fails, and the hole lies among its uncommitted writes. The service is lost before the next epoch opens. With a sound log the shard recovers alone. The operator's word loses nothing |
 | [Copies from before a first epoch share epochs](bug-all-folders-rolled-back.md) | `TestCopiesFromBeforeTheFirstEpochOpenedShareNoEpoch` | Both copies take writes in epoch 2. The test does not go on to mix their folders |
-| [A burst at the start of a stall fills the port](bug-stalled-calls-fill-the-port.md) | `TestABurstAtTheStartOfAStallLeavesThePortsMemoryForOtherCallers` | With a port of 2 MiB, a call to the sound shard gets 503. It depends on timing |
 
 ## One that did not show
 
