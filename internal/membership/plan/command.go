@@ -11,7 +11,7 @@ import (
 // good. Its shards are rebuilt without a grace period, and no recovery waits for it.
 func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*Change, error) {
 	return p.editNode(name, func(n *node, r *NodeRecord) error {
-		if !n.health.State.Down() {
+		if !n.health.State.Down() && !n.gone() {
 			return fmt.Errorf("node %q is not down: stop it, and wait until the status shows that", name)
 		}
 		r.Destroyed = true

@@ -60,10 +60,12 @@ func (rifts Rifts) after(e ending, until cluster.Epoch) Rifts {
 func (rifts Rifts) returnTo(table cluster.EpochTable) Rifts {
 	var shared cluster.Epoch
 	for _, opening := range table {
-		if rifts.around(opening) != nil {
+		// A vague rift also covers entries of the present history.
+		if rift := rifts.around(opening); rift == nil {
+			shared = opening.Epoch
+		} else if !rift.Vague {
 			break
 		}
-		shared = opening.Epoch
 	}
 	return slices.Concat(
 		slices.DeleteFunc(slices.Clone(rifts), func(rift Rift) bool { return rift.Until > shared }),

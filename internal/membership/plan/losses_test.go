@@ -161,3 +161,13 @@ func TestARebuildDoubtsTheLastDroppedEntriesOnlyWhileANodeIsSilent(t *testing.T)
 		}
 	}
 }
+
+// Epoch 3 lies in the vague rift and on both histories, which part only at epoch 9. Epoch 6 has dropped what epoch 5 never committed.
+func TestAReturnToAHistoryKeepsWhatIsKnownAfterAVagueRift(t *testing.T) {
+	rifts := Rifts{{End: entry(1, 2), Until: 4, Vague: true}, {End: entry(6, 30), Until: 11}}
+	table := cluster.EpochTable{entry(1, 1), entry(3, 5), entry(5, 10), entry(6, 20), entry(9, 30)}
+	rifts = rifts.after(ending{table: table, end: entry(9, 30)}, 13)
+	if rifts.around(entry(5, 25)) != nil || rifts.around(entry(3, 6)) == nil || rifts.around(entry(6, 30)) == nil || rifts.around(entry(11, 31)) == nil {
+		t.Errorf("the rifts are %v", rifts)
+	}
+}

@@ -149,3 +149,35 @@ func TestCopiesFromBeforeTheFirstEpochOpenedShareNoEpoch(t *testing.T) {
 		}
 	}
 }
+
+// The folders are of release 0.2.0, and an older copy of the service has since told one node of an earlier chain.
+func TestACopyThatIsNewerThanEveryMemoIsNotJudgedByAnEarlierDisk(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	earlier, kept := *w.config(0), w.machines[0]
+	w.kill(kept)
+	kept.wipe()
+	w.start(kept)
+	w.await(time.Minute, "the node is back", func() bool { return w.config(0).Index(kept.Peer) >= 0 })
+	w.awaitWhole(time.Minute)
+	w.kill(w.machines...)
+	w.loseService()
+	kept.Memos = []cluster.Memo{{Highest: w.tables[0].Newest(), Taken: w.tables[0].Newest(), Held: true}}
+	for _, m := range w.machines[1:] {
+		m.wipe()
+		m.Memos = []cluster.Memo{{Epoch: earlier.Epoch, Members: earlier.Members, Opened: earlier.Epoch, Highest: earlier.Epoch}}
+	}
+	for _, m := range w.machines {
+		w.start(m)
+	}
+	w.rebuild(Attestation{Nodes: 3})
+	w.awaitWrites(time.Minute)
+}
+
+func TestANodeThatARebuildRecordsAsDestroyedCanBeDeclaredSoAtOnce(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	lost := w.machines[0]
+	w.kill(lost)
+	w.loseService()
+	w.rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{lost.Node}})
+	w.commit(w.planner.DeclareDestroyed(lost.Node))
+}

@@ -101,7 +101,7 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	most := s.record.farthest(t.pieces).tip
 	sound := slices.DeleteFunc(slices.Clone(t.pieces), func(c piece) bool {
 		i := indexOf(chain.Members, c.from.Node)
-		return !c.sound() || i >= 0 && c.Last.Epoch >= chain.Epoch && !c.from.hasDisk(chain.Members[i].Run) || s.scarred(c, most)
+		return !c.sound() || i >= 0 && c.Last.Epoch == chain.Epoch && !c.from.hasDisk(chain.Members[i].Run) || s.scarred(c, most)
 	})
 	if len(sound) == 0 {
 		return
