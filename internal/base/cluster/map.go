@@ -27,12 +27,11 @@ type MapVersion uint64
 
 // Map is the published state of a cluster. It is never changed once it is made.
 type Map struct {
-	Cluster  ID
-	Version  MapVersion
-	Settings Settings
-	Nodes    map[NodeName]Node
-	// Removed has the last run of each node that was removed, unless another has taken its name.
-	Removed map[NodeName]RunID
+	Cluster     ID
+	Version     MapVersion
+	Settings    Settings
+	Nodes       map[NodeName]Node
+	RemovedRuns RemovedRuns
 	// Shards is indexed by ShardID, and holds no nil.
 	Shards []*Config
 }
@@ -53,9 +52,9 @@ type Delta struct {
 	Settings Settings   `json:"settings"`
 	Nodes    []Node     `json:"nodes,omitempty"`
 	Removed  []NodeName `json:"removed,omitempty"`
-	// LastRuns has those of the removed nodes.
-	LastRuns []Peer    `json:"last_runs,omitempty"`
-	Shards   []*Config `json:"shards,omitempty"`
+	// RemovedRuns has all those of the names in Nodes and Removed.
+	RemovedRuns RemovedRuns `json:"removed_runs,omitempty"`
+	Shards      []*Config   `json:"shards,omitempty"`
 }
 
 // With returns the map after d, leaving m as it is. A nil m is the empty map.
@@ -65,25 +64,23 @@ func (m *Map) With(d *Delta) *Map {
 	if m != nil && d.Version <= m.Version {
 		return m
 	}
-	next := &Map{Cluster: d.Cluster, Version: d.Version, Settings: d.Settings, Nodes: map[NodeName]Node{}, Removed: map[NodeName]RunID{}}
+	next := &Map{Cluster: d.Cluster, Version: d.Version, Settings: d.Settings, Nodes: map[NodeName]Node{}, RemovedRuns: RemovedRuns{}}
 	if m != nil && m.Version.Generation() == d.Version.Generation() {
-		next.Nodes, next.Removed, next.Shards = m.Nodes, m.Removed, slices.Clone(m.Shards)
+		next.Nodes, next.RemovedRuns, next.Shards = m.Nodes, m.RemovedRuns, slices.Clone(m.Shards)
 	}
 	for len(next.Shards) < d.Settings.Shards {
 		next.Shards = append(next.Shards, &Config{Shard: ShardID(len(next.Shards))})
 	}
 	if len(d.Removed) > 0 || slices.ContainsFunc(d.Nodes, func(n Node) bool { return next.Nodes[n.Name] != n }) {
-		next.Nodes, next.Removed = maps.Clone(next.Nodes), maps.Clone(next.Removed)
+		next.Nodes, next.RemovedRuns = maps.Clone(next.Nodes), maps.Clone(next.RemovedRuns)
 		for _, name := range d.Removed {
 			delete(next.Nodes, name)
 		}
-		for _, last := range d.LastRuns {
-			next.Removed[last.Node] = last.Run
-		}
 		for _, n := range d.Nodes {
 			next.Nodes[n.Name] = n
-			delete(next.Removed, n.Name)
+			delete(next.RemovedRuns, n.Name)
 		}
+		maps.Copy(next.RemovedRuns, d.RemovedRuns)
 	}
 	for _, c := range d.Shards {
 		if c != nil && int(c.Shard) < len(next.Shards) {

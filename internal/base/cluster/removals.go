@@ -5,31 +5,44 @@ import (
 	"slices"
 )
 
-// Removals is what a folder keeps of the nodes that were removed. One that was off
-// at the time does not know, and would stand in for a missing node in a rebuild.
+// RemovedRuns has the last run of each node that was removed, by name and oldest first. A node that was off
+// at the time does not know, and its folder could take the place of a missing node or of a namesake.
+type RemovedRuns map[NodeName][]RunID
+
+// With adds a name's runs, if there are any. It may change r, which may be nil.
+func (r RemovedRuns) With(name NodeName, runs []RunID) RemovedRuns {
+	if len(runs) == 0 {
+		return r
+	}
+	if r == nil {
+		r = RemovedRuns{}
+	}
+	r[name] = runs
+	return r
+}
+
+// Names is sorted.
+func (r RemovedRuns) Names() []NodeName { return slices.Sorted(maps.Keys(r)) }
+
+// Removals is what a folder keeps of the nodes that were removed.
 type Removals struct {
-	// Version is that of the first map that had this list. Of two lists, the later one counts.
-	Version MapVersion `json:"version"`
-	// LastRuns is sorted by name.
-	LastRuns []Peer `json:"last_runs,omitempty"`
+	// Version is that of the first map that had these runs. Of two folders, the later one counts.
+	Version MapVersion  `json:"version"`
+	Runs    RemovedRuns `json:"runs,omitempty"`
 }
 
 // After returns the removals once the node has had m, and whether they must be stored.
-// An empty list is stored too, since it overrules one that names an earlier node of this node's name.
+// That there are none is stored too, since it overrules a folder that takes this node for a removed one.
 func (r Removals) After(m *Map) (Removals, bool) {
-	next := Removals{Version: m.Version}
-	for _, name := range slices.Sorted(maps.Keys(m.Removed)) {
-		next.LastRuns = append(next.LastRuns, Peer{Node: name, Run: m.Removed[name]})
-	}
-	same := r.Version > 0 && r.Version.Generation() == m.Version.Generation() && slices.Equal(r.LastRuns, next.LastRuns)
+	same := r.Version > 0 && r.Version.Generation() == m.Version.Generation() && maps.EqualFunc(r.Runs, m.RemovedRuns, slices.Equal)
 	if same || m.Version < r.Version {
 		return r, false
 	}
-	return next, true
+	return Removals{Version: m.Version, Runs: m.RemovedRuns}, true
 }
 
-// Continues reports whether r is of the folder that had this run. A rebuild knows
+// Continues reports whether r is of a folder that had one of these runs. A rebuild knows
 // no run of the nodes that it was told of, and any folder with copies may be theirs.
-func (r *Registration) Continues(run RunID) bool {
-	return slices.Contains(r.Runs, run) || run == 0 && r.HoldsCopies()
+func (r *Registration) Continues(runs []RunID) bool {
+	return slices.ContainsFunc(runs, func(run RunID) bool { return slices.Contains(r.Runs, run) || run == 0 && r.HoldsCopies() })
 }

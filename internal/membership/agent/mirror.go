@@ -81,9 +81,7 @@ func (r *mirror) since(version cluster.MapVersion) (*cluster.Map, *cluster.Delta
 		} else {
 			d.Removed = append(d.Removed, name)
 		}
-		if run, ok := m.Removed[name]; ok {
-			d.LastRuns = append(d.LastRuns, cluster.Peer{Node: name, Run: run})
-		}
+		d.RemovedRuns = d.RemovedRuns.With(name, m.RemovedRuns[name])
 	}
 	for id, changed := range r.shards {
 		if changed > version {

@@ -17,7 +17,7 @@ func history(random *rand.Rand, versions int) (deltas []*cluster.Delta, maps []*
 		d := &cluster.Delta{Cluster: "c", Version: cluster.MapVersion(v), Settings: cluster.Settings{Shards: 5}}
 		d.Shards = []*cluster.Config{{Shard: cluster.ShardID(random.IntN(5)), Epoch: cluster.Epoch(v)}}
 		if name := cluster.NodeName(fmt.Sprint("n", random.IntN(4))); random.IntN(3) == 0 {
-			d.Removed, d.LastRuns = []cluster.NodeName{name}, []cluster.Peer{{Node: name, Run: cluster.RunID(v)}}
+			d.Removed, d.RemovedRuns = []cluster.NodeName{name}, cluster.RemovedRuns{name: {cluster.RunID(v)}}
 		} else {
 			d.Nodes = []cluster.Node{{Name: name, Run: cluster.RunID(v)}}
 		}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +27,7 @@ func (p *Planner) admit(r *cluster.Registration) error {
 		p.behind = p.state.surpassedBy(r)
 	}
 	foreign := theirs.Cluster != "" && theirs.Cluster != ours.Cluster
+	record := cmp.Or(p.state.nodes.get(r.Node), &NodeRecord{})
 	switch {
 	case r.Removed:
 		// In a rebuild it would be counted for a node that is missing.
@@ -41,7 +43,9 @@ func (p *Planner) admit(r *cluster.Registration) error {
 	case theirs.Cluster != "" && theirs.Generation < ours.Generation:
 		// Its memos are final only once it refuses the orders of the earlier service.
 		return fmt.Errorf("the node has not stored generation %d yet", ours.Generation)
-	case ours.Generation > 0 && p.state.nodes.get(r.Node) == nil && r.HoldsCopies():
+	case r.Continues(record.removedRuns()):
+		return fmt.Errorf("node %q %w", r.Node, ErrRemoved)
+	case ours.Generation > 0 && (record.Name == "" || record.Removed) && r.HoldsCopies():
 		return fmt.Errorf("the rebuild of the membership service was not told of node %q, so its copies may have writes that the chains lack: "+
 			"save its folder, and start it with an empty one", r.Node)
 	}

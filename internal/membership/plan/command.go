@@ -58,14 +58,18 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 		case !r.Draining && !n.health.State.Down():
 			return fmt.Errorf("node %q is in service: drain it first", name)
 		}
-		*r = remains(n.Peer)
+		*r = remains(name, append(slices.Clip(r.Namesakes), n.Run))
 		return nil
 	})
 }
 
-// remains is the record of a node that was removed after this run.
-func remains(last cluster.Peer) NodeRecord {
-	return NodeRecord{Node: cluster.Node{Name: last.Node, Run: last.Run, State: cluster.NodeDown}, Removed: true}
+// remains is the record of a name whose nodes were all removed, after these runs.
+func remains(name cluster.NodeName, runs []cluster.RunID) NodeRecord {
+	last := len(runs) - 1
+	r := NodeRecord{Node: cluster.Node{Name: name, Run: runs[last], State: cluster.NodeDown}}
+	r.follow(runs[:last])
+	r.Removed = true
+	return r
 }
 
 // needing returns the shards that cannot do without n yet: those in whose chains it is, those that

@@ -117,7 +117,8 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 	r := n.record
 	if n.inContact() || n.session > 0 && n.Run != r.Run {
 		r.Node = mapNode(&n.Registration)
-		r.PID, r.Dir, r.Release, r.Destroyed, r.Removed = n.PID, n.Dir, n.Release, false, false
+		r.PID, r.Dir, r.Release, r.Destroyed = n.PID, n.Dir, n.Release, false
+		r.follow(n.record.removedRuns())
 	}
 	r.Rack, r.Host = cluster.PlaceName(r.Rack), cluster.PlaceName(r.Host)
 	switch {
@@ -129,7 +130,8 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 	case n.is(detect.Slow):
 		r.State = cluster.NodeSlow
 	}
-	return r, r != n.record
+	old := &n.record
+	return r, r.Node != old.Node || r.PID != old.PID || r.Dir != old.Dir || r.Release != old.Release || r.Destroyed != old.Destroyed || r.Removed != old.Removed
 }
 
 func mapNode(r *cluster.Registration) cluster.Node {
@@ -188,8 +190,6 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 func (p *Planner) checkClaim(n *node, r cluster.Registration) error {
 	successor := slices.Contains(r.Runs, n.Run)
 	switch {
-	case n.record.Removed && r.Continues(n.record.Run):
-		return fmt.Errorf("node %q %w", r.Node, ErrRemoved)
 	case n.Run == 0 || r.Run == n.Run || successor:
 		return nil
 	case n.hasDisk(r.Run):

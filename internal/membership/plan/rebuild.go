@@ -33,21 +33,22 @@ func (p *Planner) noteCaller(r *cluster.Registration) {
 	if r.Binding.Cluster == "" {
 		return
 	}
-	i, found := findCaller(p.callers, r.Node)
-	if !found {
-		p.callers = slices.Insert(p.callers, i, caller{})
-	}
-	p.callers[i] = caller{r, p.now}
 	if r.Removals.Version > p.removals[r.Binding.Cluster].Version {
 		p.removals[r.Binding.Cluster] = r.Removals
+	}
+	c := caller{r, p.now}
+	switch i, found := findCaller(p.callers, r.Node); {
+	case p.removed(c):
+	case found:
+		p.callers[i] = c
+	default:
+		p.callers = slices.Insert(p.callers, i, c)
 	}
 }
 
 // removed reports whether any caller has known that c's folder was removed, and none has known better.
 func (p *Planner) removed(c caller) bool {
-	runs := p.removals[c.Binding.Cluster].LastRuns
-	i, found := slices.BinarySearchFunc(runs, c.Node, func(last cluster.Peer, name cluster.NodeName) int { return cmp.Compare(last.Node, name) })
-	return found && c.Continues(runs[i].Run)
+	return c.Continues(p.removals[c.Binding.Cluster].Runs[c.Node])
 }
 
 func findCaller(callers []caller, name cluster.NodeName) (int, bool) {
@@ -131,11 +132,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 			Node: cluster.Node{Name: name, State: cluster.NodeDown}, MayBeRack: hadRule, Destroyed: slices.Contains(a.Destroyed, name),
 		})
 	}
-	for _, last := range p.removals[binding.Cluster].LastRuns {
-		if _, reported := findCaller(callers, last.Node); !reported && !slices.Contains(absent, last.Node) {
-			change.Nodes = append(change.Nodes, new(remains(last)))
-		}
-	}
+	change.Nodes = withRemovals(change.Nodes, p.removals[binding.Cluster].Runs)
 	memos := p.memosByShard(callers)
 	for id := range cluster.ShardID(p.settings.Shards) {
 		if err := p.checkNumbers(id, memos[id]); err != nil {
@@ -146,6 +143,18 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		change.Shards = append(change.Shards, r)
 	}
 	return change, nil
+}
+
+// withRemovals returns the records of a rebuild with what the folders know of removed nodes.
+func withRemovals(nodes []*NodeRecord, removed cluster.RemovedRuns) []*NodeRecord {
+	for _, name := range removed.Names() {
+		if i := slices.IndexFunc(nodes, func(r *NodeRecord) bool { return r.Name == name }); i >= 0 {
+			nodes[i].follow(removed[name])
+		} else if len(removed[name]) > 0 {
+			nodes = append(nodes, new(remains(name, removed[name])))
+		}
+	}
+	return nodes
 }
 
 // mayHaveHadRule reports whether the cluster may have had enough racks for the rule of two.

@@ -70,7 +70,7 @@ func TestARebuildCountsANewFolderUnderTheNameOfARemovedNode(t *testing.T) {
 		own     cluster.MapVersion
 	}{"it has other runs": {lastRun: 9}, "it has a later map, and the removed node's run is unknown": {own: 6}} {
 		p, witness, namesake := NewPlanner(NewState("new", old.Settings), Options{}, 0), survivor("a", old, 1), survivor("b", old, 1)
-		witness.Removals = cluster.Removals{Version: 5, LastRuns: []cluster.Peer{{Node: "b", Run: c.lastRun}}}
+		witness.Removals = cluster.Removals{Version: 5, Runs: cluster.RemovedRuns{"b": {c.lastRun}}}
 		namesake.Removals.Version = c.own
 		_, _ = p.Register(0, witness), p.Register(0, namesake)
 		change, err := p.Rebuild(Attestation{Nodes: 2}, 7)
@@ -180,4 +180,51 @@ func TestANodeThatARebuildRecordsAsDestroyedCanBeDeclaredSoAtOnce(t *testing.T) 
 	w.loseService()
 	w.rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{lost.Node}})
 	w.commit(w.planner.DeclareDestroyed(lost.Node))
+}
+
+func TestARemovedFolderStaysOutOnceItsNameIsUsedAgain(t *testing.T) {
+	w := newWorld(t, 4, 4, 1, Options{})
+	m := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return w.places(m) == 0 })]
+	var removed []cluster.Registration
+	for range 2 {
+		w.kill(m)
+		w.run(time.Minute)
+		w.commit(w.planner.Remove(m.Node))
+		old := m.Registration
+		old.Run, old.Binding = old.Run+1000, w.state.Binding()
+		old.Runs = append(slices.Clip(old.Runs), old.Run)
+		removed = append(removed, old)
+		m.wipe()
+		w.start(m)
+		w.run(time.Second)
+	}
+	wantRefused := func(when string) {
+		for _, old := range removed {
+			err := w.planner.Register(w.now, old)
+			w.want(errors.Is(err, ErrRemoved), "%s, a removed folder is answered with %v", when, err)
+		}
+	}
+	wantRefused("while its namesake runs")
+	w.kill(m)
+	w.run(time.Minute)
+	w.elect()
+	wantRefused("while its namesake is down")
+
+	w.loseService()
+	w.run(time.Second)
+	_ = w.planner.Register(w.now, removed[0])
+	_, err := w.planner.Rebuild(Attestation{Nodes: 4}, 7)
+	w.want(err != nil && strings.Contains(err.Error(), "only 3 of the 4 nodes"), "with a removed folder for its namesake, the error is %v", err)
+	// A removed folder that keeps calling must not keep its namesake from being counted.
+	w.start(m)
+	w.run(time.Second)
+	_ = w.planner.Register(w.now, removed[1])
+	w.want(slices.Contains(w.planner.NeedsRebuild().Reported, m.Node), "the namesake has not reported")
+	w.rebuild(Attestation{Nodes: 4})
+	for i := range removed {
+		removed[i].Binding = w.state.Binding()
+	}
+	wantRefused("after a rebuild")
+	w.run(time.Second)
+	w.want(m.registered, "the namesake is not let in")
 }

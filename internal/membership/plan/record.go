@@ -23,6 +23,26 @@ type NodeRecord struct {
 	// Removed marks the remains of a retired node, which tell old maps to forget
 	// it and keep its folder from joining again.
 	Removed bool `json:"removed,omitempty"`
+	// Namesakes has the last runs of the earlier nodes of this name, which were removed.
+	Namesakes []cluster.RunID `json:"namesakes,omitempty"`
+}
+
+// removedRuns returns the last run of each removed node that had the name, oldest first.
+func (r *NodeRecord) removedRuns() []cluster.RunID {
+	if r.Removed {
+		return append(slices.Clip(r.Namesakes), r.Run)
+	}
+	return r.Namesakes
+}
+
+// follow notes that the node has taken its name from removed ones. Where a run is not known, nothing tells their folders from its own.
+func (r *NodeRecord) follow(removed []cluster.RunID) {
+	r.Removed, r.Namesakes = false, nil
+	for _, run := range removed {
+		if run != 0 && run != r.Run {
+			r.Namesakes = append(r.Namesakes, run)
+		}
+	}
 }
 
 // ShardRecord is what the service remembers of a shard. It is never changed

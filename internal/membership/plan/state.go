@@ -145,10 +145,10 @@ func (s *State) Delta(since cluster.MapVersion) *cluster.Delta {
 	for _, n := range s.nodes.after(since) {
 		if n.Record.Removed {
 			d.Removed = append(d.Removed, n.Record.Name)
-			d.LastRuns = append(d.LastRuns, cluster.Peer{Node: n.Record.Name, Run: n.Record.Run})
 		} else {
 			d.Nodes = append(d.Nodes, n.Record.Node)
 		}
+		d.RemovedRuns = d.RemovedRuns.With(n.Record.Name, n.Record.removedRuns())
 	}
 	for _, r := range s.shards.after(since) {
 		d.Shards = append(d.Shards, &r.Record.Config)

@@ -61,7 +61,7 @@ func TestAnyOldMapCatchesUpByOneDelta(t *testing.T) {
 		plain = plain.With(&cluster.Delta{Cluster: "test", Version: s.version, Settings: testSettings, Nodes: []cluster.Node{node.Node}, Shards: []*cluster.Config{&shard.Config}})
 		if node.Removed {
 			delete(plain.Nodes, node.Name)
-			plain.Removed[node.Name] = node.Run
+			plain.RemovedRuns[node.Name] = []cluster.RunID{node.Run}
 		}
 		if random.IntN(50) == 0 {
 			if err := json.Unmarshal(encode(t, s), s); err != nil {

@@ -185,7 +185,7 @@ func TestAFolderKeepsRemovalsAndTheOriginsOfEarlierRebuilds(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	f, _ := start(t, fs, true)
 	first, second := cluster.Binding{Cluster: "c", Generation: 1, Rebuild: 7}, cluster.Binding{Cluster: "c", Generation: 2, Rebuild: 9}
-	removals := cluster.Removals{Version: 4, LastRuns: []cluster.Peer{{Node: "n2", Run: 1 << 63}}}
+	removals := cluster.Removals{Version: 4, Runs: cluster.RemovedRuns{"n2": {1 << 63}}}
 	must(t, errors.Join(f.Bind(cluster.Binding{Cluster: "c"}), f.Bind(first), f.StoreRemovals(removals), f.Bind(second), f.Bind(second)))
 	f, _ = start(t, fs.CrashClone(vfs.CrashCloneCfg{}), false)
 	if !slices.Equal(f.Origins(), cluster.Origins{first.FirstEpoch()}) || !reflect.DeepEqual(f.Removals(), removals) {

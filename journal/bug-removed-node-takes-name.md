@@ -1,0 +1,13 @@
+# A removed node took its name back from a new one
+
+**Found by** the model tester of the operator's tools.
+
+**How it showed.** A node was drained, stopped and removed, and a new machine joined under its name. The old machine started again. At the new one's next restart, the removed folder took the name and six replicas, and the new machine was locked out.
+
+**Cause.** The service kept a removed node's last run only in the record of its name, and the new node's record replaced that.
+
+**Fix.** A record keeps the last runs of all removed nodes of its name, and any folder that lists one is refused. The map and the nodes' folders have them too, so [a rebuild](bug-removed-node-counts.md) does not take the removed folder for its namesake, and keeps refusing it. After a rebuild, another folder with copies that comes under a removed name is refused like that of any node which the rebuild was not told of.
+
+**What is left.** The service knows no run of a node that was absent from a rebuild and then removed unseen. Once its name is used again, its folder passes for a wrong volume of the new node.
+
+**Test.** `TestARemovedFolderStaysOutOnceItsNameIsUsedAgain` failed before, and the tester's script passes.
