@@ -1,13 +1,15 @@
-# Small writes wait behind large ones of many other shards
-
-**Not fixed.**
+# Small writes waited behind large ones of many other shards
 
 **Found by** the model tester of the promises.
 
 **How it showed.** With no fault, writes of 16 bytes to their own partitions took up to 7 to 12 s beside 200 writers of 399 kB. That was on three nodes of 128 MiB with 96 shards, on a busy machine. Before 3a80cc3 the worst was 2.4 s, and with 24 shards it is 0.9 s.
 
-**Likely cause.** Once unflushed changes pass seven eighths of the tables, `hasRoom` refuses even a shard that has none, and the shards that wait have no order. 3a80cc3 made the tables smaller, so that bound is reached sooner.
+**Cause.** Once unflushed changes passed seven eighths of the tables, even a shard that had none was refused, and the shards that waited had no order. 3a80cc3 made the tables smaller, so that bound is reached sooner.
 
 **Tried,** by the tester, in two runs each. With no entries turned away the worst was 12 to 15 s, so that is not the cause. With the old size of the tables it was 2.9 to 4.5 s, and without the bound 1.6 to 3.7 s. The bound guards the memory budget, so it stays.
 
-**Test.** `TestASmallEntryThatWaitsIsNotPassedOverByLargeOnes`, marked as a known bug. It chooses the order in which the owners run, and measures no time.
+**Fix.** Refused shards stand in a line. A shard may take an entry only if that leaves room for the entries before it, at twice their size. It need not wait for their owners, so no convoy forms. Room is left for a second after an entry was last offered.
+
+My first version left only the entries' own size, and let the one that passed them overshoot the bound. The test still failed, since rows take more than their entry.
+
+**Tests.** `TestASmallEntryThatWaitsIsNotPassedOverByLargeOnes`, which chooses the order in which the owners run and measures no time, and `TestRoomIsNotKeptForAnEntryThatIsNoLongerOffered`.

@@ -24,15 +24,13 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 		return false
 	}
 	m := &s.env.memory
-	if !m.hasRoom(s) {
-		// Room that comes after the second look brings a wake.
-		if m.setStarved(s, true); !m.hasRoom(s) {
-			s.flushNow()
-			m.press()
-			return false
-		}
+	if !m.admit(s, len(e.Payload)) {
+		s.flushNow()
+		m.press()
+		return false
 	}
-	m.setStarved(s, false)
+	// The entry's room is left for it until the tables show it.
+	defer m.leaveLine(s)
 	kind, err := s.applyPayload(e.Payload)
 	if err != nil {
 		s.db.Load().damage(fmt.Errorf("entry %v cannot be applied: %w", e.Position, err))

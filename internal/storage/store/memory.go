@@ -35,7 +35,7 @@ type usage struct {
 	flushWanted atomic.Bool
 	// nudged says that a request to evict is on its way.
 	nudged atomic.Bool
-	// starved says that the shard has refused an entry for want of room.
+	// starved says that the shard has refused an entry for want of room, and is in the line.
 	starved atomic.Bool
 }
 
@@ -51,6 +51,8 @@ type memory struct {
 
 	mu     sync.Mutex
 	shards []*Shard
+	// line has the starved shards, in the order in which they were first refused.
+	line []turn
 }
 
 // tables is what the open databases leave of the limit. More of them than a budget is meant for must still leave the tables enough to work with.
@@ -86,40 +88,6 @@ func (m *memory) record(s *Shard, active, frozen, cache, excess int64) int64 {
 		m.wakeStarved()
 	}
 	return changes + set(&m.cache, &s.use.cache, cache)
-}
-
-func (m *memory) setStarved(s *Shard, starved bool) {
-	if starved == s.use.starved.Load() {
-		return
-	}
-	if s.use.starved.Store(starved); starved {
-		m.starved.Add(1)
-	} else {
-		m.starved.Add(-1)
-	}
-}
-
-// hasRoom reports whether s may take another entry. Any shard may fill three
-// fifths of the budget with changes. Another quarter is divided evenly, so that shards
-// whose flushes are stuck do not stop the others. The rest is for the index, and the entries that pass these limits.
-// One entry can take many times a shard's part of that quarter, so the sum is bounded too.
-func (m *memory) hasRoom(s *Shard) bool {
-	limit := m.changeLimit()
-	return m.dirty() <= limit/5*3 || s.use.dirty()*m.count.Load() <= limit/4 && m.dirty() <= m.tables()/8*7
-}
-
-// wakeStarved follows the release of changes, since a shard may be waiting for another's flush.
-func (m *memory) wakeStarved() {
-	if m.starved.Load() == 0 {
-		return
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, s := range m.shards {
-		if s.use.starved.Load() {
-			s.wake()
-		}
-	}
 }
 
 func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.tables() }

@@ -49,7 +49,7 @@ func (e *Env) upgradeNeed() background.Need {
 	return background.Need{PerSecond: leastPace, Pressure: e.memory.pressure()}
 }
 
-// pressure begins at a fifth of the budget, and is full at three fifths, where hasRoom refuses entries.
+// pressure begins at a fifth of the budget, and is full at three fifths, where entries cease to fit.
 func (m *memory) pressure() float64 {
 	fifth := float64(m.changeLimit()) / 5
 	return (float64(m.dirty()) - fifth) / (2 * fifth)

@@ -125,6 +125,7 @@ func (s *Shard) detach() error {
 // The shard evicts nothing meanwhile, and the others would go on waiting for it to give way first.
 func (s *Shard) freeCache() {
 	s.dropHolds()
+	s.env.memory.leaveLine(s)
 	if s.rows != nil {
 		s.rows.FreeCache()
 		s.ids.FreeCache()
@@ -140,7 +141,6 @@ func (s *Shard) freeTables() {
 		s.ids.Free()
 		s.rows, s.ids, s.overlay = nil, nil, overlay{}
 		s.env.memory.record(s, 0, 0, 0, 0)
-		s.env.memory.setStarved(s, false)
 	}
 }
 
@@ -193,9 +193,7 @@ func (s *Shard) Poll() {
 		s.flushNow()
 	}
 	s.keepToBudget()
-	if s.env.memory.hasRoom(s) {
-		s.env.memory.setStarved(s, false)
-	}
+	s.env.memory.leaveIfLapsed(s)
 }
 
 // releasable reports whether the oldest generation is on disk and no parked call relies on it.

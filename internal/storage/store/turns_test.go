@@ -1,12 +1,12 @@
 package store
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/wire"
 )
 
 // The shard with the small entry has an owner of its own, which each time comes last to the room that flushes have made.
@@ -35,10 +35,39 @@ func TestASmallEntryThatWaitsIsNotPassedOverByLargeOnes(t *testing.T) {
 		}
 		busy[0].until(func() bool { return e.Unflushed() == 0 })
 	}
-	var broken error
 	if small.Applied().Seq == 0 {
-		broken = fmt.Errorf("a shard with nothing unflushed was refused 16 bytes %d times, while %d entries of 399 kB passed it", rounds, passed)
-		small.catchUp(heads[1].log)
+		t.Fatalf("a shard with nothing unflushed was refused 16 bytes %d times, while %d entries of 399 kB passed it", rounds, passed)
 	}
-	knownbug.Shows(t, "small writes wait behind large ones of many other shards", broken)
+}
+
+// A replica lets go of entries that it has read back when its epoch changes, or other replicas need the memory.
+func TestRoomIsNotKeptForAnEntryThatIsNoLongerOffered(t *testing.T) {
+	heads := openReplicas(t, newEnv(t, vfs.NewMem(), 64<<20), "large", "small")
+	heads[0].write(put("k", make([]byte, wire.MaxValue)))
+	heads[1].write(put("k", make([]byte, 16)))
+
+	e := newEnv(t, vfs.NewMem(), 32<<20)
+	busy, small := openReplicas(t, e, numbered("busy", 20)...), openReplica(t, e, "small")
+	for _, r := range busy {
+		r.Apply(heads[0].log[0])
+	}
+	if !e.Starved() {
+		t.Fatal("all of the entries had room")
+	}
+	for _, r := range busy {
+		r.Flush()
+	}
+	busy[0].until(func() bool { return e.Unflushed() == 0 })
+	for deadline := time.Now().Add(patience); !small.Apply(heads[1].log[0]); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the room is still kept")
+		}
+	}
+	time.Sleep(turnLapses)
+	for _, r := range busy {
+		r.Poll()
+	}
+	if e.Starved() {
+		t.Fatal("shards that ask for nothing count as starved")
+	}
 }

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"slices"
+	"time"
+)
+
+// Room that a flush frees goes to the entries that have waited longest, not to the owners that happen to run first.
+// No shard waits for another's owner: it leaves room for the entries before it, and may take what is left.
+
+// turnLapses is how long room is left for an entry that is not offered again. An owner offers it at each of its ticks,
+// unless it has let go of it. It may then need memory that others hold until they have applied theirs.
+const turnLapses = time.Second
+
+// roomPerByte allows for what the tables add to an entry's values.
+const roomPerByte = 2
+
+// turn is a shard's place in the line.
+type turn struct {
+	shard *Shard
+	// bytes is the room for its entry, which it last offered at that time.
+	bytes   int64
+	offered time.Time
+}
+
+func (t *turn) lapsed(now time.Time) bool { return now.Sub(t.offered) > turnLapses }
+
+// fits reports whether s may take another entry beside so many bytes of changes. Any shard may fill three
+// fifths of the budget with changes. Another quarter is divided evenly, so that shards
+// whose flushes are stuck do not stop the others. The rest is for the index, and the entries that pass these limits.
+// One entry can take many times a shard's part of that quarter, so the sum is bounded too.
+func (m *memory) fits(s *Shard, changes int64) bool {
+	limit := m.changeLimit()
+	return changes <= limit/5*3 || s.use.dirty()*m.count.Load() <= limit/4 && changes <= m.tables()/8*7
+}
+
+// admit reports whether s may take an entry now, after which it must leave the line. If not, it has a place there, and a wake follows.
+func (m *memory) admit(s *Shard, bytes int) bool {
+	if m.starved.Load() == 0 && m.fits(s, m.dirty()) {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// It joins before it looks, so room that comes later brings a wake.
+	now, place := time.Now(), m.placeLocked(s)
+	if place < 0 {
+		place, m.line = len(m.line), append(m.line, turn{})
+		s.use.starved.Store(true)
+		m.starved.Add(1)
+	}
+	m.line[place] = turn{s, roomPerByte * int64(bytes), now}
+	admitted := false
+	m.eachThatFitsLocked(now, m.line[:place+1], func(o *Shard) { admitted = o == s })
+	return admitted
+}
+
+func (m *memory) placeLocked(s *Shard) int {
+	return slices.IndexFunc(m.line, func(t turn) bool { return t.shard == s })
+}
+
+// eachThatFitsLocked visits the shards that may take their entries. Only the first may pass the limits, since it takes no other's room.
+func (m *memory) eachThatFitsLocked(now time.Time, line []turn, visit func(*Shard)) {
+	changes, kept := m.dirty(), int64(0)
+	for _, t := range line {
+		if !m.fits(t.shard, changes) {
+			continue
+		}
+		if kept == 0 || m.fits(t.shard, changes+kept+t.bytes) {
+			visit(t.shard)
+		}
+		if !t.lapsed(now) {
+			kept += t.bytes
+		}
+	}
+}
+
+// wakeStarved follows the release of room, since a shard may be waiting for another's flush.
+func (m *memory) wakeStarved() {
+	if m.starved.Load() == 0 {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.eachThatFitsLocked(time.Now(), m.line, func(s *Shard) { s.wake() })
+}
+
+func (m *memory) leaveLine(s *Shard) {
+	if !s.use.starved.Swap(false) {
+		return
+	}
+	m.mu.Lock()
+	place := m.placeLocked(s)
+	m.line = slices.Delete(m.line, place, place+1)
+	m.starved.Add(-1)
+	m.mu.Unlock()
+	m.wakeStarved()
+}
+
+// leaveIfLapsed ends the wait of a shard that has room and no longer asks for it.
+func (m *memory) leaveIfLapsed(s *Shard) {
+	if !s.use.starved.Load() || !m.fits(s, m.dirty()) {
+		return
+	}
+	m.mu.Lock()
+	lapsed := m.line[m.placeLocked(s)].lapsed(time.Now())
+	m.mu.Unlock()
+	if lapsed {
+		m.leaveLine(s)
+	}
+}
