@@ -38,8 +38,8 @@ type Ledger struct {
 	Copies, Backups Account
 
 	floor int64
-	// borrowed is what the accounts have of the common part.
-	borrowed atomic.Int64
+	// borrowed is what the accounts have of the common part, and withheld what none may have.
+	borrowed, withheld atomic.Int64
 }
 
 // floorsInCommon is the size of the common part.
@@ -56,6 +56,11 @@ func New(floor int64) *Ledger {
 
 // Floor is the bytes that each account can always have.
 func (l *Ledger) Floor() int { return int(l.floor) }
+
+// Withhold sets how much of the common part is taken by memory that is no work in progress. Half of it always remains.
+func (l *Ledger) Withhold(bytes int64) {
+	l.withheld.Store(min(max(bytes, 0), floorsInCommon*l.floor/2))
+}
 
 // Accounts yields each account with its name.
 func (l *Ledger) Accounts() iter.Seq2[string, *Account] {
@@ -108,7 +113,7 @@ func (a *Account) Shortages() int64 { return a.shortages.Load() }
 // Free is the bytes that are left of the account's floor and of the common part.
 func (a *Account) Free() int {
 	l := a.ledger
-	return int(max(l.floor-a.used.Load(), 0) + max(floorsInCommon*l.floor-l.borrowed.Load(), 0))
+	return int(max(l.floor-a.used.Load(), 0) + max(floorsInCommon*l.floor-l.withheld.Load()-l.borrowed.Load(), 0))
 }
 
 func (a *Account) add(bytes int) {

@@ -3,12 +3,10 @@
 package budget
 
 import (
-	"fmt"
 	"testing"
 
 	"example.com/catena"
 	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -34,10 +32,8 @@ func TestANodeOfManyShardsThatReturnsUnderLoadFitsTheLeastBudget(t *testing.T) {
 		return nil
 	})
 	r.must(r.WaitWhole(t.Context()))
-	var broken error
 	peak := bytesize.Size(r.status(node).VmHWM)
 	if t.Logf("%s had %d MiB", node.Name, peak/bytesize.MiB); peak > small {
-		broken = fmt.Errorf("%s had %d MiB of %v", node.Name, peak/bytesize.MiB, small)
+		t.Errorf("%s passed its budget of %v", node.Name, small)
 	}
-	knownbug.MayShow(t, "replicas read their own logs without room in the ledger", broken)
 }

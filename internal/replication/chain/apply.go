@@ -42,6 +42,12 @@ func (r *Replica) replayFetched(entries []cluster.Entry, err error) {
 	}
 }
 
+// ReadBack is the bytes that have come back from the log and wait for the database.
+func (r *Replica) ReadBack() int { return r.replay.entries.bytes() }
+
+// ForgetReadBack frees those bytes. The next Flush asks for them again.
+func (r *Replica) ForgetReadBack() { r.replay = replay{} }
+
 // Replaying reports whether the next committed entry has to come back from the log.
 func (r *Replica) Replaying() bool {
 	return r.applied.Seq < r.commit && r.applied.Seq+1 < r.recentFirst()

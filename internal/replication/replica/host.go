@@ -63,6 +63,7 @@ func (h host) Apply(e cluster.Entry) bool {
 	if !h.chain.Serving() && !h.mayCatchUp(len(e.Payload)) || !h.store.Apply(e) {
 		return false
 	}
+	h.readBack.idleTicks = 0
 	h.committed(e.Position)
 	return true
 }
@@ -80,23 +81,22 @@ func (r *replica) finish(asker *chain.Replica, event func()) {
 }
 
 func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
-	asker, remote := h.chain, source != h.set.Self
-	onCredit := remote && h.catchUp.fetchCredit > 0
+	if source == h.set.Self {
+		h.readOwnLog(job, span)
+		return
+	}
+	asker, onCredit := h.chain, h.catchUp.fetchCredit > 0
 	h.set.Scheduler.Go(func() {
-		if remote && !onCredit {
+		if !onCredit {
 			defer h.set.fetchPermits.take()()
 		}
-		// The lease lasts until the entries are synced, since the log holds them that long. A
-		// read of the node's own log must not wait, since only applying its entries frees memory.
+		// The lease lasts until the entries are synced, since the log holds them that long.
 		lease := h.set.Ledger.Replication.Lease()
-		if remote && lease.Await(h.set.ctx, 2*fetchSize) != nil {
+		if lease.Await(h.set.ctx, 2*fetchSize) != nil {
 			return
 		}
 		entries, err := h.fetchEntries(source, span)
-		size := 0
-		for _, e := range entries {
-			size += len(e.Payload)
-		}
+		size := sizeOf(entries)
 		lease.Set(size)
 		h.finish(asker, func() {
 			if onCredit {
@@ -111,4 +111,11 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 			})
 		})
 	})
+}
+
+func sizeOf(entries []cluster.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.Payload)
+	}
+	return bytes
 }

@@ -69,7 +69,7 @@ func (r *replica) updateLeases() {
 	}
 	l, writes := &r.leases, r.writes.ready.size()+parked
 	l.calls.Track(writes + r.reads.ready.size() + r.writes.held + overlay)
-	l.entries.Track(unapplied)
+	l.entries.Track(unapplied + r.countReadBack())
 	r.countBacklog(unapplied)
 	if held := l.large.Held(); held > 0 {
 		l.large.Track(min(held, copiesOfWrite*(writes+unapplied)))

@@ -40,6 +40,7 @@ type replica struct {
 	immediate answers // sent at the end of the step
 	frames    []frame // scratch
 	catchUp   catchUp
+	readBack  readBack
 	// replayingSince is zero unless the replica counts among the set's replays.
 	replayingSince time.Time
 	folder         folder
@@ -130,6 +131,7 @@ func (r *replica) tick() {
 	r.chain.Tick()
 	r.publish()
 	r.watchProgress()
+	r.yieldShelf()
 	r.tendStore(r.now)
 	stale := r.now - 2*maxQueueDelay
 	r.refuseQueued(&r.writes.queue, stale, overloaded)

@@ -77,6 +77,7 @@ type Set struct {
 	// Joiners need a permit to fetch from other nodes' logs, and one to apply.
 	fetchPermits, applyPermits permits
 	replays                    replays
+	shelves                    shelves
 
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
@@ -88,6 +89,7 @@ type Set struct {
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
 	s.commitTimes = newCommitTimes()
+	s.shelves.init(o.Ledger.Floor(), o.Sizes.MostShare)
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	shards := append(o.Log.Shards(), o.Stores.Folders()...)
 	slices.Sort(shards)

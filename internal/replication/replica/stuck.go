@@ -24,7 +24,7 @@ const (
 type progress struct {
 	// idleTicks is raised by the node's ticks, and reset by the replica's.
 	idleTicks atomic.Int64
-	// starved says that the node's tables were full at one of those ticks.
+	// starved says that the node's tables were full, or its replays took turns, at one of those ticks.
 	starved atomic.Bool
 	// applied is as of the replica's last tick.
 	applied cluster.Seq
@@ -38,7 +38,7 @@ func (r *replica) noteProgress() {
 	if p.Applied == p.Commit || p.Applied != r.progress.applied {
 		r.progress.idleTicks.Store(0)
 		r.progress.starved.Store(false)
-	} else if r.set.Stores.Starved() {
+	} else if r.set.Stores.Starved() || r.chain.Replaying() && r.set.shelves.members.awaited() {
 		r.progress.starved.Store(true)
 	}
 	r.progress.applied = p.Applied

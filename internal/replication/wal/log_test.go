@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -236,7 +237,7 @@ func TestOpenRefusesAnotherVersion(t *testing.T) {
 	}
 }
 
-func TestASpillLoadsOnlyTheStartOfASegmentThatOverran(t *testing.T) {
+func TestASpillTakesASegmentThatOverran(t *testing.T) {
 	l := mustOpen(t, Options{FS: vfs.Default, Dir: t.TempDir(), SizeCap: 1 << 20, FlushAfter: testCap})
 	s, size := l.Shard(0), int(l.segmentSize)
 	want := []cluster.Entry{sized(1, 100), sized(2, 8*size)}
@@ -256,9 +257,38 @@ func TestASpillLoadsOnlyTheStartOfASegmentThatOverran(t *testing.T) {
 	_, runs := l.findUnabsorbedLocked(segment)
 	err := p.spillLocked(s, runs, segment)
 	l.mu.Unlock()
-	if must(t, err); cap(p.content) > size {
-		t.Errorf("a spill holds %d bytes of a segment whose size is %d", cap(p.content), size)
+	must(t, err)
+	requireEntries(t, l, 0, want)
+	must(t, l.Close())
+}
+
+func TestASpillKeepsNoSegmentOnTheHeap(t *testing.T) {
+	const size = 8 << 20
+	l := mustOpen(t, Options{FS: vfs.Default, Dir: t.TempDir(), SizeCap: 32 * size, FlushAfter: 32 * size})
+	s := l.Shard(0)
+	var want []cluster.Entry
+	for seq := cluster.Seq(1); seq <= 2*size>>16; seq++ {
+		want = append(want, sized(seq, 1<<16))
+		s.Append(want[seq-1])
+		must(t, l.awaitAll())
 	}
+	live := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	p, before := &spiller{log: l}, live()
+	l.mu.Lock()
+	segment := s.index[0].file
+	_, runs := l.findUnabsorbedLocked(segment)
+	err := p.spillLocked(s, runs, segment)
+	l.mu.Unlock()
+	must(t, err)
+	if kept := live() - before; kept > size/2 {
+		t.Errorf("the spiller keeps %d bytes, for segments of %d", kept, size)
+	}
+	runtime.KeepAlive(p)
 	requireEntries(t, l, 0, want)
 	must(t, l.Close())
 }

@@ -27,8 +27,6 @@ type reader struct {
 	file   *file
 	handle vfs.File
 	drafts draftReader
-	// loaded is the start of the file, if the caller has it in memory.
-	loaded []byte
 	// When the reader was made, the file's records reached end, and were
 	// written up to onDisk.
 	onDisk, end uint32
@@ -147,10 +145,6 @@ func (r *reader) gather(slots, data []byte) (err error) {
 }
 
 func (r *reader) readAt(b []byte, offset uint32) (err error) {
-	if int(offset)+len(b) <= len(r.loaded) {
-		copy(b, r.loaded[offset:])
-		return nil
-	}
 	if int(offset)+len(b) > int(r.onDisk) {
 		if b = r.copyUnwritten(b, int(offset)); len(b) == 0 {
 			return nil

@@ -8,13 +8,11 @@ import (
 	"example.com/catena/internal/storage/diskmeter"
 )
 
-// spiller copies unabsorbed entries out of the segments that are evicted. It
-// reads a segment once for all shards, and past the page cache.
+// spiller copies unabsorbed entries out of the segments that are evicted.
 type spiller struct {
 	log *Log
-	// content is the start of segment. The rest of one that overran its size is read from the file.
+	// segment is the last that it has read.
 	segment *file
-	content []byte
 	round   round
 }
 
@@ -26,16 +24,7 @@ func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
 	err := l.unlocked(func() (err error) {
 		if p.segment != segment {
 			p.segment = segment
-			if p.content == nil {
-				p.content = alignedBuffer(int(l.segmentSize))
-			}
-			p.content, err = l.load(segment, min(segment.used, l.segmentSize), p.content)
-			if errors.Is(err, ErrDamaged) {
-				// The runs are then read one by one, and only one that is hit is lost.
-				p.content = p.content[:0]
-			} else if err != nil {
-				return err
-			}
+			l.warm(segment)
 		}
 		tracks, err = p.write(spill, s.id, sources)
 		return err
@@ -62,6 +51,21 @@ func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
 	// The shard may have dropped every entry while they were being copied.
 	l.callKeeperLocked()
 	return nil
+}
+
+// warm reads a segment into the page cache, in order, since each shard's entries lie all over it. A copy on
+// the heap would count towards the node's memory. After an error the later reads only take longer, or meet it too.
+func (l *Log) warm(segment *file) {
+	h, err := l.fs.Open(l.path(segment))
+	if err != nil {
+		return
+	}
+	defer h.Close()
+	scratch := scratchPool.Get().(*[chunkSize]byte)
+	defer scratchPool.Put(scratch)
+	for at := uint32(0); at < min(segment.used, l.segmentSize) && err == nil; at += chunkSize {
+		_, err = h.ReadAt(scratch[:], int64(at))
+	}
 }
 
 // write makes the spill durable, and returns a track in it for each run.
@@ -104,9 +108,6 @@ func (p *spiller) copyRun(id cluster.ShardID, r run) (*track, error) {
 	var slots []byte
 	for r.First <= r.Last {
 		source := p.log.newReader(r.file)
-		if r.file == p.segment {
-			source.loaded = p.content
-		}
 		entries, _, err := source.readRun(id, r, chunkSize, nil)
 		if err := errors.Join(err, source.close()); err != nil {
 			return nil, err

@@ -113,7 +113,7 @@ func NewEnv(o Options) (*Env, error) {
 	}
 	e := &Env{slice: sliceWork, fs: o.FS, ledger: o.Ledger, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
 	e.intake.flushAfter = o.FlushAfter
-	e.memory.limit = min(o.Memory/8*5, arena.MaxBytes)
+	e.memory.limit, e.memory.ledger = min(o.Memory/8*5, arena.MaxBytes), o.Ledger
 	var err error
 	if e.pool, err = arena.NewPool(e.memory.limit); err != nil {
 		return nil, err

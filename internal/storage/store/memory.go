@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/storage/store/disk"
 )
 
@@ -43,7 +44,8 @@ type usage struct {
 // it needs, and when the whole runs short, those that have the most give way.
 // Only an owner can free its shard's memory, so the others wake it.
 type memory struct {
-	limit int64
+	limit  int64
+	ledger *ledger.Ledger
 	// diskLimit, unless zero, takes the place of a higher limit where changes are concerned.
 	diskLimit atomic.Int64
 	sizes
@@ -62,14 +64,20 @@ func (m *memory) join(s *Shard) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.shards = append(m.shards, s)
-	m.count.Store(int64(len(m.shards)))
+	m.recountLocked()
 }
 
 func (m *memory) leave(s *Shard) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.shards = slices.DeleteFunc(m.shards, func(o *Shard) bool { return o == s })
+	m.recountLocked()
+}
+
+// recountLocked has the ledger make up for the open databases that the tables do not.
+func (m *memory) recountLocked() {
 	m.count.Store(int64(len(m.shards)))
+	m.ledger.Withhold(m.count.Load()*disk.OpenMemory - (m.limit - m.tables()))
 }
 
 // record notes a shard's sizes, and returns by how much their sum has grown.

@@ -166,6 +166,18 @@ func TestOpenDatabasesTakeTheirMemoryFromTheTables(t *testing.T) {
 	openReplicas(t, e, numbered("", databases)...)[0].fillWithin(e.memory.limit - databases*disk.OpenMemory)
 }
 
+func TestOpenDatabasesThatTheTablesCannotPayForTakeRoomFromTheLedger(t *testing.T) {
+	const beyond = 8
+	e := newEnv(t, vfs.NewMem(), 32<<20)
+	free, paidFor := e.ledger.Calls.Free(), int(e.memory.limit/3/disk.OpenMemory)
+	if openReplicas(t, e, numbered("first", paidFor)...); e.ledger.Calls.Free() != free {
+		t.Fatal("the tables and the ledger both pay for the first databases")
+	}
+	if openReplicas(t, e, numbered("more", beyond)...); free-e.ledger.Calls.Free() < (beyond-1)*disk.OpenMemory {
+		t.Fatalf("%d more databases have taken %d bytes", beyond, free-e.ledger.Calls.Free())
+	}
+}
+
 func TestAnOwnerThatIsHeldUpStopsNoEviction(t *testing.T) {
 	e := newEnv(t, vfs.NewMem(), 32<<20)
 	head, held := openReplica(t, e, "head"), openReplica(t, e, "held")
