@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
@@ -19,6 +21,7 @@ import (
 type backend struct {
 	status Status
 	err    error
+	takes  time.Duration
 	calls  atomic.Int32
 }
 
@@ -26,6 +29,7 @@ func (b *backend) Status(context.Context) *Status { return &b.status }
 
 func (b *backend) Call(context.Context, string, Request) error {
 	b.calls.Add(1)
+	time.Sleep(b.takes)
 	return b.err
 }
 
@@ -51,9 +55,29 @@ func clientOf(t *testing.T, backends ...*backend) *Client {
 
 func TestCallMovesOnAfterAFailureButNotAfterARefusal(t *testing.T) {
 	last := new(backend)
-	err := clientOf(t, &backend{err: errors.New("no quorum")}, &backend{err: Refuse(errors.New("no such node"))}, last).Drain(t.Context(), "n")
+	c := clientOf(t, &backend{err: errors.New("no quorum")}, &backend{err: Refuse(errors.New("no such node"))}, last)
+	// A survey would order the addresses by their answers.
+	c.direct = true
+	err := c.Drain(t.Context(), "n")
 	if !Refused(err) || !strings.Contains(err.Error(), "no such node") || last.calls.Load() != 0 {
 		t.Errorf("got %v, after %d calls too many", err, last.calls.Load())
+	}
+}
+
+// The time-out of a call is that of the command which waits for the relay, so the relay must move on before it.
+func TestCallLeavesAHungProcessAndWaitsForABusyOne(t *testing.T) {
+	hung, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer hung.Close()
+	busy, last := &backend{takes: statusTimeout + 2*lifeEvery}, new(backend)
+	c := NewRelay(new(transport.Network), []string{hung.Addr().String(), busy.serve(t, "test").Listener.Addr().String(), last.serve(t, "test").Listener.Addr().String()}, "test")
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+	defer cancel()
+	if err := c.Drain(ctx, "n"); err != nil || busy.calls.Load() != 1 || last.calls.Load() != 0 {
+		t.Errorf("got %v, after %d calls to the busy process and %d to the next", err, busy.calls.Load(), last.calls.Load())
 	}
 }
 
@@ -87,6 +111,14 @@ func TestAClientOutlivesTheAddressThatItWasGiven(t *testing.T) {
 }
 
 // Scripts rely on these names.
+func TestAFirstCallGoesOnThroughOthers(t *testing.T) {
+	given, other := &backend{err: errors.New("this process is stopping")}, new(backend)
+	given.status.Nodes = []Node{{Address: other.serve(t, "test").Listener.Addr().String(), State: cluster.NodeUp}}
+	if err := clientOf(t, given).Drain(t.Context(), "n"); err != nil || other.calls.Load() != 1 {
+		t.Errorf("got %v, after %d calls to the other node", err, other.calls.Load())
+	}
+}
+
 func TestMembersAsJSON(t *testing.T) {
 	c := &cluster.Config{Open: true, Members: []cluster.Member{{Peer: cluster.Peer{Node: "a"}, Role: cluster.Full}, {Peer: cluster.Peer{Node: "b"}, Role: cluster.StandIn}}}
 	shard := Describe(&cluster.Map{Settings: cluster.Settings{Replicas: 2}, Shards: []*cluster.Config{c}}).Shards[0]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -65,6 +67,8 @@ const (
 	statusTimeout = 3 * time.Second
 	// callTimeout covers the election that a call may have to wait for.
 	callTimeout = 20 * time.Second
+	// lifeEvery is how often a process that has a call is asked for a sign of life.
+	lifeEvery = 500 * time.Millisecond
 )
 
 // Client makes the operator's calls, all to one cluster. It is safe for concurrent use.
@@ -163,10 +167,31 @@ func (c *Client) Call(ctx context.Context, path string, r Request) error {
 	if err != nil {
 		return err
 	}
+	if !c.direct && !c.hasLearnt() {
+		// This learns the addresses to go on with. If it fails, so will the call, which says why.
+		_, _ = c.Status(ctx)
+	}
 	return c.reach(ctx, func(address string, id cluster.ID) (bool, error) {
+		ctx, cancel := c.whileAlive(ctx, address, id)
+		defer cancel()
 		err := c.do(ctx, id, callTimeout, http.MethodPost, c.network.URL(address, path), body, nil)
 		return err == nil || Refused(err), err
 	})
+}
+
+// whileAlive returns a context that ends when the process at address stops answering. A call may rightly
+// take most of callTimeout, and the command that waits for a relay has no more, so that cannot find a hung process.
+func (c *Client) whileAlive(ctx context.Context, address string, id cluster.ID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for sleep.For(ctx, lifeEvery) {
+			err := c.do(ctx, id, statusTimeout, http.MethodGet, c.network.URL(address, seeds.Path), nil, nil)
+			if errors.Is(err, context.DeadlineExceeded) {
+				cancel(fmt.Errorf("%s has stopped answering; the call may yet take effect, and is safe to repeat", address))
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 func (c *Client) do(ctx context.Context, id cluster.ID, timeout time.Duration, method, url string, body []byte, reply any) error {

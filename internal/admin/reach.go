@@ -57,6 +57,12 @@ func (c *Client) learn(s *Status) {
 	}
 }
 
+func (c *Client) hasLearnt() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.learnt) > 0
+}
+
 // candidates has the learnt addresses only once the cluster's ID guards against those that have passed to another.
 func (c *Client) candidates() []string {
 	c.mu.Lock()
