@@ -46,6 +46,7 @@ type Part struct {
 	stream *stream
 	// left reports whether the node that keeps the part is no longer in the shard's chain.
 	left func(context.Context) bool
+	cut  *Cut
 }
 
 // lostError says that a head failed to hand its part over. Only a new cut can make up for that.
@@ -89,7 +90,7 @@ func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, 
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shards[i], err)
 		}
-		cut.Parts[i] = &Part{Shard: shards[i], stream: newStream(conn, shards[i]), left: func(ctx context.Context) bool {
+		cut.Parts[i] = &Part{Shard: shards[i], cut: cut, stream: newStream(conn, shards[i]), left: func(ctx context.Context) bool {
 			return c.hasLeft(ctx, shards[i], address)
 		}}
 		return nil
@@ -183,7 +184,10 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 		case k == kindWait:
 		case k == kindBlock:
 			_, _ = hash.Write(body)
-			if err := take(body); err != nil {
+			// By then this part's head has given up, and the others would keep their files for nothing.
+			unread := time.AfterFunc(unreadTimeout, p.cut.Close)
+			err := take(body)
+			if unread.Stop(); err != nil {
 				return err
 			}
 			if p.paces() {

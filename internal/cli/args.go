@@ -95,22 +95,7 @@ func (a *amount) UnmarshalText(text []byte) error {
 
 // readInput reads a file, or standard input for "-".
 func (c *Console) readInput(ctx context.Context, path string, limit int64) ([]byte, error) {
-	type input struct {
-		content []byte
-		err     error
-	}
-	// A read from a terminal cannot be interrupted, so Ctrl-C leaves it behind.
-	read := make(chan input, 1)
-	go func() {
-		content, err := c.readAll(path, limit)
-		read <- input{content, err}
-	}()
-	select {
-	case in := <-read:
-		return in.content, in.err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
+	return interruptible(ctx, 0, func() ([]byte, error) { return c.readAll(path, limit) })
 }
 
 func (c *Console) readAll(path string, limit int64) ([]byte, error) {

@@ -93,6 +93,7 @@ func hideServerFlags(k *kong.Kong) error {
 
 // Main runs the command in args, and returns the exit code.
 func Main(ctx context.Context, args []string, console *Console) int {
+	console = &Console{In: console.In, Out: interruptibleWriter{ctx, console.Out}, Err: interruptibleWriter{ctx, console.Err}}
 	parser := kong.Must(new(commands), append(strictValues(),
 		kong.Name("catena"),
 		kong.Description("Catena is a chain-replicated transactional key-value store. Start with `catena up`."),

@@ -103,7 +103,7 @@ func (c *importCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	return c.withClient(func(client *catena.Client) error {
-		in, err := openRereadable(c.File, console.In)
+		in, err := interruptible(ctx, 0, func() (*os.File, error) { return openRereadable(c.File, console.In) })
 		if err != nil {
 			return err
 		}
