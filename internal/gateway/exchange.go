@@ -46,9 +46,8 @@ type exchange struct {
 	closed  bool
 	answers []answer
 	// unsent is the cost of the calls that have ended, until their answers have left.
-	unsent int
-	// waiting has the cost of the calls in progress, by line.
-	waiting map[*line]int
+	unsent  int
+	waiting waits
 	// replyRoom is the bytes that are left of a batch's one reply, once each call has failureSize.
 	replyRoom int
 }
@@ -72,7 +71,7 @@ type ticket struct {
 }
 
 func newExchange(s service, c *claim) *exchange {
-	return &exchange{service: s, claim: c, answered: wake.New(), waiting: map[*line]int{}}
+	return &exchange{service: s, claim: c, answered: wake.New(), waiting: newWaits()}
 }
 
 // start begins the calls of a batch, whose cost the claim must hold.
@@ -178,25 +177,25 @@ func (t *ticket) resolve(ctx context.Context, req *api.ResolveRequest) {
 // admit gives the call its place in a line, and room for an answer of that size.
 func (t *ticket) admit(ctx context.Context, partition string, isRead bool, size int) error {
 	x := t.exchange
-	l := x.service.lines.of(partition, isRead)
+	to := x.service.lines.targetOf(partition, isRead)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	keeps, port := t.cost, 0
 	switch {
 	case x.inReply(size) > x.replyRoom:
 		return errReplyFull
-	case x.claim.paced && l.calls.Load() >= fewCalls && l.stalled() && x.stalledLocked() >= x.claim.share():
-		// A stream's calls for stalled shards have a share of their own.
+	case x.claim.paced && to.line.calls.Load() >= fewCalls && x.waiting.holdsUp(to) && x.waiting.stalled() >= x.claim.share():
+		// A stream's calls for stalled shards and held partitions have a share of their own.
 		return errShardFull
-	case !x.claim.paced && x.waiting[l] == 0:
+	case !x.claim.paced && x.waiting.byLine[to.line] == 0:
 		// A batch keeps all its memory until its last call has ended.
 		keeps, port = x.claim.held(), x.claim.port
 	}
-	if !x.service.lines.join(ctx, &t.place, l, x.claim, keeps, port) {
+	if !x.service.lines.join(ctx, &t.place, to, x.claim, keeps, port) {
 		return errShardFull
 	}
 	t.queued, x.replyRoom = t.cost, x.replyRoom-x.inReply(size)
-	x.waiting[l] += t.cost
+	x.waiting.add(to, t.cost)
 	return nil
 }
 
@@ -206,16 +205,6 @@ func (x *exchange) inReply(size int) int {
 		return 0
 	}
 	return max(size-failureSize, 0)
-}
-
-// stalledLocked is the cost of the calls that wait for stalled shards.
-func (x *exchange) stalledLocked() (cost int) {
-	for l, waiting := range x.waiting {
-		if l.stalled() {
-			cost += waiting
-		}
-	}
-	return cost
 }
 
 // startRead takes the bytes that the call has for its answer already. If they are too few and the node has no more, it
@@ -302,8 +291,8 @@ func (t *ticket) end() {
 	t.place.leave(outcome)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.waiting[t.place.line] -= t.queued; x.waiting[t.place.line] == 0 {
-		delete(x.waiting, t.place.line)
+	if t.place.line != nil {
+		x.waiting.remove(t.place.target, t.queued, isAnswer(outcome))
 	}
 	x.answers, x.unsent = append(x.answers, answer{&t.answer, t.cost}), x.unsent+t.cost
 	if x.running--; len(x.answers) == 1 || x.running == 0 {

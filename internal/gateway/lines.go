@@ -3,11 +3,14 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/transport"
 )
@@ -23,6 +26,8 @@ const (
 	stalledAfter = 500 * time.Millisecond
 	// The first fewCalls of a line are within its bound unless they overdraw, so a shard that is only slow gets work done.
 	fewCalls = 4
+	// The calls of fewer than fewPartitions may each wait for a long call, and say nothing of their shard's other partitions.
+	fewPartitions = 8
 	// Memory has run out once less than scarce is free, which is what one more request may need.
 	scarce = 2 * smallClaim
 )
@@ -48,8 +53,20 @@ type line struct {
 	small, large atomic.Int64
 	// port is what their requests hold of the memory for connections.
 	port atomic.Int64
-	// movedAt is when one was last answered, or the first came. gaveWayAt is when one last did, and zero after an answer.
+	// They have waited for an answer since movedAt. gaveWayAt is when one last gave way, and zero after an answer.
 	movedAt, gaveWayAt moment
+	// emptiedAt is when the last one left.
+	emptiedAt moment
+
+	mu sync.Mutex
+	// tried has the first fewPartitions that have had a call since the last answer.
+	tried []fair.Key
+}
+
+// target is what a call waits for.
+type target struct {
+	line      *line
+	partition fair.Key
 }
 
 // moment is a time on the monotonic clock.
@@ -59,6 +76,10 @@ var started = time.Now()
 
 func (m *moment) note()              { m.Store(int64(time.Since(started))) }
 func (m *moment) age() time.Duration { return time.Since(started) - time.Duration(m.Load()) }
+
+func (all *lines) targetOf(partition string, isRead bool) target {
+	return target{all.of(partition, isRead), fair.KeyOf([]byte(partition))}
+}
 
 func (all *lines) of(partition string, isRead bool) *line {
 	if all.all.Load() == nil {
@@ -80,6 +101,44 @@ func (l *line) stalled() bool { return l.stillFor(stalledAfter) }
 
 func (l *line) stillFor(d time.Duration) bool { return l.calls.Load() > 0 && l.movedAt.age() >= d }
 
+// stalled is false for a partition whose call could still show that only others are held.
+func (to target) stalled() bool {
+	l := to.line
+	if !l.stalled() {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.tried) == fewPartitions || slices.Contains(l.tried, to.partition)
+}
+
+func (to target) noteTry() {
+	l := to.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.tried) < fewPartitions && !slices.Contains(l.tried, to.partition) {
+		l.tried = append(l.tried, to.partition)
+	}
+}
+
+func (l *line) noteAnswer() {
+	l.movedAt.note()
+	l.gaveWayAt.Store(0)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.tried = l.tried[:0]
+}
+
+// resume is for the first call of an empty line. If the last ones lately ended unanswered, their wait counts, or short
+// time-outs would hide a stall. No more than stalledAfter does, so a shard that is back has time to answer.
+func (l *line) resume() {
+	var waited time.Duration
+	if l.emptiedAt.age() < stallTimeout {
+		waited = min(max(time.Duration(l.emptiedAt.Load()-l.movedAt.Load()), 0), stalledAfter)
+	}
+	l.movedAt.Store(int64(time.Since(started) - waited))
+}
+
 // gaveWayLately outlasts the line's calls. Otherwise each large one in a queue would have stallTimeout to itself.
 func (l *line) gaveWayLately() bool {
 	return l.gaveWayAt.Load() != 0 && l.gaveWayAt.age() < stallTimeout
@@ -88,7 +147,7 @@ func (l *line) gaveWayLately() bool {
 // place is one call's part of a line, and the context in which it is made. The zero value is in none.
 type place struct {
 	context.Context
-	line    *line
+	target
 	claim   *claim
 	account *ledger.Account
 	tally   *atomic.Int64
@@ -99,14 +158,15 @@ type place struct {
 }
 
 // join gives p to a call that keeps so many bytes of c and of the port, and reports whether to make it.
-func (all *lines) join(ctx context.Context, p *place, l *line, c *claim, bytes, port int) bool {
-	*p = place{Context: ctx, line: l, claim: c, account: &all.memory.Gateway, tally: &l.small, bytes: bytes, port: port}
+func (all *lines) join(ctx context.Context, p *place, to target, c *claim, bytes, port int) bool {
+	l := to.line
+	*p = place{Context: ctx, target: to, claim: c, account: &all.memory.Gateway, tally: &l.small, bytes: bytes, port: port}
 	large := c.paced || c.large.Held() > 0
 	if p.amongFirst = l.calls.Load() < fewCalls; large {
 		p.account, p.tally = &all.memory.GatewayLarge, &l.large
 	}
 	full := false
-	if l.stalled() {
+	if to.stalled() {
 		full = p.crowdsAccount() || p.crowdsPort(transport.FreeMemory)
 	} else if all.shards() > 1 {
 		// Large calls can wait for memory. Small ones and connections cannot, and come faster than a stall shows.
@@ -118,8 +178,9 @@ func (all *lines) join(ctx context.Context, p *place, l *line, c *claim, bytes, 
 		return false
 	}
 	if l.calls.Load() == 0 {
-		l.movedAt.note()
+		l.resume()
 	}
+	to.noteTry()
 	l.calls.Add(1)
 	p.tally.Add(int64(bytes))
 	l.port.Add(int64(port))
@@ -154,16 +215,22 @@ func (p *place) Err() error {
 	return p.Context.Err()
 }
 
+// isAnswer reports whether only a shard that works can give the outcome.
+func isAnswer(outcome catena.Outcome) bool {
+	return outcome == catena.Applied || outcome == catena.Refused || outcome == catena.Conflict
+}
+
 // leave takes the call's outcome.
 func (p *place) leave(outcome catena.Outcome) {
 	if p.line == nil {
 		return
 	}
-	if outcome == catena.Applied || outcome == catena.Refused || outcome == catena.Conflict {
-		p.line.movedAt.note()
-		p.line.gaveWayAt.Store(0)
+	if isAnswer(outcome) {
+		p.line.noteAnswer()
 	}
-	p.line.calls.Add(-1)
+	if p.line.calls.Add(-1) == 0 {
+		p.line.emptiedAt.note()
+	}
 	p.tally.Add(-int64(p.bytes))
 	p.line.port.Add(-int64(p.port))
 }

@@ -2,13 +2,18 @@ package gateway
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/base/ledger"
 )
 
 func TestAStalledShardHoldsUpNoOtherOnAStream(t *testing.T) {
@@ -42,6 +47,26 @@ func TestAStalledShardHoldsUpNoOtherOnAStream(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestShortTimeoutsHideNoStall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		all := &lines{memory: ledger.New(floor), shards: func() int { return 2 }}
+		c, to := newClaim(all.memory, httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil)), all.targetOf(stalled, false)
+		stalledAfterCall := func(outcome catena.Outcome) bool {
+			var p place
+			all.join(t.Context(), &p, to, c, 1, 0)
+			defer p.leave(outcome)
+			time.Sleep(stalledAfter * 4 / 5)
+			return to.stalled()
+		}
+		got := []bool{stalledAfterCall(catena.Unknown), stalledAfterCall(catena.Retryable), stalledAfterCall(catena.Applied), stalledAfterCall(catena.Unknown)}
+		time.Sleep(time.Minute)
+		if got = append(got, stalledAfterCall(catena.Unknown)); !slices.Equal(got, []bool{false, true, true, false, false}) {
+			t.Fatalf("the line was stalled: %v", got)
+		}
+	})
 }
 
 func TestAStalledShardLeavesMemoryForOtherRequests(t *testing.T) {

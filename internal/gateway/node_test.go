@@ -23,20 +23,20 @@ import (
 	"example.com/catena/internal/base/wire"
 )
 
-// testNode is a gateway in front of two shards. One answers at once, and the other never does.
+// testNode is a gateway in front of two shards. One answers at once, but for one partition, and the other never does.
 // The value of a key has as many bytes as the key says, and a resolve finds the longest outcome.
 type testNode struct {
 	t       *testing.T
 	address string
 	memory  *ledger.Ledger
-	// unanswered counts the calls that have reached the stalled shard.
+	// unanswered counts the calls that have reached the stalled shard, or the held partition.
 	unanswered atomic.Int64
 }
 
-var sound, stalled = partitionOn(0), partitionOn(1)
+var sound, held, stalled = partitionOn(0, "p"), partitionOn(0, "h"), partitionOn(1, "p")
 
-func partitionOn(shard cluster.ShardID) (name string) {
-	for name = "p"; cluster.ShardOf(name, 2) != shard; name += "p" {
+func partitionOn(shard cluster.ShardID, start string) (name string) {
+	for name = start; cluster.ShardOf(name, 2) != shard; name += "p" {
 	}
 	return name
 }
@@ -98,7 +98,7 @@ func (n *testNode) serveShards(w http.ResponseWriter, r *http.Request) {
 		shard, body, err = frames.Next()
 		for d := wire.NewDecoder(body); d.More(); {
 			tag, _, request := wire.DecodeCall(&d)
-			if shard != 0 {
+			if shard != 0 || string(wire.PartitionOf(request)) == held {
 				n.unanswered.Add(1)
 				continue
 			}

@@ -148,14 +148,17 @@ func (s *stream) mayReceive() bool {
 	// Calls that wait for a stalled shard do not count, or they would hold up all others.
 	held, share := s.claim.held(), s.claim.share()
 	s.behindOverdraft = held >= share && s.claim.large.Overdraws()
-	return s.unsent < answersTarget && (held < share || held-s.stalledLocked() < share)
+	return s.unsent < answersTarget && (held < share || held-s.waiting.stalled() < share)
 }
 
-// awaitChange returns when answers have left, or a shard may have become stalled.
+// awaitChange returns when answers have left, or calls may have become stalled.
 func (s *stream) awaitChange() {
 	select {
 	case <-s.freed:
 	case <-time.After(stalledAfter / 4):
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.waiting.findHeld()
 	}
 }
 
@@ -200,7 +203,7 @@ func (s *stream) growLocked(total int) bool {
 			return true
 		case earlier == 0:
 			return c.await(c.request, total)
-		case s.behindOverdraft || earlier <= s.stalledLocked():
+		case s.behindOverdraft || earlier <= s.waiting.stalled():
 			return s.awaitApartLocked(total)
 		}
 		s.mu.Unlock()

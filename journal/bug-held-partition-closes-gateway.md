@@ -1,0 +1,15 @@
+# One held partition closed a gateway to its shard's others
+
+**Found by** the model tester of the clients.
+
+**How it showed.** A long range condition held one partition, and a stream carried ten saves of 400 kB a second for it. 170 of 245 small writes to other partitions were refused. While other callers kept the shard answering, such a stream was not read at all.
+
+**Cause.** The gateway knew only shards. The saves filled the stream's share, so nothing else was read, and the shard looked stalled. Every call that could have shown otherwise was then refused.
+
+**Fix.** A stalled line refuses only partitions that have had a call since its last answer, until eight have. And a stream that is held back looks for partitions of its own that have had no answer for half a second. It treats up to eight as it does stalled shards. Without that limit an overload, in which all are late, would no longer hold its caller back. The tester's case now has 0 of 313 refused.
+
+**Cost.** Each call takes its line's mutex twice, and one in a batch or a stream also an entry in a map.
+
+**Left.** Single calls and batches to a held partition do not [give way](bug-stalled-saves-keep-the-overdraft.md) while its shard answers others. They keep their memory until the long call ends.
+
+**Test.** The two in `gateway/held_test.go`, which fail without the fix.
