@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
@@ -116,7 +115,9 @@ func TestASourceThatOnlyTricklesIsGivenUp(t *testing.T) {
 	if _, err := c.Entries(ctx, source, 3, cluster.Span{First: 7, Last: 9}); err == nil {
 		t.Fatal("an answer without an end gave no error")
 	}
-	knownbug.MayShow(t, "a joiner stays with a source whose copy only trickles", ctx.Err())
+	if ctx.Err() != nil {
+		t.Fatal("the joiner stayed with its source")
+	}
 }
 
 type writerFunc func([]byte) (int, error)

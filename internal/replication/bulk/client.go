@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/base/transport"
 )
 
-// A source that sends no entries for this long is given up.
+// A source that sends no entries for this long, or whose link falls this far behind, is given up.
 const entriesPatience = 2 * time.Second
 
 // Client fetches copies.
@@ -35,14 +35,16 @@ func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster
 	if source.Node == c.self {
 		return c.readLog(shard, span)
 	}
+	from := origin{source.Node, shard}
+	lenience := c.waits.lenience(from)
 	path := fmt.Sprintf("%s?shard=%d&first=%d&last=%d", entriesPath, shard, span.First, span.Last)
 	stream, err := c.Request(ctx, http.MethodGet, source.Node, path, entriesPatience)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	body, err := io.ReadAll(io.LimitReader(stream, transport.MaxFrame))
-	if err != nil {
+	body, err := io.ReadAll(io.LimitReader(&pieceReader{ReadCloser: stream, gauge: newGauge(entriesPatience, lenience)}, transport.MaxFrame))
+	if c.waits.note(from, lenience, err); err != nil {
 		return nil, err
 	}
 	return decodeEntries(body)

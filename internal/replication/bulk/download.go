@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// A connection that is silent for streamPatience is replaced. A source that then sends nothing for snapshotPatience is given up.
+	// A connection that is silent for streamPatience is replaced. A source that then sends nothing
+	// for snapshotPatience is given up, as is one whose link falls that far behind.
 	streamPatience   = 5 * time.Second
 	snapshotPatience = 10 * time.Second
 	reconnectPause   = 200 * time.Millisecond
@@ -30,6 +31,9 @@ type download struct {
 	ctx    context.Context
 	source cluster.Peer
 	shard  cluster.ShardID
+	// lenience is as of the start, and gauge is nil until the source has been ready.
+	lenience lenience
+	gauge    *gauge
 
 	snapshotHeader
 	// body is nil between connections.
@@ -40,12 +44,15 @@ type download struct {
 // Snapshot opens a stream of source's database, and says about how many bytes that takes.
 func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID) (_ io.ReadCloser, size int64, _ error) {
 	d := &download{client: c, ctx: ctx, source: source, shard: shard}
+	d.lenience = c.waits.lenience(d.origin())
 	err := d.connect(new(time.Now()))
-	if c.waits.note(origin{source.Node, shard}, err); err != nil {
+	if c.waits.note(d.origin(), d.lenience, err); err != nil {
 		return nil, 0, err
 	}
 	return d, d.Size, nil
 }
+
+func (d *download) origin() origin { return origin{d.source.Node, d.shard} }
 
 func (d *download) path() string {
 	return fmt.Sprintf("%s?shard=%d&to=%s&id=%d&from=%d", snapshotPath, d.shard, url.QueryEscape(string(d.client.self)), d.ID, d.received)
@@ -71,20 +78,24 @@ func (d *download) connect(hopeful *time.Time) error {
 	if err != nil {
 		return errors.Join(err, body.Close())
 	}
-	d.body = body
+	if d.gauge == nil {
+		d.gauge = newGauge(snapshotPatience, d.lenience)
+	}
+	d.body = &pieceReader{ReadCloser: body, gauge: d.gauge}
 	return nil
 }
 
 // mostWaits is how often the source may say that it is not ready.
 func (d *download) mostWaits() int {
-	switch {
-	case !d.sourceIsWanted():
+	if !d.sourceIsWanted() {
 		return firstWaits
-	case d.received > 0:
-		// Another source would begin at zero.
-		return longestWaits
 	}
-	return d.client.waits.allowed(origin{d.source.Node, d.shard})
+	waits := firstWaits * int(d.lenience)
+	if d.gauge != nil {
+		// Another source would begin at zero.
+		waits = max(waits, int(d.gauge.worth/notReadyEvery))
+	}
+	return min(waits, longestWaits)
 }
 
 func (d *download) sourceIsWanted() bool {
@@ -108,9 +119,10 @@ func (d *download) Read(p []byte) (n int, err error) {
 				return n, nil
 			}
 		}
+		slow := d.client.waits.note(d.origin(), d.lenience, err)
 		_, refused := errors.AsType[*transport.StatusError](err)
 		hopeless := !hopeful.IsZero() && time.Since(hopeful) >= snapshotPatience
-		if refused || errors.Is(err, errNotReady) || errors.Is(err, syscall.ECONNREFUSED) || hopeless || !sleep.For(d.ctx, reconnectPause) {
+		if refused || slow || errors.Is(err, syscall.ECONNREFUSED) || hopeless || !sleep.For(d.ctx, reconnectPause) {
 			return 0, err
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -73,9 +72,10 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	body := appendEntries(nil, entries)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_, _ = throttled{r.Context(), w, s.limiter}.Write(body)
+	if _, err := (throttled{r.Context(), inPieces(w), s.limiter}).Write(appendEntries(nil, entries)); err != nil {
+		// An answer that merely ended would say that the log lacks the rest.
+		panic(http.ErrAbortHandler)
+	}
 }
 
 type throttled struct {

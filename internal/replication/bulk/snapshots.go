@@ -20,7 +20,7 @@ import (
 // and the receiver asks again with its ID and the number of bytes that it has.
 //
 // An answer begins with a zero byte for each second that the source needs to get ready.
-// Then come a one, the header, and the stream.
+// Then come a one, the header, and the stream in pieces.
 
 const (
 	notReady, ready = 0, 1
@@ -108,7 +108,7 @@ func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *co
 	if err := errors.Join(binary.Write(out, binary.BigEndian, o.snapshotHeader), out.flush()); err != nil {
 		return err
 	}
-	return o.checkpoint.Send(ctx, throttled{ctx, out, s.limiter}, from)
+	return o.checkpoint.Send(ctx, throttled{ctx, inPieces(out), s.limiter}, from)
 }
 
 // take gives a snapshot to a new request, and ends the one before. It returns nil if there is none with that ID.

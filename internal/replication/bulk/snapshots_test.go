@@ -170,3 +170,52 @@ func TestASourceThatIsNotReadyIsGivenUpAndHasLongerTheNextTime(t *testing.T) {
 	n.must(errors.Join(err, stream.Close()))
 	n.until("the checkpoints are deleted", func() bool { return n.checkpoints() == 0 })
 }
+
+func TestASnapshotThatHasJustBegunDoesNotWaitLongForItsSource(t *testing.T) {
+	n := newSource(t)
+	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("id") == "0" {
+			n.mux.ServeHTTP(&brittle{w, 100}, r)
+			return
+		}
+		_, _ = w.Write(make([]byte, longestWaits-1))
+		n.mux.ServeHTTP(w, r)
+	}))
+	c.newest().Shards = []*cluster.Config{{Members: []cluster.Member{{Peer: source, Role: cluster.Full}}}}
+	stream, _, err := c.Snapshot(t.Context(), source, 0)
+	n.must(err)
+	if _, err := io.ReadAll(stream); !errors.Is(err, errNotReady) {
+		t.Errorf("got %v", err)
+	}
+	n.must(stream.Close())
+	n.until("the checkpoint is deleted", func() bool { return n.checkpoints() == 0 })
+}
+
+// dripping passes on one byte at a time.
+type dripping struct{ http.ResponseWriter }
+
+func (d dripping) Write(p []byte) (int, error) {
+	for i := range p {
+		time.Sleep(50 * time.Millisecond)
+		_, err := d.ResponseWriter.Write(p[i : i+1])
+		if err = errors.Join(err, http.NewResponseController(d.ResponseWriter).Flush()); err != nil {
+			return i, err
+		}
+	}
+	return len(p), nil
+}
+
+func (d dripping) Unwrap() http.ResponseWriter { return d.ResponseWriter }
+
+func TestASnapshotThatOnlyTricklesIsGivenUp(t *testing.T) {
+	t.Parallel()
+	n := newSource(t)
+	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.mux.ServeHTTP(dripping{w}, r) }))
+	stream, _, err := c.Snapshot(t.Context(), source, 0)
+	n.must(err)
+	if _, err := io.ReadAll(stream); !errors.Is(err, errTrickles) {
+		t.Errorf("got %v", err)
+	}
+	n.must(stream.Close())
+	n.until("the checkpoint is deleted", func() bool { return n.checkpoints() == 0 })
+}

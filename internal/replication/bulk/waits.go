@@ -3,20 +3,28 @@ package bulk
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 )
 
-// A source that is not ready may be slow, or may never be ready, as when its flush finds no space. The receiver
-// cannot tell. So it gives up, which has its replica ask the next source, and waits twice as long when it comes back.
+// A source that is not ready may be slow, or may never be ready, as when its flush finds no space. A link
+// that trickles may be broken, or as good as any. The receiver cannot tell. So it gives up, which has
+// its replica ask the next source, and is twice as lenient when it comes back.
 
-// These count the source's words that it is not ready.
 const (
+	// These count the source's words that it is not ready.
 	firstWaits   = 10
-	longestWaits = 32 * firstWaits
+	longestWaits = mostLenient * firstWaits
+
+	mostLenient   = 32
+	lenienceLasts = 10 * time.Minute
 )
 
 var errNotReady = errors.New("is still not ready to send a snapshot")
+
+// lenience multiplies the waits for a source, and its square divides the rate that is asked of the link. It starts at one.
+type lenience int
 
 // origin is one node's copy of a shard.
 type origin struct {
@@ -24,29 +32,37 @@ type origin struct {
 	shard cluster.ShardID
 }
 
-// waits remembers the sources that were not ready in time.
+// waits remembers the sources that were too slow.
 type waits struct {
 	mu     sync.Mutex
-	longer map[origin]int
+	longer map[origin]givenUp
 }
 
-func (w *waits) allowed(o origin) int {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return max(w.longer[o], firstWaits)
+type givenUp struct {
+	at   time.Time
+	next lenience
 }
 
-// note takes the outcome of a request for a new snapshot.
-func (w *waits) note(o origin, err error) {
+func (w *waits) lenience(o origin) lenience {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
-	case err == nil:
-		delete(w.longer, o)
-	case errors.Is(err, errNotReady):
-		if w.longer == nil {
-			w.longer = map[origin]int{}
-		}
-		w.longer[o] = min(2*max(w.longer[o], firstWaits), longestWaits)
+	if last := w.longer[o]; time.Since(last.at) < lenienceLasts {
+		return last.next
 	}
+	delete(w.longer, o)
+	return 1
+}
+
+// note takes the outcome of an attempt that had that lenience, and reports whether it was too slow.
+func (w *waits) note(o origin, had lenience, err error) bool {
+	if !errors.Is(err, errNotReady) && !errors.Is(err, errTrickles) {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.longer == nil {
+		w.longer = map[origin]givenUp{}
+	}
+	w.longer[o] = givenUp{time.Now(), min(2*had, mostLenient)}
+	return true
 }
