@@ -17,7 +17,6 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
@@ -161,7 +160,7 @@ func TestARepairFromTheLogsLeavesTheReserveAlone(t *testing.T) {
 	r.putSaves("p", 80)
 	r.flush()
 	r.diskSize = 100 * mib
-	_, err := r.AddNode()
+	small, err := r.AddNode()
 	r.must(err)
 	r.awaitStatus("node4")
 	r.must(r.Nodes()[2].Stop(patience))
@@ -169,15 +168,29 @@ func TestARepairFromTheLogsLeavesTheReserveAlone(t *testing.T) {
 		// A refusal for want of room is right.
 		_, _ = r.client.Commit(r.Context(), catena.NewTxn("p").Put(fmt.Sprint("save-", i), make([]byte, mib)))
 	}
-	var broken error
-	for end := time.Now().Add(15 * time.Second); broken == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+	expectReserves := func() {
 		for _, n := range r.status().Nodes {
 			if n.Disk.State == cluster.DiskExhausted {
-				broken = errors.New("the node has used up its reserve, and no other program has taken any space")
+				t.Fatal("the node has used up its reserve, and no other program has taken any space")
 			}
 		}
 	}
-	knownbug.MayShow(t, "a repair from the logs can exhaust a disk that is too small for it", broken)
+	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		expectReserves()
+	}
+	r.awaitStatus("node4 has no room for a copy")
+
+	// These writes fill its log, and must go on without it.
+	for i := range 100 {
+		r.eventually("a write is taken", func() bool {
+			expectReserves()
+			_, err := r.client.Commit(r.Context(), catena.NewTxn("p").Put(fmt.Sprint("save-", i%80), make([]byte, mib)))
+			return err == nil
+		})
+	}
+	r.awaitStatus("node4 has no room for a copy")
+	r.setDisk(small, 1000*mib, 0)
+	r.eventually("the shard is whole", func() bool { return r.status().Shards[0].Whole })
 }
 
 func TestADiskThatBecomesFullCollectsItsDeadSaves(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/chain"
 	server "example.com/catena/internal/replication/replica"
 )
@@ -174,7 +175,8 @@ func (p *process) source(peer cluster.Peer) *process {
 
 type copier struct{ *process }
 
-func (c copier) Entries(ctx context.Context, source cluster.Peer, id cluster.ShardID, span cluster.Span) (entries []cluster.Entry, err error) {
+func (c copier) Entries(ctx context.Context, source cluster.Peer, id cluster.ShardID, span cluster.Span) (_ bulk.Batch, err error) {
+	var entries []cluster.Entry
 	delay, counter := c.around(2*c.hop), OtherLogReads
 	if source == c.peer {
 		delay, counter = c.diskDelay(c.sync/2), OwnLogReads
@@ -191,5 +193,5 @@ func (c copier) Entries(ctx context.Context, source cluster.Peer, id cluster.Sha
 	if c.trace != nil {
 		c.placeFor(id).logf("fetched %d entries of %v from %s (%v)", len(entries), span, source.Node, err)
 	}
-	return entries, err
+	return bulk.Batch{Entries: entries}, err
 }

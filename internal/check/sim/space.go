@@ -29,7 +29,7 @@ type account struct{ *process }
 func (a account) Disk() *cluster.Disk { return a.measured }
 func (account) Logged(int)            {}
 
-var roomyDisk = &cluster.Disk{Room: 1 << 40}
+var roomyDisk = &cluster.Disk{Room: 1 << 40, Claimable: 1 << 40}
 
 // measureDisk tells the replicas of a shortage, which they pass on to their heads.
 func (p *process) measureDisk() {
@@ -37,7 +37,7 @@ func (p *process) measureDisk() {
 	switch p.measured = roomyDisk; {
 	case !n.shortage.covers(p.now):
 	case n.room > 0:
-		p.measured = &cluster.Disk{Room: n.room, State: cluster.DiskLow}
+		p.measured = &cluster.Disk{Room: n.room, Claimable: n.room, State: cluster.DiskLow}
 	case n.shortage.lasted(p.now, p.faultLength):
 		p.measured = &cluster.Disk{State: cluster.DiskExhausted}
 	default:

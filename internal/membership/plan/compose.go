@@ -43,7 +43,7 @@ func (p *Planner) compose(s *shard, t *triage) *draft {
 	}
 	d.keepFull(t, func(c condition) bool { return c == stalled || c == leaving })
 	d.keepFull(t, func(c condition) bool { return c == stuck })
-	d.dropExhausted()
+	d.dropStranded()
 	d.fill()
 	d.relieve()
 	d.dropSlow()

@@ -270,18 +270,26 @@ func (d *draft) shuns(n *node) bool {
 		!slices.ContainsFunc(d.p.nodesOf(d.members), (*node).outOfRoom)
 }
 
-// blockedBy reports whether n, as a joiner, would stop even the deletes of a chain that works without it.
+// blockedBy reports whether n, as a joiner that cannot become full, would stop writes that the chain takes without it.
 // Its own pieces of the shard may be what fills its disk, and no delete could reach those.
 func (d *draft) blockedBy(n *node) bool {
-	return n.exhausted() && d.length() > 0 && !slices.ContainsFunc(d.p.nodesOf(d.members), (*node).exhausted)
+	worse := func(than func(*node) bool) bool {
+		return than(n) && d.length() > 0 && !slices.ContainsFunc(d.p.nodesOf(d.members), than)
+	}
+	return d.s.stranded(n) && (worse((*node).exhausted) || worse((*node).outOfRoom))
+}
+
+// stranded reports whether n's disk refuses writes, and has no room for the rest of s either.
+func (s *shard) stranded(n *node) bool {
+	return n.exhausted() || n.outOfRoom() && slices.Contains(n.disk.Refused, s.id) && !n.disk.Takes(s.size)
 }
 
 func (n *node) exhausted() bool { return n.disk.State == cluster.DiskExhausted }
 
-// dropExhausted lets the joiners go that block the chain.
-func (d *draft) dropExhausted() {
+// dropStranded lets the joiners go that block the chain.
+func (d *draft) dropStranded() {
 	rest := *d
-	rest.members = slices.DeleteFunc(slices.Clone(d.members), func(m cluster.Member) bool { return m.Role != cluster.Full && d.p.node(m.Node).exhausted() })
+	rest.members = slices.DeleteFunc(slices.Clone(d.members), func(m cluster.Member) bool { return m.Role != cluster.Full && d.s.stranded(d.p.node(m.Node)) })
 	if slices.ContainsFunc(d.p.nodesOf(d.members), rest.blockedBy) {
 		d.members = rest.members
 	}
@@ -298,10 +306,10 @@ func whyNoRoom(d *cluster.Disk) string {
 	return "its disk is low on room"
 }
 
-// explainRefusals names the members that cannot copy the shard.
+// explainRefusals names the nodes that should copy the shard, and cannot.
 func (s *shard) explainRefusals(e *Explanation) {
-	for _, n := range s.members[len(s.fullNodes()):] {
-		if slices.Contains(n.disk.Refused, s.id) {
+	for _, n := range s.named {
+		if s.expects(n) && !slices.Contains(s.fullNodes(), n) && slices.Contains(n.disk.Refused, s.id) {
 			e.note("%s has no room for a copy of %s: add space or a node", n.Node, sizeText(s.sizeOn(n)))
 		}
 	}

@@ -298,3 +298,27 @@ func TestAJoinerWithAnExhaustedDiskStaysOutUntilItHasSpace(t *testing.T) {
 	w.planner.ReportDisk(w.now, joiner.Peer, cluster.Disk{Size: 1 << 20, Room: 1 << 19, Claimable: 1 << 19})
 	w.await(time.Second, "its return", func() bool { return w.chainsOf(joiner) == 1 })
 }
+
+func TestAFullJoinerWithNoRoomForItsCopyStaysOutUntilThatFits(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{StandInGrace: time.Second})
+	w.copyTime = time.Hour
+	w.kill(w.machines[0])
+	joiner := w.add("rack3")
+	w.run(5 * time.Second)
+	shardTakes := func(size int64) {
+		for _, m := range w.machines[1:3] {
+			w.planner.ReportDisk(w.now, m.Peer, cluster.Disk{Size: 1 << 20, Room: 1 << 19, Claimable: 1 << 19, Shards: map[cluster.ShardID]int64{0: size}})
+		}
+	}
+	shardTakes(2000)
+	epochs, disk := w.epochs(), cluster.Disk{Size: 1 << 20, State: cluster.DiskLow, Room: 100, Claimable: 1000, Refused: []cluster.ShardID{0}}
+	w.planner.ReportDisk(w.now, joiner.Peer, disk)
+	w.run(time.Minute)
+	w.want(w.epochs() == epochs, "a joiner that still logs new writes has left")
+	disk.State, disk.Room = cluster.DiskFull, 0
+	w.planner.ReportDisk(w.now, joiner.Peer, disk)
+	w.run(time.Minute)
+	w.want(w.chainsOf(joiner) == 0 && w.epochs() == epochs+1, "after %d epochs the chain is %v", w.epochs()-epochs, w.config(0).Members)
+	shardTakes(500)
+	w.await(5*time.Second, "its return", func() bool { return w.chainsOf(joiner) == 1 })
+}

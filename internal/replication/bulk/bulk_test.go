@@ -31,16 +31,16 @@ func sameEntries(a, b []cluster.Entry) bool {
 }
 
 func FuzzDecodeEntries(f *testing.F) {
-	whole := appendEntries(nil, someEntries)
+	whole := Batch{someEntries, 300}.encode()
 	f.Add(whole)
 	f.Add(whole[:len(whole)-1])
 	f.Fuzz(func(t *testing.T, b []byte) {
-		entries, err := decodeEntries(b)
-		if err != nil && entries != nil {
+		batch, err := decodeBatch(b)
+		if err != nil && batch.Entries != nil {
 			t.Fatal("got entries with an error")
 		}
-		if again, err := decodeEntries(appendEntries(nil, entries)); err != nil || !sameEntries(again, entries) {
-			t.Fatalf("%v became %v (%v)", entries, again, err)
+		if again, err := decodeBatch(batch.encode()); err != nil || again.CopySize != batch.CopySize || !sameEntries(again.Entries, batch.Entries) {
+			t.Fatalf("%v became %v (%v)", batch, again, err)
 		}
 	})
 }
@@ -69,10 +69,10 @@ func TestLackingDiffersFromFailing(t *testing.T) {
 	}, func(cluster.ShardID) *store.Shard { return nil }, 1<<30).Routes(mux)
 	c := clientOf(t, mux)
 
-	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 7, Last: 9}); err != nil || !sameEntries(got, someEntries) {
+	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 7, Last: 9}); err != nil || !sameEntries(got.Entries, someEntries) {
 		t.Errorf("got %v and %v", got, err)
 	}
-	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 1, Last: 9}); err != nil || len(got) > 0 {
+	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 1, Last: 9}); err != nil || len(got.Entries) > 0 {
 		t.Errorf("got %v and %v for entries that the source lacks", got, err)
 	}
 	if _, err := c.Entries(t.Context(), source, 4, cluster.Span{First: 7, Last: 9}); err == nil {

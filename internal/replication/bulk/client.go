@@ -30,24 +30,32 @@ func NewClient(self cluster.NodeName, readLog ReadLog, network *transport.Networ
 	return &Client{self: self, readLog: readLog, network: network, http: network.HTTPClient(), newest: newest}
 }
 
+// Batch is what one read of a log brings.
+type Batch struct {
+	Entries []cluster.Entry
+	// CopySize is about the bytes of another node's database, if the shard's first entry was asked for.
+	CopySize int64
+}
+
 // Entries is ReadLog on source.
-func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
+func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster.ShardID, span cluster.Span) (Batch, error) {
 	if source.Node == c.self {
-		return c.readLog(shard, span)
+		entries, err := c.readLog(shard, span)
+		return Batch{Entries: entries}, err
 	}
 	from := origin{source.Node, shard}
 	lenience := c.waits.lenience(from)
 	path := fmt.Sprintf("%s?shard=%d&first=%d&last=%d", entriesPath, shard, span.First, span.Last)
 	stream, err := c.Request(ctx, http.MethodGet, source.Node, path, entriesPatience)
 	if err != nil {
-		return nil, err
+		return Batch{}, err
 	}
 	defer stream.Close()
 	body, err := io.ReadAll(io.LimitReader(&pieceReader{ReadCloser: stream, gauge: newGauge(entriesPatience, lenience)}, transport.MaxFrame))
 	if c.waits.note(from, lenience, err); err != nil {
-		return nil, err
+		return Batch{}, err
 	}
-	return decodeEntries(body)
+	return decodeBatch(body)
 }
 
 // Request calls a path on a node of this cluster. It fails, as does reading

@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -72,7 +71,11 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	if _, err := (throttled{r.Context(), inPieces(w), s.limiter}).Write(appendEntries(nil, entries)); err != nil {
+	batch := Batch{Entries: entries}
+	if db := s.store(shard); db != nil && span.First == 1 {
+		batch.CopySize, _ = db.Size()
+	}
+	if _, err := (throttled{r.Context(), inPieces(w), s.limiter}).Write(batch.encode()); err != nil {
 		// An answer that merely ended would say that the log lacks the rest.
 		panic(http.ErrAbortHandler)
 	}
@@ -96,27 +99,28 @@ func (t throttled) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
-func appendEntries(b []byte, entries []cluster.Entry) []byte {
-	size := 0
-	for _, e := range entries {
+func (batch Batch) encode() []byte {
+	size := binary.MaxVarintLen64
+	for _, e := range batch.Entries {
 		size += 3*binary.MaxVarintLen64 + len(e.Payload)
 	}
-	b = slices.Grow(b, size)
-	for _, e := range entries {
+	b := binary.AppendUvarint(make([]byte, 0, size), uint64(batch.CopySize))
+	for _, e := range batch.Entries {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Epoch)), uint64(e.Seq))
 		b = wire.AppendBytes(b, e.Payload)
 	}
 	return b
 }
 
-func decodeEntries(b []byte) (entries []cluster.Entry, err error) {
+func decodeBatch(b []byte) (Batch, error) {
 	d := wire.NewDecoder(b)
+	batch := Batch{CopySize: int64(d.Uvarint())}
 	for d.More() {
 		at := cluster.Position{Epoch: cluster.Epoch(d.Uvarint()), Seq: cluster.Seq(d.Uvarint())}
-		entries = append(entries, cluster.Entry{Position: at, Payload: d.Bytes()})
+		batch.Entries = append(batch.Entries, cluster.Entry{Position: at, Payload: d.Bytes()})
 	}
 	if err := d.Err(); err != nil {
-		return nil, err
+		return Batch{}, err
 	}
-	return entries, nil
+	return batch, nil
 }

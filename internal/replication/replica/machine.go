@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fair"
+	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/store"
@@ -130,7 +131,7 @@ type Store interface {
 
 // Copier reads entries from any node's log, as a bulk.Client does.
 type Copier interface {
-	Entries(ctx context.Context, source cluster.Peer, shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error)
+	Entries(ctx context.Context, source cluster.Peer, shard cluster.ShardID, span cluster.Span) (bulk.Batch, error)
 }
 
 // Space is as a space.Account.

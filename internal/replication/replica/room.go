@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -181,5 +182,29 @@ func (r *replica) fetchEntries(source cluster.Peer, span cluster.Span) ([]cluste
 	if source != r.set.Self && r.set.logCrowded() {
 		return nil, errors.New("the log is waiting for the disk")
 	}
-	return r.set.Copier.Entries(r.set.ctx, source, r.shard, span)
+	batch, err := r.set.Copier.Entries(r.set.ctx, source, r.shard, span)
+	// An assembler is no member. It takes what space there is, since its shard is down and may have no snapshot.
+	if source != r.set.Self && len(r.members()) > 0 && !fitsFromLog(r.set.Space.Disk(), r.shard, span, batch) {
+		// The joiner then turns to a snapshot, which claims its space or tells the membership service that there is none.
+		return nil, err
+	}
+	return batch.Entries, err
+}
+
+// fitsFromLog reports whether a joiner has the room to go on with a gap that batch begins. The last batch always
+// passes, so a node that has missed little returns on any disk. A new copy passes only with room to spare:
+// entries take space in the log and again in the database, and half a copy would keep a snapshot from fitting.
+func fitsFromLog(d *cluster.Disk, shard cluster.ShardID, gap cluster.Span, batch bulk.Batch) bool {
+	if cluster.Seq(len(batch.Entries)) > gap.Last-gap.First {
+		return true
+	}
+	if gap.First == 1 {
+		fit, _ := d.Fit(d.Copies(), d.Copies().With(d.Shards[shard], batch.CopySize))
+		return fit < cluster.Filling
+	}
+	var bytes int64
+	for _, e := range batch.Entries {
+		bytes += int64(len(e.Payload))
+	}
+	return d.Takes(bytes)
 }

@@ -106,8 +106,8 @@ type Account struct {
 	unwritten int64
 	survey    Survey
 	claims    map[*Claim]struct{}
-	// refused says when each shard's claim last failed, and ranOutAt when a write did.
-	refused  map[cluster.ShardID]time.Time
+	// refused has each shard's last claim if that failed, and ranOutAt says when a write did.
+	refused  map[cluster.ShardID]refusal
 	ranOutAt time.Time
 	// dueAfter is the value that untilDue was last given.
 	dueAfter int64
@@ -119,7 +119,7 @@ type Account struct {
 // New returns an account that knows nothing until Start. Its file system works at
 // once, and writes that wait for space give up when ctx ends.
 func New(ctx context.Context, o Options) *Account {
-	a := &Account{Options: o, ctx: ctx, due: wake.New(), measured: wake.New(), claims: map[*Claim]struct{}{}, refused: map[cluster.ShardID]time.Time{}}
+	a := &Account{Options: o, ctx: ctx, due: wake.New(), measured: wake.New(), claims: map[*Claim]struct{}{}, refused: map[cluster.ShardID]refusal{}}
 	a.reserve.find(o.FS, o.Dir)
 	a.backing.find(o.FS, o.Dir)
 	a.disk.Store(new(cluster.Disk))
@@ -234,7 +234,7 @@ func (a *Account) balanceLocked() {
 		MergeLimit: maxMerge, Shards: map[cluster.ShardID]int64{},
 	}
 	maps.Copy(d.Shards, a.survey.Shards)
-	maps.DeleteFunc(a.refused, func(_ cluster.ShardID, at time.Time) bool { return time.Since(at) > failureLasts })
+	maps.DeleteFunc(a.refused, func(_ cluster.ShardID, r refusal) bool { return !r.stands(a.Disk()) })
 	d.Refused = slices.Sorted(maps.Keys(a.refused))
 	passing := a.survey.Passing
 	for c := range a.claims {

@@ -183,3 +183,24 @@ func TestTablesLeaveHalfOfTheReserveAndOtherFilesWaitForSpace(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestARefusalStandsWhileTheDiskIsFullAndTheCopyWouldNotFit(t *testing.T) {
+	r := newRig(t)
+	r.survey.Shards = map[cluster.ShardID]int64{0: 30 * mib}
+	for _, c := range []struct {
+		claimMiB, takenMiB int64
+		stands             bool
+	}{{20, 50, true}, {20, 30, false}, {60, 0, false}} {
+		r.fillToTheLastByte()
+		r.look()
+		if _, granted := r.grant(&Claim{shard: 1, bytes: c.claimMiB * mib}); granted {
+			t.Fatal("a full disk took a copy")
+		}
+		r.taken.Store(c.takenMiB * mib)
+		r.look()
+		r.refused[1] = refusal{r.refused[1].bytes, time.Now().Add(-time.Hour)}
+		if d := r.look(); len(d.Refused) > 0 != c.stands {
+			t.Errorf("for %+v the account is %+v", c, d)
+		}
+	}
+}

@@ -20,6 +20,17 @@ type Claim struct {
 	written atomic.Int64
 }
 
+// refusal is a claim that has failed.
+type refusal struct {
+	bytes int64
+	at    time.Time
+}
+
+// stands outlasts the attempts while the disk is full and the copy would not fit, since that keeps the node out of the shard's chain.
+func (r refusal) stands(d *cluster.Disk) bool {
+	return time.Since(r.at) <= failureLasts || d.State >= cluster.DiskFull && !d.Takes(r.bytes)
+}
+
 // Claim sets space aside, and waits for that until ctx ends. A claim may take
 // the node past its room, since a missing copy is worse than a refused write.
 // The membership service makes no move by choice that would.
@@ -48,7 +59,7 @@ func (a *Account) grant(c *Claim) (available int64, granted bool) {
 		a.claims[c] = struct{}{}
 		delete(a.refused, c.shard)
 	} else {
-		a.refused[c.shard] = time.Now()
+		a.refused[c.shard] = refusal{c.bytes, time.Now()}
 	}
 	a.balanceLocked()
 	return d.Claimable, granted
