@@ -58,6 +58,7 @@ func clientOf(t *testing.T, handler http.Handler) *Client {
 // A joiner takes an empty answer as a reason for a snapshot, so a failure must not look like one.
 func TestLackingDiffersFromFailing(t *testing.T) {
 	mux := http.NewServeMux()
+	disk := func() *cluster.Disk { return &cluster.Disk{Shards: map[cluster.ShardID]int64{3: 500}} }
 	NewServer(func(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {
 		switch {
 		case shard != 3:
@@ -66,10 +67,10 @@ func TestLackingDiffersFromFailing(t *testing.T) {
 			return nil, nil
 		}
 		return someEntries, nil
-	}, func(cluster.ShardID) *store.Shard { return nil }, 1<<30).Routes(mux)
+	}, func(cluster.ShardID) *store.Shard { return nil }, disk, 1<<30).Routes(mux)
 	c := clientOf(t, mux)
 
-	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 7, Last: 9}); err != nil || !sameEntries(got.Entries, someEntries) {
+	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 7, Last: 9}); err != nil || !sameEntries(got.Entries, someEntries) || got.CopySize != 500 {
 		t.Errorf("got %v and %v", got, err)
 	}
 	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 1, Last: 9}); err != nil || len(got.Entries) > 0 {
@@ -128,7 +129,7 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 // limiter came further apart than their patience, no batch would ever arrive whole.
 func TestASlowSourceIsNotTakenForASilentOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := NewServer(nil, nil, 1<<20)
+		s := NewServer(nil, nil, nil, 1<<20)
 		var copies sync.WaitGroup
 		var starved atomic.Int64
 		for range 100 {

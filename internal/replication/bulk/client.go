@@ -33,7 +33,7 @@ func NewClient(self cluster.NodeName, readLog ReadLog, network *transport.Networ
 // Batch is what one read of a log brings.
 type Batch struct {
 	Entries []cluster.Entry
-	// CopySize is about the bytes of another node's database, if the shard's first entry was asked for.
+	// CopySize is about the bytes of the source's database, if that is another node.
 	CopySize int64
 }
 

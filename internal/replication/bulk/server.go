@@ -38,6 +38,7 @@ type ReadLog func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error)
 type Server struct {
 	readLog ReadLog
 	store   func(cluster.ShardID) *store.Shard
+	disk    func() *cluster.Disk
 	limiter *rate.Limiter
 	keptFor time.Duration
 
@@ -46,9 +47,9 @@ type Server struct {
 }
 
 // NewServer sends at most bytesPerSecond in all. store returns nil for a shard that the node lacks.
-func NewServer(readLog ReadLog, store func(cluster.ShardID) *store.Shard, bytesPerSecond int64) *Server {
+func NewServer(readLog ReadLog, store func(cluster.ShardID) *store.Shard, disk func() *cluster.Disk, bytesPerSecond int64) *Server {
 	return &Server{
-		readLog: readLog, store: store, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), 8*burst),
+		readLog: readLog, store: store, disk: disk, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), 8*burst),
 		keptFor: keptFor, outgoing: map[transfer]*outgoing{},
 	}
 }
@@ -71,10 +72,7 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	batch := Batch{Entries: entries}
-	if db := s.store(shard); db != nil && span.First == 1 {
-		batch.CopySize, _ = db.Size()
-	}
+	batch := Batch{entries, s.disk().Shards[shard]}
 	if _, err := (throttled{r.Context(), inPieces(w), s.limiter}).Write(batch.encode()); err != nil {
 		// An answer that merely ended would say that the log lacks the rest.
 		panic(http.ErrAbortHandler)

@@ -31,7 +31,7 @@ const (
 
 type snapshotHeader struct {
 	ID uint64
-	// Size is about how many bytes the stream has.
+	// Size is the bytes of the stream's files.
 	Size int64
 }
 
@@ -97,11 +97,11 @@ func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *co
 	// A request that was ended may have its turn after the snapshot was deleted.
 	if err = cmp.Or(err, ctx.Err()); err == nil && o.checkpoint == nil {
 		o.checkpoint, err = db.Checkpoint(ctx)
-		o.Size, _ = db.Size()
 	}
 	if waited(); err != nil {
 		return err
 	}
+	o.Size = o.checkpoint.Size
 	if _, err := out.Write([]byte{ready}); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/store"
@@ -51,7 +52,7 @@ func newSource(t *testing.T) *sourceNode {
 		n.must(<-closed)
 		n.must(n.env.Close())
 	})
-	n.Server = NewServer(nil, func(cluster.ShardID) *store.Shard { return db }, 1<<30)
+	n.Server = NewServer(nil, func(cluster.ShardID) *store.Shard { return db }, nil, 1<<30)
 	n.Routes(n.mux)
 	return n
 }
@@ -114,6 +115,20 @@ func TestASnapshotOutlastsItsConnections(t *testing.T) {
 		t.Fatalf("%d requests made %d checkpoints", requests.Load(), n.checkpoints())
 	}
 	n.must(stream.Close())
+	n.until("the checkpoint is deleted", func() bool { return n.checkpoints() == 0 })
+}
+
+// The receiver claims that much space.
+func TestASnapshotAnnouncesTheSizeOfItsOwnFiles(t *testing.T) {
+	n := newSource(t)
+	n.must(durable.ReplaceFile(n.fs, "shard/db-1/no-part-of-a-checkpoint", make([]byte, 1<<20)))
+	stream, size, err := clientOf(t, n.mux).Snapshot(t.Context(), source, 0)
+	n.must(err)
+	sent, err := io.Copy(io.Discard, stream)
+	n.must(errors.Join(err, stream.Close()))
+	if names := sent - size; names < 0 || names > 500 {
+		t.Errorf("%d bytes were announced, and %d sent", size, sent)
+	}
 	n.until("the checkpoint is deleted", func() bool { return n.checkpoints() == 0 })
 }
 

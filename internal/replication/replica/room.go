@@ -184,27 +184,38 @@ func (r *replica) fetchEntries(source cluster.Peer, span cluster.Span) ([]cluste
 	}
 	batch, err := r.set.Copier.Entries(r.set.ctx, source, r.shard, span)
 	// An assembler is no member. It takes what space there is, since its shard is down and may have no snapshot.
-	if source != r.set.Self && len(r.members()) > 0 && !fitsFromLog(r.set.Space.Disk(), r.shard, span, batch) {
+	if source != r.set.Self && len(r.members()) > 0 && !fitsFromLog(r.set.Space.Disk(), span, batch, r.copySize) {
 		// The joiner then turns to a snapshot, which claims its space or tells the membership service that there is none.
 		return nil, err
 	}
 	return batch.Entries, err
 }
 
-// fitsFromLog reports whether a joiner has the room to go on with a gap that batch begins. The last batch always
-// passes, so a node that has missed little returns on any disk. A new copy passes only with room to spare:
-// entries take space in the log and again in the database, and half a copy would keep a snapshot from fitting.
-func fitsFromLog(d *cluster.Disk, shard cluster.ShardID, gap cluster.Span, batch bulk.Batch) bool {
-	if cluster.Seq(len(batch.Entries)) > gap.Last-gap.First {
+// copySize waits for the disk. The account's figure may be from before a snapshot was installed.
+func (r *replica) copySize() (bytes int64) {
+	if db := r.shared.Load(); db != nil {
+		bytes, _ = db.Size()
+	}
+	return bytes
+}
+
+// fitsFromLog reports whether a joiner has the room for a gap that begins with batch. Half a copy
+// would be of no use, and would fill the disk for the node's other shards and for a snapshot.
+func fitsFromLog(d *cluster.Disk, gap cluster.Span, batch bulk.Batch, ownSize func() int64) bool {
+	missing, got := int64(gap.Last-gap.First+1), int64(len(batch.Entries))
+	if got == 0 || got == missing {
+		// A node that has missed little returns on any disk.
 		return true
 	}
 	if gap.First == 1 {
-		fit, _ := d.Fit(d.Copies(), d.Copies().With(d.Shards[shard], batch.CopySize))
+		// Entries take space in the log and again in the database, so a tight new copy is better a snapshot.
+		fit, _ := d.Fit(d.Copies(), d.Copies().With(0, batch.CopySize))
 		return fit < cluster.Filling
 	}
 	var bytes int64
 	for _, e := range batch.Entries {
 		bytes += int64(len(e.Payload))
 	}
-	return d.Takes(bytes)
+	// Either estimate may be far too high: the entries may be smaller further on, and the source may have more dead data.
+	return d.Takes(bytes) && (d.Takes(bytes/got*missing) || d.Takes(batch.CopySize-ownSize()))
 }

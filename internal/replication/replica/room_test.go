@@ -11,6 +11,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"
 )
@@ -122,4 +123,27 @@ func TestAJoinerCopiesNothingUntilItHasRoom(t *testing.T) {
 		return b.report.Load().CaughtUp
 	})
 	r.until("the claim has ended", func() bool { return len(b.Space.Disk().Shards) == 0 })
+}
+
+func TestAGapComesFromTheLogsOnlyIfItFits(t *testing.T) {
+	tight := &cluster.Disk{Room: 900, Claimable: 1000, MergeLimit: 1 << 20}
+	for name, c := range map[string]struct {
+		disk        *cluster.Disk
+		first, last cluster.Seq
+		source, own int64
+		fits        bool
+	}{
+		"a new copy with room to spare":     {tight, 1, 30, 300, 0, true},
+		"a new copy that fills the disk":    {tight, 1, 80, 800, 0, false},
+		"an old copy that grows too much":   {tight, 11, 200, 2000, 100, false},
+		"many overwrites":                   {tight, 11, 500, 2000, 1900, true},
+		"a short gap beside much dead data": {tight, 11, 50, 9000, 6000, true},
+		"overwrites with no space":          {&cluster.Disk{State: cluster.DiskFull}, 11, 500, 2000, 2000, false},
+		"the last batch with no space":      {&cluster.Disk{State: cluster.DiskFull}, 11, 11, 9000, 2000, true},
+	} {
+		batch := bulk.Batch{Entries: []cluster.Entry{{Payload: make([]byte, 10)}}, CopySize: c.source}
+		if fitsFromLog(c.disk, cluster.Span{First: c.first, Last: c.last}, batch, func() int64 { return c.own }) != c.fits {
+			t.Errorf("%s: the answer should be %v", name, c.fits)
+		}
+	}
 }

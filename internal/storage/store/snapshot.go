@@ -26,6 +26,9 @@ func (s *Shard) AwaitSending(ctx context.Context) (*ledger.Lease, error) {
 
 // Checkpoint is a copy of a shard that can be sent. It keeps its files on the disk until Discard.
 type Checkpoint struct {
+	// Size is that of its files. The database's own may be far less a moment later.
+	Size int64
+
 	env    *Env
 	dir    string
 	sender *ship.Sender
@@ -55,7 +58,7 @@ func (s *Shard) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 		}
 		return err
 	})
-	return &Checkpoint{e, dir, sender}, nil
+	return &Checkpoint{e.sizeOf(dir), e, dir, sender}, nil
 }
 
 // Send writes the copy's stream to w, but for its first from bytes, which an earlier call has written.
