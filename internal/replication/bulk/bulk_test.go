@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -49,7 +50,13 @@ var source = cluster.Peer{Node: "source"}
 
 // clientOf returns a client for which handler is the source.
 func clientOf(t *testing.T, handler http.Handler) *Client {
-	server := httptest.NewServer(new(transport.Network).Server(handler).Handler)
+	return clientOver(t, handler, func(l net.Listener) net.Listener { return l })
+}
+
+func clientOver(t *testing.T, handler http.Handler, link func(net.Listener) net.Listener) *Client {
+	server := httptest.NewUnstartedServer(new(transport.Network).Server(handler).Handler)
+	server.Listener = link(server.Listener)
+	server.Start()
 	t.Cleanup(server.Close)
 	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{source.Node: {Address: server.Listener.Addr().String()}}}
 	return NewClient("self", nil, new(transport.Network), func() *cluster.Map { return m })
@@ -119,6 +126,50 @@ func TestASourceThatOnlyTricklesIsGivenUp(t *testing.T) {
 	if ctx.Err() != nil {
 		t.Fatal("the joiner stayed with its source")
 	}
+}
+
+// slowLink carries an answer's headers at once, and then a packet every 50 ms.
+type slowLink struct {
+	net.Listener
+	packet int
+}
+
+func (l slowLink) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return &slowConn{Conn: c, packet: l.packet}, err
+}
+
+type slowConn struct {
+	net.Conn
+	packet, sent int
+}
+
+func (c *slowConn) Write(p []byte) (written int, err error) {
+	const headers = 250
+	for n := 0; written < len(p) && err == nil; written, c.sent = written+n, c.sent+n {
+		if c.sent >= headers {
+			time.Sleep(50 * time.Millisecond)
+		}
+		n, err = c.Conn.Write(p[written:min(len(p), written+c.packet)])
+	}
+	return written, err
+}
+
+func TestEntriesArriveOverASlowLinkIfTheReceiverComesBack(t *testing.T) {
+	t.Parallel()
+	mux, large := http.NewServeMux(), []cluster.Entry{{Payload: make([]byte, 2*burst)}}
+	readLog := func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error) { return large, nil }
+	NewServer(readLog, nil, func() *cluster.Disk { return new(cluster.Disk) }, 1<<30).Routes(mux)
+	c := clientOver(t, mux, func(l net.Listener) net.Listener { return slowLink{l, 5000} })
+	for range mostLenient {
+		got, err := c.Entries(t.Context(), source, 0, cluster.Span{})
+		if err == nil && sameEntries(got.Entries, large) {
+			return
+		} else if !errors.Is(err, errTrickles) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	t.Fatal("no attempt has ended")
 }
 
 type writerFunc func([]byte) (int, error)

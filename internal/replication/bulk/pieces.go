@@ -85,10 +85,11 @@ func (r *pieceReader) Read(p []byte) (n int, err error) {
 	if r.left > 0 {
 		n, err = r.ReadCloser.Read(p[:min(len(p), r.left)])
 	}
-	switch r.left -= n; {
-	case err == nil:
+	// An answer of unknown length is read a whole piece at a time, so a trickle can end as a silence that has brought bytes.
+	if err == nil || n > 0 {
 		r.gauge.note(time.Since(began)-held, n)
-	case err == io.EOF && r.left > 0:
+	}
+	if r.left -= n; err == io.EOF && r.left > 0 {
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -72,11 +73,11 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	batch := Batch{entries, s.disk().Shards[shard]}
-	if _, err := (throttled{r.Context(), inPieces(w), s.limiter}).Write(batch.encode()); err != nil {
-		// An answer that merely ended would say that the log lacks the rest.
-		panic(http.ErrAbortHandler)
-	}
+	body, out := Batch{entries, s.disk().Shards[shard]}.encode(), throttled{r.Context(), inPieces(w), s.limiter}
+	// With a length the receiver sees each byte as it comes, and takes no slow link for a silent one.
+	pieces := (len(body) + out.piece() - 1) / out.piece()
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)+pieces*pieceHead))
+	_, _ = out.Write(body)
 }
 
 type throttled struct {
@@ -85,10 +86,11 @@ type throttled struct {
 	limiter *rate.Limiter
 }
 
+func (t throttled) piece() int { return min(int(t.limiter.Limit())/piecesPerSecond+1, burst) }
+
 func (t throttled) Write(p []byte) (written int, err error) {
-	piece := min(int(t.limiter.Limit())/piecesPerSecond+1, burst)
 	for written < len(p) && err == nil {
-		n := min(len(p)-written, piece)
+		n := min(len(p)-written, t.piece())
 		if err = t.limiter.WaitN(t.ctx, n); err == nil {
 			n, err = t.to.Write(p[written : written+n])
 			written += n

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -206,26 +207,10 @@ func TestASnapshotThatHasJustBegunDoesNotWaitLongForItsSource(t *testing.T) {
 	n.until("the checkpoint is deleted", func() bool { return n.checkpoints() == 0 })
 }
 
-// dripping passes on one byte at a time.
-type dripping struct{ http.ResponseWriter }
-
-func (d dripping) Write(p []byte) (int, error) {
-	for i := range p {
-		time.Sleep(50 * time.Millisecond)
-		_, err := d.ResponseWriter.Write(p[i : i+1])
-		if err = errors.Join(err, http.NewResponseController(d.ResponseWriter).Flush()); err != nil {
-			return i, err
-		}
-	}
-	return len(p), nil
-}
-
-func (d dripping) Unwrap() http.ResponseWriter { return d.ResponseWriter }
-
 func TestASnapshotThatOnlyTricklesIsGivenUp(t *testing.T) {
 	t.Parallel()
 	n := newSource(t)
-	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.mux.ServeHTTP(dripping{w}, r) }))
+	c := clientOver(t, n.mux, func(l net.Listener) net.Listener { return slowLink{l, 1} })
 	stream, _, err := c.Snapshot(t.Context(), source, 0)
 	n.must(err)
 	if _, err := io.ReadAll(stream); !errors.Is(err, errTrickles) {
