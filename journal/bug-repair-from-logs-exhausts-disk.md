@@ -10,6 +10,7 @@
 
 - The joiner stopped fetching once its disk was `full`. It then stayed in the chain for good, and all growing writes were refused, even on a disk of 170 MiB.
 - Only a new copy was judged as a whole, and any other gap batch by batch. A node that returned with 5 MiB of a shard of 115 then filled its disk with a copy that could never be complete.
+- The joiner stayed out only while no other member was full. In seed 601 it then took turns with a full stand-in. Only full members count now.
 
 **Fix.** Each batch comes with the size of the source's database. A gap that does not fit counts as one that the log lacks, so the joiner turns to a snapshot, whose claim is granted or reported as refused. A refusal stands while the disk is full and the copy would not fit. The planner keeps such a joiner out of a chain that takes writes without it.
 

@@ -47,6 +47,9 @@ func (d *Disk) Leeway() int64 { return d.Slack / 4 }
 // Takes reports whether the node would set so many bytes aside for new copies.
 func (d *Disk) Takes(bytes int64) bool { return bytes <= d.Claimable }
 
+// KeepsRefusing reports whether a refusal of so many bytes outlasts the attempts. That keeps the node out of the shard's chain.
+func (d *Disk) KeepsRefusing(bytes int64) bool { return d.State >= DiskFull && !d.Takes(bytes) }
+
 // Fit says how well further copies would fit on a disk. A higher one is worse.
 type Fit int
 

@@ -33,6 +33,8 @@ type volume struct {
 type claim struct {
 	claimedFor int
 	refusal    period
+	// refused is set while the node tells of a refusal.
+	refused bool
 }
 
 func (w *world) sizeOn(n *node, s *shard) int64 { return w.sizes[s.id] * (100 + n.bloat) / 100 }
@@ -45,15 +47,17 @@ func (p *process) measure() *cluster.Disk {
 		if r.applied.Seq > 0 || r.snapshotJob != 0 && r.snapshotJob == r.claimedFor {
 			d.Shards[r.shard.id] = p.sizeOn(n, r.shard)
 		}
-		if r.refusal.covers(p.now) {
-			d.Refused = append(d.Refused, r.shard.id)
-		}
 	}
-	slices.Sort(d.Refused)
 	d.Free = d.Size - d.Copies().Total
 	d.Claimable = max(d.Free-diskSlack/2, 0)
 	d.Balance(d.Free, n.state)
 	n.state = d.State
+	for _, r := range p.replicas {
+		if r.refused = r.refusal.covers(p.now) || r.refused && d.KeepsRefusing(p.sizeOn(n, r.shard)); r.refused {
+			d.Refused = append(d.Refused, r.shard.id)
+		}
+	}
+	slices.Sort(d.Refused)
 	return d
 }
 
@@ -66,7 +70,7 @@ func (r *replica) claimRoom(job int) error {
 		r.refusal = r.refusal.extended(r.now, refusalLasts)
 		return errNoRoom
 	}
-	r.claimedFor, r.refusal = job, period{}
+	r.claim = claim{claimedFor: job}
 	return nil
 }
 

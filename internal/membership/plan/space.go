@@ -273,15 +273,16 @@ func (d *draft) shuns(n *node) bool {
 // blockedBy reports whether n, as a joiner that cannot become full, would stop writes that the chain takes without it.
 // Its own pieces of the shard may be what fills its disk, and no delete could reach those.
 func (d *draft) blockedBy(n *node) bool {
-	worse := func(than func(*node) bool) bool {
-		return than(n) && d.length() > 0 && !slices.ContainsFunc(d.p.nodesOf(d.members), than)
+	// Other joiners do not count, or two without room would take turns.
+	alone := func(is func(*node) bool) bool {
+		return is(n) && !slices.ContainsFunc(d.members, func(m cluster.Member) bool { return m.Role == cluster.Full && is(d.p.node(m.Node)) })
 	}
-	return d.s.stranded(n) && (worse((*node).exhausted) || worse((*node).outOfRoom))
+	return d.s.stranded(n) && d.length() > 0 && (alone((*node).exhausted) || alone((*node).outOfRoom))
 }
 
 // stranded reports whether n's disk refuses writes, and has no room for the rest of s either.
 func (s *shard) stranded(n *node) bool {
-	return n.exhausted() || n.outOfRoom() && slices.Contains(n.disk.Refused, s.id) && !n.disk.Takes(s.size)
+	return n.exhausted() || slices.Contains(n.disk.Refused, s.id) && n.disk.KeepsRefusing(s.size)
 }
 
 func (n *node) exhausted() bool { return n.disk.State == cluster.DiskExhausted }

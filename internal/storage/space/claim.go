@@ -26,9 +26,8 @@ type refusal struct {
 	at    time.Time
 }
 
-// stands outlasts the attempts while the disk is full and the copy would not fit, since that keeps the node out of the shard's chain.
 func (r refusal) stands(d *cluster.Disk) bool {
-	return time.Since(r.at) <= failureLasts || d.State >= cluster.DiskFull && !d.Takes(r.bytes)
+	return time.Since(r.at) <= failureLasts || d.KeepsRefusing(r.bytes)
 }
 
 // Claim sets space aside, and waits for that until ctx ends. A claim may take
