@@ -146,11 +146,13 @@ type slowConn struct {
 
 func (c *slowConn) Write(p []byte) (written int, err error) {
 	const headers = 250
-	for n := 0; written < len(p) && err == nil; written, c.sent = written+n, c.sent+n {
+	for written < len(p) && err == nil {
 		if c.sent >= headers {
 			time.Sleep(50 * time.Millisecond)
 		}
+		var n int
 		n, err = c.Conn.Write(p[written:min(len(p), written+c.packet)])
+		written, c.sent = written+n, c.sent+n
 	}
 	return written, err
 }
