@@ -135,6 +135,8 @@ type Shard struct {
 	Sealed bool `json:"sealed"`
 	// Access is set while the shard turns calls away on an operator's word. It may be available and whole all the same.
 	Access cluster.Access `json:"access,omitempty"`
+	// LastFrozen says that the last of its freezes and thaws was a freeze, even if it has lost that with its data.
+	LastFrozen bool `json:"last_frozen,omitempty"`
 	Spread
 	// Problem says in plain words what the shard waits for, if anything.
 	Problem  string             `json:"problem,omitempty"`
@@ -187,7 +189,7 @@ func Describe(m *cluster.Map) *Status {
 }
 
 func describeShard(c *cluster.Config, replicas int) Shard {
-	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil}
+	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil, LastFrozen: c.LastFrozen}
 	s.Whole = c.Whole(replicas)
 	for _, m := range c.Members {
 		member := Member{Node: m.Node, State: m.Role}

@@ -81,6 +81,13 @@ func (c *Cluster) refresh(ctx context.Context) {
 	c.fetched = time.Now()
 }
 
+// lastFrozen reports whether a shard was frozen when the membership service last heard of a freeze or a thaw in it.
+func (c *Cluster) lastFrozen(shard cluster.ShardID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.status.Shards[shard].LastFrozen
+}
+
 // hasLeft reports whether a new status has no node with that address in the shard's chain.
 func (c *Cluster) hasLeft(ctx context.Context, shard cluster.ShardID, address string) bool {
 	c.refresh(ctx)

@@ -119,10 +119,14 @@ func (r *restore) fill(ctx context.Context, begin *store.RestoreStep) error {
 	return nil
 }
 
-// keepFrozen freezes the shards that are to be filled, if any other is frozen. One that was emptied has
+// keepFrozen freezes the shards that are to be filled, if any is or was frozen. One that was emptied has
 // lost its freeze too, and would take writes while the old cluster of a cut-over still answers reads.
 func (r *restore) keepFrozen(ctx context.Context) error {
-	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Frozen }) {
+	frozen := false
+	for i, o := range r.origins {
+		frozen = frozen || o.Frozen || o.Switches == 0 && r.lastFrozen(cluster.ShardID(i))
+	}
+	if !frozen {
 		return nil
 	}
 	fmt.Fprintln(r.Progress, "the cluster is frozen, and what is restored will take no writes until `catena thaw`")

@@ -61,6 +61,29 @@ func TestARestoreIntoAFrozenClusterFreezesAShardThatWasLost(t *testing.T) {
 	}
 }
 
+func TestARestoreKeepsAFreezeThatEveryShardHasLost(t *testing.T) {
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	dir, s := old.backup(), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
+	for _, step := range []struct {
+		command string
+		want    cluster.Access
+	}{{"freeze", cluster.Frozen}, {"thaw", cluster.Unrestricted}} {
+		s.run(step.command)
+		if step.want == cluster.Frozen {
+			s.run("restore", dir)
+		}
+		eventually(t, "the service has heard of the "+step.command, func() bool {
+			status, err := s.Status(t.Context())
+			return err == nil && status.Shards[0].Access == step.want && status.Shards[0].LastFrozen == (step.want == cluster.Frozen)
+		})
+		s.loseShard(0)
+		s.run("restore", dir)
+		if got := must(s.heads().Probe(t.Context()))[0]; got != step.want {
+			t.Fatalf("after a %s, a loss and a restore, the access is %q", step.command, got)
+		}
+	}
+}
+
 func TestARestoreFailsIfAShardIsLostAfterItsLoad(t *testing.T) {
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
 	fill(old, 1)

@@ -18,3 +18,12 @@ const (
 
 // LacksRestore reports whether the shard serves no call until a restore has finished.
 func (a Access) LacksRestore() bool { return a == AwaitsRestore || a == Restoring }
+
+// Switch is the last freeze or thaw in a shard's data. It is empty if there is none, as in a shard that has lost its data.
+type Switch string
+
+// The switches.
+const (
+	SwitchedToFrozen Switch = "frozen"
+	SwitchedToThawed Switch = "thawed"
+)

@@ -30,8 +30,9 @@ type Report struct {
 	Kept Position `json:",omitzero"`
 	// Taken is the epoch of a member, and otherwise the newest in the copy's table.
 	Taken Epoch `json:",omitempty"`
-	// Access is the shard's, as far as the replica has applied it. It steers nothing.
+	// Access and Switch are the shard's, as far as the replica has applied it. They steer nothing.
 	Access Access `json:",omitempty"`
+	Switch Switch `json:",omitempty"`
 	// Erased says that the node no longer has a copy. It is the last report.
 	Erased bool
 }

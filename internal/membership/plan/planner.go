@@ -171,6 +171,7 @@ func (p *Planner) decide(s *shard) {
 		p.recover(s)
 		return
 	}
+	p.noteSwitch(s)
 	p.callOffMove(s)
 	p.rehome(s)
 	p.repair(s)

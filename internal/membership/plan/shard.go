@@ -84,6 +84,17 @@ func (s *shard) damaged(n *node) bool {
 	return r.Damaged && !r.Erased
 }
 
+// noteSwitch records the head's last freeze or thaw.
+func (p *Planner) noteSwitch(s *shard) {
+	if len(s.members) == 0 {
+		return
+	}
+	head, _ := s.report(s.members[0])
+	if frozen := head.Switch == cluster.SwitchedToFrozen; head.Switch != "" && frozen != s.record.Config.LastFrozen {
+		p.edit(s, func(r *ShardRecord) { r.Config.LastFrozen = frozen })
+	}
+}
+
 // edit replaces s's record with a copy that f has changed. f must not write
 // through the copy's slices, which the old record shares.
 func (p *Planner) edit(s *shard, f func(*ShardRecord)) {
