@@ -4,6 +4,8 @@
 
 **How it showed.** Each restart of a whole chain skips about 2^43 versions, so 32 cross the gap between two eras. A forced recovery that lost them all went on below the lost versions. The first fix made each new era skip as many gaps as all epochs since the last rebuild. That left a loss which reaches back past a rebuild, and a restore, to chance after 16 restarts. It also used up a generation's 64 eras sooner with each recovery.
 
+On real processes: a copy of the folders, 60 restarts, a rebuild, and `accept-loss` from the copy gave a version 2^47 below the last. They rise since the fix, also in clusters that releases 0.3.0 and 0.4.0 had rebuilt.
+
 **Cause.** A head skipped for epochs only within an era. So how far a history had come depended on the way that it came, and no service could know that of a lost one.
 
 **Fix.** A head's era and epoch now give it one place, and it skips the distance from the last head's place, whatever lies between. Epochs are counted from an origin in the configuration, since a rebuild begins them at random. A rebuild leaves out one generation for each generation's room that the epochs in the memos have taken. The count of gaps in each new era is deleted.

@@ -73,6 +73,10 @@ The first version forgot them, so the recovery after a rebuild overwrote or eras
 
 A write that is older than the epoch table cannot be checked, and now counts as left out. Of the first 6,534 seeds, ten sealed for ever, since a damaged copy was late but could never be a source. One of 100,000 then showed that `discard` was accepted while the chain's only full member was dead, and erased the last copy of the older writes.
 
+## Folders of 0.2.0 that lack the last shard
+
+The rebuild is still refused, and no fix was built. Those folders store no number of shards, so their registrations are the same as those of a smaller cluster whose members were started with too high a `--shards`. Going on would then look for every key in the wrong shard. Only the hashes of the stored partitions could tell the two apart, and only by chance for a shard with few. It takes the loss of the service and of every copy of a shard, before any node has run a later release.
+
 ## What I left
 
 A service from an old copy is caught by comparing epochs, members and versions. A history of leaderships in the state would also catch one that has already reused those numbers. No check helps while only old nodes are up, so I documented the limit instead. The simulator lets such a service plan only once it has heard a node that knows better.
