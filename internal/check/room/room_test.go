@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -190,6 +192,24 @@ func TestARepairFromTheLogsLeavesTheReserveAlone(t *testing.T) {
 	}
 	r.awaitStatus("node4 has no room for a copy")
 	r.setDisk(small, 1000*mib, 0)
+	r.eventually("the shard is whole", func() bool { return r.status().Shards[0].Whole })
+}
+
+func TestADamagedCopyMakesWayForItsReplacement(t *testing.T) {
+	const size = 400 * mib
+	r := start(t, launch.Settings{Nodes: 3, Shards: 1}, size)
+	r.putSaves("p", 60)
+	r.flush()
+	victim := r.Nodes()[0]
+	r.must(victim.Stop(patience))
+	marks, err := filepath.Glob(victim.Dir + "/shards/0/db-*/format-*")
+	r.must(err)
+	r.must(os.Remove(marks[0]))
+	// What the log can give back must not be enough.
+	taken := size - diskuse.Allocated(victim.Dir+"/shards") - diskuse.Allocated(victim.Dir+"/reserve") - 50*mib
+	r.must((&fault.Switches{Self: victim.Address, DiskSize: size, DiskTaken: taken}).Write(victim.Dir + ".faults"))
+	r.must(victim.Start())
+	r.eventually("the copy is replaced", func() bool { return strings.Contains(victim.LogTail(100), "snapshot installed") })
 	r.eventually("the shard is whole", func() bool { return r.status().Shards[0].Whole })
 }
 

@@ -147,3 +147,39 @@ func TestAGapComesFromTheLogsOnlyIfItFits(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADamagedCopyMakesWayAndItStaysDamaged(t *testing.T) {
+	r := newRig(t)
+	a, b := r.soleCopy(), r.start("b")
+	client := a.connect()
+	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("b has caught up", func() bool { return b.report.Load().CaughtUp })
+	r.open(3, a.as(cluster.Full))
+	for _, key := range []string{"1", "2", "3"} {
+		client.expect(client.call(put(key, key, 3<<20)), wire.Applied)
+	}
+	b.taken.Store(testDiskSize - 1<<20)
+	r.until("b knows that it is full", func() bool { return b.Space.Disk().State == cluster.DiskFull })
+	hasTables := func() bool {
+		tables, err := filepath.Glob(filepath.Join(r.shardDir("b"), "db-*", "*.sst"))
+		r.must(err)
+		return len(tables) > 0
+	}
+	if b.all()[0].makeWay(); !hasTables() {
+		t.Fatal("a sound copy has lost its tables")
+	}
+	b.Store(0).Condemn()
+	b.configure(&cluster.Config{Epoch: 4, Members: []cluster.Member{a.as(cluster.Full), b.as(cluster.Joiner)}})
+	b.inside(func(*replica) {})
+	if b.all()[0].makeWay(); !hasTables() {
+		t.Fatal("a copy has lost its tables in an epoch that is not open")
+	}
+	r.open(4, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("the tables are gone", func() bool {
+		b.Tick()
+		return !hasTables()
+	})
+	if b.stop(); !r.start("b").isDamaged() {
+		t.Fatal("what is left passes for a sound copy")
+	}
+}

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"context"
+	"errors"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/storage/space"
 )
 
 func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
@@ -14,11 +16,15 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	ctx, cancel := context.WithCancel(h.set.ctx)
 	h.endSnapshot = cancel
 	h.logger.Info("copying a snapshot", "source", source)
-	f, asker := &h.folder, h.chain
+	// A member asks only once its epoch is open, and so after it has found its copy on the chain's history.
+	f, asker, judged := &h.folder, h.chain, len(h.members()) > 0
 	f.start("copy a snapshot of", func() error {
 		// The replica ends ctx once the snapshot is installed or given up.
 		staged, err := h.set.Stores.Stage(ctx, h.shard, source, h.meter.startCopy())
 		f.staged = staged
+		if judged && errors.Is(err, space.ErrRefused) && ctx.Err() == nil {
+			h.makeWay()
+		}
 		h.finish(asker, func() {
 			switch {
 			case ctx.Err() != nil:
@@ -31,6 +37,19 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 		})
 		return nil
 	})
+}
+
+// makeWay frees the space of a damaged database, which no recovery would use, while the chain has its data. It is for a job.
+func (r *replica) makeWay() {
+	db, c := r.shared.Load(), r.config.Load()
+	if db == nil || !c.Open {
+		return
+	}
+	if freed, err := db.MakeWay(len(c.FullMembers()) > 1); err != nil {
+		r.logger.Warn("a damaged database could not make way for its replacement", "error", err)
+	} else if freed {
+		r.logger.Warn("a damaged database has made way for its replacement")
+	}
 }
 
 // InstallSnapshot gives the store up for as long as the job takes. Only a copy that does not serve installs.

@@ -2,6 +2,7 @@ package space
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,9 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
 )
+
+// ErrRefused says that a claim does not fit.
+var ErrRefused = errors.New("no room")
 
 // Claim is space that is set aside for a new copy of a shard.
 type Claim struct {
@@ -41,8 +45,8 @@ func (a *Account) Claim(ctx context.Context, shard cluster.ShardID, bytes int64)
 			return c, nil
 		}
 		if !sleep.For(ctx, measureEvery) {
-			return nil, fmt.Errorf("the copy needs %s, and the disk has room for %s",
-				humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(available)))
+			return nil, fmt.Errorf("%w: the copy needs %s, and the disk has room for %s",
+				ErrRefused, humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(available)))
 		}
 	}
 }

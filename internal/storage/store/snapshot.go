@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
@@ -83,6 +84,33 @@ func (d *database) checkpoint(dir string) (names []string, err error) {
 		d.failCopy(err)
 	}
 	return names, err
+}
+
+// MakeWay deletes the tables of a damaged database, for a snapshot that has no room beside them, and reports whether
+// it had any. One that only failed to be read may be sound at the next start, so it stays unless evenUnread is set.
+// Any goroutine may call it, but not during Install or Erase.
+func (s *Shard) MakeWay(evenUnread bool) (freed bool, _ error) {
+	e, d := s.env, s.db.Load()
+	if !d.damaged.Load() {
+		return false, nil
+	}
+	if err := d.shut(); err != nil {
+		return false, err
+	}
+	names, err := e.fs.List(d.dir)
+	if err != nil || !evenUnread && !slices.Contains(names, damagedFile) || !slices.ContainsFunc(names, IsTable) {
+		return false, err
+	}
+	// Without its tables and this mark, a start could take the folder for a new database.
+	if err := e.markDamaged(d.dir, errors.New("its tables have made way for a snapshot")); err != nil {
+		return false, err
+	}
+	for _, name := range names {
+		if IsTable(name) {
+			err = errors.Join(err, e.fs.Remove(e.fs.PathJoin(d.dir, name)))
+		}
+	}
+	return true, err
 }
 
 // Snapshot is a complete copy of a shard, staged on disk.
