@@ -13,4 +13,4 @@ Each is one run, on three crowded cores. The disks were ext4 images of 600 MB.
 | A damaged shard of 238 MiB on such a disk | Replaced in 2 s, in the room that is kept for a merge |
 | A damaged shard of 202 MiB, with 100 MiB free and no other node | It waits, and status says that there is no room for a copy. The damaged copy keeps its space until the new one has arrived, so deleting half of the shard did not help. It was whole 3 s after space was added |
 
-The second was left. Deferred changes must be bounded, and any bound stops the shard when it is reached. The last follows from the rule that a node keeps its old state until a snapshot is complete.
+The second was left. Deferred changes must be bounded, and any bound stops the shard when it is reached. The last [was fixed](bug-damaged-copy-keeps-space.md).

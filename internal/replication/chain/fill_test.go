@@ -1,0 +1,60 @@
+package chain
+
+import (
+	"testing"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// joinerThatLost returns a joiner that has applied nothing of ten entries, and whose log has then lost those in span.
+func joinerThatLost(t *testing.T, span cluster.Span) *testHost {
+	c := newTestChain(cluster.Full, cluster.Joiner)
+	head, joiner := c.hosts[0], c.hosts[1]
+	joiner.full = true
+	for head.last < 10 {
+		head.Propose([]byte("entry"))
+		c.run()
+	}
+	if !joiner.Lost(span) {
+		t.Fatal("the loss has done no damage")
+	}
+	return joiner
+}
+
+// stage reports whether the joiner goes on to install a snapshot that ends at seq.
+func (h *testHost) stage(t *testing.T, seq cluster.Seq) bool {
+	for range retryTicks + 1 {
+		h.Tick()
+		h.Flush()
+	}
+	if h.snapshot.state != copying {
+		t.Fatal("no snapshot was asked for")
+	}
+	h.SnapshotFetched(h.snapshot.job, cluster.Position{Epoch: 1, Seq: seq}, nil)
+	h.Flush()
+	return h.snapshot.state == installing
+}
+
+// The replica has vouched for the lost entries. Without them it would pass for sound, and end its history too early.
+func TestASnapshotMustCoverWhatTheLogHasLost(t *testing.T) {
+	joiner := joinerThatLost(t, cluster.Span{First: 5, Last: 7})
+	if joiner.stage(t, 6) {
+		t.Fatal("a snapshot is installed that ends among the lost entries")
+	}
+	if !joiner.stage(t, 7) || joiner.SnapshotInstalled() {
+		t.Fatal("a snapshot with all lost entries has not mended the replica")
+	}
+}
+
+func TestALossDuringAnInstallLeavesTheReplicaDamaged(t *testing.T) {
+	joiner := joinerThatLost(t, cluster.Span{First: 5, Last: 7})
+	if !joiner.stage(t, 7) {
+		t.Fatal("the snapshot is not installed")
+	}
+	if joiner.Lost(cluster.Span{First: 9, Last: 9}); !joiner.SnapshotInstalled() {
+		t.Fatal("the replica counts as sound without entry 9")
+	}
+	if !joiner.stage(t, 9) || joiner.SnapshotInstalled() {
+		t.Fatal("a later snapshot has not mended the replica")
+	}
+}
