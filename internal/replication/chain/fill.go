@@ -22,7 +22,7 @@ type filler struct {
 	// another is fetched, which keeps the log's queue short.
 	tickets [2]Ticket
 	pause   int
-	// stuck is set from a pass that found nothing until the next progress.
+	// stuck is set from a pass that found nothing until the next progress, or the next snapshot, which shows none for long.
 	stuck bool
 	// beyond is set while read is for entries after the snapshot, and asked counts the sources that lacked those.
 	beyond bool
@@ -98,7 +98,7 @@ func (r *Replica) tryNextSource(gap cluster.Span) {
 	case len(f.lacking) > 0:
 		r.snapshot = snapshot{state: copying, job: r.newJob(), begun: r.commit}
 		r.host.FetchSnapshot(r.snapshot.job, f.lacking[0])
-		f.lacking = f.lacking[1:]
+		f.lacking, f.stuck = f.lacking[1:], false
 	default:
 		f.startPass()
 		f.pause, f.stuck = retryTicks, true

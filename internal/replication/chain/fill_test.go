@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"io"
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
@@ -56,5 +57,31 @@ func TestALossDuringAnInstallLeavesTheReplicaDamaged(t *testing.T) {
 	}
 	if !joiner.stage(t, 9) || joiner.SnapshotInstalled() {
 		t.Fatal("a later snapshot has not mended the replica")
+	}
+}
+
+// The service passes over an assembler that says it is stuck, and a snapshot takes longer than its patience.
+func TestAnAssemblerIsNotStuckWhileItTriesASnapshotAgain(t *testing.T) {
+	c := &testChain{}
+	assembler, source := c.add(Disk{}), c.add(Disk{})
+	order := &cluster.Assembly{
+		Assembler: assembler.self, Sources: []cluster.Peer{source.self},
+		Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}, End: cluster.Position{Epoch: 1, Seq: 10},
+	}
+	assembler.Configure(&cluster.Config{Epoch: 2, Recovery: &cluster.Recovery{Assembly: order}})
+	pause := func() {
+		for range retryTicks {
+			assembler.Tick()
+		}
+		c.run()
+	}
+	for range 2 {
+		if pause(); assembler.snapshot.state != copying || assembler.latest.AssemblyStuck {
+			t.Fatalf("the snapshot is %+v, and the report %+v", assembler.snapshot, assembler.latest)
+		}
+		assembler.SnapshotFetched(assembler.snapshot.job, cluster.Position{}, io.ErrUnexpectedEOF)
+		if pause(); !assembler.latest.AssemblyStuck {
+			t.Fatal("a pass that found nothing is not reported")
+		}
 	}
 }
