@@ -14,9 +14,10 @@ import (
 
 func TestAnErrorNamesItsOperation(t *testing.T) {
 	txn := catena.NewTxn(newPartition()).Guard(catena.Absent("x")).Add("a", 1).Spend("gold", 1)
+	replayIs := replayCheck(t)
 	for _, replay := range []bool{false, true} {
 		_, err := client.Commit(t.Context(), txn)
-		if e := expect(t, err, catena.Refused, catena.ReasonBelowFloor); e.Op != 1 || e.Key != "gold" || e.ID != txn.ID() || e.Replay != replay {
+		if e := expect(t, err, catena.Refused, catena.ReasonBelowFloor); e.Op != 1 || e.Key != "gold" || e.ID != txn.ID() || !replayIs(e.Replay, replay) {
 			t.Fatalf("got %+v", e)
 		}
 	}
@@ -40,8 +41,9 @@ func TestPartitionsKeepKeysAndIDsApart(t *testing.T) {
 	for range 12 {
 		names = append(names, names[len(names)-1]+"k")
 	}
+	replayIs := replayCheck(t)
 	for i, p := range names {
-		if r := commit(t, catena.NewTxn(p).WithID(catena.NamedID("k")).ClearPartition().Add("k", int64(i))); r.Replay {
+		if r := commit(t, catena.NewTxn(p).WithID(catena.NamedID("k")).ClearPartition().Add("k", int64(i))); !replayIs(r.Replay, false) {
 			t.Fatalf("%q replayed another partition's ID", p)
 		}
 	}
@@ -213,8 +215,9 @@ func TestUpdateWithIDCanBeRepeated(t *testing.T) {
 	commit(t, catena.NewTxn(p).Add("gold", 1))
 	_, err := buy("early")
 	expect(t, err, catena.Refused, catena.ReasonCancelled)
+	replayIs := replayCheck(t)
 	for _, replay := range []bool{false, true} {
-		if result, err := buy("order"); err != nil || result.Replay != replay || result.Counters[0] != 0 {
+		if result, err := buy("order"); err != nil || !replayIs(result.Replay, replay) || result.Counters[0] != 0 {
 			t.Fatalf("got %+v, %v", result, err)
 		}
 	}

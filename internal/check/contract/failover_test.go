@@ -2,35 +2,49 @@ package contract
 
 import (
 	"context"
-	"fmt"
-	"strings"
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
-// A call that is sent again may come back as a replay, or as unknown if its answer is one that is not recorded.
-// Its caller then sends it again too. All else must be as on a cluster without faults.
 func TestScriptsAcrossChangesOfHead(t *testing.T) {
 	const changes = 3
-	c := testcluster.New(t, testcluster.Options{FirstPort: 22000, Settings: launch.Settings{Nodes: 5, Shards: 1}})
+	c := testcluster.New(t, testcluster.Options{FirstPort: 22000, Settings: launch.Settings{Nodes: 6, Shards: 1}})
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	head := func() *testcluster.Process {
 		chain, err := c.Chain(ctx, 0)
+		for err == nil && len(chain) == 0 {
+			// The shard is sealed.
+			time.Sleep(10 * time.Millisecond)
+			chain, err = c.Chain(ctx, 0)
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
 		return chain[0]
 	}
-	// The callers' node is never stopped.
-	gateway := c.Nodes()[0]
-	if gateway == head() {
-		gateway = c.Nodes()[1]
+	// The callers' node is never stopped, so it must never be the head.
+	gateway, operator := c.Nodes()[0], c.Admin()
+	defer operator.Close()
+	if _, err := c.Wait(ctx, func(s *admin.Status) error {
+		if err := operator.Drain(ctx, cluster.NodeName(gateway.Name)); err != nil {
+			return err
+		}
+		if !s.Whole || slices.ContainsFunc(s.Shards[0].Members, func(m admin.Member) bool { return string(m.Node) == gateway.Name }) {
+			return errors.New("the callers' node has not been replaced")
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
 	}
 
 	var ending atomic.Bool
@@ -42,7 +56,7 @@ func TestScriptsAcrossChangesOfHead(t *testing.T) {
 			callers.Go(func() {
 				// One round of the greatest requests takes as long as many of the others.
 				for round := 0; round == 0 || !ending.Load() && name != "limits"; round++ {
-					if err := followThroughFaults(ctx, t, call, steps); err != nil {
+					if err := follow(ctx, t, c, call, steps); err != nil {
 						t.Errorf("%s/%s: %v", door, name, err)
 						return
 					}
@@ -52,9 +66,6 @@ func TestScriptsAcrossChangesOfHead(t *testing.T) {
 	}
 	for range changes {
 		old := head()
-		if old == gateway {
-			break
-		}
 		old.Pause()
 		for head() == old {
 			time.Sleep(10 * time.Millisecond)
@@ -64,22 +75,6 @@ func TestScriptsAcrossChangesOfHead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-}
-
-func followThroughFaults(ctx context.Context, t *testing.T, call caller, steps []step) error {
-	partition := newPartition()
-	for i, s := range steps {
-		request := s.document(partition)
-		reply, err := call(ctx, s.call, request)
-		for err == nil && (outcomeIn(reply) == "UNKNOWN" || outcomeIn(reply) == "RETRYABLE") {
-			reply, err = call(ctx, s.call, request)
-		}
-		want := strings.ReplaceAll(s.reply, `,"replay":null`, "")
-		if err != nil || !contains(parse(t, reply), parse(t, []byte(want))) {
-			return fmt.Errorf("step %d: %.300s\ngot  %.600s %w\nwant %.300s", i, s.request, reply, err, want)
-		}
-	}
-	return nil
 }
 
 // The head has done the work, and waits for its chain for longer than a client puts up with silence.

@@ -15,6 +15,7 @@ import (
 )
 
 var (
+	shared *testcluster.Cluster
 	// address is one node's.
 	address string
 	client  *catena.Client
@@ -40,16 +41,12 @@ func run(m *testing.M) error {
 	defer os.RemoveAll(dir)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	cluster, err := testcluster.Start(ctx, testcluster.Options{
-		Binary: binary, Dir: dir, FirstPort: 22000, Settings: launch.Settings{Nodes: 4, Shards: 4},
-		// These tests tell first attempts from replays. TestScriptsAcrossChangesOfHead has the default time-outs.
-		MemberFlags: testcluster.PatientService,
-	})
+	shared, err = testcluster.Start(ctx, testcluster.Options{Binary: binary, Dir: dir, FirstPort: 22000, Settings: launch.Settings{Nodes: 4, Shards: 4}})
 	if err != nil {
 		return err
 	}
-	defer cluster.Close()
-	address = cluster.Nodes()[0].Address
+	defer shared.Close()
+	address = shared.Nodes()[0].Address
 	if client, err = catena.NewClient(address, &catena.Options{Timeout: time.Minute}); err != nil {
 		return err
 	}
@@ -57,7 +54,7 @@ func run(m *testing.M) error {
 	if m.Run() != 0 {
 		err = errors.New("some tests failed")
 	}
-	return errors.Join(err, cluster.Crashed())
+	return errors.Join(err, shared.Crashed())
 }
 
 var partitions atomic.Int64

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +19,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/gateway"
 )
 
@@ -189,17 +192,43 @@ func TestScripts(t *testing.T) {
 		for name, steps := range scripts() {
 			t.Run(door+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				partition := newPartition()
-				for i, s := range steps {
-					reply, err := call(t.Context(), s.call, s.document(partition))
-					if err != nil || !contains(parse(t, reply), parse(t, []byte(s.reply))) {
-						t.Fatalf("step %d: %.300s\ngot  %.600s %v\nwant %.300s", i, s.request, reply, err, s.reply)
-					}
+				if err := follow(t.Context(), t, shared, call, steps); err != nil {
+					t.Fatal(err)
 				}
 			})
 		}
 	}
 }
+
+// follow takes a script through a new partition. It repeats a call, and lets a first attempt be a replay, only after a fault.
+func follow(ctx context.Context, t *testing.T, c *testcluster.Cluster, call caller, steps []step) error {
+	before, err := epochsOf(ctx, c)
+	if err != nil {
+		return err
+	}
+	partition := newPartition()
+	for i, s := range steps {
+		request, want := s.document(partition), s.reply
+		reply, err := call(ctx, s.call, request)
+		matches := func() bool { return err == nil && contains(parse(t, reply), parse(t, []byte(want))) }
+		if matches() {
+			continue
+		}
+		if metStall.Match(reply) || !before.lasted(ctx) {
+			for err == nil && (outcomeIn(reply) == "UNKNOWN" || outcomeIn(reply) == "RETRYABLE") {
+				reply, err = call(ctx, s.call, request)
+			}
+			want = strings.ReplaceAll(want, `,"replay":null`, "")
+		}
+		if !matches() {
+			return errors.Join(fmt.Errorf("step %d: %.300s\ngot  %.600s\nwant %.300s", i, s.request, reply, want), err)
+		}
+	}
+	return nil
+}
+
+// metStall finds a gateway's word that a call has made way for others, since its shard has stood still.
+var metStall = regexp.MustCompile(`the shard does not answer|calls that wait for this shard`)
 
 func TestAPagesGuardRevalidatesIt(t *testing.T) {
 	p := newPartition()

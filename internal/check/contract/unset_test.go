@@ -33,7 +33,8 @@ func TestUnsetValuesAreInvalidAndLeaveTheIDFree(t *testing.T) {
 		return nil
 	})
 	expect("prefix is empty", result, err)
-	if r := commit(t, catena.NewTxn(p).WithID(id).Add("gold", 1)); r.Replay || r.Counters[0] != 6 {
+	replayIs := replayCheck(t)
+	if r := commit(t, catena.NewTxn(p).WithID(id).Add("gold", 1)); !replayIs(r.Replay, false) || r.Counters[0] != 6 {
 		t.Errorf("the ID then gave %+v", r)
 	}
 	if blank, err := catena.NewClient(address, &catena.Options{ClusterID: "\r\n"}); err == nil {
@@ -43,10 +44,10 @@ func TestUnsetValuesAreInvalidAndLeaveTheIDFree(t *testing.T) {
 }
 
 func TestAnUpdateMayDecideToDoNothing(t *testing.T) {
-	p := newPartition()
+	p, replayIs := newPartition(), replayCheck(t)
 	for _, replay := range []bool{false, true} {
 		r, err := client.UpdateWithID(t.Context(), p, catena.NamedID("order"), func(*catena.Run) error { return nil })
-		if err != nil || r.Replay != replay {
+		if err != nil || !replayIs(r.Replay, replay) {
 			t.Errorf("got %+v, %v", r, err)
 		}
 	}
