@@ -102,7 +102,7 @@ func TestAStalledSaveGivesWayToTheNextOnItsStream(t *testing.T) {
 // If each had stallTimeout to itself, those at the end of the queue would wait for longer than a message may.
 func TestAQueueOfStalledSavesHoldsTheOverdraftOnlyOnce(t *testing.T) {
 	t.Parallel()
-	const saves = int(catena.DefaultTimeout/stallTimeout) + 2
+	const saves = 3 * int(catena.DefaultTimeout/stallTimeout)
 	n, ctx, ended := newTestNode(t, smallFloor), withinAMinute(t), make(chan *api.Answer, saves)
 	// Something waits for the overdraft whenever it is taken, as on a busy node.
 	go func() {
