@@ -12,6 +12,15 @@
 
 A second reader tried a port large enough for those 600 again. Crowds in TLS then took the node to 257 and 258 MiB, so it stays. 1,000 Go clients in TLS with three connections each had taken the old node to 292 MiB; about 400 such fit now.
 
+A third model checked the manual's table against the code, and on a real node of 256 MiB. That admitted 383 connections with a stream each, and 313 in TLS, where the manual says 380 and 310. These are the live heap and stacks for each, in KiB, from single runs:
+
+| | Measured; in TLS | Charged by the port and the ledger; in TLS |
+|---|---|---|
+| Idle after one save | 106; 142 | 144; 176 |
+| All sending saves of 1 MiB | 241; 327 | 264; 296 |
+
+So the charge is not too high, and 600 would not fit. The last measurement includes the node's own work on those saves, and is a tenth over the charge. With full tables and 4,000 such callers the node peaked at 227 and 225 MiB.
+
 **What went wrong.**
 - The fix [kept servers and new clients out](bug-crowd-keeps-servers-out.md) in its turn.
 - A lower cap on clients alone did not help, since those that were turned away took as much.

@@ -10,4 +10,12 @@
 
 **Cost.** 10 KiB for each new stream between nodes.
 
+**Other ways,** which a second model thought through and did not build. The padding stays.
+
+- Large echoes during a check need both ends to know of the check, cost more bytes, and let a stream look well between checks.
+- A small segment size on all streams would get through some such paths, but not all, and cost every sound one speed.
+- The kernel's probing for the packet size is a setting of the machine, and a node cannot count on it.
+
+The padding needs no state and no answer. It shows nothing of a path that goes bad under an open stream; that stream then stops at its next large packet, and the one that replaces it has the padding.
+
 **Test.** `TestACheckFailsOnAPathThatDropsLargePackets`.
