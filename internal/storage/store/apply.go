@@ -20,7 +20,7 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 		return true
 	}
 	if s.holds.deferred >= maxDeferred {
-		s.holds.draining = true
+		s.holds.draining, s.holds.heldUp = true, true
 		return false
 	}
 	m := &s.env.memory

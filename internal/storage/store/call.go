@@ -27,6 +27,8 @@ type Call struct {
 	// long is set once a run of the call has taken a whole slice.
 	long  *longCall
 	claim *claim
+	// gaveWayAt is the guard before which a long read last gave up its hold.
+	gaveWayAt int
 }
 
 // Resumed reports whether the call has come from Warmed.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"unsafe"
@@ -158,6 +159,9 @@ func (v *view) holdsWhenApplied(op *wire.Op) bool {
 
 // Recall implements txn.RangeMemory.
 func (v *view) Recall(guard *wire.Op) (holds bool, _ error) {
+	if v.mustGiveWay() {
+		return false, errInTheWay
+	}
 	if v.hasDoneASlice() {
 		return false, errPaused
 	}
@@ -170,6 +174,10 @@ func (v *view) Recall(guard *wire.Op) (holds bool, _ error) {
 // Remember implements txn.RangeMemory.
 func (v *view) Remember(guard *wire.Op, keys int) {
 	if keys >= leastWatchedKeys && v.seesApplied(guard) {
+		// A read that had to sum a guard again would do so each time that it gave way, and might never end.
+		if v.progress.Done() < v.call.gaveWayAt {
+			v.call.gaveWayAt = math.MaxInt
+		}
 		v.shard.digests.add(v.partition.Name, guard, keys, v.operations)
 		// Poll keeps the shard to its budget.
 		v.shard.wake()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"time"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/txn"
@@ -17,6 +18,9 @@ import (
 //   - For a read, Apply defers the first transaction that changes them, and all later ones of
 //     the partition. The partition's other calls then wait, since the tables lack those changes.
 //
+// What is deferred soon holds up the whole shard. A read may have a thousand range guards, so it then gives its
+// hold up between two of them, and starts again. The digests spare it those that still hold.
+//
 // A partition has one holder, and its other long calls wait. No other partition is affected.
 
 // Work is counted in units of about 10 ns.
@@ -29,16 +33,20 @@ const (
 	maxDeferred = 1 << 20
 )
 
+// restAfterHoldUp is for the entries that have waited. A read that began at once would stop them again after maxDeferred.
+const restAfterHoldUp = 50 * time.Millisecond
+
 func workOf(row *wire.Value) int { return rowWork + len(row.Bytes)/bytesInWork }
 
 var (
-	errPaused = errors.New("the call has done a slice of work")
-	errHeld   = errors.New("a long call holds the partition")
+	errPaused   = errors.New("the call has done a slice of work")
+	errHeld     = errors.New("a long call holds the partition")
+	errInTheWay = errors.New("the shard waits for the changes that the call defers")
 )
 
 // isPassing reports whether a later run of the call will get further.
 func isPassing(err error) bool {
-	return errors.Is(err, errCold) || errors.Is(err, errPaused) || errors.Is(err, errHeld) || errors.Is(err, errNoMemory)
+	return errors.Is(err, errCold) || errors.Is(err, errPaused) || errors.Is(err, errHeld) || errors.Is(err, errInTheWay) || errors.Is(err, errNoMemory)
 }
 
 // longCall is what a long call keeps between its runs. It is zero unless the call holds its partition.
@@ -64,7 +72,12 @@ type holds struct {
 	deferred int
 	// draining says that a flush or an entry waits until that is zero. No hold begins meanwhile.
 	draining bool
+	// heldUp says that an entry does. Then none begins before restEnds either, which is zero once that has passed.
+	heldUp   bool
+	restEnds time.Time
 }
+
+func (h *holds) closed() bool { return h.draining || !h.restEnds.IsZero() }
 
 type waiter struct {
 	Call
@@ -109,7 +122,7 @@ func (s *Shard) resume(call *Call, r *request, v *view) error {
 	switch holder := s.holder(v.partition.Name); {
 	case call.long.holding():
 		v.holding, v.progress = true, call.long.progress
-	case call.long != nil && (holder != nil || s.holds.draining), holder != nil && holder.defers():
+	case call.long != nil && (holder != nil || s.holds.closed()), holder != nil && holder.defers():
 		return errHeld
 	case call.long != nil:
 		// Taking the hold before it fetches anything, a call that has waited never fetches in vain.
@@ -117,6 +130,11 @@ func (s *Shard) resume(call *Call, r *request, v *view) error {
 		v.holding = true
 	}
 	return nil
+}
+
+// mustGiveWay is asked before a range guard. A call keeps its hold until it has got further than the last time.
+func (v *view) mustGiveWay() bool {
+	return v.shard.holds.draining && v.holding && v.call.long.defers() && v.progress.Done() > v.call.gaveWayAt
 }
 
 // heldForAnother reports whether a commit's effects would change what a long write has seen.
@@ -132,9 +150,15 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 		return nil
 	}
 	v, cold := &w.view, errors.Is(why, errCold)
+	if errors.Is(why, errInTheWay) {
+		call.gaveWayAt = v.progress.Done()
+		// The end of its own hold wakes it.
+		defer s.endHold(call.long)
+		why = errHeld
+	}
 	if !v.holding && v.isLong() && !errors.Is(why, errHeld) {
 		call.long = new(longCall)
-		if s.holder(r.Partition) == nil && !s.holds.draining {
+		if s.holder(r.Partition) == nil && !s.holds.closed() {
 			s.beginHold(call.long, r)
 			v.holding = true
 		} else {
@@ -153,6 +177,10 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 		// The progress has the reply so far.
 		call.long.progress, v.replied, w.reply = v.progress, v.progress.ReplySize(), nil
 		v.dropPassedPages(r.ops)
+		// What it has read keeps all later generations in memory. It has progress to show for that, so it can read anew.
+		if v.advanced && v.fetch != nil && v.fetch.base < s.flushed {
+			v.fetch, cold = nil, false
+		}
 	}
 	if cold {
 		return s.park(call, r, v)
@@ -202,6 +230,18 @@ func (s *Shard) endHold(l *longCall) {
 	if h.draining && h.deferred == 0 {
 		h.draining = false
 		s.wake()
+	}
+	if h.heldUp && h.deferred == 0 {
+		h.heldUp, h.restEnds = false, time.Now().Add(restAfterHoldUp)
+		time.AfterFunc(restAfterHoldUp, s.wake)
+	}
+}
+
+// endRest lets holds begin again, if the time has come.
+func (s *Shard) endRest() {
+	if h := &s.holds; !h.restEnds.IsZero() && !time.Now().Before(h.restEnds) {
+		h.restEnds = time.Time{}
+		s.wakeWaiters()
 	}
 }
 

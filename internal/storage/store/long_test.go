@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -149,5 +150,134 @@ func TestWhatALongReadDefersIsBounded(t *testing.T) {
 	}
 	if s.finish(scan); !s.Apply(entries[2]) || !s.Apply(entries[3]) {
 		t.Fatal("entries still wait")
+	}
+}
+
+// manyGuards returns a read of the key "save" under guards that each take several runs.
+func (s slowly) manyGuards() *wire.Request {
+	var guards []wire.Op
+	for i := range 8 {
+		guards = append(guards, s.guardOf(keyNumber(i), keyNumber(longKeys)))
+	}
+	read := getOf([]byte("save"))
+	read.Guards = encodeOps(guards)
+	return read
+}
+
+// entriesOf executes a commit of each operation, and applies none.
+func (s slowly) entriesOf(ops ...wire.Op) (entries []cluster.Entry) {
+	for n, op := range ops {
+		seq := s.Applied().Seq + 1 + cluster.Seq(n)
+		payload, _ := s.Execute([]Call{callOf(commitAt(s.clock.Wall, 1<<41+uint64(seq), op))}, s.clock, func(*Call, []byte) {})
+		entries = append(entries, cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: seq}, Payload: payload})
+	}
+	return entries
+}
+
+func TestAReadOfManyGuardsGivesWayToEntries(t *testing.T) {
+	for name, c := range map[string]struct {
+		key  string
+		want wire.Status
+	}{"beside its ranges": {"save", wire.Applied}, "in a range that has held": {string(keyNumber(0)), wire.Conflict}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSlowly(t)
+			read, large := s.manyGuards(), put("save", make([]byte, maxDeferred))
+			s.start(read)
+			entries := s.entriesOf(put(c.key, nil), large, large, large, put("save", []byte("last")))
+			s.runUntil(func() bool {
+				for len(entries) > 0 && s.Apply(entries[0]) {
+					entries = entries[1:]
+				}
+				return len(entries) == 0 || s.replies[read] != nil
+			})
+			if s.replies[read] != nil {
+				t.Fatal("the entries waited for all of the guards")
+			}
+			if o, _ := s.finish(read); o.Status != c.want || c.want == wire.Applied && !bytes.HasSuffix(s.replies[read], []byte("last")) {
+				t.Fatalf("the read got %+v in %d bytes", o, len(s.replies[read]))
+			}
+		})
+	}
+}
+
+func TestAReadOfManyGuardsGivesWayToAFlush(t *testing.T) {
+	s := newSlowly(t)
+	read := s.manyGuards()
+	s.start(read)
+	s.atOnce("p", s.commit(put("save", nil)))
+	s.flushNow()
+	if s.runUntil(func() bool { s.Poll(); return s.frozenAt == s.Applied() || s.replies[read] != nil }); s.replies[read] != nil {
+		t.Fatal("the flush waited for all of the guards")
+	}
+	s.finish(read)
+}
+
+// A key that comes and goes makes the digests of its ranges stale, although their guards still hold.
+func TestAReadThatGivesWayInVainEnds(t *testing.T) {
+	s := newSlowly(t)
+	read := s.manyGuards()
+	s.start(read)
+	_, alone := s.finish(read)
+	delete(s.replies, read)
+	comeAndGo := func() {
+		key := append(keyNumber(longKeys/2), 0)
+		for _, e := range s.entriesOf(put(string(key), nil), wire.Op{Code: wire.OpDelete, Key: key}) {
+			s.apply(e)
+		}
+	}
+	comeAndGo()
+	s.start(read)
+	runs := s.runUntil(func() bool {
+		if s.holds.deferred == 0 {
+			comeAndGo()
+		}
+		// So a flush is always waiting.
+		s.mayFreeze()
+		return s.replies[read] != nil
+	})
+	if runs > 3*alone {
+		t.Fatalf("it took %d runs, and %d alone", runs, alone)
+	}
+}
+
+func TestAScanThatWaitsLetsTheEntriesThatWereHeldUpGoFirst(t *testing.T) {
+	s, first, second := newSlowly(t), readOf(wire.Op{Code: wire.OpScan}), readOf(wire.Op{Code: wire.OpScan, Value: keyNumber(longKeys)})
+	s.start(first)
+	s.run(callOf(second))
+	large := put("save", make([]byte, maxDeferred))
+	entries := s.entriesOf(large, large)
+	if !s.Apply(entries[0]) || s.Apply(entries[1]) {
+		t.Fatal("want the second entry held up")
+	}
+	var before time.Time
+	s.runUntil(func() bool {
+		if s.replies[first] == nil {
+			before = time.Now()
+		}
+		return s.replies[first] != nil
+	})
+	if s.runUntil(func() bool { return s.holder(second.Partition) != nil }); time.Since(before) < restAfterHoldUp {
+		t.Fatal("the next scan began at once")
+	}
+	s.finish(second)
+}
+
+func TestALongCallKeepsNoFlushedChangesInMemory(t *testing.T) {
+	for name, prepare := range map[string]func(*replica){"in memory": func(*replica) {}, "on disk": (*replica).flush} {
+		t.Run(name, func(t *testing.T) {
+			s := newSlowly(t)
+			prepare(s.replica)
+			long := s.commit(put("total", nil))
+			long.Guards = s.manyGuards().Guards
+			s.start(long)
+			s.atOnce("other", s.commit(put("key", nil)))
+			s.flush()
+			if s.runUntil(func() bool { s.Poll(); return s.env.Unflushed() == 0 || s.replies[long] != nil }); s.replies[long] != nil {
+				t.Fatal("they stayed until the call had ended")
+			}
+			if o, _ := s.finish(long); o.Status != wire.Applied {
+				t.Fatalf("the call got %+v", o)
+			}
+		})
 	}
 }

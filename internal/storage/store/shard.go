@@ -192,6 +192,7 @@ func (s *Shard) Poll() {
 	if s.use.flushWanted.Load() {
 		s.flushNow()
 	}
+	s.endRest()
 	s.keepToBudget()
 	s.env.memory.leaveIfLapsed(s)
 }

@@ -43,6 +43,8 @@ type view struct {
 	progress     txn.Progress
 	// holding says that the call holds its partition.
 	holding bool
+	// advanced says that the run has visited a key which no later run needs.
+	advanced bool
 }
 
 // Progress implements txn.Resumer.
@@ -156,7 +158,7 @@ func (v *view) Scan(start, end []byte, contents int64, visit func([]byte, *wire.
 				stored.page.visited = stored.offset
 			}
 			// Only a visit is progress, so only here may the run end.
-			if v.hasDoneASlice() {
+			if v.advanced = true; v.hasDoneASlice() {
 				return errPaused
 			}
 			contents--

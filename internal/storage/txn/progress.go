@@ -46,6 +46,9 @@ func (p *Progress) done(op int) { p.op, p.walk = op+1, walk{} }
 // ReplySize is the length of a read's reply so far.
 func (p *Progress) ReplySize() int { return len(p.reply) }
 
+// Done counts the guards and operations that come before the one that the call is at.
+func (p *Progress) Done() int { return p.op }
+
 // Begun reports whether the call has looked into the range of the operation at this index.
 func (p *Progress) Begun(op int) bool { return op < p.op || op == p.op && p.walk.next != nil }
 
