@@ -8,8 +8,8 @@
 
 **Fix.** A stalled line refuses only partitions that have had a call since its last answer, until eight have. And a stream that is held back looks for partitions of its own that have had no answer for half a second. It treats up to eight as it does stalled shards. Without that limit an overload, in which all are late, would no longer hold its caller back. The tester's case now has 0 of 313 refused.
 
-**Cost.** Each call takes its line's mutex twice, and one in a batch or a stream also an entry in a map.
+**Cost.** Each call takes its line's mutex twice, and one in a batch or a stream also an entry in a map. With this and the day's other changes to the gateway, `bench trade --via stream --realms 200 --players 200` gave 483,000 to 502,000 trades/s on 32 cores with the files in memory, and 449,000 to 531,000 before. The medians of those three runs each are 4% apart.
 
-**Left.** Single calls and batches to a held partition do not [give way](bug-stalled-saves-keep-the-overdraft.md) while its shard answers others. They keep their memory until the long call ends.
+**Left.** Calls to a held partition do not [give way](bug-stalled-saves-keep-the-overdraft.md) while its shard answers others, and keep their memory until the long call ends. Going by a call's own age was not built: the gateway cannot tell such a call from a large one in a queue, so an overload would end those as unknown. `TestAHeldPartitionsSaveLeavesTheOverdraftToOthers` is marked as a known bug.
 
-**Test.** The two in `gateway/held_test.go`, which fail without the fix.
+**Test.** The other two in `gateway/held_test.go`, which fail without the fix.

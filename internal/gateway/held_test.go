@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/api"
+	"example.com/catena/internal/base/knownbug"
 )
 
 // Each call to the sound partition is sent only once the last is answered, so the shard's line is often still.
@@ -71,4 +72,19 @@ func TestAHeldPartitionClosesItsShardToNoOther(t *testing.T) {
 	if _, err := stub.Commit(ctx, save(sound, make([]byte, 40_000))); err != nil || len(ended) > 0 {
 		t.Fatalf("a save to the sound partition got %v, and %d others have ended", err, len(ended))
 	}
+}
+
+// On a slow machine the shard may stand still for long enough that the save gives way.
+func TestAHeldPartitionsSaveLeavesTheOverdraftToOthers(t *testing.T) {
+	t.Parallel()
+	n, ctx := newTestNode(t, smallFloor), withinAMinute(t)
+	go func() {
+		for stub := n.stub(nil); ctx.Err() == nil; time.Sleep(stalledAfter / 25) {
+			_, _ = stub.Commit(ctx, save(sound, nil))
+		}
+	}()
+	go func() { _, _ = n.stub(nil).Commit(ctx, save(held, make([]byte, hugeSave))) }()
+	n.until("the shard has the save", func() bool { return n.unanswered.Load() > 0 })
+	_, err := n.stub(nil).Commit(ctx, save(sound, make([]byte, hugeSave)))
+	knownbug.MayShow(t, "a held partition's calls keep the gateway's overdraft while their shard answers others", err)
 }
