@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/txn"
 )
 
 const longKeys = 10 * sliceWork / rowWork / wire.MaxOps * wire.MaxOps
@@ -279,5 +280,19 @@ func TestALongCallKeepsNoFlushedChangesInMemory(t *testing.T) {
 				t.Fatalf("the call got %+v", o)
 			}
 		})
+	}
+}
+
+// Only a guess can give a digest the version of the commit itself. If the guess is right only at first, the condition fails.
+func TestARangeWithACommitsOwnWriteIsJudgedByItsFinalVersion(t *testing.T) {
+	s := newSlowly(t)
+	var guess txn.Sum
+	guess.AddKey([]byte("own"), s.applied.version+1)
+	own := wire.Op{Code: wire.OpRangeIs, Key: []byte("own"), Value: []byte("owo"), Digest: guess.Digest()}
+	long := s.commit(put("own", nil), own, s.guardOf(nil, keyNumber(longKeys)))
+	s.start(long)
+	s.atOnce("other", s.commit(put("key", nil)))
+	if o, _ := s.finish(long); o.Status != wire.Refused || o.Op != 1 {
+		t.Fatalf("the commit got %+v", o)
 	}
 }

@@ -10,6 +10,11 @@ type Progress struct {
 	op int
 	// walk is the part of that operation's range that is done.
 	walk walk
+	// own is the first range that has held with one of the commit's writes in it, and so only while the commit has that version.
+	own struct {
+		op      int
+		version wire.Version
+	}
 
 	// The rest is for reads. reply is nil until the guards have held.
 	reply    []byte

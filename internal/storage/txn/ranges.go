@@ -52,6 +52,9 @@ type RangeMemory interface {
 func (e *Executor) checkRange(op *wire.Op, index int) (wire.Reason, error) {
 	p := e.progress()
 	if index < p.op {
+		if p.own.version != 0 && p.own.op == index && p.own.version != e.version {
+			return wire.ReasonRangeChanged, nil
+		}
 		return wire.ReasonNone, nil
 	}
 	p.op = index
@@ -68,9 +71,12 @@ func (e *Executor) checkRange(op *wire.Op, index int) (wire.Reason, error) {
 			return wire.ReasonNone, nil
 		}
 	}
-	whole, err := e.sumRange(op, &p.walk)
+	whole, own, err := e.sumRange(op, &p.walk)
 	if err != nil || !whole || p.walk.sum.Digest() != op.Digest {
 		return wire.ReasonRangeChanged, err
+	}
+	if own && p.own.version == 0 {
+		p.own.op, p.own.version = index, e.version
 	}
 	if remembers {
 		memory.Remember(op, p.walk.keys)
@@ -81,7 +87,8 @@ func (e *Executor) checkRange(op *wire.Op, index int) (wire.Reason, error) {
 
 // sumRange stops short in a range whose keys would not fit in a reply. A digest comes from one
 // page of a scan, so such a range has changed, and the work is bounded however large it has grown.
-func (e *Executor) sumRange(op *wire.Op, w *walk) (whole bool, _ error) {
+// own says that the sum has a key which the transaction has written.
+func (e *Executor) sumRange(op *wire.Op, w *walk) (whole, own bool, _ error) {
 	for more := true; more; {
 		more = false
 		var last []byte
@@ -98,15 +105,16 @@ func (e *Executor) sumRange(op *wire.Op, w *walk) (whole bool, _ error) {
 		})
 		if err != nil {
 			w.passed(last)
-			return false, err
+			return false, false, err
 		}
 	}
 	whole = w.size <= wire.MaxMessage
 	for i := range e.result.Writes {
-		own := &e.result.Writes[i]
-		if own.Value.Kind != wire.Missing && bytes.Compare(own.Key, op.Key) >= 0 && wire.Before(own.Key, op.Value) {
-			e.addKey(w, own.Key, own.Value.Version)
+		write := &e.result.Writes[i]
+		if write.Value.Kind != wire.Missing && bytes.Compare(write.Key, op.Key) >= 0 && wire.Before(write.Key, op.Value) {
+			e.addKey(w, write.Key, write.Value.Version)
+			own = true
 		}
 	}
-	return whole, nil
+	return whole, own, nil
 }
