@@ -6,6 +6,8 @@
 
 **Cause.** A rebuilt service does not know the last chain, so it let every copy vouch for the end of history, unless the newest chain in the memos showed that it had lost its disk. The scarred node was not in that chain.
 
-**Fix.** A copy that goes on past a hole which nobody can fill vouches only if a memo shows that it was a member and has its disk, or if it is the only trace of a later epoch. Any other is treated as in an ordinary recovery: its entries are used as far as they reach, and it is kept under an alarm. The simulator's operator no longer accepts a loss within the contract.
+**Fix.** A copy that goes on past a hole which nobody can fill vouches only if a memo shows that it was a member and has its disk, or if it has the only write of a later epoch. Any other is treated as in an ordinary recovery: its entries are used as far as they reach, and it is kept under an alarm. The simulator's operator no longer accepts a loss within the contract.
 
-**Test.** `TestAScarredLogNeedsNoOperatorAfterARebuild` failed before. `TestAfterARebuildAGapBeforeTheWritesOfAMemberWithItsDiskIsALoss` shows that a joiner's gap still makes the shard wait.
+My first rule took any entry of a later epoch for that. Seed 234474 then waited within f failures: its folders had no memos, and only the scarred log had the openings of two epochs that never opened. An opening proves nothing, while a write shows that its epoch opened.
+
+**Test.** `TestAScarredLogNeedsNoOperatorAfterARebuild` and `TestWithoutMemosAScarredLogIsWaitedForOnlyIfItsLaterEpochHasAWrite` failed before. `TestAfterARebuildAGapBeforeTheWritesOfAMemberWithItsDiskIsALoss` shows that a joiner's gap still makes the shard wait.

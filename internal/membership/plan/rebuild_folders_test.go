@@ -103,6 +103,28 @@ func TestAScarredLogNeedsNoOperatorAfterARebuild(t *testing.T) {
 	}
 }
 
+// The folders have no memos, and only the scarred one has a later epoch. A write in it shows that it opened, and so that the hole was committed.
+func TestWithoutMemosAScarredLogIsWaitedForOnlyIfItsLaterEpochHasAWrite(t *testing.T) {
+	for _, writes := range []cluster.Seq{0, 1} {
+		w := newWorld(t, 3, 3, 1, Options{})
+		head, last := w.chain(0)[0], w.committed[0]
+		w.kill(w.machines...)
+		w.loseService()
+		r := head.copies[0]
+		r.table, r.log = r.table.Branch(entry(r.table.Newest()+1, last+3)), []cluster.Span{{First: last + 2, Last: last + 3 + writes}}
+		head.Runs = nil
+		for _, m := range w.machines {
+			taken := m.copies[0].table.Newest()
+			m.Memos = []cluster.Memo{{Highest: taken, Taken: taken, Held: true}}
+			w.start(m)
+		}
+		w.rebuild(Attestation{Nodes: 3})
+		w.run(time.Minute)
+		e := w.planner.Explain(0)
+		w.want(e.Available == (writes == 0), "with %d writes in the later epoch: %+v", writes, e)
+	}
+}
+
 // The tail's copy is that of a joiner whose chain went on, and the others are older copies.
 func TestAfterARebuildAGapBeforeTheWritesOfAMemberWithItsDiskIsALoss(t *testing.T) {
 	w := newWorld(t, 3, 3, 1, Options{})

@@ -124,11 +124,15 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 }
 
 // scarred reports whether a copy goes on past a hole that nobody can fill, and has no claim to be waited for. Within f failures what
-// follows such a hole has never committed. As in any recovery, only a member that has its disk may say otherwise, or the only trace of a later epoch.
+// follows such a hole has never committed. As in any recovery, only a member that has its disk may say otherwise, or the only write of a later epoch.
 func (s *shard) scarred(c piece, most cluster.Position) bool {
 	hasDisk := func(m memo) bool {
 		i := indexOf(m.Members, c.from.Node)
 		return i >= 0 && m.Epoch <= c.tip.Epoch && c.from.hasDisk(m.Members[i].Run)
 	}
-	return c.tip.Compare(most) > 0 && c.tip.Epoch <= max(most.Epoch, s.record.Evidence.Epoch) && !slices.ContainsFunc(s.memos, hasDisk)
+	write := c.tip
+	for slices.Index(c.Table, write) > 0 {
+		write = previous(c.Table, write)
+	}
+	return c.tip.Compare(most) > 0 && write.Epoch <= max(most.Epoch, s.record.Evidence.Epoch) && !slices.ContainsFunc(s.memos, hasDisk)
 }
