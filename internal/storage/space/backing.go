@@ -92,12 +92,16 @@ func (b *backing) addLocked(size int64, now time.Time) bool {
 	return true
 }
 
-func (b *backing) removeLastLocked() {
+func (b *backing) takeLastLocked() (path string) {
 	last := b.files[len(b.files)-1]
 	b.files = b.files[:len(b.files)-1]
 	b.held.Add(-last.size)
+	return last.path
+}
+
+func (b *backing) removeLastLocked() {
 	// If this frees nothing, a write that needs the space fails again and takes the next.
-	_ = b.fs.Remove(last.path)
+	_ = b.fs.Remove(b.takeLastLocked())
 }
 
 // giveUp frees a file for a write that has found no space, and reports whether it has.

@@ -23,11 +23,11 @@ func (a *Account) Files() vfs.FS { return files{a.FS, a} }
 
 // insist repeats an operation on the named file for as long as it may.
 func (a *Account) insist(name string, op func() error) error {
-	return a.insistOrMove(name, op, func(int64) bool { return false })
+	return a.insistOrMove(name, op, func(int64, bool) bool { return false })
 }
 
-// insistOrMove is insist for a write, which can also be helped by a move into the reserve that leaves keep pieces.
-func (a *Account) insistOrMove(name string, op func() error, move func(keep int64) bool) error {
+// insistOrMove is insist for a write, which can also be helped by a move into the reserve that leaves keep pieces, or for a flush into the backing.
+func (a *Account) insistOrMove(name string, op func() error, move func(keep int64, flush bool) bool) error {
 	for waited := false; ; {
 		err := op()
 		if err == nil || !durable.RanOut(err) {
@@ -39,7 +39,9 @@ func (a *Account) insistOrMove(name string, op func() error, move func(keep int6
 			keep = pieces / 2
 		}
 		mayFail := table || a.IsCopy != nil && a.IsCopy(name)
-		if a.Spares.Yield() || a.backing.giveUp(!mayFail || a.IsFlush != nil && a.IsFlush(name)) || a.reserve.giveUp(keep) || move(keep) {
+		flush := a.IsFlush != nil && a.IsFlush(name)
+		giveUp := func() bool { return a.backing.giveUp(!mayFail || flush) || a.reserve.giveUp(keep) }
+		if a.Spares.Yield() || a.unlessWithheld(giveUp) || move(keep, flush) {
 			continue
 		}
 		a.noteRanOut()
@@ -133,11 +135,11 @@ func (f *file) write(op func() error, end func(length int64) int64) error {
 		}
 		return op()
 	}
-	return f.account.insistOrMove(f.name, attempt, func(keep int64) bool {
+	return f.account.insistOrMove(f.name, attempt, func(keep int64, flush bool) bool {
 		f.moving.Lock()
 		defer f.moving.Unlock()
 		info, err := f.Stat()
-		return err == nil && f.moveIntoReserve(end(info.Size()), keep)
+		return err == nil && f.moveIntoReserve(end(info.Size()), keep, flush)
 	})
 }
 

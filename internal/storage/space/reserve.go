@@ -18,13 +18,13 @@ type reserve struct {
 	dir string
 	// The files numbered below count exist. Once they are known to have their blocks, each has pieceSize.
 	count, pieceSize atomic.Int64
+	// withheld says that the file system has kept the last blocks that were freed, and has had no space for us since.
+	withheld atomic.Bool
 
 	// mu guards changes to the files.
 	mu sync.Mutex
 	// allocated counts the pieces that this run has given blocks. A copied folder has the files without them.
 	allocated int64
-	// withheld says that the file system has kept the last piece that was freed, and has had no space for us since.
-	withheld bool
 	// blanks has the names of the blanks, by size. stocked has the sizes whose files this run has given blocks.
 	blanks  map[int64][]string
 	stocked map[int64]bool
@@ -50,7 +50,9 @@ func (r *reserve) refill(size, free int64) (taken int64) {
 	defer r.mu.Unlock()
 	piece := size / pieces
 	r.pieceSize.Store(piece)
-	r.withheld = r.withheld && free == 0
+	if free != 0 {
+		r.withheld.Store(false)
+	}
 	for r.allocated < pieces {
 		isNew := r.allocated == r.count.Load()
 		// What a write has just been given must not be taken back from it.
@@ -82,18 +84,15 @@ func allocate(fs vfs.FS, path string, size int64) error {
 	return errors.Join(f.Preallocate(0, size), f.Close())
 }
 
-// giveUp frees a piece, unless only keep are left or that is of no use. It reports whether it has.
+// giveUp frees a piece, unless only keep are left. It reports whether it has.
 func (r *reserve) giveUp(keep int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.count.Load() <= keep || r.withheld {
+	if r.count.Load() <= keep {
 		return false
 	}
-	before, _ := r.fs.GetDiskUsage(r.dir) // without the figures nothing counts as withheld
 	// If this frees nothing, the write fails again and takes the next.
 	_ = r.fs.Remove(r.takeLastLocked())
-	after, err := r.fs.GetDiskUsage(r.dir)
-	r.withheld = err == nil && after.AvailBytes == 0 && after.UsedBytes < before.UsedBytes
 	return true
 }
 

@@ -23,6 +23,7 @@ import (
 // make that share up, and a piece that is given up helps nobody. A file that finds no space then moves
 // into a file of the reserve, whose blocks it takes over. Each move uses one up, and most files
 // are small, so on such a disk the reserve also has blanks: files of other sizes that are only for this.
+// A flush moves into the files of the backing, and so ends each table before it outgrows one.
 
 const (
 	blankFormat = "blank-%d-%x"
@@ -31,7 +32,37 @@ const (
 	leastSmallBlanks, smallBlanksForShard = 32, 4
 	// A file that is appended to moves as it grows, and again when a start writes it anew.
 	largeBlanks = 2
+	// A table that begins with less than this part of a piece leaves the backing to larger ones.
+	smallTablesInPiece = 8
 )
+
+// unlessWithheld runs giveUp, which reports whether it has freed a file, unless that is known to be of no use.
+func (a *Account) unlessWithheld(giveUp func() bool) bool {
+	if a.reserve.withheld.Load() {
+		return false
+	}
+	before, _ := a.FS.GetDiskUsage(a.Dir) // without the figures nothing counts as withheld
+	if !giveUp() {
+		return false
+	}
+	after, err := a.FS.GetDiskUsage(a.Dir)
+	a.reserve.withheld.Store(err == nil && after.AvailBytes == 0 && after.UsedBytes < before.UsedBytes)
+	return true
+}
+
+// LargestTable is the size that a flush's next table can have while freed blocks are withheld, and otherwise zero.
+func (a *Account) LargestTable() int64 {
+	if !a.reserve.withheld.Load() {
+		return 0
+	}
+	b := &a.backing
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.files) == 0 {
+		return a.reserve.pieceSize.Load()
+	}
+	return b.files[len(b.files)-1].size
+}
 
 // findBlanks returns how many of the names are those of blanks.
 func (r *reserve) findBlanks(names []string) (count int) {
@@ -77,14 +108,11 @@ func (a *Account) stockBlanks(usage vfs.DiskUsage, free int64) {
 	a.reserve.stockBlanks(min(a.LongestLog, wanted/largeBlanks), largeBlanks, free)
 }
 
-// handOver passes move the smallest file with blocks for so many bytes, if freed ones are withheld. It leaves
+// handOver passes move the smallest file with blocks for so many bytes. It leaves
 // keep pieces, and unless that is none, the blanks that a start needs. It reports whether move has succeeded.
-func (r *reserve) handOver(bytes, keep int64, move func(path string) error) bool {
+func (r *reserve) handOver(bytes, keep int64, move func(path string) bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.withheld {
-		return false
-	}
 	var path string
 	pieceSize := int64(0)
 	if r.count.Load() > keep {
@@ -102,11 +130,14 @@ func (r *reserve) handOver(bytes, keep int64, move func(path string) error) bool
 	} else if path == "" {
 		path = r.takeLastLocked()
 	}
-	err := move(path)
-	if err != nil {
-		_ = r.fs.Remove(path) // it may have a part of the content
-	}
-	return err == nil
+	return move(path)
+}
+
+// handOver passes move a file with blocks for so many bytes, and reports whether move has succeeded.
+func (b *backing) handOver(bytes int64, move func(path string) bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.files) > 0 && b.files[len(b.files)-1].size >= bytes && move(b.takeLastLocked())
 }
 
 func blocksOf(info fs.FileInfo, err error) int64 {
@@ -118,10 +149,11 @@ func blocksOf(info fs.FileInfo, err error) int64 {
 	return cmp.Or(stat, new(syscall.Stat_t)).Blocks * blockSize
 }
 
-// moveIntoReserve gives the file blocks up to end, and reports whether it has. No write may be under way.
-func (f *file) moveIntoReserve(end, keep int64) bool {
+// moveIntoReserve gives the file blocks up to end if freed ones are withheld, and reports whether it has. No write may be under way.
+func (f *file) moveIntoReserve(end, keep int64, flush bool) bool {
+	a := f.account
 	own, err := f.Stat()
-	if err != nil || blocksOf(own, nil) >= end {
+	if err != nil || blocksOf(own, nil) >= end || !a.reserve.withheld.Load() {
 		return false
 	}
 	inode, links := durable.Identify(own)
@@ -129,7 +161,15 @@ func (f *file) moveIntoReserve(end, keep int64) bool {
 	for _, name := range []string{f.name, strings.TrimSuffix(f.name, durable.TempSuffix)} {
 		if info, err := os.Lstat(name); err == nil && links == 1 {
 			if found, _ := durable.Identify(info); found == inode {
-				return f.account.reserve.handOver(end, keep, func(blank string) error { return f.moveInto(blank, name) })
+				move := func(blank string) bool {
+					err := f.moveInto(blank, name)
+					if err != nil {
+						_ = a.FS.Remove(blank) // it may have a part of the content
+					}
+					return err == nil
+				}
+				small := end < a.reserve.pieceSize.Load()/smallTablesInPiece
+				return small && a.reserve.handOver(end, keep, move) || flush && a.backing.handOver(end, move) || !small && a.reserve.handOver(end, keep, move)
 			}
 		}
 	}
@@ -172,7 +212,7 @@ func (f *file) moveInto(blank, name string) error {
 		return err
 	}
 	// From here on the old file has no name, so no write may go to it.
-	err = errors.Join(unix.Dup2(int(to.Fd()), fd), durable.SyncDir(fsys, f.account.reserve.dir), durable.SyncDir(fsys, fsys.PathDir(name)))
+	err = errors.Join(unix.Dup2(int(to.Fd()), fd), durable.SyncDir(fsys, fsys.PathDir(blank)), durable.SyncDir(fsys, fsys.PathDir(name)))
 	f.broken = f.synced(err)
 	return nil
 }

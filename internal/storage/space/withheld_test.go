@@ -6,43 +6,17 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/fault/sized"
 )
 
-// rootsDisk has a share for root. Once that is overdrawn, no block that is freed can be had again.
-type rootsDisk struct {
-	*sized.Disk
-	overdrawn atomic.Bool
-}
-
-func newRootsDisk(dir string) *rootsDisk {
-	d := &rootsDisk{}
-	d.Disk = &sized.Disk{FS: vfs.Default, Dir: dir, Limits: func() (size, taken int64) {
-		if d.overdrawn.Load() {
-			return 8 * diskSize, 8 * diskSize
-		}
-		return 8 * diskSize, 0
-	}}
-	return d
-}
-
-func (d *rootsDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	usage, err := d.Disk.GetDiskUsage(path)
-	usage.TotalBytes += diskSize
-	usage.UsedBytes = uint64(diskuse.Allocated(d.Dir))
-	return usage, err
-}
-
 func TestTheReserveServesWhereFreedBlocksGoToRoot(t *testing.T) {
 	r, dir := &rig{t: t}, t.TempDir()
-	disk := newRootsDisk(dir)
+	disk := sized.NewWithRoot(vfs.Default, dir, 8*diskSize)
 	start := func() {
 		r.Account = New(t.Context(), Options{FS: disk, Dir: dir, IsTable: func(string) bool { return false }, LongestLog: 4 * mib, Logger: slog.New(slog.DiscardHandler)})
 	}
@@ -53,7 +27,7 @@ func TestTheReserveServesWhereFreedBlocksGoToRoot(t *testing.T) {
 	}
 	start()
 	r.look()
-	disk.overdrawn.Store(true)
+	disk.Overdrawn.Store(true)
 
 	// A write that waited for space would hang this test.
 	start()
@@ -93,14 +67,14 @@ func TestTheReserveServesWhereFreedBlocksGoToRoot(t *testing.T) {
 
 func TestNoFileMovesIntoABlankThatACrashHasLeftHalfWritten(t *testing.T) {
 	r, dir := &rig{t: t}, t.TempDir()
-	disk := newRootsDisk(dir)
+	disk := sized.NewWithRoot(vfs.Default, dir, 8*diskSize)
 	r.Account = New(t.Context(), Options{FS: disk, Dir: dir, IsTable: func(string) bool { return false }, Logger: slog.New(slog.DiscardHandler)})
 	r.look()
 	blank, err := os.OpenFile(filepath.Join(r.reserve.dir, r.reserve.blanks[smallBlank][0]), os.O_WRONLY, 0)
 	if err == nil {
 		_, err = blank.WriteString("the content of another file")
 	}
-	disk.overdrawn.Store(true)
+	disk.Overdrawn.Store(true)
 	if err := errors.Join(err, blank.Close(), r.write("identity", 3)); err != nil {
 		t.Fatal(err)
 	}

@@ -37,6 +37,12 @@ func writeExpiring(b *disk.Batch, sorted ids.Sorted, seq cluster.Seq, space rows
 	var key []byte
 	return sorted.Each(first, end, crowd, func(at ids.Millis, bucket ids.Bucket, records []byte) error {
 		key = bucketKey(key[:0], space, at, bucket, seq)
+		// The ranges of expired IDs follow the stray ones, and begin before them.
+		if space == spaceTimely {
+			if err := b.MayEndFile(key); err != nil {
+				return err
+			}
+		}
 		return b.Set(key, records)
 	})
 }

@@ -89,6 +89,9 @@ func (e *Env) Fit(bytes int64) {
 	e.memory.diskLimit.Store(bytes)
 }
 
+// LimitFiles has flushes keep each file under the size that largest returns, unless that is zero. It must come before any shard is opened.
+func (e *Env) LimitFiles(largest func() int64) { e.disk.LimitFiles(largest) }
+
 // SetFull has dead data removed with more effort while writes are refused for want of space.
 func (e *Env) SetFull(full bool) { e.disk.SetFull(full) }
 

@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +28,9 @@ type Batch struct {
 	rowWork, packWork vfs.DiskWriteCategory
 	paths             []string
 	file              *sstable.Writer
+	// room is the file's FileRoom. Its last deleted range is held back, since MayEndFile may have to divide it.
+	room      int64
+	lastRange pebble.KeyRange
 	// keys and keyBytes count the rows' keys.
 	keys, keyBytes int64
 }
@@ -70,12 +75,24 @@ func removeBatches(fs vfs.FS, dir string) error {
 
 // EndFile makes what follows go to another file.
 func (b *Batch) EndFile() error {
+	err := b.writeLastRange()
 	if b.file == nil {
-		return nil
+		return err
 	}
 	file := b.file
 	b.file = nil
-	return file.Close()
+	return cmp.Or(err, file.Close())
+}
+
+func (b *Batch) writeLastRange() error {
+	r := b.lastRange
+	if b.lastRange = (pebble.KeyRange{}); bytes.Compare(r.Start, r.End) >= 0 {
+		return nil
+	}
+	if err := b.needFile(); err != nil {
+		return err
+	}
+	return b.file.DeleteRange(r.Start, r.End)
 }
 
 func (b *Batch) needFile() error {
@@ -91,7 +108,7 @@ func (b *Batch) needFile() error {
 	const leastKeysInBlock = 16
 	least := leastKeysInBlock * int(b.db.keyLength.Load())
 	o.BlockSize, o.IndexBlockSize = max(o.BlockSize, least), max(o.IndexBlockSize, least)
-	b.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), o)
+	b.file, b.room = sstable.NewWriter(objstorageprovider.NewFileWritable(f), o), b.FileRoom()
 	return nil
 }
 
@@ -130,8 +147,7 @@ func (b *Batch) Delete(key []byte) error {
 
 // DeleteRange deletes the keys from start up to end. It keeps both slices.
 func (b *Batch) DeleteRange(start, end []byte) error {
-	if err := b.needFile(); err != nil {
-		return err
-	}
-	return b.file.DeleteRange(start, end)
+	err := b.writeLastRange()
+	b.lastRange = pebble.KeyRange{Start: start, End: end}
+	return err
 }

@@ -64,6 +64,8 @@ type Shared struct {
 	files   *pebble.FileCache
 	lookups *lookup.Memory
 
+	// largestFile is the function given to LimitFiles.
+	largestFile func() int64
 	// full is set by SetFull.
 	full atomic.Bool
 	// baseSize is the size that the level below level 0 aims at.
@@ -88,7 +90,7 @@ func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, flushes 
 		fs: checkedFS{fs, fatal}, logger: logger, fatal: fatal,
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
-		flushes:  flushes, slots: slots,
+		flushes:  flushes, slots: slots, largestFile: func() int64 { return 0 },
 		merges: scheduler.NewClass(slots.mergesNeed), reclaiming: scheduler.NewClass(slots.reclaimingNeed), surveys: scheduler.NewClass(slots.surveysNeed),
 	}
 }

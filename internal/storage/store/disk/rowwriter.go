@@ -71,7 +71,7 @@ func (w *RowWriter) Set(key, value []byte) error {
 	if len(w.prefixes) > 0 || len(w.deletes) > 0 || w.looking {
 		w.finishBefore(key)
 	}
-	return cmp.Or(w.err, w.batch.Set(key, value))
+	return cmp.Or(w.err, w.batch.MayEndFile(key), w.batch.Set(key, value))
 }
 
 // Delete deletes a key, whose bytes must not change until the batch is written.

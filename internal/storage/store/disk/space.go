@@ -1,12 +1,17 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/spares"
 )
 
@@ -22,6 +27,34 @@ func IsBatch(path string) bool { return strings.HasPrefix(filepath.Base(path), b
 // LimitMerges has merges run one at a time unless fit says that the disk has
 // room for so many. It must be called before any database is opened.
 func (s *Shared) LimitMerges(fit func(merges int64) bool) { s.slots.fit = fit }
+
+// LimitFiles gives batches the size that their next file can have, or zero for any. It must be called before any database is opened.
+func (s *Shared) LimitFiles(largest func() int64) { s.largestFile = largest }
+
+// FileRoom is how much content the batch's next file should have at most. The rest is for what ends it.
+func (b *Batch) FileRoom() int64 {
+	// A collection that wrote small packs would only have to merge them again.
+	if largest := b.db.shared.largestFile(); largest > 0 && b.packWork != diskmeter.Collection {
+		return largest - largest/8
+	}
+	return math.MaxInt64
+}
+
+// MayEndFile ends the file if it has no room left. No later key or range may begin before key, and no earlier key lie at or after it.
+func (b *Batch) MayEndFile(key []byte) error {
+	if b.file == nil || b.room == math.MaxInt64 || int64(b.file.Raw().EstimatedSize()) < b.room {
+		return nil
+	}
+	// Files must not overlap, so a range that goes on is divided between them.
+	var rest pebble.KeyRange
+	if bytes.Compare(b.lastRange.End, key) > 0 {
+		rest = pebble.KeyRange{Start: bytes.Clone(key), End: b.lastRange.End}
+		b.lastRange.End = rest.Start
+	}
+	err := b.EndFile()
+	b.lastRange = rest
+	return err
+}
 
 // Reuse has tables written over the pool's files. It must be called before any database is opened.
 func (s *Shared) Reuse(pool *spares.Pool) { s.spares = pool }

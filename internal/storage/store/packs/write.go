@@ -29,6 +29,9 @@ type pending struct {
 	drafted blocks.Place
 }
 
+// space is about what the value takes in a pack, whose block, index and list each have its name.
+func (p *pending) space() int64 { return int64(p.size + 3*len(p.name)) }
+
 // NewWriter continues behind the packs that db has.
 func NewWriter(db *disk.DB) (Writer, error) {
 	var w Writer
@@ -110,9 +113,9 @@ func sizes(values []pending) (all, drafted int64) {
 // writePacks writes values, which are in the order of their names, as a series of new packs.
 func writePacks(batch *disk.Batch, values []pending) error {
 	for len(values) > 0 {
-		n, size := 1, values[0].size
-		for ; n < len(values) && size+values[n].size <= FullPack; n++ {
-			size += values[n].size
+		n, size, room := 1, values[0].size, batch.FileRoom()-values[0].space()
+		for ; n < len(values) && size+values[n].size <= FullPack && values[n].space() <= room; n++ {
+			size, room = size+values[n].size, room-values[n].space()
 		}
 		if err := batch.WriteApart(int64(size), func(f *disk.ApartFile) error { return fill(f, values[:n]) }); err != nil {
 			return err
