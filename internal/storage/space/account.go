@@ -191,6 +191,9 @@ func (a *Account) measure(b Books) error {
 	a.backing.need.Store(unwritten)
 	defer a.measured.Raise()
 	size, free := int64(usage.TotalBytes), int64(usage.AvailBytes)
+	if free > 0 {
+		a.reserve.withheld.Store(false)
+	}
 	if a.ranOutLately() {
 		// A quota, or a lack of inodes, does not show in the free space.
 		free = 0

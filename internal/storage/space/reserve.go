@@ -50,9 +50,6 @@ func (r *reserve) refill(size, free int64) (taken int64) {
 	defer r.mu.Unlock()
 	piece := size / pieces
 	r.pieceSize.Store(piece)
-	if free != 0 {
-		r.withheld.Store(false)
-	}
 	for r.allocated < pieces {
 		isNew := r.allocated == r.count.Load()
 		// What a write has just been given must not be taken back from it.

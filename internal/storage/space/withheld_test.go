@@ -82,3 +82,19 @@ func TestNoFileMovesIntoABlankThatACrashHasLeftHalfWritten(t *testing.T) {
 		t.Fatalf("the file has %q (%v)", got, err)
 	}
 }
+
+// A table that has its first blocks cannot move, so it would otherwise fail for ever beside a backing that could serve it.
+func TestFreedBlocksCountAgainOnceAnyAreAvailableThoughWritesStillFail(t *testing.T) {
+	r, dir := &rig{t: t}, t.TempDir()
+	disk := sized.NewWithRoot(vfs.Default, dir, 8*diskSize)
+	r.Account = New(t.Context(), Options{FS: disk, Dir: dir, IsTable: func(string) bool { return true }, Logger: slog.New(slog.DiscardHandler)})
+	r.look()
+	disk.Overdrawn.Store(true)
+	if err := r.write("table", 8*mib); !durable.RanOut(err) || r.look().Free > 0 || r.LargestTable() != mib {
+		t.Fatalf("a table got %v, and may have %d bytes", err, r.LargestTable())
+	}
+	disk.Overdrawn.Store(false)
+	if r.look(); r.LargestTable() != 0 {
+		t.Fatal("freed blocks still count as withheld")
+	}
+}
