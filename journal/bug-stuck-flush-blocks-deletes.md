@@ -17,4 +17,4 @@
 
 **Tests.** `TestAFlushThatWaitsForSpaceHoldsUpNoOtherShard`, `TestADeleteIsFlushedAlthoughOthersHaveTakenTheSpaceForTheRowsBeforeIt`, and the two in `space/backing_test.go`. The second replaces the marked test, whose disk refused every write past 256 KiB of a file, whatever the node held or freed. The new one has a disk with a size, deletes the old rows as well as the new, and asks that the space comes back.
 
-**Limit.** On an ext4 whose share for root is used up, freed blocks go to nobody else, and that holds for the backing too.
+**Limit.** On an ext4 whose share for root is used up, freed blocks go to nobody else, so a flush [takes the backing's files over](bug-backing-lost-to-root.md).

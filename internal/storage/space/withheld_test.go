@@ -3,15 +3,18 @@ package space
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/fault/sized"
+	"example.com/catena/internal/base/knownbug"
 )
 
 func TestTheReserveServesWhereFreedBlocksGoToRoot(t *testing.T) {
@@ -97,4 +100,18 @@ func TestFreedBlocksCountAgainOnceAnyAreAvailableThoughWritesStillFail(t *testin
 	if r.look(); r.LargestTable() != 0 {
 		t.Fatal("freed blocks still count as withheld")
 	}
+}
+
+func TestManySmallFlushesFitTheirBackingWhereFreedBlocksGoToRoot(t *testing.T) {
+	const shards, flush = 40, mib / 2
+	r, dir := &rig{t: t}, t.TempDir()
+	disk, always := sized.NewWithRoot(vfs.Default, dir, 8*diskSize), func(string) bool { return true }
+	r.Account = New(t.Context(), Options{FS: disk, Dir: dir, IsTable: always, IsFlush: always, Logger: slog.New(slog.DiscardHandler)})
+	r.commit(shards*flush, time.Now())
+	disk.Overdrawn.Store(true)
+	var err error
+	for shard := 0; shard < shards && err == nil; shard++ {
+		err = r.write(fmt.Sprint("table-", shard), flush)
+	}
+	knownbug.Shows(t, "where freed blocks go to root, each table uses up a whole file of the backing", err)
 }

@@ -38,7 +38,13 @@ func randomRows(random *rand.Rand, truth map[string][]byte) (prefixes [][]byte, 
 }
 
 func TestRowWriterAgainstAMap(t *testing.T) {
+	t.Run("in one file", func(t *testing.T) { writeAgainstAMap(t, 0) })
+	t.Run("in small files", func(t *testing.T) { writeAgainstAMap(t, 4<<10) })
+}
+
+func writeAgainstAMap(t *testing.T, largestFile int64) {
 	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	d.shared.LimitFiles(func() int64 { return largestFile })
 	random, truth := rand.New(rand.NewPCG(1, 1)), map[string][]byte{}
 	for round := range 90 {
 		prefixes, changes := randomRows(random, truth)
