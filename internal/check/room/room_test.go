@@ -19,6 +19,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
@@ -193,6 +194,29 @@ func TestARepairFromTheLogsLeavesTheReserveAlone(t *testing.T) {
 	r.awaitStatus("node4 has no room for a copy")
 	r.setDisk(small, 1000*mib, 0)
 	r.eventually("the shard is whole", func() bool { return r.status().Shards[0].Whole })
+}
+
+func TestAStandInWhoseLogFillsItsDiskStillGetsASmallCopy(t *testing.T) {
+	r := start(t, launch.Settings{Nodes: 3, Shards: 1}, 0, "--stand-in-grace", "30s")
+	r.putSaves("p", 20)
+	r.diskSize = 100 * mib
+	_, err := r.AddNode()
+	r.must(err)
+	r.awaitStatus("node4")
+	r.must(r.Nodes()[2].Stop(patience))
+	for i := range 100 {
+		// A refusal for want of room is right.
+		_, _ = r.client.Commit(r.Context(), catena.NewTxn("p").Put(fmt.Sprint("save-", i%20), make([]byte, mib)))
+	}
+	r.eventually("the copy is made or refused", func() bool {
+		s := r.status().Shards[0]
+		return s.Whole || strings.Contains(s.Problem, "has no room for a copy")
+	})
+	var broken error
+	if out := r.command(patience, "wait", "--for", "10s"); !r.status().Shards[0].Whole {
+		broken = errors.New(out)
+	}
+	knownbug.MayShow(t, "a stand-in's own log can leave no room for its copy", broken)
 }
 
 func TestADamagedCopyMakesWayForItsReplacement(t *testing.T) {

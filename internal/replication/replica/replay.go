@@ -11,7 +11,7 @@ const slowReplay = 100 * time.Millisecond
 
 // replays counts the full members that are replaying their logs. After a
 // recovery their chains are open, but take no call until that is done. So the
-// node's joiners, which have twice as much to replay and no caller, wait for them.
+// node's joiners, which have twice as much to replay and no caller, wait for those that make progress.
 type replays struct {
 	mu    sync.Mutex
 	count int

@@ -80,7 +80,7 @@ func (r *replica) step(now time.Time, budget int) (more bool) {
 	if more = r.more || r.applying; !more {
 		r.endCatchUp()
 	}
-	r.noteReplay(r.serving() && r.chain.Replaying())
+	r.noteReplay(r.serving() && r.chain.Replaying() && r.progress.idleTicks.Load() < stuckAfter)
 	r.endStep()
 	return more
 }
