@@ -37,8 +37,8 @@ const (
 	partsInDisk = 16
 	maxReserve  = int64(32 * bytesize.MiB)
 	maxSlack    = int64(256 * bytesize.MiB)
-	// maxMerge is about the most that one merge writes, however large its shard is.
-	maxMerge = int64(2 * bytesize.GiB)
+	// deepMerge is about the most that a merge below level 0 writes, however large its shard is.
+	deepMerge = int64(2 * bytesize.GiB)
 	// With less room than scarce, a node can run out within seconds, so it watches more closely.
 	scarce = int64(4 * bytesize.GiB)
 
@@ -76,6 +76,8 @@ type Survey struct {
 	Shards map[cluster.ShardID]int64
 	// Passing is what the merges under way will give back.
 	Passing int64
+	// Merge is about the most that a merge of any database's level 0 would write now.
+	Merge int64
 }
 
 // Books are the parts of a node that an account reads and tells.
@@ -234,7 +236,7 @@ func (a *Account) unpromisedLocked() int64 {
 func (a *Account) balanceLocked() {
 	d := &cluster.Disk{
 		Size: a.size, Free: a.free, Margin: min(a.size/10, scarce), Slack: min(a.size/partsInDisk, maxSlack),
-		MergeLimit: maxMerge, Shards: map[cluster.ShardID]int64{},
+		MergeLimit: max(deepMerge, a.survey.Merge), Shards: map[cluster.ShardID]int64{},
 	}
 	maps.Copy(d.Shards, a.survey.Shards)
 	maps.DeleteFunc(a.refused, func(_ cluster.ShardID, r refusal) bool { return !r.stands(a.Disk()) })

@@ -204,3 +204,13 @@ func TestARefusalStandsWhileTheDiskIsFullAndTheCopyWouldNotFit(t *testing.T) {
 		}
 	}
 }
+
+func TestRoomIsKeptForAMergeOfAnySize(t *testing.T) {
+	r := newRig(t)
+	r.survey.Shards = map[cluster.ShardID]int64{0: 5 * deepMerge}
+	usual := r.look().Room
+	r.survey.Merge = deepMerge + 100*mib
+	if less := usual - r.look().Room; less != 100*mib {
+		t.Fatalf("a merge that is larger by 100 MiB takes %d bytes more", less)
+	}
+}

@@ -111,8 +111,16 @@ func (e *Env) Survey() space.Survey {
 		lasting, passing := s.Size()
 		survey.Shards[s.id] = lasting
 		survey.Passing += passing
+		survey.Merge = max(survey.Merge, s.db.Load().largestMerge())
 	}
 	return survey
+}
+
+func (d *database) largestMerge() int64 {
+	if d.disk == nil {
+		return 0
+	}
+	return d.disk.LargestMerge()
 }
 
 // Size returns the bytes that the database will take once it is flushed, and

@@ -150,3 +150,21 @@ func TestADeleteIsFlushedAlthoughOthersHaveTakenTheSpaceForTheRowsBeforeIt(t *te
 		})
 	}
 }
+
+func TestASurveyCountsTheLayersThatWaitForAMerge(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
+	const rows, size = 500, 2000
+	empty := r.env.Survey().Merge
+	// The first flush overlaps nothing, and so is no layer.
+	for range 3 {
+		for i := range rows {
+			r.write(put(fmt.Sprint(i), make([]byte, size)))
+		}
+		r.flush()
+	}
+	for deadline := time.Now().Add(patience); r.env.Survey().Merge < empty+rows*size; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the largest merge has gone from %d to %d bytes", empty, r.env.Survey().Merge)
+		}
+	}
+}

@@ -74,6 +74,9 @@ func (d *DB) Passing() int64 {
 	return m.Compact.InProgressBytes + int64(m.Table.ObsoleteSize)
 }
 
+// LargestMerge is about the most that one merge of level 0 would write now. One that is ordered takes all its layers, however large.
+func (d *DB) LargestMerge() int64 { return d.gate.debt.Load() + d.shared.baseSize }
+
 // discard gives back the space of a batch that has failed.
 func (b *Batch) discard() (err error) {
 	for _, path := range b.paths {
