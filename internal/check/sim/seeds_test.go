@@ -11,7 +11,7 @@ func TestSeedsThatReachRareStates(t *testing.T) {
 		"nothing is left to rebuild from":                           {353289, 587920, 958714},
 		"only damaged copies have the newest opening":               {361297, 441498},
 		"the last full copy has its database right below its table": {892117},
-		"with no memos, only a scarred log has the last openings":   {234474},
+		"with no memos, only a scarred log has the last openings":   {234474, 599174, 869208},
 		"an old service tells of a chain before the newest copy":    {50301498},
 	} {
 		for _, seed := range seeds {
