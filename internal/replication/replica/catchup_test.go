@@ -1,11 +1,17 @@
 package replica
 
 import (
+	"context"
+	"math"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/bulk"
 )
 
 type oneCore struct{ realScheduler }
@@ -73,5 +79,34 @@ func TestAJoinerGainsOnItsChainWithoutAPermit(t *testing.T) {
 	}
 	if applied != catchUpGain*arrivals {
 		t.Fatalf("applied %d entries while %d came", applied, arrivals)
+	}
+}
+
+// slowSource counts the fetches that have begun, and ends none.
+type slowSource struct{ fetches *atomic.Int64 }
+
+func (s slowSource) Entries(ctx context.Context, _ cluster.Peer, _ cluster.ShardID, _ cluster.Span) (bulk.Batch, error) {
+	s.fetches.Add(1)
+	<-ctx.Done()
+	return bulk.Batch{}, ctx.Err()
+}
+
+func TestJoinersFetchNoMoreThanTheGreatestValuesLeaveRoomFor(t *testing.T) {
+	r := newRig(t)
+	n := r.start("a")
+	var fetches atomic.Int64
+	n.Copier = slowSource{&fetches}
+	room := n.Ledger.Replication.Free()
+	for shard := range cluster.ShardID(replayedShards) {
+		n.leadAlone(shard, 1)
+		n.insideShard(shard, func(r *replica) {
+			r.catchUp.earn(1)
+			host{r}.Fetch(math.MaxUint64, cluster.Peer{Node: "b"}, cluster.Span{First: 1, Last: 1})
+		})
+	}
+	r.until("each has begun or waits", func() bool { return fetches.Load()+n.Ledger.Replication.Shortages() == replayedShards })
+	// One more may overdraw.
+	if most := room/(2*wire.MaxValue) + 1; int(fetches.Load()) > most {
+		t.Fatalf("%d fetches run at once, and there is room for %d", fetches.Load(), most)
 	}
 }

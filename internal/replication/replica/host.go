@@ -2,6 +2,7 @@ package replica
 
 import (
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
 )
@@ -92,7 +93,7 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 		}
 		// The lease lasts until the entries are synced, since the log holds them that long.
 		lease := h.set.Ledger.Replication.Lease()
-		if lease.Await(h.set.ctx, 2*fetchSize) != nil {
+		if lease.Await(h.set.ctx, h.set.fetchMemory()) != nil {
 			return
 		}
 		entries, err := h.fetchEntries(source, span)
@@ -112,6 +113,10 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 		})
 	})
 }
+
+// fetchMemory is for a batch whose size is not known yet, which is in memory twice as it arrives. It has at least
+// one entry, and so may have the greatest value, if the node's budget is meant for those.
+func (s *Set) fetchMemory() int { return min(max(s.Ledger.Floor(), 2*fetchSize), 2*wire.MaxValue) }
 
 func sizeOf(entries []cluster.Entry) (bytes int) {
 	for _, e := range entries {

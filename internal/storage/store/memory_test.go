@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -267,5 +268,39 @@ func TestLongNamesOfPartitionsKeepTheTablesWithinTheirBudget(t *testing.T) {
 	// Those that were refused have no flush of their own to wait for.
 	for _, r := range slices.Backward(replicas) {
 		r.catchUp(head.log[:1])
+	}
+}
+
+func TestReadsThatMustWaitForMemoryCopyNoValue(t *testing.T) {
+	const reads = 32
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "s")
+	r.write(put("save", make([]byte, wire.MaxValue)))
+	others := r.env.ledger.Reads.Lease()
+	others.Reserve(1 << 30)
+	calls := make([]Call, reads)
+	for i := range calls {
+		calls[i] = callOf(readOf(wire.Op{Code: wire.OpGet, Key: []byte("save")}))
+	}
+	all := r.env.ledger.Reads.Lease()
+	all.Set(r.env.ledger.Reads.Free())
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	used, _ := r.Read(calls, func(*Call, []byte) { t.Error("a read was answered without memory") })
+	runtime.ReadMemStats(&after)
+	if made := after.TotalAlloc - before.TotalAlloc; used != reads || made > wire.MaxValue {
+		t.Errorf("%d reads that wait have allocated %d MiB", used, made>>20)
+	}
+
+	others.Release()
+	all.Release()
+	for answered := 0; answered < reads; {
+		for _, call := range r.awaitWarmed() {
+			r.Read([]Call{call}, func(_ *Call, reply []byte) {
+				if answered++; len(reply) < wire.MaxValue {
+					t.Fatalf("a read got %q", reply)
+				}
+			})
+		}
 	}
 }

@@ -74,7 +74,10 @@ func (v *view) get(k *rows.Key, content bool, value *wire.Value) error {
 			return nil
 		}
 	}
-	if v.shard.rows.Get(k, content, value) {
+	if v.shard.rows.Get(k, false, value) {
+		if content && value.Kind == wire.Bytes && value.Bytes == nil {
+			return v.gather(k, value)
+		}
 		return nil
 	}
 	row := v.fetch.row(k, content)
@@ -90,6 +93,16 @@ func (v *view) get(k *rows.Key, content bool, value *wire.Value) error {
 		return errCold
 	}
 	*value = row.value
+	return nil
+}
+
+// gather copies a large value out of the tables, once the call has room for it. Otherwise a batch of
+// calls that must wait would each make the copy and a reply in vain, faster than those are collected.
+func (v *view) gather(k *rows.Key, value *wire.Value) error {
+	if err := v.call.reserve(&v.shard.env.ledger.Reads, v.shard.rows.Length(k)); err != nil {
+		return err
+	}
+	v.shard.rows.Get(k, true, value)
 	return nil
 }
 

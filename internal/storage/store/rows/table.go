@@ -83,6 +83,12 @@ func (t *Table) Get(k *Key, content bool, v *wire.Value) bool {
 	return true
 }
 
+// Length returns that of the bytes which Get has left out of a key's value.
+func (t *Table) Length(k *Key) int {
+	var probe arena.Probe
+	return t.find(k, &probe).length()
+}
+
 // Hides reports whether a cut hides the row with this key and version.
 func (t *Table) Hides(k *Key, version wire.Version) bool {
 	if t.cuts.Empty() || k.Space != Data {
