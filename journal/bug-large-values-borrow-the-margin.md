@@ -15,3 +15,17 @@ That was half a fix. The Go client's flood fills the tables, so its heap borrowe
 **Cost.** About half as many collections again in such a flood. The limit is still soft.
 
 **Test.** `TestAHeapOfLargeValuesLeavesRoomToPassItsLimit`, and the flood, which is unchanged.
+
+## With many shards it came back
+
+**How it showed.** Three nodes of 256 MiB had 100 shards, 100 writers and 16 readers of 4 MiB values, and one was paused now and then. A node that was never paused reached 262 MiB. Eight others had 239 to 254, six of them with the fixes of [the returning node](bug-return-passes-memory.md).
+
+**Cause.** The runtime's figures, every 10 ms, showed over 40 MiB allocated during one collection, and the heap 25 MiB past its limit. The open databases make a heap costly to scan, so it borrowed the margin down to an eighth again, although its large values were as many as before.
+
+The profiles also showed work that the ledger did not know. A read of a large value that was in the tables copied it and made its reply before it looked for room, and threw both away if there was none. 32 such reads allocated 132 MiB in one call. Mending that alone made no difference that I could measure on real processes.
+
+**Fix.** A heap borrows none of the margin that the ledger's recent peak would fill. A call reserves room before it copies a value. Nine nodes then had 223 to 232 MiB, and took as many writes a second.
+
+**What is left.** The limit is still soft: nothing makes a large allocation wait for a collection.
+
+**Tests.** `TestAHeapThatIsCostlyToCollectLeavesRoomForItsLargeValuesToo` and `TestReadsThatMustWaitForMemoryCopyNoValue`.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/sleep"
 )
 
@@ -54,11 +55,13 @@ func CoresFor(memory bytesize.Size) int { return max(2, int(memory/(64*bytesize.
 // limitHeap gives the Go heap what is left, until ctx ends. The heap is mostly
 // short-lived buffers, so letting it grow well past its live size saves most
 // collections. What C's allocator keeps has no known bound, so it is measured.
-func (b budget) limitHeap(ctx context.Context, offHeap int64) {
+func (b budget) limitHeap(ctx context.Context, offHeap int64, work *ledger.Ledger) {
 	debug.SetGCPercent(400)
-	for {
+	for inProgress := int64(0); ; {
+		// Work comes in bursts, so its peak fades slowly.
+		inProgress = max(int64(work.Reserved()), inProgress-inProgress/16)
 		outside := residentOutsideGo()
-		own, borrowed, pause := b.heap(offHeap, outside), b.borrowed(outside, measureHeap()), measureEvery
+		own, borrowed, pause := b.heap(offHeap, outside), b.borrowed(outside, inProgress, measureHeap()), measureEvery
 		if borrowed > own || outside > b.total/4 {
 			pause = measureCrowdedEvery
 		}
@@ -78,12 +81,13 @@ func (b budget) heap(offHeap, outside int64) int64 {
 // the queues grow meanwhile, and that leaves it less room still.
 //
 // The room follows what a collection costs. Large values cost it nothing, and they are what
-// carries a heap past its limit before a collection has ended. So the room is kept free for that.
-func (b budget) borrowed(outside int64, h heapUse) int64 {
+// carries a heap past its limit before a collection has ended: all work in progress may be replaced meanwhile.
+// So that much of the margin is kept free, however costly the rest of the heap is.
+func (b budget) borrowed(outside, inProgress int64, h heapUse) int64 {
 	if outside == 0 {
 		return 0
 	}
-	return min(h.live+min(2*h.live, 4*h.scanned), b.total-outside-b.total/8)
+	return min(h.live+min(2*h.live, 4*h.scanned), b.total-outside-min(max(inProgress, b.total/8), b.total/5))
 }
 
 // heapUse has the bytes that the last collection left, and those that one has to search for pointers.

@@ -23,11 +23,11 @@ func TestTheHeapGivesWayToMemoryOutsideIt(t *testing.T) {
 func TestACrowdedHeapBorrowsOnlyWhatIsUnused(t *testing.T) {
 	b := divide(MinMemory)
 	live := b.total / 4
-	if got := b.borrowed(b.total/4, heapUse{live, live / 2}); got < 2*live {
+	if got := b.borrowed(b.total/4, 0, heapUse{live, live / 2}); got < 2*live {
 		t.Errorf("with half of the memory unused, a heap of %d may grow to %d", live, got)
 	}
 	for outside := int64(0); outside <= b.total; outside += b.total / 32 {
-		if got := b.borrowed(outside, heapUse{b.total, b.total}); got > 0 && (outside == 0 || got+outside >= b.total) {
+		if got := b.borrowed(outside, 0, heapUse{b.total, b.total}); got > 0 && (outside == 0 || got+outside >= b.total) {
 			t.Errorf("with %d bytes outside it, the heap may have %d of %d", outside, got, b.total)
 		}
 	}
@@ -44,9 +44,18 @@ func TestAHeapOfLargeValuesLeavesRoomToPassItsLimit(t *testing.T) {
 	runtime.KeepAlive(values)
 	tables := b.stores * 5 / 8
 	for _, outside := range []int64{tables / 2, tables + program/2} {
-		if free := b.total - outside - max(b.heap(tables, outside), b.borrowed(outside, use)); free < b.total/5 {
+		if free := b.total - outside - max(b.heap(tables, outside), b.borrowed(outside, 0, use)); free < b.total/5 {
 			t.Errorf("a heap of %+v, with %d bytes outside it, leaves %d free", use, outside, free)
 		}
+	}
+}
+
+// The figures are those of a node with 100 replicas in a flood of the greatest values.
+func TestAHeapThatIsCostlyToCollectLeavesRoomForItsLargeValuesToo(t *testing.T) {
+	const outside, inProgress = 78 << 20, 60 << 20
+	b := divide(256 * bytesize.MiB)
+	if free := b.total - outside - b.borrowed(outside, inProgress, heapUse{live: 90 << 20, scanned: 25 << 20}); free < b.total/5 {
+		t.Errorf("it leaves %d bytes free", free)
 	}
 }
 

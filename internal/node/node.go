@@ -151,7 +151,7 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.stores.LimitFiles(n.space.LargestTable)
-	go n.budget.limitHeap(ctx, n.stores.OffHeap())
+	go n.budget.limitHeap(ctx, n.stores.OffHeap(), n.memory)
 	n.agent = agent.New(agent.Options{
 		Network: &n.Network, Addresses: n.Membership, Binding: n.folder.Binding(), Bind: n.folder.Bind, Memos: n.log.Memos, Memory: n.folder,
 		Registration: cluster.Registration{
