@@ -12,4 +12,16 @@
 
 My first version left only the entries' own size, and let the one that passed them overshoot the bound. The test still failed, since rows take more than their entry.
 
+**On real processes** it showed once each `fsync` of the nodes was delayed by 25 ms, with `strace`. The large writes then take 9 to 15 s at the median.
+
+| The small writes go to | 27d8da2 | With the fix |
+|---|---|---|
+| Shards with no large writes: longest | 17.9 s | 0.14 s |
+| All shards: p99, in two runs | 14.1 and 9.6 s | 4.6 and 3.8 s |
+| All shards: longest | 14.6 and 13.0 s | 11.3 and 9.6 s |
+
+**What is left.** A small write can still wait for seconds if its own shard takes large ones on such a disk. By my reading, entries are applied in order, and each large one waits for its shard's flush, behind those of the others. I tried no cure.
+
+**Cost.** The large writes of those runs were 8% and about 30% fewer. That includes the other changes for [the returning node](bug-return-passes-memory.md), and the flushes of three times as many small writes.
+
 **Tests.** `TestASmallEntryThatWaitsIsNotPassedOverByLargeOnes`, which chooses the order in which the owners run and measures no time, and `TestRoomIsNotKeptForAnEntryThatIsNoLongerOffered`.
