@@ -19,7 +19,7 @@
 **Fix.**
 
 1. A call that has got further drops a fetch that is older than the last flush.
-2. A read that is in the way gives its hold up between two guards and starts again. The remembered digests spare it the guards that still hold. It gives way only beyond the guard where it last did, and no more once it has had to sum one twice, so it ends.
+2. A read that is in the way gives its hold up between two guards and starts again. The remembered digests spare it the guards that still hold. It gives way only beyond the guard where it last did, and [no more once most of its work is done twice](bug-small-guards-restart.md), so it ends.
 
 With that the second row still had 777 ms, and 67 saves failed: the read took its hold again at once, and the shard got only 1 MiB further with each guard. So no hold begins for 50 ms after entries have waited.
 

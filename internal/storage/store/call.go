@@ -29,6 +29,8 @@ type Call struct {
 	claim *claim
 	// gaveWayAt is the guard before which a long read last gave up its hold.
 	gaveWayAt int
+	// headway is the keys that it has summed for the first time, less those that it had to sum again after giving way.
+	headway int
 }
 
 // Resumed reports whether the call has come from Warmed.

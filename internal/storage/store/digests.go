@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"unsafe"
@@ -173,11 +172,12 @@ func (v *view) Recall(guard *wire.Op) (holds bool, _ error) {
 
 // Remember implements txn.RangeMemory.
 func (v *view) Remember(guard *wire.Op, keys int) {
+	if v.progress.Done() < v.call.gaveWayAt {
+		v.call.headway -= keys + 1
+	} else {
+		v.call.headway += keys + 1
+	}
 	if keys >= leastWatchedKeys && v.seesApplied(guard) {
-		// A read that had to sum a guard again would do so each time that it gave way, and might never end.
-		if v.progress.Done() < v.call.gaveWayAt {
-			v.call.gaveWayAt = math.MaxInt
-		}
 		v.shard.digests.add(v.partition.Name, guard, keys, v.operations)
 		// Poll keeps the shard to its budget.
 		v.shard.wake()

@@ -132,9 +132,10 @@ func (s *Shard) resume(call *Call, r *request, v *view) error {
 	return nil
 }
 
-// mustGiveWay is asked before a range guard. A call keeps its hold until it has got further than the last time.
+// mustGiveWay is asked before a range guard. A call keeps its hold until it has got further than the last time,
+// and for good once most of its work is done twice, so it ends.
 func (v *view) mustGiveWay() bool {
-	return v.shard.holds.draining && v.holding && v.call.long.defers() && v.progress.Done() > v.call.gaveWayAt
+	return v.shard.holds.draining && v.holding && v.call.long.defers() && v.progress.Done() > v.call.gaveWayAt && v.call.headway >= 0
 }
 
 // heldForAnother reports whether a commit's effects would change what a long write has seen.

@@ -241,6 +241,28 @@ func TestAReadThatGivesWayInVainEnds(t *testing.T) {
 	}
 }
 
+// No digest is kept of a small range, so each new start sums all the earlier ones again.
+func TestAReadOfSmallGuardsThatGivesWayEnds(t *testing.T) {
+	s := newSlowly(t)
+	var guards []wire.Op
+	for i := range 60 {
+		guards = append(guards, s.guardOf(keyNumber(i), keyNumber(i+leastWatchedKeys-1)))
+	}
+	read := getOf([]byte("save"))
+	read.Guards = encodeOps(guards)
+	s.start(read)
+	runs := s.runUntil(func() bool {
+		if s.holds.deferred == 0 {
+			s.apply(s.entriesOf(put("save", nil))[0])
+		}
+		s.mayFreeze()
+		return s.replies[read] != nil
+	})
+	if runs > len(guards)/2 {
+		t.Fatalf("it took %d runs for %d guards", runs, len(guards))
+	}
+}
+
 func TestAScanThatWaitsLetsTheEntriesThatWereHeldUpGoFirst(t *testing.T) {
 	s, first, second := newSlowly(t), readOf(wire.Op{Code: wire.OpScan}), readOf(wire.Op{Code: wire.OpScan, Value: keyNumber(longKeys)})
 	s.start(first)
