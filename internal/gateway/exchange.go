@@ -146,11 +146,7 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 		}
 		x.service.commit(&t.place, request.Commit, txn, t.written)
 	case *api.Call_Read:
-		if err := t.admit(ctx, request.Read.GetPartition(), true, 0); err != nil {
-			t.read(failedRead(noRoom(catena.Retryable, err)))
-			return
-		}
-		t.startRead(&t.place, request.Read, 0)
+		t.startRead(ctx, request.Read, 0)
 	case *api.Call_Resolve:
 		err := t.admit(ctx, request.Resolve.GetPartition(), false, 0)
 		if err == nil {
@@ -210,8 +206,12 @@ func (x *exchange) inReply(size int) int {
 // startRead takes the bytes that the call has for its answer already. If they are too few and the node has no more, it
 // waits for them and reads again, as a single read does. Only one call waits at a time, since it may then get the overdraft.
 func (t *ticket) startRead(ctx context.Context, req *api.ReadRequest, prepaid int) {
+	if err := t.admit(ctx, req.GetPartition(), true, 0); err != nil {
+		t.read(failedRead(noRoom(catena.Retryable, err)))
+		return
+	}
 	x, lacking := t.exchange, 0
-	x.service.read(ctx, req, x.claim.isJSON, func(size int) bool {
+	x.service.read(&t.place, req, x.claim.isJSON, func(size int) bool {
 		more := max(copies*size-prepaid, 0)
 		err := t.grow(more, size)
 		if errors.Is(err, errFull) && more > smallClaim && x.awaitsMemory.CompareAndSwap(false, true) {
@@ -224,11 +224,16 @@ func (t *ticket) startRead(ctx context.Context, req *api.ReadRequest, prepaid in
 			return
 		}
 		go func() {
-			granted := t.awaitMemory(ctx, lacking)
+			// The shard has answered, so the call waits outside its line. A place serves only once.
+			x.mu.Lock()
+			t.leaveLocked(catena.Applied)
+			x.mu.Unlock()
+			again := &ticket{exchange: x, index: t.index, cost: t.cost}
+			granted := again.awaitMemory(ctx, lacking)
 			if x.awaitsMemory.Store(false); granted {
-				t.startRead(ctx, req, prepaid+lacking)
+				again.startRead(ctx, req, prepaid+lacking)
 			} else {
-				t.read(r)
+				again.read(r)
 			}
 		}()
 	})
@@ -288,15 +293,18 @@ func (t *ticket) end() {
 		outcome = catena.Outcome(f.GetOutcome())
 	}
 	t.answer.Index = &t.index
-	t.place.leave(outcome)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if t.place.line != nil {
-		x.waiting.remove(t.place.target, t.queued, isAnswer(outcome))
-	}
+	t.leaveLocked(outcome)
 	x.answers, x.unsent = append(x.answers, answer{&t.answer, t.cost}), x.unsent+t.cost
 	if x.running--; len(x.answers) == 1 || x.running == 0 {
 		x.answered.Raise()
+	}
+}
+
+func (t *ticket) leaveLocked(outcome catena.Outcome) {
+	if t.place.leave(outcome); t.place.line != nil {
+		t.exchange.waiting.remove(t.place.target, t.queued, isAnswer(outcome))
 	}
 }
 

@@ -197,11 +197,14 @@ func (p *place) crowdsPort(bound func(request context.Context) int) bool {
 
 // isInTheWay reports whether the call is beyond its line's bound, in memory that has run out.
 func (p *place) isInTheWay() bool {
-	if (p.crowdsAccount() || p.claim.overdraws.Load()) && (p.account.Awaited() || p.account.Free() < scarce) {
+	// A small batch may come to overdraw with its answers, so that is not judged on the call's own account.
+	if p.crowdsAccount() && hasRunOut(p.account) || p.claim.overdraws.Load() && hasRunOut(&p.claim.memory.GatewayLarge) {
 		return true
 	}
 	return p.crowdsPort(transport.FreeMemory) && transport.FreeMemory(p.claim.request) < scarce
 }
+
+func hasRunOut(a *ledger.Account) bool { return a.Awaited() || a.Free() < scarce }
 
 // Err has the call give way. The client asks it of each waiting call again and again, so that needs no timer.
 func (p *place) Err() error {

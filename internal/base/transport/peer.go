@@ -20,10 +20,10 @@ import (
 const peerRoot = "/internal/"
 
 // A server shows that it is one within the first serverStart bytes of a connection: by the
-// path of its request, or in TLS by serverALPN among the protocols that it offers.
+// path of its request, or in TLS by serverALPN among the protocols that it offers. No host's name has a slash.
 const (
 	serverStart = 512
-	serverALPN  = "catena-server"
+	serverALPN  = "catena/server"
 )
 
 func startsAsServer(start []byte) bool {

@@ -81,3 +81,11 @@ func post(t *testing.T, address, path string) error {
 	_, err = io.Copy(io.Discard, body)
 	return err
 }
+
+func TestAHostsNameMakesNoCallerAServer(t *testing.T) {
+	for _, host := range []string{"db1.example", "catena-server-1.example"} {
+		if startsAsServer([]byte("POST /v1/commit HTTP/1.1\r\nHost: " + host + "\r\n\r\n")) {
+			t.Errorf("a caller of %s passes as a server", host)
+		}
+	}
+}
