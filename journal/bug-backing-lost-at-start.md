@@ -8,4 +8,4 @@
 
 **Fix.** None yet, and none was tried. The need could count the log's unabsorbed bytes, or an inherited backing could stay until the replays are flushed.
 
-**Test.** None. In three tries with a build that has the fault switches it did not show. In the two that looked, the node had no backing to lose.
+**Test.** `TestANodeThatWaitsForItsChainKeepsItsBacking` is marked as a known bug. It shows the loss of the backing, in 10 of 10 runs, but not the stuck flush. The lead's earlier tries saw no backing at all, probably because they added up the files' lengths and not their blocks.

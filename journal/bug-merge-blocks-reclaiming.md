@@ -6,6 +6,6 @@
 
 **Cause.** Pebble takes its own merge of level 0 before an ordered compaction. That one has only the oldest layers, lacks the tombstones, finds no space and is picked again. `gate.due` lets it run while space is being reclaimed, and the order waits behind it.
 
-**Fix.** None yet, and none was tried: the helper that was to fix it never got to run. An idea is to let Pebble pick no merge of its own while an order stands after space has run out.
+**Fix.** None yet, and none was tried: the helper that was to fix it could begin only after the last change to the product. An idea is to let Pebble pick no merge of its own while an order stands after space has run out.
 
-**Test.** None. Three tries with the fault switches' small disk did not show it: either the deletes freed their space, or they were refused because the reserve was gone, which is another state. The finder used a tmpfs for each node.
+**Test.** `TestDeletesFreeSpaceBehindAMergeThatDoesNotFit` is marked as a known bug, and showed it in 20 of 20 runs. The lead's three tries with the fault switches' small disk did not show it: either the deletes freed their space, or they were refused because the reserve was gone, which is another state. The finder used a tmpfs for each node.

@@ -21,3 +21,5 @@ On real nodes of 256 MiB, twelve saves of 4 MiB went to six stalled partitions. 
 - Refusing large commits to idle lines. That refuses sound shards' calls.
 
 **Test.** `TestAShardsFirstStalledSaveHoldsUpNoStream` and the four in `giveway_test.go` fail without the fix. `TestStalledSavesLeaveTheOverdraftToOthers` asked that the fourth save is retryable, since the first fix never sent it. It is sent now, so the test asks for unknown, and also that the other three go on waiting.
+
+**Caused by giving way, and open.** The model tester of the gateway's fixes put a working shard behind a link of 1.5 MB/s. Release 0.4.0 applied 11 of 11 saves of 4 MiB. Now 4 of 103 attempts were applied and 4 ended as unknown, since a call that is still being sent counts as unanswered. That weakens the promise to retry until the deadline. No fix was tried, and it has no test.

@@ -14,3 +14,11 @@ Model testers who had not written these changes read them. They did not run the 
 | The simulator's standing refusals | No check is weaker, but its `CopySize` is always 0, so the rule on a copy's size is barely exercised |
 
 `TestARepairFromTheLogsLeavesTheReserveAlone` failed once for its author on overloaded cores. The message was lost, and 35 more runs passed.
+
+A third tester also planted faults:
+
+| Change | Verdict |
+|---|---|
+| `versions_test.go` in the place of the test of eras | Broader, and it caught three of four planted faults. **Never setting `Config.Origin` passes** all tests of the planner and the simulator. Not mended |
+| The simulator without its automatic `accept-loss` for scarred logs | Stricter, by reading |
+| `TestCallMovesOnAfterAFailureButNotAfterARefusal` | The old form now fails 68 of 100 runs by the order of its addresses. The new one caught both planted faults, but covers only a relay |
