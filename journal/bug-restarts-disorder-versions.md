@@ -18,6 +18,6 @@ No backup can know what the old cluster did later. A restore now takes the same 
 | A smaller random jump of versions, such as 2^32 | It weakens that promise for a history of over 4,096 writes, and only moves the limit |
 | The binding carries the count of epochs across rebuilds | Each forced recovery would still skip for all of them again |
 
-**Cost.** A shard that an earlier release has rebuilt skips 2^48 versions once, at the upgrade. Two restores overlap with twice the chance.
+**Cost.** A shard that an earlier release has rebuilt skips 2^44 versions once, at the upgrade. At first that was 2^48, which [caused a bug](bug-upgrade-eats-version-gap.md). Two restores overlap with twice the chance.
 
 **Test.** `TestVersionsKeepRisingAfterAnyNumberOfRestarts` takes up to 5,000 restarts and 30 forced recoveries through each of four rebuilds. It replaces `TestAnEraBeginsAboveTheVersionsOfAnyNumberOfJumps`, which had no rebuild. Also `TestALeapPassesThousandsOfRestartsAndRebuilds` and `TestVersionsGoOnFromAnIssuerThatWasStoredWithoutAnOrigin`.

@@ -6,6 +6,11 @@
 
 **Cause.** `Issuer.place` puts an issuer of 0.4.0 one gap below all others, so the upgrade skips 2^48 more than any place accounts for. A recovery from an empty or older copy then has no gap left.
 
-**Fix.** None yet: it was found after the last change to the product. Ideas are to add that gap only for eras after a rebuild, or to begin an era at the upgrade. The same tester saw that a drained node which was off at a rebuild, and then removed, counts in the next rebuild, since no record has its run. That has no test yet.
+**Fix.** The upgrade needs room only for the epochs that 0.4.0 had since a copy's last write, and 0.4.0's epochs never jumped. That room is now 2^20 epochs, a sixteenth of a gap, so the next forced recovery keeps the other fifteen. A history passes it once, so nothing adds up.
 
-**Test.** `TestALossAfterTheUpgradeOfARebuiltClusterLeavesAGap` is marked as a known bug.
+| Option | Why not |
+|---|---|
+| Count the old epoch back from the origin | Exact, but every store would need the origin of a configuration that it does not keep |
+| Begin an era at the upgrade | An upgraded history would again skip more than its place says |
+
+**Test.** `TestALossAfterTheUpgradeOfARebuiltClusterLeavesAGap` and `TestVersionsKeepRisingAfterTheUpgradeOfARebuiltCluster` failed before. The second takes up to 20 rebuilds by 0.4.0 through the planner's records. It and `TestVersionsKeepRisingAfterAnyNumberOfRestarts` now also fail if `Config.Origin` is never set.

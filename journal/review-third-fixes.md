@@ -19,6 +19,6 @@ A third tester also planted faults:
 
 | Change | Verdict |
 |---|---|
-| `versions_test.go` in the place of the test of eras | Broader, and it caught three of four planted faults. **Never setting `Config.Origin` passes** all tests of the planner and the simulator. Not mended |
+| `versions_test.go` in the place of the test of eras | Broader, and it caught three of four planted faults. **Never setting `Config.Origin` passes** all tests of the planner and the simulator. Two tests of versions have since been seen to catch it |
 | The simulator without its automatic `accept-loss` for scarred logs | Stricter, by reading |
 | `TestCallMovesOnAfterAFailureButNotAfterARefusal` | The old form now fails 68 of 100 runs by the order of its addresses. The new one caught both planted faults, but covers only a relay |

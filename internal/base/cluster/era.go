@@ -18,6 +18,9 @@ const (
 	epochGap = 1 << 24
 	// epochsInGap is how many epochs skip as many versions as an era does.
 	epochsInGap = VersionGap / epochGap
+	// uncountedEpochs is the room below an origin, for the heads of release 0.4.0 since a copy's last write.
+	// A history that passes it gains on those that never had such a head, so it must stay far below a gap.
+	uncountedEpochs = epochsInGap / 16
 	// versionScatter bounds the random part of a jump.
 	versionScatter = VersionGap / (4 * erasInGeneration)
 )
@@ -52,13 +55,14 @@ func (i Issuer) Follows(earlier Issuer) bool {
 	return i.Era != earlier.Era || max(i.Epoch, 1) != max(earlier.Epoch, 1)
 }
 
-// place is how many epochGaps a history has skipped by the time of this head. It is the same by whatever way the history came.
+// place orders the heads of all histories, in steps of an epochGap.
 func (i Issuer) place() uint64 {
+	era := i.Era.rank() * epochsInGap
 	if i.Epoch.Generation() > 0 {
-		// Release 0.4.0 stored the epoch itself. All that is counted lies a gap above.
-		return i.Era.rank() * epochsInGap
+		// Release 0.4.0 stored the epoch itself, which lies an unknown way before the origin.
+		return era
 	}
-	return (i.Era.rank()+1)*epochsInGap + uint64(i.Epoch)
+	return era + uncountedEpochs + uint64(i.Epoch)
 }
 
 // Resume returns the version after which i goes on, in a history whose last version an earlier head issued.

@@ -1,11 +1,6 @@
 package cluster
 
-import (
-	"fmt"
-	"testing"
-
-	"example.com/catena/internal/base/knownbug"
-)
+import "testing"
 
 func TestALossAfterTheUpgradeOfARebuiltClusterLeavesAGap(t *testing.T) {
 	origin := Binding{Generation: 1}.FirstEpoch()
@@ -13,9 +8,7 @@ func TestALossAfterTheUpgradeOfARebuiltClusterLeavesAGap(t *testing.T) {
 	// Release 0.4.0 skipped a gap for each era, and stored the epoch itself.
 	upgraded := Issuer{Era: era, Epoch: 2}.Resume(Issuer{Era: era, Epoch: origin + 1}, era.rank()*VersionGap, 0)
 	emptied := Issuer{Era: era.Next(origin + 3), Epoch: 4}.Resume(Issuer{}, 0, 0)
-	var broken error
 	if emptied < upgraded+VersionGap/2 {
-		broken = fmt.Errorf("the lost history went on from %d, and the new one from %d", upgraded, emptied)
+		t.Errorf("the lost history went on from %d, and the new one from %d", upgraded, emptied)
 	}
-	knownbug.Shows(t, "the upgrade of a rebuilt cluster uses up the gap of its next forced recovery", broken)
 }

@@ -19,7 +19,16 @@ type versionedShard struct {
 
 type versionedCopy struct {
 	issuer cluster.Issuer
+	epoch  cluster.Epoch
 	last   uint64
+}
+
+func newVersionedShard(t *testing.T, seed uint64) *versionedShard {
+	return &versionedShard{
+		T: t, random: rand.New(rand.NewPCG(seed, 0)), copies: []versionedCopy{{epoch: 1, last: 1}},
+		binding: cluster.Binding{Cluster: "old", Settings: cluster.Settings{Shards: 1, Replicas: 1, MinCopies: 1}},
+		record:  &ShardRecord{Config: cluster.Config{Epoch: 1, Open: true}},
+	}
 }
 
 func (s *versionedShard) newest() versionedCopy { return s.copies[len(s.copies)-1] }
@@ -38,7 +47,23 @@ func (s *versionedShard) recover(from versionedCopy, forced bool) {
 	if !head.Follows(from.issuer) || version <= s.newest().last {
 		s.Fatalf("%+v goes on from %+v with version %d, after %d was issued", head, from, version, s.newest().last)
 	}
-	s.copies = append(s.copies, versionedCopy{head, version + s.random.Uint64N(1<<20)})
+	if heads := uint64(s.record.Config.Epoch - from.epoch); head.Era == from.issuer.Era && version < from.last+heads<<24 {
+		s.Fatalf("%+v goes on from %+v with version %d, which a head in between may have issued", head, from, version)
+	}
+	s.copies = append(s.copies, versionedCopy{head, s.record.Config.Epoch, version + s.random.Uint64N(1<<20)})
+}
+
+// rebuildAsRelease4 leaves the shard as release 0.4.0 did: with no origin, 64 gaps and a random part higher, and idle for some epochs.
+func (s *versionedShard) rebuildAsRelease4(idle cluster.Epoch) {
+	s.binding.Generation, s.binding.Rebuild = s.binding.Generation+1, s.random.Uint32()
+	epoch := s.binding.FirstEpoch() + 1
+	issuer := cluster.Issuer{Era: cluster.Era(0).Next(epoch), Epoch: epoch}
+	gaps := uint64(64)
+	if s.binding.Generation == 1 {
+		gaps++
+	}
+	s.copies = append(s.copies, versionedCopy{issuer, epoch, s.newest().last + gaps*cluster.VersionGap + s.random.Uint64N(1<<40)})
+	s.record = &ShardRecord{Config: cluster.Config{Era: issuer.Era, Epoch: epoch + idle, Open: true}}
 }
 
 func (s *versionedShard) rebuild() {
@@ -56,11 +81,7 @@ func (s *versionedShard) rebuild() {
 // Each restart of the chain jumps its epochs, and so its versions. Each forced recovery may go back to any copy that there ever was.
 func TestVersionsKeepRisingAfterAnyNumberOfRestarts(t *testing.T) {
 	for _, restarts := range []int{0, 17, 40, 500, 5000} {
-		s := &versionedShard{
-			T: t, random: rand.New(rand.NewPCG(uint64(restarts), 0)), copies: []versionedCopy{{last: 1}},
-			binding: cluster.Binding{Cluster: "old", Settings: cluster.Settings{Shards: 1, Replicas: 1, MinCopies: 1}},
-			record:  &ShardRecord{Config: cluster.Config{Epoch: 1, Open: true}},
-		}
+		s := newVersionedShard(t, uint64(restarts))
 		for round := range 4 {
 			for range restarts {
 				s.recover(s.newest(), false)
@@ -71,6 +92,20 @@ func TestVersionsKeepRisingAfterAnyNumberOfRestarts(t *testing.T) {
 			}
 			s.rebuild()
 			s.recover([]versionedCopy{s.newest(), s.copies[0]}[round%2], true)
+			s.recover(s.copies[0], true)
+		}
+	}
+}
+
+func TestVersionsKeepRisingAfterTheUpgradeOfARebuiltCluster(t *testing.T) {
+	for seed := range uint64(200) {
+		s := newVersionedShard(t, seed)
+		for range 1 + seed%20 {
+			s.rebuildAsRelease4(cluster.Epoch(s.random.IntN(100_000)))
+		}
+		s.recover(s.newest(), false)
+		for range 10 {
+			s.recover(s.copies[s.random.IntN(len(s.copies))], true)
 			s.recover(s.copies[0], true)
 		}
 	}
