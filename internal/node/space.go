@@ -51,9 +51,10 @@ func (n *node) fitLogToDisk() error {
 // startAccount has everything that depends on the disk's room follow it.
 func (n *node) startAccount() error {
 	return n.space.Start(space.Books{
-		Survey:    n.stores.Survey,
-		Unwritten: func() int64 { return n.replicas.Unapplied() + n.stores.Unflushed() },
-		Measured:  n.measured,
+		Survey:     n.stores.Survey,
+		Unwritten:  func() int64 { return n.replicas.Unapplied() + n.stores.Unflushed() },
+		Unreplayed: n.replicas.Unreplayed,
+		Measured:   n.measured,
 	})
 }
 

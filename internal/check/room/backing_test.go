@@ -1,13 +1,11 @@
 package room
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/diskuse"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/space"
@@ -28,11 +26,16 @@ func TestANodeThatWaitsForItsChainKeepsItsBacking(t *testing.T) {
 	}
 	before := owned()
 	r.must(waiting.Start())
-	var broken error
-	for end := time.Now().Add(wait); broken == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+	for end := time.Now().Add(wait); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if now := owned(); now < min(before, saves*mib)/2 {
-			broken = fmt.Errorf("for %d MiB of saves, the backing and the database had %d bytes, and now have %d", saves, before, now)
+			t.Fatalf("for %d MiB of saves, the backing and the database had %d bytes, and now have %d", saves, before, now)
 		}
 	}
-	knownbug.MayShow(t, "a node that waits for its chain after a start gives up its backing", broken)
+	for _, n := range r.Nodes()[1:] {
+		r.must(n.Start())
+	}
+	r.eventually("the replay is flushed and the backing is gone", func() bool {
+		r.flush()
+		return diskuse.Allocated(filepath.Join(waiting.Dir, space.BackingFolder)) < saves*mib/2
+	})
 }

@@ -45,6 +45,7 @@ func (r *replica) begin(db Store) {
 		o.Began(r.shard, r.chain)
 	}
 	r.attach(db)
+	r.expectReplay(spans)
 	r.hasCopy.Store(true)
 	r.set.open.Add(1)
 }

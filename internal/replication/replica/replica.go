@@ -26,6 +26,8 @@ type replica struct {
 	lastTicket atomic.Uint64
 	config     atomic.Pointer[cluster.Config]
 	unapplied  atomic.Int64 // bytes
+	// unreplayed says that the copy has yet to apply entries that an earlier run has logged.
+	unreplayed atomic.Bool
 	meter      meter
 	progress   progress
 
@@ -65,7 +67,9 @@ type holding struct {
 	absorbed cluster.Position
 	damaged  bool
 
-	flushTarget cluster.Seq // of the last flush that the log asked for
+	// replayThrough is the last entry that followed the database in the log at the start.
+	replayThrough cluster.Seq
+	flushTarget   cluster.Seq // of the last flush that the log asked for
 	// unflushedSince is the last tick that found all entries absorbed, or asked for a flush.
 	unflushedSince time.Duration
 	// endSnapshot is set while a snapshot is on its way, or staged.

@@ -153,6 +153,37 @@ func (s *Set) Unapplied() (bytes int64) {
 	return bytes
 }
 
+// Unreplayed reports whether any copy has yet to apply entries of an earlier run. Unapplied leaves those out, since only the log has them.
+func (s *Set) Unreplayed() bool {
+	for _, r := range s.all() {
+		if r.hasCopy.Load() && r.unreplayed.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// expectReplay takes the entries that a copy begins with. Those behind a gap, as a stand-in has them, were never applied.
+func (r *replica) expectReplay(held []cluster.Span) {
+	next := r.absorbed.Seq + 1
+	for _, span := range held {
+		if r.store != nil && span.First <= next && next <= span.Last {
+			r.replayThrough = span.Last
+		}
+	}
+	r.noteUnapplied()
+}
+
+func (r *replica) noteUnapplied() {
+	entries, bytes := r.chain.Uncommitted()
+	r.unapplied.Store(int64(bytes))
+	// A new epoch may have dropped the last ones.
+	if entries == 0 || r.damaged || r.store == nil || r.store.Applied().Seq >= r.replayThrough {
+		r.replayThrough = 0
+	}
+	r.unreplayed.Store(r.replayThrough > 0)
+}
+
 // members is empty unless the replica is one of them.
 func (r *replica) members() []cluster.Member {
 	if c := r.config.Load(); c != nil && c.Index(r.set.Self) >= 0 {

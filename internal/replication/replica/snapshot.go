@@ -11,6 +11,8 @@ import (
 
 func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	h.discardSnapshot()
+	// The snapshot takes the place of the replay, and may need its space.
+	h.replayThrough = 0
 	// Making the database clears the folder, so it comes first.
 	h.wantStore()
 	ctx, cancel := context.WithCancel(h.set.ctx)

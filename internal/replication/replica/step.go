@@ -105,8 +105,7 @@ func (r *replica) forward() {
 		r.chain.Synced(synced)
 	}
 	r.chain.Flush()
-	_, unapplied := r.chain.Uncommitted()
-	r.unapplied.Store(int64(unapplied))
+	r.noteUnapplied()
 	r.answerCommitted()
 	r.releasePayloads()
 }

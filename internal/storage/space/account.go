@@ -86,6 +86,8 @@ type Books struct {
 	Survey func() Survey
 	// Unwritten returns the bytes that are logged but not yet in a database. It must be quick.
 	Unwritten func() int64
+	// Unreplayed, if set, reports whether entries of an earlier run have yet to count in Unwritten. It must be quick.
+	Unreplayed func() bool
 	// Measured follows each measurement.
 	Measured func(*cluster.Disk)
 }
@@ -184,13 +186,14 @@ func (a *Account) Logged(bytes int) {
 
 func (a *Account) measure(b Books) error {
 	// In this order, bytes that are flushed meanwhile count twice, rather than not at all.
+	unreplayed := b.Unreplayed != nil && b.Unreplayed()
 	unwritten, backed := b.Unwritten(), a.backing.held.Load()
 	usage, err := a.FS.GetDiskUsage(a.Dir)
 	if err != nil {
 		return err
 	}
 	backed = min(backed, a.backing.held.Load())
-	a.backing.need.Store(unwritten)
+	a.backing.setNeed(unwritten, unreplayed)
 	defer a.measured.Raise()
 	size, free := int64(usage.TotalBytes), int64(usage.AvailBytes)
 	if free > 0 {

@@ -27,10 +27,11 @@ const (
 // rig measures only when a test says so.
 type rig struct {
 	*Account
-	t         *testing.T
-	taken     atomic.Int64
-	unwritten int64
-	survey    Survey
+	t          *testing.T
+	taken      atomic.Int64
+	unwritten  int64
+	unreplayed bool
+	survey     Survey
 }
 
 func newRig(t *testing.T) *rig {
@@ -50,6 +51,7 @@ func (r *rig) restart(dir string) {
 func (r *rig) look() *cluster.Disk {
 	r.t.Helper()
 	b := Books{Survey: func() Survey { return r.survey }, Unwritten: func() int64 { return r.unwritten }, Measured: func(*cluster.Disk) {}}
+	b.Unreplayed = func() bool { return r.unreplayed }
 	r.takeSurvey(b)
 	if err := r.measure(b); err != nil {
 		r.t.Fatal(err)

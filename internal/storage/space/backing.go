@@ -31,6 +31,8 @@ type backing struct {
 	dir string
 	// need is the bytes of those changes, and held the sum of the files' blocks.
 	need, held atomic.Int64
+	// inherited is the need that the files of the last run were made for.
+	inherited int64
 
 	// mu guards the files.
 	mu    sync.Mutex
@@ -51,6 +53,18 @@ func (b *backing) find(fs vfs.FS, dataDir string) {
 	for _, name := range names {
 		b.enterLocked(fs.PathJoin(b.dir, name), time.Now())
 	}
+	held := b.held.Load()
+	b.inherited = held - held/(marginInNeed+1)
+	// Merges begin before the first measurement.
+	b.need.Store(b.inherited)
+}
+
+// setNeed takes the bytes that this run knows of. It knows nothing of the last run's changes until it has replayed them.
+func (b *backing) setNeed(unwritten int64, unreplayed bool) {
+	if unreplayed {
+		unwritten = max(unwritten, b.inherited)
+	}
+	b.need.Store(unwritten)
 }
 
 func (b *backing) enterLocked(path string, now time.Time) {

@@ -49,3 +49,31 @@ func TestOnlyAFlushGetsTheBackingThatIsNeededAlsoAfterAStart(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestTheBackingOfTheLastRunStaysUntilItsChangesAreReplayed(t *testing.T) {
+	r, now := newRig(t), time.Now()
+	r.commit(16*mib, now)
+	held := r.backing.held.Load()
+	expectKept := func(when string) {
+		t.Helper()
+		if got := r.backing.held.Load(); got != held {
+			t.Fatalf("%s the backing has %d bytes, and had %d", when, got, held)
+		}
+	}
+	r.unreplayed = true
+	for range 3 {
+		r.restart(r.Dir)
+		r.commit(0, now.Add(2*surplusLasts))
+		expectKept("after a start and a wait")
+	}
+
+	r.fillToTheLastByte()
+	r.restart(r.Dir)
+	if err := r.write("table", 8*mib); !durable.RanOut(err) {
+		t.Fatalf("a merge before the first measurement got %v", err)
+	}
+	r.unreplayed = false
+	if r.commit(0, now.Add(2*surplusLasts)); r.backing.held.Load() > 0 {
+		t.Fatal("the backing outlasts the replay")
+	}
+}
