@@ -209,6 +209,15 @@ func (f *file) unlistedBefore(listed int) []block.Handle {
 	return f.unlisted[listed*f.perListing : min((listed+1)*f.perListing, len(f.unlisted))]
 }
 
+// nthIndex counts listed and unlisted indexes alike.
+func (f *file) nthIndex(n int) block.Handle {
+	listed, place := n/(f.perListing+1), n%(f.perListing+1)
+	if unlisted := f.unlistedBefore(listed); place < len(unlisted) {
+		return unlisted[place]
+	}
+	return f.indexes[listed].handle
+}
+
 // shrink rewrites an index with its keys' common starts left out, which about halves it. It passes nil on.
 func shrink(index []byte) []byte {
 	var b Buffer

@@ -161,3 +161,23 @@ func TestTablesWithLongKeysKeepToTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestSamplesReachAllOfATableWithLongKeys(t *testing.T) {
+	const count = 2000
+	f := newFixture(t, NewMemory(1<<20))
+	for n := range count {
+		must(t, f.db.Set(fmt.Appendf(nil, "long-%01000d", n), key(n), pebble.NoSync))
+	}
+	must(t, f.db.Flush())
+	f.Changed()
+	// Each row is a block, and several times as long as the step.
+	sampled := map[string]bool{}
+	for _, s := range f.Sample(f.db, []byte("z"), 200, func() {}) {
+		if s.Key[0] == 'l' {
+			sampled[string(s.Key)] = true
+		}
+	}
+	if len(sampled) != count {
+		t.Fatalf("the samples have %d of %d keys", len(sampled), count)
+	}
+}

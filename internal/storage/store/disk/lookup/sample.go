@@ -88,8 +88,8 @@ func (t *table) sample(place float64, b *Buffer) Sample {
 
 // blockAt returns the last block of rows that starts at or before offset, or the zero handle.
 func (f *file) blockAt(offset uint64, b *Buffer) (found block.Handle) {
-	sort.Search(len(f.indexes), func(i int) bool {
-		if !b.start(f.read(f.indexes[i].handle, &b.bytes), false) {
+	sort.Search(len(f.indexes)+len(f.unlisted), func(i int) bool {
+		if !b.start(f.read(f.nthIndex(i), &b.bytes), false) {
 			return true
 		}
 		past := true
