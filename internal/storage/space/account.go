@@ -168,6 +168,8 @@ func (a *Account) keepSurveying(b Books) {
 }
 
 func (a *Account) takeSurvey(b Books) {
+	a.reserve.forgetRemoved()
+	a.backing.forgetRemoved()
 	s := b.Survey()
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -3,6 +3,7 @@ package space
 import (
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -214,5 +215,21 @@ func TestRoomIsKeptForAMergeOfAnySize(t *testing.T) {
 	r.survey.Merge = deepMerge + 100*mib
 	if less := usual - r.look().Room; less != 100*mib {
 		t.Fatalf("a merge that is larger by 100 MiB takes %d bytes more", less)
+	}
+}
+
+func TestFilesThatWereRemovedFromUnderTheNodeAreMadeAgain(t *testing.T) {
+	r := newRig(t)
+	r.commit(16*mib, time.Now())
+	whole := diskuse.Allocated(r.Dir)
+	for _, path := range []string{r.reserve.dir, r.reserve.path(5), r.backing.dir} {
+		if err := os.RemoveAll(path); err != nil {
+			t.Fatal(err)
+		}
+		r.commit(16*mib, time.Now())
+		if got := diskuse.Allocated(r.Dir); got < whole-mib/16 {
+			t.Fatalf("after the loss of %s the folder has %d of its %d bytes", path, got, whole)
+		}
+		r.expect("after the loss of "+path, 40, cluster.DiskOK)
 	}
 }

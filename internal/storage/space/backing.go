@@ -3,6 +3,7 @@ package space
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,19 @@ func (b *backing) find(fs vfs.FS, dataDir string) {
 	b.inherited = held - held/(marginInNeed+1)
 	// Merges begin before the first measurement.
 	b.need.Store(b.inherited)
+}
+
+// forgetRemoved notices files that another program has removed, whose space would otherwise count twice.
+func (b *backing) forgetRemoved() {
+	recount(b.fs, b.dir, &b.mu, func() int { return len(b.files) }, func(names []string) {
+		b.files = slices.DeleteFunc(b.files, func(s share) bool {
+			gone := !slices.Contains(names, b.fs.PathBase(s.path))
+			if gone {
+				b.held.Add(-s.size)
+			}
+			return gone
+		})
+	})
 }
 
 // setNeed takes the bytes that this run knows of. It knows nothing of the last run's changes until it has replayed them.

@@ -3,6 +3,7 @@ package space
 import (
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -34,7 +35,25 @@ type reserve struct {
 func (r *reserve) find(fs vfs.FS, dataDir string) {
 	r.fs, r.dir = fs, fs.PathJoin(dataDir, "reserve")
 	names, _ := fs.List(r.dir) // without the folder there is no reserve
+	r.enterLocked(names)
+}
+
+func (r *reserve) enterLocked(names []string) {
+	r.allocated = 0
 	r.count.Store(int64(min(len(names)-r.findBlanks(names), pieces)))
+}
+
+// forgetRemoved notices files that another program has removed, so that they are made again.
+func (r *reserve) forgetRemoved() {
+	recount(r.fs, r.dir, &r.mu, r.filesLocked, r.enterLocked)
+}
+
+func (r *reserve) filesLocked() int {
+	files := int(r.count.Load())
+	for _, names := range r.blanks {
+		files += len(names)
+	}
+	return files
 }
 
 func (r *reserve) path(piece int64) string { return r.fs.PathJoin(r.dir, fmt.Sprint(piece)) }
@@ -67,6 +86,20 @@ func (r *reserve) refill(size, free int64) (taken int64) {
 		}
 	}
 	return taken
+}
+
+// recount passes enter the names in dir if there are fewer than expected. It calls both with mu held.
+func recount(fs vfs.FS, dir string, mu *sync.Mutex, expected func() int, enter func(names []string)) {
+	// The first look holds no lock, since a measurement must not wait for the disk.
+	names, _ := fs.List(dir)
+	mu.Lock()
+	defer mu.Unlock()
+	if len(names) >= expected() {
+		return
+	}
+	if names, err := fs.List(dir); (err == nil || errors.Is(err, os.ErrNotExist)) && len(names) < expected() {
+		enter(names)
+	}
 }
 
 // allocate gives a file blocks, and makes it and its folder if need be.
