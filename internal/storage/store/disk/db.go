@@ -261,8 +261,8 @@ func (s *Shared) Verify(path string) error {
 // WaitForRoom returns once compactions have caught up enough for another Batch.
 // Pebble itself does not hold back ingestion. heldUp is called again and again meanwhile.
 func (d *DB) WaitForRoom(ctx context.Context, heldUp func()) error {
-	for {
-		if d.gate.measure(d.db); d.gate.depth.Load() < stallAt {
+	for began := time.Now(); ; {
+		if d.gate.measure(d.db); d.gate.depth.Load() < d.deepest(time.Since(began)) {
 			return nil
 		}
 		heldUp()

@@ -1,7 +1,8 @@
 package disk
 
 import (
-	"fmt"
+	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -11,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wake"
 )
 
@@ -70,9 +70,24 @@ func TestDeletesFreeSpaceBehindAMergeThatDoesNotFit(t *testing.T) {
 			waiting = false
 		}
 	}
-	var broken error
 	if size := tablesSize(d); size > largeLayer {
-		broken = fmt.Errorf("all keys but two are deleted, %d writes of merges have found no space, and the tables take %d bytes", failures.Load(), size)
+		t.Fatalf("all keys but two are deleted, %d writes of merges have found no space, and the tables take %d bytes", failures.Load(), size)
 	}
-	knownbug.MayShow(t, "a merge that does not fit keeps deletes from freeing space", broken)
+}
+
+// Each delete on a full disk may add a layer, and only the last may leave a merge little enough to write.
+func TestALevel0ThatNoMergeFitsStillTakesDeletes(t *testing.T) {
+	d := openTestDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && HoldsData(op.Path) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), Create, 1<<20)
+	d.shared.SetFull(true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for d.db.Metrics().Levels[0].Sublevels < stallAt+3 {
+		must(t, d.WaitForRoom(ctx, func() {}))
+		must(t, d.Write(func(b *Batch) error { return errors.Join(fill(b, 0), b.Delete(testKey(1))) }))
+	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // Level 0 may be merged once it is compactAt layers deep, and is by deepAt.
-// The pressure on merges then rises, and is full at hurryAt. At stallAt it takes no more.
+// The pressure on merges then rises, and is full at hurryAt. At stallAt it takes no more, unless no merge fits.
 const (
 	compactAt = 6
 	deepAt    = 24
@@ -96,8 +96,10 @@ type gate struct {
 	debt atomic.Int64
 	// reclaiming says that compactions have been ordered to get space back.
 	reclaiming atomic.Bool
-	// ranOut says that the last compaction found no space.
-	ranOut atomic.Bool
+	// runningOut says that the compaction under way has found no space, and ranOut that the last one did.
+	runningOut, ranOut atomic.Bool
+	// ordersOnly says that Pebble's own merges are suspended. It is for run.
+	ordersOnly bool
 }
 
 func newGate(baseSize int64, slots *slots) *gate {
@@ -169,13 +171,15 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 	g.running.Lock()
 	defer g.running.Unlock()
 	for ctx.Err() == nil {
+		g.putOrdersFirst(db)
 		due := g.due(db)
 		if depth := g.depth.Load(); due && g.compact(ctx, db) {
 			if g.measure(db); g.depth.Load() < min(depth, compactAt) {
 				g.delay.Store(0)
 				g.largest.Store(g.largest.Load() / 2)
 			}
-			if g.roomy.Raise(); g.ranOut.Swap(false) {
+			g.ranOut.Store(g.runningOut.Swap(false))
+			if g.roomy.Raise(); g.ranOut.Load() {
 				sleep.For(ctx, mergeAgainAfter)
 			}
 			continue
@@ -187,10 +191,24 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 		select {
 		case <-g.poked:
 		case <-overdue:
-			// Pebble looks for a compaction only after an event, and this is the cheapest.
-			_ = db.NewSnapshot().Close() // it has no error
+			lookAgain(db)
 		case <-ctx.Done():
 		}
+	}
+}
+
+// lookAgain has Pebble look for a compaction. It does so only after an event, and this is the cheapest.
+func lookAgain(db *pebble.DB) {
+	_ = db.NewSnapshot().Close() // it has no error
+}
+
+// putOrdersFirst gives an order the turn after a merge that has found no space.
+// Such a merge may lack the newest layers, whose deletes would leave it little to write.
+func (g *gate) putOrdersFirst(db *pebble.DB) {
+	if only := g.reclaiming.Load() && g.ranOut.Load(); only != g.ordersOnly {
+		g.ordersOnly = only
+		suspendOwnMerges(db, only)
+		lookAgain(db)
 	}
 }
 
@@ -202,7 +220,7 @@ func (g *gate) excuse(err error) error {
 	if !durable.RanOut(err) {
 		return err
 	}
-	if g.ranOut.Store(true); g.reclaiming.Load() {
+	if g.runningOut.Store(true); g.reclaiming.Load() {
 		return err
 	}
 	return pebble.ErrCancelledCompaction

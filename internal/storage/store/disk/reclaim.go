@@ -117,8 +117,9 @@ func (r *reclaimer) deadBytes(ctx context.Context, step int64) (dead int64) {
 
 func (r *reclaimer) compact(ctx context.Context, ranges []pebble.KeyRange) {
 	r.gate.reclaiming.Store(true)
-	defer r.gate.reclaiming.Store(false)
 	r.gate.poked.Raise()
+	defer r.gate.poked.Raise()
+	defer r.gate.reclaiming.Store(false)
 	for _, keys := range ranges {
 		// Pebble reports a compaction's failure as a background error too.
 		if r.gate.order(ctx, r.db, keys) != nil {

@@ -62,6 +62,15 @@ func (s *Shared) Reuse(pool *spares.Pool) { s.spares = pool }
 // SetFull says whether writes are being refused for want of space.
 func (s *Shared) SetFull(full bool) { s.full.Store(full) }
 
+// deepest is the depth at which level 0 takes no batch that has waited so long. While its merge does not fit
+// a full disk, only further deletes can change that. So they go in, the more slowly the deeper it is.
+func (d *DB) deepest(waited time.Duration) int64 {
+	if d.shared.full.Load() && d.gate.ranOut.Load() {
+		return stallAt + int64(waited/mergeAgainAfter)
+	}
+	return stallAt
+}
+
 // cramped reports whether the disk lacks room for all the merges that may run at once.
 func (s *slots) cramped() bool { return s.fit != nil && !s.fit(compactionSlots()) }
 
