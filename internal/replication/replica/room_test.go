@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
@@ -165,13 +167,13 @@ func TestOnlyADamagedCopyMakesWayAndItStaysDamaged(t *testing.T) {
 		r.must(err)
 		return len(tables) > 0
 	}
-	if b.all()[0].makeWay(); !hasTables() {
+	if b.all()[0].makeWay(0); !hasTables() {
 		t.Fatal("a sound copy has lost its tables")
 	}
 	b.Store(0).Condemn()
 	b.configure(&cluster.Config{Epoch: 4, Members: []cluster.Member{a.as(cluster.Full), b.as(cluster.Joiner)}})
 	b.inside(func(*replica) {})
-	if b.all()[0].makeWay(); !hasTables() {
+	if b.all()[0].makeWay(0); !hasTables() {
 		t.Fatal("a copy has lost its tables in an epoch that is not open")
 	}
 	r.open(4, a.as(cluster.Full), b.as(cluster.Joiner))
@@ -181,5 +183,46 @@ func TestOnlyADamagedCopyMakesWayAndItStaysDamaged(t *testing.T) {
 	})
 	if b.stop(); !r.start("b").isDamaged() {
 		t.Fatal("what is left passes for a sound copy")
+	}
+}
+
+func TestAnUnreadableCopyMakesWayOnlyIfThatIsEnough(t *testing.T) {
+	r := newRig(t)
+	a := r.soleCopy()
+	client := a.connect()
+	client.expect(client.call(put("save", "key", 1<<20)), wire.Applied)
+	hasTables := func() bool {
+		tables, err := filepath.Glob(filepath.Join(r.shardDir("a"), "db-*", "*.sst"))
+		r.must(err)
+		return len(tables) > 0
+	}
+	r.until("the save is flushed", func() (flushed bool) {
+		a.inside(func(r *replica) {
+			r.store.Flush()
+			entries, _ := r.chain.Uncommitted()
+			flushed = entries == 0 && r.store.Durable() == r.store.Applied()
+		})
+		return flushed
+	})
+	a.stop()
+	r.disk = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && store.IsTable(op.Path) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	a = r.start("a")
+	if !a.isDamaged() {
+		t.Fatal("the copy could be read")
+	}
+	unread := a.all()[0]
+	unread.config.Store(&cluster.Config{Epoch: 2, Open: true, Members: []cluster.Member{
+		{Peer: cluster.Peer{Node: "b"}, Role: cluster.Full}, {Peer: cluster.Peer{Node: "c"}, Role: cluster.Full}, a.as(cluster.Joiner),
+	}})
+	if unread.makeWay(2 << 20); !hasTables() {
+		t.Fatal("a copy that may be sound has lost its tables for a snapshot that still has no room")
+	}
+	if unread.makeWay(1 << 20); hasTables() {
+		t.Fatal("the copy has not made way")
 	}
 }

@@ -24,8 +24,8 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 		// The replica ends ctx once the snapshot is installed or given up.
 		staged, err := h.set.Stores.Stage(ctx, h.shard, source, h.meter.startCopy())
 		f.staged = staged
-		if judged && errors.Is(err, space.ErrRefused) && ctx.Err() == nil {
-			h.makeWay()
+		if noRoom := new(space.NoRoom); judged && errors.As(err, &noRoom) && ctx.Err() == nil {
+			h.makeWay(noRoom.Lacking)
 		}
 		h.finish(asker, func() {
 			switch {
@@ -42,12 +42,14 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 }
 
 // makeWay frees the space of a damaged database, which no recovery would use, while the chain has its data. It is for a job.
-func (r *replica) makeWay() {
+func (r *replica) makeWay(lacking int64) {
 	db, c := r.shared.Load(), r.config.Load()
 	if db == nil || !c.Open {
 		return
 	}
-	if freed, err := db.MakeWay(len(c.FullMembers()) > 1); err != nil {
+	// One that may be sound at the next start is given up only for a copy that then fits.
+	evenUnread := len(c.FullMembers()) > 1 && db.TablesSize() >= lacking
+	if freed, err := db.MakeWay(evenUnread); err != nil {
 		r.logger.Warn("a damaged database could not make way for its replacement", "error", err)
 	} else if freed {
 		r.logger.Warn("a damaged database has made way for its replacement")

@@ -237,6 +237,9 @@ func (a *Account) unpromisedLocked() int64 {
 	return left
 }
 
+// reserveKept is the part of the reserve that no claim may count on.
+func reserveKept(wanted int64) int64 { return wanted * 3 / 4 }
+
 // balanceLocked works the room out, and publishes it.
 func (a *Account) balanceLocked() {
 	d := &cluster.Disk{
@@ -255,7 +258,7 @@ func (a *Account) balanceLocked() {
 	held, wanted := a.reserve.sizes()
 	unpromised := a.unpromisedLocked()
 	// Even with no free space, the reserve has room for a small shard.
-	d.Claimable = max(unpromised-d.Slack/2, 0) + max(held-wanted*3/4, 0)
+	d.Claimable = max(unpromised-d.Slack/2, 0) + max(held-reserveKept(wanted), 0)
 
 	last := a.Disk().State
 	if last < cluster.DiskFull {

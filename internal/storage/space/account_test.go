@@ -233,3 +233,24 @@ func TestFilesThatWereRemovedFromUnderTheNodeAreMadeAgain(t *testing.T) {
 		r.expect("after the loss of "+path, 40, cluster.DiskOK)
 	}
 }
+
+func TestARefusedClaimFitsOnceWhatItLacksIsFreed(t *testing.T) {
+	r := newRig(t)
+	r.fillToTheLastByte()
+	if err := r.write("table", mib); err != nil {
+		t.Fatal(err)
+	}
+	r.look()
+	claim := &Claim{shard: 1, bytes: 20 * mib}
+	noRoom, _ := r.grant(claim)
+	r.taken.Add(mib/4 - noRoom.Lacking)
+	r.look()
+	if _, granted := r.grant(claim); granted {
+		t.Fatalf("less than %d bytes were enough", noRoom.Lacking)
+	}
+	r.taken.Add(-mib / 2)
+	r.look()
+	if _, granted := r.grant(claim); !granted {
+		t.Fatalf("%d bytes were not enough", noRoom.Lacking)
+	}
+}

@@ -2,7 +2,6 @@ package space
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -13,8 +12,16 @@ import (
 	"example.com/catena/internal/base/sleep"
 )
 
-// ErrRefused says that a claim does not fit.
-var ErrRefused = errors.New("no room")
+// NoRoom says that a claim does not fit.
+type NoRoom struct {
+	Bytes, Claimable int64
+	// Lacking is how much would have to be freed. Some of that would first make the slack and the reserve up.
+	Lacking int64
+}
+
+func (e *NoRoom) Error() string {
+	return fmt.Sprintf("no room: the copy needs %s, and the disk has room for %s", humanize.IBytes(uint64(e.Bytes)), humanize.IBytes(uint64(e.Claimable)))
+}
 
 // Claim is space that is set aside for a new copy of a shard.
 type Claim struct {
@@ -40,19 +47,18 @@ func (r refusal) stands(d *cluster.Disk) bool {
 func (a *Account) Claim(ctx context.Context, shard cluster.ShardID, bytes int64) (*Claim, error) {
 	c := &Claim{account: a, shard: shard, bytes: bytes}
 	for {
-		available, granted := a.grant(c)
+		noRoom, granted := a.grant(c)
 		if granted {
 			return c, nil
 		}
 		if !sleep.For(ctx, measureEvery) {
-			return nil, fmt.Errorf("%w: the copy needs %s, and the disk has room for %s",
-				ErrRefused, humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(available)))
+			return nil, &noRoom
 		}
 	}
 }
 
-// grant enters c if it fits, and returns the most that would have.
-func (a *Account) grant(c *Claim) (available int64, granted bool) {
+// grant enters c if it fits, and otherwise says why not.
+func (a *Account) grant(c *Claim) (_ NoRoom, granted bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	// The last balance may count a claim that has ended since.
@@ -65,7 +71,8 @@ func (a *Account) grant(c *Claim) (available int64, granted bool) {
 		a.refused[c.shard] = refusal{c.bytes, time.Now()}
 	}
 	a.balanceLocked()
-	return d.Claimable, granted
+	held, wanted := a.reserve.sizes()
+	return NoRoom{c.bytes, d.Claimable, c.bytes - (a.unpromisedLocked() - d.Slack/2) - (held - reserveKept(wanted))}, granted
 }
 
 // Write counts bytes of the copy as written, so that they do not count twice.

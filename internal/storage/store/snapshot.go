@@ -113,6 +113,9 @@ func (s *Shard) MakeWay(evenUnread bool) (freed bool, _ error) {
 	return true, err
 }
 
+// TablesSize is about what MakeWay would free. It waits for the disk.
+func (s *Shard) TablesSize() int64 { return s.env.sizeOf(s.db.Load().dir) }
+
 // Snapshot is a complete copy of a shard, staged on disk.
 type Snapshot struct {
 	// Position is the last entry in it.
