@@ -7,8 +7,8 @@ Model testers who had not written these changes read them. They did not run the 
 | `TestStalledSavesLeaveTheOverdraftToOthers` expects unknown | At least as strict, since that save is now sent |
 | The gateway's fake shard sends signs of life | Sound, but it hides the calls that are sent again after a silence |
 | The contract's test across changes of head | Stricter |
-| `TestScripts` with the default time-outs | **Weaker in one way:** `metStall` also excuses a call that gave way with no fault. Not mended |
-| `TestAQueueOfStalledSaves…` | Should also require that every save which reached the shard ends as unknown. Not mended |
+| `TestScripts` with the default time-outs | **Weaker in one way:** `metStall` also excuses a call that gave way with no fault. Mended: only a change of epoch excuses a call |
+| `TestAQueueOfStalledSaves…` | Should also require that every save which reached the shard ends as unknown. Mended: the fake shard notes their IDs |
 | The tests of turns, of a returning node, of a trickle and of the reserve | Stricter |
 | The spill test and the replay test | As strict |
 | The simulator's standing refusals | No check is weaker, but its `CopySize` is always 0, so the rule on a copy's size is barely exercised |
