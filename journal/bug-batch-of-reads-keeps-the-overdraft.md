@@ -6,6 +6,6 @@
 
 **Cause.** `lines.join` fixes a place's account and bytes when its call starts. The batch is small then, and moves to `gateway_large` with its answers. `isInTheWay` still asks whether the small account has run out, so the batch never [gives way](bug-stalled-saves-keep-the-overdraft.md). The answers' bytes are in no line's tally either.
 
-**Fix.** An overdraft is judged against `gateway_large`. The answers' bytes are still in no line's tally, so a batch that fits without an overdraft does not give way for them; nobody has run that case.
+**Fix.** An overdraft is judged against `gateway_large`. That left batches which fit without an overdraft. A request that stands still now counts with what it holds at the time, and not with what it held when its call began.
 
-**Test.** `TestABatchThatGrewWithItsAnswersLeavesTheOverdraftToOthers` failed before the fix.
+**Test.** `TestABatchThatGrewWithItsAnswersLeavesTheOverdraftToOthers` failed before the first part, and `TestStalledBatchesGiveWayForTheAnswersThatTheyHold` before the second.

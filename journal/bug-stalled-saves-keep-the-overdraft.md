@@ -12,7 +12,7 @@
 
 On real nodes of 256 MiB, twelve saves of 4 MiB went to six stalled partitions. A save to a sound shard was refused after 10 s before, and is applied after 3.4 s now.
 
-**Cost.** A shard that needs over 2 s for every answer looks stalled. While a node's memory has run out, its large writes through that node end as unknown, and need a resolve. Each stalled shard with no earlier call can keep the overdraft for 2 s in turn, so over four such saves in a row can still get a sound one refused as retryable. The first four calls of each line stay unless they overdraw, so hundreds of stalled shards can still fill a small node.
+**Cost.** A shard that needs over 2 s for every answer looks stalled. While a node's memory has run out, its large writes through that node end as unknown, and need a resolve. Each stalled shard with no earlier call can keep the overdraft for 2 s in turn, so over four such saves in a row can still get a sound one refused as retryable.
 
 **Not built.**
 
@@ -22,4 +22,8 @@ On real nodes of 256 MiB, twelve saves of 4 MiB went to six stalled partitions. 
 
 **Test.** `TestAShardsFirstStalledSaveHoldsUpNoStream` and the four in `giveway_test.go` fail without the fix. `TestStalledSavesLeaveTheOverdraftToOthers` asked that the fourth save is retryable, since the first fix never sent it. It is sent now, so the test asks for unknown, and also that the other three go on waiting.
 
-**Caused by giving way, and open.** The model tester of the gateway's fixes put a working shard behind a link of 1.5 MB/s. Release 0.4.0 applied 11 of 11 saves of 4 MiB. Now 4 of 103 attempts were applied and 4 ended as unknown, since a call that is still being sent counts as unanswered. That weakens the promise to retry until the deadline. No fix was tried, and it has no test.
+**Caused by giving way:** [saves on a slow link](bug-slow-link-saves-give-way.md).
+
+**Second fix.** Each line had a bound and four first calls of its own, so hundreds of stalled shards could fill a small node. All calls that stand still are now one holder. `TestManyStalledShardsTogetherLeaveMemoryToOthers` failed before that.
+
+**Open.** Each newly stalled shard keeps the overdraft for 2 s in turn. I let one shard's giving way close the overdraft to all lines for 2 s. The sound shard's save was then refused at once, and not after 10 s. A waiting body has not been read, so its shard is not known, and a shorter patience would end calls in an ordinary failover. `TestNewlyStalledShardsDoNotKeepTheOverdraftInTurn` is marked as a known bug.

@@ -29,6 +29,9 @@ type Call struct {
 	sentAt    instant
 	// polled says that only a tick can tell whether the context has ended.
 	polled bool
+	// refusals counts up to mostRefusals, and frame is the number of the last attempt's on its connection.
+	refusals uint8
+	frame    uint32
 }
 
 // Owner takes a call back. Neither method may block.

@@ -200,6 +200,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		l.shares = nil
 	}
 	start, sentBefore := len(b), l.sent.Len()
+	var frame uint32
 	l.waiting.prefetch()
 	for l.maySend(now) && len(b)-start < frameTarget {
 		k := l.takeNext()
@@ -208,11 +209,12 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 			continue
 		}
 		if len(b) == start {
-			b = transport.BeginFrame(b, l.shard)
+			b, frame = transport.BeginFrame(b, l.shard), by.progress.sent.Add(1)
 		}
 		tag := wire.Tag(l.sent.add(k)*l.stride + l.index)
 		b = wire.AppendCall(b, tag, k.deadline-now, k.Request)
-		k.sentAt = now
+		k.sentAt, k.frame = now, frame
+		k.noteIfLarge(Sent)
 		l.countInFlight(k, 1)
 	}
 	if len(b) > start {
@@ -259,6 +261,9 @@ func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 			// That one call's time has run out says nothing about what the node will take.
 			if reason != wire.ReasonDeadline {
 				l.flow.refused(reason == wire.ReasonOverloaded, now-l.quietSince, now)
+			}
+			if k.refusals = min(k.refusals+1, mostRefusals); reason == wire.ReasonOverloaded {
+				k.noteIfLarge(Hindered)
 			}
 			l.waiting.PushFront(k)
 		} else {
@@ -368,6 +373,7 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 	}
 	report := laneReport{link: l.link, quiet: now - l.quietSince, misrouted: l.misrouted || l.link == nil}
 	report.inFlight, report.calls = l.sent.Len() > 0, l.sent.Len()+l.waiting.Len()
+	l.noteTravel(now)
 	report.due = l.sweep(now, thorough)
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {

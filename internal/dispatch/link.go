@@ -52,7 +52,8 @@ type link struct {
 	started bool
 	conn    net.Conn
 
-	writer writer
+	writer   writer
+	progress progress
 	// unanswered counts the calls in flight, and roundTrip is about how long one takes.
 	unanswered, roundTrip atomic.Int64
 	// gathered counts the calls that have come since the last write, up to enoughCalls.
@@ -151,6 +152,7 @@ func (n *link) session() error {
 		return err
 	}
 	n.lastError.Store(nil)
+	n.progress.restart()
 	n.heard()
 	n.setConn(conn)
 	defer n.setConn(nil)
@@ -183,11 +185,14 @@ func (n *link) read(ctx context.Context, conn net.Conn, lanes []*lane) error {
 		defer lease.Release()
 	}
 	for {
-		body, err := n.nextFrame(ctx, frames, lease)
+		shard, body, err := n.nextFrame(ctx, frames, lease)
 		if err != nil {
 			return err
 		}
 		now, stride := instant(n.heardAt.Load()), uint64(len(lanes))
+		if len(body) == 0 {
+			n.progress.heardSignOfLife(wire.Intake(shard), now)
+		}
 		var current *lane
 		d := wire.NewDecoder(body)
 		for d.More() {
@@ -197,6 +202,11 @@ func (n *link) read(ctx context.Context, conn net.Conn, lanes []*lane) error {
 			}
 			if tag == wire.NodesTag {
 				n.owner.standby.told(new(wire.NewDecoder(reply)).Uvarint())
+				continue
+			}
+			if tag == wire.HeldTag {
+				held := new(wire.NewDecoder(reply)).Uvarint()
+				lanes[held%stride].held(held / stride)
 				continue
 			}
 			l := lanes[uint64(tag)%stride]
@@ -230,21 +240,23 @@ func smallFrameIsBuffered(frames *transport.FrameReader) bool {
 }
 
 // nextFrame ends the reservation for the last frame, and makes one for the next. lease may be nil.
-func (n *link) nextFrame(ctx context.Context, frames *transport.FrameReader, lease *ledger.Lease) ([]byte, error) {
-	if lease.Release(); lease != nil {
-		size, err := frames.NextSize()
-		if err == nil && size >= wire.Large {
+func (n *link) nextFrame(ctx context.Context, frames *transport.FrameReader, lease *ledger.Lease) (cluster.ShardID, []byte, error) {
+	lease.Release()
+	size, err := frames.NextSize()
+	if err == nil && size >= wire.Large {
+		n.progress.readingSince.Store(int64(n.owner.now()))
+		defer n.progress.readingSince.Store(0)
+		if lease != nil {
 			n.deaf.Store(true)
 			err = lease.Await(ctx, size)
 			n.heard()
 			n.deaf.Store(false)
 		}
-		if err != nil {
-			return nil, err
-		}
 	}
-	_, body, err := frames.Next()
-	return body, err
+	if err != nil {
+		return 0, nil, err
+	}
+	return frames.Next()
 }
 
 // finishTogether is about how many calls' memory is fetched at once.

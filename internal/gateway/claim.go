@@ -41,12 +41,14 @@ func noRoom(outcome catena.Outcome, why error) error {
 }
 
 // claim is one request's memory in the ledger. A body is charged as its bytes arrive, so announcing
-// one reserves nothing. Only cut and overdraws are safe for concurrent use.
+// one reserves nothing. Only cut and the atomic fields are safe for concurrent use.
 type claim struct {
 	memory       *ledger.Ledger
 	small, large ledger.Lease
-	// overdraws follows large.
-	overdraws atomic.Bool
+	// These follow the leases.
+	smallHeld, largeHeld atomic.Int64
+	overdraws            atomic.Bool
+	part                 part
 	// port is what the request holds of the memory for connections.
 	port   int
 	isJSON bool
@@ -117,6 +119,7 @@ func (c *claim) share() int {
 // reserve has the claim hold at least total bytes, if there is room.
 func (c *claim) reserve(total int) bool {
 	if total <= smallClaim && c.large.Held() == 0 {
+		defer c.settleSmall()
 		return c.small.Fit(total)
 	}
 	if !c.large.Reserve(total) {
@@ -129,8 +132,12 @@ func (c *claim) reserve(total int) bool {
 // settle follows each change of the large lease, which then has all the claim's bytes.
 func (c *claim) settle() {
 	c.small.Release()
+	c.settleSmall()
+	c.largeHeld.Store(int64(c.large.Held()))
 	c.overdraws.Store(c.large.Overdraws())
 }
+
+func (c *claim) settleSmall() { c.smallHeld.Store(int64(c.small.Held())) }
 
 // take adds the bytes of a large lease.
 func (c *claim) take(more *ledger.Lease) {
@@ -187,6 +194,7 @@ func (c *claim) set(total int) {
 		c.settle()
 	} else {
 		c.small.Set(total)
+		c.settleSmall()
 	}
 }
 

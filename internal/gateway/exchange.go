@@ -187,7 +187,7 @@ func (t *ticket) admit(ctx context.Context, partition string, isRead bool, size 
 		// A batch keeps all its memory until its last call has ended.
 		keeps, port = x.claim.held(), x.claim.port
 	}
-	if !x.service.lines.join(ctx, &t.place, to, x.claim, keeps, port) {
+	if !x.service.lines.join(ctx, &t.place, to, x.claim, t.cost, keeps, port) {
 		return errShardFull
 	}
 	t.queued, x.replyRoom = t.cost, x.replyRoom-x.inReply(size)

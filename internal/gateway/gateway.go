@@ -90,7 +90,7 @@ func mayWrite(ctx context.Context) error {
 // place is for the one call of a request.
 func (s service) place(ctx context.Context, partition string, isRead bool) (_ *place, ok bool) {
 	c, p := claimOf(ctx), new(place)
-	return p, s.lines.join(ctx, p, s.lines.targetOf(partition, isRead), c, c.held(), c.port)
+	return p, s.lines.join(ctx, p, s.lines.targetOf(partition, isRead), c, c.held(), c.held(), c.port)
 }
 
 func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {

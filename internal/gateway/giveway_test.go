@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -99,30 +101,37 @@ func TestAStalledSaveGivesWayToTheNextOnItsStream(t *testing.T) {
 	n.until("all memory is back", func() bool { return n.memory.Reserved() == 0 })
 }
 
-// If each had stallTimeout to itself, those at the end of the queue would wait for longer than a message may.
-func TestAQueueOfStalledSavesHoldsTheOverdraftOnlyOnce(t *testing.T) {
-	t.Parallel()
-	const saves = 3 * int(catena.DefaultTimeout/stallTimeout)
-	n, ctx, ended := newTestNode(t, smallFloor), withinAMinute(t), make(chan *api.Answer, saves)
-	// Something waits for the overdraft whenever it is taken, as on a busy node.
+// wantOverdraft has something wait for the overdraft whenever it is taken, as on a busy node.
+func (n *testNode) wantOverdraft(ctx context.Context) {
 	go func() {
 		for other := n.memory.GatewayLarge.Lease(); other.Await(ctx, 100*smallFloor) == nil && ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			other.Release()
 		}
 	}()
-	for range saves {
-		go func() { ended <- doors["single"](ctx, n.stub(nil), patientSave(stalled, hugeSave)) }()
+}
+
+// If each had stallTimeout to itself, those at the end of the queue would wait for longer than a message may.
+func TestAQueueOfStalledSavesHoldsTheOverdraftOnlyOnce(t *testing.T) {
+	t.Parallel()
+	const saves = 3 * int(catena.DefaultTimeout/stallTimeout)
+	n, ctx, answers := newTestNode(t, smallFloor), withinAMinute(t), make([]*api.Answer, saves)
+	n.wantOverdraft(ctx)
+	var callers sync.WaitGroup
+	for i := range answers {
+		call := patientSave(stalled, hugeSave)
+		call.GetCommit().RequestId = &api.CommitRequest_Id{Id: strconv.Itoa(i)}
+		callers.Go(func() { answers[i] = doors["single"](ctx, n.stub(nil), call) })
 	}
-	unknown := 0
-	for range saves {
-		if got := <-ended; gaveWayAs(got, api.Outcome_UNKNOWN) {
-			unknown++
-		} else if !gaveWayAs(got, api.Outcome_RETRYABLE) {
-			t.Errorf("a save got %v", got)
+	callers.Wait()
+	// This one follows them on their connection, so the shard has read all that were sent once it is answered.
+	if got := doors["single"](ctx, n.stub(nil), patientSave(sound, largeSave)); got.GetApplied() == nil {
+		t.Fatalf("a save to the sound shard got %v", got)
+	}
+	n.until("the shard has a save", func() bool { return n.unanswered.Load() > 0 })
+	for i, got := range answers {
+		if _, reached := n.reached.Load(strconv.Itoa(i)); !gaveWayAs(got, api.Outcome_UNKNOWN) && (reached || !gaveWayAs(got, api.Outcome_RETRYABLE)) {
+			t.Errorf("save %d got %v; it has reached the shard: %v", i, got, reached)
 		}
-	}
-	if unknown == 0 {
-		t.Error("the shard had a save, and none is unknown")
 	}
 }
 

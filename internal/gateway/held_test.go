@@ -3,11 +3,11 @@ package gateway
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // Each call to the sound partition is sent only once the last is answered, so the shard's line is often still.
@@ -74,17 +74,67 @@ func TestAHeldPartitionClosesItsShardToNoOther(t *testing.T) {
 	}
 }
 
-// On a slow machine the shard may stand still for long enough that the save gives way.
-func TestAHeldPartitionsSaveLeavesTheOverdraftToOthers(t *testing.T) {
-	t.Parallel()
-	n, ctx := newTestNode(t, smallFloor), withinAMinute(t)
+// keepAnswering has the first shard answer a small call again and again, and returns the longest time between two answers so far.
+func (n *testNode) keepAnswering(ctx context.Context) (longestPause func() time.Duration) {
+	var last moment
+	var longest atomic.Int64
+	last.note()
 	go func() {
 		for stub := n.stub(nil); ctx.Err() == nil; time.Sleep(stalledAfter / 25) {
-			_, _ = stub.Commit(ctx, save(sound, nil))
+			if _, err := stub.Commit(ctx, save(sound, nil)); err == nil {
+				longest.Store(max(longest.Load(), int64(last.age())))
+				last.note()
+			}
 		}
 	}()
-	go func() { _, _ = n.stub(nil).Commit(ctx, save(held, make([]byte, hugeSave))) }()
+	return func() time.Duration { return max(time.Duration(longest.Load()), last.age()) }
+}
+
+func TestAHeldPartitionsSaveLeavesTheOverdraftToOthers(t *testing.T) {
+	t.Parallel()
+	for name, open := range doors {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, ctx, ended := newTestNode(t, smallFloor), withinAMinute(t), make(chan *api.Answer, 1)
+			n.keepAnswering(ctx)
+			go func() { ended <- open(ctx, n.stub(nil), patientSave(held, hugeSave)) }()
+			n.until("the shard has the save", func() bool { return n.unanswered.Load() > 0 })
+			if time.Sleep(stallTimeout + stalledAfter); len(ended) > 0 {
+				t.Fatalf("a save that was in nobody's way got %v", <-ended)
+			}
+			if got := open(ctx, n.stub(nil), patientSave(sound, hugeSave)); got.GetApplied() == nil {
+				t.Fatalf("a save to the sound partition got %v", got)
+			}
+			if got := <-ended; !gaveWayAs(got, api.Outcome_UNKNOWN) {
+				t.Fatalf("a save that its shard has got %v", got)
+			}
+		})
+	}
+}
+
+// A head keeps few large writes for a held partition, and turns the others away.
+func TestASaveThatIsTurnedAwayAgainAndAgainGivesWayAsRetryable(t *testing.T) {
+	t.Parallel()
+	n, ctx, ended := newTestNode(t, smallFloor), withinAMinute(t), make(chan *api.Answer, 1)
+	longestPause := n.keepAnswering(ctx)
+	go func() { ended <- doors["single"](ctx, n.stub(nil), patientSave(crowded, hugeSave)) }()
+	n.until("the shard has refused the save", func() bool { return n.refused.Load() > 0 })
+	if got := doors["single"](ctx, n.stub(nil), patientSave(sound, hugeSave)); got.GetApplied() == nil {
+		t.Fatalf("a save to the sound partition got %v", got)
+	}
+	if got := <-ended; !gaveWayAs(got, api.Outcome_RETRYABLE) && longestPause() < stallTimeout {
+		t.Fatalf("the save got %v", got)
+	}
+}
+
+func TestASaveInTheQueueOfAShardThatAnswersDoesNotGiveWay(t *testing.T) {
+	t.Parallel()
+	n, ctx, ended := newTestNode(t, smallFloor), withinAMinute(t), make(chan *api.Answer, 1)
+	longestPause := n.keepAnswering(ctx)
+	go func() { ended <- doors["single"](ctx, n.stub(nil), patientSave(queued, hugeSave)) }()
 	n.until("the shard has the save", func() bool { return n.unanswered.Load() > 0 })
-	_, err := n.stub(nil).Commit(ctx, save(sound, make([]byte, hugeSave)))
-	knownbug.MayShow(t, "a held partition's calls keep the gateway's overdraft while their shard answers others", err)
+	n.wantOverdraft(ctx)
+	if time.Sleep(2 * stallTimeout); len(ended) > 0 && longestPause() < stallTimeout {
+		t.Fatalf("the save got %v", <-ended)
+	}
 }

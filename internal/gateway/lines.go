@@ -17,10 +17,7 @@ import (
 
 // A call holds its memory until its shard answers, so a shard that does not would take all that there is. The gateway
 // therefore treats each shard's calls as one holder, which may have no more than it leaves free, and takes no more beyond that.
-//
-// That cannot be the whole rule, since nothing tells a stalled shard from a sound one before calls have reached it.
-// So calls that are beyond the bound give way, if their shard has stood still for stallTimeout and the memory has run out.
-// The client ends them, and so they are retryable only if no attempt can have arrived.
+// giveway.go has the rule for the calls that it has taken.
 const (
 	// A shard is stalled once its calls have had no answer for stalledAfter, which is longer than a failover.
 	stalledAfter = 500 * time.Millisecond
@@ -28,22 +25,18 @@ const (
 	fewCalls = 4
 	// The calls of fewer than fewPartitions may each wait for a long call, and say nothing of their shard's other partitions.
 	fewPartitions = 8
-	// Memory has run out once less than scarce is free, which is what one more request may need.
-	scarce = 2 * smallClaim
 )
 
-var (
-	errShardFull = errors.New("the node has no room for more calls that wait for this shard; nothing happened, so try again")
-	errGaveWay   = errors.New("the shard does not answer, and other calls lack the memory that this one held")
-)
+var errShardFull = errors.New("the node has no room for more calls that wait for this shard; nothing happened, so try again")
 
 // lines has two for each shard, since its reads may go on while its writes wait.
 type lines struct {
 	memory *ledger.Ledger
 	// shards is zero while the number is not known. All calls are in unrouted then.
-	shards   func() int
-	all      atomic.Pointer[[]line]
-	unrouted line
+	shards     func() int
+	all        atomic.Pointer[[]line]
+	unrouted   line
+	standstill standstill
 }
 
 // line counts calls in progress.
@@ -53,14 +46,15 @@ type line struct {
 	small, large atomic.Int64
 	// port is what their requests hold of the memory for connections.
 	port atomic.Int64
-	// They have waited for an answer since movedAt. gaveWayAt is when one last gave way, and zero after an answer.
+	// None has been answered, or has travelled, since movedAt. gaveWayAt is when one last gave way, and zero after either.
 	movedAt, gaveWayAt moment
 	// emptiedAt is when the last one left.
 	emptiedAt moment
 
 	mu sync.Mutex
 	// tried has the first fewPartitions that have had a call since the last answer.
-	tried []fair.Key
+	tried    []fair.Key
+	hindered map[fair.Key]hindrance
 }
 
 // target is what a call waits for.
@@ -121,12 +115,19 @@ func (to target) noteTry() {
 	}
 }
 
-func (l *line) noteAnswer() {
+func (l *line) noteMove() {
 	l.movedAt.note()
 	l.gaveWayAt.Store(0)
+}
+
+func (p *place) noteAnswer() {
+	l := p.line
+	l.noteMove()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.tried = l.tried[:0]
+	if l.tried = l.tried[:0]; p.isLarge {
+		delete(l.hindered, p.partition)
+	}
 }
 
 // resume is for the first call of an empty line. If the last ones lately ended unanswered, their wait counts, or short
@@ -154,13 +155,20 @@ type place struct {
 	// bytes is its part of tally, and port that of the line's.
 	bytes, port int
 	amongFirst  bool
-	gaveWay     atomic.Bool
+
+	standstill *standstill
+	ownPart    part
+	// isLarge is about the call itself, not its claim.
+	isLarge bool
+	// mayRun says that the shard has not turned the latest attempt away, or put it aside. counted says that the call is in the standstill.
+	mayRun, counted, gaveWay atomic.Bool
 }
 
-// join gives p to a call that keeps so many bytes of c and of the port, and reports whether to make it.
-func (all *lines) join(ctx context.Context, p *place, to target, c *claim, bytes, port int) bool {
+// join gives p to a call of that cost, which keeps so many bytes of c and of the port, and reports whether to make it.
+func (all *lines) join(ctx context.Context, p *place, to target, c *claim, cost, bytes, port int) bool {
 	l := to.line
 	*p = place{Context: ctx, target: to, claim: c, account: &all.memory.Gateway, tally: &l.small, bytes: bytes, port: port}
+	p.standstill, p.isLarge = &all.standstill, cost >= smallClaim
 	large := c.paced || c.large.Held() > 0
 	if p.amongFirst = l.calls.Load() < fewCalls; large {
 		p.account, p.tally = &all.memory.GatewayLarge, &l.large
@@ -173,7 +181,7 @@ func (all *lines) join(ctx context.Context, p *place, to target, c *claim, bytes
 		// Idle connections may have all that is free, so a shard that answers may have half of the whole.
 		full = !large && p.crowdsAccount() || p.crowdsPort(halfOfThePort)
 	}
-	if full || (l.stillFor(stallTimeout) || l.gaveWayLately()) && p.isInTheWay() {
+	if full || (l.stillFor(stallTimeout) || l.gaveWayLately() || p.isHindered()) && all.standstill.inTheWay(p) {
 		p.line = nil
 		return false
 	}
@@ -195,29 +203,6 @@ func (p *place) crowdsPort(bound func(request context.Context) int) bool {
 	return !p.amongFirst && p.claim.port > 0 && int(p.line.port.Load()) > bound(p.claim.request)
 }
 
-// isInTheWay reports whether the call is beyond its line's bound, in memory that has run out.
-func (p *place) isInTheWay() bool {
-	// A small batch may come to overdraw with its answers, so that is not judged on the call's own account.
-	if p.crowdsAccount() && hasRunOut(p.account) || p.claim.overdraws.Load() && hasRunOut(&p.claim.memory.GatewayLarge) {
-		return true
-	}
-	return p.crowdsPort(transport.FreeMemory) && transport.FreeMemory(p.claim.request) < scarce
-}
-
-func hasRunOut(a *ledger.Account) bool { return a.Awaited() || a.Free() < scarce }
-
-// Err has the call give way. The client asks it of each waiting call again and again, so that needs no timer.
-func (p *place) Err() error {
-	if !p.gaveWay.Load() && p.line.stillFor(stallTimeout) && p.isInTheWay() {
-		p.gaveWay.Store(true)
-		p.line.gaveWayAt.note()
-	}
-	if p.gaveWay.Load() {
-		return errGaveWay
-	}
-	return p.Context.Err()
-}
-
 // isAnswer reports whether only a shard that works can give the outcome.
 func isAnswer(outcome catena.Outcome) bool {
 	return outcome == catena.Applied || outcome == catena.Refused || outcome == catena.Conflict
@@ -228,8 +213,8 @@ func (p *place) leave(outcome catena.Outcome) {
 	if p.line == nil {
 		return
 	}
-	if isAnswer(outcome) {
-		p.line.noteAnswer()
+	if p.standstill.forget(p); isAnswer(outcome) {
+		p.noteAnswer()
 	}
 	if p.line.calls.Add(-1) == 0 {
 		p.line.emptiedAt.note()

@@ -56,7 +56,7 @@ func TestShortTimeoutsHideNoStall(t *testing.T) {
 		c, to := newClaim(all.memory, httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil)), all.targetOf(stalled, false)
 		stalledAfterCall := func(outcome catena.Outcome) bool {
 			var p place
-			all.join(t.Context(), &p, to, c, 1, 0)
+			all.join(t.Context(), &p, to, c, 1, 1, 0)
 			defer p.leave(outcome)
 			time.Sleep(stalledAfter * 4 / 5)
 			return to.stalled()

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"math"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,17 +25,24 @@ import (
 	"example.com/catena/internal/base/wire"
 )
 
-// testNode is a gateway in front of two shards. One answers at once, but for one partition, and the other never does.
+// testNode is a gateway in front of two shards. One answers at once, but for a few partitions, and the other never does.
 // The value of a key has as many bytes as the key says, and a resolve finds the longest outcome.
 type testNode struct {
 	t       *testing.T
 	address string
 	memory  *ledger.Ledger
-	// unanswered counts the calls that have reached the stalled shard, or the held partition.
-	unanswered atomic.Int64
+	// unanswered counts the calls that have reached the stalled shard, or wait in the other. refused counts the attempts for the crowded partition.
+	unanswered, refused atomic.Int64
+	// reached has the IDs of the calls in unanswered.
+	reached sync.Map
+	// slow has a hugeSave take longer than stallTimeout on its way to or from a shard.
+	slow atomic.Bool
 }
 
 var sound, held, stalled = partitionOn(0, "p"), partitionOn(0, "h"), partitionOn(1, "p")
+
+// The shard refuses the calls of crowded as overloaded, leaves the large ones of queued in a queue, and is slow to answer those of late.
+var crowded, queued, late = partitionOn(0, "c"), partitionOn(0, "q"), partitionOn(0, "l")
 
 func partitionOn(shard cluster.ShardID, start string) (name string) {
 	for name = start; cluster.ShardOf(name, 2) != shard; name += "p" {
@@ -84,28 +93,95 @@ func (n *testNode) serveShards(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
-	// A client sends its calls again after a silence, and they would be counted twice.
-	go func() {
-		empty := transport.BeginFrame(nil, 0)
-		transport.EndFrame(empty)
-		for err := error(nil); err == nil; _, err = conn.Write(empty) {
-			time.Sleep(100 * time.Millisecond)
-		}
-	}()
-	for frames := transport.NewFrameReader(conn); err == nil; {
+	link := &testLink{Conn: conn, node: n}
+	go link.showLife()
+	for frames := transport.NewFrameReader(link); err == nil; {
 		var shard cluster.ShardID
 		var body []byte
 		shard, body, err = frames.Next()
+		link.frames.Add(1)
 		for d := wire.NewDecoder(body); d.More(); {
 			tag, _, request := wire.DecodeCall(&d)
-			if shard != 0 || string(wire.PartitionOf(request)) == held {
-				n.unanswered.Add(1)
-				continue
+			switch partition, large := string(wire.PartitionOf(request)), len(request) >= wire.Large; {
+			case shard == 0 && partition == crowded:
+				n.refused.Add(1)
+				err = link.answer(tag, (&wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonOverloaded}).Append(nil))
+			case partition == late:
+				time.AfterFunc(2*stallTimeout, func() { _ = link.answer(tag, replyTo(request)) })
+			case shard == 0 && partition != held && (partition != queued || !large):
+				err = link.answer(tag, replyTo(request))
+			default:
+				var r wire.Request
+				_ = r.Decode(request)
+				n.reached.Store(string(r.Name), true)
+				if n.unanswered.Add(1); partition == held && large {
+					go link.tellOfHeld(tag)
+				}
 			}
-			frame := wire.AppendAnswer(transport.BeginFrame(nil, 0), tag, replyTo(request))
-			transport.EndFrame(frame)
-			_, err = conn.Write(frame)
 		}
+	}
+}
+
+// testLink is a shard's end of a connection.
+type testLink struct {
+	net.Conn
+	node    *testNode
+	frames  atomic.Uint32
+	took    atomic.Bool
+	writing sync.Mutex
+}
+
+// A slow link carries slowPiece in each signEvery.
+const slowPiece, signEvery = 24 << 10, 100 * time.Millisecond
+
+func (l *testLink) Read(p []byte) (int, error) {
+	if l.node.slow.Load() {
+		p = p[:min(len(p), slowPiece)]
+	}
+	n, err := l.Conn.Read(p)
+	l.took.Store(true)
+	l.pace(n)
+	return n, err
+}
+
+func (l *testLink) pace(bytes int) {
+	if l.node.slow.Load() {
+		time.Sleep(signEvery * time.Duration(bytes) / slowPiece)
+	}
+}
+
+func (l *testLink) send(frame []byte) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	transport.EndFrame(frame)
+	for piece := range slices.Chunk(frame, slowPiece) {
+		if _, err := l.Write(piece); err != nil {
+			return err
+		}
+		l.pace(len(piece))
+	}
+	return nil
+}
+
+func (l *testLink) answer(tag wire.Tag, reply []byte) error {
+	return l.send(wire.AppendAnswer(transport.BeginFrame(nil, 0), tag, reply))
+}
+
+// showLife keeps the client from sending its calls again after a silence, since they would be counted twice.
+func (l *testLink) showLife() {
+	for err := error(nil); err == nil; {
+		time.Sleep(signEvery)
+		var sign wire.Intake
+		if l.took.Swap(false) {
+			sign = wire.IntakeOf(l.frames.Load())
+		}
+		err = l.send(transport.BeginFrame(nil, cluster.ShardID(sign)))
+	}
+}
+
+func (l *testLink) tellOfHeld(tag wire.Tag) {
+	for l.answer(wire.HeldTag, binary.AppendUvarint(nil, uint64(tag))) == nil {
+		time.Sleep(signEvery)
 	}
 }
 

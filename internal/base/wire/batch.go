@@ -37,6 +37,19 @@ func DecodeCall(d *Decoder) (tag Tag, patience time.Duration, request []byte) {
 // The highest tag has another meaning to some released clients.
 const NodesTag = Tag(math.MaxUint64 - 1)
 
+// HeldTag is that of no call either. Its reply is the tag of a large write that waits for a long call, and comes again and again while it does.
+const HeldTag = NodesTag - 1
+
+// Intake is what an empty frame from a node says in the place of a shard. The zero value says only that the node is alive.
+type Intake uint32
+
+// IntakeOf says that the node has so many of the connection's frames whole, and has lately taken more in or waits for memory to do so.
+// The one count in 2^32 that makes the zero value is merely not told.
+func IntakeOf(frames uint32) Intake { return Intake(frames + 1) }
+
+// Frames undoes IntakeOf.
+func (i Intake) Frames() (frames uint32, moves bool) { return uint32(i) - 1, i != 0 }
+
 // AppendAnswer adds a reply, which starts with an Outcome, to a frame.
 func AppendAnswer(b []byte, tag Tag, reply []byte) []byte {
 	return AppendBytes(binary.AppendUvarint(b, uint64(tag)), reply)

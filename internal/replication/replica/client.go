@@ -147,7 +147,7 @@ func (c *client) serve(nodesSince func() uint64) {
 
 // tend hangs up on a client that is idle, or whose frame stands still. It sends empty frames while the node
 // receives a call or works on one. Or the client would take the connection for dead, and the work would start again.
-// It also tells the client when the cluster has other nodes.
+// Those say how far its frames have come. It also tells the client when the cluster has other nodes.
 func (c *client) tend(ctx context.Context, nodesSince func() uint64) {
 	defer c.hangUp()
 	// A frame last made progress at movedAt, when frames and moved were so high.
@@ -155,8 +155,12 @@ func (c *client) tend(ctx context.Context, nodesSince func() uint64) {
 	var told uint64
 	for movedAt := c.set.now(); sleep.For(ctx, signOfLifeEvery); {
 		now, intake, before := c.set.now(), c.intake.Load(), taken
+		var sign wire.Intake
 		if taken = c.taken.Load(); intake != receiving || taken-moved >= ledger.Piece || c.frames.Load() != frames {
 			movedAt, moved, frames = now, taken, c.frames.Load()
+			if intake == awaitingMemory || taken > before {
+				sign = wire.IntakeOf(uint32(frames))
+			}
 		}
 		if since := nodesSince(); since != told {
 			told = since
@@ -167,7 +171,7 @@ func (c *client) tend(ctx context.Context, nodesSince func() uint64) {
 		case now-movedAt >= standstillTimeout:
 			return
 		case busy:
-			c.sender.Send(0, func(b []byte) []byte { return b })
+			c.sender.Send(cluster.ShardID(sign), func(b []byte) []byte { return b })
 		case now-time.Duration(c.heardAt.Load()) >= idleTimeout:
 			return
 		}

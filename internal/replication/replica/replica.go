@@ -135,6 +135,7 @@ func (r *replica) tick() {
 	r.chain.Tick()
 	r.publish()
 	r.watchProgress()
+	r.watchHeld()
 	r.yieldShelf()
 	r.tendStore(r.now)
 	stale := r.now - 2*maxQueueDelay

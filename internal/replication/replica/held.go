@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+// watchHeld keeps large writes that wait for a long call from holding up those of other partitions, here and in a gateway.
+// It names them to their clients, which cannot tell them from writes in a queue.
+func (r *replica) watchHeld() {
+	if r.store == nil {
+		return
+	}
+	stuck := 0
+	r.store.Held(func(call *store.Call) {
+		if len(call.Request) < wire.Large || isRead(call.Request) {
+			return
+		}
+		if r.now-call.Arrived >= maxQueueDelay {
+			stuck += copiesOfWrite * len(call.Request)
+		}
+		reply := binary.AppendUvarint(nil, uint64(call.Tag))
+		call.Origin.(*client).send(r.shard, 0, func(b []byte) []byte { return wire.AppendAnswer(b, wire.HeldTag, reply) })
+	})
+	// Their bytes still count, and the store takes only a share of them. An overdraft that is mostly for other writes stays.
+	if large := &r.leases.large; 2*stuck >= large.Held() {
+		large.EndOverdraft()
+	}
+}

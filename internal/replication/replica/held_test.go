@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"testing"
+
+	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+func TestALargeWriteThatWaitsForALongCallIsNamedAndKeepsNoOverdraft(t *testing.T) {
+	r, busy, _, step := beginLongCommit(t)
+	head, saver := busy.node.all()[0], &manyChains{busy.node.connect(), 1}
+	long := &pausing{Store: head.store, paused: true}
+	head.store = long
+	// This write waits too.
+	busy.call(increment("small"))
+	save := saver.put(0, r.floor)
+	stepUntil(r, step, head.leases.large.Overdraws)
+	stepUntil(r, step, func() bool {
+		head.inbox.tick()
+		return saver.reply(wire.HeldTag) != nil && !head.leases.large.Overdraws()
+	})
+	if named := new(wire.NewDecoder(saver.reply(wire.HeldTag))).Uvarint(); wire.Tag(named) != save || saver.reply(save) != nil {
+		t.Fatalf("the head named call %d, and call %d got %q", named, save, saver.reply(save))
+	}
+	long.paused = false
+	head.inbox.storeNews.Store(true)
+	if saver.versionOf(save, step); busy.reply(wire.HeldTag) != nil {
+		t.Fatal("the head named a small write")
+	}
+}
+
+// pausing keeps long calls back, so that they get no further slice.
+type pausing struct {
+	Store
+	paused bool
+	kept   []store.Call
+}
+
+func (p *pausing) Warmed() (calls []store.Call) {
+	kept := p.kept
+	p.kept = nil
+	for _, call := range append(kept, p.Store.Warmed()...) {
+		if p.paused && call.Slow() {
+			p.kept = append(p.kept, call)
+		} else {
+			calls = append(calls, call)
+		}
+	}
+	return calls
+}
+
+func TestSignsOfLifeSayHowFarFramesHaveCome(t *testing.T) {
+	m := newManyChains(t, true)
+	r := m.node.rig
+	conn, frames := m.node.dial()
+	write := func(b []byte) {
+		_, err := conn.Write(b)
+		r.must(err)
+	}
+	// until reads signs of life up to the wanted one.
+	until := func(want wire.Intake) {
+		t.Helper()
+		for {
+			shard, body, err := frames.Next()
+			if r.must(err); len(body) == 0 && wire.Intake(shard) == want {
+				return
+			}
+		}
+	}
+	// This call is never answered, so the signs go on.
+	write(frameOf(increment("a")))
+	until(wire.IntakeOf(1))
+	until(0)
+	large := frameOf(put("b", "key", 3*ledger.Piece))
+	write(large[:2*ledger.Piece])
+	until(wire.IntakeOf(1))
+	until(0)
+	write(large[2*ledger.Piece:])
+	until(wire.IntakeOf(2))
+}
