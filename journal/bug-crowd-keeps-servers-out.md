@@ -19,6 +19,8 @@ A real node of 128 MiB in TLS had a crowd that kept connecting, on the same thre
 | 4,000, before; after | 30 in 49; 40 in 40 | 1.3 s; 0.6 s |
 | 8,000, before; after | 9 in 30; 27 in 27 | 4.2 s; 1.4 s |
 
-**Left.** A crowd that overflows the system's queue delays a server before the port sees it. Only Linux says how long a socket has waited, and shows its bytes.
+**Left.** A crowd that overflows the system's queue delays a server before the port sees it. Only Linux says how long a socket has waited, and shows its bytes. `TestACrowdThatOverflowsTheSystemsQueueDelaysNoServer` is marked as a known bug.
+
+I tried ending each socket's grace once the queue is half full. With 8,000 and 15,000 callers on the three cores of a real node of 128 MiB, the queue still overflowed, since the crowd connected faster than the port closed. 6 of a server's 102 connections took over a second, against 9 of 63 and two that failed before. It was taken out again: with a short queue it would drop an ordinary burst of clients, and servers whose first bytes have not come. A second port for servers would mend it, but every process has one.
 
 **Test.** The four in `transport/port_linux_test.go`, and `TestConnectionsThatOnlyAskedLeaveTheRoomToCalls`. Each failed without the fix.

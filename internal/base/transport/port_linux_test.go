@@ -9,8 +9,11 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/base/knownbug"
 )
 
 func TestSilentSocketsDoNotStandInLineBeforeOthers(t *testing.T) {
@@ -145,4 +148,35 @@ func (n *Network) dialThroughCrowd(t *testing.T, fill func(*port)) {
 	if err := <-dialed; err != nil {
 		t.Fatal(err)
 	}
+}
+
+// The system sends a dropped request for a connection again only after a second.
+func TestACrowdThatOverflowsTheSystemsQueueDelaysNoServer(t *testing.T) {
+	const places = 8
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	raw, _ := l.SyscallConn()
+	if failure := raw.Control(func(fd uintptr) { err = syscall.Listen(int(fd), places) }); failure != nil || err != nil {
+		t.Fatal(failure, err)
+	}
+	p, address := newPort(l, upTo(10), 8*newcomerMemory, false), l.Addr().String()
+	defer p.Close()
+	p.used = p.memoryFor(forRequests)
+	go func() {
+		for conn, err := p.Accept(); err == nil; conn, err = p.Accept() {
+			defer conn.Close()
+		}
+	}()
+	for sent := 0; sent < 4*places && queued(l) <= places; sent++ {
+		send(t, address, postCommit)
+		// The port takes those that it has room for.
+		time.Sleep(grace[newcomer] / 100)
+	}
+	conn, err := net.DialTimeout("tcp", address, time.Second/2)
+	if err == nil {
+		_ = conn.Close()
+	}
+	knownbug.MayShow(t, "a crowd that overflows the system's queue delays a server's connection", err)
 }
