@@ -8,7 +8,7 @@
 
 **Fix.** The refusal that a removed node gets is marked, and the node stores that in its identity. It says so in each registration, and is then turned away before it can be counted.
 
-**A node that was off at its removal** had no such mark, and was still counted. So the map now has the last run of each removed node, and every node stores that list with the map's version and shows it when it registers. A rebuild takes the newest list, leaves out each caller whose folder has such a run, and records the removals again. The run tells the removed folder from a new one of the same name. Where the service never knew a run, the new folder's own later list does.
+**A node that was off at its removal** had no such mark, and was still counted. So the map now has the last run of each removed node, and every node stores that list with the map's version and shows it when it registers. A rebuild takes the newest list, leaves out each caller whose folder has such a run, and records the removals again. The run tells the removed folder from a new one of the same name.
 
 | Option | Why not |
 |---|---|

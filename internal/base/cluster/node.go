@@ -22,6 +22,8 @@ type Registration struct {
 	// Racks is how many the cluster had in the last map that the folder knows of.
 	Racks   int
 	Origins Origins `json:",omitempty"`
+	// Joined is the generation of the folder's first binding. It is zero in a folder from before that was stored.
+	Joined Generation `json:",omitzero"`
 	// Removals are those of the last map that the folder knows of.
 	Removals Removals `json:",omitzero"`
 	// Removed says that the service has turned the folder away for good.

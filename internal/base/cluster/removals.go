@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -41,8 +42,19 @@ func (r Removals) After(m *Map) (Removals, bool) {
 	return Removals{Version: m.Version, Runs: m.RemovedRuns}, true
 }
 
-// Continues reports whether r is of a folder that had one of these runs. A rebuild knows
-// no run of the nodes that it was told of, and any folder with copies may be theirs.
+// EarlierRuns stands for the runs of all folders that joined the cluster before g. It is the last run of a node
+// that g's rebuild was only told of, and that is removed before it has registered.
+func (g Generation) EarlierRuns() RunID { return math.MaxUint64 - RunID(g) }
+
+// LastRun is the highest ID that a run may draw. Those above it are the generations' EarlierRuns.
+const LastRun RunID = math.MaxUint64 - math.MaxUint64/generationSpan - 1
+
+// Continues reports whether r is of a folder that had one of these runs.
 func (r *Registration) Continues(runs []RunID) bool {
-	return slices.ContainsFunc(runs, func(run RunID) bool { return slices.Contains(r.Runs, run) || run == 0 && r.HoldsCopies() })
+	return slices.ContainsFunc(runs, func(run RunID) bool {
+		if run > LastRun {
+			return r.Binding.Cluster != "" && r.Joined < Generation(math.MaxUint64-run)
+		}
+		return slices.Contains(r.Runs, run)
+	})
 }

@@ -10,6 +10,7 @@ import (
 type disk struct {
 	runs     []cluster.RunID
 	binding  cluster.Binding
+	joined   cluster.Generation
 	memos    []cluster.Memo
 	racks    int
 	origins  cluster.Origins

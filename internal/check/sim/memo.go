@@ -79,6 +79,9 @@ func (p *process) bind(b cluster.Binding) bool {
 	if p.node.disk.binding != b && b != p.service.state.Binding() {
 		p.disconnect()
 	}
+	if p.node.disk.binding.Cluster == "" {
+		p.node.disk.joined = b.Generation
+	}
 	p.node.disk.binding, p.node.disk.origins = b, p.node.disk.origins.After(p.node.disk.binding, b)
 	return true
 }

@@ -144,7 +144,7 @@ func (a *Agent) registration() cluster.Registration {
 	r := a.options.Registration
 	r.Binding, r.Memos, r.Removed = *a.binding.Load(), a.options.Memos(), r.Removed || a.removed.Load()
 	if memory := a.options.Memory; memory != nil {
-		r.Racks, r.Removals, r.Origins = memory.Racks(), memory.Removals(), memory.Origins()
+		r.Racks, r.Removals, r.Origins, r.Joined = memory.Racks(), memory.Removals(), memory.Origins(), memory.Joined()
 	}
 	if m := a.Map(); m != nil {
 		r.Since = m.Version

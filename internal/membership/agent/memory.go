@@ -16,6 +16,7 @@ type Memory interface {
 	Removals() cluster.Removals
 	StoreRemovals(cluster.Removals) error
 	Origins() cluster.Origins
+	Joined() cluster.Generation
 }
 
 const rememberEvery = 500 * time.Millisecond

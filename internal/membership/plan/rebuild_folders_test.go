@@ -68,7 +68,7 @@ func TestARebuildCountsANewFolderUnderTheNameOfARemovedNode(t *testing.T) {
 	for name, c := range map[string]struct {
 		lastRun cluster.RunID
 		own     cluster.MapVersion
-	}{"it has other runs": {lastRun: 9}, "it has a later map, and the removed node's run is unknown": {own: 6}} {
+	}{"it has other runs": {lastRun: 9}, "it has a later map, and the removed node's run is unknown": {lastRun: cluster.Generation(1).EarlierRuns(), own: 6}} {
 		p, witness, namesake := NewPlanner(NewState("new", old.Settings), Options{}, 0), survivor("a", old, 1), survivor("b", old, 1)
 		witness.Removals = cluster.Removals{Version: 5, Runs: cluster.RemovedRuns{"b": {c.lastRun}}}
 		namesake.Removals.Version = c.own
@@ -249,4 +249,52 @@ func TestARemovedFolderStaysOutOnceItsNameIsUsedAgain(t *testing.T) {
 	wantRefused("after a rebuild")
 	w.run(time.Second)
 	w.want(m.registered, "the namesake is not let in")
+}
+
+// The node has no copy, and is absent from a rebuild, so the service removes it without knowing a run of it.
+func TestANodeThatWasRemovedUnseenStaysOut(t *testing.T) {
+	w := newWorld(t, 4, 4, 1, Options{})
+	m := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return w.places(m) == 0 })]
+	w.kill(m)
+	w.loseService()
+	w.rebuild(Attestation{Nodes: 4, Stopped: []cluster.NodeName{m.Node}})
+	w.run(time.Minute)
+	w.commit(w.planner.DeclareDestroyed(m.Node))
+	w.run(time.Minute)
+	w.commit(w.planner.Remove(m.Node))
+	removed := m.Registration
+	wantRefused := func(when string) {
+		removed.Binding = w.state.Binding()
+		err := w.planner.Register(w.now, removed)
+		w.want(errors.Is(err, ErrRemoved), "%s, the removed folder is answered with %v", when, err)
+	}
+	rebuildBeside := func(want int) {
+		w.loseService()
+		w.run(time.Second)
+		_ = w.planner.Register(w.now, removed)
+		w.want(len(w.planner.NeedsRebuild().Reported) == want, "%v are counted, not %d nodes", w.planner.NeedsRebuild().Reported, want)
+		w.rebuild(Attestation{Nodes: want})
+		w.run(time.Minute)
+	}
+	rebuildBeside(3)
+	wantRefused("after the next rebuild")
+
+	m.wipe()
+	m.Binding = cluster.Binding{}
+	w.start(m)
+	w.run(time.Second)
+	m.Binding, m.Joined = w.state.Binding(), w.state.Binding().Generation
+	w.kill(m)
+	w.run(time.Minute)
+	w.elect()
+	wantRefused("while its namesake is down")
+
+	// Not even the loss of its log makes the namesake look like the removed node.
+	m.Runs = nil
+	w.start(m)
+	w.run(time.Second)
+	w.want(m.registered, "the namesake is not let in again")
+	rebuildBeside(4)
+	wantRefused("after a rebuild with its namesake")
+	w.want(m.registered, "the rebuilt service does not let the namesake in")
 }

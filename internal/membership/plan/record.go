@@ -35,11 +35,11 @@ func (r *NodeRecord) removedRuns() []cluster.RunID {
 	return r.Namesakes
 }
 
-// follow notes that the node has taken its name from removed ones. Where a run is not known, nothing tells their folders from its own.
+// follow notes that the node has taken its name from removed ones.
 func (r *NodeRecord) follow(removed []cluster.RunID) {
 	r.Removed, r.Namesakes = false, nil
 	for _, run := range removed {
-		if run != 0 && run != r.Run {
+		if run != r.Run {
 			r.Namesakes = append(r.Namesakes, run)
 		}
 	}

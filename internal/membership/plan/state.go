@@ -119,12 +119,21 @@ func (s *State) Apply(c *Change) error {
 		*s = State{binding: *c.Rebuild, version: c.Rebuild.Generation.FirstVersion()}
 	}
 	for _, n := range c.Nodes {
-		s.nodes.put(n.Name, n, s.version)
+		s.putNode(n, s.version)
 	}
 	for _, r := range c.Shards {
 		s.putShard(r.upgraded(c.Format), s.version)
 	}
 	return nil
+}
+
+// putNode gives a run to a node that was removed without one, also if an earlier release has recorded that.
+func (s *State) putNode(r *NodeRecord, v cluster.MapVersion) {
+	if r.Removed && r.Run == 0 {
+		r = new(*r)
+		r.Run = s.binding.Generation.EarlierRuns()
+	}
+	s.nodes.put(r.Name, r, v)
 }
 
 func (s *State) putShard(r *ShardRecord, v cluster.MapVersion) {
@@ -205,7 +214,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
 			return errors.New("the membership snapshot holds a damaged node record")
 		}
-		next.nodes.put(n.Record.Name, n.Record, n.Version)
+		next.putNode(n.Record, n.Version)
 	}
 	for _, r := range snap.Shards {
 		if r.Record == nil || int(r.Record.Config.Shard) >= snap.Settings.Shards || !next.shards.accepts(r.Version, snap.Version) ||

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -181,6 +180,9 @@ func (f *Folder) Bind(b cluster.Binding) error {
 	}
 	next := f.id
 	next.Binding, next.Origins = b, f.id.Origins.After(f.id.Binding, b)
+	if f.id.Cluster == "" {
+		next.Joined = b.Generation
+	}
 	return f.storeLocked(next)
 }
 
@@ -193,7 +195,7 @@ func (f *Folder) BeginRun(logIntact bool) (cluster.RunID, []cluster.RunID, error
 	if !logIntact {
 		next.Runs = nil
 	}
-	run := cluster.RunID(1 + rand.Uint64N(math.MaxUint64))
+	run := cluster.RunID(1 + rand.Uint64N(uint64(cluster.LastRun)))
 	next.Runs = append(slices.Clone(next.Runs), run)
 	if err := f.storeLocked(next); err != nil {
 		return 0, nil, err

@@ -192,3 +192,14 @@ func TestAFolderKeepsRemovalsAndTheOriginsOfEarlierRebuilds(t *testing.T) {
 		t.Errorf("the origins are %v, and the removals %+v", f.Origins(), f.Removals())
 	}
 }
+
+func TestAFolderKeepsTheGenerationInWhichItJoined(t *testing.T) {
+	for joined := range cluster.Generation(2) {
+		fs := vfs.NewCrashableMem()
+		f, _ := start(t, fs, true)
+		must(t, errors.Join(f.Bind(cluster.Binding{Cluster: "c", Generation: joined}), f.Bind(cluster.Binding{Cluster: "c", Generation: 2})))
+		if f, _ = start(t, fs.CrashClone(vfs.CrashCloneCfg{}), false); f.Joined() != joined {
+			t.Errorf("the folder joined in generation %d, and says %d", joined, f.Joined())
+		}
+	}
+}

@@ -24,6 +24,8 @@ var errDamaged = errors.New("it is damaged")
 type identity struct {
 	Node cluster.NodeName `json:"node"`
 	cluster.Binding
+	// Joined is the generation of the first binding.
+	Joined cluster.Generation `json:"joined,omitzero"`
 	// Racks is how many the cluster had in the last map.
 	Racks    int              `json:"racks,omitzero"`
 	Origins  cluster.Origins  `json:"origins,omitempty"`

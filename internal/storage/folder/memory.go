@@ -31,6 +31,9 @@ func (f *Folder) StoreRemovals(r cluster.Removals) error {
 // Origins returns those of the bindings that Bind has replaced.
 func (f *Folder) Origins() cluster.Origins { return f.stored.Load().Origins }
 
+// Joined returns the generation of the first binding.
+func (f *Folder) Joined() cluster.Generation { return f.stored.Load().Joined }
+
 func (f *Folder) change(edit func(*identity)) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
