@@ -193,5 +193,9 @@ func (c copier) Entries(ctx context.Context, source cluster.Peer, id cluster.Sha
 	if c.trace != nil {
 		c.placeFor(id).logf("fetched %d entries of %v from %s (%v)", len(entries), span, source.Node, err)
 	}
-	return bulk.Batch{Entries: entries}, err
+	batch := bulk.Batch{Entries: entries}
+	if source != c.peer {
+		batch.CopySize = copySize
+	}
+	return batch, err
 }
