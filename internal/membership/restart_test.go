@@ -1,15 +1,21 @@
 package membership
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
+	"example.com/catena/internal/membership/group"
 )
 
 func TestOnlyAServiceThatWasStoppedAsAWholeStepsAside(t *testing.T) {
@@ -30,11 +36,102 @@ func TestOnlyAServiceThatWasStoppedAsAWholeStepsAside(t *testing.T) {
 				}
 			}
 			r.killAndRepair()
-			if aside := slices.ContainsFunc(r.nodes[0].Map().Shards, func(c *cluster.Config) bool { return c.Era > 0 }); aside != whole {
+			if aside := r.steppedAside(); aside != whole {
 				t.Errorf("a shard has begun an era: %v", aside)
 			}
 		})
 	}
+}
+
+// The members come back as bare parts of the group, so their first leader commits nothing of the planner's. One then follows it as a whole member.
+func TestARestartedServiceStepsAsideThoughItsFirstLeaderChangedNothing(t *testing.T) {
+	r := startRig(t)
+	for _, m := range r.members {
+		m.stop()
+	}
+	r.nodes[3].stop()
+	var bare []*group.Group
+	for _, m := range r.members {
+		bare = append(bare, m.startBare(t))
+	}
+	handOver := func(from []*group.Group, to *member) {
+		eventually(t, to.Name+" leads", func() bool {
+			for _, g := range from {
+				g.HandOver(to.Listen)
+			}
+			return slices.ContainsFunc(bare[0].Survey(t.Context()), func(m group.Sighting) bool { return m.Leading && m.Address == to.Listen })
+		})
+	}
+	handOver(bare[1:], r.members[0])
+	heir := r.members[2]
+	heir.stop()
+	heir.start(t)
+	handOver(bare[:2], heir)
+	if r.killAndRepair(); !r.steppedAside() {
+		t.Error("no shard has begun an era")
+	}
+}
+
+func TestARollingRestartOfAQuietServiceIsNoRestartOfTheWhole(t *testing.T) {
+	r := startRig(t)
+	start := func(m *member) {
+		m.start(t)
+		r.await("all members are up", func(s *admin.Status) bool {
+			return s.Current && !slices.ContainsFunc(s.Membership, func(m admin.ServiceMember) bool { return m.State != admin.ServiceUp })
+		})
+	}
+	first := r.leader()
+	first.stop()
+	leader := r.leader()
+	start(first)
+	last := slices.DeleteFunc(r.others(leader), func(m *member) bool { return m == first })[0]
+	last.stop()
+	// An entry that is none of the planner's commits only once the first member follows. The last cannot be elected without it.
+	client := network.HTTPClient()
+	defer client.CloseIdleConnections()
+	eventually(t, "the first member follows", func() bool {
+		body, err := transport.Fetch(client, must(http.NewRequestWithContext(t.Context(), http.MethodPost, network.URL(r.leader().Listen, "/internal/raft/fresh"), nil))(t))
+		return err == nil && body.Close() == nil
+	})
+	start(last)
+	r.leader().stop()
+	r.nodes[3].stop()
+	if r.killAndRepair(); r.steppedAside() {
+		t.Error("a shard has begun an era")
+	}
+}
+
+func (r *rig) steppedAside() bool {
+	return slices.ContainsFunc(r.nodes[0].Map().Shards, func(c *cluster.Config) bool { return c.Era > 0 })
+}
+
+// startBare runs the member's part in the group, and no service on it.
+func (m *member) startBare(t *testing.T) *group.Group {
+	o := m.Options
+	check(t, o.complete())
+	ctx, cancel := context.WithCancel(context.Background())
+	g := must(openGroup(ctx, &o, vfs.Default, func() int { return 0 }, o.Logger))(t)
+	mux := http.NewServeMux()
+	g.Routes(mux)
+	server, l := o.Server(mux), m.listen()
+	var running sync.WaitGroup
+	running.Go(func() { _ = server.Serve(l) })
+	running.Go(func() { _ = g.Run(ctx) })
+	running.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-g.Updates():
+			case <-ctx.Done():
+			}
+		}
+	})
+	m.stop = sync.OnceFunc(func() {
+		cancel()
+		_ = server.Close()
+		running.Wait()
+		g.Close()
+	})
+	return g
 }
 
 func TestAMemberWithoutAQuorumGivesItsMap(t *testing.T) {

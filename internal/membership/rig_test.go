@@ -91,9 +91,7 @@ func newMember(t *testing.T, name string) *member {
 func (m *member) start(t *testing.T) {
 	o := m.Options
 	check(t, o.complete())
-	l := &runListener{Listener: m.port, conns: make(chan net.Conn)}
-	l.open, l.close = context.WithCancel(context.Background())
-	m.listener.Store(l)
+	l := m.listen()
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	var running sync.WaitGroup
@@ -106,6 +104,13 @@ func (m *member) start(t *testing.T) {
 		cancel()
 		running.Wait()
 	}
+}
+
+func (m *member) listen() *runListener {
+	l := &runListener{Listener: m.port, conns: make(chan net.Conn)}
+	l.open, l.close = context.WithCancel(context.Background())
+	m.listener.Store(l)
+	return l
 }
 
 // runListener gives one run of a member the connections to its port.

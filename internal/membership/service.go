@@ -46,8 +46,10 @@ type service struct {
 	inFlight bool
 	// held has the hellos that wait for the change in flight, at most one from each stream.
 	held []arrival
-	// warm is set if this process began with an empty folder, has followed a leader, or has told its own planner that there was none.
-	warm bool
+	// warm is set if this process began with an empty folder, or has seen a leader's first change committed. A leader
+	// that is not warm records in that change that the whole service has restarted. begun is the last term with one.
+	warm  bool
+	begun uint64
 	// outcome, if not nil, is owed the fate of the change in flight.
 	outcome    chan<- error
 	nextChange time.Time
@@ -133,11 +135,11 @@ func (s *service) run(ctx context.Context) error {
 }
 
 func (s *service) planLocked(p *plan.Planner) (*plan.Change, error) {
-	if !s.warm {
-		s.warm = true
-		if change := p.Restarted(); change != nil {
-			return change, nil
+	if s.begun != s.term && p.Halted() == nil {
+		if !s.warm {
+			return p.Restarted(), nil
 		}
+		return p.Begin(), nil
 	}
 	if s.awaitsNodesLocked(s.group.LastOutage()) {
 		return nil, nil
@@ -213,7 +215,7 @@ func (s *service) apply(u *group.Update) error {
 		clear(s.updates)
 	}
 	s.group.Tolerate(time.Duration(max(state.NodeCount(), s.options.Nodes)) * TolerancePerNode)
-	s.warm = s.warm || u.Followed
+	s.warm, s.begun = s.warm || u.Begun > 0, u.Begun
 	sameTerm := u.Leading == s.term
 	if !sameTerm {
 		s.leadLocked(u.Leading)

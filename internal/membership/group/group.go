@@ -92,8 +92,9 @@ type Update struct {
 	// Leading is the term in which this member leads, once it has been given
 	// every entry of earlier terms. Otherwise it is zero.
 	Leading uint64
-	// Followed says that another member has led since this process started.
-	Followed bool
+	// Begun is the last term in which this process has known a leader, itself included,
+	// while one of that leader's own proposals was committed. It is zero before the first.
+	Begun uint64
 	// Compact, if not nil, wants the state as it is after this update.
 	Compact func(state []byte)
 }
@@ -117,7 +118,8 @@ type Group struct {
 	members       raftpb.ConfState
 	sinceSnapshot int
 	tick          time.Duration
-	followed      bool
+	// proposedIn is the term of the last proposal that was applied, and begun is Update.Begun.
+	proposedIn, begun uint64
 
 	mu sync.Mutex
 	// node is nil until the start rule has been met.

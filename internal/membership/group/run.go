@@ -156,8 +156,10 @@ func (g *Group) advanceLocked(ctx context.Context, ready raft.Ready) (u Update, 
 	if s.RaftState == raft.StateLeader && s.Term == g.applied.Term {
 		g.leading = s.Term
 	}
-	g.followed = g.followed || s.Lead != raft.None && s.Lead != s.ID
-	u.Leading, u.Followed, u.Roster = g.leading, g.followed, g.newest
+	if s.Lead != raft.None && s.Term == g.proposedIn {
+		g.begun = s.Term
+	}
+	u.Leading, u.Begun, u.Roster = g.leading, g.begun, g.newest
 	if g.sinceSnapshot > g.options.SnapshotAfter {
 		g.sinceSnapshot = 0
 		index, members, roster := g.applied.Index, g.members, g.roster
@@ -196,7 +198,7 @@ func (g *Group) applyLocked(e raftpb.Entry, u *Update) error {
 	case e.Data[0] == kindFresh:
 		g.freshEntries[string(e.Data[1:])].Raise()
 	default:
-		u.Entries = append(u.Entries, e.Data[1:])
+		u.Entries, g.proposedIn = append(u.Entries, e.Data[1:]), e.Term
 	}
 	return nil
 }

@@ -81,7 +81,19 @@ func (s *State) surpassedBy(r *cluster.Registration) string {
 // A later copy of the service may have used the next numbers, and two histories must never give one position to two entries.
 const epochScatter = 1_000_000
 
-// Restarted returns the first change of a service whose members have all been stopped, and so may be on older folders.
+// Begin returns a leader's first change, which may change nothing. To the members that follow, it shows that any restart is on record.
+func (p *Planner) Begin() *Change {
+	p.sync()
+	return p.firstChange()
+}
+
+func (p *Planner) firstChange() *Change {
+	// A change with no clock would raise the map's version.
+	p.clock, p.clockDue = max(p.clock, 1), true
+	return p.change()
+}
+
+// Restarted is Begin for a service whose members have all been stopped, and so may be on older folders.
 func (p *Planner) Restarted() *Change {
 	if p.sync(); p.behind != "" {
 		return nil
@@ -91,7 +103,7 @@ func (p *Planner) Restarted() *Change {
 			p.edit(s, func(r *ShardRecord) { r.Unconfirmed = true })
 		}
 	}
-	return p.change()
+	return p.firstChange()
 }
 
 // confirm trusts the record once every member has registered with its disk. If all have kept running, one would have known
