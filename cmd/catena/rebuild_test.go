@@ -333,10 +333,6 @@ func TestRebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
 	s.ok("drain", removed.Name)
 	removed.Kill()
 	s.ok("remove", removed.Name)
-	s.awaitStatus("a folder has the removal", func(*admin.Status) bool {
-		identity, _ := os.ReadFile(filepath.Join(nodes[0].Dir, "identity"))
-		return strings.Contains(string(identity), removed.Name)
-	})
 	s.KillAll()
 	s.wipe(s.Members()...)
 	s.startEach(append(s.Members(), removed)...)

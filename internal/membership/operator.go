@@ -85,6 +85,8 @@ func (s *service) execute(ctx context.Context, path string, r admin.Request, exc
 		err = s.group.Replace(ctx, r.Old, r.New)
 	case admin.RecoverPath:
 		err = s.recoverWithout(ctx, r.Without, excused)
+	case admin.RemovePath:
+		err = s.remove(ctx, r)
 	default:
 		err = s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) { return decideCall(p, path, r) })
 	}

@@ -40,6 +40,8 @@ type stream struct {
 	concerns  []cluster.ShardID
 	audience  bool
 	probed    bool
+	// removals is the version of those that the node has stored.
+	removals cluster.MapVersion
 	// disk is the last state that the node has told of, and pingDue says that it has changed since the last ping.
 	disk    cluster.DiskState
 	pingDue bool
@@ -119,6 +121,7 @@ func (s *service) receiveLocked(now time.Duration, c *stream, up *feed.Up) {
 		s.endSessionLocked(c, err)
 		return
 	}
+	c.removals = max(c.removals, up.Removals)
 	if up.Disk != nil {
 		s.planner.ReportDisk(now, c.peer, *up.Disk)
 		if up.Disk.State != c.disk {

@@ -277,5 +277,10 @@ func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
 	}
 	clear(a.unsent)
 	up.Disk = a.disk.take(up.Hello != nil)
+	if memory := a.options.Memory; memory != nil {
+		if stored := memory.Removals().Version; up.Hello != nil || stored != l.removals {
+			up.Removals, l.removals = stored, stored
+		}
+	}
 	return up, a.heartbeat
 }

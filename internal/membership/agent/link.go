@@ -47,6 +47,8 @@ type link struct {
 	// foreign says that it is another cluster's, and stranger that that cluster has data.
 	foreign, stranger bool
 	clock             *reading
+	// removals is the last Up.Removals that was sent.
+	removals cluster.MapVersion
 	// leading is the term that the member claims, and session the one that it was greeted in.
 	leading    uint64
 	session    uint64

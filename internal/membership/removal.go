@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"context"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/membership/plan"
+)
+
+// removalWait ends the wait for nodes that cannot store a removal. It stands all the same, and the call cannot be repeated.
+const removalWait = 3 * time.Second
+
+// remove returns once as many nodes have stored the removal as store a write, since a rebuild learns of it only from them.
+func (s *service) remove(ctx context.Context, r admin.Request) error {
+	var base cluster.MapVersion
+	err := s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) {
+		base = s.state.Version()
+		return decideCall(p, admin.RemovePath, r)
+	})
+	if err != nil {
+		return err
+	}
+	waiting, cancel := context.WithTimeout(ctx, removalWait)
+	defer cancel()
+	for wanted := s.keepers(); s.storedAfter(base) < wanted; {
+		if !sleep.For(waiting, leaderRetry) {
+			s.logger.Warn("too few nodes have stored a removal so far", "node", r.Node)
+			break
+		}
+	}
+	return nil
+}
+
+// keepers returns how many nodes can be expected to store a removal, up to a chain's length.
+func (s *service) keepers() (nodes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.state.Placed() {
+		return 0
+	}
+	for _, n := range s.state.Delta(0).Nodes {
+		if n.State.Works() {
+			nodes++
+		}
+	}
+	return min(nodes, s.state.Settings().Replicas)
+}
+
+// storedAfter counts the nodes that have stored the removals of a later map than v.
+func (s *service) storedAfter(v cluster.MapVersion) (nodes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.sessions {
+		if c.removals > v {
+			nodes++
+		}
+	}
+	return nodes
+}
