@@ -216,7 +216,7 @@ func TestAStandInWhoseLogFillsItsDiskStillGetsASmallCopy(t *testing.T) {
 	if out := r.command(patience, "wait", "--for", "10s"); !r.status().Shards[0].Whole {
 		broken = errors.New(out)
 	}
-	knownbug.MayShow(t, "a stand-in's own log can leave no room for its copy", broken)
+	knownbug.MayShow(t, "a stand-in's own log can take the room for its copy before the service has acted", broken)
 }
 
 func TestADamagedCopyMakesWayForItsReplacement(t *testing.T) {
@@ -333,4 +333,35 @@ func TestWithoutAQuorumStatusShowsDeadNodes(t *testing.T) {
 	// A new run answers, but is in no chain.
 	r.must(r.Nodes()[1].Start())
 	r.awaitStatus(`(?s)0 take writes.*it has lost node2.*node2 [^\n]* up\n`)
+}
+
+func TestAJoinerWhoseLogFilledItsDiskGetsAShardThatWasDeletedDown(t *testing.T) {
+	const saves, kept = 120, 20
+	r := start(t, launch.Settings{Nodes: 3, Shards: 1}, 0, "--stand-in-grace", "1s")
+	r.putSaves("p", saves)
+	r.flush()
+	r.diskSize = 100 * mib
+	_, err := r.AddNode()
+	r.must(err)
+	r.awaitStatus("node4")
+	r.must(r.Nodes()[2].Stop(patience))
+	r.awaitStatus("has no room for a copy")
+	for i := range 100 {
+		// A refusal for want of room is right.
+		_, _ = r.client.Commit(r.Context(), catena.NewTxn("p").Put(fmt.Sprint("save-", i%kept), make([]byte, mib)))
+	}
+	r.eventually("the joiner has left the chain", func() bool { return len(r.status().Shards[0].Members) == 2 })
+	for i := kept; i < saves; i++ {
+		_, err := r.client.Commit(r.Context(), catena.NewTxn("p").Delete(fmt.Sprint("save-", i)))
+		r.must(err)
+	}
+	r.flush()
+	r.eventually("the copies are small", func() bool {
+		return max(diskuse.Allocated(r.Nodes()[0].Dir+"/shards"), diskuse.Allocated(r.Nodes()[1].Dir+"/shards")) < 2*kept*mib
+	})
+	var broken error
+	if out := r.command(patience, "wait", "--for", "15s"); !r.status().Shards[0].Whole {
+		broken = errors.New(out)
+	}
+	knownbug.MayShow(t, "a joiner's own log can leave no room for its copy", broken)
 }
