@@ -23,6 +23,6 @@ That alone kept the writes under an alarm, but the rebuild served whichever hist
 
 **A copy from before the first epoch opened** needs no recovery, so nothing jumped. A restarted service now doubts such a shard too, and its first chain steps aside. A member that began with an empty folder does not count as restarted, so a new cluster still starts at epoch 1. `TestCopiesFromBeforeTheFirstEpochOpenedShareNoEpoch` failed for a copy of each stage. On real processes, two starts from one copy of the members' folders both opened epoch 1, and now open different ones.
 
-**What is left.** Two copies meet in an epoch with a chance of their number of epochs in a million. A first chain does not step aside if the restarted service's first leader dies before its first change. Two copies then share epochs only if that happens to each that restarted.
+**What is left.** Two copies meet in an epoch with a chance of their number of epochs in a million. The death of a restarted service's first leader has [its own entry](bug-first-leader-hides-restart.md).
 
 **Test.** `TestARebuildSeesThatAFolderWhichIsFarAheadIsOfAnotherHistory` fails without either half. It used to make up a memo three epochs ahead of the service's, which no service would now issue. It now runs both histories from the same copies, and requires the question, not a refusal. Also `TestARestartedServiceStepsAsideIfOnlySomeMembersHaveRestarted` and `TestAStepAsideLeavesNoOpeningOfTheHistoryInItsRift`.

@@ -15,7 +15,7 @@
 | Nodes store the names of all nodes | Each registration would grow with the cluster, and all of them come at every change of leader |
 | Nodes keep every removal that they have ever heard of | A node that an earlier rebuild let back in would be left out of the next |
 
-**What is left.** A removal that no surviving folder has stored is not known. Nodes store it within half a second of the map.
+**What is left.** A removal that no surviving folder has stored is not known. So [`remove` waits for the folders](bug-removal-not-stored-yet.md).
 
 **Cost.** Optional fields in the identity, the map, the registration and the refusal. One write of the identity on each node for each removal.
 
