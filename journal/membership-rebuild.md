@@ -75,7 +75,7 @@ A write that is older than the epoch table cannot be checked, and now counts as 
 
 ## Folders of 0.2.0 that lack the last shard
 
-The rebuild is still refused, and no fix was built. Those folders store no number of shards, so their registrations are the same as those of a smaller cluster whose members were started with too high a `--shards`. Going on would then look for every key in the wrong shard. Only the hashes of the stored partitions could tell the two apart, and only by chance for a shard with few. It takes the loss of the service and of every copy of a shard, before any node has run a later release.
+The rebuild is refused, which has [its own entry](bug-old-folders-lack-last-shard.md).
 
 ## What I left
 

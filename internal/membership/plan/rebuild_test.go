@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 )
 
 // survivor registers a node of another cluster than the world's, with a copy of each of so many shards.
@@ -74,6 +75,14 @@ func TestARebuildNeedsNoProofOfTheNumberOfShardsIfNoCopyIsLeft(t *testing.T) {
 	if _, err := p.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7); err != nil {
 		t.Error(err)
 	}
+}
+
+// The folders of release 0.2.0 have no settings. The members have the true ones, and all copies of the last of four shards are destroyed.
+func TestFoldersWithoutSettingsOrTheLastShardCanRebuild(t *testing.T) {
+	p := NewPlanner(NewState("new", cluster.Settings{Shards: 4, Replicas: 2, MinCopies: 1}), Options{}, 0)
+	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 3))
+	_, err := p.Rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{"b", "c"}}, 7)
+	knownbug.Shows(t, "folders of release 0.2.0 cannot rebuild the service without a copy of the last shard", err)
 }
 
 func TestANodeThatWasRemovedAfterARebuildCannotBringItsCopiesBack(t *testing.T) {
