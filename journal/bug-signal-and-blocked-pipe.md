@@ -6,6 +6,6 @@
 
 **Cause.** The signal only ends a context, which a write to a full pipe does not watch. `scan` and every message had the same mistake, and so had `import` on a silent pipe. And a head's limit of 10 minutes began only with its own scan.
 
-**Fix.** Every write to the console gives up a second after the signal, and reads at once, by one function. A command that has been stuck on a block for 10 minutes closes its whole cut. One that is itself stopped still keeps the unbegun shards' checkpoints until it ends: a head cannot tell it from a long backup.
+**Fix.** Every write to the console gives up a second after the signal, and reads at once, by one function. A command that has been stuck on a block for 10 minutes closes its whole cut. One that is itself stopped has [its own fix](bug-stopped-backup-keeps-checkpoints.md).
 
 **Test.** `TestASignalEndsACommandThatWaitsForItsPipe` and `TestAScanThatNobodyReadsFreesTheOtherParts`, which both failed before the fix.

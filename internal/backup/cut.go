@@ -47,6 +47,7 @@ type Part struct {
 	// left reports whether the node that keeps the part is no longer in the shard's chain.
 	left func(context.Context) bool
 	cut  *Cut
+	turn turn
 }
 
 // lostError says that a head failed to hand its part over. Only a new cut can make up for that.
@@ -73,6 +74,7 @@ func (c *Cluster) Cut(ctx context.Context, shards []cluster.ShardID) (cut *Cut, 
 	}
 	for _, p := range cut.Parts {
 		pause = max(pause, p.Pause)
+		p.keepWanted()
 	}
 	cut.Pause = pause
 	return cut, nil
@@ -100,16 +102,17 @@ func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, 
 // take must hear every answer to kindHold before it sends the first kindCut: the cut's instant lies between them.
 func (c *Cut) take(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.Close)()
-	if err := c.askAll(ctx, kindHold, 2*replica.MaxHold, func(*Part, []byte) error { return nil }); err != nil {
+	if err := c.askAll(ctx, kindHold, nil, 2*replica.MaxHold, func(*Part, []byte) error { return nil }); err != nil {
 		return err
 	}
-	return c.askAll(ctx, kindCut, callTimeout, func(p *Part, answer []byte) error { return json.Unmarshal(answer, p) })
+	request, _ := json.Marshal(speaks{format}) // it holds only a number
+	return c.askAll(ctx, kindCut, request, callTimeout, func(p *Part, answer []byte) error { return json.Unmarshal(answer, p) })
 }
 
-func (c *Cut) askAll(ctx context.Context, k kind, patience time.Duration, take func(*Part, []byte) error) error {
+func (c *Cut) askAll(ctx context.Context, k kind, request []byte, patience time.Duration, take func(*Part, []byte) error) error {
 	return parallel.Do(ctx, len(c.Parts), len(c.Parts), func(_ context.Context, i int) error {
 		p := c.Parts[i]
-		answer, err := p.stream.ask(k, patience)
+		answer, err := p.stream.ask(k, request, patience)
 		if err == nil {
 			err = take(p, answer)
 		}
@@ -164,6 +167,7 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 	st := p.stream
 	defer st.Close()
 	defer context.AfterFunc(ctx, func() { _ = st.Close() })()
+	p.turn.begin()
 	lost := func(err error) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -13,7 +13,9 @@ import (
 // Hold takes only the first half of a cut, and returns the second.
 func (c *Cluster) Hold(ctx context.Context, limit time.Duration) (finish func() error, _ error) {
 	cut := &Cut{Parts: make([]*Part, c.Settings.Shards)}
-	ask := func(k kind) error { return cut.askAll(ctx, k, time.Minute, func(*Part, []byte) error { return nil }) }
+	ask := func(k kind) error {
+		return cut.askAll(ctx, k, nil, time.Minute, func(*Part, []byte) error { return nil })
+	}
 	if err := c.persist(ctx, func() error { return c.dial(ctx, cut, c.AllShards(), limit) }); err != nil {
 		return nil, err
 	}

@@ -26,14 +26,16 @@ type kind byte
 // The command sends these three in order, and the node answers each with one of the same kind.
 const (
 	kindHold kind = iota + 1
-	kindCut       // the answer is a Part as JSON
+	kindCut       // carries a speaks, and the answer is a Part, both as JSON
 	// kindScan carries a scanRequest as JSON. Any number of kindBlock come
 	// before the answer, which is a hash of them.
 	kindScan
 	// kindBlock carries encoded records. The command answers each with an empty one, once it is ready for more.
 	kindBlock
 	kindError // a text that replaces any answer
-	kindWait  // the scan still waits for a slot or for memory
+	// kindWait from the node says that the scan still waits for a slot or for memory. From the
+	// command it comes before kindScan, and says that the part is still wanted.
+	kindWait
 )
 
 // speaks names the newest format of a backup that the sender knows. The command and the nodes may be of
@@ -45,7 +47,7 @@ type speaks struct {
 // format is the first one for a sender that names none.
 func (s speaks) format() int { return max(s.Format, firstFormat) }
 
-// paces reports whether the sender knows the answers to kindBlock, which came with the second format.
+// paces reports whether the sender knows the answers to kindBlock and the command's kindWait, which came with the second format.
 func (s speaks) paces() bool { return s.format() > firstFormat }
 
 type scanRequest struct {
@@ -103,14 +105,18 @@ func (s *stream) receive() (kind, []byte, error) {
 func (s *stream) expect(want kind) ([]byte, error) {
 	k, body, err := s.receive()
 	if err == nil && k != want {
-		err = fmt.Errorf("a message of kind %d came instead of kind %d", k, want)
+		err = wrongKind(k, want)
 	}
 	return body, err
 }
 
-// ask sends an empty message, and waits for its answer.
-func (s *stream) ask(k kind, patience time.Duration) ([]byte, error) {
-	if err := errors.Join(s.SetDeadline(time.Now().Add(patience)), s.send(k, nil)); err != nil {
+func wrongKind(got, want kind) error {
+	return fmt.Errorf("a message of kind %d came instead of kind %d", got, want)
+}
+
+// ask sends a message, and waits for its answer.
+func (s *stream) ask(k kind, body []byte, patience time.Duration) ([]byte, error) {
+	if err := errors.Join(s.SetDeadline(time.Now().Add(patience)), s.send(k, body)); err != nil {
 		return nil, err
 	}
 	return s.expect(k)

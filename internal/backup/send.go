@@ -26,7 +26,10 @@ const (
 	unreadBlock = 10 * time.Second
 )
 
-var errStintOver = errors.New("the stint has waited for long enough")
+var (
+	errStintOver = errors.New("the stint has waited for long enough")
+	errUnasked   = fmt.Errorf("the command has asked for nothing in %v", unreadTimeout)
+)
 
 // scanMemory is what a scan holds once it has made a block of this size: an open database,
 // and the greatest value so far in the table's block, in its row, in the block and in its frame.
@@ -106,7 +109,7 @@ func (s *sender) run() error {
 			return err
 		}
 		// The end waits for a request too. Closing a connection with one unread would reset it.
-		if err := s.awaitRequest(unreadTimeout, fmt.Errorf("the command has asked for nothing in %v", unreadTimeout)); err != nil {
+		if err := s.awaitRequest(unreadTimeout, errUnasked); err != nil {
 			return err
 		}
 		if err == nil {

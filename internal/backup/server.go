@@ -81,7 +81,8 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 	if err := st.send(kindHold, nil); err != nil {
 		return err
 	}
-	if _, err := st.expect(kindCut); err != nil {
+	command, err := st.expectCut()
+	if err != nil {
 		return err
 	}
 	capture, err := hold.Cut()
@@ -94,11 +95,11 @@ func (s *server) cut(st *stream, limit time.Duration) error {
 		}
 	}()
 	part := Part{Shard: st.shard, Summary: capture.Summary, speaks: speaks{format}, Access: capture.Access, Pause: hold.Lasted}
-	summary, _ := json.Marshal(part) // it holds only numbers and a word
+	summary, _ := json.Marshal(&part) // it holds only numbers and a word
 	if err := st.send(kindCut, summary); err != nil {
 		return err
 	}
-	request, err := st.expect(kindScan)
+	request, err := st.expectScan(command)
 	if err != nil {
 		return err
 	}
