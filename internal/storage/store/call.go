@@ -24,9 +24,11 @@ type Call struct {
 
 	// fetch is set once the call has been parked.
 	fetch *fetch
-	// long is set once a run of the call has taken a whole slice.
+	// long is set once a run of the call has taken a whole slice, or holds have thwarted it twice.
 	long  *longCall
 	claim *claim
+	// thwarted says that a wait for a hold has cost the call its memory, or what it had fetched.
+	thwarted bool
 	// gaveWayAt is the guard before which a long read last gave up its hold.
 	gaveWayAt int
 	// headway is the keys that it has summed for the first time, less those that it had to sum again after giving way.

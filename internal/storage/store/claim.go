@@ -9,7 +9,7 @@ import (
 
 // A call reserves memory for what it fetches and for its reply, as they grow. One that finds none
 // gives up all that it has, waits for a few times as much, and starts again. So no call waits while it
-// holds memory, a partition or a generation, and those that start again do little work twice.
+// holds memory, keys or a generation, and those that start again do little work twice.
 const (
 	// A fetched value is in its block and in its page, and a reply is made in one buffer and sent from another.
 	copiesInCall = 2
@@ -55,7 +55,9 @@ func (c *Call) lacksMemory() bool { return c.claim != nil && c.claim.lacking > 0
 // awaitMemory parks a call until it has more memory than it lacked.
 func (s *Shard) awaitMemory(call *Call, r *request) {
 	if call.long != nil {
-		s.endHold(call.long)
+		if s.endHold(call.long); call.thwarted {
+			s.keepTurn(call.long, r)
+		}
 	}
 	c, d := call.claim, s.db.Load()
 	c.Release()

@@ -22,6 +22,9 @@ import (
 // hold up between two of them, and starts again. The digests spare it those that still hold.
 //
 // A partition has one holder, and its other long calls wait. No other partition is affected.
+//
+// A call that waits for a hold keeps nothing that it has fetched or reserved, and the next hold could begin before
+// it has that again. So one that is thwarted twice becomes long, and gathers what it needs in its own turn.
 
 // Work is counted in units of about 10 ns.
 const (
@@ -49,17 +52,21 @@ func isPassing(err error) bool {
 	return errors.Is(err, errCold) || errors.Is(err, errPaused) || errors.Is(err, errHeld) || errors.Is(err, errInTheWay) || errors.Is(err, errNoMemory)
 }
 
-// longCall is what a long call keeps between its runs. It is zero unless the call holds its partition.
+// longCall is what a long call keeps between its runs. It is zero unless the call has its partition's turn.
 type longCall struct {
 	partition string
 	read      bool
-	span      txn.Span
-	progress  txn.Progress
+	// idle says that the call waits for memory. It then holds no keys, and only keeps other long calls from taking its turn.
+	idle     bool
+	span     txn.Span
+	progress txn.Progress
 	// deferred has encoded transactions, in order.
 	deferred []byte
 }
 
-func (l *longCall) holding() bool { return l != nil && l.partition != "" }
+func (l *longCall) hasTurn() bool { return l != nil && l.partition != "" }
+
+func (l *longCall) holding() bool { return l.hasTurn() && !l.idle }
 
 func (l *longCall) defers() bool { return len(l.deferred) > 0 }
 
@@ -122,7 +129,7 @@ func (s *Shard) resume(call *Call, r *request, v *view) error {
 	switch holder := s.holder(v.partition.Name); {
 	case call.long.holding():
 		v.holding, v.progress = true, call.long.progress
-	case call.long != nil && (holder != nil || s.holds.closed()), holder != nil && holder.defers():
+	case call.long != nil && (holder != nil && holder != call.long || s.holds.closed()), holder != nil && holder.defers():
 		return errHeld
 	case call.long != nil:
 		// Taking the hold before it fetches anything, a call that has waited never fetches in vain.
@@ -152,10 +159,7 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 	}
 	v, cold := &w.view, errors.Is(why, errCold)
 	if errors.Is(why, errInTheWay) {
-		call.gaveWayAt = v.progress.Done()
-		// The end of its own hold wakes it.
-		defer s.endHold(call.long)
-		why = errHeld
+		call.gaveWayAt, why = v.progress.Done(), errHeld
 	}
 	if !v.holding && v.isLong() && !errors.Is(why, errHeld) {
 		call.long = new(longCall)
@@ -167,11 +171,7 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 		}
 	}
 	if errors.Is(why, errHeld) {
-		// It keeps nothing that it has read, and so no generation in memory.
-		if c := call.claim; c != nil {
-			c.Set(min(c.Held(), c.awaited))
-		}
-		s.holds.wait(waiter{s.keep(call, r, newFetch(nil, 0)), string(r.Partition)})
+		s.awaitHold(call, r, v.fetch)
 		return nil
 	}
 	if v.holding {
@@ -193,6 +193,22 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 	return nil
 }
 
+// awaitHold parks a call until a hold ends. It keeps no memory and nothing that it has read, and so no generation.
+func (s *Shard) awaitHold(call *Call, r *request, fetched *fetch) {
+	if call.Lease().Held() > 0 || fetched != nil {
+		if call.thwarted && call.long == nil {
+			call.long = new(longCall)
+		}
+		call.thwarted = true
+	}
+	call.Lease().Release()
+	s.holds.wait(waiter{s.keep(call, r, newFetch(nil, 0)), string(r.Partition)})
+	if call.long.hasTurn() {
+		// The end of its own hold wakes it.
+		s.endHold(call.long)
+	}
+}
+
 // isLong reports whether a call that has stopped is to keep its progress. Pages count although the
 // call has not reached their rows, since only a call with progress can let go of those that it has passed.
 func (v *view) isLong() bool {
@@ -210,6 +226,18 @@ func (v *view) dropPassedPages(ops []wire.Op) {
 func (s *Shard) beginHold(l *longCall, r *request) {
 	read := r.Kind == wire.KindRead
 	*l = longCall{partition: string(r.Partition), read: read, span: txn.SpanOf(r.ops, read).Clone()}
+	s.enterHold(l)
+}
+
+// keepTurn follows the end of a hold that its call will need again.
+func (s *Shard) keepTurn(l *longCall, r *request) {
+	if s.holder(r.Partition) == nil {
+		*l = longCall{partition: string(r.Partition), idle: true}
+		s.enterHold(l)
+	}
+}
+
+func (s *Shard) enterHold(l *longCall) {
 	if s.holds.byPartition == nil {
 		s.holds.byPartition = map[string]*longCall{}
 	}
@@ -219,7 +247,7 @@ func (s *Shard) beginHold(l *longCall, r *request) {
 // endHold applies what the call has deferred. If the call runs again, it starts afresh.
 func (s *Shard) endHold(l *longCall) {
 	defer s.wakeWaiters()
-	if !l.holding() {
+	if !l.hasTurn() {
 		return
 	}
 	h, deferred := &s.holds, l.deferred

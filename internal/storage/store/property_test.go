@@ -299,11 +299,15 @@ func (c *chainTest) compare() {
 
 func (c *chainTest) finish() {
 	// The head has all entries now, so its long writes must come to an end too.
-	for _, r := range []*replica{c.head, c.follower} {
-		for len(r.holds.byPartition) > 0 {
-			r.until(func() bool { c.collect(r); return len(c.held[r]) > 0 })
-			c.runHeld(r)
-		}
+	// One that keeps its turn may wait for memory that a call of the other replica has.
+	for len(c.head.holds.byPartition)+len(c.follower.holds.byPartition) > 0 {
+		c.head.until(func() bool {
+			c.collect(c.head)
+			c.collect(c.follower)
+			return len(c.held[c.head])+len(c.held[c.follower]) > 0
+		})
+		c.runHeld(c.head)
+		c.runHeld(c.follower)
 	}
 	c.compare()
 	for _, r := range []*replica{c.head, c.follower} {
