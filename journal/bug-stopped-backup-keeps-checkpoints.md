@@ -8,4 +8,4 @@
 
 **Fix.** The command reminds each waiting head once a minute, and a head gives up after ten minutes without that. Each side does so only if the other knows the second format of backups.
 
-**Test.** `TestAHeadGivesUpThePartOfAStoppedCommand` failed without the deadline, and `TestAPartMayWaitADayForItsTurn` without the reminders. On real processes an export that was read slowly for 700 s was whole.
+**Test.** `TestAHeadGivesUpThePartOfAStoppedCommand` failed without the deadline, and `TestAPartMayWaitADayForItsTurn` without the reminders. On real processes 39 of 40 checkpoints were left after 640 s before the fix, and none after it. My first such run showed nothing, since the stopped command died of SIGHUP. An export that was read slowly for 700 s was whole.

@@ -166,6 +166,8 @@ func (v *view) Recall(guard *wire.Op) (holds bool, _ error) {
 	}
 	if holds = v.holdsWhenApplied(guard) && v.seesApplied(guard); holds {
 		v.endSetUp()
+	} else if v.mustGiveUp() {
+		return false, errBusy
 	}
 	return holds, nil
 }

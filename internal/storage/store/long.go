@@ -20,6 +20,7 @@ import (
 //
 // What is deferred soon holds up the whole shard. A read may have a thousand range guards, so it then gives its
 // hold up between two of them, and starts again. The digests spare it those that still hold.
+// If they are lost and that takes too long, it is turned away.
 //
 // A partition has one holder, and its other long calls wait. No other partition is affected.
 //
@@ -34,6 +35,8 @@ const (
 	bytesInWork = 16
 	// maxDeferred is the bytes of deferred transactions at which Apply waits for the reads that defer them.
 	maxDeferred = 1 << 20
+	// maxHoldUp is the work after which a read that the shard waits for begins no further range guard.
+	maxHoldUp = 256 * sliceWork
 )
 
 // restAfterHoldUp is for the entries that have waited. A read that began at once would stop them again after maxDeferred.
@@ -62,6 +65,8 @@ type longCall struct {
 	progress txn.Progress
 	// deferred has encoded transactions, in order.
 	deferred []byte
+	// holdUp is the work that it has done while the shard waited for those.
+	holdUp int
 }
 
 func (l *longCall) hasTurn() bool { return l != nil && l.partition != "" }
@@ -142,8 +147,13 @@ func (s *Shard) resume(call *Call, r *request, v *view) error {
 // mustGiveWay is asked before a range guard. A call keeps its hold until it has got further than the last time,
 // and for good once most of its work is done twice, so it ends.
 func (v *view) mustGiveWay() bool {
-	return v.shard.holds.draining && v.holding && v.call.long.defers() && v.progress.Done() > v.call.gaveWayAt && v.call.headway >= 0
+	return v.inTheWay() && v.progress.Done() > v.call.gaveWayAt && v.call.headway >= 0
 }
+
+// mustGiveUp is asked before a range guard that has to be summed. No read is worth a stalled chain.
+func (v *view) mustGiveUp() bool { return v.inTheWay() && v.call.long.holdUp > maxHoldUp }
+
+func (v *view) inTheWay() bool { return v.shard.holds.draining && v.holding && v.call.long.defers() }
 
 // heldForAnother reports whether a commit's effects would change what a long write has seen.
 func (s *Shard) heldForAnother(v *view, result *txn.Result) bool {
@@ -173,6 +183,9 @@ func (s *Shard) setAside(w *scratch, call *Call, r *request, why error) error {
 	if errors.Is(why, errHeld) {
 		s.awaitHold(call, r, v.fetch)
 		return nil
+	}
+	if v.inTheWay() {
+		call.long.holdUp += v.work
 	}
 	if v.holding {
 		// The progress has the reply so far.
