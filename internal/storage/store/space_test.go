@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault/sized"
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/space"
 )
@@ -167,4 +169,34 @@ func TestASurveyCountsTheLayersThatWaitForAMerge(t *testing.T) {
 			t.Fatalf("the largest merge has gone from %d to %d bytes", empty, r.env.Survey().Merge)
 		}
 	}
+}
+
+func TestDeletingHalfOfTheRowsFreesSpaceAlthoughOthersHaveTakenAllOfIt(t *testing.T) {
+	// The disk's reserve has 2 MiB for tables.
+	const size, rows, rowSize = 64 << 20, 5000, 2000
+	var taken atomic.Int64
+	dir := t.TempDir()
+	disk := &sized.Disk{FS: vfs.Default, Dir: dir, Limits: func() (int64, int64) { return size, taken.Load() }}
+	ctx, stop := context.WithCancel(t.Context())
+	account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: IsTable, IsFlush: IsFlush, Logger: slog.New(slog.DiscardHandler)})
+	env := newEnv(t, account.Files(), 128<<20)
+	r := openReplica(t, env, filepath.Join(dir, "shard"))
+	defer stop()
+	for i := range rows {
+		r.write(put(fmt.Sprint(i%2, "/", i), make([]byte, rowSize)))
+	}
+	r.flush()
+	check(t, account.Start(space.Books{Survey: env.Survey, Unwritten: env.Unflushed, Measured: func(*cluster.Disk) {}}))
+	taken.Store(size - diskuse.Allocated(dir))
+	env.SetFull(true)
+	r.write(wire.Op{Code: wire.OpDeletePrefix, Key: []byte("0/")})
+	r.flush()
+	broken := errors.New("the tables are as large as before")
+	// A full disk is surveyed every 2.5 s.
+	for end := time.Now().Add(10 * time.Second); broken != nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if r.Poll(); env.sizeOf(r.dir) < rows*rowSize*3/4 {
+			broken = nil
+		}
+	}
+	knownbug.Shows(t, "deletes free nothing while the live rows of their merge do not fit", broken)
 }

@@ -1,0 +1,44 @@
+package room
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/catena"
+	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/cli/launch"
+)
+
+// The shard has shrunk since, so the space of the old tables is enough for the reserve and a new copy.
+func TestADamagedCopyMakesWayOnAnExhaustedDisk(t *testing.T) {
+	const size, piecesLeft = 400 * mib, 6
+	r := start(t, launch.Settings{Nodes: 3, Shards: 1}, size)
+	r.putSaves("p", 80)
+	r.flush()
+	victim := r.Nodes()[0]
+	r.setDisk(victim, size, size-diskuse.Allocated(victim.Dir))
+	r.eventually("the log has given its space back", func() bool { return diskuse.Allocated(victim.Dir+"/log") < 20*mib })
+	r.must(victim.Stop(patience))
+	_, err := r.client.Commit(r.Context(), catena.NewTxn("p").ClearPartition())
+	r.must(err)
+	r.flush()
+	marks, err := filepath.Glob(victim.Dir + "/shards/0/db-*/format-*")
+	r.must(err)
+	r.must(os.Remove(marks[0]))
+	for piece := piecesLeft; piece < 32; piece++ {
+		r.must(os.Remove(fmt.Sprint(victim.Dir, "/reserve/", piece)))
+	}
+	r.must(errors.Join(os.RemoveAll(victim.Dir+"/backing"), os.RemoveAll(victim.Dir+"/spare")))
+	taken := size - diskuse.Allocated(victim.Dir)
+	// With slow syncs, the service hears of the disk before the node can ask for a copy.
+	r.must((&fault.Switches{Self: victim.Address, DiskSize: size, DiskTaken: taken, SyncDelay: 100 * time.Millisecond}).Write(victim.Dir + ".faults"))
+	r.must(victim.Start())
+	r.eventually("the copy has made way", func() bool { return diskuse.Allocated(victim.Dir+"/shards") < 10*mib })
+	r.setDisk(victim, size, taken)
+	r.eventually("the shard is whole", func() bool { return r.status().Shards[0].Whole })
+}
