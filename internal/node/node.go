@@ -52,6 +52,7 @@ type node struct {
 	logFS, storeFS *diskmeter.Meter
 	space          *space.Account
 	scheduler      *background.Scheduler
+	guard          *folder.Guard
 	folder         *folder.Folder
 	log            *wal.Log
 	stores         *store.Env
@@ -136,6 +137,7 @@ func (n *node) start(ctx context.Context) error {
 	// the system before the replay fills the tables.
 	debug.SetMemoryLimit(n.budget.total / 2)
 	n.scheduler = background.NewScheduler()
+	n.guard = folder.NewGuard()
 	n.space = n.newAccount(ctx)
 	runs, err := n.openDisk()
 	if err != nil {
@@ -195,6 +197,7 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 	if n.folder, err = folder.Open(fs, n.Dir, cluster.NodeName(n.Name)); err != nil {
 		return nil, err
 	}
+	n.guard.Hold(n.folder)
 	n.self.Node = n.folder.Node()
 	n.space.Spares.Find()
 	if err := n.fitLogToDisk(); err != nil {

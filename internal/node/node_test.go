@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -10,8 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/wal"
+	"example.com/catena/internal/storage/background"
+	"example.com/catena/internal/storage/folder"
 )
 
 // A replica asks again after an error, and the system may give the same one for ever.
@@ -53,5 +58,30 @@ func TestALogThatCannotBeReadHoldsUpNoChain(t *testing.T) {
 	}
 	if _, err := n.readOwnLog(0, span); err == nil || !errors.Is(cause, errorfs.ErrInjected) {
 		t.Errorf("the node's own replica got %v, and the node stopped for %v", err, cause)
+	}
+}
+
+func TestARunningNodeDoesNotMakeItsFolderAnew(t *testing.T) {
+	pool, err := rounds.Start(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pool.Close()
+	n := &node{rounds: pool, logger: slog.New(slog.DiscardHandler), budget: divide(256 << 20), fatal: func(error) {}}
+	n.Name, n.Dir = "db1", filepath.Join(t.TempDir(), "db1")
+	n.guard, n.scheduler = folder.NewGuard(), background.NewScheduler()
+	n.space = n.newAccount(t.Context())
+	if _, err := n.openDisk(); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(n.log.Close(), n.folder.Close(), os.RemoveAll(n.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	// The databases, and beneath them the reserve and the backing.
+	for _, fs := range []vfs.FS{n.storeFS, n.space.FS} {
+		err := durable.MakeDir(fs, filepath.Join(n.folder.ShardsDir(), "0"))
+		if _, missing := os.Stat(n.Dir); err == nil || missing == nil {
+			t.Fatalf("the folder is back, and the error is %v", err)
+		}
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault/faultfs"
@@ -23,7 +21,7 @@ const logsInDisk = 8
 const segmentsInData = 8
 
 func (n *node) newAccount(ctx context.Context) *space.Account {
-	pool := spares.New(spares.Options{FS: faultfs.Wrap(vfs.Default, n.Dir), Dir: n.Dir, KindOf: kindOf, Scheduler: n.scheduler})
+	pool := spares.New(spares.Options{FS: faultfs.Wrap(n.guard, n.Dir), Dir: n.Dir, KindOf: kindOf, Scheduler: n.scheduler})
 	return space.New(ctx, space.Options{
 		FS: pool.Files(), Dir: n.Dir, IsTable: store.IsTable, IsFlush: store.IsFlush, IsCopy: store.IsCopy, Spares: pool, Fatal: n.fatal, Logger: n.logger,
 	})
