@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -62,10 +63,12 @@ func (c *verifyCommand) run(ctx context.Context, console *Console, operator *adm
 	}
 	client := seeds.Pin(c.HTTPClient(), status.Cluster)
 	defer client.CloseIdleConnections()
+	var newest atomic.Pointer[admin.Status]
+	newest.Store(status)
 	verdicts := make([]verdict, len(shards))
 	done := queueByHead(shards, func(i int) {
 		if ctx.Err() == nil {
-			verdicts[i] = c.compare(ctx, operator, client, status, shards[i].ID)
+			verdicts[i] = c.compare(ctx, operator, client, &newest, shards[i].ID)
 		}
 	})
 	for i := range shards {
@@ -144,8 +147,10 @@ func judge(verdicts []verdict) error {
 }
 
 // compare tries again, with a new status, while the chain is changing. It gives up on a chain that stays as it is for --timeout.
-func (c *verifyCommand) compare(ctx context.Context, operator *admin.Client, client *http.Client, status *admin.Status, shard cluster.ShardID) verdict {
+// It leaves the new status in newest, so that later shards do not wait for the same hung head.
+func (c *verifyCommand) compare(ctx context.Context, operator *admin.Client, client *http.Client, newest *atomic.Pointer[admin.Status], shard cluster.ShardID) verdict {
 	var first string
+	status := newest.Load()
 	for attempt, began := 1, time.Now(); ; attempt++ {
 		result, err := c.askHead(ctx, client, status, shard)
 		if err == nil {
@@ -157,8 +162,9 @@ func (c *verifyCommand) compare(ctx context.Context, operator *admin.Client, cli
 		}
 		first = cmp.Or(first, err.Error())
 		epoch := status.Shards[shard].Epoch
-		if fresh, err := operator.Status(ctx); err == nil && int(shard) < len(fresh.Shards) {
+		if fresh, err := operator.Status(ctx); err == nil && len(fresh.Shards) == len(status.Shards) {
 			status = fresh
+			newest.Store(fresh)
 		}
 		if attempt > 1 && status.Shards[shard].Epoch == epoch && time.Since(began) > c.Timeout {
 			return failed

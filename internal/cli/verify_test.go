@@ -47,6 +47,44 @@ func TestVerifyOutlivesTheNodeThatItWasGiven(t *testing.T) {
 	}
 }
 
+func TestVerifyWaitsForAHeadThatHasFailedOnlyOnce(t *testing.T) {
+	const shards = 10
+	var nodes []admin.Node
+	var failures atomic.Int64
+	var servers []*httptest.Server
+	for i := range 2 {
+		mux := http.NewServeMux()
+		seeds.Routes(mux, func() cluster.ID { return "test" })
+		// The second node leads all shards once the first has failed.
+		mux.HandleFunc(admin.StatusPath, func(w http.ResponseWriter, _ *http.Request) {
+			status, head := admin.Status{Cluster: "test", Current: true, Nodes: nodes}, min(failures.Load(), 1)
+			for id := range cluster.ShardID(shards) {
+				status.Shards = append(status.Shards, admin.Shard{ID: id, Epoch: cluster.Epoch(head), Members: []admin.Member{{Node: nodes[head].Name}}})
+			}
+			transport.WriteJSON(w, status)
+		})
+		mux.HandleFunc(verify.Path, func(w http.ResponseWriter, _ *http.Request) {
+			if i == 0 {
+				failures.Add(1)
+				panic(http.ErrAbortHandler)
+			}
+			transport.WriteJSON(w, verify.Result{Equal: true})
+		})
+		server := httptest.NewUnstartedServer(mux)
+		defer server.Close()
+		address := server.Listener.Addr().String()
+		servers, nodes = append(servers, server), append(nodes, admin.Node{Name: cluster.NodeName(address), Address: address, State: cluster.NodeUp})
+	}
+	for _, server := range servers {
+		server.Start()
+	}
+	var out strings.Builder
+	code := Main(t.Context(), []string{"verify", "--cluster", nodes[1].Address}, &Console{Out: &out, Err: &out})
+	if code != 0 || failures.Load() > shardsPerHead {
+		t.Errorf("the failed head was asked %d times; exit code %d: %s", failures.Load(), code, &out)
+	}
+}
+
 func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 	const reason = `shard 0 on node "db2": the chain changed during the comparison`
 	var asked atomic.Int64
@@ -63,10 +101,12 @@ func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 	defer head.Close()
 	address := head.Listener.Addr().String()
 	status := &admin.Status{Nodes: []admin.Node{{Name: "db1", Address: address}}, Shards: []admin.Shard{{Members: []admin.Member{{Node: "db1"}}}}}
+	var newest atomic.Pointer[admin.Status]
+	newest.Store(status)
 	c := verifyCommand{clusterFlags: clusterFlags{Cluster: address, Timeout: 100 * time.Millisecond}}
 
 	for _, want := range []bool{true, false} {
-		v := c.compare(t.Context(), admin.NewClient(&c.Network, []string{address}), head.Client(), status, 0)
+		v := c.compare(t.Context(), admin.NewClient(&c.Network, []string{address}), head.Client(), &newest, 0)
 		if text := v.String(); !v.Equal || strings.Contains(text, reason) != want {
 			t.Errorf("after %d requests, verify printed %q", asked.Load(), text)
 		}

@@ -28,6 +28,14 @@ func (s *Set) Checksum(shard cluster.ShardID) (at cluster.Position, sum [16]byte
 	return at, sum, nil
 }
 
+// NoSpace says why the shard's replica can begin no checksum until its disk has space, if that is so.
+func (s *Set) NoSpace(shard cluster.ShardID) error {
+	if db := s.Store(shard); db != nil {
+		return db.NoSpace()
+	}
+	return nil
+}
+
 // Condemn marks a shard's database as damaged, if its newest checksum is the
 // one at the given position. A late order so spares a copy that was rebuilt.
 func (s *Set) Condemn(shard cluster.ShardID, at cluster.Position) {

@@ -32,6 +32,7 @@ const (
 type Replicas interface {
 	ProposeChecksum(context.Context, cluster.ShardID) (cluster.Position, error)
 	Checksum(cluster.ShardID) (at cluster.Position, sum [16]byte, _ error)
+	NoSpace(cluster.ShardID) error
 	Condemn(cluster.ShardID, cluster.Position)
 }
 
@@ -53,6 +54,8 @@ type checksum struct {
 	Sum string
 	// Failure says why there is no sum.
 	Failure string `json:",omitempty"`
+	// NoSpace says why no later sum is to be expected.
+	NoSpace string `json:",omitempty"`
 }
 
 // Routes adds the verifier's paths to mux.
@@ -71,12 +74,7 @@ func (v *Verifier) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+checksumPath, func(w http.ResponseWriter, r *http.Request) {
 		var shard cluster.ShardID
 		if transport.Number(w, r, "shard", &shard) {
-			at, sum, err := v.Replicas.Checksum(shard)
-			if err != nil {
-				transport.WriteJSON(w, checksum{At: at, Failure: err.Error()})
-			} else {
-				transport.WriteJSON(w, checksum{At: at, Sum: hex.EncodeToString(sum[:])})
-			}
+			transport.WriteJSON(w, v.ownChecksum(shard))
 		}
 	})
 	mux.HandleFunc("POST "+condemnPath, func(w http.ResponseWriter, r *http.Request) {
@@ -86,6 +84,20 @@ func (v *Verifier) Routes(mux *http.ServeMux) {
 			v.Replicas.Condemn(shard, at)
 		}
 	})
+}
+
+func (v *Verifier) ownChecksum(shard cluster.ShardID) checksum {
+	at, sum, err := v.Replicas.Checksum(shard)
+	own := checksum{At: at}
+	if err != nil {
+		own.Failure = err.Error()
+	} else {
+		own.Sum = hex.EncodeToString(sum[:])
+	}
+	if err := v.Replicas.NoSpace(shard); err != nil {
+		own.NoSpace = err.Error()
+	}
+	return own
 }
 
 // Run compares the shards that the node leads about once in every period, one
@@ -188,6 +200,9 @@ func (v *Verifier) await(ctx context.Context, node cluster.NodeName, shard clust
 		}
 		if got.At == at {
 			return got.Sum, nil
+		}
+		if got.NoSpace != "" {
+			return "", errors.New(got.NoSpace)
 		}
 		if v.Map().Shards[shard].Epoch != at.Epoch {
 			return "", errors.New("the chain changed during the comparison")

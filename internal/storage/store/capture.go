@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
@@ -63,16 +64,25 @@ func (s *Shard) Capture() *Capture {
 	return c
 }
 
-func (c *Capture) await() {
-	select {
-	case <-c.taken:
-	case <-c.db.ctx.Done():
+// await returns nil once the checkpoint is made or has failed, and otherwise why it has stopped waiting.
+func (c *Capture) await() error {
+	for {
+		select {
+		case <-c.taken:
+			return nil
+		case <-c.db.ctx.Done():
+			return errGone
+		case <-time.After(writeAgainAfter):
+			if c.db.stuck.Load() {
+				return errStuck
+			}
+		}
 	}
 }
 
 // Discard deletes the capture.
 func (c *Capture) Discard() error {
-	c.await()
+	_ = c.await() // a checkpoint that is still to come sees discarded
 	c.files.Lock()
 	defer c.files.Unlock()
 	c.discarded = true
@@ -117,7 +127,10 @@ type Visitor struct {
 // Scan visits the keys in order and then the IDs.
 func (c *Capture) Scan(wanted Selection, from Cursor, visit Visitor) error {
 	d := c.db
-	if c.await(); d.ctx.Err() != nil || !d.enter() {
+	if err := c.await(); err != nil {
+		return err
+	}
+	if d.ctx.Err() != nil || !d.enter() {
 		return errGone
 	}
 	defer d.leave()

@@ -49,7 +49,7 @@ func TestHarmToACheckpointCondemnsNoDatabase(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := filled(t, fs)
 			c := r.Capture()
-			c.await()
+			check(t, c.await())
 			check(t, harm(c.dir))
 			if err := scanCapture(c); err == nil || r.Damaged() {
 				t.Fatalf("the scan ended with %v, and damaged is %v", err, r.Damaged())

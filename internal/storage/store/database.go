@@ -38,6 +38,8 @@ type database struct {
 
 	// heldUp is raised again and again while a task waits for space or for a merge.
 	heldUp wake.Flag
+	// stuck says that the running flush has found no space for stuckAfter.
+	stuck atomic.Bool
 
 	// writer is used only by tasks.
 	writer    flushWriter

@@ -78,6 +78,8 @@ type Env struct {
 	discarding sync.Mutex
 	// flushSlots bounds the flushes that run at once.
 	flushSlots *semaphore.Weighted
+	// stuckFlushes counts the databases that are stuck.
+	stuckFlushes atomic.Int32
 	// flushSlot is held by the one shard whose unhurried flush is under way.
 	flushSlot *semaphore.Weighted
 	// upgradeSlot is held by the one database that is moving values to packs.

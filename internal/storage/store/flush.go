@@ -85,7 +85,7 @@ func (s *Shard) freeze() {
 	s.frozenAt = s.applied.position
 	s.measure()
 	d := s.db.Load()
-	d.enqueue(func() error { return d.whenItFits(func() error { return d.flush(g) }) })
+	d.enqueue(func() error { return d.flushWhenItFits(g) })
 }
 
 // generation is all that changed between two flushes.
