@@ -22,6 +22,8 @@ type view struct {
 	fetch *fetch
 	// replied is the bytes of the reply that the call keeps for its next run.
 	replied int
+	// gathered is the bytes that this run has copied out of the tables.
+	gathered int
 	// lacking is the page for want of which Scan returned errCold.
 	lacking *page
 	// lackingValue is the row for want of whose bytes Get did.
@@ -99,7 +101,8 @@ func (v *view) get(k *rows.Key, content bool, value *wire.Value) error {
 // gather copies a large value out of the tables, once the call has room for it. Otherwise a batch of
 // calls that must wait would each make the copy and a reply in vain, faster than those are collected.
 func (v *view) gather(k *rows.Key, value *wire.Value) error {
-	if err := v.call.reserve(&v.shard.env.ledger.Reads, v.shard.rows.Length(k)); err != nil {
+	v.gathered += v.shard.rows.Length(k)
+	if err := v.call.reserve(&v.shard.env.ledger.Reads, v.gathered); err != nil {
 		return err
 	}
 	v.shard.rows.Get(k, true, value)

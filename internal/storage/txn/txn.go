@@ -38,6 +38,8 @@ type State interface {
 type Write struct {
 	Key   []byte
 	Value wire.Value
+	// movedFrom is the key in the state whose bytes the value is still to get. A result that is returned has none.
+	movedFrom []byte
 }
 
 // Result is what a commit did. Only an applied one has effects: first the
@@ -73,13 +75,18 @@ func (e *Executor) Commit(state State, guards, ops []wire.Op, version wire.Versi
 	if ok, err := e.run(ops, len(guards), wire.Refused); !ok {
 		return &e.result, err
 	}
+	// Moved bytes are read last, so that a commit which is over the limit reads little more than that.
 	size := 0
 	for i := range e.result.Writes {
-		size += len(e.result.Writes[i].Key) + len(e.result.Writes[i].Value.Bytes)
+		w := &e.result.Writes[i]
+		if err := e.fill(w); err != nil {
+			return nil, err
+		}
+		if size += len(w.Key) + len(w.Value.Bytes); size > MaxEffects {
+			return nil, ErrEffectsTooLarge
+		}
 	}
-	if e.result.Size = size; size > MaxEffects {
-		return nil, ErrEffectsTooLarge
-	}
+	e.result.Size = size
 	return &e.result, nil
 }
 
@@ -110,7 +117,7 @@ func (e *Executor) run(ops []wire.Op, first int, failure wire.Status) (bool, err
 func (e *Executor) step(op *wire.Op, index int) (wire.Reason, error) {
 	switch op.Code {
 	case wire.OpPut:
-		e.write(op.Key, wire.Bytes).Bytes = op.Value
+		e.write(op.Key, wire.Bytes).Value.Bytes = op.Value
 	case wire.OpSetCounter:
 		e.setCounter(op.Key, op.N)
 	case wire.OpDelete:
@@ -151,17 +158,22 @@ func (e *Executor) add(op *wire.Op, v *wire.Value) wire.Reason {
 }
 
 func (e *Executor) move(from, to []byte) (wire.Reason, error) {
-	v, err := e.get(from, true)
+	v, err := e.get(from, false)
 	if err != nil || v.Kind == wire.Missing {
 		return wire.ReasonMissing, err
 	}
-	source := *v
+	source := Write{Value: *v}
+	if i := e.find(from); i >= 0 {
+		source = e.result.Writes[i]
+	} else if v.Kind == wire.Bytes {
+		source.movedFrom = from
+	}
 	if v, err = e.get(to, false); err != nil || v.Kind != wire.Missing {
 		return wire.ReasonExists, err
 	}
 	e.write(from, wire.Missing)
-	target := e.write(to, source.Kind)
-	target.Bytes, target.Counter = source.Bytes, source.Counter
+	target := e.write(to, source.Value.Kind)
+	target.Value.Bytes, target.Value.Counter, target.movedFrom = source.Value.Bytes, source.Value.Counter, source.movedFrom
 	return wire.ReasonNone, nil
 }
 

@@ -11,15 +11,33 @@ import (
 func (e *Executor) get(key []byte, content bool) (*wire.Value, error) {
 	e.value = wire.Value{}
 	if i := e.find(key); i >= 0 {
-		if v := &e.result.Writes[i].Value; v.Kind != wire.Missing {
-			e.value = *v
+		var err error
+		w := &e.result.Writes[i]
+		if content {
+			err = e.fill(w)
 		}
-		return &e.value, nil
+		if e.value = (wire.Value{}); w.Value.Kind != wire.Missing {
+			e.value = w.Value
+		}
+		return &e.value, err
 	}
 	if _, deleted := e.deletedPrefix(key); deleted {
 		return &e.value, nil
 	}
 	return &e.value, e.state.Get(key, content, &e.value)
+}
+
+// fill reads the bytes of a value that was moved.
+func (e *Executor) fill(w *Write) error {
+	if w.movedFrom == nil {
+		return nil
+	}
+	e.value = wire.Value{}
+	if err := e.state.Get(w.movedFrom, true, &e.value); err != nil {
+		return err
+	}
+	w.Value.Bytes, w.movedFrom = e.value.Bytes, nil
+	return nil
 }
 
 // find returns the place of key among the writes, or -1.
@@ -36,7 +54,7 @@ func (e *Executor) find(key []byte) int {
 }
 
 // write gives key an empty value of the kind, for the caller to fill in.
-func (e *Executor) write(key []byte, kind wire.ValueKind) *wire.Value {
+func (e *Executor) write(key []byte, kind wire.ValueKind) *Write {
 	i := e.find(key)
 	if i < 0 {
 		i = len(e.result.Writes)
@@ -47,9 +65,9 @@ func (e *Executor) write(key []byte, kind wire.ValueKind) *wire.Value {
 			e.indexWrites()
 		}
 	}
-	v := &e.result.Writes[i].Value
-	*v = wire.Value{Kind: kind, Version: e.version}
-	return v
+	w := &e.result.Writes[i]
+	w.Value, w.movedFrom = wire.Value{Kind: kind, Version: e.version}, nil
+	return w
 }
 
 func (e *Executor) indexWrites() {
@@ -60,7 +78,7 @@ func (e *Executor) indexWrites() {
 }
 
 func (e *Executor) setCounter(key []byte, n int64) {
-	e.write(key, wire.Counter).Counter = n
+	e.write(key, wire.Counter).Value.Counter = n
 	e.result.Outcome.Counters = append(e.result.Outcome.Counters, n)
 }
 
