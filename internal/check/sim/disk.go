@@ -25,7 +25,9 @@ type shardCopy struct {
 	shard   *shard
 	history cluster.History
 	// log is indexed by sequence number, and has a zero entry where it has none.
-	log      []cluster.Entry
+	log []cluster.Entry
+	// commits has the commit point that each of those was logged with.
+	commits  []cluster.Seq
 	database cluster.Position
 	damaged  bool
 	// hasDatabase is false while the copy is only a log, and listed says that the catalog has it.
@@ -55,7 +57,7 @@ func (d *disk) clone() disk {
 	image.runs, image.copies = slices.Clone(d.runs), nil
 	for _, c := range d.copies {
 		twin := *c
-		twin.log = slices.Clone(c.log)
+		twin.log, twin.commits = slices.Clone(c.log), slices.Clone(c.commits)
 		image.copies = append(image.copies, &twin)
 	}
 	return image
@@ -113,9 +115,10 @@ func (c *shardCopy) spans() (spans []cluster.Span) {
 	return spans
 }
 
-func (c *shardCopy) add(e cluster.Entry) {
+func (c *shardCopy) add(e cluster.Entry, commit cluster.Seq) {
 	if more := int(e.Seq) + 1 - len(c.log); more > 0 {
 		c.log = append(c.log, make([]cluster.Entry, more)...)
+		c.commits = append(c.commits, make([]cluster.Seq, more)...)
 	}
-	c.log[e.Seq] = e
+	c.log[e.Seq], c.commits[e.Seq] = e, commit
 }

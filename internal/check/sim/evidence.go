@@ -47,6 +47,9 @@ func (s *shard) forgetAnswer(name cluster.NodeName) {
 func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Report) {
 	l.planner.Report(now, p.peer, report)
 	s := p.shards[report.Shard]
+	if h := report.Holdings; h != nil && h.Committed.Epoch != 0 && s.everCommitted[h.Committed] == nil {
+		p.failf("%v reports that %v of shard %d has committed", p.peer, h.Committed, s.id)
+	}
 	if s.forgetAnswer(p.peer.Node); report.Holdings != nil && p.admittedBy[p.node] == l.planner {
 		s.answers = append(s.answers, sealAnswer{p.peer, report.Epoch, report.Holdings})
 	}
@@ -63,8 +66,8 @@ func (w *world) planChecked(l *leader) *plan.Change {
 			continue
 		}
 		for _, a := range s.answers {
-			if a.epoch == s.config.Epoch && slices.Contains(s.config.Recovery.Asked, a.peer.Node) && a.Database.Compare(s.proposed) > 0 {
-				s.proposed = a.Database
+			if a.epoch == s.config.Epoch && slices.Contains(s.config.Recovery.Asked, a.peer.Node) {
+				s.proposed = slices.MaxFunc([]cluster.Position{s.proposed, a.Database, a.Committed}, cluster.Position.Compare)
 			}
 		}
 		if change == nil {

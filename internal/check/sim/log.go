@@ -16,6 +16,7 @@ import (
 type logWrite struct {
 	by      *replica
 	entry   cluster.Entry
+	commit  cluster.Seq
 	history *cluster.History
 	memo    *cluster.Memo
 	erase   bool
@@ -28,6 +29,8 @@ type logState struct {
 	losses []wal.Loss
 	// absorbed is what the replica has told it.
 	absorbed cluster.Seq
+	// toldCommit goes with the next entry.
+	toldCommit cluster.Seq
 	// erasures counts those that are not yet synced. Meanwhile the disk still has the old copy.
 	erasures int
 }
@@ -72,12 +75,22 @@ func (l shardLog) Floor() cluster.Seq {
 	return 0
 }
 
+func (l shardLog) Committed(seq cluster.Seq) { l.toldCommit = seq }
+
+func (l shardLog) Proven() cluster.Seq {
+	c := l.node.disk.copyOf(l.shard)
+	if _, spans := l.Held(); len(spans) > 0 {
+		return c.commits[spans[len(spans)-1].Last]
+	}
+	return 0
+}
+
 func (l shardLog) Append(e cluster.Entry) chain.Ticket {
 	if l.trace != nil {
 		l.logf("logs %v", e.Position)
 	}
 	l.checkAppend(e)
-	return l.write(logWrite{by: l.replica, entry: e})
+	return l.write(logWrite{by: l.replica, entry: e, commit: min(l.toldCommit, e.Seq)})
 }
 
 func (l shardLog) AppendDrafting(e cluster.Entry, _ []packs.Value) chain.Ticket { return l.Append(e) }
@@ -191,7 +204,7 @@ func (p *process) persist(count int) {
 		default:
 			// Only now is the payload read, so one whose buffer was released too early may have changed.
 			w.entry.Payload = bytes.Clone(w.entry.Payload)
-			d.ensureCopy(w.by.shard).add(w.entry)
+			d.ensureCopy(w.by.shard).add(w.entry, w.commit)
 		}
 	}
 	p.unsynced = slices.Delete(p.unsynced, 0, count)

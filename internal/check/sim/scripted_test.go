@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,6 +149,29 @@ func TestLossBeyondTheContractNeedsAnOperator(t *testing.T) {
 		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.AcceptLoss(s.id) })
 		s.write()
 		s.require(s.counter(s.committed()) == 3, "it does not go on from what was left")
+	})
+}
+
+// The head and the middle return from older copies. The tail has lost the first of the later writes, and so cannot vouch for the rest.
+func TestALogWithAHoleAmongCommittedWritesNeedsAnOperator(t *testing.T) {
+	playUnsettled(t, 3, 3, func(s script) {
+		s.write()
+		s.runFor(tick)
+		members, hole := s.members(), s.committed()+1
+		old, tail := []disk{members[0].disk.clone(), members[1].disk.clone()}, members[2]
+		s.write()
+		s.write()
+		for _, n := range members {
+			s.stop(n, true)
+		}
+		members[0].disk, members[1].disk = old[0], old[1]
+		tail.disk.runs, tail.disk.copyOf(s.shard).log[hole] = nil, cluster.Entry{}
+		for _, n := range members {
+			s.start(n)
+		}
+		s.runFor(5 * time.Second)
+		e := s.service.leader.planner.Explain(s.id)
+		s.require(!e.Available && strings.Contains(e.Problem, "accept-loss"), "it does not wait for an operator: "+e.Problem)
 	})
 }
 

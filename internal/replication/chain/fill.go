@@ -122,7 +122,7 @@ func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
 	f.tickets[0] = f.tickets[1]
 	for _, e := range entries {
 		if r.log.held.runEnd(e.Seq-1) < e.Seq {
-			f.tickets[1] = r.log.append(r.host, e)
+			f.tickets[1] = r.log.append(r.host, e, r.commit)
 		}
 	}
 	if r.extend(); f.beyond {

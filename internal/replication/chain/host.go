@@ -18,7 +18,8 @@ type Host interface {
 	Report(r cluster.Report)
 
 	// Append logs an entry. Entries that fill a gap may come in any order.
-	Append(e cluster.Entry) Ticket
+	// The log keeps the commit point with it, for Disk.Proven.
+	Append(e cluster.Entry, commit cluster.Seq) Ticket
 	// SaveHistory logs h, and in the same atomic step drops every logged entry
 	// that is not on h.Table.
 	SaveHistory(h cluster.History) Ticket
@@ -58,4 +59,6 @@ type Disk struct {
 	Damaged bool
 	// Floor is the highest entry that the copy has had, and that the log lacks.
 	Floor cluster.Seq
+	// Proven is a commit point that was logged with one of the entries, or zero.
+	Proven cluster.Seq
 }

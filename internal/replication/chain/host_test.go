@@ -103,7 +103,7 @@ func (h *testHost) Send(to cluster.Peer, m *Message) {
 	h.chain.messages++
 }
 
-func (h *testHost) Append(e cluster.Entry) Ticket {
+func (h *testHost) Append(e cluster.Entry, _ cluster.Seq) Ticket {
 	if h.entries != nil {
 		h.entries[e.Seq] = e
 	}

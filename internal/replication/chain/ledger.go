@@ -31,8 +31,8 @@ func newLedger(disk Disk) ledger {
 	return l
 }
 
-func (l *ledger) append(host Host, e cluster.Entry) Ticket {
-	w := logWrite{host.Append(e), cluster.Span{First: e.Seq, Last: e.Seq}}
+func (l *ledger) append(host Host, e cluster.Entry, commit cluster.Seq) Ticket {
+	w := logWrite{host.Append(e, commit), cluster.Span{First: e.Seq, Last: e.Seq}}
 	l.held.add(w.span)
 	l.unsynced.PushBack(w)
 	return w.ticket

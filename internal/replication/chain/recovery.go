@@ -46,6 +46,9 @@ func (r *Replica) holdings() *cluster.Holdings {
 	if committed := r.position(r.commit); committed.Compare(h.Committed) > 0 {
 		h.Committed = committed
 	}
+	if h.Table.Has(r.proven) && r.proven.Compare(h.Committed) > 0 {
+		h.Committed = r.proven
+	}
 	last := logged.highest()
 	if r.damaged {
 		// What the damage has taken still shows how far the history went.

@@ -62,6 +62,8 @@ type Replica struct {
 	lost cluster.Seq
 	// had is Disk.Floor, as far as that is on the table.
 	had cluster.Seq
+	// proven is Disk.Proven. It is only evidence for a recovery, since the entries up to it may not be held.
+	proven cluster.Position
 
 	damaged bool
 	// alarm says why the replica stays out, and kept is the committed entry that it would have dropped.
@@ -89,6 +91,7 @@ func New(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host, limits 
 	r := &Replica{
 		shard: shard, self: self, host: host, limits: limits, most: limits,
 		log: newLedger(disk), applied: disk.Database, commit: disk.Database.Seq, damaged: disk.Damaged, had: disk.Floor,
+		proven: cluster.Position{Epoch: disk.History.Table.Owner(disk.Proven), Seq: disk.Proven},
 	}
 	r.extend()
 	return r

@@ -45,7 +45,7 @@ type sentBatch struct {
 
 // appendNext logs the entry after last.
 func (r *Replica) appendNext(e cluster.Entry) {
-	r.log.append(r.host, e)
+	r.log.append(r.host, e, r.commit)
 	r.recent.add(e)
 	r.last = e.Seq
 	r.extend()

@@ -31,7 +31,7 @@ func (r *replica) begin(db Store) {
 	log := r.set.Log.Shard(r.shard)
 	log.Notify(r.inbox.wake)
 	history, spans := log.Held()
-	disk := chain.Disk{History: history, Log: spans, Floor: log.Floor()}
+	disk := chain.Disk{History: history, Log: spans, Floor: log.Floor(), Proven: log.Proven()}
 	if db != nil {
 		disk.Database, disk.Damaged = db.Durable(), db.Damaged()
 	}

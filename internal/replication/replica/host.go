@@ -29,7 +29,8 @@ func (h host) Report(report cluster.Report) {
 	h.report(report)
 }
 
-func (h host) Append(e cluster.Entry) chain.Ticket {
+func (h host) Append(e cluster.Entry, commit cluster.Seq) chain.Ticket {
+	h.log.Committed(commit)
 	t := h.logEntry(e)
 	h.keepPayload(e.Seq, t)
 	return t

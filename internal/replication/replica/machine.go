@@ -64,6 +64,8 @@ type ShardLog interface {
 	Synced() chain.Ticket
 	Held() (cluster.History, []cluster.Span)
 	Floor() cluster.Seq
+	Proven() cluster.Seq
+	Committed(seq cluster.Seq)
 	Append(e cluster.Entry) chain.Ticket
 	AppendDrafting(e cluster.Entry, values []packs.Value) chain.Ticket
 	SaveHistory(h cluster.History) chain.Ticket

@@ -37,6 +37,7 @@ func (l *Log) start() error {
 	}
 	state.damaged = state.damaged || state.end().before(witnessed)
 	garbage := l.adopt(state, found)
+	l.findProofs()
 
 	size := min(firstSegmentSize, l.segmentSize)
 	first, err := l.prepareSegment(number, size, nil)

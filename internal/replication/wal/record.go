@@ -9,7 +9,7 @@ import (
 )
 
 // kind says what a record does.
-type kind uint32
+type kind uint16
 
 const (
 	kindEntry kind = iota + 1
@@ -55,6 +55,8 @@ type record struct {
 	kind  kind
 	shard cluster.ShardID
 	cluster.Entry
+	// lead is how far an entry was ahead of the commit point when it was logged.
+	lead lead
 	// offset is the record's place in its file.
 	offset uint32
 	// synced is how much of the file was durable before the record was written.
@@ -89,7 +91,8 @@ func (r *record) encodeHeader(dst []byte, salt uint64, sum uint32) {
 	le.PutUint32(dst[0:], recordTag(salt, r.offset))
 	le.PutUint32(dst[8:], r.synced)
 	le.PutUint32(dst[12:], uint32(len(r.Payload)))
-	le.PutUint32(dst[16:], uint32(r.kind))
+	le.PutUint16(dst[16:], uint16(r.kind))
+	le.PutUint16(dst[18:], uint16(r.lead))
 	le.PutUint32(dst[20:], uint32(r.shard))
 	le.PutUint64(dst[24:], uint64(r.Epoch))
 	le.PutUint64(dst[32:], uint64(r.Seq))
@@ -108,7 +111,7 @@ func (r *record) decode(b []byte, salt uint64, offset uint32) bool {
 	}
 	r.offset = offset
 	r.synced = le.Uint32(b[8:])
-	r.kind = kind(le.Uint32(b[16:]))
+	r.kind, r.lead = kind(le.Uint16(b[16:])), lead(le.Uint16(b[18:]))
 	r.shard = cluster.ShardID(le.Uint32(b[20:]))
 	r.Epoch = cluster.Epoch(le.Uint64(b[24:]))
 	r.Seq = cluster.Seq(le.Uint64(b[32:]))

@@ -22,11 +22,15 @@ type Shard struct {
 	valuesSynced atomic.Uint64
 	// hasLosses says that losses is not empty.
 	hasLosses atomic.Bool
+	// commit is what Committed was last told. Only the shard's goroutine uses it.
+	commit cluster.Seq
 
 	// Log.mu guards the rest.
 	holdings
 	absorbed cluster.Seq
 	losses   []Loss
+	// proof is what Open has found.
+	proof proof
 	// drafts is oldest first, and the last takes new values.
 	drafts []*draft
 	// extensions are those that are not synced, oldest first.
@@ -66,6 +70,7 @@ func (s *Shard) Append(e cluster.Entry) chain.Ticket {
 
 func (s *Shard) appendLocked(r *record, sum uint32) chain.Ticket {
 	l := s.log
+	r.lead = leadOf(r.Seq, s.commit)
 	t := l.addLocked(r, sum)
 	if l.err != nil {
 		return t
