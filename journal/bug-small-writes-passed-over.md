@@ -20,7 +20,7 @@ My first version left only the entries' own size, and let the one that passed th
 | All shards: p99, in two runs | 14.1 and 9.6 s | 4.6 and 3.8 s |
 | All shards: longest | 14.6 and 13.0 s | 11.3 and 9.6 s |
 
-**What is left.** A small write can still wait for seconds if its own shard takes large ones on such a disk. By my reading, entries are applied in order, and each large one waits for its shard's flush, behind those of the others. I tried no cure.
+**What is left.** A small write can still wait for seconds if its own shard takes large ones on such a disk. By my reading, entries are applied in order, and each large one waits for its shard's flush, behind those of the others. [That came later](bug-small-writes-behind-their-shard.md).
 
 **Cost.** The large writes of those runs were 8% and about 30% fewer. That includes the other changes for [the returning node](bug-return-passes-memory.md), and the flushes of three times as many small writes.
 

@@ -38,6 +38,10 @@ const (
 	measureCrowdedEvery = 25 * time.Millisecond
 )
 
+// These are the garbage that a heap may have, in percent of its live size. It is mostly short-lived buffers, so much of it
+// saves most collections. But what the databases allocate as they open stays, and would keep the pages of any garbage beside it.
+const garbage, garbageAtStart = 400, 25
+
 func divide(memory bytesize.Size) budget {
 	total := int64(memory)
 	usable := total - program
@@ -52,11 +56,9 @@ func divide(memory bytesize.Size) budget {
 // buffers and a flush, so more would leave a small heap no room, and only collect garbage.
 func CoresFor(memory bytesize.Size) int { return max(2, int(memory/(64*bytesize.MiB))) }
 
-// limitHeap gives the Go heap what is left, until ctx ends. The heap is mostly
-// short-lived buffers, so letting it grow well past its live size saves most
-// collections. What C's allocator keeps has no known bound, so it is measured.
+// limitHeap gives the Go heap what is left, until ctx ends.
+// What C's allocator keeps has no known bound, so it is measured.
 func (b budget) limitHeap(ctx context.Context, offHeap int64, work *ledger.Ledger) {
-	debug.SetGCPercent(400)
 	for inProgress := int64(0); ; {
 		// Work comes in bursts, so its peak fades slowly.
 		inProgress = max(int64(work.Reserved()), inProgress-inProgress/16)

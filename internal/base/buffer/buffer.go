@@ -12,10 +12,12 @@ import (
 	"sync/atomic"
 )
 
-// Buffers whose sizes are powers of two in this range are reused.
+// Buffers in this range of sizes are reused. Their holders count only the bytes that they asked for,
+// so each doubling has four sizes, and a buffer is at most a quarter larger than that.
 const (
 	leastBits = 12
 	mostBits  = 20
+	stepBits  = 2
 )
 
 // Least is the size of the smallest buffer.
@@ -25,7 +27,15 @@ const Least = 1 << leastBits
 // or a length it is too large, so whatever reads it fails.
 const poison = 0xff
 
-var free [mostBits + 1]sync.Pool
+var free [(mostBits-leastBits)<<stepBits + 1]sync.Pool
+
+// classOf returns the place in free and the size of the least buffer that has room for size bytes.
+func classOf(size int) (class, room int) {
+	last := max(size, Least) - 1
+	shift := bits.Len(uint(last)) - 1 - stepBits
+	steps := last>>shift + 1
+	return (shift+stepBits-leastBits-1)<<stepBits + steps, steps << shift
+}
 
 // Buffer is memory with holders. A nil one stands for memory that is never reused.
 type Buffer struct {
@@ -36,13 +46,13 @@ type Buffer struct {
 // New returns an empty slice with room for size bytes, which may be any that it
 // had before. The caller is the only holder of its buffer.
 func New(size int) ([]byte, *Buffer) {
-	class := max(bits.Len(uint(max(size, 1)-1)), leastBits)
-	if class > mostBits {
+	if size > 1<<mostBits {
 		return make([]byte, 0, size), nil
 	}
+	class, room := classOf(size)
 	b, _ := free[class].Get().(*Buffer)
 	if b == nil {
-		b = &Buffer{bytes: make([]byte, 1<<class)}
+		b = &Buffer{bytes: make([]byte, room)}
 	}
 	b.holders.Store(1)
 	return b.bytes[:0], b
@@ -71,7 +81,8 @@ func (b *Buffer) Release() {
 				copy(b.bytes[n:], b.bytes[:n])
 			}
 		}
-		free[bits.TrailingZeros(uint(len(b.bytes)))].Put(b)
+		class, _ := classOf(len(b.bytes))
+		free[class].Put(b)
 	}
 }
 

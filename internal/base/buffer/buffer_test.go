@@ -38,3 +38,12 @@ func TestABufferThatWasReleasedCannotBeUsed(t *testing.T) {
 		})
 	}
 }
+
+func TestABufferIsAtMostAQuarterLargerThanWasAsked(t *testing.T) {
+	for size := Least; size <= 1<<mostBits; size += size/64 - 1 {
+		b, held := New(size)
+		if held.Release(); cap(b) < size || cap(b) > size+size/4 {
+			t.Fatalf("asked for room for %d bytes, and got %d", size, cap(b))
+		}
+	}
+}

@@ -57,10 +57,13 @@ func New(floor int64) *Ledger {
 // Floor is the bytes that each account can always have.
 func (l *Ledger) Floor() int { return int(l.floor) }
 
-// Withhold sets how much of the common part is taken by memory that is no work in progress. Half of it always remains.
+// Withhold sets how much of the common part is taken by memory that is no work in progress. One floor of it always remains.
 func (l *Ledger) Withhold(bytes int64) {
-	l.withheld.Store(min(max(bytes, 0), floorsInCommon*l.floor/2))
+	l.withheld.Store(min(max(bytes, 0), (floorsInCommon-1)*l.floor))
 }
+
+// Common is the bytes of the common part that are not withheld.
+func (l *Ledger) Common() int { return int(floorsInCommon*l.floor - l.withheld.Load()) }
 
 // Accounts yields each account with its name.
 func (l *Ledger) Accounts() iter.Seq2[string, *Account] {
@@ -113,7 +116,7 @@ func (a *Account) Shortages() int64 { return a.shortages.Load() }
 // Free is the bytes that are left of the account's floor and of the common part.
 func (a *Account) Free() int {
 	l := a.ledger
-	return int(max(l.floor-a.used.Load(), 0) + max(floorsInCommon*l.floor-l.withheld.Load()-l.borrowed.Load(), 0))
+	return int(max(l.floor-a.used.Load(), 0) + max(int64(l.Common())-l.borrowed.Load(), 0))
 }
 
 func (a *Account) add(bytes int) {

@@ -3,62 +3,93 @@
 package budget
 
 import (
-	"fmt"
+	"os"
 	"testing"
+	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestANodeOfManyShardsThatReturnsUnderLoadFitsTheLeastBudget(t *testing.T) {
-	if err := returnUnderLoad(t, 1); err != nil {
-		t.Error(err)
-	}
+	r := startUnwatched(t, 96)
+	node := r.Nodes()[2]
+	const callers = 400
+	r.saveAmid(callers, 5*callers, map[int]func() error{
+		2 * callers: func() error { node.Kill(); return nil },
+		3 * callers: node.Start,
+	})
+	r.must(r.WaitWhole(t.Context()))
+	r.checkPeak(node)
 }
 
+// The build with cgo takes the most.
 func TestNodesOfManyShardsThatAllReturnUnderLoadFitTheLeastBudget(t *testing.T) {
-	knownbug.MayShow(t, "small nodes of many shards can pass their budget when all return at once", returnUnderLoad(t, 3))
+	if *binary == "" {
+		useTheUsualBuild(t)
+	}
+	r := startUnwatched(t, 100)
+	nodes := r.Nodes()
+	pause := func() error {
+		nodes[2].Pause()
+		defer nodes[2].Resume()
+		time.Sleep(3 * time.Second)
+		return nil
+	}
+	killAll := func() error {
+		r.checkPeak(nodes...)
+		testcluster.Kill(nodes...)
+		return r.StartAll()
+	}
+	emptyOne := func() error {
+		r.checkPeak(nodes[1])
+		nodes[1].Kill()
+		if err := os.RemoveAll(nodes[1].Dir); err != nil {
+			return err
+		}
+		return nodes[1].Start()
+	}
+	const callers = 300
+	r.saveAmid(callers, 2*callers, map[int]func() error{callers: pause})
+	r.saveAmid(callers, 6*callers, map[int]func() error{2 * callers: killAll})
+	r.must(r.WaitWhole(t.Context()))
+	r.saveAmid(callers, 3*callers, map[int]func() error{callers: emptyOne})
+	r.saveAmid(callers, 6*callers, map[int]func() error{2 * callers: killAll})
+	r.must(r.WaitWhole(t.Context()))
+	r.checkPeak(nodes...)
 }
 
-// returnUnderLoad kills and starts so many of three nodes, and names one of them that then passed its budget.
-func returnUnderLoad(t *testing.T, count int) (broken error) {
+// startUnwatched is start for a test that kills nodes, and so checks their peaks itself.
+func startUnwatched(t *testing.T, shards int) *rig {
 	r := &rig{T: t, Cluster: testcluster.New(t, testcluster.Options{
-		Binary: *binary, Settings: launch.Settings{Nodes: 3, Shards: 96}, NodeMemory: small, FirstPort: 27000, MemberFlags: testcluster.PatientService,
+		Binary: *binary, Settings: launch.Settings{Nodes: 3, Shards: shards}, NodeMemory: small, FirstPort: 27000, MemberFlags: testcluster.PatientService,
 	})}
 	r.client = r.connect()
-	nodes, value := r.Nodes()[3-count:], text(399_000)
-	const callers = 400
-	// With no node left no save ends, so the caller that kills them all also starts them.
-	back := 3 * callers
-	if count == len(r.Nodes()) {
-		back = 2 * callers
-	}
-	r.each(5*callers, callers, func(i int) error {
-		if i == 2*callers {
-			for _, node := range nodes {
-				node.Kill()
-			}
-		}
-		if i == back {
-			for _, node := range nodes {
-				if err := node.Start(); err != nil {
-					return err
-				}
+	return r
+}
+
+// saveAmid makes so many saves of the greatest size that the least budget is meant for. A fault comes before the save with its number.
+func (r *rig) saveAmid(callers, saves int, faults map[int]func() error) {
+	value := text(399_000)
+	r.each(saves, callers, func(i int) error {
+		if fault := faults[i]; fault != nil {
+			if err := fault(); err != nil {
+				return err
 			}
 		}
 		// The saves are only the load, and on a crowded machine some run out of time.
 		_ = r.commit(catena.NewTxn(key(i%callers)).Put("save", value))
 		return nil
 	})
-	r.must(r.WaitWhole(t.Context()))
+}
+
+func (r *rig) checkPeak(nodes ...*testcluster.Process) {
 	for _, node := range nodes {
 		peak := bytesize.Size(r.status(node).VmHWM)
-		if t.Logf("%s had %d MiB", node.Name, peak/bytesize.MiB); peak > small {
-			broken = fmt.Errorf("%s passed its budget of %v", node.Name, small)
+		if r.Logf("%s had %d MiB", node.Name, peak/bytesize.MiB); peak > small {
+			r.Errorf("%s passed its budget of %v", node.Name, small)
 		}
 	}
-	return broken
 }

@@ -1,6 +1,11 @@
 package replica
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
@@ -13,17 +18,18 @@ import (
 //   - While the followers' backlog is full, each takes no more than its shares.
 //
 // Both wait only for the node's own disk, so no two nodes can wait for each other. An entry that is
-// turned away stays with the predecessor, and is asked for again once there is room for it.
+// turned away stays with the predecessor, and is asked for again once there is room for it. Its chain commits
+// nothing meanwhile, so room goes to the entries in the order in which they were turned away.
 
 const (
 	// mostInWindows bounds the sum of a node's windows.
 	mostInWindows = wal.CrowdedAt / 2
 	// followerShares is what a follower needs for small entries: a window, and as much that is committed.
 	followerShares = 2
-	// floorsInBacklog is the size of the followers' backlog, in floors of the ledger.
-	floorsInBacklog = 2
 	// It takes this many replicas to fill the backlog, so one whose flush is stuck holds up no other.
 	leastInBacklog = 4
+	// placeLapses is how long room is left for a follower that has asked again and got nothing, or is gone.
+	placeLapses = time.Second
 )
 
 func (s *Set) logCrowded() bool { return s.LogCrowded != nil && s.LogCrowded() }
@@ -36,7 +42,70 @@ func (s *Set) window() int {
 	return min(s.share(), max(mostInWindows/int(max(s.open.Load(), 1)), minShare))
 }
 
-func (s *Set) backlogLimit() int { return floorsInBacklog * s.Ledger.Floor() }
+// backlogLimit shrinks with the ledger's common part, which many open databases take from.
+func (s *Set) backlogLimit() int { return s.Ledger.Common() / 2 }
+
+// partOfBacklog is what so many bytes of one replica count for.
+func (s *Set) partOfBacklog(bytes int) int { return min(bytes, s.backlogLimit()/leastInBacklog+1) }
+
+// waitingLine has the followers that have turned an entry away, the earliest first.
+type waitingLine struct {
+	length atomic.Int64
+
+	mu     sync.Mutex
+	places []place
+}
+
+type place struct {
+	of *replica
+	// bytes is the part of the backlog that it last wanted, at that time.
+	bytes  int
+	wanted time.Duration
+}
+
+// change has edit see the places that have not lapsed.
+func (l *waitingLine) change(now time.Duration, edit func([]place) []place) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.places = edit(slices.DeleteFunc(l.places, func(p place) bool { return now-p.wanted > placeLapses }))
+	l.length.Store(int64(len(l.places)))
+}
+
+func (r *replica) hasPlace(p place) bool { return p.of == r }
+
+// keepPlace puts the replica at the end of the line, unless it has a place.
+func (r *replica) keepPlace() {
+	own := place{r, r.set.partOfBacklog(r.follower.turnedAway), r.now}
+	r.set.line.change(r.now, func(places []place) []place {
+		if i := slices.IndexFunc(places, r.hasPlace); i >= 0 {
+			places[i] = own
+			return places
+		}
+		return append(places, own)
+	})
+}
+
+// leavePlace follows the taking of entries.
+func (r *replica) leavePlace() {
+	if l := &r.set.line; l.length.Load() > 0 {
+		l.change(r.now, func(places []place) []place { return slices.DeleteFunc(places, r.hasPlace) })
+	}
+}
+
+// eachWithRoom visits the followers in the line that the backlog has room for, and reports whether it has some beyond theirs.
+func (s *Set) eachWithRoom(now time.Duration, visit func(*replica)) (more bool) {
+	room := s.backlogLimit() - int(s.backlog.Load())
+	if room > 0 && s.line.length.Load() > 0 {
+		s.line.change(now, func(places []place) []place {
+			for i := 0; i < len(places) && room > 0; i++ {
+				visit(places[i].of)
+				room -= places[i].bytes
+			}
+			return places
+		})
+	}
+	return room > 0
+}
 
 // follower is a replica's part in the bounds on what the node takes.
 type follower struct {
@@ -51,11 +120,14 @@ type follower struct {
 func (r *replica) countBacklog(unapplied int) {
 	part := 0
 	if s := r.set; unapplied > followerShares*s.share() && !r.chain.IsHead() && r.waitsForDisk() {
-		part = min(unapplied, s.backlogLimit()/leastInBacklog+1)
+		part = s.partOfBacklog(unapplied)
 	}
-	if in := &r.follower; part != in.backlog {
-		r.set.backlog.Add(int64(part - in.backlog))
-		in.backlog = part
+	change := part - r.follower.backlog
+	if r.follower.backlog = part; change != 0 {
+		r.set.backlog.Add(int64(change))
+	}
+	if change < 0 {
+		r.set.eachWithRoom(r.now, func(o *replica) { o.inbox.wake() })
 	}
 }
 
@@ -70,20 +142,23 @@ func (r *replica) hasRoomFor(bytes int) bool {
 	if s.logCrowded() {
 		return false
 	}
-	if s.backlog.Load() < int64(s.backlogLimit()) {
-		return true
-	}
 	// A failover must not wait for other shards' flushes. It brings only what was under way before.
 	_, unapplied := r.chain.Uncommitted()
-	c := r.config.Load()
-	return unapplied+bytes <= followerShares*s.share() || c == nil || !c.Open
+	if c := r.config.Load(); unapplied+bytes <= followerShares*s.share() || c == nil || !c.Open {
+		return true
+	}
+	inTurn := false
+	more := s.eachWithRoom(r.now, func(o *replica) { inTurn = inTurn || o == r })
+	return inTurn || more
 }
 
 // receive gives the chain the step's messages.
 func (r *replica) receive() {
-	if in := &r.follower; in.turnedAway > 0 && r.hasRoomFor(in.turnedAway) {
-		in.turnedAway = 0
-		r.chain.LinkReset(in.predecessor)
+	if in := &r.follower; in.turnedAway > 0 {
+		if r.keepPlace(); r.hasRoomFor(in.turnedAway) {
+			in.turnedAway = 0
+			r.chain.LinkReset(in.predecessor)
+		}
 	}
 	m := &r.message
 	for _, in := range r.batch.messages {
@@ -109,7 +184,11 @@ func (r *replica) keepToRoom(from cluster.Peer, m *chain.Message) {
 			r.follower.turnedAway, r.follower.predecessor = max(len(payload), 1), from
 			clear(m.Payloads[i:])
 			m.Payloads = m.Payloads[:i]
+			r.keepPlace()
 			return
 		}
+	}
+	if bytes > 0 && r.follower.turnedAway == 0 {
+		r.leavePlace()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 )
 
@@ -137,4 +138,42 @@ func TestAFullBacklogHoldsUpNoSmallWriteAndNoFailover(t *testing.T) {
 		b.Tick()
 		return b.report.Load().WantOpen
 	})
+}
+
+func TestRoomInTheBacklogGoesToTheEntryThatWasTurnedAwayFirst(t *testing.T) {
+	const entry = 1 << 20
+	s := &Set{Options: Options{Ledger: ledger.New(entry), Sizes: UsualSizes}}
+	s.open.Store(100)
+	follower := func() *replica {
+		r := &replica{set: s}
+		r.chain = new(chain.Replica)
+		r.config.Store(&cluster.Config{Open: true})
+		return r
+	}
+	takes := func(r *replica, size int) bool {
+		m := &chain.Message{Payloads: [][]byte{make([]byte, size)}}
+		r.follower.turnedAway = 0
+		r.keepToRoom(cluster.Peer{}, m)
+		return len(m.Payloads) == 1
+	}
+	first, second, late := follower(), follower(), follower()
+	s.backlog.Store(int64(s.backlogLimit()))
+	if takes(first, entry) || takes(second, entry) {
+		t.Fatal("a full backlog took an entry")
+	}
+
+	s.backlog.Add(-1)
+	if takes(late, entry) || takes(second, entry) {
+		t.Fatal("a later entry took the room")
+	}
+	if !takes(follower(), 100) || !takes(first, entry) {
+		t.Fatal("a small entry, or the first, was turned away")
+	}
+	// The second never comes again.
+	if takes(late, entry) {
+		t.Fatal("no room is left for the second entry")
+	}
+	if late.now += placeLapses + 1; !takes(late, entry) {
+		t.Fatal("room is left for good")
+	}
 }

@@ -79,17 +79,30 @@ func (r *replica) updateLeases() {
 	}
 }
 
+const (
+	// Chains count as slow, and not as stopped, for slowFor after a stuck head has applied an entry.
+	slowFor = 2 * time.Second
+	// slowPatience is how long a stuck head may keep the overdraft meanwhile.
+	slowPatience = 10 * time.Second
+)
+
 // watchProgress keeps a head whose entries go nowhere from holding up the large writes of other chains.
-// Its bytes still count, since a slow node looks the same, and more writes would make that slower.
+// Its bytes still count, and it keeps the overdraft while chains are only slow. Each further write
+// would then wait for the same disks, and hold up the small writes of its chain for that long.
 func (r *replica) watchProgress() {
 	l := &r.leases
 	entries, _ := r.chain.Uncommitted()
 	if applied := r.chain.Progress().Applied; entries == 0 || applied != l.applied || !r.chain.IsHead() {
+		if applied != l.applied && l.stuck.Load() {
+			r.set.slowUntil.Store(int64(r.now + slowFor))
+		}
 		l.applied, l.movedAt = applied, r.now
 	}
 	stuck := r.now-l.movedAt >= maxQueueDelay
 	if l.stuck.Store(stuck); stuck {
-		l.large.EndOverdraft()
+		if r.now >= time.Duration(r.set.slowUntil.Load()) || r.now-l.movedAt >= slowPatience {
+			l.large.EndOverdraft()
+		}
 		l.moved.EndOverdraft()
 		r.refuseQueued(&r.writes.bulk.queue, r.now, overloaded)
 	}

@@ -192,3 +192,31 @@ func TestAMoveGivesItsMemoryBackWhileOtherEntriesAreUnderWay(t *testing.T) {
 		t.Fatalf("the move still holds %d bytes", head.leases.moved.Held())
 	}
 }
+
+func TestChainsThatAreOnlySlowGetNoFurtherLargeWrites(t *testing.T) {
+	m := newManyChains(t, true, true, false)
+	slow := m.put(0, largeValue)
+	m.outwait(0)
+	m.heal()
+	m.expect(slow, wire.Applied)
+	m.awaitMoving(0)
+	m.node.awaitEmptyLedger()
+	if m.node.slowUntil.Load() == 0 {
+		t.Fatal("a stuck head has gone on, and the chains do not count as slow")
+	}
+	m.node.slowUntil.Add(int64(time.Hour))
+
+	m.node.rig.cut.Store(true)
+	m.put(1, largeValue)
+	next := m.put(2, largeValue)
+	m.node.rig.until("it waits", m.node.Ledger.LargeWrites.Awaited)
+	if m.outwait(1); !m.node.Ledger.LargeWrites.Awaited() {
+		t.Fatal("another large write was let in")
+	}
+	// But a chain that has stopped keeps the others out only for so long.
+	m.node.insideShard(1, func(r *replica) {
+		r.leases.movedAt -= slowPatience
+		r.watchProgress()
+	})
+	m.expect(next, wire.Applied)
+}

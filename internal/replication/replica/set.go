@@ -68,8 +68,11 @@ type Set struct {
 	settings atomic.Pointer[cluster.Settings]
 	// backlog is the bytes of followers' entries that wait for the disk. See countBacklog.
 	backlog atomic.Int64
+	line    waitingLine
 	// smallWriteAt is when a head last took writes that are not bulk.
 	smallWriteAt atomic.Int64
+	// slowUntil is the time until which the node's chains count as slow. See watchProgress.
+	slowUntil atomic.Int64
 
 	turnedAway  TurnedAway
 	commitTimes prometheus.Histogram

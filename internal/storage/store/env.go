@@ -76,8 +76,7 @@ type Env struct {
 	fetchers *workers
 	// discarding is held to delete a capture. Callers make many, and each deletion that waits for the disk takes a thread.
 	discarding sync.Mutex
-	// flushSlots bounds the flushes that run at once.
-	flushSlots *semaphore.Weighted
+	flushSlots flushSlots
 	// stuckFlushes counts the databases that are stuck.
 	stuckFlushes atomic.Int32
 	// flushSlot is held by the one shard whose unhurried flush is under way.
@@ -128,7 +127,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.disk.ChargeMerges(&e.ledger.Merges)
 	e.disk.Reuse(o.Spares)
 	e.fetchers = startWorkers(fetchWorkers)
-	e.flushSlots = semaphore.NewWeighted(int64(max(2, cores.Count())))
+	e.flushSlots.free = max(2, cores.Count())
 	e.flushSlot, e.upgradeSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	return e, nil
 }

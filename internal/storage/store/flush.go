@@ -99,11 +99,11 @@ func (d *database) flush(g *generation) error {
 	if err := d.disk.WaitForRoom(d.ctx, d.heldUp.Raise); err != nil {
 		return err
 	}
-	slots := d.shard.env.flushSlots
-	if err := slots.Acquire(d.ctx, 1); err != nil {
+	slots := &d.shard.env.flushSlots
+	if err := slots.acquire(d.ctx, d.shard); err != nil {
 		return err
 	}
-	defer slots.Release(1)
+	defer slots.release()
 	drafts, done := d.shard.env.drafts(d.shard.id, g.meta.position.Seq)
 	defer done()
 	job, frozen := d.shard.env.classes.flushes.NewJob(d.ctx), d.shard.use.frozen.Load()

@@ -6,11 +6,15 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/disk"
 )
 
 // A generation of this size asks for a flush, which bounds the time that one takes.
 const maxGeneration = 96 << 20
+
+// leastGeneration is about what a shard's first changes take: a chunk each for rows, their order, IDs and their index.
+const leastGeneration = arena.ChunkSize * 9 / 2
 
 // evictStep bounds the chunks that one call evicts, to about 150 µs of work. Other shards may be waiting for the thread.
 const evictStep = 8
@@ -58,7 +62,7 @@ type memory struct {
 }
 
 // tables is what the open databases leave of the limit. More of them than a budget is meant for must still leave the tables enough to work with.
-func (m *memory) tables() int64 { return max(m.limit-m.count.Load()*disk.OpenMemory, m.limit/3*2) }
+func (m *memory) tables() int64 { return max(m.limit-m.count.Load()*disk.OpenMemory, m.limit/2) }
 
 func (m *memory) join(s *Shard) {
 	m.mu.Lock()
@@ -111,9 +115,11 @@ func (m *memory) mustEvict(s *Shard) bool {
 }
 
 // press asks other shards for what the budget needs. Flushes start early, at a
-// third of it, to leave room for the changes that come during a stall.
+// third of it, to leave room for the changes that come during a stall. With many shards
+// they start at up to half of it, or else each shard's first change would cause one.
 func (m *memory) press() {
-	flush := m.active.Load() > m.changeLimit()/3
+	limit := m.changeLimit()
+	flush := m.active.Load() > max(limit/3, min(m.count.Load()*leastGeneration, limit/2))
 	if (!flush && !m.full()) || !m.mu.TryLock() {
 		return
 	}

@@ -95,7 +95,7 @@ func TestBudgetFollowsDemand(t *testing.T) {
 		t.Fatalf("idle shards hold %d bytes", used)
 	}
 	// So many open databases leave the tables only their least part.
-	tables := e.memory.limit / 3 * 2
+	tables := e.memory.limit / 2
 	fill := func(busy []*replica) {
 		for n := range 1000 {
 			r := busy[n%len(busy)]
@@ -170,7 +170,7 @@ func TestOpenDatabasesTakeTheirMemoryFromTheTables(t *testing.T) {
 func TestOpenDatabasesThatTheTablesCannotPayForTakeRoomFromTheLedger(t *testing.T) {
 	const beyond = 8
 	e := newEnv(t, vfs.NewMem(), 32<<20)
-	free, paidFor := e.ledger.Calls.Free(), int(e.memory.limit/3/disk.OpenMemory)
+	free, paidFor := e.ledger.Calls.Free(), int(e.memory.limit/2/disk.OpenMemory)
 	if openReplicas(t, e, numbered("first", paidFor)...); e.ledger.Calls.Free() != free {
 		t.Fatal("the tables and the ledger both pay for the first databases")
 	}

@@ -15,6 +15,10 @@ const turnLapses = time.Second
 // roomPerByte allows for what the tables add to an entry's values.
 const roomPerByte = 2
 
+// leastPart is two least generations. With less, a shard that has had
+// one small write would have to wait for its flush before it took another entry.
+const leastPart = 2 * leastGeneration
+
 // turn is a shard's place in the line.
 type turn struct {
 	shard *Shard
@@ -30,8 +34,17 @@ func (t *turn) lapsed(now time.Time) bool { return now.Sub(t.offered) > turnLaps
 // whose flushes are stuck do not stop the others. The rest is for the index, and the entries that pass these limits.
 // One entry can take many times a shard's part of that quarter, so the sum is bounded too.
 func (m *memory) fits(s *Shard, changes int64) bool {
-	limit := m.changeLimit()
-	return changes <= limit/5*3 || s.use.dirty()*m.count.Load() <= limit/4 && changes <= m.tables()/8*7
+	return changes <= m.changeLimit()/5*3 || s.use.dirty() <= m.part() && changes <= m.tables()/8*7
+}
+
+// part is each shard's part of that quarter.
+func (m *memory) part() int64 {
+	shards := max(m.count.Load(), 1)
+	part := max(m.tables()/4/shards, leastPart)
+	if disk := m.diskLimit.Load(); disk > 0 {
+		return min(part, disk/4/shards)
+	}
+	return part
 }
 
 // admit reports whether s may take an entry now, after which it must leave the line. If not, it has a place there, and a wake follows.

@@ -1,6 +1,10 @@
 package store
 
 import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,7 +22,8 @@ func TestASmallEntryThatWaitsIsNotPassedOverByLargeOnes(t *testing.T) {
 	}
 	heads[1].write(put("k", make([]byte, 16)))
 
-	e := newEnv(t, vfs.NewMem(), 32<<20)
+	// The tables have 13 MiB, which takes a third of the large entries at a time.
+	e := newEnv(t, vfs.NewMem(), 43<<20)
 	busy, small := openReplicas(t, e, numbered("busy", 95)...), openReplica(t, e, "small")
 	passed := 0
 	for round := range rounds {
@@ -69,5 +74,69 @@ func TestRoomIsNotKeptForAnEntryThatIsNoLongerOffered(t *testing.T) {
 	}
 	if e.Starved() {
 		t.Fatal("shards that ask for nothing count as starved")
+	}
+}
+
+// leastStores is about the part of the least budget that the stores get.
+const leastStores = 52 << 20
+
+func TestOneSmallWriteToEachOfManyShardsCostsNoFlushAndNoWait(t *testing.T) {
+	heads := openReplicas(t, newEnv(t, vfs.NewMem(), 64<<20), "large", "small")
+	heads[0].write(put("k", make([]byte, wire.MaxValue)))
+	heads[1].write(put("k", make([]byte, 16)))
+	heads[1].write(put("k", make([]byte, 16)))
+
+	e := newEnv(t, vfs.NewMem(), leastStores)
+	shards := openReplicas(t, e, numbered("shard", 100)...)
+	for _, r := range shards[1:] {
+		if !r.Apply(heads[1].log[0]) || slices.ContainsFunc(shards, func(r *replica) bool { return r.use.flushWanted.Load() }) {
+			t.Fatalf("a flush is due after %d bytes of changes", e.Unflushed())
+		}
+	}
+	if !shards[0].Apply(heads[0].log[0]) || !shards[2].Apply(heads[1].log[1]) {
+		t.Fatal("beside another's large value, a shard with one small write must wait for its flush")
+	}
+}
+
+func TestAFlushSlotGoesFirstToAShardThatWaitsAndThenToTheLargest(t *testing.T) {
+	e := newEnv(t, vfs.NewMem(), leastStores)
+	shards := openReplicas(t, e, numbered("shard", 100)...)
+	slots, began := &flushSlots{}, time.Now().Add(-time.Hour)
+	wait := func(shard int, bytes int64, since time.Time) *waitingFlush {
+		w := &waitingFlush{shards[shard].Shard, since, make(chan struct{})}
+		e.memory.record(w.shard, 0, bytes, 0, 0)
+		slots.waiting = append(slots.waiting, w)
+		return w
+	}
+	small, large, starved := wait(0, leastGeneration, began), wait(1, 2<<20, began.Add(time.Minute)), wait(2, 400_000, began.Add(2*time.Minute))
+	old := wait(3, 0, began.Add(-10_000*time.Hour))
+	starved.shard.use.starved.Store(true)
+	defer starved.shard.use.starved.Store(false)
+	for i, next := range []*waitingFlush{old, starved, large, small} {
+		if slots.release(); slices.Contains(slots.waiting, next) {
+			t.Fatalf("slot %d went to another flush", i)
+		}
+	}
+}
+
+func TestAFlushThatIsCalledOffLosesNoSlot(t *testing.T) {
+	s := openReplica(t, newEnv(t, vfs.NewMem(), 32<<20), "shard").Shard
+	slots := &flushSlots{free: 2}
+	var flushes sync.WaitGroup
+	for i := range 2000 {
+		ctx, cancel := context.WithCancel(t.Context())
+		flushes.Go(func() {
+			if slots.acquire(ctx, s) == nil {
+				runtime.Gosched()
+				slots.release()
+			}
+		})
+		if i%2 == 0 {
+			flushes.Go(cancel)
+		}
+		defer cancel()
+	}
+	if flushes.Wait(); slots.free != 2 || len(slots.waiting) > 0 {
+		t.Fatalf("%d slots are free, and %d flushes wait", slots.free, len(slots.waiting))
 	}
 }

@@ -51,8 +51,8 @@ const (
 	retryPause = 20 * time.Millisecond
 )
 
-// OpenMemory is about the heap that Pebble takes for an open database, whatever it holds.
-const OpenMemory = 256 << 10
+// OpenMemory is about what an open database takes, whatever it holds: Pebble's queues and buffers, and the stacks of five goroutines.
+const OpenMemory = 320 << 10
 
 // Shared is what the databases of one node have in common.
 type Shared struct {
