@@ -1,6 +1,6 @@
 # A stand-in's own log can leave no room for its copy
 
-**Prevented for stand-ins, and open once the disk is full.**
+**Open.**
 
 **Found by** the model that tested the fix of [repairs from the logs](bug-repair-from-logs-exhausts-disk.md). It is older than that fix.
 
@@ -8,11 +8,11 @@
 
 **Cause.** The snapshot would make the log needless, but must fit beside it first.
 
-**Fix.** The grace period ends once a stand-in that had room to spare would be low with the copy. The ordinary repair then claims the space. A node tells the leader at once when it has lost an eighth of its room, since one report a second missed that moment on a small disk. A stand-in that was short of room from the start is left alone, or every restart in a crowded cluster would move shards.
+**A fix that was undone.** The grace period ended once a stand-in that had told of room to spare would be low or full with the copy, and nodes reported a loss of an eighth of their room at once. The marked test then passed 14 times of 14, the tester's script held for a stand-in, and 60,000 seeds passed.
 
-**Cost.** Such a shard is rebuilt although its node might have returned in time. The copy's claim fills a small disk sooner, so writes are refused until it is installed: 64 and 74 of the tester's 110, which do not wait. The chain was whole within 10 s in both runs.
+The model tester of that fix found a worse bug in it. A stand-in with 90 MiB of room copied a shard of 60 MB during a short absence of one node. Its disk became full, and the chain refused writes until that node returned. Without the fix it took them all along.
 
-**What is left.** A shard that was too large at first and is then deleted down, and a log that takes all the room before the leader has acted. A new leader does not know that a stand-in had room to spare.
+Copying early only where the disk would stay short of full was not tried. It goes by the same estimate of the size, and the log grows on during the copy, so it is not plainly safe. Neither form helps a shard that was too large at first and is then deleted down.
 
 | Option | Why not |
 |---|---|
@@ -21,4 +21,4 @@
 | The stand-in fills its gap by itself once its log has half of its room | It knows neither the copy's size nor those of its other chains, and their copies could fill a disk that the logs would not have |
 | Compact the log into the keys' last values | A second kind of database, which recoveries would have to assemble from |
 
-**Test.** `TestAStandInCopiesBeforeItsLogLeavesNoRoomForThat` failed before. `TestAStandInWhoseLogFillsItsDiskStillGetsASmallCopy` passed 14 times of 14, ten of them on busy cores, but races the leader and so stays marked. `TestAJoinerWhoseLogFilledItsDiskGetsAShardThatWasDeletedDown` is marked as a known bug, and passes without its overwrites.
+**Test.** `TestAStandInWhoseLogFillsItsDiskStillGetsASmallCopy` and `TestAJoinerWhoseLogFilledItsDiskGetsAShardThatWasDeletedDown`, marked as known bugs. The second passes without its overwrites.

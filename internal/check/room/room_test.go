@@ -216,7 +216,7 @@ func TestAStandInWhoseLogFillsItsDiskStillGetsASmallCopy(t *testing.T) {
 	if out := r.command(patience, "wait", "--for", "10s"); !r.status().Shards[0].Whole {
 		broken = errors.New(out)
 	}
-	knownbug.MayShow(t, "a stand-in's own log can take the room for its copy before the service has acted", broken)
+	knownbug.MayShow(t, "a stand-in's own log can leave no room for its copy", broken)
 }
 
 func TestADamagedCopyMakesWayForItsReplacement(t *testing.T) {

@@ -10,9 +10,6 @@ import (
 // The figures of a disk change all the time, and are sent no more often than this.
 const diskEvery = time.Second
 
-// A loss of one in so many parts of the room is told at once.
-const plungeParts = 8
-
 // diskReport is the newest account of the node's disk, and what the leader has of it.
 type diskReport struct {
 	newest, sent *cluster.Disk
@@ -43,12 +40,7 @@ func (r *diskReport) state() (state cluster.DiskState) {
 }
 
 func (r *diskReport) urgent() bool {
-	return r.sent == nil || r.sent.State != r.newest.State || !slices.Equal(r.sent.Refused, r.newest.Refused) || r.plunged()
-}
-
-// plunged reports whether the room is going so fast that a stand-in might have none for its copy by the next report.
-func (r *diskReport) plunged() bool {
-	return r.sent.State == cluster.DiskOK && r.newest.Room < r.sent.Room-r.sent.Room/plungeParts
+	return r.sent == nil || r.sent.State != r.newest.State || !slices.Equal(r.sent.Refused, r.newest.Refused)
 }
 
 // moved reports whether the figures differ enough to matter, or to show in a status.

@@ -48,9 +48,6 @@ func (p *Planner) noteAbsences(s *shard) {
 
 // graceLeft returns how much longer s waits for its home node n, which is not a full member.
 func (p *Planner) graceLeft(s *shard, n *node) time.Duration {
-	if p.squeezed(s) {
-		return 0
-	}
 	if a, known := s.record.absence(n.Node); known {
 		return max(a.Since+p.options.StandInGrace-p.clock, 0)
 	}
@@ -94,7 +91,7 @@ func (p *Planner) givesWay(s *shard, n, heir *node) bool {
 		lasting = min(grace, hiccupPatience*p.options.Patience)
 	}
 	switch {
-	case p.squeezed(s), n.partedFromChain(s), n.unfit.hasLasted(p.now, lasting), n.unwelcome.hasLasted(p.now, max(grace, p.options.MaxBackoff)):
+	case n.partedFromChain(s), n.unfit.hasLasted(p.now, lasting), n.unwelcome.hasLasted(p.now, max(grace, p.options.MaxBackoff)):
 		return true
 	case !steady || !p.detector.Chronic(n.health):
 		return false

@@ -22,8 +22,6 @@ type shard struct {
 	access cluster.Access
 	// size is the last known of a full copy, in bytes.
 	size int64
-	// roomy lists the stand-ins that have told of room to spare for the copy.
-	roomy []*node
 	// memos are gathered only while the record is Unsure.
 	memos []memo
 
@@ -114,7 +112,6 @@ func (p *Planner) set(s *shard, r *ShardRecord) {
 	s.count(-1)
 	s.record, s.home, s.members = r, p.lookUp(r.Home), p.nodesOf(r.Config.Members)
 	s.count(+1)
-	s.roomy = slices.DeleteFunc(s.roomy, func(n *node) bool { return !s.standsIn(n) })
 
 	named := p.lookUp(r.Concerned())
 	for _, n := range s.named {

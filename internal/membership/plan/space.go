@@ -59,36 +59,6 @@ func (p *Planner) ReportDisk(now time.Duration, peer cluster.Peer, d cluster.Dis
 	for _, id := range n.shards {
 		p.shards[id].measure()
 	}
-	for _, id := range n.shards {
-		p.watchStandIn(p.shards[id], n)
-	}
-}
-
-// watchStandIn follows the room of n, if that stands in for s.
-func (p *Planner) watchStandIn(s *shard, n *node) {
-	switch {
-	case !s.standsIn(n):
-	case slices.Contains(s.roomy, n):
-		if p.squeezed(s) {
-			p.touch(s)
-		}
-	case p.fit(s, n) == cluster.Roomy:
-		s.roomy = append(s.roomy, n)
-	}
-}
-
-func (s *shard) standsIn(n *node) bool {
-	i := slices.Index(s.members, n)
-	return i >= 0 && s.record.Config.Members[i].Role == cluster.StandIn
-}
-
-// squeezed reports whether a stand-in has used up its room to spare, and can still take the copy. Only the copy
-// ends the growth of its log, and must fit beside that. One that was short of room all along gains nothing by haste.
-func (p *Planner) squeezed(s *shard) bool {
-	return slices.ContainsFunc(s.roomy, func(n *node) bool {
-		fit := p.fit(s, n)
-		return fit == cluster.Tight || fit == cluster.Filling
-	})
 }
 
 // outOfRoom reports whether the node's chains refuse growing writes.

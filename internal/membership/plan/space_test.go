@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -322,31 +321,4 @@ func TestAFullJoinerWithNoRoomForItsCopyStaysOutUntilThatFits(t *testing.T) {
 	w.want(w.chainsOf(joiner) == 0 && w.epochs() == epochs+1, "after %d epochs the chain is %v", w.epochs()-epochs, w.config(0).Members)
 	shardTakes(500)
 	w.await(5*time.Second, "its return", func() bool { return w.chainsOf(joiner) == 1 })
-}
-
-func TestAStandInCopiesBeforeItsLogLeavesNoRoomForThat(t *testing.T) {
-	for name, c := range map[string]struct {
-		room, logged int64
-		copies       bool
-	}{
-		"its log grows":            {room: 10 * shardSize, logged: 10 * shardSize, copies: true},
-		"its log leaves it room":   {room: 10 * shardSize, logged: 2 * shardSize},
-		"it never had much to use": {room: 3 * shardSize},
-	} {
-		w := newWorld(t, 4, 4, 1, Options{StandInGrace: time.Hour})
-		standIn := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return w.places(m) == 0 })]
-		d := disks{standIn: c.room}
-		d.report(w)
-		w.kill(w.chain(0)[1])
-		w.await(time.Minute, "the spare stands in", func() bool { return w.config(0).Open && w.config(0).Index(standIn.Peer) >= 0 })
-		// The log grows for as long as it cannot be applied.
-		d.run(w, time.Minute, func() {
-			if w.config(0).Members[2].Role == cluster.StandIn {
-				d[standIn] = max(d[standIn]-1, c.room-c.logged)
-			}
-		})
-		if whole := w.planner.Explain(0).Whole; whole != c.copies || d[standIn] < 2*shardSize {
-			t.Errorf("if %s, the chain is %v, and the stand-in has room for %d", name, w.config(0).Members, d[standIn])
-		}
-	}
 }
