@@ -6,6 +6,8 @@
 
 **Cause.** Each move read its value at once, and the limit of 16 MiB was checked only at the end. And each copy out of the tables reserved only its own size, where the ledger takes a call's total.
 
-**Fix.** A move only notes where its bytes are. They are read at the end, for the values that remain, until the limit is passed. So no commit that was valid becomes invalid. A run reserves the sum of its copies. The finder's script now gives 128 MiB of 128 in two runs, and 226 of 256: a commit may still copy 16 MiB, for which the manual asks a larger budget. Reading less ahead from the disk gave 122 to 127, which is no clear gain, so I took that out again.
+**Fix.** A move only notes where its bytes are. They are read at the end, for the values that remain, until the limit is passed. So no commit that was valid becomes invalid. A run reserves the sum of its copies. The finder's script now gives 128 MiB of 128 in two runs, and 226 of 256: a commit may still copy 16 MiB, for which the manual asks a larger budget.
 
-**Test.** `TestACommitThatMovesTooMuchReadsLittleMoreThanTheLimit` and `TestACommitReservesAllThatItCopiesOutOfTheTables` failed before. `TestOnlyTheMovedValuesThatRemainCount` pins what stays valid.
+Reading less ahead from the disk seemed to gain nothing, so I left it out. That was wrong: the script keeps its values in memory. The model tester of the fix moved 60 cold values of 1 MB, and saw 153 MiB. A call now reads 16 MiB ahead, where it read 48. That script then gave 130 and 127 MiB, and 106 for a commit that is refused, which had 141. So such a commit can still just pass the least budget, as a valid one of 16 MiB may.
+
+**Test.** `TestACommitThatMovesTooMuchReadsLittleMoreThanTheLimit`, `TestACommitReadsNoMoreAheadThanItCanMove` and `TestACommitReservesAllThatItCopiesOutOfTheTables` failed before. `TestOnlyTheMovedValuesThatRemainCount` pins what stays valid.

@@ -13,11 +13,14 @@ import (
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/txn"
 )
 
 const (
 	// maxFetch is about the most that is read for one call. It is several times what a reply or a transaction can hold.
 	maxFetch = 48 << 20
+	// maxAhead is how much is read before values are left until a run asks for them. No valid commit keeps more, and no reply has.
+	maxAhead = txn.MaxEffects
 	// A range's first page has room for a player with a save. Each further one is
 	// a few times the last, up to that size, or to deadPageSize while their rows are dead.
 	fullPageSize  = 128 << 10
@@ -224,7 +227,7 @@ func (f *fetch) readRows(r *disk.Reader) error {
 		key := f.stored
 		stored, err := r.Get(key)
 		if stored != nil {
-			err = f.readRow(key, stored, row.needed || row.content && f.size <= maxFetch, 0, func(v wire.Value, partial bool) {
+			err = f.readRow(key, stored, row.needed || row.content && f.size <= maxAhead, 0, func(v wire.Value, partial bool) {
 				row.value, row.partial = v, partial
 				row.value.Bytes = bytes.Clone(v.Bytes)
 			})
