@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -199,4 +200,35 @@ func TestDeletingHalfOfTheRowsFreesSpaceAlthoughOthersHaveTakenAllOfIt(t *testin
 		}
 	}
 	knownbug.Shows(t, "deletes free nothing while the live rows of their merge do not fit", broken)
+}
+
+func TestAShardWhoseFlushFindsNoSpaceStillGivesASnapshot(t *testing.T) {
+	var full atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWriteAt && IsFlush(op.Path) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	replicas := openReplicas(t, newEnv(t, fs, 8<<20), "source", "receiver")
+	source, receiver := replicas[0], replicas[1]
+	source.write(put("flushed", []byte("value")))
+	source.flush()
+	full.Store(true)
+	source.write(put("logged", nil))
+
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var stream bytes.Buffer
+	sent := make(chan error, 1)
+	go func() { sent <- source.WriteSnapshot(ctx, &stream) }()
+	for ; len(sent) == 0; time.Sleep(time.Millisecond) {
+		source.Poll()
+	}
+	check(t, <-sent)
+	receiver.install(&stream)
+	if at := receiver.Applied(); at != source.Durable() || at == source.Applied() || string(receiver.get("flushed").Bytes) != "value" {
+		t.Fatalf("the copy is at %v, and its source's database at %v", at, source.Durable())
+	}
+	full.Store(false)
 }
