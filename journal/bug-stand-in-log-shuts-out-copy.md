@@ -10,7 +10,7 @@
 
 **A fix that was undone.** The grace period ended once a stand-in that had told of room to spare would be low or full with the copy, and nodes reported a loss of an eighth of their room at once. The marked test then passed 14 times of 14, the tester's script held for a stand-in, and 60,000 seeds passed.
 
-The model tester of that fix found a worse bug in it. A stand-in with 90 MiB of room copied a shard of 60 MB during a short absence of one node. Its disk became full, and the chain refused writes until that node returned. Without the fix it took them all along.
+The model tester of that fix found a worse bug in it. Another program left a stand-in 90 MiB of room, and it copied a shard of 60 MB during a short absence of one node. Its disk became full, and the chain refused writes until that node returned. Without the fix it took them all along.
 
 Copying early only where the disk would stay short of full was not tried. It goes by the same estimate of the size, and the log grows on during the copy, so it is not plainly safe. Neither form helps a shard that was too large at first and is then deleted down.
 
