@@ -182,6 +182,13 @@ func (d *database) enqueue(task func() error) {
 	}
 }
 
+// tasksWait reports whether any are queued behind the one that is running.
+func (d *database) tasksWait() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.tasks) > 1
+}
+
 func (d *database) runTasks(task func() error) {
 	for task != nil {
 		if d.ctx.Err() == nil {

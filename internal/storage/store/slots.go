@@ -23,11 +23,12 @@ type waitingFlush struct {
 	granted chan struct{}
 }
 
-// claim is the product of bytes and time. A shard that can apply nothing until it has flushed holds up its chain, and counts as having all the tables.
+// claim is the product of bytes and time. A flush that holds up its chain's
+// entries, a snapshot, a checksum or the log counts as having all the tables.
 func (w *waitingFlush) claim(now time.Time) float64 {
 	m, use := &w.shard.env.memory, &w.shard.use
 	bytes := max(use.dirty(), leastGeneration)
-	if use.starved.Load() && bytes > m.part() {
+	if use.starved.Load() && bytes > m.part() || w.shard.db.Load().tasksWait() {
 		bytes = m.tables()
 	}
 	return float64(bytes) * float64(now.Sub(w.since))

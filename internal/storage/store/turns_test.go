@@ -110,9 +110,14 @@ func TestAFlushSlotGoesFirstToAShardThatWaitsAndThenToTheLargest(t *testing.T) {
 	}
 	small, large, starved := wait(0, leastGeneration, began), wait(1, 2<<20, began.Add(time.Minute)), wait(2, 400_000, began.Add(2*time.Minute))
 	old := wait(3, 0, began.Add(-10_000*time.Hour))
+	awaited, ended := wait(4, leastGeneration, began.Add(3*time.Minute)), make(chan struct{})
+	defer close(ended)
+	for range 2 {
+		awaited.shard.db.Load().enqueue(func() error { <-ended; return nil })
+	}
 	starved.shard.use.starved.Store(true)
 	defer starved.shard.use.starved.Store(false)
-	for i, next := range []*waitingFlush{old, starved, large, small} {
+	for i, next := range []*waitingFlush{old, starved, awaited, large, small} {
 		if slots.release(); slices.Contains(slots.waiting, next) {
 			t.Fatalf("slot %d went to another flush", i)
 		}
