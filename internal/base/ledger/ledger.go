@@ -58,8 +58,11 @@ func New(floor int64) *Ledger {
 func (l *Ledger) Floor() int { return int(l.floor) }
 
 // Withhold sets how much of the common part is taken by memory that is no work in progress. One floor of it always remains.
-func (l *Ledger) Withhold(bytes int64) {
-	l.withheld.Store(min(max(bytes, 0), (floorsInCommon-1)*l.floor))
+// It returns the bytes that it has taken.
+func (l *Ledger) Withhold(bytes int64) int64 {
+	bytes = min(max(bytes, 0), (floorsInCommon-1)*l.floor)
+	l.withheld.Store(bytes)
+	return bytes
 }
 
 // Common is the bytes of the common part that are not withheld.

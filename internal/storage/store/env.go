@@ -123,6 +123,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.large.collectors = packs.NewShared(o.Scheduler, &e.ledger.Collection)
 	tables := handles.New(o.FS, disk.HoldsData)
 	e.disk = disk.NewShared(tables, disk.Sizes{Blocks: e.blockCache, Lookups: o.Memory / 4, Tables: e.memory.limit}, o.Scheduler, e.classes.flushes, o.Logger, o.Fatal)
+	e.memory.lookups = e.disk.Lookups()
 	e.disk.LimitMerges(o.MayMerge)
 	e.disk.ChargeMerges(&e.ledger.Merges)
 	e.disk.Reuse(o.Spares)

@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
 // A generation of this size asks for a flush, which bounds the time that one takes.
@@ -48,8 +49,10 @@ type usage struct {
 // it needs, and when the whole runs short, those that have the most give way.
 // Only an owner can free its shard's memory, so the others wake it.
 type memory struct {
-	limit  int64
-	ledger *ledger.Ledger
+	limit int64
+	// ledger and lookups pay for the open databases that the tables cannot.
+	ledger  *ledger.Ledger
+	lookups *lookup.Memory
 	// diskLimit, unless zero, takes the place of a higher limit where changes are concerned.
 	diskLimit atomic.Int64
 	sizes
@@ -78,10 +81,11 @@ func (m *memory) leave(s *Shard) {
 	m.recountLocked()
 }
 
-// recountLocked has the ledger make up for the open databases that the tables do not.
+// recountLocked has the ledger, and then the lookups, make up for the open databases that the tables do not.
 func (m *memory) recountLocked() {
 	m.count.Store(int64(len(m.shards)))
-	m.ledger.Withhold(m.count.Load()*disk.OpenMemory - (m.limit - m.tables()))
+	unpaid := m.count.Load()*disk.OpenMemory - (m.limit - m.tables())
+	m.lookups.Withhold(unpaid - m.ledger.Withhold(unpaid))
 }
 
 // record notes a shard's sizes, and returns by how much their sum has grown.

@@ -179,6 +179,16 @@ func TestOpenDatabasesThatTheTablesCannotPayForTakeRoomFromTheLedger(t *testing.
 	}
 }
 
+func TestTheLeastBudgetPaysForAHundredDatabases(t *testing.T) {
+	const databases = 100
+	e := newEnv(t, vfs.NewMem(), leastStores)
+	others := func() int64 { return e.memory.tables() + int64(e.ledger.Common()) + e.disk.Lookups().Room() }
+	before := others()
+	if openReplicas(t, e, numbered("", databases)...); before-others() != databases*disk.OpenMemory {
+		t.Fatalf("they take %d bytes, and others have given up %d", databases*disk.OpenMemory, before-others())
+	}
+}
+
 func TestAnOwnerThatIsHeldUpStopsNoEviction(t *testing.T) {
 	e := newEnv(t, vfs.NewMem(), 32<<20)
 	head, held := openReplica(t, e, "head"), openReplica(t, e, "held")

@@ -98,6 +98,9 @@ func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, flushes 
 // ChargeMerges has each merge reserve its memory. It must come before any database is opened.
 func (s *Shared) ChargeMerges(memory *ledger.Account) { s.slots.memory = memory }
 
+// Lookups is the memory of all databases' filters and indexes.
+func (s *Shared) Lookups() *lookup.Memory { return s.lookups }
+
 // Close frees the caches, once every database is closed.
 func (s *Shared) Close() {
 	s.files.Unref()

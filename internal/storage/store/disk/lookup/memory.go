@@ -24,7 +24,8 @@ const (
 // its place: with more tables than room, taking turns would cost a read each time and gain nothing.
 type Memory struct {
 	limit int64
-	used  atomic.Int64
+	// withheld is the part of limit that others have taken.
+	withheld, used atomic.Int64
 	// maps is the part of used that the open tables cannot do without.
 	maps atomic.Int64
 	// opening bounds the bytes that are read to open tables, to a part of the limit.
@@ -43,6 +44,12 @@ func NewMemory(limit int64) *Memory {
 	return &Memory{limit: limit, opening: semaphore.NewWeighted(limit / openingInLimit), open: map[*table]struct{}{}}
 }
 
+// Withhold sets how much of the limit is taken by others. Half of it always remains. What is kept already goes only as usual.
+func (m *Memory) Withhold(bytes int64) { m.withheld.Store(min(max(bytes, 0), m.limit/2)) }
+
+// Room is the bytes that may be kept.
+func (m *Memory) Room() int64 { return m.limit - m.withheld.Load() }
+
 // borrow waits for room to read a block that is not kept, and returns the function that gives it back.
 func (m *Memory) borrow(size int64) (giveBack func()) {
 	size = min(size, m.limit/openingInLimit)
@@ -59,8 +66,8 @@ func indexRank(level rank) rank { return max(level-2, 0) }
 
 // take reports whether a block may be kept. Filters of a later rank make way for it.
 func (m *Memory) take(size int64, r rank) bool {
-	for m.used.Load()+size > m.limit {
-		if m.sweepSoon(); size > m.limit || r >= rank(m.lastRank.Load()) || !m.dropFilterAfter(r) {
+	for m.used.Load()+size > m.Room() {
+		if m.sweepSoon(); size > m.Room() || r >= rank(m.lastRank.Load()) || !m.dropFilterAfter(r) {
 			return false
 		}
 	}
@@ -100,7 +107,7 @@ func (m *Memory) give(size int64) { m.used.Add(-size) }
 
 // makeWayFor follows the opening of a table, which no lookup can do without. It shuts others, in no order, while the maps take too much.
 func (m *Memory) makeWayFor(opened *table) {
-	for m.maps.Load() > max(m.limit/2, leastMaps) {
+	for m.maps.Load() > max(m.Room()/2, leastMaps) {
 		other := m.anyBut(opened)
 		if other == nil {
 			return
