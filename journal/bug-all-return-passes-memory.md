@@ -21,7 +21,7 @@
 
 **Fix.**
 
-1. A database counts as 320 KiB. The tables give up to half of their size, and the ledger up to three of its four shared floors. The followers' backlog shrinks with those. So that smaller tables do not flush at each shard's first change, flushes start later when there are many shards.
+1. A database counts as 320 KiB. The tables give up to half of their size, and the ledger up to three of its four shared floors. The followers' backlog shrinks with those. The cache of filters and indexes pays the rest, with up to half of its size. So that smaller tables do not flush at each shard's first change, flushes start later when there are many shards.
 2. Buffers come in four sizes for each doubling.
 3. The heap is collected at 25% of garbage while the databases open.
 
@@ -34,12 +34,12 @@
 
 The later rows also have the changes for [small writes](bug-small-writes-behind-their-shard.md).
 
-**Tried in vain.** Tables of a third of their size gave 123 and 124 MiB. But a shard's first change takes 64 KiB, so 100 shards all but filled them, and flushes of next to nothing held up the others.
+**Tried in vain.** Tables of a third of their size gave 123 and 124 MiB. But a shard's first changes take 48 to 64 KiB, so 100 shards all but filled them, and flushes of next to nothing held up the others.
 
 **Wrong guess.** The batches that a repair's source serves. They stood out in no profile, and still have no account. Pebble's log, which is switched off, takes half of a database's memory, and no option avoids that.
 
-**Cost.** A node of 128 MiB with 100 replicas has 16.5 MiB of tables instead of 22, and admits about three saves of 400 kB at once instead of five. The finder's load made no fewer saves. Other nodes have 64 KiB less of tables for each replica.
+**Cost.** A node of 128 MiB with 100 replicas has 16.5 MiB of tables instead of 22, and admits about three saves of 400 kB at once instead of five. The finder's load made no fewer saves, but small trades fell from 32,000 to 28,000 a second, in one run each. Other nodes have 64 KiB less of tables for each replica.
 
-**What is left.** The filters and indexes, up to 13 MiB here, do not give way to databases. This load has next to none.
+With 300 MB of rows that are being read meanwhile, the peak was 123 MiB. No run filled the cache of filters and indexes. The heap's limit is still soft.
 
-**Tests.** `TestNodesOfManyShardsThatAllReturnUnderLoadFitTheLeastBudget` now has the finder's faults, and no mark. Also `TestABufferIsAtMostAQuarterLargerThanWasAsked` and `TestOneSmallWriteToEachOfManyShardsCostsNoFlushAndNoWait`.
+**Tests.** `TestNodesOfManyShardsThatAllReturnUnderLoadFitTheLeastBudget` now has the finder's faults, and no mark. The old program failed it in two runs of two. Also `TestTheLeastBudgetPaysForAHundredDatabases`, `TestABufferIsAtMostAQuarterLargerThanWasAsked` and `TestOneSmallWriteToEachOfManyShardsCostsNoFlushAndNoWait`.

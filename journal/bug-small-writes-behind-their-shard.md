@@ -14,7 +14,7 @@
 
 1. While stuck heads go on by themselves, the chains are slow and not stopped, and a head keeps the overdraft for up to 10 s. The large writes wait in their connections, where they hold up no small one.
 2. Room in the backlog goes to entries in the order in which they were turned away.
-3. A flush's claim to a slot is its shard's unflushed bytes times its wait. A shard that waits for its own flush counts as having all the tables. A shard's part is at least two generations of one small write.
+3. A flush's claim to a slot is its shard's unflushed bytes times its wait. A flush that entries, a snapshot, a checksum or the log wait for counts as having all the tables. A shard's part is at least two generations of one small write.
 
 | Single runs of 25 s | Small writes: p99, s | Longest, s | Large writes a second |
 |---|---|---|---|
@@ -25,7 +25,9 @@
 | All, with tables of half their size | 3.2 | 10.4 | 12 |
 | And [fewer shared floors](bug-all-return-passes-memory.md) | 1.8 | 3.9 | 12 |
 
-**Not chosen.** Letting small entries pass a large one that is committed and not applied. The head's window, the followers' room and the marks would all need a second measure, and an entry that is turned away would still be in the way.
+**What is left.** A small write still waits until the large one before it is applied, which takes a few flushes of other shards. The longest wait was 4 to 5 s in three runs with 25 ms a sync, 6 s with 60 ms, and 15 s with 150 ms. `TestASmallWritePassesALargeOneThatWaitsForTheTables` is marked as a known bug.
+
+**Not built.** Letting small entries pass a large one that is committed and not applied. The head's window, the followers' room and the marks would all need a second measure, and an entry that is turned away would still be in the way.
 
 **Cost.** If one chain stops while others are slow, large writes that need the overdraft can wait 10 s for it, instead of half a second.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/wire"
 )
@@ -219,4 +220,32 @@ func TestChainsThatAreOnlySlowGetNoFurtherLargeWrites(t *testing.T) {
 		r.watchProgress()
 	})
 	m.expect(next, wire.Applied)
+}
+
+// crowdedTables has no room for a large entry, as while flushes wait for a slow disk.
+type crowdedTables struct{ Store }
+
+func (s crowdedTables) Apply(e cluster.Entry) bool {
+	return len(e.Payload) < wire.Large && s.Store.Apply(e)
+}
+
+func TestASmallWritePassesALargeOneThatWaitsForTheTables(t *testing.T) {
+	r := newRig(t)
+	r.floor = minShare
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c := a.connect()
+	c.expect(c.call(increment("first")), wire.Applied)
+	a.inside(func(r *replica) { r.store = crowdedTables{r.store} })
+	c.expect(c.call(put("large", "key", largeValue)), wire.Applied)
+	small := c.call(increment("small"))
+	r.until("the small write is answered", func() bool {
+		a.Tick()
+		return c.reply(small) != nil
+	})
+	var broken error
+	if status, _ := wire.Peek(c.reply(small)); status != wire.Applied {
+		broken = fmt.Errorf("its status is %v", status)
+	}
+	knownbug.Shows(t, "a small write waits while a large one of its shard waits for a slow disk", broken)
 }

@@ -14,7 +14,7 @@ import (
 // A generation of this size asks for a flush, which bounds the time that one takes.
 const maxGeneration = 96 << 20
 
-// leastGeneration is about what a shard's first changes take: a chunk each for rows, their order, IDs and their index.
+// leastGeneration is about what a shard's first changes take: a chunk each for rows, IDs and their index, and one for more rows or their order.
 const leastGeneration = arena.ChunkSize * 9 / 2
 
 // evictStep bounds the chunks that one call evicts, to about 150 µs of work. Other shards may be waiting for the thread.

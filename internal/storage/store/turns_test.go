@@ -83,8 +83,12 @@ const leastStores = 52 << 20
 func TestOneSmallWriteToEachOfManyShardsCostsNoFlushAndNoWait(t *testing.T) {
 	heads := openReplicas(t, newEnv(t, vfs.NewMem(), 64<<20), "large", "small")
 	heads[0].write(put("k", make([]byte, wire.MaxValue)))
-	heads[1].write(put("k", make([]byte, 16)))
-	heads[1].write(put("k", make([]byte, 16)))
+	var rows []wire.Op
+	for _, key := range numbered("k", 200) {
+		rows = append(rows, put(key, make([]byte, 80)))
+	}
+	heads[1].write(rows...)
+	heads[1].write(rows...)
 
 	e := newEnv(t, vfs.NewMem(), leastStores)
 	shards := openReplicas(t, e, numbered("shard", 100)...)
