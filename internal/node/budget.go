@@ -24,6 +24,8 @@ type budget struct {
 	// The log's limits follow the memory, since the tables hold what it holds.
 	flushAfter int64
 	logCap     int64
+	// firstSegment is set from the size of the disk.
+	firstSegment int64
 }
 
 const (

@@ -207,7 +207,7 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 	}
 	n.log, err = wal.Open(wal.Options{
 		FS: n.logFS, Dir: n.folder.LogDir(), Rounds: n.rounds, TakeSpare: n.space.Spares.Take, Scheduler: n.scheduler,
-		SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, Fatal: n.fatal,
+		SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, FirstSegment: n.budget.firstSegment, Fatal: n.fatal,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)

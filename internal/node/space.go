@@ -43,6 +43,7 @@ func (n *node) fitLogToDisk() error {
 	b := &n.budget
 	b.logCap = min(b.logCap, int64(usage.TotalBytes)/logsInDisk)
 	b.flushAfter = min(b.flushAfter, b.logCap/2)
+	b.firstSegment = space.PieceSize(int64(usage.TotalBytes))
 	return nil
 }
 

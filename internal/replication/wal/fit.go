@@ -76,5 +76,5 @@ func (l *Log) oversizedLocked() bool {
 
 // fullSegmentLocked is the size that segments grow to under the present target.
 func (l *Log) fullSegmentLocked() int64 {
-	return min(int64(l.segmentSize), (l.target/32/firstSegmentSize+1)*firstSegmentSize)
+	return min(int64(l.segmentSize), (l.target/32/l.firstSize+1)*l.firstSize)
 }

@@ -77,7 +77,7 @@ func (l *Log) offerSpareLocked(f *file) {
 // nextSegmentSizeLocked doubles the log with each segment, up to the full segment size.
 func (l *Log) nextSegmentSizeLocked() uint32 {
 	logged := roundUp(int(l.end.Load()), blockSize)
-	return uint32(min(max(logged, firstSegmentSize), int(l.fullSegmentLocked())))
+	return uint32(min(max(logged, int(l.firstSize)), int(l.fullSegmentLocked())))
 }
 
 func (l *Log) neededSpillsLocked() []*file {

@@ -25,6 +25,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,7 +58,7 @@ const (
 	CrowdedAt  = maxBacklog / 4
 )
 
-// Options configure a log. All but TakeSpare and Scheduler are required.
+// Options configure a log. All but TakeSpare, Scheduler and FirstSegment are required.
 type Options struct {
 	FS  vfs.FS
 	Dir string
@@ -69,6 +70,8 @@ type Options struct {
 	Scheduler *background.Scheduler
 	// SizeCap is the room for segments, in bytes. Spill files come on top.
 	SizeCap int64
+	// FirstSegment lowers the size of the segments with which a log starts, and to which it returns on a full disk.
+	FirstSegment int64
 	// FlushAfter is how many bytes may follow a shard's oldest unabsorbed
 	// entry before the shard wants a flush.
 	FlushAfter int64
@@ -83,6 +86,8 @@ type Log struct {
 	dir       string
 	takeSpare func(string, int64) int64
 	sizeCap   int64
+	// firstSize is firstSegmentSize, or Options.FirstSegment if that is less.
+	firstSize int64
 	// mostUnflushed is Options.FlushAfter.
 	mostUnflushed int64
 	segmentSize   uint32
@@ -165,6 +170,7 @@ func Open(o Options) (*Log, error) {
 	l.zeros = o.Scheduler.NewClass(l.zerosNeed)
 	l.target, l.flushAfter = o.SizeCap, o.FlushAfter
 	l.chores.L, l.progress.L = &l.mu, &l.mu
+	l.firstSize = max(min(cmp.Or(o.FirstSegment, firstSegmentSize), firstSegmentSize)/blockSize, 1) * blockSize
 	if err := l.start(); err != nil {
 		return nil, fmt.Errorf("open the log in %q: %w", o.Dir, errors.Join(err, l.closeSegments()))
 	}

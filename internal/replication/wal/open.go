@@ -39,7 +39,7 @@ func (l *Log) start() error {
 	garbage := l.adopt(state, found)
 	l.findProofs()
 
-	size := min(firstSegmentSize, l.segmentSize)
+	size := min(uint32(l.firstSize), l.segmentSize)
 	first, err := l.prepareSegment(number, size, nil)
 	if err != nil {
 		return err

@@ -205,7 +205,7 @@ func (a *Account) measure(b Books) error {
 		// A quota, or a lack of inodes, does not show in the free space.
 		free = 0
 	}
-	free += a.Spares.Bytes() - a.reserve.refill(min(size/partsInDisk, maxReserve), free)
+	free += a.Spares.Bytes() - a.reserve.refill(reserveSize(size), free)
 	a.stockBlanks(usage, free)
 
 	a.mu.Lock()

@@ -13,6 +13,11 @@ import (
 // The reserve is given up in pieces, since another program may take whatever a write leaves over.
 const pieces = 32
 
+// PieceSize is that of the reserve's files on a disk of that size. Where freed blocks are withheld, no larger file can be made.
+func PieceSize(diskSize int64) int64 { return reserveSize(diskSize) / pieces }
+
+func reserveSize(diskSize int64) int64 { return min(diskSize/partsInDisk, maxReserve) }
+
 // reserve is empty files with blocks allocated to them.
 type reserve struct {
 	fs  vfs.FS
