@@ -247,12 +247,13 @@ func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 			prefetch.Write(k)
 		}
 	}
-	before, served := len(done), 0
+	before, served, newest := len(done), 0, instant(0)
 	for _, a := range answers {
 		k := l.sent.get(a.number)
 		if k == nil {
 			continue
 		}
+		newest = max(newest, k.sentAt)
 		l.land(a.number, k)
 		// Calls that waited for an operator would hold up those behind them, such as the deletes on a full disk.
 		if status, reason := wire.Peek(a.reply); status == wire.Retryable && !reason.Lasts() || status == wire.Unknown {
@@ -270,7 +271,9 @@ func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 			k.Reply, done, served = a.reply, append(done, k), served+k.cost()
 		}
 	}
-	l.sent.trim()
+	if l.sent.trim(); l.link != nil {
+		l.link.progress.answered(newest)
+	}
 	if len(done) > before {
 		l.flow.served(len(done)-before, served, now-l.quietSince)
 		if l.quietSince, l.misrouted = now, false; l.flow.held == 0 {

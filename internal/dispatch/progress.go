@@ -42,6 +42,8 @@ type progress struct {
 	intakeAt atomic.Int64
 	// readingSince is when the large frame of answers that is being read began, or zero.
 	readingSince atomic.Int64
+	// newestAnswered is when the newest call that has an answer was sent.
+	newestAnswered atomic.Int64
 }
 
 // restart precedes a connection's first frame.
@@ -64,8 +66,17 @@ func (p *progress) isSending(frame uint32, due, now instant) bool {
 	return at-due >= slowFrame && now-at < movingFor && int32(frame-p.arrived.Load()) > 0
 }
 
-// isReceiving reports whether answers wait behind a frame that is slow to come, or to find memory.
-func (n *link) isReceiving(now instant) bool {
+// answered takes the time at which a call was sent.
+func (p *progress) answered(sentAt instant) {
+	p.newestAnswered.Store(max(p.newestAnswered.Load(), int64(sentAt)))
+}
+
+// isReceiving reports whether a call's answer may wait behind a frame that is slow to come, or to find memory.
+// Answers come in the order in which they were made, so a call that a much later one has passed waits for its shard.
+func (n *link) isReceiving(sentAt, now instant) bool {
+	if instant(n.progress.newestAnswered.Load())-sentAt > movingFor {
+		return false
+	}
 	since := instant(n.progress.readingSince.Load())
 	return since != 0 && now-since >= slowFrame && (n.deaf.Load() || now-instant(n.heardAt.Load()) < movingFor)
 }
@@ -77,7 +88,7 @@ func (l *lane) noteTravel(now instant) {
 		return
 	}
 	for _, k := range l.sent.all() {
-		if k.refusals < mostRefusals && (n.progress.isSending(k.frame, k.sentAt, now) || n.isReceiving(now)) {
+		if k.refusals < mostRefusals && (n.progress.isSending(k.frame, k.sentAt, now) || n.isReceiving(k.sentAt, now)) {
 			k.note(Travels)
 		}
 		return

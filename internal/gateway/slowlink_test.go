@@ -71,6 +71,25 @@ func TestOtherCallsOnTheirWayHideNoStall(t *testing.T) {
 	}
 }
 
+func TestOtherAnswersOnTheirWayHideNoStall(t *testing.T) {
+	t.Parallel()
+	n, ctx, ended := newTestNode(t, smallFloor), withinAMinute(t), make(chan *api.Answers, 1)
+	n.slow.Store(true)
+	n.wantOverdraft(ctx)
+	go func() {
+		got, _ := n.stub(nil).Batch(ctx, &api.Calls{Calls: []*api.Call{patientRead(stalled, 1), patientSave("", hugeSave)}})
+		ended <- got
+	}()
+	n.until("the shard has the read", func() bool { return n.unanswered.Load() > 0 })
+	// The sound shard's answers keep the same connection moving.
+	for stub := n.stub(nil); len(ended) == 0 && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		_, _ = stub.Read(ctx, patientRead(sound, 4*slowPiece).GetRead())
+	}
+	if got := (<-ended).GetAnswers(); len(got) == 0 || !gaveWayAs(got[0], api.Outcome_RETRYABLE) {
+		t.Fatalf("the batch got %.300v", got)
+	}
+}
+
 // The save arrives at once, and then takes as long as it would on slow links between the shard's members.
 func TestASaveToAShardThatIsSlowToCommitDoesNotGiveWay(t *testing.T) {
 	t.Parallel()

@@ -42,6 +42,18 @@ func TestACommitThatMovesTooMuchReadsLittleMoreThanTheLimit(t *testing.T) {
 	}
 }
 
+// The store reserves a result's size.
+func TestARefusedCommitHasNoSize(t *testing.T) {
+	saves, moves := manySaves()
+	e := new(Executor)
+	if r, err := e.Commit(saves, nil, moves[:1], 2); err != nil || r.Size < saveSize {
+		t.Fatalf("the move got %+v and %v", r.Outcome, err)
+	}
+	if r, err := e.Commit(saves, nil, []wire.Op{op(wire.OpExists, "none", "", 0)}, 3); err != nil || r.Size != 0 {
+		t.Errorf("the refused commit has size %d, and got %v", r.Size, err)
+	}
+}
+
 func TestOnlyTheMovedValuesThatRemainCount(t *testing.T) {
 	saves, moves := manySaves()
 	seventh, eighth := saves.mapState["a7"].Bytes, saves.mapState["a8"].Bytes

@@ -94,7 +94,7 @@ func (e *Executor) begin(state State, version wire.Version) {
 	e.state, e.version, e.written = state, version, nil
 	r := &e.result
 	r.Outcome = wire.Outcome{Status: wire.Applied, Version: version, Counters: r.Outcome.Counters[:0]}
-	r.Prefixes, r.Writes = r.Prefixes[:0], r.Writes[:0]
+	r.Size, r.Prefixes, r.Writes = 0, r.Prefixes[:0], r.Writes[:0]
 }
 
 // run reports whether every operation succeeded. If one fails, the outcome gets the status failure.
