@@ -282,11 +282,7 @@ func (d *draft) blockedBy(n *node) bool {
 
 // stranded reports whether n's disk refuses writes, and has no room for the rest of s either.
 func (s *shard) stranded(n *node) bool {
-	if slices.Contains(n.disk.Refused, s.id) {
-		return n.exhausted() || n.disk.KeepsRefusing(s.size)
-	}
-	// A damaged copy gives its space up once it has joined and its replacement has been refused.
-	return n.exhausted() && !s.damaged(n)
+	return n.exhausted() || slices.Contains(n.disk.Refused, s.id) && n.disk.KeepsRefusing(s.size)
 }
 
 func (n *node) exhausted() bool { return n.disk.State == cluster.DiskExhausted }
