@@ -191,7 +191,7 @@ func TestScripts(t *testing.T) {
 		for name, steps := range scripts() {
 			t.Run(door+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				if err := follow(t.Context(), t, shared, call, steps); err != nil {
+				if err := follow(t.Context(), t, shared, call, steps, new(pauses)); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -200,7 +200,7 @@ func TestScripts(t *testing.T) {
 }
 
 // follow takes a script through a new partition. It repeats a call, and lets a first attempt be a replay, only after a fault.
-func follow(ctx context.Context, t *testing.T, c *testcluster.Cluster, call caller, steps []step) error {
+func follow(ctx context.Context, t *testing.T, c *testcluster.Cluster, call caller, steps []step, paused *pauses) error {
 	before, err := epochsOf(ctx, c)
 	if err != nil {
 		return err
@@ -208,12 +208,13 @@ func follow(ctx context.Context, t *testing.T, c *testcluster.Cluster, call call
 	partition := newPartition()
 	for i, s := range steps {
 		request, want := s.document(partition), s.reply
+		metPause := paused.watch()
 		reply, err := call(ctx, s.call, request)
 		matches := func() bool { return err == nil && contains(parse(t, reply), parse(t, []byte(want))) }
 		if matches() {
 			continue
 		}
-		if !before.lasted(ctx) {
+		if metPause() || !before.lasted(ctx) {
 			for err == nil && (outcomeIn(reply) == "UNKNOWN" || outcomeIn(reply) == "RETRYABLE") {
 				reply, err = call(ctx, s.call, request)
 			}

@@ -1,0 +1,13 @@
+# The scripts' test across changes of head failed while its own pause lasted
+
+**Found by** the lead, in two full runs of CI on a crowded machine.
+
+**How it showed.** A small call on a stream was refused as retryable, with no room for more calls that wait for its shard.
+
+**Cause.** The test had just been made to excuse a refusal only if the epoch had changed. But a gateway rightly refuses once a shard has stood still for half a second and its calls hold their share, and the paused head may not have been replaced by then.
+
+**Fix.** A retryable or unknown call is repeated if the test had a head paused during it, or the epoch changed. The form before that excused such messages with no fault at all, so this is stricter than it. `TestScripts` has no pause, and is unchanged.
+
+The same run, at a load of 300 to 450 on 32 cores, had two more failures, and I changed neither test. In `TestPromisesHoldUnderFaults` a node was declared down during the check of limits, so an invalid commit ended as unknown. `TestExpiredCallsDoNotHoldUpLiveOnes` took over a second, after which a replica refuses what is queued.
+
+**Test.** `TestScriptsAcrossChangesOfHead` itself.
