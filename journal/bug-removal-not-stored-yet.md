@@ -8,7 +8,9 @@
 
 **Fix.** Each node tells the leader the version of the removals that it has stored. The command returns once `--replicas` nodes have this one, or all that are up.
 
-**What is left.** After 3 s the command succeeds all the same, and the leader logs a warning. The removal stands by then and cannot be repeated, so an error would help no script. It takes nodes that are up and cannot write their identity.
+**A fault of the fix,** found by the model tester of the membership fixes. If the leader or the relaying node died in that wait, the command tried again, and failed with `there is no node named`. A repeat now succeeds, after the same wait. The test of the operator's calls repeats it, and failed before.
+
+**What is left.** After 3 s the command succeeds all the same, and the leader logs a warning. The removal stands by then. It takes nodes that are up and cannot write their identity.
 
 **Cost.** `remove` takes about half a second longer. An optional field in a node's message, sent when it changes.
 

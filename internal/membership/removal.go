@@ -10,14 +10,18 @@ import (
 	"example.com/catena/internal/membership/plan"
 )
 
-// removalWait ends the wait for nodes that cannot store a removal. It stands all the same, and the call cannot be repeated.
+// removalWait ends the wait for nodes that cannot store a removal. It stands all the same.
 const removalWait = 3 * time.Second
 
 // remove returns once as many nodes have stored the removal as store a write, since a rebuild learns of it only from them.
+// A caller repeats the call if a server dies meanwhile, so a node that is removed already is no error.
 func (s *service) remove(ctx context.Context, r admin.Request) error {
-	var base cluster.MapVersion
+	var at cluster.MapVersion
 	err := s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) {
-		base = s.state.Version()
+		if at = s.state.RemovedAt(r.Node); at > 0 {
+			return nil, p.Halted()
+		}
+		at = s.state.Version() + 1
 		return decideCall(p, admin.RemovePath, r)
 	})
 	if err != nil {
@@ -25,7 +29,7 @@ func (s *service) remove(ctx context.Context, r admin.Request) error {
 	}
 	waiting, cancel := context.WithTimeout(ctx, removalWait)
 	defer cancel()
-	for wanted := s.keepers(); s.storedAfter(base) < wanted; {
+	for wanted := s.keepers(); s.storedSince(at) < wanted; {
 		if !sleep.For(waiting, leaderRetry) {
 			s.logger.Warn("too few nodes have stored a removal so far", "node", r.Node)
 			break
@@ -49,12 +53,12 @@ func (s *service) keepers() (nodes int) {
 	return min(nodes, s.state.Settings().Replicas)
 }
 
-// storedAfter counts the nodes that have stored the removals of a later map than v.
-func (s *service) storedAfter(v cluster.MapVersion) (nodes int) {
+// storedSince counts the nodes that have stored the removals of the map v, or of a later one.
+func (s *service) storedSince(v cluster.MapVersion) (nodes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.sessions {
-		if c.removals > v {
+		if c.removals >= v {
 			nodes++
 		}
 	}

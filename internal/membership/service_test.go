@@ -231,6 +231,8 @@ func TestOperatorCalls(t *testing.T) {
 	r.await("the node is down", func(s *admin.Status) bool { return s.Nodes[3].State == cluster.NodeDown })
 	check(t, r.admin.DeclareDestroyed(ctx, "n3"))
 	check(t, r.admin.Remove(ctx, "n3"))
+	// A call whose answer was lost is repeated.
+	check(t, r.admin.Remove(ctx, "n3"))
 	eventually(t, "the nodes forget it", func() bool { return len(r.nodes[1].Map().Nodes) == 3 })
 }
 

@@ -182,6 +182,14 @@ func (s *State) Preview(name cluster.NodeName, shards []cluster.ShardID) *cluste
 	return d
 }
 
+// RemovedAt returns the version that has the removal of the last node of this name, or zero.
+func (s *State) RemovedAt(name cluster.NodeName) cluster.MapVersion {
+	if r := s.nodes.get(name); r == nil || !r.Removed {
+		return 0
+	}
+	return s.nodes.log[s.nodes.latest[name]].Version
+}
+
 // NodeCount counts the nodes, removed ones included.
 func (s *State) NodeCount() int { return len(s.nodes.latest) }
 
