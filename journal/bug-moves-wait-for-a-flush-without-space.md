@@ -6,8 +6,8 @@
 
 **Cause.** A snapshot first waited for a flush of all that was applied, and that flush waited for space.
 
-**Fix.** Once a flush has found no space for 5 s, the snapshot is made of the database as it is. The log keeps every entry that the database lacks, so the joiner fetches the rest from there. In two runs the drain then ended within 18 s, all shards took writes, and every key was right.
+**Fix.** None: the attempt was undone. Once a flush had found no space for 5 s, it made the snapshot of the database as it was, and the joiner fetched the rest from the log. In two runs the drain then ended within 18 s, with every key right.
 
-**Cost.** Each checkpoint may take a piece of the source's reserve, which the other program then gets. The three old nodes ended as `exhausted`. A damaged receiver that had applied more than the snapshot has discards it, and asks the next source.
+The model tester of the last fixes then gave such sources a damaged joiner that had applied more than their databases. It discarded each snapshot and asked again, 176 times in 19 s. Each checkpoint took a piece of the reserve, which the other program got, so both sources lost all of theirs and refused deletes too. A receiver would have to name the least position that it needs, and there was no time left to test that.
 
-**Test.** `TestAShardWhoseFlushFindsNoSpaceStillGivesASnapshot`.
+**Test.** `TestAShardWhoseFlushFindsNoSpaceStillGivesASnapshot` is marked as a known bug.

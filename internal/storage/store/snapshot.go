@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
@@ -36,11 +35,11 @@ type Checkpoint struct {
 	sender *ship.Sender
 }
 
-// Checkpoint makes a copy with at least all that was applied when it was called, unless the flush of that finds no space.
-// It may be called from any goroutine but the owner, whose next Poll it waits for.
+// Checkpoint makes a copy with at least all that was applied when it was called. It
+// may be called from any goroutine but the owner, whose next Poll it waits for.
 func (s *Shard) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 	e, d := s.env, s.db.Load()
-	if err := s.awaitFlushOrNoSpace(ctx, d); err != nil {
+	if err := d.awaitFlush(ctx); err != nil {
 		return nil, err
 	}
 	dir := e.scratchDir(s.dir, ForSending)
@@ -61,22 +60,6 @@ func (s *Shard) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 		return err
 	})
 	return &Checkpoint{e.sizeOf(dir), e, dir, sender}, nil
-}
-
-// awaitFlushOrNoSpace lets a shard leave a full disk. The log keeps what the database lacks, and the receiver fetches it from there.
-func (s *Shard) awaitFlushOrNoSpace(ctx context.Context, d *database) error {
-	for flushed := d.askForFlush(); s.NoSpace() == nil; {
-		select {
-		case <-flushed:
-			return nil
-		case <-time.After(writeAgainAfter):
-		case <-d.ctx.Done():
-			return errGone
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
 }
 
 // Send writes the copy's stream to w, but for its first from bytes, which an earlier call has written.
