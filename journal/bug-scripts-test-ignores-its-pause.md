@@ -6,7 +6,7 @@
 
 **Cause.** The test had just been made to excuse a refusal only if the epoch had changed. But a gateway rightly refuses once a shard has stood still for half a second and its calls hold their share, and the paused head may not have been replaced by then.
 
-**Fix.** A retryable or unknown call is repeated if the test had a head paused during it, or the epoch changed. The form before that excused such messages with no fault at all, so this is stricter than it. `TestScripts` has no pause, and is unchanged.
+**Fix.** A call that the gateway turned away for a stall is repeated if the test had a head paused during it. The form before that excused such messages with no fault at all. My first version excused any retryable call during a pause; the model tester of the last fixes saw that this was looser, and named the present condition. `TestScripts` has no pause, and is unchanged.
 
 The same run, at a load of 300 to 450 on 32 cores, had two more failures, and I changed neither test. In `TestPromisesHoldUnderFaults` a node was declared down during the check of limits, so an invalid commit ended as unknown. `TestExpiredCallsDoNotHoldUpLiveOnes` took over a second, after which a replica refuses what is queued.
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -214,7 +215,7 @@ func follow(ctx context.Context, t *testing.T, c *testcluster.Cluster, call call
 		if matches() {
 			continue
 		}
-		if metPause() || !before.lasted(ctx) {
+		if metPause() && metStall.Match(reply) || !before.lasted(ctx) {
 			for err == nil && (outcomeIn(reply) == "UNKNOWN" || outcomeIn(reply) == "RETRYABLE") {
 				reply, err = call(ctx, s.call, request)
 			}
@@ -226,6 +227,9 @@ func follow(ctx context.Context, t *testing.T, c *testcluster.Cluster, call call
 	}
 	return nil
 }
+
+// metStall finds a gateway's word that a call has made way for others, since its shard has stood still.
+var metStall = regexp.MustCompile(`the shard does not answer|calls that wait for this shard`)
 
 func TestAPagesGuardRevalidatesIt(t *testing.T) {
 	p := newPartition()
