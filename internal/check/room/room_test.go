@@ -249,6 +249,11 @@ func TestADiskThatBecomesFullCollectsItsDeadSaves(t *testing.T) {
 	}
 	r.flush()
 	time.Sleep(3 * time.Second)
+	// A log that shrinks later would give back more than the disk is about to lack.
+	for _, n := range r.Nodes() {
+		r.eventually("the log has shrunk", func() bool { return diskuse.Allocated(n.Dir+"/log") < 32*mib })
+	}
+	time.Sleep(3 * time.Second)
 	databases := func() int64 { return diskuse.Allocated(r.Nodes()[0].Dir + "/shards") }
 	if held := databases(); held < 80*mib {
 		t.Fatalf("only %d bytes are left before the disk is full", held)
