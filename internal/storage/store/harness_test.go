@@ -110,12 +110,12 @@ func (r *replica) reopen() {
 
 // until polls after each wake, until done.
 func (r *replica) until(done func() bool) {
-	for !done() {
+	for limit := time.After(patience); !done(); {
 		select {
 		case <-r.owner.woken:
 			r.owner.poll()
-		case <-time.After(patience):
-			r.t.Fatal("no wake came")
+		case <-limit:
+			r.t.Fatal("no wake came, or none brought the wait to an end")
 		}
 	}
 }

@@ -112,9 +112,9 @@ func callOf(r *wire.Request) Call { return Call{Origin: r, Request: r.Append(nil
 func (c *chainTest) advance(r *replica, seq int) {
 	for int(r.Applied().Seq) < seq {
 		e := c.log[r.Applied().Seq]
-		// Parked calls hold generations in memory until they are collected.
+		// Parked calls hold generations in memory until they are collected, and the replicas share that memory.
 		r.until(func() bool {
-			if c.collect(r); r.Apply(e) {
+			if c.collectAll(); r.Apply(e) {
 				return true
 			}
 			c.finishLongReads()
@@ -132,6 +132,12 @@ func (c *chainTest) collect(r *replica) {
 	c.held[r] = append(c.held[r], r.Warmed()...)
 }
 
+// collectAll does what each replica's owner does after any wake, whatever the other waits for.
+func (c *chainTest) collectAll() {
+	c.collect(c.head)
+	c.collect(c.follower)
+}
+
 func (c *chainTest) resume(r *replica) {
 	r.Poll()
 	if calls, _ := r.Parked(); calls > len(r.holds.waiting) && c.w.oneIn(2) {
@@ -144,8 +150,7 @@ func (c *chainTest) resume(r *replica) {
 
 // holdsMemory reports whether parked calls may be waiting for memory that only the run of a held one frees.
 func (c *chainTest) holdsMemory() bool {
-	c.collect(c.head)
-	c.collect(c.follower)
+	c.collectAll()
 	return len(c.held[c.head])+len(c.held[c.follower]) > 0 && c.head.env.ledger.Reads.Reserved() > 0
 }
 
@@ -293,8 +298,7 @@ func (c *chainTest) compare() {
 		c.t.Fatalf("the checksums at %v differ", at)
 	}
 	// Waiting may have used up the wakes that Warmed is owed.
-	c.collect(c.head)
-	c.collect(c.follower)
+	c.collectAll()
 }
 
 func (c *chainTest) finish() {
@@ -302,8 +306,7 @@ func (c *chainTest) finish() {
 	// One that keeps its turn may wait for memory that a call of the other replica has.
 	for len(c.head.holds.byPartition)+len(c.follower.holds.byPartition) > 0 {
 		c.head.until(func() bool {
-			c.collect(c.head)
-			c.collect(c.follower)
+			c.collectAll()
 			return len(c.held[c.head])+len(c.held[c.follower]) > 0
 		})
 		c.runHeld(c.head)
