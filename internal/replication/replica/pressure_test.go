@@ -17,13 +17,17 @@ func TestExpiredCallsDoNotHoldUpLiveOnes(t *testing.T) {
 	c := a.connect()
 	for _, request := range [][]byte{put("id", "key", 1000), get(string(make([]byte, 1000)))} {
 		var expired, live wire.Tag
-		a.inside(func(*replica) {
+		a.inside(func(r *replica) {
+			// A queue refuses a frame that comes long after its first.
+			arrived := r.now - 2*time.Millisecond
 			for range 30 {
-				expired = c.sendAged(2*time.Millisecond, time.Millisecond, slices.Repeat([][]byte{request}, maxBatch/1000)...)
+				expired = c.sendAt(arrived, time.Millisecond, slices.Repeat([][]byte{request}, maxBatch/1000)...)
 			}
-			live = c.sendAged(2*time.Millisecond, time.Hour, request)
+			live = c.sendAt(arrived, time.Hour, request)
 		})
-		c.expect(expired, wire.Retryable)
+		if o, _ := c.expect(expired, wire.Retryable); o.Reason != wire.ReasonDeadline {
+			t.Fatalf("an expired call got %+v", o)
+		}
 		c.expect(live, wire.Applied)
 	}
 }

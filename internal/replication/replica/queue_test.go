@@ -117,7 +117,7 @@ func FuzzFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		own := &rig{TB: t}
 		c := (&testNode{Set: a.Set, rig: own}).connect()
-		c.submit(body, 0)
+		c.submit(body, a.now())
 		for d := wire.NewDecoder(body); d.More(); {
 			tag, _, _ := wire.DecodeCall(&d)
 			own.until("a call is answered", func() bool { return c.hungUp.Load() || c.reply(tag) != nil })

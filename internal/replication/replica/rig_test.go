@@ -275,19 +275,24 @@ func (n *testNode) connect() *testClient {
 
 // sendAged submits one frame that arrived age ago, and returns its last tag.
 func (c *testClient) sendAged(age, patience time.Duration, requests ...[]byte) wire.Tag {
+	return c.sendAt(c.node.now()-age, patience, requests...)
+}
+
+// sendAt is for frames that are to arrive together, however long it takes to make them.
+func (c *testClient) sendAt(arrived, patience time.Duration, requests ...[]byte) wire.Tag {
 	var body []byte
 	for _, request := range requests {
 		c.tag++
 		body = wire.AppendCall(body, c.tag, patience, request)
 	}
-	c.submit(body, age)
+	c.submit(body, arrived)
 	return c.tag
 }
 
-func (c *testClient) submit(body []byte, age time.Duration) {
+func (c *testClient) submit(body []byte, arrived time.Duration) {
 	body, in := reused(body)
 	defer in.Release()
-	c.node.submit(0, frame{client: c.client, body: body, buffer: in, arrived: c.node.now() - age})
+	c.node.submit(0, frame{client: c.client, body: body, buffer: in, arrived: arrived})
 }
 
 func (c *testClient) call(requests ...[]byte) wire.Tag { return c.sendAged(0, time.Hour, requests...) }
