@@ -26,14 +26,14 @@ func TestDeletesFreeSpaceBehindAMergeThatDoesNotFit(t *testing.T) {
 	)
 	var failures atomic.Int64
 	failed := wake.New()
-	d := openTestDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d := openWithoutSurveys(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWriteAt && HoldsData(op.Path) && op.Offset >= free {
 			failures.Add(1)
 			failed.Raise()
 			return syscall.ENOSPC
 		}
 		return nil
-	})), Create, 1<<20)
+	})))
 	addSmallLayer := func() { must(t, d.Write(func(b *Batch) error { return fill(b, 1) })) }
 	// No merge starts before all layers are there.
 	slots := d.gate.slots.running

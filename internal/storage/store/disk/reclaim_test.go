@@ -14,6 +14,18 @@ import (
 
 const reclaimValue = 500
 
+// openWithoutSurveys is for a test that makes them itself. The database's own come at
+// random moments, and each takes the count of what was written since the last.
+func openWithoutSurveys(t *testing.T, fs vfs.FS) *DB {
+	d := openTestDB(t, fs, Create, 1<<20)
+	d.stopGate()
+	d.open, d.abandon = context.WithCancelCause(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { d.gate.run(d.open, d.db) })
+	d.stopGate = func() { d.abandon(errAbandoned); running.Wait() }
+	return d
+}
+
 // writeEach makes one batch of what change does to each test key.
 func writeEach(t *testing.T, d *DB, change func(b *Batch, n int) error) {
 	t.Helper()
@@ -49,7 +61,7 @@ func TestDeadDataGivesItsSpaceBack(t *testing.T) {
 		"smaller values": {func(int) bool { return true }, func(b *Batch, n int) error { return b.Set(testKey(n), make([]byte, 5)) }, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+			d := openWithoutSurveys(t, vfs.NewMem())
 			writeEach(t, d, fill)
 			writeEach(t, d, func(b *Batch, n int) error {
 				if !c.chosen(n) {
@@ -86,7 +98,7 @@ func TestDeadDataGivesItsSpaceBack(t *testing.T) {
 }
 
 func TestASurveyLeavesAloneWhatIsNotWorthACompaction(t *testing.T) {
-	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	d := openWithoutSurveys(t, vfs.NewMem())
 	r := reclaimer{DB: d}
 	expectNone := func(why string) {
 		t.Helper()

@@ -40,7 +40,7 @@ func TestAMergeThatFoundNoSpaceIsTriedAgainWithNoFurtherWrite(t *testing.T) {
 }
 
 func TestSurveysTakeTurnsAsBackgroundWork(t *testing.T) {
-	d := openTestDB(t, vfs.NewMem(), Create, 1<<20)
+	d := openWithoutSurveys(t, vfs.NewMem())
 	writeEach(t, d, fill)
 	const surveys = 3 * surveySlots
 	var begun atomic.Int64
