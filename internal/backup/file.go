@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -77,6 +78,14 @@ func (d *digest) Write(p []byte) (int, error) {
 
 func (d *digest) String() string { return hex.EncodeToString(d.hash.Sum(nil)) }
 
+// checkBlockSize is for writing as for reading, so that no file is made that cannot be read.
+func checkBlockSize(size int) error {
+	if size > maxBlock {
+		return fmt.Errorf("a block of %d bytes is over the limit of %d", size, maxBlock)
+	}
+	return nil
+}
+
 // writeFile stores the blocks that fill hands over, and adds the bytes that it writes to total.
 func writeFile(path string, total *atomic.Int64, fill func(take func(block []byte) error) error) (f ShardFile, err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -91,6 +100,9 @@ func writeFile(path string, total *atomic.Int64, fill func(take func(block []byt
 		return f, err
 	}
 	err = fill(func(block []byte) error {
+		if err := checkBlockSize(len(block)); err != nil {
+			return err
+		}
 		if err := Records(block, f.add); err != nil {
 			return err
 		}
@@ -144,16 +156,14 @@ func readBlocks(file io.Reader, take func(block []byte) error) error {
 	var block []byte
 	for header := make([]byte, blockHeader); ; {
 		_, err := io.ReadFull(inflated, header)
-		size := binary.LittleEndian.Uint32(header)
-		switch {
-		case err == io.EOF:
+		size := int(binary.LittleEndian.Uint32(header))
+		if err == io.EOF {
 			return nil
-		case err != nil:
-			return err
-		case size > maxBlock:
-			return fmt.Errorf("a block of %d bytes is over the limit of %d", size, maxBlock)
 		}
-		block = slices.Grow(block[:0], int(size))[:size]
+		if err := cmp.Or(err, checkBlockSize(size)); err != nil {
+			return err
+		}
+		block = slices.Grow(block[:0], size)[:size]
 		if _, err := io.ReadFull(inflated, block); err != nil {
 			return fmt.Errorf("a block is cut short: %w", err)
 		}

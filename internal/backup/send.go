@@ -148,18 +148,14 @@ func (s *sender) stint() error {
 		return err
 	}
 	err := s.capture.Scan(s.wanted, s.sent, store.Visitor{
-		Record: func(r *store.Record) error {
-			block = r.Append(block)
-			return nil
-		},
-		Passed: func(place store.Cursor) error {
-			if len(block) < blockSize {
+		Record: func(r *store.Record, place store.Cursor) error {
+			if block = r.Append(block); len(block) < blockSize {
 				return nil
 			}
 			if err := flush(); err != nil {
 				return err
 			}
-			s.sent = append(s.sent[:0], place...)
+			s.sent = place.Clone()
 			return reserve()
 		},
 		Interrupt: func() { _ = s.Close() },

@@ -1,9 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
-	"slices"
 	"sync"
 	"time"
 
@@ -113,13 +113,19 @@ func (s Selection) bounds() (start, end []byte) {
 }
 
 // Cursor is a place between two records of a capture. The zero value is its start.
-type Cursor []byte
+type Cursor struct {
+	// key is that of a stored pair, of whose records so many are passed. One pair can have any number of IDs.
+	key     []byte
+	records int
+}
+
+// Clone returns a cursor that outlasts the call in which it was given.
+func (c Cursor) Clone() Cursor { return Cursor{bytes.Clone(c.key), c.records} }
 
 // Visitor takes what a scan finds. An error ends the scan, and arguments are valid only during a call.
 type Visitor struct {
-	Record func(*Record) error
-	// Passed, if set, is told each place from which a later scan can go on.
-	Passed func(Cursor) error
+	// Record is also told the place after the record, from which a later scan can go on.
+	Record func(*Record, Cursor) error
 	// Interrupt must make the others return. The database cannot be closed or replaced until they have.
 	Interrupt func()
 }
@@ -138,15 +144,19 @@ func (c *Capture) Scan(wanted Selection, from Cursor, visit Visitor) error {
 		return c.err
 	}
 	defer context.AfterFunc(d.ctx, visit.Interrupt)()
-	var refused error
+	var (
+		refused error
+		at      Cursor
+	)
 	pass := func(r *Record) bool {
-		refused = visit.Record(r)
+		if at.records++; at.records > from.records || !bytes.Equal(at.key, from.key) {
+			refused = visit.Record(r, at)
+		}
 		return refused == nil
 	}
 	start, end := wanted.bounds()
-	if len(from) > 0 {
-		// A cursor is the last stored key that was passed.
-		start = append(slices.Clip(from), 0)
+	if from.key != nil {
+		start = from.key
 	}
 	err := d.shard.env.inspect(c.dir, func(db *disk.DB, m meta) error {
 		if m.position != c.Position {
@@ -155,11 +165,8 @@ func (c *Capture) Scan(wanted Selection, from Cursor, visit Visitor) error {
 		var record Record
 		return db.Read(func(r *disk.Reader) error {
 			return scanContent(db, r, start, end, func(key, value []byte) (bool, error) {
-				more, err := record.each(key, value, c.Edge, pass)
-				if more && err == nil && visit.Passed != nil {
-					refused = visit.Passed(key)
-				}
-				return more && refused == nil, err
+				at = Cursor{key: key}
+				return record.each(key, value, c.Edge, pass)
 			})
 		})
 	})

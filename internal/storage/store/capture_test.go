@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -37,5 +39,34 @@ func TestACaptureIsNotRemovedWhileItIsMade(t *testing.T) {
 	check(t, <-closed)
 	if capture.err != nil {
 		t.Errorf("the checkpoint failed: %v", capture.err)
+	}
+}
+
+// Earlier releases stored any number of IDs in one pair, so a scan that could stop only after a pair would have no bound.
+func TestAScanOfACaptureGoesOnAfterAnyRecord(t *testing.T) {
+	const writes = 6
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	for n := range writes {
+		// Each three IDs have one time, and so one pair.
+		r.outcome(commitAt(r.clock.Wall.Add(time.Duration(n/3)*time.Millisecond), uint64(n), put(fmt.Sprint(n), nil)))
+	}
+	capture := r.Capture()
+	defer func() { check(t, capture.Discard()) }()
+	scan := func(from Cursor) (records []string, places []Cursor) {
+		note := func(r *Record, place Cursor) error {
+			records, places = append(records, string(r.Append(nil))), append(places, place.Clone())
+			return nil
+		}
+		check(t, capture.Scan(Selection{}, from, Visitor{Record: note, Interrupt: func() {}}))
+		return records, places
+	}
+	all, places := scan(Cursor{})
+	if len(all) != 2*writes || !slices.ContainsFunc(places, func(c Cursor) bool { return c.records == 3 }) {
+		t.Fatalf("the scan has passed %v", places)
+	}
+	for i, place := range places {
+		if rest, _ := scan(place); !slices.Equal(rest, all[i+1:]) {
+			t.Errorf("after record %d come %q, not %q", i, rest, all[i+1:])
+		}
 	}
 }

@@ -219,8 +219,11 @@ func TestACaptureKeepsValuesThatAreCollected(t *testing.T) {
 	if sizes := r.packSizes(); len(sizes) > 0 {
 		t.Fatalf("the packs have %v bytes", sizes)
 	}
-	keep := func(record *Record) error { got[string(record.Name)] = bytes.Clone(record.Value.Bytes); return nil }
-	check(t, capture.Scan(Selection{KeysOnly: true}, nil, Visitor{Record: keep, Interrupt: func() {}}))
+	keep := func(record *Record, _ Cursor) error {
+		got[string(record.Name)] = bytes.Clone(record.Value.Bytes)
+		return nil
+	}
+	check(t, capture.Scan(Selection{KeysOnly: true}, Cursor{}, Visitor{Record: keep, Interrupt: func() {}}))
 	check(t, capture.Discard())
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("the capture has %v", slices.Sorted(maps.Keys(got)))

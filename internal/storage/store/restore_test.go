@@ -12,7 +12,7 @@ import (
 
 // encodeCapture returns a capture's records, and discards it.
 func encodeCapture(t testing.TB, c *Capture) (records []byte) {
-	check(t, c.Scan(Selection{}, nil, Visitor{Record: func(r *Record) error { records = r.Append(records); return nil }, Interrupt: func() {}}))
+	check(t, c.Scan(Selection{}, Cursor{}, Visitor{Record: func(r *Record, _ Cursor) error { records = r.Append(records); return nil }, Interrupt: func() {}}))
 	check(t, c.Discard())
 	return records
 }
