@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 func TestALateThawDoesNotUndoAFreeze(t *testing.T) {
@@ -31,5 +32,23 @@ func TestALateThawDoesNotUndoAFreeze(t *testing.T) {
 	take(cluster.Unrestricted, Freeze, 2)
 	if o := r.write(add("gold", 1)); o.Status != wire.Applied || o.Counters[0] != 6 {
 		t.Errorf("after the thaw a write gave %+v", o)
+	}
+}
+
+// A cut-over's backup has the edge of its moment, and the new cluster may run any ID that is not behind that.
+func TestNoIDGrowsTooOldDuringAFreeze(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
+	lost := commitAt(r.clock.Wall, 1<<40, add("gold", 1))
+	r.write(add("gold", 5))
+	r.commitPayload((&RestoreStep{Kind: Freeze}).Payload(r.clock.Wall))
+	for range 3 {
+		r.pass(r.clock.Window)
+		if o := r.outcome(lost); o.Status != wire.Retryable || o.Reason != wire.ReasonFrozen {
+			t.Fatalf("during the freeze the ID gave %+v", o)
+		}
+	}
+	r.commitPayload((&RestoreStep{Kind: Thaw, After: 1}).Payload(r.clock.Wall))
+	if o := r.outcome(lost); o.Status != wire.TooOld || r.applied.horizon.Edge <= ids.TimeOf(lost.Expiring[:]) {
+		t.Errorf("after the thaw it gave %+v, and the edge is %v", o, r.applied.horizon.Edge)
 	}
 }

@@ -69,7 +69,8 @@ func (s *Shard) Execute(calls []Call, now Clock, reply func(*Call, []byte)) (pay
 	s.clock = clockAt(now.Wall)
 	x.header = entryHeader{kind: entryTransactions, clock: s.clock}
 	x.oldest = s.clock - ids.Millis(now.Window.Milliseconds())
-	advanced := s.usable() && o.ticker.Advance(&o.horizon, s.clock-ids.Millis(now.Doubt.Milliseconds()), now.Mono, now.Window)
+	// A backup of a frozen shard must have every answer that it will give, and so its last edge.
+	advanced := s.usable() && !s.applied.origin.Frozen && o.ticker.Advance(&o.horizon, s.clock-ids.Millis(now.Doubt.Milliseconds()), now.Mono, now.Window)
 	switch {
 	case now.Issuer.Follows(o.issuer):
 		x.resumeVersions(now.Issuer)
