@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,13 +20,22 @@ type limits struct {
 	ctx       context.Context
 	client    *catena.Client
 	partition string
-	failures  []error
+	// chainsChanged reports whether a chain has changed since the check began, as on a crowded machine.
+	chainsChanged func() bool
+	failures      []error
 }
 
 func (l *workload) checkLimits() error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	m := &limits{ctx: ctx, client: l.clients[0].client, partition: l.prefix + "limits"}
+	before, err := l.epochs(ctx)
+	if err != nil {
+		return err
+	}
+	m := &limits{ctx: ctx, client: l.clients[0].client, partition: l.prefix + "limits", chainsChanged: func() bool {
+		now, err := l.epochs(ctx)
+		return err == nil && !slices.Equal(now, before)
+	}}
 	m.names()
 	m.sizes()
 	m.json(l.jsonAt(l.addresses[0]))
@@ -42,12 +52,32 @@ func (m *limits) expect(what, want string, got reply) {
 	}
 }
 
-// commit sends again after a retryable outcome, which a large request may get from a small node.
-func (m *limits) commit(what, want string, txn *catena.Txn) {
-	got := replyOf(m.client.Commit(m.ctx, txn))
-	for got.Outcome == retryable && m.ctx.Err() == nil {
+// mayHaveBeenResent reports whether a client has had a reason to send a call again: a new chain, or a silent connection.
+func (m *limits) mayHaveBeenResent(began time.Time) bool {
+	const silenceLimit = 2 * time.Second
+	return time.Since(began) >= silenceLimit || m.chainsChanged()
+}
+
+// settle repeats a write under its ID while it ends unknown with such a reason, as an invalid one then must.
+// Had an earlier attempt been applied, the repeat would be its replay, and not invalid.
+func (m *limits) settle(send func() (endedUnknown bool)) {
+	for began := time.Now(); send() && m.ctx.Err() == nil && m.mayHaveBeenResent(began); began = time.Now() {
 		time.Sleep(50 * time.Millisecond)
-		got = replyOf(m.client.Commit(m.ctx, txn))
+	}
+}
+
+// commit also sends again after a retryable outcome, which a large request may get from a small node.
+func (m *limits) commit(what, want string, txn *catena.Txn) {
+	txn.ID() // draws the one that all attempts share
+	var got reply
+	send := func() bool {
+		// A Txn that has once ended unknown is never called invalid again.
+		fresh := *txn
+		got = replyOf(m.client.Commit(m.ctx, &fresh))
+		return got.Outcome == unknown
+	}
+	for m.settle(send); got.Outcome == retryable && m.ctx.Err() == nil; m.settle(send) {
+		time.Sleep(50 * time.Millisecond)
 	}
 	m.expect(what, want, got)
 }
@@ -130,7 +160,13 @@ func (m *limits) json(route jsonRoute) {
 		{"/v1/read", start + `, "get_bytes": ["/w=="]}`, http.StatusOK, `"/gA="`},
 		{"/v1/commit", start + `, "id": "k", "ops": [{"key": "k", "add": "9007199254740993"}]}`, http.StatusOK, `"9007199254740993"`},
 	} {
-		status, text, err := route.post(m.ctx, test.path, []byte(test.body))
+		var status int
+		var text []byte
+		var err error
+		m.settle(func() bool {
+			status, text, err = route.post(m.ctx, test.path, []byte(test.body))
+			return strings.Contains(string(text), `"outcome":`+show(unknown))
+		})
 		if status != test.status || !strings.Contains(string(text), test.contains) {
 			m.failures = append(m.failures, errors.Join(fmt.Errorf("%s: got %d %s, want %d with %s", test.body, status, text, test.status, test.contains), err))
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os/exec"
 	"strings"
+	"time"
 )
 
 // mistakes sends by each route what a wrong sign or an unset variable makes of a call.
@@ -15,7 +16,10 @@ func (m *limits) mistakes(routes ...route) {
 	for i, r := range routes {
 		send := func(id string, ops ...op) reply {
 			c := &call{Kind: commitCall, Partition: m.partition, ID: id, Bodies: []*body{{Ops: ops}}}
-			r.send(m.ctx, c)
+			m.settle(func() bool {
+				r.send(m.ctx, c)
+				return c.Reply.Outcome == unknown
+			})
 			return c.Reply
 		}
 		id, reward := fmt.Sprint("mistake-", i), unbounded(gold, 1)
@@ -31,8 +35,9 @@ func (m *limits) mistakes(routes ...route) {
 			m.expect(what+" by "+r.name(), invalid, reply{Outcome: got.Outcome, Message: got.Message})
 		}
 		m.expect("a price above the gold by "+r.name(), refused+" BELOW_FLOOR", send(id+"-dear", op{Kind: "spend", Key: gold, N: 11}))
+		began := time.Now()
 		got := send(id, op{Kind: "spend", Key: gold, N: 10})
-		if got.Outcome != applied || got.Replay || show(got.Counters) != "[0]" {
+		if got.Outcome != applied || got.Replay && !m.mayHaveBeenResent(began) || show(got.Counters) != "[0]" {
 			m.failures = append(m.failures, fmt.Errorf("after the mistakes by %s, spending all gold under their ID gave %+v", r.name(), got))
 		}
 	}

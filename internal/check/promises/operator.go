@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -46,6 +47,7 @@ type status struct {
 }
 
 type shardStatus struct {
+	Epoch           uint64
 	Members         []struct{ Node string }
 	Available       bool
 	Problem         string
@@ -59,6 +61,40 @@ func (c *cluster) status() (s status, err error) {
 		return s, err
 	}
 	return s, json.Unmarshal(output, &s)
+}
+
+// epochs returns each shard's epoch, once a node has a current status.
+func (l *workload) epochs(ctx context.Context) ([]uint64, error) {
+	for i := 0; ; i++ {
+		s, err := l.statusAt(ctx, l.addresses[i%len(l.addresses)])
+		if err == nil && s.Current {
+			var epochs []uint64
+			for _, shard := range s.Shards {
+				epochs = append(epochs, shard.Epoch)
+			}
+			return epochs, nil
+		}
+		if ctx.Err() != nil {
+			return nil, errors.Join(errors.New("no node has a current status"), err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// statusAt needs no catena command, which the check of a running cluster lacks.
+func (l *workload) statusAt(ctx context.Context, address string) (s status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.url(address, "/v1/status"), nil)
+	if err != nil {
+		return s, err
+	}
+	response, err := l.http.Do(request)
+	if err != nil {
+		return s, err
+	}
+	defer response.Body.Close()
+	return s, json.NewDecoder(response.Body).Decode(&s)
 }
 
 // whole reports whether s shows full chains, made of the processes that run now.
