@@ -33,6 +33,8 @@ type leases struct {
 	stuck   atomic.Bool
 	applied cluster.Seq
 	movedAt time.Duration
+	// probed is the set's passedOverdrafts as of the last probe.
+	probed uint64
 }
 
 type move struct {
@@ -91,6 +93,7 @@ const (
 // would then wait for the same disks, and hold up the small writes of its chain for that long.
 func (r *replica) watchProgress() {
 	l := &r.leases
+	defer r.probe()
 	entries, _ := r.chain.Uncommitted()
 	if applied := r.chain.Progress().Applied; entries == 0 || applied != l.applied || !r.chain.IsHead() {
 		if applied != l.applied && l.stuck.Load() {
@@ -100,11 +103,27 @@ func (r *replica) watchProgress() {
 	}
 	stuck := r.now-l.movedAt >= maxQueueDelay
 	if l.stuck.Store(stuck); stuck {
-		if r.now >= time.Duration(r.set.slowUntil.Load()) || r.now-l.movedAt >= slowPatience {
+		stopped := r.now >= time.Duration(r.set.slowUntil.Load()) || r.now-l.movedAt >= slowPatience
+		if stopped && l.large.Overdraws() {
+			r.set.passedOverdrafts.Add(1)
 			l.large.EndOverdraft()
 		}
 		l.moved.EndOverdraft()
 		r.refuseQueued(&r.writes.bulk.queue, r.now, overloaded)
+	}
+}
+
+// probe has an idle head propose an empty entry after a stuck one has passed the overdraft on. One fault stops many chains, and a
+// head finds that out only by an entry. If that were a large write, the node would come to keep one for each of those chains.
+func (r *replica) probe() {
+	passed := r.set.passedOverdrafts.Load()
+	if passed == r.leases.probed || !r.chain.Leading() || r.writes.pauses > 0 {
+		return
+	}
+	r.leases.probed = passed
+	entries, _ := r.chain.Uncommitted()
+	if _, window := r.headLimits(); entries == 0 && window > 0 {
+		r.proposeThen(nil, func(error) {})
 	}
 }
 

@@ -249,3 +249,21 @@ func TestASmallWritePassesALargeOneThatWaitsForTheTables(t *testing.T) {
 	}
 	knownbug.Shows(t, "a small write waits while a large one of its shard waits for a slow disk", broken)
 }
+
+// A head with nothing under way cannot tell that its chain has stopped.
+func TestChainsThatHaveStoppedTogetherDoNotEachKeepALargeWrite(t *testing.T) {
+	m := newManyChains(t, true, true, true, false)
+	first := m.put(0, largeValue)
+	m.outwait(0)
+	m.outwait(1)
+	m.outwait(2)
+	m.expect(m.put(1, largeValue), wire.Retryable)
+	m.expect(m.put(2, largeValue), wire.Retryable)
+	m.node.insideShard(3, (*replica).watchProgress)
+	m.expect(m.put(3, largeValue), wire.Applied)
+	m.heal()
+	m.expect(first, wire.Applied)
+	m.awaitMoving(1)
+	m.expect(m.put(1, largeValue), wire.Applied)
+	m.node.awaitEmptyLedger()
+}
