@@ -175,7 +175,7 @@ func (n *node) start(ctx context.Context) error {
 	})
 	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
 	machine, err := replica.Real{
-		Rounds: n.rounds, Bulk: n.scheduler.NewInflow(),
+		Rounds: n.rounds, Bulk: n.scheduler.NewInflow(), AsideDir: n.folder.AsideDir(),
 		FS: n.storeFS, Dir: n.folder.ShardsDir(), Log: n.log, Stores: n.stores, Copier: n.copier, Space: n.space,
 	}.Machine()
 	if err != nil {

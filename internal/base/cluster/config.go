@@ -47,6 +47,14 @@ type Config struct {
 	Discard []Peer `json:"discard,omitempty"`
 	// Late lists the nodes whose copies may have writes that a recovery left out. They must report their holdings.
 	Late []NodeName `json:"late,omitempty"`
+	// SetAside has orders for some of those.
+	SetAside []Aside `json:"set_aside,omitempty"`
+}
+
+// Aside orders a run to copy the logged entries after a number to a file of their own, which it never removes.
+type Aside struct {
+	Peer
+	After Seq `json:"after"`
 }
 
 // Recovery is the state of a sealed shard.

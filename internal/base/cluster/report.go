@@ -21,6 +21,8 @@ type Report struct {
 	Assembled bool
 	// AssemblyStuck says that no source has a piece that the assembler lacks.
 	AssemblyStuck bool
+	// SetAside says that the file which Config.SetAside orders is durable.
+	SetAside bool `json:",omitempty"`
 	// Damaged says that the database cannot be trusted. The replica serves
 	// nothing until, as a joiner, it has installed a snapshot.
 	Damaged bool

@@ -32,6 +32,7 @@ const (
 	Erasures
 	LateNodes
 	KeptCopies
+	SetAside
 	LostHistories
 	Halts
 	Rebuilds
@@ -49,7 +50,7 @@ var counterNames = [counters]string{
 	"committed entries", "writes answered", "retries answered", "reads answered",
 	"calls turned away", "unknown outcomes", "calls that waited for a disk", "uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
-	"nodes that a recovery did without", "copies kept under an alarm", "recoveries that lost acknowledged writes",
+	"nodes that a recovery did without", "copies kept under an alarm", "logs whose last writes were set aside", "recoveries that lost acknowledged writes",
 	"halts of an old service", "rebuilds of the service", "shards that memos vouch for", "nodes found slow",
 	"copies refused for want of room", "drains that wait for room", "sets of lasting cuts",
 }

@@ -18,6 +18,7 @@ type disk struct {
 	copies   []*shardCopy
 	// disowned has the shards whose databases the log has disowned, and leftOver those whose files are still there.
 	disowned, leftOver []*shard
+	aside              []asideEntry
 }
 
 // shardCopy is the durable log and database of one shard.

@@ -152,6 +152,9 @@ func (r *replica) checkReport(report cluster.Report) {
 	if report.Alarm != "" && !mayHaveLost {
 		r.failf("%v raises an alarm for shard %d, which has lost no commit: %s", r.peer, r.shard.id, report.Alarm)
 	}
+	if report.SetAside {
+		r.checkAside()
+	}
 	if report.Damaged && !r.stored.damaged {
 		r.failf("%v finds a hole in its sound copy of shard %d", r.peer, r.shard.id)
 	}

@@ -56,6 +56,7 @@ func Run(o Options) Result {
 			w.exceedContract()
 		} else if w.chance(0.7) {
 			w.crowdDisks()
+			w.scarLogs()
 		} else {
 			w.endureCuts()
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // Alarm says that a copy has writes which the chain lacks. It keeps the node late, whatever folder that starts on, until
-// a recovery takes the writes in, the copy is erased on an operator's word, or the disk is declared destroyed.
+// a recovery takes the writes in, they are set aside, the copy is erased on an operator's word, or the disk is declared destroyed.
 type Alarm struct {
 	// Peer is the run that has shown the copy.
 	cluster.Peer
@@ -70,6 +70,11 @@ func (p *Planner) noteAlarms(s *shard) {
 	})
 	if len(alarms) < len(s.record.Alarms) {
 		p.edit(s, func(r *ShardRecord) { r.Alarms = alarms })
+	}
+	for _, n := range p.lookUp(s.record.Aside) {
+		if n.gone() {
+			p.edit(s, func(r *ShardRecord) { r.forgetAside(n.Node) })
+		}
 	}
 	for _, report := range s.reports {
 		// A recovery since the report has made the node late, and may have taken its writes in.
@@ -145,10 +150,10 @@ func (p *Planner) orderDiscards(s *shard) {
 	})
 }
 
-// alarmedShards returns the shards of which n keeps a copy under an alarm.
+// alarmedShards returns the shards of which n keeps a copy or a file under an alarm.
 func (p *Planner) alarmedShards(n *node) (shards []*shard) {
 	for _, id := range n.shards {
-		if s := p.shards[id]; s.record.alarmed(n.Node) {
+		if s := p.shards[id]; s.record.alarmed(n.Node) || slices.Contains(s.record.Aside, n.Node) {
 			shards = append(shards, s)
 		}
 	}
@@ -171,7 +176,7 @@ func (p *Planner) fullCopies(s *shard) (nodes []*node) {
 }
 
 // Discard has a node erase the copies that it keeps under an alarm, so that it
-// can hold those shards again. Unless only is nil, it applies to that shard alone.
+// can hold those shards again. The alarms for its files just end. Unless only is nil, it applies to that shard alone.
 func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change, error) {
 	p.sync()
 	n := p.listed(name)
@@ -186,11 +191,14 @@ func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change
 		return nil, fmt.Errorf("node %q keeps no copy under an alarm", name)
 	}
 	for _, s := range shards {
-		if len(p.fullCopies(s)) == 0 {
+		if s.record.alarmed(name) && len(p.fullCopies(s)) == 0 {
 			return nil, fmt.Errorf("shard %d has no full copy on a node that is up, and may need the copy on node %q: wait until it takes writes", s.id, name)
 		}
 	}
 	for _, s := range shards {
+		if p.edit(s, func(r *ShardRecord) { r.forgetAside(name) }); !s.record.alarmed(name) {
+			continue
+		}
 		s.unwantedAt = p.now
 		a := *s.record.alarm(name)
 		a.Unwanted = true

@@ -1,14 +1,12 @@
 package plan
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // volume is a snapshot of a machine's disk, with its copy of shard 0.
@@ -384,23 +382,4 @@ func TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard(t *testing.T) {
 			w.await(10*time.Second, "an alarm for the writes of a later epoch", func() bool { return w.state.Shard(0).alarmed(chain[0].Node) })
 		}
 	}
-}
-
-// The tail has every acknowledged write. The others have two more, and have both lost the first of those.
-func TestTwoScarredLogsWithUncommittedWritesLeaveTheShardTakingWrites(t *testing.T) {
-	w := newWorld(t, 3, 3, 1, Options{})
-	chain, last := w.chain(0), w.committed[0]
-	w.kill(chain...)
-	for _, m := range chain[:2] {
-		m.Runs, m.copies[0].prefix, m.copies[0].log = nil, 0, []cluster.Span{{First: 1, Last: last}, {First: last + 2, Last: last + 2}}
-	}
-	for _, m := range chain {
-		w.start(m)
-	}
-	w.run(time.Minute)
-	var broken error
-	if e := w.planner.Explain(0); !e.Available {
-		broken = errors.New(e.Problem)
-	}
-	knownbug.Shows(t, "alarms for writes that never committed can leave too few nodes for a chain", broken)
 }

@@ -30,7 +30,7 @@ type Explanation struct {
 	RecoversWithout []cluster.NodeName `json:"recovers_without,omitempty"`
 	// Unsure is set if those nodes may hold a later chain than any that has reported.
 	Unsure bool `json:"unsure,omitempty"`
-	// KeptBy lists the nodes that keep a copy under an alarm.
+	// KeptBy lists the nodes that keep a copy or a file under an alarm.
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 	// TooOld lists those among them whose writes the chain may have after all.
 	TooOld []cluster.NodeName `json:"too_old,omitempty"`

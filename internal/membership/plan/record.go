@@ -60,6 +60,8 @@ type ShardRecord struct {
 	// that they had. It covers everyone since the chain was last whole.
 	Former []cluster.Member `json:"former,omitempty"`
 	Alarms []Alarm          `json:"alarms,omitempty"`
+	// Aside lists the nodes that have set writes aside, until an operator discards them. That alarm keeps no node out.
+	Aside []cluster.NodeName `json:"aside,omitempty"`
 	// Evidence is gathered under seals.
 	Evidence Evidence `json:"evidence,omitzero"`
 	// AcceptLoss lets a recovery make do with what is left, and Without lists the nodes that an operator lets
@@ -124,7 +126,7 @@ func (r *ShardRecord) holders() []cluster.NodeName {
 // Concerned returns, sorted, the nodes that must hear of the record at once.
 // Any other has no part in the shard, or will report a copy and so get one.
 func (r *ShardRecord) Concerned() []cluster.NodeName {
-	names := slices.Concat(r.holders(), r.Home)
+	names := slices.Concat(r.holders(), r.Home, r.Aside)
 	slices.Sort(names)
 	return slices.Compact(names)
 }

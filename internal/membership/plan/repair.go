@@ -230,7 +230,11 @@ func (p *Planner) publish(s *shard, members []cluster.Member) {
 	if len(members) < p.settings.Replicas || narrow {
 		p.retry(s, p.options.Heartbeat)
 	}
-	if len(members) < p.settings.MinCopies || narrow || slices.Equal(members, s.record.Config.Members) {
+	tooFew := len(members) < p.settings.MinCopies || narrow
+	if tooFew && countFull(members) > 0 {
+		p.setAside(s)
+	}
+	if tooFew || slices.Equal(members, s.record.Config.Members) {
 		s.endCourting()
 		return
 	}

@@ -49,6 +49,8 @@ type shard struct {
 	missed []missedEpoch
 	// unwantedAt is when an operator last asked this leader to discard a copy.
 	unwantedAt time.Duration
+	// asideAt is when it last changed the orders to set writes aside.
+	asideAt time.Duration
 }
 
 type report struct {

@@ -22,6 +22,12 @@ func (p *Planner) explainKept(s *shard, e *Explanation) {
 			e.note("%s keeps its copy and stays out: %s", a.Node, a.Reason)
 		}
 	}
+	for _, name := range s.record.Aside {
+		if !slices.Contains(e.KeptBy, name) {
+			e.KeptBy = append(e.KeptBy, name)
+		}
+		e.note("%s has set aside writes that lay behind a hole in its log, and which may have been acknowledged", name)
+	}
 	switch r := s.record; {
 	case r.AcceptLoss:
 		e.note("an operator has accepted the loss, as long as the entries up to %v can be had", r.Reach)

@@ -438,6 +438,7 @@ func (w *world) answerAsks(c *cluster.Config) {
 			r.table, r.prefix = a.History(c.Epoch), min(r.prefix, a.End.Seq)
 			report.Assembled, report.AssemblyStuck = r.prefix >= a.End.Seq, r.prefix < a.End.Seq
 		}
+		report.SetAside = slices.ContainsFunc(c.SetAside, func(order cluster.Aside) bool { return order.Peer == m.Peer })
 		w.report(m, report)
 	}
 }

@@ -42,6 +42,9 @@ type Host interface {
 	// DiscardSnapshot stops a copy and deletes what is staged.
 	DiscardSnapshot()
 
+	// SetAside copies the logged entries in spans to a file that outlasts the copy.
+	// If that succeeds, the answer is Replica.WasSetAside.
+	SetAside(job JobID, epoch cluster.Epoch, spans []cluster.Span)
 	// Erase deletes the shard's database and log entries. The replica is then
 	// finished and gets no more events; the host sends the Erased report.
 	Erase()

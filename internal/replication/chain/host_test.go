@@ -133,4 +133,6 @@ func (h *testHost) FetchSnapshot(JobID, cluster.Peer) {}
 func (h *testHost) InstallSnapshot()                  {}
 func (h *testHost) DiscardSnapshot()                  {}
 
+func (h *testHost) SetAside(JobID, cluster.Epoch, []cluster.Span) {}
+
 func (h *testHost) resident() int { return h.recent.bytes() + h.replay.entries.bytes() }

@@ -17,6 +17,9 @@ type seal struct {
 	// assembling is set at the assembler, which must have no gap up to end.
 	assembling bool
 	end        cluster.Seq
+	// asideJob is zero until the replica begins to set entries aside.
+	asideJob JobID
+	setAside bool
 }
 
 // takeSeal promises to refuse lower epochs, so that the holdings stay as they are reported.
@@ -67,6 +70,7 @@ func (r *Replica) report() {
 	if r.seal.taken && r.seal.holdings == nil && r.log.historySynced() && r.snapshot.state != installing {
 		r.seal.holdings = r.holdings()
 	}
+	r.followAside()
 	// A joiner that is still replaying would hold back its mark once promoted. One
 	// that has applied nothing may have no database yet, and could not serve.
 	if !r.caughtUp && r.isMember() && r.role != cluster.Full {
@@ -77,7 +81,7 @@ func (r *Replica) report() {
 		Shard: r.shard, Epoch: r.epoch(), WantOpen: r.wantsOpen(), CaughtUp: r.caughtUp,
 		Holdings: r.seal.holdings, Assembled: assembled, AssemblyStuck: r.seal.assembling && !assembled && r.fill.stuck,
 		Unopened: r.isMember() && !r.isOpen() && r.openedTicks > unopenedTicks,
-		Damaged:  r.damaged, Alarm: r.alarm, Kept: r.kept, Taken: r.log.history.Table.Newest(),
+		Damaged:  r.damaged, Alarm: r.alarm, Kept: r.kept, Taken: r.log.history.Table.Newest(), SetAside: r.seal.setAside,
 	}
 	if r.isMember() {
 		// The table is on its way, and is worth no report of its own.

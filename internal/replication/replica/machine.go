@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"io"
+	"iter"
 	"time"
 
 	"example.com/catena/internal/base/buffer"
@@ -91,6 +92,8 @@ type Stores interface {
 	Expect(shard cluster.ShardID, least cluster.Seq) error
 	Open(shard cluster.ShardID, wake func()) (Store, error)
 	HasFolder(shard cluster.ShardID) bool
+	// SetAside durably stores entries in a file of that name, outside the shard's folder.
+	SetAside(shard cluster.ShardID, name string, entries iter.Seq2[cluster.Entry, error]) error
 	// Stage copies the source's database into the shard's folder, and to tally. The room for it is claimed until ctx ends.
 	Stage(ctx context.Context, shard cluster.ShardID, source cluster.Peer, tally io.Writer) (Snapshot, error)
 }

@@ -34,6 +34,8 @@ type Real struct {
 	Stores *store.Env
 	Copier *bulk.Client
 	Space  *space.Account
+	// AsideDir is made when the first entries are set aside.
+	AsideDir string
 }
 
 // Machine reads which databases the node has.

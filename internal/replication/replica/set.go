@@ -84,6 +84,9 @@ type Set struct {
 	replays                    replays
 	shelves                    shelves
 
+	// asidePermits bound the replicas that set entries aside at once.
+	asidePermits permits
+
 	// replicas is replaced as a whole, by one goroutine at a time. A replica
 	// stays in it after its copy is erased, so events never race with a removal.
 	replicas atomic.Pointer[map[cluster.ShardID]*replica]
@@ -93,7 +96,7 @@ type Set struct {
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
-	s.commitTimes = newCommitTimes()
+	s.commitTimes, s.asidePermits = newCommitTimes(), newPermits(o.Scheduler)
 	s.shelves.init(o.Ledger.Floor(), o.Sizes.MostShare)
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	shards := append(o.Log.Shards(), o.Stores.Folders()...)

@@ -157,6 +157,9 @@ func (f *Folder) LogDir() string { return f.path("log") }
 // ShardsDir is the folder of the shards' databases.
 func (f *Folder) ShardsDir() string { return f.path("shards") }
 
+// AsideDir is the folder of the entries that have been set aside.
+func (f *Folder) AsideDir() string { return f.path("set-aside") }
+
 // Binding says which cluster the folder belongs to, if any yet.
 func (f *Folder) Binding() cluster.Binding {
 	f.mu.Lock()

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"iter"
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// scarLogs has a chain's first members log writes that the next one never gets. The power fails, and a bad
+// block takes one of those from each of their logs. The other nodes stay dark for a while, among the usual faults.
+func (w *world) scarLogs() {
+	s := pick(w.random, w.shards...)
+	members := s.config.Members
+	if len(members) < 2 || w.stateLost || w.unsettled() != nil {
+		return
+	}
+	w.logf("fault: power cut that scars logs among their last writes")
+	ahead := members[:1+w.random.IntN(len(members)-1)]
+	w.cut(link{w.byName[ahead[len(ahead)-1].Node], w.byName[members[len(ahead)].Node]}, tick)
+	for range 4 {
+		w.sendWrite(s, w.byName[members[0].Node], s.newRequest())
+		w.runFor(2*w.hop + w.sync)
+	}
+	w.powerCut(slices.DeleteFunc(w.running(), func(n *node) bool { return s.config.Index(n.latest.peer) >= 0 }), tick)
+	for _, m := range ahead {
+		n := w.byName[m.Node]
+		d, hole := n.disk.clone(), int(s.committed())+pick(w.random, 1, 1, 1, 2)
+		if c := d.copyOf(s); c != nil && hole < len(c.log) {
+			d.runs, c.log[hole] = nil, cluster.Entry{}
+			w.swapDisk(n, d, tick)
+		}
+	}
+	w.faultTime /= 4
+	w.startClients()
+	w.injectFaults()
+	w.settle()
+}
+
+// asideEntry is in a file that outlasts its shard's copy.
+type asideEntry struct {
+	shard *shard
+	at    cluster.Position
+}
+
+// SetAside releases the copy from keeping those left-out writes that are now in the file.
+func (f folders) SetAside(id cluster.ShardID, _ string, entries iter.Seq2[cluster.Entry, error]) error {
+	s := f.shards[id]
+	var file []asideEntry
+	for e, err := range entries {
+		if err != nil {
+			return err
+		}
+		file = append(file, asideEntry{s, e.Position})
+	}
+	f.useFolder()
+	f.counts[SetAside]++
+	f.node.disk.aside = slices.Concat(f.node.disk.aside, file)
+	s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == f.node && slices.Contains(file, asideEntry{s, l.at}) })
+	return nil
+}
+
+// checkAside sees that a copy which is about to lose its alarm has no entry behind the hole that its files lack.
+func (r *replica) checkAside() {
+	for _, e := range r.stored.log {
+		behindHole := func(order cluster.Aside) bool { return order.Peer == r.peer && e.Seq > order.After }
+		if slices.ContainsFunc(r.config.SetAside, behindHole) && !slices.Contains(r.node.disk.aside, asideEntry{r.shard, e.Position}) {
+			r.failf("%v reports that it has set the writes of shard %d aside, and has not kept %v", r.peer, r.shard.id, e.Position)
+		}
+	}
+}

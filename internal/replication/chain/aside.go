@@ -1,0 +1,30 @@
+package chain
+
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// followAside carries out this run's order in Config.SetAside. That is tried once in
+// an epoch, and only once the holdings are reported, since the log then keeps them.
+func (r *Replica) followAside() {
+	if r.seal.holdings == nil || r.seal.asideJob != 0 {
+		return
+	}
+	for _, order := range r.config.SetAside {
+		if order.Peer == r.self {
+			logged := slices.Clone(r.log.durable)
+			logged.remove(cluster.Span{First: 1, Last: order.After})
+			r.seal.asideJob = r.newJob()
+			r.host.SetAside(r.seal.asideJob, r.config.Epoch, logged)
+		}
+	}
+}
+
+// WasSetAside says that the file of Host.SetAside is durable.
+func (r *Replica) WasSetAside(job JobID) {
+	if job == r.seal.asideJob {
+		r.seal.setAside = true
+	}
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/replication/chain"
+)
+
+// SetAside does not stop the node if it fails, since the copy then merely stays under its alarm.
+func (h host) SetAside(job chain.JobID, epoch cluster.Epoch, spans []cluster.Span) {
+	// The name is never used again, so no file replaces one that has more.
+	asker, name := h.chain, fmt.Sprintf("v1-shard-%d-epoch-%d-run-%d", h.shard, epoch, h.set.Self.Run)
+	h.folder.start("set aside entries of", func() error {
+		defer h.set.asidePermits.take()()
+		if err := h.set.Stores.SetAside(h.shard, name, h.logged(spans)); err != nil {
+			h.logger.Error("the writes that a recovery left out cannot be set aside", "error", err)
+			return nil
+		}
+		h.logger.Warn("the writes that a recovery left out are set aside", "file", name)
+		h.finish(asker, func() { asker.WasSetAside(job) })
+		return nil
+	})
+}
+
+// logged yields the entries in spans that the log still has. It reads one at
+// a time, since a read that meets damage loses all that it has asked for.
+func (r *replica) logged(spans []cluster.Span) iter.Seq2[cluster.Entry, error] {
+	return func(yield func(cluster.Entry, error) bool) {
+		lease := r.set.Ledger.Replication.Lease()
+		defer lease.Release()
+		for _, span := range spans {
+			for seq := span.First; seq <= span.Last; seq++ {
+				entries, err := r.fetchEntries(r.set.Self, cluster.Span{First: seq, Last: seq})
+				if err != nil {
+					yield(cluster.Entry{}, err)
+					return
+				}
+				if lease.Set(sizeOf(entries)); len(entries) > 0 && !yield(entries[0], nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *realStores) SetAside(shard cluster.ShardID, name string, entries iter.Seq2[cluster.Entry, error]) error {
+	if err := durable.MakeDir(s.FS, s.AsideDir); err != nil {
+		return err
+	}
+	temp := s.FS.PathJoin(s.AsideDir, fmt.Sprint(shard, durable.TempSuffix))
+	f, err := s.FS.Create(temp, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = writeEntries(f, entries); err == nil {
+		err = f.Sync()
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, s.FS.Remove(temp))
+	}
+	if err := s.FS.Rename(temp, s.FS.PathJoin(s.AsideDir, name)); err != nil {
+		return err
+	}
+	return durable.SyncDir(s.FS, s.AsideDir)
+}
+
+// writeEntries follows docs/formats-log.md.
+func writeEntries(w io.Writer, entries iter.Seq2[cluster.Entry, error]) error {
+	for e, err := range entries {
+		if err != nil {
+			return err
+		}
+		record := binary.LittleEndian.AppendUint64(nil, uint64(e.Epoch))
+		record = binary.LittleEndian.AppendUint64(record, uint64(e.Seq))
+		record = append(binary.LittleEndian.AppendUint32(record, uint32(len(e.Payload))), e.Payload...)
+		if _, err := w.Write(binary.LittleEndian.AppendUint32(record, crc32.ChecksumIEEE(record))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
