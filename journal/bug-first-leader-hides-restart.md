@@ -8,8 +8,8 @@
 
 **Fix.** A member goes only by a committed change of a leader that it has known. A leader that has seen none records the restart as its first change, and proposes that until it commits. Any other leader begins with a change that carries only the clock. Without that, a rolling restart of a quiet service looks like a restart of the whole.
 
-**What is left.** A member that began with an empty folder never records a restart, since a new cluster must start at epoch 1. It would have to be elected in the same window, beside members on older folders.
+At first a member that began with an empty folder never recorded a restart, since a new cluster must start at epoch 1. It could be elected in the same window, beside members on older folders. It is now exempt only while the state is blank, as a new cluster's is. Folders with a blank state are those of a first start in which this member came last, so nothing is left to tell.
 
 **Cost.** One more Raft entry at each change of leader, which registrations wait for.
 
-**Test.** `TestARestartedServiceStepsAsideThoughItsFirstLeaderChangedNothing` failed before. `TestARollingRestartOfAQuietServiceIsNoRestartOfTheWhole` fails without the change that carries only the clock.
+**Test.** `TestARestartedServiceStepsAsideThoughItsFirstLeaderChangedNothing` failed before, in each of its two forms. `TestARollingRestartOfAQuietServiceIsNoRestartOfTheWhole` fails without the change that carries only the clock.

@@ -45,6 +45,11 @@ func TestOnlyAServiceThatWasStoppedAsAWholeStepsAside(t *testing.T) {
 
 // The members come back as bare parts of the group, so their first leader commits nothing of the planner's. One then follows it as a whole member.
 func TestARestartedServiceStepsAsideThoughItsFirstLeaderChangedNothing(t *testing.T) {
+	t.Run("with its folder", func(t *testing.T) { followBareLeader(t, false) })
+	t.Run("with an empty folder", func(t *testing.T) { followBareLeader(t, true) })
+}
+
+func followBareLeader(t *testing.T, emptied bool) {
 	r := startRig(t)
 	for _, m := range r.members {
 		m.stop()
@@ -64,7 +69,9 @@ func TestARestartedServiceStepsAsideThoughItsFirstLeaderChangedNothing(t *testin
 	}
 	handOver(bare[1:], r.members[0])
 	heir := r.members[2]
-	heir.stop()
+	if heir.stop(); emptied {
+		heir.Dir = t.TempDir()
+	}
 	heir.start(t)
 	handOver(bare[:2], heir)
 	if r.killAndRepair(); !r.steppedAside() {

@@ -54,7 +54,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 		return err
 	}
 	defer g.Close()
-	s.group, s.now, s.warm = g, g.Clock, g.Cluster() == ""
+	s.group, s.now, s.beganEmpty = g, g.Clock, g.Cluster() == ""
 
 	mux := http.NewServeMux()
 	g.Routes(mux)

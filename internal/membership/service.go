@@ -46,10 +46,9 @@ type service struct {
 	inFlight bool
 	// held has the hellos that wait for the change in flight, at most one from each stream.
 	held []arrival
-	// warm is set if this process began with an empty folder, or has seen a leader's first change committed. A leader
-	// that is not warm records in that change that the whole service has restarted. begun is the last term with one.
-	warm  bool
-	begun uint64
+	// begun is the last term in which this process has seen a leader's first change committed.
+	begun      uint64
+	beganEmpty bool
 	// outcome, if not nil, is owed the fate of the change in flight.
 	outcome    chan<- error
 	nextChange time.Time
@@ -136,7 +135,8 @@ func (s *service) run(ctx context.Context) error {
 
 func (s *service) planLocked(p *plan.Planner) (*plan.Change, error) {
 	if s.begun != s.term && p.Halted() == nil {
-		if !s.warm {
+		// Before any such change, the whole service has either restarted or just been founded. An empty folder alone does not tell which.
+		if founded := s.beganEmpty && s.state.Version() == 0; s.begun == 0 && !founded {
 			return p.Restarted(), nil
 		}
 		return p.Begin(), nil
@@ -215,7 +215,7 @@ func (s *service) apply(u *group.Update) error {
 		clear(s.updates)
 	}
 	s.group.Tolerate(time.Duration(max(state.NodeCount(), s.options.Nodes)) * TolerancePerNode)
-	s.warm, s.begun = s.warm || u.Begun > 0, u.Begun
+	s.begun = u.Begun
 	sameTerm := u.Leading == s.term
 	if !sameTerm {
 		s.leadLocked(u.Leading)
