@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -52,4 +53,31 @@ func (r *ShardRecord) upgraded(format int) *ShardRecord {
 	next.Config.Discard = nil
 	next.forgetDiscards()
 	return &next
+}
+
+// upgraded returns a record of that format in the present one. Nodes have named their release since 0.4.0.
+func (r *NodeRecord) upgraded(format int) *NodeRecord {
+	if format == Format || !r.Destroyed || r.Release != "" || r.Run == 0 {
+		return r
+	}
+	next := *r
+	next.Unjudged = true
+	return &next
+}
+
+// keepUnjudged raises an alarm for each copy that an Unjudged node brings back. A recovery
+// may have gone on without it, and left no rift. The mark goes in the same change as the alarms come.
+func (p *Planner) keepUnjudged() {
+	for _, n := range p.unsaved {
+		if !n.record.Unjudged || n.session == 0 {
+			continue
+		}
+		n.judged = true
+		for _, s := range p.shards {
+			if slices.ContainsFunc(s.knownCopies(), func(f folder) bool { return f.of == n }) && !s.record.alarmed(n.Node) {
+				const reason = "it was declared destroyed under a release that did not record whether the shard has its writes"
+				p.edit(s, func(r *ShardRecord) { r.raise(Alarm{Peer: n.Peer, Reason: reason, Vague: true}) })
+			}
+		}
+	}
 }

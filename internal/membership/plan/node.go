@@ -22,6 +22,8 @@ type node struct {
 	// listedCopies is set by a session's first heartbeat, which comes with or after a report
 	// of every copy. Until then a missing report does not show that a copy is gone.
 	listedCopies bool
+	// judged is set once a Plan has seen the folder of a node whose record is Unjudged.
+	judged bool
 
 	health *detect.Node
 	awaiting
@@ -121,6 +123,7 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 		r.follow(n.record.removedRuns())
 	}
 	r.Rack, r.Host = cluster.PlaceName(r.Rack), cluster.PlaceName(r.Host)
+	r.Unjudged = r.Unjudged && !n.judged
 	switch {
 	case r.Name == "" || r.Removed:
 	case n.health.State.Down():
@@ -131,7 +134,8 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 		r.State = cluster.NodeSlow
 	}
 	old := &n.record
-	return r, r.Node != old.Node || r.PID != old.PID || r.Dir != old.Dir || r.Release != old.Release || r.Destroyed != old.Destroyed || r.Removed != old.Removed
+	return r, r.Node != old.Node || r.PID != old.PID || r.Dir != old.Dir || r.Release != old.Release || r.Destroyed != old.Destroyed || r.Removed != old.Removed ||
+		r.Unjudged != old.Unjudged
 }
 
 func mapNode(r *cluster.Registration) cluster.Node {

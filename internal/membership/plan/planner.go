@@ -97,6 +97,7 @@ func (p *Planner) Plan(now time.Duration) *Change {
 		p.placeFirst()
 	}
 	p.pace()
+	p.keepUnjudged()
 	batch := p.dirty
 	p.dirty = nil
 	slices.SortFunc(batch, func(a, b *shard) int { return int(a.id) - int(b.id) })

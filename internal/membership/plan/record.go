@@ -20,6 +20,8 @@ type NodeRecord struct {
 	// Destroyed is an operator's word that the disk is gone. It lasts until the
 	// node registers, and so can speak for itself.
 	Destroyed bool `json:"destroyed,omitempty"`
+	// Unjudged is set if a release that may have kept no record of its recoveries was given that word. See keepUnjudged.
+	Unjudged bool `json:"unjudged,omitempty"`
 	// Removed marks the remains of a retired node, which tell old maps to forget
 	// it and keep its folder from joining again.
 	Removed bool `json:"removed,omitempty"`

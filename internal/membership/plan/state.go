@@ -119,7 +119,7 @@ func (s *State) Apply(c *Change) error {
 		*s = State{binding: *c.Rebuild, version: c.Rebuild.Generation.FirstVersion()}
 	}
 	for _, n := range c.Nodes {
-		s.putNode(n, s.version)
+		s.putNode(n.upgraded(c.Format), s.version)
 	}
 	for _, r := range c.Shards {
 		s.putShard(r.upgraded(c.Format), s.version)
@@ -222,7 +222,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
 			return errors.New("the membership snapshot holds a damaged node record")
 		}
-		next.putNode(n.Record, n.Version)
+		next.putNode(n.Record.upgraded(snap.Format), n.Version)
 	}
 	for _, r := range snap.Shards {
 		if r.Record == nil || int(r.Record.Config.Shard) >= snap.Settings.Shards || !next.shards.accepts(r.Version, snap.Version) ||

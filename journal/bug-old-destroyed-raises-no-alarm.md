@@ -1,0 +1,15 @@
+# A node that release 0.2.0 took for destroyed dropped its writes after the upgrade
+
+**Found by** a fixer, as a lead.
+
+**How it showed.** On real processes, beyond f. Under release 0.2.0 two members return from snapshots, the third is declared destroyed, and the shard goes on without a write. After the upgrade the third starts with its folder. It rejoined and dropped the write's only record, with no alarm.
+
+**Cause.** That release recorded no rift, so the copy lay in none. Only the word itself is left, in the node's record.
+
+**Fix.** A node that was destroyed in a record of format 1, and that last ran a release before 0.4.0, is marked as the record is read. The copies that it registers with are kept as too old to compare. A rift would not do, since its place is not known, and one over all earlier epochs would also cover the sound members.
+
+**Cost.** Such a node needs a `discard` even if nothing was lost. An optional field in a node's record.
+
+**What is left.** Release 0.2.0 kept no trace of an `accept-loss`, or of a recovery that went on after its grace period. Its state is then that of a recovery which left nothing out. The same holds once the node has registered with another folder.
+
+**Test.** `TestANodeThatAnOldReleaseTookForDestroyedKeepsItsCopies` fails without the fix.
