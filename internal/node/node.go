@@ -63,6 +63,8 @@ type node struct {
 	health         health
 
 	diskUse diskUse
+	// shardCounts is set before the agent runs.
+	shardCounts cluster.ShardCounts
 }
 
 // Run serves until ctx ends or the disk fails. After an error the caller must
@@ -162,8 +164,8 @@ func (n *node) start(ctx context.Context) error {
 			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Release: release.Name(), Runs: runs,
 			Removed: n.folder.Removed(),
 		},
-		StoreRemoved: n.folder.StoreRemoved,
-		Health:       n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
+		StoreRemoved: n.folder.StoreRemoved, ShardCounts: func() cluster.ShardCounts { return n.shardCounts },
+		Health: n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
 		Check: func(peers []cluster.Peer) { n.mesh.Check(peers) },
 	})
 	n.mesh = mesh.New(ctx, mesh.Options{
@@ -189,6 +191,7 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.shardCounts = n.deduceShardCounts()
 	return n.startAccount()
 }
 

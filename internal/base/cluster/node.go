@@ -19,6 +19,8 @@ type Registration struct {
 	// Since is the version of the node's map, or zero if this run has had none.
 	Since MapVersion
 	Memos []Memo
+	// ShardCounts is set if the binding has no settings.
+	ShardCounts ShardCounts `json:",omitzero"`
 	// Racks is how many the cluster had in the last map that the folder knows of.
 	Racks   int
 	Origins Origins `json:",omitempty"`

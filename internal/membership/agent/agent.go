@@ -35,6 +35,8 @@ type Options struct {
 	StoreRemoved func() error
 	// Memos is called for every registration, and must not block.
 	Memos func() []cluster.Memo
+	// ShardCounts is like Memos, and may be nil.
+	ShardCounts func() cluster.ShardCounts
 	// Memory may be nil.
 	Memory Memory
 	// Health is called for every heartbeat, and must not block.

@@ -143,6 +143,9 @@ func (a *Agent) noteRemoved() {
 func (a *Agent) registration() cluster.Registration {
 	r := a.options.Registration
 	r.Binding, r.Memos, r.Removed = *a.binding.Load(), a.options.Memos(), r.Removed || a.removed.Load()
+	if a.options.ShardCounts != nil {
+		r.ShardCounts = a.options.ShardCounts()
+	}
 	if memory := a.options.Memory; memory != nil {
 		r.Racks, r.Removals, r.Origins, r.Joined = memory.Racks(), memory.Removals(), memory.Origins(), memory.Joined()
 	}

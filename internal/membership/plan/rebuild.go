@@ -171,7 +171,7 @@ func mayHaveHadRule(callers []caller) bool {
 
 // checkCallers sees that the callers are of one cluster, with the settings that the members were started with.
 func checkCallers(callers []caller, settings cluster.Settings, othersMayReturn bool) error {
-	first, stored, shards := callers[0], false, 0
+	first, stored := callers[0], false
 	for _, c := range callers {
 		if c.Binding.Cluster != first.Binding.Cluster {
 			return fmt.Errorf("node %q is of cluster %q, and node %q of cluster %q: stop the nodes that do not belong here",
@@ -185,15 +185,32 @@ func checkCallers(callers []caller, settings cluster.Settings, othersMayReturn b
 			return fmt.Errorf("the nodes' cluster has other settings: start all members with empty folders and with --shards %d --replicas %d --min-copies %d --id-window %v",
 				s.Shards, s.Replicas, s.MinCopies, s.IDWindow)
 		}
+	}
+	if stored {
+		return nil
+	}
+	return checkShardCount(callers, settings.Shards, othersMayReturn)
+}
+
+// checkShardCount is for folders that do not store it. With the wrong number, keys would be looked for in the wrong shard.
+func checkShardCount(callers []caller, given int, othersMayReturn bool) error {
+	shards, counts := 0, cluster.ShardCounts{}
+	for _, c := range callers {
+		counts = counts.And(c.ShardCounts)
 		for _, m := range c.Memos {
 			shards = max(shards, int(m.Shard)+1)
 		}
 	}
-	// With the wrong number of shards, every key that is left would be looked for in the wrong one.
-	if keysLeft := shards > 0 || othersMayReturn; !stored && keysLeft && shards != settings.Shards {
+	if only, found := counts.Only(); found {
+		shards = max(shards, only)
+	}
+	if keysLeft := shards > 0 || othersMayReturn; keysLeft && shards != given {
 		return fmt.Errorf("the nodes' folders do not say how many shards there are. Their copies suggest %d, but the members were started with --shards %d: "+
 			"start the missing nodes, or start all members with empty folders and the cluster's settings. "+
-			"If those are its settings and no copy of its last shard is left, restore a backup into a new cluster", shards, settings.Shards)
+			"If those are its settings, too little is left to confirm them: restore a backup into a new cluster", shards, given)
+	}
+	if !counts.Allows(given) {
+		return fmt.Errorf("the nodes' keys are not where --shards %d would put them: start all members with empty folders and the cluster's settings", given)
 	}
 	return nil
 }

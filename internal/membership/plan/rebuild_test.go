@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // survivor registers a node of another cluster than the world's, with a copy of each of so many shards.
@@ -77,12 +76,22 @@ func TestARebuildNeedsNoProofOfTheNumberOfShardsIfNoCopyIsLeft(t *testing.T) {
 	}
 }
 
-// The folders of release 0.2.0 have no settings. The members have the true ones, and all copies of the last of four shards are destroyed.
+// The folders of release 0.2.0 have no settings, and all copies of the last of four shards are destroyed.
 func TestFoldersWithoutSettingsOrTheLastShardCanRebuild(t *testing.T) {
-	p := NewPlanner(NewState("new", cluster.Settings{Shards: 4, Replicas: 2, MinCopies: 1}), Options{}, 0)
-	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 3))
-	_, err := p.Rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{"b", "c"}}, 7)
-	knownbug.Shows(t, "folders of release 0.2.0 cannot rebuild the service without a copy of the last shard", err)
+	for _, c := range []struct {
+		counts cluster.ShardCounts
+		works  int
+	}{{cluster.ShardCounts{Least: 4, Beyond: 5}, 4}, {cluster.ShardCounts{Least: 4, Beyond: 6}, 0}, {cluster.ShardCounts{Least: 3, Beyond: 5}, 3}} {
+		for shards := 3; shards <= 5; shards++ {
+			p := NewPlanner(NewState("new", cluster.Settings{Shards: shards, Replicas: 2, MinCopies: 1}), Options{}, 0)
+			r := survivor("a", cluster.Binding{Cluster: "old"}, 3)
+			r.ShardCounts = c.counts
+			_ = p.Register(0, r)
+			if _, err := p.Rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{"b", "c"}}, 7); (err == nil) != (shards == c.works) {
+				t.Errorf("with keys that allow %v, --shards %d gives the error %v", c.counts, shards, err)
+			}
+		}
+	}
 }
 
 func TestANodeThatWasRemovedAfterARebuildCannotBringItsCopiesBack(t *testing.T) {

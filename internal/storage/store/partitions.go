@@ -1,0 +1,59 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/rows"
+)
+
+// SomePartitions returns up to limit of the partitions that have keys on disk, and fewer
+// if it cannot read them. Any goroutine but the owner may call it.
+func (s *Shard) SomePartitions(limit int) (partitions [][]byte) {
+	d := s.db.Load()
+	if !d.enter() {
+		return nil
+	}
+	defer d.leave()
+	if d.disk == nil {
+		return nil
+	}
+	start, end := Selection{KeysOnly: true}.bounds()
+	for found := true; found && len(partitions) < limit; {
+		found = false
+		_ = d.disk.Read(func(r *disk.Reader) error {
+			return r.Scan(start, end, func(key, _ []byte) (bool, error) {
+				rest := wire.NewDecoder(key[1:])
+				if length := rest.Fixed(2); length != nil {
+					if name := rest.Fixed(uint64(binary.BigEndian.Uint16(length))); len(name) > 0 {
+						partitions, found = append(partitions, slices.Clone(name)), true
+					}
+				}
+				return false, nil
+			})
+		})
+		if found {
+			start = wire.PrefixEnd(rows.AppendStored(nil, rows.Data, partitions[len(partitions)-1], nil))
+		}
+	}
+	return partitions
+}
+
+// PartitionsIn returns the partition of each transaction in an entry's payload, into which they point.
+func PartitionsIn(payload []byte) (partitions [][]byte) {
+	var header entryHeader
+	d := wire.NewDecoder(payload)
+	if len(payload) == 0 || header.decode(&d) != nil || header.kind == entryChecksum || header.kind == entryRestore {
+		return nil
+	}
+	for d.More() {
+		changes, _ := decodeTransaction(&d, nil)
+		if d.Err() != nil {
+			return nil
+		}
+		partitions = append(partitions, changes[0].key.Partition)
+	}
+	return partitions
+}
