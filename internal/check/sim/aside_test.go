@@ -32,7 +32,7 @@ func (s script) scar(acknowledged bool) (scarred []*node, left []cluster.Positio
 		n.disk.runs, stored.log[end+1] = nil, cluster.Entry{}
 		left = []cluster.Position{stored.log[end+2].Position, stored.log[end+3].Position}
 	}
-	s.losses = scarred
+	s.losses = slices.Clone(scarred)
 	return scarred, left
 }
 
