@@ -8,7 +8,7 @@
 
 **Fix.** A member goes only by a committed change of a leader that it has known. A leader that has seen none records the restart as its first change, and proposes that until it commits. Any other leader begins with a change that carries only the clock. Without that, a rolling restart of a quiet service looks like a restart of the whole.
 
-At first a member that began with an empty folder never recorded a restart, since a new cluster must start at epoch 1. It could be elected in the same window, beside members on older folders. It is now exempt only while the state is blank, as a new cluster's is. Folders with a blank state are those of a first start in which this member came last, so nothing is left to tell.
+At first a member that began with an empty folder never recorded a restart, since a new cluster must start at epoch 1. It could be elected in the same window, beside members on older folders. It is now exempt only while the state has no node, like a new cluster's. My first test for that was the version 0, which no state has, and `TestARollingRestartOfAQuietServiceIsNoRestartOfTheWhole` caught it. Folders with no node are those of a first start in which this member came last, so nothing is left to tell.
 
 **Cost.** One more Raft entry at each change of leader, which registrations wait for.
 
