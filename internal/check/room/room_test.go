@@ -159,7 +159,7 @@ func TestANodeWithNoRoomForAMergeIsGivenNothingAndStatusSaysSo(t *testing.T) {
 
 // The shard fits the new node, but not together with what that has logged as a stand-in.
 func TestARepairFromTheLogsLeavesTheReserveAlone(t *testing.T) {
-	r := start(t, launch.Settings{Nodes: 3, Shards: 1}, 0, "--stand-in-grace", "5s")
+	r := start(t, launch.Settings{Nodes: 3, Shards: 1}, 0, "--stand-in-grace", "1h")
 	r.putSaves("p", 80)
 	r.flush()
 	r.diskSize = 100 * mib
@@ -171,6 +171,10 @@ func TestARepairFromTheLogsLeavesTheReserveAlone(t *testing.T) {
 		// A refusal for want of room is right.
 		_, _ = r.client.Commit(r.Context(), catena.NewTxn("p").Put(fmt.Sprint("save-", i), make([]byte, mib)))
 	}
+	// A grace period that ended by itself could do so before those writes, and the copy would then fit.
+	operator := r.Admin()
+	defer operator.Close()
+	r.eventually("the missing node is given up", func() bool { return operator.DeclareDestroyed(r.Context(), "node3") == nil })
 	expectReserves := func() {
 		for _, n := range r.status().Nodes {
 			if n.Disk.State == cluster.DiskExhausted {
