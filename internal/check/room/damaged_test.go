@@ -23,7 +23,7 @@ func TestADamagedCopyMakesWayOnAnExhaustedDisk(t *testing.T) {
 	r.putSaves("p", 80)
 	r.flush()
 	victim := r.Nodes()[0]
-	r.setDisk(victim, size, size-diskuse.Allocated(victim.Dir))
+	r.fillDisk(victim, size, 0)
 	r.eventually("the log has given its space back", func() bool { return diskuse.Allocated(victim.Dir+"/log") < 20*mib })
 	r.must(victim.Stop(patience))
 	_, err := r.client.Commit(r.Context(), catena.NewTxn("p").ClearPartition())
@@ -33,7 +33,8 @@ func TestADamagedCopyMakesWayOnAnExhaustedDisk(t *testing.T) {
 	r.must(err)
 	r.must(os.Remove(marks[0]))
 	for piece := piecesLeft; piece < 32; piece++ {
-		r.must(os.Remove(fmt.Sprint(victim.Dir, "/reserve/", piece)))
+		// The node may have used some itself.
+		r.must(os.RemoveAll(fmt.Sprint(victim.Dir, "/reserve/", piece)))
 	}
 	r.must(errors.Join(os.RemoveAll(victim.Dir+"/backing"), os.RemoveAll(victim.Dir+"/spare")))
 	taken := size - diskuse.Allocated(victim.Dir)

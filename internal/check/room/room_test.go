@@ -84,6 +84,11 @@ func (r *rig) setDisk(p *testcluster.Process, size, taken int64) {
 	r.must(syscall.Kill(p.PID(), fault.Signal))
 }
 
+// fillDisk leaves a node so many bytes. A wait for a full disk must repeat it, since logs and spare files give space back at any time.
+func (r *rig) fillDisk(p *testcluster.Process, size, left int64) {
+	r.setDisk(p, size, size-diskuse.Allocated(p.Dir)-left)
+}
+
 // command returns all that a command prints until it ends, or until the limit.
 func (r *rig) command(limit time.Duration, args ...string) string {
 	ctx, cancel := context.WithTimeout(r.Context(), limit)
@@ -275,9 +280,9 @@ func TestADiskAtItsLimitHoldsNoDeletesForASpareThatDoesNotExist(t *testing.T) {
 	r := start(t, launch.Settings{Nodes: 3, Shards: 2}, size)
 	victim, held := r.Nodes()[0], 0
 	for range fills {
-		r.setDisk(victim, size, size-diskuse.Allocated(victim.Dir)-8*mib)
 		var longest time.Duration
 		r.eventually("a write is refused", func() bool {
+			r.fillDisk(victim, size, 8*mib)
 			began := time.Now()
 			_, err := r.client.Commit(r.Context(), catena.NewTxn("p").Delete("k"))
 			r.must(err)
@@ -320,10 +325,13 @@ func TestStatusNamesWhatHoldsSpace(t *testing.T) {
 	r.must(chain[2].Stop(patience))
 	r.awaitStatus(`the log, which keeps all writes of the shards that it stands in for \(0\)`)
 
-	for _, p := range chain[:2] {
-		r.setDisk(p, size, size-diskuse.Allocated(p.Dir)-10*mib)
-	}
-	r.awaitStatus(chain[1].Name + ` +\d\d\d MiB +files outside its folder`)
+	outside := regexp.MustCompile(chain[1].Name + ` +\d\d\d MiB +files outside its folder`)
+	r.eventually("the status matches "+outside.String(), func() bool {
+		for _, p := range chain[:2] {
+			r.fillDisk(p, size, 10*mib)
+		}
+		return outside.MatchString(r.command(patience, "status"))
+	})
 	// A cut-over may be the way out of full disks.
 	if out := r.command(patience, "freeze"); !strings.Contains(out, "froze the 1 shards") {
 		t.Errorf("on full disks, freeze printed: %s", out)
