@@ -46,6 +46,8 @@ type Answer struct {
 	Settings cluster.Settings `json:"settings"`
 	standing
 	Leading bool `json:"leading"`
+	// Settled says that it has had a leader since its start.
+	Settled bool `json:"settled,omitempty"`
 	// Waiting, if not empty, says what it needs before it can take part: answers, or its disk.
 	Waiting string `json:"waiting,omitempty"`
 	// Hears counts the storage nodes that reach it.
@@ -88,6 +90,7 @@ func (g *Group) answer() *Answer {
 	defer g.mu.Unlock()
 	a.standing = g.disk.standing()
 	a.Waiting, a.Leading = cmp.Or(g.heldUpLocked(), g.waitingFor), g.leadsLocked()
+	a.Settled = g.gaps.term != 0
 	return a
 }
 

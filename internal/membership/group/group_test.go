@@ -77,7 +77,7 @@ func TestStartSpendsTheVoteOfAHigherTerm(t *testing.T) {
 		time.Sleep(2 * time.Second) // the leader steps down
 		m := followers[0]
 		m.restartWith(lostDisk(m))
-		time.Sleep(time.Second)
+		time.Sleep(longestElection + time.Second) // it first leaves the election to the others
 		m.stop()
 		d, err := openDisk(m.disk, "data", nil)
 		if err != nil {

@@ -1,9 +1,12 @@
 package group
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/catena/internal/base/knownbug"
 )
 
 // pause holds all of Raft's messages for d.
@@ -41,4 +44,59 @@ func TestALeaderOutlastsPausesThatHaveBeenSeenBefore(t *testing.T) {
 			t.Fatal("a calm group is still slow to replace its leader")
 		}
 	})
+}
+
+// restartAgainAndAgain has the leader die soon after each of its starts, and reports whether another member then led for long.
+func restartAgainAndAgain(w *world, looper *member, up time.Duration) bool {
+	const lasting = 5 * time.Second
+	var term uint64
+	var since time.Time
+	for began := time.Now(); time.Since(began) < 30*time.Second; {
+		looper.stop()
+		time.Sleep(100 * time.Millisecond)
+		looper.start()
+		time.Sleep(up)
+		var leading uint64
+		w.mu.Lock()
+		for _, m := range w.members {
+			if m != looper {
+				leading = max(leading, m.leading)
+			}
+		}
+		w.mu.Unlock()
+		if leading == 0 || leading != term {
+			term, since = leading, time.Now()
+		} else if time.Since(since) >= lasting {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAMemberThatDiesAfterEachStartLeavesTheOthersALeader(t *testing.T) {
+	for _, up := range []time.Duration{100, 300, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			w := startWorld(t, 3)
+			// Pauses stretch the others' time-outs.
+			for _, d := range []time.Duration{300, 900} {
+				w.pause(d * time.Millisecond)
+				time.Sleep(time.Second)
+			}
+			if leader, _ := w.roles(); !restartAgainAndAgain(w, leader, up*time.Millisecond) {
+				t.Errorf("no leader lasted beside a member that runs for %d ms at a time", up)
+			}
+		})
+	}
+}
+
+func TestAMemberThatDiesAfterEachStartLeavesTheOthersALeaderWhileAnotherIsDown(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, 5)
+		leader, followers := w.roles()
+		if followers[0].stop(); !restartAgainAndAgain(w, leader, 300*time.Millisecond) {
+			broken = errors.New("no leader lasted")
+		}
+	})
+	knownbug.MayShow(t, "with a member missing, each start of another unseats the leader", broken)
 }

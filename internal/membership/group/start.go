@@ -15,8 +15,12 @@ import (
 	"example.com/catena/internal/base/sleep"
 )
 
-// askPause is the pause between two rounds of questions.
-const askPause = 50 * time.Millisecond
+const (
+	// askPause is the pause between two rounds of questions.
+	askPause = 50 * time.Millisecond
+	// longestElection is the longest time-out that Raft can draw.
+	longestElection = 2 * electionTicks * slowestTick
+)
 
 // inquire asks the peers, and then every member that their answers bring to light.
 func (g *Group) inquire(ctx context.Context) *inquiry {
@@ -54,6 +58,10 @@ func (g *Group) hear(ctx context.Context) (verdict, error) {
 		v, err := q.judge()
 		if _, waiting := errors.AsType[*waitError](err); waiting && g.askForFreshEntry(ctx, q) {
 			v, err = q.judge()
+		}
+		// A start with no leader begins a new term. One that came again and again would keep the others from ever having a leader.
+		if v.electing && time.Since(began) < longestElection {
+			err = waitf("waiting for the other members to elect a leader")
 		}
 		wait, waiting := errors.AsType[*waitError](err)
 		if !waiting {

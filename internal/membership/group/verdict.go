@@ -28,6 +28,8 @@ type verdict struct {
 	floor position
 	// led says that the member may follow the leader of term, instead of unseating it.
 	led bool
+	// electing says that there is no leader, and that a majority of settled members can elect one without this member.
+	electing bool
 }
 
 // inquiry is one round of questions to the other members.
@@ -111,6 +113,7 @@ func (q *inquiry) judge() (verdict, error) {
 	}
 	absent, majority := q.absent()
 	v.led = len(absent) == 0 && q.self.Charter != nil && slices.ContainsFunc(known, func(a *Answer) bool { return a.Leading && a.Term == v.term })
+	v.electing = q.electing(roster)
 	const why = "waiting to hear from %s, since this member's own disk may be out of date"
 	switch {
 	case fresh || len(absent) == 0:
@@ -120,6 +123,19 @@ func (q *inquiry) judge() (verdict, error) {
 		return verdict{}, waitf(why+". %s", list(absent), offer(absent))
 	}
 	return v, nil
+}
+
+func (q *inquiry) electing(roster Roster) bool {
+	settled := 0
+	for _, a := range q.known() {
+		if a.Leading {
+			return false
+		}
+		if a.Settled && a.Waiting == "" && roster.id(a.Address) != 0 {
+			settled++
+		}
+	}
+	return 2*settled > len(roster.Seats)
 }
 
 // checkSeat fails if this member has been replaced.
