@@ -104,8 +104,8 @@ type hoard struct {
 	// next is the first number that has not been tried. Those below checked have been through worksWhileFull.
 	next    atomic.Int64
 	checked int64
-	// refused is a write that a full disk has turned away.
-	refused *catena.Txn
+	// refused is the crate whose write a full disk has turned away.
+	refused int64
 }
 
 func crate(n int64) string { return "crate-" + strconv.FormatInt(n, 10) }
@@ -162,9 +162,9 @@ func (r *rig) fillUp() *hoard {
 // worksWhileFull checks a refusal, and then all that a full disk must not stop.
 func (h *hoard) worksWhileFull() {
 	h.until("a write is refused", func() bool {
-		txn := putCrate(h.next.Add(1) - 1)
-		_, err := h.client.Commit(h.ctx, txn)
-		if h.refused = txn; !isDiskFull(err) {
+		h.refused = h.next.Add(1) - 1
+		_, err := h.client.Commit(h.ctx, putCrate(h.refused))
+		if !isDiskFull(err) {
 			h.must(err)
 		}
 		return errors.Is(err, catena.ErrRetryable)
@@ -195,16 +195,26 @@ func (h *hoard) deleteHalf() {
 	h.awaitRoom()
 }
 
-// awaitRoom repeats the refused write, whose ID must still be free.
+// awaitRoom repeats the refused write, which must have had no effect, and whose ID must still be free.
+// Its being a replay would not show that, since the client may send the repeat twice.
 func (h *hoard) awaitRoom() {
-	h.until("the refused write is applied", func() bool {
-		result, err := h.client.Commit(h.ctx, h.refused)
-		if isDiskFull(err) {
-			return false
-		}
-		if h.must(err); result.Replay {
-			h.must(errors.New("a write that was turned away had taken effect"))
-		}
-		return true
-	})
+	partition := crate(h.refused)
+	contentAfter := func(what string, txn *catena.Txn) []byte {
+		h.until(what+" is applied", func() bool {
+			_, err := h.client.Commit(h.ctx, txn)
+			if !isDiskFull(err) {
+				h.must(err)
+			}
+			return err == nil
+		})
+		stored, err := h.client.Get(h.ctx, partition, "content")
+		h.must(err)
+		return stored.Bytes
+	}
+	if len(contentAfter("a write beside the refused one", catena.NewTxn(partition).Put("label", []byte("new")))) > 0 {
+		h.must(errors.New("a write that was turned away had taken effect"))
+	}
+	if !bytes.Equal(contentAfter("the refused write", putCrate(h.refused)), savedGame(crateSize)) {
+		h.must(errors.New("a write that was turned away had used up its ID"))
+	}
 }
