@@ -63,11 +63,15 @@ func (l *Log) Quiet(now time.Time) bool {
 
 // oversizedLocked reports whether the log is far over its target, and a new segment would let an old one go.
 func (l *Log) oversizedLocked() bool {
-	var total int64
+	if l.spare == nil {
+		return false
+	}
+	// The spare may be from before the target fell.
+	total := int64(l.spare.size)
 	for _, f := range slices.Concat(l.segments, l.pinned) {
 		total += f.weight()
 	}
-	if total <= 2*l.target || l.spare == nil {
+	if total <= 2*l.target {
 		return false
 	}
 	unabsorbed, _ := l.findUnabsorbedLocked(l.segments[0])

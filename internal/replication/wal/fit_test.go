@@ -9,6 +9,42 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
+// sizeOfLog leaves out a file that goes during the count.
+func sizeOfLog(t *testing.T, fs vfs.FS) (total int64) {
+	names, err := fs.List(testDir)
+	must(t, err)
+	for _, name := range names {
+		if info, err := fs.Stat(fs.PathJoin(testDir, name)); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func TestAnIdleLogGivesBackItsNextSegmentToo(t *testing.T) {
+	const entries, entrySize = 144, 64 << 10
+	fs := vfs.NewMem()
+	l := mustOpen(t, Options{FS: fs, Dir: testDir, SizeCap: 256 << 20, FlushAfter: 128 << 20})
+	s := l.Shard(0)
+	s.SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}})
+	for seq := range cluster.Seq(entries) {
+		l.Await(s.Append(sized(seq+1, entrySize)))
+		// The segments' sizes depend on when each is prepared.
+		for hasSpare := false; !hasSpare; time.Sleep(time.Millisecond) {
+			l.mu.Lock()
+			hasSpare = l.spare != nil
+			l.mu.Unlock()
+		}
+	}
+	s.Absorbed(entries)
+	for deadline := time.Now().Add(time.Minute); sizeOfLog(t, fs) > 2*leastTarget; time.Sleep(time.Millisecond) {
+		if l.Fit(0); time.Now().After(deadline) {
+			t.Fatalf("the log still takes %d bytes", sizeOfLog(t, fs))
+		}
+	}
+	must(t, l.Close())
+}
+
 func TestAnIdleLogGivesBackOnlyWhatIsAbsorbed(t *testing.T) {
 	const entries, entrySize = 640, 64 << 10
 	fs := vfs.NewMem()
@@ -18,17 +54,6 @@ func TestAnIdleLogGivesBackOnlyWhatIsAbsorbed(t *testing.T) {
 	s.SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}})
 	for seq := range cluster.Seq(entries) {
 		l.Await(s.Append(cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: seq + 1}, Payload: make([]byte, entrySize)}))
-	}
-	// A file that goes during the count does not count.
-	size := func() (total int64) {
-		names, err := fs.List(testDir)
-		must(t, err)
-		for _, name := range names {
-			if info, err := fs.Stat(fs.PathJoin(testDir, name)); err == nil {
-				total += info.Size()
-			}
-		}
-		return total
 	}
 
 	if s.WantsFlush() {
@@ -40,9 +65,9 @@ func TestAnIdleLogGivesBackOnlyWhatIsAbsorbed(t *testing.T) {
 		t.Fatalf("on a full disk the log holds %v, and WantsFlush is %v", spans, s.WantsFlush())
 	}
 	s.Absorbed(entries - 1)
-	for deadline := time.Now().Add(time.Minute); size() > 3*leastTarget; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); sizeOfLog(t, fs) > 3*leastTarget; time.Sleep(time.Millisecond) {
 		if l.Fit(0); time.Now().After(deadline) {
-			t.Fatalf("the log still takes %d bytes", size())
+			t.Fatalf("the log still takes %d bytes", sizeOfLog(t, fs))
 		}
 	}
 	must(t, l.Close())
