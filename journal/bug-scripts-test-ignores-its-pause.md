@@ -12,4 +12,8 @@ The same run, at a load of 300 to 450 on 32 cores, had two more failures, and I 
 
 **Test.** `TestScriptsAcrossChangesOfHead` itself.
 
-**Second reading,** by a model that wrote none of it. The present form is stricter than that of a570c7c. That one repeated a call after a gateway's word of a stall or a change of epoch. This one also needs a pause during the call for the first. The cluster, the scripts and the three changes of head are the same.
+**Second reading,** by a model that wrote none of it. That form was stricter than that of a570c7c. The older one repeated a call after a gateway's word of a stall or a change of epoch. The newer also needed a pause during the call for the first. The cluster, the scripts and the three changes of head are the same.
+
+**It still needed speed.** With the race detector on three crowded cores, that model saw it fail in two ways, with no pause and no change of epoch. Small calls on streams were turned away for a stall, which a busy machine causes as well as a pause does. And one of the four doors' greatest requests waited its 10 s for memory behind the others. The manual allows both, and `TestScripts` could meet them too.
+
+**Second fix.** Both tests now time their calls, and no longer watch the pause. A word of a stall is excused only if one of their calls has taken half a second, and "no room" only if the call itself has taken 10 s. The second is an excuse that a570c7c lacked. Two things are stricter than there: each repeat needs its own excuse, and a call that was turned away as retryable must not come back as a replay.

@@ -15,15 +15,6 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-// pauses counts their starts and ends. A gateway may turn calls away while the head is paused, before any epoch has changed.
-type pauses struct{ atomic.Int64 }
-
-// watch returns a function that reports whether a head has been paused at any time since.
-func (p *pauses) watch() func() bool {
-	before := p.Load()
-	return func() bool { return before%2 == 1 || p.Load() != before }
-}
-
 func TestScriptsAcrossChangesOfHead(t *testing.T) {
 	const changes = 3
 	c := testcluster.New(t, testcluster.Options{FirstPort: 22000, Settings: launch.Settings{Nodes: 6, Shards: 1}})
@@ -56,7 +47,7 @@ func TestScriptsAcrossChangesOfHead(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	var paused pauses
+	var calls waits
 	var ending atomic.Bool
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -66,7 +57,7 @@ func TestScriptsAcrossChangesOfHead(t *testing.T) {
 			callers.Go(func() {
 				// One round of the greatest requests takes as long as many of the others.
 				for round := 0; round == 0 || !ending.Load() && name != "limits"; round++ {
-					if err := follow(ctx, t, c, call, steps, &paused); err != nil {
+					if err := follow(ctx, t, c, call, steps, &calls); err != nil {
 						t.Errorf("%s/%s: %v", door, name, err)
 						return
 					}
@@ -76,13 +67,11 @@ func TestScriptsAcrossChangesOfHead(t *testing.T) {
 	}
 	for range changes {
 		old := head()
-		paused.Add(1)
 		old.Pause()
 		for head() == old {
 			time.Sleep(10 * time.Millisecond)
 		}
 		old.Resume()
-		paused.Add(1)
 		if err := c.WaitWhole(ctx); err != nil {
 			t.Fatal(err)
 		}

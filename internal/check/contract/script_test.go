@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"reflect"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -188,11 +187,14 @@ func (s step) document(partition string) []byte {
 }
 
 func TestScripts(t *testing.T) {
+	var calls waits
 	for door, call := range doors(address) {
 		for name, steps := range scripts() {
 			t.Run(door+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				if err := follow(t.Context(), t, shared, call, steps, new(pauses)); err != nil {
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+				defer cancel()
+				if err := follow(ctx, t, shared, call, steps, &calls); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -200,36 +202,35 @@ func TestScripts(t *testing.T) {
 	}
 }
 
-// follow takes a script through a new partition. It repeats a call, and lets a first attempt be a replay, only after a fault.
-func follow(ctx context.Context, t *testing.T, c *testcluster.Cluster, call caller, steps []step, paused *pauses) error {
+// follow takes a script through a new partition. It repeats a call only if a chain has changed, or the gateway has rightly
+// turned it away. It lets the answer be a replay only after such a change, or after an attempt that ended as unknown.
+func follow(ctx context.Context, t *testing.T, c *testcluster.Cluster, via caller, steps []step, calls *waits) error {
 	before, err := epochsOf(ctx, c)
 	if err != nil {
 		return err
 	}
 	partition := newPartition()
 	for i, s := range steps {
-		request, want := s.document(partition), s.reply
-		metPause := paused.watch()
-		reply, err := call(ctx, s.call, request)
-		matches := func() bool { return err == nil && contains(parse(t, reply), parse(t, []byte(want))) }
-		if matches() {
-			continue
-		}
-		if metPause() && metStall.Match(reply) || !before.lasted(ctx) {
-			for err == nil && (outcomeIn(reply) == "UNKNOWN" || outcomeIn(reply) == "RETRYABLE") {
-				reply, err = call(ctx, s.call, request)
+		for request, want := s.document(partition), s.reply; ; {
+			reply, turnedAway, err := calls.attempt(ctx, via, s.call, request)
+			matches := func() bool { return err == nil && contains(parse(t, reply), parse(t, []byte(want))) }
+			if matches() {
+				break
 			}
-			want = strings.ReplaceAll(want, `,"replay":null`, "")
-		}
-		if !matches() {
-			return errors.Join(fmt.Errorf("step %d: %.300s\ngot  %.600s\nwant %.300s", i, s.request, reply, want), err)
+			changed, outcome := !before.lasted(ctx), outcomeIn(reply)
+			if changed || turnedAway && outcome == "UNKNOWN" {
+				want = strings.ReplaceAll(want, `,"replay":null`, "")
+			}
+			if matches() {
+				break
+			}
+			if again := turnedAway || changed && err == nil && (outcome == "UNKNOWN" || outcome == "RETRYABLE"); !again {
+				return errors.Join(fmt.Errorf("step %d: %.300s\ngot  %.600s\nwant %.300s", i, s.request, reply, want), err)
+			}
 		}
 	}
 	return nil
 }
-
-// metStall finds a gateway's word that a call has made way for others, since its shard has stood still.
-var metStall = regexp.MustCompile(`the shard does not answer|calls that wait for this shard`)
 
 func TestAPagesGuardRevalidatesIt(t *testing.T) {
 	p := newPartition()
