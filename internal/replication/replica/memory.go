@@ -103,14 +103,24 @@ func (r *replica) watchProgress() {
 	}
 	stuck := r.now-l.movedAt >= maxQueueDelay
 	if l.stuck.Store(stuck); stuck {
-		stopped := r.now >= time.Duration(r.set.slowUntil.Load()) || r.now-l.movedAt >= slowPatience
-		if stopped && l.large.Overdraws() {
-			r.set.passedOverdrafts.Add(1)
-			l.large.EndOverdraft()
+		if r.now >= time.Duration(r.set.slowUntil.Load()) || r.now-l.movedAt >= slowPatience {
+			r.passOverdraft(&l.large)
 		}
-		l.moved.EndOverdraft()
+		r.passOverdraft(&l.moved)
 		r.refuseQueued(&r.writes.bulk.queue, r.now, overloaded)
 	}
+}
+
+func (r *replica) passOverdraft(lease *ledger.Lease) {
+	if lease.Overdraws() {
+		r.set.passedOverdrafts.Add(1)
+		lease.EndOverdraft()
+	}
+}
+
+// stuckWithoutRoom reports whether the head must run no more calls until it has applied an entry. Any of them may move a large value.
+func (r *replica) stuckWithoutRoom() bool {
+	return r.leases.stuck.Load() && r.set.Ledger.Reads.Free() == 0
 }
 
 // probe has an idle head propose an empty entry after a stuck one has passed the overdraft on. One fault stops many chains, and a

@@ -40,12 +40,15 @@ func newManyChains(t *testing.T, stalled ...bool) *manyChains {
 
 // put sends a frame as a connection of its own would, and returns its call's tag. It returns once the frame is admitted or waits.
 func (m *manyChains) put(shard cluster.ShardID, size int) wire.Tag {
+	return m.commit(shard, wire.Op{Code: wire.OpPut, Key: []byte("key"), Value: make([]byte, size)})
+}
+
+func (m *manyChains) commit(shard cluster.ShardID, op wire.Op) wire.Tag {
 	partition := "p"
 	for cluster.ShardOf(partition, m.shards) != shard {
 		partition += "p"
 	}
 	m.tag++
-	op := wire.Op{Code: wire.OpPut, Key: []byte("key"), Value: make([]byte, size)}
 	request := wire.Request{Kind: wire.KindCommit, Partition: []byte(partition), Name: fmt.Append(nil, m.tag), Ops: op.Append(nil)}
 	body := wire.AppendCall(nil, m.tag, time.Hour, request.Append(nil))
 	c := &client{sender: m.sender, hangUp: m.hangUp, set: m.set}
@@ -265,5 +268,31 @@ func TestChainsThatHaveStoppedTogetherDoNotEachKeepALargeWrite(t *testing.T) {
 	m.expect(first, wire.Applied)
 	m.awaitMoving(1)
 	m.expect(m.put(1, largeValue), wire.Applied)
+	m.node.awaitEmptyLedger()
+}
+
+func TestChainsThatHaveStoppedTogetherDoNotEachKeepAMovedValue(t *testing.T) {
+	m := newManyChains(t, true, true)
+	m.heal()
+	for shard := range cluster.ShardID(2) {
+		m.expect(m.put(shard, 2*largeValue), wire.Applied)
+	}
+	m.node.awaitEmptyLedger()
+	m.node.slowUntil.Store(0)
+	m.node.rig.cut.Store(true)
+	move := wire.Op{Code: wire.OpMove, Key: []byte("key"), Value: []byte("other")}
+	first := m.commit(0, move)
+	m.outwait(0)
+	m.outwait(1)
+	second := m.commit(1, move)
+	m.node.rig.until("the second move is answered", func() bool {
+		m.node.Tick()
+		return m.reply(second) != nil
+	})
+	m.expect(second, wire.Retryable)
+	m.heal()
+	m.expect(first, wire.Applied)
+	m.awaitMoving(1)
+	m.expect(m.commit(1, move), wire.Applied)
 	m.node.awaitEmptyLedger()
 }

@@ -73,7 +73,7 @@ type Set struct {
 	smallWriteAt atomic.Int64
 	// slowUntil is the time until which the node's chains count as slow. See watchProgress.
 	slowUntil atomic.Int64
-	// passedOverdrafts counts those of large writes that stuck heads have passed on. See probe.
+	// passedOverdrafts counts those that stuck heads have passed on. See probe.
 	passedOverdrafts atomic.Uint64
 
 	turnedAway  TurnedAway

@@ -67,7 +67,7 @@ func (r *replica) propose() bool {
 	}
 	_, bytes := r.chain.Uncommitted()
 	shortage, window := r.headLimits()
-	if bytes >= window || max(w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() {
+	if bytes >= window || max(w.held, r.store.OverlaySize()/overlayShares) >= r.set.share() || r.stuckWithoutRoom() {
 		return false
 	}
 	w.openAt = r.now
