@@ -53,6 +53,7 @@ type restore struct {
 	Options
 	manifest *Manifest
 	http     *http.Client
+	flight   *flight
 	// origins has each shard's, as of the last step that all took.
 	origins []store.Origin
 	// due counts the backup's records that belong to each shard, in the files that have been read.
@@ -66,7 +67,7 @@ func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
 		return nil, err
 	}
 	r := &restore{
-		Cluster: c, Options: o, manifest: m, http: c.network.HTTPClient(),
+		Cluster: c, Options: o, manifest: m, http: c.network.HTTPClient(), flight: newFlight(),
 		origins: make([]store.Origin, c.Settings.Shards), due: make([]atomic.Uint64, c.Settings.Shards),
 	}
 	defer r.http.CloseIdleConnections()
@@ -193,7 +194,12 @@ func (r *restore) take(ctx context.Context, shard cluster.ShardID, step *store.R
 		payload = step.Payload(time.Now())
 	}
 	var answer restoreAnswer
-	if err := r.persist(ctx, func() error { return r.post(ctx, r.http, shard, payload, &answer) }); err != nil {
+	post := func() error { return r.post(ctx, r.http, shard, payload, &answer) }
+	attempt := post
+	if step != nil && step.Kind == store.LoadRecords {
+		attempt = func() error { return r.flight.run(len(payload), post) }
+	}
+	if err := r.persist(ctx, attempt); err != nil {
 		return store.Origin{}, fmt.Errorf("shard %d: %w", shard, err)
 	}
 	origin := answer.Origin
