@@ -10,4 +10,6 @@
 
 Reading less ahead from the disk seemed to gain nothing, so I left it out. That was wrong: the script keeps its values in memory. The model tester of the fix moved 60 cold values of 1 MB, and saw 153 MiB. A call now reads 16 MiB ahead, where it read 48. That script then gave 130 and 127 MiB, and 106 for a commit that is refused, which had 141. So such a commit can still just pass the least budget, as a valid one of 16 MiB may.
 
+Measured again at cb3c216, with cgo, in single runs: 110 values of 400 kB gave 117 MiB of 128, from the tables and from the disk. The 60 cold values of 1 MB gave 139. The manual asks 256 MiB for values of that size, and nothing was changed.
+
 **Test.** `TestACommitThatMovesTooMuchReadsLittleMoreThanTheLimit`, `TestACommitReadsNoMoreAheadThanItCanMove` and `TestACommitReservesAllThatItCopiesOutOfTheTables` failed before. `TestOnlyTheMovedValuesThatRemainCount` pins what stays valid.
