@@ -10,8 +10,8 @@
 
 **The same with moves.** A small commit that moves a value of 4 MB overdraws `reads`, and a stuck head passed that on too. 150 of them in such a stall took a node to 377 MiB. That overdraft now starts the empty entries as well. A head cannot refuse a move by its size, so a stuck one runs no calls while `reads` has nothing free. That run then gave 230 MiB. The calls wait, and are turned away as retryable after a second, as behind a full window.
 
-**Not chosen.** Keeping the overdraft once stuck chains fill the account. Sound chains' large writes would then wait for as long as the others are down.
+**Stalled databases.** The model tester of the core then stalled only one node's databases. An empty entry needs no room in the tables, so it committed, and nodes reached 266 to 294 MiB. So a stuck head now keeps the overdraft while the account's other holders have 24 floors. Two runs gave 236 and 227 MiB, with twelve saves held. That bound alone would have done for memory, but sound chains' large calls wait behind it. The empty entries keep an ordinary fault far below it.
 
-**Cost.** One empty entry for each shard that the node leads, each time that the overdraft is passed on. Large writes to the stopped chains end as retryable, where one for each ended as unknown or was applied late.
+**Cost.** One empty entry for each shard that the node leads, each time that the overdraft is passed on. Large writes to the stopped chains end as retryable, where one for each ended as unknown or was applied late. At the bound, the node takes no large write, or serves no large read if moves have filled it, until a stuck chain goes on or its head steps down.
 
-**Test.** `TestChainsThatHaveStoppedTogetherDoNotEachKeepALargeWrite`, `TestChainsThatHaveStoppedTogetherDoNotEachKeepAMovedValue` and `TestSavesToManyChainsThatHaveStoppedFitTheBudget` failed before.
+**Test.** `TestChainsThatHaveStoppedTogetherDoNotEachKeepALargeWrite`, `TestChainsThatHaveStoppedTogetherDoNotEachKeepAMovedValue`, `TestStuckHeadsPassTheOverdraftOnOnlyWhileTheNodeCanBearIt` and `TestSavesToManyChainsThatHaveStoppedFitTheBudget` failed before.

@@ -86,6 +86,8 @@ const (
 	slowFor = 2 * time.Second
 	// slowPatience is how long a stuck head may keep the overdraft meanwhile.
 	slowPatience = 10 * time.Second
+	// mostStuckFloors of the ledger are about what a node has room for, since a reservation stands for copies on other nodes too.
+	mostStuckFloors = 24
 )
 
 // watchProgress keeps a head whose entries go nowhere from holding up the large writes of other chains.
@@ -104,15 +106,16 @@ func (r *replica) watchProgress() {
 	stuck := r.now-l.movedAt >= maxQueueDelay
 	if l.stuck.Store(stuck); stuck {
 		if r.now >= time.Duration(r.set.slowUntil.Load()) || r.now-l.movedAt >= slowPatience {
-			r.passOverdraft(&l.large)
+			r.passOverdraft(&l.large, &r.set.Ledger.LargeWrites)
 		}
-		r.passOverdraft(&l.moved)
+		r.passOverdraft(&l.moved, &r.set.Ledger.Reads)
 		r.refuseQueued(&r.writes.bulk.queue, r.now, overloaded)
 	}
 }
 
-func (r *replica) passOverdraft(lease *ledger.Lease) {
-	if lease.Overdraws() {
+// passOverdraft keeps it while others hold all that the node can bear. A probe does not find a chain that has stopped for large entries only.
+func (r *replica) passOverdraft(lease *ledger.Lease, of *ledger.Account) {
+	if lease.Overdraws() && of.Reserved()-lease.Held() < mostStuckFloors*r.set.Ledger.Floor() {
 		r.set.passedOverdrafts.Add(1)
 		lease.EndOverdraft()
 	}

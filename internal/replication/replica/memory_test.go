@@ -296,3 +296,20 @@ func TestChainsThatHaveStoppedTogetherDoNotEachKeepAMovedValue(t *testing.T) {
 	m.expect(m.commit(1, move), wire.Applied)
 	m.node.awaitEmptyLedger()
 }
+
+// An empty entry does not show that a chain has stopped for large ones only, as with databases that take no more.
+func TestStuckHeadsPassTheOverdraftOnOnlyWhileTheNodeCanBearIt(t *testing.T) {
+	m := newManyChains(t, true, false)
+	others := m.node.Ledger.LargeWrites.Lease()
+	others.Set(mostStuckFloors * minShare)
+	m.put(0, largeValue)
+	next := m.put(1, largeValue)
+	m.node.rig.until("it waits", m.node.Ledger.LargeWrites.Awaited)
+	if m.outwait(0); !m.node.Ledger.LargeWrites.Awaited() {
+		t.Fatal("another large write was let in")
+	}
+	m.expect(m.put(1, 10), wire.Applied)
+	others.Set(others.Held() - minShare)
+	m.outwait(0)
+	m.expect(next, wire.Applied)
+}
