@@ -103,6 +103,24 @@ func TestAScarredLogNeedsNoOperatorAfterARebuild(t *testing.T) {
 	}
 }
 
+// The newest chain has a machine that is destroyed, and a joiner whose log was scarred before it joined.
+func TestAJoinerWithAnOlderScarShowsThatItsChainNeverOpened(t *testing.T) {
+	w := newWorld(t, 6, 3, 1, Options{})
+	chain, last, opened := w.chain(0), w.committed[0], w.config(0).Epoch
+	scarred, destroyed := chain[0], chain[1]
+	w.kill(w.machines...)
+	w.loseService()
+	scarred.Runs, scarred.copies[0].prefix, scarred.copies[0].log = nil, 0, []cluster.Span{{First: 1, Last: last}, {First: last + 2, Last: last + 2}}
+	w.start(scarred)
+	members := []cluster.Member{{Peer: destroyed.Peer, Role: cluster.Full}, {Peer: scarred.Peer, Role: cluster.Joiner}}
+	scarred.Memos = []cluster.Memo{{Epoch: opened + 2, Members: members, Opened: opened, Highest: opened + 2, Taken: opened, Held: true}}
+	w.kill(scarred)
+	w.startAll(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == destroyed })...)
+	w.rebuild(Attestation{Nodes: 6, Destroyed: []cluster.NodeName{destroyed.Node}})
+	w.run(time.Minute)
+	w.want(w.planner.Explain(0).Available, "the shard waits: %s", w.planner.Explain(0).Problem)
+}
+
 // The folders have no memos, and only the scarred one has a later epoch. A write in it shows that it opened, and so that the hole was committed.
 func TestWithoutMemosAScarredLogIsWaitedForOnlyIfItsLaterEpochHasAWrite(t *testing.T) {
 	for _, writes := range []cluster.Seq{0, 1} {

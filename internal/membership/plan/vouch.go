@@ -99,10 +99,12 @@ func (p *Planner) vouch(s *shard) {
 func (p *Planner) weighUnsure(s *shard, t *tally) {
 	chain := s.record.Evidence
 	most := s.record.farthest(t.pieces).tip
-	sound := slices.DeleteFunc(slices.Clone(t.pieces), func(c piece) bool {
+	// A scar from before the newest chain hides nothing of that, so such a copy is a witness too.
+	witnesses := slices.DeleteFunc(slices.Clone(t.pieces), func(c piece) bool {
 		i := indexOf(chain.Members, c.from.Node)
-		return !c.sound() || i >= 0 && c.Last.Epoch == chain.Epoch && !c.from.hasDisk(chain.Members[i].Run) || s.scarred(c, most)
+		return !c.sound() || i >= 0 && c.Last.Epoch == chain.Epoch && !c.from.hasDisk(chain.Members[i].Run)
 	})
+	sound := slices.DeleteFunc(slices.Clone(witnesses), func(c piece) bool { return s.scarred(c, most) })
 	if len(sound) == 0 {
 		return
 	}
@@ -110,7 +112,7 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	// A member that was not asked has no copy, so with its disk it shows that the chain never opened.
 	witnessed := slices.ContainsFunc(chain.Members, func(m cluster.Member) bool {
 		n := p.node(m.Node)
-		reported := slices.ContainsFunc(sound, func(c piece) bool { return c.from == n })
+		reported := slices.ContainsFunc(witnesses, func(c piece) bool { return c.from == n })
 		return n.hasDisk(m.Run) && (reported || !s.record.Config.Asks(m.Node))
 	})
 	// The folders of release 0.2.0 have no memos, so a copy may be of a later chain than any
