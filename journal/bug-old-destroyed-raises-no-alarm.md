@@ -13,3 +13,5 @@
 **What is left.** Release 0.2.0 kept no trace of an `accept-loss`, or of a recovery that went on after its grace period. Its state is then that of a recovery which left nothing out. The same holds once the node has registered with another folder.
 
 **Test.** `TestANodeThatAnOldReleaseTookForDestroyedKeepsItsCopies` fails without the fix.
+
+**The fix caused a bug,** which its model tester found on real processes, in 3 of 3 runs. If all of a chain's nodes had been declared destroyed and the shard had only waited, all came back under this alarm. No recovery could end it, and `discard` needs a full copy, so the shard stayed down. Now a copy gets no alarm while its node is of the last open epoch and no history has been chosen since. A recovery that then goes on records what it leaves out. `TestAShardThatHasWaitedForItsDestroyedNodesServesFromThemAfterTheUpgrade` failed first. Nodes that return only after that recovery still need their `discard`.

@@ -74,10 +74,17 @@ func (p *Planner) keepUnjudged() {
 		}
 		n.judged = true
 		for _, s := range p.shards {
-			if slices.ContainsFunc(s.knownCopies(), func(f folder) bool { return f.of == n }) && !s.record.alarmed(n.Node) {
+			hasCopy := slices.ContainsFunc(s.knownCopies(), func(f folder) bool { return f.of == n })
+			if hasCopy && !s.record.alarmed(n.Node) && !s.record.stillCountsOn(n.Node) {
 				const reason = "it was declared destroyed under a release that did not record whether the shard has its writes"
 				p.edit(s, func(r *ShardRecord) { r.raise(Alarm{Peer: n.Peer, Reason: reason, Vague: true}) })
 			}
 		}
 	}
+}
+
+// stillCountsOn reports whether the node is of the last open epoch, and no recovery has chosen a history since.
+func (r *ShardRecord) stillCountsOn(name cluster.NodeName) bool {
+	undecided := r.Config.Recovery != nil && r.Config.Recovery.Assembly == nil
+	return (r.Config.Open || undecided) && indexOf(r.lastOpen(), name) >= 0
 }

@@ -74,3 +74,25 @@ func TestANodeThatAnOldReleaseTookForDestroyedKeepsItsCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatHasWaitedForItsDestroyedNodesServesFromThemAfterTheUpgrade(t *testing.T) {
+	w := newWorld(t, 4, 3, 1, Options{})
+	chain := w.chain(0)
+	w.kill(chain...)
+	w.run(time.Minute)
+	for _, m := range chain {
+		w.commit(w.planner.DeclareDestroyed(m.Node))
+	}
+	w.run(time.Minute)
+	for _, m := range chain {
+		record := *w.state.nodes.get(m.Node)
+		record.Release, m.Memos = "", []cluster.Memo{{Held: true}}
+		w.commit(&Change{Format: 1, Base: w.state.Version(), Nodes: []*NodeRecord{&record}}, nil)
+	}
+	w.elect()
+	w.run(time.Second)
+	w.startAll(chain...)
+	w.run(time.Minute)
+	e := w.planner.Explain(0)
+	w.want(e.Whole && len(e.KeptBy) == 0, "the shard is not whole: %s", e.Problem)
+}
