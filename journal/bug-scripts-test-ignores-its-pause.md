@@ -17,3 +17,5 @@ The same run, at a load of 300 to 450 on 32 cores, had two more failures, and I 
 **It still needed speed.** With the race detector on three crowded cores, that model saw it fail in two ways, with no pause and no change of epoch. Small calls on streams were turned away for a stall, which a busy machine causes as well as a pause does. And one of the four doors' greatest requests waited its 10 s for memory behind the others. The manual allows both, and `TestScripts` could meet them too.
 
 **Second fix.** Both tests now time their calls, and no longer watch the pause. A word of a stall is excused only if one of their calls has taken half a second, and "no room" only if the call itself has taken 10 s. The second is an excuse that a570c7c lacked. Two things are stricter than there: each repeat needs its own excuse, and a call that was turned away as retryable must not come back as a replay.
+
+**Third reading,** by another model, which had the gateway claim a stall at random. The form that watched the pause caught that in 7 of 7 runs, and the second fix in 4 of 7, since any call of half a second excuses all others for 2 s. `TestScripts` had also gained excuses without having failed. It has none again, and caught the planted fault in 2 of 3 runs in either form. The test across changes of head stays **weaker than the form that was wrong,** and stricter about stalls than that of a570c7c. No witness of a stall was found that a client can see and that needs no speed.

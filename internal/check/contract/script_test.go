@@ -187,14 +187,13 @@ func (s step) document(partition string) []byte {
 }
 
 func TestScripts(t *testing.T) {
-	var calls waits
 	for door, call := range doors(address) {
 		for name, steps := range scripts() {
 			t.Run(door+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 				defer cancel()
-				if err := follow(ctx, t, shared, call, steps, &calls); err != nil {
+				if err := follow(ctx, t, shared, call, steps, nil); err != nil {
 					t.Fatal(err)
 				}
 			})
