@@ -11,3 +11,5 @@
 The finder's second case stays: 0.4.0 gave the answer, the cluster was upgraded, and this release made the backup. That release answered by its clock and kept no record, so no evidence survives. The changelog's upgrade step named only that release's own backups, and now covers this too.
 
 **Test.** `TestNoIDGrowsTooOldDuringAFreeze`. In the finder's cut-over the old cluster now says `FROZEN`, where the script waits for `TOO_OLD`.
+
+That step's first wording said "writes". The fix's model tester showed that only those with expiring IDs move the edge.

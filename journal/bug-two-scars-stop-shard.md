@@ -20,3 +20,5 @@
 **Cost.** An optional field each in a configuration, a report and a shard's record, and the folder `set-aside/`. A rebuild of the service forgets the alarm, though not the file.
 
 **Test.** `TestTwoScarredLogsWithUncommittedWritesLeaveTheShardTakingWrites`, `TestWritesBehindAHoleAreSetAsideIfTheChainNeedsTheirNode` and `TestACopyWithAHoleIsKeptAsItIsUntilTheChainNeedsItsNode` fail without the order. A last phase in some of the simulator's runs scars logs in this way, among the usual faults.
+
+**Open.** Its model tester found that a file which cannot be written is tried only once in an epoch. With a plain file in the place of the folder, the shard was still down 25 s after that was removed, until the node was restarted.

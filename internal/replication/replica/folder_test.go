@@ -43,6 +43,8 @@ func (r *rig) soleCopy() *testNode {
 	r.open(1, a.as(cluster.Full))
 	c := a.connect()
 	c.expect(c.call(put("first", "key", 100<<10)), wire.Applied)
+	// A write is answered at its commit, and a flush has only what is applied.
+	c.expect(c.call(get("key")), wire.Applied)
 	r.must(a.Store(0).AwaitFlush(r.Context()))
 	return a
 }
