@@ -22,3 +22,4 @@
 **Test.** `TestTwoScarredLogsWithUncommittedWritesLeaveTheShardTakingWrites`, `TestWritesBehindAHoleAreSetAsideIfTheChainNeedsTheirNode` and `TestACopyWithAHoleIsKeptAsItIsUntilTheChainNeedsItsNode` fail without the order. A last phase in some of the simulator's runs scars logs in this way, among the usual faults.
 
 **Open.** Its model tester found that a file which cannot be written is tried only once in an epoch. With a plain file in the place of the folder, the shard was still down 25 s after that was removed, until the node was restarted.
+No fix was tried. `TestWritesThatCouldNotBeSetAsideAreTriedAgain` is marked as a known bug.

@@ -30,6 +30,8 @@ type testHost struct {
 	full    bool
 	latest  cluster.Report
 	gone    bool
+
+	asideAttempts int
 }
 
 func newTestChain(roles ...cluster.Role) *testChain {
@@ -133,6 +135,7 @@ func (h *testHost) FetchSnapshot(JobID, cluster.Peer) {}
 func (h *testHost) InstallSnapshot()                  {}
 func (h *testHost) DiscardSnapshot()                  {}
 
-func (h *testHost) SetAside(JobID, cluster.Epoch, []cluster.Span) {}
+// SetAside fails, and so never answers.
+func (h *testHost) SetAside(JobID, cluster.Epoch, []cluster.Span) { h.asideAttempts++ }
 
 func (h *testHost) resident() int { return h.recent.bytes() + h.replay.entries.bytes() }
