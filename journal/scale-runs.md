@@ -173,3 +173,8 @@ Six load machines of 4 cores had 4 million players of 75 KB, chosen evenly.
 - **`reshard 756` hardly moved.** It needed every head to answer in one pass, which took five tries, and then its moves copied 4.7 GiB in under two minutes. No call failed. I did not wait for its end.
 
 It took 57 core-hours.
+
+## The full size
+
+Two questions are left that only separate machines can answer: what Kestrel's 120 machines carry, and whether 1,000 hold 3 TB and fail over in time.
+Each can be paid for once. So the timetable of the first is tried on 12 machines, which also have to show why the p99 on 24 was three times that of the bare hops.
