@@ -31,6 +31,8 @@ type load struct {
 	peak float64
 	// hit marks the realms whose chains the current fault touches.
 	hit []atomic.Bool
+	// failures is kept only in an upgrade, where there must be none.
+	failures failures
 	// stop ends the load, and waits for the trades under way.
 	stop func()
 }
@@ -53,7 +55,9 @@ func (r *rig) startLoad(client *catena.Client) {
 		}
 		class := timeline.Spared
 		if c.Outcome != catena.Applied && c.Outcome != catena.Refused {
-			class = timeline.Failed
+			if class = timeline.Failed; r.older {
+				l.failures.note(c.Err)
+			}
 		} else if l.hit[c.Realm].Load() {
 			class = timeline.Hit
 		}

@@ -80,7 +80,7 @@ func (r *rig) upgradeStep(label string, steps func()) {
 			all.Count, all.Failed, all.Longest = all.Count+s.Count, all.Failed+s.Failed, max(all.Longest, s.Longest)
 		}
 		if all.Failed > 0 && !r.options.Short {
-			r.violation(fmt.Errorf("%s: %d calls failed", label, all.Failed))
+			r.violation(fmt.Errorf("%s: %d calls failed; the whole run had %v", label, all.Failed, &r.load.failures))
 		}
 		return fmt.Sprintf("%s in %d calls; %d failed", millis(all.Longest), all.Count, all.Failed), all.Longest <= upgradeWait && all.Failed == 0 && all.Count > 0
 	})

@@ -48,6 +48,7 @@ type Call struct {
 	Intended time.Time
 	Wait     time.Duration
 	Outcome  catena.Outcome
+	Err      error
 	// Trade is false for the other kinds of call.
 	Trade bool
 }

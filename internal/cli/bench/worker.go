@@ -191,7 +191,7 @@ func (w *worker) account(group []handedBack) {
 		outcome := s.conclude()
 		w.recorder.record(s, outcome, w.phase.WarmUp, w.phase.end())
 		if observe := w.config.Observe; observe != nil {
-			observe(Call{s.trade.realm, w.phase.started.Add(s.intended), s.ended - s.intended, outcome, s.kind.isTrade()})
+			observe(Call{s.trade.realm, w.phase.started.Add(s.intended), s.ended - s.intended, outcome, s.err, s.kind.isTrade()})
 		}
 		w.release(s)
 	}
