@@ -85,7 +85,10 @@ func (c *Client) start(ctx context.Context, k *call, b *body, now time.Time) err
 	}
 	request := wire.Request{
 		Kind: k.Kind, Deliberate: k.deliberate, Spans: b.spans, Partition: view(b.partition), Name: view(k.id.name), Expiring: k.id.uuid, Keep: k.id.keep,
-		Began: k.began, Guards: b.guards, Ops: b.ops,
+		Guards: b.guards, Ops: b.ops,
+	}
+	if k.id.kind == namedID {
+		request.Began = k.began
 	}
 	if k.Kind == wire.KindUpdate || k.Kind.AsksForOutcome() {
 		// These get the outcome of a body that they do not have. Only a gateway's context has a caller.
@@ -210,6 +213,9 @@ func (k *call) judge(o *wire.Outcome, d *wire.Decoder) *Error {
 		if e.Op = o.Op; k.Kind == wire.KindCommit || !o.Replay {
 			e.Guest, e.Key = keyOf(k.Decoded().Ops, o.Op)
 		}
+	}
+	if at := wire.BeginAt(k.Reply); at != 0 && !k.InDoubt {
+		e.BeginAt = time.UnixMilli(at)
 	}
 	// These answers are not recorded under the ID, so they say nothing about an
 	// earlier attempt that is still on its way.

@@ -39,22 +39,21 @@ func (c *Client) CommitAsync(ctx context.Context, t *Txn, done func(Result, erro
 // returned or would have, or else cancels the ID for good and returns
 // ErrRefused with ReasonCancelled. After ErrUnknown, call it again.
 func (c *Client) Resolve(ctx context.Context, partition string, id ID) (Result, error) {
-	return c.ask(ctx, partition, id, wire.KindResolve, 0)
+	return c.ask(ctx, partition, id, wire.KindResolve)
 }
 
 // Peek is a Resolve that cancels nothing. For an ID without an outcome it returns
 // ErrUnknown with ReasonNoOutcome, since a write with that ID may be on its way.
 func (c *Client) Peek(ctx context.Context, partition string, id ID) (Result, error) {
-	return c.ask(ctx, partition, id, wire.KindPeek, 0)
+	return c.ask(ctx, partition, id, wire.KindPeek)
 }
 
-// ask is given the time at which the call that it settles began, or zero.
-func (c *Client) ask(ctx context.Context, partition string, id ID, kind wire.Kind, began int64) (Result, error) {
+func (c *Client) ask(ctx context.Context, partition string, id ID, kind wire.Kind) (Result, error) {
 	if err := id.check(); err != nil {
 		return Result{}, err
 	}
 	// Failing to ask must not read as "the write did not happen".
-	return c.write(ctx, &Txn{body: body{partition: partition}, id: id, inDoubt: true, began: began}, kind)
+	return c.write(ctx, &Txn{body: body{partition: partition}, id: id, inDoubt: true}, kind)
 }
 
 func (t *Txn) kind() wire.Kind {
@@ -72,6 +71,10 @@ func (c *Client) write(ctx context.Context, t *Txn, kind wire.Kind) (Result, err
 	c.dispatcher.Await(ctx, k.finished)
 	defer k.release()
 	result, err := k.result()
+	if err != nil && wire.HasBegan(k.Request) {
+		// The call may have begun again.
+		t.began = k.Decoded().Began
+	}
 	result.Counters = append([]int64(nil), result.Counters...)
 	return result, err
 }
@@ -87,7 +90,7 @@ func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind
 	if !t.dated && !t.inDoubt {
 		t.began = now.UnixMilli()
 	}
-	k.began = t.began
+	k.began, k.Dated = t.began, t.dated
 	k.Kind, k.id, k.InDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
 	return c.start(ctx, k, &t.body, now)
 }

@@ -42,6 +42,34 @@ func TestEveryAttemptSaysWhenItsCallBegan(t *testing.T) {
 	}
 }
 
+func TestACallBeginsAgainOnlyIfNoAttemptIsInDoubt(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, txn := f.client(nil), put("p").WithID(NamedID("order").KeptFor(time.Hour))
+	later := time.Now().Add(time.Minute).UnixMilli()
+	askFor := func(at int64) int64 {
+		a := f.nodes[0].next()
+		a.send(wire.AppendBeginAt((&wire.Outcome{Status: wire.TooOld}).Append(nil), at))
+		return a.Began
+	}
+
+	p := beginCommit(t, c, txn)
+	askFor(later)
+	f.nodes[0].next().answer(unknown)
+	f.nodes[0].next().answer(conflict)
+	p.expect(Unknown)
+	p = beginCommit(t, c, txn)
+	if began := askFor(later + 1); began != later {
+		t.Fatalf("the repeat began at %d, and the attempt in doubt at %d", began, later)
+	}
+	p.expect(TooOld)
+
+	p = beginCommit(t, c, put("p").WithID(txn.ID()).BegunAt(time.Now()))
+	askFor(later)
+	if e, _ := errors.AsType[*Error](p.expect(TooOld).err); e.BeginAt.UnixMilli() != later {
+		t.Fatal("a caller that dates its attempts is not told the time that would do")
+	}
+}
+
 func TestAnIDThatEndsIsResolvedLikeAnyOther(t *testing.T) {
 	f := newFakeCluster(t, 1, 1)
 	c, id := f.client(nil), NamedID("order").KeptFor(time.Hour)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"example.com/catena/internal/base/wire"
 )
@@ -35,7 +36,7 @@ var (
 	// ErrUnknown says that the write may have been applied, or may be yet.
 	// Send the same ID again, or Resolve it.
 	ErrUnknown = errors.New("outcome unknown")
-	// ErrTooOld says that the expiring ID, or the call with an ID that has KeptFor, is older than the cluster remembers.
+	// ErrTooOld says that the expiring ID, or the call with a named one, is older than the cluster remembers.
 	// It may have been applied before, and will not be from now on.
 	// For a Feed it says that the cluster has dropped changes which that has not had.
 	ErrTooOld = errors.New("too old to tell")
@@ -155,6 +156,9 @@ type Error struct {
 	ID ID
 	// Message has details for people.
 	Message string
+	// BeginAt is set if the call cannot run with the time of its BegunAt, but could with this one.
+	// That makes it a new call, so take it only if no other attempt may have arrived.
+	BeginAt time.Time
 
 	cause error
 	// conflicted marks an unknown outcome whose last attempt met a conflict.

@@ -99,8 +99,8 @@ func (t *Txn) AsRun() *Txn {
 	return t
 }
 
-// BegunAt makes t a further attempt of a call that began at that time, which matters only if its ID has KeptFor.
-// Attempts with the same time apply once at most, however late they arrive: after the ID's end they get ErrTooOld.
+// BegunAt makes t a further attempt of a call that began at that time, which matters only if its ID is a named one.
+// Attempts with the same time apply once at most, however late they arrive: once the ID has ended or is forgotten, they get ErrTooOld.
 // Commit and UpdateWithID see to this among their own attempts.
 func (t *Txn) BegunAt(at time.Time) *Txn {
 	root := t.root()

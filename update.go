@@ -51,11 +51,12 @@ type update struct {
 	client    *Client
 	partition string
 	id        ID
-	began     time.Time
 	// shared says that other calls may have sent runs under the ID.
 	shared bool
 	// inDoubt says that one of this call's runs may still commit.
 	inDoubt bool
+	// runBegan is what the last run had as its wire.Request.Began. It stays from the first that is in doubt.
+	runBegan int64
 	// seenFree says that the head has found the ID without an outcome since this call began.
 	seenFree bool
 }
@@ -75,14 +76,15 @@ func (u *update) loop(ctx context.Context, fn func(*Run) error) (Result, error) 
 		defer cancel()
 	}
 	var lost lostRuns
-	u.began = time.Now()
+	first := time.Now()
+	u.runBegan = first.UnixMilli()
 	for bound := time.Duration(0); ; {
 		began := time.Now()
 		result, conflict, err := u.once(ctx, fn)
 		took := max(time.Since(began), time.Microsecond)
 		if !conflict {
 			// The deadline mostly falls within a run. The conflicts are to blame if they took more of the time.
-			if errors.Is(err, ErrRetryable) && errors.Is(err, context.DeadlineExceeded) && lost.count > 0 && began.Sub(u.began) > took {
+			if errors.Is(err, ErrRetryable) && errors.Is(err, context.DeadlineExceeded) && lost.count > 0 && began.Sub(first) > took {
 				err = lost.explain(context.DeadlineExceeded)
 			}
 			return result, err
@@ -139,10 +141,12 @@ func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, 
 
 func (u *update) commit(ctx context.Context, run *Run) (_ Result, conflict bool, err error) {
 	txn := run.txn
-	txn.WithID(u.id).BegunAt(u.began).AsRun().inDoubt = u.inDoubt
+	txn.WithID(u.id).AsRun()
+	txn.inDoubt, txn.began = u.inDoubt, u.runBegan
 	// A function that has decided to do nothing has that decision recorded.
 	txn.meant = txn.meant || txn.isEmpty()
 	result, err := u.client.Commit(ctx, txn)
+	u.runBegan = txn.began
 	e, failed := errors.AsType[*Error](err)
 	switch {
 	case !failed || e.recorded():
@@ -184,7 +188,7 @@ func (u *update) look(ctx context.Context) (_ Result, recorded bool, _ error) {
 	if !u.shared {
 		return Result{}, false, nil
 	}
-	result, err := u.client.Commit(ctx, NewTxn(u.partition).WithID(u.id).BegunAt(u.began).AsRun().Guard(Exists("k"), Absent("k")))
+	result, err := u.client.Commit(ctx, NewTxn(u.partition).WithID(u.id).AsRun().Guard(Exists("k"), Absent("k")))
 	e, failed := errors.AsType[*Error](err)
 	if !failed || e.recorded() {
 		return result, true, err
@@ -195,7 +199,8 @@ func (u *update) look(ctx context.Context) (_ Result, recorded bool, _ error) {
 
 // settle returns failure once it is sure that no run commits, or else what it found out.
 func (u *update) settle(ctx context.Context, failure error) (Result, error) {
-	result, err := u.client.ask(ctx, u.partition, u.id, wire.KindResolve, u.began.UnixMilli())
+	resolve := &Txn{body: body{partition: u.partition}, id: u.id, inDoubt: true, began: u.runBegan, dated: u.inDoubt}
+	result, err := u.client.write(ctx, resolve, wire.KindResolve)
 	e, failed := errors.AsType[*Error](err)
 	switch {
 	case !failed || e.Reason != ReasonCancelled:

@@ -122,7 +122,7 @@ const (
 	Reason_BAD_REQUEST Reason = 32
 	// The ID is known, with another body.
 	Reason_ID_REUSED Reason = 33
-	// The expiring ID is from the future.
+	// The expiring ID, or began_at_ms, is from the future.
 	Reason_CLOCK_AHEAD Reason = 34
 	// The cursor has seen changes that a forced recovery has lost.
 	Reason_REWOUND Reason = 35
@@ -530,6 +530,7 @@ type CallFailure struct {
 	Op            *uint32                `protobuf:"varint,3,opt,name=op,proto3,oneof" json:"op,omitempty"`
 	Message       string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	Replay        bool                   `protobuf:"varint,5,opt,name=replay,proto3" json:"replay,omitempty"`
+	BeginAtMs     *int64                 `protobuf:"varint,9,opt,name=begin_at_ms,json=beginAtMs,proto3,oneof" json:"begin_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +600,13 @@ func (x *CallFailure) GetReplay() bool {
 	return false
 }
 
+func (x *CallFailure) GetBeginAtMs() int64 {
+	if x != nil && x.BeginAtMs != nil {
+		return *x.BeginAtMs
+	}
+	return 0
+}
+
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The home, to which the ID belongs. Operations and guards may name 15 more.
@@ -622,9 +630,10 @@ type CommitRequest struct {
 	// For how long an id is remembered after its outcome, and for a second at
 	// least. Afterwards a new call with it applies again.
 	KeepIdMs *int64 `protobuf:"varint,7,opt,name=keep_id_ms,json=keepIdMs,proto3,oneof" json:"keep_id_ms,omitempty"`
-	// With keep_id_ms: when the call began, in milliseconds since the Unix epoch.
+	// With an id: when the call began, in milliseconds since the Unix epoch.
 	// Attempts with the same time apply once at most, however late they arrive:
-	// after the id's end they are TOO_OLD. Without it, each request is a new call.
+	// once the id has ended or is forgotten, they are TOO_OLD. Without it, each
+	// request is a new call.
 	BeganAtMs     *int64 `protobuf:"varint,8,opt,name=began_at_ms,json=beganAtMs,proto3,oneof" json:"began_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1426,7 +1435,10 @@ type CommitResponse struct {
 	// The new value for each add, spend and set_counter, in order.
 	Counters []int64 `protobuf:"zigzag64,7,rep,packed,name=counters,proto3" json:"counters,omitempty"`
 	// The result of each get, in order and without its key.
-	Items         []*Item `protobuf:"bytes,8,rep,name=items,proto3" json:"items,omitempty"`
+	Items []*Item `protobuf:"bytes,8,rep,name=items,proto3" json:"items,omitempty"`
+	// Set if the call cannot run with its began_at_ms, but could with this. That
+	// makes it a new call, so take it only if no other attempt may have arrived.
+	BeginAtMs     *int64 `protobuf:"varint,9,opt,name=begin_at_ms,json=beginAtMs,proto3,oneof" json:"begin_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1515,6 +1527,13 @@ func (x *CommitResponse) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *CommitResponse) GetBeginAtMs() int64 {
+	if x != nil && x.BeginAtMs != nil {
+		return *x.BeginAtMs
+	}
+	return 0
 }
 
 type ResolveRequest struct {
@@ -3232,14 +3251,16 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\v2\x17.catena.v1.ReadResponseH\x00R\bsnapshot\x122\n" +
 	"\afailure\x18\x04 \x01(\v2\x16.catena.v1.CallFailureH\x00R\afailureB\b\n" +
 	"\x06resultB\b\n" +
-	"\x06_index\"\xb4\x01\n" +
+	"\x06_index\"\xe9\x01\n" +
 	"\vCallFailure\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.catena.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.catena.v1.ReasonR\x06reason\x12\x13\n" +
 	"\x02op\x18\x03 \x01(\rH\x00R\x02op\x88\x01\x01\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12\x16\n" +
-	"\x06replay\x18\x05 \x01(\bR\x06replayB\x05\n" +
-	"\x03_op\"\xc5\x02\n" +
+	"\x06replay\x18\x05 \x01(\bR\x06replay\x12#\n" +
+	"\vbegin_at_ms\x18\t \x01(\x03H\x01R\tbeginAtMs\x88\x01\x01B\x05\n" +
+	"\x03_opB\x0e\n" +
+	"\f_begin_at_ms\"\xc5\x02\n" +
 	"\rCommitRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x02id\x18\x02 \x01(\tH\x00R\x02id\x12!\n" +
@@ -3307,7 +3328,7 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\tend_bytes\x18\x04 \x01(\fH\x01R\bendBytes\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digestB\x06\n" +
 	"\x04fromB\x04\n" +
-	"\x02to\"\x94\x02\n" +
+	"\x02to\"\xc9\x02\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.catena.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.catena.v1.ReasonR\x06reason\x12\x13\n" +
@@ -3316,8 +3337,10 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\x06replay\x18\x05 \x01(\bR\x06replay\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bcounters\x18\a \x03(\x12R\bcounters\x12%\n" +
-	"\x05items\x18\b \x03(\v2\x0f.catena.v1.ItemR\x05itemsB\x05\n" +
-	"\x03_op\"\x85\x01\n" +
+	"\x05items\x18\b \x03(\v2\x0f.catena.v1.ItemR\x05items\x12#\n" +
+	"\vbegin_at_ms\x18\t \x01(\x03H\x01R\tbeginAtMs\x88\x01\x01B\x05\n" +
+	"\x03_opB\x0e\n" +
+	"\f_begin_at_ms\"\x85\x01\n" +
 	"\x0eResolveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x02id\x18\x02 \x01(\tH\x00R\x02id\x12!\n" +

@@ -27,7 +27,27 @@ An attempt that arrived after its ID had ended applied the call a second time. A
 | The call's patience | That counts from the arrival, so it misses the wait in a socket |
 | Each attempt says when its call began | **Chosen.** The row is kept from then too, and a later attempt that finds no row is too old. The client's clock decides only whether a call can run |
 
-The head refuses when both the shard's time and the later of its clocks are past the end. The shard's time alone would be safe under any clocks, but it stays ahead after all clocks were, and would then refuse every such call. So a call can double only if the head's clock and most of the service's go back while an attempt is on its way, or if an operator forgets its ID.
+At first the head refused only when both the shard's time and the later of its clocks were past the end. The shard's time alone is safe under any clocks, but it stays ahead after all clocks were, and would then have refused every such call. So a call could still double if most clocks went back, or if an operator forgot its ID.
+
+## An ID that is forgotten during its call
+
+These were weighed on paper, and the last was built.
+
+| Option | Verdict |
+|---|---|
+| The command waits until running calls have ended | It cannot know of an attempt in a socket |
+| A retry says that it is one | The late attempt may be the first |
+| The ID leaves a mark for an hour | It touches no other call, and protects every client. But the name is what privacy law wants erased, and new backups would have it. An hour only moves the edge |
+| The shard counts its erasures, and a call carries the count that it began under | Exact, but a new client knows no count, and one behind a gateway knows no shards |
+| **Every call with a named ID says when it began, and the shard keeps the earliest time that it takes** | Chosen. It is one number, which a move hands on |
+
+A call runs only if it began at most a minute past the shard's time. So once the earliest time is a minute past the command's cut, it has left behind every call whose ID the cut has. No clock need be right for that. The cut's time serves all IDs of one command: the head's would rise with each, and starve new calls meanwhile.
+
+A refusal names a time that would do. A call with no attempt in doubt has had no effect, so it begins again with that, for one more round trip. That also lets the end of an ID go by the shard's time alone, and a client with a slow clock now works.
+
+The price: for a minute after the command, another call of that shard whose attempt is lost ends as too old, where it would have been retried. After most clocks were ahead, new IDs end as late as the shard's time is ahead.
+
+No fix exists for a sender that dates nothing, such as release 0.5.0's Go client. Its retry is byte for byte a new call, which must run, and the shard has been told to keep nothing of the ID.
 
 ## No read for a new name
 

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
@@ -31,7 +33,10 @@ func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
 	s.prints("3\n", "get", "new", "gold")
 
 	s.fails(2, "--all", "forget-ids", "old", "--prefix", "")
-	s.prints("forgot 2 IDs\n", "forget-ids", "old", "--prefix", "ann/")
+	attempt := s.with(fmt.Sprintf(`{"partition":"old","id":"ann/3","began_at_ms":%d,"ops":[{"key":"k","add":1}]}`, time.Now().UnixMilli()))
+	attempt.ok("txn")
+	s.prints("forgot 3 IDs\n", "forget-ids", "old", "--prefix", "ann/")
+	attempt.fails(tooOld, "has forgotten IDs", "txn")
 	pay("4", "old", "ann/1")
 	pay("3", "old", "bob/1")
 	pay("1", "new", "ann/1")

@@ -14,6 +14,8 @@ type Call struct {
 	Kind wire.Kind
 	// InDoubt says that an attempt may have arrived whose outcome is not known.
 	InDoubt bool
+	// Dated says that attempts from elsewhere may have the request's Began, which must then stay.
+	Dated bool
 	// Blocking says that a goroutine waits for the call. That bounds the number
 	// of such calls, so they are neither turned away nor shed.
 	Blocking bool

@@ -271,8 +271,10 @@ func (l *lane) receive(answers []answer, done []*Call, now instant) []*Call {
 			l.owner.sendApart(k, now)
 		case wire.ReasonHeld:
 			l.owner.sendToHead(k, now)
-		default:
+		case wire.ReasonMoved:
 			l.owner.follow(k, l.shard, now)
+		default:
+			l.owner.beginAgain(k, now)
 		}
 	}
 	return done
@@ -297,7 +299,7 @@ func (l *lane) settle(answers []answer, done []*Call, now instant) (_, moved []*
 		newest = max(newest, k.sentAt)
 		l.land(a.number, k)
 		switch status, reason := wire.Peek(a.reply); {
-		case status == wire.Retryable && k.needsAnotherLane(reason):
+		case status == wire.Retryable && k.needsAnotherLane(reason), status != wire.Applied && k.mayBeginAgain(a.reply):
 			k.Reply, moved, served = a.reply, append(moved, k), served+k.cost()
 		// Calls that waited for an operator would hold up those behind them, such as the deletes on a full disk.
 		case status == wire.Retryable && !reason.Lasts() || status == wire.Unknown:

@@ -37,6 +37,7 @@ func (d *Dispatcher) enqueue(partition string, k *Call, now instant) *Failure {
 			return d.unrouted.add(k, now)
 		}
 	}
+	r.fitOldNodes(k)
 	l := r.laneOf(cluster.HashOf(partition), k)
 	var shed bool
 	if k.expendable, shed = r.lighterThan(l).judge(k, now); shed {
@@ -106,6 +107,7 @@ func (d *Dispatcher) learn(delta *cluster.Delta) error {
 	}
 	if first {
 		for _, k := range d.unrouted.close() {
+			r.fitOldNodes(k)
 			_ = r.laneOf(k.hash(), k).adopt(k, now) // no lane closes while the client lives
 		}
 	}

@@ -283,7 +283,7 @@ func (t *ticket) written(result catena.Result, err error) {
 	if r := CommitResponse(result, err); err == nil {
 		t.applied.Applied, t.answer.Result = r, &t.applied
 	} else {
-		t.fail(&api.CallFailure{Outcome: r.Outcome, Reason: r.Reason, Op: r.Op, Message: r.Message, Replay: r.Replay})
+		t.fail(&api.CallFailure{Outcome: r.Outcome, Reason: r.Reason, Op: r.Op, Message: r.Message, Replay: r.Replay, BeginAtMs: r.BeginAtMs})
 	}
 	t.end()
 }

@@ -37,8 +37,8 @@ func buildTxn(txn *catena.Txn, req *api.CommitRequest) error {
 		id = id.KeptFor(time.Duration(*keep) * time.Millisecond)
 	}
 	if began := req.BeganAtMs; began != nil {
-		if req.KeepIdMs == nil {
-			return invalid(errors.New("began_at_ms needs keep_id_ms"))
+		if id.IsZero() || id.IsExpiring() || *began == 0 {
+			return invalid(errors.New("began_at_ms needs an id, and is not 0"))
 		}
 		txn.BegunAt(time.UnixMilli(*began))
 	}

@@ -29,6 +29,9 @@ func CommitResponse(r catena.Result, err error) *api.CommitResponse {
 		if e.Op >= 0 {
 			resp.Op = new(uint32(e.Op))
 		}
+		if !e.BeginAt.IsZero() {
+			resp.BeginAtMs = new(e.BeginAt.UnixMilli())
+		}
 	}
 	return resp
 }

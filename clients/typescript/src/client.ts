@@ -42,8 +42,8 @@ export class Client {
   readonly #dispatcher: Dispatcher;
   readonly #timeoutMs: number;
   readonly #closed = new AbortController();
-  /** The transactions that have ended as unknown, by what all their partitions share. No later failure may say that nothing has happened. */
-  readonly #inDoubt = new WeakSet<Txn["ops"]>();
+  /** The transactions that have ended as unknown, by what all their partitions share. No later failure may say that nothing has happened. Each has the time at which it began. */
+  readonly #inDoubt = new WeakMap<Txn["ops"], number | undefined>();
 
   /** `addresses` has HOST:PORT of any node, or of several with commas. The client learns the others. */
   constructor(addresses: string, options: Options = {}) {
@@ -60,10 +60,12 @@ export class Client {
 
   /** Runs a transaction. Any outcome but applied is a `CatenaError`. After `UNKNOWN`, commit the same `Txn` again, or resolve its ID. */
   async commit(txn: Txn, options?: CallOptions): Promise<Result> {
+    const calls = this.#calls(options);
+    calls.beganAt = this.#inDoubt.get(txn.ops);
     try {
-      return await this.#calls(options).commit(txn, this.#inDoubt.has(txn.ops));
+      return await calls.commit(txn, this.#inDoubt.has(txn.ops));
     } catch (error) {
-      if (error instanceof CatenaError && error.outcome === "UNKNOWN") this.#inDoubt.add(txn.ops);
+      if (error instanceof CatenaError && error.outcome === "UNKNOWN") this.#inDoubt.set(txn.ops, calls.beganAt);
       throw error;
     }
   }

@@ -1,6 +1,6 @@
 // Turns requests into the schema's message Call. Each function throws an INVALID error for a bad value.
 // The messages of a commit are literals, since the library's `create` would take as long as the encoding.
-import { create, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import type { Condition } from "./condition.js";
 import { invalid } from "./error.js";
 import * as pb from "./gen/catena/v1/catena_pb.js";
@@ -37,8 +37,17 @@ export function encodeCommit({ partition, id, ops, guards, update = false }: Com
   });
 }
 
+/** Changes an encoded commit, since its `Txn` may have been added to meanwhile. */
+export function begunAt(commit: Uint8Array, at: number): Uint8Array {
+  const request = fromBinary(pb.CallSchema, commit).request;
+  if (request.case !== "commit") throw invalid("only a commit can begin again");
+  request.value.beganAtMs = BigInt(at);
+  return encode(request);
+}
+
 function keepOf(id: RequestId, beganAt: number): { keepIdMs?: bigint; beganAtMs?: bigint } {
-  if (!("keepMs" in id)) return {};
+  if (!("name" in id)) return {};
+  if (!("keepMs" in id)) return { beganAtMs: BigInt(beganAt) };
   if (!Number.isSafeInteger(id.keepMs) || id.keepMs < 1) throw invalid("keepMs must be a whole number of milliseconds, above 0");
   return { keepIdMs: BigInt(id.keepMs), beganAtMs: BigInt(beganAt) };
 }

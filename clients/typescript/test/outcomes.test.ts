@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import dns from "node:dns/promises";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Outcome } from "../src/gen/catena/v1/catena_pb.js";
 import { CatenaError, Client, namedId, Txn, WrongClusterError, type Run } from "../src/index.js";
 import { applied, failure, fakeNode, snapshot, type Reply } from "./fake.js";
 
@@ -52,6 +53,16 @@ test("every attempt and run of a call says when the call began", async (t) => {
   const times = calls.map(({ request }) => (request.case === "commit" ? request.value.beganAtMs : undefined));
   assert.ok(times[0]);
   assert.deepEqual(times, [times[0], times[0], times[0]]);
+});
+
+test("a call begins again when it is asked to, unless it is in doubt", async (t) => {
+  const later = (beginAtMs: bigint): Reply => ({ case: "failure", value: { outcome: Outcome.TOO_OLD, beginAtMs } });
+  const { address, calls } = await fakeNode(t, [later(5n), unknown, frozen, later(6n)]);
+  const [client, txn] = [new Client(address, { timeoutMs: 60_000 }), reward().withId(namedId("order"))];
+  assert.deepEqual([await ending(client.commit(txn)), await ending(client.commit(txn))], ["UNKNOWN", "TOO_OLD"]);
+  const [own, ...times] = calls.map(({ request }) => (request.case === "commit" ? request.value.beganAtMs : undefined));
+  assert.ok(own);
+  assert.deepEqual(times, [5n, 5n, 5n]);
 });
 
 test("a Txn remembers its doubt from one commit to the next", async (t) => {

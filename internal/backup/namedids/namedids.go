@@ -39,7 +39,7 @@ func NewEditor(ctx context.Context, options dispatch.Options) *Editor {
 }
 
 // Adopt gives an ID an outcome unless it has one. The row is not kept.
-func (e *Editor) Adopt(id *store.Row) error { return e.start(wire.KindAdoptID, id) }
+func (e *Editor) Adopt(id *store.Row) error { return e.start(wire.KindAdoptID, id, 0) }
 
 // Forget deletes the IDs that start with prefix in a partition, as far as they had an outcome when it began.
 func (e *Editor) Forget(c *backup.Cluster, partition, prefix string) error {
@@ -52,7 +52,7 @@ func (e *Editor) Forget(c *backup.Cluster, partition, prefix string) error {
 		return err
 	}
 	for _, part := range cut.Parts {
-		if err := each(e.ctx, part, partition, prefix, func(id *store.Row) error { return e.start(wire.KindForgetID, id) }); err != nil {
+		if err := each(e.ctx, part, partition, prefix, func(id *store.Row) error { return e.start(wire.KindForgetID, id, int64(part.Time)) }); err != nil {
 			return err
 		}
 	}
@@ -85,10 +85,10 @@ type waiter chan struct{}
 func (waiter) Prepare()  {}
 func (w waiter) Finish() { w <- struct{}{} }
 
-func (e *Editor) start(kind wire.Kind, id *store.Row) error {
+func (e *Editor) start(kind wire.Kind, id *store.Row, listedAt int64) error {
 	e.began.Store(true)
 	finished, partition := make(waiter, 1), string(id.Partition)
-	request := wire.Request{Kind: kind, Partition: id.Partition, Name: id.Name, Verdict: &id.Value}
+	request := wire.Request{Kind: kind, Partition: id.Partition, Name: id.Name, Began: listedAt, Verdict: &id.Value}
 	k := &dispatch.Call{Kind: kind, Blocking: true, Request: request.Append(nil), Owner: finished}
 	e.calls.Go(func() error {
 		failure := e.dispatcher.Start(e.ctx, partition, k, time.Now())

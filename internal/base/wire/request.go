@@ -71,7 +71,8 @@ type Request struct {
 	Expiring UUID
 	// Keep, unless zero, is for how many milliseconds a named ID is remembered at least.
 	Keep int64
-	// Began goes with Keep. It is when the call began, in milliseconds since the Unix epoch, and is the same in all its attempts.
+	// Began goes with a named ID. It is when the call began, in milliseconds since the Unix epoch, and is the same in all
+	// its attempts. In a KindForgetID it is a time of the shard at which the ID had its verdict.
 	Began int64
 	// Sight is that of the caller for whom a gateway makes a write. The ID's outcome is told only if it covers all guests of the commit.
 	Sight Sight
@@ -90,8 +91,8 @@ const (
 	spansBit      = 0x40
 	queuedBit     = 0x20 // of a read
 	sightBit      = 0x20 // of a write
-	keepBit       = 0x10
-	kindBits      = keepBit - 1
+	beganBit      = 0x10
+	kindBits      = beganBit - 1
 )
 
 // Append encodes r.
@@ -106,8 +107,8 @@ func (r *Request) Append(b []byte) []byte {
 	if r.Kind == KindRead && (r.Queued || r.Spans) {
 		first |= queuedBit
 	}
-	if r.Keep != 0 {
-		first |= keepBit
+	if r.Keep != 0 || r.Began != 0 {
+		first |= beganBit
 	}
 	if len(r.Sight) > 0 {
 		first |= sightBit
@@ -118,7 +119,7 @@ func (r *Request) Append(b []byte) []byte {
 			b = append(b, r.Expiring[:]...)
 		}
 	}
-	if r.Keep != 0 {
+	if first&beganBit != 0 {
 		b = binary.AppendVarint(binary.AppendVarint(b, r.Keep), r.Began)
 	}
 	if len(r.Sight) > 0 {
@@ -142,8 +143,8 @@ func (r *Request) Decode(b []byte) error {
 	} else if r.Name = d.Bytes(); len(r.Name) == 0 {
 		copy(r.Expiring[:], d.Fixed(uint64(len(r.Expiring))))
 	}
-	if first&keepBit != 0 {
-		if r.Keep, r.Began = d.Varint(), d.Varint(); r.Keep == 0 {
+	if first&beganBit != 0 {
+		if r.Keep, r.Began = d.Varint(), d.Varint(); r.Keep == 0 && r.Began == 0 {
 			d.Fail()
 		}
 	}
@@ -261,7 +262,7 @@ func (r *Request) checkHeader() error {
 		return errors.New("only a named ID can be given a time to be kept")
 	case r.Keep < 0 || r.Keep > MaxLifetime:
 		return errors.New("an ID is kept for 1 ms to 100 years")
-	case r.Keep != 0 && (Deadline(r.Began) < MinDeadline || Deadline(r.Began) > MaxDeadline):
+	case (r.Keep != 0 || r.Began != 0) && (Deadline(r.Began) < MinDeadline || Deadline(r.Began) > MaxDeadline):
 		return errors.New("the time at which the call began is not between the years 2001 and 9999")
 	}
 	return nil

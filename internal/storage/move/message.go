@@ -64,8 +64,8 @@ type Message struct {
 	Doubt   cluster.Epoch
 	// Base is the sender's: see State.Base.
 	Base wire.Version
-	// Edge is that of the source's ID window.
-	Edge int64
+	// Edge is that of the source's ID window. Calls that began before Earliest may have had their named IDs forgotten there.
+	Edge, Earliest int64
 	// Body has changes, or the feed's settings in an Offer, a text in a Refusal, and a Standing in a Table.
 	Body []byte
 	// Pending is a cross.Table.
@@ -83,7 +83,7 @@ func (m *Message) Append(b []byte) []byte {
 	b = append(b, marker, byte(m.Verb))
 	for _, n := range [...]uint64{
 		uint64(m.From), uint64(m.To), uint64(m.First), uint64(m.Last), m.Nonce, uint64(m.Number),
-		m.Count, m.Query, uint64(m.Version), uint64(m.Time), uint64(m.Doubt), uint64(m.Edge), uint64(m.Base),
+		m.Count, m.Query, uint64(m.Version), uint64(m.Time), uint64(m.Doubt), uint64(m.Edge), uint64(m.Base), uint64(m.Earliest),
 	} {
 		b = binary.AppendUvarint(b, n)
 	}
@@ -96,9 +96,9 @@ func (m *Message) Decode(d *wire.Decoder) {
 	*m = Message{
 		Verb: verb, From: cluster.ShardID(from), To: cluster.ShardID(to), HashRange: decodeRange(d), Nonce: d.Uvarint(), Number: wire.Version(d.Uvarint()),
 		Count: d.Uvarint(), Query: d.Uvarint(), Version: wire.Version(d.Uvarint()), Time: int64(d.Uvarint()), Doubt: cluster.Epoch(d.Uvarint()),
-		Edge: int64(d.Uvarint()), Base: wire.Version(d.Uvarint()), Body: d.Bytes(), Pending: d.Bytes(),
+		Edge: int64(d.Uvarint()), Base: wire.Version(d.Uvarint()), Earliest: int64(d.Uvarint()), Body: d.Bytes(), Pending: d.Bytes(),
 	}
-	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, int64(m.Version), int64(m.Base)) < 0 {
+	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, int64(m.Version), int64(m.Base)) < 0 {
 		m.Verb = 0
 		d.Fail()
 	}

@@ -34,6 +34,8 @@ type meta struct {
 	pending []byte
 	feed    feed.State
 	moves   move.State
+	// earliest is when a call must have begun to use a named ID that has no row. It is zero until one is forgotten.
+	earliest ids.Millis
 }
 
 // taggedMeta begins a meta from level 1 on. An untagged one begins with a uvarint, which these bytes are not.
@@ -88,6 +90,7 @@ var metaFields = [...]struct {
 		func(m *meta, b []byte) []byte { return m.moves.Append(b) },
 		func(m *meta, d *wire.Decoder) { m.moves.Decode(d) },
 	},
+	13: {(*meta).appendEarliest, func(m *meta, d *wire.Decoder) { m.earliest = decodeMillis(d) }},
 }
 
 func (m *meta) append(b []byte) []byte {

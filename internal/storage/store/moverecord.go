@@ -73,6 +73,7 @@ func (p *Move) apply(r *entryReader) {
 		m.assign(p.HashRange, p.To, 0, 0)
 	case move.Acquire:
 		state.In, m.horizon.Edge = nil, max(m.horizon.Edge, ids.Millis(p.Edge))
+		m.raiseEarliest(ids.Millis(p.Earliest))
 		m.assign(p.HashRange, m.shard, p.From, p.Version)
 	case move.Acquired:
 		state.Out = nil

@@ -244,6 +244,7 @@ func (x *execution) tryRelease(w *sending) bool {
 	}
 	release := w.Message
 	release.Verb, release.From, release.Edge = move.Release, x.id, int64(x.overlay.meta.horizon.Edge)
+	release.Earliest = int64(x.overlay.meta.earliest)
 	release.Body, release.Pending = bytes.Join(w.backlog, nil), pending.Append(nil)
 	x.mover.sending, x.mover.acquire = nil, repeat{trip: w.repeat.trip}
 	x.logMove(release)

@@ -54,24 +54,13 @@ func CheckVerdict(partition, name []byte, verdict wire.Value) error {
 }
 
 // keptUntil returns the deadline of a request's ID, which has no row, or zero.
-//
-// A row outlasts the time for which the attempts of its call may run, so none of them finds the ID free again. Once the row
-// has ended, the shard's time and the later clock are both past that. Either alone may be ahead, and so refuses nothing.
+// A row outlasts the time for which the attempts of its call may run: see checkBegan.
 func (x *execution) keptUntil(r *request) (wire.Deadline, error) {
 	if r.Keep == 0 {
 		return 0, nil
 	}
 	now, err := x.view.Now()
-	began, keep := wire.Deadline(r.Began), wire.Deadline(max(r.Keep, wire.LeastKeep))
-	switch {
-	case err != nil:
-		return 0, err
-	case began+keep < min(now, wire.Deadline(x.header.time)):
-		return 0, errTooOld
-	case began > now+wire.Deadline(ids.MaxAhead.Milliseconds()):
-		return 0, errClockAhead
-	}
-	return max(now, began) + keep, nil
+	return max(now, wire.Deadline(r.Began)) + wire.Deadline(max(r.Keep, wire.LeastKeep)), err
 }
 
 // editID is given the verdict that the ID has, or nil. A repeated call changes nothing, even if the ID has been used anew.
@@ -91,6 +80,7 @@ func (x *execution) editID(r *request, stored []byte) error {
 	case adopts:
 		x.log(&namedID{r.Partition, r.Name, *r.Verdict})
 	default:
+		x.leaveBehind(ids.Millis(r.Began))
 		x.log(&namedID{partition: r.Partition, name: r.Name})
 	}
 	x.reply = outcome.Append(x.reply[:0])

@@ -72,9 +72,39 @@ func TestNoAttemptOfACallAppliesAfterItsIDHasEnded(t *testing.T) {
 		if o = r.outcome(attempt); o.Status != wire.TooOld {
 			t.Fatalf("with a skew of %v a slow head answered %+v", skew, o)
 		}
-		attempt.Began += time.Hour.Milliseconds()
+		r.clock.Lag = 0
+		again := *attempt
+		if again.Began = wire.BeginAt(r.beside(attempt)); again.Began == 0 || r.outcome(&again).Status != wire.Applied {
+			t.Fatalf("with a skew of %v, once all clocks have gone back, the attempt has run or a new call cannot", skew)
+		}
+		attempt.Name, attempt.Began = []byte("next"), attempt.Began+time.Hour.Milliseconds()
 		if o = r.outcome(attempt); o.Reason != wire.ReasonClockAhead {
 			t.Fatalf("a call from the future got %+v", o)
+		}
+	}
+}
+
+func TestNoAttemptOfACallAppliesAfterItsIDIsForgotten(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour, time.Minute} {
+		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+		attempt := commitAt(r.clock.Wall, 1, add("gold", 1))
+		attempt.Name, attempt.Began = []byte("order"), r.clock.Wall.Add(skew).UnixMilli()
+		// The shard's time stands still throughout.
+		for use := range 3 {
+			paid := r.outcome(attempt)
+			if paid.Status != wire.Applied || paid.Replay {
+				t.Fatalf("with a skew of %v, use %d got %+v", skew, use, paid)
+			}
+			verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, attempt, &paid)}
+			r.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: attempt.Partition, Name: attempt.Name, Began: int64(r.Outline().Time), Verdict: &verdict})
+			r.flush()
+			r.reopen()
+			r.clock.Wall = r.clock.Wall.Add(-time.Hour)
+			reply := r.beside(attempt)
+			if status, _ := wire.Peek(reply); status != wire.TooOld {
+				t.Fatalf("with a skew of %v, a late attempt of use %d got the status %d", skew, use, status)
+			}
+			attempt.Began = wire.BeginAt(reply)
 		}
 	}
 }
@@ -83,7 +113,7 @@ func TestAnIDIsEditedOnlyIfItHasTheExpectedVerdict(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 	order := func(amount int64) *wire.Request {
 		request := commitAt(r.clock.Wall, 1, add("gold", amount))
-		request.Name = []byte("order")
+		request.Name, request.Began = []byte("order"), int64(r.applied.earliest)
 		return request
 	}
 	edit := func(kind wire.Kind, verdict []byte, want wire.Status) {

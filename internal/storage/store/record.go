@@ -46,6 +46,7 @@ const (
 	kindNamedID
 	kindMove
 	kindRewrite
+	kindEarliest
 )
 
 // hasNotes is a bit of a stored kind. The record is then followed by a string of txn.Result.Notes.
@@ -87,6 +88,7 @@ var recordKinds = map[recordKind]recordTraits{
 	kindMove:          {name: "move", blank: blank[Move], level: release.Level1, versioned: true},
 	kindNamedID:       {name: "named ID", blank: blank[namedID], level: release.Level1, versioned: true},
 	kindRewrite:       {name: "rewrite", blank: blank[Rewrite], level: release.Level1, versioned: true, grows: true, step: true},
+	kindEarliest:      {name: "earliest call", blank: blank[newEarliest], level: release.Level1},
 }
 
 func blank[T any, P interface {

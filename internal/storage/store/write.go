@@ -46,7 +46,10 @@ func (x *execution) run(r *request) error {
 	if err := r.CheckIntent(r.all, r.allGuards); err != nil {
 		return err
 	}
-	if r.keptUntil, err = x.keptUntil(r); err != nil {
+	if r.keptUntil, err = x.keptUntil(r); err == nil && !expiring {
+		err = x.checkBegan(r)
+	}
+	if err != nil {
 		return err
 	}
 	switch {

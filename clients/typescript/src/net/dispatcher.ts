@@ -37,6 +37,8 @@ export interface Request {
   readonly id: RequestId | undefined;
   /** An attempt may have arrived whose outcome is not known. */
   inDoubt: boolean;
+  /** The cluster has refused the time of the call's beginning, and would take this one. */
+  beginAt?: number;
 }
 
 type Success = Exclude<pb.Answer["result"], { case: "failure" }>;
@@ -192,7 +194,8 @@ export class Dispatcher {
       if (this.#finish(call)) call.resolve(result);
       return;
     }
-    const { outcome, reason, message } = result.value;
+    const { outcome, reason, message, beginAtMs } = result.value;
+    if (beginAtMs) request.beginAt = Number(beginAtMs);
     request.inDoubt ||= outcome === pb.Outcome.UNKNOWN;
     if ((outcome !== pb.Outcome.RETRYABLE && outcome !== pb.Outcome.UNKNOWN) || lasting.includes(reason)) {
       this.#fail(call, errorOf(result.value, request.id));
