@@ -93,8 +93,10 @@ elif [[ $3 == partition ]]; then
   follow
   at=$(date -uIns)
   realm
-  partition=$("$catena" changes --since "${at/,/.}" | sed -n '1s/.*"partition":"\([^"]*\)".*/\1/p')
+  partition=$(sed 's/.*"partition":"\([^"]*\)".*/\1/; q' <("$catena" changes --since "${at/,/.}"))
+  SECONDS=0
   taskset -c "$(cores 16 19)" "$catena" restore "$place/1" --partition "$partition" --at "${at/,/.}" 2>&1 >/dev/null | tail -n 30
+  echo "the command took $SECONDS s"
   exit
 else
   for load in peak kestrel_peak; do echo "$load with no feed: $("$load")"; done
