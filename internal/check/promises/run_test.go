@@ -10,6 +10,11 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
+func TestMain(m *testing.M) {
+	defer testcluster.RemoveBuilds()
+	m.Run()
+}
+
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	runOwn(t, &Options{Seed: 1, Duration: 20 * time.Second, Workers: 24, Pause: 30 * time.Millisecond, Archive: 16, Cuts: true, Spans: 8, Freezes: 100, Leases: 2, Feed: true, ThreeRacks: true})
 }
@@ -30,6 +35,11 @@ func TestACertificateKeepsToItsPartitionsAmidCrashes(t *testing.T) {
 	runOwn(t, &Options{Seed: 6, Duration: 6 * time.Second, Workers: 12, Pause: 15 * time.Millisecond, Feed: true, Crashes: true, TLS: true})
 }
 
+// With no Duration there is no episode of faults, and the calls go on until each kind of restore has been judged.
+func TestRestoresHaveTheStateOfTheirTime(t *testing.T) {
+	runOwn(t, &Options{Seed: 7, Workers: 12, Pause: 30 * time.Millisecond, Spans: 8, Feed: true, Restores: true})
+}
+
 func runOwn(t *testing.T, o *Options, tags ...string) {
 	t.Helper()
 	if testing.Short() {
@@ -39,7 +49,6 @@ func runOwn(t *testing.T, o *Options, tags ...string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer testcluster.RemoveBuilds()
 	ports, err := testcluster.ReservePorts(testcluster.AnyRange, ownPorts+2*sparePorts)
 	if err != nil {
 		t.Fatal(err)
@@ -53,7 +62,6 @@ func runOwn(t *testing.T, o *Options, tags ...string) {
 }
 
 func TestPromisesHoldUnderTLS(t *testing.T) {
-	t.Cleanup(testcluster.RemoveBuilds)
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 4}, TLS: true})
 	file := func(name string) string { return filepath.Join(string(c.Certs()), name) }
 	err := Run(t.Context(), &Options{
