@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
@@ -34,12 +35,7 @@ func findSplitCommits(t *testing.T, withFeed bool) {
 	}
 	realms := testcluster.PartitionsByShard("realm-", 2)
 	kept, lost := realms[0], realms[1]
-	pay := func(id, home, guest string) {
-		s.commit(catena.NewTxn(home).WithID(catena.NamedID(id)).Add("gold", -1).In(guest).Add("gold", 1))
-		// A read waits until the guest has applied its part.
-		must(s.client.Get(s.ctx, guest, "gold"))
-	}
-	pay("whole", kept, lost)
+	s.pay("whole", kept, lost)
 	if code, out := s.try("half-applied", "--since", "1h"); code != allWhole || strings.Contains(out, `"whole"`) {
 		t.Fatalf("with no loss the command ends with %d: %s", code, out)
 	}
@@ -49,9 +45,9 @@ func findSplitCommits(t *testing.T, withFeed bool) {
 	if err := errors.Join(os.CopyFS(old, os.DirFS(node.Dir)), node.Start()); err != nil {
 		t.Fatal(err)
 	}
-	pay("no-guest", kept, lost)
-	pay("no-home", lost, kept)
-	pay("twice", lost, kept)
+	s.pay("no-guest", kept, lost)
+	s.pay("no-home", lost, kept)
+	s.pay("twice", lost, kept)
 	node.Kill()
 	if err := errors.Join(os.RemoveAll(node.Dir), os.CopyFS(node.Dir, os.DirFS(old)), node.Start()); err != nil {
 		t.Fatal(err)
@@ -62,8 +58,8 @@ func findSplitCommits(t *testing.T, withFeed bool) {
 		return err == nil && slices.ContainsFunc(status.Nodes, func(n admin.Node) bool { return n.PID == node.PID() })
 	})
 	s.eventually("the loss is accepted", func() bool { code, _ := s.try("accept-loss", "1"); return code == 0 })
-	pay("twice", lost, kept)
-	pay("later", kept, lost)
+	s.pay("twice", lost, kept)
+	s.pay("later", kept, lost)
 
 	code, out := s.try("half-applied", "--since", "1h")
 	if !strings.Contains(out, `"added":"-1"`) || !strings.Contains(out, `"added":"1"`) {
@@ -74,6 +70,36 @@ func findSplitCommits(t *testing.T, withFeed bool) {
 			t.Errorf("the command ends with %d, and should print %d parts of %s: %s", code, parts, id, out)
 		}
 	}
+}
+
+func TestTheFeedVouchesForTheCommitsSinceItBegan(t *testing.T) {
+	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Shards: 2, Replicas: 1, MinCopies: 1}})
+	realms := testcluster.PartitionsByShard("realm-", 2)
+	s.run("feed", "--keep", "1h")
+	// After this, both shards know the time, so the beginning of their feeds stands still.
+	s.pay("before", realms[0], realms[1])
+	var since string
+	s.eventually("the feed reaches back far enough", func() bool {
+		since = time.Now().Format(time.RFC3339Nano)
+		code, out := s.try("half-applied", "--since", since)
+		if code != 0 && code != 9 {
+			t.Fatalf("with no loss the command ends with %d: %s", code, out)
+		}
+		return code == 0
+	})
+	s.pay("whole", realms[1], realms[0])
+	if out := s.run("changes"); strings.Count(out, `"whole"`) != 2 {
+		t.Fatalf("the feed should have both parts: %s", out)
+	}
+	if out := s.run("half-applied", "--since", since); !strings.HasPrefix(out, "every commit since") {
+		t.Errorf("the command should only confirm: %s", out)
+	}
+}
+
+func (s *site) pay(id, home, guest string) {
+	s.commit(catena.NewTxn(home).WithID(catena.NamedID(id)).Add("gold", -1).In(guest).Add("gold", 1))
+	// A read waits until the guest has applied its part.
+	must(s.client.Get(s.ctx, guest, "gold"))
 }
 
 func TestAMoveSplitsNoCommit(t *testing.T) {
