@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"sync/atomic"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store/disk"
@@ -66,6 +67,26 @@ type batch interface {
 	EndFile() error
 	FileRoom() int64
 	writeApart(size int64, fill func(set func(key, value []byte) error) error) error
+}
+
+// workForOwner runs a job in the background, and then sets done and wakes the shard's owner. An error fails the database instead.
+func (d *database) workForOwner(kind Work, done *atomic.Bool, job func() error) {
+	if !d.enter() {
+		return
+	}
+	d.backing.start(kind, func() {
+		defer d.leave()
+		err := d.ctx.Err()
+		if err == nil {
+			err = job()
+		}
+		if err != nil {
+			d.fail(err)
+			return
+		}
+		done.Store(true)
+		d.shard.wake()
+	})
 }
 
 // readCheckpoint passes use the content of a checkpoint that was made at a position.

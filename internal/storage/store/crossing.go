@@ -147,14 +147,6 @@ func (x *execution) forgetDecisions() {
 	}
 }
 
-// log adds a record that takes the next version.
-func (x *execution) log(record Record) {
-	x.start()
-	version := x.nextVersion()
-	x.payload = x.header.appendRecord(x.payload, record, version)
-	x.takeIn(version)
-}
-
 func (x *execution) logPending(space rows.Space, partition []byte, name cross.Name, content []byte) {
 	x.log(&pendingRow{space, partition, name[:], content})
 }

@@ -30,8 +30,7 @@ const lengthSize = 4
 
 // entryHeader precedes an entry's records. At level 0 it has no time and no base.
 type entryHeader struct {
-	level          release.Level
-	hasLargeValues bool
+	level release.Level
 	// time is the shard's time at the entry.
 	time ids.Millis
 	// clock is the head's wall clock, which callers' IDs are more likely to follow. It guides caching and decides nothing.
@@ -122,8 +121,7 @@ type asks struct {
 func (r *entryReader) open(payload []byte, m *meta) error {
 	*r = entryReader{meta: m, rest: wire.NewDecoder(payload)}
 	d := &r.rest
-	format, second := d.Byte(), d.Byte()
-	r.hasLargeValues, second = second&hasLargeValues != 0, second&^hasLargeValues
+	format, second := d.Byte(), d.Byte()&^hasLargeValues
 	switch format {
 	case untaggedFormat:
 		r.openUntagged(untaggedKind(second))

@@ -162,7 +162,7 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 	if err := x.header.level.Allows("a record of "+traits.name, traits.level); err != nil {
 		return Proposal{}, err
 	}
-	if load, ok := record.(*LoadRows); ok && load.expires {
+	if load, ok := record.(*LoadRows); ok && load.needsLevel1 {
 		if err := x.header.level.Allows("a backup of keys that expire, or of commits over several partitions,", release.Level1); err != nil {
 			return Proposal{}, err
 		}
@@ -196,9 +196,7 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 		x.resumeVersions()
 		version = x.nextVersion()
 	}
-	x.start()
-	x.payload = x.header.appendRecord(x.payload, record, version)
-	if changes := x.takeIn(version); len(changes) > 0 {
+	if changes := x.logAs(record, version); len(changes) > 0 {
 		// A record cannot wait for a long write, as a call does. So that starts again.
 		s.breakLatches(func(l *longCall) bool { return !l.read && l.partition == string(changes[0].key.Partition) })
 	}
@@ -272,6 +270,16 @@ func (x *execution) newPayload() (room []byte) {
 	room, x.buffer = buffer.New(size)
 	x.layer.buffers = append(x.layer.buffers, x.buffer.Retain())
 	return room
+}
+
+// log adds a record that takes the next version.
+func (x *execution) log(record Record) { x.logAs(record, x.nextVersion()) }
+
+// logAs adds a record with this version, or with none if that is zero, and returns its changes.
+func (x *execution) logAs(record Record, version wire.Version) []change {
+	x.start()
+	x.payload = x.header.appendRecord(x.payload, record, version)
+	return x.takeIn(version)
 }
 
 // takeIn reads the new records, of which the last has this version, into the overlay, and returns their changes.

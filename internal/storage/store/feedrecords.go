@@ -67,9 +67,7 @@ func (x *execution) tendFeed() (archived bool) {
 	o.feedDueAt = x.now.Mono + tendFeedEvery
 	tail := x.db.Load().tail
 	if due, pressed := o.meta.feed.Due(tail.Marks(), int64(x.header.time), x.now.Shortage.Room); due != o.meta.feed.Floors {
-		x.start()
-		x.payload = x.header.appendRecord(x.payload, &newFloors{due, pressed}, 0)
-		x.takeIn(0)
+		x.logAs(&newFloors{due, pressed}, 0)
 	}
 	return o.meta.feed.On() && tail.Archived()
 }

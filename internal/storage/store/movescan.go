@@ -114,25 +114,12 @@ func (s *Shard) isOutdated(c *movedChange) bool {
 }
 
 func (d *database) readRangePage(p *rangePage, ranges []cluster.HashRange, erasing bool) {
-	if !d.enter() {
-		return
-	}
-	d.backing.start(Upkeep, func() {
-		defer d.leave()
+	d.workForOwner(Upkeep, &p.done, func() error {
 		reading := pageReader{rangePage: p, db: d, ranges: ranges, erasing: erasing}
-		err := d.ctx.Err()
-		if err == nil {
-			err = d.backing.read(reading.read)
+		if err := d.backing.read(reading.read); err != nil {
+			return err
 		}
-		if err == nil {
-			err = d.backing.movePace(d.ctx)(reading.work)
-		}
-		if err != nil {
-			d.fail(err)
-			return
-		}
-		p.done.Store(true)
-		d.shard.wake()
+		return d.backing.movePace(d.ctx)(reading.work)
 	})
 }
 

@@ -164,8 +164,7 @@ func (s *Shard) replay(p *Replay) {
 		if id, has := idRow(r); has && r.Named {
 			s.rows.Load(new(partition.Key(spaceNamed, r.ID)), &id.Value, local)
 		} else if has {
-			encoded = (&ids.Record{Partition: r.Partition, ID: r.ID, Verdict: r.Verdict}).Append(encoded[:0])
-			s.ids.Add(ids.TimeOf(r.ID), s.clock, encoded)
+			encoded = s.loadExpiringID(encoded, r.Partition, r.ID, r.Verdict)
 		}
 		for i := range r.Changes {
 			c := change{partition.Key(rows.Space(r.Changes[i].Space), r.Changes[i].Key), r.Changes[i].Value}

@@ -129,9 +129,9 @@ type LoadRows struct {
 	Rows   []byte
 
 	// check sets the number of rows, their highest version, and whether any needs level 1.
-	count   uint64
-	version wire.Version
-	expires bool
+	count       uint64
+	version     wire.Version
+	needsLevel1 bool
 }
 
 func (*LoadRows) kind() recordKind { return kindLoadRows }
@@ -148,7 +148,7 @@ func (l *LoadRows) decode(body *wire.Decoder) {
 // check fails the decoder that the record came from, unless a shard can have all its rows.
 func (l *LoadRows) check(from *wire.Decoder) {
 	if eachRow(l.Rows, func(row *Row) {
-		l.count, l.version, l.expires = l.count+1, max(l.version, row.Value.Version), l.expires || row.Value.Deadline != 0 || row.isPending()
+		l.count, l.version, l.needsLevel1 = l.count+1, max(l.version, row.Value.Version), l.needsLevel1 || row.Value.Deadline != 0 || row.isPending()
 	}) != nil {
 		from.Fail()
 	}
@@ -215,9 +215,7 @@ func (s *Shard) load(loaded []byte) {
 			return
 		}
 		if r.Kind == ExpiringIDRow {
-			id := ids.Record{Partition: r.Partition, ID: r.Name, Verdict: r.Value.Bytes}
-			encoded = id.Append(encoded[:0])
-			s.ids.Add(ids.TimeOf(r.Name), s.clock, encoded)
+			encoded = s.loadExpiringID(encoded, r.Partition, r.Name, r.Value.Bytes)
 			return
 		}
 		space, partition := rows.Data, rows.NewPartition(r.Partition)
@@ -227,4 +225,11 @@ func (s *Shard) load(loaded []byte) {
 		key := partition.Key(space, r.Name)
 		s.put(&key, &r.Value)
 	})
+}
+
+// loadExpiringID stores one that comes from elsewhere. It returns its buffer for the next.
+func (s *Shard) loadExpiringID(buffer, partition, id, verdict []byte) []byte {
+	buffer = (&ids.Record{Partition: partition, ID: id, Verdict: verdict}).Append(buffer[:0])
+	s.ids.Add(ids.TimeOf(id), s.clock, buffer)
+	return buffer
 }

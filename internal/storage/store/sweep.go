@@ -205,24 +205,11 @@ func (x *execution) gatherDue(w *sweep) {
 
 func (d *database) readIndexPage(from indexed, due wire.Deadline, most int) *indexPage {
 	p := new(indexPage)
-	if !d.enter() {
-		return p
-	}
-	d.backing.start(Fetches, func() {
-		defer d.leave()
-		err := d.ctx.Err()
-		if err == nil {
-			err = d.backing.read(func(r reader) (err error) {
-				p.items, p.next, err = readDeadlines(r, from, due, most)
-				return err
-			})
-		}
-		if err != nil {
-			d.fail(err)
-			return
-		}
-		p.done.Store(true)
-		d.shard.wake()
+	d.workForOwner(Fetches, &p.done, func() error {
+		return d.backing.read(func(r reader) (err error) {
+			p.items, p.next, err = readDeadlines(r, from, due, most)
+			return err
+		})
 	})
 	return p
 }
@@ -309,9 +296,7 @@ func (x *execution) trimIndex(w *sweep) {
 		before = before.Earlier(b.first)
 	}
 	w.untrimmed, w.trimmedAt = false, x.now.Mono
-	x.start()
-	x.payload = x.header.appendRecord(x.payload, &Swept{before}, 0)
-	x.takeIn(0)
+	x.logAs(&Swept{before}, 0)
 }
 
 func (o *overlay) firstDeadline() (first wire.Deadline) {
