@@ -90,9 +90,6 @@ func DecodePlaces(d *wire.Decoder) (places []Place) {
 	return places
 }
 
-// Overlaps reports whether two ranges share a hash.
-func Overlaps(a, b cluster.HashRange) bool { return a.First <= b.Last && b.First <= a.Last }
-
 // With returns the places that p becomes if the part of it that lies in moved's range is as moved is.
 func (p Place) With(moved Place) (places []Place) {
 	moved.HashRange = moved.Within(p.HashRange)

@@ -53,7 +53,7 @@ func ParseCursor(text string) (Cursor, error) {
 func (c Cursor) Within(r cluster.HashRange) (Cursor, bool) {
 	part := Cursor{Cluster: c.Cluster}
 	for _, p := range c.Places {
-		if changes.Overlaps(p.HashRange, r) {
+		if p.Overlaps(r) {
 			p.HashRange = p.Within(r)
 			part.Places = append(part.Places, p)
 		}

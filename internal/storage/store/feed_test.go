@@ -104,10 +104,6 @@ func (c *consumer) mustMatch(r *replica) {
 	}
 }
 
-func putOp(key string, value []byte) wire.Op {
-	return wire.Op{Code: wire.OpPut, Key: []byte(key), Value: value}
-}
-
 // writeAtRandom commits a few operations of all kinds on one of some partitions.
 func (r *replica) writeAtRandom(random *rand.Rand) {
 	key := func() string { return fmt.Sprint("k", random.IntN(60)) }
@@ -119,13 +115,13 @@ func (r *replica) writeAtRandom(random *rand.Rand) {
 		case n < 3:
 			ops = append(ops, wire.Op{Code: wire.OpMove, Key: []byte(key()), Value: []byte(key())})
 		case n < 6:
-			ops = append(ops, putOp(key(), bytes.Repeat([]byte(key()), packs.Least*random.IntN(4))))
+			ops = append(ops, put(key(), bytes.Repeat([]byte(key()), packs.Least*random.IntN(4))))
 		case n < 12:
 			ops = append(ops, wire.Op{Code: wire.OpDelete, Key: []byte(key())})
 		case n < 20:
 			ops = append(ops, add("c"+key(), random.Int64N(9)-2))
 		default:
-			ops = append(ops, putOp(key(), []byte(key())))
+			ops = append(ops, put(key(), []byte(key())))
 		}
 	}
 	request := commitAt(r.clock.Wall, random.Uint64(), ops...)
@@ -172,11 +168,11 @@ func TestReplayingTheFeedGivesTheStoredState(t *testing.T) {
 
 func TestARecordSaysWhatTheCommitKnew(t *testing.T) {
 	r := feedReplica(t)
-	r.write(add("gold", 10), putOp("sword", []byte("sharp")), putOp("hat", []byte("red")))
+	r.write(add("gold", 10), put("sword", []byte("sharp")), put("hat", []byte("red")))
 	c := consumerFrom(changes.Now)
 	c.catchUp(r)
 	o := r.write(add("gold", -3), wire.Op{Code: wire.OpMove, Key: []byte("sword"), Value: []byte("sold")},
-		wire.Op{Code: wire.OpValueIs, Key: []byte("hat"), Value: []byte("red")}, putOp("hat", []byte("blue")), putOp("blind", nil))
+		wire.Op{Code: wire.OpValueIs, Key: []byte("hat"), Value: []byte("red")}, put("hat", []byte("blue")), put("blind", nil))
 	r.write(add("gold", -100))
 	raw := *c
 	raw.question.Raw = true
@@ -262,8 +258,8 @@ func TestReplacedValuesStayUntilTheirOwnFloor(t *testing.T) {
 		return count
 	}
 	for i := range 3 {
-		r.write(putOp("save", bytes.Repeat([]byte{byte(2 * i)}, 1<<20)))
-		r.writeTable(putOp("save", bytes.Repeat([]byte{byte(2*i + 1)}, 1<<20)))
+		r.write(put("save", bytes.Repeat([]byte{byte(2 * i)}, 1<<20)))
+		r.writeTable(put("save", bytes.Repeat([]byte{byte(2*i + 1)}, 1<<20)))
 	}
 	if r.reopen(); omitted() != 0 {
 		t.Fatal("a value has gone early")

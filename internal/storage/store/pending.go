@@ -132,9 +132,9 @@ func (r *Row) eachPending(encoded []byte, visit func(*Row) bool) (bool, error) {
 // Pending describes a shard's holds and decisions.
 type Pending struct {
 	Holds, Decisions int
-	// OldestHold is when the call with the oldest hold reached its home, which is OldestHome. It holds keys in OldestPartition.
-	OldestHold                  time.Time
-	OldestHome, OldestPartition string
+	// OldestHold is when the call with the oldest hold reached its home, which is OldestHome.
+	OldestHold time.Time
+	OldestHome string
 }
 
 // Pending is as of the last entry applied.
@@ -147,7 +147,7 @@ func (s *Shard) Pending() Pending {
 		}
 	}
 	if oldest != nil {
-		p.OldestHold, p.OldestHome, p.OldestPartition = time.Unix(0, int64(oldest.Age)), string(oldest.Label.Home()), string(oldest.Partition)
+		p.OldestHold, p.OldestHome = time.Unix(0, int64(oldest.Age)), string(oldest.Label.Home())
 	}
 	return p
 }

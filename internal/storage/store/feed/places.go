@@ -10,7 +10,7 @@ import (
 
 // handoverAfter returns the first above a version that concerns a range.
 func (s *State) handoverAfter(version wire.Version, r cluster.HashRange) (_ Handover, found bool) {
-	i := slices.IndexFunc(s.Handovers, func(h Handover) bool { return h.Version > version && changes.Overlaps(h.HashRange, r) })
+	i := slices.IndexFunc(s.Handovers, func(h Handover) bool { return h.Version > version && h.Overlaps(r) })
 	if i < 0 {
 		return Handover{}, false
 	}
@@ -47,7 +47,7 @@ func (r *Reader) start(p changes.Place, version wire.Version) []changes.Place {
 	owned := at.Shard == r.Shard
 	for _, h := range slices.Backward(v.Handovers) {
 		switch {
-		case h.Version <= version || !changes.Overlaps(h.HashRange, begun.HashRange):
+		case h.Version <= version || !h.Overlaps(begun.HashRange):
 		case !h.Has(p.First):
 			begun.Last = h.First - 1
 		default:
