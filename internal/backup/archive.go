@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -283,39 +282,4 @@ func (a *Archive) baseBefore(ctx context.Context, before int64) (base, error) {
 // lastInstant is the latest time of a record that comes before a bound, for people.
 func lastInstant(before int64) string {
 	return time.UnixMilli(before - 1).UTC().Format("2006-01-02T15:04:05.000Z")
-}
-
-// eachSection reads and checks some at once, and visits them in order.
-func (a *Archive) eachSection(ctx context.Context, sections []section, visit func(content []byte) error) error {
-	for some := range slices.Chunk(sections, sectionsAtOnce) {
-		contents := make([][]byte, len(some))
-		err := parallel.Do(ctx, len(some), len(some), func(ctx context.Context, i int) error {
-			return retry(ctx, a.Patience, func() (err error) {
-				contents[i], err = readSection(ctx, some[i], target.Path(a.Target, some[i].File), a.opener(some[i]))
-				return err
-			})
-		})
-		for i := 0; err == nil && i < len(contents); i++ {
-			err = visit(contents[i])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// eachRecord visits those of a section that has been checked.
-func eachRecord(content []byte, visit func(*changes.Record) error) (failed error) {
-	damage := readBlocks(bytes.NewReader(content), func(block []byte) error {
-		return changes.Each(block, func(r *changes.Record) {
-			if failed == nil {
-				failed = visit(r)
-			}
-		})
-	})
-	if damage != nil {
-		return final{fmt.Errorf("the archive has changes that this version cannot read: %w", damage)}
-	}
-	return failed
 }

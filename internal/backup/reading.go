@@ -13,6 +13,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/storage/store"
 )
 
 // reading is a command's way through a finished backup.
@@ -77,7 +78,7 @@ func (r *reading) readPiece(ctx context.Context, source cluster.ShardID, piece P
 	j := &readJob{Link: target.Link{Name: target.Path(r.Target, piece.Name)}, Piece: piece, Load: plan}
 	if r.nodes == nil {
 		err := retry(ctx, r.Patience, func() (err error) {
-			seen, err = j.run(ctx, func(ctx context.Context) (io.ReadCloser, error) { return r.Target.Open(ctx, piece.Name) }, read, take)
+			seen, err = j.run(ctx, r.opener(piece), read, take)
 			return err
 		})
 		return seen, err
@@ -117,4 +118,21 @@ func (j *readJob) run(ctx context.Context, open opener, read *atomic.Int64, take
 		return err
 	})
 	return seen, err
+}
+
+// eachRow may visit the first rows again, after a failure.
+func (r *reading) eachRow(ctx context.Context, piece Piece, read *atomic.Int64, visit func(*store.Row, []byte) error) error {
+	path := target.Path(r.Target, piece.Name)
+	return retry(ctx, r.Patience, func() error {
+		return piece.read(ctx, path, r.opener(piece), read, func(file io.Reader) error {
+			if err := readBlocks(file, func(block []byte) error { return Records(block, visit) }); err != nil {
+				return final{fmt.Errorf("%s: %w", path, err)}
+			}
+			return nil
+		})
+	})
+}
+
+func (r *reading) opener(piece Piece) opener {
+	return func(ctx context.Context) (io.ReadCloser, error) { return r.Target.Open(ctx, piece.Name) }
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -227,10 +226,4 @@ func (r *replay) runReplay(ctx context.Context, j *replayJob) (replayed, error) 
 	defer cancel()
 	result, err := r.runJob(ctx, address, &job{Replay: j}, nil)
 	return result.Replayed, err
-}
-
-func (a *Archive) opener(s section) opener {
-	return func(ctx context.Context) (io.ReadCloser, error) {
-		return a.Target.OpenPart(ctx, s.File, s.Offset, s.Size)
-	}
 }

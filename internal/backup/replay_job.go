@@ -1,15 +1,11 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/changes"
@@ -18,9 +14,6 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
-
-// sectionsAtOnce is how many a job fetches at once. Most are small, so the wait for the store is what counts.
-const sectionsAtOnce = 8
 
 var errMoved = errors.New("a shard is no longer where its replay had left it")
 
@@ -60,24 +53,6 @@ func (j *replayJob) size() (bytes int) {
 		bytes += int(s.Size)
 	}
 	return bytes
-}
-
-// readSection checks it before any of it is used.
-func readSection(ctx context.Context, s section, path string, open opener) ([]byte, error) {
-	file, err := open(ctx)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("the archive is incomplete: %w", err)
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	buffer := bytes.NewBuffer(make([]byte, 0, s.Size+bytes.MinRead))
-	if _, err := buffer.ReadFrom(io.LimitReader(file, s.Size)); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	} else if xxh3.Hash(buffer.Bytes()) != s.XXH3 {
-		return nil, final{fmt.Errorf("%s, from byte %d on, is damaged", path, s.Offset)}
-	}
-	return buffer.Bytes(), nil
 }
 
 func (j *replayJob) run(ctx context.Context, open func(section int) opener, take stepper) (replayed, error) {

@@ -83,19 +83,9 @@ func (a *Archive) Check(ctx context.Context, at time.Time) (string, error) {
 	if _, err := Check(ctx, a.baseOptions(b.number)); err != nil {
 		return "", err
 	}
-	for after := b.number; after < end.Number; after += entriesInRound {
-		entries, err := a.entries(ctx, after, min(after+entriesInRound, end.Number))
-		if err != nil {
-			return "", err
-		}
-		var sections []section
-		for _, e := range entries {
-			sections = append(sections, e.Sections...)
-		}
-		err = a.eachSection(ctx, sections, func([]byte) error { return nil })
-		if err != nil {
-			return "", err
-		}
+	all := func(e *entry) ([]section, error) { return e.Sections, nil }
+	if err := a.walk(ctx, b.number, end.Number, all, func([]byte) error { return nil }); err != nil {
+		return "", err
 	}
 	return lastInstant(before), nil
 }

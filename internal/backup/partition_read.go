@@ -1,0 +1,195 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error) {
+	defer progress.Show(r.notes, func() string { return "read " + humanize.IBytes(uint64(r.read.Load())) })()
+	var end *entry
+	if r.archive != nil {
+		if r.base, end, r.before, err = r.archive.choose(ctx, boundAt(r.At)); err != nil {
+			return "", err
+		}
+		o, r.scanned = r.archive.baseOptions(r.base.number), r.base.number
+	}
+	from, err := beginReading(ctx, o)
+	if err == nil {
+		err = r.readBackup(ctx, from)
+	}
+	if err != nil {
+		return "", err
+	}
+	if at = from.manifest.Taken.Format(time.RFC3339); r.archive != nil {
+		at, err = lastInstant(r.before), r.scanTo(ctx, end.Number)
+	}
+	if err == nil {
+		err = r.findDecisions(ctx, from)
+	}
+	if err == nil {
+		err = r.settleHolds()
+	}
+	if err == nil && r.As == "" {
+		// An entry that is added from now on shows that the archive is alive.
+		err = r.scanUntil(ctx, func(entries int) (bool, error) { return entries > 0, nil })
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case r.lockedThen:
+		return "", fmt.Errorf("the partition %q was being restored at %s; choose another time", r.Partition, at)
+	case r.state.taken == 0 && r.undone.size == 0:
+		return "", fmt.Errorf("%v has nothing of a partition %q", o.Target, r.Partition)
+	}
+	return at, nil
+}
+
+func (r *rewinder) readBackup(ctx context.Context, from *reading) error {
+	m := from.manifest
+	for i, file := range m.Shards {
+		// An older backup does not say what each shard owned.
+		if m.Format >= piecedFormat && !slices.ContainsFunc(file.Ranges, func(owned cluster.HashRange) bool { return owned.Has(r.hash) }) {
+			continue
+		}
+		r.floor = file.Version
+		for _, piece := range m.PiecesOf(cluster.ShardID(i)) {
+			if err := from.eachRow(ctx, piece, &r.read, r.takeRow); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *rewinder) takeRow(row *store.Row, _ []byte) error {
+	switch {
+	case string(row.Partition) != r.Partition:
+	case row.Kind == store.KeyRow:
+		return r.state.write(row.Name, row.Value)
+	case row.Kind == store.NamedIDRow && r.As == "":
+		return r.state.writeID(row.Name, row.Value)
+	case row.IsLock():
+		r.lockedThen, r.lockedNow = true, 1
+	case row.Kind == store.HoldRow:
+		return r.held.take(row.Name, row.Value, 0)
+	}
+	return nil
+}
+
+// scanUntil reads the archive to its end, and then as it grows. done is told how many entries have come since that first end.
+func (r *rewinder) scanUntil(ctx context.Context, done func(entries int) (bool, error)) error {
+	first, err := r.archive.lastNumber(ctx)
+	for last, grown := first, time.Now(); err == nil; last, err = r.archive.lastNumber(ctx) {
+		if last > r.scanned {
+			if err := r.scanTo(ctx, last); err != nil {
+				return err
+			}
+			grown = time.Now()
+		}
+		if is, err := done(int(last - first)); is || err != nil {
+			return err
+		} else if time.Since(grown) > r.patience+2*waveEvery {
+			return errors.New("the archive is not being written; `catena backup --follow` must run, so that all that is undone is known")
+		} else if !sleep.For(ctx, waveEvery/4) {
+			return context.Cause(ctx)
+		}
+	}
+	return err
+}
+
+func (r *rewinder) scanTo(ctx context.Context, last uint64) error {
+	err := r.eachArchived(ctx, r.scanned, last, r.takeRecord, func(e *entry) ([]section, error) {
+		if e.Run > r.base.number {
+			return nil, fmt.Errorf("the archive has a gap after %s, so not all that would be undone is known; --as makes a copy", lastInstant(r.before))
+		}
+		r.held.noteEntry(e)
+		return slices.DeleteFunc(e.Sections, func(s section) bool { return !s.Has(r.hash) }), nil
+	})
+	r.scanned = max(r.scanned, last)
+	return err
+}
+
+// eachArchived visits the records in the chosen sections of the entries after one, up to the last.
+func (r *rewinder) eachArchived(ctx context.Context, after, last uint64, visit func(*changes.Record) error, choose func(*entry) ([]section, error)) error {
+	return r.archive.walk(ctx, after, last, choose, func(content []byte) error {
+		r.read.Add(int64(len(content)))
+		return eachRecord(content, visit)
+	})
+}
+
+func (r *rewinder) takeRecord(record *changes.Record) (err error) {
+	if string(record.Partition) != r.Partition || record.Version <= r.floor {
+		return nil
+	}
+	wanted := record.Time < r.before
+	var hold []byte
+	for i := 0; i < len(record.Changes) && err == nil; i++ {
+		c := &record.Changes[i]
+		if ticket, isLock := store.LockIn(record.Partition, c); isLock {
+			r.lockedNow, r.lockedThen = ticket, wanted && ticket != 0 || !wanted && r.lockedThen
+			r.lastRewrite = record.Version
+		}
+		switch {
+		case !wanted && c.Space == store.NamedIDSpace && r.As == "":
+			err = r.undoID(record.Version, c)
+		case !wanted && c.Space == store.HoldSpace:
+			hold = c.Key
+		case !wanted:
+		case c.Space == store.HoldSpace && record.Version != r.lastRewrite:
+			err = r.held.take(c.Key, c.Value, record.Time)
+		case c.Space == changes.Keys && c.Prefix:
+			err = r.state.deletePrefix(c.Key)
+		case c.Space == changes.Keys:
+			err = r.state.write(c.Key, c.Value)
+		case c.Space == store.NamedIDSpace && r.As == "":
+			err = r.state.writeID(c.Key, c.Value)
+		}
+	}
+	if err != nil || r.As != "" {
+		return err
+	}
+	u := Undone{record.ID, record.Named, record.Version, time.UnixMilli(record.Time).UTC(), record.Joint.Partitions, hold}
+	switch verdict := (wire.Value{Kind: wire.Bytes, Bytes: record.Verdict}); {
+	case !record.Named || len(record.Verdict) == 0:
+	case wanted:
+		err = r.state.writeID(record.ID, verdict)
+	case record.Cause == changes.Committed && u.MayRunAgain():
+		err = r.forgotten.writeID(record.ID, wire.Value{})
+	default:
+		r.lastKept, err = [2]string{string(record.ID), string(record.Verdict)}, r.kept.writeID(record.ID, verdict)
+	}
+	if err != nil || wanted || record.Cause != changes.Committed || len(record.ID) == 0 || record.Version == r.lastUndone {
+		return err
+	}
+	// A large record is archived in parts.
+	r.lastUndone = record.Version
+	encoded, _ := json.Marshal(&u) // its time is one of the cluster's
+	return r.undone.add(encoded)
+}
+
+// undoID takes a change of a named ID after the time, by anything but its own commit. An ID that an earlier
+// restore or an import has brought goes with the keys that came with it, or it would replay with no effect.
+func (r *rewinder) undoID(version wire.Version, c *changes.Change) error {
+	switch deleted := c.Value.Kind == wire.Missing; {
+	case version == r.lastRewrite && deleted:
+		return nil
+	case version != r.lastRewrite && (deleted || r.lastKept == [2]string{string(c.Key), string(c.Value.Bytes)}):
+		// It has ended, or got its deadline.
+		return r.kept.writeID(c.Key, c.Value)
+	}
+	return r.forgotten.writeID(c.Key, wire.Value{})
+}

@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/parallel"
+)
+
+// walk visits the chosen sections of the entries after one, up to the last.
+func (a *Archive) walk(ctx context.Context, after, last uint64, choose func(*entry) ([]section, error), visit func(content []byte) error) error {
+	for ; after < last; after += entriesInRound {
+		entries, err := a.entries(ctx, after, min(after+entriesInRound, last))
+		if err != nil {
+			return err
+		}
+		var sections []section
+		for _, e := range entries {
+			chosen, err := choose(e)
+			if err != nil {
+				return err
+			}
+			sections = append(sections, chosen...)
+		}
+		if err := a.eachSection(ctx, sections, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachSection reads and checks some at once, and visits them in order.
+func (a *Archive) eachSection(ctx context.Context, sections []section, visit func(content []byte) error) error {
+	for some := range slices.Chunk(sections, sectionsAtOnce) {
+		contents := make([][]byte, len(some))
+		err := parallel.Do(ctx, len(some), len(some), func(ctx context.Context, i int) error {
+			return retry(ctx, a.Patience, func() (err error) {
+				contents[i], err = readSection(ctx, some[i], target.Path(a.Target, some[i].File), a.opener(some[i]))
+				return err
+			})
+		})
+		for i := 0; err == nil && i < len(contents); i++ {
+			err = visit(contents[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachRecord visits those of a section that has been checked.
+func eachRecord(content []byte, visit func(*changes.Record) error) (failed error) {
+	damage := readBlocks(bytes.NewReader(content), func(block []byte) error {
+		return changes.Each(block, func(r *changes.Record) {
+			if failed == nil {
+				failed = visit(r)
+			}
+		})
+	})
+	if damage != nil {
+		return final{fmt.Errorf("the archive has changes that this version cannot read: %w", damage)}
+	}
+	return failed
+}
+
+// sectionsAtOnce is how many a job fetches at once. Most are small, so the wait for the store is what counts.
+const sectionsAtOnce = 8
+
+// readSection checks it before any of it is used.
+func readSection(ctx context.Context, s section, path string, open opener) ([]byte, error) {
+	file, err := open(ctx)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the archive is incomplete: %w", err)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	buffer := bytes.NewBuffer(make([]byte, 0, s.Size+bytes.MinRead))
+	if _, err := buffer.ReadFrom(io.LimitReader(file, s.Size)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if xxh3.Hash(buffer.Bytes()) != s.XXH3 {
+		return nil, final{fmt.Errorf("%s, from byte %d on, is damaged", path, s.Offset)}
+	}
+	return buffer.Bytes(), nil
+}
+
+func (a *Archive) opener(s section) opener {
+	return func(ctx context.Context) (io.ReadCloser, error) {
+		return a.Target.OpenPart(ctx, s.File, s.Offset, s.Size)
+	}
+}

@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/replica"
+	"example.com/catena/internal/storage/store"
+)
+
+func (s *server) serveCut(w http.ResponseWriter, r *http.Request) {
+	var shard cluster.ShardID
+	var limitMillis uint32
+	if !transport.Number(w, r, "shard", &shard) || !transport.Number(w, r, "hold_ms", &limitMillis) {
+		return
+	}
+	if keep := r.URL.Query().Get("keep"); keep != "" && !store.CutNames.Has(keep) {
+		http.Error(w, "no cut can have that name", http.StatusBadRequest)
+		return
+	}
+	// A command that reaches the wrong node learns it before any shard is paused.
+	if err := s.Replicas.CheckHead(shard); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	if err := s.room.beginCut(shard, host); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer s.room.endCut(shard, host)
+	conn, err := transport.Accept(w, r)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	st := newStream(conn, shard)
+	if err := s.cut(r, st, time.Duration(limitMillis)*time.Millisecond); err != nil {
+		s.Logger.Info("cut abandoned", "shard", shard, "cause", err)
+		_ = st.send(kindError, []byte(err.Error()))
+	}
+}
+
+func (s *server) cut(r *http.Request, st *stream, limit time.Duration) error {
+	if _, err := st.expect(kindPause); err != nil {
+		return err
+	}
+	pause, err := s.Replicas.Pause(st.shard, limit)
+	if err != nil {
+		return err
+	}
+	defer pause.Release()
+	if err := st.send(kindPause, nil); err != nil {
+		return err
+	}
+	if _, err := st.expect(kindCut); err != nil {
+		return err
+	}
+	if keep := r.URL.Query().Get("keep"); keep != "" {
+		transport.Audit(r.Context(), "cut", "shard", st.shard)
+		outline, err := pause.Keep(keep)
+		if err != nil {
+			return err
+		}
+		// A kept cut is only backed up, with its holds and decisions as rows.
+		outline.Pending = nil
+		_, err = s.sendPart(r, st, outline, pause)
+		return err
+	}
+	capture, err := pause.Cut()
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err := capture.Discard(); err != nil {
+			s.Logger.Warn("a cut's files stay until the next start", "shard", st.shard, "error", err)
+		}
+	}()
+	part, err := s.sendPart(r, st, capture.Outline, pause)
+	if err != nil {
+		return err
+	}
+	request, err := st.expectScan()
+	if err != nil {
+		return err
+	}
+	// The node decides, so that no command of any release can copy a part of a restore.
+	if err := part.checkWhole(); err != nil && !s.wantsStaged(request) {
+		return err
+	}
+	auditScan(r.Context(), st.shard, request)
+	return s.sendRecords(st, capture, request)
+}
+
+func (s *server) sendPart(r *http.Request, st *stream, o store.Outline, pause *replica.Pause) (*Part, error) {
+	part := &Part{
+		Shard: st.shard, Summary: o.Summary, speaks: speaks{format}, Access: o.Access, Expiry: s.expiry(),
+		Ranges: o.Owners.Moved, Pause: pause.Lasted, Switches: o.Switches, PendingSize: len(o.Pending),
+	}
+	if err := checkCommand(r, len(part.Ranges) > 0); err != nil {
+		return nil, err
+	}
+	if err := checkSettles(r, o.Pending); err != nil {
+		return nil, err
+	}
+	summary, _ := json.Marshal(part) // it holds only numbers and a word
+	err := st.send(kindCut, summary)
+	for block := range slices.Chunk(o.Pending, blockSize) {
+		if err == nil {
+			err = st.send(kindBlock, block)
+		}
+	}
+	return part, err
+}
+
+func auditScan(ctx context.Context, shard cluster.ShardID, request []byte) {
+	var wanted scanRequest
+	if json.Unmarshal(request, &wanted) == nil && wanted.KeysOnly {
+		transport.Audit(ctx, "export", "shard", shard, "partition", fmt.Sprintf("%.*s", wire.MaxPartition, wanted.Partition))
+	} else {
+		transport.Audit(ctx, "backup", "shard", shard)
+	}
+}
