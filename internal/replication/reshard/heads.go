@@ -1,0 +1,125 @@
+package reshard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/quota"
+	"example.com/catena/internal/replication/replica"
+	"example.com/catena/internal/storage/store"
+)
+
+// overview goes on with the last one while there is no other, since moves that have begun need no membership service.
+func (c *Command) overview(ctx context.Context) (*admin.Overview, error) {
+	c.viewing.Lock()
+	defer c.viewing.Unlock()
+	if c.view != nil && time.Since(c.viewedAt) < max(viewLasts, time.Duration(len(c.view.Status.Nodes))*viewLastsPerNode) {
+		return c.view, nil
+	}
+	view, err := c.Operator.Overview(ctx)
+	if err == nil && len(view.Status.Shards) == 0 {
+		err = errors.New("the cluster has no shards yet")
+	}
+	if err == nil {
+		c.view = view
+	} else if c.view == nil {
+		return nil, final{err}
+	}
+	c.viewedAt = time.Now()
+	return c.view, nil
+}
+
+func (c *Command) tell(ctx context.Context, view *admin.Overview, shard cluster.ShardID, o replica.MoveOrder) (status store.MoveStatus, err error) {
+	if int(shard) >= len(view.Status.Shards) || view.Status.HeadAddress(shard) == "" {
+		return status, fmt.Errorf("shard %d has no head", shard)
+	}
+	if err = c.Operator.Post(ctx, view.Status.Cluster, view.Status.HeadAddress(shard), path, orderTimeout, order{shard, o}, &status); err == nil {
+		return status, nil
+	}
+	if err = fmt.Errorf("shard %d: %w", shard, err); !admin.Passing(err) {
+		return status, final{err}
+	}
+	return status, err
+}
+
+// tellAll also returns what the shards own, unless any is still busy.
+func (c *Command) tellAll(ctx context.Context, o replica.MoveOrder) (Layout, error) {
+	view, err := c.overview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	layout, busy := make(Layout, len(view.Status.Shards)), make([]error, len(view.Status.Shards))
+	err = parallel.Do(ctx, len(layout), quota.OpenFiles().Questions(), func(ctx context.Context, i int) error {
+		shard := cluster.ShardID(i)
+		var status store.MoveStatus
+		// Among thousands of shards, some head is always changing.
+		err := c.persist(ctx, func() error {
+			view, err := c.overview(ctx)
+			if err == nil {
+				status, err = c.tell(ctx, view, shard, o)
+			}
+			return err
+		})
+		for _, r := range (cluster.Owners{Founders: view.Status.Settings.Shards, Moved: status.Ranges}).RangesOf(shard, cluster.AllHashes) {
+			layout.add(shard, r)
+		}
+		busy[i] = busyWith(shard, &status)
+		if slices.ContainsFunc(status.Ranges, func(o cluster.Ownership) bool { return int(o.Shard) >= len(layout) }) {
+			busy[i] = errors.New("the status lacks a shard that has been added")
+		}
+		return err
+	})
+	return layout, cmp.Or(err, cmp.Or(busy...))
+}
+
+func busyWith(shard cluster.ShardID, s *store.MoveStatus) error {
+	switch {
+	case s.Surveying:
+		return fmt.Errorf("shard %d is comparing its ranges with the others', and waits for the shards %v", shard, s.Awaited)
+	case s.Sending != nil:
+		return fmt.Errorf("shard %d is handing a range to shard %d", shard, s.Sending.Shard)
+	case s.Receiving != nil:
+		return fmt.Errorf("shard %d has an unfinished copy from shard %d", shard, s.Receiving.Shard)
+	case s.Erasing:
+		return fmt.Errorf("shard %d is erasing rows that it no longer owns", shard)
+	}
+	return nil
+}
+
+// settledLayout waits until no shard is busy. The heads answer at different moments, so it must find the same twice.
+func (c *Command) settledLayout(ctx context.Context) (layout Layout, err error) {
+	err = c.persist(ctx, func() (err error) {
+		last := layout
+		if layout, err = c.tellAll(ctx, replica.MoveOrder{}); err != nil {
+			layout = nil
+		} else if !slices.EqualFunc(layout, last, slices.Equal) {
+			return errUnderWay
+		}
+		return err
+	})
+	return layout, err
+}
+
+func checkOwners(layout Layout) error {
+	switch gaps, shared := layout.unowned(); {
+	case shared:
+		return errors.New("two shards own the same hashes, so one has gone back to older folders; try again once the membership service has heard both")
+	case len(gaps) > 0:
+		return fmt.Errorf("a forced recovery has left the hashes %s without a shard; restore the cluster, or open them empty with `catena open-lost-ranges`", admin.Some(texts(gaps)))
+	}
+	return nil
+}
+
+func texts(ranges []cluster.HashRange) (all []string) {
+	for _, r := range ranges {
+		all = append(all, r.String())
+	}
+	return all
+}
