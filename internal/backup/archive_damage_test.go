@@ -10,14 +10,6 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-func smallArchive(t *testing.T) (old *site, dir string, archiver *process) {
-	old, dir = start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}), filepath.Join(t.TempDir(), "archive")
-	old.run("feed", "--keep", "1h")
-	archiver = old.spawn("backup", "--follow", dir)
-	archiver.awaitNote(hasFullBackup)
-	return old, dir, archiver
-}
-
 // endsWith waits for a command that is to fail.
 func (p *process) endsWith(note string) {
 	p.t.Helper()
@@ -29,7 +21,7 @@ func (p *process) endsWith(note string) {
 
 func TestAnArchiveThatIsTakenAwayEndsItsCommand(t *testing.T) {
 	t.Parallel()
-	_, dir, archiver := smallArchive(t)
+	_, dir, archiver := archived(t, 2)
 	check(t, os.Rename(dir, dir+"-away"))
 	archiver.Signal(syscall.SIGINT)
 	archiver.endsWith(dir)
@@ -37,7 +29,7 @@ func TestAnArchiveThatIsTakenAwayEndsItsCommand(t *testing.T) {
 
 func TestAnArchiveThatLosesItsFullBackupTakesAnother(t *testing.T) {
 	t.Parallel()
-	old, dir, archiver := smallArchive(t)
+	old, dir, archiver := archived(t, 2)
 	check(t, os.RemoveAll(filepath.Join(dir, "full")))
 	eventually(t, "there is a new full backup", func() bool {
 		return strings.Count(string(must(os.ReadFile(archiver.log))), hasFullBackup) == 2
@@ -53,7 +45,7 @@ func TestAnArchiveThatLosesItsFullBackupTakesAnother(t *testing.T) {
 
 func TestAStandbyDoesNotFollowAnotherArchiveInTheSamePlace(t *testing.T) {
 	t.Parallel()
-	old, dir, archiver := smallArchive(t)
+	old, dir, archiver := archived(t, 2)
 	archiver.stop()
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
 	standby := s.spawn("restore", "--follow", dir)
@@ -73,10 +65,9 @@ func TestAStandbyDoesNotFollowAnotherArchiveInTheSamePlace(t *testing.T) {
 
 func TestADamagedManifestSpoilsOnlyItsOwnFullBackup(t *testing.T) {
 	t.Parallel()
-	old, dir, archiver := smallArchive(t)
+	old, dir, archiver := archived(t, 2)
 	archiver.stop()
-	archiver = old.spawn("backup", "--follow", dir, "--full-every", "1s")
-	archiver.awaitNote(hasFullBackup)
+	archiver = old.archiveTo(dir, "--full-every", "1s")
 	ticks, _ := old.tick()
 	archiver.stop()
 	manifests := must(filepath.Glob(filepath.Join(dir, "full", "*", "manifest.json")))
@@ -90,7 +81,7 @@ func TestADamagedManifestSpoilsOnlyItsOwnFullBackup(t *testing.T) {
 
 func TestADamagedEntrySpoilsNoEarlierTimeAndTheArchiveGoesOn(t *testing.T) {
 	t.Parallel()
-	old, dir, archiver := smallArchive(t)
+	old, dir, archiver := archived(t, 2)
 	ticks, at := old.tick()
 	old.awaitMetric("archive", at)
 	archiver.stop()
@@ -99,8 +90,7 @@ func TestADamagedEntrySpoilsNoEarlierTimeAndTheArchiveGoesOn(t *testing.T) {
 	old.refuses("is damaged; no time up to", "restore", "--check-only", dir)
 	old.run("restore", "--check-only", dir, "--at", stamp(at))
 
-	archiver = old.spawn("backup", "--follow", dir)
-	archiver.awaitNote(hasFullBackup)
+	archiver = old.archiveTo(dir)
 	archiver.stop()
 	old.run("restore", "--check-only", dir)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
@@ -111,7 +101,7 @@ func TestADamagedEntrySpoilsNoEarlierTimeAndTheArchiveGoesOn(t *testing.T) {
 
 func TestAStandbyCanBeOpenedWithoutChangesThatAreLost(t *testing.T) {
 	t.Parallel()
-	old, dir, archiver := smallArchive(t)
+	old, dir, archiver := archived(t, 2)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
 	s.refuses("is not a standby", "promote", "--without-archive")
 	s.refuses("needs either", "promote")

@@ -13,10 +13,7 @@ import (
 
 func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
 	t.Parallel()
-	old, dir := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), filepath.Join(t.TempDir(), "archive")
-	old.run("feed", "--keep", "1h")
-	archiver := old.spawn("backup", "--follow", dir)
-	archiver.awaitNote(hasFullBackup)
+	old, dir, archiver := archived(t, 1)
 	old.tick()
 	node, earlier := old.Nodes()[0], filepath.Join(t.TempDir(), "earlier")
 	check(t, errors.Join(node.Stop(patience), os.CopyFS(earlier, os.DirFS(node.Dir)), node.Start(), old.WaitWhole(t.Context())))

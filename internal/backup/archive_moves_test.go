@@ -14,8 +14,7 @@ func TestAnArchiveFollowsRangesThatMove(t *testing.T) {
 	old, dir := start(t, launch.Settings{Nodes: 3, Shards: 2}), filepath.Join(t.TempDir(), "archive")
 	old.run("feed", "--keep", "1h")
 	stop := market(t, old)
-	archiver := old.spawn("backup", "--follow", dir)
-	archiver.awaitNote(hasFullBackup)
+	archiver := old.archiveTo(dir)
 	standby := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 3, AwaitRestore: true})
 	standby.spawn("restore", "--follow", dir).awaitNote("follows the archive")
 	first, firstAt := old.tick()
@@ -31,8 +30,7 @@ func TestAnArchiveFollowsRangesThatMove(t *testing.T) {
 
 	// This full backup has a cut of shards that were added, and the changes after it come from others again.
 	archiver.stop()
-	archiver = old.spawn("backup", "--follow", dir, "--full-every", "1s")
-	archiver.awaitNote(hasFullBackup)
+	archiver = old.archiveTo(dir, "--full-every", "1s")
 	archiver.stop()
 	archiver = old.spawn("backup", "--follow", dir)
 	old.run("reshard", "1")

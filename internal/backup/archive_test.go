@@ -32,6 +32,21 @@ func (p *process) awaitNote(note string) {
 
 const hasFullBackup = "the archive has a full backup"
 
+// archiveTo returns the command once it has made a full backup.
+func (s *site) archiveTo(dir string, flags ...string) *process {
+	s.t.Helper()
+	archiver := s.spawn(append([]string{"backup", "--follow", dir}, flags...)...)
+	archiver.awaitNote(hasFullBackup)
+	return archiver
+}
+
+// archived returns a cluster of one node, whose archive has a full backup.
+func archived(t *testing.T, shards int) (s *site, dir string, archiver *process) {
+	s, dir = start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: shards}), filepath.Join(t.TempDir(), "archive")
+	s.run("feed", "--keep", "1h")
+	return s, dir, s.archiveTo(dir)
+}
+
 // awaitMetric waits until some node's gauge has passed a time.
 func (s *site) awaitMetric(name string, past time.Time) {
 	s.t.Helper()
@@ -152,8 +167,7 @@ func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
 	old.refuses("cannot be negative", "backup", "--follow", dir, "--full-every=-1h")
 	old.run("feed", "--keep", "1h")
 	stop := market(t, old)
-	archiver := old.spawn("backup", "--follow", dir, "--full-every", "2s", "--keep", "2s")
-	archiver.awaitNote(hasFullBackup)
+	archiver := old.archiveTo(dir, "--full-every", "2s", "--keep", "2s")
 	s.refuses("is not a standby", "promote", dir)
 	s.refuses("is the archive of cluster", "backup", "--follow", dir)
 	s.refuses("is not empty", "backup", dir)
@@ -203,8 +217,7 @@ func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {
 	old, dir := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}), filepath.Join(t.TempDir(), "archive")
 	old.run("feed", "--keep", "1h")
 	_, tooEarly := old.tick()
-	archiver := old.spawn("backup", "--follow", dir)
-	archiver.awaitNote(hasFullBackup)
+	archiver := old.archiveTo(dir)
 	before, beforeAt := old.tick()
 	archiver.stop()
 	standby := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
@@ -215,8 +228,7 @@ func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {
 	old.run("feed", "--off")
 	old.refuses("needs the change feed", "backup", "--follow", dir)
 	old.run("feed", "--keep", "1h")
-	archiver = old.spawn("backup", "--follow", dir)
-	archiver.awaitNote(hasFullBackup)
+	archiver = old.archiveTo(dir)
 	last, _ := old.tick()
 	archiver.awaitNote("has a gap")
 	archiver.stop()

@@ -2,27 +2,16 @@ package backup_test
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"example.com/catena"
 	"example.com/catena/internal/cli"
-	"example.com/catena/internal/cli/launch"
 )
-
-// archived returns a cluster of one node, whose archive has a full backup.
-func archived(t *testing.T) (s *site, dir string, archiver *process) {
-	s, dir = start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), filepath.Join(t.TempDir(), "archive")
-	s.run("feed", "--keep", "1h")
-	archiver = s.spawn("backup", "--follow", dir)
-	archiver.awaitNote(hasFullBackup)
-	return s, dir, archiver
-}
 
 func TestAnArchiveThatHasWaitedSaysThatItGoesOn(t *testing.T) {
 	t.Parallel()
-	s, _, archiver := archived(t)
+	s, _, archiver := archived(t, 1)
 	s.KillAll()
 	archiver.awaitNote("the archive waits")
 	check(t, s.StartAll())
@@ -33,7 +22,7 @@ func TestAnArchiveThatHasWaitedSaysThatItGoesOn(t *testing.T) {
 
 func TestARestoreWhoseListNobodyReadsSaysWhatItHasDone(t *testing.T) {
 	t.Parallel()
-	s, dir, _ := archived(t)
+	s, dir, _ := archived(t, 1)
 	s.commit(catena.NewTxn("realm").Add("gold", 1))
 	want, at := s.keysOf("realm"), s.lastChange("realm")
 	s.commit(catena.NewTxn("realm").Add("gold", 1))

@@ -2,18 +2,14 @@ package backup_test
 
 import (
 	"errors"
-	"path/filepath"
 	"testing"
 
 	"example.com/catena"
-	"example.com/catena/internal/cli/launch"
 )
 
 func TestAnIDThatARestoreHasBroughtBackGoesWithItsKeys(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), filepath.Join(t.TempDir(), "archive")
-	s.run("feed", "--keep", "1h")
-	s.spawn("backup", "--follow", dir).awaitNote(hasFullBackup)
+	s, dir, _ := archived(t, 1)
 	named := func(id string) *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID(id)).Add("gold", 1) }
 	rewind := func(to string) { s.run("restore", dir, "--partition", "realm", "--at", to) }
 	unpaid := s.tickInto("realm")

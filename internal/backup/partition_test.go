@@ -40,8 +40,7 @@ func TestAPartitionGoesBackWholeWhileOthersServe(t *testing.T) {
 	for i := range 40 {
 		s.commit(catena.NewTxn("realm").Put(fmt.Sprint("save/", i), make([]byte, 50_000+i)))
 	}
-	archiver := s.spawn("backup", "--follow", dir)
-	archiver.awaitNote(hasFullBackup)
+	archiver := s.archiveTo(dir)
 	s.commit(catena.NewTxn("realm").DeletePrefix("save/1").Put("save/1", []byte("new")).Delete("save/2"))
 	want, at := s.keysOf("realm"), s.lastChange("realm")
 
@@ -160,7 +159,7 @@ func TestAPartitionInTheMiddleOfTradesGoesBackAndCountsWhatItCuts(t *testing.T) 
 	s, dir := start(t, launch.Settings{Nodes: 3, Shards: 3}), filepath.Join(t.TempDir(), "archive")
 	s.run("feed", "--keep", "1h")
 	s.commit(catena.NewTxn("realm").SetCounter("gold", 0))
-	s.spawn("backup", "--follow", dir).awaitNote(hasFullBackup)
+	s.archiveTo(dir)
 	at := s.tickInto("realm")
 	var paid atomic.Int64
 	stop := keepRunning(t, 12, func(worker, _ int) error {

@@ -106,8 +106,7 @@ func TestPartitionsOfOneTimeHaveNoHalfOfACommit(t *testing.T) {
 	s, archive := start(t, launch.Settings{Nodes: 3, Shards: 5}), filepath.Join(t.TempDir(), "archive")
 	s.run("feed", "--keep", "1h")
 	stop := bazaar(t, s)
-	archiver := s.spawn("backup", "--follow", archive)
-	archiver.awaitNote(hasFullBackup)
+	archiver := s.archiveTo(archive)
 	first := time.Now()
 	var plain, at string
 	eventually(t, "a backup with a hold or a decision", func() bool {

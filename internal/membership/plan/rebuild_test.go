@@ -95,16 +95,19 @@ func TestFoldersWithoutSettingsOrTheLastShardCanRebuild(t *testing.T) {
 	}
 }
 
+// leaderAfter applies what a command has returned, and returns a new leader's planner.
+func leaderAfter(t *testing.T, state *State, c *Change, err error) *Planner {
+	t.Helper()
+	if err != nil || state.Apply(c) != nil {
+		t.Fatalf("a command fails: %v", err)
+	}
+	return NewPlanner(state, Options{}, 0)
+}
+
 func TestANodeThatWasRemovedAfterARebuildCannotBringItsCopiesBack(t *testing.T) {
 	state := NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2})
 	p := NewPlanner(state, Options{}, 0)
-	commit := func(c *Change, err error) {
-		t.Helper()
-		if err != nil || state.Apply(c) != nil {
-			t.Fatalf("a command fails: %v", err)
-		}
-		p = NewPlanner(state, Options{}, 0)
-	}
+	commit := func(c *Change, err error) { p = leaderAfter(t, state, c, err) }
 	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 2))
 	commit(p.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7))
 	commit(p.Remove("b"))
@@ -125,10 +128,7 @@ func TestLateNodesShareOneCopyOfTheHistory(t *testing.T) {
 	}
 	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 1))
 	change, err := p.Rebuild(attestation, 7)
-	if err != nil || state.Apply(change) != nil {
-		t.Fatalf("the rebuild fails: %v", err)
-	}
-	p = NewPlanner(state, Options{}, 0)
+	p = leaderAfter(t, state, change, err)
 	a, end := survivor("a", state.Binding(), 1), cluster.Position{Epoch: 1, Seq: 4242}
 	if err := p.Register(0, a); err != nil {
 		t.Fatal(err)
@@ -232,13 +232,7 @@ func TestNoShardIsAddedWhileAStoppedNodeMayHaveOneOfItsNumber(t *testing.T) {
 		t.Run(end, func(t *testing.T) {
 			state := NewState("new", cluster.Settings{Shards: 2, Replicas: 1, MinCopies: 1})
 			p := NewPlanner(state, Options{}, 0)
-			commit := func(c *Change, err error) {
-				t.Helper()
-				if err != nil || state.Apply(c) != nil {
-					t.Fatalf("a command fails: %v", err)
-				}
-				p = NewPlanner(state, Options{}, 0)
-			}
+			commit := func(c *Change, err error) { p = leaderAfter(t, state, c, err) }
 			register := func(r cluster.Registration) {
 				r.Knows, r.Levels = release.Highest, release.Levels{Pinned: release.Highest, InForce: release.Highest}
 				_ = p.Register(0, r)

@@ -101,27 +101,29 @@ func TestAnUnansweredProbeEndsTheWaitForARareHeartbeat(t *testing.T) {
 	w.want(w.places(w.machines[0]) == 0 && w.longest <= 380*ms, "waited %v", w.longest)
 }
 
-func TestAnOverloadLeavesNoLongBackOff(t *testing.T) {
+// chronicAfter reports whether so many restarts, each in an overload, are held against a node.
+func chronicAfter(t *testing.T, restarts int) bool {
 	w := newWorld(t, 24, 4, 48, Options{})
 	m := w.machines[23]
-	for range 8 {
+	for range restarts {
 		w.kill(m)
 		w.start(m)
 		w.starve(w.machines[:20], 800*ms, 11*time.Second)
 	}
-	w.want(!w.planner.detector.Chronic(w.planner.nodes[m.Node].health), "its failures are held against it")
+	return w.planner.detector.Chronic(w.planner.nodes[m.Node].health)
+}
+
+func TestAnOverloadLeavesNoLongBackOff(t *testing.T) {
+	if chronicAfter(t, 8) {
+		t.Error("its failures are held against it")
+	}
 }
 
 // Among hundreds of busy machines some always have hiccups, which looks like an overload that never ends.
 func TestANodeThatAloneKeepsFailingInAnOverloadIsHeldBack(t *testing.T) {
-	w := newWorld(t, 24, 4, 48, Options{})
-	m := w.machines[23]
-	for range 20 {
-		w.kill(m)
-		w.start(m)
-		w.starve(w.machines[:20], 800*ms, 11*time.Second)
+	if !chronicAfter(t, 20) {
+		t.Error("its failures are not held against it")
 	}
-	w.want(w.planner.detector.Chronic(w.planner.nodes[m.Node].health), "its failures are not held against it")
 }
 
 func TestASlowDiskDoesNotKeepChangingItsState(t *testing.T) {
