@@ -6,11 +6,9 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// Peers alone cannot tell a busy node from a bad one: under a flood the weakest falls far behind while the
-// others have hardly begun to. A stand-in would only get the flood too, so two signs of one excuse a node.
+// Peers alone cannot tell a busy node from a bad one. flood.go says what a node's own bytes excuse.
 //
-// It may wait for as long as a modest disk needs for a second of its writes, beyond those that trouble no disk.
-// And once a third of the nodes have waits that would count as slow, the cluster is strained. Queues then
+// Once a third of the nodes have waits that would count as slow, the cluster is strained. Queues then
 // differ much more than speeds do, so the margin is applied twice.
 //
 // A node that does much work and has to wait for a core will also pause, for a collection or behind its own
@@ -18,12 +16,6 @@ import (
 const (
 	// easyCPU is a share of a node's cores.
 	easyCPU = 0.15
-	// easyWrites and modestDisk are in bytes a second.
-	easyWrites = 48 << 20
-	modestDisk = 64 << 20
-	// A burst of writes is spread over burstTime, and what was written holds a disk up for writesMemory.
-	burstTime    = 2 * time.Second
-	writesMemory = 15 * time.Second
 	// maxBusy bounds what a load excuses, in times Options.Stall.
 	maxBusy = 8
 )
@@ -36,12 +28,8 @@ type loading struct {
 	diskQueues, stalls peak
 	// ownPause is the pause that its own work explains, and hotPause the same while that is far more than its peers'.
 	ownPause, hotPause peak
-	// rate is that of its writes.
-	rate    float64
-	ratedAt time.Duration
-	// highRate outlasts a stall, in which nothing is written.
-	highRate peak
-	carrying [carriers]carrying
+	carrying           [carriers]carrying
+	pacedAt            time.Duration
 }
 
 func (d *Detector) noteLoad(n *Node, p *cluster.Pace) {
@@ -53,10 +41,11 @@ func (d *Detector) noteLoad(n *Node, p *cluster.Pace) {
 		}
 	}
 	for by := range carriers {
-		d.noteCarried(n, by, p, d.now-n.ratedAt)
+		d.noteCarried(n, by, p, d.now-n.pacedAt)
 	}
-	n.rate, n.ratedAt = spread(n.rate, p.WriteLoad, d.now-n.ratedAt), d.now
-	n.highRate.note(d.now, n.rate, writesMemory)
+	n.pacedAt = d.now
+	// A silence is costly to wait for, so a link's queue excuses one only as far as it shows.
+	n.ownPause.noteOverload(d.now, min(d.queueIn(n, network), margin*seconds(p.Of[cluster.Trip].Most)))
 }
 
 // hot reports whether n uses several times the CPU of most of its peers.
@@ -77,7 +66,7 @@ func (d *Detector) hot(n *Node) bool {
 
 // pauseFor returns the pause that n's own work explains, or the cluster's.
 func (d *Detector) pauseFor(n *Node) time.Duration {
-	own := max(n.ownPause.left(d.now), n.hotPause.left(d.now), n.carrying[network].pause.left(d.now))
+	own := max(n.ownPause.left(d.now), n.hotPause.left(d.now))
 	return max(min(time.Duration(own), maxBusy*d.options.Stall), d.strainPause)
 }
 
@@ -98,19 +87,10 @@ func (d *Detector) weighStrain(live int) {
 	)
 }
 
-// Busy reports whether n writes enough to hold its own disk up.
-func (d *Detector) Busy(n *Node) bool { return n.rate > easyWrites }
-
-// writesExplain returns the wait that n's own writes explain.
-func (d *Detector) writesExplain(n *Node) time.Duration {
-	return time.Duration(max(n.highRate.left(d.now)-easyWrites, 0) / modestDisk * float64(time.Second))
-}
-
 // stallFor returns for how long n's own writes may stop its disk, or a link that carries them.
 func (d *Detector) stallFor(n *Node) time.Duration {
-	queue := time.Duration(n.carrying[disk].pause.left(d.now))
 	if d.strain > 0 {
-		return min(max(margin*d.writesExplain(n), queue), sharedStall*d.options.Stall)
+		return min(margin*d.queueIn(n, disk), sharedStall*d.options.Stall)
 	}
-	return min(max(d.writesExplain(n), queue), maxBusy*d.options.Stall)
+	return min(d.queueIn(n, disk), maxBusy*d.options.Stall)
 }

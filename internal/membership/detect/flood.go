@@ -1,21 +1,24 @@
 package detect
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
 )
 
-// A weak machine has long queues under a load that its peers hardly feel, so beside them it looks like a bad one. Its own past
-// tells the two apart: a fault makes a node slow at a load that it has carried well, and a flood at one that is new to it.
-// So a node's waits count for nothing while its links, or its disk, carry far more than when they were last calm (journal/floods.md).
+// In a flood the weakest machine has long queues under a load that its peers hardly feel, and a stand-in would only get the flood too.
+// So a node's disk, and its links, may wait for as long as a modest one needs for the bytes beyond an easy load. A longer
+// wait, or any at an easy load, is held against the peers' (journal/floods.md).
 const (
-	// A flood is floodFrom times the usual load.
-	floodFrom = 1.5
-	// A load is usual once it has been carried without a lasting wait for calmFor, or for as long as the waits before it went on.
+	// A burst is spread over burstTime.
+	burstTime = 2 * time.Second
+	// A load is proven once it has been carried without a lasting wait for calmFor, or for as long as the waits before it went on.
 	calmFor = 3 * time.Second
-	// A load that has not let up in longestFlood is the cluster's ordinary one, for which the node is too weak.
+	// A load is easy up to headroom times a proven one.
+	headroom = 1.5
+	// A load that has not let up in longestFlood is the cluster's ordinary one, and counts as proven.
 	longestFlood = 60 * time.Minute
 )
 
@@ -28,90 +31,107 @@ const (
 	carriers
 )
 
+// Loads and speeds are in bytes a second.
 var carrierKinds = [carriers]struct {
 	load func(*cluster.Pace) float32
-	// least is a load that any sound one carries.
-	least float64
-	// gauges rise with its queue, and the first is the length of that.
+	// gauges rise with its queue.
 	gauges []cluster.Gauge
+	// The easy load stays within these bounds, whatever has been proven.
+	leastEasy, mostEasy float64
+	// Its queue holds the excess of depth, drains at the modest speed, and is felt for up to memory afterwards.
+	depth, memory time.Duration
+	modest        float64
 }{
-	network: {func(p *cluster.Pace) float32 { return p.NetLoad }, 2 << 20, []cluster.Gauge{cluster.Trip, cluster.Loss}},
-	// Flushes and merges come in bursts at any load, so only as much counts as has come or gone over the links.
-	disk: {func(p *cluster.Pace) float32 { return min(p.WriteLoad+p.ReadLoad, p.NetLoad) }, workKinds[readWork].light, []cluster.Gauge{cluster.Sync, cluster.Read}},
+	// A load that fills one network is an ordinary one for another. A round trip waits behind all that the callers have under way.
+	network: {
+		load: func(p *cluster.Pace) float32 { return p.NetLoad }, gauges: []cluster.Gauge{cluster.Trip, cluster.Loss},
+		leastEasy: 3 << 20, mostEasy: 1 << 40, depth: 15 * time.Second, memory: burstTime, modest: 2 << 20,
+	},
+	// A calm spell proves nothing of a disk, whose cache hides a flood for a while. A sync waits for one round's bytes, and not for the callers'.
+	disk: {
+		load: func(p *cluster.Pace) float32 { return p.WriteLoad }, gauges: []cluster.Gauge{cluster.Sync, cluster.Read},
+		leastEasy: 48 << 20, mostEasy: 48 << 20, depth: time.Second, memory: 15 * time.Second, modest: 64 << 20,
+	},
 }
 
-// carrying is one carrier's load, in bytes a second.
+// carrying is one carrier's load.
 type carrying struct {
-	// rate is spread over burstTime, and least is its lowest in the present calm.
-	rate, least float64
-	// unproven is how much longer it has to stay calm.
+	// rate is spread over burstTime, and high outlasts a stall, in which nothing is carried.
+	rate float64
+	high peak
+	// given is the part of the last load that crossed the links. It is no burst of flushes or merges, so it counts at once.
+	given float64
+	// easy is zero until the carrier has been calm, and easyAt is when the rate was last within it.
+	easy   float64
+	easyAt time.Duration
+	// least is the lowest rate of the present calm, which is proven after so much more of it.
+	least    float64
 	unproven time.Duration
-	// proven has the loads that it has been calm under. usual is what last followed from them, and zero if it has never been calm.
-	proven peak
-	usual  float64
-	// roseAt is when the rate was last too low for a flood.
-	roseAt time.Duration
-	// pause is the silence or stall that a flood's queue explains.
-	pause peak
+	proven   peak
 }
 
 // noteCarried takes n's new pace, which has lasted for elapsed.
 func (d *Detector) noteCarried(n *Node, by carrier, p *cluster.Pace, elapsed time.Duration) {
 	c, kind := &n.carrying[by], &carrierKinds[by]
-	queue := p.Of[kind.gauges[0]]
-	c.rate = spread(c.rate, kind.load(p), elapsed)
-	if c.rate <= floodFrom*c.usual {
-		c.roseAt = d.now
-	} else if d.flooded(n, by) {
-		c.pause.noteOverload(d.now, margin*seconds(queue.Most))
+	load := float64(kind.load(p))
+	c.rate += (load - c.rate) * min(float64(elapsed)/float64(burstTime), 1)
+	c.high.note(d.now, c.rate, kind.memory)
+	c.given = min(load, float64(p.NetLoad))
+	if c.rate <= c.easy {
+		c.easyAt = d.now
 	}
 	waits := func(g cluster.Gauge) bool { return seconds(p.Of[g].Least) > d.options.SlowFrom }
 	switch {
+	case d.now-c.easyAt >= longestFlood:
+		d.prove(n, by, c.rate)
 	case slices.ContainsFunc(kind.gauges, waits):
 		c.least, c.unproven = c.rate, min(max(c.unproven+elapsed, calmFor), usualMemory)
-	case queue.Least == 0:
+	case p.Of[kind.gauges[0]].Least == 0:
 		// Too few readings show nothing.
 	case c.unproven > elapsed:
 		c.least, c.unproven = min(c.least, c.rate), c.unproven-elapsed
+	case c.easy == 0:
+		// A new leader knows of no other load than the present one.
+		c.rate = min(load, kind.mostEasy)
+		d.prove(n, by, load)
 	default:
-		if c.usual == 0 {
-			// A new leader knows of no other load than the present one.
-			c.rate, c.least = float64(kind.load(p)), float64(kind.load(p))
-		}
-		c.proven.note(d.now, c.least, usualMemory)
-		c.usual = max(c.proven.left(d.now), d.peersCarry(n, by), kind.least)
-		c.least, c.unproven, c.roseAt = c.rate, calmFor, d.now
+		d.prove(n, by, c.least)
 	}
 }
 
-// spread moves a rate towards a load that has lasted for elapsed.
-func spread(rate float64, load float32, elapsed time.Duration) float64 {
-	return rate + (float64(load)-rate)*min(float64(elapsed)/float64(burstTime), 1)
-}
-
-// peersCarry returns the load that half of n's peers have been calm under. It is no flood to a node that has had no chains.
-func (d *Detector) peersCarry(n *Node, by carrier) float64 {
-	loads := []float64{0}
+// prove also counts what half of n's peers have proven, which is no flood to a node that has had no chains.
+func (d *Detector) prove(n *Node, by carrier, load float64) {
+	c, kind := &n.carrying[by], &carrierKinds[by]
+	peers := []float64{0}
 	for peer := range d.sample(n) {
-		if loads = append(loads, peer.carrying[by].proven.left(d.now)); len(loads) > mostPeers {
+		if peers = append(peers, peer.carrying[by].proven.left(d.now)); len(peers) > mostPeers {
 			break
 		}
 	}
-	slices.Sort(loads)
-	return loads[len(loads)/2]
+	slices.Sort(peers)
+	c.proven.note(d.now, load, usualMemory)
+	c.easy = min(max(headroom*max(c.proven.left(d.now), peers[len(peers)/2]), kind.leastEasy), kind.mostEasy)
+	c.least, c.unproven, c.easyAt = c.rate, calmFor, d.now
 }
 
-func (d *Detector) flooded(n *Node, by carrier) bool {
-	c := &n.carrying[by]
-	return c.usual > 0 && c.rate > floodFrom*c.usual && d.now-c.roseAt < longestFlood
+// beyondEasy returns by how much a rate exceeds the easy load of n's carrier. One that has never been calm may be bad, and gets the least excuse.
+func (n *Node) beyondEasy(by carrier, rate float64) float64 {
+	return max(rate-cmp.Or(n.carrying[by].easy, carrierKinds[by].mostEasy), 0)
 }
 
-// floodExplains reports whether any reading of n's gauge is put down to its load.
-func (d *Detector) floodExplains(n *Node, g cluster.Gauge) bool {
-	for by := range carriers {
-		if slices.Contains(carrierKinds[by].gauges, g) {
-			return d.flooded(n, by)
-		}
+// Busy reports whether n writes enough to hold its own disk up.
+func (d *Detector) Busy(n *Node) bool { return n.beyondEasy(disk, n.carrying[disk].rate) > 0 }
+
+// queueIn returns the longest wait that the load on n's carrier explains.
+func (d *Detector) queueIn(n *Node, by carrier) time.Duration {
+	c, kind := &n.carrying[by], &carrierKinds[by]
+	return time.Duration(n.beyondEasy(by, max(c.high.left(d.now), c.given)) / kind.modest * float64(kind.depth))
+}
+
+// queueAhead returns the same for a gauge. A full disk holds up all that its node does.
+func (d *Detector) queueAhead(n *Node, g cluster.Gauge) time.Duration {
+	if slices.Contains(carrierKinds[network].gauges, g) {
+		return max(d.queueIn(n, disk), d.queueIn(n, network))
 	}
-	return false
+	return d.queueIn(n, disk)
 }

@@ -140,7 +140,7 @@ func (d *Detector) weighHearsay(h cluster.Hearsay) {
 	if n == nil || n.peer != h.From || n.accused || n.State != Absent && n.State != Lost {
 		return
 	}
-	if ails := h.Trouble.OutOfRoom || seconds(h.Trouble.Slowness) > d.slowFrom(n); ails && !n.saidToAil {
+	if ails := h.Trouble.OutOfRoom || seconds(h.Trouble.Slowness) > d.slowFrom(n, cluster.Sync); ails && !n.saidToAil {
 		n.saidToAil = true
 		d.cluster.Changed(n.peer.Node)
 	}

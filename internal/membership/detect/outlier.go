@@ -67,13 +67,14 @@ func (d *Detector) slowLinkOf(n *Node) (*Node, Cause) {
 	}
 	other := d.byName[ours.To]
 	theirs := other.outlier()
-	if theirs == nil || theirs.To != n.peer.Node || d.flooded(n, network) || d.flooded(other, network) {
+	if theirs == nil || theirs.To != n.peer.Node {
 		return nil, Cause{}
 	}
 	cause := Cause{cluster.Trip, float64(min(ours.Trip, theirs.Trip)), float64(max(ours.Next, theirs.Next))}
-	limit := max(margin*cause.Peers, d.slowFrom(n).Seconds(), d.slowFrom(other).Seconds())
+	limit := max(margin*cause.Peers, d.slowFrom(n, cluster.Trip).Seconds(), d.slowFrom(other, cluster.Trip).Seconds())
 	// A link that carries a hot shard has a queue of its own, and in an overload some link is the first to fill up.
-	if _, usualLoad := d.peersReading(n, cluster.Sync); cause.Own <= limit || !usualLoad || d.writesExplain(n)+d.writesExplain(other) > 0 {
+	flooded := d.queueAhead(n, cluster.Trip)+d.queueAhead(other, cluster.Trip) > 0
+	if _, usualLoad := d.peersReading(n, cluster.Sync); cause.Own <= limit || !usualLoad || flooded {
 		return nil, Cause{}
 	}
 	return other, cause

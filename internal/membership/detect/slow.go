@@ -113,15 +113,15 @@ func (d *Detector) notePace(n *Node) {
 // ails reports whether r makes n slow or keeps it so, and notes the cause.
 func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	// One percent of lost packets shows in the p99 about as 10 ms do, so the gauges have one floor.
-	own, floor := float64(r.Least), d.slowFrom(n).Seconds()
+	own, floor := float64(r.Least), d.slowFrom(n, g).Seconds()
 	if n.suspects[g] {
 		own = float64(r.Most) / wellShare
 	}
 	if n.suspects[g] && n.cause != nil {
 		// It has left its chains, so their queues do not explain its waits.
-		floor = d.ownSlowFrom(n).Seconds()
+		floor = d.ownSlowFrom(n, g).Seconds()
 	}
-	if own <= floor || d.floodExplains(n, g) {
+	if own <= floor {
 		return false
 	}
 	peers, comparable := d.peersReading(n, g)
@@ -137,11 +137,13 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 }
 
 // slowFrom returns the least lasting wait that no load explains.
-func (d *Detector) slowFrom(n *Node) time.Duration { return max(d.ownSlowFrom(n), d.strain) }
+func (d *Detector) slowFrom(n *Node, g cluster.Gauge) time.Duration {
+	return max(d.ownSlowFrom(n, g), d.strain)
+}
 
 // ownSlowFrom leaves the cluster's load out of that.
-func (d *Detector) ownSlowFrom(n *Node) time.Duration {
-	busy := min(max(d.writesExplain(n), time.Duration(n.hotPause.left(d.now))), maxBusy*d.options.Stall)
+func (d *Detector) ownSlowFrom(n *Node, g cluster.Gauge) time.Duration {
+	busy := max(d.queueAhead(n, g), min(time.Duration(n.hotPause.left(d.now)), maxBusy*d.options.Stall))
 	return d.options.SlowFrom + busy/margin
 }
 

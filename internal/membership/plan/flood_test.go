@@ -14,7 +14,15 @@ func carrying(load float32, g cluster.Gauge, reading float32) *cluster.Pace {
 	return p
 }
 
-const usualLoad, floodLoad = 15, 40
+// floodLoad can fill a sound link, and diskFlood a sound disk.
+const usualLoad, floodLoad, diskFlood = 15, 40, 160
+
+func floodOf(g cluster.Gauge) float32 {
+	if g == cluster.Sync || g == cluster.Read {
+		return diskFlood
+	}
+	return floodLoad
+}
 
 // carry has all nodes carry a load well.
 func (w *world) carry(load float32, d time.Duration) {
@@ -25,8 +33,8 @@ func (w *world) carry(load float32, d time.Duration) {
 // floodWeakNode returns it. No other falls behind.
 func (w *world) floodWeakNode(g cluster.Gauge) *machine {
 	w.carry(usualLoad, 30*time.Second)
-	w.carry(floodLoad, 800*ms)
-	setPace(carrying(floodLoad, g, 0.2), w.machines[0])
+	w.carry(floodOf(g), 800*ms)
+	setPace(carrying(floodOf(g), g, 0.2), w.machines[0])
 	w.run(time.Minute)
 	return w.machines[0]
 }
@@ -40,8 +48,8 @@ func forEachQueue(t *testing.T, test func(*world, cluster.Gauge)) {
 func TestTheWeakestNodeKeepsItsPlacesInAFlood(t *testing.T) {
 	forEachQueue(t, func(w *world, g cluster.Gauge) {
 		weak := w.floodWeakNode(g)
-		w.carry(floodLoad, 10*time.Second)
-		setPace(carrying(floodLoad, g, 0.2), weak)
+		w.carry(floodOf(g), 10*time.Second)
+		setPace(carrying(floodOf(g), g, 0.2), weak)
 		w.run(10 * time.Second)
 		if g == cluster.Trip {
 			w.pauseFor(weak, 600*ms)
@@ -55,9 +63,14 @@ func TestTheWeakestNodeKeepsItsPlacesInAFlood(t *testing.T) {
 
 func TestAFloodDoesNotExcuseANodeThat(t *testing.T) {
 	for name, fault := range map[string]func(*world, cluster.Gauge){
-		"stays slow after it": func(w *world, g cluster.Gauge) { setPace(carrying(usualLoad, g, 0.2), w.floodWeakNode(g)) },
-		"falls silent":        func(w *world, g cluster.Gauge) { w.isolate(w.floodWeakNode(g)) },
-		"loses its disk":      func(w *world, g cluster.Gauge) { m := w.floodWeakNode(g); m.stalledAt = w.now },
+		"stays slow after it": func(w *world, g cluster.Gauge) {
+			setPace(carrying(usualLoad, g, 0.2), w.floodWeakNode(g))
+			if floodOf(g) == diskFlood {
+				w.run(5 * time.Second) // what was written holds it up
+			}
+		},
+		"falls silent":   func(w *world, g cluster.Gauge) { w.isolate(w.floodWeakNode(g)) },
+		"loses its disk": func(w *world, g cluster.Gauge) { m := w.floodWeakNode(g); m.stalledAt = w.now },
 		"has carried that load well": func(w *world, g cluster.Gauge) {
 			w.carry(floodLoad, 10*time.Second)
 			setPace(carrying(floodLoad, g, 0.2), w.machines[0])
@@ -82,6 +95,36 @@ func TestAFloodDoesNotExcuseANodeThat(t *testing.T) {
 				w.await(3*time.Second, "it is replaced", func() bool { return w.places(w.machines[0]) == 0 })
 			})
 		})
+	}
+}
+
+func TestADiskThatFailsAsTheLoadRisesIsReplaced(t *testing.T) {
+	for _, g := range []cluster.Gauge{cluster.Sync, cluster.Read} {
+		for load, wait := range map[float32]float32{floodLoad: 0.02, diskFlood: 0.6} {
+			for _, after := range []time.Duration{0, 2 * time.Second} {
+				w := pacedWorld(t, 8, 4, 16, Options{})
+				faulty := w.machines[0]
+				w.carry(usualLoad, 30*time.Second)
+				w.carry(load, after)
+				setPace(carrying(load, g, wait), faulty)
+				w.await(time.Second, "it is replaced", func() bool { return w.places(faulty) == 0 })
+				w.want(w.info(faulty).SlowCause == g.String(), "%v at %v MiB/s: %+v", g, load, w.info(faulty))
+			}
+		}
+	}
+}
+
+func TestTheWeakestLinkMayQueueForSecondsInABulkLoad(t *testing.T) {
+	for _, options := range []Options{{}, rare(8)} {
+		w := pacedWorld(t, 8, 4, 16, options)
+		w.carry(0, 30*time.Second)
+		w.carry(10, time.Second)
+		for _, trip := range []float32{0.5, 1, 2, 4, 8} {
+			setPace(carrying(10, cluster.Trip, trip), w.machines[0])
+			w.run(time.Second)
+		}
+		w.run(time.Minute)
+		w.want(w.epochs() == 0, "%d epochs", w.epochs())
 	}
 }
 
