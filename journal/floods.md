@@ -39,7 +39,24 @@ The machine was more crowded in the first two runs than in the others. In the la
 - **A disk's load by its own bytes.** Flushes double that for seconds at any load, and syncs of 50 ms were found 3 s late. Now only as much counts as has crossed the links.
 - **I blamed the new rule when three faulty nodes were not named.** The trace showed that they had been replaced, and were let back in with no load. A strained cluster raises the limit to 16 times its waits, and did so for them too. It no longer does.
 
+## One rule for disks and links
+
+The rule above first stood beside the older one for disks, by which writes beyond 48 MiB a second excuse waits in proportion. It excused any wait. So a disk that
+went from 1 ms to 60 as its load rose from 15 MiB a second to 40 kept its places for an hour, which 0.5.0 had not allowed.
+
+| Option | Verdict |
+|---|---|
+| A flood ends once most peers have carried it calmly | Loaders that wait for answers all wait for the weakest link, and its peers are then calm at the same load. In the run below the cluster showed no strain for the last 20 s. Not built |
+| Learn the easy load of a disk too | A cache keeps a disk quick for the first seconds of a flood, which would then count as proven. And flushes double a disk's load at any time. Not built |
+| Bytes beyond an easy load excuse waits in proportion. That load is learnt within bounds, which for a disk are both 48 MiB a second | **Chosen** |
+
+A round trip waits behind everything that the callers have under way, and a sync only for its own round. So the same excess excuses far more on a link.
+The disk above is now replaced within a second in the model, as is one with syncs of 600 ms at 160 MiB a second. One with 200 ms at that load stays.
+
+One run as in the table's last row (40 Mbit/s, 1 GB): the loads ended after 39 s, and no node was called slow or down. The weak node's round trips took up to 2.2 s.
+
 ## What remains
 
-A machine that is too weak for the first real load of a new cluster keeps its places for an hour. Nothing but time tells that from a bulk load.
+A disk that is far slower than its peers' at under 48 MiB a second is replaced, even if that load is the cause. A link that fails just as its load rises cannot be told from a full one.
+A network that is too weak for the first real load of a new cluster keeps its places for an hour. Nothing but time tells that from a bulk load.
 A flood that rises slowly, or begins under a leader that never saw the node calm, can still have a weak node replaced.
