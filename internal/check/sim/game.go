@@ -176,11 +176,13 @@ func (w *world) drawQueries(seen plain.Partition) (b body) {
 	r := w.random
 	for range pick(r, 1, 1, 3) {
 		var op wire.Op
-		switch r.IntN(5) {
+		switch r.IntN(6) {
 		case 0, 1:
 			op = get(gold(r.IntN(players)))
 		case 2:
 			op = get(owned(r.IntN(items), r.IntN(players)))
+		case 3:
+			op = get(numbered("mail/", r.IntN(letters)))
 		default:
 			op = scan(pick(r, "", "gold/", "item/", "mail/"))
 			op.Code, op.N = pick(r, wire.OpScan, wire.OpScan, wire.OpScanReverse, wire.OpCount), pick[int64](r, 0, 0, 2)

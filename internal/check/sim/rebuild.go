@@ -27,15 +27,14 @@ type disaster struct {
 
 // strikeService loses all members' folders, or puts older ones back. Machines may go with them.
 func (w *world) strikeService(n *node, length time.Duration) {
-	if slices.ContainsFunc(w.shards, func(s *shard) bool { return s.committed() == 0 }) {
+	if slices.ContainsFunc(w.shards[:w.cluster.Shards], func(s *shard) bool { return s.committed() == 0 }) {
 		return
 	}
 	if w.chance(0.4) && !w.stateLost {
 		w.copyState()
 	}
 	w.after(w.upTo(2*length), func() {
-		// Like a founder, an added shard that has never opened would need an operator's word after the rebuild.
-		if !w.faulty || slices.ContainsFunc(w.shards, func(s *shard) bool { return s.committed() == 0 }) {
+		if !w.faulty {
 			return
 		}
 		if w.chance(0.6) {
@@ -170,9 +169,27 @@ func (w *world) operate() {
 			// No node has anything that the older state lacks. The operator starts afresh all the same.
 			w.loseState(false)
 			w.elect()
+		case !w.stateLost:
+			w.openUnheardShards()
 		}
 	}
 	loop()
+}
+
+// openUnheardShards accepts the loss of each added shard that has never opened, and whose chain is in no folder. To
+// a rebuilt service it looks like one that has lost every disk. No other shard gets that word within the contract.
+func (w *world) openUnheardShards() {
+	for _, s := range w.shards[w.cluster.Shards:] {
+		if len(s.everOpened) > 0 || s.config.Recovery == nil {
+			continue
+		}
+		w.order(func(p *plan.Planner) (*plan.Change, error) {
+			if r := w.service.state.Shard(s.id); len(s.everOpened) > 0 || r == nil || !r.Unsure || r.Evidence.Epoch > 0 {
+				return nil, nil
+			}
+			return unlessRefused(p.AcceptLoss(s.id)), nil
+		})
+	}
 }
 
 // rebuild gives the operator's order, with the truth about the nodes that have not reported.

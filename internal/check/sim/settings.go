@@ -135,8 +135,6 @@ func drawSettings(r *rand.Rand, o Options) settings {
 	s.consuming = r.IntN(3) == 0
 	if r.IntN(3) == 0 && s.upgradeGap == 0 && s.nodeCount < 20 {
 		s.moveGap, s.added, s.consuming = pick(r, 10*ms, 30*ms, 200*ms), max(r.IntN(3), 2-s.cluster.Shards), false
-		// A move takes a dozen commits of two chains.
-		s.faultGap *= pick[time.Duration](r, 1, 2, 5)
 	}
 	return s
 }

@@ -118,7 +118,9 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	// The folders of release 0.2.0 have no memos, so a copy may be of a later chain than any
 	// that they name. A chain of this generation is known not to have opened.
 	if chain.Epoch == 0 || chain.Epoch < end.Epoch || chain.Epoch.Generation() == s.record.Config.Epoch.Generation() {
-		witnessed = end.Seq > 0
+		// An added shard has always had memos. If none knows of an opening, its history may rightly be empty.
+		unopened := int(s.id) >= p.settings.Shards && s.record.Config.Follows == 0
+		witnessed = end.Seq > 0 || witnessed && unopened
 	}
 	if witnessed && len(p.rivals(s, t)) == 0 {
 		t.disks = sound

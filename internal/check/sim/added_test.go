@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func growingSettings() settings {
+	calm := calmSettings(3, 3, 1)
+	calm.moveGap, calm.flush = time.Second, ms
+	return calm
+}
+
+// addShard returns as soon as the service has published the new shard's first chain.
+func (s script) addShard() *shard {
+	s.write()
+	s.added++
+	s.addShards()
+	s.await("the added shard", func() bool { return len(s.shards) > 1 && len(s.shards[1].config.Members) > 0 })
+	return s.shards[1]
+}
+
+func TestTheServiceIsLostAtEachStepOfAddingAShard(t *testing.T) {
+	t.Parallel()
+	for _, powerCut := range []bool{false, true} {
+		for after := time.Duration(0); after < 20*ms; after += ms / 2 {
+			t.Run(fmt.Sprint(powerCut, after), func(t *testing.T) {
+				playWith(t, growingSettings(), func(s script) {
+					s.addShard()
+					if s.runFor(after); powerCut {
+						s.loseEverything(false, s.nodes...)
+					} else {
+						s.loseState(false)
+					}
+					s.operate()
+					s.settle()
+					s.auditReplicas()
+				})
+			})
+		}
+	}
+}
+
+// The recovery's history is empty, so no copy has an entry by which it could vouch for that a second time.
+func TestAnAddedShardThatNeverOpenedIsRecoveredTwiceWithNoWord(t *testing.T) {
+	t.Parallel()
+	playWith(t, growingSettings(), func(s script) {
+		added := s.addShard()
+		loseHead := func() {
+			s.stop(s.byName[added.config.Members[0].Node], true)
+			s.runFor(20 * ms)
+		}
+		loseHead()
+		s.loseEverything(false, s.nodes...)
+		s.rebuildFrom(len(s.nodes))
+		s.await("a chain after the rebuild", func() bool { return len(added.config.Members) > 0 })
+		loseHead()
+		s.require(len(added.everOpened) == 0, "the added shard has opened")
+		for _, n := range s.nodes {
+			s.outage(n, true, tick)
+		}
+		s.settle()
+	})
+}
