@@ -54,3 +54,23 @@ func (s script) loseAmidMove(losers []cluster.ShardID, imageAt, cutAt int) {
 	s.settle()
 	s.auditReplicas()
 }
+
+// Each order to open lost ranges makes every shard ask the source, more often than the target can answer that.
+func TestASourceTakesItsRangeBackAmidSurveys(t *testing.T) {
+	t.Parallel()
+	for cutAt := 1; cutAt <= 12; cutAt++ {
+		t.Run(fmt.Sprint(cutAt), func(t *testing.T) {
+			calm := calmSettings(3, 3, 6)
+			calm.moveGap, calm.flush = time.Second, ms
+			playWith(t, calm, func(s script) {
+				var insist func()
+				insist = func() {
+					s.openLostRanges()
+					s.after(2*ms, insist)
+				}
+				insist()
+				s.loseAmidMove([]cluster.ShardID{1}, 0, cutAt)
+			})
+		})
+	}
+}

@@ -54,7 +54,7 @@ type Message struct {
 	// Nonce is the source's name for a move, and Number the target's version at which it began the copy.
 	Nonce  uint64
 	Number wire.Version
-	// Count is the number of pieces that the copy has, or must have.
+	// Count is the number of pieces that the copy has, or must have. In an Ask it is one if the sender has yet to end its doubt.
 	Count uint64
 	// Query is random. It ties a Lacking to its Acquire, and a Table to its Ask.
 	Query uint64

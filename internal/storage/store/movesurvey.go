@@ -18,8 +18,10 @@ func (x *execution) hearAsk(m *move.Message) {
 	if in := state.moves.In; in != nil && in.From == m.From && in.Doubt < m.Doubt && !in.IsAbout(m) {
 		x.logMove(in.Answer(move.Drop))
 	}
-	// The asker may have a copy again that it has said it lacks.
-	x.mover.query = 0
+	// An asker that is in doubt may have a copy again that it has said it lacks.
+	if m.Count > 0 {
+		x.mover.query = 0
+	}
 	table := m.Answer(move.Table)
 	table.Version, table.Body = x.nextVersion(), new(state.moves.StandingOf(state.ranges, x.now.Issuer)).Append(nil)
 	x.post(table, true)
@@ -50,6 +52,9 @@ func (x *execution) tendSurvey() {
 	}
 	// It names the one copy that the shard still stands by.
 	ask := move.Message{Verb: move.Ask, Query: v.survey.Query}
+	if doubted {
+		ask.Count = 1
+	}
 	if out := state.moves.Out; out != nil {
 		ask.Nonce, ask.Number = out.Nonce, out.Number
 	}
