@@ -67,8 +67,12 @@ func (s *slab[T]) take(n int) []T {
 	return (*s)[len(*s)-n : len(*s) : len(*s)]
 }
 
-// decodeTransactions copies the names, and leaves the values in the pages.
-func decodeTransactions(pages []changes.Page) (all []Transaction, _ error) {
+func decodeTransactions(pages []changes.Page) ([]Transaction, error) {
+	return decodeDated(pages, func(r *changes.Record) int64 { return r.Time })
+}
+
+// decodeDated copies the names, and leaves the values in the pages.
+func decodeDated(pages []changes.Page, timeOf func(*changes.Record) int64) (all []Transaction, _ error) {
 	var (
 		lists slab[Change]
 		olds  slab[Value]
@@ -89,7 +93,7 @@ func decodeTransactions(pages []changes.Page) (all []Transaction, _ error) {
 	for i := range pages {
 		err := changes.Each(pages[i].Records, func(r *changes.Record) {
 			t := Transaction{
-				Partition: name(r.Partition), Version: Version(r.Version), Time: time.UnixMilli(r.Time),
+				Partition: name(r.Partition), Version: Version(r.Version), Time: time.UnixMilli(timeOf(r)),
 				Snapshot: r.Cause == changes.Snapshot, Expired: r.Cause == changes.Expired, Restored: r.Cause == changes.Restored,
 				Changes: lists.take(len(r.Changes)),
 			}

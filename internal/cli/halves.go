@@ -31,8 +31,9 @@ type jointCommit struct {
 type uneven map[jointCommit]*jointParts
 
 type jointParts struct {
-	first  time.Time
-	counts []int
+	first time.Time
+	// counts goes by the list of partitions, which may differ between the uses of an ID.
+	counts map[string][]int
 }
 
 func commitOf(part *catena.Transaction) jointCommit { return jointCommit{part.Partitions[0], part.ID} }
@@ -41,15 +42,21 @@ func (u uneven) add(part *catena.Transaction) {
 	commit := commitOf(part)
 	p := u[commit]
 	if p == nil {
-		p = &jointParts{first: part.Time}
+		p = &jointParts{first: part.Time, counts: map[string][]int{}}
 		u[commit] = p
 	}
 	if part.Time.Before(p.first) {
 		p.first = part.Time
 	}
-	// The runs of an update may name different partitions.
-	p.counts = append(p.counts, make([]int, max(len(part.Partitions)-len(p.counts), 0))...)
-	if p.counts[slices.Index(part.Partitions, part.Partition)]++; slices.Min(p.counts) == slices.Max(p.counts) {
+	list := fmt.Sprintf("%q", part.Partitions)
+	if p.counts[list] == nil {
+		p.counts[list] = make([]int, len(part.Partitions))
+	}
+	counts := p.counts[list]
+	if counts[slices.Index(part.Partitions, part.Partition)]++; slices.Min(counts) == slices.Max(counts) {
+		delete(p.counts, list)
+	}
+	if len(p.counts) == 0 {
 		delete(u, commit)
 	}
 }

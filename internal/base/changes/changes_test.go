@@ -13,7 +13,7 @@ import (
 
 var sample = Record{
 	Cause: Committed, Partition: []byte("p"), ID: []byte("order"), Named: true, Verdict: []byte("verdict"),
-	Joint: Joint{[][]byte{[]byte("p"), []byte("q")}},
+	Joint: Joint{[][]byte{[]byte("p"), []byte("q")}, 3},
 	Changes: []Change{
 		{Space: Keys, Key: []byte("bag/"), Prefix: true},
 		{Space: Keys, Key: []byte("save"), Value: wire.Value{Kind: wire.Bytes, Bytes: []byte{}, Deadline: 9}, Omitted: 5000},

@@ -53,6 +53,8 @@ type Record struct {
 type Joint struct {
 	// Partitions has the home first. Those out of the question's Sight are empty.
 	Partitions [][]byte
+	// Waited is for a guest's part: so many milliseconds before the record, its call reached the home.
+	Waited int64
 }
 
 // Change is a row with its new value, or a deleted prefix.
@@ -117,7 +119,7 @@ func (r *Record) AppendBody(b []byte) []byte {
 		b = wire.AppendBytes(b, r.Verdict)
 	}
 	if len(joint) > 0 {
-		b = wire.AppendList(b, joint)
+		b = binary.AppendVarint(wire.AppendList(b, joint), r.Joint.Waited)
 	}
 	for i := range r.Changes {
 		b = r.Changes[i].Append(b)
@@ -168,7 +170,7 @@ func (r *Record) DecodeBody(body []byte) error {
 		r.Verdict = d.Bytes()
 	}
 	if first&isJoint != 0 {
-		r.Joint.Partitions = wire.DecodeList[[]byte](&d)
+		r.Joint = Joint{wire.DecodeList[[]byte](&d), d.Varint()}
 	}
 	if r.Cause < Committed || r.Cause > Restored {
 		d.Fail()

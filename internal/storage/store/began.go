@@ -28,13 +28,6 @@ func (m *meta) raiseEarliest(to ids.Millis) {
 	m.earliest, m.time = max(m.earliest, to), max(m.time, to-mostAhead)
 }
 
-func (m *meta) appendEarliest(b []byte) []byte {
-	if m.earliest == 0 {
-		return b
-	}
-	return appendUvarints(b, uint64(m.earliest))
-}
-
 // shardTime is one that a request can have, even before the head has heard from the service.
 func (x *execution) shardTime() ids.Millis {
 	return max(x.header.time, x.overlay.meta.time, ids.Millis(wire.MinDeadline))

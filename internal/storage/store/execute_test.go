@@ -57,7 +57,7 @@ func sampleRecords() []Record {
 		&newHorizon{ids.Horizon{Edge: 5}}, &newIssuer{version: 50}, &newEarliest{5}, new(ComputeChecksum), &Switch{Kind: Thaw}, assignTo(0, 70),
 		&namedID{partition: []byte("p"), name: []byte("id")}, &Expiry{[]byte("p"), [][]byte{[]byte("k")}}, &Swept{5}, &SetFeed{hourOfFeed}, &newFloors{feed.Floors{Time: 3}, true}, &KeepCut{someCut}, &Rewrite{Ticket: FirstLockTicket, Effects: Effects{Partition: []byte("other")}}, &Replay{Backup: "b"}, &StopReplay{"b", 1}, &FinishReplay{Backup: "b"},
 		&Move{Message: move.Message{Verb: move.Surveyed, Version: 60, Body: []byte{}, Pending: []byte{}}},
-		&pendingRow{spaceHolds, []byte("p"), make([]byte, 16), []byte{}}, &settlement{make([]byte, 16), []byte("\x01i\x01h"), Effects{Partition: []byte("p")}},
+		&pendingRow{spaceHolds, []byte("p"), make([]byte, 16), []byte{}}, &settlement{make([]byte, 16), []byte("\x01i\x01h"), 4, Effects{Partition: []byte("p")}},
 	}
 }
 

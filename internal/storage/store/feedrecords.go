@@ -100,6 +100,8 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 		record.Cause = step.cause()
 	case *Expiry:
 		record.Cause = changes.Expired
+	case *settlement:
+		record.Joint.Waited = int64(step.waited)
 	}
 	if r.label != nil {
 		record.Cause, record.Joint.Partitions = changes.Committed, r.label.Partitions()

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -166,6 +168,14 @@ func (f following) Get(name []byte, content bool, value *wire.Value) error {
 	return nil
 }
 
+// waited returns how long ago a hold's call reached its home. One that a restore has brought is older than any of this cluster.
+func (x *execution) waited(held *cross.Hold) ids.Millis {
+	if held.Ticket <= x.overlay.meta.inherited {
+		return x.header.time
+	}
+	return max(x.header.time-clockAt(time.Unix(0, int64(held.Age))), 0)
+}
+
 // settle applies a part that its home has committed. No freeze and no full disk stops it, since the commit has happened.
 // Nor does a latch: a long call waits for the holds on its keys, and no hold begins on those.
 func (x *execution) settle(r *request, m *cross.Message) error {
@@ -180,12 +190,13 @@ func (x *execution) settle(r *request, m *cross.Message) error {
 		} else if credited.Outcome.Status != wire.Applied {
 			return fmt.Errorf("a held credit is refused for reason %d", credited.Outcome.Reason)
 		}
-		record := settlement{name: m.Name[:], label: held.Label, Effects: Effects{Partition: r.Partition}}
+		record := settlement{name: m.Name[:], label: held.Label, waited: x.waited(held), Effects: Effects{Partition: r.Partition}}
 		record.Prefixes, record.Writes = held.Settle(m.Body)
 		record.notes = slices.Concat(held.Notes, credited.Notes)
 		record.Writes = append(record.Writes, credited.Writes...)
 		x.log(&record)
 		x.names += len(r.Partition) * len(record.Writes)
+		x.expireWritten(r.Partition, record.Writes)
 	}
 	x.head.Settled(m)
 	return nil

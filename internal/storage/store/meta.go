@@ -36,6 +36,8 @@ type meta struct {
 	moves   move.State
 	// earliest is when a call must have begun to use a named ID that has no row. It is zero until one is forgotten.
 	earliest ids.Millis
+	// inherited is above every version that a restore has brought, from level 1 on.
+	inherited wire.Version
 }
 
 // taggedMeta begins a meta from level 1 on. An untagged one begins with a uvarint, which these bytes are not.
@@ -90,7 +92,14 @@ var metaFields = [...]struct {
 		func(m *meta, b []byte) []byte { return m.moves.Append(b) },
 		func(m *meta, d *wire.Decoder) { m.moves.Decode(d) },
 	},
-	13: {(*meta).appendEarliest, func(m *meta, d *wire.Decoder) { m.earliest = decodeMillis(d) }},
+	13: {
+		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.earliest)) },
+		func(m *meta, d *wire.Decoder) { m.earliest = decodeMillis(d) },
+	},
+	14: {
+		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.inherited)) },
+		func(m *meta, d *wire.Decoder) { m.inherited = wire.Version(d.Uvarint()) },
+	},
 }
 
 func (m *meta) append(b []byte) []byte {
@@ -143,6 +152,13 @@ func (m *meta) appendPlace(b []byte) []byte {
 func (m *meta) decodePlace(d *wire.Decoder) {
 	m.shard = cluster.ShardID(d.Uvarint())
 	m.position = cluster.Position{Epoch: cluster.Epoch(d.Uvarint()), Seq: cluster.Seq(d.Uvarint())}
+}
+
+func appendUnlessZero(b []byte, n uint64) []byte {
+	if n == 0 {
+		return b
+	}
+	return binary.AppendUvarint(b, n)
 }
 
 func appendUvarints(b []byte, numbers ...uint64) []byte {

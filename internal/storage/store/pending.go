@@ -5,6 +5,7 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -53,17 +54,19 @@ func (p *pendingRow) apply(r *entryReader) {
 type settlement struct {
 	name  []byte
 	label cross.Label
+	// waited is as in changes.Joint.
+	waited ids.Millis
 	Effects
 }
 
 func (*settlement) kind() recordKind { return kindSettlement }
 
 func (s *settlement) append(payload []byte) []byte {
-	return s.Effects.append(wire.AppendBytes(append(payload, s.name...), s.label))
+	return s.Effects.append(appendUvarints(wire.AppendBytes(append(payload, s.name...), s.label), uint64(s.waited)))
 }
 
 func (s *settlement) decode(body *wire.Decoder) {
-	s.name, s.label = body.Fixed(uint64(len(cross.Name{}))), cross.DecodeLabel(body)
+	s.name, s.label, s.waited = body.Fixed(uint64(len(cross.Name{}))), cross.DecodeLabel(body), decodeMillis(body)
 	s.Effects.decode(body)
 }
 

@@ -117,7 +117,7 @@ func (b *BeginRestore) apply(r *entryReader) {
 	m.feed.Restart(m.version, int64(m.time))
 	m.origin.Stage, m.origin.Backup, m.version, m.horizon.Edge = Restoring, b.Backup, max(b.Version, m.feed.Floors.Records), b.Edge
 	if m.level > release.Level0 {
-		m.time = max(m.time, b.Time)
+		m.time, m.inherited = max(m.time, b.Time), b.Version
 	}
 }
 
