@@ -209,7 +209,9 @@ func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
 	}
 	s.commit(catena.NewTxn("clock").Add("ticks", 1))
 	s.run("verify")
-	s.refuses("has finished", "promote", dir)
+	if s.spawn("promote", dir).succeeds("is open already"); s.ticks() != ticks+1 {
+		t.Error("a second promotion has undone a write")
+	}
 }
 
 func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {

@@ -79,50 +79,78 @@ func (r *replay) keepUp(ctx context.Context, unsure bool) error {
 	return err
 }
 
-// Promote brings a standby to the end of its archive and opens it. It returns the time that it has.
+// Promote brings a standby to the end of its archive and opens it. It returns the time that it has, even if it was open already.
 func (c *Cluster) Promote(ctx context.Context, a *Archive) (string, error) {
-	r, to, err := c.beginReplay(ctx, a.Options, a)
-	if err != nil {
-		return "", err
+	return c.promoteBy(ctx, a.Options, a, (*replay).promoteAtEnd)
+}
+
+// PromoteWithoutArchive is Promote with what the standby has.
+func (c *Cluster) PromoteWithoutArchive(ctx context.Context, o Options) (string, error) {
+	return c.promoteBy(ctx, o, nil, (*replay).promoteAsItIs)
+}
+
+// promoteBy starts again whenever another command has taken the promotion further, so all end with one time.
+func (c *Cluster) promoteBy(ctx context.Context, o Options, a *Archive, attempt func(*replay, context.Context, aim) error) (string, error) {
+	var last *replay
+	for failure := error(nil); ; {
+		r, to, err := c.beginReplay(ctx, o, a)
+		if err != nil {
+			return "", cmp.Or(failure, err)
+		}
+		defer r.http.CloseIdleConnections()
+		switch isStandby := to.archive != "" && to.before == 0; {
+		case !isStandby && a == nil:
+			return "", errors.New("the cluster is not a standby")
+		case !isStandby:
+			return "", fmt.Errorf("the cluster is not a standby of %v; `catena restore --follow` makes a new cluster one", a.Target)
+		case r.isOpen():
+			fmt.Fprintln(o.Progress, "the standby is open already, and keeps all that was written to it since")
+			return lastInstant(r.furthest()), nil
+		case failure != nil && !errors.Is(failure, errPromoted) && !r.hasOvertaken(last):
+			return "", failure
+		}
+		if last, failure = r, attempt(r, ctx, to); failure == nil {
+			return lastInstant(r.furthest()), nil
+		}
 	}
-	defer r.http.CloseIdleConnections()
-	if to.archive == "" || to.before != 0 {
-		return "", fmt.Errorf("the cluster is not a standby of %v; `catena restore --follow` makes a new cluster one", a.Target)
-	}
+}
+
+// isOpen leaves out the shards that were added afterwards.
+func (r *replay) isOpen() bool {
+	return r.count(store.Restoring) == 0 && r.count(store.Restored) >= min(len(r.origins), r.Settings.Shards)
+}
+
+func (r *replay) hasOvertaken(last *replay) bool {
+	return last.phase > store.Following &&
+		!slices.EqualFunc(r.origins, last.origins, func(a, b store.Origin) bool { return a.Stage == b.Stage && a.Replayed == b.Replayed })
+}
+
+func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 	if r.highestPhase() < store.Ending {
-		if err := a.checkStill(ctx); err != nil {
-			return "", err
+		if err := r.archive.checkStill(ctx); err != nil {
+			return err
 		}
 	}
 	if err := r.loadBase(ctx, to); err != nil {
-		return "", err
+		return err
 	}
 	if err := r.enter(ctx, store.Promoting); err != nil {
-		return "", unfinished(err)
+		return unfinished(err)
 	}
 	if err := r.replayRest(ctx); err != nil && r.settle(ctx) == nil {
-		return "", fmt.Errorf("%w, or run `catena promote --without-archive` for the state as of %s", unfinished(err), lastInstant(r.furthest()))
+		return fmt.Errorf("%w, or run `catena promote --without-archive` for the state as of %s", unfinished(err), lastInstant(r.furthest()))
 	} else if err != nil {
-		return "", unfinished(err)
+		return unfinished(err)
 	}
 	return r.promote(ctx)
 }
 
-// PromoteWithoutArchive opens a standby with what it has, and returns the time of that.
-func (c *Cluster) PromoteWithoutArchive(ctx context.Context, o Options) (string, error) {
-	r, to, err := c.beginReplay(ctx, o, nil)
-	if err != nil {
-		return "", err
-	}
-	defer r.http.CloseIdleConnections()
-	if to.archive == "" || to.before != 0 {
-		return "", errors.New("the cluster is not a standby")
-	}
+func (r *replay) promoteAsItIs(ctx context.Context, to aim) error {
 	if err := r.takeUp(ctx, to); err != nil {
-		return "", err
+		return err
 	}
 	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }); i >= 0 {
-		return "", fmt.Errorf("the standby has no whole state yet: shard %d lacks some of the full backup, or the first changes after it", i)
+		return fmt.Errorf("the standby has no whole state yet: shard %d lacks some of the full backup, or the first changes after it", i)
 	}
 	return r.promote(ctx)
 }
@@ -158,7 +186,7 @@ func (r *replay) replayRest(ctx context.Context) error {
 }
 
 // promote ends at the furthest round, which is the same for every command once no round can begin.
-func (r *replay) promote(ctx context.Context) (string, error) {
+func (r *replay) promote(ctx context.Context) error {
 	err := r.enter(ctx, store.Ending)
 	if err == nil {
 		err = r.settle(ctx)
@@ -173,7 +201,7 @@ func (r *replay) promote(ctx context.Context) (string, error) {
 	if err == nil {
 		err = r.open(ctx)
 	}
-	return lastInstant(r.furthest()), unfinished(err)
+	return unfinished(err)
 }
 
 // checkStill refuses an archive that is being written, since its cluster would go on taking writes beside the promoted one.
