@@ -46,6 +46,8 @@ type Part struct {
 	Expiry Expiry             `json:"id_expiry,omitzero"`
 	Ranges cluster.RangeTable `json:"ranges,omitempty"`
 	Pause  time.Duration      `json:"pause_ns"`
+	// Arrears is of the keys that expire.
+	Arrears store.Arrears `json:"arrears,omitzero"`
 	// Switches counts the shard's freezes and thaws.
 	Switches uint64 `json:"switches,omitzero"`
 	// PendingSize is that of the shard's holds and decisions, which follow the part as kindBlock.

@@ -13,6 +13,26 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
+func TestAnExportShowsNoOverdueKey(t *testing.T) {
+	t.Parallel()
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	s.commit(catena.NewTxn("clock").PutFor("k", nil, time.Hour))
+	due := time.Now().Add(3 * time.Second)
+	for i := range 600 {
+		txn := catena.NewTxn(fmt.Sprint("realm-", i))
+		for j := range 500 {
+			txn.Put(fmt.Sprint(j), nil).ExpireAt(fmt.Sprint(j), due)
+		}
+		s.commit(txn)
+	}
+	// The others are overdue once this has gone.
+	s.commit(catena.NewTxn("clock").ExpireAt("k", due.Add(510*time.Millisecond)))
+	eventually(t, "the time has come", func() bool { return must(s.client.Get(t.Context(), "clock", "k")).Kind == catena.Missing })
+	if lines := strings.Count(s.run("export", "-"), "\n"); lines > 0 {
+		t.Errorf("the export has %d keys", lines)
+	}
+}
+
 func TestCopiesKeepDeadlines(t *testing.T) {
 	t.Parallel()
 	from, to := start(t, launch.Settings{Nodes: 3, Shards: 3}), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})

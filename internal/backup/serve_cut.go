@@ -103,7 +103,7 @@ func (s *server) cut(r *http.Request, st *stream, limit time.Duration) error {
 func (s *server) sendPart(r *http.Request, st *stream, o store.Outline, pause *replica.Pause) (*Part, error) {
 	part := &Part{
 		Shard: st.shard, Summary: o.Summary, speaks: speaks{format}, Access: o.Access, Expiry: s.expiry(),
-		Ranges: o.Owners.Moved, Pause: pause.Lasted, Switches: o.Switches, PendingSize: len(o.Pending),
+		Ranges: o.Owners.Moved, Pause: pause.Lasted, Arrears: pause.Arrears, Switches: o.Switches, PendingSize: len(o.Pending),
 	}
 	if err := checkCommand(r, len(part.Ranges) > 0); err != nil {
 		return nil, err

@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -26,7 +30,7 @@ type ExportOptions struct {
 // Export writes the keys as they were at one instant, and returns the number of lines.
 func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptions) (int64, error) {
 	partition := o.Partition
-	cut, err := cutFor(ctx, c, partition)
+	cut, err := sweptCut(ctx, c, o)
 	if err != nil {
 		return 0, err
 	}
@@ -65,6 +69,33 @@ func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptio
 		finished.Add(1)
 	}
 	return keys.Load(), lines.finish()
+}
+
+// sweptCut takes cuts until one lacks all keys that were overdue at the first. Those that fall due meanwhile cannot keep it from ending.
+func sweptCut(ctx context.Context, c *backup.Cluster, o ExportOptions) (*backup.Cut, error) {
+	// Each cut pauses writes and makes the heads flush.
+	const firstWait, longestWait = 250 * time.Millisecond, 8 * time.Second
+	overdue := map[cluster.ShardID]wire.Deadline{}
+	for wait := firstWait; ; wait = min(2*wait, longestWait) {
+		cut, err := cutFor(ctx, c, o.Partition)
+		if err != nil {
+			return nil, err
+		}
+		behind := 0
+		for _, part := range cut.Parts {
+			if overdue[part.Shard] = overdue[part.Shard].Earlier(part.Arrears.Overdue); part.Arrears.Swept.Before(overdue[part.Shard]) {
+				behind++
+			}
+		}
+		if behind == 0 {
+			return cut, nil
+		}
+		cut.Close()
+		fmt.Fprintf(o.Progress, "waiting for %d shards to delete keys that have expired\n", behind)
+		if !sleep.For(ctx, wait) {
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 func cutFor(ctx context.Context, c *backup.Cluster, partition string) (*backup.Cut, error) {

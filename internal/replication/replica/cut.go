@@ -28,6 +28,8 @@ func (r *replica) pause() (resume func()) {
 type Pause struct {
 	// Lasted is how long writes were paused, once Cut has succeeded.
 	Lasted time.Duration
+	// Arrears is as of the cut.
+	Arrears store.Arrears
 
 	replica *replica
 	chain   *chain.Replica
@@ -81,6 +83,7 @@ func (p *Pause) end(record store.Record, take func(Store)) error {
 			done(errors.New("the pause in writes ran out before the cut, or the chain changed"))
 			return
 		}
+		p.Arrears = r.store.Arrears()
 		r.proposeRecord(record, func(err error) {
 			if err == nil {
 				take(r.store)

@@ -115,6 +115,7 @@ type Store interface {
 	ExecuteRecord(record store.Record, now store.Now) (store.Proposal, error)
 	MayExecute() bool
 	Sweeping() bool
+	Arrears() store.Arrears
 	OverlaySize() int
 	DropUncommitted() (waiting []store.Call)
 	Crossing() bool

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/prefetch"
@@ -44,6 +45,9 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 	s.notePending()
 	if s.publishFeed(); asked.flush {
 		s.Flush()
+	}
+	if asked.expired {
+		s.expiries.lastAt = time.Now()
 	}
 	if asked.keep != "" {
 		s.keepCut(asked.keep)

@@ -56,8 +56,6 @@ func (x *execution) checkBegan(r *request) error {
 // leaveBehind moves the span past every call that had an outcome at one of the shard's times, or now if that is zero.
 func (x *execution) leaveBehind(listed ids.Millis) {
 	if at := min(cmp.Or(listed, ids.Never), x.shardTime()) + mostAhead + 1; at > x.overlay.meta.earliest {
-		x.start()
-		x.payload = x.header.appendRecord(x.payload, &newEarliest{at}, 0)
-		x.takeIn(0)
+		x.logAs(&newEarliest{at}, 0)
 	}
 }

@@ -41,6 +41,8 @@ type Call struct {
 	// They are set once, so that keys which fall due meanwhile cannot keep it from ending.
 	overdue wire.Deadline
 	since   wire.Version
+	// firstHidden is the earliest deadline in the ranges of an old client's read.
+	firstHidden wire.Deadline
 }
 
 // Resumed reports whether the call has come from Warmed.

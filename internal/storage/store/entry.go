@@ -115,6 +115,8 @@ type asks struct {
 	freeze bool
 	// keep is the name of a cut.
 	keep string
+	// expired says that keys have.
+	expired bool
 }
 
 // open reads the header of a payload that is not empty.

@@ -22,10 +22,11 @@ var errSpoiled = errors.New("keys in the call's ranges have expired while it ran
 // overdue returns the time before which a deadline keeps a key out of the call's ranges.
 func (v *view) overdue() wire.Deadline {
 	s, call := v.shard, v.call
+	due := s.dueFor(!v.uncommitted)
 	if call.FromOldClient {
-		return nothingDue
+		due = min(due, s.dueForOldClient())
 	}
-	bound := max(s.dueFor(!v.uncommitted)-overdueAfter, nothingDue)
+	bound := max(due-overdueAfter, nothingDue)
 	if call.overdue == 0 {
 		if call.overdue, call.since = bound, s.applied.version; v.uncommitted {
 			call.since = s.overlay.meta.version
@@ -51,6 +52,27 @@ func (v *view) passOver(name []byte, value *wire.Value) error {
 	*value, v.met, v.progress.Spoiled = wire.Value{}, append(v.met, name), true
 	v.work += expiryWork + (len(v.partition.Name)+len(name))/bytesInWork
 	return nil
+}
+
+// Arrears says how far a head's sweep is behind.
+type Arrears struct {
+	// No key has a deadline before Swept, unless it is held. None should have one before Overdue.
+	Swept   wire.Deadline `json:"swept_ms"`
+	Overdue wire.Deadline `json:"overdue_ms"`
+}
+
+// Arrears is for an export, which cannot have keys deleted as it goes. It includes the entries that are not applied.
+func (s *Shard) Arrears() Arrears {
+	if !s.usable() || s.overlay.meta.origin.Frozen {
+		return Arrears{}
+	}
+	overdue, first := max(s.timing.due-overdueAfter, nothingDue), s.expiries.first
+	if w := s.expiries.sweep; w != nil {
+		if first = w.cursor.at.Earlier(w.rewind); w.running > 0 {
+			first = first.Earlier(w.gathered)
+		}
+	}
+	return Arrears{overdue.Earlier(first).Earlier(s.rows.NextDeadline()), overdue}
 }
 
 // orSpoiled follows each run of the executor on a head.

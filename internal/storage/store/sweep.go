@@ -31,6 +31,8 @@ type expiries struct {
 	first wire.Deadline
 	// swept is the highest Swept since the last freeze.
 	swept wire.Deadline
+	// lastAt is when an Expiry was last applied.
+	lastAt time.Time
 	// sweep is set on a head, once anything has been due.
 	sweep *sweep
 }
@@ -47,6 +49,8 @@ type sweep struct {
 	ready   []Call
 	kept    []*sweepBatch
 	keptAt  time.Duration
+	// gathered is the earliest deadline in the batches that have begun for the first time.
+	gathered wire.Deadline
 	// logged is the last entry that has expiries of the sweep.
 	logged cluster.Seq
 	// paid is as many of the timers made as the sweep has made up for.
@@ -194,6 +198,10 @@ func (x *execution) gatherDue(w *sweep) {
 	// A sweep that has caught up saves nothing for later.
 	if w.paid += min(x.debt(w), uint64(max(len(items)-sweepPage, 0))); w.page == nil && !x.rows.NextDeadline().Before(x.timing.due) {
 		w.paid = x.rows.TimersMade()
+	}
+	w.gathered = 0
+	for _, item := range items {
+		w.gathered = w.gathered.Earlier(item.at)
 	}
 	w.begin(w.batchesOf(items))
 	if len(w.kept) > 0 && x.now.Mono-w.keptAt >= retryKeptAfter {
