@@ -10,12 +10,12 @@ import (
 	"example.com/catena/internal/base/wire"
 )
 
-// Path is where a node takes a Poll by POST. RawPath takes those that are raw or ask for Parts, which only an admin may make.
+// Path is where a node takes a Poll by POST. PartsPath takes those that ask for Parts, which only an admin may make.
 const (
-	Path    = "/v1/feed"
-	RawPath = "/admin/v1/feed"
+	Path      = "/v1/feed"
+	PartsPath = "/admin/v1/feed"
 	// SettingsPath takes a POST of encoded Settings or of nothing for one shard, and answers with its Reach in JSON.
-	SettingsPath = RawPath + "/settings"
+	SettingsPath = PartsPath + "/settings"
 )
 
 // The values of Question.Since that are no time.
@@ -26,10 +26,10 @@ const (
 
 // Question says which records a consumer wants, beside their ranges.
 type Question struct {
-	// Raw asks for every record, whole, with verdicts and the rows of all spaces. It is not encoded: the path says it.
+	// Raw asks for every record, whole, with verdicts and the rows of all spaces. It is not encoded, since only a node's own jobs ask so.
 	Raw bool
 	// Parts asks for the parts of commits over several partitions that a place's own shard
-	// has applied, wherever their ranges are now. It has those even while the feed is off.
+	// has applied, wherever their ranges are now. It has those even while the feed is off. It is not encoded: the path says it.
 	Parts bool
 	// Since is the time from which a place that is Starting reads.
 	Since int64
@@ -72,15 +72,9 @@ const (
 	MaxPlaces   = 2 * cluster.MaxShards
 )
 
-// The bits of a poll's first byte.
-const (
-	confirms = 1 << iota
-	asksForParts
-)
-
 // Append encodes p.
 func (p *Poll) Append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendVarint(append(b, bit(p.Confirm, confirms)|bit(p.Parts, asksForParts)), p.Since), uint64(p.Wait.Milliseconds()))
+	b = binary.AppendUvarint(binary.AppendVarint(append(b, bit(p.Confirm, 1)), p.Since), uint64(p.Wait.Milliseconds()))
 	b = binary.AppendUvarint(b, uint64(p.Bytes))
 	b = wire.AppendBytes(wire.AppendList(wire.AppendBytes(b, p.Partition), p.Prefixes), p.KeyPrefix)
 	return AppendPlaces(b, p.Places)
@@ -90,8 +84,7 @@ func (p *Poll) Append(b []byte) []byte {
 func (p *Poll) Decode(b []byte) error {
 	const longestWait = uint64(time.Minute / time.Millisecond)
 	d := wire.NewDecoder(b)
-	flags := d.Byte()
-	*p = Poll{Confirm: flags&confirms != 0, Question: Question{Parts: flags&asksForParts != 0}}
+	*p = Poll{Confirm: d.Byte() != 0}
 	p.Since, p.Wait = d.Varint(), time.Duration(min(d.Uvarint(), longestWait))*time.Millisecond
 	p.Bytes = int(min(d.Uvarint(), math.MaxInt32))
 	p.Partition, p.Prefixes, p.KeyPrefix = d.Bytes(), wire.DecodeList[string](&d), d.Bytes()

@@ -19,10 +19,8 @@ import (
 	"example.com/catena"
 	"example.com/catena/api"
 	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
-	"example.com/catena/internal/dispatch"
 	"example.com/catena/internal/dispatch/consume"
 )
 
@@ -135,19 +133,6 @@ func TestEveryInterfaceGivesTheSameTransactions(t *testing.T) {
 	}
 }
 
-// raw follows the cluster as an archive does, and counts the records by cause.
-func (s *site) raw(network *transport.Network) (*consume.Consumer[[]changes.Cause], error) {
-	d := dispatch.New(dispatch.Options{Seeds: []string{s.Nodes()[0].Address}, Timeout: patience, Network: network})
-	s.t.Cleanup(d.Close)
-	options := consume.Options{Question: changes.Question{Raw: true}, Range: cluster.AllHashes, Patience: patience}
-	return consume.Open(s.ctx, d, options, func(pages []changes.Page) (causes []changes.Cause, err error) {
-		for _, page := range pages {
-			err = errors.Join(err, changes.Each(page.Records, func(r *changes.Record) { causes = append(causes, r.Cause) }))
-		}
-		return causes, err
-	})
-}
-
 func TestAConsumerSeesOnlyWhatItsCertificateAllows(t *testing.T) {
 	s := start(t, testcluster.Options{TLS: true})
 	s.run("feed", "--keep", "1h")
@@ -183,22 +168,15 @@ func TestAConsumerSeesOnlyWhatItsCertificateAllows(t *testing.T) {
 			t.Errorf("%s gives %d: %s", request, status, body)
 		}
 	}
-	if _, err := s.raw(reader); !consume.Refused(err) {
-		t.Errorf("a reader's raw feed gives %v", err)
-	}
 
-	// An admin's has refusals too, and the time of idle shards.
-	if _, err := s.client.Commit(s.ctx, catena.NewTxn("secret").Spend("gold", 2)); !errors.Is(err, catena.ErrRefused) {
-		t.Fatal(err)
+	// Only an admin gets the parts of commits.
+	s.pay("gift", "game-a/1", "secret")
+	parts := 0
+	count := func(*catena.Transaction) error { parts++; return nil }
+	if err := limited.client.EachPart(s.ctx, catena.FromOldest(), count); !errors.Is(err, catena.ErrInvalid) || parts > 0 {
+		t.Errorf("a reader gets %d parts and %v", parts, err)
 	}
-	archive, counts, now := must(s.raw(operator)), map[changes.Cause]int{}, time.Now().UnixMilli()
-	defer archive.Close()
-	for archive.Time() <= now {
-		for _, cause := range must(archive.Next(s.ctx)) {
-			counts[cause]++
-		}
-	}
-	if counts[changes.Committed] != 3 || counts[changes.Refused] != 1 {
-		t.Errorf("the raw feed has %v", counts)
+	if err := s.client.EachPart(s.ctx, catena.FromOldest(), count); err != nil || parts != 2 {
+		t.Errorf("an admin gets %d parts and %v", parts, err)
 	}
 }

@@ -77,7 +77,6 @@ type part struct {
 	goal               wire.Version
 	// behind says that more is to be had at once.
 	behind bool
-	time   int64
 	// askedAt is when a poll first asked for it since it was last served. It is zero while none does.
 	askedAt time.Time
 }
@@ -344,7 +343,7 @@ var errUnserved = errors.New("its head has not confirmed its state, or the shard
 // after returns the parts that follow from a page.
 func (p *part) after(page *changes.Page, confirmed bool) (parts []*part) {
 	for _, place := range page.Next {
-		next := &part{Place: place, behind: page.Behind, time: max(p.time, page.Time)}
+		next := &part{Place: place, behind: page.Behind}
 		if place.Stage == changes.Starting {
 			next.askedAt = p.askedAt
 		} else if place.Shard == p.Shard {
@@ -385,11 +384,6 @@ func (p *part) caughtUp() bool { return p.hasGoal && p.Version >= p.goal && !p.C
 func (c *Consumer[T]) CaughtUp() bool {
 	c.caughtUp = c.caughtUp || !slices.ContainsFunc(c.parts, func(p *part) bool { return !p.caughtUp() })
 	return c.caughtUp
-}
-
-// Time returns a shard time before which Next has returned every record, or zero. Only a raw consumer has idle shards log theirs.
-func (c *Consumer[T]) Time() int64 {
-	return slices.MinFunc(c.parts, func(a, b *part) int { return cmp.Compare(a.time, b.time) }).time
 }
 
 // Cursor returns the place after all that Next has returned.

@@ -109,8 +109,8 @@ func (c *Consumer[T]) ask(ctx context.Context, address string, id cluster.ID, qu
 	defer cancel()
 	client, url, _ := c.dispatcher.HTTP()
 	path := changes.Path
-	if question.Raw || question.Parts {
-		path = changes.RawPath
+	if question.Parts {
+		path = changes.PartsPath
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url(address, path), bytes.NewReader(question.Append(nil)))
 	if err != nil {

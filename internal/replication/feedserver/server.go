@@ -55,7 +55,7 @@ type Server struct {
 func Routes(mux *http.ServeMux, replicas *replica.Set) *Server {
 	s := &Server{replicas: replicas, memory: &replicas.Ledger.Feed, catchingUp: semaphore.NewWeighted(int64(max(cores.Count()/2, 1)))}
 	mux.HandleFunc("POST "+changes.Path, s.serve)
-	mux.HandleFunc("POST "+changes.RawPath, s.serve)
+	mux.HandleFunc("POST "+changes.PartsPath, s.serve)
 	mux.HandleFunc("POST "+changes.SettingsPath, s.serveSettings)
 	return s
 }
@@ -108,17 +108,16 @@ func (a *answer) receive(r *http.Request, control *http.ResponseController) erro
 		return err
 	}
 	err := a.poll.Decode(body)
-	byAdmin := r.URL.Path == changes.RawPath
-	a.poll.Raw, a.poll.Parts = byAdmin && !a.poll.Parts, byAdmin && a.poll.Parts
+	a.poll.Parts = r.URL.Path == changes.PartsPath
 	return err
 }
 
 // permit narrows the question to the partitions that the caller may read.
 func permit(r *http.Request, poll *changes.Poll) (err error) {
-	if poll.Raw || poll.Parts {
-		// An archive makes many polls a second, and confirms only when it begins or reconnects.
+	if poll.Parts {
+		// A consumer makes many polls a second, and confirms only when it begins or reconnects.
 		if transport.Audited(r.Context()); poll.Confirm {
-			transport.Audit(r.Context(), "read-raw-feed", "places", len(poll.Places))
+			transport.Audit(r.Context(), "read-parts", "places", len(poll.Places))
 		}
 		return nil
 	}
