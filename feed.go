@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/dispatch/consume"
 )
@@ -160,7 +161,7 @@ func feedError(err error) error {
 		e.Reason = ReasonNoFeed
 	case errors.Is(err, consume.ErrOtherCluster):
 		e.cause = ErrWrongCluster
-	case errors.Is(err, ErrWrongCluster), errors.Is(err, release.ErrLevel), consume.Refused(err):
+	case errors.Is(err, ErrWrongCluster), errors.Is(err, release.ErrLevel), transport.Refused(err):
 	default:
 		e.Outcome, e.Reason = Retryable, ReasonDeadline
 	}

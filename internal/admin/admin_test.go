@@ -60,7 +60,7 @@ func TestCallMovesOnAfterAFailureButNotAfterARefusal(t *testing.T) {
 	// A survey would order the addresses by their answers.
 	c.direct = true
 	err := c.Drain(t.Context(), "n")
-	if !Refused(err) || !strings.Contains(err.Error(), "no such node") || last.calls.Load() != 0 {
+	if !transport.Refused(err) || !strings.Contains(err.Error(), "no such node") || last.calls.Load() != 0 {
 		t.Errorf("got %v, after %d calls too many", err, last.calls.Load())
 	}
 }

@@ -186,7 +186,7 @@ func (c *Client) Call(ctx context.Context, path string, r Request) error {
 		ctx, cancel := c.whileAlive(ctx, address, id)
 		defer cancel()
 		err := c.do(ctx, id, callTimeout, http.MethodPost, c.network.URL(address, path), body, nil)
-		return err == nil || Refused(err), err
+		return err == nil || transport.Refused(err), err
 	})
 }
 

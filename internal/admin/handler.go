@@ -25,13 +25,6 @@ func Refuse(err error) error {
 	return &transport.StatusError{Code: http.StatusConflict, Message: err.Error()}
 }
 
-// Refused reports whether err is final. After any other error the call may or
-// may not have taken effect, and can be made again.
-func Refused(err error) bool {
-	answer, ok := errors.AsType[*transport.StatusError](err)
-	return ok && answer.Code < http.StatusInternalServerError && answer.Code != http.StatusMisdirectedRequest
-}
-
 // Passing reports whether a request to a shard's head that failed with err is worth
 // making again with a newer status. The head may have died, and another cluster taken its address.
 func Passing(err error) bool {

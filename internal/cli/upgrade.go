@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/shell"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -82,7 +83,7 @@ func (u *upgrade) step(s *admin.Status) error {
 		u.obstacle, u.hopeless = errors.New(shell.Printable(way.String())), len(way.Awaited(admin.OlderProgram)) > 0
 	default:
 		u.obstacle = u.pin(way.To)
-		if u.mayBePinned = u.mayBePinned || !admin.Refused(u.obstacle); u.obstacle == nil {
+		if u.mayBePinned = u.mayBePinned || !transport.Refused(u.obstacle); u.obstacle == nil {
 			u.obstacle = fmt.Errorf("level %d is pinned, and not in force yet", way.To)
 		}
 	}

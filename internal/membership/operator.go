@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
 )
@@ -36,7 +37,7 @@ func (s *service) Call(ctx context.Context, path string, r admin.Request) error 
 				leader.Close()
 			}
 		}
-		if err == nil || admin.Refused(err) {
+		if err == nil || transport.Refused(err) {
 			return err
 		}
 		if sleep.For(waiting, leaderRetry) {

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -102,29 +101,6 @@ func SameCluster(w http.ResponseWriter, r *http.Request, id cluster.ID) bool {
 		return false
 	}
 	return true
-}
-
-// StatusError is an HTTP answer that reports a failure.
-type StatusError struct {
-	Code    int
-	Message string
-}
-
-func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.Code) }
-
-// Is matches ErrOtherProtocol.
-func (e *StatusError) Is(target error) bool {
-	return target == ErrOtherProtocol && e.Code == http.StatusUpgradeRequired
-}
-
-// ResponseError returns a *StatusError with the start of the response's body.
-func ResponseError(resp *http.Response) error {
-	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
-	message := strings.TrimSpace(string(text))
-	if message == plainToTLS {
-		message = "the server uses TLS; pass --tls-ca, --tls-cert and --tls-key, or catena.TLS in Go"
-	}
-	return &StatusError{resp.StatusCode, message}
 }
 
 // bufferedConn first returns the bytes that were read along with the handshake.

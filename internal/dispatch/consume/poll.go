@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -44,15 +43,9 @@ func (p *poll[T]) hasRecords() bool {
 	return slices.ContainsFunc(p.pages, func(page changes.Page) bool { return len(page.Records) > 0 })
 }
 
-// Refused reports whether a node has turned a poll away for good.
-func Refused(err error) bool {
-	refusal, ok := errors.AsType[*transport.StatusError](err)
-	return ok && refusal.Code < http.StatusInternalServerError && refusal.Code != http.StatusMisdirectedRequest
-}
-
 // failure returns why no other poll would help, or nil.
 func (p *poll[T]) failure() error {
-	if Refused(p.err) {
+	if transport.Refused(p.err) {
 		return p.err
 	}
 	for i, page := range p.pages {

@@ -12,6 +12,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
 )
@@ -49,7 +50,7 @@ func (c *Command) prepare(ctx context.Context, moves []Move) error {
 		if err = cmp.Or(err, mayMove(view)); err != nil {
 			return err
 		}
-		if err = c.Operator.Call(ctx, admin.AddShardsPath, admin.Request{Shards: needed}); admin.Refused(err) {
+		if err = c.Operator.Call(ctx, admin.AddShardsPath, admin.Request{Shards: needed}); transport.Refused(err) {
 			return final{err}
 		}
 		return err
