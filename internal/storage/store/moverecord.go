@@ -172,8 +172,7 @@ func (s *Shard) loadMoved(p *Move) {
 	_ = eachMoved(p.Body, func(c *movedChange) {
 		switch local++; c.space {
 		case spaceTimely:
-			encoded = (&ids.Record{Partition: c.partition, ID: c.name, Verdict: c.value.Bytes}).Append(encoded[:0])
-			s.ids.Add(ids.TimeOf(c.name), s.clock, encoded)
+			encoded = s.loadExpiringID(encoded, c.partition, c.name, c.value.Bytes)
 		case spacePrefixes:
 			s.rows.DeletePrefix(c.partition, c.name, local)
 		default:

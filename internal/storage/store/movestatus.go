@@ -1,0 +1,53 @@
+package store
+
+import (
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/move"
+)
+
+// MoveStatus is what a head knows of its shard's ranges and moves.
+type MoveStatus struct {
+	// Ranges is the range table, as of the last entry applied.
+	Ranges cluster.RangeTable `json:"ranges,omitempty"`
+	// Sending is the range that the shard is handing over, with its target. Receiving is the one that it is being given, with its source.
+	Sending   *cluster.Ownership `json:"sending,omitempty"`
+	Receiving *cluster.Ownership `json:"receiving,omitempty"`
+	// Sent is the bytes that the target has confirmed.
+	Sent int64 `json:"sent,omitzero"`
+	// Obstacle says what the move waits for, or why the last was given up.
+	Obstacle string `json:"obstacle,omitempty"`
+	// Erasing says that the shard has rows of ranges that are not its own.
+	Erasing bool `json:"erasing,omitzero"`
+	// Surveying says that it is comparing its ranges with the others'. Awaited are those that have not answered.
+	Surveying bool              `json:"surveying,omitzero"`
+	Awaited   []cluster.ShardID `json:"awaited,omitempty"`
+}
+
+// MoveStatus is for a head.
+func (s *Shard) MoveStatus() MoveStatus {
+	v, state := &s.mover, &s.applied.moves
+	status := MoveStatus{Ranges: s.applied.ranges, Obstacle: v.abandoned, Erasing: len(state.Litter) > 0, Surveying: v.adopt || s.inDoubt(&s.applied)}
+	if in := state.In; in != nil {
+		status.Receiving = &cluster.Ownership{HashRange: in.HashRange, Shard: in.From}
+	}
+	if out := s.departure(); out != nil {
+		status.Sending = &cluster.Ownership{HashRange: out.HashRange, Shard: out.To}
+	} else if w := v.sending; w != nil {
+		status.Sending, status.Sent, status.Obstacle = &cluster.Ownership{HashRange: w.HashRange, Shard: w.To}, w.sent, w.refusal
+		if w.refusal == "" && !s.mayChangeRanges() {
+			status.Obstacle = "the membership service has yet to record the move"
+		}
+	}
+	if v.survey != nil {
+		status.Awaited = v.survey.Awaited()
+	}
+	return status
+}
+
+// departure returns the release that the target may lack, whether or not it is applied.
+func (s *Shard) departure() *move.Message {
+	if s.applied.moves.Out == nil && s.overlay.entries.Len() > 0 {
+		return s.overlay.meta.moves.Out
+	}
+	return s.applied.moves.Out
+}
