@@ -1,5 +1,9 @@
 # Mutual TLS and the gateway's limits
 
+## TLS is off until it has certificates
+
+No default can supply those, and the demo must start with one command. So a process without them listens only on loopback. `--insecure` lifts that, for a test on a network that nobody else reaches.
+
 ## A server checks its own certificate
 
 With a wrong host name, role or CA, a node started without complaint, and only its peers could have said why

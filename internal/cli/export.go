@@ -100,7 +100,9 @@ func requireAbsent(path string) error {
 type importCommand struct {
 	File      string  `arg:"" optional:"" default:"-" path:"or-stream" help:"The file (default: standard input)."`
 	Partition *string `env:"-" placeholder:"NAME" help:"Store the keys in this partition, instead of the one that the lines name."`
-	Overwrite bool    `env:"-" help:"Replace the values of keys that exist. Without it, a key with another value stops the import."`
+	// Overwrite also skips the comparison, which is a third of the time. It is off because an old export would then undo
+	// half of each later trade. Turn it on for keys that nobody has changed since. See journal/import.md.
+	Overwrite bool `env:"-" help:"Replace the values of keys that exist. Without it, a key with another value stops the import."`
 
 	clusterFlags `embed:""`
 }

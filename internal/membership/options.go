@@ -30,6 +30,8 @@ type Options struct {
 	MinCopies int           `help:"The fewest copies with which a shard takes writes. Fixed at the first start." default:"2"`
 	IDWindow  time.Duration `help:"How long an expiring request ID is remembered. Fixed at the first start." default:"1h" name:"id-window"`
 
+	// AwaitRestore keeps an early client from reading an empty cluster, or spoiling its restore. It is off because
+	// such a cluster serves nothing. Turn it on for a restore, a cut-over or a standby. See journal/freeze.md.
 	AwaitRestore bool `help:"Serve no call until a backup has been restored into the new cluster. It counts only at the first start."`
 	// FirstLevel is for tests of clusters that are yet to be upgraded.
 	FirstLevel *release.Level `help:"Found a new cluster at this level, and not at the highest." hidden:""`

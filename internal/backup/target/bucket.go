@@ -30,7 +30,9 @@ const linkLife = time.Hour
 type StoreFlags struct {
 	Endpoint string `name:"s3-endpoint" env:"CATENA_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"The store of an s3:// target, such as https://s3.eu-west-1.amazonaws.com."`
 	Region   string `name:"s3-region" env:"CATENA_S3_REGION,AWS_REGION" placeholder:"NAME" help:"The bucket's region (default: ask the store)."`
-	Role     bool   `name:"s3-role" help:"Get the credentials of this machine's or pod's role from AWS, instead of from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+	// Role spares the operator a stored secret key. It is off because it asks a metadata service, which the
+	// user has not named. Turn it on where AWS gives the machine a role. See journal/backups-in-pieces.md.
+	Role bool `name:"s3-role" help:"Get the credentials of this machine's or pod's role from AWS, instead of from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 }
 
 // Open returns the target that a folder's path or s3://BUCKET/PREFIX names. It does no I/O.

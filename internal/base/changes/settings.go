@@ -8,6 +8,10 @@ import (
 )
 
 // Settings say how much of its feed a shard keeps. The zero value is no feed.
+//
+// A feed lets consumers follow every change, and an archive restore any time. It is off until `catena feed --keep`,
+// because every replica stores it, and it takes about a sixth more of the store's instructions for each trade.
+// Turn it on for a consumer, an archive or a standby. See journal/change-feed.md.
 type Settings struct {
 	// Keep is for how long records stay, and KeepValues the large values in them that later writes have replaced.
 	Keep       time.Duration `json:"keep_ns"`

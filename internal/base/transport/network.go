@@ -24,10 +24,12 @@ import (
 // Network makes a process's listeners and connections. The zero value is
 // plain TCP that listens only on loopback.
 type Network struct {
-	CA       string `name:"tls-ca" type:"path" placeholder:"FILE" help:"Certificates of the authorities to trust, in PEM form. Turns mutual TLS on."`
-	Cert     string `name:"tls-cert" type:"path" placeholder:"FILE" help:"This process's certificate."`
-	Key      string `name:"tls-key" type:"path" placeholder:"FILE" help:"The certificate's private key."`
-	Insecure bool   `help:"Allow listening on an address other than loopback without TLS, and so without authentication."`
+	CA   string `name:"tls-ca" type:"path" placeholder:"FILE" help:"Certificates of the authorities to trust, in PEM form. Turns mutual TLS on."`
+	Cert string `name:"tls-cert" type:"path" placeholder:"FILE" help:"This process's certificate."`
+	Key  string `name:"tls-key" type:"path" placeholder:"FILE" help:"The certificate's private key."`
+	// Insecure spares the certificates and the CPU of TLS. It is off because whoever reaches the port can then do
+	// anything. Turn it on only in a network that nobody else reaches. See journal/security.md.
+	Insecure bool `help:"Allow listening on an address other than loopback without TLS, and so without authentication."`
 	// PortMemory is the bytes that callers' connections to the process may hold. Zero stands for 2 GiB.
 	PortMemory int `kong:"-"`
 
