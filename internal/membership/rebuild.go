@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
@@ -20,7 +21,7 @@ func (s *service) noteLocked(c *plan.Change) {
 	s.logger.Warn("the service is rebuilt from the nodes' folders", "cluster", c.Rebuild.Cluster, "generation", c.Rebuild.Generation)
 	clear(s.updates)
 	if s.planner != nil {
-		s.planner = plan.NewPlanner(s.state, s.options.Planning(), s.now())
+		s.planner, s.ledSince = plan.NewPlanner(s.state, s.options.Planning(), s.now()), time.Now()
 	}
 	for _, session := range s.sessions {
 		s.endSessionLocked(session, errors.New("the service has been rebuilt"))

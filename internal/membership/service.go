@@ -68,6 +68,8 @@ type service struct {
 	// planner is nil, and term zero, unless this member leads.
 	planner *plan.Planner
 	term    uint64
+	// ledSince is for the grace periods, which must not stand whenever a quorum is slow to answer.
+	ledSince time.Time
 	// notice is the frame that every stream is to have been sent.
 	notice *[]byte
 	// announced is what that frame says.
@@ -158,6 +160,7 @@ func (s *service) decide(c command) {
 		return
 	}
 	s.mu.Lock()
+	s.planner.LedFor(time.Since(s.ledSince))
 	s.takeArrivalsLocked()
 	change, err := c.decide(s.planner)
 	s.takeArrivalsLocked()
@@ -292,7 +295,7 @@ func (s *service) leadLocked(term uint64) {
 	}
 	planning := s.options.Planning()
 	planning.FirstLevel = s.firstLevel
-	s.planner = plan.NewPlanner(s.state, planning, s.now())
+	s.planner, s.ledSince = plan.NewPlanner(s.state, planning, s.now()), time.Now()
 	s.logger.Info("leading", "term", term, "cluster", s.state.Cluster(), "version", s.state.Version())
 }
 

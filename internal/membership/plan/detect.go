@@ -36,8 +36,8 @@ func (p *Planner) noteState(n *node) {
 		n.welcomeAt = p.now
 	}
 	n.wasWelcome = n.welcome()
-	n.unwelcome.note(p.now, !n.welcome())
-	n.unfit.note(p.now, !n.is(detect.Up) || n.health.Unproven())
+	n.unwelcome.note(p.clock, !n.welcome())
+	n.unfit.note(p.clock, !n.is(detect.Up) || n.health.Unproven())
 	p.save(n)
 	p.touchNode(n)
 }

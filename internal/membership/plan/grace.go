@@ -11,6 +11,9 @@ import (
 // runs on the service's own clock, which adds up the time of all leaderships, their pauses included. Every Change carries
 // that clock, and while a grace period runs there is one in each Options.Patience.
 
+// LedFor says for how long this leadership has really lasted, where the caller's clock leaves some of that out.
+func (p *Planner) LedFor(d time.Duration) { p.clock = max(p.clock, p.ledFrom+d) }
+
 // Absence says since when a home node has not been a full member, on the service's clock. Only a
 // promotion ends it, and not that of a node which keeps failing, so flapping does not restart the grace period.
 type Absence struct {
@@ -91,7 +94,7 @@ func (p *Planner) givesWay(s *shard, n, heir *node) bool {
 		lasting = min(grace, hiccupPatience*p.options.Patience)
 	}
 	switch {
-	case n.partedFromChain(s), n.unfit.hasLasted(p.now, lasting), n.unwelcome.hasLasted(p.now, max(grace, p.options.MaxBackoff)):
+	case n.partedFromChain(s), n.unfit.hasLasted(p.clock, lasting), n.unwelcome.hasLasted(p.clock, max(grace, p.options.MaxBackoff)):
 		return true
 	case !steady || !p.detector.Chronic(n.health):
 		return false
@@ -99,7 +102,7 @@ func (p *Planner) givesWay(s *shard, n, heir *node) bool {
 	return p.hasRoom(s, heir) && len(s.fullNodes()) >= p.settings.Replicas-1
 }
 
-// spell is a node's present stretch of some trouble. A new leader takes the trouble that it finds to be old.
+// spell is a node's present stretch of some trouble, on the service's clock. A new leader takes the trouble that it finds to be old.
 type spell struct {
 	over, timed bool
 	since       time.Duration
