@@ -126,6 +126,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [retiring](retiring.md) | Retiring a cluster |
 | [rolling-restart](rolling-restart.md) | The longest wait in a rolling restart |
 | [releases](releases.md) | Keeping releases from mixing by accident |
+| [release-notes](release-notes.md) | Every change of the earlier releases |
 | [levels](levels.md) | Upgrading node by node |
 | [settings](settings.md) | Settings that were misread in silence |
 | [watching](watching.md) | The status page and the metrics |

@@ -83,7 +83,7 @@ In all these runs the archived half came second, on a cluster that already had t
 
 ### One realm
 
-**No undo in a realm of 3 GB has been timed to its end.** A first run left no output. The second was `REALMS=400 RATE=30000 DURATION=40s scripts/backups.sh /var/tmp store partition` at 314b7075, with 9% of the CPU stolen. It had 1.2 million trades to undo, which is 20 minutes at 1,000 a second, and a fresh full backup. The realm closed 13 s after the command's first line of progress, and was 41% restored 19 s later, when the run's limit of 278 s ended it. At that pace it would be closed for 50 s, and done about a minute after that first line. The command's start was not logged, and lay up to 60 s before the line.
+**No undo in a realm of 3 GB has been timed to its end.** A first run left no output. The second was `REALMS=400 RATE=30000 DURATION=40s scripts/backups.sh /mnt/disk store partition` at 314b7075, with 9% of the CPU stolen. It had 1.2 million trades to undo, which is 20 minutes at 1,000 a second, and a fresh full backup. The realm closed 13 s after the command's first line of progress, and was 41% restored 19 s later, when the run's limit of 278 s ended it. At that pace it would be closed for 50 s, and done about a minute after that first line. The command's start was not logged, and lay up to 60 s before the line.
 
 A realm of 750 MB went back in 22 s, about 15 of them closed, on four cores of a crowded machine with a folder as the target.
 

@@ -42,7 +42,7 @@ A shard of the backup is loaded in order, by one node at a time. So a restore us
 
 ## Timings
 
-`scripts/backups.sh /var/tmp store backup` with `REALMS=250 DURATION=6s`, three runs on 32 AMD EPYC cores: three nodes of 4 cores on one disk, and SeaweedFS in memory on 8 others. The backup has 1.7 GiB, and 30,000 trades a second run in Kestrel's shape. No old build ran beside it, and no probe of the disk.
+`scripts/backups.sh /mnt/disk store backup` with `REALMS=250 DURATION=6s`, three runs on 32 AMD EPYC cores: three nodes of 4 cores on one disk, and SeaweedFS in memory on 8 others. The backup has 1.7 GiB, and 30,000 trades a second run in Kestrel's shape. No old build ran beside it, and no probe of the disk.
 
 | Run | Backups beside the load | Trades' p99, calm and beside them | Restore |
 |---|---|---|---|

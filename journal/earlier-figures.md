@@ -93,7 +93,7 @@ From 48 to 58% of the saves were overwritten before their flush, which real play
 |---|---|---|---|
 | `REALMS=300 WARM_UP=5s LOAD_CORES=12-19 scripts/kestrel.sh /dev/shm 20s 100000` | 7.4, 6.7, 7.0 | 45 to 50 | 13,200 |
 | The same at `150000` | 8.8, 8.9, 9.0 | 43 to 44 | 12,100 |
-| `scripts/kestrel.sh /var/tmp 120s 60000` | 408, 119, 1,917 | 68 to 74 | 13,500 |
+| `scripts/kestrel.sh /mnt/disk 120s 60000` | 408, 119, 1,917 | 68 to 74 | 13,500 |
 
 Both rates in memory hold for those 20 s; no longer run was made. At 150,000 about 15% of the saves were overwritten before their flush, which real players' would not be.
 

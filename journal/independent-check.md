@@ -384,7 +384,7 @@ A restored state is not judged as a read. A write gets its time before it has co
 
 Unit tests plant 47 faults. Two controls ran on real processes. One build dropped decisions and refusals from a replay, dated entries 100 ms early and forgot no undone ID: 857 violations, of the promises for all four. It also let reads pass the partition's lock, which showed nothing; I suppose that the lock stops them as a hold too. A build that opened the partition between its steps gave 8.
 
-**Not checked:** a store in place of a folder, pruning, keys that expire in a restore, and a whole restore to a time at which a partition is closed. No test runs `--restores` on a cluster, since that takes over a minute.
+**Not checked:** a store in place of a folder, pruning, keys that expire in a restore, and a whole restore to a time at which a partition is closed. `TestRestoresHaveTheStateOfTheirTime` runs `--restores` with no faults in the archived cluster, in half a minute.
 
 ### What it found
 

@@ -1,6 +1,6 @@
 # Tests that nobody had seen fail
 
-These tests were written with their fixes, and only run with them. The lead took each fix out of a copy, and ran its test once. All failed.
+These tests were written with their fixes, and only run with them. Another model took each fix out of a copy, and ran its test once. All failed.
 
 | Test | What was taken out | How it failed |
 |---|---|---|

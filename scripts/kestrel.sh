@@ -3,7 +3,7 @@
 # of 4 cores and 15 shards. Its last lines are one for each rate.
 #
 #   scripts/kestrel.sh FOLDER DURATION RATE[,RATE...] [FLAGS OF BENCH]
-#   scripts/kestrel.sh /var/tmp 120s 40000,60000 --wave-every 30s
+#   scripts/kestrel.sh /mnt/disk 120s 40000,60000 --wave-every 30s
 #
 # The cluster lives in a new folder within FOLDER, which is deleted at the end.
 # On a disk a bare sync is timed beside it. In memory (/dev/shm) a rate must hold in every 10 s.

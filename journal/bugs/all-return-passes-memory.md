@@ -2,7 +2,7 @@
 
 **Found by** the model tester of the memory fixes.
 
-**How it showed.** Three nodes of 128 MiB had 100 shards and 300 callers with values of 399 kB. After a pause and a kill of all, 7 of 9 runs reached 130 to 134 MiB. The lead's three runs reached 133 to 136. With no fault the peak was 121.
+**How it showed.** Three nodes of 128 MiB had 100 shards and 300 callers with values of 399 kB. After a pause and a kill of all, 7 of 9 runs reached 130 to 134 MiB. Three more runs reached 133 to 136. With no fault the peak was 121.
 
 **Cause.** No one holder ran away: the parts added up to more than the budget. Heap profiles, and the runtime's figures every 10 ms, gave these for a node at 133 MiB. Its live heap was at the heap's limit even with no fault.
 

@@ -14,4 +14,4 @@ Counting the log's bytes exactly would mean reading its records at each start, s
 
 **Cost.** While one shard waits for its chain, the node keeps all of the inherited backing from merges and copies. The other shards' new changes share it, and do not add to it until they need more.
 
-**Tests.** `TestANodeThatWaitsForItsChainKeepsItsBacking` and `TestTheBackingOfTheLastRunStaysUntilItsChangesAreReplayed`. The lead's earlier tries saw no backing at all, probably because they added up the files' lengths and not their blocks.
+**Tests.** `TestANodeThatWaitsForItsChainKeepsItsBacking` and `TestTheBackingOfTheLastRunStaysUntilItsChangesAreReplayed`. Earlier tries saw no backing at all, probably because they added up the files' lengths and not their blocks.

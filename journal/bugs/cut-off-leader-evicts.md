@@ -1,6 +1,6 @@
 # A leader whose rack flapped declared the sound racks down
 
-**Found by** the model tester of the brief's failures.
+**Found by** the model tester of the fault scenarios.
 
 **How it showed.** In each of three series of flaps all nine nodes of the other racks were declared down, and chains waited 5 to 8 s.
 

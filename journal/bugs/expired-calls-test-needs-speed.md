@@ -1,6 +1,6 @@
 # The test of expired calls failed on a crowded machine
 
-**Found by** the lead, in one full run of CI at a load of 300 to 450 on 32 cores.
+**Found by** one full run of CI at a load of 300 to 450 on 32 cores.
 
 **How it showed.** `TestExpiredCallsDoNotHoldUpLiveOnes` found its live call refused as overloaded. With the race detector, on one core beside 15 busy loops, it failed 6 runs of 6.
 

@@ -1,6 +1,6 @@
 # A test's disks were full for only a moment
 
-**Found by** the lead, in a full run of CI on a crowded machine.
+**Found by** a full run of CI on a crowded machine.
 
 **How it showed.** `TestADiskThatBecomesFullCollectsItsDeadSaves` waited in vain for status to say that all disks are full. The dead saves were gone by then.
 

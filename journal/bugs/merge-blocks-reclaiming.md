@@ -18,4 +18,4 @@ In the finder's script writes resumed within 10 s, and within 20 s after the 90 
 
 **Cost.** An upgrade of Pebble must keep two private fields, or the tests below panic. Reads get slower while level 0 is deeper than 40.
 
-**Tests.** `TestDeletesFreeSpaceBehindAMergeThatDoesNotFit` and `TestALevel0ThatNoMergeFitsStillTakesDeletes`. The lead's three tries with the fault switches' small disk did not show it: either the deletes freed their space, or they were refused because the reserve was gone, which is another state. The finder used a tmpfs for each node.
+**Tests.** `TestDeletesFreeSpaceBehindAMergeThatDoesNotFit` and `TestALevel0ThatNoMergeFitsStillTakesDeletes`. Three tries with the fault switches' small disk did not show it: either the deletes freed their space, or they were refused because the reserve was gone, which is another state. The finder used a tmpfs for each node.

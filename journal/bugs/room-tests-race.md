@@ -12,7 +12,7 @@
 
 ## A disk that did not stay full
 
-**Found by** the lead, in a run of CI on a crowded machine.
+**Found by** a run of CI on a crowded machine.
 
 **How it showed.** `TestStatusNamesWhatHoldsSpace` left a node 10 MiB, and waited in vain for status to list what fills that disk. The node had room for 43 MiB by then.
 

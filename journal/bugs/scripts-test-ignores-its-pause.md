@@ -1,6 +1,6 @@
 # The scripts' test across changes of head failed while its own pause lasted
 
-**Found by** the lead, in two full runs of CI on a crowded machine.
+**Found by** two full runs of CI on a crowded machine.
 
 **How it showed.** A small call on a stream was refused as retryable, with no room for more calls that wait for its shard.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Such a place is a rift too if an earlier recovery ended beyond it. Seed 130158 of the same run is not mended. Its alarm follows a damaged member's report, and the check judges by the disk that the node has after it was destroyed, so the check looks wrong there.
 
-**Again, after a rebuild** (seed 1602260, in the lead's million). A rebuilt service has forgotten the earlier recoveries, so it saw no rift there, and dropped such a copy. The special case is now gone: wherever rifts are guessed from a table, there is one before every epoch, which is how 80ec400 judged copies. Looking at the copy's own later openings was rejected, since a copy that only served as a source has none.
+**Again, after a rebuild** (seed 1602260, in a run of a million). A rebuilt service has forgotten the earlier recoveries, so it saw no rift there, and dropped such a copy. The special case is now gone: wherever rifts are guessed from a table, there is one before every epoch, which is how 80ec400 judged copies. Looking at the copy's own later openings was rejected, since a copy that only served as a source has none.
 
 That went too far (seed 2476783): a head that had left with writes in flight could no longer assemble, and no other node could. Another history needs epochs of its own. So the places after the table's last gap count only if a node is silent or reports a later epoch. `TestARebuildDoubtsTheLastDroppedEntriesOnlyWhileANodeIsSilent` has both cases.
 
