@@ -11,8 +11,16 @@ import (
 // economy stays whole by itself. Gifts move, and each has the value that its name gives it.
 const gifts = 3
 
-func gift(n int) []byte           { return numbered("gift/", n) }
-func giftValue(key []byte) []byte { return append([]byte("wrapped "), key...) }
+func gift(n int) []byte { return numbered("gift/", n) }
+
+// giftValue makes one gift too large for the room that a hold has at first.
+func giftValue(key []byte) []byte {
+	layers := 1
+	if bytes.Equal(key, gift(0)) {
+		layers = 600
+	}
+	return append(bytes.Repeat([]byte("wrapped "), layers), key...)
+}
 
 func credit(key []byte, n int64) wire.Op { return wire.Op{Code: wire.OpCredit, Key: key, N: n} }
 

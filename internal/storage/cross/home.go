@@ -232,6 +232,19 @@ func (h *Head) Votes(t *Turn, replies [][]byte) (_ [][]byte, all bool) {
 	return replies, false
 }
 
+// AskForRoom replaces the holds that have too little for the values that each guest is to get, and reports whether there were any.
+// Each is at least twice the last, so a value that keeps growing cannot keep the call from ending.
+func (h *Head) AskForRoom(t *Turn, moved [][]byte) (asked bool) {
+	for i := range t.crossing.attempts {
+		if a := &t.crossing.attempts[i]; len(moved[i]) > a.share {
+			a.share, asked = max(len(moved[i]), 2*a.share), true
+			h.leaveLine(t)
+			h.askAgain(a)
+		}
+	}
+	return asked
+}
+
 // Decide returns the decision that the store must log with the call's commit, and then pass to Decided.
 // moved has the values that each guest is to get.
 func (h *Head) Decide(t *Turn, moved [][]byte) *Decision {

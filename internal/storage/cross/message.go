@@ -37,7 +37,7 @@ type Message struct {
 	// Ticket is zero in the Vote of a guest that takes no hold, and in an Abort for a Prepare that has had no vote.
 	Ticket wire.Version
 
-	// These three are for a Prepare. Share is the bytes of reply after which the scans of a read end.
+	// These three are for a Prepare. Share is the bytes of reply after which the scans of a read end, or a commit's Hold.Room.
 	Age   Age
 	Share int
 	Label Label

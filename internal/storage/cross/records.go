@@ -78,7 +78,9 @@ type Hold struct {
 	Label     Label
 	// Follows says that it must apply after the holds with lower tickets that it clashes with.
 	Follows bool
-	Uses    Footprint
+	// Room is the most that may be moved to it. The home decides on no more, so that much can be set aside on disk.
+	Room int
+	Uses Footprint
 	// Effects is what the part will write, apart from its credits and the values that are moved to it. See AppendEffects.
 	Effects []byte
 	// Notes has one for each write in Effects.
@@ -99,7 +101,7 @@ type item struct {
 
 // Append encodes h.
 func (h *Hold) Append(b []byte) []byte {
-	b = appendVarint(appendUvarint(append(b, h.Name[:]...), h.Ticket), h.Age)
+	b = appendUvarint(appendVarint(appendUvarint(append(b, h.Name[:]...), h.Ticket), h.Age), h.Room)
 	if b = append(b, 0); h.Follows {
 		b[len(b)-1] = 1
 	}
@@ -111,7 +113,8 @@ func (h *Hold) Append(b []byte) []byte {
 func (h *Hold) Decode(from *wire.Decoder) {
 	*h = Hold{Uses: h.Uses, item: item{encoded: append(h.encoded[:0], from.Rest()...)}}
 	d := wire.NewDecoder(h.encoded)
-	h.Name, h.Ticket, h.Age, h.Follows, h.Partition = decodeName(&d), wire.Version(d.Uvarint()), Age(d.Varint()), d.Byte() != 0, DecodePartition(&d)
+	h.Name, h.Ticket, h.Age = decodeName(&d), wire.Version(d.Uvarint()), Age(d.Varint())
+	h.Room, h.Follows, h.Partition = int(min(d.Uvarint(), wire.MaxMessage)), d.Byte() != 0, DecodePartition(&d)
 	h.Label, h.Uses, h.Effects, h.Notes = DecodeLabel(&d), h.Uses.decode(&d), d.Bytes(), d.Rest()
 	if h.sketch = sketchOf(h.Partition, h.Uses); d.Err() != nil || h.Ticket == 0 || !wellFormed(h.Effects) {
 		from.Fail()

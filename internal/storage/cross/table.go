@@ -16,7 +16,7 @@ type Table struct {
 	// holdOf and decisionOf go by attempt. A decision is under the names of all its guests.
 	holdOf     map[Name]*Hold
 	decisionOf map[Name]*Decision
-	size       int
+	size, room int
 }
 
 // Every member makes a hold and a decision for each trade, so their memory is used again, unless they are large.
@@ -38,6 +38,9 @@ func (t *Table) Empty() bool { return t.size == 0 }
 
 // Size is the bytes of their encodings.
 func (t *Table) Size() int { return t.size }
+
+// Room is the sum of the holds'.
+func (t *Table) Room() int { return t.room }
 
 // Hold returns an attempt's hold if it has this ticket, or nil.
 func (t *Table) Hold(name Name, ticket wire.Version) *Hold {
@@ -67,6 +70,7 @@ func (t *Table) AddHold(h *Hold) {
 		t.holdOf = map[Name]*Hold{}
 	}
 	h.place, t.holdOf[h.Name], t.size = len(t.holds), h, t.size+len(h.encoded)
+	t.room += h.Room
 	t.add(h)
 }
 
@@ -74,7 +78,7 @@ func (t *Table) AddHold(h *Hold) {
 func (t *Table) EndHold(name Name) {
 	if h := t.holdOf[name]; h != nil {
 		delete(t.holdOf, name)
-		t.size -= len(h.encoded)
+		t.size, t.room = t.size-len(h.encoded), t.room-h.Room
 		if t.remove(h); cap(h.encoded) <= mostPooled {
 			h.reply = nil
 			holdPool.Put(h)

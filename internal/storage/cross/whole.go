@@ -115,7 +115,11 @@ const (
 )
 
 // Share is the bytes of a part's reply within which its scans must stay. So all parts fit one reply, and the first scan gets on.
+// In a commit it is the Hold.Room that is asked for first.
 func (w *Whole) Share(part int) int {
+	if w.Request.Kind != wire.KindRead {
+		return w.firstRoom(part)
+	}
 	var scans [wire.MaxPartitions]bool
 	parts := 0
 	for i := w.guards; i < len(w.ops); i++ {
@@ -127,6 +131,18 @@ func (w *Whole) Share(part int) int {
 		}
 	}
 	return laterShares / max(parts-1, 1)
+}
+
+// usualMoves is enough for items. A larger value costs its commit another round to the guest.
+const usualMoves = 4 << 10
+
+func (w *Whole) firstRoom(part int) int {
+	for i := range w.ops {
+		if to := w.ops[i].ToPartition; len(to) > 0 && w.partOf(to) == part {
+			return usualMoves
+		}
+	}
+	return 0
 }
 
 // open reads the parts' outcomes, and returns the first failure in the order of the whole call, if there is any.

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 )
@@ -298,7 +297,10 @@ func TestHoldsAndDecisionsOutlastARestartAndACopy(t *testing.T) {
 	o.begin("q", put("sword", sword))
 	o.begin("p", add("gold", 7))
 	decided := o.begin("home", in("q", moveTo("sword", "p")), in("p", credit("gold", 1)))
-	o.carry()
+	// The sword needs a second round, for its room.
+	for range 3 {
+		o.carry()
+	}
 	o.begin("home", in("p", credit("gold", 100)))
 	o.carry()
 	o.want(decided, wire.Applied, 0)
@@ -406,11 +408,13 @@ func TestAReadWithNoHoldsSeesNoHalfOfACommit(t *testing.T) {
 }
 
 // promisedFor returns the space that is set aside while a commit has its holds, and then applies it on an exhausted disk.
-func (o *office) promisedFor(op wire.Op) int64 {
+func (o *office) promisedFor(op wire.Op, rounds int) (promised int64) {
 	tag := o.begin("home", op)
-	o.carry()
-	promised := o.env.Promised()
-	o.carry()
+	for range rounds {
+		o.carry()
+		promised = o.env.Promised()
+		o.carry()
+	}
 	o.want(tag, wire.Applied, 0)
 	if o.chill(); o.env.Promised() < promised {
 		o.t.Errorf("a restart leaves %d of %d bytes", o.env.Promised(), promised)
@@ -425,7 +429,7 @@ func (o *office) promisedFor(op wire.Op) int64 {
 
 func TestAHoldSetsSpaceAside(t *testing.T) {
 	const size = 500_000
-	if got := newOffice(t).promisedFor(in("p", put("save", make([]byte, size)))); got < 2*size {
+	if got := newOffice(t).promisedFor(in("p", put("save", make([]byte, size))), 1); got < 2*size {
 		t.Errorf("%d bytes are set aside", got)
 	}
 }
@@ -434,9 +438,7 @@ func TestAHoldSetsSpaceAsideForAValueThatMovesToIt(t *testing.T) {
 	const size = 500_000
 	o := newOffice(t)
 	o.begin("home", put("save", make([]byte, size)))
-	var broken error
-	if got := o.promisedFor(moveTo("save", "p")); got < 2*size {
-		broken = fmt.Errorf("%d bytes are set aside", got)
+	if got := o.promisedFor(moveTo("save", "p"), 2); got < 2*size {
+		t.Errorf("%d bytes are set aside", got)
 	}
-	knownbug.Shows(t, "a guest sets no space aside for a value that moves to it", broken)
 }

@@ -122,6 +122,7 @@ func (x *execution) checkRoom(r *request, m *cross.Message, size int) error {
 
 // stage gives a hold the effects of a commit's part, and leaves the part's outcome in x.reply.
 func (x *execution) stage(r *request, held *cross.Hold) error {
+	held.Room = x.view.call.turn.Errand.Share
 	var state txn.State = &x.view
 	if held.Follows {
 		state = following{&x.view, x.ahead, held.Uses}

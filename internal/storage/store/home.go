@@ -114,6 +114,9 @@ func (x *execution) commitWhole(r *request) (_ *txn.Result, moved [][]byte, _ er
 	}
 	x.joined = txn.Result{Outcome: *outcome}
 	if outcome.Status == wire.Applied {
+		if x.head.AskForRoom(x.view.call.turn, moved[1:]) {
+			return nil, nil, errWaits
+		}
 		cross.Deliver(result.Writes, moved[0])
 		x.joined = *result
 		x.joined.Outcome, x.joined.Size = *outcome, result.Size+len(moved[0])

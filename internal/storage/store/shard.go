@@ -74,7 +74,7 @@ type tables struct {
 	digests digests
 	applied meta
 	pending cross.Table
-	// pendingSize is its Size, for other goroutines.
+	// pendingSize is its Size and its Room, for other goroutines.
 	pendingSize atomic.Int64
 	durable     cluster.Position
 	// clock is the head's wall clock, as last heard of.

@@ -112,7 +112,7 @@ func (e *Env) Promised() (bytes int64) {
 }
 
 func (s *Shard) notePending() {
-	if size := int64(s.pending.Size()); size != s.pendingSize.Load() {
+	if size := int64(s.pending.Size() + s.pending.Room()); size != s.pendingSize.Load() {
 		s.pendingSize.Store(size)
 	}
 }
