@@ -50,10 +50,10 @@ The report travels with the next heartbeat, and starts no decision. An idle shar
 
 No fix exists for what is left: clones that lack only writes of which no running process in reach has heard. Take these two runs.
 
-1. The machines lose power at the moment of the copy. Their disks are put into other machines. No write is lost, so the shard must come back by itself.
+1. The machines lose power at the moment of the copy, and start again. No write is lost, so the shard must come back by itself.
 2. The machines are copied and cut off at that moment, and go on taking writes from their side. A chain must do that, since to it the service has merely lost its quorum.
 
-The service and the clones read the same bytes and get the same messages in both. So they serve in both, or in neither. Only a lease could stop the second chain, and it would stop every healthy chain when the service is down. A report with every write would not help, since those writes come after the cut. A leader that ends before it has recorded the point leaves the same two runs.
+The service and the clones read the same bytes and get the same messages in both, since the clone of a virtual machine has its original's address, IDs and inodes. So they serve in both, or in neither. Only a lease could stop the second chain, and it would stop every healthy chain when the service is down. A report with every write would not help, since those writes come after the cut. A leader that ends before it has recorded the point leaves the same two runs.
 
 ## Cost
 

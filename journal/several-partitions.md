@@ -106,4 +106,12 @@ A read's holds are logged, so an exhausted disk refused reads over several parti
 
 Comparing two replies would miss a key that came and went. The shard's version does not, and it stands still there because the shard takes no writes. The simulator lets such a read fit any state since its arrival, and 4,000 seeds pass. It did not notice in 1,800 seeds that the comparison was removed, so a scripted test stands for both new rules.
 
-A decided part was always applied, whatever the disk's state, but only the slack and the reserve stood behind it. Holds now count twice as unwritten bytes, for the log and for a table, so they lower the room and get backing. A value that moves in is not in the hold, since the guest learns of it only with the Commit. That remains a known issue.
+A decided part was always applied, whatever the disk's state, but only the slack and the reserve stood behind it. Holds now count twice as unwritten bytes, for the log and for a table, so they lower the room and get backing.
+
+A value that moves in is not in the hold, since the guest learns of it only with the Commit. These were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| Count the limit of 1 MiB for each such hold | A thousand item trades behind a stalled home would set 2 GB aside, and could close a small disk |
+| The home reads the value before it asks | It knows only its own partition's, and holds nothing meanwhile |
+| **A hold has room for 4 KiB, and the home asks for a new one if the votes show more** | Chosen. It is the same step as giving way to an older call. A larger value costs one more round to the guest, which I did not time |

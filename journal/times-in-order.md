@@ -24,6 +24,12 @@ A node now asks for an echo with each ping, in messages that it sends anyway. It
 
 Keys and IDs still expire by the time that has surely come, which is no longer the entry's.
 
+## What a wrong clock still does
+
+Say a message between a head and the members takes from 0 to u, and nothing measures it closer. Commit A is answered at one head, and less than u later commit B is sent to another. Now move all events of the second chain and its caller earlier, by stretching the messages that they send and shortening those that they get. If a commit takes less than u, B then ends before A begins. Every process reads the same clocks and messages in both runs, so any rule gives both the same times, and one run has the wrong order.
+
+So no fix exists that does not make commits last u. That is a price, not an impossibility, and it is the fourth option above. Where the members are as near as the replicas, commits last that long anyway, and the order holds. Elsewhere every commit and read would wait, since a clock that is wrong by less than u looks right. Without the service u grows by 180 ms an hour, and healthy chains must carry on.
+
 ## Result
 
 One client made 6,000 commits in turn on six shards of three nodes, on a crowded machine. These had an earlier time than the one before, in one run each:
