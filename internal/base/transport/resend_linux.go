@@ -6,11 +6,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// resendSooner is for connections whose other end does the same, since that also makes it acknowledge sooner.
-// Kernels before 6.15 lack the option.
-func resendSooner(conn net.Conn) {
+// congestionControl is Linux's usual one. Some systems default to BBR, which every 10 s allows only four
+// packets in flight for 200 ms, however small they are. A stream sends one in each round.
+const congestionControl = "cubic"
+
+// tuneStream shortens TCP's own waits, where the system allows it. A stream works without.
+func tuneStream(conn net.Conn) {
 	control(conn, func(fd int) {
+		// The other end does the same, which also makes it acknowledge sooner. Kernels before 6.15 lack the option.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(resendAfter.Microseconds()))
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
 	})
 }
 

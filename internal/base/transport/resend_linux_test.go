@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestBothEndsOfAStreamResendSooner(t *testing.T) {
+func streamEnds(t *testing.T) map[string]net.Conn {
+	t.Helper()
 	network := new(Network)
 	l, err := network.Listen("127.0.0.1:0")
 	if err != nil {
@@ -21,13 +22,37 @@ func TestBothEndsOfAStreamResendSooner(t *testing.T) {
 		accepted <- conn
 	}))
 	go func() { _ = server.Serve(l) }()
-	defer server.Close()
+	t.Cleanup(func() { _ = server.Close() })
 	dialed, err := network.Dial(t.Context(), l.Addr().String(), "/", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for end, conn := range map[string]net.Conn{"dialed": dialed, "accepted": <-accepted} {
+	other := <-accepted
+	t.Cleanup(func() { _, _ = dialed.Close(), other.Close() })
+	return map[string]net.Conn{"dialed": dialed, "accepted": other}
+}
+
+func TestBothEndsOfAStreamChooseTheirCongestionControl(t *testing.T) {
+	for end, conn := range streamEnds(t) {
+		var chosen string
+		var refused error
+		control(conn, func(fd int) {
+			chosen, _ = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			refused = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
+		})
+		if refused != nil {
+			t.Skip("the system does not allow it: ", refused)
+		}
+		if chosen != congestionControl {
+			t.Errorf("the %s end has %q", end, chosen)
+		}
+	}
+}
+
+func TestBothEndsOfAStreamResendSooner(t *testing.T) {
+	for end, conn := range streamEnds(t) {
 		var micros int
+		var err error
 		control(conn, func(fd int) { micros, err = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US) })
 		if errors.Is(err, unix.ENOPROTOOPT) {
 			t.Skip("the kernel lacks the option")
@@ -35,6 +60,5 @@ func TestBothEndsOfAStreamResendSooner(t *testing.T) {
 		if sent := CountPackets(conn).Sent; int64(micros) != resendAfter.Microseconds() || sent == 0 {
 			t.Errorf("the %s end resends after %d µs, and counts %d packets", end, micros, sent)
 		}
-		_ = conn.Close()
 	}
 }

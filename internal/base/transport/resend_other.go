@@ -4,7 +4,7 @@ package transport
 
 import "net"
 
-func resendSooner(net.Conn) {}
+func tuneStream(net.Conn) {}
 
 // CountPackets returns zeros where the system does not tell.
 func CountPackets(net.Conn) Packets { return Packets{} }

@@ -82,7 +82,7 @@ func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return nil, err
 	}
-	resendSooner(conn)
+	tuneStream(conn)
 	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
 	if err = errors.Join(err, conn.SetDeadline(time.Time{})); err != nil {
 		_ = conn.Close()
