@@ -18,6 +18,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/squeeze"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
@@ -28,6 +29,9 @@ const (
 	leastPieceLimit = 4 << 20
 	mostPieceLimit  = 16 << 20
 )
+
+// A block is worth compressing if that saves this part of it. Games mostly compress their saves themselves.
+const savedOneIn = 8
 
 // writeJob is the making of the piece that follows a place in a kept cut.
 type writeJob struct {
@@ -56,6 +60,7 @@ type written struct {
 type packer struct {
 	written
 	compressor *zstd.Encoder
+	trials     squeeze.Trials
 	// block begins with room for its header.
 	block, content []byte
 	sum, md5       hash.Hash
@@ -72,7 +77,7 @@ var packers = sync.Pool{New: func() any {
 func newPacker(to target.Link, sum hash.Hash) *packer {
 	p := packers.Get().(*packer)
 	p.written, p.block, p.content, p.forStore = written{}, p.block[:blockHeader], p.content[:0], to.URL != ""
-	p.sum = sum
+	p.sum, p.trials = sum, squeeze.Trials{}
 	p.md5.Reset()
 	return p
 }
@@ -95,8 +100,9 @@ func (p *packer) endBlock(compress bool) {
 		// append would grow it by a quarter at a time, and so copy it five times over.
 		p.content = slices.Grow(p.content, max(need, start))
 	}
-	if compress {
+	if compress && p.trials.Due() {
 		p.content = p.compressor.EncodeAll(p.block, p.content)
+		p.trials.Note(len(p.block)-(len(p.content)-start) >= len(p.block)/savedOneIn)
 	} else {
 		p.content = appendRawFrame(p.content, p.block)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/squeeze"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 )
@@ -70,26 +71,20 @@ const (
 
 // packer encodes the blocks of a flush. Trades are mostly IDs, fingerprints and numbers, of which
 // S2 saves a fifth for more CPU than all else that the feed does. So it tries only now and then while that is so.
-type packer struct{ skip int }
+type packer struct{ trials squeeze.Trials }
 
-const (
-	triesOneIn = 32
-	// A block is worth compressing if that saves this part of it.
-	savedOneIn = 3
-)
+// A block is worth compressing if that saves this part of it.
+const savedOneIn = 3
 
 func (p *packer) append(to []byte, b block) []byte {
 	to = binary.AppendUvarint(to, uint64(b.after))
-	if p.skip > 0 {
-		p.skip--
+	if !p.trials.Due() {
 		return append(append(to, asTheyAre), b.records...)
 	}
 	to = append(to, inS2)
 	to = slices.Grow(to, s2.MaxEncodedLen(len(b.records)))
 	size := len(s2.Encode(to[len(to):cap(to)], b.records))
-	if len(b.records)-size < len(b.records)/savedOneIn {
-		p.skip = triesOneIn - 1
-	}
+	p.trials.Note(len(b.records)-size >= len(b.records)/savedOneIn)
 	return to[:len(to)+size]
 }
 
