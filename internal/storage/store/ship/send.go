@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 )
 
 // Sender writes the stream of files that do not change, and can go on from any byte that it has written.
@@ -23,7 +25,8 @@ type Sender struct {
 	hash     *xxh3.Hasher
 }
 
-// NewSender sends the named files of dir, each once verify has accepted its path.
+// NewSender sends the named files of dir. The stream goes past a file only once verify has accepted its path,
+// and a receiver uses nothing of a stream that lacks its end.
 func NewSender(fs vfs.FS, dir string, names []string, verify func(string) error) *Sender {
 	return &Sender{fs: fs, dir: dir, names: names, verify: verify, hash: xxh3.New()}
 }
@@ -38,18 +41,13 @@ func (s *Sender) Send(ctx context.Context, w io.Writer, from int64) error {
 		return err
 	}
 	for i, name := range s.names {
-		path := s.fs.PathJoin(s.dir, name)
+		// The stream's rate would not make up for a pause before each file.
+		var verifying errgroup.Group
 		if i == s.verified {
-			if err := s.verify(path); err != nil {
-				return err
-			}
-			s.verified++
+			verifying.Go(s.verifyNext)
 		}
-		f, err := s.fs.Open(path, vfs.SequentialReadsOption)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(p.sendFile(ctx, name, f, buffer), f.Close()); err != nil {
+		err := p.sendFile(ctx, name, buffer)
+		if err := cmp.Or(verifying.Wait(), err); err != nil {
 			return err
 		}
 	}
@@ -59,6 +57,14 @@ func (s *Sender) Send(ctx context.Context, w io.Writer, from int64) error {
 	return p.send(s.hash.Sum(nil))
 }
 
+func (s *Sender) verifyNext() error {
+	err := s.verify(s.fs.PathJoin(s.dir, s.names[s.verified]))
+	if err == nil {
+		s.verified++
+	}
+	return err
+}
+
 // pass is one call of Send, which has come to byte at of the stream.
 type pass struct {
 	*Sender
@@ -66,7 +72,12 @@ type pass struct {
 	at, from int64
 }
 
-func (p *pass) sendFile(ctx context.Context, name string, f vfs.File, buffer []byte) error {
+func (p *pass) sendFile(ctx context.Context, name string, buffer []byte) (err error) {
+	f, err := p.fs.Open(p.fs.PathJoin(p.dir, name), vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
 	info, err := f.Stat()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"testing"
 
@@ -82,5 +83,32 @@ func TestAStreamGoesOnFromAnyByteThatWasSent(t *testing.T) {
 	}
 	if newSender().Send(t.Context(), io.Discard, 100) == nil {
 		t.Error("a stream went on from a byte that was never sent")
+	}
+}
+
+func TestNoStreamWithARefusedFileIsReceived(t *testing.T) {
+	source, names, errDamaged := vfs.NewMem(), []string{"first", "last"}, errors.New("damaged")
+	for _, name := range names {
+		if err := durable.ReplaceFile(source, "/"+name, []byte("content")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, damaged := range names {
+		s := NewSender(source, "/", names, func(path string) error {
+			if path == "/"+damaged {
+				return errDamaged
+			}
+			return nil
+		})
+		var stream bytes.Buffer
+		// The second attempt goes on from behind the damaged file.
+		for range 2 {
+			if err := s.Send(t.Context(), &stream, int64(stream.Len())); !errors.Is(err, errDamaged) {
+				t.Fatalf("with %s damaged, sending gave %v", damaged, err)
+			}
+			if err := Receive(t.Context(), vfs.NewMem(), "/", bytes.NewReader(stream.Bytes())); !errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Fatalf("with %s damaged, receiving gave %v", damaged, err)
+			}
+		}
 	}
 }
