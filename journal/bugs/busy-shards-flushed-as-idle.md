@@ -8,4 +8,4 @@
 
 **Fix.** The end of any flush starts that time anew.
 
-**Test.** None. It cost only time.
+**Test.** `TestTheWaitForAnIdleFlushCountsFromTheLastFlush`, which fails without the fix.
