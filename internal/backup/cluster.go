@@ -159,18 +159,22 @@ func (c *Cluster) AllShards() []cluster.ShardID {
 
 // post commits an entry on a shard, and reads the shard's origin after it.
 func (c *Cluster) post(ctx context.Context, client *http.Client, shard cluster.ShardID, payload []byte, origin *restoreAnswer) error {
+	return c.postAt(ctx, client, restorePath, shard, payload, origin)
+}
+
+// postAt sends a body to a path of the shard's head, and decodes the JSON of its answer.
+func (c *Cluster) postAt(ctx context.Context, client *http.Client, path string, shard cluster.ShardID, payload []byte, into any) error {
 	address, err := c.head(shard)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := c.whileHead(ctx, shard, address)
 	defer cancel()
-	return postStep(ctx, c.network, client, c.ID, address, shard, payload, origin)
+	return postForShard(ctx, client, c.ID, c.network.URL(address, path), shard, payload, into)
 }
 
-func postStep(ctx context.Context, network *transport.Network, client *http.Client, id cluster.ID, address string, shard cluster.ShardID, payload []byte, origin *restoreAnswer) error {
-	url := network.URL(address, fmt.Sprintf("%s?shard=%d", restorePath, shard))
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(payload))
+func postForShard(ctx context.Context, client *http.Client, id cluster.ID, url string, shard cluster.ShardID, payload []byte, into any) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("%s?shard=%d", url, shard), bytes.NewReader(payload))
 	if err != nil {
 		return err
 	}
@@ -184,5 +188,5 @@ func postStep(ctx context.Context, network *transport.Network, client *http.Clie
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(answer, origin)
+	return json.Unmarshal(answer, into)
 }

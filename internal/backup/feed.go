@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,15 +9,11 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/transport"
 )
 
 // Feed gives every shard's change feed new settings, unless those are nil, and returns what each has then.
 func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Reach, error) {
-	c.mu.Lock()
-	level := c.status.Level
-	c.mu.Unlock()
-	if err := level.Allows("the change feed", release.Level1); err != nil {
+	if err := c.newest().Level.Allows("the change feed", release.Level1); err != nil {
 		return nil, err
 	}
 	var body []byte
@@ -43,27 +37,11 @@ func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Rea
 func (c *Cluster) feedOfKnown(ctx context.Context, body []byte) ([]changes.Reach, int, error) {
 	reaches, named := make([]changes.Reach, c.Shards), make([]int, c.Shards)
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
-		address, err := c.head(shard)
-		if err != nil {
-			return err
-		}
-		ctx, cancel := c.whileHead(ctx, shard, address)
-		defer cancel()
-		req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.network.URL(address, fmt.Sprintf("%s?shard=%d", changes.SettingsPath, shard)), bytes.NewReader(body))
-		if err != nil {
-			return err
-		}
-		req.Header.Set(transport.ClusterHeader, string(c.ID))
-		answer, err := transport.Fetch(client, req)
-		if err != nil {
-			return err
-		}
-		defer answer.Close()
-		if err := json.NewDecoder(answer).Decode(&reaches[shard]); err != nil || body == nil {
+		if err := c.postAt(ctx, client, changes.SettingsPath, shard, body, &reaches[shard]); err != nil || body == nil {
 			return err
 		}
 		var after restoreAnswer
-		err = c.post(ctx, client, shard, nil, &after)
+		err := c.post(ctx, client, shard, nil, &after)
 		named[shard] = after.Shards
 		return err
 	})

@@ -159,7 +159,7 @@ func (s *server) take(ctx context.Context, shard cluster.ShardID, step store.Rec
 	err := s.flight.run(len(payload), func() error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		return postStep(ctx, s.Network, s.heads, m.Cluster, address, shard, payload, &answer)
+		return postForShard(ctx, s.heads, m.Cluster, s.Network.URL(address, restorePath), shard, payload, &answer)
 	})
 	if err != nil {
 		return store.Origin{}, fmt.Errorf("shard %d: %w", shard, err)

@@ -43,8 +43,8 @@ func (c *partitionsCommand) Run(ctx context.Context, console *Console) error {
 	}
 	q := partitions.Query{Most: c.Limit, Largest: c.Largest}
 	for _, name := range c.Names {
-		if name == "" || len(name) > wire.MaxPartition {
-			return usage(fmt.Errorf("a partition's name has 1 to %d bytes", wire.MaxPartition))
+		if err := checkPartitionName(name); err != nil {
+			return usage(err)
 		}
 		q.Named = append(q.Named, []byte(name))
 	}
@@ -86,4 +86,11 @@ func writePartitions(console *Console, list []partitions.Partition) error {
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", shell.Printable(string(p.Partition)), p.Shard, size, humanize.Comma(int64(math.Ceil(p.Calls))))
 	}
 	return w.Flush()
+}
+
+func checkPartitionName(name string) error {
+	if name == "" || len(name) > wire.MaxPartition {
+		return fmt.Errorf("a partition's name has 1 to %d bytes", wire.MaxPartition)
+	}
+	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/shell"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/reshard"
 )
 
@@ -86,8 +85,8 @@ type isolateCommand struct {
 }
 
 func (c *isolateCommand) Run(ctx context.Context, console *Console) error {
-	if c.Partition == "" || len(c.Partition) > wire.MaxPartition {
-		return usage(fmt.Errorf("a partition's name has 1 to %d bytes", wire.MaxPartition))
+	if err := checkPartitionName(c.Partition); err != nil {
+		return usage(err)
 	}
 	goal, result := reshard.Isolate(c.Partition), "%s has shard %d to itself"
 	if c.Undo {

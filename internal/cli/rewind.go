@@ -9,7 +9,6 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/gateway"
 )
 
@@ -18,8 +17,11 @@ func (c *restoreCommand) checkPartitions() error {
 		return errors.New("--as needs --partition")
 	}
 	for _, name := range []*string{c.Partition, c.As} {
-		if name != nil && (*name == "" || len(*name) > wire.MaxPartition) {
-			return fmt.Errorf("a partition's name has 1 to %d bytes", wire.MaxPartition)
+		if name == nil {
+			continue
+		}
+		if err := checkPartitionName(*name); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -82,8 +84,8 @@ func (c *restoreCommand) restorePartition(ctx context.Context, console *Console,
 // undoneIn gives it the form of the feed, with no changes.
 func undoneIn(partition string, u *backup.Undone) *catena.Transaction {
 	t := &catena.Transaction{Partition: partition, Version: catena.Version(u.Version), Time: u.Time, ID: catena.NamedID(string(u.ID))}
-	if id := u.ID; !u.Named {
-		t.ID, _ = catena.ParseExpiringID(fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])) // a shard has taken it
+	if !u.Named {
+		t.ID = catena.ExpiringID([16]byte(u.ID))
 	}
 	for _, other := range u.Partitions {
 		t.Partitions = append(t.Partitions, string(other))

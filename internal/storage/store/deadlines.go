@@ -32,11 +32,8 @@ func (i *indexed) isID() bool { return rows.Space(i.row[0]) == spaceNamed }
 
 // names returns the partition, and the key or the ID.
 func (i *indexed) names() (partition, key []byte, ok bool) {
-	d := wire.NewDecoder(i.row)
-	if header := d.Fixed(3); header != nil && (rows.Space(header[0]) == rows.Data || i.isID()) {
-		partition, key = d.Fixed(uint64(binary.BigEndian.Uint16(header[1:]))), d.Rest()
-	}
-	return partition, key, len(partition) > 0 && len(key) > 0
+	partition, key, _ = rows.SplitStored(i.row)
+	return partition, key, len(partition) > 0 && len(key) > 0 && (rows.Space(i.row[0]) == rows.Data || i.isID())
 }
 
 // Swept is the record that says that no key has a deadline before this. Each replica's next flush drops those items of its earlier ones.

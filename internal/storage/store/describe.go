@@ -17,9 +17,9 @@ type Description struct {
 
 // RecordDescription has zero in the fields that a record lacks.
 type RecordDescription struct {
-	Kind          string
-	Version       wire.Version
-	Partition, ID []byte
+	Kind      string
+	Version   wire.Version
+	Partition []byte
 	// Record is nil for a commit.
 	Record Record
 	// Attempts has that of a hold, a release or a settlement, and those of a decision's guests.
@@ -47,9 +47,7 @@ func Describe(payload []byte) (Description, error) {
 		if len(changes) > 0 {
 			record.Partition = changes[0].key.Partition
 		}
-		if r.record == nil {
-			record.ID = changes[0].key.Name
-		} else {
+		if r.record != nil {
 			record.Kind = recordKinds[r.record.kind()].name
 		}
 		if len(changes) > 0 && isPending(changes[0].key.Space) {

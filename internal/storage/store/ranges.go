@@ -34,6 +34,7 @@ func (s *Shard) checkOwner(state *meta, partition []byte) error {
 
 // Assign is the record that changes the range table. The shard owns the range from then on if it is the
 // one named, and otherwise sends its calls there. No rows or IDs move, and its sender must see to it that no two shards own a hash.
+// Only tests send it, to keep a range in a state that a move passes through in an instant.
 type Assign struct {
 	cluster.HashRange
 	Shard cluster.ShardID

@@ -58,10 +58,11 @@ func (r *Reader) copyRows(at changes.Run, scan Scan) error {
 	for ; !r.full(); r.passed += seekCost {
 		var partition []byte
 		err := scan(from, end, func(key, _ []byte) (bool, error) {
-			if len(key) < 3 || len(key) < 3+int(binary.BigEndian.Uint16(key[1:])) {
+			first, _, ok := rows.SplitStored(key)
+			if !ok {
 				return false, errMalformed
 			}
-			partition = bytes.Clone(key[3:][:binary.BigEndian.Uint16(key[1:])])
+			partition = bytes.Clone(first)
 			return false, nil
 		})
 		if err != nil || partition == nil {
