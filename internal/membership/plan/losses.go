@@ -110,8 +110,8 @@ func (rifts Rifts) leftOut(h *cluster.Holdings) (cluster.Position, *Rift) {
 		return i > 0 || i == 0 && !logsStart
 	}
 	suspects := []cluster.Position{h.Last}
-	if !h.Table.Has(h.Database) {
-		// It may be of another history than the log.
+	if !h.Table.Has(h.Database) && (!logsStart || h.Database.Seq+1 != h.Table.Start()) {
+		// It may be of another history than the log, unless that goes on right behind it.
 		suspects = append(suspects, h.Database)
 	}
 	for _, last := range suspects {

@@ -171,3 +171,15 @@ func TestAReturnToAHistoryKeepsWhatIsKnownAfterAVagueRift(t *testing.T) {
 		t.Errorf("the rifts are %v", rifts)
 	}
 }
+
+// A table is trimmed up to the first entry that the database lacks. A rebuild then knows nothing of the database's epoch.
+func TestADatabaseThatItsLogFollowsIsOfTheSameHistory(t *testing.T) {
+	table := cluster.EpochTable{entry(5, 20), entry(6, 30)}
+	rifts := riftsOf(table, entry(6, 31), 21)
+	for database, suspect := range map[cluster.Position]bool{entry(4, 19): false, entry(4, 18): true, entry(4, 20): true} {
+		h := &cluster.Holdings{Table: table, Database: database, Log: []cluster.Span{{First: 20, Last: 31}}, Last: entry(6, 31)}
+		if _, rift := rifts.leftOut(h); (rift != nil) != suspect {
+			t.Errorf("a database at %v lies in the rift %+v", database, rift)
+		}
+	}
+}
