@@ -60,7 +60,7 @@ A build whose highest level was set to 3 upgraded clusters from level 0 and from
 
 ## What is left
 
-A source of copies does not ask which level its receiver knows. An older joiner that has been dropped from its chain, and has not heard so, could fetch a snapshot of the new level. No chain counts on that copy, and the service refuses the node until it has the new program.
+A source of copies at first did not ask for its receiver's level. [It now does](bugs/copy-above-the-folders-level.md).
 
 ## A check with the four released programs
 

@@ -185,7 +185,7 @@ func (n *node) start(ctx context.Context) error {
 		},
 		Reset: func(p cluster.Peer) { n.replicas.LinkReset(p) }, CutChanged: n.agent.Nudge, Logger: n.logger,
 	})
-	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap)
+	n.copier = bulk.NewClient(n.self.Node, n.readOwnLog, &n.Network, n.newestMap, n.folder.Levels)
 	machine, err := replica.Real{
 		Rounds: n.rounds, Bulk: n.scheduler.NewInflow(), AsideDir: n.folder.AsideDir(),
 		FS: n.storeFS, Dir: n.folder.ShardsDir(), Shards: cluster.MaxShards,

@@ -131,7 +131,9 @@ func (r *replica) copySnapshot(ctx context.Context, source cluster.Peer) (at che
 	if r.sleep(ctx, r.around(r.hop)); ctx.Err() != nil {
 		return at, ctx.Err()
 	}
-	if at, err = r.source(source).checkpoint(r.shard); err == nil {
+	if at, err = r.source(source).checkpoint(r.shard); err == nil && r.shard.stateAt(at.Position).level > r.node.disk.levels.Pinned {
+		err = errUnavailable
+	} else if err == nil {
 		err = r.claimRoom(r.snapshotJob)
 	}
 	switch r.sleep(ctx, r.around(r.copy)); {

@@ -197,6 +197,9 @@ func (c copier) Entries(ctx context.Context, source cluster.Peer, id cluster.Sha
 	} else if r := p.replica(id); r != nil && r.erasures == 0 {
 		entries = r.stored.read(span, pick(c.random, 2, 8, 50))
 	}
+	if source != c.peer && slices.ContainsFunc(entries, func(e cluster.Entry) bool { return store.LevelOf(e.Payload) > c.node.disk.levels.Pinned }) {
+		entries, err = nil, errUnavailable
+	}
 	c.sleep(ctx, c.upTo(wait))
 	if c.trace != nil {
 		c.placeFor(id).logf("fetched %d entries of %v from %s (%v)", len(entries), span, source.Node, err)

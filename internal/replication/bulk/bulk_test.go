@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
@@ -59,7 +60,7 @@ func clientOver(t *testing.T, handler http.Handler, link func(net.Listener) net.
 	server.Start()
 	t.Cleanup(server.Close)
 	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{source.Node: {Address: server.Listener.Addr().String()}}}
-	return NewClient("self", nil, new(transport.Network), func() *cluster.Map { return m })
+	return NewClient("self", nil, new(transport.Network), func() *cluster.Map { return m }, func() release.Levels { return release.Levels{} })
 }
 
 // A joiner takes an empty answer as a reason for a snapshot, so a failure must not look like one.

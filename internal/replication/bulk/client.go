@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -21,13 +23,14 @@ type Client struct {
 	network *transport.Network
 	http    *http.Client
 	newest  func() *cluster.Map
+	levels  func() release.Levels
 	waits   waits
 }
 
 // NewClient returns a client that finds nodes on the newest map, and reads
-// self's entries with readLog.
-func NewClient(self cluster.NodeName, readLog ReadLog, network *transport.Network, newest func() *cluster.Map) *Client {
-	return &Client{self: self, readLog: readLog, network: network, http: network.HTTPClient(), newest: newest}
+// self's entries with readLog. levels returns those of self's folder.
+func NewClient(self cluster.NodeName, readLog ReadLog, network *transport.Network, newest func() *cluster.Map, levels func() release.Levels) *Client {
+	return &Client{self: self, readLog: readLog, network: network, http: network.HTTPClient(), newest: newest, levels: levels}
 }
 
 // Batch is what one read of a log brings.
@@ -68,7 +71,7 @@ func (c *Client) Request(ctx context.Context, method string, node cluster.NodeNa
 	ctx, cancel := context.WithCancelCause(ctx)
 	s := &stream{cancel: cancel, patience: patience, body: http.NoBody}
 	s.timer = time.AfterFunc(patience, func() { cancel(fmt.Errorf("node %q was silent for %v", node, patience)) })
-	if err := s.open(ctx, c.http, method, c.network.URL(m.Nodes[node].Address, path), m.Cluster); err != nil {
+	if err := s.open(ctx, c.http, method, c.network.URL(m.Nodes[node].Address, path), m.Cluster, c.levels().Pinned); err != nil {
 		_ = s.Close()
 		return nil, err
 	}
@@ -82,12 +85,13 @@ type stream struct {
 	patience time.Duration
 }
 
-func (s *stream) open(ctx context.Context, client *http.Client, method, url string, id cluster.ID) error {
+func (s *stream) open(ctx context.Context, client *http.Client, method, url string, id cluster.ID, level release.Level) error {
 	req, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
 		return err
 	}
 	req.Header.Set(transport.ClusterHeader, string(id))
+	req.Header.Set(levelHeader, strconv.Itoa(int(level)))
 	body, err := transport.Fetch(client, req)
 	if err == nil {
 		s.body = body

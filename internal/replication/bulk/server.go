@@ -7,8 +7,10 @@ package bulk
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
@@ -24,6 +27,8 @@ import (
 const (
 	entriesPath  = "/internal/v1/entries"
 	snapshotPath = "/internal/v1/snapshot"
+	// levelHeader has the level of the receiver's folder.
+	levelHeader = "Catena-Folder-Level"
 	// burst is the most that is written to a connection at once.
 	burst = 256 << 10
 	// At a low rate the pieces are smaller, so that this many receivers each get
@@ -62,6 +67,15 @@ func (s *Server) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("DELETE "+snapshotPath, s.endSnapshot)
 }
 
+// errAboveLevel is for a joiner that has missed the end of its chain, and so an upgrade that did not wait for it.
+var errAboveLevel = errors.New("the copy is of a higher level than the receiver's folder")
+
+// levelOf returns zero for a receiver that names none.
+func levelOf(r *http.Request) release.Level {
+	level, _ := strconv.ParseUint(r.Header.Get(levelHeader), 10, 8)
+	return release.Level(level)
+}
+
 func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 	var shard cluster.ShardID
 	var span cluster.Span
@@ -69,6 +83,10 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	entries, err := s.readLog(shard, span)
+	level := levelOf(r)
+	if slices.ContainsFunc(entries, func(e cluster.Entry) bool { return store.LevelOf(e.Payload) > level }) {
+		err = errAboveLevel
+	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
 )
@@ -81,14 +82,14 @@ func (s *Server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	out := &connection{ResponseWriter: w}
-	err := s.send(ctx, o, db, out, int64(from))
+	err := s.send(ctx, o, db, out, int64(from), levelOf(r))
 	// A failure that is not the connection's would only come again.
 	if s.leave(t, o, user, err == nil || out.broken || ctx.Err() != nil); err != nil {
 		panic(http.ErrAbortHandler)
 	}
 }
 
-func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *connection, from int64) error {
+func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *connection, from int64, level release.Level) error {
 	waited := out.announceWait()
 	o.turn.Lock()
 	defer o.turn.Unlock()
@@ -100,6 +101,9 @@ func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *co
 	}
 	if waited(); err != nil {
 		return err
+	}
+	if o.checkpoint.Level > level {
+		return errAboveLevel
 	}
 	o.Size = o.checkpoint.Size
 	if _, err := out.Write([]byte{ready}); err != nil {

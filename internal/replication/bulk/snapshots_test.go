@@ -30,7 +30,7 @@ type sourceNode struct {
 	mux    *http.ServeMux
 }
 
-func newSource(t *testing.T) *sourceNode {
+func newSource(t *testing.T, applied ...cluster.Entry) *sourceNode {
 	n := &sourceNode{t: t, fs: vfs.NewMem(), memory: ledger.New(1 << 20), mux: http.NewServeMux()}
 	var err error
 	n.env, err = store.NewEnv(store.Options{FS: n.fs, Ledger: n.memory, Memory: 64 << 20, Fatal: func(err error) { t.Error(err) }})
@@ -38,6 +38,9 @@ func newSource(t *testing.T) *sourceNode {
 	woken, closed := wake.New(), make(chan error)
 	db, err := n.env.Open("shard", 0, woken.Raise)
 	n.must(err)
+	for _, e := range applied {
+		db.Apply(e)
+	}
 	go func() {
 		for {
 			select {

@@ -132,7 +132,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	machine, err := Real{
 		Rounds: pool, FS: fs, Dir: shards, Shards: 1000, Log: log, Stores: stores, Space: n.account(ctx),
 		Bulk:   background.NewScheduler().NewInflow(),
-		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses),
+		Copier: bulk.NewClient(name, readLog, new(transport.Network), r.addresses, func() release.Levels { return release.Levels{Pinned: release.Highest} }),
 	}.Machine()
 	r.must(err)
 	n.Set, err = Start(ctx, Options{

@@ -300,7 +300,8 @@ func TestSnapshotSpreadsNoDamage(t *testing.T) {
 			r.catchUp(h.log)
 			r.flush()
 			// A checkpoint's links reach the tables that are complete, whatever a compaction is doing.
-			names := slices.DeleteFunc(must(r.db.Load().checkpoint("links")), func(name string) bool {
+			names, _, err := r.db.Load().checkpoint("links")
+			names = slices.DeleteFunc(must(names, err), func(name string) bool {
 				return !disk.HoldsData(name) && !strings.HasPrefix(name, "MANIFEST")
 			})
 			slices.Sort(names)

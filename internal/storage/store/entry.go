@@ -119,6 +119,14 @@ type asks struct {
 	expired bool
 }
 
+// LevelOf returns the level that an entry was written at.
+func LevelOf(payload []byte) release.Level {
+	if len(payload) < 2 || payload[0] != taggedFormat {
+		return release.Level0
+	}
+	return release.Level(payload[1] &^ hasLargeValues)
+}
+
 // open reads the header of a payload that is not empty.
 func (r *entryReader) open(payload []byte, m *meta) error {
 	*r = entryReader{meta: m, rest: wire.NewDecoder(payload)}
@@ -128,7 +136,7 @@ func (r *entryReader) open(payload []byte, m *meta) error {
 	case untaggedFormat:
 		r.openUntagged(untaggedKind(second))
 	case taggedFormat:
-		if r.level = release.Level(second); r.level == release.Level0 || r.level > release.Highest {
+		if r.level = LevelOf(payload); r.level == release.Level0 || r.level > release.Highest {
 			return fmt.Errorf("its level is %d, and this version knows tagged entries of levels 1 to %d", r.level, release.Highest)
 		}
 		r.time = decodeMillis(d)

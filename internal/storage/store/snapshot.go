@@ -30,6 +30,8 @@ func (s *Shard) AwaitSending(ctx context.Context) (*ledger.Lease, error) {
 type Checkpoint struct {
 	// Size is that of its files. The database's own may be far less a moment later.
 	Size int64
+	// Level is at least that of its last entry.
+	Level release.Level
 
 	env    *Env
 	dir    string
@@ -44,7 +46,7 @@ func (s *Shard) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 		return nil, err
 	}
 	dir := e.scratchDir(s.dir, ForSending)
-	names, err := d.checkpoint(dir)
+	names, level, err := d.checkpoint(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +62,7 @@ func (s *Shard) Checkpoint(ctx context.Context) (*Checkpoint, error) {
 		}
 		return err
 	})
-	return &Checkpoint{e.sizeOf(dir), e, dir, sender}, nil
+	return &Checkpoint{e.sizeOf(dir), level, e, dir, sender}, nil
 }
 
 // Send writes the copy's stream to w, but for its first from bytes, which an earlier call has written.
@@ -73,18 +75,25 @@ func (c *Checkpoint) Send(ctx context.Context, w io.Writer, from int64) error {
 func (c *Checkpoint) Discard() error { return c.env.fs.RemoveAll(c.dir) }
 
 // checkpoint makes a copy in dir and lists it, before Erase can remove any of it.
-func (d *database) checkpoint(dir string) (names []string, err error) {
+func (d *database) checkpoint(dir string) (names []string, level release.Level, err error) {
 	if !d.enter() {
-		return nil, errGone
+		return nil, 0, errGone
 	}
 	defer d.leave()
 	if err = d.disk.Checkpoint(dir); err == nil {
 		names, err = d.shard.env.fs.List(dir)
 	}
+	if err == nil {
+		err = d.disk.Read(func(r *disk.Reader) error {
+			m, err := metaIn(r)
+			level = m.level
+			return err
+		})
+	}
 	if err != nil {
 		d.failCopy(err)
 	}
-	return names, err
+	return names, level, err
 }
 
 // MakeWay deletes the tables of a damaged database, for a snapshot that has no room beside them, and reports whether

@@ -1,0 +1,36 @@
+package bulk
+
+import (
+	"testing"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/storage/store"
+)
+
+func TestNothingIsCopiedIntoAFolderOfALowerLevel(t *testing.T) {
+	t.Parallel()
+	// It has a header and no record.
+	entry := cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: 1}, Payload: []byte{2, 1, 0, 0, 0}}
+	if level := store.LevelOf(entry.Payload); level != release.Level1 {
+		t.Fatalf("the entry has level %d", level)
+	}
+	n := newSource(t, entry)
+	n.readLog = func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error) { return []cluster.Entry{entry}, nil }
+	n.disk = func() *cluster.Disk { return new(cluster.Disk) }
+	for _, level := range []release.Level{release.Level0, release.Level1} {
+		c := clientOf(t, n.mux)
+		c.levels = func() release.Levels { return release.Levels{Pinned: level} }
+		if _, err := c.Entries(t.Context(), source, 0, cluster.Span{First: 1, Last: 1}); (err == nil) != (level == release.Level1) {
+			t.Errorf("entries for a folder of level %d: %v", level, err)
+		}
+		stream, _, err := c.Snapshot(t.Context(), source, 0)
+		if (err == nil) != (level == release.Level1) {
+			t.Errorf("a snapshot for a folder of level %d: %v", level, err)
+		}
+		if err == nil {
+			n.must(stream.Close())
+		}
+		n.until("the snapshot is deleted", func() bool { return n.checkpoints() == 0 })
+	}
+}
