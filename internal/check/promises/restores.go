@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -28,8 +29,8 @@ type restorer struct {
 	*nemesis
 	archive  string
 	archiver *service
-	// first is the earliest time that can be restored, on the history's clock.
-	first int64
+	// The times from first to last can be restored. They are on the history's clock.
+	first, last int64
 }
 
 // keepRestoring goes on until stop, which needs a cluster without faults.
@@ -37,7 +38,7 @@ func (n *nemesis) keepRestoring() (stop func() error, _ error) {
 	if !n.load.options.Restores {
 		return func() error { return nil }, nil
 	}
-	r := &restorer{nemesis: n, archive: filepath.Join(n.dir, "archive")}
+	r := &restorer{nemesis: n, archive: filepath.Join(n.dir, "archive"), last: math.MaxInt64}
 	r.archiver = n.startService("backup", r.archive, "--follow", "--full-every", "25s")
 	said, err := r.archiver.await("and all changes since")
 	if err == nil {
@@ -98,8 +99,10 @@ func (r *restorer) withSpare(use func(*cluster) error) error {
 // restoreToTime aims at the middle of a commit over several partitions, and prefers a slow one, which a fault may have met.
 func (r *restorer) restoreToTime(w *worker) step {
 	return func() error {
-		at, longest := w.now(), int64(0)
-		commits := slices.DeleteFunc(slices.Clone(w.allSpanning()), func(c *call) bool { return c.Kind != commitCall || c.Start < r.first || !c.mayHaveRun() })
+		at, longest := min(w.now(), r.last), int64(0)
+		commits := slices.DeleteFunc(slices.Clone(w.allSpanning()), func(c *call) bool {
+			return c.Kind != commitCall || c.Start < r.first || c.End > r.last || !c.mayHaveRun()
+		})
 		for range min(len(commits), pick(w, []int{1, 20})) {
 			if c := pick(w, commits); c.End-c.Start > longest {
 				at, longest = c.Start+w.random.Int64N(c.End-c.Start), c.End-c.Start
@@ -166,6 +169,8 @@ func (r *restorer) promoteOrphan(w *worker) step {
 // switchOver follows the manual, which promises that no write is lost.
 func (r *restorer) switchOver() error {
 	return r.withStandby(func(standby *cluster, _ *service) error {
+		// The archive ends at some time after the freeze.
+		r.last = r.around(r.load.now()).from
 		return steps(r.insistOn(freezeCall), func() error { return r.archiver.stop(syscall.SIGTERM) }, func() error {
 			if _, err := standby.toolWithin(3*patience, "promote", r.archive); err != nil {
 				return err
