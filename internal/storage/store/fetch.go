@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
@@ -121,8 +122,8 @@ type page struct {
 	limit      int64
 	budget     int
 	rows       []byte
-	// buffer, if set, holds rows, and goes back to pageBuffers when the call is done with the page.
-	buffer *[]byte
+	// buffer, if set, holds rows, and is released when the call is done with the page.
+	buffer *buffer.Buffer
 	// usedAfter is the last trip after which the call used the page.
 	usedAfter int
 	// visited is the offset of the last row that a scan has visited, or has begun after.
@@ -295,19 +296,14 @@ func (p *page) read(f *fetch, r reader) error {
 		end = slices.Concat(prefix, p.end)
 	}
 	var count int64
-	// The rows grow in a buffer that is used again. They keep it if they are worth its size, and are otherwise copied.
-	buffer := pageBuffers.Get().(*[]byte)
-	p.rows = (*buffer)[:0]
+	// Their size is not known yet, so the rows grow in scratch space.
+	scratch := pageScratch.Get().(*[]byte)
+	p.rows = (*scratch)[:0]
 	defer func() {
-		p.notePassed(r)
-		if cap(p.rows) > 2*fullPageSize {
-			return
-		}
-		if *buffer = p.rows; len(p.rows) >= cap(p.rows)/2 {
-			p.buffer = buffer
-		} else {
-			p.rows = bytes.Clone(p.rows)
-			pageBuffers.Put(buffer)
+		if p.notePassed(r); cap(p.rows) <= 2*fullPageSize {
+			*scratch = p.rows
+			p.copyRows()
+			pageScratch.Put(scratch)
 		}
 	}()
 	visit := func(key, stored []byte) (bool, error) {
@@ -342,13 +338,21 @@ func (p *page) add(f *fetch, key, name, stored []byte) error {
 	})
 }
 
-func (p *page) release() {
-	if p.buffer != nil {
-		pageBuffers.Put(p.buffer)
+// copyRows moves them to memory of about their size, since that is what the call is charged.
+func (p *page) copyRows() {
+	var room []byte
+	if len(p.rows) >= buffer.Least {
+		room, p.buffer = buffer.New(len(p.rows))
 	}
+	p.rows = append(room, p.rows...)
 }
 
-var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+func (p *page) release() {
+	p.buffer.Release()
+	p.buffer = nil
+}
+
+var pageScratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func (p *page) notePassed(r reader) {
 	if passed := r.Passed(); passed >= rows.LeastGap {
