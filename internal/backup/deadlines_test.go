@@ -5,28 +5,39 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAnExportShowsNoOverdueKey(t *testing.T) {
 	t.Parallel()
-	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
-	s.commit(catena.NewTxn("clock").PutFor("k", nil, time.Hour))
-	due := time.Now().Add(3 * time.Second)
-	for i := range 600 {
+	s := startWith(t, testcluster.Options{
+		Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Binary: testcluster.Binary(t, "faults"),
+		// The sweep waits for a sync with each page, and so takes seconds.
+		Prepare: func(c *launch.Command) {
+			check(t, (&fault.Switches{Self: c.Address, SyncDelay: 30 * time.Millisecond}).Write(c.Dir+".faults"))
+			c.Env = append(c.Env, fault.Variable+"="+c.Dir+".faults")
+		},
+	})
+	const lifetime = 2 * time.Second
+	var writers sync.WaitGroup
+	for i := range 40 {
 		txn := catena.NewTxn(fmt.Sprint("realm-", i))
-		for j := range 500 {
-			txn.Put(fmt.Sprint(j), nil).ExpireAt(fmt.Sprint(j), due)
+		for j := range 1000 {
+			txn.PutFor(fmt.Sprint(j), nil, lifetime)
 		}
-		s.commit(txn)
+		writers.Go(func() { must(s.client.Commit(t.Context(), txn)) })
 	}
+	writers.Wait()
 	// The others are overdue once this has gone.
-	s.commit(catena.NewTxn("clock").ExpireAt("k", due.Add(510*time.Millisecond)))
+	s.commit(catena.NewTxn("clock").PutFor("k", nil, lifetime+600*time.Millisecond))
 	eventually(t, "the time has come", func() bool { return must(s.client.Get(t.Context(), "clock", "k")).Kind == catena.Missing })
 	if lines := strings.Count(s.run("export", "-"), "\n"); lines > 0 {
 		t.Errorf("the export has %d keys", lines)
