@@ -30,7 +30,10 @@ func (k *checker) checkRestored(line timeline, events []*event, restored *call, 
 	}
 	// A write may change nothing but its receipt, or its ID.
 	for i, f := range line.commits {
-		if it, leaves := f.receipt(); (leaves && receipts[it.Key] == it || restored.Recalled[f.calls[0].ID].Outcome == applied) && f.start <= restored.End {
+		if f.start > restored.End {
+			break // a write that follows this one is too late as well, however early it was sent
+		}
+		if it, leaves := f.receipt(); leaves && receipts[it.Key] == it || restored.Recalled[f.calls[0].ID].Outcome == applied {
 			floor = max(floor, i+1)
 		}
 	}

@@ -49,6 +49,16 @@ func TestEachFaultOfARestoreIsFound(t *testing.T) {
 	}
 }
 
+func TestAWriteThatWasSentEarlyExcusesNoLaterStateOfARestore(t *testing.T) {
+	slow, quick := write("slow", 1).at(1, 9, done(20, 2, 1)), write("quick", 2).at(5, 6, done(10, 1, 2))
+	for at, want := range map[int64]string{3: promiseRestored, 7: ""} {
+		all := []item{counter(countKey, 2, 20), receipt(1, 20), receipt(2, 10)}
+		restored := &call{Kind: restoredCall, Looks: []look{{Items: all}}, Recalled: map[string]reply{"slow": replayed(slow.Reply)}}
+		receipts := &call{Kind: receiptsCall, Looks: []look{{Items: all[1:]}}}
+		wantBroken(t, fmt.Sprint("at ", at), want, check([]*call{slow, quick, restored.at(at, at, done(0)), receipts.at(10, 11, done(0))}))
+	}
+}
+
 func TestEachFaultOfARestoreOverPartitionsIsFound(t *testing.T) {
 	for name, c := range map[string]struct {
 		from, to, north, south int64

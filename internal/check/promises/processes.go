@@ -39,6 +39,7 @@ type process struct {
 	switched   object
 	switching  sync.Mutex
 	peaks      []float64 // of resident MiB, one for each run that was stopped
+	kills      []time.Time
 }
 
 func (p *process) String() string { return p.Name }
@@ -165,7 +166,10 @@ func kill(processes ...*process) {
 		all = append(all, &p.Process)
 	}
 	testcluster.Kill(all...)
-	each(processes, (*process).closeProxy)
+	for _, p := range processes {
+		p.kills = append(p.kills, time.Now())
+		p.closeProxy()
+	}
 }
 
 // terminate asks the processes to end, and waits until they have.

@@ -2,7 +2,7 @@
 // and get back while processes and disks fail, and checks the record against a model.
 //
 // Its invariants:
-//   - It uses only the public Go client, JSON, gRPC with its batches and streams, the metrics and the catena command.
+//   - It uses only the public Go and TypeScript clients, JSON, gRPC with its batches and streams, the metrics and the catena command.
 //     Only processes.go imports more of the module, to start servers.
 //   - Its faults stay within what Catena promises to survive, so every violation is a defect.
 //     Only the forced recoveries go beyond that, and they end before the record begins.
@@ -59,6 +59,7 @@ type Options struct {
 	Cuts       bool          `help:"Put proxies between its own cluster's processes, and cut links too. Needs Linux." default:"true" negatable:""`
 	IDWindow   time.Duration `help:"The running cluster's --id-window." default:"1h" name:"id-window"`
 	TLS        bool          `help:"Run its own cluster with TLS, on a certificate for its partitions alone, beside a second game that strays into them. Not with --from." name:"tls"`
+	TypeScript string        `help:"Make some of the calls through the TypeScript client, which has been built in this folder. Not with --from." name:"typescript" type:"existingdir" placeholder:"DIR"`
 	TLSCA      string        `help:"Authorities of the running cluster." name:"tls-ca" and:"tls" placeholder:"FILE"`
 	TLSCert    string        `help:"Certificate that may write." name:"tls-cert" and:"tls" placeholder:"FILE"`
 	TLSKey     string        `help:"The certificate's private key." name:"tls-key" and:"tls" placeholder:"FILE"`
@@ -109,7 +110,7 @@ func Run(ctx context.Context, o *Options) error {
 
 // record checks the limits, fills the archive, and then makes calls for as long as during runs.
 func record(l *workload, during func() error) error {
-	if err := steps(l.checkLimits, l.checkBursts, l.fillCrowds, l.dealTokens); err != nil {
+	if err := steps(l.checkLimits, l.proveGzip, l.checkBursts, l.fillCrowds, l.dealTokens); err != nil {
 		return err
 	}
 	stocked, err := l.fillArchive()
@@ -119,12 +120,14 @@ func record(l *workload, during func() error) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	ended := make(chan error)
-	go func() { ended <- l.run(ctx) }()
-	err = during()
-	cancel()
-	return errors.Join(err, <-ended)
+	return l.withTypeScript(func() error {
+		ctx, cancel := context.WithCancel(context.Background())
+		ended := make(chan error)
+		go func() { ended <- l.run(ctx) }()
+		err := during()
+		cancel()
+		return errors.Join(err, <-ended)
+	})
 }
 
 func recordRunning(ctx context.Context, o *Options, h *history) error {
@@ -190,7 +193,7 @@ func recordOwn(ctx context.Context, o *Options, h *history, c *cluster) (err err
 			n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.blackout)
 	}
 	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries,
-		func() error { return record(l, faults) }, n.healed, l.audit, l.auditFeed, n.healed, c.verify)
+		func() error { return record(l, faults) }, n.healed, l.audit, l.auditFeed, n.healed, c.verify, n.checkTrail)
 }
 
 // tally counts the kinds of call and answer in a history.
@@ -266,11 +269,11 @@ func judge(o *Options, h *history) error {
 		return fmt.Errorf("%d violations: %s", len(violations), show(broken))
 	}
 	needs := []string{"commit APPLIED", "commit REFUSED", "commit CONFLICT", "commit replays",
-		"update APPLIED", "read APPLIED", "answers by json", "answers by grpc", "answers by batch", "answers by stream"}
+		"update APPLIED", "read APPLIED", "answers by json", "answers by grpc", "answers by batch", "answers by stream", zippedAnswers}
 	if o.Spans > 0 {
 		needs = append(needs, "spanning commit APPLIED", "spanning commit REFUSED", "spanning commit CONFLICT", "spanning update APPLIED", "spanning read APPLIED", "moves between partitions")
 	}
-	needs = slices.Concat(needs, leaseNeeds(o), neighbourNeeds(o), restoreNeeds(o), feedNeeds)
+	needs = slices.Concat(needs, leaseNeeds(o), neighbourNeeds(o), restoreNeeds(o), typeScriptNeeds(o), feedNeeds)
 	if o.From == "" {
 		needs = append(needs, "counts", "peeks with an outcome", "peeks with none")
 	}

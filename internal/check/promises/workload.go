@@ -48,14 +48,16 @@ type workload struct {
 	http2      *http.Client
 	clients    []goRoute
 	bundles    []*bundleRoute
+	typeScript *relayRoute // nil without --typescript
 	endBundles context.CancelFunc
 	partitions []*partition
 	archive    []*partition // those of partitions that follow the busy ones
-	large      []*partition // this and the next four are also among partitions
+	large      []*partition // this and the next five are also among partitions
 	saves      []*partition
 	crowds     []*partition
 	hogs       []*partition
 	ballast    []*partition
+	zipped     []*partition
 	spans      spans
 	lullEnd    atomic.Int64 // no worker begins a step before this time
 	tags       atomic.Int64
@@ -90,7 +92,11 @@ func newWorkload(o *Options, h *history, addresses []string, window time.Duratio
 	life, end := context.WithCancel(context.Background())
 	l.endBundles = end
 	for i := range 2 * len(addresses) {
-		l.bundles = append(l.bundles, &bundleRoute{grpcRoute: l.grpcAt(addresses[i/2]), streams: i%2 == 1, history: h, life: life})
+		var options []connect.ClientOption
+		if i%3 == 0 {
+			options = append(options, connect.WithSendGzip())
+		}
+		l.bundles = append(l.bundles, &bundleRoute{grpcRoute: l.grpcAt(addresses[i/2], options...), streams: i%2 == 1, history: h, life: life})
 	}
 	for i := range busyPartitions + max(0, o.Archive)*archivePartitionsPerMiB {
 		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, i), receipts: i%2 == 0, archived: i >= busyPartitions})
@@ -101,6 +107,7 @@ func newWorkload(o *Options, h *history, addresses []string, window time.Duratio
 	l.crowds = l.addPartitions("crowd-", o.Crowds, true)
 	l.hogs = l.addPartitions("hog-", 2*o.Hogs, true)
 	l.ballast = l.addPartitions("ballast-", ballastPartitions*min(o.Disk, 1), false)
+	l.zipped = l.addPartitions("gzip-", 2, false)
 	l.spans.name(l.prefix)
 	l.suspect.Store(&addresses[0])
 	return l, nil
@@ -132,8 +139,8 @@ func (l *workload) jsonAt(address string) jsonRoute {
 	return jsonRoute{l.http, func(path string) string { return l.url(address, path) }}
 }
 
-func (l *workload) grpcAt(address string) grpcRoute {
-	return grpcRoute{api.NewCatenaClient(l.http2, l.url(address, ""), connect.WithGRPC()), address}
+func (l *workload) grpcAt(address string, options ...connect.ClientOption) grpcRoute {
+	return grpcRoute{api.NewCatenaClient(l.http2, l.url(address, ""), append(options, connect.WithGRPC())...), address}
 }
 
 func (l *workload) close() {
@@ -228,6 +235,13 @@ func (l *workload) newWorker(number int) *worker {
 }
 
 func (w *worker) route() route {
+	if w.typeScript != nil && w.chance(15) {
+		return w.typeScript
+	}
+	if w.chance(4) {
+		address := pick(w, w.addresses)
+		return pick(w, []route{w.zippedAt(address), w.grpcAt(address, connect.WithSendGzip())})
+	}
 	if w.chance(20) {
 		return w.jsonAt(pick(w, w.addresses))
 	}
@@ -469,6 +483,9 @@ const noID = "untold-"
 func (w *worker) update(c *call, p *partition) *call {
 	ctx, cancel := context.WithTimeout(context.Background(), w.timeout())
 	defer cancel()
+	if w.typeScript != nil && w.chance(25) {
+		return w.updateInTypeScript(ctx, c, p)
+	}
 	route := pick(w, w.clients)
 	function := func(run *catena.Run) error { return w.runOnce(run, c, p) }
 	c.Via, c.Start = route.label, w.now()
