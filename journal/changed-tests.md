@@ -131,3 +131,16 @@ Another model tester, who had written none of these, judged them. Every verdict 
 | A simulated read on an exhausted disk fits a whole state (64ceeb28) | Stricter. Half a commit no longer fits. Its unit test passed |
 | `TestAnOperatorFindsTheCommitsThatALossHasSplit` wants exit code 9 for a time before the feed, and waits for the old copy | As strict about split commits. **Weaker** in one case: exit code 0 is now tested only with the feed off |
 | The neighbour's ten tries (2cede20c) | As strict. The run has the same needs, and a wrong answer in any try fails it |
+
+## The weaker tests, once more
+
+Another model tester, who had written none of these, judged them. The verdicts are by reading, unless they say more.
+
+| Change | Verdict |
+|---|---|
+| `checkRestored` moves on to any write whose ID the restore recalls (0f09fb30) | **Was weaker.** A slow write that was sent before the time excused all that preceded it, also writes that were sent after the time. Receipts had had that hole from the start. The search now stops at the first write that is too late. A planted history passed before, and fails now |
+| `TestRestoresHaveTheStateOfTheirTime` is back | It has every check and need of `--restores`, and waits for conditions. Its source has no episode of faults, so only a run by hand judges restores amid those |
+| `TestTheFeedVouchesForTheCommitsSinceItBegan` | It closes the gap: exit code 0 is tested with the feed on. It waits for a condition |
+| Simulated moves have all faults, and the service may be lost before an added shard opens (30a24cfd) | Stricter, and both gaps are closed. The operator's word goes only to a shard that in truth never opened, so it can hide no loss. It could hide a needless wait of such a shard |
+| Simulated reads get keys with deadlines | Stricter. Scans are a third of the queries, where they were two fifths |
+| `TestAConsumerSeesOnlyWhatItsCertificateAllows` asks for parts, since the raw feed over HTTP is gone | As strict about roles. Refusals and the time of idle shards are left to the tests of restores, which need both |

@@ -21,7 +21,10 @@ func TestAPartThatComesAfterAnOutageIsNoHalf(t *testing.T) {
 	}
 	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 2, Shards: 2, Replicas: 1, MinCopies: 1}, Prepare: stopAtCommit})
 	realms := testcluster.PartitionsByShard("realm-", 2)
-	s.commit(catena.NewTxn(realms[0]).Add("gold", -1).In(realms[1]).Add("gold", 1))
+	// If one node has both shards, it may stop before it has answered.
+	if err := s.client.CommitAsync(s.ctx, catena.NewTxn(realms[0]).Add("gold", -1).In(realms[1]).Add("gold", 1), func(catena.Result, error) {}); err != nil {
+		t.Fatal(err)
+	}
 	// The command looks 3 s further back than it is told to.
 	time.Sleep(3500 * time.Millisecond)
 	since := time.Now().Format(time.RFC3339Nano)

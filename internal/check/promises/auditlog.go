@@ -29,7 +29,7 @@ type auditLine struct {
 // An auditTrail is what all servers have logged. The names are those in the callers' certificates.
 type auditTrail struct {
 	lines             []auditLine
-	kills             []int64
+	halts             []int64
 	game, admin, node string
 }
 
@@ -40,8 +40,8 @@ func (c *cluster) readTrail(began time.Time) (trail auditTrail, _ error) {
 		trail.game, trail.admin, trail.node = "game", "admin", "node"
 	}
 	for _, p := range c.nodes {
-		for _, at := range p.kills {
-			trail.kills = append(trail.kills, int64(at.Sub(began)))
+		for _, at := range p.halts {
+			trail.halts = append(trail.halts, int64(at.Sub(began)))
 		}
 		log, err := os.ReadFile(p.Log)
 		if err != nil {
@@ -110,7 +110,7 @@ func (t *auditTrail) check(calls []*call, j *judged) {
 				kind = loggedClears
 			}
 		}
-		if kind == "" && !slices.ContainsFunc(t.kills, func(at int64) bool { return at >= c.Start && at <= c.End+logLag }) {
+		if kind == "" && !slices.ContainsFunc(t.halts, func(at int64) bool { return at >= c.Start && at <= c.End+logLag }) {
 			j.fail(promiseLogged, c.Partition, "%v has only the lines %v", c, lines[about])
 		} else {
 			j.count(cmp.Or(kind, unloggedAtKill))

@@ -28,7 +28,7 @@ time=1970-01-01T00:00:20.100Z level=AUDIT msg=freeze certificate=admin shard=0
 		"a line lost in a kill":      {"AUDIT msg=freeze", "", 21, ""},
 		"one lost long before it":    {"AUDIT msg=freeze", "", 23, promiseLogged},
 	} {
-		trail, found := auditTrail{kills: []int64{c.kill * 1e9}, game: "game", admin: "admin", node: "node"}, new(judged)
+		trail, found := auditTrail{halts: []int64{c.kill * 1e9}, game: "game", admin: "admin", node: "node"}, new(judged)
 		trail.parse(strings.ReplaceAll(log, c.old, c.spoiled), time.Unix(0, 0))
 		trail.check(calls, found)
 		wantBroken(t, name, c.want, found.violations)

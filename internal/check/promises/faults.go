@@ -125,6 +125,7 @@ func (n *nemesis) send(signal syscall.Signal, to ...*process) step {
 		switch signal {
 		case syscall.SIGSTOP:
 			each(to, (*process).Pause)
+			each(to, (*process).noteHalt)
 		case syscall.SIGCONT:
 			each(to, (*process).Resume)
 		case syscall.SIGTERM:

@@ -38,8 +38,8 @@ type process struct {
 	switches   string       // the file that has its faults, if there is one
 	switched   object
 	switching  sync.Mutex
-	peaks      []float64 // of resident MiB, one for each run that was stopped
-	kills      []time.Time
+	peaks      []float64   // of resident MiB, one for each run that was stopped
+	halts      []time.Time // its kills, and its pauses, which a kill may follow
 }
 
 func (p *process) String() string { return p.Name }
@@ -166,11 +166,11 @@ func kill(processes ...*process) {
 		all = append(all, &p.Process)
 	}
 	testcluster.Kill(all...)
-	for _, p := range processes {
-		p.kills = append(p.kills, time.Now())
-		p.closeProxy()
-	}
+	each(processes, (*process).noteHalt)
+	each(processes, (*process).closeProxy)
 }
+
+func (p *process) noteHalt() { p.halts = append(p.halts, time.Now()) }
 
 // terminate asks the processes to end, and waits until they have.
 func terminate(processes ...*process) error {
