@@ -53,6 +53,22 @@ I planted 23 faults, one at a time, and all were caught. The number is the first
 | 104 | A range's digest outlasts a change |
 | 855 | A level is put in force before all folders have the pin |
 
+## Can a seed be made cheap again?
+
+With moves, expiry, the feed and commits over several partitions, a seed took 0.11 s, and a million 30 core-hours where they once took 11. I hoped for several times less, and **found no way to it.** The figures are CPU time on one core of a crowded machine, for the same 150 or 400 seeds, with the variants side by side.
+
+| Tried | Gain | Kept |
+|---|---|---|
+| No collection up to 1 GiB, in the place of `GOGC=2000` | None | No |
+| `GOGC=400`, for a heap that fits the cache | 10% slower | No |
+| A build guided by the profile | From 2% slower to 5% quicker | No |
+| Huge pages for the heap | 3 to 9% | No. It takes a trick with the runtime's memory |
+| Those, with `GOAMD64=v3` and Go's specialised allocator | Nothing more | No |
+| One map for all nodes' folders, and a list made at its size | 3% in one run, with the same counts | Yes |
+| `GOGC=600` under a limit, in the package's tests, which had 100 | 689 s of CPU became 444, at the same peak of 2.7 GB | Yes |
+
+The profile of 900 seeds is flat. The replicas' steps take 46%, the planner 10%, flushes 7% and the clients 7%. Starting a node's replicas takes under 1%, and the simulator's own functions 12%. So most of the time is the product's, and only fewer calls or faults in a seed would save much of it.
+
 ## Wrong guesses
 
 - I kept the tiny limits in bytes. Real entries are several times the model's, so most heads could have only one in flight. Only the counter of logs set aside showed it: 66 in 1,000 seeds, against 113 before, and 165 once the limits were scaled.

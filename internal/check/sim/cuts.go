@@ -39,7 +39,8 @@ func (p *process) reached() (peers []cluster.Peer) {
 }
 
 // chainMates lists the runs that p believes to share a chain with it.
-func (p *process) chainMates() (peers []cluster.Peer) {
+func (p *process) chainMates() []cluster.Peer {
+	peers := make([]cluster.Peer, 0, p.cluster.Replicas)
 	for _, r := range p.places {
 		if r.told == nil || r.told.Index(p.peer) < 0 {
 			continue

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
@@ -36,10 +37,18 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 // rememberMap is left out of drills, whose service never loses its state.
 func (p *process) rememberMap(b cluster.Binding) {
 	if state := p.service.state; !p.timed && !p.stateLost && state.Binding() == b {
-		d, all := &p.node.disk, state.Delta(0)
-		d.racks = cluster.CountRacks(slices.Values(all.Nodes), d.racks)
-		d.removals, _ = d.removals.After((*cluster.Map)(nil).With(all))
+		d, whole := &p.node.disk, p.service.wholeMap()
+		d.racks = cluster.CountRacks(maps.Values(whole.Nodes), d.racks)
+		d.removals, _ = d.removals.After(whole)
 	}
+}
+
+// wholeMap makes it once for all nodes.
+func (s *service) wholeMap() *cluster.Map {
+	if s.mapped != s.state || s.lastMap.Version != s.state.Version() {
+		s.mapped, s.lastMap = s.state, (*cluster.Map)(nil).With(s.state.Delta(0))
+	}
+	return s.lastMap
 }
 
 // retireRacks has the operator remove the destroyed machines if only one rack is

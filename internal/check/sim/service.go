@@ -18,6 +18,9 @@ type service struct {
 	leader *leader
 	// commands are the operator's. Each is repeated until it has taken effect.
 	commands []command
+	// lastMap was made from mapped.
+	lastMap *cluster.Map
+	mapped  *plan.State
 }
 
 type command func(*plan.Planner) (*plan.Change, error)

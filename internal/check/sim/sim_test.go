@@ -4,11 +4,19 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 )
+
+// Most runs keep next to nothing, so by default the collector would take a third of the time. The limit is for the large ones.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(600)
+	debug.SetMemoryLimit(2500 << 20)
+	m.Run()
+}
 
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
