@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Calls } from "./calls.js";
 import { absent, exists, type Condition } from "./condition.js";
@@ -18,6 +19,8 @@ const maxRerunWaitMs = 250;
 
 /** A range with no keys in it, whose guard always holds. It lets a run that has decided to do nothing have that recorded. */
 const always: Condition = { kind: "rangeIs", start: Uint8Array.of(0), end: Uint8Array.of(0), digest: new Uint8Array(16) };
+
+const never = [exists("k"), absent("k")];
 
 /** Whether the last attempt got an answer that a head gives only to an ID without an outcome. */
 function foundIdFree(error: CatenaError): boolean {
@@ -115,7 +118,7 @@ export class Update {
 
   /** Asks for a shared ID's outcome, and leaves an ID without one free. The guards cannot both hold, and the head replays before it checks any. */
   async #look(): Promise<Result | CatenaError | undefined> {
-    return this.#shared ? await this.#send([], [exists("k"), absent("k")], false) : undefined;
+    return this.#shared ? await this.#send([], never, false) : undefined;
   }
 
   /**
@@ -136,6 +139,17 @@ export class Update {
     throw new CatenaError("UNKNOWN", message, { reason: found.reason, id: this.#id, cause: found });
   }
 
+  /** A resolve also cancels an ID that was forgotten after a run had committed. The shard then takes no new ID from this call. */
+  async #checkRemembered(): Promise<void> {
+    const id = this.#id;
+    if (!this.#inDoubt || !("name" in id)) return;
+    const probe = { partition: this.#partition, id: { ...id, name: randomUUID() }, ops: [], guards: never };
+    const ending = await this.#calls.commit(probe, true).catch(asValue);
+    if (ending instanceof CatenaError && !foundIdFree(ending)) {
+      throw new CatenaError(ending.outcome, ending.message, { reason: ending.reason, id });
+    }
+  }
+
   /** Throws the failure once it is sure that no run commits, or else ends as the ID did. */
   async #settle(failure: unknown): Promise<Result> {
     try {
@@ -143,6 +157,7 @@ export class Update {
     } catch (error) {
       const { outcome, message, reason, replay, id } = asValue(error);
       if (reason !== "CANCELLED") throw error;
+      await this.#checkRemembered();
       // An earlier cancellation is the ID's outcome. A lost attempt of this call may have made it, so the failure stays in reach.
       throw this.#shared && replay ? new CatenaError(outcome, message, { reason, replay, id, cause: failure }) : failure;
     }

@@ -65,6 +65,21 @@ test("a call begins again when it is asked to, unless it is in doubt", async (t)
   assert.deepEqual(times, [5n, 5n, 5n]);
 });
 
+test("an update in doubt trusts a cancellation only if its ID cannot have been forgotten", async (t) => {
+  for (const [probed, want] of [
+    [conflict, "Error: sold out"],
+    [failure("TOO_OLD"), "TOO_OLD"],
+  ] as const) {
+    const client = new Client((await fakeNode(t, [unknown, conflict, cancelled, probed])).address, { timeoutMs: 60_000 });
+    let runs = 0;
+    const update = client.updateWithId("p", namedId("order"), (run) => {
+      if (runs++ > 0) throw new Error("sold out");
+      run.add("gold", 1);
+    });
+    assert.equal(await ending(update), want);
+  }
+});
+
 test("a Txn remembers its doubt from one commit to the next", async (t) => {
   const [client, txn] = [new Client((await fakeNode(t, [unknown, frozen])).address), reward()];
   await assert.rejects(client.commit(txn), { outcome: "UNKNOWN", id: txn.id });

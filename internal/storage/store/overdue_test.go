@@ -145,6 +145,18 @@ func TestARememberedGuardFailsOnceAKeyIsOverdue(t *testing.T) {
 	}
 }
 
+func TestTheDigestOfAnOldClientsGuardHasItsDeadline(t *testing.T) {
+	r := withDeadlines(t, 2*leastWatchedKeys, func(i int) bool { return i != 150 })
+	guard := r.guardOf(nil, nil)
+	if r.besideAs(Call{FromOldClient: true}, guardedRead(guard)); r.digests.count != 1 {
+		t.Fatalf("%d digests are remembered", r.digests.count)
+	}
+	r.leftAfter(2 * time.Second)
+	if o := r.outcome(guardedRead(guard)); o.Reason != wire.ReasonHeld {
+		t.Errorf("a member answers %+v", o)
+	}
+}
+
 func TestNoWriteWaitsForAScanThatClearsItsRange(t *testing.T) {
 	r := withDeadlines(t, 10*sweepPage, func(int) bool { return false })
 	r.leftAfter(2 * time.Second)
