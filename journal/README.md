@@ -63,6 +63,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [background-work](background-work.md) | Pacing flushes and merges, and spare files |
 | [ingestion-gap](ingestion-gap.md) | One state for all readers during a flush |
 | [earlier-figures](earlier-figures.md) | Runs of earlier builds |
+| [unrepeated-runs](unrepeated-runs.md) | The peers, cold data and other cases, as earlier releases ran them |
 
 ## Limits of a node
 

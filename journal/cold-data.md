@@ -1,6 +1,6 @@
 # Data far larger than memory
 
-With ten times the memory in data, the cluster ran 44,000 to 68,000 trades a second, and PostgreSQL 116,000. The aim was 150,000, and twice PostgreSQL. The [performance page](../docs/performance.md#data-ten-times-the-memory) has where it stands now.
+With ten times the memory in data, the cluster ran 44,000 to 68,000 trades a second, and PostgreSQL 116,000. The aim was 150,000, and twice PostgreSQL. [Later runs](unrepeated-runs.md#data-ten-times-the-memory) say where it ended.
 
 Unless a line says otherwise, a run is
 

@@ -38,13 +38,15 @@ A minute before Catena held only 180,000 trades/s on a crowded host, PostgreSQL 
 
 ## Ten minutes
 
-At 550,000 trades/s, the target was a p99 of 10 ms in each 10 s, with flat memory and level disk use.
+With `--id-window 2m` and `trade --rate 550000 --duration 10m` on release 0.2.0, the target was a p99 of 10 ms in each 10 s, with flat memory and level disk use.
 
 | Machine | p50 and p99, ms | Worst 10 s | Trades that failed | Highest memory of a node |
 |---|---|---|---|---|
 | Zen 5, with light work on other cores | 2.0 and 5.0 | 8.0 ms: met | 0 | 1.4 GiB |
 | Zen 3, on a crowded host: its cores waited 122 s for the host's in all | 5.1 and 1,073 | 1,263 ms: **missed** | 1.5 million of 330 million | 1.9 GiB |
 | Zen 3, on a crowded host: 447 s of such waits (commit 5eeb24e) | 7.6 and 586 | 2,194 ms: **missed** | 347,000 | 1.9 GiB |
+
+The crowded host is the likely cause of those waits, but no run on a calm Zen 3 host proves it. In the second run the largest node had 1.2 to 1.4 GiB at each minute, and the cluster's files took 25 to 33 GiB from the second minute on.
 
 ## The other targets
 
