@@ -178,3 +178,41 @@ It took 57 core-hours.
 
 Two questions are left that only separate machines can answer: what Kestrel's 120 machines carry, and whether 1,000 hold 3 TB and fail over in time.
 Each can be paid for once. So the timetable of the first is tried on 12 machines, which also have to show why the p99 on 24 was three times that of the bare hops.
+
+### Twelve machines
+
+These machines default to BBR. Samples of `ss` under 40,000 trades/s found a window of four packets on 0.4 to 0.8% of the busy streams, and bytes waiting for the window on 0.1 to 0.4%.
+With CUBIC that was none, and up to 0.02%. A write has five hops, so this reaches the p99. On loopback a round trip is too short to show it.
+
+| In turn, 15 s each | The trades' p99, ms, at the median load machine | The bare hops', as the mean of three paths |
+|---|---|---|
+| BBR | 69, 36, 78, 74 | 17, 19, 28, 34 |
+| CUBIC | 33, 94, 49, 41 | 18, 34, 33, 22 |
+
+That is better in three pairs of four, and the hosts' noise is as large as the gain. Streams now ask for CUBIC, which changes nothing on most systems. Reno is allowed to every user, but would be
+a loss on long links where CUBIC is the default. The trial set it before connecting, and the product sets it after. It took 19 core-hours.
+
+### Kestrel's 120 machines
+
+At ef2bea63: 120 machines of 4 cores, 600 shards, TLS, and 40 load machines of 4 cores with four clients each. The hosts stole up to half of some machines. Each part ran once.
+
+**The upgrade** began at 400,000 trades/s from clients of 0.5.0, on 30 GB. That release alone had a p99 of 134 ms there, beside bare hops of 50. A few seconds after the first rack's restart some shards
+stood for 4 s, and **9,055 calls were shed.** `catena wait` then took a minute, since the old service kept calling some node slow. So the load had ended before the other racks' turns. The audits passed.
+
+**The bulk load** of 240 GB took 84 s, and no loader failed. Six nodes were called slow or down in it, five of them for waits for a CPU of over 100 ms.
+
+| Trades/s offered, 18 s each | p50; p99, ms | Failed calls | Five bare hops' p99, median of 12 paths | Catena's cores, of 480 | A load machine's 4 cores: busy + stolen |
+|---|---|---|---|---|---|
+| 400,000 | 49, 42, 43; 194, 170, 150 | 0 | 82, 71, 76 | 105 to 110 | 2.3 + 0.2 |
+| 800,000 | 97; 811 | 268 gets | 159 | 140 | 3.0 + 0.4 |
+| 1.2 million | 173; 1,688 | 117,000, but no trade | 473 | 167 | 3.2 + 0.7 |
+| 1.6 million | 234; 2,408 | 705,000 | 407 | 177 | 3.2 + 0.7 |
+| 2 million, of which 1.95 applied | 328; timed out | 3.3 million | 420 | 189 | 3.2 + 0.7 |
+
+The network gives way first: the bare hops' p99 doubles at 800,000. From 1.2 million the load machines are full, half of that with their tunnels, so those rows show no limit of the servers.
+At 400,000 the p99 is 2.0 to 2.4 times the hops', and no better than 0.5.0's with a ninth of the data. The CPU is 15% less.
+
+**The faults failed.** At 400,000, with a tenth between realms and the feed on, calm waits reached 2.1 s. A rack was cut off three times for 3 s, and each time its 450 chains were open again within about a second.
+But a few shards that shared one link then stood for 10 to 20 s, and 271,000 calls failed. I first blamed a convoy of holds on hot realms, until the errors of all 40 loaders named the same shards.
+It happened again in the growth to 900 shards, with no fault. A disk's stall and a machine's end failed no call, with waits of up to 1.7 s, and of 3.0 s in the rebuild.
+`reshard` had moved 294 of 600 ranges and 52 GiB after 4.5 minutes, when I ended the run to save its cost. All 120 audits passed, and so did `promisecheck` on 489,972 calls. It took 203 core-hours.
