@@ -58,10 +58,11 @@ func (c *Change) Added() (amount int64, known bool) {
 // slab hands out parts of few arrays, where one for each transaction would cost more than decoding it.
 type slab[T any] []T
 
-func (s *slab[T]) take(n int) []T {
+// take expects to be asked for as much about so many times.
+func (s *slab[T]) take(n, times int) []T {
 	const most = 1024
 	if cap(*s)-len(*s) < n {
-		*s = make([]T, 0, max(n, min(2*cap(*s)+8, most)))
+		*s = make([]T, 0, max(n, min(n*times, most)))
 	}
 	*s = (*s)[:len(*s)+n]
 	return (*s)[len(*s)-n : len(*s) : len(*s)]
@@ -87,7 +88,7 @@ func decodeDated(pages []changes.Page, timeOf func(*changes.Record) int64) (all 
 		if len(b) == 0 {
 			return ""
 		}
-		own := append(text.take(len(b))[:0], b...)
+		own := append(text.take(len(b), count-len(all))[:0], b...)
 		return unsafe.String(unsafe.SliceData(own), len(own))
 	}
 	for i := range pages {
@@ -95,7 +96,7 @@ func decodeDated(pages []changes.Page, timeOf func(*changes.Record) int64) (all 
 			t := Transaction{
 				Partition: name(r.Partition), Version: Version(r.Version), Time: time.UnixMilli(timeOf(r)),
 				Snapshot: r.Cause == changes.Snapshot, Expired: r.Cause == changes.Expired, Restored: r.Cause == changes.Restored,
-				Changes: lists.take(len(r.Changes)),
+				Changes: lists.take(len(r.Changes), count-len(all)),
 			}
 			if r.Named {
 				t.ID = NamedID(name(r.ID))
@@ -112,7 +113,7 @@ func decodeDated(pages []changes.Page, timeOf func(*changes.Record) int64) (all 
 				}
 				c.Key, c.Value, c.Prefix, c.Omitted, c.MovedFrom = name(from.Key), valueOf(&from.Value), from.Prefix, from.Omitted, name(from.From)
 				if from.HasOld {
-					c.Old = &olds.take(1)[0]
+					c.Old = &olds.take(1, count-len(all))[0]
 					*c.Old = valueOf(&from.Old)
 				}
 			}
