@@ -70,9 +70,11 @@ function append(to: catena.Txn | catena.Run, op: Op): unknown {
 }
 
 function itemOf(found: catena.Value): object {
+  // A run takes its own adds to succeed, even one that overflows. Its commit is then refused, so the checker ignores what it sees.
+  const content = typeof found.content === "bigint" && found.version === 0n ? BigInt.asIntN(64, found.content) : found.content;
   return {
     key: "key" in found ? found.key : undefined,
-    [typeof found.content === "bigint" ? "counter" : "value"]: found.content?.toString(),
+    [typeof content === "bigint" ? "counter" : "value"]: content?.toString(),
     version: found.version,
     expires_at_ms: found.expiresAt?.getTime().toString(),
   };
