@@ -36,6 +36,21 @@ At 0.8 the bound is the largest realm, whose three nodes end up with nothing els
 One run on nine real nodes with 36 shards, 60 realms, 15,000 trades/s and `--stand-in-grace 24s` went from 1.41 and 1.53 times the mean to 1.10 and 1.08. No call failed,
 and the longest trade took 28 ms. Most of that took 8 s, and two more small rounds of moves followed, since shards of 100 MB swell and shrink with their dead saves.
 
+## It did not settle on 120 machines
+
+In seven minutes with a bulk load, several steps of trades and a flapping rack, it began three waves of about 50 to 60 moves, and several smaller ones. The last large one began while the rack was away.
+The model had only ever had constant loads. Once it had others, it showed four causes, each with 24 nodes and 120 shards.
+
+| Case | Cause | The change | Chains changed, before and after |
+|---|---|---|---|
+| Traffic stops and starts, at different moments on each shard | The quartile is one reading, and each step takes it through the ragged one | Weights are renewed only while three of four totals are within a sixth of the newest, and only from those readings | 88, 0 |
+| A bulk load | The quartile was the sizes of 100 s before, when the loaders were unevenly far | The same | 102, 0 |
+| 100 readings that waver by a tenth | A node stopped just under the line at which it starts | It starts at 1.18 times its share, and stops at 1.12 | 64, 4 |
+| A rack is away | Only a quarter of the shards can move, and not to that rack | Nothing moves for its weight while an eighth of the nodes are away | 21 copies, 0 |
+
+The price is evenness. The first table's rows now end at 1.12, 1.18 and 1.00 in bytes, and 1.17, 1.14 and 1.00 in work. A cluster whose total never holds still is evened by counts alone.
+The 120 machines logged no weights, so that these were the causes there is an inference from the times of the waves.
+
 ## Left out
 
 Nodes count as having equal cores. A head that takes over in a failover is still chosen by counts.

@@ -19,7 +19,7 @@ func (p *Planner) balance() bool {
 	for _, n := range nodes {
 		n.passedOver = false
 	}
-	if p.readings == 0 {
+	if len(p.totals) == 0 {
 		p.weigh()
 	} else {
 		p.setScale()

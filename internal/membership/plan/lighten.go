@@ -11,8 +11,9 @@ import (
 // A node's excess is the square of what it has beyond easyShare of its fair share, summed over the resources. A heavy
 // node makes changes that lower the sum of all excesses, and evening the counts never raises it. So both come to an end.
 const (
-	easyShare  = 1.03
-	heavyShare = 1.12
+	easyShare = 1.03
+	// A node is heavy from heavyShare until it is down to lightShare, so that weights which waver move nothing.
+	heavyShare, lightShare = 1.18, 1.12
 	// A change must gain leastGain, and a copy copyPrice more for each fair share of bytes.
 	leastGain = 0.0005
 	copyPrice = 0.05
@@ -20,6 +21,8 @@ const (
 	linkBonus = 0.1
 	// One balance looks at so many heavy nodes, and for each resource at so many light ones.
 	heavyAtOnce, lightAtOnce = 128, 16
+	// Weights move nothing while more than one node in awayShare is away.
+	awayShare = 8
 )
 
 func (c *scale) excess(n *node, b burden) (sum float64) {
@@ -58,12 +61,12 @@ func (c *scale) gain(s *shard, home []*node) (gain float64) {
 
 // lighten makes one change for each heavy node: another order of a chain if that helps, since it costs no copy, or else a move.
 func (p *Planner) lighten(nodes []*node) (changed bool) {
-	if p.readings < weightReadings {
+	if slices.Contains(p.weighed[:], false) || p.manyAway() {
 		return false
 	}
 	var heavy, light []*node
 	for _, n := range p.sample() {
-		if len(heavy) < heavyAtOnce && p.scale.highest(n) > heavyShare && n.usable() {
+		if p.stillHeavy(n) && len(heavy) < heavyAtOnce && n.usable() {
 			heavy = append(heavy, n)
 		}
 	}
@@ -79,7 +82,7 @@ func (p *Planner) lighten(nodes []*node) (changed bool) {
 		light = append(light, nodes[:min(len(nodes), lightAtOnce)]...)
 	}
 	for _, n := range heavy {
-		if p.scale.highest(n) <= heavyShare || len(p.steps) >= maxSteps {
+		if !p.stillHeavy(n) || len(p.steps) >= maxSteps {
 			continue
 		}
 		s, home := p.lighterOrder(n)
@@ -92,6 +95,24 @@ func (p *Planner) lighten(nodes []*node) (changed bool) {
 		}
 	}
 	return changed
+}
+
+// stillHeavy brings n.heavy up to date, and returns it.
+func (p *Planner) stillHeavy(n *node) bool {
+	share := p.scale.highest(n)
+	n.heavy = share > heavyShare || n.heavy && share > lightShare
+	return n.heavy
+}
+
+// manyAway reports whether the nodes have stand-ins' work besides their own, and the best places for a shard may be missing.
+func (p *Planner) manyAway() bool {
+	away := 0
+	for _, n := range p.ring {
+		if n.load.homes > 0 && (!n.usable() || n.health.Held) {
+			away++
+		}
+	}
+	return awayShare*away > len(p.ring)
 }
 
 // movableFrom returns the shards whose homes have n and may change.

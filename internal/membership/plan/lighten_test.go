@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -165,4 +166,63 @@ func TestUnequalDisksFillAlike(t *testing.T) {
 		full := 1 - float64(d.Room)/float64(d.Size)
 		tr.want(full <= 1.2*1800/4800, "%s is %.0f%% full", m.Node, 100*full)
 	}
+}
+
+// noisy runs for a time with each shard's rate and size drawn anew for each reading: so many times its own, give or take a share.
+func (tr *traffic) noisy(random *rand.Rand, readings int, writes, bytes, noise float64) (changes int) {
+	ownWrites, ownBytes := slices.Clone(tr.writes), slices.Clone(tr.bytes)
+	for range readings {
+		for id := range ownWrites {
+			tr.writes[id] = int64(float64(ownWrites[id]) * writes * (1 + noise*(2*random.Float64()-1)))
+			tr.bytes[id] = int64(float64(ownBytes[id]) * bytes * (1 + noise*(2*random.Float64()-1)))
+		}
+		changes += tr.changesIn(quickGrace / 2 / weightReadings)
+	}
+	tr.writes, tr.bytes = ownWrites, ownBytes
+	return changes
+}
+
+func TestEvenMachinesKeepTheirShardsThrough(t *testing.T) {
+	for name, trouble := range map[string]func(*traffic, *rand.Rand) int{
+		"a load that stops and starts raggedly": func(tr *traffic, random *rand.Rand) (changes int) {
+			tr.settle()
+			for _, load := range []float64{0, 1, 0, 3} {
+				changes += tr.noisy(random, 1, 0.5, 1, 0.9) + tr.noisy(random, 14, load, 1, 0)
+			}
+			return changes
+		},
+		"a bulk load that fills them unevenly": func(tr *traffic, random *rand.Rand) (changes int) {
+			for done := 0.05; done < 1; done += 0.05 {
+				changes += tr.noisy(random, 1, 0, done, 1-done)
+			}
+			return changes + tr.noisy(random, 14, 0, 1, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tr := newTraffic(t, 24, 4, 120)
+			tr.addRealms("player", 60_000, 0, 600e9, 200_000)
+			changes := trouble(tr, rand.New(rand.NewPCG(1, 1)))
+			tr.want(changes == 0, "%d chains changed", changes)
+		})
+	}
+}
+
+// A node that was nearly heavy may cross the line, and is then well clear of it.
+func TestReadingsThatWaverMoveNextToNothing(t *testing.T) {
+	tr := newTraffic(t, 24, 4, 120)
+	tr.addRealms("player", 60_000, 0, 600e9, 200_000)
+	tr.addRealms("realm", 300, 0, 1e12, 400_000)
+	tr.settle()
+	changes := tr.noisy(rand.New(rand.NewPCG(1, 1)), 100, 1, 1, 0.1)
+	tr.want(changes <= len(tr.machines)/3, "%d chains changed", changes)
+}
+
+func TestNoShardMovesForItsWeightWhileARackIsAway(t *testing.T) {
+	tr := newTraffic(t, 24, 4, 120)
+	tr.addRealms("realm", 200, 0.5, 600e9, 0)
+	tr.changesIn(quickGrace / 4)
+	tr.isolate(tr.rack("rack1")...)
+	tr.changesIn(quickGrace * 3 / 4)
+	tr.want(tr.snapshots == 0, "%d copies", tr.snapshots)
 }

@@ -48,6 +48,8 @@ type node struct {
 	mark   int
 	// linked has a bit for each node of the current pick that shares a chain with this one.
 	linked uint64
+	// heavy is set while it is to give some of its burden away.
+	heavy bool
 }
 
 // load counts a node's places, in homes and in chains.

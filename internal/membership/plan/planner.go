@@ -63,10 +63,12 @@ type Planner struct {
 	arrivalAt          time.Duration
 	unbalanced         bool
 
-	// readings counts those of the shards' weights, of which the last was taken at readAt.
-	readings int
-	readAt   time.Duration
-	scale    scale
+	// totals are those of the last readings of the shards' weights, newest first. That one was taken at readAt.
+	totals []burden
+	readAt time.Duration
+	// weighed is set for a resource that has been steady under this leader. Until then its weights only refuse changes.
+	weighed [resources]bool
+	scale   scale
 }
 
 // NewPlanner starts a leadership. Times are read from any monotonic clock.

@@ -9,9 +9,12 @@ import (
 )
 
 // A shard's weight is what it has had in three of four readings, which span half a grace period.
-// So a spike or a failover changes none (journal/even-machines.md).
+// So a spike or a failover changes none. While the whole cluster's load rises or falls, it reaches
+// the shards at different moments, so the weights stand until it is steady again (journal/even-machines.md).
 const (
 	weightReadings = 12
+	// Two readings are alike if their totals differ by at most a part in likeWithin.
+	likeWithin = 6
 	// A write costs its head so many times what it costs another member, or what a read costs.
 	headWork = 3
 	// While no node has leastBytes, sizes count for nothing. While none has leastWork, the last rates
@@ -74,12 +77,17 @@ func (s *shard) reading() weight {
 	return w
 }
 
-// lasting returns the lower quartile of each part of the readings, or the present reading if there are none.
-func (s *shard) lasting() weight {
-	if len(s.readings) == 0 {
+// lasting returns the lower quartile of each part of the readings of those ages, or the present reading if there are none.
+func (s *shard) lasting(ages []int) weight {
+	var sorted []weight
+	for _, age := range ages {
+		if age < len(s.readings) {
+			sorted = append(sorted, s.readings[age])
+		}
+	}
+	if len(sorted) == 0 {
 		return s.reading()
 	}
-	sorted := slices.Clone(s.readings)
 	quartile := func(of func(weight) int64) int64 {
 		slices.SortFunc(sorted, func(a, b weight) int { return cmp.Compare(of(a), of(b)) })
 		return of(sorted[len(sorted)/4])
@@ -95,19 +103,45 @@ func (p *Planner) takeReadings() {
 	if p.now < p.readAt+p.options.StandInGrace/2/weightReadings {
 		return
 	}
-	p.readAt, p.readings = p.now, p.readings+1
+	var total burden
 	for _, s := range p.shards {
-		s.readings = append(slices.Delete(s.readings, 0, max(len(s.readings)+1-weightReadings, 0)), s.reading())
+		s.readings = withNewest(s.readings, s.reading())
+		total = total.plus(s.readings[0].at(0, 1), 1)
 	}
+	p.readAt, p.totals = p.now, withNewest(p.totals, total)
 	p.weigh()
 	p.unbalanced = p.unbalanced || p.scale.counts(inBytes) || p.scale.counts(inWork)
 }
 
+func withNewest[T any](readings []T, newest T) []T {
+	return slices.Insert(readings[:min(len(readings), weightReadings-1)], 0, newest)
+}
+
+// likeNewest returns the ages of the readings that are like the newest in a resource.
+func (p *Planner) likeNewest(resource int) (ages []int) {
+	for age, total := range p.totals {
+		if then, now := total[resource], p.totals[0][resource]; likeWithin*max(then-now, now-then) <= now {
+			ages = append(ages, age)
+		}
+	}
+	return ages
+}
+
 // weigh gives each shard its weight.
 func (p *Planner) weigh() {
+	var (
+		ages  [resources][]int
+		renew [resources]bool
+	)
+	for r := range resources {
+		ages[r] = p.likeNewest(r)
+		steady := len(p.totals) == weightReadings && 4*len(ages[r]) >= 3*weightReadings
+		renew[r], p.weighed[r] = steady || !p.weighed[r], steady || p.weighed[r]
+	}
 	weights, burdens, most := make([]weight, len(p.shards)), map[*node]burden{}, burden{}
 	for id, s := range p.shards {
-		weights[id] = s.lasting()
+		weights[id] = s.lasting(ages[inWork])
+		weights[id].bytes = s.lasting(ages[inBytes]).bytes
 		for i, n := range s.home {
 			b := burdens[n].plus(weights[id].at(i, len(s.home)), 1)
 			burdens[n], most = b, burden{max(most[inBytes], b[inBytes]), max(most[inWork], b[inWork])}
@@ -115,10 +149,13 @@ func (p *Planner) weigh() {
 	}
 	for id, s := range p.shards {
 		w := s.weight
-		if most[inWork] >= leastWork {
+		if renew[inWork] && most[inWork] >= leastWork {
 			w = weights[id]
 		}
-		if w.bytes = weights[id].bytes; most[inBytes] < leastBytes {
+		switch w.bytes = weights[id].bytes; {
+		case !renew[inBytes]:
+			w.bytes = s.weight.bytes
+		case most[inBytes] < leastBytes:
 			w.bytes = 0
 		}
 		if w != s.weight {
