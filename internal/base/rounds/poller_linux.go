@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/catena/internal/base/spin"
 )
 
 // poller has the idle loops wait for one descriptor in Go's poller. If the sockets
@@ -26,7 +28,7 @@ type poller struct {
 	file *os.File
 	raw  syscall.RawConn
 
-	mu       sync.Mutex
+	mu       spin.Mutex
 	watchers map[int32]*watcher // by socket; nil once closed
 	census   census
 	events   [256]unix.EpollEvent

@@ -14,11 +14,11 @@ package rounds
 import (
 	"cmp"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/ring"
+	"example.com/catena/internal/base/spin"
 )
 
 // helpAfter is how long a round runs before another loop is woken for the tasks that are left.
@@ -39,7 +39,7 @@ type Pool struct {
 	weight  atomic.Int64
 	counted atomic.Uint64
 
-	mu briefMutex
+	mu spin.Mutex
 	// queues has the tasks by their urgency.
 	queues [dueNow + 1]ring.Queue[*Task]
 	loops  []*loop
@@ -60,27 +60,6 @@ type Pool struct {
 	allowed         []int
 	seats           []*seat
 	seated, napping int
-}
-
-// briefMutex is held for far less time than it takes to park a goroutine and wake it.
-type briefMutex struct {
-	sync.Mutex
-	// patient is set while loops have seats. One of those that parks leaves its core idle, and needs a second thread to wake.
-	patient atomic.Bool
-}
-
-func (m *briefMutex) Lock() {
-	// A try takes about a nanosecond.
-	tries := 10_000
-	if m.patient.Load() {
-		tries = 200_000
-	}
-	for range tries {
-		if m.TryLock() {
-			return
-		}
-	}
-	m.Mutex.Lock()
 }
 
 // loop is one goroutine's state, under the pool's lock.
@@ -198,6 +177,7 @@ func (p *Pool) work(l *loop, why cause) bool {
 			return true
 		}
 	}
+	p.vacateLocked(l)
 	p.endLoopLocked()
 	return false
 }

@@ -3,6 +3,8 @@ package rounds
 import (
 	"slices"
 	"time"
+
+	"example.com/catena/internal/base/spin"
 )
 
 // The kernel often queues a thread that wakes behind a running one, and leaves it there for milliseconds while another core
@@ -61,7 +63,7 @@ func (p *Pool) reseatLocked(l *loop) {
 	if i := slices.IndexFunc(p.seats, func(s *seat) bool { return !s.taken }); i >= 0 && pin(p.seats[i].core) {
 		l.seat, p.seats[i].taken = p.seats[i], true
 		p.seated++
-		p.mu.patient.Store(true)
+		spin.AddPinned(1)
 		p.routeLocked()
 	}
 }
@@ -71,7 +73,7 @@ func (p *Pool) vacateLocked(l *loop) {
 	if l.seat != nil {
 		l.seat.taken, l.seat = false, nil
 		p.seated--
-		p.mu.patient.Store(p.seated > 0)
+		spin.AddPinned(-1)
 		p.routeLocked()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/spin"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/base/wire"
 )
@@ -28,7 +29,7 @@ type Sender struct {
 	task     *rounds.Task
 	wakeTask func(*rounds.Task)
 
-	mu     sync.Mutex
+	mu     spin.Mutex
 	queued *batch
 	// lease, if set, holds the backlog.
 	lease *ledger.Lease

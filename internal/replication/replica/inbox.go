@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/spin"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -35,7 +35,7 @@ type inbox struct {
 	// storeNews says that the store has asked to be polled.
 	storeNews atomic.Bool
 
-	mu      sync.Mutex
+	mu      spin.Mutex
 	pending events
 	packer  packer
 	lease   ledger.Lease

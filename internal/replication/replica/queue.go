@@ -3,11 +3,11 @@ package replica
 import (
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/spin"
 )
 
 // maxQueueDelay is how far behind a queue may be and still accept calls. It is
@@ -28,7 +28,7 @@ type frame struct {
 // queue holds frames until the replica is ready for them. While it is not,
 // arrivals do not wake it.
 type queue struct {
-	mu     sync.Mutex
+	mu     spin.Mutex
 	frames []frame
 	bytes  int
 	wakeAt int // bytes that the replica is waiting for

@@ -37,6 +37,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/spin"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/background"
 )
@@ -105,7 +106,7 @@ type Log struct {
 	// crowded is set whenever the backlog reaches CrowdedAt, and cleared by Crowded.
 	crowded atomic.Bool
 
-	mu sync.Mutex
+	mu spin.Mutex
 	// syncedTo is where the last synced round that matters ends.
 	syncedTo place
 	// chores wakes the keeper, and progress those who wait for it or for the writer.
