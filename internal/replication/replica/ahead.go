@@ -46,6 +46,8 @@ type parcels struct {
 	batches []batchAhead
 	// arriving has the gaps that the present message had, and leaving those of entries that the successor is yet to be sent.
 	arriving, leaving []gap
+	// whole is for messages without gaps.
+	whole encoder[*chain.Message]
 }
 
 type parcel struct {

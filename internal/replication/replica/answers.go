@@ -23,7 +23,13 @@ type answers struct {
 	encoded []byte
 	runs    []run
 	calls   int
+	// sending is made at the first send, and stays with the space.
+	sending *encoder[encodedRun]
 }
+
+type encodedRun []byte
+
+func (r encodedRun) Append(b []byte) []byte { return append(b, r...) }
 
 type run struct {
 	client            *client
@@ -45,9 +51,13 @@ func (a *answers) add(call *store.Call, reply []byte) {
 
 // send sends the answers and leaves a empty.
 func (a *answers) send(shard cluster.ShardID) {
-	for _, r := range a.runs {
-		r.client.send(shard, r.calls, func(b []byte) []byte { return append(b, a.encoded[r.start:r.end]...) })
+	if a.sending == nil {
+		a.sending = new(encoder[encodedRun])
 	}
+	for _, r := range a.runs {
+		r.client.send(shard, r.calls, a.sending.of(a.encoded[r.start:r.end]))
+	}
+	a.sending.value = nil
 	a.reset()
 }
 

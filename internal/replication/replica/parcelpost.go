@@ -86,7 +86,7 @@ func (r *replica) receiveAboutParcel(in message) bool {
 // encoderOf returns what encodes m. Entries that go to the successor for the first time leave out the values that it has.
 func (ps *parcels) encoderOf(m *chain.Message) func([]byte) []byte {
 	if len(ps.leaving) == 0 || len(m.Payloads) == 0 || m.Epoch != ps.epoch {
-		return m.Append
+		return ps.whole.of(m)
 	}
 	var gaps []gap
 	ps.leaving = slices.DeleteFunc(ps.leaving, func(g gap) bool {
@@ -97,7 +97,7 @@ func (ps *parcels) encoderOf(m *chain.Message) func([]byte) []byte {
 		return passed
 	})
 	if len(gaps) == 0 {
-		return m.Append
+		return ps.whole.of(m)
 	}
 	return func(b []byte) []byte { return appendGapped(b, *m, gaps) }
 }

@@ -138,6 +138,8 @@ type run struct {
 }
 
 func (s *segment) appendRuns(runs []run) []run {
+	// There is about one for each millisecond, or for each record if those are fewer.
+	runs = slices.Grow(runs, int(min(uint64(s.count), uint64(s.newest-s.oldest))))
 	for _, span := range s.log.Spans {
 		for ref := span.Start; ref < span.End; {
 			at, _, next := read(s.pool, ref)

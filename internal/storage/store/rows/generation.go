@@ -149,7 +149,7 @@ func (g *Generation) Each(visit func(Row) error) error {
 		if Space(group.prefix[0]) == Data {
 			cuts = g.cuts.partitions[group.prefix[keyHeader:]]
 		}
-		order = sortRecords(g.pool, order[:0], &group.refs)
+		order = sortRecords(g.pool, slices.Grow(order[:0], group.refs.Len()), &group.refs)
 		var previous []byte
 		for i := range order {
 			r := recordAt(g.pool, order[i].ref)
