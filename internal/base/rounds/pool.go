@@ -158,7 +158,7 @@ func (p *Pool) work(l *loop, why cause) bool {
 		// Without the clock, a loop that finds no other at work is in a new round.
 		begin := woke && (why&^called != 0 || p.period == 0 && p.working == 1)
 		// When all loops are busy, none hears the clock or the sockets.
-		if begin || now.Sub(p.began) >= cmp.Or(p.period, longestRound) && (l.seat != nil && p.period > 0 || p.hasTasksLocked()) {
+		if begin || p.roundIsOverLocked(l, now) {
 			p.beginLocked(now)
 		}
 		p.lookAgainLocked(now)
@@ -180,6 +180,16 @@ func (p *Pool) work(l *loop, why cause) bool {
 	p.vacateLocked(l)
 	p.endLoopLocked()
 	return false
+}
+
+// roundIsOverLocked gives a clocked round a second period for the tasks that it has left. Those are mostly its
+// writes, which would otherwise wait behind all of the next round's reads.
+func (p *Pool) roundIsOverLocked(l *loop, now time.Time) bool {
+	lasted := now.Sub(p.began)
+	if p.hasTasksLocked() {
+		return lasted >= cmp.Or(2*p.period, longestRound)
+	}
+	return l.seat != nil && p.period > 0 && lasted >= p.period
 }
 
 // runLocked lets go of the lock meanwhile.
