@@ -13,6 +13,7 @@
 # NODE_CORES, which gives each node that many cores of its own, from the first of
 # SERVER_CORES on. KEEP names a folder for the benchmarks' JSON, and PROBE=1
 # times a bare sync beside them.
+# LOAD_GOGC (100) is Go's GOGC for the benchmarks alone.
 # LOADERS runs each benchmark in that many processes, which divide LOAD_CORES and start together after
 # START_IN (60) seconds. A % in the arguments stands for the process's number, and in the first for nothing.
 # FEED has the flags of `catena feed`, and FOLLOW those of a `catena bench feed` that runs
@@ -104,7 +105,7 @@ for run in "$@"; do
   together=()
   ((loaders == 1)) || together=(--start-at "$(date -uIseconds -d "${START_IN:-60} seconds")")
   for ((i = 0; i < loaders; i++)); do
-    taskset -c "$(cores_of $i)" "$catena" bench "${args[@]//%/${i#0}}" "${together[@]}" --json >"$result.$i" 2>"$dir/bench$i.log" &
+    GOGC=${LOAD_GOGC:-100} taskset -c "$(cores_of $i)" "$catena" bench "${args[@]//%/${i#0}}" "${together[@]}" --json >"$result.$i" 2>"$dir/bench$i.log" &
     benches[i]=$!
   done
   if ((${#follow[@]} > 0 && ${#results[@]} > 1)); then

@@ -20,6 +20,8 @@ nodes=${NODES:-12}
 loaders=${LOADERS:-1}
 export TMPDIR=${FOLDER:-/dev/shm} NODE_CORES=${NODE_CORES:-2}
 export SERVER_CORES=${SERVER_CORES:-0-$((nodes * NODE_CORES - 1))} LOAD_CORES=${LOAD_CORES:-$((nodes * NODE_CORES))-31}
+# All clients share a process, whose collections hold them up together. The driver in peers/ has the same setting.
+export LOAD_GOGC=${LOAD_GOGC:-400}
 mkdir -p "$TMPDIR"
 common="kestrel --dataset k% --lasting-saves --in-memory --realms $((${REALMS:-75 * nodes} / loaders)) --clients $((${CLIENTS:-32} / loaders))"
 common+=" --age ${AGE:-1} --warm-up ${WARM_UP:-4s} --duration $1"
