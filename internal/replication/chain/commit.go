@@ -98,7 +98,9 @@ func (r *Replica) sendAcksAndQueries() {
 		}
 		if other.queryDue {
 			m := r.message(KindQuery)
-			m.Round = r.confirmations.asked
+			if m.Round = r.confirmations.asked; i == r.index+1 {
+				m.Round = max(m.Round, r.down.resentBy)
+			}
 			r.send(i, m)
 		}
 		other.ackDue, other.queryDue = false, false

@@ -36,6 +36,9 @@ type downstream struct {
 	inFlight      ring.Queue[sentBatch]
 	inFlightBytes int
 	read          logRead
+	// A query for the round resentBy follows the answer to the last Resend, which asked for resentFrom.
+	resentFrom cluster.Seq
+	resentBy   ReadRound
 }
 
 type sentBatch struct {
@@ -133,7 +136,15 @@ func (d *downstream) release(seq cluster.Seq) {
 	}
 }
 
+// receiveResend passes over a repeat that was sent before the last answer could arrive. On a link with
+// a queue there is one in each tick, and their answers would make that queue longer without end.
 func (r *Replica) receiveResend(m *Message) {
+	down, successor := &r.down, &r.members[r.index+1]
+	if successor.queryDue = true; m.First == down.resentFrom && successor.confirmed < down.resentBy {
+		return
+	}
+	r.reads.started++
+	down.resentFrom, down.resentBy = m.First, r.reads.started
 	if m.First == 0 {
 		r.restartDownstream()
 		return
