@@ -31,6 +31,7 @@ as=() # prefix that runs a server as another user
 
 mkdir -p "$root/env"
 data=$(mktemp -d "$root/data.XXXXXX")
+file_system=$(stat -f -c %T "$data")
 stop() {
   [[ -z ${probe:-} ]] || kill "$probe" || true
   if ((${#pids[@]})); then
@@ -109,6 +110,11 @@ bgwriter_delay = 10ms
 bgwriter_lru_maxpages = 1000
 backend_flush_after = 256kB
 CONF
+  # On a disk, commits are quickest if the log passes the page cache by.
+  [[ $peer != postgres-kestrel || $file_system == tmpfs ]] || cat >>"$data/$1/postgresql.conf" <<CONF
+debug_io_direct = wal
+wal_sync_method = open_datasync
+CONF
   # Write the log's segments ahead, as a server that has run a while has them.
   for ((p = 2; p < wal_mib * 2 / 35 / shards; p++)); do
     "${as[@]}" dd if=/dev/zero of="$data/$1/pg_wal/$(printf '00000001%016X' "$p")" bs=8k count=2048 conv=excl status=none
@@ -137,7 +143,7 @@ fi
 "install_$family"
 for ((i = 0; i < shards; i++)); do "start_$family" $((base_port + 10 * i)); done
 kestrel=(-lanes "${LANES:-1}" -age "${AGE:-0}" -warm-up "${WARM_UP:-10s}" -wave-every "${WAVE_EVERY:-0}")
-if [[ $(stat -f -c %T "$data") == tmpfs ]]; then
+if [[ $file_system == tmpfs ]]; then
   kestrel+=(-in-memory)
 elif [[ $peer == postgres-kestrel ]]; then
   taskset -c "$driver_cores" ../scripts/sync-probe.py "$data/probe" >"$data/syncs" &

@@ -10,8 +10,8 @@ const (
 	// periodPerStream is for one core. It is about twice what a stream's two packets cost.
 	periodPerStream = 50 * time.Microsecond
 	longestPeriod   = time.Millisecond
-	// busyPeriod is the least for a busy node, whose steps and syncs gain from a clock however few streams it has.
-	busyPeriod = 400 * time.Microsecond
+	// busyPeriod is the least for a busy node, whose steps and syncs gain from a clock however few streams it has (journal/two-rounds.md).
+	busyPeriod = 600 * time.Microsecond
 	// A shorter period would gather too little to pay for the clock.
 	shortestPeriod = 150 * time.Microsecond
 	// fullPeriodWeight is that of the calls in progress from which the period is full.

@@ -1,0 +1,70 @@
+# Two rounds of the log in flight, and a longer period
+
+## The problem
+After [the lane](one-lane.md), the longest wait of a slow trade on a disk was for the log's round before its own: 2.6 ms of 9.3. And with [seats](seats.md), three nodes in memory took a fifth more CPU than release 0.5.0.
+
+The method is the lane's: three nodes of 4 cores, 200 realms, and a throwaway that switched settings every 0.7 s. A p99 is the median of the turns' p99s, in ms. **Compare only within a row.**
+
+## Two rounds in flight
+The throwaway wrote rounds on threads of their own, which may interrupt others as they wake. The next round was written while the last one synced, and rounds ended in order.
+
+| Trades/s on a disk; a bare sync's p99 | As it is | One round, on its own thread | Two | Three | The loop may interrupt others while it syncs |
+|---|---|---|---|---|---|
+| 60,000; 4.9 | 6.4 | 6.3 | 6.9 | 6.2 | |
+| 100,000; 36 | 19 | 28 | 18 | 35 | 19 |
+| 100,000; 21 | 21 | 23 | 18 | 21 | 21 |
+| 30,000 with a save for every 8; 39 | 60 | 11 | 47 | 50 | |
+| The median in the first row | 2.7 | 3.0 | 3.1 | 3.1 | |
+| CPU µs a trade in the third | 69 | 72 | 74 | 74 | 67 |
+
+**This host's disk was poor.** It could not sustain the last three rates, it stalled for seconds at the first, and calls failed in all but the third. So the table rules out a large gain, and not a small one.
+
+The wait for earlier rounds stayed about half of a slow trade's time: 11 ms of 24 with two in flight, against 17 of 39. When the device's one queue stalls, a second round joins it within a millisecond, and later trades wait for that.
+
+**It is not built.** It would also cost safety. Now any valid record proves that all earlier rounds were synced, so damage to them is never taken for a torn end. With two in flight that proof comes a round later.
+
+My wrong guess was that a pinned loop, which cannot interrupt others, waits for its core after each trip to the disk. The second and last columns show nothing of that.
+
+## The period of a busy node
+| In memory: CPU µs a trade; p50; p99 | 400 µs | **600** | 800 |
+|---|---|---|---|
+| 170,000/s | 55; 3.7; 10.2 | 49; 3.5; 12.7 | 48; 4.2; 8.8 |
+| 220,000/s, too much for that host | 49; 8.5; 41 | 47; 5.6; 22 | 47; 10.6; 40 |
+| 170,000/s on a quicker host | 50; 2.6; 6.3 | 49; 3.2; 7.0 | 46; 3.7; 9.1 |
+
+In the last row the nodes fell behind once, for about a second, in turns with 600 µs, and 6,414 calls failed. I did not find the cause. It was the first run on a fresh machine, whose memory is slow at its first touch.
+
+Small players ran on fresh clusters, the two periods in turn, for 2 s in each case.
+
+| `bench trade` | 400 µs | 600 |
+|---|---|---|
+| `--rate 400000`: CPU µs a trade; p50 | 23.0, 22.8, 22.9; 2.3, 2.4, 2.2 | 19.5, 21.2, 19.9; 2.5, 2.7, 2.5 |
+| Its p99 | 5.6, 28, 14 | 8.7, 8.7, 14 |
+| 256 callers who wait: thousands of trades/s | 165, 196, 205 | 198, 196, 204 |
+| 1,000 of them, with 32 clients | 263, 327, 351 | 331, 314, 337 |
+| `--via stream --in-flight 4000` | 275, 352, 361 | 396, 378, 403 |
+
+**It is now 600 µs.** That saves 2 to 13% of the CPU, and adds up to 0.6 ms to the median. The p99 is within the noise.
+
+Tried beside it, and not kept: three seats (50 µs against 49), a helper after 100 µs instead of 30 (47 against 49 in one run, but wide clusters were not tried), and jobs that give way as often in debt as out of it (nothing).
+
+## Logins' garbage
+A page of a scan kept its pooled buffer only if it filled half of it. Once a long scan had grown those buffers, every login's page was copied to fresh memory instead. That was 42% of all that a node allocated at 60,000 trades/s, and is now none: the copy goes to a reused buffer of its size.
+Collections come that much more seldom. Its gain in the p99 was not timed.
+
+## Where the CPU goes
+In memory at 240,000/s, as percent of the twelve cores: applying 12, executing 11, idle 10, sockets 9, parcels 7, merges 7, collection 6, gets 6, flushes 5, the rest of the store 5, drafts 4, the transport 3, and SHA-256 3.
+No function has over 3. One and a half times the rate of 0.5.0 would need a third of all that to go.
+
+## Tuning PostgreSQL
+Its p99 with Kestrel's shape on a calm disk, with 100 realms, in one run of 5 s at each rate:
+
+| Shards and settings | 5,000/s | 15,000 | 30,000 |
+|---|---|---|---|
+| One | 8.6 | 11.3 | 21.5 |
+| Three | 5.5 | 8.7 | 8.6 |
+| Six | 6.1 | 6.1 | 8.1 |
+| Three, with twice the log between checkpoints and no early writing of pages | 9.7 | 37 | 9.9 |
+| **Three, with direct writes of the log and `open_datasync`** | 5.0 | 6.9 | 7.9 |
+
+So its earlier 18 to 67 ms at 5,000/s are not what it does on a calm disk, at least in short runs. `peers/run.sh` now has the last row's settings.
