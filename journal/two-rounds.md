@@ -3,7 +3,7 @@
 ## The problem
 After [the lane](one-lane.md), the longest wait of a slow trade on a disk was for the log's round before its own: 2.6 ms of 9.3. And with [seats](seats.md), three nodes in memory took a fifth more CPU than release 0.5.0.
 
-The method is the lane's: three nodes of 4 cores, 200 realms, and a throwaway that switched settings every 0.7 s. A p99 is the median of the turns' p99s, in ms. **Compare only within a row.**
+The method is the lane's: three nodes of 4 cores, 200 realms, and a throwaway that switched settings every 0.7 s, which is a patch in commit 805fb31f. A p99 is the median of the turns' p99s, in ms. **Compare only within a row.**
 
 ## Two rounds in flight
 The throwaway wrote rounds on threads of their own, which may interrupt others as they wake. The next round was written while the last one synced, and rounds ended in order.
@@ -44,7 +44,7 @@ Small players ran on fresh clusters, the two periods in turn, for 2 s in each ca
 | 1,000 of them, with 32 clients | 263, 327, 351 | 331, 314, 337 |
 | `--via stream --in-flight 4000` | 275, 352, 361 | 396, 378, 403 |
 
-**It is now 600 µs.** That saves 2 to 13% of the CPU, and adds up to 0.6 ms to the median. The p99 is within the noise.
+**It is now 600 µs.** That saves 2 to 13% of the CPU, and adds up to 0.6 ms to the median. The p99 is within the noise. Unlike the throwaway's, it grows with the calls in progress no faster than before, so 64 callers who wait still have no clock.
 
 Tried beside it, and not kept: three seats (50 µs against 49), a helper after 100 µs instead of 30 (47 against 49 in one run, but wide clusters were not tried), and jobs that give way as often in debt as out of it (nothing).
 

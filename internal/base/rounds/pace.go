@@ -14,8 +14,9 @@ const (
 	busyPeriod = 600 * time.Microsecond
 	// A shorter period would gather too little to pay for the clock.
 	shortestPeriod = 150 * time.Microsecond
-	// fullPeriodWeight is that of the calls in progress from which the period is full.
+	// fullPeriodWeight is that of the calls in progress from which the period is full, and busyPeriodWeight the same for busyPeriod.
 	fullPeriodWeight = 12 * CallWeight
+	busyPeriodWeight = 18 * CallWeight
 	// paceMemory is about the time over which the weight is averaged.
 	paceMemory = 10 * time.Millisecond
 )
@@ -43,10 +44,11 @@ func (p *pace) next(now time.Time, weight, streams int) time.Duration {
 	counted := float64(min(weight, 2*fullPeriodWeight))
 	p.at, p.weight = now, p.weight+part*(counted-p.weight)
 	full := min(time.Duration(streams)*periodPerStream/time.Duration(max(p.cores, 1)), longestPeriod)
+	period := time.Duration(float64(full) * min(p.weight/fullPeriodWeight, 1))
 	if p.busy {
-		full = max(full, busyPeriod)
+		period = max(period, time.Duration(float64(busyPeriod)*min(p.weight/busyPeriodWeight, 1)))
 	}
-	if period := time.Duration(float64(full) * min(p.weight/fullPeriodWeight, 1)); period >= shortestPeriod {
+	if period >= shortestPeriod {
 		return period
 	}
 	return 0
