@@ -116,6 +116,7 @@ type Store interface {
 	MayExecute() bool
 	Sweeping() bool
 	Arrears() store.Arrears
+	SeeTime(now time.Time) (due bool)
 	OverlaySize() int
 	DropUncommitted() (waiting []store.Call)
 	Crossing() bool

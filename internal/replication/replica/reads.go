@@ -75,6 +75,7 @@ func (r *replica) serveReads() {
 
 // answerReads runs groups of the calls while the budget lasts, and returns how many it used.
 func (r *replica) answerReads(calls []store.Call) (used int) {
+	r.seeTime()
 	for used < len(calls) && (used == 0 || r.budget > 0) {
 		group := calls[used:min(used+readGroup, len(calls))]
 		switch i := slices.IndexFunc(group, wouldGoUnread); {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -50,6 +51,8 @@ type writes struct {
 	pauses int
 	// openAt is the last step in which the head could run calls.
 	openAt time.Duration
+	// timelessAt is the first in which it lacked the cluster's time.
+	timelessAt time.Duration
 	// ticked asks the store to expire request IDs and keys, even if no call is waiting.
 	ticked bool
 	// heard has the messages of other heads that the store has yet to get, and heardBytes their size.
@@ -139,9 +142,20 @@ func (r *replica) beginEntry(shortage store.Shortage) store.Now {
 	return now
 }
 
-// awaitsTime reports whether an entry would enter the feed with a time that may be long past.
+// awaitsTime reports whether an entry would enter the feed with a time that may be long past, or its calls see keys that are due.
 func (r *replica) awaitsTime() bool {
-	return r.store.HasFeed() && r.set.ClusterTime != nil && r.set.ClusterTime(r.wall).IsZero()
+	if r.set.ClusterTime == nil || !r.set.ClusterTime(r.wall).IsZero() {
+		return false
+	}
+	// Keys may be late while the service is lost, and a healthy chain must carry on.
+	const patienceForKeys = 2 * time.Second
+	r.writes.timelessAt = cmp.Or(r.writes.timelessAt, r.now)
+	return r.store.HasFeed() || r.now-r.writes.timelessAt < patienceForKeys && r.seeTime()
+}
+
+// seeTime is store.Shard.SeeTime with the best clock that the node has.
+func (r *replica) seeTime() (due bool) {
+	return r.set.ClusterTime != nil && r.store.SeeTime(cmp.Or(r.set.ClusterTime(r.wall), fault.Wall(r.wall)))
 }
 
 // logProposal is the only way into the log. p has what waits for the entry.

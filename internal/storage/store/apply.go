@@ -17,6 +17,9 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 	}
 	mustFollow(e.Position, s.applied.position, "applied")
 	s.overlay.mustExpect(e)
+	if e.Epoch != s.applied.position.Epoch {
+		s.expiries.lastAt = time.Now()
+	}
 	if len(e.Payload) == 0 {
 		s.applied.position = e.Position
 		s.overlay.retire(&s.applied)

@@ -89,7 +89,7 @@ func (x *execution) readClocks() {
 }
 
 // dueFor returns the time before which a key's deadline stops a call. A member sends such a read on to the head.
-// It goes by the shard's time, which is fresh whenever the sweep is behind, since that makes entries.
+// So a wrong clock costs it only time. The shard's time alone is as old as any outage that has just ended.
 func (s *Shard) dueFor(reads bool) wire.Deadline {
 	switch {
 	case !reads:
@@ -97,7 +97,14 @@ func (s *Shard) dueFor(reads bool) wire.Deadline {
 	case s.applied.origin.Frozen:
 		return nothingDue
 	}
-	return max(wire.Deadline(s.applied.time), nothingDue)
+	return max(wire.Deadline(s.applied.time), s.expiries.present, nothingDue)
+}
+
+// SeeTime gives reads the node's clock, and reports whether any key may be due by that.
+func (s *Shard) SeeTime(now time.Time) (due bool) {
+	e := &s.expiries
+	e.present = wire.Deadline(clockAt(now))
+	return s.usable() && e.first.Earlier(s.rows.NextDeadline()).Before(e.present)
 }
 
 // Now implements txn.Timer. A node that is paused after it has read its clock takes calls that were sent later.

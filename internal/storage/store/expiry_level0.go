@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -53,7 +54,7 @@ func (s *Shard) dueForOldClient() wire.Deadline {
 	if time.Since(s.expiries.lastAt) > longestPause {
 		return nothingDue
 	}
-	return wire.Deadline(s.clock)
+	return cmp.Or(s.expiries.present, wire.Deadline(s.clock))
 }
 
 // awaitSweep parks a call for a while, with no latch and no memory. It then starts afresh.

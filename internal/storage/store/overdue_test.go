@@ -51,6 +51,7 @@ func TestAnOldClientWaitsForTheSweep(t *testing.T) {
 		read := readOf(op)
 		call := Call{Request: read.Append(nil), FromOldClient: true}
 		// It must not wait while nothing expires.
+		r.expiries.lastAt = time.Time{}
 		r.executeAll([]Call{call}, func(*Call, []byte) {})
 		if r.write(wire.Op{Code: wire.OpAbsent, Key: keyNumber(0)}); r.expiries.lastAt.IsZero() {
 			t.Fatal("an expiry is not noted")

@@ -31,7 +31,9 @@ type expiries struct {
 	first wire.Deadline
 	// swept is the highest Swept since the last freeze.
 	swept wire.Deadline
-	// lastAt is when an Expiry was last applied.
+	// present is from SeeTime.
+	present wire.Deadline
+	// lastAt is when an Expiry was last applied, or a new head may have begun its sweep.
 	lastAt time.Time
 	// sweep is set on a head, once anything has been due.
 	sweep *sweep
