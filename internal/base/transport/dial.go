@@ -60,6 +60,7 @@ func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	shareFairly(conn)
 	tuneStream(conn)
 	if conn = fault.Dialed(newSocket(conn.(*net.TCPConn)), address); !n.Secure() {
 		return conn, nil

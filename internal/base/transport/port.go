@@ -98,6 +98,7 @@ func (p *port) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if a := (&accepted{socket: newSocket(conn), port: p}); p.awaitRoom(a) {
+			shareFairly(conn)
 			return a, nil
 		}
 		_ = conn.Close()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"net"
 	"syscall"
 	"time"
@@ -14,6 +15,15 @@ const resendAfter = 20 * time.Millisecond
 type Packets struct {
 	// Lost counts those that were sent again, and then did not arrive twice. It can fall.
 	Sent, Lost int64
+}
+
+// Queueing returns how much longer than the quickest a round trip now takes, on the connection of the request that ctx belongs to.
+// It is zero where the system does not tell.
+func Queueing(ctx context.Context) time.Duration {
+	if conn, ok := servedOf(ctx); ok {
+		return queueing(conn.place)
+	}
+	return 0
 }
 
 // control runs f on the socket under conn, if there is one that is open.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,8 +16,21 @@ func tuneStream(conn net.Conn) {
 	control(conn, func(fd int) {
 		// The other end does the same, which also makes it acknowledge sooner. Kernels before 6.15 lack the option.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(resendAfter.Microseconds()))
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
 	})
+}
+
+// shareFairly is for every connection, since one with BBR can starve the others on its path.
+func shareFairly(conn net.Conn) {
+	control(conn, func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl) })
+}
+
+func queueing(conn net.Conn) (delay time.Duration) {
+	control(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > info.Min_rtt {
+			delay = time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
+		}
+	})
+	return delay
 }
 
 // CountPackets returns zeros where the system does not tell.

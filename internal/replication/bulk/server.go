@@ -19,6 +19,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
@@ -34,6 +35,11 @@ const (
 	// At a low rate the pieces are smaller, so that this many receivers each get
 	// one in a second. One that waits too long for its piece gives up.
 	piecesPerSecond = 256
+	// TCP would fill the path's buffers, in which the chains' entries wait too. So each piece is held back for a multiple of
+	// what the round trips have risen beyond mostQueueing. longestYield leaves a copy over 1 MB/s in any case.
+	mostQueueing = 20 * time.Millisecond
+	yieldFactor  = 4
+	longestYield = 200 * time.Millisecond
 )
 
 // ReadLog returns one batch of consecutive entries from the start of span, or
@@ -109,6 +115,9 @@ func (t throttled) piece() int { return min(int(t.limiter.Limit())/piecesPerSeco
 func (t throttled) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		n := min(len(p)-written, t.piece())
+		if delay := transport.Queueing(t.ctx); delay > mostQueueing {
+			sleep.For(t.ctx, min(yieldFactor*(delay-mostQueueing), longestYield))
+		}
 		if err = t.limiter.WaitN(t.ctx, n); err == nil {
 			n, err = t.to.Write(p[written : written+n])
 			written += n
