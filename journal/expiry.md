@@ -13,7 +13,7 @@ A trial backend built session locks and expiring mail from a second key and a sw
 | Drop it in a merge | Replicas merge at different moments, so their checksums would differ. Rejected |
 | **The head logs a delete** | Chosen. Guards, digests, holds, backups and the feed need no rule of their own |
 
-A call that reads a due key has it deleted first, so locks are exact even when the sweep is far behind. That costs a trade one comparison for each key that it reads. A member that meets such a key sends the read to the head. It goes by the shard's time, and needs no clock: that time is stale only on an idle shard, whose sweep is not behind.
+A call that reads a due key has it deleted first, so locks are exact even when the sweep is far behind. That costs a trade one comparison for each key that it reads. A member that meets such a key sends the read to the head. It first went by the shard's time alone, which [is stale after an outage](bugs/outage-shows-expired-keys.md).
 
 ## Which clock
 

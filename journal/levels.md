@@ -54,6 +54,20 @@ The same script at ac9a6901, alone on 32 cores and on a disk. No call failed, an
 
 The part `kills` kept every promise in 327,487 calls.
 
+### Calls that failed on starved cores
+
+One run of `upgrade.sh tls` on three crowded cores failed 106 calls, and did not record why. No wait passed 1.9 s, so none ran out of its 10. Its logs have nodes turning calls away for overload, three of them within the worst second, as a rack returned. A client then sheds the calls that it has queued.
+
+The run now prints its errors. Each of these ran once, with the same seed.
+
+| Cores | Failed calls |
+|---|---|
+| Three; two | None |
+| Three, with 6 busy loops during the first step; with 12 | 5,029; 38,738. All were shed by the client, as retryable. None failed in the later steps |
+| With 6, from the new program to itself | 36,440, of which 306 ran out of time |
+
+So starved cores suffice, with no mix of programs. That the 106 were shed is inferred. Every audit passed. These runs came before [the fix for resends](bugs/resends-feed-their-own-queue.md).
+
 ## A jump over levels
 
 A build whose highest level was set to 3 upgraded clusters from level 0 and from level 1. The second found a fault: a node of level 1 that had been away stored the pin of level 3, and then refused its own folder before the service could tell it why. A node now stores no more than it knows.

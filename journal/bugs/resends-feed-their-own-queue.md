@@ -15,6 +15,16 @@ Three nodes took 800 trades and 100 saves a second for 30 s. One node's port had
 | Before | 51,459; 45,486 | Timed out; 2,376 | 10.1; 10.1 | 317; 330 |
 | After | 471; 101 | 2.2; 1.8 | 7.8; 5.6 | 153; 153 |
 
-**Left.** Each new epoch still sends a window once or twice, behind the old epoch's bytes. A snapshot does not give way to the chains on its path.
+**Left.** Each new epoch still sends a window once or twice, behind the old epoch's bytes.
+
+**Copies.** They used the system's BBR beside the streams' CUBIC, and took no notice of their path. Four nodes shared 400 Mbit/s with a deep buffer, and one was drained under 800 trades/s. Each build ran twice, on a crowded machine.
+
+| Copies use | The trades' median, ms | Longest wait, ms | The drain, s |
+|---|---|---|---|
+| BBR | 100, 102 | 587, 447 | 10, 10 |
+| CUBIC | 141, 121 | 565, 436 | 11, 11 |
+| **CUBIC, and pause while their round trips are over 20 ms longer than the quickest** | 81, 74 | 301, 204 | 12, 11 |
+
+So CUBIC alone is a loss there. It is meant for shallow buffers, where BBR ignores the losses that it causes, and I did not try those. A pause of at most 50 ms, in one run, only matched BBR. A path that others keep full slows a copy to about 1 MB/s. The pause has no test.
 
 **Test.** `TestEntriesAreResentOnceForEachLossHoweverLongTheirWay` saw 21 copies without the fix.
