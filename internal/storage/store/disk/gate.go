@@ -54,16 +54,6 @@ type slots struct {
 	behind [hurryAt - deepAt]atomic.Int64
 	// debt is the sum of the gates' debts.
 	debt atomic.Int64
-	// gates counts those that have been made.
-	gates atomic.Int64
-}
-
-// nextLead returns how many layers before deepAt a new gate has its first merge. Shards that flush in
-// step so merge at different times for good, and none waits for a slot until the pressure rises (journal/two-rounds.md).
-func (s *slots) nextLead() int64 {
-	// With this stride any run of gates is spread about evenly.
-	const stride = 7
-	return (s.gates.Add(1) - 1) * stride % (deepAt - compactAt)
 }
 
 func compactionSlots() int64 { return int64(max(2, cores.Count()/3)) }
@@ -110,12 +100,10 @@ type gate struct {
 	runningOut, ranOut atomic.Bool
 	// ordersOnly says that Pebble's own merges are suspended, and staggered that it counts tables. Both are for run.
 	ordersOnly, staggered bool
-	// lead is zero once level 0 has been merged. It is for run too.
-	lead int64
 }
 
 func newGate(baseSize int64, slots *slots) *gate {
-	return &gate{slots: slots, baseSize: baseSize, lead: slots.nextLead(), poked: wake.New(), ended: wake.New(), roomy: wake.New()}
+	return &gate{slots: slots, baseSize: baseSize, poked: wake.New(), ended: wake.New(), roomy: wake.New()}
 }
 
 // read notes reads that would have cost this much in one layer.
@@ -187,7 +175,6 @@ func (g *gate) run(ctx context.Context, db *pebble.DB) {
 		due := g.due(db)
 		if depth := g.depth.Load(); due && g.compact(ctx, db) {
 			if g.measure(db); g.depth.Load() < min(depth, compactAt) {
-				g.lead = 0
 				g.delay.Store(0)
 				g.largest.Store(g.largest.Load() / 2)
 			}
@@ -274,7 +261,7 @@ func (g *gate) due(db *pebble.DB) bool {
 		g.staggered = false
 		mergeFrom(db, manyTables)
 	}
-	return g.reclaiming.Load() || g.staggered || depth < compactAt || depth+g.lead >= deepAt || size >= 2*g.baseSize || g.delay.Load() >= mergeCost*g.baseSize
+	return g.reclaiming.Load() || g.staggered || depth < compactAt || depth >= deepAt || size >= 2*g.baseSize || g.delay.Load() >= mergeCost*g.baseSize
 }
 
 // compact waits for a slot, and reports whether it then ran a compaction to its end.
