@@ -84,6 +84,15 @@ Release 0.2.0, with `NODE_CORES=4`: three runs each in turn, 4 s at the peak. Th
 
 Bare Pebble with sync on four cores does 68,000 trades/s (`DRIVER_CORES=0-3 peers/run.sh pebble 1 8,1,1024,0`). Three replicas do 13 times that.
 
+**[One shard](../docs/performance.md#one-shard) now does half of that,** and under half of those gets. The loss seems older than release 0.5.0, and its cause is not known. In two runs each on a crowded machine, a node with one replica took these µs of CPU:
+
+| Release | A trade | A get |
+|---|---|---|
+| 0.2.0 | 4.1, 3.4 | 0.44, 0.52 |
+| 0.4.0 | 5.2, 5.9 | 1.32, 1.24 |
+| 0.5.0 | 6.4, 6.5 | 1.16, 1.22 |
+| After it | 6.3, 6.7 | 1.21, 1.28 |
+
 ## Reads and other interfaces
 
 Release 0.2.0, in single runs of 4 s unless several are listed.
