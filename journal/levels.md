@@ -66,7 +66,7 @@ The run now prints its errors. Each of these ran once, with the same seed.
 | Three, with 6 busy loops during the first step; with 12 | 5,029; 38,738. All were shed by the client, as retryable. None failed in the later steps |
 | With 6, from the new program to itself | 36,440, of which 306 ran out of time |
 
-So starved cores suffice, with no mix of programs. That the 106 were shed is inferred. Every audit passed. These runs came before [the fix for resends](bugs/resends-feed-their-own-queue.md).
+So starved cores suffice, with no mix of programs. That the 106 were shed is inferred. Every audit passed. These runs came before [the fix for resends](bugs/resends-feed-their-own-queue.md). With it, one run of the last row failed no call, and the longest wait was 5.2 s. So resends may have had a part.
 
 ## A jump over levels
 
