@@ -51,6 +51,8 @@ The model had only ever had constant loads. Once it had others, it showed four c
 The price is evenness. The first table's rows now end at 1.12, 1.18 and 1.00 in bytes, and 1.17, 1.14 and 1.00 in work. A cluster whose total never holds still is evened by counts alone.
 The 120 machines logged no weights, so that these were the causes there is an inference from the times of the waves.
 
+The readings also spanned half a grace period at first. With a grace of 3 s they were an eighth of a second apart, and a busy cluster moved shards for ever and was never whole. They now always span 150 s.
+
 ## Left out
 
 Nodes count as having equal cores. A head that takes over in a failover is still chosen by counts.

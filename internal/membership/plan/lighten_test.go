@@ -21,7 +21,7 @@ type traffic struct {
 const quickGrace = 12 * time.Second
 
 func newTraffic(t *testing.T, nodes, racks, shards int) *traffic {
-	w := newWorld(t, nodes, racks, shards, Options{StandInGrace: quickGrace})
+	w := newWorld(t, nodes, racks, shards, Options{StandInGrace: quickGrace, WeighOver: quickGrace / 2})
 	return &traffic{w, make([]int64, shards), make([]int64, shards), func(*machine) int64 { return 2e12 }}
 }
 
@@ -216,6 +216,14 @@ func TestReadingsThatWaverMoveNextToNothing(t *testing.T) {
 	tr.settle()
 	changes := tr.noisy(rand.New(rand.NewPCG(1, 1)), 100, 1, 1, 0.1)
 	tr.want(changes <= len(tr.machines)/3, "%d chains changed", changes)
+}
+
+func TestAShortGracePeriodMakesNoSpikeCount(t *testing.T) {
+	tr := newTraffic(t, 12, 4, 60)
+	tr.world = newWorld(t, 12, 4, 60, Options{StandInGrace: 3 * time.Second})
+	tr.addRealms("realm", 100, 0.8, 300e9, 40_000)
+	changes := tr.changesIn(time.Minute)
+	tr.want(changes == 0, "%d chains changed", changes)
 }
 
 func TestNoShardMovesForItsWeightWhileARackIsAway(t *testing.T) {

@@ -17,6 +17,8 @@ type Options struct {
 	// StandInGrace is how long a shard waits for a node to return before it is
 	// rebuilt elsewhere.
 	StandInGrace time.Duration
+	// WeighOver is the time over which shards are weighed. It must be long beside a move, which disturbs the readings.
+	WeighOver time.Duration
 	// FirstNodes is how many nodes the first placement waits for. With zero, or
 	// if some never come, it waits until nodes have stopped arriving.
 	FirstNodes int
@@ -30,6 +32,7 @@ type Options struct {
 func (o Options) WithDefaults() Options {
 	o.Detection = o.Detection.WithDefaults()
 	o.StandInGrace = cmp.Or(o.StandInGrace, 5*time.Minute)
+	o.WeighOver = cmp.Or(o.WeighOver, 150*time.Second)
 	o.Rebuilds = cmp.Or(o.Rebuilds, 2)
 	return o
 }

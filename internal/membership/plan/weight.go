@@ -8,7 +8,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// A shard's weight is what it has had in three of four readings, which span half a grace period.
+// A shard's weight is what it has had in three of four readings, which span Options.WeighOver.
 // So a spike or a failover changes none. While the whole cluster's load rises or falls, it reaches
 // the shards at different moments, so the weights stand until it is steady again (journal/even-machines.md).
 const (
@@ -100,7 +100,7 @@ func (s *shard) lasting(ages []int) weight {
 
 // takeReadings takes one of each shard, if that is due.
 func (p *Planner) takeReadings() {
-	if p.now < p.readAt+p.options.StandInGrace/2/weightReadings {
+	if p.now < p.readAt+p.options.WeighOver/weightReadings {
 		return
 	}
 	var total burden
