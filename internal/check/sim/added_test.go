@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/base/cluster"
 )
 
 func growingSettings() settings {
@@ -61,5 +63,26 @@ func TestAnAddedShardThatNeverOpenedIsRecoveredTwiceWithNoWord(t *testing.T) {
 			s.outage(n, true, tick)
 		}
 		s.settle()
+	})
+}
+
+// The joiners' new runs are in no chain with the dead node, so they neither accuse it nor may vouch for it.
+func TestADeadNodeIsDownAlthoughItsJoinersHaveRestarted(t *testing.T) {
+	t.Parallel()
+	calm := calmSettings(5, 3, 1)
+	calm.cluster.MinCopies = 3
+	playWith(t, calm, func(s script) {
+		s.write()
+		for _, n := range s.members()[1:] {
+			s.stop(n, true)
+		}
+		s.await("a chain of one full member", func() bool { return len(s.config.FullMembers()) == 1 })
+		dead := s.members()[0]
+		s.failService(nil, tick)
+		for _, n := range s.members()[1:] {
+			s.outage(n, true, tick)
+		}
+		s.stop(dead, true)
+		s.await("the node's being down", func() bool { return s.service.wholeMap().Nodes[dead.name].State == cluster.NodeDown })
 	})
 }

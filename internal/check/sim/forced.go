@@ -247,6 +247,18 @@ func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 	}
 }
 
+// followSecondAdding takes a shard that a rebuild has forgotten, and that is added again, for one that is recovered from nothing.
+func (w *world) followSecondAdding(s *shard, r plan.ShardRecord) {
+	for _, n := range w.nodes {
+		if c := n.disk.copyOf(s); c != nil && c.history.Promised > 0 && !n.declaredDestroyed {
+			w.failf("shard %d is added again, although %s has a copy", s.id, n.name)
+		}
+	}
+	r.Config.Epoch, r.Config.Recovery = r.Config.Origin, &cluster.Recovery{Assembly: &cluster.Assembly{}}
+	s.noteDoubt(&r)
+	w.followAssembly(s, &r)
+}
+
 // lastCommitted returns the last entry of an assembly that has ever committed.
 func (s *shard) lastCommitted(a *cluster.Assembly) cluster.Position {
 	last := a.End

@@ -126,6 +126,9 @@ func (w *world) observeRecord(r *plan.ShardRecord) {
 			w.followAssembly(s, r)
 		}
 	}
+	if s.beyond && r.Config.Epoch == 0 && s.committed() > 0 {
+		w.followSecondAdding(s, *r)
+	}
 	w.observeEvidence(s, r)
 	for _, a := range r.Alarms {
 		n := w.byName[a.Node]

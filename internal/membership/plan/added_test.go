@@ -50,3 +50,16 @@ func TestANodeThatWasCalledDestroyedKeepsItsCopyOfAShardThatIsAddedAgain(t *test
 		})
 	}
 }
+
+// The node had made the shard's folder, and logged nothing of it, when the service was lost.
+func TestAReportFromBeforeAShardIsAddedCounts(t *testing.T) {
+	w := newWorld(t, 4, 4, 1, Options{})
+	for _, m := range w.machines {
+		m.copies[1] = &replica{}
+		w.report(m, cluster.Report{Shard: 1})
+	}
+	w.addShard()
+	w.await(time.Minute, "only the chain has copies", func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.copies[1] != nil && !slices.Contains(w.chain(1), m) })
+	})
+}

@@ -23,7 +23,10 @@ func (p *Planner) neighbours(name cluster.NodeName) (others []*detect.Node) {
 	for _, id := range n.shards {
 		if s := p.shards[id]; s.record.Config.Index(n.Peer) >= 0 {
 			for _, m := range without(s.members, n) {
-				others = append(others, m.health)
+				// A member that has restarted watches nobody in this chain.
+				if s.record.Config.Index(m.Peer) >= 0 {
+					others = append(others, m.health)
+				}
 			}
 		}
 	}

@@ -183,3 +183,14 @@ func TestADatabaseThatItsLogFollowsIsOfTheSameHistory(t *testing.T) {
 		}
 	}
 }
+
+// Epoch 7 never opened, and nor did the chain that a restarted service built on it.
+func TestASecondRecoveryWithASurvivorDoubtsNoMoreThanTheFirst(t *testing.T) {
+	for first, doubted := range map[cluster.Position]bool{entry(7, 39): false, entry(6, 30): true} {
+		r := ShardRecord{Config: cluster.Config{Epoch: 901, Follows: 6}, Rifts: Rifts{{End: first, Until: 900}}}
+		r.follow(ending{table: cluster.EpochTable{entry(6, 20)}, end: entry(6, 28)}, &tally{survivor: true})
+		if (r.Rifts.around(entry(6, 38)) != nil) != doubted || r.Rifts.around(entry(7, 40)) == nil {
+			t.Errorf("after a rift from %v, the rifts are %v", first, r.Rifts)
+		}
+	}
+}

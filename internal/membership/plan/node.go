@@ -261,10 +261,10 @@ func (p *Planner) Access(id cluster.ShardID) cluster.Access { return p.shards[id
 func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report) {
 	p.advance(now)
 	n := p.registered(peer)
-	if n == nil || int(r.Shard) >= len(p.shards) {
+	if n == nil || r.Shard >= cluster.MaxShards {
 		return
 	}
-	s := p.shards[r.Shard]
+	s := p.shardOrAwaited(r.Shard)
 	before, _ := s.report(n)
 	s.reports = slices.DeleteFunc(s.reports, func(old report) bool { return old.from == n || old.stale() })
 	s.reports = append(s.reports, report{Report: r, from: n, session: n.session})
@@ -274,7 +274,7 @@ func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report)
 	if r.Committed.Epoch == s.record.Config.LastOpened() {
 		s.committed = later(s.committed, r.Committed)
 	}
-	if !r.OnlyAdvances(before) {
+	if !r.OnlyAdvances(before) && int(s.id) < len(p.shards) {
 		p.touch(s)
 	}
 }

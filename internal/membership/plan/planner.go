@@ -45,7 +45,9 @@ type Planner struct {
 	ring   []*node
 	random *rand.Rand
 	shards []*shard
-	racks  racks
+	// awaited has the shards that nodes have reported on, and that have not been added.
+	awaited map[cluster.ShardID]*shard
+	racks   racks
 	// mark tells the current pick's marked nodes from those of earlier ones.
 	mark int
 
@@ -79,8 +81,8 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		behind:   state.behind,
 		options:  options.WithDefaults(),
 		nodes:    map[cluster.NodeName]*node{},
-		removals: map[cluster.ID]cluster.Removals{},
-		random:   rand.New(rand.NewPCG(uint64(state.version), 0)),
+		awaited:  map[cluster.ShardID]*shard{}, removals: map[cluster.ID]cluster.Removals{},
+		random: rand.New(rand.NewPCG(uint64(state.version), 0)),
 	}
 	p.detector, p.clock, p.clockOffset = p.newDetector(now), state.clock, state.clock-now
 	p.ledFrom = p.clock
@@ -129,7 +131,8 @@ func (p *Planner) advance(now time.Duration) {
 func (p *Planner) sync() {
 	if p.synced != p.state.version {
 		for i := len(p.shards); i < p.state.ShardCount(); i++ {
-			p.shards = append(p.shards, &shard{id: cluster.ShardID(i), record: &ShardRecord{}})
+			p.shards = append(p.shards, p.shardOrAwaited(cluster.ShardID(i)))
+			delete(p.awaited, cluster.ShardID(i))
 		}
 		for _, v := range p.state.nodes.after(p.synced) {
 			p.adopt(v.Record)
@@ -229,4 +232,15 @@ func (p *Planner) wake() {
 		s.sleeping = p.now < s.dueAt && s.dueAt != never
 		return !s.sleeping
 	})
+}
+
+// shardOrAwaited keeps the reports on a shard that a rebuild has forgotten, for when it is added again.
+func (p *Planner) shardOrAwaited(id cluster.ShardID) *shard {
+	if int(id) < len(p.shards) {
+		return p.shards[id]
+	}
+	if p.awaited[id] == nil {
+		p.awaited[id] = &shard{id: id, record: &ShardRecord{}}
+	}
+	return p.awaited[id]
 }

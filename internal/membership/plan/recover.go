@@ -136,7 +136,12 @@ func (r *ShardRecord) follow(e ending, t *tally) {
 		for _, opening := range r.unproven(e, t) {
 			r.Rifts = r.Rifts.after(ending{table: e.table, end: previous(e.table, opening)}, opening.Epoch)
 		}
-		r.Rifts, r.Passed = r.Rifts.after(e, r.Config.Epoch+1), nil
+		from := e
+		// A running member proves the end of the last open epoch, so a rift that lies beyond that is not widened.
+		if beyond := (cluster.Position{Epoch: r.Config.LastOpened() + 1}); t.survivor && !t.forced && before.around(beyond) == nil {
+			from.end = later(e.end, beyond)
+		}
+		r.Rifts, r.Passed = r.Rifts.after(from, r.Config.Epoch+1), nil
 	}
 	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool {
 		return a.Write.Seq <= e.end.Seq && e.table.Has(a.Write) || before.around(a.Write) != nil && r.Rifts.around(a.Write) == nil
