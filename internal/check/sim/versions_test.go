@@ -37,7 +37,8 @@ func (s script) failTargetAt(step int) {
 	s.heads = s.heads[len(s.heads)-1:]
 	s.orderMove(s.shard, server.MoveOrder{Begin: &cluster.Ownership{HashRange: cluster.HashOfBytes(s.shard.partitions[1]).Alone(), Shard: 1}})
 	reached := func() bool { return len(target.executed) >= start+step || s.now > end }
-	s.tap = func(envelope) bool { return reached() }
+	// A session with the service loses nothing unless it breaks.
+	s.tap = func(e envelope) bool { return e.message != nil && reached() }
 	s.await("the step", reached)
 	target.propose(head)
 	s.runFor(5 * ms)
