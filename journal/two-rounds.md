@@ -19,11 +19,11 @@ The throwaway wrote rounds on threads of their own, which may interrupt others a
 
 **This host's disk was poor.** It could not sustain the last three rates, it stalled for seconds at the first, and calls failed in all but the third. So the table rules out a large gain, and not a small one.
 
-The wait for earlier rounds stayed about half of a slow trade's time: 11 ms of 24 with two in flight, against 17 of 39. When the device's one queue stalls, a second round joins it within a millisecond, and later trades wait for that.
+The wait for earlier rounds stayed about half of a slow trade's time: in the third row, 11 ms of 25 with two in flight, against 17 of 41. I take it that a second round soon joins the device's stalled queue, and later trades wait for that one.
 
 **It is not built.** It would also cost safety. Now any valid record proves that all earlier rounds were synced, so damage to them is never taken for a torn end. With two in flight that proof comes a round later.
 
-My wrong guess was that a pinned loop, which cannot interrupt others, waits for its core after each trip to the disk. The second and last columns show nothing of that.
+My wrong guess was that a pinned loop, which cannot interrupt others, waits for its core after each trip to the disk. Neither a thread of its own nor leave to interrupt showed that.
 
 ## The period of a busy node
 | In memory: CPU µs a trade; p50; p99 | 400 µs | **600** | 800 |
@@ -44,13 +44,17 @@ Small players ran on fresh clusters, the two periods in turn, for 2 s in each ca
 | 1,000 of them, with 32 clients | 263, 327, 351 | 331, 314, 337 |
 | `--via stream --in-flight 4000` | 275, 352, 361 | 396, 378, 403 |
 
-**It is now 600 µs.** That saves 2 to 13% of the CPU, and adds up to 0.6 ms to the median. The p99 is within the noise. Unlike the throwaway's, it grows with the calls in progress no faster than before, so 64 callers who wait still have no clock.
+**It is now 600 µs.** That saves 2 to 15% of the CPU, and adds up to 0.6 ms to the median. The p99 is within the noise. Unlike the throwaway's, it grows with the calls in progress no faster than before, so 64 callers who wait still have no clock.
 
 Tried beside it, and not kept: three seats (50 µs against 49), a helper after 100 µs instead of 30 (47 against 49 in one run, but wide clusters were not tried), and jobs that give way as often in debt as out of it (nothing).
 
 ## Logins' garbage
 A page of a scan kept its pooled buffer only if it filled half of it. Once a long scan had grown those buffers, every login's page was copied to fresh memory instead. That was 42% of all that a node allocated at 60,000 trades/s, and is now none: the copy goes to a reused buffer of its size.
 Collections come that much more seldom. Its gain in the p99 was not timed.
+
+## Merges that fall due together
+Shards flush in step, so their level 0 gets deep at the same time. I took that for the second in which the nodes fell behind, and gave each database its first merge at another depth (commit 0e1fd2de).
+On one node at 70,000 trades/s, merges had come in phases of 20 to 30 s, with at most 16% of a core in any 2 s. Staggered, they ran nearly always, with at most 14%. The pace already spreads them, so it is not kept.
 
 ## Where the CPU goes
 In memory at 240,000/s, as percent of the twelve cores: applying 12, executing 11, idle 10, sockets 9, parcels 7, merges 7, collection 6, gets 6, flushes 5, the rest of the store 5, drafts 4, the transport 3, and SHA-256 3.
