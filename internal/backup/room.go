@@ -9,7 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/quota"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store"
@@ -28,6 +31,8 @@ const (
 // room bounds what backups, exports and restores hold on a node.
 type room struct {
 	scans chan struct{}
+	// packing bounds the pieces that are being filled. The pace alone would let them take every core at once, and then all upload together.
+	packing *semaphore.Weighted
 
 	mu sync.Mutex
 	// cuts has the host of the command behind each cut.
@@ -37,8 +42,8 @@ type room struct {
 
 func newRoom() *room {
 	return &room{
-		scans: make(chan struct{}, quota.OpenFiles().Scans()),
-		cuts:  map[cluster.ShardID][]string{}, steps: map[cluster.ShardID]chan struct{}{},
+		scans: make(chan struct{}, quota.OpenFiles().Scans()), packing: semaphore.NewWeighted(int64(max(cores.Count()/2, 2))),
+		cuts: map[cluster.ShardID][]string{}, steps: map[cluster.ShardID]chan struct{}{},
 	}
 }
 

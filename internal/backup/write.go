@@ -209,6 +209,10 @@ func (s *server) withScan(ctx context.Context, cut *store.KeptCut, scan func() e
 	if err := cut.Await(ctx); err != nil {
 		return err
 	}
+	if err := s.room.packing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.room.packing.Release(1)
 	if err := s.room.awaitScan(ctx); err != nil {
 		return err
 	}
