@@ -25,6 +25,10 @@ Three nodes took 800 trades and 100 saves a second for 30 s. One node's port had
 | CUBIC | 141, 121 | 565, 436 | 11, 11 |
 | **CUBIC, and pause while their round trips are over 20 ms longer than the quickest** | 81, 74 | 301, 204 | 12, 11 |
 
-So CUBIC alone is a loss there. It is meant for shallow buffers, where BBR ignores the losses that it causes, and I did not try those. A pause of at most 50 ms, in one run, only matched BBR. A path that others keep full slows a copy to about 1 MB/s. The pause has no test.
+So CUBIC alone is a loss there. It is meant for shallow buffers, where BBR ignores the losses that it causes, and I did not try those. A pause of at most 50 ms, in one run, only matched BBR. A path that others keep full slows a copy to about 1 MB/s.
 
-**Test.** `TestEntriesAreResentOnceForEachLossHoweverLongTheirWay` saw 21 copies without the fix.
+On 120 machines under load, copies did not crawl. Without the pause, 311 snapshots took a median of 10.5 s and at most 46. With it, 44 took 9.8 s and at most 21. These are two runs with different faults and about as much data, and the logs do not give each copy's size.
+
+The pause was at first as long for a small write as for a whole piece. So each file's header cost one, and the least `--copy-rate` would have left 20 kB/s. It now follows the bytes.
+
+**Test.** `TestEntriesAreResentOnceForEachLossHoweverLongTheirWay` saw 21 copies without the fix. `TestACopyYieldsToAQueueButKeepsAMegabyteASecond` covers the pause, but not the reading of the round trips.

@@ -197,7 +197,7 @@ func TestASlowSourceIsNotTakenForASilentOne(t *testing.T) {
 					heard = time.Now()
 					return len(p), nil
 				})
-				_, _ = throttled{t.Context(), receiver, s.limiter}.Write(make([]byte, 1<<20))
+				_, _ = throttled{t.Context(), receiver, s.limiter, queueOf(0)}.Write(make([]byte, 1<<20))
 			})
 		}
 		if copies.Wait(); starved.Load() > 0 {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -30,7 +31,7 @@ func copyOver(t *testing.T, source *rate.Limiter, size int, g *gauge, link func(
 				sent += len(part)
 			}
 			return len(p), nil
-		})), source}.Write(make([]byte, size))
+		})), source, queueOf(0)}.Write(make([]byte, size))
 		to.CloseWithError(err)
 	})
 	n, err := io.Copy(io.Discard, &pieceReader{ReadCloser: from, gauge: g})
@@ -42,6 +43,34 @@ func copyOver(t *testing.T, source *rate.Limiter, size int, g *gauge, link func(
 
 func limitedTo(bytesPerSecond int64) *rate.Limiter {
 	return NewServer(nil, nil, nil, bytesPerSecond).limiter
+}
+
+func queueOf(delay time.Duration) func(context.Context) time.Duration {
+	return func(context.Context) time.Duration { return delay }
+}
+
+func TestACopyYieldsToAQueueButKeepsAMegabyteASecond(t *testing.T) {
+	const size = 2_000_000 // which the limiter lets through at once
+	for _, c := range []struct {
+		rate  int64
+		write int
+	}{{320 << 20, size}, {320 << 20, 1000}, {1 << 20, size}} {
+		synctest.Test(t, func(t *testing.T) {
+			behind := func(queue time.Duration) time.Duration {
+				began, out := time.Now(), throttled{t.Context(), io.Discard, limitedTo(c.rate), queueOf(queue)}
+				for part := range slices.Chunk(make([]byte, size), c.write) {
+					if _, err := out.Write(part); err != nil {
+						t.Fatal(err)
+					}
+				}
+				return time.Since(began)
+			}
+			short, long, endless := behind(mostQueueing), behind(2*mostQueueing), behind(time.Hour)
+			if short != 0 || long == 0 || endless <= long || endless > 2*time.Second {
+				t.Errorf("%+v: 2 MB took %v behind a short queue, %v behind a long one and %v behind an endless one", c, short, long, endless)
+			}
+		})
+	}
 }
 
 func TestASourceThatServesManyCopiesIsNotTakenForATrickle(t *testing.T) {

@@ -35,8 +35,8 @@ const (
 	// At a low rate the pieces are smaller, so that this many receivers each get
 	// one in a second. One that waits too long for its piece gives up.
 	piecesPerSecond = 256
-	// TCP would fill the path's buffers, in which the chains' entries wait too. So each piece is held back for a multiple of
-	// what the round trips have risen beyond mostQueueing. longestYield leaves a copy over 1 MB/s in any case.
+	// TCP would fill the path's buffers, in which the chains' entries wait too. So each burst's worth of bytes is held back for
+	// a multiple of what the round trips have risen beyond mostQueueing. longestYield leaves a copy over 1 MB/s in any case.
 	mostQueueing = 20 * time.Millisecond
 	yieldFactor  = 4
 	longestYield = 200 * time.Millisecond
@@ -97,7 +97,7 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	body, out := Batch{entries, s.disk().Shards[shard]}.encode(), throttled{r.Context(), inPieces(w), s.limiter}
+	body, out := Batch{entries, s.disk().Shards[shard]}.encode(), throttled{r.Context(), inPieces(w), s.limiter, transport.Queueing}
 	// With a length the receiver sees each byte as it comes, and takes no slow link for a silent one.
 	pieces := (len(body) + out.piece() - 1) / out.piece()
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)+pieces*pieceHead))
@@ -105,9 +105,10 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 }
 
 type throttled struct {
-	ctx     context.Context
-	to      io.Writer
-	limiter *rate.Limiter
+	ctx      context.Context
+	to       io.Writer
+	limiter  *rate.Limiter
+	queueing func(context.Context) time.Duration
 }
 
 func (t throttled) piece() int { return min(int(t.limiter.Limit())/piecesPerSecond+1, burst) }
@@ -115,8 +116,8 @@ func (t throttled) piece() int { return min(int(t.limiter.Limit())/piecesPerSeco
 func (t throttled) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		n := min(len(p)-written, t.piece())
-		if delay := transport.Queueing(t.ctx); delay > mostQueueing {
-			sleep.For(t.ctx, min(yieldFactor*(delay-mostQueueing), longestYield))
+		if delay := t.queueing(t.ctx); delay > mostQueueing {
+			sleep.For(t.ctx, min(yieldFactor*(delay-mostQueueing), longestYield)*time.Duration(n)/burst)
 		}
 		if err = t.limiter.WaitN(t.ctx, n); err == nil {
 			n, err = t.to.Write(p[written : written+n])

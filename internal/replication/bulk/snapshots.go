@@ -112,7 +112,7 @@ func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *co
 	if err := errors.Join(binary.Write(out, binary.BigEndian, o.snapshotHeader), out.flush()); err != nil {
 		return err
 	}
-	return o.checkpoint.Send(ctx, throttled{ctx, inPieces(out), s.limiter}, from)
+	return o.checkpoint.Send(ctx, throttled{ctx, inPieces(out), s.limiter, transport.Queueing}, from)
 }
 
 // take gives a snapshot to a new request, and ends the one before. It returns nil if there is none with that ID.
