@@ -130,3 +130,24 @@ No check of these runs found a write lost or doubled, a wrong answer, or a node 
 Two runs with TLS at its default rate, half of the peak, gave no verdict. At 1e178fed it chose 260,000 trades/s on a calm machine, which other work then filled. It was stopped with 60 GB on the disk.
 At 314b7075 it chose 345,000 on 26 calm cores, with its files in memory. The chains were not whole between the first five flaps. Three minutes into the rack's last absence the logs had 79 GB and
 the databases 29, and the kernel ended the run for want of memory. Each node keeps what its absent peers have missed, and 120 of them shared one file system. The next run needs more room, or the targets' `--rate`.
+
+By arithmetic that is the scenario's data. Each trade leaves an ID on three replicas for an hour. A run at 20,000 trades/s ended with 4.0 GB of databases, or 98 bytes for each, and the 29 GB are 83 for each one offered.
+The logs had 0.9 GB on each live node. A node keeps to an eighth of the free space, which bounds nothing when 90 of them count the same space.
+
+## Why targets were missed
+
+The suite ran with TLS on 8 cores of its own. The comparisons with 0.5.0 are one or two runs of each build, on three cores of a crowded machine and at lower rates. They can show only gross differences.
+
+| Miss | Cause | 0.5.0 beside the new build |
+|---|---|---|
+| `rack-flap` gave up on the rebuild | [A bug](bugs/grace-on-a-standing-clock.md), now fixed | The same code |
+| Six slow nodes or links were not named, on a crowded machine | All were named on cores of their own. One wait of over 10 ms on a third of the nodes is a strain, which lifts the limit to 160 ms or more for seconds | Both missed a link of 20 ms, and named a node 7 to 8 s late |
+| `slow`: 15 and 18 epochs with no fault | In the first, placement reordered whole chains. The target now leaves out just those epochs | It has no such placement |
+| `slow`: a freeze cost 313 ms | Not found. The stand-ins had their roles after 92 ms | 278 against 260 ms |
+| `crash`: one cut of three cost 789 ms | Not found | Not run |
+| `disk-stall`: 545 and 870 ms at 242,000 trades/s | Probably a node's own writes. They were 30 MB/s at 89,000, so about 80 here, which excuse half a second, and more after the peak | 321 and 564 against 507 and 352 ms |
+| `disk-stall`: a p99 of 28 ms, not 10 | The calm one was 22 to 27 | Both missed it |
+| `overload`: 79% of the peak, and refusals with a p99 of 426 ms | Probably the load's own lateness, which counts as a wait. On three cores the median refusal takes just the second to which that is limited | 69% against 67 and 73% |
+| `leader-flap`: 1.6 to 7.6 s, and trades turned away | The cuts follow without a rest and fill half the time, at half the peak | Longest 10.0 and 7.7 s, against 4.8 and 5.8 |
+
+I left the strain as it is. Lasting waits would be a sharper sign of it, but on real machines weak nodes were replaced while their peers had only such single waits.
