@@ -10,6 +10,8 @@ const (
 	// periodPerStream is for one core. It is about twice what a stream's two packets cost.
 	periodPerStream = 50 * time.Microsecond
 	longestPeriod   = time.Millisecond
+	// seatedPeriod is the longest with several seats. Those have their cores anyway, and lengthen a round as far as its tasks need.
+	seatedPeriod = 750 * time.Microsecond
 	// busyPeriod is the least for a busy node, whose steps and syncs gain from a clock however few streams it has (journal/two-rounds.md).
 	busyPeriod = 600 * time.Microsecond
 	// A shorter period would gather too little to pay for the clock.
@@ -30,10 +32,10 @@ const (
 
 // pace follows the mean weight of the calls in progress.
 type pace struct {
-	cores  int
-	busy   bool
-	at     time.Time
-	weight float64
+	cores, seats int
+	busy         bool
+	at           time.Time
+	weight       float64
 }
 
 // next takes the weight of the calls that have been in progress since the last round. It
@@ -44,6 +46,9 @@ func (p *pace) next(now time.Time, weight, streams int) time.Duration {
 	counted := float64(min(weight, 2*fullPeriodWeight))
 	p.at, p.weight = now, p.weight+part*(counted-p.weight)
 	full := min(time.Duration(streams)*periodPerStream/time.Duration(max(p.cores, 1)), longestPeriod)
+	if p.seats > 1 {
+		full = min(full, seatedPeriod)
+	}
 	period := time.Duration(float64(full) * min(p.weight/fullPeriodWeight, 1))
 	if p.busy {
 		period = max(period, time.Duration(float64(busyPeriod)*min(p.weight/busyPeriodWeight, 1)))

@@ -121,6 +121,12 @@ func (p *poller) nap(longest time.Duration) cause {
 	return causeOf(events[:n])
 }
 
+// glance is a nap of no time.
+func (p *poller) glance() cause {
+	var events [2]unix.EpollEvent
+	return causeOf(ready(p.seated, events[:]))
+}
+
 // canNap is false before Linux 5.11, and under a filter that does not know the call.
 var canNap = sync.OnceValue(func() bool {
 	_, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, ^uintptr(0), 0, 0, 0, 0, 0)

@@ -28,6 +28,9 @@ const helpAfter = 200 * time.Microsecond
 // longestRound is how long a round lasts at most without a clock, while its loops are too busy to hear the sockets.
 const longestRound = 300 * time.Microsecond
 
+// mostPeriods bounds a clocked round likewise.
+const mostPeriods = 3
+
 // longestRun is how long a loop works before it lets other goroutines run. The
 // runtime would take its thread only after 10 ms, and in the middle of a task.
 const longestRun = 2 * time.Millisecond
@@ -182,12 +185,12 @@ func (p *Pool) work(l *loop, why cause) bool {
 	return false
 }
 
-// roundIsOverLocked gives a clocked round a second period for the tasks that it has left. Those are mostly its
+// roundIsOverLocked gives a clocked round more periods for the tasks that it has left. Those are mostly its
 // writes, which would otherwise wait behind all of the next round's reads.
 func (p *Pool) roundIsOverLocked(l *loop, now time.Time) bool {
 	lasted := now.Sub(p.began)
 	if p.hasTasksLocked() {
-		return lasted >= cmp.Or(2*p.period, longestRound)
+		return lasted >= cmp.Or(mostPeriods*p.period, longestRound)
 	}
 	return l.seat != nil && p.period > 0 && lasted >= p.period
 }

@@ -226,6 +226,9 @@ func TestOnlyManyCallsOnManyStreamsAreClocked(t *testing.T) {
 	if p.busy = true; after(1000*CallWeight, 4) != busyPeriod || after(64*AwaitedCallWeight, 4) != 0 {
 		t.Error("a busy node with few streams must have a clock, unless its callers wait")
 	}
+	if p.seats = 2; after(1000*CallWeight, 1000) != seatedPeriod || after(1000*CallWeight, 4) != busyPeriod {
+		t.Error("several seats must shorten the longest period, and no other")
+	}
 	after(10000, 1000)
 	if period := p.next(now.Add(time.Second), CallWeight, 1000); period != 0 {
 		t.Errorf("after an idle second the period for a lone call is %v", period)

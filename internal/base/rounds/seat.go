@@ -18,6 +18,8 @@ const (
 	standbyAfter = 3 * longestPeriod
 	// seatsApart is how much later each further loop wakes for a round. By then the first has found the tasks.
 	seatsApart = 30 * time.Microsecond
+	// lingerFor is how long a loop without a clock keeps looking for events before its nap. That is about what it costs to wake an idle core.
+	lingerFor = 80 * time.Microsecond
 	// longestNap bounds how long a loop keeps a seat that is no longer offered.
 	longestNap = 100 * time.Millisecond
 	// A seated loop needs a second thread to let other goroutines run, so it does that seldom, and if it can before a nap.
@@ -45,7 +47,8 @@ func (p *Pool) SetLoad(load Load) {
 	if !slices.Equal(load.Cores, p.allowed) {
 		p.allowed, p.seats = load.Cores, nil
 	}
-	p.pace.busy, p.seats = load.Busy, p.seats[:min(len(p.seats), load.Seats)]
+	p.pace.busy, p.pace.seats = load.Busy, load.Seats
+	p.seats = p.seats[:min(len(p.seats), load.Seats)]
 	for _, core := range load.Cores[len(p.seats):load.Seats] {
 		p.seats = append(p.seats, &seat{core: core})
 	}
@@ -85,15 +88,20 @@ func (p *Pool) routeLocked() {
 
 // napLocked has a seated loop wait for the next round, or for a call. It lets go of the lock meanwhile.
 func (p *Pool) napLocked(l *loop, now time.Time) (why cause) {
-	until := now.Add(longestNap)
+	until, linger := now.Add(longestNap), lingerFor
 	if p.period > 0 {
-		until = p.began.Add(p.period + time.Duration(p.napping)*seatsApart)
+		until, linger = p.began.Add(p.period+time.Duration(p.napping)*seatsApart), 0
 	}
 	p.working--
 	p.napping++
 	p.mu.Unlock()
 	l.giveWayAfter(seatedRun, now)
-	why = p.poller.nap(min(time.Until(until), longestNap))
+	for why == 0 && time.Since(now) < linger {
+		why = p.poller.glance()
+	}
+	if why == 0 {
+		why = p.poller.nap(min(time.Until(until), longestNap))
+	}
 	p.mu.Lock()
 	p.napping--
 	p.working++
