@@ -84,7 +84,7 @@ Release 0.2.0, with `NODE_CORES=4`: three runs each in turn, 4 s at the peak. Th
 
 Bare Pebble with sync on four cores does 68,000 trades/s (`DRIVER_CORES=0-3 peers/run.sh pebble 1 8,1,1024,0`). Three replicas do 13 times that.
 
-**[One shard](../docs/performance.md#one-shard) now does half of that,** and under half of those gets. The loss seems older than release 0.5.0, and its cause is not known. In two runs each on a crowded machine, a node with one replica took these µs of CPU:
+**[One shard](../docs/performance.md#one-shard) now does half of that,** and under half of those gets. The loss seems older than release 0.5.0. In a profile, the fair backlog took about half of a hot get's CPU, and regrowing its ring whenever it has emptied a fifth. It took 15% of a hot trade's, whose other costs were spread evenly. In two runs each on a crowded machine, a node with one replica took these µs of CPU:
 
 | Release | A trade | A get |
 |---|---|---|
