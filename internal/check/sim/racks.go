@@ -35,12 +35,9 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 }
 
 // rememberMap is left out of drills, whose service never loses its state.
-func (p *process) rememberMap(b cluster.Binding) {
-	if state := p.service.state; !p.timed && !p.stateLost && state.Binding() == b {
-		d, whole := &p.node.disk, p.service.wholeMap()
-		d.racks = cluster.CountRacks(maps.Values(whole.Nodes), d.racks)
-		d.removals, _ = d.removals.After(whole)
-	}
+func (d *disk) rememberMap(m *cluster.Map) {
+	d.racks = cluster.CountRacks(maps.Values(m.Nodes), d.racks)
+	d.removals, _ = d.removals.After(m)
 }
 
 // wholeMap makes it once for all nodes.

@@ -386,11 +386,14 @@ func (p *process) pushMap() {
 		delta = p.service.state.Delta(0)
 	}
 	s.pushing = true
+	wholeMap := p.service.wholeMap()
 	deliver := func() {
 		p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), func() {
 			s.pushing = false
-			if p.learn(delta, binding) && whole {
-				p.version = max(p.version, delta.Version)
+			if p.learn(delta, binding) {
+				if p.node.disk.rememberMap(wholeMap); whole {
+					p.version = max(p.version, delta.Version)
+				}
 			}
 			p.pushMap()
 		})
@@ -407,7 +410,6 @@ func (p *process) learn(delta *cluster.Delta, binding cluster.Binding) bool {
 	}
 	p.storeLevels(delta.Levels)
 	p.level = min(max(p.level, delta.Levels.InForce), p.knows)
-	p.rememberMap(binding)
 	if p.versions == nil {
 		p.versions = map[cluster.ShardID]cluster.MapVersion{}
 	}
