@@ -144,3 +144,7 @@ Another model tester, who had written none of these, judged them. The verdicts a
 | Simulated moves have all faults, and the service may be lost before an added shard opens (30a24cfd) | Stricter, and both gaps are closed. The operator's word goes only to a shard that in truth never opened, so it can hide no loss. It could hide a needless wait of such a shard |
 | Simulated reads get keys with deadlines | Stricter. Scans are a third of the queries, where they were two fifths |
 | `TestAConsumerSeesOnlyWhatItsCertificateAllows` asks for parts, since the raw feed over HTTP is gone | As strict about roles. Refusals and the time of idle shards are left to the tests of restores, which need both |
+| The last restore of `--restores` asks for no time after the switch-over (e98e85a5) | As strict. The archive has ended by then, and the standby's check covers its end |
+| The simulator's copies refuse data above the receiver's level (c9dc8a0c) | It mirrors the server's new rule, and relaxes no check |
+| A script of moves loses only chain messages (f5552d09) | As strict. A session with the service is a stream, which loses nothing |
+| Beyond the contract, a shard that is added again counts as a lost history (5bf8d37a) | A new excuse, and a right one: it holds only beyond f, and fails if a disk that was not declared destroyed has a copy |

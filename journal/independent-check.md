@@ -425,3 +425,40 @@ All had TLS, and ran two at once on three shared cores and a RAM disk.
 I take the first run of seed 915 for a lack of CPU: many calls timed out before any fault, and a node later waited 0.95 s for a core.
 
 Twelve more rounds of promotions gave equal exports. In one other round no command printed a time, and a new one said that the restore had finished. It seems that the killed command had opened the standby. A repeat does not tell the time, so that round was not compared.
+
+## TypeScript, gzip and the audit
+
+A ninth model compared the guarantees and the pages on security and TypeScript with the tables above. It had read the code that it aimed at.
+
+| Promise | Added check |
+|---|---|
+| The TypeScript client keeps every promise of the Go client | `--typescript`: a relay in Node.js makes 15% of the routed calls and a quarter of the updates of one partition. The same model judges them, with each run's reads of its own changes |
+| Compression changes no request or answer | JSON, gRPC, batches and streams are sent in gzip. Each run first reads an answer that shrinks and one that does not |
+| The audit names whoever clears a partition or gives a command | Each clear of one partition that was answered as newly applied, and each freeze and thaw, needs its line, with the caller's certificate. Lines are written in the background, so a kill or a pause within a second excuses one |
+
+As a control, a head logged no clears, and a TypeScript run saw its spends as gains. That gave 31 and 2 violations. The check of restores [had a hole](changed-tests.md#the-weaker-tests-once-more), which is closed, and a test runs it on a cluster again.
+
+**Not checked:** the feed, `scanAll` and updates of several partitions in TypeScript; the audit's lines for other commands; and, but for the scripts below, `half-applied`, `forget-ids` and keys that expire in restores.
+
+### What it found
+
+Scripts, which were not kept, ran real processes with TLS. Each part of a trade left a receipt, so they knew which commits were whole. None found a loss.
+
+| Aim | Faults | Result |
+|---|---|---|
+| `restore --partition`: six realms at 40 times, and twice in place | Pauses and kills of two nodes, blackouts, freezes, 15 moves; the command killed | Every trade whole and of its time, and the undone ones listed. A second restore lists those again that the first has undone |
+| `half-applied` without the feed, after a loss | An old or empty disk; twice; in a freeze; before a move | Exactly the 1,725 to 3,483 split commits |
+| The same, with no loss | A restore; `--since` inside an outage; an ID used again | **It named whole commits as split** in all three. Fixed in b892fe04 |
+| Keys written past their deadline | Kills, blackouts, freezes, no service, moves, imports, restores | **Scans showed those of guests,** and gets too for a whole freeze. Fixed in b892fe04 |
+| 240,000 overdue keys, for scans, exports and 0.5.0's client | A dead head, a blackout, a thaw, a move | **The first reads after an outage showed keys that fell due in it.** Fixed in 26263699 |
+| Reads of five partitions on exhausted disks | Disks that flap, pauses, kills, a freeze | 10,000 reads, none stale or with half a trade |
+| `forget-ids`, or all clocks jumping by 20 s | Pauses, kills, moves | 45,000 calls, none doubled. With `forget-ids` running all the time, 639 of 22,600 ended as too old |
+| Three promotions at once, and repeats | A kill, a blackout, a move | One time in each of five rounds |
+
+**Shards moved without end** under a short `--stand-in-grace`, which also set the span of their weights. Seed 1005 and the outside checker's `flood-storm` never became whole. I first suspected the seats, but a build without failed alike, and release 0.5.0 was whole in 13 s. Waiting for a steady load (cbaf23f6) did not help. A fixed span of 150 s did (87a145d9).
+
+**Neither checker's nodes take [seats](seats.md):** a build that only made them count as busy pinned no thread. So a throwaway build drew their number anew four times a second. It passed seed 1006, and the outside checker's `crowd`, `chaos-tls`, `chaos-saves`, `long-stalls-busy`, `freeze-storm`, `storm` and, after that fix, `flood-storm`.
+
+**The checker was wrong once,** in seed 1004. A TypeScript run sees its own overflowing add as a number beyond 64 bits, which the checker could not read. That run's commit is refused.
+
+Seeds 1001 to 1003 passed, and at 87a145d9 so did 1007 (`--folders --large 1`), 1008 (`--disk 400`) and 1009 (`--from` 70dad0d, without TLS).
