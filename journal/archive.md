@@ -79,11 +79,39 @@ In a profile at 30,000 trades a second the archive's job took 10% of a node's CP
 
 **That shows no gain, so the guess that the job was the cause was wrong.** A profile at the peak, of three nodes of one core, has the job at 6%, making the feed's records at 8%, writing them at 6%, and another 6% more in the rest of the flushes. All but the first is paid by every replica, and none has a hot spot. To reach 85%, the feed would probably have to keep the log's own bytes in the log's own files.
 
-In all these runs the archived half came second, on a cluster that already had the first half's IDs and saves. The script now starts a new one. The job also napped before each block on a crowded node, which may explain the age, and no longer does. Neither change has been timed.
+In all these runs the archived half came second, on a cluster that already had the first half's IDs and saves. The script now starts a new one. The job also napped before each block on a crowded node, which may explain the age, and no longer does. The third attempt has both changes.
+
+### A third attempt
+
+On fresh clusters and a calm host, in one run of 6 s each with `REALMS=60`, at 6ae51c89:
+
+| Peak trades a second | No feed | Archived | Share | Age: median, most |
+|---|---|---|---|---|
+| Plain trades | 949,000 | 705,000 | 74% | 1.2 s, 2.9 s |
+| Kestrel's shape | 318,000 | 205,000, and 30,000 calls failed | 64% | 1.5 s, 3.7 s |
+
+So the age meets its aim at the peak too, and **the rate still misses.** Every audit passed.
+
+Then blocks that [compress badly](backups-in-pieces.md#less-cpu-and-fewer-cores-at-once) were left as they are. In a profile at 160,000 trades a second, Zstandard was gone. The job took 10% of a node's CPU, of which the store's MD5 was 6, and making and writing the feed's records took another 6%. The rates with and without that change did not differ beyond the noise of a host that stole 17%.
+
+The job's tenth comes in one burst each second, on a core that a pinned loop needs. So I let it yield its core after each 64 KiB. These are steps of 3 s in turn, on one cluster with 300 realms in memory, with 6% of the CPU stolen:
+
+| Trades' p99 in ms, at | No feed | Archived | Archived, and yielding |
+|---|---|---|---|
+| 110,000 a second | 10.4, 9.7 | 22, 18 | 16, 11 |
+| CPU there, µs a trade | 74, 76 | 92, 89 | 95, 92 |
+| 130,000 a second | 18 | 26, 35 | 34, 29 |
+| The peak's rate, with some failed calls when archived | 248,000 | 152,000 | 192,000 |
+
+That looks like a gain, and **I did not keep it.** In another run, three steps near the peak took the age to 4.1 s with it, against 2.9 without. A longer overload might pass 5 s, and lost trades weigh more than a p99. It needs a deadline by the records' age, and a long run.
+
+Dropping the MD5 was not tried: over plain HTTP nothing else tells of a damaged upload before the restore.
+
+I took waits of a second at the archived peak for a stall. On three cores the peak with no feed had them too, so they are probably just the queue of a closed loop.
 
 ### One realm
 
-**No undo in a realm of 3 GB has been timed to its end.** A first run left no output. The second was `REALMS=400 RATE=30000 DURATION=40s scripts/backups.sh /mnt/disk store partition` at 314b7075, with 9% of the CPU stolen. It had 1.2 million trades to undo, which is 20 minutes at 1,000 a second, and a fresh full backup. The realm closed 13 s after the command's first line of progress, and was 41% restored 19 s later, when the run's limit of 278 s ended it. At that pace it would be closed for 50 s, and done about a minute after that first line. The command's start was not logged, and lay up to 60 s before the line.
+A realm of 3 GB went back in **83 s**, against an aim of 120. That is one run of `REALMS=400 RATE=30000 DURATION=40s scripts/backups.sh /var/tmp store partition` at 6ae51c89, on a calm host. It undid 1.3 million transactions: the volume of 20 minutes at 1,000 a second, made in 40 s. The full backup was fresh, and the realm alone in its cluster. An older backup adds the reading of the shard's archive since then, which was not measured. Two earlier runs were cut off by their time limits.
 
 A realm of 750 MB went back in 22 s, about 15 of them closed, on four cores of a crowded machine with a folder as the target.
 

@@ -55,3 +55,25 @@ That is 67 to 90 MB/s for each node in a backup, and 81 to 94 in a restore, whic
 The first backup into a new SeaweedFS took 9 to 13 s whatever its size. That was the store making its volumes, and the script now gets it over with first.
 
 A least pace of 128 MiB/s in the place of 100 was tried (5148a1bb) and taken back. In three runs on a noisy host the backups gave 71 to 101 MB/s a node, but the trades' p99 rose from 6.8 to 10.8, 25 to 61 and 5.0 to 21 ms. The restores, whose code had not changed, gave 97, 95 and 73 MB/s. In a profile, half of a backup's CPU is Zstandard and a tenth the store's MD5.
+
+## Less CPU, and fewer cores at once
+
+Zstandard took a third of a node's CPU in a backup to a folder, and saved 2% of Kestrel's bytes. And the pace bounds only the mean: five pieces could compress on all four cores at once. Two changes followed.
+
+- **A** skips ever more blocks while compression saves under an eighth. The skip doubles from nothing, so one poor block among good ones costs no space. The feed's blocks now use the same rule.
+- **B** fills pieces on at most half of a node's cores. On a slow device that also means fewer reads at once, which was not measured.
+
+Each line is one backup of 2.8 GiB (400 realms) from one disk, beside 30,000 trades a second. A throwaway switched the variants on a running cluster.
+
+| Host | Variant | MB/s a node | Trades' p99, ms |
+|---|---|---|---|
+| 4% stolen; calm p99 12.4 | Neither | 94 | 12.4 |
+| | **A and B, which were kept** | 101 | 10.5 |
+| | Those, a pace of 128 MiB/s, and a yield after each 64 KiB | 106 | 11.1 |
+| 12% stolen; calm p99 17, 12.3 | A | 80 | 25 |
+| | A, and that pace | 83, 82 | 35, 45 |
+| | A, B and that pace | 94 | 15 |
+
+So B seems to be what protects the trades. These are single runs, and the aim of 100 is met only just. In its middle a backup runs at its pace, about 105 MB/s a node. The first second and the last few shards are slower, and weigh less in a larger one. The pace stayed, since moves of ranges share it.
+
+A restore of that backup took 7.0, 6.6 and 7.3 s with the nodes' files in memory, which is 138 to 153 MB/s a node. On the one disk it took 18.4 s. Three replicas each write the rows to their log and to their tables, so that disk gets six times the backup. A disk for each node was not measured.

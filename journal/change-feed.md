@@ -59,3 +59,16 @@ That missed both targets: 83, 82 and 85% of the rate, and 30 ms. Three changes f
 - **The consumer pauses between polls, not the node.** A node's sleep came on top of the round trip, and ended late when its cores were busy.
 
 Left to gain: a save is copied once into the feed's memory (2% of a node's CPU), and four times on its way to a consumer (3%).
+
+## Where the consumers' lag was
+
+I suspected the nodes' pinned loops of starving the polls. A throwaway timed each part of a poll, at 1.02 million transactions a second. A node took 0.1 ms at the median and up to 4 at the p99, and without pinned loops the lag's p99 was 21 ms against 24. The longest part was the consumer's decoding: 7 to 9 ms at the p99. Its heap is a few megabytes, so it collected 240 times a second, and was stopped for a tenth of the time.
+
+| Option | Result |
+|---|---|
+| Arrays sized by the transactions that are left, not doubled | Kept. 1,200 to 1,360 bytes for each, against 1,460 to 1,900. Its own effect on the lag was not timed |
+| `GOGC=800` in the consumer | A p99 of 14 to 23 ms, against 23 to 110 [in turn](../docs/performance.md#the-change-feed). A library must not set that, so the manual advises it |
+| `GOGC=3000` | 14 to 34 ms in five turns, and then 519 and 1,329, mostly in decoding again. I did not find why |
+| Transactions that are valid only until the next call | Not built. It would end the garbage, and silently corrupt what a caller keeps |
+
+So **the aim of 20 ms is still missed with Go's defaults,** and met in two runs of three with that setting.

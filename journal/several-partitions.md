@@ -63,7 +63,21 @@ What is left is flat. Such a trade has five records, and each is read four times
 
 [Performance](../docs/performance.md#trades-between-realms) has the figures. With no crossing trades, at 60,000/s and in turn, the commit before this work (c3fa5341) had a p99 of 10.5, 9.3 and 9.6 ms, and d4f968df 8.3, 8.6 and 8.7. Other work came in between, so that shows only that the rate has not fallen.
 
-Two aims are missed. With a tenth crossing, local trades do not keep a p99 of 10 ms. With all crossing, the peak is twice PostgreSQL's and not four times, and PostgreSQL was far from using its cores. Its batches share one prepare among 512 trades, while each trade here has its own hold, decision and four messages.
+Two aims are missed.
+
+- **With a tenth crossing,** local trades keep a p99 of 10 ms at 50,000 a second on nine nodes. That is 59% of the 85,000 that such nodes have held with none, and the aim is 80%. At 68,000 their p99 is 12 to 18 ms. But this cluster had 16 to 22 ms at 85,000 with none crossing, so on equal terms the share is higher. Its own rate at 10 ms was not found. Twelve nodes of an earlier build had 12 to 14 ms at 50,000.
+- **With all crossing,** the peak is 1.7 times PostgreSQL's, and not four times. Its batches share one prepare among many trades, while each trade here has its own hold, decision and four messages.
+
+| Peak on 24 cores, steps of 2 s | Trades/s | CPU µs for each |
+|---|---|---|
+| Twelve nodes, 60 shards, TLS, when this protocol was new | 160,000 to 179,000 | |
+| The same on another host, now that parts are kept for `half-applied` | 158,000 to 162,000 | 143 to 148 |
+| Six nodes, 12 shards, one client, no TLS. Up to 6% of the calls failed | 214,000 to 222,000 | 94 to 99 |
+| PostgreSQL: one lane a shard, batches of 512 | 78,000 | 50 |
+| Four lanes, batches of 128; of 512 | 51,000; 82,000 | 85; 42 |
+| Eight lanes, batches of 32 | 96,000 | 149 |
+
+Four times would need 63 µs a trade. Even the narrow cluster, with its larger batches, takes half as much again, so no tuning was tried. It would take one hold and one decision for a batch of trades between two shards.
 
 ## The checks
 
@@ -91,7 +105,7 @@ The simulator noticed all of its 35 removals, the rarest at seed 1,372. Time-out
 
 A feed's records must follow each other with no gap. So while it is off, its end is the last part's version and not the shard's. The command asks each shard for what that shard has applied, and follows no range: a forced recovery can break the trail of a move, and the count needs no order.
 
-`BenchmarkSpanningTrade` went from 205,000 to 229,000 instructions, by cachegrind as the difference between 16,000 and 4,000 trades, once each. No cluster has been timed since.
+`BenchmarkSpanningTrade` went from 205,000 to 229,000 instructions, by cachegrind as the difference between 16,000 and 4,000 trades, once each.
 
 ## Full disks
 
