@@ -72,3 +72,25 @@ Its p99 with Kestrel's shape on a calm disk, with 100 realms, in one run of 5 s 
 | **Three, with direct writes of the log and `open_datasync`** | 5.0 | 6.9 | 7.9 |
 
 So its earlier 18 to 67 ms at 5,000/s are not what it does on a calm disk, at least in short runs. `peers/run.sh` now has the last row's settings.
+
+## Against the targets
+Release 0.5.0 and commit 0dbf3ced ran in turn, with 150 realms and 5 s at each rate. Every audit passed. Rates at a p99 of 10 ms are interpolated.
+
+| In memory: p99; CPU µs a trade | 0.5.0 | Now |
+|---|---|---|
+| 160,000/s | 7.5, 6.8, 7.2; 47, 44, 47 | 5.0, 4.6, 4.6; 49, 45, 49 |
+| 200,000 | 11.1, 8.1, 10.4; 45, 43, 45 | 7.9, 10.6, 5.9; 45, 48, 47 |
+| 240,000 | 22, 19, 25; 42, 41, 42 | 23, 10.9, 28; 42, 41, 44 |
+| Thousands at 10 ms | 188, 207, 195 | 206, 196, 207 |
+
+**That is 0.95 to 1.10 times, against a target of 1.5.** It is kind, too: at the highest rate the host stole 4 to 7% of the CPU from 0.5.0, and nothing from this build. The extra CPU at 160,000/s has fallen from a fifth to 4%.
+
+| A save for every 8 trades, on a disk: p99; a bare sync's | 0.5.0 | Now |
+|---|---|---|
+| 15,000/s | 9.5, 7.6, 6.6; 2.6, 2.2, 1.9 | 6.8, 6.7, 5.1; 2.2, 2.6, 1.6 |
+| 25,000 | 9.6, 10.4, 10.4; 2.8, 3.4, 2.9 | 8.3, 8.6, 9.9; 2.5, 3.1, 3.9 |
+| 40,000 | 28, 15.5, 13.9; 11.4, 5.1, 5.0 | 17.8, 14.9, 12.9; 5.9, 4.6, 3.7 |
+| Calls that failed there | 102, 0, 64 | None |
+| Thousands at 10 ms | 25.3, 23.6, 23.9 | 27.7, 28.3, 25.5 |
+
+**That is 1.07 to 1.20 times, against a target of 2,** for a fifth more CPU. The [earlier 1.5](saves-ahead.md#against-the-targets) did not come back, since 0.5.0 did better on this host.
