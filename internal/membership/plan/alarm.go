@@ -98,6 +98,11 @@ func (p *Planner) confirmDiscards(s *shard) {
 			p.edit(s, func(r *ShardRecord) { r.raise(a) })
 		case !present || !s.shows(n, &a):
 			s.unwantedAt = p.now
+		case n.Peer != a.Peer && s.record.Config.Index(n.Peer) >= 0:
+			// A member erases nothing. The copy was a clone's, from which this run has taken its name back.
+			p.edit(s, func(r *ShardRecord) {
+				r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(other Alarm) bool { return other == a })
+			})
 		case slices.ContainsFunc(full, func(n *node) bool { return n.health.HeardAt() > s.unwantedAt }):
 			a.Peer, a.Discard = n.Peer, true
 			p.edit(s, func(r *ShardRecord) { r.raise(a) })

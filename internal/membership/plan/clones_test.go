@@ -51,3 +51,16 @@ func TestACloneIsToldThatItsOriginalRuns(t *testing.T) {
 		w.want(err != nil && strings.Contains(err.Error(), "has not been seen to end"), "the clone gets the error %v", err)
 	}
 }
+
+// With no node to take its place, the original stays a member, and would never obey an order to erase its copy.
+func TestADiscardEndsAClonesAlarmOnceTheMemberIsBack(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	p, original := w.planner, w.chain(0)[2]
+	s := p.shards[0]
+	p.edit(s, func(r *ShardRecord) {
+		r.raise(Alarm{Peer: cluster.Peer{Node: original.Node, Run: original.Run + 100}, Unwanted: true})
+	})
+	w.report(original, cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{}})
+	p.noteAlarms(s)
+	w.want(len(s.record.Alarms) == 0 && len(s.record.Config.Discard) == 0, "the alarms are %+v", s.record.Alarms)
+}
