@@ -1,8 +1,62 @@
 # Parking, and rounds that never finished
 
-With [seats](seats.md), nine nodes of 2 cores still broke a p99 of 10 ms at twice their median. A throwaway drew a dozen settings at random every 300 ms, and a fit took their effects apart.
+With [seats](seats.md), nine nodes of 2 cores had a p99 of 8.5 ms at 85,000 trades/s, and 11 at 115,000. On so flat a curve, a tenth off the p99 is worth far more than a tenth off the CPU. A profile showed no function above 4%, so I looked for waits.
 
-| Change, in percent | p50 | p90 | p99 | Servers' CPU |
+## The method
+
+Earlier trials compared a few turns of each setting, and could not see a tenth. Here every process drew the same dozen settings at random from the wall clock, anew every 300 ms. A least-squares fit of each turn's figures then took their effects apart, together with those of collections and of stolen time. So each setting is on in half of all turns. The fit leaves out the third of the turns with the most stolen time, and counts no turn for more than twice the median. It therefore tells of usual turns, and little of rare stalls.
+
+All ran on virtual AMD EPYC machines, with `scripts/wide.sh`, nine nodes and 450 realms, or 150 for callers who wait. Each trial is one cluster. The commit "Keep the switches of the trials on parking" has the code.
+
+| Trial | Trades/s | Turns | CPU stolen | Standard error of p50, p90, p99 and CPU, in percent |
 |---|---|---|---|---|
-| Loops spin for all their locks, at 120,000 trades/s | −10 | −9 | −9 | +1.5 |
-| A round finishes its writes before the next begins, at 110,000 | −7 | −8 | −9 | −0.3 |
+| A | 120,000 | 94, until the throwaway crashed | 1% | 2.8, 4.2, 5.1, 0.5 |
+| B, with spinning | 110,000 | 445 | **23%** | 1.9, 2.7, 3.0, 0.7 |
+| C, with that and finished rounds | 120,000 | 256 | **12%** | 1.4, 2.0, 2.8, 0.7 |
+
+With so much stolen, B was an overload for long stretches: 2.1 million calls failed, and 254 in C. Both audits passed.
+
+## What went in
+
+| Change, in percent | Trial | p50 | p90 | p99 | Servers' CPU |
+|---|---|---|---|---|---|
+| Loops spin for their locks | A | −10 | −9 | −9 | +1.5 |
+| A round gets a second period to finish | B | −7 | −8 | −9 | −0.3 |
+| And a third | C | −3 | −3 | −2 | −1.2 |
+| A period of 770 µs. It is now 750, with several seats | C | −10 | −8 | −9 | +5.1 |
+
+- **Locks.** Tasks that lasted over 1.5 ms took 140 ms of each second on a node. Loops were parked on locks for 30, half of that on a stream's queue. A seated loop that parks needs a second thread to wake it, and that one waits for a core. So the locks of streams, queues and the log now spin as the pool's did. In the trial those of the store and the ledger spun too, but no loop had waited for them.
+- **Rounds.** When a round outlasted its period, the next began at once. The writes that it had left then waited behind all the new reads. Now a round runs on for up to three periods. So it lengthens by itself under load, and the period can be shorter. With one seat it stays at 1 ms, since CPU counts for more than latency at such a rate.
+- **Garbage.** A turn in which any node collected had a p99 that was 32 to 43% longer on the logarithmic scale, and one turn in seven had that. Two functions that were allocated for each frame and two lists that grew in each flush were a quarter of all bytes allocated. They are now reused or sized ahead. That was not timed alone.
+- **The load's garbage** lengthened a turn's p99 by 12 to 26%. `scripts/wide.sh` now gives any build's load `GOGC=400`, so one turn in fifty has it, where one in ten to twenty-five had.
+
+| 64 callers who wait, in percent | CPU stolen | p50 | p90 | p99 | Servers' cores |
+|---|---|---|---|---|---|
+| Loops spin for their locks | 0.3% | −2.7 | −9 | −18 | +3 |
+| A loop without a clock looks for events for 80 µs before its nap | **23%** | −12 | −7 | −4 | +10 |
+
+A crowded host flatters the second, since an idle core is slower to come back there.
+
+## Tried, and not kept
+
+| Idea, in percent | Trial | p50 | p90 | p99 | CPU | Why not |
+|---|---|---|---|---|---|---|
+| A peer's packets are acknowledged at every fourth read | A; B | 0; −2 | −5; −4 | −7; −5 | −0.6; −1.0 | After a loss, a small window would wait for a delayed acknowledgement, and streams resend after 20 ms. Not tried with losses |
+| The Go heap on huge pages, node by node | B | | | | −4.4 | No gain in the p99 showed. It needs the heap's addresses, and unsettles the memory's accounts. Systems with huge pages set to `always` have it anyway |
+| Spinning goes on for 2 ms, with yields | B; C | −5; −1 | −5; −2 | −4; −4 | +1.3; 0 | Shown only on crowded hosts, and a crowd of waiters would spin that long each |
+| Other threads have slices of 30 ms | A; B; C | −5; −1; −2 | −8; −3; −4 | −5; −3; −3 | About 0 | A thread that never yields would hold up a loop as long. Callers who wait lost 4% in one trial |
+| Loops have slices of 20 ms | A; B; C | −3; 0; +4 | −4; 0; +6 | −8; +2; +7 | About 0 | |
+| Loops interrupt other threads as they wake | A | +3 | +8 | +15 | 0 | |
+| A nap keeps its place in Go's scheduler | A | +1 | +3 | +10 | −0.7 | |
+| A loop unpins itself to let goroutines run; does that sooner; yields its core every other round | B | +2; +2; −1 | +2; +2; 0 | +3; +2; +2 | About 0 | |
+| A period of 1.3 ms | C | +11 | +10 | +12 | −3.5 | |
+| No second look; a third | B; C | +8; 0 | +5; +2 | +3; +2 | −2.7; −1.1 | |
+| Clients are answered as early as peers; the log is written after peers | C | +6; +4 | +4; +3 | +5; 0 | 0; +2.2 | |
+| A client's pause is half as long; 1.6 times | A; C | +11; +3 | +11; +2 | +9; +3 | +2.1; −2.1 | The second saves the load 7% |
+
+The program's code cannot go on huge pages on those machines' kernel. A profile-guided build had [saved 3 to 6%](seats.md#tried-and-not-kept) of the CPU. It adds 190 CPU seconds to each first build, so tests could not afford the program that ships.
+
+## Wrong guesses
+
+- Letting other goroutines run takes a seated loop 5% of its time. I took that for the price of the hand-over between threads, but without a hand-over nothing was gained. It is probably those goroutines' own work.
+- I expected a shorter pause in the client to shorten the median. Near the limit its packets cost more than it saves.
