@@ -98,7 +98,7 @@ func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
 	}
 	part := section{Offset: int64(len(g.content)), HashRange: p.HashRange}
 	budget := feed.Budget{Bytes: blockSize, Grow: func(total int) error {
-		g.lease.Set(len(g.content) + 2*total)
+		g.lease.Set(g.memory() + 2*total)
 		return nil
 	}}
 	g.hash.Reset()
@@ -123,7 +123,7 @@ func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
 		if err := g.addPage(page.Records, &part, &read); err != nil {
 			return read, err
 		}
-		g.lease.Set(len(g.content) + g.reader.Size() + cap(g.block))
+		g.lease.Set(g.memory() + g.reader.Size())
 	}
 	if part.Size = int64(len(g.content)) - part.Offset; part.Size > 0 {
 		part.XXH3 = g.hash.Sum64()

@@ -82,6 +82,9 @@ func newPacker(to target.Link, sum hash.Hash) *packer {
 	return p
 }
 
+// memory is far more than a small piece's length: the compressor has two windows and its tables, and the buffers have spare room.
+func (p *packer) memory() int { return 3*window + cap(p.content) + cap(p.block) }
+
 // add reports whether the row has filled a block.
 func (p *packer) add(r *store.Row) bool {
 	_ = p.Counts.add(r, nil)
@@ -183,7 +186,7 @@ func (s *server) makePiece(st *stream, to target.Link, lease *ledger.Lease, fill
 		if p, err = fill(ctx); err != nil {
 			return err
 		}
-		if lease.Set(len(p.content) + cap(p.block)); to.URL == "" || len(p.content) == 0 {
+		if lease.Set(p.memory()); to.URL == "" || len(p.content) == 0 {
 			return nil
 		}
 		return to.Put(ctx, p.content, p.md5.Sum(nil))
