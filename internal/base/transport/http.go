@@ -28,13 +28,19 @@ func WriteJSON(w http.ResponseWriter, v any) {
 // Fetch sends a request, and returns the body of its answer for the caller to
 // close. Any status but 200 is a *StatusError.
 func Fetch(client *http.Client, req *http.Request) (io.ReadCloser, error) {
+	body, _, err := FetchWithLength(client, req)
+	return body, err
+}
+
+// FetchWithLength also returns the length that the answer has announced, or -1.
+func FetchWithLength(client *http.Client, req *http.Request) (io.ReadCloser, int64, error) {
 	resp, err := client.Do(req)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
-		return nil, ResponseError(resp)
+		return nil, 0, ResponseError(resp)
 	}
-	return resp.Body, nil
+	return resp.Body, resp.ContentLength, nil
 }

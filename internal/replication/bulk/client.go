@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
@@ -49,21 +51,33 @@ func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster
 	from := origin{source.Node, shard}
 	lenience := c.waits.lenience(from)
 	path := fmt.Sprintf("%s?shard=%d&first=%d&last=%d", entriesPath, shard, span.First, span.Last)
-	stream, err := c.Request(ctx, http.MethodGet, source.Node, path, entriesPatience)
+	stream, err := c.request(ctx, http.MethodGet, source.Node, path, entriesPatience)
 	if err != nil {
 		return Batch{}, err
 	}
 	defer stream.Close()
-	body, err := io.ReadAll(io.LimitReader(&pieceReader{ReadCloser: stream, gauge: newGauge(entriesPatience, lenience)}, transport.MaxFrame))
+	// One entry can be larger than the fetch's reservation, and a buffer that grows would hold it more than twice.
+	size := int(min(stream.length, transport.MaxFrame)) + bytes.MinRead
+	buffer.MakeRoom(size)
+	body := bytes.NewBuffer(make([]byte, 0, size))
+	_, err = body.ReadFrom(io.LimitReader(&pieceReader{ReadCloser: stream, gauge: newGauge(entriesPatience, lenience)}, transport.MaxFrame))
 	if c.waits.note(from, lenience, err); err != nil {
 		return Batch{}, err
 	}
-	return decodeBatch(body)
+	return decodeBatch(body.Bytes())
 }
 
 // Request calls a path on a node of this cluster. It fails, as does reading
 // the answer, when the node has been silent for patience.
 func (c *Client) Request(ctx context.Context, method string, node cluster.NodeName, path string, patience time.Duration) (io.ReadCloser, error) {
+	s, err := c.request(ctx, method, node, path, patience)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (c *Client) request(ctx context.Context, method string, node cluster.NodeName, path string, patience time.Duration) (*stream, error) {
 	m := c.newest()
 	if m == nil || m.Nodes[node].Address == "" {
 		return nil, fmt.Errorf("node %q is not on the map", node)
@@ -80,6 +94,7 @@ func (c *Client) Request(ctx context.Context, method string, node cluster.NodeNa
 
 type stream struct {
 	body     io.ReadCloser
+	length   int64
 	cancel   context.CancelCauseFunc
 	timer    *time.Timer
 	patience time.Duration
@@ -92,9 +107,9 @@ func (s *stream) open(ctx context.Context, client *http.Client, method, url stri
 	}
 	req.Header.Set(transport.ClusterHeader, string(id))
 	req.Header.Set(levelHeader, strconv.Itoa(int(level)))
-	body, err := transport.Fetch(client, req)
+	body, length, err := transport.FetchWithLength(client, req)
 	if err == nil {
-		s.body = body
+		s.body, s.length = body, length
 	}
 	return err
 }
