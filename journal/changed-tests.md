@@ -148,3 +148,15 @@ Another model tester, who had written none of these, judged them. The verdicts a
 | The simulator's copies refuse data above the receiver's level (c9dc8a0c) | It mirrors the server's new rule, and relaxes no check |
 | A script of moves loses only chain messages (f5552d09) | As strict. A session with the service is a stream, which loses nothing |
 | Beyond the contract, a shard that is added again counts as a lost history (5bf8d37a) | A new excuse, and a right one: it holds only beyond f, and fails if a disk that was not declared destroyed has a copy |
+
+## Second promotions, room for moves and dated calls
+
+Another model tester, who had written none of these, judged them.
+
+| Change | Verdict |
+|---|---|
+| A second `promote` succeeds (e78772ec) | Changed with the product, and stricter: a later write must now survive it. It fails if `promote` does not see that the standby is open |
+| `TestHoldsAndDecisionsOutlastARestartAndACopy` and `promisedFor` carry another round (6cb53dde) | As strict, with the same exact counts, and an expected failure is now a demand. One or the other fails if the home never asks for room, asks without raising it, or the guest sets none aside |
+| The simulator's `gift/0` is large | Stricter, but not by much. 500 seeds take the second round 24 times. They all pass a home that asks for ever, which only the store's test finds |
+| Calls with named IDs have dates (e9902909) | Stricter. The test of edits dates its calls past the forgetting, and demands the same verdicts. Late attempts have their own test, which fails if forgetting leaves no call behind. The older one fails if an ended ID turns none away |
+| `slow` counts repairs, not epochs, while all nodes suffer alike (19fc0705) | **Weaker,** by reading, but as strict about false blame: an epoch in which a node leaves or joins still counts. Any number of new orders is excused, so the target no longer notices placement that swaps heads back and forth |
