@@ -216,3 +216,24 @@ At 400,000 the p99 is 2.0 to 2.4 times the hops', and no better than 0.5.0's wit
 But a few shards that shared one link then stood for 10 to 20 s, and 271,000 calls failed. I first blamed a convoy of holds on hot realms, until the errors of all 40 loaders named the same shards.
 It happened again in the growth to 900 shards, with no fault. A disk's stall and a machine's end failed no call, with waits of up to 1.7 s, and of 3.0 s in the rebuild.
 `reshard` had moved 294 of 600 ranges and 52 GiB after 4.5 minutes, when I ended the run to save its cost. All 120 audits passed, and so did `promisecheck` on 489,972 calls. It took 203 core-hours.
+
+### The 120 machines again
+
+The stalls were reproduced on one machine as a storm of resent entries behind a queue on one link. With that fixed, with copies that yield to such a queue and with placement that waits for a steady load,
+the same load and faults ran at f5068d1d, on new machines. Those hosts stole less, so the run alone does not prove which change helped. [The manual](../docs/scale.md#120-machines) has its figures.
+No call failed. The longest wait was 2.3 s, against 1.7 s in the calm steps. But the median load machine's rose from about 0.5 to 1.4 s in the flaps, so the target of a second more was only just met.
+
+The restarts and the growth ran on a new cluster of the 119 machines that were left, with 30 GB, so that the growth would end within the budget. Its skew was 0.6, which gives the hottest of 100 realms the share that it has
+among 800 at 0.8. Those were restarts with the same program: **the upgrade from 0.5.0 was not repeated.** It took 120 core-hours.
+
+### 3 TB on 500 machines
+
+1,000 machines were not to be had. So the run had 500, of which 464 stored data, with two cores and twice the data each. It ran once, at a2cbed92, and [the manual](../docs/scale.md#3-tb-on-500-machines) has its figures.
+
+- **The targets for failovers were missed.** The service had the chains open again in 1.5, 2.4 and 4.4 s, and clients waited about twice as long, against targets of 1 and 3 s. Even calm waits reached 1.3 s,
+  and the bare hops' 0.5 s. I did not find out where the rest goes. Each client has to open streams to new heads then, and these tunnels delay the first packet to a new peer.
+- **The bulk load still evicts nodes on such machines.** The service logged about 800 reports of a slow or unreachable node in it, most often for waits for a CPU or for silence, and up to a tenth of the shards lacked a full copy.
+  Four nodes and the tunnels shared two cores, of which the hosts stole up to two thirds. Three minutes later three nodes were still slow. So `catena wait` gave up: with 1,856 such nodes, some node is always slow.
+- `catena partitions` took 19 s for the 400,000 realms. `catena verify` had compared 642 shards when I stopped it after 150 s.
+
+It took 540 core-hours. A fifth of that was spent in waiting, since I had allowed twice the time that the load needed. The reference on 92 such machines answers the last question: what each machine does in a small cluster.
