@@ -64,7 +64,7 @@ In one run each at 170,000/s, with 14% stolen, the p99 of all trades was 10.2 ms
 - That a disk's speed in its first seconds says what it sustains. One took 2,300 MB/s from `dd`, and later stalled at 800, taking 300 KB every 2 to 4 ms whatever was asked of it. No order of requests helps there, only fewer bytes.
 
 ## Against the targets
-[The runs](../docs/performance.md#three-nodes-against-050) compare 70dad0d with e0e7d106. They lasted 8 to 12 s, where 120 were asked for, and all passed their audits.
+[The runs](#the-runs-against-050) compare 70dad0d with e0e7d106. They lasted 8 to 12 s, where 120 were asked for, and all passed their audits.
 Rates are interpolated. In the third pair the host was crowded, and neither build held any rate.
 
 | Case | Target | Found in the first two pairs |
@@ -76,3 +76,42 @@ Rates are interpolated. In the third pair the host was crowded, and neither buil
 What is left to try is two rounds of the log in flight, since the round before its own is the longest wait of a slow trade, and tables that take no spare which they must cut.
 
 The first throwaway, with the trace, is a patch in commit 4bbfecae.
+
+## The runs against 0.5.0
+
+Three nodes of 4 cores with their files in memory, one client and no TLS. The builds ran in turn, for 3 to 4 s in each case, on a crowded host. One run of 0.5.0 was lost to that.
+
+```sh
+TMPDIR=/dev/shm NODE_CORES=4 scripts/measure.sh "--nodes 3 --shards 15 --memory 12GiB" "trade --realms 100 ARGUMENTS"
+```
+
+| Arguments | 0.5.0 | Now |
+|---|---|---|
+| `--in-flight 65536`, with no CPU stolen: trades/s | 637,000, 955,000, 1,164,000 | 839,000, 897,000, 905,000 |
+| `--rate 400000`: p50; p99, ms | 3.1, 3.1; 6.7, 6.5 | 2.4, 2.2, 2.5; 8.7, 5.7, 6.2 |
+| `--via stream --in-flight 4000`, likewise: trades/s | 321,000, 373,000, 401,000 | 294,000, 352,000, 406,000 |
+| Kestrel's shape on 150 realms at 170,000/s, on a calm host: p50; p99 | 3.6, 3.3, 3.4; 7.3, 7.1, 8.0 | 2.4, 2.4, 2.4; 6.5, 6.5, 6.2 |
+| Its CPU, µs a trade | 44, 40, 40 | 51, 50, 51 |
+
+Busy nodes [keep a loop on each core](seats.md), which shortens their waits and costs CPU.
+
+**On one disk,** with Kestrel's shape on 200 realms, the builds ran in turn three times, for 8 s at each rate and 12 s with waves. Runs that short flatter both. No call failed. **In the third pair the host stole up to 16% of the CPU.** Each cell has the trades' p99 in ms, and then that of a bare sync beside them. The command is `scripts/kestrel.sh` with `REALMS=200 WARM_UP=1s LOAD_CORES=12-19`, but the rates ran as `--steps`, and the waves had 3 s of warm-up.
+
+| Trades/s | 0.5.0 | Now |
+|---|---|---|
+| 50,000 | 6.8, 7.0, 26; 1.9, 1.9, 8.6 | |
+| 75,000 | 10.8, 12.2, 49; 2.3, 3.3, 14 | 8.9, 7.8, 42; 2.4, 2.6, 9.0 |
+| 95,000 | 10.2, 11.4, 32; 2.5, 3.3, 12 | 9.0, 15.5, 15.8; 1.6, 7.6, 4.7 |
+| 120,000 | | 12.2, 30, 18.9; 3.0, 13, 5.4 |
+| 40,000 with `--wave-every 5s --wave-length 2s`, in the waves | 22, 11.1, 15.1; 2.0, 2.8, 4.3 | 5.9, 8.7, 59; 1.4, 1.8, 11 |
+| Between them | 6.9, 6.7, 9.0 | 4.5, 5.3, 56 |
+
+At 95,000/s a trade takes 72 to 79 µs of CPU, against 55 to 62. The files take 3.0 times the live data of 1.5 GB a node, against 2.6 to 2.7, since a busy node keeps [spare files](../docs/disk-space.md#spare-files).
+
+**With `--trades-per-save 8`,** an earlier build of this release, without [the lane](../docs/background-work.md#the-lane), ran likewise on another host.
+
+| Trades/s | 0.5.0 | That build |
+|---|---|---|
+| 15,000 | 9.3, 9.2, 7.3; 4.3, 3.5, 1.9 | |
+| 25,000 | 14.3, 19.8, 12.4; 5.2, 5.2, 4.8 | 9.9, 9.6, 6.5; 4.6, 5.0, 1.8 |
+| 40,000 | | 16.1, 17.8, 15.3; 6.7, 8.0, 7.0 |

@@ -94,3 +94,17 @@ Release 0.5.0 and commit 0dbf3ced ran in turn, with 150 realms and 5 s at each r
 | Thousands at 10 ms | 25.3, 23.6, 23.9 | 27.7, 28.3, 25.5 |
 
 **That is 1.07 to 1.20 times, against a target of 2,** for a fifth more CPU. The [earlier 1.5](saves-ahead.md#against-the-targets) did not come back, since 0.5.0 did better on this host.
+
+The usual shape ran on another host's disk, with commit cbd8b387, 200 realms and 12 s at each rate. The waves followed, for 10 s.
+
+| On a disk: p99; a bare sync's | 0.5.0 | Now |
+|---|---|---|
+| 50,000/s | 175, 6.9, 29; 15, 1.8, 13 | 9.7, 53, 5.6; 4.1, 17, 1.3 |
+| 75,000 | 32, 23, 16; 8.3, 11, 5.9 | 59, 38, 54; 31, 1.9, 22 |
+| 100,000 | 42, 120, 1,925; 18, 23, 299 | 217, 71, 218; 50, 19, 75 |
+| Calls that failed there | 0, 0, 15,202 | 370, 0, 603 |
+| 40,000 in waves | 606, 1,483, 453; 18, 208, 64 | 8.7, 274, 56; 1.7, 41, 24 |
+| Between them | 189, 582, 41 | 7.4, 7.2, 14 |
+| Calls that failed there | 0, 980, 0 | None |
+
+**That disk stalled under both builds, so it gives no ratio,** and [the lane's](one-lane.md#against-the-targets) 1.25 to 1.47 is still the last. It is far from twice in any case. **At 75,000/s this build was the worse in all three pairs.** It may provoke such a disk sooner, since it wrote up to an eighth more in the step before. I did not look into that. In waves it was far the better, but within 1.3 times its calm p99 only once.
