@@ -9,6 +9,9 @@ import (
 // retryTicks is the pause after every source has been tried in vain.
 const retryTicks = 4
 
+// shortHistory is how many entries a joiner with no copy would rather replay than have a source flush for a snapshot.
+const shortHistory = 1 << 14
+
 // filler closes the gaps of a joiner or an assembler, oldest first. It tries
 // each source's log, and then a snapshot from each source that lacked the
 // entry. A source that cannot be reached is no reason for a snapshot.
@@ -27,6 +30,8 @@ type filler struct {
 	// beyond is set while read is for entries after the snapshot, and asked counts the sources that lacked those.
 	beyond bool
 	asked  int
+	// triedSnapshot outlasts a pass, so that a log serves where no snapshot can be had.
+	triedSnapshot bool
 }
 
 func (f *filler) startPass() { f.tried, f.lacking = 0, nil }
@@ -98,11 +103,17 @@ func (r *Replica) tryNextSource(gap cluster.Span) {
 	case len(f.lacking) > 0:
 		r.snapshot = snapshot{state: copying, job: r.newJob(), begun: r.commit}
 		r.host.FetchSnapshot(r.snapshot.job, f.lacking[0])
-		f.lacking, f.stuck = f.lacking[1:], false
+		f.lacking, f.stuck, f.triedSnapshot = f.lacking[1:], false, true
 	default:
 		f.startPass()
 		f.pause, f.stuck = retryTicks, true
 	}
+}
+
+// prefersSnapshot reports whether a log that is offered from first on counts as lacking. A snapshot
+// has only the outcome of a whole history, and none of it has to be applied again.
+func (r *Replica) prefersSnapshot(first cluster.Seq) bool {
+	return first == 1 && r.commit > shortHistory && !r.seal.assembling && !r.fill.beyond && !r.fill.triedSnapshot
 }
 
 func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
@@ -112,7 +123,7 @@ func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
 		f.asked, f.pause = f.asked+1, retryTicks
 		return
 	}
-	if len(entries) == 0 {
+	if len(entries) == 0 || r.prefersSnapshot(entries[0].Seq) {
 		if err == nil {
 			f.lacking = append(f.lacking, f.sources[f.tried])
 		}

@@ -85,3 +85,47 @@ func TestAnAssemblerIsNotStuckWhileItTriesASnapshotAgain(t *testing.T) {
 		}
 	}
 }
+
+// promotedStandIn returns a joiner that lacks the first ten of so many entries, all of which the head's log has.
+func promotedStandIn(entries cluster.Seq) (*testChain, *testHost) {
+	c := newTestChain(cluster.Full)
+	writeUpTo := func(last cluster.Seq) {
+		for head := c.hosts[0]; head.last < last; c.run() {
+			head.Propose([]byte("entry"))
+		}
+	}
+	writeUpTo(10)
+	joiner := c.add(Disk{})
+	c.configure(cluster.Full, cluster.StandIn)
+	writeUpTo(entries)
+	c.configure(cluster.Full, cluster.Joiner)
+	return c, joiner
+}
+
+func TestAJoinerWithNoCopyReplaysOnlyAShortHistory(t *testing.T) {
+	if _, joiner := promotedStandIn(100); !joiner.latest.CaughtUp {
+		t.Fatal("a short history was not replayed")
+	}
+	c, joiner := promotedStandIn(shortHistory + 1)
+	if !joiner.stage(t, 10) || joiner.SnapshotInstalled() {
+		t.Fatal("the snapshot was not installed")
+	}
+	if c.run(); !joiner.latest.CaughtUp {
+		t.Fatal("it has not caught up after the snapshot")
+	}
+}
+
+func TestALongHistoryIsReplayedIfNoSnapshotCanBeHad(t *testing.T) {
+	c, joiner := promotedStandIn(shortHistory + 1)
+	if joiner.snapshot.state != copying {
+		t.Fatal("no snapshot was asked for")
+	}
+	joiner.SnapshotFetched(joiner.snapshot.job, cluster.Position{}, io.ErrUnexpectedEOF)
+	for range retryTicks + 1 {
+		joiner.Tick()
+		c.run()
+	}
+	if !joiner.latest.CaughtUp {
+		t.Fatal("it has not caught up from the log")
+	}
+}
