@@ -1,10 +1,12 @@
 package plan
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 )
 
 // carrying is the pace of a node whose links and disk each carry so many MiB a second.
@@ -112,6 +114,26 @@ func TestADiskThatFailsAsTheLoadRisesIsReplaced(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALinkThatFailsAsTheLoadRisesIsReplaced(t *testing.T) {
+	placesLeft := func(load float32) int {
+		w := pacedWorld(t, 8, 4, 16, Options{})
+		faulty := w.machines[0]
+		w.carry(usualLoad, 30*time.Second)
+		w.carry(load, 0)
+		setPace(carrying(load, cluster.Trip, 0.2), faulty)
+		w.run(time.Minute)
+		return w.places(faulty)
+	}
+	if places := placesLeft(1.4 * usualLoad); places > 0 {
+		t.Fatalf("after a smaller rise it is still in %d chains", places)
+	}
+	var kept error
+	if places := placesLeft(1.6 * usualLoad); places > 0 {
+		kept = fmt.Errorf("after a minute it is still in %d chains", places)
+	}
+	knownbug.Shows(t, "a rise in load excuses a faulty link", kept)
 }
 
 func TestTheWeakestLinkMayQueueForSecondsInABulkLoad(t *testing.T) {
