@@ -160,3 +160,13 @@ Another model tester, who had written none of these, judged them.
 | The simulator's `gift/0` is large | Stricter, but not by much. 500 seeds take the second round 24 times. They all pass a home that asks for ever, which only the store's test finds |
 | Calls with named IDs have dates (e9902909) | Stricter. The test of edits dates its calls past the forgetting, and demands the same verdicts. Late attempts have their own test, which fails if forgetting leaves no call behind. The older one fails if an ended ID turns none away |
 | `slow` counts repairs, not epochs, while all nodes suffer alike (19fc0705) | **Weaker,** by reading, but as strict about false blame: an epoch in which a node leaves or joins still counts. Any number of new orders is excused, so the target no longer notices placement that swaps heads back and forth |
+
+## Floods of a disk (46813b43)
+
+Another model tester, who had written none of these, judged them.
+
+| Change | Verdict |
+|---|---|
+| A disk's flood is 160 MiB/s instead of 40 | **Weaker about false blame,** with the product: the old test fails now. A weak disk at 40 MiB/s [is replaced on purpose](floods.md#what-remains), and the old demand could hardly hold beside that of the marked test. It fails if the excuse is a quarter as long. Links are tested as before |
+| A disk that stays slow after a flood gets 5 s more | **Weaker:** 8 s instead of 3, after a flood four times as large. The product misses 3 s and meets 6. It fails if writes are remembered for four times as long. Links, silence and a lost disk still get 3 s |
+| `TestADiskThatFailsAsTheLoadRisesIsReplaced` replaces the marked test | Stricter: a demand, with 1 s instead of 60 and waits of 20 ms instead of 60, for reads too, and with the cause named. It fails if the excuse is four times as long, or begins at 20 MiB/s |

@@ -152,6 +152,6 @@ The suite ran with TLS on 8 cores of its own. The comparisons with 0.5.0 are one
 
 **`lasting-cuts` failed its trial `racks`** at 258,000 trades/s: the chains were not whole three minutes after the grace period, nor three minutes later, so no audit ran. It had passed at 145,000.
 The promoted stand-ins copied no snapshot, so they must have replayed their shards' logs from the start. Three took 55 to 72 s, and two had not ended after 150, where later snapshots took 15 to 28 s.
-That is not fixed. Placement also [kept moving shards](even-machines.md#it-did-not-settle-on-120-machines), which is. With that fix the trial passed at 25,000 trades/s on three cores, which says little of the higher rate.
+They [now take snapshots](bugs/stand-in-replays-the-whole-log.md). Placement also [kept moving shards](even-machines.md#it-did-not-settle-on-120-machines). With only that fixed, the trial passed at 25,000 trades/s on three cores, which says little of the higher rate.
 
 I left the strain as it is. Lasting waits would be a sharper sign of it, but on real machines weak nodes were replaced while their peers had only such single waits.

@@ -1,0 +1,11 @@
+# A promoted stand-in replayed its shard's whole log
+
+**Found by** [the trial `racks` of `lasting-cuts`](../failure-runs.md) at 258,000 trades/s, whose chains were not whole in time. One joiner needed 251 s.
+
+**Cause.** A joiner took a snapshot only if no log reached back far enough. The log's cap had bounded such a replay, until [logs grew for a quick return](../quick-return.md). That is by reading: 0.5.0 was not run at this rate.
+
+**Fix.** A joiner that lacks the first entry of over 16,384 treats the logs as lacking. If no source gives it a snapshot, it replays them after all. Assemblers are unchanged. The number was not tuned: it is about half a minute of a shard in that run.
+
+**Left.** A member that returns with a copy replays all that it missed, even where a snapshot would be quicker. So does a joiner whose shard has few but very large entries.
+
+**Tests.** `TestAJoinerWithNoCopyReplaysOnlyAShortHistory` and `TestALongHistoryIsReplayedIfNoSnapshotCanBeHad` fail without the fix. Simulated histories are short, so 1,000 seeds also ran with the number at 2. All passed, with 10.3 snapshots a seed instead of 8.2.
