@@ -9,3 +9,5 @@
 **Left.** A member that returns with a copy replays all that it missed, even where a snapshot would be quicker. So does a joiner whose shard has few but very large entries.
 
 **Tests.** `TestAJoinerWithNoCopyReplaysOnlyAShortHistory` and `TestALongHistoryIsReplayedIfNoSnapshotCanBeHad` fail without the fix. Simulated histories are short, so 1,000 seeds also ran with the number at 2. All passed, with 10.3 snapshots a seed instead of 8.2.
+
+On real processes the trial then passed at 20,000 trades/s, in one run on six crowded cores. All eight promoted stand-ins took snapshots, of 2 to 3 s each.
