@@ -237,3 +237,6 @@ among 800 at 0.8. Those were restarts with the same program: **the upgrade from 
 - `catena partitions` took 19 s for the 400,000 realms. `catena verify` had compared 642 shards when I stopped it after 150 s.
 
 It took 540 core-hours. A fifth of that was spent in waiting, since I had allowed twice the time that the load needed. The reference on 92 such machines answers the last question: what each machine does in a small cluster.
+It did 1,160 trades/s for each machine against 610, so **the target of 80% was missed.** Both were out of CPU, with 7,000 and 8,300 packets a second from each machine.
+With the same calls in flight for each machine, the large cluster spreads them over five times as many streams, so I take it that fewer share a packet. Relaying calls through a few nodes is the design to try.
+At the low rate the two had the same p99. Its six audits passed, and it took 60 core-hours.
