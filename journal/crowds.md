@@ -29,7 +29,7 @@ These are single runs on a crowded machine. I had guessed that newcomers made th
 
 ## What is shown, and what is not
 
-[1,000 clients](../docs/performance.md#a-wide-cluster) that began together at 20,000 trades/s had a p99 of 5.6 ms or less from 2 s on. At 99f00971, with a first step that offered 30,000/s after 1 s, its p99 was 1.4 s in all three runs. The next two, at 40,000/s, had 66 to 116 ms and 6.9 to 9.9 ms. No call failed.
+[1,000 clients](parking.md#before-these-changes) that began together at 20,000 trades/s had a p99 of 5.6 ms or less from 2 s on. At 99f00971, with a first step that offered 30,000/s after 1 s, its p99 was 1.4 s in all three runs. The next two, at 40,000/s, had 66 to 116 ms and 6.9 to 9.9 ms. No call failed.
 
 Two runs with 5,000, on four cores of a crowded machine in all, changed no chain. But the other clients lost 2,650 calls in the run where their process shared a core with the crowd, and 4 in the run where it shared one with the nodes. The crowd itself, on two cores, lost 95% of its trades in those 15 s.
 

@@ -63,7 +63,7 @@ The commit "Add switches for a trial of seats" has these, but for unpinned naps.
 
 ## Against release 0.5.0
 
-[Performance](../docs/performance.md#a-wide-cluster) has the runs, of 2 to 4 s each on a calm host. They include all other changes since that release.
+[Parking](parking.md#before-these-changes) has the runs, of 2 to 4 s each on a calm host. They include all other changes since that release.
 
 | Case | Target | Result |
 |---|---|---|
