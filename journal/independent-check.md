@@ -462,3 +462,20 @@ Scripts, which were not kept, ran real processes with TLS. Each part of a trade 
 **The checker was wrong once,** in seed 1004. A TypeScript run sees its own overflowing add as a number beyond 64 bits, which the checker could not read. That run's commit is refused.
 
 Seeds 1001 to 1003 passed, and at 87a145d9 so did 1007 (`--folders --large 1`), 1008 (`--disk 400`) and 1009 (`--from` 70dad0d, without TLS).
+
+### At 6dc6b9e8
+
+All had `--tls` and `--typescript`, and ran beside another check on three cores and a RAM disk.
+
+| Seed | Flags | Calls | Result |
+|---|---|---|---|
+| 1021 | 120 s | 245,622 | Passed |
+| 1022 | `--moves`, 120 s | | **Failed:** not whole 90 s after two disks were destroyed. Its history was not judged |
+| 1023 | `--clocks --archive 16`, 90 s | 433,551 | Passed |
+| 1024 | `--steps --archive 16`, 90 s | 236,359 | Passed |
+| 1025 | `--restores --archive 16`, 90 s | 311,607 | Passed |
+| 1026 | `--moves --archive 16`, 90 s | 453,745 | Passed |
+
+In seed 1022 the copies went on, and the cluster was whole some minutes later. An unharmed node waited 0.76 s for a core. I take it for a lack of CPU, which is not proven. The later runs had less idle data so that they would end in time.
+
+The outside checker passed 20 scenarios of 30 s, with seed 1: `mixed`, `backup`, `storm`, `blackout`, `flood-storm`, `chaos-tls`, `saves`, `scans`, `rebuild`, `without`, `damage`, `full`, `net-racks`, `switches`, `freeze`, `export`, `odd`, `eager`, `left-out-versions` and `stalled-database`.
