@@ -111,7 +111,7 @@ I took waits of a second at the archived peak for a stall. On three cores the pe
 
 ### One realm
 
-A realm of 3 GB went back in **83 s**, against an aim of 120. That is one run of `REALMS=400 RATE=30000 DURATION=40s scripts/backups.sh /var/tmp store partition` at 6ae51c89, on a calm host. It undid 1.3 million transactions: the volume of 20 minutes at 1,000 a second, made in 40 s. The full backup was fresh, and the realm alone in its cluster. An older backup adds the reading of the shard's archive since then, which was not measured. Two earlier runs were cut off by their time limits.
+A realm of 3 GB went back in **83 s**, against an aim of 120. That is one run of `REALMS=400 RATE=30000 DURATION=40s scripts/backups.sh /mnt/disk store partition` at 6ae51c89, on a calm host. It undid 1.3 million transactions: the volume of 20 minutes at 1,000 a second, made in 40 s. The full backup was fresh, and the realm alone in its cluster. An older backup adds the reading of the shard's archive since then, which was not measured. Two earlier runs were cut off by their time limits.
 
 A realm of 750 MB went back in 22 s, about 15 of them closed, on four cores of a crowded machine with a folder as the target.
 
