@@ -11,3 +11,5 @@
 **Tests.** `TestAJoinerWithNoCopyReplaysOnlyAShortHistory` and `TestALongHistoryIsReplayedIfNoSnapshotCanBeHad` fail without the fix. Simulated histories are short, so 1,000 seeds also ran with the number at 2. All passed, with 10.3 snapshots a seed instead of 8.2.
 
 On real processes the trial then passed at 20,000 trades/s, in one run on six crowded cores. All eight promoted stand-ins took snapshots, of 2 to 3 s each.
+
+At 15c4380d it passed at 178,000 trades/s, in one run on eight cores. The chains were whole 72 s after the cut, of which 60 are the grace period. An earlier build had needed 168 s at 145,000. The rate follows the measured peak, so 258,000 was not tried again.

@@ -7,3 +7,5 @@
 **Cause,** from the logs and by reading. All eight stand-ins came from the third rack, whose four nodes got 4, 3, 1 and 0. One node so had three times its replicas, at half of the cluster's peak. `spare` takes the best of the scouts whose checks have ended, so a node whose links are known already wins over an idle one. An even share would still have doubled each node's load.
 
 **Not tried.** Waiting briefly for a pending scout with far less load.
+
+The joiners were also slow because they [replayed whole logs](stand-in-replays-the-whole-log.md). That is fixed, and the trial has passed since.
