@@ -108,3 +108,14 @@ The usual shape ran on another host's disk, with commit cbd8b387, 200 realms and
 | Calls that failed there | 0, 980, 0 | None |
 
 **That disk stalled under both builds, so it gives no ratio,** and [the lane's](one-lane.md#against-the-targets) 1.25 to 1.47 is still the last. It is far from twice in any case. **At 75,000/s this build was the worse in all three pairs.** It may provoke such a disk sooner, since it wrote up to an eighth more in the step before. I did not look into that. In waves it was far the better, but within 1.3 times its calm p99 only once.
+
+## Small players against the baseline
+[The first working version](baseline.md) and commit 15c4380d ran in turn on a calm host's disk, with five nodes and 4 s in each case.
+
+| `bench trade` | 9b059ac | Now |
+|---|---|---|
+| The peak, in thousands of trades/s | 839, 844, 978 | 890, 849, 916 |
+| At 400,000/s: p50; p99 | 3.7, 3.7, 4.2; 8.6, 8.0, 9.3 | 4.6, 5.2, 4.7; 8.1, 10.1, 8.5 |
+| Its CPU, µs a trade | 23.0, 23.1, 22.7 | 19.2, 20.3, 19.0 |
+
+**Small players are no faster than at first.** They take a sixth less CPU below the peak, and their median is a millisecond longer.
