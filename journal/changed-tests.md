@@ -170,3 +170,5 @@ Another model tester, who had written none of these, judged them.
 | A disk's flood is 160 MiB/s instead of 40 | **Weaker about false blame,** with the product: the old test fails now. A weak disk at 40 MiB/s [is replaced on purpose](floods.md#what-remains), and the old demand could hardly hold beside that of the marked test. It fails if the excuse is a quarter as long. Links are tested as before |
 | A disk that stays slow after a flood gets 5 s more | **Weaker:** 8 s instead of 3, after a flood four times as large. The product misses 3 s and meets 6. It fails if writes are remembered for four times as long. Links, silence and a lost disk still get 3 s |
 | `TestADiskThatFailsAsTheLoadRisesIsReplaced` replaces the marked test | Stricter: a demand, with 1 s instead of 60 and waits of 20 ms instead of 60, for reads too, and with the cause named. It fails if the excuse is four times as long, or begins at 20 MiB/s |
+
+The three weaker demands are back. `slow` reports all epochs again, beside the repairs. The two about floods are tests that are marked as expected to fail, for syncs.

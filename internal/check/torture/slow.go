@@ -218,10 +218,11 @@ func (r *rig) recovers(what string, w timeline.Window) {
 
 // sharedTrouble has all nodes suffer alike, for which none is to blame.
 func (r *rig) sharedTrouble(a ailment, d time.Duration) {
-	repairs := r.repairs()
+	repairs, epochs := r.repairs(), r.epochs()
 	r.note("all nodes: "+a.label, r.during("all nodes: "+a.label, func() { a.last(r, d, r.cluster.Nodes()...) }))
 	r.comeBack(r.cluster.All()...)
 	r.rest()
+	r.none("chain reconfigured with "+a.label, r.epochs()-epochs)
 	r.none("chain repaired with "+a.label, r.repairs()-repairs)
 }
 

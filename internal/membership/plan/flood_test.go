@@ -33,10 +33,12 @@ func (w *world) carry(load float32, d time.Duration) {
 }
 
 // floodWeakNode returns it. No other falls behind.
-func (w *world) floodWeakNode(g cluster.Gauge) *machine {
+func (w *world) floodWeakNode(g cluster.Gauge) *machine { return w.floodWeakNodeWith(floodOf(g), g) }
+
+func (w *world) floodWeakNodeWith(load float32, g cluster.Gauge) *machine {
 	w.carry(usualLoad, 30*time.Second)
-	w.carry(floodOf(g), 800*ms)
-	setPace(carrying(floodOf(g), g, 0.2), w.machines[0])
+	w.carry(load, 800*ms)
+	setPace(carrying(load, g, 0.2), w.machines[0])
 	w.run(time.Minute)
 	return w.machines[0]
 }
@@ -98,6 +100,26 @@ func TestAFloodDoesNotExcuseANodeThat(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWeakDiskKeepsItsPlacesInASmallFlood(t *testing.T) {
+	w := pacedWorld(t, 8, 4, 16, Options{})
+	var blamed error
+	if w.floodWeakNodeWith(floodLoad, cluster.Sync); w.epochs() > 0 {
+		blamed = fmt.Errorf("%d epochs", w.epochs())
+	}
+	knownbug.Shows(t, "a disk that a small flood fills looks faulty", blamed)
+}
+
+func TestADiskThatStaysSlowAfterAFloodIsReplacedAtOnce(t *testing.T) {
+	w := pacedWorld(t, 8, 4, 16, Options{})
+	faulty := w.floodWeakNode(cluster.Sync)
+	setPace(carrying(usualLoad, cluster.Sync, 0.2), faulty)
+	var kept error
+	if w.run(3 * time.Second); w.places(faulty) > 0 {
+		kept = fmt.Errorf("after 3 s it is still in %d chains", w.places(faulty))
+	}
+	knownbug.Shows(t, "a flood excuses a disk for seconds after its end", kept)
 }
 
 func TestADiskThatFailsAsTheLoadRisesIsReplaced(t *testing.T) {
