@@ -479,3 +479,5 @@ All had `--tls` and `--typescript`, and ran beside another check on three cores 
 In seed 1022 the copies went on, and the cluster was whole some minutes later. An unharmed node waited 0.76 s for a core. I take it for a lack of CPU, which is not proven. The later runs had less idle data so that they would end in time.
 
 The outside checker passed 20 scenarios of 30 s, with seed 1: `mixed`, `backup`, `storm`, `blackout`, `flood-storm`, `chaos-tls`, `saves`, `scans`, `rebuild`, `without`, `damage`, `full`, `net-racks`, `switches`, `freeze`, `export`, `odd`, `eager`, `left-out-versions` and `stalled-database`.
+
+Seed 1022 then ran alone. Its moves were still slow, and I stopped it after six minutes with no verdict. After f2772240, which changed what a joiner copies, only `mixed` and `join` ran, for 15 s. Both passed.
