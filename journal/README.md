@@ -139,6 +139,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | Entry | Subject |
 |---|---|
 | [simulated-store](simulated-store.md) | The real store in the simulator |
+| [long-simulation](long-simulation.md) | What 897,750 seeds with the real store found |
 | [independent-check](independent-check.md) | A checker written from the documents alone |
 | [fault-coverage](fault-coverage.md) | Faults that other stores shipped |
 | [storage-records](storage-records.md) | Old records on storage, on real processes |
