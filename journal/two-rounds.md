@@ -109,6 +109,14 @@ The usual shape ran on another host's disk, with commit cbd8b387, 200 realms and
 
 **That disk stalled under both builds, so it gives no ratio,** and [the lane's](one-lane.md#against-the-targets) 1.25 to 1.47 is still the last. It is far from twice in any case. **At 75,000/s this build was the worse in all three pairs.** It may provoke such a disk sooner, since it wrote up to an eighth more in the step before. I did not look into that. In waves it was far the better, but within 1.3 times its calm p99 only once.
 
+That did not come back on a third host, with commit 509a5f7d and 14 s at each rate. But it stole 8 to 26% of the CPU, and neither build kept 10 ms. No call failed. This build took 3 to 17% more CPU.
+
+| p99; a bare sync's | 0.5.0 | Now |
+|---|---|---|
+| 50,000/s | 43, 15, 28; 10, 5, 10 | 16, 17, 12; 5, 6, 4 |
+| 75,000 | 42, 27, 25; 9, 9, 10 | 42, 22, 15; 14, 8, 5 |
+| 100,000 | 35, 38, 37; 12, 15, 17 | 30, 33, 27; 10, 11, 9 |
+
 ## Small players against the baseline
 [The first working version](baseline.md) and commit 15c4380d ran in turn on a calm host's disk, with five nodes and 4 s in each case.
 
