@@ -128,7 +128,7 @@ By b48d96b large writes waited in one line for each node, idle links beat more r
 | `--large N` | N more workers put, move, delete and read values of 256 KiB to 4 MiB in 24 partitions, by every route. One ID is raced and resolved while its write may be waiting. The same model judges them. Wherever every shard must serve, and after the last fault, 48 writes of 1.5 MiB must succeed within 30 s |
 | `--lull D` | No calls begin for D before each episode, and for 0.5 to 2 s into it |
 | `--burst N` | Before the faults, a new client sends 20 bursts of N asynchronous commits to one shard, 0.4 s apart. Each must apply once |
-| Always | The peak resident memory of each run of a node is reported. It does not fail the check, since the documents leave large values outside the budget |
+| Always | The peak resident memory of each run of a node is reported. At first it could not fail the check; now it does |
 
 All ran at b48d96b for 4 minutes, on ten cores and a RAM disk, mostly two at once. Seeds 101 and 102 used the earlier checker and a build with cgo; the others used a build without, as releases are.
 
@@ -481,3 +481,9 @@ In seed 1022 the copies went on, and the cluster was whole some minutes later. A
 The outside checker passed 20 scenarios of 30 s, with seed 1: `mixed`, `backup`, `storm`, `blackout`, `flood-storm`, `chaos-tls`, `saves`, `scans`, `rebuild`, `without`, `damage`, `full`, `net-racks`, `switches`, `freeze`, `export`, `odd`, `eager`, `left-out-versions` and `stalled-database`.
 
 Seed 1022 then ran alone. Its moves were still slow, and I stopped it after six minutes with no verdict. After f2772240, which changed what a joiner copies, only `mixed` and `join` ran, for 15 s. Both passed.
+
+Another model tester repeated all five modes at 04217164, for 120 s each, with TLS and the default idle data. Plain, `--clocks` and `--steps` passed.
+**`--moves` (seed 1022) and `--restores` (seed 1035) failed, on memory alone:** nodes of 128 MiB reached 134.8 and 130.1, in 5 of their 131 runs. The first run of seed 1022 had reached 133.9 too.
+The cause is not known. The cluster was whole in time, and no history had a loss or a wrong answer.
+
+That tester found the relay's fix slightly looser: it would hide an error of a multiple of 2^64 in what a run sees of a new counter. Committed values are still exact.
