@@ -240,3 +240,8 @@ It took 540 core-hours. A fifth of that was spent in waiting, since I had allowe
 It did 1,160 trades/s for each machine against 610, so **the target of 80% was missed.** Both were out of CPU, with 7,000 and 8,300 packets a second from each machine.
 With the same calls in flight for each machine, the large cluster spreads them over five times as many streams, so I take it that fewer share a packet. Relaying calls through a few nodes is the design to try.
 At the low rate the two had the same p99. Its six audits passed, and it took 60 core-hours.
+
+## Where the large cluster's time goes
+
+The run on 500 machines left two questions that one machine cannot answer, since its packets are nearly free: which packets and which work grow with the cluster,
+and what a client waits for once its chains are open again. Half of those machines, with little data, are enough to show both. They are profiled this time, and their sockets are sampled.
