@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/gauge"
+	"example.com/catena/internal/base/steal"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -20,6 +21,7 @@ type paceMeter struct {
 	lags                                  gauge.Waits
 	of                                    [cluster.Gauges]gauge.Recent
 	writeLoad, readLoad, netLoad, cpuLoad gauge.Recent
+	busyCores, ownCores                   gauge.Recent
 	// slowest and nextSlowest are round trips, for as long as the slowest link has led to slowestPeer.
 	slowestPeer          cluster.Peer
 	slowest, nextSlowest gauge.Recent
@@ -28,6 +30,7 @@ type paceMeter struct {
 	at                     time.Time
 	written, read, carried uint64
 	cpu                    time.Duration
+	cores                  steal.Times
 }
 
 // readPace ends a period.
@@ -45,14 +48,28 @@ func (n *node) readPace(m *paceMeter) *cluster.Pace {
 	m.readLoad.Note(float64(read-m.read)/period, true)
 	m.netLoad.Note(float64(carried-m.carried)/period, true)
 	m.cpuLoad.Note((cpu-m.cpu).Seconds()/period/float64(cores.Count()), true)
+	use := m.readCores(period, cpu-m.cpu)
 	m.at, m.written, m.read, m.carried, m.cpu = now, written, read, carried, cpu
 
-	pace := &cluster.Pace{WriteLoad: m.writeLoad.Mean(), ReadLoad: m.readLoad.Mean(), NetLoad: m.netLoad.Mean(), CPULoad: m.cpuLoad.Mean()}
+	pace := &cluster.Pace{WriteLoad: m.writeLoad.Mean(), ReadLoad: m.readLoad.Mean(), NetLoad: m.netLoad.Mean(), CPULoad: m.cpuLoad.Mean(), Cores: use}
 	for g := range m.of {
 		pace.Of[g] = m.of[g].Range()
 	}
 	pace.Outlier = n.readOutlier(m)
 	return pace
+}
+
+// readCores takes the length of the period, and the CPU time that the node had in it.
+func (m *paceMeter) readCores(period float64, used time.Duration) cluster.CoreUse {
+	before := m.cores
+	if m.cores = steal.Read(); m.cores.Cores != before.Cores || m.cores.AllSeconds <= before.AllSeconds {
+		return cluster.CoreUse{}
+	}
+	// The system times the idle spells, but only samples the rest.
+	all := period * float64(m.cores.Cores)
+	m.busyCores.Note(1-(m.cores.IdleSeconds-before.IdleSeconds)/all, true)
+	m.ownCores.Note(used.Seconds()/all, true)
+	return cluster.CoreUse{First: m.cores.First, Busy: m.busyCores.Mean(), Own: m.ownCores.Mean()}
 }
 
 // leastOutlier, in seconds, keeps the differences between quick links out of the heartbeats.

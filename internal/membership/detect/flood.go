@@ -124,8 +124,13 @@ func (d *Detector) Busy(n *Node) bool { return n.beyondEasy(disk, n.carrying[dis
 
 // queueIn returns the longest wait that the load on n's carrier explains.
 func (d *Detector) queueIn(n *Node, by carrier) time.Duration {
-	c, kind := &n.carrying[by], &carrierKinds[by]
-	return time.Duration(n.beyondEasy(by, max(c.high.left(d.now), c.given)) / kind.modest * float64(kind.depth))
+	c := &n.carrying[by]
+	return n.queueFor(by, max(c.high.left(d.now), c.given))
+}
+
+func (n *Node) queueFor(by carrier, rate float64) time.Duration {
+	kind := &carrierKinds[by]
+	return time.Duration(n.beyondEasy(by, rate) / kind.modest * float64(kind.depth))
 }
 
 // queueAhead returns the same for a gauge. A full disk holds up all that its node does.

@@ -40,6 +40,8 @@ type limits struct {
 	// strain is the lasting wait that a cluster near its limit explains, or zero. strainPause is the
 	// silence, which a real failure makes costlier to wait for, and diskStrain the stall. See busy.go.
 	strain, strainPause, diskStrain time.Duration
+	// usualTrips is the margin on the median node's round trip. A write crosses the network five times.
+	usualTrips time.Duration
 	// stalledDisks counts the nodes whose disks have stalled lately.
 	stalledDisks int
 }

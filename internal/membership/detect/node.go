@@ -44,10 +44,10 @@ type Node struct {
 	// Held is set while a node that is slow, flaps or has an unproven disk should get no new place.
 	Held bool
 
-	peer   cluster.Peer
-	rack   string
-	index  int
-	health cluster.Health
+	peer       cluster.Peer
+	rack, host string
+	index      int
+	health     cluster.Health
 	// failed lasts until the node is heard again.
 	failed bool
 	stuck  []cluster.ShardID
@@ -86,8 +86,10 @@ func (d *Detector) Judge(n *Node) {
 func (d *Detector) state(n *Node) State {
 	// overdue is the node's silence, had it been heard as often as in a small cluster.
 	overdue, silence := d.now-n.dueAt+d.options.Heartbeat, d.silenceLimit(n)
+	// Its last heartbeat may have come long before it fell silent, so what its load excuses is added to the probe's time.
+	unanswered := d.Ignores(n) && d.now-n.askedAt >= d.answerTime()+silence-d.silence
 	// A node also hangs up on a leader that is starved, so in an overload that proves nothing at once.
-	silent := n.closed && d.now-n.dueAt >= d.leeway || overdue >= silence || n.accused && d.Ignores(n) && d.now-n.heardAt >= silence
+	silent := n.closed && d.now-n.dueAt >= d.leeway || overdue >= silence || n.accused && unanswered && d.now-n.heardAt >= silence
 	switch {
 	case n.failed || silent && n.accused:
 		return Failed

@@ -136,14 +136,14 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	return true
 }
 
-// slowFrom returns the least lasting wait that no load explains.
+// slowFrom returns the least lasting wait that no load explains, and that would show beside a commit's trips.
 func (d *Detector) slowFrom(n *Node, g cluster.Gauge) time.Duration {
-	return max(d.ownSlowFrom(n, g), d.strain)
+	return max(d.ownSlowFrom(n, g), d.strain, d.usualTrips)
 }
 
 // ownSlowFrom leaves the cluster's load out of that.
 func (d *Detector) ownSlowFrom(n *Node, g cluster.Gauge) time.Duration {
-	busy := max(d.queueAhead(n, g), min(time.Duration(n.hotPause.left(d.now)), maxBusy*d.options.Stall))
+	busy := max(d.queueAhead(n, g), d.queueForCPU(n))
 	return d.options.SlowFrom + busy/margin
 }
 
