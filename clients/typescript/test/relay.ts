@@ -70,11 +70,12 @@ function append(to: catena.Txn | catena.Run, op: Op): unknown {
 }
 
 function itemOf(found: catena.Value): object {
-  // A run takes its own adds to succeed, even one that overflows. Its commit is then refused, so the checker ignores what it sees.
-  const content = typeof found.content === "bigint" && found.version === 0n ? BigInt.asIntN(64, found.content) : found.content;
+  // A run takes its own adds to succeed, even one that overflows. What it then sees goes as text, which fits no counter.
+  const { content } = found;
+  const isCounter = typeof content === "bigint" && content === BigInt.asIntN(64, content);
   return {
     key: "key" in found ? found.key : undefined,
-    [typeof content === "bigint" ? "counter" : "value"]: content?.toString(),
+    [isCounter ? "counter" : "value"]: content?.toString(),
     version: found.version,
     expires_at_ms: found.expiresAt?.getTime().toString(),
   };
