@@ -143,6 +143,8 @@ type Shard struct {
 	// Whole says that it is open with all its full members, in enough racks, and no joiner.
 	Whole  bool `json:"whole"`
 	Sealed bool `json:"sealed"`
+	// Benched is a node that has held the chain up, and has a stand-in or is catching up, if the shard lacks nothing else. It has not restarted since.
+	Benched cluster.NodeName `json:"benched,omitempty"`
 	// Access is set while the shard turns calls away on an operator's word. It may be available and whole all the same.
 	Access cluster.Access `json:"access,omitempty"`
 	// LastFrozen says that the last of its freezes and thaws was a freeze, even if it has lost that with its data.

@@ -38,7 +38,7 @@ type commands struct {
 	Status            statusCommand         `cmd:"" group:"Operations" help:"Show the nodes and the shards."`
 	Partitions        partitionsCommand     `cmd:"" group:"Operations" help:"List the hottest or the largest partitions."`
 	ForgetIDs         forgetIDsCommand      `cmd:"" name:"forget-ids" group:"Operations" help:"Forget named request IDs of a partition. Their writes could then apply again."`
-	Wait              waitCommand           `cmd:"" group:"Operations" help:"Wait until every shard is whole and the membership service is up."`
+	Wait              waitCommand           `cmd:"" group:"Operations" help:"Wait until repairs and moves have ended, and any one process can be stopped."`
 	Verify            verifyCommand         `cmd:"" group:"Operations" help:"Compare the replicas of each shard by checksum."`
 	Freeze            freezeCommand         `cmd:"" group:"Operations" help:"Stop all writes, until a thaw. Reads and backups go on."`
 	Thaw              thawCommand           `cmd:"" group:"Operations" help:"Let a frozen cluster take writes again."`

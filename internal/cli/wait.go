@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -14,6 +15,7 @@ import (
 
 type waitCommand struct {
 	Nodes int           `env:"-" placeholder:"N" help:"Also wait until this many nodes are up and hold replicas."`
+	Whole bool          `env:"-" help:"Wait for every slow node too. Otherwise the shards of one node in 50 may have stand-ins for it."`
 	For   time.Duration `env:"-" default:"10m" help:"Give up after this long."`
 
 	clusterFlags `embed:""`
@@ -25,6 +27,8 @@ const (
 	// A cluster is also whole for a moment between two moves. A chain that is then
 	// changing would stall if the membership leader stopped, so the map must rest this long.
 	quietFor = 2 * time.Second
+	// Among many nodes some are always slow, so one in benchedShare may be benched.
+	benchedShare = 50
 )
 
 func (c *waitCommand) Run(ctx context.Context, console *Console) error {
@@ -34,23 +38,16 @@ func (c *waitCommand) Run(ctx context.Context, console *Console) error {
 func (c *waitCommand) wait(ctx context.Context, console *Console, operator *admin.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, c.For)
 	defer cancel()
-	var version cluster.MapVersion
-	var since time.Time
-	check := func(s *admin.Status) error {
-		err := c.safeToStop(s)
-		if err != nil || s.Version != version {
-			version, since = s.Version, time.Now()
-		}
-		if err == nil && time.Since(since) < quietFor {
-			return errors.New("the chains are still changing")
-		}
-		return err
-	}
+	g := c.newGate()
+	check := func(s *admin.Status) error { return g.check(s, time.Now()) }
 	for {
 		round, cancel := context.WithTimeout(ctx, progressEvery)
-		_, err := launch.Poll(round, operator, check)
+		s, err := launch.Poll(round, operator, check)
 		final := round.Err() == nil
 		cancel()
+		if err == nil && !s.Whole {
+			console.note("not waiting for these nodes, which have been slow and have stand-ins: %v", benched(s))
+		}
 		if err == nil || final {
 			return err
 		} else if ctx.Err() != nil {
@@ -60,9 +57,81 @@ func (c *waitCommand) wait(ctx context.Context, console *Console, operator *admi
 	}
 }
 
-// safeToStop returns nil when any one process can be stopped safely.
-func (c *waitCommand) safeToStop(s *admin.Status) error {
-	if err := launch.Whole(s, nil); err != nil {
+// gate follows the statuses of one wait.
+type gate struct {
+	command *waitCommand
+	last    admin.Status
+	// since is when the cluster came to rest. The shards that have had a benched node are restless, and their epochs do not count.
+	since    time.Time
+	restless map[cluster.ShardID]bool
+}
+
+func (c *waitCommand) newGate() *gate { return &gate{command: c, restless: map[cluster.ShardID]bool{}} }
+
+// check returns nil when any one process can be stopped safely.
+func (g *gate) check(s *admin.Status, now time.Time) error {
+	err := g.command.repaired(s)
+	if g.changed(s) || err != nil {
+		g.since = now
+	}
+	if g.last = *s; err != nil {
+		return err
+	}
+	if now.Sub(g.since) < quietFor {
+		return errors.New("the chains are still changing")
+	}
+	return launch.Ready(s, nil)
+}
+
+func (g *gate) changed(s *admin.Status) bool {
+	for i := range s.Shards {
+		if shard := &s.Shards[i]; shard.Benched != "" && g.command.mayBench(s) > 0 {
+			g.restless[shard.ID] = true
+		}
+	}
+	if len(g.restless) == 0 {
+		return s.Version != g.last.Version
+	}
+	return !slices.EqualFunc(s.Nodes, g.last.Nodes, func(a, b admin.Node) bool { return a.PID == b.PID }) ||
+		!slices.EqualFunc(s.Shards, g.last.Shards, func(a, b admin.Shard) bool { return a.Epoch == b.Epoch || g.restless[a.ID] })
+}
+
+func (c *waitCommand) mayBench(s *admin.Status) int {
+	if c.Whole || !s.Current {
+		return 0
+	}
+	return len(s.Nodes) / benchedShare
+}
+
+func benched(s *admin.Status) (nodes []cluster.NodeName) {
+	for i := range s.Shards {
+		if node := s.Shards[i].Benched; node != "" {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// whole returns nil if the shards lack nothing but a few benched nodes. One that has restarted is never among those before it has caught up.
+func (c *waitCommand) whole(s *admin.Status) error {
+	most := c.mayBench(s)
+	if most == 0 {
+		return launch.Whole(s, nil)
+	}
+	for i := range s.Shards {
+		if shard := &s.Shards[i]; !shard.Whole && shard.Benched == "" {
+			return fmt.Errorf("shard %d: %s", shard.ID, shard.Problem)
+		}
+	}
+	if count := len(benched(s)); count > most {
+		return fmt.Errorf("%d nodes have been slow and are not back in their chains, and at most %d may be", count, most)
+	}
+	return nil
+}
+
+func (c *waitCommand) repaired(s *admin.Status) error {
+	if err := c.whole(s); err != nil {
 		return err
 	}
 	for _, m := range s.Membership {

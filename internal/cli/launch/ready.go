@@ -15,7 +15,8 @@ import (
 	"example.com/catena/internal/base/transport"
 )
 
-const pollEvery = 50 * time.Millisecond
+// The leader repairs nothing while it describes the shards, so a large cluster is asked less often.
+const pollEvery, pollEachShard = 50 * time.Millisecond, 100 * time.Microsecond
 
 // Await polls the status at the addresses until check returns nil. If ctx ends
 // first, the error says what was still missing.
@@ -29,8 +30,10 @@ func Await(ctx context.Context, network *transport.Network, addresses []string, 
 func Poll(ctx context.Context, operator *admin.Client, check func(*admin.Status) error) (*admin.Status, error) {
 	var missing error
 	for {
+		pause := pollEvery
 		status, err := operator.Status(ctx)
 		if err == nil {
+			pause = max(pause, time.Duration(len(status.Shards))*pollEachShard)
 			if err = check(status); err == nil {
 				return status, nil
 			}
@@ -41,7 +44,7 @@ func Poll(ctx context.Context, operator *admin.Client, check func(*admin.Status)
 		if missing == nil || ctx.Err() == nil {
 			missing = err
 		}
-		if !sleep.For(ctx, pollEvery) {
+		if !sleep.For(ctx, pause) {
 			return nil, missing
 		}
 	}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+)
+
+func wholeStatus(nodes int) *admin.Status {
+	s := &admin.Status{Current: true, Ready: true, Whole: true, Version: 1}
+	for i := range nodes {
+		s.Nodes = append(s.Nodes, admin.Node{Name: cluster.NodeName(fmt.Sprint("n", i)), State: cluster.NodeUp, Replicas: 3})
+		s.Shards = append(s.Shards, admin.Shard{ID: cluster.ShardID(i), Epoch: 1, Available: true, Whole: true})
+	}
+	return s
+}
+
+// benchInTurn has so many nodes be slow, and others in each second.
+func benchInTurn(s *admin.Status, second, nodes int) {
+	s.Whole, s.Version = false, cluster.MapVersion(second+1)
+	for i := range second + nodes {
+		shard := &s.Shards[i]
+		if shard.Epoch += cluster.Epoch(second); i >= second {
+			shard.Whole, shard.Benched = false, s.Nodes[i].Name
+		}
+	}
+}
+
+func TestWhatAWaitPutsUpWith(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes, benched int
+		command        waitCommand
+		change         func(s *admin.Status, second int)
+		ends           bool
+	}{
+		"a whole cluster":                      {nodes: 10, ends: true},
+		"slow nodes in turn":                   {nodes: 100, benched: 2, ends: true},
+		"too many of them":                     {nodes: 100, benched: 3},
+		"one in a small cluster":               {nodes: 49, benched: 1},
+		"one, if every shard is to be whole":   {nodes: 100, benched: 1, command: waitCommand{Whole: true}},
+		"a map that keeps changing":            {nodes: 100, change: func(s *admin.Status, second int) { s.Version += cluster.MapVersion(second) }},
+		"a restarted node that is catching up": {nodes: 100, benched: 1, change: func(s *admin.Status, _ int) { s.Shards[99].Whole = false }},
+		"moves beside slow nodes":              {nodes: 100, benched: 1, change: func(s *admin.Status, second int) { s.Shards[99-second].Epoch++ }},
+		"a chain that has not opened":          {nodes: 100, benched: 1, change: func(s *admin.Status, _ int) { s.Ready = false }},
+		"a status that is not current":         {nodes: 100, benched: 1, change: func(s *admin.Status, _ int) { s.Current, s.Ready = false, false }},
+		"a member that is down": {nodes: 100, benched: 1, change: func(s *admin.Status, _ int) {
+			s.Membership = []admin.ServiceMember{{State: admin.ServiceDown}}
+		}},
+	} {
+		g, ended := c.command.newGate(), false
+		for second := range 10 {
+			s := wholeStatus(c.nodes)
+			if c.benched > 0 {
+				benchInTurn(s, second, c.benched)
+			}
+			if c.change != nil {
+				c.change(s, second)
+			}
+			if g.check(s, time.Unix(int64(second), 0)) == nil {
+				if ended = true; second < 2 {
+					t.Errorf("%s: it ended after %d s", name, second)
+				}
+			}
+		}
+		if ended != c.ends {
+			t.Errorf("%s: ended is %v", name, ended)
+		}
+	}
+}
