@@ -84,7 +84,9 @@ func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 		ready = l.enlist(now)
 	}
 	if l.link != nil {
-		l.link.count()
+		if l.link.count(); k.deadline-now < leastPatience {
+			l.link.hurry()
+		}
 	}
 	l.remind(now)
 	return ready, nil
@@ -174,6 +176,10 @@ func (l *lane) countInFlight(k *Call, change int) {
 func (l *lane) schedule(now instant) {
 	if ready := l.enlist(now); ready != nil {
 		ready.wake.Raise()
+	}
+	// The link counts only new calls, and not those that the flow has held back.
+	if l.scheduled && (l.flow.limit > 0 || l.waiting.Len() >= wire.EnoughCalls) {
+		l.link.hurry()
 	}
 	l.remind(now)
 }

@@ -53,10 +53,13 @@ type link struct {
 
 	writer   writer
 	progress progress
+	delay    delay
 	// unanswered counts the calls in flight, and roundTrip is about how long one takes.
 	unanswered, roundTrip atomic.Int64
-	// gathered counts the calls that have come since the last write, up to enoughCalls.
+	// gathered counts the calls that have come since the last write, up to wire.EnoughCalls.
 	gathered atomic.Int64
+	// hurried says that the next write must not wait for the slack.
+	hurried atomic.Bool
 	// question is a frame of the poller's for the next write.
 	question atomic.Pointer[[]byte]
 	// inLine says that the link has reached its node, and waits to be let in.
@@ -272,6 +275,7 @@ const finishTogether = 64
 func (n *link) finish(done []*Call, now instant) []*Call {
 	if len(done) > 0 {
 		n.timed(now - done[0].sentAt)
+		n.delay.note(done, now)
 		n.owner.bulk.note(done)
 	}
 	for group := range slices.Chunk(done, finishTogether) {
@@ -281,6 +285,10 @@ func (n *link) finish(done []*Call, now instant) []*Call {
 		for _, k := range group {
 			k.Owner.Finish()
 		}
+	}
+	if n.writer.slack.Load() > 0 {
+		// These answers may end a long pause.
+		n.send()
 	}
 	return done[:0]
 }

@@ -41,6 +41,7 @@ func (i *informant) ask(ctx context.Context, since cluster.MapVersion) ([]byte, 
 	default:
 	}
 	i.link.question.Store(&frame)
+	i.link.hurry()
 	i.link.send()
 	select {
 	case answer := <-i.answers:

@@ -23,6 +23,8 @@ type watcher struct {
 	// restUntil follows a tick by as long as that came late. A process that is short of CPU has
 	// late answers in all lanes of all its clients, and ticking those would keep it so.
 	restUntil atomic.Int64
+	// calls counts those that were in progress at the last tick.
+	calls atomic.Int64
 
 	mu    sync.Mutex
 	added []*lane
@@ -36,6 +38,8 @@ const (
 	// Thorough sweeps are this far apart for each call in progress, which
 	// bounds the share of a core that they take however long the queues are.
 	sweepGapPerCall = 4 * time.Microsecond
+	// tickGapPerLane does the same for all ticks, however many shards have calls.
+	tickGapPerLane = 6 * time.Microsecond
 
 	never = instant(math.MaxInt64)
 )
@@ -91,7 +95,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 	w.mu.Unlock()
 
 	now, busy, due := w.owner.now(), lanes[:0], never
-	w.restUntil.Store(int64(now + min(max(now-planned, 0), worryAfter)))
+	w.restUntil.Store(int64(now + min(max(now-planned, time.Duration(len(lanes))*tickGapPerLane), worryAfter)))
 	thorough := now >= w.sweepAt
 	if thorough {
 		w.sweepAt = now
@@ -100,11 +104,13 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		prefetch.Write(l)
 	}
 	var trouble worry
+	calls := 0
 	for _, l := range lanes {
 		report := l.tick(now, thorough)
 		if report.dropped {
 			continue
 		}
+		calls += report.calls
 		if busy, due = append(busy, l), min(due, report.due); thorough {
 			w.sweepAt += time.Duration(report.calls) * sweepGapPerCall
 		}
@@ -125,6 +131,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 			d.relocate(l, now)
 		}
 	}
+	w.calls.Store(int64(calls))
 	w.owner.poller.consider(&trouble, now)
 	w.tickBy(due, w.owner.now())
 	return busy

@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
 )
 
 // writer is the sending half of a link. Its mutex is held by whoever writes:
@@ -28,15 +29,16 @@ type writer struct {
 	pause *time.Timer
 	// busy needs no mutex, and says that a write is under way. That may outlast its calls, and no other is sent meanwhile.
 	busy atomic.Bool
+	// slack is what the node was last told. Reading it needs no mutex.
+	slack atomic.Int64
 }
 
 // A packet costs each end more than several calls do. So while a link waits for
-// answers, each write is followed by a pause, which ends early once enoughCalls
+// answers, each write is followed by a pause, which ends early once wire.EnoughCalls
 // have gathered. It is a part of the round trip, which grows when the nodes are busy.
 const (
 	pausesPerRoundTrip = 4
 	longestPause       = time.Millisecond
-	enoughCalls        = 8
 )
 
 // maxDirect is the most that a caller writes itself.
@@ -50,7 +52,7 @@ func (n *link) timed(took time.Duration) {
 
 // count notes a new call, and ends the pause if there are enough now.
 func (n *link) count() {
-	if n.gathered.Load() < enoughCalls && n.gathered.Add(1) == enoughCalls {
+	if n.gathered.Load() < wire.EnoughCalls && n.gathered.Add(1) == wire.EnoughCalls {
 		n.wake.Raise()
 	}
 }
@@ -81,10 +83,10 @@ func (n *link) writeDirectly() bool {
 
 // pauses reports whether the next write must wait, and then sees to it that it follows. It needs the writer's mutex.
 func (n *link) pauses() bool {
-	if n.unanswered.Load() == 0 || n.gathered.Load() >= enoughCalls {
+	if n.unanswered.Load() == 0 || n.gathered.Load() >= wire.EnoughCalls {
 		return false
 	}
-	left := n.writer.nextAt - n.owner.now()
+	left := n.writer.nextAt + n.longPause() - n.owner.now()
 	if left > 0 {
 		n.writer.pause.Reset(left)
 	}
@@ -98,6 +100,7 @@ func (n *link) gather() {
 	w, now := &n.writer, n.owner.now()
 	if len(w.lanes) == 0 {
 		n.gathered.Store(0)
+		n.hurried.Store(false)
 		w.spare = n.takeReady(w.spare)
 		w.lanes = w.spare
 	}
@@ -106,10 +109,12 @@ func (n *link) gather() {
 	}
 	if n.question.Load() != nil {
 		w.buffer = append(w.buffer, *n.question.Swap(nil)...)
+		n.progress.sent.Add(1)
 	}
 	if len(w.buffer) == 0 {
 		return
 	}
+	n.tellSlack()
 	n.unheard.Store(true)
 	w.unsent, w.nextAt = w.buffer, now+time.Duration(n.roundTrip.Load())/pausesPerRoundTrip
 	if len(w.buffer) <= maxDirect {
@@ -140,6 +145,7 @@ func (w *writer) use(conn net.Conn, pause *time.Timer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.conn, w.pause, w.lanes, w.unsent, w.nextAt = conn, pause, nil, nil, 0
+	w.slack.Store(0)
 	w.layers = transport.WritingLayers(conn)
 }
 

@@ -111,15 +111,20 @@ func (s *Sender) Send(shard cluster.ShardID, encode func([]byte) []byte) bool {
 // SendParts is Send for a body that goes on with parts, which lie in these buffers. It copies no large one.
 func (s *Sender) SendParts(shard cluster.ShardID, encode func([]byte) []byte, parts [][]byte, in buffer.Retained) bool {
 	queued := s.queue(shard, encode, parts, in)
+	s.Wake()
+	return queued
+}
+
+// Wake has the queued frames written soon.
+func (s *Sender) Wake() {
 	if s.task != nil {
 		s.wakeTask(s.task)
 	} else {
 		s.wake.Raise()
 	}
-	return queued
 }
 
-// SendLater is Send for a frame that goes with the stream's next write, or at Flush.
+// SendLater is Send for a frame that goes with the stream's next write, or after Wake or Flush.
 func (s *Sender) SendLater(shard cluster.ShardID, encode func([]byte) []byte) bool {
 	return s.queue(shard, encode, nil, nil)
 }

@@ -72,6 +72,7 @@ type client struct {
 	largeWrites bool
 	// askedForMap says that answerMap is at work.
 	askedForMap atomic.Bool
+	bundler     bundler
 
 	maps Maps
 	set  *Set
@@ -102,6 +103,11 @@ func (c *client) TryWrite(p []byte) int { return transport.TryWrite(c.conn, p) }
 
 // send queues a frame that settles so much of what is owed, unless the connection has ended.
 func (c *client) send(shard cluster.ShardID, settled int, encode func([]byte) []byte) {
+	if c.bundler.slack.Load() > 0 {
+		c.bundler.sender.SendLater(shard, encode)
+		c.bundler.queued(settled, c.owed.Add(-int64(settled)) > 0)
+		return
+	}
 	c.owed.Add(-int64(settled))
 	c.sender.Send(shard, encode)
 }
@@ -137,7 +143,7 @@ func (c *client) serve() {
 		defer c.set.oldClients.add(c.conn, -1)
 	}
 	sender := c.set.newSender()
-	c.sender, c.hangUp = sender, hangUp
+	c.sender, c.bundler.sender, c.hangUp = sender, sender, hangUp
 	c.Heard(time.Now())
 	inlet := transport.NewInlet(c.set.Rounds, c.conn, c)
 	go func() {
@@ -204,10 +210,14 @@ func (c *client) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
 		c.arriving.Release()
 	}
 	c.arriving, c.watchdog, c.largeWrites = nil, nil, false
-	if shard == wire.MapShard {
+	switch shard {
+	case wire.MapShard:
 		f.lease.Release()
 		c.answerMap(body)
-	} else {
+	case wire.SlackShard:
+		f.lease.Release()
+		c.bundler.hear(body)
+	default:
 		c.set.submit(shard, f)
 	}
 	c.frames.Add(1)

@@ -1,0 +1,90 @@
+package dispatch
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+)
+
+// In a large cluster a link has a call only now and then. Each then costs four packets, with
+// TCP's acknowledgements, and those fill the machines long before the calls' own work does.
+// Time that calls would spend in such a queue is better spent in the client, where others join them.
+//
+// So a link on which even the quickest calls are late has slack. It then keeps new calls until the earlier
+// ones have their answers, and lets the node send those together (journal/sparse-streams.md).
+const (
+	// usualDelay is what a sound node's rounds and syncs may add to its quickest answer.
+	usualDelay = 8 * time.Millisecond
+	// The slack is a part of the delay beyond that. The node's use of it is a delay too, which must not keep itself up.
+	delaysPerSlack = 2
+	// New calls wait for so many times the slack at most.
+	slacksPerPause = 4
+	longestDelay   = usualDelay + delaysPerSlack*wire.MostSlack
+	// A client with fewer calls in progress has few to join, and its callers may each wait for their last.
+	manyCalls = 128
+	// A call with less time left needs it all.
+	leastPatience = 4 * slacksPerPause * wire.MostSlack
+)
+
+// delay is how much longer a link's quickest calls take than they once did. Only the link's reader changes it.
+type delay struct {
+	atomic.Int64
+	quickestRead, quickestWrite time.Duration
+}
+
+// note takes calls that have their answers. One that was quick shows that no queue stands.
+func (d *delay) note(done []*Call, now instant) {
+	least := longestDelay
+	for _, k := range done {
+		took, quickest := now-k.sentAt, &d.quickestWrite
+		if k.Kind == wire.KindRead {
+			quickest = &d.quickestRead
+		}
+		if *quickest == 0 || took < *quickest {
+			*quickest = took
+		}
+		least = min(least, took-*quickest)
+	}
+	was := time.Duration(d.Load())
+	d.Store(int64(min(least, was+(least-was)/4)))
+}
+
+func (n *link) slack() time.Duration {
+	late := time.Duration(n.delay.Load()) - usualDelay
+	if late <= 0 || n.class != smallWrites || n.owner.watcher.calls.Load() < manyCalls || n.owner.routes.Load().mayHaveOldNodes() {
+		return 0
+	}
+	return (late / delaysPerSlack).Truncate(time.Millisecond)
+}
+
+// tellSlack adds a frame to the write in the making, if the slack has changed.
+func (n *link) tellSlack() {
+	w, slack := &n.writer, n.slack()
+	if time.Duration(w.slack.Load()) == slack {
+		return
+	}
+	w.slack.Store(int64(slack))
+	start := len(w.buffer)
+	w.buffer = binary.AppendUvarint(transport.BeginFrame(w.buffer, wire.SlackShard), uint64(slack.Milliseconds()))
+	transport.EndFrame(w.buffer[start:])
+	n.progress.sent.Add(1)
+}
+
+// longPause is what the slack adds to the present pause.
+func (n *link) longPause() time.Duration {
+	told := time.Duration(n.writer.slack.Load())
+	if told == 0 || n.hurried.Load() {
+		return 0
+	}
+	return slacksPerPause * min(told, n.slack())
+}
+
+// hurry ends a long pause, for what cannot wait or has company enough.
+func (n *link) hurry() {
+	if n.writer.slack.Load() > 0 && !n.hurried.Swap(true) {
+		n.wake.Raise()
+	}
+}
