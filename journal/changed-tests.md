@@ -172,3 +172,12 @@ Another model tester, who had written none of these, judged them.
 | `TestADiskThatFailsAsTheLoadRisesIsReplaced` replaces the marked test | Stricter: a demand, with 1 s instead of 60 and waits of 20 ms instead of 60, for reads too, and with the cause named. It fails if the excuse is four times as long, or begins at 20 MiB/s |
 
 The three weaker demands are back. `slow` reports all epochs again, beside the repairs. The two about floods are tests that are marked as expected to fail, for syncs.
+
+Another model tester compared them with the tests before 46813b43 and 19fc0705, by reading.
+
+| Demand | Verdict |
+|---|---|
+| `slow` reports all epochs | As strict, with the same count and name. It is a target, as it was, and fails no run |
+| A weak disk keeps its places in a small flood | The same load and waits, but **narrower:** it lacks reads, the second slow spell and the stall of 600 ms. As a marked test it demands nothing of the product yet |
+| A disk that stays slow gets 3 s | The same 3 s, but **narrower:** it lacks reads, and follows only the flood of 160 MiB/s. It is marked too |
+| The TypeScript relay wrapped a run's own counters to 64 bits (b1755d8e) | **Was looser,** and is mended. Such a number now goes as text, which fits no counter. It passes only where the model refuses the run's commit |

@@ -13,3 +13,5 @@
 On real processes the trial then passed at 20,000 trades/s, in one run on six crowded cores. All eight promoted stand-ins took snapshots, of 2 to 3 s each.
 
 At 15c4380d it passed at 178,000 trades/s, in one run on eight cores. The chains were whole 72 s after the cut, of which 60 are the grace period. An earlier build had needed 168 s at 145,000. The rate follows the measured peak, so 258,000 was not tried again.
+
+**The fix had a wait with no bound,** which a second model tester found. Each epoch forgot that a snapshot had been tried, and a try takes 10 s or more. With both sources' databases stalled and the joiner paused for one second in seven, it had not caught up after 100 s. Without the threshold that took 0.5 s. The replica now counts its tries across epochs, one for each source. `TestNewEpochsDoNotKeepAJoinerAskingForSnapshots` fails without that.

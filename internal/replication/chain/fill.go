@@ -30,8 +30,6 @@ type filler struct {
 	// beyond is set while read is for entries after the snapshot, and asked counts the sources that lacked those.
 	beyond bool
 	asked  int
-	// triedSnapshot outlasts a pass, so that a log serves where no snapshot can be had.
-	triedSnapshot bool
 }
 
 func (f *filler) startPass() { f.tried, f.lacking = 0, nil }
@@ -103,7 +101,8 @@ func (r *Replica) tryNextSource(gap cluster.Span) {
 	case len(f.lacking) > 0:
 		r.snapshot = snapshot{state: copying, job: r.newJob(), begun: r.commit}
 		r.host.FetchSnapshot(r.snapshot.job, f.lacking[0])
-		f.lacking, f.stuck, f.triedSnapshot = f.lacking[1:], false, true
+		f.lacking, f.stuck = f.lacking[1:], false
+		r.snapshotsTried++
 	default:
 		f.startPass()
 		f.pause, f.stuck = retryTicks, true
@@ -113,7 +112,7 @@ func (r *Replica) tryNextSource(gap cluster.Span) {
 // prefersSnapshot reports whether a log that is offered from first on counts as lacking. A snapshot
 // has only the outcome of a whole history, and none of it has to be applied again.
 func (r *Replica) prefersSnapshot(first cluster.Seq) bool {
-	return first == 1 && r.commit > shortHistory && !r.seal.assembling && !r.fill.beyond && !r.fill.triedSnapshot
+	return first == 1 && r.commit > shortHistory && !r.seal.assembling && !r.fill.beyond && r.snapshotsTried < len(r.fill.sources)
 }
 
 func (r *Replica) gapFetched(entries []cluster.Entry, err error) {

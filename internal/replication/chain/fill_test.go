@@ -129,3 +129,12 @@ func TestALongHistoryIsReplayedIfNoSnapshotCanBeHad(t *testing.T) {
 		t.Fatal("it has not caught up from the log")
 	}
 }
+
+func TestNewEpochsDoNotKeepAJoinerAskingForSnapshots(t *testing.T) {
+	c, joiner := promotedStandIn(shortHistory + 1)
+	c.configure(cluster.Full, cluster.Joiner)
+	joiner.SnapshotFetched(joiner.snapshot.job, cluster.Position{}, io.ErrUnexpectedEOF)
+	if c.run(); !joiner.latest.CaughtUp {
+		t.Fatal("it has not caught up from the log")
+	}
+}

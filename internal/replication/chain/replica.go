@@ -53,6 +53,8 @@ type Replica struct {
 	replay   replay
 	snapshot snapshot
 	reads    reads
+	// snapshotsTried outlives epochs, so that a log serves where no snapshot can be had, however often they change.
+	snapshotsTried int
 
 	// config is nil until the first Configure.
 	config *cluster.Config
