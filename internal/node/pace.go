@@ -21,16 +21,16 @@ type paceMeter struct {
 	lags                                  gauge.Waits
 	of                                    [cluster.Gauges]gauge.Recent
 	writeLoad, readLoad, netLoad, cpuLoad gauge.Recent
-	busyCores, ownCores                   gauge.Recent
+	busyCores, ownCores, callRate         gauge.Recent
 	// slowest and nextSlowest are round trips, for as long as the slowest link has led to slowestPeer.
 	slowestPeer          cluster.Peer
 	slowest, nextSlowest gauge.Recent
 
 	// The totals at the last reading.
-	at                     time.Time
-	written, read, carried uint64
-	cpu                    time.Duration
-	cores                  steal.Times
+	at                            time.Time
+	written, read, carried, calls uint64
+	cpu                           time.Duration
+	cores                         steal.Times
 }
 
 // readPace ends a period.
@@ -48,15 +48,27 @@ func (n *node) readPace(m *paceMeter) *cluster.Pace {
 	m.readLoad.Note(float64(read-m.read)/period, true)
 	m.netLoad.Note(float64(carried-m.carried)/period, true)
 	m.cpuLoad.Note((cpu-m.cpu).Seconds()/period/float64(cores.Count()), true)
+	// The total falls when a copy goes.
+	calls := n.callsTaken()
+	m.callRate.Note(float64(calls-m.calls)/period, calls >= m.calls)
+	m.calls = calls
 	use := m.readCores(period, cpu-m.cpu)
 	m.at, m.written, m.read, m.carried, m.cpu = now, written, read, carried, cpu
 
-	pace := &cluster.Pace{WriteLoad: m.writeLoad.Mean(), ReadLoad: m.readLoad.Mean(), NetLoad: m.netLoad.Mean(), CPULoad: m.cpuLoad.Mean(), Cores: use}
+	pace := &cluster.Pace{WriteLoad: m.writeLoad.Mean(), ReadLoad: m.readLoad.Mean(), NetLoad: m.netLoad.Mean(), CPULoad: m.cpuLoad.Mean()}
+	pace.Calls, pace.Cores = m.callRate.Mean(), use
 	for g := range m.of {
 		pace.Of[g] = m.of[g].Range()
 	}
 	pace.Outlier = n.readOutlier(m)
 	return pace
+}
+
+func (n *node) callsTaken() (calls uint64) {
+	for _, r := range n.replicas.Readings() {
+		calls += r.TotalWrites + r.TotalReads
+	}
+	return calls
 }
 
 // readCores takes the length of the period, and the CPU time that the node had in it.

@@ -42,6 +42,8 @@ type Pace struct {
 	WriteLoad, ReadLoad, CPULoad float32
 	// NetLoad is the bytes a second that it sent and received, or zero if it does not tell.
 	NetLoad float32 `json:",omitempty"`
+	// Calls is how many reads and writes its replicas took from callers in a second.
+	Calls float32 `json:",omitempty"`
 	// Cores is zero if it does not tell.
 	Cores CoreUse `json:",omitzero"`
 	// Outlier is nil unless one link has lasted at a longer round trip than all the node's others.

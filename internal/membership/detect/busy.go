@@ -39,14 +39,12 @@ func (d *Detector) noteLoad(n *Node, p *cluster.Pace) {
 	n.pacedAt = d.now
 	// A silence is costly to wait for, so a link's queue excuses one only as far as it shows.
 	n.ownPause.noteOverload(d.now, min(d.queueIn(n, network), margin*seconds(p.Of[cluster.Trip].Most)))
-	// A node that takes a flood in also pauses with no wait before, as for fresh memory.
-	n.ownPause.noteOverload(d.now, min(n.queueFor(disk, n.carrying[disk].given), 2*d.options.Silence))
 }
 
 // pauseFor returns the pause that n's own work explains, or the cluster's.
 func (d *Detector) pauseFor(n *Node) time.Duration {
 	own := max(n.ownPause.left(d.now), n.hotPause.left(d.now))
-	return max(min(time.Duration(own), maxBusy*d.options.Stall), d.strainPause)
+	return max(min(time.Duration(own), maxBusy*d.options.Stall), d.strainPause, d.callTime()/2)
 }
 
 func (d *Detector) weighStrain(live int) {
@@ -67,10 +65,11 @@ func (d *Detector) weighStrain(live int) {
 	)
 }
 
-// stallFor returns for how long n's own writes may stop its disk, or a link that carries them.
+// stallFor returns for how long n's own writes, or a bulk load's, may stop its disk, or a link that carries them.
 func (d *Detector) stallFor(n *Node) time.Duration {
+	queue := max(d.queueIn(n, disk), d.callTime())
 	if d.strain > 0 {
-		return min(margin*d.queueIn(n, disk), sharedStall*d.options.Stall)
+		return min(margin*queue, sharedStall*d.options.Stall)
 	}
-	return min(d.queueIn(n, disk), maxBusy*d.options.Stall)
+	return min(queue, maxBusy*d.options.Stall)
 }

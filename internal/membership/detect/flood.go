@@ -68,13 +68,18 @@ type carrying struct {
 	least    float64
 	unproven time.Duration
 	proven   peak
+	// The cluster's calls a second go with rate, least, proven and easy.
+	calls, leastCalls, easyCalls float64
+	provenCalls                  peak
 }
 
 // noteCarried takes n's new pace, which has lasted for elapsed.
 func (d *Detector) noteCarried(n *Node, by carrier, p *cluster.Pace, elapsed time.Duration) {
 	c, kind := &n.carrying[by], &carrierKinds[by]
 	load := float64(kind.load(p))
-	c.rate += (load - c.rate) * min(float64(elapsed)/float64(burstTime), 1)
+	share := min(float64(elapsed)/float64(burstTime), 1)
+	c.rate += (load - c.rate) * share
+	c.calls += (d.calls - c.calls) * share
 	c.high.note(d.now, c.rate, kind.memory)
 	c.given = min(load, float64(p.NetLoad))
 	if c.rate <= c.easy {
@@ -83,24 +88,24 @@ func (d *Detector) noteCarried(n *Node, by carrier, p *cluster.Pace, elapsed tim
 	waits := func(g cluster.Gauge) bool { return seconds(p.Of[g].Least) > d.options.SlowFrom }
 	switch {
 	case d.now-c.easyAt >= longestFlood:
-		d.prove(n, by, c.rate)
+		d.prove(n, by, c.rate, c.calls)
 	case slices.ContainsFunc(kind.gauges, waits):
-		c.least, c.unproven = c.rate, min(max(c.unproven+elapsed, calmFor), usualMemory)
+		c.least, c.leastCalls, c.unproven = c.rate, c.calls, min(max(c.unproven+elapsed, calmFor), usualMemory)
 	case p.Of[kind.gauges[0]].Least == 0:
 		// Too few readings show nothing.
 	case c.unproven > elapsed:
-		c.least, c.unproven = min(c.least, c.rate), c.unproven-elapsed
+		c.least, c.leastCalls, c.unproven = min(c.least, c.rate), min(c.leastCalls, c.calls), c.unproven-elapsed
 	case c.easy == 0:
 		// A new leader knows of no other load than the present one.
-		c.rate = min(load, kind.mostEasy)
-		d.prove(n, by, load)
+		c.rate, c.calls = min(load, kind.mostEasy), d.calls
+		d.prove(n, by, load, c.calls)
 	default:
-		d.prove(n, by, c.least)
+		d.prove(n, by, c.least, c.leastCalls)
 	}
 }
 
 // prove also counts what half of n's peers have proven, which is no flood to a node that has had no chains.
-func (d *Detector) prove(n *Node, by carrier, load float64) {
+func (d *Detector) prove(n *Node, by carrier, load, calls float64) {
 	c, kind := &n.carrying[by], &carrierKinds[by]
 	peers := []float64{0}
 	for peer := range d.sample(n) {
@@ -111,26 +116,24 @@ func (d *Detector) prove(n *Node, by carrier, load float64) {
 	slices.Sort(peers)
 	c.proven.note(d.now, load, usualMemory)
 	c.easy = min(max(headroom*max(c.proven.left(d.now), peers[len(peers)/2]), kind.leastEasy), kind.mostEasy)
-	c.least, c.unproven, c.easyAt = c.rate, calmFor, d.now
+	c.provenCalls.note(d.now, calls, usualMemory)
+	c.easyCalls = c.provenCalls.left(d.now)
+	c.least, c.leastCalls, c.unproven, c.easyAt = c.rate, c.calls, calmFor, d.now
 }
 
 // beyondEasy returns by how much a rate exceeds the easy load of n's carrier. One that has never been calm may be bad, and gets the least excuse.
-func (n *Node) beyondEasy(by carrier, rate float64) float64 {
-	return max(rate-cmp.Or(n.carrying[by].easy, carrierKinds[by].mostEasy), 0)
+func (d *Detector) beyondEasy(n *Node, by carrier, rate float64) float64 {
+	c, most := &n.carrying[by], carrierKinds[by].mostEasy
+	return max(rate-min(cmp.Or(c.easy*d.growth(c), most), most), 0)
 }
 
 // Busy reports whether n writes enough to hold its own disk up.
-func (d *Detector) Busy(n *Node) bool { return n.beyondEasy(disk, n.carrying[disk].rate) > 0 }
+func (d *Detector) Busy(n *Node) bool { return d.beyondEasy(n, disk, n.carrying[disk].rate) > 0 }
 
 // queueIn returns the longest wait that the load on n's carrier explains.
 func (d *Detector) queueIn(n *Node, by carrier) time.Duration {
-	c := &n.carrying[by]
-	return n.queueFor(by, max(c.high.left(d.now), c.given))
-}
-
-func (n *Node) queueFor(by carrier, rate float64) time.Duration {
-	kind := &carrierKinds[by]
-	return time.Duration(n.beyondEasy(by, rate) / kind.modest * float64(kind.depth))
+	c, kind := &n.carrying[by], &carrierKinds[by]
+	return time.Duration(d.beyondEasy(n, by, max(c.high.left(d.now), c.given)) / kind.modest * float64(kind.depth))
 }
 
 // queueAhead returns the same for a gauge. A full disk holds up all that its node does.

@@ -44,6 +44,7 @@ type limits struct {
 	usualTrips time.Duration
 	// stalledDisks counts the nodes whose disks have stalled lately.
 	stalledDisks int
+	traffic
 }
 
 // history is a node's recent delays.
@@ -109,6 +110,7 @@ func (d *Detector) setLimits() {
 
 	d.silence, d.stall = o.leastSilence, o.leastStall
 	d.weighStrain(live)
+	d.weighTraffic(live)
 	if d.now < usualMemory/3 {
 		d.silence, d.stall = o.Silence, o.Stall
 	}

@@ -143,7 +143,7 @@ func (d *Detector) slowFrom(n *Node, g cluster.Gauge) time.Duration {
 
 // ownSlowFrom leaves the cluster's load out of that.
 func (d *Detector) ownSlowFrom(n *Node, g cluster.Gauge) time.Duration {
-	busy := max(d.queueAhead(n, g), d.queueForCPU(n))
+	busy := max(d.queueAhead(n, g), d.queueForCPU(n), d.callTime())
 	return d.options.SlowFrom + busy/margin
 }
 

@@ -100,18 +100,6 @@ func TestANodeOnFullCoresIsReplacedWhenIt(t *testing.T) {
 	}
 }
 
-func TestANodeThatTakesAFloodInMayPauseForAMoment(t *testing.T) {
-	for load, evicts := range map[float32]bool{usualLoad: true, 70: false} {
-		w := calmWorld(t, 8, 16)
-		w.carry(load, 10*time.Second)
-		w.pauseFor(w.machines[0], 260*ms)
-		w.run(time.Second)
-		w.want(w.epochs() > 0 == evicts, "%d epochs at %v MiB/s", w.epochs(), load)
-		w.isolate(w.machines[1])
-		w.await(600*ms, "a silent node is replaced", func() bool { return w.places(w.machines[1]) == 0 })
-	}
-}
-
 func TestAWaitThatTheNetworkHidesIsNotWorthACopy(t *testing.T) {
 	for sync, evicts := range map[float32]bool{0.017: false, 0.03: true} {
 		w := calmWorld(t, 8, 16)

@@ -9,12 +9,14 @@ import (
 	"example.com/catena/internal/base/knownbug"
 )
 
-// carrying is the pace of a node whose links and disk each carry so many MiB a second.
+// carrying is the pace of a node whose links and disk each carry so many MiB a second, beside the usual calls.
 func carrying(load float32, g cluster.Gauge, reading float32) *cluster.Pace {
 	p := paceOf(g, reading)
-	p.NetLoad, p.WriteLoad = load*(1<<20), load*(1<<20)
+	p.NetLoad, p.WriteLoad, p.Calls = load*(1<<20), load*(1<<20), usualCalls
 	return p
 }
+
+const usualCalls = 10_000
 
 // floodLoad can fill a sound link, and diskFlood a sound disk.
 const usualLoad, floodLoad, diskFlood = 15, 40, 160
@@ -108,7 +110,7 @@ func TestAWeakDiskKeepsItsPlacesInASmallFlood(t *testing.T) {
 	if w.floodWeakNodeWith(floodLoad, cluster.Sync); w.epochs() > 0 {
 		blamed = fmt.Errorf("%d epochs", w.epochs())
 	}
-	knownbug.Shows(t, "a disk that a small flood fills looks faulty", blamed)
+	knownbug.Shows(t, "a disk that a small flood fills beside many calls looks faulty", blamed)
 }
 
 func TestADiskThatStaysSlowAfterAFloodIsReplacedAtOnce(t *testing.T) {
@@ -155,7 +157,7 @@ func TestALinkThatFailsAsTheLoadRisesIsReplaced(t *testing.T) {
 	if places := placesLeft(1.6 * usualLoad); places > 0 {
 		kept = fmt.Errorf("after a minute it is still in %d chains", places)
 	}
-	knownbug.Shows(t, "a rise in load excuses a faulty link", kept)
+	knownbug.Shows(t, "a rise in bytes alone excuses a faulty link", kept)
 }
 
 func TestTheWeakestLinkMayQueueForSecondsInABulkLoad(t *testing.T) {
