@@ -180,12 +180,10 @@ func (d *draft) admits(n *node) bool {
 // its disk needs only some log, so it does not queue with the copies, and it does
 // not wait at all for a chain that is being repaired anyway.
 func (d *draft) mayCopy(n *node) bool {
-	r := d.s.record
-	wasFull := func(m cluster.Member) bool { return m.Node == n.Node && m.Role == cluster.Full && n.hasDisk(m.Run) }
 	switch {
 	case d.urgent():
 		return true
-	case slices.ContainsFunc(r.Former, wasFull) || slices.ContainsFunc(r.Config.Members, wasFull):
+	case d.s.lacksOnlyLog(n):
 		if d.s.faulty != 0 || d.p.exposed(d.s) || d.p.mayReturn(n) {
 			return true
 		}
@@ -194,6 +192,21 @@ func (d *draft) mayCopy(n *node) bool {
 	}
 	d.p.retry(d.s, d.p.options.Patience/4)
 	return false
+}
+
+// lacksOnlyLog reports whether n was a full member, and still has that disk.
+func (s *shard) lacksOnlyLog(n *node) bool {
+	wasFull := func(m cluster.Member) bool { return m.Node == n.Node && m.Role == cluster.Full && n.hasDisk(m.Run) }
+	return slices.ContainsFunc(s.record.Former, wasFull) || slices.ContainsFunc(s.record.Config.Members, wasFull)
+}
+
+// awaitsReturn reports whether a node that lacks only some log is about to be the second full copy. A stand-in's
+// snapshot would end later, and slow both that node and the last copy, which carries all the chain's calls.
+func (d *draft) awaitsReturn() bool {
+	returns := func(n *node) bool {
+		return !isFull(d.members, n.Node) && d.s.lacksOnlyLog(n) && !d.s.damaged(n) && (d.has(n.Node) || d.checking && n.usable())
+	}
+	return slices.ContainsFunc(d.s.home, returns) && d.p.until(d.s, d.s.faultAt+hiccupPatience*d.p.options.Patience)
 }
 
 // hasRoom reports whether the throttle lets n start a copy of s.
@@ -226,7 +239,7 @@ func (d *draft) finish() []cluster.Member {
 		switch m := &d.members[i]; {
 		case m.Role == cluster.Full || d.founding && !d.s.damaged(d.p.node(m.Node)):
 			m.Role = cluster.Full
-		case urgent || d.s.damaged(d.p.node(m.Node)):
+		case urgent && (m.Role == cluster.Joiner || !d.awaitsReturn()) || d.s.damaged(d.p.node(m.Node)):
 			m.Role = cluster.Joiner
 		case !d.s.record.isHome(m.Node):
 			m.Role = cluster.StandIn
