@@ -24,9 +24,9 @@ type call struct {
 	finished   chan struct{}
 
 	id ID
-	// deliberate and began are the fields of those names in wire.Request.
-	deliberate bool
-	began      int64
+	// These are the fields of those names in wire.Request.
+	deliberate, undated bool
+	began               int64
 
 	// Space for what the callbacks get.
 	counters []int64
@@ -88,7 +88,7 @@ func (c *Client) start(ctx context.Context, k *call, b *body, now time.Time) err
 		Guards: b.guards, Ops: b.ops,
 	}
 	if k.id.kind == namedID {
-		request.Began = k.began
+		request.Began, request.Undated = k.began, k.undated
 	}
 	if k.Kind == wire.KindUpdate || k.Kind.AsksForOutcome() {
 		// These get the outcome of a body that they do not have. Only a gateway's context has a caller.

@@ -90,7 +90,7 @@ func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind
 	if !t.dated && !t.inDoubt {
 		t.began = now.UnixMilli()
 	}
-	k.began, k.Dated = t.began, t.dated
+	k.began, k.Dated, k.undated = t.began, t.dated, t.undated
 	k.Kind, k.id, k.InDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
 	return c.start(ctx, k, &t.body, now)
 }

@@ -44,7 +44,8 @@ type Txn struct {
 	inDoubt bool
 	// began is as in wire.Request. Unless the caller has dated it, each Commit sets it that follows none in doubt.
 	began int64
-	dated bool
+	// undated says that attempts from elsewhere may have come before began.
+	dated, undated bool
 	// meant says that the caller chose a body which unset values would also make.
 	// blankPrefix says that a prefix was empty, which no other choice excuses.
 	meant, blankPrefix bool
@@ -102,9 +103,10 @@ func (t *Txn) AsRun() *Txn {
 // BegunAt makes t a further attempt of a call that began at that time, which matters only if its ID is a named one.
 // Attempts with the same time apply once at most, however late they arrive: once the ID has ended or is forgotten, they get ErrTooOld.
 // Commit and UpdateWithID see to this among their own attempts.
+// The zero time says that the beginning is unknown. That gets ErrTooOld for an hour after the ID is forgotten.
 func (t *Txn) BegunAt(at time.Time) *Txn {
 	root := t.root()
-	root.began, root.dated = at.UnixMilli(), true
+	root.began, root.dated, root.undated = at.UnixMilli(), !at.IsZero(), at.IsZero()
 	return t
 }
 

@@ -2,6 +2,9 @@ package backup_test
 
 import (
 	"errors"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +39,37 @@ func TestALateAttemptFindsItsIDForgottenEvenInAnotherShard(t *testing.T) {
 		}
 		if gold := s.gold(realm); gold != 3 {
 			t.Errorf("three calls have paid %d in %s", gold, realm)
+		}
+	}
+}
+
+func TestAnUndatedRetryFindsItsIDForgottenEvenAfterARestore(t *testing.T) {
+	t.Parallel()
+	s, dir, _ := archived(t, 1)
+	post := func(s *site, id string) string {
+		body := `{"partition":"realm","id":"` + id + `","ops":[{"key":"gold","add":1}]}`
+		response := must(http.Post("http://"+s.Nodes()[0].Address+"/v1/commit", "application/json", strings.NewReader(body)))
+		defer response.Body.Close()
+		return string(must(io.ReadAll(response.Body)))
+	}
+	post(s, "order")
+	s.run("forget-ids", "realm", "--all")
+	if again, ids := s.run("forget-ids", "realm", "--all"), s.run("export", "-", "--ids"); again != "forgot 0 IDs\n" || strings.Contains(ids, `"id"`) {
+		t.Errorf("a second command %s, and the export is %s", again, ids)
+	}
+	if all := strings.Join(s.records(), ""); strings.Contains(all, "order") {
+		t.Errorf("a backup has the name: %q", all)
+	}
+	s.tickInto("realm")
+	sites := []*site{s}
+	for _, source := range []string{dir, s.backup()} {
+		restored := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
+		restored.run("restore", source)
+		sites = append(sites, restored)
+	}
+	for i, s := range sites {
+		if retry, other := post(s, "order"), post(s, "next"); !strings.Contains(retry, "TOO_OLD") || s.gold("realm") != 2 {
+			t.Errorf("in cluster %d the retry got %s, and another call %s", i, retry, other)
 		}
 	}
 }

@@ -41,6 +41,8 @@ func buildTxn(txn *catena.Txn, req *api.CommitRequest) error {
 			return invalid(errors.New("began_at_ms needs an id, and is not 0"))
 		}
 		txn.BegunAt(time.UnixMilli(*began))
+	} else {
+		txn.BegunAt(time.Time{})
 	}
 	if !id.IsZero() {
 		txn.WithID(id)

@@ -74,6 +74,8 @@ type Request struct {
 	// Began goes with a named ID. It is when the call began, in milliseconds since the Unix epoch, and is the same in all
 	// its attempts. In a KindForgetID it is a time of the shard at which the ID had its verdict.
 	Began int64
+	// Undated says that Began is only when this attempt was taken over from a sender who may have made earlier ones.
+	Undated bool
 	// Sight is that of the caller for whom a gateway makes a write. The ID's outcome is told only if it covers all guests of the commit.
 	Sight Sight
 	// Verdict is for EditsID. Its Bytes are as a store has them.
@@ -120,7 +122,9 @@ func (r *Request) Append(b []byte) []byte {
 		}
 	}
 	if first&beganBit != 0 {
-		b = binary.AppendVarint(binary.AppendVarint(b, r.Keep), r.Began)
+		if b = append(binary.AppendVarint(binary.AppendVarint(b, r.Keep), r.Began), 0); r.Undated {
+			b[len(b)-1] = 1
+		}
 	}
 	if len(r.Sight) > 0 {
 		b = AppendList(b, r.Sight)
@@ -144,7 +148,7 @@ func (r *Request) Decode(b []byte) error {
 		copy(r.Expiring[:], d.Fixed(uint64(len(r.Expiring))))
 	}
 	if first&beganBit != 0 {
-		if r.Keep, r.Began = d.Varint(), d.Varint(); r.Keep == 0 && r.Began == 0 {
+		if r.Keep, r.Began, r.Undated = d.Varint(), d.Varint(), d.Byte() != 0; r.Keep == 0 && r.Began == 0 {
 			d.Fail()
 		}
 	}

@@ -10,9 +10,9 @@ import (
 
 // A named ID's row can end or be forgotten while an attempt of its call is on its way. All attempts of a call have the same
 // Began, and one that finds no row runs only if that lies in a span which never moves back. A row goes only once the span
-// has left its call behind. The span follows from the shard's state alone, so no clock can let a call run twice.
+// has left its call behind, or else leaves a mark until then. Both follow from the shard's state alone, so no clock can let a call run twice.
 
-// newEarliest is the record that turns away the calls which began before a time.
+// newEarliest is the record of a time before which the calls of all forgotten IDs began.
 type newEarliest struct{ at ids.Millis }
 
 func (*newEarliest) kind() recordKind               { return kindEarliest }
@@ -35,25 +35,44 @@ func (x *execution) shardTime() ids.Millis {
 
 // checkBegan is for a request whose named ID has no row.
 func (x *execution) checkBegan(r *request) error {
-	// A plain resolve is a call of its own, and so is each attempt of release 0.5.0's client.
-	if x.header.level == release.Level0 || r.Began == 0 && (r.Kind == wire.KindResolve || x.view.call.FromOldClient) {
+	if x.header.level == release.Level0 {
 		return nil
 	}
 	began, time, earliest := ids.Millis(r.Began), x.shardTime(), x.overlay.meta.earliest
 	o := wire.Outcome{Status: wire.TooOld}
 	switch {
+	case began == 0:
+		return x.checkMark(r)
 	case r.Keep != 0 && began+ids.Millis(max(r.Keep, wire.LeastKeep)) < time:
-	case began < earliest:
-		o.Message = "an operator has forgotten IDs of this shard at about the time of the call"
+	case began < min(earliest, time-markLife):
+		o.Message = "the call began over an hour ago, and an operator has forgotten IDs of this shard since"
 	case began > time+mostAhead:
 		o = wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonClockAhead, Message: "the call began more than a minute ahead of the cluster's clocks"}
 	default:
-		return nil
+		return x.checkMark(r)
 	}
-	return declined(wire.AppendBeginAt(o.Append(nil), int64(max(time, earliest))))
+	return declined(wire.AppendBeginAt(o.Append(nil), int64(max(time, min(earliest, time+mostAhead)))))
 }
 
-// leaveBehind moves the span past every call that had an outcome at one of the shard's times, or now if that is zero.
+func (x *execution) checkMark(r *request) error {
+	began := r.beganFrom(x.shardTime())
+	if began >= x.overlay.meta.earliest {
+		return nil
+	}
+	var mark wire.Value
+	if err := x.view.get(new(x.view.partition.Key(spaceNamed, r.markName())), true, &mark); err != nil || !IsMark(&mark) || began >= earliestIn(&mark) {
+		return err
+	}
+	o := wire.Outcome{Status: wire.TooOld, Message: "an operator has forgotten IDs within the last hour, and this is one of them"}
+	if r.undated() {
+		// With a time to begin at, whoever passes the attempt on would make a new call of it.
+		o.Message += "; until that hour ends, a new call with it needs began_at_ms"
+		return declined(o.Append(nil))
+	}
+	return declined(wire.AppendBeginAt(o.Append(nil), int64(max(x.shardTime(), earliestIn(&mark)))))
+}
+
+// leaveBehind moves the earliest time past every call that had an outcome at one of the shard's times, or now if that is zero.
 func (x *execution) leaveBehind(listed ids.Millis) {
 	if at := min(cmp.Or(listed, ids.Never), x.shardTime()) + mostAhead + 1; at > x.overlay.meta.earliest {
 		x.logAs(&newEarliest{at}, 0)

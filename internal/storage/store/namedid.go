@@ -81,6 +81,7 @@ func (x *execution) editID(r *request, stored []byte) error {
 		x.log(&namedID{r.Partition, r.Name, *r.Verdict})
 	default:
 		x.leaveBehind(ids.Millis(r.Began))
+		x.log(r.mark(x.overlay.meta.earliest))
 		x.log(&namedID{partition: r.Partition, name: r.Name})
 	}
 	x.reply = outcome.Append(x.reply[:0])

@@ -71,9 +71,10 @@ type Replay struct {
 	Edge    ids.Millis
 	Records []byte
 
-	// decode sets the number of records, and their highest version.
-	count   uint64
-	version wire.Version
+	// decode sets the number of records, their highest version, and the latest time in a mark.
+	count    uint64
+	version  wire.Version
+	earliest ids.Millis
 }
 
 func (*Replay) kind() recordKind { return kindReplay }
@@ -90,6 +91,11 @@ func (p *Replay) decode(body *wire.Decoder) {
 	sound := true
 	err := changes.Each(p.Records, func(r *changes.Record) {
 		p.count, p.version, sound = p.count+1, max(p.version, r.Version), sound && isReplayable(r)
+		for i := range r.Changes {
+			if c := &r.Changes[i]; c.Space == NamedIDSpace && IsMark(&c.Value) {
+				p.earliest = max(p.earliest, earliestIn(&c.Value))
+			}
+		}
 	})
 	if err != nil || !sound || p.version > math.MaxInt64 {
 		body.Fail()
@@ -148,6 +154,7 @@ func (p *Replay) apply(r *entryReader) {
 	}
 	m.origin.Replayed.ReplayPoint, m.version = p.Next, max(m.version, p.version)+wire.Version(p.count)
 	m.time, m.horizon.Edge = max(m.time, ids.Millis(p.Next.To)), max(m.horizon.Edge, p.Edge)
+	m.earliest = max(m.earliest, p.earliest)
 	if p.count > 0 {
 		r.loaded = p.Records
 	}

@@ -128,9 +128,10 @@ type LoadRows struct {
 	After  uint64
 	Rows   []byte
 
-	// check sets the number of rows, their highest version, and whether any needs level 1.
+	// check sets the number of rows, their highest version, the latest time in a mark, and whether any needs level 1.
 	count       uint64
 	version     wire.Version
+	earliest    ids.Millis
 	needsLevel1 bool
 }
 
@@ -149,6 +150,9 @@ func (l *LoadRows) decode(body *wire.Decoder) {
 func (l *LoadRows) check(from *wire.Decoder) {
 	if eachRow(l.Rows, func(row *Row) {
 		l.count, l.version, l.needsLevel1 = l.count+1, max(l.version, row.Value.Version), l.needsLevel1 || row.Value.Deadline != 0 || row.isPending()
+		if row.isMark() {
+			l.earliest = max(l.earliest, earliestIn(&row.Value))
+		}
 	}) != nil {
 		from.Fail()
 	}
@@ -178,6 +182,7 @@ func (l *LoadRows) apply(r *entryReader) {
 	maps.Copy(loaded, m.origin.Loaded)
 	loaded[l.Source] += l.count
 	m.origin.Loaded, m.version, r.loaded = loaded, max(m.version, l.version), l.Rows
+	m.earliest = max(m.earliest, l.earliest)
 }
 
 // FinishRestore is the record that opens the shard, if it has loaded at least so many Rows.
