@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -18,22 +17,6 @@ import (
 // One partition is restored into a serving cluster in two parts. First all that it needs is read and checked, into
 // temporary files. Only then is it closed, cleared and filled. An attempt that stops leaves it closed, and the next begins anew.
 
-// Undone is a transaction that the restore of a partition has taken back.
-type Undone struct {
-	// ID is the caller's name if Named is set, and otherwise the bytes of a UUID.
-	ID      []byte
-	Named   bool
-	Version wire.Version
-	Time    time.Time
-	// Partitions is set if it named others, which keep their parts.
-	Partitions [][]byte
-	// Hold is the name of the one that it ended, if the partition was a guest.
-	Hold []byte
-}
-
-// MayRunAgain reports whether the ID is forgotten. One that named other partitions would apply there a second time.
-func (u *Undone) MayRunAgain() bool { return u.Named && len(u.Partitions) == 0 }
-
 // Rewind says what is to be restored.
 type Rewind struct {
 	Partition string
@@ -43,8 +26,9 @@ type Rewind struct {
 	Vacant func() error
 	// At is for an archive. Zero is the latest time.
 	At time.Time
-	// Undone is told of each, once the partition is open again.
-	Undone func(*Undone) error
+	// Undone gets what this restore takes back, or with Relist all since the time.
+	Undone UndoneList
+	Relist bool
 }
 
 // rewinder is one run of it.
@@ -55,9 +39,8 @@ type rewinder struct {
 	hash  cluster.Hash
 	http  *http.Client
 	// The steps of forgotten delete the named IDs that came after the time, those of kept put back the ones of them
-	// that must stay, and those of state make the wanted state. undone has JSON of each Undone.
+	// that must stay, and those of state make the wanted state.
 	forgotten, kept, state stepSpool
-	undone                 spool
 	read                   atomic.Int64
 	held                   heldParts
 
@@ -73,13 +56,16 @@ type rewinder struct {
 	// lastRewrite is the version of the last step of an earlier restore, and lastKept the last ID and verdict that were kept.
 	lastRewrite wire.Version
 	lastKept    [2]string
-	lastUndone  wire.Version
+	// later has the transactions since the time, and earlier those before it if any of them is undone.
+	earlier, later transactions
+	receipts       []receipt
+	own            receipt
 	// ticket is that of this run's lock.
 	ticket wire.Version
 }
 
 // RestorePartition takes a partition from an archive, or from a backup if that is nil. It returns the time that it has,
-// also with an error of Undone.
+// also with an error that came after the partition was restored.
 func (c *Cluster) RestorePartition(ctx context.Context, o Options, a *Archive, goal Rewind) (at string, err error) {
 	if err := c.newest().Level.Allows("the restore of a partition", release.Level1); err != nil {
 		return "", err
@@ -88,9 +74,11 @@ func (c *Cluster) RestorePartition(ctx context.Context, o Options, a *Archive, g
 		return "", errors.New("a partition can be replaced only from this cluster's own archive, which knows the request IDs to undo; --as makes a copy")
 	}
 	r := &rewinder{Cluster: c, Rewind: goal, notes: o.Progress, hash: cluster.HashOf(goal.Partition), http: c.network.HTTPClient(), archive: a}
-	r.held.since = map[cross.Name]int64{}
+	r.held.since, r.held.ended = map[cross.Name]int64{}, map[cross.Name]wire.Version{}
 	defer r.http.CloseIdleConnections()
-	defer func() { err = errors.Join(err, r.state.close(), r.forgotten.close(), r.kept.close(), r.undone.close()) }()
+	defer func() {
+		err = errors.Join(err, r.state.close(), r.forgotten.close(), r.kept.close(), r.earlier.close(), r.later.close())
+	}()
 	// Reading may take long, so it asks before and after.
 	if err := r.checkVacant(); err != nil {
 		return "", err
@@ -102,17 +90,10 @@ func (c *Cluster) RestorePartition(ctx context.Context, o Options, a *Archive, g
 	if err := r.replace(ctx); err != nil {
 		return "", err
 	}
-	settled := map[string]bool{}
-	for _, held := range r.held.decided() {
-		settled[string(held.Name[:])] = true
+	if r.As != "" {
+		return at, nil
 	}
-	return at, r.undone.each(func(encoded []byte) error {
-		var u Undone
-		if err := json.Unmarshal(encoded, &u); err != nil || settled[string(u.Hold)] {
-			return err
-		}
-		return r.Undone(&u)
-	})
+	return at, r.report(ctx)
 }
 
 func (r *rewinder) checkVacant() error {

@@ -23,6 +23,8 @@ type heldParts struct {
 	cross.Table
 	// since is when each was taken, or zero for one in the backup. Its decision is no earlier.
 	since map[cross.Name]int64
+	// ended has the version of the record that ended each, after the time.
+	ended map[cross.Name]wire.Version
 	// latest has, for each entry after the backup, the latest time in it or in one before.
 	latest []int64
 }
@@ -35,6 +37,20 @@ func (h *heldParts) take(name []byte, hold wire.Value, at int64) error {
 	}
 	h.since[cross.Name(name)] = at
 	return h.LoadHold(hold.Bytes)
+}
+
+func (h *heldParts) noteEnd(name []byte, version wire.Version) {
+	if _, held := h.since[cross.Name(name)]; held {
+		h.ended[cross.Name(name)] = version
+	}
+}
+
+// late returns the versions of the records after the time that belong to its state.
+func (h *heldParts) late() (versions []wire.Version) {
+	for _, held := range h.decided() {
+		versions = append(versions, h.ended[held.Name])
+	}
+	return versions
 }
 
 func (h *heldParts) noteEntry(e *entry) {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,7 +51,7 @@ func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error
 		return "", err
 	case r.lockedThen:
 		return "", fmt.Errorf("the partition %q was being restored at %s; choose another time", r.Partition, at)
-	case r.state.taken == 0 && r.undone.size == 0:
+	case r.state.taken == 0 && r.later.size == 0:
 		return "", fmt.Errorf("%v has nothing of a partition %q", o.Target, r.Partition)
 	}
 	return at, nil
@@ -117,10 +116,14 @@ func (r *rewinder) scanTo(ctx context.Context, last uint64) error {
 			return nil, fmt.Errorf("the archive has a gap after %s, so not all that would be undone is known; --as makes a copy", lastInstant(r.before))
 		}
 		r.held.noteEntry(e)
-		return slices.DeleteFunc(e.Sections, func(s section) bool { return !s.Has(r.hash) }), nil
+		return r.ownSections(e), nil
 	})
 	r.scanned = max(r.scanned, last)
 	return err
+}
+
+func (r *rewinder) ownSections(e *entry) []section {
+	return slices.DeleteFunc(e.Sections, func(s section) bool { return !s.Has(r.hash) })
 }
 
 // eachArchived visits the records in the chosen sections of the entries after one, up to the last.
@@ -136,18 +139,18 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 		return nil
 	}
 	wanted := record.Time < r.before
-	var hold []byte
 	for i := 0; i < len(record.Changes) && err == nil; i++ {
 		c := &record.Changes[i]
 		if ticket, isLock := store.LockIn(record.Partition, c); isLock {
 			r.lockedNow, r.lockedThen = ticket, wanted && ticket != 0 || !wanted && r.lockedThen
 			r.lastRewrite = record.Version
+			r.own = receipt{Time: record.Time, Version: record.Version, Before: r.before}
 		}
 		switch {
 		case !wanted && c.Space == store.NamedIDSpace && r.As == "":
 			err = r.undoID(record.Version, c)
 		case !wanted && c.Space == store.HoldSpace:
-			hold = c.Key
+			r.held.noteEnd(c.Key, record.Version)
 		case !wanted:
 		case c.Space == store.HoldSpace && record.Version != r.lastRewrite:
 			err = r.held.take(c.Key, c.Value, record.Time)
@@ -162,30 +165,26 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 	if err != nil || r.As != "" {
 		return err
 	}
-	u := Undone{record.ID, record.Named, record.Version, time.UnixMilli(record.Time).UTC(), record.Joint.Partitions, hold}
 	switch verdict := (wire.Value{Kind: wire.Bytes, Bytes: record.Verdict}); {
 	case !record.Named || len(record.Verdict) == 0:
 	case wanted:
 		err = r.state.writeID(record.ID, verdict)
-	case record.Cause == changes.Committed && u.MayRunAgain():
+	case record.Cause == changes.Committed && undoneBy(record).MayRunAgain():
 		err = r.forgotten.writeID(record.ID, wire.Value{})
 	default:
 		r.lastKept, err = [2]string{string(record.ID), string(record.Verdict)}, r.kept.writeID(record.ID, verdict)
 	}
-	if err != nil || wanted || record.Cause != changes.Committed || len(record.ID) == 0 || record.Version == r.lastUndone {
-		return err
+	if err == nil && !wanted {
+		err = r.later.take(record)
 	}
-	// A large record is archived in parts.
-	r.lastUndone = record.Version
-	encoded, _ := json.Marshal(&u) // its time is one of the cluster's
-	return r.undone.add(encoded)
+	return errors.Join(err, r.takeReceipt(record))
 }
 
 // undoID takes a change of a named ID after the time, by anything but its own commit. An ID that an earlier
 // restore or an import has brought goes with the keys that came with it, or it would replay with no effect.
 func (r *rewinder) undoID(version wire.Version, c *changes.Change) error {
 	switch deleted := c.Value.Kind == wire.Missing; {
-	case version == r.lastRewrite && deleted:
+	case version == r.lastRewrite && deleted, store.IsMark(&c.Value):
 		return nil
 	case version != r.lastRewrite && (deleted || r.lastKept == [2]string{string(c.Key), string(c.Value.Bytes)}):
 		// It has ended, or got its deadline.

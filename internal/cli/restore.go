@@ -14,6 +14,7 @@ type restoreCommand struct {
 	CheckOnly bool      `env:"-" xor:"check" help:"Only check that the backup is complete and undamaged. This needs no cluster."`
 	Partition *string   `env:"-" xor:"check" help:"Replace only this partition, in the running cluster whose archive this is. It prints the transactions that are undone."`
 	As        *string   `env:"-" placeholder:"PARTITION" help:"With --partition, leave it alone, and copy its keys into this empty one."`
+	Relist    bool      `env:"-" help:"With --partition, also print the transactions that an earlier restore has undone and printed."`
 
 	targetFlags `embed:""`
 }

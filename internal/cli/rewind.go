@@ -15,6 +15,8 @@ import (
 func (c *restoreCommand) checkPartitions() error {
 	if c.Partition == nil && c.As != nil {
 		return errors.New("--as needs --partition")
+	} else if c.Relist && (c.Partition == nil || c.As != nil) {
+		return errors.New("--relist needs --partition, and no --as")
 	}
 	for _, name := range []*string{c.Partition, c.As} {
 		if name == nil {
@@ -42,21 +44,31 @@ func (c *restoreCommand) checkEmpty(ctx context.Context, partition string) error
 	})
 }
 
+// undoneList prints and counts.
+type undoneList struct {
+	partition       string
+	out             *bufio.Writer
+	all, again, cut int
+}
+
+func (l *undoneList) Add(u *backup.Undone) error {
+	if l.all++; u.MayRunAgain() {
+		l.again++
+	} else if len(u.Partitions) > 0 {
+		l.cut++
+	}
+	line, err := gateway.Marshal(gateway.Transaction(undoneIn(l.partition, u)))
+	if err == nil {
+		_, err = l.out.Write(line)
+	}
+	return err
+}
+
+func (l *undoneList) Close() error { return l.out.Flush() }
+
 func (c *restoreCommand) restorePartition(ctx context.Context, console *Console, o backup.Options, archive *backup.Archive) error {
-	var undone, again, cut int
-	began, out := time.Now(), bufio.NewWriter(console.Out)
-	goal := backup.Rewind{Partition: *c.Partition, At: c.At, Undone: func(u *backup.Undone) error {
-		if undone++; u.MayRunAgain() {
-			again++
-		} else if len(u.Partitions) > 0 {
-			cut++
-		}
-		line, err := gateway.Marshal(gateway.Transaction(undoneIn(*c.Partition, u)))
-		if err == nil {
-			_, err = out.Write(line)
-		}
-		return err
-	}}
+	began, undone := time.Now(), &undoneList{partition: *c.Partition, out: bufio.NewWriter(console.Out)}
+	goal := backup.Rewind{Partition: *c.Partition, At: c.At, Undone: undone, Relist: c.Relist}
 	if c.As != nil {
 		goal.As, goal.Vacant = *c.As, func() error { return c.checkEmpty(ctx, *c.As) }
 	} else if c.At.IsZero() {
@@ -65,17 +77,17 @@ func (c *restoreCommand) restorePartition(ctx context.Context, console *Console,
 	return c.withHeads(ctx, func(heads *backup.Cluster) error {
 		at, err := heads.RestorePartition(ctx, o, archive, goal)
 		took := time.Since(began).Round(time.Millisecond)
-		switch err = errors.Join(err, out.Flush()); {
+		switch {
 		case err != nil && at != "":
 			// The cause is not wrapped, or a broken pipe would pass for that of a command which changes nothing.
-			return fmt.Errorf("the partition is restored, but the list of what was undone is incomplete: %s", err.Error())
+			return fmt.Errorf("the partition is restored, but %s", err.Error())
 		case err != nil:
 			return err
 		case c.As != nil:
 			console.confirm("copied %q as of %s to %q in %v", goal.Partition, at, goal.As, took)
 		default:
 			console.note("restored %q as of %s in %v, and undid %d transactions: %d have named IDs that may run again, and %d keep their parts in other partitions",
-				goal.Partition, at, took, undone, again, cut)
+				goal.Partition, at, took, undone.all, undone.again, undone.cut)
 		}
 		return nil
 	})

@@ -106,7 +106,8 @@ func (r *restorer) record(w *worker, d *rewind) error {
 	}
 	restore := func() error {
 		d.command.from = w.now()
-		output, err := r.persist(append(command, d.partition)...)
+		// A run may be killed when it has done all, and its output is then lost.
+		output, err := r.persist(append(command, d.partition, "--relist")...)
 		d.command.to = w.now()
 		for line := range bytes.Lines(output) {
 			if undone := (undoneLine{}); json.Unmarshal(line, &undone) == nil {

@@ -97,7 +97,9 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 	case *Effects:
 		record.Cause = changes.Committed
 	case *Rewrite:
-		record.Cause = step.cause()
+		if record.Cause = step.cause(); step.isReceipt() {
+			record.Partition, record.ID, record.Named = step.Partition, step.Receipt, true
+		}
 	case *Expiry:
 		record.Cause = changes.Expired
 	case *settlement:

@@ -30,15 +30,30 @@ type Rewrite struct {
 	After, Ticket wire.Version
 	// IDs are named ones, with their verdicts as bytes, or missing.
 	IDs []txn.Write
+	// Receipt goes with no tickets. It changes nothing, and is only passed to the feed.
+	Receipt []byte
 	Effects
 }
 
 func (*Rewrite) kind() recordKind { return kindRewrite }
 
+func (w *Rewrite) isReceipt() bool { return w.After == 0 && w.Ticket == 0 }
+
+// ReceiptIn returns the Receipt that a raw record has in the place of an ID, or nil.
+func ReceiptIn(r *changes.Record) []byte {
+	if r.Cause != changes.Internal || !r.Named {
+		return nil
+	}
+	return r.ID
+}
+
 func (w *Rewrite) append(payload []byte) []byte {
 	payload = appendUvarints(payload, uint64(w.After), uint64(w.Ticket), uint64(len(w.IDs)))
 	for i := range w.IDs {
 		payload = w.IDs[i].Value.Append(wire.AppendBytes(payload, w.IDs[i].Key))
+	}
+	if w.isReceipt() {
+		payload = wire.AppendBytes(payload, w.Receipt)
 	}
 	return w.Effects.append(payload)
 }
@@ -50,6 +65,9 @@ func (w *Rewrite) decode(body *wire.Decoder) {
 		id.Value.Decode(body)
 		w.IDs = append(w.IDs, id)
 	}
+	if w.isReceipt() {
+		w.Receipt = body.Bytes()
+	}
 	w.Effects.decode(body)
 	for _, id := range w.IDs {
 		row := Row{NamedIDRow, w.Partition, id.Key, id.Value}
@@ -58,12 +76,15 @@ func (w *Rewrite) decode(body *wire.Decoder) {
 		}
 	}
 	// Other holds may remain when the lock is taken.
-	if w.Ticket != 0 && w.Ticket < FirstLockTicket || w.After == 0 && (w.Ticket == 0 || len(w.IDs)+len(w.Prefixes)+len(w.Writes) > 0) {
+	if w.Ticket != 0 && w.Ticket < FirstLockTicket || w.After == 0 && (w.Ticket == 0 && len(w.Receipt) == 0 || len(w.IDs)+len(w.Prefixes)+len(w.Writes) > 0) {
 		body.Fail()
 	}
 }
 
 func (w *Rewrite) apply(r *entryReader) {
+	if w.isReceipt() {
+		return
+	}
 	lock := pendingRow{space: spaceHolds, partition: w.Partition, name: new(cross.LockName(w.Partition))[:]}
 	if w.Ticket != 0 {
 		lock.content = cross.EncodeLock(w.Partition, w.Ticket, cross.Age(int64(r.time)*int64(time.Millisecond)))
@@ -79,7 +100,7 @@ func (w *Rewrite) apply(r *entryReader) {
 
 // cause shows consumers the changes of keys, and the end.
 func (w *Rewrite) cause() changes.Cause {
-	if w.Ticket == 0 || len(w.Prefixes)+len(w.Writes) > 0 {
+	if w.Ticket == 0 && !w.isReceipt() || len(w.Prefixes)+len(w.Writes) > 0 {
 		return changes.Restored
 	}
 	return changes.Internal
@@ -98,7 +119,7 @@ func (w *Rewrite) admit(x *execution) (repeated bool, _ error) {
 		ticket = lock.Ticket
 	}
 	switch {
-	case ticket == w.Ticket:
+	case ticket == w.Ticket && !w.isReceipt():
 		return true, nil
 	case state.origin.Frozen:
 		return false, restriction(cluster.Frozen)
