@@ -48,7 +48,8 @@ func TestAnUndatedRetryFindsItsIDForgottenEvenAfterARestore(t *testing.T) {
 	s, dir, _ := archived(t, 1)
 	post := func(s *site, id string) string {
 		body := `{"partition":"realm","id":"` + id + `","ops":[{"key":"gold","add":1}]}`
-		response := must(http.Post("http://"+s.Nodes()[0].Address+"/v1/commit", "application/json", strings.NewReader(body)))
+		response, err := http.Post("http://"+s.Nodes()[0].Address+"/v1/commit", "application/json", strings.NewReader(body))
+		check(t, err)
 		defer response.Body.Close()
 		return string(must(io.ReadAll(response.Body)))
 	}
