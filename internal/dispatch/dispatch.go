@@ -71,6 +71,8 @@ type Dispatcher struct {
 	// routes is nil until the first map arrives. Calls wait in unrouted until then.
 	routes   atomic.Pointer[routes]
 	unrouted *lane
+	// redirected counts the times that a map has given waiting calls another node.
+	redirected atomic.Uint64
 	// astray has the calls that wait to ask again who owns their partitions.
 	astray *lane
 	// mu orders changes of routes, and guards links. Locks are taken in the order dispatcher, lane, and then link or watcher.

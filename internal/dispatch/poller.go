@@ -9,12 +9,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
 )
 
 // poller fetches the map. Each poll runs on its own and asks a node that has
@@ -35,11 +37,19 @@ type poller struct {
 	// taste ranks the nodes for this client.
 	taste  maphash.Seed
 	asking map[string]bool
-	// polledAt is the start of the last poll, and fetchedAt of the last one by HTTP.
-	polledAt, fetchedAt instant
-	polls               int
+	// open has the polls in progress, the oldest first.
+	open []openPoll
+	// polledAt is the start of the last poll, and fetchedAt of the last one by HTTP. answeredAt is the start of the latest that has succeeded.
+	polledAt, fetchedAt, answeredAt instant
+	polls                           int
 	// took is of the polls that succeeded, and fetchTook of those by HTTP and of the surveys.
 	took, fetchTook lastTwo
+}
+
+type openPoll struct {
+	address string
+	since   instant
+	cancel  context.CancelFunc
 }
 
 // lastTwo has how long two requests took.
@@ -117,7 +127,7 @@ func (p *poller) consider(w *worry, now instant) {
 	if w.suspects != nil && rested {
 		p.searchLocked(now)
 	}
-	if p.cluster == "" || p.polls > 0 && now-p.polledAt < max(period, p.took.period(slowestPeriod)) || len(p.asking) >= maxPolls {
+	if p.cluster == "" || p.polls > 0 && now-p.polledAt < max(period, p.took.period(slowestPeriod)) || !p.hasRoomLocked() {
 		return
 	}
 	mayFetch := rested && now-p.fetchedAt >= w.thrift
@@ -132,9 +142,21 @@ func (p *poller) consider(w *worry, now instant) {
 func (p *poller) pollAny(now instant) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if address, ok := p.choose(&worry{lasting: true}); ok && len(p.asking) < maxPolls {
+	if address, ok := p.choose(&worry{lasting: true}); ok && p.hasRoomLocked() {
 		p.startPollLocked(address, now)
 	}
+}
+
+// hasRoomLocked also makes room, by ending a poll that a much later one has overtaken. Otherwise
+// those to a frozen rack would take all places, for as long as a crowded node gets to greet.
+func (p *poller) hasRoomLocked() bool {
+	if len(p.open) < maxPolls {
+		return true
+	}
+	if oldest := p.open[0]; p.answeredAt-oldest.since >= searchAfter {
+		oldest.cancel()
+	}
+	return false
 }
 
 // startPollLocked returns a channel that is closed when the poll has ended, or nil if the node has one already.
@@ -150,12 +172,16 @@ func (p *poller) startPollLocked(address string, now instant) <-chan struct{} {
 	if informant == nil {
 		p.fetchedAt = now
 	}
+	ctx, cancel := p.limit(first)
+	p.open = append(p.open, openPoll{address, now, cancel})
 	p.owner.running.Go(func() {
 		defer close(ended)
-		err := p.poll(address, id, informant, first)
+		defer cancel()
+		helped, err := p.poll(ctx, address, id, informant)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		delete(p.asking, address)
+		p.open = slices.DeleteFunc(p.open, func(o openPoll) bool { return o.address == address })
 		took := p.owner.now() - now
 		if first && err == nil {
 			both := p.fetchTook.quicker() + took
@@ -165,7 +191,11 @@ func (p *poller) startPollLocked(address string, now instant) <-chan struct{} {
 			p.fetchTook.add(took)
 		}
 		if err == nil {
-			p.unansweredSince, p.mismatch = 0, nil
+			p.unansweredSince, p.mismatch, p.answeredAt = 0, nil, max(p.answeredAt, now)
+			if helped {
+				// That was a repair and no overload, and more of it may follow.
+				took /= pollsApart
+			}
 			p.took.add(took)
 			return
 		}
@@ -239,31 +269,32 @@ func (p *poller) limit(first bool) (context.Context, context.CancelFunc) {
 	return attempt(p.owner.life, func() {})
 }
 
-// poll asks the informant first, if there is one.
-func (p *poller) poll(address string, id cluster.ID, informant *informant, first bool) (err error) {
-	ctx, cancel := p.limit(first)
-	defer cancel()
+// poll asks the informant first, if there is one. helped says that calls have found another node by it.
+func (p *poller) poll(ctx context.Context, address string, id cluster.ID, informant *informant) (helped bool, err error) {
 	var body []byte
 	known := p.owner.routes.Load()
 	if informant != nil {
-		body, err = informant.ask(ctx, known.chart.Version)
+		if body, err = informant.ask(ctx, known.chart.Version); err == nil {
+			body, err = wire.UnpackMap(body, maxMapSize)
+		}
 	}
 	if err == nil && len(body) == 0 {
 		body, err = p.fetch(ctx, address, id, known)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	p.decoding.Lock()
 	defer p.decoding.Unlock()
 	// After a large failure the polls in progress all bring the same megabytes.
-	// If this one has more, the next poll fetches only that.
-	if now := p.owner.routes.Load(); now != nil && (known == nil || now.chart != known.chart) {
-		return nil
+	if now := p.owner.routes.Load(); now != nil && (known == nil || now.chart != known.chart) && cluster.PeekVersion(body) <= now.chart.Version {
+		return false, nil
 	}
 	var delta cluster.Delta
 	if err := json.Unmarshal(body, &delta); err != nil {
-		return fmt.Errorf("the answer is not a Catena map: %w", err)
+		return false, fmt.Errorf("the answer is not a Catena map: %w", err)
 	}
-	return p.owner.learn(&delta)
+	redirected := p.owner.redirected.Load()
+	err = p.owner.learn(&delta)
+	return p.owner.redirected.Load() != redirected, err
 }

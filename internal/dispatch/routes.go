@@ -99,7 +99,11 @@ func (d *Dispatcher) learn(delta *cluster.Delta) error {
 	var left []*link
 	for i, l := range r.lanes {
 		if shard := i / r.perShard; readdressed || i >= len(old.lanes) || r.chart.Shards[shard] != old.chart.Shards[shard] {
-			left = append(left, l.retarget(d.holdLinkLocked(r, i), now))
+			to := d.holdLinkLocked(r, i)
+			from := l.retarget(to, now)
+			if left = append(left, from); from != to && l.hasCalls() {
+				d.redirected.Add(1)
+			}
 		}
 	}
 	for _, n := range left {
@@ -112,6 +116,12 @@ func (d *Dispatcher) learn(delta *cluster.Delta) error {
 		}
 	}
 	return nil
+}
+
+func (l *lane) hasCalls() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.flow.held > 0
 }
 
 // holdLinkLocked returns the link for the lane at an index, or nil if it has nowhere to send.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
@@ -28,6 +30,8 @@ const (
 	// those speak at once. A change of leader makes them all do so, and so could
 	// bring on the next. Raft's time-out therefore grows with the cluster.
 	TolerancePerNode = 500 * time.Microsecond
+	// A change that takes slowChange gets a line in the log.
+	slowChange = 100 * time.Millisecond
 )
 
 // service applies the committed log, and runs the planner while it leads.
@@ -59,7 +63,10 @@ type service struct {
 	proposed struct {
 		change *plan.Change
 		data   []byte
+		// The decision began at began, and went to Raft at sent.
+		began, sent time.Time
 	}
+	snapshots errgroup.Group
 
 	mu sync.Mutex
 	// state is nil until Raft has started.
@@ -159,6 +166,7 @@ func (s *service) decide(c command) {
 		s.endChange(group.ErrNotLeader)
 		return
 	}
+	began := time.Now()
 	s.mu.Lock()
 	s.planner.LedFor(time.Since(s.ledSince))
 	s.takeArrivalsLocked()
@@ -186,8 +194,17 @@ func (s *service) decide(c command) {
 		err = s.group.Propose(s.term, data)
 	}
 	s.proposed.change, s.proposed.data = change, data
+	s.proposed.began, s.proposed.sent = began, time.Now()
 	if s.inFlight = true; err != nil {
 		s.endChange(err)
+	}
+}
+
+// logIfSlow follows a commit.
+func (s *service) logIfSlow() {
+	if p := &s.proposed; s.inFlight && time.Since(p.began) >= slowChange {
+		s.logger.Info("a change took long", "version", s.state.Version(), "nodes", len(p.change.Nodes), "shards", len(p.change.Shards),
+			"deciding", p.sent.Sub(p.began).Round(time.Millisecond), "committing", time.Since(p.sent).Round(time.Millisecond))
 	}
 }
 
@@ -240,16 +257,28 @@ func (s *service) apply(u *group.Update) error {
 	if !sameTerm {
 		s.endChange(group.ErrNotLeader)
 	} else if len(changes) > 0 {
+		s.logIfSlow()
 		s.endChange(refusal)
 	}
 	if u.Compact != nil {
 		// Only this goroutine changes the state, so it reads it without the mutex.
-		snapshot, err := json.Marshal(state)
-		if err != nil {
-			return err
-		}
-		u.Compact(snapshot)
+		return s.compact(state.Snapshot(), u.Compact)
 	}
+	return nil
+}
+
+// compact encodes beside the planner, since it is a large repair that calls for a snapshot. It keeps the snapshots in order.
+func (s *service) compact(encode func() ([]byte, error), store func([]byte)) error {
+	if err := s.snapshots.Wait(); err != nil {
+		return err
+	}
+	s.snapshots.Go(func() error {
+		snapshot, err := encode()
+		if err == nil {
+			store(snapshot)
+		}
+		return err
+	})
 	return nil
 }
 
@@ -313,6 +342,7 @@ func (s *service) announceLocked() {
 
 // stop gives up planning before it closes the streams, so that it takes none of them for a failed node.
 func (s *service) stop() {
+	_ = s.snapshots.Wait() // the log has all that one would hold
 	s.endChange(group.ErrNotLeader)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
 )
 
 // mirror is the node's copy of the map. It notes the version of the delta that
@@ -24,6 +25,35 @@ type mirror struct {
 	nodesAt cluster.MapVersion
 	// whole encodes the map once for all the clients that start while it lasts.
 	whole atomic.Pointer[func() []byte]
+
+	// packing guards large, the last answer with many changes. After a failure all clients ask for nearly the same.
+	packing sync.Mutex
+	large   struct {
+		since, version cluster.MapVersion
+		changes        int
+		packed         []byte
+	}
+}
+
+// manyChanges are worth sharing.
+const manyChanges = 128
+
+// packedSince is since as the reply for wire.MapTag. It may begin earlier, and so repeat up to as many changes as it has to bring.
+func (r *mirror) packedSince(version cluster.MapVersion) []byte {
+	_, d := r.since(version)
+	if d == nil {
+		return nil
+	}
+	changes := len(d.Nodes) + len(d.Shards)
+	if changes < manyChanges {
+		return wire.PackMap(encodeDelta(d))
+	}
+	r.packing.Lock()
+	defer r.packing.Unlock()
+	if l := &r.large; l.version < d.Version || l.since > version || l.changes > 2*changes {
+		l.since, l.version, l.changes, l.packed = version, d.Version, changes, wire.PackMap(encodeDelta(d))
+	}
+	return r.large.packed
 }
 
 // apply takes in what changed after since.
@@ -67,8 +97,13 @@ func (r *mirror) encodedSince(version cluster.MapVersion) []byte {
 	return r.encode(version)
 }
 
-func (r *mirror) encode(since cluster.MapVersion) (encoded []byte) {
-	if _, d := r.since(since); d != nil {
+func (r *mirror) encode(since cluster.MapVersion) []byte {
+	_, d := r.since(since)
+	return encodeDelta(d)
+}
+
+func encodeDelta(d *cluster.Delta) (encoded []byte) {
+	if d != nil {
 		encoded, _ = json.Marshal(d) // it has only plain types
 	}
 	return encoded

@@ -45,7 +45,8 @@ func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has("since") && !transport.Number(w, r, "since", &since) {
 		return
 	}
-	changes := a.Changes(since)
+	a.noteAudience()
+	changes := a.mirror.encodedSince(since)
 	if changes == nil {
 		http.Error(w, noMap, http.StatusServiceUnavailable)
 		return
@@ -56,10 +57,10 @@ func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Changes answers a client's question for the map with a cluster.Delta in JSON. It is nil before the first map.
+// Changes answers a client's question for the map with the reply for wire.MapTag. It is nil before the first map.
 func (a *Agent) Changes(since cluster.MapVersion) []byte {
 	a.noteAudience()
-	return a.mirror.encodedSince(since)
+	return a.mirror.packedSince(since)
 }
 
 // audienceFor is how long after a client's question the node wants every change at once.

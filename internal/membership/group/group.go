@@ -50,10 +50,6 @@ const (
 	// still come in time for members whose disks are quick.
 	slowestTick = 200 * time.Millisecond
 
-	// An entry's first byte is its kind.
-	kindData  = 0
-	kindFresh = 1
-
 	// entryOverhead makes many small entries call for a snapshot too.
 	entryOverhead = 1 << 10
 )
@@ -142,6 +138,8 @@ type Group struct {
 	compaction     func() error
 	freshEntries   map[string]wake.Flag
 	gaps           gaps
+	// ended is a leader whose port was found closed. It is zero once any leader is heard.
+	ended uint64
 	// caller is the last member that sent messages.
 	caller string
 	// unseated is set once the others address a later seat than this run's.
@@ -207,12 +205,13 @@ func (g *Group) Updates() <-chan Update { return g.updates }
 // Propose appends an entry if this member still leads in term. The entry comes
 // back in an update, in order, unless the lead is lost first.
 func (g *Group) Propose(term uint64, data []byte) error {
+	kind, body := pack(data, g.disk.standing().Pinned)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.node == nil || g.node.BasicStatus().Term != term {
 		return ErrNotLeader
 	}
-	return g.proposeLocked(kindData, data)
+	return g.proposeLocked(kind, body)
 }
 
 func (g *Group) proposeLocked(kind byte, data []byte) error {

@@ -73,7 +73,7 @@ func (g *Group) deliver(ctx context.Context, id uint64, box *outbox) {
 		g.mu.Lock()
 		batch, hasSnapshot := box.batch, box.hasSnapshot
 		box.batch, box.hasSnapshot = nil, false
-		if len(batch) == 0 && g.wantsPulseLocked(id) {
+		if len(batch) == 0 && (g.wantsPulseLocked(id) || g.missesLocked(id)) {
 			batch = []byte{wireFormat}
 		}
 		g.mu.Unlock()
@@ -84,6 +84,7 @@ func (g *Group) deliver(ctx context.Context, id uint64, box *outbox) {
 		_, err := g.post(ctx, box.address, messagesPath, bytes.NewReader(batch), timeout)
 		g.mu.Lock()
 		g.reportLocked(id, hasSnapshot, err == nil)
+		g.noteDeliveryLocked(id, err)
 		if box.failing = err != nil; err == nil {
 			box.answeredAt = time.Now()
 			g.noteContactLocked()
@@ -155,6 +156,9 @@ func (g *Group) step(d delivery) {
 			}
 			// Step refuses only messages from strangers, which are to be ignored.
 			_ = g.node.Step(*m)
+			if g.followsLocked(m.From) || g.followsLocked(g.id) {
+				g.ended = 0
+			}
 		}
 	}
 	if s := g.node.BasicStatus(); s.Lead != raft.None {

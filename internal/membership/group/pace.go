@@ -36,5 +36,8 @@ func (g *gaps) left(now time.Time) time.Duration {
 
 // nextTickLocked returns the time until Raft's next tick.
 func (g *Group) nextTickLocked() time.Duration {
+	if g.ended != 0 {
+		return g.vacantTickLocked()
+	}
 	return max(g.tick, time.Duration(g.leastTick.Load()), ElectionTimeout(gapMargin*g.gaps.left(time.Now()))/electionTicks)
 }

@@ -201,7 +201,13 @@ func (g *Group) applyLocked(e raftpb.Entry, u *Update) error {
 	case e.Data[0] == kindFresh:
 		g.freshEntries[string(e.Data[1:])].Raise()
 	default:
-		u.Entries, g.proposedIn = append(u.Entries, e.Data[1:]), e.Term
+		data, err := unpack(e.Data)
+		if err != nil {
+			return err
+		}
+		// A replay's time follows the whole size.
+		g.sinceSnapshot += len(data) - len(e.Data[1:])
+		u.Entries, g.proposedIn = append(u.Entries, data), e.Term
 	}
 	return nil
 }

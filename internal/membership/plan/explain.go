@@ -60,19 +60,26 @@ type NodeInfo struct {
 func (p *Planner) Nodes() []NodeInfo {
 	var infos []NodeInfo
 	for _, v := range p.state.nodes.after(0) {
-		if n := p.nodes[v.Record.Name]; n != nil && !v.Record.Removed {
-			info := NodeInfo{NodeRecord: *v.Record, Replicas: n.load.members, Why: p.why(n), Obstacle: p.obstacle(n), SlowCause: n.slowCause(), Disk: n.disk}
-			if !n.gone() {
-				info.NeededBy = len(p.needing(n))
-			}
-			if n.inContact() {
-				info.Knows, info.Level = n.Knows, n.Levels.InForce
-			}
-			infos = append(infos, info)
-		}
+		infos = p.AppendNode(infos, v.Record.Name)
 	}
 	slices.SortFunc(infos, func(a, b NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
 	return infos
+}
+
+// AppendNode adds the description of one node, if it is in the map.
+func (p *Planner) AppendNode(infos []NodeInfo, name cluster.NodeName) []NodeInfo {
+	n, record := p.nodes[name], p.state.nodes.get(name)
+	if n == nil || record == nil || record.Removed {
+		return infos
+	}
+	info := NodeInfo{NodeRecord: *record, Replicas: n.load.members, Why: p.why(n), Obstacle: p.obstacle(n), SlowCause: n.slowCause(), Disk: n.disk}
+	if !n.gone() {
+		info.NeededBy = len(p.needing(n))
+	}
+	if n.inContact() {
+		info.Knows, info.Level = n.Knows, n.Levels.InForce
+	}
+	return append(infos, info)
 }
 
 func (p *Planner) why(n *node) string {

@@ -36,6 +36,8 @@ type shard struct {
 	// epochAt is when this leader first saw the epoch, and stepAt the latest step
 	// in it that the members must hear of.
 	epochAt, stepAt time.Duration
+	// toldAt is the beginning of the last Stoppage that was returned.
+	toldAt time.Duration
 	// unopened counts the epochs and seals since the last that opened.
 	unopened int
 	// faulty has a bit for each member that must go, and faultAt is when the

@@ -223,8 +223,16 @@ type snapshot struct {
 }
 
 // MarshalJSON encodes a snapshot. Equal states give equal bytes.
-func (s *State) MarshalJSON() ([]byte, error) {
-	return json.Marshal(snapshot{formatAt(s.levels.Pinned), s.binding, s.version, s.levels, s.clock, s.behind, s.nodes.after(0), s.shards.after(0), s.pasts})
+func (s *State) MarshalJSON() ([]byte, error) { return s.Snapshot()() }
+
+// Snapshot returns a function that encodes the state as it is now. Another goroutine may call that.
+func (s *State) Snapshot() func() ([]byte, error) {
+	pasts := make(map[cluster.ShardID]past, len(s.pasts))
+	for id, p := range s.pasts {
+		pasts[id] = slices.Clone(p)
+	}
+	snap := snapshot{formatAt(s.levels.Pinned), s.binding, s.version, s.levels, s.clock, s.behind, s.nodes.after(0), s.shards.after(0), pasts}
+	return func() ([]byte, error) { return json.Marshal(snap) }
 }
 
 // UnmarshalJSON replaces s with a snapshot. A Planner of s must be made anew.

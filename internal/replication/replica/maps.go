@@ -9,7 +9,7 @@ import (
 type Maps struct {
 	// NodesSince returns the reply for wire.NodesTag.
 	NodesSince func() uint64
-	// Changes returns a cluster.Delta in JSON.
+	// Changes returns the reply for wire.MapTag.
 	Changes func(since cluster.MapVersion) []byte
 }
 
@@ -21,9 +21,6 @@ func (c *client) answerMap(question []byte) {
 	since := cluster.MapVersion(new(wire.NewDecoder(question)).Uvarint())
 	go func() {
 		changes := c.maps.Changes(since)
-		if len(changes) >= wire.Large {
-			changes = nil
-		}
 		c.askedForMap.Store(false)
 		c.sender.Send(0, func(b []byte) []byte { return wire.AppendAnswer(b, wire.MapTag, changes) })
 	}()
