@@ -41,7 +41,7 @@ func (d *draft) reach(n *node, others []*node) detect.Reach {
 
 // spare picks a stand-in that is known to reach the members, and has some more checked if there is none.
 func (d *draft) spare() *node {
-	s, others := d.s, d.p.nodesOf(d.members)
+	s, others := d.s, d.lineUp()
 	if d.p.racks.lackSecond && d.p.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
 		return nil
 	}
@@ -60,8 +60,11 @@ func (d *draft) spare() *node {
 		case detect.Unreached:
 		}
 	}
+	if best.node != nil {
+		return d.lightestLike(best.node, others)
+	}
 	// Those under way count as members for the next pick, which so falls on another rack.
-	for tries := 0; best.node == nil && len(pending) < scoutsAtOnce && tries < maxScouts; tries++ {
+	for tries := 0; len(pending) < scoutsAtOnce && tries < maxScouts; tries++ {
 		n := d.cheapestSpare(others, pending)
 		if n == nil {
 			break
@@ -75,7 +78,40 @@ func (d *draft) spare() *node {
 		}
 		s.scouts = append(s.scouts[max(len(s.scouts)+1-maxScouts, 0):], n)
 	}
-	return best.node
+	return nil
+}
+
+// lightestLike takes a scout that has passed, and looks for a node with fewer places in its rack or a member's, which will
+// probably pass too. Otherwise the first to pass would get every chain that waits. It returns nil while that one is checked.
+func (d *draft) lightestLike(scout *node, others []*node) *node {
+	var best choice
+	weigh := func(n *node) {
+		sameRack := func(o *node) bool { return o.Rack == n.Rack }
+		if (sameRack(scout) || slices.ContainsFunc(others, sameRack)) && !n.unreachable(others) {
+			least := d.leastCost(n, others)
+			least.load = d.p.places(n)
+			c, ok := d.standInCost(n, others, least)
+			best.weigh(n, c, ok)
+		}
+	}
+	if weigh(scout); !slices.Contains(d.s.courting, scout) && d.p.now < d.s.faultAt+d.p.options.Patience/3 {
+		for i, n := range d.p.sample() {
+			if weigh(n); i == quickSample {
+				break
+			}
+		}
+	}
+	if best.node == nil || best.node == scout {
+		return scout
+	}
+	switch d.reach(best.node, others) {
+	case detect.Reached:
+		return best.node
+	case detect.Checking:
+		return nil
+	default:
+		return scout
+	}
 }
 
 // awaitsChecks reports whether s should wait for checks that are under way. In a large cluster some always are, so the wait is bounded.

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// linkWorth is what a stand-in's link to a member saves, in halves of a replica's load. A new one costs two
+	// linksWorth is what a stand-in's links to the members save, in halves of a replica's load. A new one costs two
 	// TLS handshakes while the chain waits, and a rack's loss would have every machine make hundreds at once.
-	linkWorth = 4
+	linksWorth = 8
 	// quickSample is how many strangers are weighed once there is a flawless stand-in. They
 	// can only spread the load better, and all chains of a failed rack wait while they are weighed.
 	quickSample = 32
@@ -48,7 +48,7 @@ func (d *draft) cheapestSpare(others, avoid []*node) *node {
 
 // leastCost has the parts of a stand-in's cost that are quick to work out.
 func (d *draft) leastCost(n *node, others []*node) cost {
-	c := cost{conflict: conflict(n, others), load: 2 * (n.load.members + n.courted + d.p.scale.surplus(n))}
+	c := cost{conflict: conflict(n, others), load: 2 * d.p.places(n)}
 	if !d.p.answered(d.s, n) {
 		c.unheard = 1
 	}
@@ -57,9 +57,33 @@ func (d *draft) leastCost(n *node, others []*node) cost {
 		c.stranger = 1
 	}
 	if n.mark == d.p.mark {
-		c.load -= linkWorth * bits.OnesCount64(n.linked)
+		c.load -= d.worthOfLinks(n, others)
 	}
 	return c
+}
+
+func (p *Planner) places(n *node) int { return n.load.members + n.courted + p.scale.surplus(n) }
+
+// worthOfLinks is at most a third of n's usual load. Only the link to the last member carries writes, so it counts most.
+func (d *draft) worthOfLinks(n *node, others []*node) int {
+	if len(others) == 0 {
+		return 0
+	}
+	links := bits.OnesCount64(n.linked)
+	if n.linked&(1<<(len(others)-1)) != 0 {
+		links += len(others)
+	}
+	return min(linksWorth, 2*n.load.homes/3) * links / (2 * len(others))
+}
+
+// lineUp returns the members' nodes in the order that they will probably have.
+func (d *draft) lineUp() []*node {
+	nodes := d.p.nodesOf(d.members)
+	if len(nodes) > 1 && countFull(d.members) == len(nodes) {
+		head := nodes[d.actingHead(d.members)]
+		nodes = slices.Insert(without(nodes, head), 0, head)
+	}
+	return nodes
 }
 
 // standInCost completes c, and reports whether n can stand in at all.
