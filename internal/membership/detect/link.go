@@ -35,6 +35,8 @@ type links struct {
 	hearsay []cluster.Hearsay
 	// accused is set while a steady neighbour cannot reach this node, or passes on that it holds a chain up.
 	accused bool
+	// longMissed is set if that neighbour said so in its first word to this leader, and the node has not registered.
+	longMissed bool
 	// saidToAil lasts until the node is heard again.
 	saidToAil bool
 	// quarrels counts the cuts, either way, between this node and live ones.
@@ -101,7 +103,7 @@ func (n *Node) cutTo(to *Node) (cut, bool) {
 func (d *Detector) weighCuts() {
 	d.cutsStand = false
 	for _, n := range d.nodes {
-		n.accused, n.quarrels = false, 0
+		n.accused, n.longMissed, n.quarrels = false, false, 0
 		d.weighPartings(n)
 		d.weighChecks(n)
 		d.cutsStand = d.cutsStand || n.State.InContact() && n.CutOff()
@@ -122,6 +124,7 @@ func (d *Detector) weighCuts() {
 				continue
 			}
 			c.to.accused = true
+			c.to.longMissed = c.to.longMissed || !c.to.registered && c.since <= n.firstHeardAt
 			if c.to.State.InContact() {
 				n.quarrels++
 				c.to.quarrels++

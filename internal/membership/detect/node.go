@@ -90,6 +90,8 @@ func (d *Detector) state(n *Node) State {
 	unanswered := d.Ignores(n) && d.now-n.askedAt >= d.answerTime()+silence-d.silence
 	// A node also hangs up on a leader that is starved, so in an overload that proves nothing at once.
 	silent := n.closed && d.now-n.dueAt >= d.leeway || overdue >= silence || n.accused && unanswered && d.now-n.heardAt >= silence
+	// All nodes greet a new leader at once, which looks like an overload. That cannot explain a silence which began before.
+	silent = silent || n.longMissed && !n.registered && overdue >= d.silence
 	switch {
 	case n.failed || silent && n.accused:
 		return Failed

@@ -12,6 +12,7 @@ import (
 type hearing struct {
 	registered, closed bool
 	heardAt, dueAt     time.Duration
+	firstHeardAt       time.Duration
 	// steadyAt is when the present unbroken run of heartbeats began.
 	steadyAt time.Duration
 	// asked is set from a probe until the next heartbeat, and askDue until the probe is sent, at askedAt.
@@ -71,6 +72,9 @@ func (d *Detector) heartbeatEvery() time.Duration {
 }
 
 func (d *Detector) hear(n *Node) {
+	if !n.registered {
+		n.firstHeardAt = d.now
+	}
 	if n.closed || !n.State.InContact() {
 		n.steadyAt = d.now
 	}
