@@ -31,7 +31,7 @@ type Detector struct {
 	byHost map[string][]*Node
 	// probes lists the nodes to ask for a heartbeat.
 	probes []*Node
-	// cutsStand is set while a cut that has parted two live nodes is not mended.
+	// cutsStand is set while more than a few live nodes are parted by cuts that are not mended.
 	cutsStand bool
 	limits
 }

@@ -101,13 +101,16 @@ func (n *Node) cutTo(to *Node) (cut, bool) {
 
 // weighCuts works out who is accused.
 func (d *Detector) weighCuts() {
-	d.cutsStand = false
+	cutOff := 0
 	for _, n := range d.nodes {
 		n.accused, n.longMissed, n.quarrels = false, false, 0
 		d.weighPartings(n)
 		d.weighChecks(n)
-		d.cutsStand = d.cutsStand || n.State.InContact() && n.CutOff()
+		if n.State.InContact() && n.CutOff() {
+			cutOff++
+		}
 	}
+	d.cutsStand = cutOff > len(d.nodes)/(2*fewShare)
 	for _, n := range d.nodes {
 		if len(n.cuts)+len(n.hearsay) == 0 || !n.State.InContact() {
 			continue
@@ -221,8 +224,9 @@ func (d *Detector) weighPartings(n *Node) {
 // Alert says that one of n's chains has a cut.
 func (d *Detector) Alert(n *Node) { n.waryTill = d.now + d.Patience() }
 
-// Wary reports whether n's links may be cut although nobody says so: a cut stands somewhere, or one of its chains has just had one.
-func (d *Detector) Wary(n *Node) bool { return d.cutsStand || d.now < n.waryTill }
+// Wary reports whether n's links may be cut although nobody says so: it has a cut, one of its chains has just had one, or more than
+// a few nodes have. A large cluster is seldom without one, and checks for all chains of a failed rack are thousands of handshakes.
+func (d *Detector) Wary(n *Node) bool { return d.cutsStand || n.CutOff() || d.now < n.waryTill }
 
 // CutOff reports whether a cut still parts n from a live node.
 func (n *Node) CutOff() bool {

@@ -61,7 +61,7 @@ func (d *draft) spare() *node {
 		}
 	}
 	if best.node != nil {
-		return d.lightestLike(best.node, others)
+		return d.orLighter(best.node, others)
 	}
 	// Those under way count as members for the next pick, which so falls on another rack.
 	for tries := 0; len(pending) < scoutsAtOnce && tries < maxScouts; tries++ {
@@ -76,35 +76,44 @@ func (d *draft) spare() *node {
 			pending = append(pending, n)
 		case detect.Unreached:
 		}
-		s.scouts = append(s.scouts[max(len(s.scouts)+1-maxScouts, 0):], n)
+		s.addScout(n)
 	}
 	return nil
 }
 
-// lightestLike takes a scout that has passed, and looks for a node with fewer places in its rack or a member's, which will
-// probably pass too. Otherwise the first to pass would get every chain that waits. It returns nil while that one is checked.
-func (d *draft) lightestLike(scout *node, others []*node) *node {
+func (s *shard) addScout(n *node) {
+	if !slices.Contains(s.scouts, n) {
+		s.scouts = append(s.scouts[max(len(s.scouts)+1-maxScouts, 0):], n)
+	}
+}
+
+// orLighter takes a scout that has passed. If that stands in for many already, it tries a node of its rack or a member's, which
+// will probably pass too. Otherwise the first to pass would get every chain that waits. It returns nil for a moment, while that is checked.
+func (d *draft) orLighter(scout *node, others []*node) *node {
+	p, s := d.p, d.s
+	if 3*p.places(scout) <= 4*scout.load.homes || slices.Contains(s.courting, scout) || p.now >= s.faultAt+p.options.Patience/3 {
+		return scout
+	}
 	var best choice
 	weigh := func(n *node) {
 		sameRack := func(o *node) bool { return o.Rack == n.Rack }
 		if (sameRack(scout) || slices.ContainsFunc(others, sameRack)) && !n.unreachable(others) {
-			least := d.leastCost(n, others)
-			least.load = d.p.places(n)
-			c, ok := d.standInCost(n, others, least)
+			c, ok := d.standInCost(n, others, cost{conflict: conflict(n, others), load: p.places(n)})
 			best.weigh(n, c, ok)
 		}
 	}
-	if weigh(scout); !slices.Contains(d.s.courting, scout) && d.p.now < d.s.faultAt+d.p.options.Patience/3 {
-		for i, n := range d.p.sample() {
-			if weigh(n); i == quickSample {
-				break
-			}
+	for _, n := range slices.Concat([]*node{scout}, s.scouts) {
+		weigh(n)
+	}
+	for i, n := range p.sample() {
+		if weigh(n); i == quickSample {
+			break
 		}
 	}
-	if best.node == nil || best.node == scout {
+	if best.node == nil {
 		return scout
 	}
-	switch d.reach(best.node, others) {
+	switch s.addScout(best.node); d.reach(best.node, others) {
 	case detect.Reached:
 		return best.node
 	case detect.Checking:

@@ -3,6 +3,8 @@ package plan
 import (
 	"math/bits"
 	"slices"
+
+	"example.com/catena/internal/membership/detect"
 )
 
 const (
@@ -86,6 +88,12 @@ func (d *draft) lineUp() []*node {
 	return nodes
 }
 
+// onSideOf reports whether n is held back for a standing cut that one of others in its rack has too. The fault is then not n's own.
+func (n *node) onSideOf(others []*node) bool {
+	return n.is(detect.Up) && !n.record.Draining && !n.health.Unproven() && n.cutOff() &&
+		slices.ContainsFunc(others, func(o *node) bool { return o.Rack == n.Rack && o.health.Guilt() > 0 })
+}
+
 // standInCost completes c, and reports whether n can stand in at all.
 func (d *draft) standInCost(n *node, others []*node, c cost) (cost, bool) {
 	p, s := d.p, d.s
@@ -101,7 +109,7 @@ func (d *draft) standInCost(n *node, others []*node, c cost) (cost, bool) {
 		c.doubt = 3
 	case p.doubts(s, n) || n.outOfRoom():
 		c.doubt = 2
-	case !n.welcome() || s.damaged(n) || n.health.DiskWait() >= p.options.Stall/2 || n.partedFrom(others):
+	case !n.welcome() && !n.onSideOf(others) || s.damaged(n) || n.health.DiskWait() >= p.options.Stall/2 || n.partedFrom(others):
 		c.doubt = 1
 	}
 	return c, true
