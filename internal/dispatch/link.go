@@ -43,8 +43,8 @@ type link struct {
 	life  context.Context
 	end   context.CancelFunc
 	wake  wake.Flag
-	// holders counts the lanes that send here. The client's mutex guards it.
-	holders int
+	// holders are the lanes that send here. The client's mutex guards it.
+	holders []*lane
 
 	mu      sync.Mutex
 	ready   []*lane
@@ -129,7 +129,7 @@ func (n *link) run() {
 		err := n.session()
 		n.lastError.Store(&err)
 		n.takeReady(nil)
-		for _, l := range n.owner.routes.Load().lanes {
+		for _, l := range n.owner.holdersOf(n) {
 			l.disconnected(n, n.owner.now())
 		}
 		if instant(n.heardAt.Load())-began > maxRedial {

@@ -96,18 +96,18 @@ func (d *Dispatcher) learn(delta *cluster.Delta) error {
 	readdressed := first || len(delta.Removed) > 0 ||
 		slices.ContainsFunc(delta.Nodes, func(n cluster.Node) bool { return n.Address != old.chart.Nodes[n.Name].Address })
 	now := d.now()
-	var left []*link
+	left := map[*lane]*link{}
 	for i, l := range r.lanes {
 		if shard := i / r.perShard; readdressed || i >= len(old.lanes) || r.chart.Shards[shard] != old.chart.Shards[shard] {
 			to := d.holdLinkLocked(r, i)
 			from := l.retarget(to, now)
-			if left = append(left, from); from != to && l.hasCalls() {
+			if left[l] = from; from != to && l.hasCalls() {
 				d.redirected.Add(1)
 			}
 		}
 	}
-	for _, n := range left {
-		d.releaseLinkLocked(n)
+	for l, n := range left {
+		d.releaseLinkLocked(n, l)
 	}
 	if first {
 		for _, k := range d.unrouted.close() {
@@ -135,18 +135,26 @@ func (d *Dispatcher) holdLinkLocked(r *routes, index int) *link {
 		n = newLink(d, to)
 		d.links[to] = n
 	}
-	n.holders++
+	n.holders = append(n.holders, r.lanes[index])
 	return n
 }
 
-func (d *Dispatcher) releaseLinkLocked(n *link) {
+func (d *Dispatcher) releaseLinkLocked(n *link, l *lane) {
 	if n == nil {
 		return
 	}
-	if n.holders--; n.holders == 0 {
+	// A lane that has kept its link is listed twice.
+	i := slices.Index(n.holders, l)
+	if n.holders = slices.Delete(n.holders, i, i+1); len(n.holders) == 0 {
 		n.end()
 		delete(d.links, n.endpoint)
 	}
+}
+
+func (d *Dispatcher) holdersOf(n *link) []*lane {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(n.holders)
 }
 
 func (d *Dispatcher) newRoutes(settings cluster.Settings) *routes {

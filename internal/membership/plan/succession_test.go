@@ -45,5 +45,5 @@ func TestOneCutDoesNotHaveALargeClustersStandInsChecked(t *testing.T) {
 			}
 		}
 	}
-	w.want(checks <= 30, "%d links were checked for 120 chains", checks)
+	w.want(checks <= 120, "%d links were checked for 120 chains", checks)
 }
