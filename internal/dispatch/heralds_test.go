@@ -29,7 +29,8 @@ func (h *heralds) RoundTrip(r *http.Request) (*http.Response, error) {
 	if trace := httptrace.ContextClientTrace(r.Context()); trace != nil {
 		trace.ConnectDone("tcp", "", nil)
 	}
-	delta, takes := bubbleMap, time.Duration(0)
+	delta := bubbleMap
+	var takes time.Duration
 	if delta.Version, takes = h.answer(h.polls.Add(1)); !sleep.For(r.Context(), takes) {
 		return nil, r.Context().Err()
 	}

@@ -114,9 +114,12 @@ func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
 	w.mu.Lock()
 	lost := w.blocked(m.address, r.URL.Host, path)
 	var mux *http.ServeMux
+	var refusal error = syscall.ECONNREFUSED
 	if i := slices.IndexFunc(w.members, func(m *member) bool { return m.address == r.URL.Host }); i >= 0 {
 		if to := w.members[i]; !to.deaf || path != messagesPath {
 			mux = to.mux
+		} else {
+			refusal = syscall.ECONNRESET
 		}
 	}
 	w.mu.Unlock()
@@ -125,7 +128,7 @@ func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, r.Context().Err()
 	}
 	if mux == nil {
-		return nil, syscall.ECONNREFUSED
+		return nil, refusal
 	}
 	answer := httptest.NewRecorder()
 	(&transport.Network{Insecure: true}).Server(mux).Handler.ServeHTTP(answer, r)
