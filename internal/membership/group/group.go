@@ -117,7 +117,6 @@ type Group struct {
 	applied       position
 	members       raftpb.ConfState
 	sinceSnapshot int
-	tick          time.Duration
 	// proposedIn is the term of the last proposal that was applied, and begun is Update.Begun.
 	proposedIn, begun uint64
 
@@ -127,6 +126,7 @@ type Group struct {
 	// leading is Update.Leading. Only the goroutine of Run writes it.
 	leading  uint64
 	id       uint64
+	tick     time.Duration
 	tickedAt time.Time
 	floor    position
 	// rejoined is the term of the leader that the start left in place, or zero.

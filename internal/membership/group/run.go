@@ -122,13 +122,12 @@ func (g *Group) handleReady(ctx context.Context) error {
 	if err := g.disk.save(ready.HardState, ready.Entries, ready.Snapshot); err != nil {
 		return err
 	}
+	took, wasLeading := time.Since(began), g.leading
+	g.mu.Lock()
 	if ready.MustSync {
 		// An election takes a few syncs, and must fit in its own time-out.
-		g.tick = min(max(time.Since(began)/3, tick), slowestTick)
+		g.tick = min(max(took/3, tick), slowestTick)
 	}
-
-	wasLeading := g.leading
-	g.mu.Lock()
 	u, err := g.advanceLocked(ctx, ready)
 	g.mu.Unlock()
 	g.wake.Raise()
