@@ -633,7 +633,7 @@ type CommitRequest struct {
 	// With an id: when the call began, in milliseconds since the Unix epoch.
 	// Attempts with the same time apply once at most, however late they arrive:
 	// once the id has ended or is forgotten, they are TOO_OLD. Without it, each
-	// request is a new call.
+	// request is a new call, but TOO_OLD for an hour after its id is forgotten.
 	BeganAtMs     *int64 `protobuf:"varint,8,opt,name=began_at_ms,json=beganAtMs,proto3,oneof" json:"began_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

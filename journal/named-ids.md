@@ -45,9 +45,21 @@ A call runs only if it began at most a minute past the shard's time. So once the
 
 A refusal names a time that would do. A call with no attempt in doubt has had no effect, so it begins again with that, for one more round trip. That also lets the end of an ID go by the shard's time alone, and a client with a slow clock now works.
 
-The price: for a minute after the command, another call of that shard whose attempt is lost ends as too old, where it would have been retried. After most clocks were ahead, new IDs end as late as the shard's time is ahead.
+After most clocks were ahead, new IDs end as late as the shard's time is ahead.
 
-No fix exists for a sender that dates nothing, such as release 0.5.0's Go client. Its retry is byte for byte a new call, which must run, and the shard has been told to keep nothing of the ID.
+### Marks after all
+
+That one number had two faults. For a minute after the command, any other call of the shard whose attempt was lost ended as too old: 639 of 22,600 in one test. And a sender that dates nothing, such as release 0.5.0's Go client, could still double. I had called that unfixable, since its retry is byte for byte a new call. But the new call need not run at once.
+
+| Option | Verdict |
+|---|---|
+| The command only gives each ID an hour to live | Every retry gets its real outcome. But the name stays for that hour, and nobody can use it anew |
+| The earliest time is kept for each partition and prefix | With `--all` it would stop every undated call of the realm for an hour |
+| **A mark for an hour, under a hash of the name. The shard's earliest time takes over when it ends** | Chosen. That time then meets only calls that are an hour old |
+
+A mark is a named ID's row with a deadline, so moves, backups, standbys and the sweep needed no new kind of row. A call looks for one only if it may have begun before the shard's last erasure. A gateway still dates what it takes, but says so.
+
+Whoever can guess a name can test it against the hash, for that hour and in a backup from it. An undated retry that comes over an hour late still runs. To stop that the shard would have to know the name for good, which is what the operator has forbidden.
 
 ## No read for a new name
 

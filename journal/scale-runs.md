@@ -197,7 +197,7 @@ a loss on long links where CUBIC is the default. The trial set it before connect
 At ef2bea63: 120 machines of 4 cores, 600 shards, TLS, and 40 load machines of 4 cores with four clients each. The hosts stole up to half of some machines. Each part ran once.
 
 **The upgrade** began at 400,000 trades/s from clients of 0.5.0, on 30 GB. That release alone had a p99 of 134 ms there, beside bare hops of 50. A few seconds after the first rack's restart some shards
-stood for 4 s, and **9,055 calls were shed.** `catena wait` then took a minute, since the old service kept calling some node slow. So the load had ended before the other racks' turns. The audits passed.
+stood for 4 s, and **9,055 calls were shed** ([why](bugs/restart-beside-a-slow-node.md)). `catena wait` then took a minute, since the old service kept calling some node slow. So the load had ended before the other racks' turns. The audits passed.
 
 **The bulk load** of 240 GB took 84 s, and no loader failed. Six nodes were called slow or down in it, five of them for waits for a CPU of over 100 ms.
 
