@@ -245,3 +245,5 @@ At the low rate the two had the same p99. Its six audits passed, and it took 60 
 
 The run on 500 machines left two questions that one machine cannot answer, since its packets are nearly free: which packets and which work grow with the cluster,
 and what a client waits for once its chains are open again. Half of those machines, with little data, are enough to show both. They are profiled this time, and their sockets are sampled.
+
+Two smaller questions follow from it, and 48 such machines can answer them: which way of sharing packets pays where a packet is dear, and whether a bulk load still evicts nodes whose hosts steal their cores.
