@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -106,8 +107,13 @@ func (r *restorer) record(w *worker, d *rewind) error {
 	}
 	restore := func() error {
 		d.command.from = w.now()
-		// A run may be killed when it has done all, and its output is then lost.
-		output, err := r.persist(append(command, d.partition, "--relist")...)
+		// A run may be killed when it has done all. Its output is then lost, so the later ones list it again.
+		var repeat []string
+		output, err := r.persistWith(func() []string {
+			args := slices.Concat(command, []string{d.partition}, repeat)
+			repeat = []string{"--relist"}
+			return args
+		})
 		d.command.to = w.now()
 		for line := range bytes.Lines(output) {
 			if undone := (undoneLine{}); json.Unmarshal(line, &undone) == nil {
