@@ -67,9 +67,9 @@ func (d *Detector) weighStrain(live int) {
 
 // stallFor returns for how long n's own writes, or a bulk load's, may stop its disk, or a link that carries them.
 func (d *Detector) stallFor(n *Node) time.Duration {
-	queue := max(d.queueIn(n, disk), d.callTime())
+	own := min(d.queueIn(n, disk), maxBusy*d.options.Stall)
 	if d.strain > 0 {
-		return min(margin*queue, sharedStall*d.options.Stall)
+		own = min(margin*d.queueIn(n, disk), sharedStall*d.options.Stall)
 	}
-	return min(queue, maxBusy*d.options.Stall)
+	return max(own, d.callTime())
 }
