@@ -12,6 +12,8 @@ const (
 	longestPeriod   = time.Millisecond
 	// seatedPeriod is the longest with several seats. Those have their cores anyway, and lengthen a round as far as its tasks need.
 	seatedPeriod = 750 * time.Microsecond
+	// It applies from so many cores in use. Its own cost would keep a node on two seats whose work fits on one.
+	seatedPeriodFrom = 1.4
 	// busyPeriod is the least for a busy node, whose steps and syncs gain from a clock however few streams it has (journal/two-rounds.md).
 	busyPeriod = 600 * time.Microsecond
 	// A shorter period would gather too little to pay for the clock.
@@ -34,6 +36,7 @@ const (
 type pace struct {
 	cores, seats int
 	busy         bool
+	inUse        float64
 	at           time.Time
 	weight       float64
 }
@@ -46,7 +49,7 @@ func (p *pace) next(now time.Time, weight, streams int) time.Duration {
 	counted := float64(min(weight, 2*fullPeriodWeight))
 	p.at, p.weight = now, p.weight+part*(counted-p.weight)
 	full := min(time.Duration(streams)*periodPerStream/time.Duration(max(p.cores, 1)), longestPeriod)
-	if p.seats > 1 {
+	if p.seats > 1 && p.inUse >= seatedPeriodFrom {
 		full = min(full, seatedPeriod)
 	}
 	period := time.Duration(float64(full) * min(p.weight/fullPeriodWeight, 1))

@@ -226,7 +226,10 @@ func TestOnlyManyCallsOnManyStreamsAreClocked(t *testing.T) {
 	if p.busy = true; after(1000*CallWeight, 4) != busyPeriod || after(64*AwaitedCallWeight, 4) != 0 {
 		t.Error("a busy node with few streams must have a clock, unless its callers wait")
 	}
-	if p.seats = 2; after(1000*CallWeight, 1000) != seatedPeriod || after(1000*CallWeight, 4) != busyPeriod {
+	if p.seats, p.inUse = 2, 1.1; after(1000*CallWeight, 1000) != longestPeriod {
+		t.Error("a second seat that is hardly needed has shortened the period")
+	}
+	if p.inUse = 1.7; after(1000*CallWeight, 1000) != seatedPeriod || after(1000*CallWeight, 4) != busyPeriod {
 		t.Error("several seats must shorten the longest period, and no other")
 	}
 	after(10000, 1000)

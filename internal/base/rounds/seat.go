@@ -29,6 +29,8 @@ const (
 // Load is what the pool needs to know of the node's use of its cores.
 type Load struct {
 	Busy bool
+	// InUse is how many cores it has lately kept at work.
+	InUse float64
 	// Cores are all on which the process may run, and Seats says on how many of them a loop is to stay.
 	Cores []int
 	Seats int
@@ -47,7 +49,7 @@ func (p *Pool) SetLoad(load Load) {
 	if !slices.Equal(load.Cores, p.allowed) {
 		p.allowed, p.seats = load.Cores, nil
 	}
-	p.pace.busy, p.pace.seats = load.Busy, load.Seats
+	p.pace.busy, p.pace.inUse, p.pace.seats = load.Busy, load.InUse, load.Seats
 	p.seats = p.seats[:min(len(p.seats), load.Seats)]
 	for _, core := range load.Cores[len(p.seats):load.Seats] {
 		p.seats = append(p.seats, &seat{core: core})
