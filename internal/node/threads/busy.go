@@ -42,7 +42,7 @@ func FollowLoad(ctx context.Context, loops *rounds.Pool) {
 		if busy = staysBusy(busy, inUse/float64(cores.Count())); tuned && busy != was {
 			setBusy(busy)
 		}
-		load := rounds.Load{Busy: busy, Cores: cores.Allowed()}
+		load := rounds.Load{Busy: busy, InUse: inUse, Cores: cores.Allowed()}
 		// With more cores than it is to use, the node shares them. And a seated loop keeps its place in Go's scheduler.
 		if n := len(load.Cores); tuned && busy && n > 1 && n == cores.Count() && n < runtime.GOMAXPROCS(0) {
 			load.Seats = min(seatsFor(inUse), n)
