@@ -57,7 +57,6 @@ type gatherer struct {
 	*packer
 	gathered
 	job    *gatherJob
-	limit  int
 	lease  ledger.Lease
 	reader feed.Reader
 	hash   xxh3.Hasher
@@ -69,11 +68,11 @@ type gatherer struct {
 
 func (s *server) gather(st *stream, j *gatherJob) (gathered, error) {
 	s.noteTime(&s.archived, j.Restorable)
-	g := &gatherer{server: s, job: j, limit: s.pieceLimit(), lease: s.Replicas.Ledger.Backups.Lease()}
+	g := &gatherer{server: s, job: j, lease: s.Replicas.Ledger.Backups.Lease()}
 	defer g.lease.Release()
 	err := s.makePiece(st, j.Link, &g.lease, func(ctx context.Context) (*packer, error) {
 		// Mostly there is little to take, so the lease grows with it. The records must not wait for memory that a full backup holds.
-		g.packer = newPacker(j.Link, &g.hash)
+		g.packer = newPacker(j.Link, &g.hash, s.pieceLimit())
 		confirmed := s.Replicas.Confirm(ctx, j.Places, confirmPatience)
 		for _, place := range j.Places {
 			read := placeRead{Status: changes.Unserved}

@@ -26,7 +26,7 @@ import (
 // A node makes a piece in memory, since a store wants its length first. It ends with the block that
 // passes a size within these bounds, as the node's memory allows.
 const (
-	leastPieceLimit = 4 << 20
+	leastPieceLimit = 2 << 20
 	mostPieceLimit  = 16 << 20
 )
 
@@ -66,6 +66,8 @@ type packer struct {
 	sum, md5       hash.Hash
 	// forStore says that the MD5 is needed.
 	forStore bool
+	// limit is the size past which the piece ends.
+	limit int
 }
 
 // packers spare the garbage collector, whose every cycle the calls feel.
@@ -74,10 +76,10 @@ var packers = sync.Pool{New: func() any {
 	return &packer{compressor: compressor, block: make([]byte, blockHeader), md5: md5.New()}
 }}
 
-func newPacker(to target.Link, sum hash.Hash) *packer {
+func newPacker(to target.Link, sum hash.Hash, limit int) *packer {
 	p := packers.Get().(*packer)
 	p.written, p.block, p.content, p.forStore = written{}, p.block[:blockHeader], p.content[:0], to.URL != ""
-	p.sum, p.trials = sum, squeeze.Trials{}
+	p.sum, p.trials, p.limit = sum, squeeze.Trials{}, limit
 	p.md5.Reset()
 	return p
 }
@@ -101,7 +103,7 @@ func (p *packer) endBlock(compress bool) {
 	appendBlockHeader(p.block[:0], rows)
 	if need := 2 * len(p.block); cap(p.content)-start < need {
 		// append would grow it by a quarter at a time, and so copy it five times over.
-		p.content = slices.Grow(p.content, max(need, start))
+		p.content = append(make([]byte, 0, max(min(4*start, p.limit), start)+need), p.content...)
 	}
 	if compress && p.trials.Due() {
 		p.content = p.compressor.EncodeAll(p.block, p.content)
@@ -132,13 +134,13 @@ func appendRawFrame(b, content []byte) []byte {
 	return b
 }
 
-func (p *packer) fill(ctx context.Context, cut *store.KeptCut, j *writeJob, founders, limit int) error {
+func (p *packer) fill(ctx context.Context, cut *store.KeptCut, j *writeJob, founders int) error {
 	p.Last = true
 	err := cut.Scan(ctx, founders, j.From, func(r *store.Row, at store.Cursor) bool {
 		if !p.add(r) {
 			return true
 		}
-		if p.endBlock(true); len(p.content) >= limit || p.Read >= j.Limit {
+		if p.endBlock(true); len(p.content) >= p.limit || p.Read >= j.Limit {
 			p.Next, p.Last = at.Clone(), false
 		}
 		return p.Last
@@ -166,8 +168,8 @@ func (s *server) write(st *stream, j *writeJob, founders int) (w written, _ erro
 			if err := lease.Await(ctx, s.pieceLimit()+scanMemory(blockSize+wire.MaxValue)); err != nil {
 				return err
 			}
-			p = newPacker(j.Link, sha256.New())
-			return p.fill(ctx, all[i], j, founders, s.pieceLimit())
+			p = newPacker(j.Link, sha256.New(), s.pieceLimit())
+			return p.fill(ctx, all[i], j, founders)
 		})
 		if err != nil {
 			// A file that this node lacks is no reason not to ask another.

@@ -2,10 +2,9 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"os"
+	"log/slog"
+	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"time"
 
 	"example.com/catena/internal/base/buffer"
@@ -39,6 +38,10 @@ const (
 	// Large values make that memory grow in far less time, so it is measured more
 	// often once it is a good part of the budget, or the heap has borrowed its room.
 	measureCrowdedEvery = 25 * time.Millisecond
+	// The heap's need comes in bursts that are quicker than any eviction, so the caches take this long to get its room back.
+	needFades = 2 * time.Minute
+	// These parts of the budget are for the heap to pass its limit, which is soft, and for the heap profile.
+	marginInBudget, profileInBudget = 5, 32
 )
 
 func divide(memory bytesize.Size) budget {
@@ -55,17 +58,32 @@ func divide(memory bytesize.Size) budget {
 // buffers and a flush, so more would leave a small heap no room, and only collect garbage.
 func CoresFor(memory bytesize.Size) int { return max(2, int(memory/(64*bytesize.MiB))) }
 
-// limitHeap gives the Go heap what is left, until ctx ends.
+// tables is the store, as far as the budget is concerned.
+type tables interface {
+	OffHeap() int64
+	Resident() int64
+	FitInto(room int64)
+}
+
+// keep gives the Go heap what is left, and has the caches give way to it, until ctx ends.
 // What C's allocator keeps has no known bound, so it is measured.
-func (b budget) limitHeap(ctx context.Context, offHeap int64, work *ledger.Ledger) {
-	for inProgress := int64(0); ; {
+func (b budget) keep(ctx context.Context, stores tables, work *ledger.Ledger) {
+	var inProgress, need int64
+	for pause := measureEvery; ; {
 		// Work comes in bursts, so its peak fades slowly.
 		inProgress = max(int64(work.Reserved()), inProgress-inProgress/16)
-		outside := residentOutsideGo()
-		own, borrowed, pause := b.heap(offHeap, outside), b.borrowed(outside, inProgress, measureHeap()), measureEvery
-		if borrowed > own || outside > b.total/4 {
+		h, inTables, offHeap := measureHeap(), stores.Resident(), stores.OffHeap()
+		outside := residentOutside(h, inTables)
+		if need = max(h.need(), need-need/int64(needFades/pause)); outside > 0 {
+			room := b.forTables(outside-inTables, need)
+			stores.FitInto(room)
+			offHeap = min(offHeap, room)
+		}
+		own, borrowed := b.heap(offHeap, outside), b.borrowed(outside, inProgress, h)
+		if pause = measureEvery; borrowed > own || outside > b.total/4 || need > b.total/4 {
 			pause = measureCrowdedEvery
 		}
+		b.boundProfile(h)
 		limit := max(own, borrowed)
 		buffer.SetCeiling(b.ceiling(outside, limit))
 		if debug.SetMemoryLimit(limit); !sleep.For(ctx, pause) {
@@ -74,9 +92,22 @@ func (b budget) limitHeap(ctx context.Context, offHeap int64, work *ledger.Ledge
 	}
 }
 
+// forTables is what remains beside the heap's need, the other memory outside it, and the margin.
+func (b budget) forTables(other, need int64) int64 {
+	return b.total - b.total/marginInBudget - other - need
+}
+
+// boundProfile ends the sampling for the heap profile, which keeps a record for each place and size that it has ever seen.
+func (b budget) boundProfile(h heapUse) {
+	if h.profile > b.total/profileInBudget && runtime.MemProfileRate > 0 {
+		runtime.MemProfileRate = 0
+		slog.Info("the heap profile has used up its memory, and shows no later allocations")
+	}
+}
+
 // heap leaves a margin, since the limit is soft, and never so little that the node would only collect.
 func (b budget) heap(offHeap, outside int64) int64 {
-	return max(b.total-max(program+offHeap, outside+b.total/5), b.total/8)
+	return max(b.total-max(program+offHeap, outside+b.total/marginInBudget), b.total/8)
 }
 
 // borrowed lets a crowded heap have part of the margin, and room that is planned for
@@ -90,7 +121,7 @@ func (b budget) borrowed(outside, inProgress int64, h heapUse) int64 {
 	if outside == 0 {
 		return 0
 	}
-	return min(h.live+min(2*h.live, 4*h.scanned), b.total-outside-min(max(inProgress, b.total/8), b.total/5))
+	return min(h.live+min(2*h.live, 4*h.scanned), b.total-outside-min(max(inProgress, b.total/8), b.total/marginInBudget))
 }
 
 // ceiling is half way through the margin. If the memory outside the heap has left none, no collection would help.
@@ -99,25 +130,4 @@ func (b budget) ceiling(outside, limit int64) int64 {
 		return limit + margin/2
 	}
 	return 0
-}
-
-// heapUse has the bytes that the last collection left, and those that one has to search for pointers.
-type heapUse struct{ live, scanned int64 }
-
-func measureHeap() heapUse {
-	use := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
-	metrics.Read(use)
-	return heapUse{live: int64(use[0].Value.Uint64()), scanned: int64(use[1].Value.Uint64())}
-}
-
-// residentOutsideGo returns the memory that the heap limit does not see, or zero if the system does not say.
-func residentOutsideGo() int64 {
-	var mapped, resident int64
-	statm, _ := os.ReadFile("/proc/self/statm")
-	if _, err := fmt.Sscan(string(statm), &mapped, &resident); err != nil {
-		return 0
-	}
-	own := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(own)
-	return resident*int64(os.Getpagesize()) - int64(own[0].Value.Uint64()-own[1].Value.Uint64())
 }

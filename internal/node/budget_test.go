@@ -23,11 +23,11 @@ func TestTheHeapGivesWayToMemoryOutsideIt(t *testing.T) {
 func TestACrowdedHeapBorrowsOnlyWhatIsUnused(t *testing.T) {
 	b := divide(MinMemory)
 	live := b.total / 4
-	if got := b.borrowed(b.total/4, 0, heapUse{live, live / 2}); got < 2*live {
+	if got := b.borrowed(b.total/4, 0, heapUse{live: live, scanned: live / 2}); got < 2*live {
 		t.Errorf("with half of the memory unused, a heap of %d may grow to %d", live, got)
 	}
 	for outside := int64(0); outside <= b.total; outside += b.total / 32 {
-		if got := b.borrowed(outside, 0, heapUse{b.total, b.total}); got > 0 && (outside == 0 || got+outside >= b.total) {
+		if got := b.borrowed(outside, 0, heapUse{live: b.total, scanned: b.total}); got > 0 && (outside == 0 || got+outside >= b.total) {
 			t.Errorf("with %d bytes outside it, the heap may have %d of %d", outside, got, b.total)
 		}
 	}
@@ -64,7 +64,7 @@ func TestMemoryOutsideGoIsSeen(t *testing.T) {
 		t.Skip("only Linux reports it")
 	}
 	const size = 64 << 20
-	before := residentOutsideGo()
+	before := residentOutside(measureHeap(), 0)
 	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		t.Fatal(err)
@@ -72,7 +72,7 @@ func TestMemoryOutsideGoIsSeen(t *testing.T) {
 	for i := 0; i < size; i += 4096 {
 		memory[i] = 1
 	}
-	if grown := residentOutsideGo() - before; grown < size/2 {
+	if grown := residentOutside(measureHeap(), 0) - before; grown < size/2 {
 		t.Errorf("%d bytes were touched, and %d seen", size, grown)
 	}
 	if err := unix.Munmap(memory); err != nil {

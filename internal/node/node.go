@@ -166,7 +166,7 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.stores.LimitFiles(n.space.LargestTable)
-	go n.budget.limitHeap(ctx, n.stores.OffHeap(), n.memory)
+	go n.budget.keep(ctx, n.stores, n.memory)
 	aside := watchAside(ctx, n.folder.AsideDir())
 	n.agent = agent.New(agent.Options{
 		Network: &n.Network, Addresses: n.Membership, Binding: n.folder.Binding(), Bind: n.folder.Bind, Memos: n.log.Memos, Memory: n.folder, Levels: n.folder,

@@ -157,6 +157,7 @@ func (r *replica) tick() {
 		r.lineUpBatches(0)
 		r.dismissAll(&r.writes.ready, overloaded)
 	}
+	r.trimLists()
 }
 
 func (r *replica) flushDue() bool { return r.absorbed.Seq >= r.flushTarget && r.log.WantsFlush() }

@@ -55,6 +55,8 @@ type memory struct {
 	lookups *lookup.Memory
 	// diskLimit, unless zero, takes the place of a higher limit where changes are concerned.
 	diskLimit atomic.Int64
+	// yielded is what the heap needs of the tables' room.
+	yielded atomic.Int64
 	sizes
 	starved, count atomic.Int64
 
@@ -106,15 +108,15 @@ func (m *memory) record(s *Shard, active, frozen, cache, excess int64) int64 {
 	return changes + set(&m.cache, &s.use.cache, cache)
 }
 
-func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.tables() }
+func (m *memory) full() bool { return m.dirty()+m.cache.Load() > m.room() }
 
 // short reports whether the budget is nearly used up, so that a new row would push out another.
-func (m *memory) short() bool { return m.dirty()+m.cache.Load() > m.tables()/16*15 }
+func (m *memory) short() bool { return m.dirty()+m.cache.Load() > m.room()/16*15 }
 
 // mustEvict reports whether the budget is used up and s has at least an average excess. If
 // it is passed even so, the owner of the most is held up, and any excess has to go.
 func (m *memory) mustEvict(s *Shard) bool {
-	over, own := m.dirty()+m.cache.Load()-m.tables(), s.use.excess.Load()
+	over, own := m.dirty()+m.cache.Load()-m.room(), s.use.excess.Load()
 	return over > 0 && own > 0 && (own*m.count.Load() >= m.excess.Load() || over > m.tables()/32)
 }
 

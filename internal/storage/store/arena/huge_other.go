@@ -5,3 +5,9 @@ package arena
 func preferHugePages([]byte) {}
 
 func makeResident([]byte) {}
+
+func avoidHugePages([]byte) {}
+
+const canReturn = false
+
+func returnPages([]byte) {}

@@ -36,15 +36,18 @@ const (
 type Ref uint64
 
 // Pool hands out chunks. It is safe for concurrent use. It enforces no budget,
-// but reuses freed chunks first, so that only the peak is ever resident.
+// but reuses freed chunks first, so that at most the peak is ever resident.
 type Pool struct {
 	memory []byte
 	// lead is how far warm may be ahead of fresh.
 	lead   Ref
 	warmer sync.WaitGroup
+	// smallPages belongs to Trim.
+	smallPages bool
 
-	mu   sync.Mutex
-	free []Ref
+	mu sync.Mutex
+	// free are resident, and returned are not.
+	free, returned []Ref
 	// No chunk from fresh on has been taken. The pages before warm are resident.
 	fresh, warm Ref
 	warming     bool
@@ -71,10 +74,12 @@ func (p *Pool) Close() error {
 func (p *Pool) Take() Ref {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if n := len(p.free); n > 0 {
-		chunk := p.free[n-1]
-		p.free = p.free[:n-1]
-		return chunk
+	for _, list := range [...]*[]Ref{&p.free, &p.returned} {
+		if n := len(*list); n > 0 {
+			chunk := (*list)[n-1]
+			*list = (*list)[:n-1]
+			return chunk
+		}
 	}
 	p.fresh += ChunkSize
 	if !p.warming && p.coldLocked() {
@@ -111,7 +116,7 @@ func (p *Pool) Free(chunk Ref) {
 func (p *Pool) Used() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return int64(p.fresh) - int64(1+len(p.free))*ChunkSize
+	return int64(p.fresh) - int64(1+len(p.free)+len(p.returned))*ChunkSize
 }
 
 // Bytes returns the n bytes at r.

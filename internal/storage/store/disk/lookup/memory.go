@@ -24,8 +24,8 @@ const (
 // its place: with more tables than room, taking turns would cost a read each time and gain nothing.
 type Memory struct {
 	limit int64
-	// withheld is the part of limit that others have taken.
-	withheld, used atomic.Int64
+	// withheld is the part of limit that the open databases have taken, and yielded the part that other work needs for now.
+	withheld, yielded, used atomic.Int64
 	// maps is the part of used that the open tables cannot do without.
 	maps atomic.Int64
 	// opening bounds the bytes that are read to open tables, to a part of the limit.
@@ -45,10 +45,19 @@ func NewMemory(limit int64) *Memory {
 }
 
 // Withhold sets how much of the limit is taken by others. Half of it always remains. What is kept already goes only as usual.
-func (m *Memory) Withhold(bytes int64) { m.withheld.Store(min(max(bytes, 0), m.limit/2)) }
+func (m *Memory) Withhold(bytes int64) { m.withheld.Store(max(bytes, 0)) }
+
+// Yield is like Withhold, but what is kept beyond the room that remains goes with the next sweep.
+func (m *Memory) Yield(bytes int64) {
+	if m.yielded.Store(max(bytes, 0)); m.mustYield() {
+		m.sweepSoon()
+	}
+}
+
+func (m *Memory) mustYield() bool { return m.yielded.Load() > 0 && m.used.Load() > m.Room() }
 
 // Room is the bytes that may be kept.
-func (m *Memory) Room() int64 { return m.limit - m.withheld.Load() }
+func (m *Memory) Room() int64 { return m.limit - min(m.withheld.Load()+m.yielded.Load(), m.limit/2) }
 
 // borrow waits for room to read a block that is not kept, and returns the function that gives it back.
 func (m *Memory) borrow(size int64) (giveBack func()) {
@@ -107,8 +116,12 @@ func (m *Memory) give(size int64) { m.used.Add(-size) }
 
 // makeWayFor follows the opening of a table, which no lookup can do without. It shuts others, in no order, while the maps take too much.
 func (m *Memory) makeWayFor(opened *table) {
-	for m.maps.Load() > max(m.Room()/2, leastMaps) {
-		other := m.anyBut(opened)
+	m.shutWhile(func() bool { return m.maps.Load() > max(m.Room()/2, leastMaps) }, opened)
+}
+
+func (m *Memory) shutWhile(tooMuch func() bool, spared *table) {
+	for tooMuch() {
+		other := m.anyBut(spared)
 		if other == nil {
 			return
 		}
@@ -152,7 +165,7 @@ func (m *Memory) sweepSoon() {
 	}
 }
 
-// sweep shuts the tables that no lookup has read since the sweep before.
+// sweep shuts the tables that no lookup has read since the sweep before, and any others whose memory is needed.
 func (m *Memory) sweep() {
 	var unread []*table
 	m.mu.Lock()
@@ -165,4 +178,5 @@ func (m *Memory) sweep() {
 	for _, t := range unread {
 		t.shut()
 	}
+	m.shutWhile(m.mustYield, nil)
 }
