@@ -77,7 +77,8 @@ func (b budget) keep(ctx context.Context, stores tables, work *ledger.Ledger) {
 		if need = max(h.need(), need-need/int64(needFades/pause)); outside > 0 {
 			room := b.forTables(outside-inTables, need)
 			stores.FitInto(room)
-			offHeap = min(offHeap, room)
+			// Changes do not give way, and can take three fifths of the tables at any moment.
+			offHeap = min(offHeap, max(room, offHeap/5*3))
 		}
 		own, borrowed := b.heap(offHeap, outside), b.borrowed(outside, inProgress, h)
 		if pause = measureEvery; borrowed > own || outside > b.total/4 || need > b.total/4 {

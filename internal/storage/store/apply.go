@@ -30,13 +30,18 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 		return false
 	}
 	m := &s.env.memory
-	if !m.admit(s, len(e.Payload)) {
+	swell := m.swell.Load()
+	if !m.admit(s, len(e.Payload)+int(swell/roomPerByte)) {
 		s.flushNow()
 		m.press()
 		return false
 	}
 	// The entry's room is left for it until the tables show it.
 	defer m.leaveLine(s)
+	if swell > 0 {
+		m.swelling.Add(swell)
+		defer m.endSwelling(swell)
+	}
 	asked, err := s.applyPayload(e.Payload)
 	if err != nil {
 		s.db.Load().damage(fmt.Errorf("entry %v cannot be applied: %w", e.Position, err))
@@ -62,7 +67,7 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 		d, at := s.db.Load(), e.Position
 		d.enqueue(func() error { d.startChecksum(at); return nil })
 	}
-	s.keepToBudget()
+	m.noteSwell(s.keepToBudget() - roomPerByte*int64(len(e.Payload)))
 	return true
 }
 

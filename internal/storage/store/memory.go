@@ -20,6 +20,9 @@ const leastGeneration = arena.ChunkSize * 9 / 2
 // evictStep bounds the chunks that one call evicts, to about 150 µs of work. Other shards may be waiting for the thread.
 const evictStep = 8
 
+// urgentEvictStep is for a budget that has been passed. It frees more than another shard's entry can take meanwhile.
+const urgentEvictStep = 4 * fullEntry / arena.ChunkSize
+
 // When memory is short, a replica that has served no call for a whole
 // generation keeps a cache this many times smaller than the others'.
 const unreadWeight = 8
@@ -57,6 +60,8 @@ type memory struct {
 	diskLimit atomic.Int64
 	// yielded is what the heap needs of the tables' room.
 	yielded atomic.Int64
+	// swell is what entries have lately taken beyond their room, and swelling its sum for those being applied.
+	swell, swelling atomic.Int64
 	sizes
 	starved, count atomic.Int64
 
@@ -116,9 +121,11 @@ func (m *memory) short() bool { return m.dirty()+m.cache.Load() > m.room()/16*15
 // mustEvict reports whether the budget is used up and s has at least an average excess. If
 // it is passed even so, the owner of the most is held up, and any excess has to go.
 func (m *memory) mustEvict(s *Shard) bool {
-	over, own := m.dirty()+m.cache.Load()-m.room(), s.use.excess.Load()
-	return over > 0 && own > 0 && (own*m.count.Load() >= m.excess.Load() || over > m.tables()/32)
+	own := s.use.excess.Load()
+	return own > 0 && m.full() && (own*m.count.Load() >= m.excess.Load() || m.overrun())
 }
+
+func (m *memory) overrun() bool { return m.dirty()+m.cache.Load()-m.room() > m.tables()/32 }
 
 // flushFrom is the active changes at which flushes start. That is early, at a third of the budget, to leave room for the changes
 // that come during a stall. With many shards it is up to half of it, or else each shard's first change would cause one.
@@ -161,16 +168,19 @@ func (s *Shard) measure() int64 {
 	return s.env.memory.record(s, active+activeIDs+activeFeed, frozen+frozenIDs+frozenFeed, cache+keptIDs, excess)
 }
 
-// keepToBudget follows each change to the tables. It starts flushes and evicts as the budget demands.
-func (s *Shard) keepToBudget() {
+// keepToBudget follows each change to the tables. It starts flushes and evicts as the budget demands, and returns what measure does.
+func (s *Shard) keepToBudget() (grown int64) {
 	m := &s.env.memory
 	s.ids.Expire(s.clock)
-	grown := s.measure()
+	grown = s.measure()
 	if s.use.active.Load() > maxGeneration && !s.db.Load().queued.Load() {
 		s.Flush()
 	}
 	// A shard must be able to evict faster than it grows.
 	steps := evictStep + max(grown, 0)>>12
+	if m.overrun() {
+		steps += urgentEvictStep
+	}
 	for ; steps > 0 && (s.rows.Wasteful() || m.mustEvict(s)) && s.evict(); steps-- {
 		s.measure()
 	}
@@ -180,6 +190,7 @@ func (s *Shard) keepToBudget() {
 	if grown > 0 {
 		m.press()
 	}
+	return grown
 }
 
 // evict frees some cache, and reports whether there was any. IDs and digests may each have a quarter of it.

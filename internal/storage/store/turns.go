@@ -15,6 +15,9 @@ const turnLapses = time.Second
 // roomPerByte allows for what the tables add to an entry's values.
 const roomPerByte = 2
 
+// leastSwell is more than new chunks and a full batch of small rows add to that.
+const leastSwell = fullEntry / 2
+
 // leastPart is two least generations. With less, a shard that has had
 // one small write would have to wait for its flush before it took another entry.
 const leastPart = 2 * leastGeneration
@@ -49,7 +52,7 @@ func (m *memory) part() int64 {
 
 // admit reports whether s may take an entry now, after which it must leave the line. If not, it has a place there, and a wake follows.
 func (m *memory) admit(s *Shard, bytes int) bool {
-	if m.starved.Load() == 0 && m.fits(s, m.dirty()) {
+	if m.starved.Load() == 0 && m.fits(s, m.taken()) {
 		return true
 	}
 	m.mu.Lock()
@@ -67,13 +70,34 @@ func (m *memory) admit(s *Shard, bytes int) bool {
 	return admitted
 }
 
+// taken is the bytes of the changes, with those that the entries being applied are expected to add.
+func (m *memory) taken() int64 { return m.dirty() + m.swelling.Load() }
+
+// noteSwell is told what an entry has taken beyond its room. With a long partition's name in each row that can be
+// a hundred times its payload, and many shards would each take such an entry for the same free bytes.
+func (m *memory) noteSwell(bytes int64) {
+	before := m.swell.Load()
+	after := max(min(bytes, 2*fullEntry), before-before/16)
+	if after < leastSwell {
+		after = 0
+	}
+	if after != before {
+		m.swell.Store(after)
+	}
+}
+
+func (m *memory) endSwelling(bytes int64) {
+	m.swelling.Add(-bytes)
+	m.wakeStarved()
+}
+
 func (m *memory) placeLocked(s *Shard) int {
 	return slices.IndexFunc(m.line, func(t turn) bool { return t.shard == s })
 }
 
 // eachThatFitsLocked visits the shards that may take their entries. Only the first may pass the limits, since it takes no other's room.
 func (m *memory) eachThatFitsLocked(now time.Time, line []turn, visit func(*Shard)) {
-	changes, kept := m.dirty(), int64(0)
+	changes, kept := m.taken(), int64(0)
 	for _, t := range line {
 		if !m.fits(t.shard, changes) {
 			continue

@@ -74,12 +74,11 @@ func (p *Pool) Close() error {
 func (p *Pool) Take() Ref {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, list := range [...]*[]Ref{&p.free, &p.returned} {
-		if n := len(*list); n > 0 {
-			chunk := (*list)[n-1]
-			*list = (*list)[:n-1]
-			return chunk
-		}
+	if chunk, ok := pop(&p.free); ok {
+		return chunk
+	}
+	if chunk, ok := pop(&p.returned); ok {
+		return chunk
 	}
 	p.fresh += ChunkSize
 	if !p.warming && p.coldLocked() {

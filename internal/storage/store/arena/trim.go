@@ -1,9 +1,6 @@
 package arena
 
-import (
-	"os"
-	"slices"
-)
+import "os"
 
 // trimStep bounds the chunks that one Trim returns, to some milliseconds of system calls.
 const trimStep = 1024
@@ -25,29 +22,49 @@ func (p *Pool) Trim(keep int64) {
 	if !canReturn || os.Getpagesize() > ChunkSize {
 		return
 	}
-	p.mu.Lock()
-	count := int(min((p.residentLocked()-keep)/ChunkSize, int64(len(p.free)), trimStep))
-	if count <= 0 {
-		whole := len(p.returned) == 0 && p.residentLocked() <= keep
-		if p.mu.Unlock(); whole && p.smallPages {
-			p.smallPages = false
-			preferHugePages(p.memory)
+	// They go one by one, since Take has to use new memory for those that are on their way.
+	for range trimStep {
+		chunk, ok := p.surplus(keep)
+		if !ok {
+			break
 		}
-		return
-	}
-	chunks := slices.Clone(p.free[len(p.free)-count:])
-	p.free = p.free[:len(p.free)-count]
-	p.mu.Unlock()
-
-	if !p.smallPages {
-		// The system would fill the gaps in a huge page again.
-		p.smallPages = true
-		avoidHugePages(p.memory)
-	}
-	for _, chunk := range chunks {
+		if !p.smallPages {
+			// The system would fill the gaps in a huge page again.
+			p.smallPages = true
+			avoidHugePages(p.memory)
+		}
 		returnPages(p.Bytes(chunk, ChunkSize))
+		p.mu.Lock()
+		p.returned = append(p.returned, chunk)
+		p.mu.Unlock()
 	}
+	if p.smallPages && p.fitsWhole(keep) {
+		p.smallPages = false
+		preferHugePages(p.memory)
+	}
+}
+
+func (p *Pool) surplus(keep int64) (Ref, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.returned = append(p.returned, chunks...)
+	if p.residentLocked() <= keep {
+		return 0, false
+	}
+	return pop(&p.free)
+}
+
+func (p *Pool) fitsWhole(keep int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return int64(max(p.fresh, p.warm)) <= keep
+}
+
+func pop(chunks *[]Ref) (Ref, bool) {
+	n := len(*chunks)
+	if n == 0 {
+		return 0, false
+	}
+	last := (*chunks)[n-1]
+	*chunks = (*chunks)[:n-1]
+	return last, true
 }
