@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -64,6 +65,7 @@ func TestMemoryOutsideGoIsSeen(t *testing.T) {
 		t.Skip("only Linux reports it")
 	}
 	const size = 64 << 20
+	debug.FreeOSMemory()
 	before := residentOutside(measureHeap(), 0)
 	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
