@@ -30,15 +30,14 @@ func (s *Shard) Apply(e cluster.Entry) bool {
 		return false
 	}
 	m := &s.env.memory
-	swell := m.swell.Load()
-	if !m.admit(s, len(e.Payload)+int(swell/roomPerByte)) {
+	if !m.admit(s, len(e.Payload)) {
 		s.flushNow()
 		m.press()
 		return false
 	}
 	// The entry's room is left for it until the tables show it.
 	defer m.leaveLine(s)
-	if swell > 0 {
+	if swell := m.swell.Load(); swell > 0 {
 		m.swelling.Add(swell)
 		defer m.endSwelling(swell)
 	}
