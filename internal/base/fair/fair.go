@@ -4,6 +4,7 @@ package fair
 
 import (
 	"hash/maphash"
+	"sync"
 
 	"example.com/catena/internal/base/ring"
 )
@@ -29,7 +30,10 @@ type Queue[T any] struct {
 	// first starts a circle of the flows, none of which is empty.
 	first *flow[T]
 	// spare has flows that have ended, for the next that begin.
-	spare     []*flow[T]
+	spare []*flow[T]
+	// drained has the last one to end, unless garbage has been collected twice since. So a backlog
+	// that comes and goes need not grow anew each time, and an idle queue keeps none of its memory.
+	drained   *sync.Pool
 	len, size int
 }
 
@@ -92,16 +96,23 @@ func (q *Queue[T]) count(item Item[T]) *flow[T] {
 		if q.byKey == nil {
 			q.byKey = map[Key]*flow[T]{}
 		}
-		if last := len(q.spare) - 1; last >= 0 {
-			f, q.spare = q.spare[last], q.spare[:last]
-		} else {
-			f = new(flow[T])
-		}
+		f = q.emptyFlow()
 		q.byKey[item.Key] = f
 		q.link(f)
 	}
 	f.size, q.size, q.len = f.size+item.Size, q.size+item.Size, q.len+1
 	return f
+}
+
+func (q *Queue[T]) emptyFlow() (f *flow[T]) {
+	if last := len(q.spare) - 1; last >= 0 {
+		f, q.spare = q.spare[last], q.spare[:last]
+		return f
+	}
+	if q.drained == nil {
+		q.drained = &sync.Pool{New: func() any { return new(flow[T]) }}
+	}
+	return q.drained.Get().(*flow[T])
 }
 
 // Pop removes the first item of the next key that is allowed, and puts that key last. A nil allowed allows all.
@@ -129,14 +140,18 @@ func (q *Queue[T]) next(allowed func(Key) bool) *flow[T] {
 func (q *Queue[T]) pop(f *flow[T]) Item[T] {
 	item := f.items.PopFront()
 	f.size, q.size, q.len = f.size-item.Size, q.size-item.Size, q.len-1
+	if q.first == f && f.items.Len() > 0 {
+		q.first = f.next
+		return item
+	}
 	if q.unlink(f); f.items.Len() > 0 {
 		q.link(f)
 		return item
 	}
 	delete(q.byKey, item.Key)
 	if q.len == 0 {
-		// An idle queue keeps none of the memory that a backlog took.
-		*q = Queue[T]{}
+		*q = Queue[T]{drained: q.drained}
+		q.drained.Put(f)
 	} else if len(q.spare) < mostSpare {
 		q.spare = append(q.spare, f)
 	}
