@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"syscall"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/gauge"
-	"example.com/catena/internal/base/steal"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -30,7 +30,8 @@ type paceMeter struct {
 	at                            time.Time
 	written, read, carried, calls uint64
 	cpu                           time.Duration
-	cores                         steal.Times
+	idle                          time.Duration
+	allowed                       []int
 }
 
 // readPace ends a period.
@@ -73,15 +74,16 @@ func (n *node) callsTaken() (calls uint64) {
 
 // readCores takes the length of the period, and the CPU time that the node had in it.
 func (m *paceMeter) readCores(period float64, used time.Duration) cluster.CoreUse {
-	before := m.cores
-	if m.cores = steal.Read(); m.cores.Cores != before.Cores || m.cores.AllSeconds <= before.AllSeconds {
+	allowed, before, wasAllowed := cores.Allowed(), m.idle, m.allowed
+	idle, ok := cores.Idle(allowed)
+	if m.allowed, m.idle = allowed, idle; !ok || !slices.Equal(allowed, wasAllowed) {
 		return cluster.CoreUse{}
 	}
 	// The system times the idle spells, but only samples the rest.
-	all := period * float64(m.cores.Cores)
-	m.busyCores.Note(1-(m.cores.IdleSeconds-before.IdleSeconds)/all, true)
+	all := period * float64(len(allowed))
+	m.busyCores.Note(1-(idle-before).Seconds()/all, true)
 	m.ownCores.Note(used.Seconds()/all, true)
-	return cluster.CoreUse{First: m.cores.First, Busy: m.busyCores.Mean(), Own: m.ownCores.Mean()}
+	return cluster.CoreUse{First: allowed[0], Busy: m.busyCores.Mean(), Own: m.ownCores.Mean()}
 }
 
 // leastOutlier, in seconds, keeps the differences between quick links out of the heartbeats.

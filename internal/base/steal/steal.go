@@ -1,4 +1,4 @@
-// Package steal tells how much CPU time the host of a virtual machine has given to others, and how much was left over.
+// Package steal tells how much CPU time the host of a virtual machine has given to others.
 package steal
 
 import "github.com/prometheus/procfs"
@@ -6,10 +6,7 @@ import "github.com/prometheus/procfs"
 // Times are running totals over the cores that a process may use.
 type Times struct {
 	StolenSeconds float64
-	IdleSeconds   float64
 	AllSeconds    float64
-	// Cores is how many those are, and First the lowest of their numbers.
-	Cores, First int
 }
 
 // Read returns this process's Times, which are zero where the system does not keep them.
@@ -24,14 +21,12 @@ func Read() (t Times) {
 	}
 	status, statusErr := self.NewStatus()
 	stat, statErr := fs.Stat()
-	if statusErr != nil || statErr != nil || len(status.CpusAllowedList) == 0 {
+	if statusErr != nil || statErr != nil {
 		return t
 	}
-	t.Cores, t.First = len(status.CpusAllowedList), int(status.CpusAllowedList[0])
 	for _, core := range status.CpusAllowedList {
 		c := stat.CPU[int64(core)]
 		t.StolenSeconds += c.Steal
-		t.IdleSeconds += c.Idle + c.Iowait
 		t.AllSeconds += c.User + c.Nice + c.System + c.Idle + c.Iowait + c.IRQ + c.SoftIRQ + c.Steal
 	}
 	return t
