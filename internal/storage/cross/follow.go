@@ -23,24 +23,23 @@ const (
 	mostUsesToFollow = 32
 )
 
-// ahead appends the holds that a Prepare clashes with, in the order of their tickets, and reports whether it may follow them.
-func (h *Head) ahead(ahead []*Hold, t *Turn, partition []byte, uses Footprint) (_ []*Hold, may bool) {
-	if len(uses) > mostUsesToFollow {
-		return ahead, false
-	}
-	s := sketchOf(partition, uses)
-	for _, held := range h.holds {
-		if held.sketch&s == 0 || !held.blocks(partition, uses) {
-			continue
-		}
-		if !held.leads || held.urgent || held.Age >= t.Age || len(ahead) == mostAhead ||
+// ahead appends the holds that a Prepare clashes with, in the order of their tickets. If it may not follow them, it returns one that must end first.
+func (h *Head) ahead(ahead []*Hold, t *Turn, partition []byte, uses Footprint) (_ []*Hold, obstacle *Hold) {
+	obstacle = h.holds.find(partition, uses, func(held *Hold) bool {
+		if slices.Contains(ahead, held) {
+			return false
+		} else if len(uses) > mostUsesToFollow || !held.leads || held.urgent || held.Age >= t.Age || len(ahead) == mostAhead ||
 			!bytes.Equal(held.Label.Home(), t.Errand.From) || !held.Uses.sharesOnlyChanges(uses) {
-			return ahead, false
+			return true
 		}
 		ahead = append(ahead, held)
-	}
+		return false
+	})
 	slices.SortFunc(ahead, func(a, b *Hold) int { return cmp.Compare(a.Ticket, b.Ticket) })
-	return ahead, len(ahead) > 0
+	if obstacle != nil && len(ahead) == mostAhead {
+		return ahead, ahead[0]
+	}
+	return ahead, obstacle
 }
 
 func (f Footprint) sharesOnlyChanges(other Footprint) bool {
@@ -70,11 +69,11 @@ func (h *Hold) Change(key []byte, v *wire.Value) {
 
 // MustWait reports whether a hold follows one that has not ended.
 func (t *Table) MustWait(held *Hold) bool {
-	return held.Follows && slices.ContainsFunc(t.holds, held.follows)
+	return held.Follows && t.holds.find(held.Partition, held.Uses, held.follows) != nil
 }
 
 func (h *Hold) follows(other *Hold) bool {
-	return h.Follows && other.sketch&h.sketch != 0 && other.Ticket < h.Ticket && other.blocks(h.Partition, h.Uses)
+	return h.Follows && other.Ticket < h.Ticket && other.claim.blocks(h.Partition, h.Uses)
 }
 
 // abort ends a hold's followers with it. Their home cannot decide them any more. Only after a forced
@@ -84,11 +83,12 @@ func (h *Head) abort(held *Hold) {
 		return
 	}
 	held.aborted, h.aborted = true, append(h.aborted, held.Name)
-	for _, other := range h.holds {
+	h.holds.find(held.Partition, held.Uses, func(other *Hold) bool {
 		if other.follows(held) {
 			h.abort(other)
 		}
-	}
+		return false
+	})
 }
 
 func appendLeaders(b []byte, ahead []*Hold) []byte {

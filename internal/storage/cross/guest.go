@@ -59,7 +59,7 @@ func (h *Head) Held(prepare *Message, reply []byte, ahead []*Hold) {
 
 // HeldFor returns the bytes of the holds and replies of the calls that are older than this age, and those of its own call's replies.
 func (h *Head) HeldFor(age Age) (older, own int) {
-	for _, held := range h.holds {
+	for held := range h.holds.all {
 		if held.Age < age {
 			older += len(held.encoded) + len(held.reply)
 		} else if held.Age == age {
@@ -87,34 +87,32 @@ func (h *Head) vote(held *Hold) {
 
 // urge asks for the end of the younger holds that are in a call's way. Calls of the same age give way to neither, until one's patience ends.
 func (h *Head) urge(t *Turn) {
-	for _, held := range h.holds {
-		if held.sketch&t.sketch != 0 && held.Age > t.Age && !held.urgent && held.blocks(t.line.partition, t.uses) {
+	h.holds.find(t.wants.partition, t.wants.uses, func(held *Hold) bool {
+		if held.Age > t.Age && !held.urgent {
 			held.urgent = true
 			h.vote(held)
 		}
-	}
+		return false
+	})
 }
 
 // repeatVotes also finds out which calls are stuck.
 func (h *Head) repeatVotes() {
 	// A hold of this age is taken to wait for a home that is down.
 	overdueAfter := 2 * h.patience()
-	var overdue index
-	for _, held := range h.holds {
+	var overdue index[Hold]
+	for held := range h.holds.all {
 		if h.now >= held.due {
 			h.vote(held)
 		}
-		if h.now-held.since >= overdueAfter && len(h.lines) > 0 {
-			overdue.add(held)
+		if h.now-held.since >= overdueAfter && h.waiters.len() > 0 {
+			overdue.add(new(claim[Hold]), held, held.Partition, held.Uses)
 		}
 	}
-	for _, t := range h.turns {
-		if t.line == nil {
-			continue
-		}
-		stuck := overdue.Clashes(t.line.partition, t.uses)
+	for t := range h.waiters.all {
+		stuck := overdue.find(t.wants.partition, t.wants.uses, nil) != nil
 		if stuck && !t.stuck {
-			h.stir(t.line)
+			h.stir(&t.behind)
 		} else if t.stuck && !stuck {
 			// Younger calls have passed it.
 			h.urge(t)

@@ -5,9 +5,9 @@ import "example.com/catena/internal/base/cluster"
 // Within returns a table that is only for encoding. It has the holds and decisions of the partitions in a range.
 func (t *Table) Within(r cluster.HashRange) *Table {
 	part := new(Table)
-	for _, h := range t.holds {
+	for h := range t.holds.all {
 		if r.Has(cluster.HashOfBytes(h.Partition)) {
-			part.holds, part.size = append(part.holds, h), part.size+len(h.encoded)
+			part.holds.claims, part.size = append(part.holds.claims, &h.claim), part.size+len(h.encoded)
 		}
 	}
 	for _, c := range t.decisions {
@@ -23,7 +23,7 @@ func (t *Table) Release(r cluster.HashRange) { t.release(r, t.EndHold) }
 
 func (t *Table) release(r cluster.HashRange, endHold func(Name)) {
 	part := t.Within(r)
-	for _, held := range part.holds {
+	for _, held := range part.Holds() {
 		endHold(held.Name)
 	}
 	for _, c := range part.decisions {

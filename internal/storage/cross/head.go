@@ -47,9 +47,9 @@ type Head struct {
 	turns       []*Turn
 	size, crowd int
 	woken       []*Turn
-	// lines has the turns that wait for holds, by partition. Those that are stirred may have some that can go on.
-	lines   map[string]*line
-	stirred []*line
+	// waiters has the turns that have met a hold.
+	waiters  index[Turn]
+	followed []*Hold
 	// attempts are the live ones of the calls that have their home here.
 	attempts map[Name]*attempt
 	// errands has the turns of the Prepares and Commits that are under way.
@@ -70,7 +70,7 @@ type Mail struct {
 
 // NewHead starts from a copy of the committed table. The two numbers must be random, since they name the attempts.
 func NewHead(committed *Table, reign, serial uint64) *Head {
-	h := &Head{reign: reign, serial: serial, gate: gate{window: firstWindow}, lines: map[string]*line{}, attempts: map[Name]*attempt{}, errands: map[Name]*Turn{}}
+	h := &Head{reign: reign, serial: serial, gate: gate{window: firstWindow}, attempts: map[Name]*attempt{}, errands: map[Name]*Turn{}}
 	if err := h.Load(committed.Append(nil)); err != nil {
 		panic("cross: a table does not read back: " + err.Error())
 	}
@@ -156,7 +156,7 @@ func (h *Head) Tick() bool {
 
 // Busy reports whether the head has work for an entry.
 func (h *Head) Busy() bool {
-	return len(h.woken)+len(h.stirred)+len(h.aborted)+len(h.mail.Now)+len(h.mail.Committed) > 0
+	return h.stirred.first != nil || len(h.woken)+len(h.aborted)+len(h.mail.Now)+len(h.mail.Committed) > 0
 }
 
 // TakeMail returns what has been posted since the last call.

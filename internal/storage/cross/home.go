@@ -197,7 +197,7 @@ func (h *Head) tendAttempts(t *Turn) {
 			h.solicit(a)
 		}
 	}
-	if impatient && t.line == nil {
+	if impatient && !t.inLine() {
 		h.wakeIfAnswered(t)
 	}
 }

@@ -34,16 +34,18 @@ func (h *Hold) IsLock() bool {
 
 // Lock returns a partition's, or nil.
 func (t *Table) Lock(partition []byte) *Hold {
-	if !t.MayHold(partition) {
+	if len(t.holds.ranged) == 0 || !t.MayHold(partition) {
 		return nil
 	}
-	if i := slices.IndexFunc(t.ranged, func(h *Hold) bool { return bytes.Equal(h.Partition, partition) && h.IsLock() }); i >= 0 {
-		return t.ranged[i]
+	for _, c := range t.holds.ranged {
+		if bytes.Equal(c.partition, partition) && c.owner.IsLock() {
+			return c.owner
+		}
 	}
 	return nil
 }
 
 // HeldByCalls reports whether a partition has a hold that is no lock.
 func (t *Table) HeldByCalls(partition []byte) bool {
-	return slices.ContainsFunc(t.holds, func(h *Hold) bool { return bytes.Equal(h.Partition, partition) && !h.IsLock() })
+	return slices.ContainsFunc(t.Holds(), func(h *Hold) bool { return bytes.Equal(h.Partition, partition) && !h.IsLock() })
 }

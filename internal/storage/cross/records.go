@@ -87,8 +87,9 @@ type Hold struct {
 	Notes []byte
 
 	item
-	sketch sketch
-	// ballot is used only by a head.
+	claim claim[Hold]
+	// These are used only by a head.
+	behind line
 	ballot
 }
 
@@ -96,7 +97,6 @@ type Hold struct {
 type item struct {
 	// All fields point into encoded. Once the table has ended an item, another may take its memory.
 	encoded []byte
-	place   int
 }
 
 // Append encodes h.
@@ -111,12 +111,12 @@ func (h *Hold) Append(b []byte) []byte {
 
 // Decode reads all that is left into memory of the hold's own.
 func (h *Hold) Decode(from *wire.Decoder) {
-	*h = Hold{Uses: h.Uses, item: item{encoded: append(h.encoded[:0], from.Rest()...)}}
+	*h = Hold{Uses: h.Uses, claim: claim[Hold]{marks: h.claim.marks}, item: item{encoded: append(h.encoded[:0], from.Rest()...)}}
 	d := wire.NewDecoder(h.encoded)
 	h.Name, h.Ticket, h.Age = decodeName(&d), wire.Version(d.Uvarint()), Age(d.Varint())
 	h.Room, h.Follows, h.Partition = int(min(d.Uvarint(), wire.MaxMessage)), d.Byte() != 0, DecodePartition(&d)
 	h.Label, h.Uses, h.Effects, h.Notes = DecodeLabel(&d), h.Uses.decode(&d), d.Bytes(), d.Rest()
-	if h.sketch = sketchOf(h.Partition, h.Uses); d.Err() != nil || h.Ticket == 0 || !wellFormed(h.Effects) {
+	if d.Err() != nil || h.Ticket == 0 || !wellFormed(h.Effects) {
 		from.Fail()
 	}
 }
@@ -151,6 +151,7 @@ type Decision struct {
 	Guests []Guest
 
 	item
+	place int
 	// announcement is used only by a head.
 	announcement
 }

@@ -11,12 +11,14 @@ import (
 // Table is a shard's holds and decisions. It is part of the replicated state, and changes only by records.
 // Nearly all of them last for milliseconds, so it is in memory, and each flush stores what it has then. The zero value is empty.
 type Table struct {
-	index
+	holds     index[Hold]
 	decisions []*Decision
 	// holdOf and decisionOf go by attempt. A decision is under the names of all its guests.
 	holdOf     map[Name]*Hold
 	decisionOf map[Name]*Decision
 	size, room int
+	// stirred has the calls of a head whose obstacle has gone.
+	stirred line
 }
 
 // Every member makes a hold and a decision for each trade, so their memory is used again, unless they are large.
@@ -28,7 +30,17 @@ var (
 )
 
 // Holds lists them in no order, until the next change.
-func (t *Table) Holds() []*Hold { return t.holds }
+func (t *Table) Holds() []*Hold { return slices.Collect(t.holds.all) }
+
+// MayHold is false only for a partition that has no hold.
+func (t *Table) MayHold(partition []byte) bool {
+	return t.holds.len() > 0 && t.holds.groups[groupOf(partition)] > 0
+}
+
+// Clashes reports whether a call must wait for some hold.
+func (t *Table) Clashes(partition []byte, uses Footprint) bool {
+	return t.holds.find(partition, uses, nil) != nil
+}
 
 // Decisions lists them in no order, until the next change.
 func (t *Table) Decisions() []*Decision { return t.decisions }
@@ -69,20 +81,25 @@ func (t *Table) AddHold(h *Hold) {
 	if t.EndHold(h.Name); t.holdOf == nil {
 		t.holdOf = map[Name]*Hold{}
 	}
-	h.place, t.holdOf[h.Name], t.size = len(t.holds), h, t.size+len(h.encoded)
+	t.holdOf[h.Name], t.size = h, t.size+len(h.encoded)
 	t.room += h.Room
-	t.add(h)
+	t.holds.add(&h.claim, h, h.Partition, h.Uses)
 }
 
 // EndHold removes an attempt's hold, if it has one.
 func (t *Table) EndHold(name Name) {
 	if h := t.holdOf[name]; h != nil {
-		delete(t.holdOf, name)
-		t.size, t.room = t.size-len(h.encoded), t.room-h.Room
-		if t.remove(h); cap(h.encoded) <= mostPooled {
-			h.reply = nil
-			holdPool.Put(h)
-		}
+		t.endHold(h)
+	}
+}
+
+func (t *Table) endHold(h *Hold) {
+	delete(t.holdOf, h.Name)
+	t.size, t.room = t.size-len(h.encoded), t.room-h.Room
+	t.stir(&h.behind)
+	if t.holds.remove(&h.claim); cap(h.encoded) <= mostPooled {
+		h.reply = nil
+		holdPool.Put(h)
 	}
 }
 
@@ -120,7 +137,7 @@ func (t *Table) Append(b []byte) []byte {
 		return b
 	}
 	var holds, decisions [][]byte
-	for _, h := range t.holds {
+	for h := range t.holds.all {
 		holds = append(holds, h.encoded)
 	}
 	for _, c := range t.decisions {

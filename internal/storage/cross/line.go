@@ -1,0 +1,121 @@
+package cross
+
+import "example.com/catena/internal/base/wire"
+
+// A call that is blocked stands behind one thing in its way: a hold, or for a Prepare an older call.
+// Nothing looks at it until that has gone, so the end of a hold costs no more with thousands waiting than with a few.
+
+// line is a list of turns in no order. A turn is in at most one.
+type line struct{ first *Turn }
+
+// waiter is the part of a turn that is in use from its first clash until it goes on, so that it keeps its place while it runs.
+type waiter struct {
+	wants claim[Turn]
+	// wanted is the memory of that.
+	wanted []byte
+	// joined orders calls of the same age.
+	joined uint64
+	// stuck says that an overdue hold is in its way.
+	stuck  bool
+	behind line
+	// link is what points to the turn in its line.
+	next *Turn
+	link **Turn
+}
+
+func (t *Turn) inLine() bool { return t.wants.owner != nil }
+
+// standIn takes nil for no line.
+func (t *Turn) standIn(l *line) {
+	if t.link != nil {
+		if *t.link = t.next; t.next != nil {
+			t.next.link = t.link
+		}
+	}
+	if t.next, t.link = nil, nil; l == nil {
+		return
+	}
+	if t.next, t.link, l.first = l.first, &l.first, t; t.next != nil {
+		t.next.link = &t.next
+	}
+}
+
+// stir has the head look at the calls of a line again.
+func (t *Table) stir(l *line) {
+	for l.first != nil {
+		l.first.standIn(&t.stirred)
+	}
+}
+
+// Blocks reports whether a call must wait. Its turn is nil unless it has one. If a Prepare need not, the holds that it follows are appended to ahead.
+func (h *Head) Blocks(t *Turn, partition []byte, uses Footprint, ahead []*Hold) (bool, []*Hold) {
+	l, ahead := h.obstacle(t, partition, uses, ahead)
+	return l != nil, ahead
+}
+
+// obstacle returns the line behind something that must go before the call can run, or nil.
+//
+// A Prepare also waits behind older calls that it clashes with, or a stream of holds could starve them.
+// It does not wait behind one that is stuck, so that a home which is down holds up only the calls that clash with its holds.
+func (h *Head) obstacle(t *Turn, partition []byte, uses Footprint, ahead []*Hold) (*line, []*Hold) {
+	var held *Hold
+	if t == nil || t.Errand == nil {
+		held = h.holds.find(partition, uses, nil)
+	} else if older := h.waiters.find(partition, uses, t.isBarredBy); older != nil {
+		return &older.behind, ahead
+	} else {
+		ahead, held = h.ahead(ahead, t, partition, uses)
+	}
+	if held == nil {
+		return nil, ahead
+	}
+	return &held.behind, ahead
+}
+
+func (t *Turn) isBarredBy(other *Turn) bool {
+	return (other.Age < t.Age || other.Age == t.Age && (!t.inLine() || other.joined < t.joined)) && !other.stuck
+}
+
+// Queue gives a call that is blocked its place in line, and asks the homes of younger holders to give way.
+func (h *Head) Queue(t *Turn, partition []byte, uses Footprint) {
+	if !t.inLine() {
+		h.serial++
+		t.joined = h.serial
+	}
+	h.leaveLine(t)
+	t.wanted = uses.append(append(t.wanted[:0], partition...))
+	d := wire.NewDecoder(t.wanted[len(partition):])
+	h.waiters.add(&t.wants, t, t.wanted[:len(partition)], t.wants.uses.decode(&d))
+	if !h.standBehind(t) {
+		// It has turned out that it cannot follow these.
+		t.standIn(&h.followed[0].behind)
+	}
+	if h.urge(t); t.crossing == nil {
+		h.leaveWindow(t)
+	}
+}
+
+// standBehind reports whether anything is in the way of a call in line. If not, h.followed has the holds that it may follow.
+func (h *Head) standBehind(t *Turn) bool {
+	var l *line
+	l, h.followed = h.obstacle(t, t.wants.partition, t.wants.uses, h.followed[:0])
+	t.standIn(l)
+	return l != nil
+}
+
+func (h *Head) leaveLine(t *Turn) {
+	if t.inLine() {
+		h.waiters.remove(&t.wants)
+		t.standIn(nil)
+		h.stir(&t.behind)
+	}
+}
+
+// wakeStirred leaves out the calls that are awake, since they queue again if they must.
+func (h *Head) wakeStirred() {
+	for t := h.stirred.first; t != nil; t = h.stirred.first {
+		if t.standIn(nil); t.asleep && !h.standBehind(t) {
+			h.wake(t)
+		}
+	}
+}
