@@ -67,7 +67,7 @@ type proposal struct {
 	at      cluster.Position
 	began   time.Duration
 	answers answers
-	letters []cross.Letter
+	letters cross.Outbox
 	moves   []move.Letter
 	// then is set by proposeRecord.
 	then func(error)
@@ -247,7 +247,7 @@ func (r *replica) committed(at cluster.Position) {
 		w.answerBytes -= len(w.proposed[0].answers.encoded)
 		w.calls -= w.proposed[0].answers.calls
 		w.proposed[0].answers.send(r.shard)
-		r.post(w.proposed[0].letters)
+		r.post(w.proposed[0].letters.Open())
 		r.postMoves(w.proposed[0].moves)
 		r.set.commitTimes.Observe((r.now - w.proposed[0].began).Seconds())
 		w.spare = append(w.spare, w.proposed[0].answers)

@@ -13,7 +13,7 @@
 //  5. Commit and Abort act only on the hold with their ticket. A guest answers Commit with
 //     Done, even if it has no such hold. The home forgets a decision once all its guests have.
 //  6. A call that clashes with a hold waits, and the oldest goes first. The holder is asked to give way if it is younger.
-//     Only a Prepare may follow older holds of its own home instead: see follow.go.
+//     But a Prepare may follow older holds of its own home (follow.go), and a call may pass a credit whose vote has not left (pass.go).
 //
 // No message but a Prepare may leave before the head's next entry has committed, even an empty one.
 // That shows that its sender was still the head, and that the state which it speaks of is durable.

@@ -2,6 +2,7 @@ package cross
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"example.com/catena/internal/base/wire"
@@ -15,6 +16,12 @@ type ballot struct {
 	reply, leaders []byte
 	// leads says that a Prepare may follow the hold.
 	leads, urgent, aborted bool
+
+	// onlyVote is set for a hold that calls may pass, until it has a second vote. The rest describes that one. See pass.go.
+	onlyVote *whereabouts
+	votedIn  uint64
+	recalls  byte
+	repeated bool
 }
 
 func (h *Head) receivePrepare(m *Message) {
@@ -54,7 +61,11 @@ func (h *Head) Held(prepare *Message, reply []byte, ahead []*Hold) {
 	held.sent, held.since, held.reply, h.size = prepare.Repeated, h.now, bytes.Clone(reply), h.size+len(reply)
 	status, _ := wire.Peek(reply)
 	held.leaders, held.leads = appendLeaders(nil, ahead), status == wire.Applied && len(held.Uses) <= mostUsesToFollow
-	h.vote(held)
+	if held.leads && slices.ContainsFunc(held.Uses, func(u Use) bool { return u.Mode == Credits }) {
+		h.voteForNow(held, prepare.Repeated)
+	} else {
+		h.vote(held)
+	}
 }
 
 // HeldFor returns the bytes of the holds and replies of the calls that are older than this age, and those of its own call's replies.
@@ -79,6 +90,7 @@ func (h *Head) vote(held *Hold) {
 	if held.IsLock() {
 		return
 	}
+	held.onlyVote = nil
 	h.send(&Message{
 		Verb: Vote, Urgent: held.urgent, To: held.Label.Home(), From: held.Partition, Name: held.Name, Ticket: held.Ticket,
 		Leaders: held.leaders, Body: held.reply,

@@ -60,12 +60,15 @@ type Head struct {
 	aborted, finished []Name
 	mail              Mail
 	chunk             []byte
+	// mailings counts the calls of TakeMail.
+	mailings uint64
 }
 
 // Mail is what a head has to send.
 type Mail struct {
 	// Now may leave at once. Committed must wait until the entry that is being made has committed.
-	Now, Committed []Letter
+	Now       []Letter
+	Committed Outbox
 }
 
 // NewHead starts from a copy of the committed table. The two numbers must be random, since they name the attempts.
@@ -156,12 +159,13 @@ func (h *Head) Tick() bool {
 
 // Busy reports whether the head has work for an entry.
 func (h *Head) Busy() bool {
-	return h.stirred.first != nil || len(h.woken)+len(h.aborted)+len(h.mail.Now)+len(h.mail.Committed) > 0
+	return h.stirred.first != nil || len(h.woken)+len(h.aborted)+len(h.mail.Now) > 0 || !h.mail.Committed.Empty()
 }
 
 // TakeMail returns what has been posted since the last call.
 func (h *Head) TakeMail() (mail Mail) {
 	mail, h.mail = h.mail, Mail{}
+	h.mailings++
 	return mail
 }
 

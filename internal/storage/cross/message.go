@@ -113,6 +113,8 @@ type Letter struct {
 	Repeated bool
 	// Unhurried says that no call waits for it.
 	Unhurried bool
+	// vote is set if it may be taken back.
+	vote *whereabouts
 }
 
 // answer returns a message that goes back the way that m has come.
@@ -139,6 +141,6 @@ func (h *Head) send(m *Message, r *repeater) {
 	if m.Verb == Prepare && !m.Unheld {
 		h.mail.Now = append(h.mail.Now, letter)
 	} else {
-		h.mail.Committed = append(h.mail.Committed, letter)
+		h.mail.Committed.letters = append(h.mail.Committed.letters, letter)
 	}
 }

@@ -27,6 +27,8 @@ const (
 	maxCredited    = 1 << 62
 )
 
+func isCreditable(amount int64) bool { return amount >= -maxCredit && amount <= maxCredit }
+
 // TakesCredits reports whether any number of credits may be held on a key with this value.
 func TakesCredits(v *wire.Value) bool {
 	return v.Kind != wire.Bytes && v.Counter >= -maxCredited && v.Counter <= maxCredited
@@ -75,7 +77,7 @@ func (f Footprint) Of(ops []wire.Op) Footprint {
 			f = append(f, Use{Mode: Reads, Ranged: true, Key: op.Key, End: op.Value})
 		case op.Code == wire.OpMove:
 			f = append(f, Use{Mode: Writes, Key: op.Key}, Use{Mode: Writes, Key: op.Value})
-		case op.Code == wire.OpCredit && op.N >= -maxCredit && op.N <= maxCredit:
+		case op.Code == wire.OpCredit && isCreditable(op.N):
 			f, credits = append(f, Use{Mode: Credits, Key: op.Key, Amount: op.N}), true
 		case op.Code.IsChange():
 			f = append(f, Use{Mode: Writes, Key: op.Key})

@@ -232,7 +232,32 @@ func (x *execution) awaitHolds(r *request) error {
 	if blocked, x.ahead = h.Blocks(v.call.turn, r.Partition, x.uses, x.ahead[:0]); !blocked {
 		return nil
 	}
+	if passed, err := x.passCredits(r); passed || err != nil {
+		return err
+	}
 	return x.queue(r)
+}
+
+// passCredits reports whether the running call may come before all the holds in its way. If so, their votes wait for this entry.
+func (x *execution) passCredits(r *request) (passed bool, _ error) {
+	v := &x.view
+	// A long call relies on its keys having no hold between its runs.
+	if v.call.isInternal() || v.call.long != nil {
+		return false, nil
+	}
+	var few [4][]byte
+	keys, passable := x.head.Passable(few[:0], r.Partition, x.uses, r.ops)
+	if !passable {
+		return false, nil
+	}
+	for _, key := range keys {
+		var counter wire.Value
+		if err := v.lookUp(key, false, &counter); err != nil || counter.Deadline.Before(x.timing.due) || !cross.TakesCredits(&counter) {
+			return false, err
+		}
+	}
+	x.head.Pass(r.Partition, x.uses)
+	return true, nil
 }
 
 // queue has the running call wait in line with the footprint in x.uses.

@@ -45,7 +45,7 @@ func BenchmarkSpanningTrade(b *testing.B) {
 				members[i].apply(cluster.Entry{Position: entry.Position, Payload: entry.Payload})
 			}
 			entry.Buffer.Release()
-			for _, letter := range slices.Concat(entry.Mail.Now, entry.Mail.Committed) {
+			for _, letter := range slices.Concat(entry.Mail.Now, entry.Mail.Committed.Open()) {
 				heard = append(heard, letter.Body)
 			}
 			if parked, _ := head.Parked(); parked > 0 && len(left) == used {

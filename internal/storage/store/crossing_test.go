@@ -72,7 +72,7 @@ func (o *office) work(calls []Call, heard [][]byte) {
 				o.holds[string(record.Partition)]++
 			}
 		}
-		for _, letter := range slices.Concat(entry.Mail.Now, entry.Mail.Committed) {
+		for _, letter := range slices.Concat(entry.Mail.Now, entry.Mail.Committed.Open()) {
 			o.mail = append(o.mail, cross.Message{})
 			check(o.t, o.mail[len(o.mail)-1].Decode(letter.Body))
 		}

@@ -140,7 +140,7 @@ func (s *Shard) Execute(calls []Call, now Now, reply func(*Call, []byte)) (p Pro
 	if archived {
 		x.logTime()
 	}
-	if x.payload != nil || x.replied > 0 || len(mail.Committed)+len(s.mover.letters) > 0 {
+	if x.payload != nil || x.replied > 0 || !mail.Committed.Empty() || len(s.mover.letters) > 0 {
 		p = x.finishWithLetters()
 	}
 	p.Mail = mail
