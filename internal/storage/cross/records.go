@@ -112,13 +112,25 @@ func (h *Hold) Append(b []byte) []byte {
 // Decode reads all that is left into memory of the hold's own.
 func (h *Hold) Decode(from *wire.Decoder) {
 	*h = Hold{Uses: h.Uses, claim: claim[Hold]{marks: h.claim.marks}, item: item{encoded: append(h.encoded[:0], from.Rest()...)}}
-	d := wire.NewDecoder(h.encoded)
+	if !h.parse(h.encoded) {
+		from.Fail()
+	}
+}
+
+// parse sets the stored fields, which point into encoded, and reports whether that is well formed.
+func (h *Hold) parse(encoded []byte) bool {
+	d := wire.NewDecoder(encoded)
 	h.Name, h.Ticket, h.Age = decodeName(&d), wire.Version(d.Uvarint()), Age(d.Varint())
 	h.Room, h.Follows, h.Partition = int(min(d.Uvarint(), wire.MaxMessage)), d.Byte() != 0, DecodePartition(&d)
 	h.Label, h.Uses, h.Effects, h.Notes = DecodeLabel(&d), h.Uses.decode(&d), d.Bytes(), d.Rest()
-	if d.Err() != nil || h.Ticket == 0 || !wellFormed(h.Effects) {
-		from.Fail()
-	}
+	return d.Err() == nil && h.Ticket != 0 && wellFormed(h.Effects)
+}
+
+// ageOf returns that of an encoded hold.
+func ageOf(hold []byte) Age {
+	d := wire.NewDecoder(hold[len(Name{}):])
+	d.Uvarint()
+	return Age(d.Varint())
 }
 
 // Changes reports whether a Commit would change anything.
@@ -181,7 +193,14 @@ func (c *Decision) Append(b []byte) []byte {
 // Decode reads all that is left into memory of the decision's own.
 func (c *Decision) Decode(from *wire.Decoder) {
 	*c = Decision{Guests: c.Guests, item: item{encoded: append(c.encoded[:0], from.Rest()...)}}
-	d := wire.NewDecoder(c.encoded)
+	if !c.parse(c.encoded) {
+		from.Fail()
+	}
+}
+
+// parse is as for a Hold.
+func (c *Decision) parse(encoded []byte) bool {
+	d := wire.NewDecoder(encoded)
 	c.Label = DecodeLabel(&d)
 	c.Guests = append(c.Guests[:0], make([]Guest, decodeCount(&d))...)
 	for i := range c.Guests {
@@ -189,9 +208,7 @@ func (c *Decision) Decode(from *wire.Decoder) {
 			d.Fail()
 		}
 	}
-	if d.Err() != nil || d.More() || len(c.Guests) == 0 || len(c.Guests) >= wire.MaxPartitions {
-		from.Fail()
-	}
+	return d.Err() == nil && !d.More() && len(c.Guests) > 0 && len(c.Guests) < wire.MaxPartitions
 }
 
 // LabelOfDecision returns that of an encoded decision, or nil if that is empty.

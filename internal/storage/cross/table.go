@@ -105,7 +105,7 @@ func (t *Table) endHold(h *Hold) {
 
 // AddDecision keeps a decision that has been decoded.
 func (t *Table) AddDecision(c *Decision) {
-	if t.decisionOf == nil {
+	if t.EndDecision(c.Name()); t.decisionOf == nil {
 		t.decisionOf = map[Name]*Decision{}
 	}
 	for i := range c.Guests {

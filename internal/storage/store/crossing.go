@@ -66,7 +66,7 @@ func keptBy(t *cross.Turn) *keptCall {
 // crossHead returns the head's state, which it has only once it has needed any.
 func (x *execution) crossHead() *cross.Head {
 	if x.head == nil {
-		x.head = cross.NewHead(&x.pending, x.random(), x.random())
+		x.head = cross.NewHead(x.pending.Table(), x.random(), x.random())
 		x.advanceHead()
 	}
 	return x.head
@@ -279,7 +279,7 @@ func (s *Shard) newestPending() *cross.Table {
 	if s.head != nil {
 		return &s.head.Table
 	}
-	return &s.pending
+	return s.pending.Table()
 }
 
 // isHeld reports whether a key must stay as it is.

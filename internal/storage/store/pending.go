@@ -76,7 +76,7 @@ func (s *settlement) apply(r *entryReader) {
 	r.label = s.label
 }
 
-// pendingTable is the applied cross.Table, or a cross.Head.
+// pendingTable is a cross.Table, the applied cross.Roll, or a cross.Head.
 type pendingTable interface {
 	LoadHold(encoded []byte) error
 	LoadDecision(encoded []byte) error
@@ -142,13 +142,8 @@ type Pending struct {
 
 // Pending is as of the last entry applied.
 func (s *Shard) Pending() Pending {
-	p := Pending{Holds: len(s.pending.Holds()), Decisions: len(s.pending.Decisions())}
-	var oldest *cross.Hold
-	for _, h := range s.pending.Holds() {
-		if oldest == nil || h.Age < oldest.Age {
-			oldest = h
-		}
-	}
+	holds, decisions, oldest := s.pending.Count()
+	p := Pending{Holds: holds, Decisions: decisions}
 	if oldest != nil {
 		p.OldestHold, p.OldestHome = time.Unix(0, int64(oldest.Age)), string(oldest.Label.Home())
 	}

@@ -135,11 +135,13 @@ func (w *Rewrite) admit(x *execution) (repeated bool, _ error) {
 
 // checkLock lets only the Commits through that end a partition's older holds. An expiry finds each key held.
 func (s *Shard) checkLock(r *request, call *Call, read bool) error {
-	pending := &s.pending
-	if !read {
-		pending = s.newestPending()
+	var lock *cross.Hold
+	if read {
+		lock = s.pending.Lock(r.Partition)
+	} else {
+		lock = s.newestPending().Lock(r.Partition)
 	}
-	if pending.Lock(r.Partition) == nil || call.isInternal() && !(call.isErrand() && call.turn.Errand.Verb == cross.Prepare) {
+	if lock == nil || call.isInternal() && !(call.isErrand() && call.turn.Errand.Verb == cross.Prepare) {
 		return nil
 	}
 	return lockedOut

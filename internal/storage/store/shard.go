@@ -73,7 +73,7 @@ type tables struct {
 	overlay overlay
 	digests digests
 	applied meta
-	pending cross.Table
+	pending cross.Roll
 	// pendingSize is its Size and its Room, for other goroutines.
 	pendingSize atomic.Int64
 	durable     cluster.Position
