@@ -96,6 +96,9 @@ SCRIPTED = {
     "stuck-call-is-passed": (CROSS + "line.go", " && !other.stuck", ""),
     "home-frees-guests": (CROSS + "home.go", "impatient := t.asleep &&", "impatient := false &&"),
     "credits-cannot-overflow": (STORE + "crossing.go", " || !cross.TakesCredits(&value)", ""),
+    "pass-cannot-overflow": (STORE + "crossing.go", " || !cross.TakesCredits(&counter)", ""),
+    "pass-adds-little": (CROSS + "pass.go", " || !isCreditable(op.N)", ""),
+    "recalls-are-bounded": (CROSS + "pass.go", "held.recalls++", ""),
     "only-owner-answers": (STORE + "crossing.go", "; owner != x.id {", "; owner < x.id {"),
     "follower-is-aborted-too": (CROSS + "follow.go", "if other.follows(held) {", "if false {"),
     "attempt-ends-with-range": (CROSS + "head.go", "if slices.Equal(ranges, h.ranges) {", "if true {"),
@@ -110,7 +113,7 @@ def first_failure(rule, seeds, folder):
     (folder / "changed.go").write_text(source.read_text().replace(old, new))
     (folder / "overlay.json").write_text(json.dumps({"Replace": {str(source): str(folder / "changed.go")}}))
     if rule in SCRIPTED:
-        tests = "|".join(re.findall(r"^func (Test\w+)", pathlib.Path(STORE + "crossing_test.go").read_text(), re.MULTILINE))
+        tests = "|".join(re.findall(r"^func (Test\w+)", "".join(p.read_text() for p in pathlib.Path(STORE).glob("crossing*_test.go")), re.MULTILINE))
         run = subprocess.run(["go", "test", "-overlay", folder / "overlay.json", "-run", tests, "./" + STORE], capture_output=True, text=True, check=False)
         return re.search(r"--- FAIL: \w+", run.stdout)
     subprocess.run(["go", "build", "-overlay", folder / "overlay.json", "-o", folder / "simulate", "./cmd/simulate"], check=True)

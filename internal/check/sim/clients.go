@@ -148,6 +148,8 @@ func (w *world) call(s *shard) {
 		w.sendCommand(s, head)
 	case w.chance(w.spanning / 10):
 		w.sendBids(s, head)
+	case w.spanning > 0 && w.chance(w.spanning/10):
+		w.sendPayment(s, head)
 	case w.chance(w.spanning / 5):
 		read := w.drawRead(s)
 		w.drawSpanningRead(read)

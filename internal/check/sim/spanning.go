@@ -126,3 +126,29 @@ func (w *world) sendBids(s *shard, head *node) {
 		w.sendWrite(s, head, id)
 	}
 }
+
+// sendPayment sends a commit that credits keys of a guest, and at about the time of its vote calls that use those keys there.
+func (w *world) sendPayment(s *shard, head *node) {
+	id, price := s.newRequest(), 1+w.random.Int64N(9)
+	r, player, letter := s.requests[id-1], gold(w.random.IntN(players)), numbered("mail/", w.random.IntN(letters))
+	guest := w.drawPartitions(r.Partition)[1]
+	var b body
+	b.in(r, guest, ops(credit(mint, -price), credit(player, price)))
+	b.in(r, guest, pick(w.random, body{}, body{}, ops(credit(letter, 1))))
+	b.encodeInto(r)
+	w.sendWrite(s, head, id)
+	there := w.shardOf(guest)
+	for range 3 {
+		w.after(w.upTo(8*w.hop+2*w.sync), func() {
+			if !w.faulty || len(there.heads) == 0 {
+				return
+			}
+			id := there.newRequest()
+			local := there.requests[id-1]
+			local.Partition = guest
+			put := ops(wire.Op{Code: wire.OpPut, Key: letter, Value: w.drawValue()})
+			pick(w.random, ops(spend(player, price), add(mint, price)), ops(add(mint, -price), add(player, price)), put).encodeInto(local)
+			w.sendWrite(there, there.heads[len(there.heads)-1], id)
+		})
+	}
+}

@@ -126,13 +126,6 @@ func (h *Hold) parse(encoded []byte) bool {
 	return d.Err() == nil && h.Ticket != 0 && wellFormed(h.Effects)
 }
 
-// ageOf returns that of an encoded hold.
-func ageOf(hold []byte) Age {
-	d := wire.NewDecoder(hold[len(Name{}):])
-	d.Uvarint()
-	return Age(d.Varint())
-}
-
 // Changes reports whether a Commit would change anything.
 func (h *Hold) Changes() bool {
 	for i := range h.Uses {

@@ -31,6 +31,7 @@ type shelf struct {
 }
 
 type shelved struct {
+	age      Age
 	at, room uint32
 	size     uint16
 	group    byte
@@ -41,16 +42,17 @@ const (
 	shelfSlack = 4
 	leastShelf = 4 << 10
 	// Beyond mostShelved, items are no longer short-lived.
-	mostShelved = 1 << 20
+	mostShelved = 256 << 10
 )
 
 func (s *shelf) takes(encoded []byte) bool { return len(encoded) <= mostPooled && s.size < mostShelved }
 
 func (s *shelf) encoded(item shelved) []byte { return s.bytes[item.at:][:item.size] }
 
-func (s *shelf) put(name Name, item shelved, encoded []byte) {
-	if s.items == nil {
-		s.items = map[Name]shelved{}
+// stage returns a copy of an item, where put will keep it.
+func (s *shelf) stage(encoded []byte) []byte {
+	if s.size == 0 {
+		s.bytes = s.bytes[:0]
 	}
 	if len(s.bytes)+len(encoded) > cap(s.bytes) {
 		bytes := make([]byte, 0, max(shelfSlack*(s.size+len(encoded)), leastShelf))
@@ -61,16 +63,21 @@ func (s *shelf) put(name Name, item shelved, encoded []byte) {
 		}
 		s.bytes = bytes
 	}
-	item.at, item.size = uint32(len(s.bytes)), uint16(len(encoded))
-	s.items[name], s.bytes, s.size = item, append(s.bytes, encoded...), s.size+len(encoded)
+	return append(s.bytes, encoded...)[len(s.bytes):]
+}
+
+func (s *shelf) put(name Name, item shelved, size int) {
+	if s.items == nil {
+		s.items = map[Name]shelved{}
+	}
+	item.at, item.size = uint32(len(s.bytes)), uint16(size)
+	s.items[name], s.bytes, s.size = item, s.bytes[:len(s.bytes)+size], s.size+size
 }
 
 func (s *shelf) remove(name Name) (item shelved, had bool) {
 	if item, had = s.items[name]; had {
 		delete(s.items, name)
-		if s.size -= int(item.size); s.size == 0 {
-			s.bytes = s.bytes[:0]
-		}
+		s.size -= int(item.size)
 	}
 	return item, had
 }
@@ -92,13 +99,13 @@ func (s *shelf) unload(load func([]byte) error) {
 // LoadHold adds an encoded hold.
 func (r *Roll) LoadHold(encoded []byte) error {
 	h := &r.hold
-	if !r.holds.takes(encoded) || !h.parse(encoded) || h.Uses.ranged() {
+	if !r.holds.takes(encoded) || !h.parse(r.holds.stage(encoded)) || h.Uses.ranged() {
 		r.EndHold(decodeName(new(wire.NewDecoder(encoded))))
 		return r.table.LoadHold(encoded)
 	}
 	r.EndHold(h.Name)
-	item := shelved{room: uint32(h.Room), group: groupOf(h.Partition)}
-	r.holds.put(h.Name, item, encoded)
+	item := shelved{age: h.Age, room: uint32(h.Room), group: groupOf(h.Partition)}
+	r.holds.put(h.Name, item, len(encoded))
 	r.room += h.Room
 	r.groups[item.group]++
 	return nil
@@ -117,11 +124,15 @@ func (r *Roll) EndHold(name Name) {
 // LoadDecision adds an encoded decision.
 func (r *Roll) LoadDecision(encoded []byte) error {
 	c := &r.decision
-	if !r.decisions.takes(encoded) || !c.parse(encoded) {
-		return r.table.LoadDecision(encoded)
+	if !r.decisions.takes(encoded) || !c.parse(r.decisions.stage(encoded)) {
+		err := r.table.LoadDecision(encoded)
+		if all := r.table.decisions; err == nil {
+			r.decisions.remove(all[len(all)-1].Name())
+		}
+		return err
 	}
 	r.EndDecision(c.Name())
-	r.decisions.put(c.Name(), shelved{}, encoded)
+	r.decisions.put(c.Name(), shelved{}, len(encoded))
 	return nil
 }
 
@@ -180,13 +191,13 @@ func (r *Roll) Release(released cluster.HashRange) { r.Table().Release(released)
 
 // Count returns how many there are, and the oldest hold, which is valid until the next call.
 func (r *Roll) Count() (holds, decisions int, oldest *Hold) {
-	var first []byte
+	var first shelved
 	for _, item := range r.holds.items {
-		if encoded := r.holds.encoded(item); first == nil || ageOf(encoded) < ageOf(first) {
-			first = encoded
+		if first.size == 0 || cmp.Or(cmp.Compare(item.age, first.age), cmp.Compare(item.at, first.at)) < 0 {
+			first = item
 		}
 	}
-	if r.hold.parse(first) {
+	if first.size > 0 && r.hold.parse(r.holds.encoded(first)) {
 		oldest = &r.hold
 	}
 	for h := range r.table.holds.all {

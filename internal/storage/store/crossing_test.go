@@ -26,6 +26,9 @@ type office struct {
 	lose func(*cross.Message) bool
 	// holds counts those that each partition has taken.
 	holds map[string]int
+	// slow keeps the letters that wait for their entries in outboxes.
+	slow     bool
+	outboxes []cross.Outbox
 }
 
 func newOffice(t *testing.T) *office {
@@ -72,9 +75,11 @@ func (o *office) work(calls []Call, heard [][]byte) {
 				o.holds[string(record.Partition)]++
 			}
 		}
-		for _, letter := range slices.Concat(entry.Mail.Now, entry.Mail.Committed.Open()) {
-			o.mail = append(o.mail, cross.Message{})
-			check(o.t, o.mail[len(o.mail)-1].Decode(letter.Body))
+		if o.post(entry.Mail.Now); !entry.Mail.Committed.Empty() {
+			o.outboxes = append(o.outboxes, entry.Mail.Committed)
+		}
+		if !o.slow {
+			o.release(len(o.outboxes))
 		}
 		if calls = calls[used:]; len(calls) == 0 && !o.Crossing() {
 			if parked, _ := o.Parked(); parked == 0 {
@@ -83,6 +88,28 @@ func (o *office) work(calls []Call, heard [][]byte) {
 			o.until(func() bool { calls = o.Warmed(); return len(calls) > 0 || o.Crossing() })
 		}
 	}
+}
+
+func (o *office) post(letters []cross.Letter) {
+	for _, letter := range letters {
+		o.mail = append(o.mail, cross.Message{})
+		check(o.t, o.mail[len(o.mail)-1].Decode(letter.Body))
+	}
+}
+
+// release sends the letters of the oldest outboxes.
+func (o *office) release(outboxes int) {
+	for _, outbox := range o.outboxes[:outboxes] {
+		o.post(outbox.Open())
+	}
+	o.outboxes = o.outboxes[outboxes:]
+}
+
+// hurry ends the slowness, and carries all letters.
+func (o *office) hurry() {
+	o.slow = false
+	o.release(len(o.outboxes))
+	o.carryAll()
 }
 
 // carry delivers the letters that have been sent so far.
