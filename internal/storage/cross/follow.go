@@ -110,7 +110,7 @@ func (h *Head) follow(a *attempt, leaders []byte) bool {
 	d := wire.NewDecoder(leaders)
 	for d.More() {
 		name, ticket := decodeName(&d), wire.Version(d.Uvarint())
-		if leader := h.attempts[name]; leader != nil {
+		if leader := h.attempts.get(name); leader != nil {
 			a.leaders, leader.followers = a.leaders+1, append(leader.followers, follower{a, a.name, ticket})
 		} else if h.Committed(name, ticket) == nil {
 			return false

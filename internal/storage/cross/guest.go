@@ -25,9 +25,9 @@ type ballot struct {
 }
 
 func (h *Head) receivePrepare(m *Message) {
-	if held := h.holdOf[m.Name]; held != nil {
+	if held := h.holdOf.get(m.Name); held != nil {
 		h.vote(held)
-	} else if h.errands[m.Name] == nil {
+	} else if h.errands.get(m.Name) == nil {
 		h.startErrand(m)
 	}
 }
@@ -36,20 +36,21 @@ func (h *Head) receivePrepare(m *Message) {
 func (h *Head) receiveCommit(m *Message) {
 	if h.Hold(m.Name, m.Ticket) == nil {
 		h.Settled(m)
-	} else if h.errands[m.Name] == nil {
+	} else if h.errands.get(m.Name) == nil {
 		h.startErrand(m)
 	}
 }
 
 func (h *Head) startErrand(m *Message) {
 	t := h.newTurn(m.Age, h.now+longestWait, len(m.Body))
-	t.Errand, h.errands[m.Name], h.woken = new(*m), t, append(h.woken, t)
+	t.Errand, h.woken = new(*m), append(h.woken, t)
+	h.errands.put(m.Name, t)
 }
 
 func (h *Head) receiveAbort(m *Message) {
 	if held := h.Hold(m.Name, m.Ticket); held != nil {
 		h.abort(held)
-	} else if t := h.errands[m.Name]; t != nil && t.Errand.Verb == Prepare {
+	} else if t := h.errands.get(m.Name); t != nil && t.Errand.Verb == Prepare {
 		t.Expired = true
 		h.wake(t)
 	}
@@ -57,7 +58,7 @@ func (h *Head) receiveAbort(m *Message) {
 
 // Held follows the record of a Prepare's hold. reply is what its part has answered, and ahead the holds that it follows.
 func (h *Head) Held(prepare *Message, reply []byte, ahead []*Hold) {
-	held := h.holdOf[prepare.Name]
+	held := h.holdOf.get(prepare.Name)
 	held.sent, held.since, held.reply, h.size = prepare.Repeated, h.now, bytes.Clone(reply), h.size+len(reply)
 	status, _ := wire.Peek(reply)
 	held.leaders, held.leads = appendLeaders(nil, ahead), status == wire.Applied && len(held.Uses) <= mostUsesToFollow

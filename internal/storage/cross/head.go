@@ -51,9 +51,9 @@ type Head struct {
 	waiters  index[Turn]
 	followed []*Hold
 	// attempts are the live ones of the calls that have their home here.
-	attempts map[Name]*attempt
+	attempts byName[*attempt]
 	// errands has the turns of the Prepares and Commits that are under way.
-	errands map[Name]*Turn
+	errands byName[*Turn]
 	unheld  unheldVotes
 
 	// These go by name, since a hold or a decision may end in another way first.
@@ -73,7 +73,7 @@ type Mail struct {
 
 // NewHead starts from a copy of the committed table. The two numbers must be random, since they name the attempts.
 func NewHead(committed *Table, reign, serial uint64) *Head {
-	h := &Head{reign: reign, serial: serial, gate: gate{window: firstWindow}, attempts: map[Name]*attempt{}, errands: map[Name]*Turn{}}
+	h := &Head{reign: reign, serial: serial, gate: gate{window: firstWindow}}
 	if err := h.Load(committed.Append(nil)); err != nil {
 		panic("cross: a table does not read back: " + err.Error())
 	}
@@ -172,7 +172,7 @@ func (h *Head) TakeMail() (mail Mail) {
 // Aborted returns the holds that the store must end with no effect, before it runs any call.
 func (h *Head) Aborted() (holds []*Hold) {
 	for _, name := range h.aborted {
-		if held := h.holdOf[name]; held != nil && held.aborted {
+		if held := h.holdOf.get(name); held != nil && held.aborted {
 			holds = append(holds, held)
 		}
 	}
@@ -183,7 +183,7 @@ func (h *Head) Aborted() (holds []*Hold) {
 // Finished returns the decisions that the store may forget.
 func (h *Head) Finished() (decisions []*Decision) {
 	for _, name := range h.finished {
-		if c := h.decisionOf[name]; c != nil && c.isDone() {
+		if c := h.decisionOf.get(name); c != nil && c.isDone() {
 			decisions = append(decisions, c)
 		}
 	}

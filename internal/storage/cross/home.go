@@ -69,7 +69,8 @@ func (h *Head) Begin(t *Turn, call *Whole) {
 
 func (h *Head) ask(a *attempt) {
 	a.live, a.name, a.repeater = true, h.newName(), repeater{}
-	h.attempts[a.name], a.asked = a, h.now
+	a.asked = h.now
+	h.attempts.put(a.name, a)
 	h.solicit(a)
 }
 
@@ -96,7 +97,7 @@ func (h *Head) askAgain(a *attempt) {
 
 func (h *Head) dropAttempt(a *attempt, decided wire.Version) {
 	followers := a.followers
-	delete(h.attempts, a.name)
+	h.attempts.take(a.name)
 	h.charge(a.turn, -len(a.reply))
 	a.live, a.ticket, a.reply, a.urgent, a.leaders, a.followers = false, 0, nil, false, 0, nil
 	h.tellFollowers(followers, decided)
@@ -128,7 +129,7 @@ func (h *Head) wakeIfAnswered(t *Turn) {
 }
 
 func (h *Head) receiveVote(m *Message) {
-	a := h.attempts[m.Name]
+	a := h.attempts.get(m.Name)
 	switch g := h.Committed(m.Name, m.Ticket); {
 	case g != nil:
 		h.send(m.answer(Commit, g.Moved), nil)
@@ -259,7 +260,7 @@ func (h *Head) Decide(t *Turn, moved [][]byte) *Decision {
 }
 
 // Decided follows the record of a decision.
-func (h *Head) Decided(d *Decision) { h.announce(h.decisionOf[d.Name()]) }
+func (h *Head) Decided(d *Decision) { h.announce(h.decisionOf.get(d.Name())) }
 
 func (h *Head) announce(c *Decision) {
 	before := c.repeater
@@ -272,7 +273,7 @@ func (h *Head) announce(c *Decision) {
 }
 
 func (h *Head) receiveDone(m *Message) {
-	c := h.decisionOf[m.Name]
+	c := h.decisionOf.get(m.Name)
 	if c == nil || c.isDone() {
 		return
 	}

@@ -2,8 +2,6 @@ package cross
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
@@ -25,7 +23,7 @@ type Roll struct {
 
 // shelf has encoded items side by side, among those that have ended.
 type shelf struct {
-	items map[Name]shelved
+	items byName[shelved]
 	bytes []byte
 	size  int
 }
@@ -56,10 +54,9 @@ func (s *shelf) stage(encoded []byte) []byte {
 	}
 	if len(s.bytes)+len(encoded) > cap(s.bytes) {
 		bytes := make([]byte, 0, max(shelfSlack*(s.size+len(encoded)), leastShelf))
-		for name, other := range s.items {
+		for other := range s.items.all {
 			at := len(bytes)
-			bytes, other.at = append(bytes, s.encoded(other)...), uint32(at)
-			s.items[name] = other
+			bytes, other.at = append(bytes, s.encoded(*other)...), uint32(at)
 		}
 		s.bytes = bytes
 	}
@@ -67,19 +64,15 @@ func (s *shelf) stage(encoded []byte) []byte {
 }
 
 func (s *shelf) put(name Name, item shelved, size int) {
-	if s.items == nil {
-		s.items = map[Name]shelved{}
-	}
 	item.at, item.size = uint32(len(s.bytes)), uint16(size)
-	s.items[name], s.bytes, s.size = item, s.bytes[:len(s.bytes)+size], s.size+size
+	s.items.put(name, item)
+	s.bytes, s.size = s.bytes[:len(s.bytes)+size], s.size+size
 }
 
 func (s *shelf) remove(name Name) (item shelved, had bool) {
-	if item, had = s.items[name]; had {
-		delete(s.items, name)
-		s.size -= int(item.size)
-	}
-	return item, had
+	item = s.items.take(name)
+	s.size -= int(item.size)
+	return item, item.size > 0
 }
 
 // unload passes on all items, which have been checked.
@@ -87,12 +80,10 @@ func (s *shelf) unload(load func([]byte) error) {
 	if s.size == 0 {
 		return
 	}
-	items := slices.Collect(maps.Values(s.items))
-	slices.SortFunc(items, func(a, b shelved) int { return cmp.Compare(a.at, b.at) })
-	for _, item := range items {
-		_ = load(s.encoded(item))
+	for item := range s.items.all {
+		_ = load(s.encoded(*item))
 	}
-	clear(s.items)
+	s.items.clear()
 	s.bytes, s.size = s.bytes[:0], 0
 }
 
@@ -192,9 +183,9 @@ func (r *Roll) Release(released cluster.HashRange) { r.Table().Release(released)
 // Count returns how many there are, and the oldest hold, which is valid until the next call.
 func (r *Roll) Count() (holds, decisions int, oldest *Hold) {
 	var first shelved
-	for _, item := range r.holds.items {
+	for item := range r.holds.items.all {
 		if first.size == 0 || cmp.Or(cmp.Compare(item.age, first.age), cmp.Compare(item.at, first.at)) < 0 {
-			first = item
+			first = *item
 		}
 	}
 	if first.size > 0 && r.hold.parse(r.holds.encoded(first)) {
@@ -205,5 +196,5 @@ func (r *Roll) Count() (holds, decisions int, oldest *Hold) {
 			oldest = h
 		}
 	}
-	return len(r.holds.items) + r.table.holds.len(), len(r.decisions.items) + len(r.table.decisions), oldest
+	return r.holds.items.count + r.table.holds.len(), r.decisions.items.count + len(r.table.decisions), oldest
 }

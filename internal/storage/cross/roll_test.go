@@ -26,7 +26,7 @@ func TestARollAnswersAsAPlainListWould(t *testing.T) {
 	)
 	r := rand.New(rand.NewPCG(1, 2))
 	for i := range 30_000 {
-		name := Name{byte(r.Uint32())}
+		name := Name{7: byte(r.IntN(4)), 15: byte(r.IntN(64))}
 		partition, uses := drawFootprint(r)
 		filling := make([]byte, r.IntN(40)*r.IntN(40))
 		hold := (&Hold{Name: name, Ticket: wire.Version(i + 1), Age: Age(r.Int64()), Room: r.IntN(9), Partition: partition, Label: label, Uses: uses, Notes: filling}).Append(nil)

@@ -14,8 +14,8 @@ type Table struct {
 	holds     index[Hold]
 	decisions []*Decision
 	// holdOf and decisionOf go by attempt. A decision is under the names of all its guests.
-	holdOf     map[Name]*Hold
-	decisionOf map[Name]*Decision
+	holdOf     byName[*Hold]
+	decisionOf byName[*Decision]
 	size, room int
 	// stirred has the calls of a head whose obstacle has gone.
 	stirred line
@@ -56,7 +56,7 @@ func (t *Table) Room() int { return t.room }
 
 // Hold returns an attempt's hold if it has this ticket, or nil.
 func (t *Table) Hold(name Name, ticket wire.Version) *Hold {
-	if h := t.holdOf[name]; h != nil && h.Ticket == ticket {
+	if h := t.holdOf.get(name); h != nil && h.Ticket == ticket {
 		return h
 	}
 	return nil
@@ -64,7 +64,7 @@ func (t *Table) Hold(name Name, ticket wire.Version) *Hold {
 
 // Committed returns the guest of a decision that has this ticket, or nil.
 func (t *Table) Committed(name Name, ticket wire.Version) *Guest {
-	if c := t.decisionOf[name]; c != nil {
+	if c := t.decisionOf.get(name); c != nil {
 		if g := &c.Guests[c.indexOf(name)]; g.Ticket == ticket {
 			return g
 		}
@@ -78,23 +78,21 @@ func (c *Decision) indexOf(name Name) int {
 
 // AddHold keeps a hold that has been decoded.
 func (t *Table) AddHold(h *Hold) {
-	if t.EndHold(h.Name); t.holdOf == nil {
-		t.holdOf = map[Name]*Hold{}
-	}
-	t.holdOf[h.Name], t.size = h, t.size+len(h.encoded)
-	t.room += h.Room
+	t.EndHold(h.Name)
+	t.holdOf.put(h.Name, h)
+	t.size, t.room = t.size+len(h.encoded), t.room+h.Room
 	t.holds.add(&h.claim, h, h.Partition, h.Uses)
 }
 
 // EndHold removes an attempt's hold, if it has one.
 func (t *Table) EndHold(name Name) {
-	if h := t.holdOf[name]; h != nil {
+	if h := t.holdOf.get(name); h != nil {
 		t.endHold(h)
 	}
 }
 
 func (t *Table) endHold(h *Hold) {
-	delete(t.holdOf, h.Name)
+	t.holdOf.take(h.Name)
 	t.size, t.room = t.size-len(h.encoded), t.room-h.Room
 	t.stir(&h.behind)
 	if t.holds.remove(&h.claim); cap(h.encoded) <= mostPooled {
@@ -105,23 +103,21 @@ func (t *Table) endHold(h *Hold) {
 
 // AddDecision keeps a decision that has been decoded.
 func (t *Table) AddDecision(c *Decision) {
-	if t.EndDecision(c.Name()); t.decisionOf == nil {
-		t.decisionOf = map[Name]*Decision{}
-	}
+	t.EndDecision(c.Name())
 	for i := range c.Guests {
-		t.decisionOf[c.Guests[i].Name] = c
+		t.decisionOf.put(c.Guests[i].Name, c)
 	}
 	c.place, t.decisions, t.size = len(t.decisions), append(t.decisions, c), t.size+len(c.encoded)
 }
 
 // EndDecision removes a decision, if there is one of that name.
 func (t *Table) EndDecision(name Name) {
-	c := t.decisionOf[name]
+	c := t.decisionOf.get(name)
 	if c == nil {
 		return
 	}
 	for i := range c.Guests {
-		delete(t.decisionOf, c.Guests[i].Name)
+		t.decisionOf.take(c.Guests[i].Name)
 	}
 	last := t.decisions[len(t.decisions)-1]
 	t.decisions[c.place], last.place = last, c.place

@@ -63,7 +63,7 @@ func (h *Head) Has(t *Turn) bool { return h != nil && t != nil && t.head == h }
 
 // EndHold removes a hold, and lets the calls that have waited for it go on.
 func (h *Head) EndHold(name Name) {
-	if held := h.holdOf[name]; held != nil {
+	if held := h.holdOf.get(name); held != nil {
 		if h.size -= len(held.reply); held.reply != nil {
 			h.noteAnswer(h.now - held.since)
 		}
@@ -108,7 +108,7 @@ func (h *Head) End(t *Turn) {
 	}
 	h.leaveWindow(t)
 	if t.Errand != nil {
-		delete(h.errands, t.Errand.Name)
+		h.errands.take(t.Errand.Name)
 	}
 	last := h.turns[len(h.turns)-1]
 	h.turns[t.place], last.place = last, t.place
