@@ -52,19 +52,27 @@ func (r *replica) postTo(c *cluster.Config, l *cross.Letter) {
 	if l.Repeated {
 		to = c.Members[(xxh3.Hash(l.Body)+uint64(r.now))%uint64(len(c.Members))].Peer
 	}
-	r.set.sendLetter(to, c.Shard, letterKind, l.Body, l.Unhurried)
+	r.sendLetter(to, c.Shard, envelope{letterKind, l.Body}, l.Unhurried)
 }
 
-func (s *Set) sendLetter(to cluster.Peer, shard cluster.ShardID, kind byte, body []byte, unhurried bool) {
-	encode := func(b []byte) []byte { return append(append(b, kind), body...) }
-	switch {
+// envelope is a letter behind its first byte.
+type envelope struct {
+	kind byte
+	body []byte
+}
+
+func (e envelope) Append(b []byte) []byte { return append(append(b, e.kind), e.body...) }
+
+func (r *replica) sendLetter(to cluster.Peer, shard cluster.ShardID, e envelope, unhurried bool) {
+	switch s, encode := r.set, r.writes.posting.of(e); {
 	case to == s.Self:
-		s.Deliver(to, shard, encode(make([]byte, 0, 1+len(body))), nil)
+		s.Deliver(to, shard, encode(make([]byte, 0, 1+len(e.body))), nil)
 	case unhurried:
 		s.Peers.SendLater(to, shard, encode)
 	default:
 		s.Peers.Send(to, shard, encode)
 	}
+	r.writes.posting.value.body = nil
 }
 
 // hear keeps a letter for the next entry. It loses it if a whole frame's worth is waiting.
@@ -79,7 +87,7 @@ func (r *replica) hear(letter []byte) {
 		fault.Step(gets[cross.VerbOf(body)])
 		w.heard, w.heardBytes = append(w.heard, bytes.Clone(body)), w.heardBytes+len(body)
 	case letter[0] == letterKind && len(members) > 0 && members[0].Peer != r.set.Self:
-		r.set.sendLetter(members[0].Peer, r.shard, passedOnKind, body, false)
+		r.sendLetter(members[0].Peer, r.shard, envelope{passedOnKind, body}, false)
 	}
 }
 

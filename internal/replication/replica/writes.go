@@ -58,6 +58,7 @@ type writes struct {
 	// heard has the messages of other heads that the store has yet to get, and heardBytes their size.
 	heard      [][]byte
 	heardBytes int
+	posting    encoder[envelope]
 	moves      moves
 }
 

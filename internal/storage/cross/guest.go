@@ -1,7 +1,6 @@
 package cross
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -43,7 +42,7 @@ func (h *Head) receiveCommit(m *Message) {
 
 func (h *Head) startErrand(m *Message) {
 	t := h.newTurn(m.Age, h.now+longestWait, len(m.Body))
-	t.Errand, h.woken = new(*m), append(h.woken, t)
+	t.message, t.Errand, h.woken = *m, &t.message, append(h.woken, t)
 	h.errands.put(m.Name, t)
 }
 
@@ -59,7 +58,7 @@ func (h *Head) receiveAbort(m *Message) {
 // Held follows the record of a Prepare's hold. reply is what its part has answered, and ahead the holds that it follows.
 func (h *Head) Held(prepare *Message, reply []byte, ahead []*Hold) {
 	held := h.holdOf.get(prepare.Name)
-	held.sent, held.since, held.reply, h.size = prepare.Repeated, h.now, bytes.Clone(reply), h.size+len(reply)
+	held.sent, held.since, held.reply, h.size = prepare.Repeated, h.now, append(held.encoded[len(held.encoded):], reply...), h.size+len(reply)
 	status, _ := wire.Peek(reply)
 	held.leaders, held.leads = appendLeaders(nil, ahead), status == wire.Applied && len(held.Uses) <= mostUsesToFollow
 	if held.leads && slices.ContainsFunc(held.Uses, func(u Use) bool { return u.Mode == Credits }) {

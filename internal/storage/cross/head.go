@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// tickEvery is how often a head looks at its time-outs, at most.
-	tickEvery = 20 * time.Millisecond
+	// ticksInPatience is how often a head looks at its time-outs, at most.
+	ticksInPatience = 5
 	// longestWait is how long a call may wait before its client is told to try again.
 	longestWait = 5 * time.Second
 	// crowdedWait takes its place while the calls that wait have half their room. So those
@@ -44,9 +44,9 @@ type Head struct {
 	reign, serial uint64
 
 	// turns has the calls that have had to wait and have not ended, and size is about their bytes. crowd is their part of the room.
-	turns       []*Turn
-	size, crowd int
-	woken       []*Turn
+	turns         []*Turn
+	size, crowd   int
+	woken, spares []*Turn
 	// waiters has the turns that have met a hold.
 	waiters  index[Turn]
 	followed []*Hold
@@ -60,6 +60,8 @@ type Head struct {
 	aborted, finished []Name
 	mail              Mail
 	chunk             []byte
+	// decision is the one that is being logged.
+	decision Decision
 	// mailings counts the calls of TakeMail.
 	mailings uint64
 }
@@ -132,7 +134,8 @@ func (h *Head) Tick() bool {
 	if h.now < h.nextTick {
 		return false
 	}
-	h.nextTick = h.now + tickEvery
+	h.nextTick = h.now + h.patience()/ticksInPatience
+	h.spares = slices.Delete(h.spares, 0, (len(h.spares)+7)/8)
 	longest := longestWait
 	if 2*h.crowd >= h.room {
 		longest = crowdedWait
@@ -164,7 +167,9 @@ func (h *Head) Busy() bool {
 
 // TakeMail returns what has been posted since the last call.
 func (h *Head) TakeMail() (mail Mail) {
-	mail, h.mail = h.mail, Mail{}
+	mail = h.mail
+	now, committed := mail.Now, mail.Committed.letters
+	h.mail = Mail{now[len(now):], Outbox{committed[len(committed):]}}
 	h.mailings++
 	return mail
 }
@@ -180,15 +185,14 @@ func (h *Head) Aborted() (holds []*Hold) {
 	return holds
 }
 
-// Finished returns the decisions that the store may forget.
-func (h *Head) Finished() (decisions []*Decision) {
+// Finished shows forget each decision that the store may.
+func (h *Head) Finished(forget func(*Decision)) {
 	for _, name := range h.finished {
 		if c := h.decisionOf.get(name); c != nil && c.isDone() {
-			decisions = append(decisions, c)
+			forget(c)
 		}
 	}
 	h.finished = h.finished[:0]
-	return decisions
 }
 
 // Waiting returns the calls that have had to wait and have not ended, and about their bytes.

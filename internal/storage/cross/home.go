@@ -18,6 +18,10 @@ type crossing struct {
 	declined []byte
 	// answer is kept by Recheck.
 	answer []byte
+
+	// A trade needs no other memory than this.
+	oneAttempt [1]attempt
+	fewBytes   [192]byte
 }
 
 // attempt is the wish for one guest's hold. A guest that gives way gets a new one, and the other guests keep theirs.
@@ -55,13 +59,18 @@ func (t *Turn) Crosses() bool { return t.crossing != nil }
 // Begin sends each guest its part of a call.
 func (h *Head) Begin(t *Turn, call *Whole) {
 	guests := call.Partitions[1:]
-	c := &crossing{label: LabelOf(call.Request, call.Partitions), attempts: make([]attempt, len(guests)), patience: h.patience()}
-	t.crossing = c
+	if t.spare == nil {
+		t.spare = new(crossing)
+	}
+	c := t.spare
+	c.label, c.patience, t.crossing = appendLabel(c.fewBytes[:0], call.Request, call.Partitions), h.patience(), c
+	c.attempts = append(c.oneAttempt[:0], make([]attempt, len(guests))...)
+	room := c.label[len(c.label):]
 	h.leaveLine(t)
 	for i := range guests {
 		a := &c.attempts[i]
-		a.turn, a.request, a.share = t, call.PartRequest(i+1), call.Share(i+1)
-		a.partition = wire.PartitionOf(a.request)
+		a.turn, a.request, a.share = t, call.appendPart(room, i+1), call.Share(i+1)
+		a.partition, room = wire.PartitionOf(a.request), a.request[len(a.request):]
 		h.charge(t, len(a.request))
 		h.ask(a)
 	}
@@ -250,17 +259,21 @@ func (h *Head) AskForRoom(t *Turn, moved [][]byte) (asked bool) {
 // moved has the values that each guest is to get.
 func (h *Head) Decide(t *Turn, moved [][]byte) *Decision {
 	c := t.crossing
-	d := &Decision{Label: c.label, Guests: make([]Guest, len(c.attempts))}
+	d := &h.decision
+	d.Label, d.Guests = c.label, d.Guests[:0]
 	for i := range c.attempts {
 		a := &c.attempts[i]
-		d.Guests[i] = Guest{a.name, a.ticket, a.partition, moved[i]}
+		d.Guests = append(d.Guests, Guest{a.name, a.ticket, a.partition, moved[i]})
 		h.dropAttempt(a, a.ticket)
 	}
 	return d
 }
 
 // Decided follows the record of a decision.
-func (h *Head) Decided(d *Decision) { h.announce(h.decisionOf.get(d.Name())) }
+func (h *Head) Decided(d *Decision) {
+	h.announce(h.decisionOf.get(d.Name()))
+	clear(d.Guests)
+}
 
 func (h *Head) announce(c *Decision) {
 	before := c.repeater

@@ -1,6 +1,7 @@
 package cross
 
 import (
+	"slices"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -125,6 +126,19 @@ func (m *Message) answer(verb Verb, body []byte) *Message {
 // chunkSize is that of the blocks from which letters are cut.
 const chunkSize = 4 << 10
 
+// appendLetter makes room for those of the next few entries too.
+func appendLetter(letters []Letter, l Letter) []Letter {
+	const few = 32
+	if len(letters) == cap(letters) {
+		letters = slices.Grow(letters, few)
+	}
+	if letters = append(letters, l); len(l.Body) > chunkSize {
+		// Later letters must not keep it in memory.
+		return slices.Clip(letters)
+	}
+	return letters
+}
+
 // send posts a message, which r repeats unless it is nil.
 func (h *Head) send(m *Message, r *repeater) {
 	const usualSize = 256
@@ -139,8 +153,8 @@ func (h *Head) send(m *Message, r *repeater) {
 		h.chunk = letter.Body[size:]
 	}
 	if m.Verb == Prepare && !m.Unheld {
-		h.mail.Now = append(h.mail.Now, letter)
+		h.mail.Now = appendLetter(h.mail.Now, letter)
 	} else {
-		h.mail.Committed.letters = append(h.mail.Committed.letters, letter)
+		h.mail.Committed.letters = appendLetter(h.mail.Committed.letters, letter)
 	}
 }

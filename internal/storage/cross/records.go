@@ -19,8 +19,10 @@ type Age int64
 type Label []byte
 
 // LabelOf returns the label of a request with these partitions.
-func LabelOf(r *wire.Request, partitions [][]byte) Label {
-	b := wire.AppendBytes(make([]byte, 0, 64), r.Name)
+func LabelOf(r *wire.Request, partitions [][]byte) Label { return appendLabel(nil, r, partitions) }
+
+func appendLabel(b []byte, r *wire.Request, partitions [][]byte) []byte {
+	b = wire.AppendBytes(b, r.Name)
 	if len(r.Name) == 0 {
 		b = append(b, r.Expiring[:]...)
 	}
@@ -52,8 +54,8 @@ func (l Label) Home() []byte {
 	return d.Bytes()
 }
 
-// Partitions returns them all.
-func (l Label) Partitions() (partitions [][]byte) {
+// Partitions appends them all.
+func (l Label) Partitions(partitions [][]byte) [][]byte {
 	for _, _, d := l.split(); d.More(); {
 		partitions = append(partitions, d.Bytes())
 	}
@@ -138,7 +140,12 @@ func (h *Hold) Changes() bool {
 
 // Settle returns all that the part writes, apart from its credits. moved is from its Commit.
 func (h *Hold) Settle(moved []byte) (prefixes [][]byte, writes []txn.Write) {
-	writes = make([]txn.Write, 0, len(h.Uses))
+	return h.SettleInto(nil, moved)
+}
+
+// SettleInto returns the writes in the place of those given.
+func (h *Hold) SettleInto(writes []txn.Write, moved []byte) (prefixes [][]byte, _ []txn.Write) {
+	writes = writes[:0]
 	_ = eachEffect(h.Effects, func(prefix, key []byte, v wire.Value) { // Decode has checked them
 		if len(key) == 0 {
 			prefixes = append(prefixes, prefix)

@@ -9,8 +9,9 @@ import (
 // Turn is a call that may have to wait for holds or for votes. The store has it
 // from Next until it calls Sleep or End, and may park it for the disk meanwhile.
 type Turn struct {
-	// Call is the store's. It is nil when the turn of an errand first comes.
-	Call any
+	// These are the store's. Until it sets HasCall, Call is nil or that of a turn which has ended.
+	Call    any
+	HasCall bool
 	// Errand is the Prepare, the Commit or the Chore that the turn is for. It is nil for a client's call.
 	Errand   *Message
 	Age      Age
@@ -28,6 +29,10 @@ type Turn struct {
 
 	// crossing is set at the home of a call over several partitions.
 	crossing *crossing
+
+	// message is the memory of Errand, and spare that of crossing.
+	message Message
+	spare   *crossing
 }
 
 // HasRoom reports whether another call may wait.
@@ -41,9 +46,29 @@ func (h *Head) NewTurn(arrived time.Time, deadline time.Duration, size int) *Tur
 }
 
 func (h *Head) newTurn(age Age, deadline time.Duration, size int) *Turn {
-	t := &Turn{Age: age, Deadline: deadline, head: h, place: len(h.turns), began: h.now}
+	t := h.takeSpare()
+	t.Age, t.Deadline, t.head, t.place, t.began = age, deadline, h, len(h.turns), h.now
 	h.turns = append(h.turns, t)
 	h.charge(t, turnSize+size)
+	return t
+}
+
+// keepSpare has a later call use the memory of a turn that has ended, which the caches still have.
+func (h *Head) keepSpare(t *Turn) {
+	if t.crossing != nil {
+		*t.crossing = crossing{}
+	}
+	*t = Turn{Call: t.Call, spare: t.spare}
+	h.spares = append(h.spares, t)
+}
+
+func (h *Head) takeSpare() *Turn {
+	n := len(h.spares)
+	if n == 0 {
+		return new(Turn)
+	}
+	t := h.spares[n-1]
+	h.spares = slices.Delete(h.spares, n-1, n)
 	return t
 }
 
@@ -106,6 +131,8 @@ func (h *Head) End(t *Turn) {
 		h.endAttempts(t.crossing)
 		h.gate.resize(1)
 	}
+	// The gate's queue still has a turn that ends there.
+	reusable := t.passage != atGate && t.size <= turnSize+mostPooled
 	h.leaveWindow(t)
 	if t.Errand != nil {
 		h.errands.take(t.Errand.Name)
@@ -113,5 +140,7 @@ func (h *Head) End(t *Turn) {
 	last := h.turns[len(h.turns)-1]
 	h.turns[t.place], last.place = last, t.place
 	h.turns, t.head = slices.Delete(h.turns, len(h.turns)-1, len(h.turns)), nil
-	h.charge(t, -t.size)
+	if h.charge(t, -t.size); reusable {
+		h.keepSpare(t)
+	}
 }

@@ -77,8 +77,8 @@ func (w *Whole) Part(part int) (ops []wire.Op, guards int) {
 	return w.part, guards
 }
 
-// PartRequest returns a part as an encoded request, in memory of its own.
-func (w *Whole) PartRequest(part int) []byte {
+// appendPart encodes a part as a request.
+func (w *Whole) appendPart(b []byte, part int) []byte {
 	ops, guards := w.Part(part)
 	w.encoded = w.encoded[:0]
 	split := 0
@@ -90,7 +90,7 @@ func (w *Whole) PartRequest(part int) []byte {
 	r := *w.Request
 	r.Spans, r.Partition, r.Guards, r.Ops = false, w.Partitions[part], w.encoded[:split], w.encoded[split:]
 	const header = 32
-	return r.Append(make([]byte, 0, header+len(r.Partition)+len(r.Name)+len(w.encoded)))
+	return r.Append(slices.Grow(b, header+len(r.Partition)+len(r.Name)+len(w.encoded)))
 }
 
 // ParsePart is Parse for a part, which has up to three times the operations that a request may. The home has checked them.

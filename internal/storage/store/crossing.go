@@ -1,13 +1,13 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
@@ -29,14 +29,18 @@ var (
 
 // crossScratch is the part of a scratch that is for holds and for calls over several partitions.
 type crossScratch struct {
-	uses            cross.Footprint
-	ahead           []*cross.Hold
-	whole           cross.Whole
-	turns           []*cross.Turn
-	calls           []Call
-	replies         [][]byte
-	joined          txn.Result
-	encoded, staged []byte
+	uses                cross.Footprint
+	ahead               []*cross.Hold
+	whole               cross.Whole
+	turns               []*cross.Turn
+	calls               []Call
+	replies, partitions [][]byte
+	joined              txn.Result
+	encoded, staged     []byte
+	// These are the record that is being logged.
+	attempt cross.Name
+	row     pendingRow
+	settled settlement
 }
 
 func (w *crossScratch) shrink() {
@@ -56,11 +60,15 @@ type keptCall struct {
 	Call
 	// request lasts as long as the turn. The call's own may lie in a client's frame, or in a fetch.
 	request []byte
+	// own is the memory of that, unless a message has it. It goes on to the next call of the turn.
+	own []byte
 }
 
 func keptBy(t *cross.Turn) *keptCall {
-	kept, _ := t.Call.(*keptCall)
-	return kept
+	if t.Call == nil {
+		t.Call = new(keptCall)
+	}
+	return t.Call.(*keptCall)
 }
 
 // crossHead returns the head's state, which it has only once it has needed any.
@@ -105,7 +113,7 @@ func (x *execution) hear() {
 func (x *execution) takeTurns(enough func() bool, reply func(*Call, []byte)) {
 	h := x.head
 	for _, held := range h.Aborted() {
-		x.log(&pendingRow{space: spaceHolds, partition: held.Partition, name: held.Name[:]})
+		x.logPending(spaceHolds, held.Partition, held.Name, nil)
 	}
 	answer := func(call *Call, outcome []byte) {
 		if call.isErrand() {
@@ -121,11 +129,13 @@ func (x *execution) takeTurns(enough func() bool, reply func(*Call, []byte)) {
 		}
 		x.calls = x.calls[:0]
 		for _, t := range x.turns {
-			if t.Call == nil {
-				request := x.requestOf(t.Errand)
-				t.Call = &keptCall{Call{Arrived: x.now.Mono, Request: request, turn: t}, request}
+			kept := keptBy(t)
+			if !t.HasCall {
+				kept.request, t.HasCall = x.requestOf(t.Errand, &kept.own), true
+				kept.Call = Call{Arrived: x.now.Mono, Request: kept.request, turn: t}
 			}
-			x.calls = append(x.calls, keptBy(t).Call)
+			prefetch.ReadSlice(kept.request)
+			x.calls = append(x.calls, kept.Call)
 		}
 		used, did := x.serve(x.scratch, x.calls, false, x.runOnLiveKeys, func() bool { full = enough(); return full }, answer)
 		for _, t := range x.turns[used:] {
@@ -142,13 +152,12 @@ func (x *execution) forgetDecisions() {
 	if x.payload == nil && !x.ticked {
 		return
 	}
-	for _, c := range x.head.Finished() {
-		x.log(&pendingRow{space: spaceDecisions, partition: c.Label.Home(), name: c.Guests[0].Name[:]})
-	}
+	x.head.Finished(func(c *cross.Decision) { x.logPending(spaceDecisions, c.Label.Home(), c.Name(), nil) })
 }
 
 func (x *execution) logPending(space rows.Space, partition []byte, name cross.Name, content []byte) {
-	x.log(&pendingRow{space, partition, name[:], content})
+	x.attempt, x.row = name, pendingRow{space, partition, x.attempt[:], content}
+	x.log(&x.row)
 }
 
 // turn returns that of the running call, which gets one if it has none and there is room.
@@ -161,7 +170,9 @@ func (x *execution) turn() (*cross.Turn, error) {
 		return nil, errBusy
 	}
 	call.turn = h.NewTurn(x.wallAt(call.Arrived), call.Deadline, len(call.Request))
-	call.turn.Call = &keptCall{request: bytes.Clone(call.Request)}
+	kept := keptBy(call.turn)
+	kept.own = append(kept.own[:0], call.Request...)
+	kept.Call, kept.request, call.turn.HasCall = Call{}, kept.own, true
 	return call.turn, nil
 }
 
@@ -333,7 +344,7 @@ func (s *Shard) resign() (waiting []Call) {
 	for _, t := range h.Resign() {
 		if kept := keptBy(t); t.Errand == nil {
 			waiting = append(waiting, kept.Call)
-		} else if kept != nil {
+		} else if t.HasCall {
 			s.Forget(&kept.Call)
 		}
 	}

@@ -106,7 +106,8 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 		record.Joint.Waited = int64(step.waited)
 	}
 	if r.label != nil {
-		record.Cause, record.Joint.Partitions = changes.Committed, r.label.Partitions()
+		w.partitions = r.label.Partitions(w.partitions[:0])
+		record.Cause, record.Joint.Partitions = changes.Committed, w.partitions
 		record.ID, record.Named = r.label.ID()
 	}
 	if len(own) > 0 {

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -16,7 +15,7 @@ import (
 // An errand is a Prepare, a Commit or the expiry of held keys, run as a call so that it can wait for the disk, for memory and for a latch.
 
 // requestOf returns an errand's. That of a Commit has the hold's credits, which are all that it reads.
-func (x *execution) requestOf(m *cross.Message) []byte {
+func (x *execution) requestOf(m *cross.Message, memory *[]byte) []byte {
 	if m.Verb != cross.Commit {
 		return m.Body
 	}
@@ -28,9 +27,9 @@ func (x *execution) requestOf(m *cross.Message) []byte {
 			}
 		}
 	}
-	const header = 16
 	request := wire.Request{Kind: wire.KindCommit, Partition: m.To, Name: m.Name[:1], Ops: x.encoded}
-	return request.Append(make([]byte, 0, header+len(m.To)+len(x.encoded)))
+	*memory = request.Append((*memory)[:0])
+	return *memory
 }
 
 // runErrand leaves an empty reply, since it answers by a message.
@@ -191,11 +190,12 @@ func (x *execution) settle(r *request, m *cross.Message) error {
 		} else if credited.Outcome.Status != wire.Applied {
 			return fmt.Errorf("a held credit is refused for reason %d", credited.Outcome.Reason)
 		}
-		record := settlement{name: m.Name[:], label: held.Label, waited: x.waited(held), Effects: Effects{Partition: r.Partition}}
-		record.Prefixes, record.Writes = held.Settle(m.Body)
-		record.notes = slices.Concat(held.Notes, credited.Notes)
+		record := &x.settled
+		record.name, record.label, record.waited, record.Partition = m.Name[:], held.Label, x.waited(held), r.Partition
+		record.Prefixes, record.Writes = held.SettleInto(record.Writes, m.Body)
+		record.notes = append(append(record.notes[:0], held.Notes...), credited.Notes...)
 		record.Writes = append(record.Writes, credited.Writes...)
-		x.log(&record)
+		x.log(record)
 		x.names += len(r.Partition) * len(record.Writes)
 		x.expireWritten(r.Partition, record.Writes)
 	}
