@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -33,9 +34,12 @@ func (h *Head) receivePrepare(m *Message) {
 
 // receiveCommit gives the errand the age zero, which is that of every Commit.
 func (h *Head) receiveCommit(m *Message) {
-	if h.Hold(m.Name, m.Ticket) == nil {
+	if held := h.Hold(m.Name, m.Ticket); held == nil {
 		h.Settled(m)
 	} else if h.errands.get(m.Name) == nil {
+		prefetch.WriteSlice(held.encoded)
+		prefetch.WriteSlice(held.Uses)
+		prefetch.WriteSlice(held.claim.marks)
 		h.startErrand(m)
 	}
 }

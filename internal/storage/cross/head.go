@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/prefetch"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -111,6 +112,36 @@ func (h *Head) Owns(ranges cluster.RangeTable) {
 
 // Time is the least shard time that the next entry may have.
 func (h *Head) Time() int64 { return h.time }
+
+// Touch asks for the memory that some messages will need, so that Receive waits for all of it at once.
+func (h *Head) Touch(messages []Message) {
+	for i := range messages {
+		switch m := &messages[i]; m.Verb {
+		case Vote:
+			h.attempts.touch(m.Name)
+			h.decisionOf.touch(m.Name)
+		case Done:
+			h.decisionOf.touch(m.Name)
+		default:
+			h.holdOf.touch(m.Name)
+			h.errands.touch(m.Name)
+			if at := len(h.spares) - 1 - i; at >= 0 {
+				prefetch.Write(h.spares[at])
+			}
+		}
+	}
+	for i := range messages {
+		switch m := &messages[i]; m.Verb {
+		case Vote:
+			prefetch.Write(h.attempts.get(m.Name))
+		case Commit:
+			prefetch.Write(h.holdOf.get(m.Name))
+		case Done:
+			prefetch.Write(h.decisionOf.get(m.Name))
+		default:
+		}
+	}
+}
 
 // Receive takes a message for a partition that the shard owns. Its bytes must never change.
 func (h *Head) Receive(m *Message) {

@@ -29,6 +29,7 @@ var (
 
 // crossScratch is the part of a scratch that is for holds and for calls over several partitions.
 type crossScratch struct {
+	messages            [16]cross.Message
 	uses                cross.Footprint
 	ahead               []*cross.Hold
 	whole               cross.Whole
@@ -93,17 +94,24 @@ func (x *execution) hear() {
 	h, state := x.crossHead(), &x.overlay.meta
 	x.advanceHead()
 	owners, closed := state.owners(int(x.env.shards.Load())), x.accessIn(state).LacksRestore() || x.inDoubt(state)
-	var m cross.Message
-	for _, encoded := range x.now.Heard {
-		if m.Decode(encoded) != nil {
-			continue
+	for few := range slices.Chunk(x.now.Heard, len(x.messages)) {
+		messages := x.messages[:0]
+		for _, encoded := range few {
+			if x.messages[len(messages)].Decode(encoded) == nil {
+				messages = messages[:len(messages)+1]
+			}
 		}
-		if owner := owners.Locate(cluster.HashOfBytes(m.To)); owner != x.id {
-			x.forward(&m, owner)
-		} else if !closed || m.Verb == cross.Prepare {
-			// A shard that has only some of its rows would deny a decision. It still tells a Prepare why it is closed.
-			h.Receive(&m)
+		h.Touch(messages)
+		for i := range messages {
+			m := &messages[i]
+			if owner := owners.Locate(cluster.HashOfBytes(m.To)); owner != x.id {
+				x.forward(m, owner)
+			} else if !closed || m.Verb == cross.Prepare {
+				// A shard that has only some of its rows would deny a decision. It still tells a Prepare why it is closed.
+				h.Receive(m)
+			}
 		}
+		clear(messages)
 	}
 	x.ticked = !closed && h.Tick()
 	x.header.time = max(x.header.time, ids.Millis(h.Time()))
@@ -126,6 +134,9 @@ func (x *execution) takeTurns(enough func() bool, reply func(*Call, []byte)) {
 	for work := 0; !full && work < x.env.slice; {
 		if x.turns = h.Next(x.turns); len(x.turns) == 0 {
 			break
+		}
+		for _, t := range x.turns {
+			prefetch.Write(keptBy(t))
 		}
 		x.calls = x.calls[:0]
 		for _, t := range x.turns {
