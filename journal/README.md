@@ -86,6 +86,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [failure-detector](failure-detector.md) | Fast eviction against false evictions |
 | [slow-nodes](slow-nodes.md) | Nodes that are slow but alive |
 | [floods](floods.md) | A weak node in a flood, against a faulty one |
+| [full-cores](full-cores.md) | Machines that their load fills, and `catena wait` among thousands of nodes |
 | [failover](failover.md) | Where a failover's time goes |
 | [quick-return](quick-return.md) | A node's quick return, and quick copies |
 | [stand-ins](stand-ins.md) | Stand-ins against riding out a stall |

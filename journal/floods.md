@@ -55,8 +55,24 @@ The disk above is now replaced within a second in the model, as is one with sync
 
 One run as in the table's last row (40 Mbit/s, 1 GB): the loads ended after 39 s, and no node was called slow or down. The weak node's round trips took up to 2.2 s.
 
+## What the calls tell
+
+Those rules left two opposite faults: a weak disk was replaced in a small flood, and a link that failed as its load rose was kept for an hour. On [real machines](full-cores.md) nodes also fell behind in the middle of a load that they had proven.
+
+| Option | Verdict |
+|---|---|
+| Tell a queue from a delay by the bytes under way, or in each sync | Both hold the rate times the wait. Not built |
+| Tell them by how evenly the bytes arrive | Tunnels and shared cores make a full link uneven too. Not built |
+| Replace the node once, and see whether it gets well | That is the copy which we want to spare it. Not built |
+| Do not tell them apart, and ask who waits | **Chosen** |
+
+Nodes now report their calls. While most nodes take in over 3 MiB a second, the bytes written for each call excuse the time that they would need at 2 MiB a second: a stall of that length, a pause of half, and lasting waits of a quarter.
+That time was 1.5 s in a bulk load and about 50 ms with a save for every trade. Kestrel's figures give under 2 ms. The rule needs no history, so it also holds under a new leader. The price is that a faulty node slows a bulk load until its end.
+
+And a link's easy load now grows with the calls, up to threefold. More than that at once is an overload.
+
 ## What remains
 
-A disk that is far slower than its peers' at under 48 MiB a second is replaced, even if that load is the cause. A link that fails just as its load rises cannot be told from a full one.
-A network that is too weak for the first real load of a new cluster keeps its places for an hour. Nothing but time tells that from a bulk load.
-A flood that rises slowly, or begins under a leader that never saw the node calm, can still have a weak node replaced.
+Both faults remain where bytes rise beside as many calls as before. A disk that is far slower than its peers' at under 48 MiB a second is then replaced, even if that load is the cause, and a link that fails just then cannot be told from a full one.
+A network that is too weak for the first real load of a new cluster keeps its places for an hour.
+A flood beside many calls that rises slowly, or begins under a leader that never saw the node calm, can still have a weak node replaced. So can a sudden doubling of the calls that fills one link.
