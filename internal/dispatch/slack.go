@@ -60,11 +60,18 @@ func (n *link) slack() time.Duration {
 	return (late / delaysPerSlack).Truncate(time.Millisecond)
 }
 
-// tellSlack adds a frame to the write in the making, if the slack has changed.
+// tellSlack adds a frame to the write in the making, if the slack has changed. With slack, the next write can acknowledge this one's answers.
 func (n *link) tellSlack() {
 	w, slack := &n.writer, n.slack()
-	if time.Duration(w.slack.Load()) == slack {
+	if slack > 0 {
+		transport.DelayAck(w.conn)
+	}
+	told := time.Duration(w.slack.Load())
+	if slack == told {
 		return
+	}
+	if slack == 0 || told == 0 {
+		transport.SetPatient(w.conn, slack > 0)
 	}
 	w.slack.Store(int64(slack))
 	start := len(w.buffer)

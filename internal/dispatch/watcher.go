@@ -104,7 +104,8 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		prefetch.Write(l)
 	}
 	var trouble worry
-	calls := 0
+	var calls int
+	var slack time.Duration
 	for _, l := range lanes {
 		report := l.tick(now, thorough)
 		if report.dropped {
@@ -119,6 +120,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		}
 		if report.link != nil {
 			report.link.dropIfSilent(report.inFlight, now)
+			slack += time.Duration(report.link.writer.slack.Load())
 		}
 		if len(report.overdue) > 0 {
 			w.endOverdue(report.overdue, l.explain(report.link), now)
@@ -132,6 +134,8 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		}
 	}
 	w.calls.Store(int64(calls))
+	// Calls that are all late need no finer clock.
+	w.restUntil.Store(max(w.restUntil.Load(), int64(now+slack/time.Duration(max(len(busy), 1)))))
 	w.owner.poller.consider(&trouble, now)
 	w.tickBy(due, w.owner.now())
 	return busy

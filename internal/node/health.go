@@ -108,6 +108,7 @@ func (n *node) watch(ctx context.Context) {
 		n.mesh.SetUnheard(n.agent.Unheard())
 		n.rounds.Relieve()
 		n.mesh.Tick()
+		n.rounds.SetDelay(n.mesh.Delay())
 		if elapsed%cluster.Tick == 0 {
 			n.replicas.Tick()
 		}

@@ -16,6 +16,9 @@ const (
 	seatedPeriodFrom = 1.4
 	// busyPeriod is the least for a busy node, whose steps and syncs gain from a clock however few streams it has (journal/two-rounds.md).
 	busyPeriod = 600 * time.Microsecond
+	// Behind a queue in the network, the period is half of what that adds to a round trip, up to latePeriod.
+	// The rounds of a link's two ends add about one period themselves, which so cannot keep itself up.
+	latePeriod = 10 * time.Millisecond
 	// A shorter period would gather too little to pay for the clock.
 	shortestPeriod = 150 * time.Microsecond
 	// fullPeriodWeight is that of the calls in progress from which the period is full, and busyPeriodWeight the same for busyPeriod.
@@ -39,6 +42,7 @@ type pace struct {
 	inUse        float64
 	at           time.Time
 	weight       float64
+	delay        time.Duration
 }
 
 // next takes the weight of the calls that have been in progress since the last round. It
@@ -52,6 +56,7 @@ func (p *pace) next(now time.Time, weight, streams int) time.Duration {
 	if p.seats > 1 && p.inUse >= seatedPeriodFrom {
 		full = min(full, seatedPeriod)
 	}
+	full = max(full, min(p.delay/2-longestPeriod, latePeriod))
 	period := time.Duration(float64(full) * min(p.weight/fullPeriodWeight, 1))
 	if p.busy {
 		period = max(period, time.Duration(float64(busyPeriod)*min(p.weight/busyPeriodWeight, 1)))

@@ -126,6 +126,13 @@ func (p *Pool) AddCalls(weight int) {
 	}
 }
 
+// SetDelay says by how much round trips to other nodes are longer than they can be.
+func (p *Pool) SetDelay(delay time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pace.delay = delay
+}
+
 // Rounds counts those that have begun.
 func (p *Pool) Rounds() uint64 { return p.counted.Load() }
 
@@ -232,7 +239,7 @@ func (p *Pool) beginLocked(now time.Time) {
 	p.routeLocked()
 	period, tick := p.period, p.period
 	if p.seated > 0 {
-		tick = standbyAfter
+		tick = max(standbyAfter, mostPeriods*period)
 	}
 	p.mayLook = false
 	p.mu.Unlock()

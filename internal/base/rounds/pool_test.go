@@ -232,6 +232,12 @@ func TestOnlyManyCallsOnManyStreamsAreClocked(t *testing.T) {
 	if p.inUse = 1.7; after(1000*CallWeight, 1000) != seatedPeriod || after(1000*CallWeight, 4) != busyPeriod {
 		t.Error("several seats must shorten the longest period, and no other")
 	}
+	for delay, want := range map[time.Duration]time.Duration{3 * longestPeriod: seatedPeriod, 10 * longestPeriod: 4 * longestPeriod, time.Hour: latePeriod} {
+		if p.delay = delay; after(1000*CallWeight, 1000) != want || after(0, 1000) != 0 {
+			t.Errorf("with a delay of %v the period must be %v, unless no call is in progress", delay, want)
+		}
+	}
+	p.delay = 0
 	after(10000, 1000)
 	if period := p.next(now.Add(time.Second), CallWeight, 1000); period != 0 {
 		t.Errorf("after an idle second the period for a lone call is %v", period)

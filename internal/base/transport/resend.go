@@ -11,6 +11,21 @@ import (
 // failure may take to find. Kernels refuse less than two of their ticks, of which the longest are 10 ms.
 const resendAfter = 20 * time.Millisecond
 
+// patientResendAfter leaves an acknowledgement the system's usual 40 ms to find a packet.
+const patientResendAfter = 50 * time.Millisecond
+
+// tuneStream shortens TCP's own waits, where the system allows it. A stream works without.
+func tuneStream(conn net.Conn) { setResend(conn, resendAfter) }
+
+// SetPatient lengthens those waits again, or ends that. The other end should do the same.
+func SetPatient(conn net.Conn, patient bool) {
+	if patient {
+		setResend(conn, patientResendAfter)
+	} else {
+		tuneStream(conn)
+	}
+}
+
 // Packets counts what a connection has sent.
 type Packets struct {
 	// Lost counts those that were sent again, and then did not arrive twice. It can fall.

@@ -11,12 +11,9 @@ import (
 // packets in flight for 200 ms, however small they are. A stream sends one in each round.
 const congestionControl = "cubic"
 
-// tuneStream shortens TCP's own waits, where the system allows it. A stream works without.
-func tuneStream(conn net.Conn) {
-	control(conn, func(fd int) {
-		// The other end does the same, which also makes it acknowledge sooner. Kernels before 6.15 lack the option.
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(resendAfter.Microseconds()))
-	})
+// setResend also bounds how long an acknowledgement waits. Kernels before 6.15 lack the option.
+func setResend(conn net.Conn, after time.Duration) {
+	setOption(conn, unix.TCP_RTO_MIN_US, int(after.Microseconds()))
 }
 
 // shareFairly is for every connection, since one with BBR can starve the others on its path.
@@ -41,4 +38,14 @@ func CountPackets(conn net.Conn) (p Packets) {
 		}
 	})
 	return p
+}
+
+// DelayAck lets the acknowledgement of the next bytes wait for a write. TCP forgets that once one has waited in vain.
+func DelayAck(conn net.Conn) { setOption(conn, unix.TCP_QUICKACK, 0) }
+
+// Ack sends an acknowledgement that waits, and ends DelayAck.
+func Ack(conn net.Conn) { setOption(conn, unix.TCP_QUICKACK, 1) }
+
+func setOption(conn net.Conn, option, value int) {
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, option, value) })
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func tuneStream(net.Conn) {}
+func setResend(net.Conn, time.Duration) {}
 
 func shareFairly(net.Conn) {}
 
@@ -15,3 +15,9 @@ func queueing(net.Conn) time.Duration { return 0 }
 
 // CountPackets returns zeros where the system does not tell.
 func CountPackets(net.Conn) Packets { return Packets{} }
+
+// DelayAck does nothing here.
+func DelayAck(net.Conn) {}
+
+// Ack does nothing here.
+func Ack(net.Conn) {}

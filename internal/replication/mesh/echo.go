@@ -46,6 +46,8 @@ type quality struct {
 	// last is the peer's latest echo, which came at heardAt. Times are on the mesh's clock.
 	last          echo
 	heardAt, trip time.Duration
+	// quickest is the shortest trip on the present stream.
+	quickest time.Duration
 
 	// conn is the outgoing stream, and counted what it had sent at the last echo.
 	conn       net.Conn
@@ -60,7 +62,7 @@ func (m *Mesh) clock() time.Duration { return time.Since(m.began) }
 func (q *quality) setStream(conn net.Conn) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.conn, q.counted = conn, transport.Packets{}
+	q.conn, q.counted, q.quickest = conn, transport.Packets{}, 0
 }
 
 func (q *quality) lossLocked() float64 { return max(q.lost, 0) / max(q.sent, lossMemory) }

@@ -73,6 +73,7 @@ type Mesh struct {
 	ctx    context.Context
 	began  time.Time
 	writes atomic.Uint64
+	delay  atomic.Int64
 
 	// links is replaced as a whole, under mu, so that Send takes no lock.
 	links atomic.Pointer[map[cluster.Peer]*link]
@@ -175,6 +176,7 @@ func (m *Mesh) Tick() {
 		}
 	}
 	m.mu.Unlock()
+	m.followDelay()
 	if changed {
 		m.CutChanged()
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 
 // bundler lets the answers to a client share a packet, while that client says that it has slack (journal/sparse-streams.md).
 type bundler struct {
-	// sender is nil for a client that has no connection.
+	// These two are nil for a client that has no connection.
+	conn   net.Conn
 	sender *transport.Sender
 	slack  atomic.Int64
 	// timer is made before slack is first set. It has kept answers written.
@@ -27,7 +29,9 @@ func (b *bundler) hear(body []byte) {
 		b.timer = time.AfterFunc(wire.MostSlack, b.release)
 	}
 	millis := min(new(wire.NewDecoder(body)).Uvarint(), uint64(wire.MostSlack.Milliseconds()))
-	b.slack.Store(int64(millis) * int64(time.Millisecond))
+	if was := b.slack.Swap(int64(millis) * int64(time.Millisecond)); (was > 0) != (millis > 0) {
+		transport.SetPatient(b.conn, millis > 0)
+	}
 }
 
 // queued follows each SendLater of answers. It has them written now if no more are to come, and else within the slack.
@@ -45,4 +49,6 @@ func (b *bundler) queued(answers int, more bool) {
 func (b *bundler) release() {
 	b.kept.Store(0)
 	b.sender.Wake()
+	// The next bundle can acknowledge its own calls.
+	transport.DelayAck(b.conn)
 }

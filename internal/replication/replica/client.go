@@ -143,7 +143,8 @@ func (c *client) serve() {
 		defer c.set.oldClients.add(c.conn, -1)
 	}
 	sender := c.set.newSender()
-	c.sender, c.bundler.sender, c.hangUp = sender, sender, hangUp
+	c.sender, c.hangUp = sender, hangUp
+	c.bundler.conn, c.bundler.sender = c.conn, sender
 	c.Heard(time.Now())
 	inlet := transport.NewInlet(c.set.Rounds, c.conn, c)
 	go func() {
