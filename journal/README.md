@@ -92,6 +92,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [stand-ins](stand-ins.md) | Stand-ins against riding out a stall |
 | [stalled-databases](stalled-databases.md) | A stalled database must not stop a shard |
 | [starved-leader](starved-leader.md) | A failover when the leader has no CPU |
+| [large-failover](large-failover.md) | Why clients waited twice as long as the service took |
 | [two-racks](two-racks.md) | Why a chain needs two racks |
 | [names](names.md) | Clones, and who holds a name |
 | [damaged-files](damaged-files.md) | What proves a loss |
