@@ -19,6 +19,8 @@ func (*memory) Racks() int                             { return 0 }
 func (*memory) Addresses() cluster.Addresses           { return nil }
 func (*memory) StoreAddresses(cluster.Addresses) error { return nil }
 func (*memory) StoreRacks(int) error                   { return nil }
+func (*memory) Count() int                             { return 0 }
+func (*memory) StoreCount(int) error                   { return nil }
 func (*memory) Origins() cluster.Origins               { return nil }
 func (*memory) Joined() cluster.Generation             { return 0 }
 

@@ -45,6 +45,14 @@ type Map struct {
 	moved RangeTable
 }
 
+// Count returns the Config.Count of its shards.
+func (m *Map) Count() int {
+	if len(m.Shards) == 0 {
+		return 0
+	}
+	return m.Shards[0].Count
+}
+
 // Owners returns where partitions were last known to be.
 func (m *Map) Owners() Owners { return Owners{m.Settings.Shards, m.moved} }
 

@@ -33,8 +33,9 @@ type Registration struct {
 	AsideFiles []AsideFile `json:",omitempty"`
 	// ShardCounts is set if the binding has no settings.
 	ShardCounts ShardCounts `json:",omitzero"`
-	// Racks is how many the cluster had in the last map that the folder knows of.
+	// Racks is how many the cluster had in the last map that the folder knows of, and Count is that map's.
 	Racks   int
+	Count   int     `json:",omitzero"`
 	Origins Origins `json:",omitempty"`
 	// Joined is the generation of the folder's first binding. It is zero in a folder from before that was stored.
 	Joined Generation `json:",omitzero"`

@@ -16,6 +16,7 @@ type disk struct {
 	joined   cluster.Generation
 	memos    []cluster.Memo
 	racks    int
+	count    int
 	origins  cluster.Origins
 	removals cluster.Removals
 	copies   []*shardCopy

@@ -36,7 +36,7 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 
 // rememberMap is left out of drills, whose service never loses its state.
 func (d *disk) rememberMap(m *cluster.Map) {
-	d.racks = cluster.CountRacks(maps.Values(m.Nodes), d.racks)
+	d.racks, d.count = cluster.CountRacks(maps.Values(m.Nodes), d.racks), m.Count()
 	d.removals, _ = d.removals.After(m)
 }
 

@@ -158,7 +158,8 @@ func (a *Agent) registration() cluster.Registration {
 		r.AsideFiles = a.options.AsideFiles()
 	}
 	if memory := a.options.Memory; memory != nil {
-		r.Racks, r.Removals, r.Origins, r.Joined = memory.Racks(), memory.Removals(), memory.Origins(), memory.Joined()
+		r.Racks, r.Count = memory.Racks(), memory.Count()
+		r.Removals, r.Origins, r.Joined = memory.Removals(), memory.Origins(), memory.Joined()
 	}
 	r.Knows, r.Levels = release.Highest, a.levels()
 	if m := a.Map(); m != nil {

@@ -13,6 +13,8 @@ import (
 type Memory interface {
 	Racks() int
 	StoreRacks(int) error
+	Count() int
+	StoreCount(int) error
 	Removals() cluster.Removals
 	StoreRemovals(cluster.Removals) error
 	Addresses() cluster.Addresses
@@ -32,7 +34,7 @@ func (a *Agent) remember(ctx context.Context) {
 			continue
 		}
 		if err := store(a.options.Memory, m); err != nil {
-			a.options.Logger.Warn("the cluster's racks, addresses and removed nodes are not stored yet", "error", err)
+			a.options.Logger.Warn("the cluster's racks, shards, addresses and removed nodes are not stored yet", "error", err)
 			continue
 		}
 		stored = m
@@ -42,6 +44,11 @@ func (a *Agent) remember(ctx context.Context) {
 func store(memory Memory, m *cluster.Map) error {
 	if racks := cluster.CountRacks(maps.Values(m.Nodes), memory.Racks()); racks != memory.Racks() {
 		if err := memory.StoreRacks(racks); err != nil {
+			return err
+		}
+	}
+	if count := m.Count(); count != memory.Count() {
+		if err := memory.StoreCount(count); err != nil {
 			return err
 		}
 	}

@@ -102,6 +102,7 @@ func (r *ShardRecord) doubtRanges() {
 func (p *Planner) countShown(callers []caller) int {
 	count := p.state.Shard(0).Config.Count
 	for _, c := range callers {
+		count = max(count, c.Count)
 		if len(c.Recalled) > p.settings.Shards && c.Binding.Settings.Shards == p.settings.Shards {
 			count = max(count, len(c.Recalled))
 		}

@@ -30,8 +30,9 @@ type identity struct {
 	Levels release.Levels `json:"levels,omitzero"`
 	// Joined is the generation of the first binding.
 	Joined cluster.Generation `json:"joined,omitzero"`
-	// Racks is how many the cluster had in the last map.
+	// Racks is how many the cluster had in the last map, and Count is that map's.
 	Racks     int               `json:"racks,omitzero"`
+	Count     int               `json:"count,omitzero"`
 	Origins   cluster.Origins   `json:"origins,omitempty"`
 	Removals  cluster.Removals  `json:"removals,omitzero"`
 	Addresses cluster.Addresses `json:"addresses,omitempty"`

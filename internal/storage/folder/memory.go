@@ -12,6 +12,14 @@ func (f *Folder) StoreRacks(racks int) error {
 	return f.change(func(id *identity) { id.Racks = racks })
 }
 
+// Count returns what StoreCount last stored, or zero.
+func (f *Folder) Count() int { return f.stored.Load().Count }
+
+// StoreCount notes the number of shards, as cluster.Config has it.
+func (f *Folder) StoreCount(count int) error {
+	return f.change(func(id *identity) { id.Count = count })
+}
+
 // Removed reports whether StoreRemoved was ever called.
 func (f *Folder) Removed() bool { return f.stored.Load().Removed }
 
