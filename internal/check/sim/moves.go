@@ -218,7 +218,9 @@ func (w *world) checkOwners() {
 	for _, p := range w.partitions {
 		owners := slices.DeleteFunc(slices.Clone(w.shards), func(s *shard) bool {
 			doubted := s.config.Doubt != 0 && s.config.Doubt != s.newest().surveyed
-			return doubted || !w.owns(s, s.newest(), cluster.HashOfBytes(p))
+			// A shard that a rebuild has not heard of comes back only with another rebuild, and so in doubt.
+			forgotten := s.config.Count == 0 && int(s.id) >= w.cluster.Shards
+			return doubted || forgotten || !w.owns(s, s.newest(), cluster.HashOfBytes(p))
 		})
 		if len(owners) > 1 {
 			w.failf("shards %d and %d both own %s", owners[0].id, owners[1].id, p)
