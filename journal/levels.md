@@ -54,6 +54,8 @@ The same script at ac9a6901, alone on 32 cores and on a disk. No call failed, an
 
 The part `kills` kept every promise in 327,487 calls.
 
+A later run with TLS on crowded cores had one wait of 1.7 s, which was not traced. At 2e6ab068, alone on 32 cores and in memory, the longest waits of three such runs were 40, 33 and 195 ms, the last while the host stole a quarter of the CPU. On three shared cores one had 428 ms, when the median was over 100 too.
+
 ### Calls that failed on starved cores
 
 One run of `upgrade.sh tls` on three crowded cores failed 106 calls, and did not record why. No wait passed 1.9 s, so none ran out of its 10. Its logs have nodes turning calls away for overload, three of them within the worst second, as a rack returned. A client then sheds the calls that it has queued.
