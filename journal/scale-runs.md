@@ -247,3 +247,5 @@ The run on 500 machines left two questions that one machine cannot answer, since
 and what a client waits for once its chains are open again. Half of those machines, with little data, are enough to show both. They are profiled this time, and their sockets are sampled.
 
 Two smaller questions follow from it, and 48 such machines can answer them: which way of sharing packets pays where a packet is dear, and whether a bulk load still evicts nodes whose hosts steal their cores.
+
+Kestrel's 120 machines have three questions left, each of which failed or was cut short only at that size: a whole upgrade from 0.5.0 at the peak, a bulk load with no eviction, and the growth to 900 shards with all the data.
