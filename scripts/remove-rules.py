@@ -48,7 +48,7 @@ RULES = {
     "home-waits": ignores_holds("r.Spans"),
     "queued-read-waits": ignores_holds("!v.call.isErrand() && !r.Spans && r.Queued"),
     "member-turns-read-away": (STORE + "pending.go", "!s.pending.MayHold(r.Partition)", "true"),
-    "expiry-waits": (STORE + "expiry.go", " || x.isHeld(partition, key)", ""),
+    "expiry-waits": (STORE + "expiry.go", " || x.isHeld(r.Partition, key)", ""),
     "own-write-waits": (STORE + "execute.go", "if x.newestPending().Clashes(", "if false && x.newestPending().Clashes("),
     "decision-checks-id": rechecks_not("case verdict != nil"),
     "decision-checks-freeze": rechecks_not("case x.overlay.meta.origin.Frozen"),
