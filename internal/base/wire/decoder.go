@@ -82,7 +82,14 @@ func (d *Decoder) Fixed(n uint64) []byte {
 }
 
 // Bytes reads what AppendBytes wrote.
-func (d *Decoder) Bytes() []byte { return d.Fixed(d.Uvarint()) }
+func (d *Decoder) Bytes() []byte {
+	if rest := d.buf[d.at:]; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		d.at += end
+		return rest[1:end:end]
+	}
+	return d.Fixed(d.Uvarint())
+}
 
 // Unread returns all that is left, without reading it.
 func (d *Decoder) Unread() []byte { return d.buf[d.at:] }

@@ -89,14 +89,15 @@ func (s *shelf) unload(load func([]byte) error) {
 
 // LoadHold adds an encoded hold.
 func (r *Roll) LoadHold(encoded []byte) error {
-	h := &r.hold
+	h, name := &r.hold, decodeName(new(wire.NewDecoder(encoded)))
+	r.holds.items.touch(name)
 	if !r.holds.takes(encoded) || !h.parse(r.holds.stage(encoded)) || h.Uses.ranged() {
-		r.EndHold(decodeName(new(wire.NewDecoder(encoded))))
+		r.EndHold(name)
 		return r.table.LoadHold(encoded)
 	}
-	r.EndHold(h.Name)
+	r.EndHold(name)
 	item := shelved{age: h.Age, room: uint32(h.Room), group: groupOf(h.Partition)}
-	r.holds.put(h.Name, item, len(encoded))
+	r.holds.put(name, item, len(encoded))
 	r.room += h.Room
 	r.groups[item.group]++
 	return nil
