@@ -8,7 +8,6 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/storage/store/feed"
 )
 
 // Consumers of the change feed read a store by themselves. A replica's steps only confirm its state for them.
@@ -81,29 +80,4 @@ func (r *replica) answerConsumers() {
 			r.reads.consumers = append(r.reads.consumers, c)
 		}
 	}
-}
-
-func (s *Set) hasFeeds() bool {
-	for shard := range s.all() {
-		if db := s.Store(shard); db != nil && db.FeedReach() != (changes.Reach{}) {
-			return true
-		}
-	}
-	return false
-}
-
-// room returns the least that the members' limits show for one chain.
-func (ls *limits) room(members []cluster.Member) (least feed.Room) {
-	all := ls.all()
-	for i := 0; i < len(members) && len(all) > 0; i++ {
-		l, limited := all[members[i].Peer]
-		bytes := int64(l.window()) * windowsInRoom
-		if l.state >= cluster.DiskFull {
-			bytes = 0
-		}
-		if limited && (!least.Scarce || bytes < least.Bytes) {
-			least = feed.Room{Scarce: true, Bytes: bytes}
-		}
-	}
-	return least
 }

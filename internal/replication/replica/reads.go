@@ -116,9 +116,7 @@ func (r *replica) confirmReads() {
 		return
 	}
 	round := readRound{number: r.chain.Confirm(), calls: len(rs.confirming) - calls, buffers: len(rs.buffers) - buffers}
-	for i := calls; i < len(rs.confirming); i++ {
-		round.bytes += len(rs.confirming[i].Request)
-	}
+	round.bytes = requestBytes(rs.confirming[calls:])
 	if rs.rounds = append(rs.rounds, round); len(rs.rounds) == 1 {
 		rs.began = r.now
 	}

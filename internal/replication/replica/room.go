@@ -10,9 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/feed"
 )
 
 // A head must stop before any member's disk is full. So a node that is short of
@@ -253,4 +255,29 @@ func fitsFromLog(d *cluster.Disk, gap cluster.Span, batch bulk.Batch, ownSize fu
 	}
 	// Either estimate may be far too high: the entries may be smaller further on, and the source may have more dead data.
 	return d.Takes(bytes) && (d.Takes(bytes/got*missing) || d.Takes(batch.CopySize-ownSize()))
+}
+
+func (s *Set) hasFeeds() bool {
+	for shard := range s.all() {
+		if db := s.Store(shard); db != nil && db.FeedReach() != (changes.Reach{}) {
+			return true
+		}
+	}
+	return false
+}
+
+// room returns the least that the members' limits show for one chain.
+func (ls *limits) room(members []cluster.Member) (least feed.Room) {
+	all := ls.all()
+	for i := 0; i < len(members) && len(all) > 0; i++ {
+		l, limited := all[members[i].Peer]
+		bytes := int64(l.window()) * windowsInRoom
+		if l.state >= cluster.DiskFull {
+			bytes = 0
+		}
+		if limited && (!least.Scarce || bytes < least.Bytes) {
+			least = feed.Room{Scarce: true, Bytes: bytes}
+		}
+	}
+	return least
 }

@@ -43,6 +43,18 @@ type backing interface {
 // scanner visits the pairs from start up to end in order, until visit returns false or an error.
 type scanner func(start, end []byte, visit func(key, value []byte) (more bool, err error)) error
 
+// paced has spend told the size of each pair, before that is visited.
+func (scan scanner) paced(spend func(bytes int) error) scanner {
+	return func(start, end []byte, visit func(key, value []byte) (bool, error)) error {
+		return scan(start, end, func(key, value []byte) (bool, error) {
+			if err := spend(len(key) + len(value)); err != nil {
+				return false, err
+			}
+			return visit(key, value)
+		})
+	}
+}
+
 // reader is as a disk.Reader.
 type reader interface {
 	Get(key []byte) ([]byte, error)
@@ -151,4 +163,8 @@ type diskBatch struct{ *disk.Batch }
 
 func (b diskBatch) writeRows(prefixes [][]byte, write func(rowWriter) error) error {
 	return b.WriteRows(prefixes, func(out *disk.RowWriter) error { return write(out) })
+}
+
+func (b diskBatch) writeApart(size int64, fill func(set func(key, value []byte) error) error) error {
+	return b.WriteApart(size, func(f *disk.ApartFile) error { return fill(f.Set) })
 }

@@ -39,7 +39,7 @@ type Outline struct {
 // Outline describes the applied state.
 func (s *Shard) Outline() Outline {
 	m := &s.applied
-	return Outline{Summary{m.position, m.version, m.horizon.Edge, m.time}, s.Access(), m.origin.Switches, m.owners(int(s.env.shards.Load())), s.pending.Append(nil)}
+	return Outline{Summary{m.position, m.version, m.horizon.Edge, m.time}, s.Access(), m.origin.Switches, s.ownersIn(m), s.pending.Append(nil)}
 }
 
 // Capture is a shard's state at one position, kept on disk until Discard. It

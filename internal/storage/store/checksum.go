@@ -86,12 +86,9 @@ func (d *database) digest(ctx context.Context, content scanner, m *meta) (wire.D
 	var (
 		sum  txn.Sum
 		item []byte
-		pace = d.backing.checksumPace(ctx)
 	)
+	content = content.paced(d.backing.checksumPace(ctx))
 	err := content([]byte{0}, contentEnd, func(key, value []byte) (bool, error) {
-		if err := pace(len(key) + len(value)); err != nil {
-			return false, err
-		}
 		if space := rows.Space(key[0]); space != spaceStray && space != spaceTimely {
 			item = append(wire.AppendBytes(item[:0], key), value...)
 			sum.Add(item)
@@ -104,7 +101,7 @@ func (d *database) digest(ctx context.Context, content scanner, m *meta) (wire.D
 		})
 	})
 	if err == nil && m.feed.Used() {
-		err = feed.Digest(content, m.feed.Floors.Records, pace, sum.Add)
+		err = feed.Digest(content, m.feed.Floors.Records, sum.Add)
 	}
 	return sum.Digest(), err
 }

@@ -93,7 +93,7 @@ func (x *execution) hear() {
 	}
 	h, state := x.crossHead(), &x.overlay.meta
 	x.advanceHead()
-	owners, closed := state.owners(int(x.env.shards.Load())), x.accessIn(state).LacksRestore() || x.inDoubt(state)
+	owners, closed := x.ownersIn(state), x.accessIn(state).LacksRestore() || x.inDoubt(state)
 	for few := range slices.Chunk(x.now.Heard, len(x.messages)) {
 		messages := x.messages[:0]
 		for _, encoded := range few {

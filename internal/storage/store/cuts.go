@@ -14,7 +14,6 @@ import (
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/owned"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/disk"
 )
 
@@ -255,7 +254,7 @@ func (k *KeptCut) Scan(ctx context.Context, founders int, from Cursor, visit fun
 		if m.shard != k.Shard || m.position != k.Position {
 			return corrupt("the position of a checkpoint")
 		}
-		return m.scanRows(paced(content, job), founders, Selection{}, from, visit)
+		return m.scanRows(content.paced(job.Spend), founders, Selection{}, from, visit)
 	})
 	if err != nil && ctx.Err() == nil {
 		k.fail(err)
@@ -271,16 +270,5 @@ func (k *KeptCut) fail(err error) {
 	if k.db != nil && k.db.enter() {
 		defer k.db.leave()
 		k.db.failCopy(err)
-	}
-}
-
-func paced(content scanner, job *background.Job) scanner {
-	return func(start, end []byte, visit func(key, value []byte) (bool, error)) error {
-		return content(start, end, func(key, value []byte) (bool, error) {
-			if err := job.Spend(len(key) + len(value)); err != nil {
-				return false, err
-			}
-			return visit(key, value)
-		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/rows"
 	"example.com/catena/internal/storage/txn"
 )
@@ -44,12 +45,10 @@ func (e *Expiry) append(payload []byte) []byte {
 }
 
 func (e *Expiry) decode(body *wire.Decoder) {
-	if e.Partition = body.Bytes(); len(e.Partition) == 0 || len(e.Partition) > wire.MaxPartition {
-		body.Fail()
-	}
+	e.Partition = cross.DecodePartition(body)
 	for body.More() {
 		key := body.Bytes()
-		if e.Keys = append(e.Keys, key); len(key) == 0 || len(key) > wire.MaxKey {
+		if e.Keys = append(e.Keys, key); !isName(key, wire.MaxKey) {
 			body.Fail()
 		}
 	}

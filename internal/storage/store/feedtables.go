@@ -7,7 +7,6 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/feed"
-	"example.com/catena/internal/storage/store/pairs"
 )
 
 // writeFeed adds a generation's records to its flush, and the large values that its rows no longer have.
@@ -17,14 +16,6 @@ func (w *flushWriter) writeFeed(b batch, g *generation) error {
 		g.tail.Values(g.feed, floors.Values, w.packs.Keep)
 	}
 	return g.tail.Tables(g.feed, floors.Records, b.FileRoom(), b.writeApart)
-}
-
-func (b diskBatch) writeApart(size int64, fill func(set func(key, value []byte) error) error) error {
-	return b.WriteApart(size, func(f *disk.ApartFile) error { return fill(f.Set) })
-}
-
-func (b *mapBatch) writeApart(_ int64, fill func(set func(key, value []byte) error) error) error {
-	return fill(b.Set)
 }
 
 // feedStored takes the feed's state on disk, at a start and after each flush. Only a task may call it then.
@@ -102,17 +93,4 @@ func (d *database) changeFeedTables(state *feed.State) (changed bool, _ error) {
 			return feed.Join(feedDatabase{d}.Scan, tables[from:to], set)
 		})
 	})
-}
-
-// noteFeedMarks takes each block on a medium as a table.
-func (d *database) noteFeedMarks(content pairs.Map) error {
-	var marks []feed.Mark
-	for key, value := range content.Range([]byte{feed.Space}, feed.End) {
-		m, err := feed.MarkOf(key, int64(len(value)))
-		if marks = append(marks, m); err != nil {
-			return err
-		}
-	}
-	d.tail.SetMarks(marks)
-	return nil
 }

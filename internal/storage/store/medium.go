@@ -174,3 +174,20 @@ func (b *mapBatch) writeRows(prefixes [][]byte, write func(rowWriter) error) err
 	}
 	return write(b)
 }
+
+func (b *mapBatch) writeApart(_ int64, fill func(set func(key, value []byte) error) error) error {
+	return fill(b.Set)
+}
+
+// noteFeedMarks takes each block on a medium as a table.
+func (d *database) noteFeedMarks(content pairs.Map) error {
+	var marks []feed.Mark
+	for key, value := range content.Range([]byte{feed.Space}, feed.End) {
+		m, err := feed.MarkOf(key, int64(len(value)))
+		if marks = append(marks, m); err != nil {
+			return err
+		}
+	}
+	d.tail.SetMarks(marks)
+	return nil
+}

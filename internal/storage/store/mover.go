@@ -210,7 +210,7 @@ func (x *execution) logMove(m move.Message) {
 	}
 }
 
-func (x *execution) owners() cluster.Owners { return x.overlay.meta.owners(int(x.env.shards.Load())) }
+func (x *execution) owners() cluster.Owners { return x.ownersIn(&x.overlay.meta) }
 
 // latestWord returns the highest Since that the shard's table has in a range.
 func (x *execution) latestWord(r cluster.HashRange) (since wire.Version) {

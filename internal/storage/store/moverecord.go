@@ -205,7 +205,7 @@ func (c *movedChange) valid() bool {
 	case c.space != rows.Data && c.space != spaceNamed && c.space != spacePrefixes:
 		return false
 	case c.space == spacePrefixes || c.value.Kind == wire.Missing:
-		return len(c.partition) > 0 && len(c.partition) <= wire.MaxPartition && len(c.name) <= wire.MaxKey
+		return isName(c.partition, wire.MaxPartition) && len(c.name) <= wire.MaxKey
 	case c.space == spaceNamed:
 		row.Kind = NamedIDRow
 	}

@@ -84,7 +84,7 @@ func (s *Shard) checkSource(state *meta, r cluster.HashRange) error {
 	if s.inDoubt(state) {
 		return errInDoubt
 	}
-	parts := state.owners(int(s.env.shards.Load())).RangesOf(s.id, r)
+	parts := s.ownersIn(state).RangesOf(s.id, r)
 	for i, next := 0, r.First; i < len(parts) && parts[i].First == next; i++ {
 		if next = parts[i].Last + 1; parts[i].Last == r.Last {
 			return nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
@@ -33,7 +32,7 @@ func (n *namedID) decode(body *wire.Decoder) {
 
 func (n *namedID) valid() bool {
 	if n.verdict.Kind == wire.Missing {
-		return len(n.partition) > 0 && len(n.partition) <= wire.MaxPartition && len(n.name) > 0 && len(n.name) <= wire.MaxID
+		return isName(n.partition, wire.MaxPartition) && isName(n.name, wire.MaxID)
 	}
 	return n.verdict.Kind == wire.Bytes && (&Row{NamedIDRow, n.partition, n.name, n.verdict}).valid()
 }
@@ -69,14 +68,12 @@ func (x *execution) editID(r *request, stored []byte) error {
 		return err
 	}
 	outcome, same := wire.Outcome{Status: wire.Applied}, bytes.Equal(stored, r.Verdict.Bytes)
-	switch adopts := r.Kind == wire.KindAdoptID; {
+	switch adopts, barred := r.Kind == wire.KindAdoptID, x.checkWritable(r); {
 	case stored != nil && !same:
 		outcome = wire.Outcome{Status: wire.Conflict, Reason: wire.ReasonIDReused}
 	case adopts == same:
-	case x.overlay.meta.origin.Frozen:
-		return restriction(cluster.Frozen)
-	case x.now.Shortage.bars(r):
-		return x.now.Shortage
+	case barred != nil:
+		return barred
 	case adopts:
 		x.log(&namedID{r.Partition, r.Name, *r.Verdict})
 	default:

@@ -16,6 +16,8 @@ func (m *meta) owners(founders int) cluster.Owners {
 	return cluster.Owners{Founders: founders, Moved: m.ranges}
 }
 
+func (s *Shard) ownersIn(state *meta) cluster.Owners { return state.owners(int(s.env.shards.Load())) }
+
 // elsewhere is why a shard does not answer for a partition. It does not look the ID up either, since only the owner has all of them.
 type elsewhere cluster.Ownership
 
@@ -26,7 +28,7 @@ func (s *Shard) checkOwner(state *meta, partition []byte) error {
 	if s.inDoubt(state) {
 		return errInDoubt
 	}
-	if owners, h := state.owners(int(s.env.shards.Load())), cluster.HashOfBytes(partition); owners.Locate(h) != s.id {
+	if owners, h := s.ownersIn(state), cluster.HashOfBytes(partition); owners.Locate(h) != s.id {
 		return elsewhere(owners.At(h))
 	}
 	return nil

@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"math"
 
 	"example.com/catena/internal/base/changes"
@@ -112,7 +112,7 @@ func idRow(r *changes.Record) (row Row, has bool) {
 }
 
 func isReplayable(r *changes.Record) bool {
-	if id, has := idRow(r); has && !id.valid() || r.Version == 0 || len(r.Partition) == 0 || len(r.Partition) > wire.MaxPartition {
+	if id, has := idRow(r); has && !id.valid() || r.Version == 0 || !isName(r.Partition, wire.MaxPartition) {
 		return false
 	}
 	for i := range r.Changes {
@@ -137,11 +137,8 @@ func isReplayable(r *changes.Record) bool {
 
 // CheckHome is as for LoadRows.
 func (p *Replay) CheckHome(shard cluster.ShardID, shards int) (stranger error) {
-	owners := cluster.Owners{Founders: shards}
 	err := changes.Each(p.Records, func(r *changes.Record) {
-		if home := owners.Locate(cluster.HashOfBytes(r.Partition)); home != shard {
-			stranger = fmt.Errorf("the partition %q belongs to shard %d, not to shard %d", r.Partition, home, shard)
-		}
+		stranger = cmp.Or(stranger, checkFounder(r.Partition, shard, shards))
 	})
 	return errors.Join(err, stranger)
 }

@@ -166,11 +166,16 @@ func (l *LoadRows) CheckHome(shard cluster.ShardID, shards int) (stranger error)
 			return
 		}
 		checked = string(row.Partition)
-		if home := cluster.ShardOf(checked, shards); home != shard {
-			stranger = fmt.Errorf("the partition %q belongs to shard %d, not to shard %d", checked, home, shard)
-		}
+		stranger = checkFounder(row.Partition, shard, shards)
 	})
 	return cmp.Or(err, stranger)
+}
+
+func checkFounder(partition []byte, shard cluster.ShardID, shards int) error {
+	if home := (cluster.Owners{Founders: shards}).Locate(cluster.HashOfBytes(partition)); home != shard {
+		return fmt.Errorf("the partition %q belongs to shard %d, not to shard %d", partition, home, shard)
+	}
+	return nil
 }
 
 func (l *LoadRows) apply(r *entryReader) {

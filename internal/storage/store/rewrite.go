@@ -70,8 +70,7 @@ func (w *Rewrite) decode(body *wire.Decoder) {
 	}
 	w.Effects.decode(body)
 	for _, id := range w.IDs {
-		row := Row{NamedIDRow, w.Partition, id.Key, id.Value}
-		if len(id.Key) == 0 || len(id.Key) > wire.MaxID || id.Value.Kind != wire.Missing && !row.valid() {
+		if row := (namedID{w.Partition, id.Key, id.Value}); !row.valid() {
 			body.Fail()
 		}
 	}
@@ -91,10 +90,8 @@ func (w *Rewrite) apply(r *entryReader) {
 	}
 	lock.apply(r)
 	w.Effects.apply(r)
-	partition := rows.NewPartition(w.Partition)
 	for _, id := range w.IDs {
-		id.Value.Version = r.version
-		r.changes = append(r.changes, change{partition.Key(spaceNamed, id.Key), id.Value})
+		(&namedID{w.Partition, id.Key, id.Value}).apply(r)
 	}
 }
 

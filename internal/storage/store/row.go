@@ -42,8 +42,11 @@ func (r *Row) Decode(d *wire.Decoder) {
 	}
 }
 
+// isName reports whether the bytes may name a partition, a key or an ID, given its limit.
+func isName(name []byte, longest int) bool { return len(name) > 0 && len(name) <= longest }
+
 func (r *Row) valid() bool {
-	if len(r.Partition) == 0 || len(r.Partition) > wire.MaxPartition || len(r.Name) == 0 {
+	if !isName(r.Partition, wire.MaxPartition) || len(r.Name) == 0 {
 		return false
 	}
 	const lengths = 8 // the most that ids.Record adds to its fields

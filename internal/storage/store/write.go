@@ -40,7 +40,7 @@ func (x *execution) run(r *request) error {
 	case r.Kind == wire.KindPeek:
 		x.reply = (&wire.Outcome{Status: wire.Conflict, Reason: wire.ReasonNoOutcome}).Append(x.reply[:0])
 		return nil
-	case expiring && at > x.clock+ids.Millis(ids.MaxAhead.Milliseconds()):
+	case expiring && at > x.clock+mostAhead:
 		return errClockAhead
 	}
 	if err := r.CheckIntent(r.all, r.allGuards); err != nil {
@@ -52,11 +52,10 @@ func (x *execution) run(r *request) error {
 	if err != nil {
 		return err
 	}
+	if err := x.checkWritable(r); err != nil {
+		return err
+	}
 	switch {
-	case x.overlay.meta.origin.Frozen:
-		return restriction(cluster.Frozen)
-	case x.now.Shortage.bars(r):
-		return x.now.Shortage
 	case expiring && at < x.clock-ids.Millis(x.now.Window.Milliseconds()):
 		// Only this head's clock says so. Unless it is recorded, for any body, a head whose clock differs would run the ID.
 		r.Kind = wire.KindResolve
@@ -87,6 +86,17 @@ func (x *execution) run(r *request) error {
 	x.record(r, result)
 	if result.Outcome.Status == wire.Applied {
 		x.expireWritten(r.Partition, result.Writes)
+	}
+	return nil
+}
+
+// checkWritable returns why the shard may record nothing of a request now, or nil.
+func (x *execution) checkWritable(r *request) error {
+	switch {
+	case x.overlay.meta.origin.Frozen:
+		return restriction(cluster.Frozen)
+	case x.now.Shortage.bars(r):
+		return x.now.Shortage
 	}
 	return nil
 }

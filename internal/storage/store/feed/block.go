@@ -125,16 +125,13 @@ func (b block) each(visit func(before wire.Version, at changes.Run, body []byte)
 // Scan visits a database's pairs from start up to end, until visit returns false or an error.
 type Scan = func(start, end []byte, visit func(key, value []byte) (more bool, err error)) error
 
-// Digest passes add each stored record above a floor, in a form that does not depend on its block. spend is told what is read.
-func Digest(scan Scan, floor wire.Version, spend func(bytes int) error, add func([]byte)) error {
+// Digest passes add each stored record above a floor, in a form that does not depend on its block.
+func Digest(scan Scan, floor wire.Version, add func([]byte)) error {
 	var (
 		b    block
 		item []byte
 	)
 	return scan(After(floor), End, func(_, stored []byte) (bool, error) {
-		if err := spend(len(stored)); err != nil {
-			return false, err
-		}
 		if err := b.decompress(stored); err != nil {
 			return false, err
 		}
@@ -153,7 +150,7 @@ func Join(scan Scan, tables []disk.Table, set func(key, value []byte) error) err
 	var earlier int64
 	for _, t := range tables {
 		var m Mark
-		err := scan(t.First, append(slices.Clip(t.Last), 0), func(key, stored []byte) (_ bool, err error) {
+		err := scan(t.First, wire.After(t.Last), func(key, stored []byte) (_ bool, err error) {
 			if m, err = MarkOf(key, 0); err != nil {
 				return false, err
 			}
