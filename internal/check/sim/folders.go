@@ -109,7 +109,7 @@ func (d *database) openWith(content pairs.Map, wake func()) (err error) {
 	return err
 }
 
-func (f folders) Stage(ctx context.Context, id cluster.ShardID, source cluster.Peer, _ io.Writer) (server.Snapshot, error) {
+func (f folders) Stage(ctx context.Context, id cluster.ShardID, source cluster.Peer, _ cluster.Seq, _ io.Writer) (server.Snapshot, error) {
 	r := f.placeFor(id)
 	if r.snapshotJob != 0 {
 		f.failf("%v copies a snapshot of shard %d while it has another", f.peer, id)

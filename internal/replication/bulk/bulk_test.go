@@ -88,7 +88,7 @@ func TestLackingDiffersFromFailing(t *testing.T) {
 	if _, err := c.Entries(t.Context(), source, 4, cluster.Span{First: 7, Last: 9}); err == nil {
 		t.Error("a failed read gave no error")
 	}
-	if _, _, err := c.Snapshot(t.Context(), source, 3); err == nil {
+	if _, _, err := c.Snapshot(t.Context(), source, 3, 1); err == nil {
 		t.Error("a source with no copy gave a snapshot")
 	}
 }

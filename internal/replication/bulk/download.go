@@ -31,6 +31,7 @@ type download struct {
 	ctx    context.Context
 	source cluster.Peer
 	shard  cluster.ShardID
+	least  cluster.Seq
 	// lenience is as of the start, and gauge is nil until the source has been ready.
 	lenience lenience
 	gauge    *gauge
@@ -41,9 +42,9 @@ type download struct {
 	received int64
 }
 
-// Snapshot opens a stream of source's database, and says about how many bytes that takes.
-func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID) (_ io.ReadCloser, size int64, _ error) {
-	d := &download{client: c, ctx: ctx, source: source, shard: shard}
+// Snapshot opens a stream of source's database, and says about how many bytes that takes. least is as for store.Shard.Checkpoint.
+func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluster.ShardID, least cluster.Seq) (_ io.ReadCloser, size int64, _ error) {
+	d := &download{client: c, ctx: ctx, source: source, shard: shard, least: least}
 	d.lenience = c.waits.lenience(d.origin())
 	err := d.connect(new(time.Now()))
 	if c.waits.note(d.origin(), d.lenience, err); err != nil {
@@ -55,7 +56,7 @@ func (c *Client) Snapshot(ctx context.Context, source cluster.Peer, shard cluste
 func (d *download) origin() origin { return origin{d.source.Node, d.shard} }
 
 func (d *download) path() string {
-	return fmt.Sprintf("%s?shard=%d&to=%s&id=%d&from=%d", snapshotPath, d.shard, url.QueryEscape(string(d.client.self)), d.ID, d.received)
+	return fmt.Sprintf("%s?shard=%d&to=%s&id=%d&from=%d&least=%d", snapshotPath, d.shard, url.QueryEscape(string(d.client.self)), d.ID, d.received, d.least)
 }
 
 // connect waits for a source that says it is getting ready, as long as mostWaits allows. hopeful is when the source last said so.

@@ -24,7 +24,7 @@ func TestNothingIsCopiedIntoAFolderOfALowerLevel(t *testing.T) {
 		if _, err := c.Entries(t.Context(), source, 0, cluster.Span{First: 1, Last: 1}); (err == nil) != (level == release.Level1) {
 			t.Errorf("entries for a folder of level %d: %v", level, err)
 		}
-		stream, _, err := c.Snapshot(t.Context(), source, 0)
+		stream, _, err := c.Snapshot(t.Context(), source, 0, 1)
 		if (err == nil) != (level == release.Level1) {
 			t.Errorf("a snapshot for a folder of level %d: %v", level, err)
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -59,6 +60,12 @@ func parseTransfer(w http.ResponseWriter, r *http.Request) (t transfer, id uint6
 	return t, id, ok
 }
 
+// leastOf returns the earliest position at which a snapshot is of use to the receiver, or zero if that names none.
+func leastOf(r *http.Request) cluster.Seq {
+	least, _ := strconv.ParseUint(r.URL.Query().Get("least"), 10, 64)
+	return cluster.Seq(least)
+}
+
 // serveSnapshot begins a snapshot if the ID is zero, and otherwise goes on with that one.
 func (s *Server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 	var from uint64
@@ -82,14 +89,14 @@ func (s *Server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	out := &connection{ResponseWriter: w}
-	err := s.send(ctx, o, db, out, int64(from), levelOf(r))
+	err := s.send(ctx, o, db, out, int64(from), levelOf(r), leastOf(r))
 	// A failure that is not the connection's would only come again.
 	if s.leave(t, o, user, err == nil || out.broken || ctx.Err() != nil); err != nil {
 		panic(http.ErrAbortHandler)
 	}
 }
 
-func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *connection, from int64, level release.Level) error {
+func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *connection, from int64, level release.Level, least cluster.Seq) error {
 	waited := out.announceWait()
 	o.turn.Lock()
 	defer o.turn.Unlock()
@@ -97,7 +104,7 @@ func (s *Server) send(ctx context.Context, o *outgoing, db *store.Shard, out *co
 	defer lease.Release()
 	// A request that was ended may have its turn after the snapshot was deleted.
 	if err = cmp.Or(err, ctx.Err()); err == nil && o.checkpoint == nil {
-		o.checkpoint, err = db.Checkpoint(ctx)
+		o.checkpoint, err = db.Checkpoint(ctx, least)
 	}
 	if waited(); err != nil {
 		return err

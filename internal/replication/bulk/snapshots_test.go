@@ -112,7 +112,7 @@ func TestASnapshotOutlastsItsConnections(t *testing.T) {
 		requests.Add(1)
 		n.mux.ServeHTTP(&brittle{w, 700}, r)
 	}))
-	stream, _, err := c.Snapshot(t.Context(), source, 0)
+	stream, _, err := c.Snapshot(t.Context(), source, 0, 1)
 	n.must(err)
 	_, err = n.env.ReceiveSnapshot(t.Context(), "copy", stream)
 	if n.must(err); requests.Load() < 3 || n.checkpoints() != 1 {
@@ -126,7 +126,7 @@ func TestASnapshotOutlastsItsConnections(t *testing.T) {
 func TestASnapshotAnnouncesTheSizeOfItsOwnFiles(t *testing.T) {
 	n := newSource(t)
 	n.must(durable.ReplaceFile(n.fs, "shard/db-1/no-part-of-a-checkpoint", make([]byte, 1<<20)))
-	stream, size, err := clientOf(t, n.mux).Snapshot(t.Context(), source, 0)
+	stream, size, err := clientOf(t, n.mux).Snapshot(t.Context(), source, 0, 1)
 	n.must(err)
 	sent, err := io.Copy(io.Discard, stream)
 	n.must(errors.Join(err, stream.Close()))
@@ -140,7 +140,7 @@ func TestASnapshotThatNobodyReadsIsDeleted(t *testing.T) {
 	n := newSource(t)
 	n.keptFor = 10 * time.Millisecond
 	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.mux.ServeHTTP(&brittle{w, 100}, r) }))
-	stream, _, err := c.Snapshot(t.Context(), source, 0)
+	stream, _, err := c.Snapshot(t.Context(), source, 0, 1)
 	n.must(err)
 	defer stream.Close()
 	n.until("the checkpoint is deleted", func() bool { return n.checkpoints() == 0 })
@@ -179,11 +179,11 @@ func TestASourceThatIsNotReadyIsGivenUpAndHasLongerTheNextTime(t *testing.T) {
 	}))
 	c.newest().Shards = []*cluster.Config{{Members: []cluster.Member{{Peer: source, Role: cluster.Full}}}}
 	for range 2 {
-		if _, _, err := c.Snapshot(t.Context(), source, 0); !errors.Is(err, errNotReady) {
+		if _, _, err := c.Snapshot(t.Context(), source, 0, 1); !errors.Is(err, errNotReady) {
 			t.Fatalf("a source that is in the chain and not ready gave %v", err)
 		}
 	}
-	stream, _, err := c.Snapshot(t.Context(), source, 0)
+	stream, _, err := c.Snapshot(t.Context(), source, 0, 1)
 	n.must(err)
 	_, err = n.env.ReceiveSnapshot(t.Context(), "copy", stream)
 	n.must(errors.Join(err, stream.Close()))
@@ -201,7 +201,7 @@ func TestASnapshotThatHasJustBegunDoesNotWaitLongForItsSource(t *testing.T) {
 		n.mux.ServeHTTP(w, r)
 	}))
 	c.newest().Shards = []*cluster.Config{{Members: []cluster.Member{{Peer: source, Role: cluster.Full}}}}
-	stream, _, err := c.Snapshot(t.Context(), source, 0)
+	stream, _, err := c.Snapshot(t.Context(), source, 0, 1)
 	n.must(err)
 	if _, err := io.ReadAll(stream); !errors.Is(err, errNotReady) {
 		t.Errorf("got %v", err)
@@ -214,7 +214,7 @@ func TestASnapshotThatOnlyTricklesIsGivenUp(t *testing.T) {
 	t.Parallel()
 	n := newSource(t)
 	c := clientOver(t, n.mux, func(l net.Listener) net.Listener { return slowLink{l, 1} })
-	stream, _, err := c.Snapshot(t.Context(), source, 0)
+	stream, _, err := c.Snapshot(t.Context(), source, 0, 1)
 	n.must(err)
 	if _, err := io.ReadAll(stream); !errors.Is(err, errTrickles) {
 		t.Errorf("got %v", err)

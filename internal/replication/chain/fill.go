@@ -154,6 +154,15 @@ func (r *Replica) SnapshotFetched(job JobID, at cluster.Position, err error) {
 	}
 }
 
+// LeastSnapshot is a position from which on a snapshot helps and sets nothing back. Host.FetchSnapshot may call it.
+func (r *Replica) LeastSnapshot() cluster.Seq {
+	least := max(r.applied.Seq, r.lost, 1)
+	if gap, found := r.log.held.firstGap(r.fillTarget()); found && !r.damaged {
+		return max(least, gap.First)
+	}
+	return least
+}
+
 // judgeSnapshot installs the staged snapshot if it helps and sets nothing back.
 func (r *Replica) judgeSnapshot(gap cluster.Span) {
 	at := r.snapshot.at

@@ -98,8 +98,8 @@ type Stores interface {
 	HasFolder(shard cluster.ShardID) bool
 	// SetAside durably stores entries in a file of that name, outside the shard's folder.
 	SetAside(shard cluster.ShardID, name string, entries iter.Seq2[cluster.Entry, error]) error
-	// Stage copies the source's database into the shard's folder, and to tally. The room for it is claimed until ctx ends.
-	Stage(ctx context.Context, shard cluster.ShardID, source cluster.Peer, tally io.Writer) (Snapshot, error)
+	// Stage copies the source's database, with the entries up to least or more, into the shard's folder, and to tally. The room for it is claimed until ctx ends.
+	Stage(ctx context.Context, shard cluster.ShardID, source cluster.Peer, least cluster.Seq, tally io.Writer) (Snapshot, error)
 }
 
 // Snapshot is a copy of a database that is staged.

@@ -141,8 +141,8 @@ func (s *realStores) Open(shard cluster.ShardID, wake func()) (Store, error) {
 	return db, nil
 }
 
-func (s *realStores) Stage(ctx context.Context, shard cluster.ShardID, source cluster.Peer, tally io.Writer) (Snapshot, error) {
-	stream, size, err := s.Copier.Snapshot(ctx, source, shard)
+func (s *realStores) Stage(ctx context.Context, shard cluster.ShardID, source cluster.Peer, least cluster.Seq, tally io.Writer) (Snapshot, error) {
+	stream, size, err := s.Copier.Snapshot(ctx, source, shard, least)
 	if err != nil {
 		return nil, err
 	}

@@ -20,9 +20,10 @@ func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
 	h.logger.Info("copying a snapshot", "source", source)
 	// A member asks only once its epoch is open, and so after it has found its copy on the chain's history.
 	f, asker, judged := &h.folder, h.chain, len(h.members()) > 0
+	least := asker.LeastSnapshot()
 	f.start("copy a snapshot of", func() error {
 		// The replica ends ctx once the snapshot is installed or given up.
-		staged, err := h.set.Stores.Stage(ctx, h.shard, source, h.meter.startCopy())
+		staged, err := h.set.Stores.Stage(ctx, h.shard, source, least, h.meter.startCopy())
 		f.staged = staged
 		if noRoom := new(space.NoRoom); judged && errors.As(err, &noRoom) && ctx.Err() == nil {
 			h.makeWay(noRoom.Lacking)

@@ -294,14 +294,16 @@ func readCorruptValue(t *testing.T, size int) {
 // The files are harmed while the shard is open. A snapshot must be refused or right, and the node must go on.
 func TestSnapshotSpreadsNoDamage(t *testing.T) {
 	h, random, refused := newHistory(t), rand.New(rand.NewPCG(3, 3)), 0
-	for try := range 40 {
+	for try := range 60 {
 		fs := vfs.NewMem()
 		withReplica(t, fs, "s", func(r *replica) {
 			r.catchUp(h.log)
 			r.flush()
+			// On a full disk the snapshot is made in another way.
+			r.env.SetFull(try >= 40)
 			// A checkpoint's links reach the tables that are complete, whatever a compaction is doing.
-			names, _, err := r.db.Load().checkpoint("links")
-			names = slices.DeleteFunc(must(names, err), func(name string) bool {
+			check(t, r.db.Load().disk.Checkpoint("links"))
+			names := slices.DeleteFunc(must(fs.List("links")), func(name string) bool {
 				return !disk.HoldsData(name) && !strings.HasPrefix(name, "MANIFEST")
 			})
 			slices.Sort(names)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
@@ -33,36 +34,113 @@ type Checkpoint struct {
 	// Level is at least that of its last entry.
 	Level release.Level
 
-	env    *Env
-	dir    string
-	sender *ship.Sender
+	env     *Env
+	sender  *ship.Sender
+	discard func() error
 }
 
-// Checkpoint makes a copy with at least all that was applied when it was called. It
-// may be called from any goroutine but the owner, whose next Poll it waits for.
-func (s *Shard) Checkpoint(ctx context.Context) (*Checkpoint, error) {
-	e, d := s.env, s.db.Load()
-	if err := d.awaitFlush(ctx); err != nil {
-		return nil, err
-	}
-	dir := e.scratchDir(s.dir, ForSending)
-	names, level, err := d.checkpoint(dir)
+// Checkpoint makes a copy with at least all that was applied when it was called. If the flush of that finds no space, a
+// copy up to least will do, unless that is zero. The log keeps the rest.
+// It may be called from any goroutine but the owner, whose next Poll it waits for.
+func (s *Shard) Checkpoint(ctx context.Context, least cluster.Seq) (*Checkpoint, error) {
+	d := s.db.Load()
+	flushed, err := d.awaitFlushOr(ctx, least)
 	if err != nil {
 		return nil, err
 	}
-	// Damage must not spread to the replica that gets the copy.
-	sender := ship.NewSender(e.fs, dir, names, func(path string) error {
-		if !d.enter() {
-			return errGone
+	// Erase must remove nothing meanwhile.
+	if !d.enter() {
+		return nil, errGone
+	}
+	defer d.leave()
+	c := &Checkpoint{env: s.env}
+	if flushed && !s.env.disk.Full() {
+		err = c.link(d)
+	} else {
+		// Each small file would use a piece of the reserve up, which deletes need.
+		err = c.image(d)
+	}
+	if err == nil {
+		err = c.readLevel(d)
+	}
+	if err != nil {
+		d.failCopy(err)
+		return nil, err
+	}
+	return c, nil
+}
+
+func (d *database) awaitFlushOr(ctx context.Context, least cluster.Seq) (flushed bool, _ error) {
+	enough := func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return least > 0 && d.durable.Seq >= least
+	}
+	for done := d.askForFlush(); d.shard.NoSpace() == nil || !enough(); {
+		select {
+		case <-done:
+			return true, nil
+		case <-time.After(writeAgainAfter):
+		case <-d.ctx.Done():
+			return false, errGone
+		case <-ctx.Done():
+			return false, ctx.Err()
 		}
-		defer d.leave()
-		err := e.disk.Verify(path)
-		if err != nil {
-			d.failCopy(err)
-		}
+	}
+	return false, nil
+}
+
+// link makes the copy in a folder of its own, which takes no memory.
+func (c *Checkpoint) link(d *database) error {
+	e := c.env
+	dir := e.scratchDir(d.shard.dir, ForSending)
+	if err := d.disk.Checkpoint(dir); err != nil {
+		return err
+	}
+	names, err := e.fs.List(dir)
+	c.Size, c.sender = e.sizeOf(dir), ship.NewSender(e.fs, dir, names, d.verifyForCopy)
+	c.discard = func() error { return e.fs.RemoveAll(dir) }
+	return err
+}
+
+func (c *Checkpoint) image(d *database) error {
+	image, err := d.disk.Image()
+	if err != nil {
+		return err
+	}
+	lease := c.env.ledger.Copies.Lease()
+	lease.Set(int(image.Memory))
+	c.Size, c.sender = image.Size, ship.NewSender(image, d.dir, image.Names, d.verifyForCopy)
+	c.discard = func() error {
+		defer lease.Release()
+		return image.Discard()
+	}
+	return nil
+}
+
+func (c *Checkpoint) readLevel(d *database) error {
+	err := d.disk.Read(func(r *disk.Reader) error {
+		m, err := metaIn(r)
+		c.Level = m.level
 		return err
 	})
-	return &Checkpoint{e.sizeOf(dir), level, e, dir, sender}, nil
+	if err != nil {
+		return errors.Join(err, c.Discard())
+	}
+	return nil
+}
+
+// verifyForCopy keeps damage from spreading to the replica that gets the copy.
+func (d *database) verifyForCopy(path string) error {
+	if !d.enter() {
+		return errGone
+	}
+	defer d.leave()
+	err := d.shard.env.disk.Verify(path)
+	if err != nil {
+		d.failCopy(err)
+	}
+	return err
 }
 
 // Send writes the copy's stream to w, but for its first from bytes, which an earlier call has written.
@@ -72,29 +150,7 @@ func (c *Checkpoint) Send(ctx context.Context, w io.Writer, from int64) error {
 }
 
 // Discard deletes the copy.
-func (c *Checkpoint) Discard() error { return c.env.fs.RemoveAll(c.dir) }
-
-// checkpoint makes a copy in dir and lists it, before Erase can remove any of it.
-func (d *database) checkpoint(dir string) (names []string, level release.Level, err error) {
-	if !d.enter() {
-		return nil, 0, errGone
-	}
-	defer d.leave()
-	if err = d.disk.Checkpoint(dir); err == nil {
-		names, err = d.shard.env.fs.List(dir)
-	}
-	if err == nil {
-		err = d.disk.Read(func(r *disk.Reader) error {
-			m, err := metaIn(r)
-			level = m.level
-			return err
-		})
-	}
-	if err != nil {
-		d.failCopy(err)
-	}
-	return names, level, err
-}
+func (c *Checkpoint) Discard() error { return c.discard() }
 
 // MakeWay deletes the tables of a damaged database, for a snapshot that has no room beside them, and reports whether
 // it had any. One that only failed to be read may be sound at the next start, so it stays unless evenUnread is set.

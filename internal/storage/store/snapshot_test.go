@@ -8,7 +8,7 @@ import (
 
 // WriteSnapshot sends a checkpoint in one go.
 func (s *Shard) WriteSnapshot(ctx context.Context, w io.Writer) error {
-	c, err := s.Checkpoint(ctx)
+	c, err := s.Checkpoint(ctx, 1)
 	if err != nil {
 		return err
 	}

@@ -218,23 +218,24 @@ func TestAShardWhoseFlushFindsNoSpaceStillGivesASnapshot(t *testing.T) {
 	source.write(put("logged", nil))
 	defer full.Store(false)
 
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
 	var stream bytes.Buffer
 	sent := make(chan error, 1)
-	go func() { sent <- source.WriteSnapshot(ctx, &stream) }()
-	for stuck := false; len(sent) == 0; time.Sleep(time.Millisecond) {
-		if source.Poll(); !stuck && source.NoSpace() != nil {
-			stuck = true
-			time.AfterFunc(2*writeAgainAfter, cancel)
+	go func() { sent <- source.WriteSnapshot(t.Context(), &stream) }()
+	for deadline := time.Now().Add(patience); len(sent) == 0; time.Sleep(time.Millisecond) {
+		if source.Poll(); time.Now().After(deadline) {
+			t.Fatal("the snapshot waits for the flush")
 		}
 	}
-	err := <-sent
-	if err == nil {
-		receiver.install(&stream)
-		if string(receiver.get("flushed").Bytes) != "value" {
-			t.Fatalf("the copy at %v lacks what was flushed", receiver.Applied())
-		}
+	check(t, <-sent)
+	if receiver.install(&stream); receiver.Applied() != source.Durable() || string(receiver.get("flushed").Bytes) != "value" {
+		t.Fatalf("the copy at %v lacks what was flushed", receiver.Applied())
 	}
-	knownbug.Shows(t, "a snapshot waits for a flush that finds no space", err)
+	// A receiver that could not use it would ask again and again.
+	for _, least := range []cluster.Seq{0, source.Durable().Seq + 1} {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		if _, err := source.Checkpoint(ctx, least); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a checkpoint of at least %d ended with %v", least, err)
+		}
+		cancel()
+	}
 }

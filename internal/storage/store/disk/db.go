@@ -55,7 +55,7 @@ const OpenMemory = 320 << 10
 
 // Shared is what the databases of one node have in common.
 type Shared struct {
-	fs      vfs.FS
+	fs      checkedFS
 	spares  *spares.Pool
 	logger  *slog.Logger
 	fatal   func(error)
@@ -126,6 +126,7 @@ type DB struct {
 	dir     string
 	shared  *Shared
 	gate    *gate
+	images  *imageFS
 	// stopGate ends open, and returns once the gate starts no more compactions.
 	stopGate func()
 	// open ends when Close begins.
@@ -152,7 +153,8 @@ func (s *Shared) Open(dir string, mode Mode, failed func(error)) (*DB, error) {
 	d := &DB{dir: dir, shared: s, gate: newGate(s.baseSize, s.slots)}
 	d.open, d.abandon = context.WithCancelCause(context.Background())
 	d.options = s.options(mode)
-	d.options.FS = &tableFS{s.fs, d}
+	d.images = newImageFS(&tableFS{s.fs, d}, s.fs.FS)
+	d.options.FS = d.images
 	var once sync.Once
 	d.options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
@@ -232,6 +234,7 @@ func (d *DB) Close() error {
 	d.gate.setDepth(0)
 	d.gate.setDebt(0)
 	d.tables.Close()
+	defer d.images.close()
 	return d.db.Close()
 }
 

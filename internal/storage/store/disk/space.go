@@ -54,6 +54,9 @@ func (s *Shared) Reuse(pool *spares.Pool) { s.spares = pool }
 // SetFull says whether writes are being refused for want of space.
 func (s *Shared) SetFull(full bool) { s.full.Store(full) }
 
+// Full returns what SetFull was given.
+func (s *Shared) Full() bool { return s.full.Load() }
+
 // deepest is the depth at which level 0 takes no batch that has waited so long. While its merge does not fit
 // a full disk, only further deletes can change that. So they go in, the more slowly the deeper it is.
 func (d *DB) deepest(waited time.Duration) int64 {
@@ -72,7 +75,7 @@ func (d *DB) Cramped() bool { return d.shared.slots.cramped() }
 // Passing returns the bytes that a merge has written so far, or has replaced and not yet removed.
 func (d *DB) Passing() int64 {
 	m := d.db.Metrics()
-	return m.Compact.InProgressBytes + int64(m.Table.ObsoleteSize)
+	return m.Compact.InProgressBytes + int64(m.Table.ObsoleteSize) + d.images.removed.Load()
 }
 
 // LargestMerge is about the most that one merge of level 0 would write now. One that is ordered takes all its layers, however large.

@@ -13,9 +13,15 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// Files is what a sender needs of a file system.
+type Files interface {
+	Open(path string, options ...vfs.OpenOption) (vfs.File, error)
+	PathJoin(parts ...string) string
+}
+
 // Sender writes the stream of files that do not change, and can go on from any byte that it has written.
 type Sender struct {
-	fs     vfs.FS
+	fs     Files
 	dir    string
 	names  []string
 	verify func(string) error
@@ -27,7 +33,7 @@ type Sender struct {
 
 // NewSender sends the named files of dir. The stream goes past a file only once verify has accepted its path,
 // and a receiver uses nothing of a stream that lacks its end.
-func NewSender(fs vfs.FS, dir string, names []string, verify func(string) error) *Sender {
+func NewSender(fs Files, dir string, names []string, verify func(string) error) *Sender {
 	return &Sender{fs: fs, dir: dir, names: names, verify: verify, hash: xxh3.New()}
 }
 
