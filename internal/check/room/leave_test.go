@@ -3,66 +3,74 @@ package room
 import (
 	"fmt"
 	"os"
-	"strings"
-	"testing"
-	"time"
 	"slices"
-	"example.com/catena/internal/admin"
+	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestShardsLeaveDisksThatAnotherProgramKeepsFull(t *testing.T) {
-	const size, partitions, keys = 200 * mib, 64, 2
-	r := start(t, launch.Settings{Nodes: 3, Shards: 16}, size)
-	each := func(change func(*catena.Txn)) {
-		for p := range partitions {
-			txn := catena.NewTxn(fmt.Sprint(p))
-			change(txn)
-			_, err := r.client.Commit(r.Context(), txn)
-			r.must(err)
-		}
-	}
-	each(func(txn *catena.Txn) { txn.Put("gone", make([]byte, 1000)).Put("kept", make([]byte, 1000)) })
-	// The logs then lack the first entries, so a move needs a snapshot.
-	for range 50 {
-		_, err := r.client.Commit(r.Context(), catena.NewTxn("filler").Put("save", make([]byte, mib)))
+	const size, partitions, forDeletes = 400 * mib, 48, 8
+	r := start(t, launch.Settings{Nodes: 3, Shards: 12}, size)
+	commit := func(txn *catena.Txn) {
+		_, err := r.client.Commit(r.Context(), txn)
 		r.must(err)
+	}
+	for p := range partitions {
+		commit(catena.NewTxn(fmt.Sprint(p)).Put("gone", make([]byte, 1000)).Put("kept", make([]byte, 1000)))
+	}
+	for range 30 {
+		commit(catena.NewTxn("filler").Put("save", make([]byte, mib)))
 	}
 	r.flush()
 	old := r.Nodes()
-	for _, node := range old {
-		// The other program takes whatever the node frees.
-		r.setDisk(node, size, size)
+	fill := func() {
+		for _, node := range old {
+			// Flushes may use only this half of the reserve.
+			for piece := 16; piece < 32; piece++ {
+				r.must(os.RemoveAll(fmt.Sprint(node.Dir, "/reserve/", piece)))
+			}
+			r.fillDisk(node, size, 0)
+		}
 	}
-	each(func(txn *catena.Txn) { txn.DeletePrefix("gone") })
+	r.eventually("the disks are full, and the logs too short for a move", func() bool {
+		fill()
+		return !slices.ContainsFunc(r.status().Nodes, func(n admin.Node) bool { return n.Disk.State < cluster.DiskFull }) &&
+			!slices.ContainsFunc(old, func(p *testcluster.Process) bool { return diskuse.Allocated(p.Dir+"/log") >= 20*mib })
+	})
+	for p := range partitions {
+		commit(catena.NewTxn(fmt.Sprint(p)).DeletePrefix("gone"))
+		fill()
+	}
 	for range old {
 		_, err := r.AddNode()
 		r.must(err)
 	}
-	began := time.Now()
 	r.eventually("every shard has left", func() bool {
-		if time.Since(began) > 3*time.Second {
-			began = time.Now()
-			for _, node := range old {
-				l, _ := os.ReadDir(node.Dir + "/reserve")
-				t.Log("PIECES", len(l), strings.Count(r.Nodes()[3].LogTail(10000), "snapshot installed"))
-			}
-		}
+		fill()
 		return !slices.ContainsFunc(r.status().Shards, func(s admin.Shard) bool {
 			return !s.Whole || slices.ContainsFunc(s.Members, func(m admin.Member) bool { return m.Node <= "node3" })
 		})
 	})
-	t.Log("PIECES end", strings.Count(r.Nodes()[3].LogTail(10000), "snapshot installed"))
+	for _, node := range old {
+		if pieces, err := os.ReadDir(node.Dir + "/reserve"); len(pieces) < forDeletes {
+			t.Errorf("the moves have left %s %d pieces of its reserve: %v", node.Name, len(pieces), err)
+		}
+	}
 	for p := range partitions {
 		var found []string
 		for item, err := range r.client.Scan(r.Context(), fmt.Sprint(p), catena.Range{}) {
 			r.must(err)
 			found = append(found, item.Key)
 		}
-		if len(found) != 1 || found[0] != "kept" {
+		if !slices.Equal(found, []string{"kept"}) {
 			t.Fatalf("partition %d has %q", p, found)
 		}
+		commit(catena.NewTxn(fmt.Sprint(p)).Put("new", nil))
 	}
 }

@@ -42,8 +42,19 @@ func (t *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 			return nil, err
 		}
 	}
-	return t.FS.Create(name, category)
+	f, err := t.FS.Create(name, category)
+	if err == nil && strings.HasSuffix(name, ".log") {
+		f = unusedLog{f}
+	}
+	return f, err
 }
+
+// unusedLog is Pebble's log, which is disabled but for the mark that ends it. It stays as empty as a crash
+// would leave it, or on a full disk each database that closes would use up a piece of the reserve.
+type unusedLog struct{ vfs.File }
+
+func (unusedLog) Write(b []byte) (int, error)    { return len(b), nil }
+func (unusedLog) Preallocate(int64, int64) error { return nil }
 
 // Lock lets a database that is open be inspected too. The node's lock on its folder keeps other processes out.
 func (t *tableFS) Lock(name string) (io.Closer, error) {
