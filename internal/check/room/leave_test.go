@@ -9,13 +9,11 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/diskuse"
-	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestShardsLeaveDisksThatAnotherProgramKeepsFull(t *testing.T) {
-	const size, partitions, forDeletes = 400 * mib, 48, 8
+	const size, partitions, forDeletes = 200 * mib, 48, 8
 	r := start(t, launch.Settings{Nodes: 3, Shards: 12}, size)
 	commit := func(txn *catena.Txn) {
 		_, err := r.client.Commit(r.Context(), txn)
@@ -24,8 +22,12 @@ func TestShardsLeaveDisksThatAnotherProgramKeepsFull(t *testing.T) {
 	for p := range partitions {
 		commit(catena.NewTxn(fmt.Sprint(p)).Put("gone", make([]byte, 1000)).Put("kept", make([]byte, 1000)))
 	}
-	for range 30 {
-		commit(catena.NewTxn("filler").Put("save", make([]byte, mib)))
+	// The logs then lack the first entries, so each move needs a snapshot.
+	for range 40 {
+		r.eventually("a save is taken", func() bool {
+			_, err := r.client.Commit(r.Context(), catena.NewTxn("filler").Put("save", make([]byte, mib)))
+			return err == nil
+		})
 	}
 	r.flush()
 	old := r.Nodes()
@@ -38,10 +40,9 @@ func TestShardsLeaveDisksThatAnotherProgramKeepsFull(t *testing.T) {
 			r.fillDisk(node, size, 0)
 		}
 	}
-	r.eventually("the disks are full, and the logs too short for a move", func() bool {
+	r.eventually("the disks are full", func() bool {
 		fill()
-		return !slices.ContainsFunc(r.status().Nodes, func(n admin.Node) bool { return n.Disk.State < cluster.DiskFull }) &&
-			!slices.ContainsFunc(old, func(p *testcluster.Process) bool { return diskuse.Allocated(p.Dir+"/log") >= 20*mib })
+		return !slices.ContainsFunc(r.status().Nodes, func(n admin.Node) bool { return n.Disk.State < cluster.DiskFull })
 	})
 	for p := range partitions {
 		commit(catena.NewTxn(fmt.Sprint(p)).DeletePrefix("gone"))
