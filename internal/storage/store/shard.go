@@ -45,6 +45,8 @@ type Shard struct {
 	db atomic.Pointer[database]
 	tables
 	use usage
+	// pendingSize is the Size and the Room of pending, for other goroutines.
+	pendingSize atomic.Int64
 
 	parkedCalls, parkedBytes int
 	// parkedBy counts the parked calls of each partition.
@@ -74,9 +76,7 @@ type tables struct {
 	digests digests
 	applied meta
 	pending cross.Roll
-	// pendingSize is its Size and its Room, for other goroutines.
-	pendingSize atomic.Int64
-	durable     cluster.Position
+	durable cluster.Position
 	// clock is the head's wall clock, as last heard of.
 	clock    ids.Millis
 	timing   timing
