@@ -28,8 +28,8 @@ func Refuse(err error) error {
 // Passing reports whether a request to a shard's head that failed with err is worth
 // making again with a newer status. The head may have died, and another cluster taken its address.
 func Passing(err error) bool {
-	answer, ok := errors.AsType[*transport.StatusError](err)
-	return !ok || answer.Code == http.StatusServiceUnavailable || answer.Code == http.StatusMisdirectedRequest
+	code := transport.StatusOf(err)
+	return code == 0 || code == http.StatusServiceUnavailable || code == http.StatusMisdirectedRequest
 }
 
 // Routes serves the status and the operator's calls.

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -61,10 +60,7 @@ func (n *link) dial() (net.Conn, error) {
 	return conn, err
 }
 
-func isFull(err error) bool {
-	refusal, ok := errors.AsType[*transport.StatusError](err)
-	return ok && refusal.Code == http.StatusServiceUnavailable
-}
+func isFull(err error) bool { return transport.StatusOf(err) == http.StatusServiceUnavailable }
 
 // nextRedial returns the pause after an attempt that has ended with err, given the one before.
 func nextRedial(last time.Duration, err error) time.Duration {

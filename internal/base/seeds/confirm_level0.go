@@ -1,7 +1,6 @@
 package seeds
 
 import (
-	"errors"
 	"net/http"
 
 	"example.com/catena/internal/base/transport"
@@ -13,10 +12,7 @@ const (
 	maxStatus  = 64 << 20
 )
 
-func lacksAddresses(err error) bool {
-	refusal, ok := errors.AsType[*transport.StatusError](err)
-	return ok && refusal.Code == http.StatusNotFound
-}
+func lacksAddresses(err error) bool { return transport.StatusOf(err) == http.StatusNotFound }
 
 func (s *Survey) serversInStatus(witness transport.Endpoint) (servers Servers, _ error) {
 	status, err := fetch[struct{ Nodes, Membership []struct{ Address string } }](s, witness, statusPath, askTimeout, maxStatus)

@@ -31,9 +31,17 @@ func ResponseError(resp *http.Response) error {
 	return &StatusError{resp.StatusCode, message}
 }
 
+// StatusOf returns the code of the StatusError in err, or zero if the server has not answered.
+func StatusOf(err error) int {
+	if answer, ok := errors.AsType[*StatusError](err); ok {
+		return answer.Code
+	}
+	return 0
+}
+
 // Refused reports whether err is final. After any other error the call may or
 // may not have taken effect, and can be made again.
 func Refused(err error) bool {
-	answer, ok := errors.AsType[*StatusError](err)
-	return ok && answer.Code < http.StatusInternalServerError && answer.Code != http.StatusMisdirectedRequest
+	code := StatusOf(err)
+	return code != 0 && code < http.StatusInternalServerError && code != http.StatusMisdirectedRequest
 }

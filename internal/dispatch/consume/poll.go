@@ -110,18 +110,15 @@ func (c *Consumer[T]) ask(ctx context.Context, address string, id cluster.ID, qu
 		return nil, err
 	}
 	req.Header.Set(transport.ClusterHeader, string(id))
-	resp, err := client.Do(req)
+	body, length, err := transport.FetchWithLength(client, req)
 	if err != nil {
 		return nil, err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, transport.ResponseError(resp)
+	defer body.Close()
+	if length < 0 || length > maxAnswer {
+		return nil, fmt.Errorf("the answer to a poll has the length %d", length)
 	}
-	if resp.ContentLength < 0 || resp.ContentLength > maxAnswer {
-		return nil, fmt.Errorf("the answer to a poll has the length %d", resp.ContentLength)
-	}
-	answer := make([]byte, resp.ContentLength)
-	_, err = io.ReadFull(resp.Body, answer)
+	answer := make([]byte, length)
+	_, err = io.ReadFull(body, answer)
 	return answer, err
 }

@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"net"
-	"slices"
 	"time"
 
 	"example.com/catena/internal/base/transport"
@@ -40,8 +39,8 @@ func (m *Mesh) followDelay() {
 		}
 	}
 	var usual time.Duration
-	if slices.Sort(delays); len(delays) >= 2 {
-		usual = min(delays[(len(delays)-1)/2], longestDelay)
+	if len(delays) >= 2 {
+		usual = min(lowerMedian(delays), longestDelay)
 	}
 	m.delay.Add(int64(usual-m.Delay()) / delayMemory)
 }

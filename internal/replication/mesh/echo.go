@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"net"
@@ -160,9 +161,13 @@ func (m *Mesh) Quality() (trip time.Duration, loss float64, ok bool) {
 	if len(trips) < 2 {
 		return 0, 0, false
 	}
-	slices.Sort(trips)
-	slices.Sort(losses)
-	return trips[(len(trips)-1)/2], losses[(len(losses)-1)/2], true
+	return lowerMedian(trips), lowerMedian(losses), true
+}
+
+// lowerMedian sorts the readings, and returns the one that more than half of them reach.
+func lowerMedian[T cmp.Ordered](readings []T) T {
+	slices.Sort(readings)
+	return readings[(len(readings)-1)/2]
 }
 
 // Slowest returns the link with the longest round trip, and the next longest, if two have been measured lately.

@@ -2,11 +2,8 @@ package mesh
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -33,13 +30,8 @@ func Knock(ctx context.Context, network *transport.Network, address string, run 
 		return cluster.Answering
 	case connected.Load() && ctx.Err() != nil:
 		return cluster.Hanging
-	case errors.Is(err, syscall.ECONNREFUSED) || isGone(err):
+	case isRefusal(err):
 		return cluster.Ended
 	}
 	return cluster.OutOfReach
-}
-
-func isGone(err error) bool {
-	answer, answered := errors.AsType[*transport.StatusError](err)
-	return answered && answer.Code == http.StatusGone
 }

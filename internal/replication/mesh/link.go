@@ -173,8 +173,7 @@ func nextPatience(last time.Duration, err error) time.Duration {
 }
 
 func isRefusal(err error) bool {
-	status, answered := errors.AsType[*transport.StatusError](err)
-	return errors.Is(err, syscall.ECONNREFUSED) || answered && status.Code == http.StatusGone
+	return errors.Is(err, syscall.ECONNREFUSED) || transport.StatusOf(err) == http.StatusGone
 }
 
 func (l *link) dial(ctx context.Context, patience time.Duration) (net.Conn, error) {
