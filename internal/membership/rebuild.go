@@ -3,7 +3,6 @@ package membership
 import (
 	"errors"
 	"net/http"
-	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
@@ -21,7 +20,7 @@ func (s *service) noteLocked(c *plan.Change) {
 	s.logger.Warn("the service is rebuilt from the nodes' folders", "cluster", c.Rebuild.Cluster, "generation", c.Rebuild.Generation)
 	clear(s.updates)
 	if s.planner != nil {
-		s.planner, s.ledSince = plan.NewPlanner(s.state, s.options.Planning(), s.now()), time.Now()
+		s.startPlannerLocked()
 	}
 	for _, session := range s.sessions {
 		s.endSessionLocked(session, errors.New("the service has been rebuilt"))

@@ -322,10 +322,14 @@ func (s *service) leadLocked(term uint64) {
 		s.logger.Info("no longer leading")
 		return
 	}
+	s.startPlannerLocked()
+	s.logger.Info("leading", "term", term, "cluster", s.state.Cluster(), "version", s.state.Version())
+}
+
+func (s *service) startPlannerLocked() {
 	planning := s.options.Planning()
 	planning.FirstLevel = s.firstLevel
 	s.planner, s.ledSince = plan.NewPlanner(s.state, planning, s.now()), time.Now()
-	s.logger.Info("leading", "term", term, "cluster", s.state.Cluster(), "version", s.state.Version())
 }
 
 func (s *service) announceLocked() {
