@@ -65,12 +65,20 @@ type Feed struct {
 
 // Changes opens the change feed, which `catena feed` must have turned on. ctx bounds only the opening. The options may be nil.
 func (c *Client) Changes(ctx context.Context, from Start, options *FeedOptions) (*Feed, error) {
-	o, err := cmp.Or(options, &FeedOptions{}).resolve(from)
+	return c.openFeed(ctx, from, cmp.Or(options, &FeedOptions{}), false)
+}
+
+// openFeed is told whether to ask for changes.Question.Parts.
+func (c *Client) openFeed(ctx context.Context, from Start, options *FeedOptions, parts bool) (*Feed, error) {
+	o, err := options.resolve(from)
 	if err != nil {
 		return nil, invalid(ID{}, err.Error())
 	}
-	o.Patience = c.timeout
-	consumer, err := consume.Open(ctx, c.dispatcher, o, decodeTransactions)
+	decode := decodeTransactions
+	if o.Parts, o.Patience = parts, c.timeout; parts {
+		decode = decodeParts
+	}
+	consumer, err := consume.Open(ctx, c.dispatcher, o, decode)
 	if err != nil {
 		return nil, feedError(err)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/dispatch/consume"
 )
 
 func decodeParts(pages []changes.Page) ([]Transaction, error) {
@@ -20,20 +19,15 @@ func (c *Client) EachPart(ctx context.Context, from Start, visit func(*Transacti
 	if from.snapshot || from.cursor != nil {
 		return invalid(ID{}, "the parts of commits have no snapshot and no cursor")
 	}
-	o, err := new(FeedOptions).resolve(from)
+	feed, err := c.openFeed(ctx, from, &FeedOptions{}, true)
 	if err != nil {
-		return invalid(ID{}, err.Error())
+		return err
 	}
-	o.Parts, o.Patience = true, c.timeout
-	consumer, err := consume.Open(ctx, c.dispatcher, o, decodeParts)
-	if err != nil {
-		return feedError(err)
-	}
-	defer consumer.Close()
-	for !consumer.CaughtUp() {
-		parts, err := consumer.Next(ctx)
+	defer feed.Close()
+	for !feed.CaughtUp() {
+		parts, err := feed.Next(ctx)
 		if err != nil {
-			return feedError(err)
+			return err
 		}
 		for i := range parts {
 			if err := visit(&parts[i]); err != nil {
