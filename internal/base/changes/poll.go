@@ -74,7 +74,7 @@ const (
 
 // Append encodes p.
 func (p *Poll) Append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendVarint(append(b, bit(p.Confirm, 1)), p.Since), uint64(p.Wait.Milliseconds()))
+	b = binary.AppendUvarint(binary.AppendVarint(wire.AppendBool(b, p.Confirm), p.Since), uint64(p.Wait.Milliseconds()))
 	b = binary.AppendUvarint(b, uint64(p.Bytes))
 	b = wire.AppendBytes(wire.AppendList(wire.AppendBytes(b, p.Partition), p.Prefixes), p.KeyPrefix)
 	return AppendPlaces(b, p.Places)
@@ -84,7 +84,7 @@ func (p *Poll) Append(b []byte) []byte {
 func (p *Poll) Decode(b []byte) error {
 	const longestWait = uint64(time.Minute / time.Millisecond)
 	d := wire.NewDecoder(b)
-	*p = Poll{Confirm: d.Byte() != 0}
+	*p = Poll{Confirm: d.Bool()}
 	p.Since, p.Wait = d.Varint(), time.Duration(min(d.Uvarint(), longestWait))*time.Millisecond
 	p.Bytes = int(min(d.Uvarint(), math.MaxInt32))
 	p.Partition, p.Prefixes, p.KeyPrefix = d.Bytes(), wire.DecodeList[string](&d), d.Bytes()
@@ -133,7 +133,7 @@ type Page struct {
 
 // AppendHeader encodes all of a page but the bytes of its records, which must follow.
 func (p *Page) AppendHeader(b []byte) []byte {
-	b = AppendPlaces(append(b, byte(p.Status), bit(p.Behind, 1)), p.Next)
+	b = AppendPlaces(wire.AppendBool(append(b, byte(p.Status)), p.Behind), p.Next)
 	return binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(b, uint64(p.Newest)), p.Time), uint64(len(p.Records)))
 }
 
@@ -142,7 +142,7 @@ func DecodePages(answer []byte, asked []Place) ([]Page, error) {
 	pages, d := make([]Page, len(asked)), wire.NewDecoder(answer)
 	for i := range pages {
 		p := &pages[i]
-		p.Status, p.Behind, p.Next = Status(d.Byte()), d.Byte() != 0, DecodePlaces(&d)
+		p.Status, p.Behind, p.Next = Status(d.Byte()), d.Bool(), DecodePlaces(&d)
 		p.Newest, p.Time, p.Records = wire.Version(d.Uvarint()), d.Varint(), d.Bytes()
 		if p.Status > Rewound || p.Status == Served && !Covers(p.Next, asked[i].HashRange) {
 			d.Fail()

@@ -94,10 +94,38 @@ func (d *Decoder) Bytes() []byte {
 // Unread returns all that is left, without reading it.
 func (d *Decoder) Unread() []byte { return d.buf[d.at:] }
 
+// Bool reads what AppendBool wrote.
+func (d *Decoder) Bool() bool { return d.Byte() != 0 }
+
 // Rest reads all that is left.
 func (d *Decoder) Rest() []byte { return d.Fixed(uint64(len(d.buf) - d.at)) }
 
 // AppendBytes appends s behind its length.
 func AppendBytes[S ~string | ~[]byte](b []byte, s S) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
+}
+
+// AppendBool appends one byte.
+func AppendBool(b []byte, set bool) []byte {
+	if set {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// AppendList encodes a list of strings.
+func AppendList[S string | []byte](b []byte, list []S) []byte {
+	b = binary.AppendUvarint(b, uint64(len(list)))
+	for _, s := range list {
+		b = AppendBytes(b, s)
+	}
+	return b
+}
+
+// DecodeList reads what AppendList wrote.
+func DecodeList[S string | []byte](d *Decoder) (list []S) {
+	for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
+		list = append(list, S(d.Bytes()))
+	}
+	return list
 }

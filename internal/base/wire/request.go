@@ -122,9 +122,7 @@ func (r *Request) Append(b []byte) []byte {
 		}
 	}
 	if first&beganBit != 0 {
-		if b = append(binary.AppendVarint(binary.AppendVarint(b, r.Keep), r.Began), 0); r.Undated {
-			b[len(b)-1] = 1
-		}
+		b = AppendBool(binary.AppendVarint(binary.AppendVarint(b, r.Keep), r.Began), r.Undated)
 	}
 	if len(r.Sight) > 0 {
 		b = AppendList(b, r.Sight)
@@ -148,7 +146,7 @@ func (r *Request) Decode(b []byte) error {
 		copy(r.Expiring[:], d.Fixed(uint64(len(r.Expiring))))
 	}
 	if first&beganBit != 0 {
-		if r.Keep, r.Began, r.Undated = d.Varint(), d.Varint(), d.Byte() != 0; r.Keep == 0 && r.Began == 0 {
+		if r.Keep, r.Began, r.Undated = d.Varint(), d.Varint(), d.Bool(); r.Keep == 0 && r.Began == 0 {
 			d.Fail()
 		}
 	}

@@ -36,15 +36,12 @@ type newFloors struct {
 func (*newFloors) kind() recordKind { return kindFloors }
 
 func (n *newFloors) append(payload []byte) []byte {
-	if payload = n.Floors.Append(payload); n.pressed {
-		return append(payload, 1)
-	}
-	return append(payload, 0)
+	return wire.AppendBool(n.Floors.Append(payload), n.pressed)
 }
 
 func (n *newFloors) decode(body *wire.Decoder) {
 	n.Floors.Decode(body)
-	n.pressed = body.Byte() != 0
+	n.pressed = body.Bool()
 }
 
 func (n *newFloors) apply(r *entryReader) {

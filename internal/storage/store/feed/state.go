@@ -128,8 +128,7 @@ func (s *State) Append(b []byte) []byte {
 	b = binary.AppendUvarint(s.Floors.Append(s.Settings.Append(b)), uint64(s.LastPart))
 	for _, h := range s.Handovers {
 		b = wire.AppendOwnership(b, cluster.Ownership{HashRange: h.HashRange, Shard: h.Other, Since: uint64(h.Version)})
-		if b = append(b, 0); h.Came {
-			b[len(b)-1] = 1
+		if b = wire.AppendBool(b, h.Came); h.Came {
 			b = binary.AppendUvarint(b, uint64(h.After))
 		}
 	}
@@ -142,7 +141,7 @@ func (s *State) Decode(d *wire.Decoder) {
 	s.Floors.Decode(d)
 	for s.LastPart = wire.Version(d.Uvarint()); d.More(); {
 		o := wire.DecodeOwnership(d)
-		h := Handover{HashRange: o.HashRange, Version: wire.Version(o.Since), Other: o.Shard, Came: d.Byte() != 0}
+		h := Handover{HashRange: o.HashRange, Version: wire.Version(o.Since), Other: o.Shard, Came: d.Bool()}
 		if h.Came {
 			h.After = wire.Version(d.Uvarint())
 		}
