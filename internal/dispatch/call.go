@@ -101,6 +101,7 @@ func (d *Dispatcher) Await(ctx context.Context, finished <-chan struct{}) {
 		case <-finished:
 			return
 		case <-cancelled:
+			d.watcher.cancelled.Store(true)
 			now := d.now()
 			d.watcher.tickBy(now, now)
 		}

@@ -38,6 +38,8 @@ type lane struct {
 	quietSince instant
 	// misrouted says that the map may be out of date.
 	misrouted bool
+	// dueAt is when it next needs a tick. Earlier ones, which are for other lanes, leave its calls alone.
+	dueAt instant
 
 	scheduled bool // the link will pull
 	watched   bool // the watcher will tick
@@ -51,6 +53,8 @@ const (
 	// it wakes its link, or waits for the next answer. That adds about the same
 	// fraction to a call's time, adds nothing when idle, and needs no timer.
 	gatherFraction = 8
+	// A sweep of fewToSweep calls costs less than another visit.
+	fewToSweep = 4
 )
 
 // add accepts a call, or returns why not.
@@ -118,7 +122,17 @@ func (l *lane) hold(k *Call, now instant) {
 			w.tickAt(now, now)
 		}
 	}
-	w.tickBy(k.due(now), now)
+	l.tickBy(k.due(now), now)
+}
+
+func (l *lane) tickBy(due, now instant) {
+	l.dueAt = min(l.dueAt, due)
+	l.owner.watcher.tickBy(due, now)
+}
+
+// worriesAt is when the map is in doubt, unless a final answer comes.
+func (l *lane) worriesAt() instant {
+	return l.quietSince + worryAfter + slacksPerCall*l.link.toldSlack()
 }
 
 // enlist has the link pull at its next write, if there is anything to send.
@@ -186,7 +200,7 @@ func (l *lane) schedule(now instant) {
 
 func (l *lane) remind(now instant) {
 	if l.flow.held > 0 {
-		l.owner.watcher.tickBy(l.due(now), now)
+		l.tickBy(l.due(now), now)
 	}
 }
 
@@ -196,7 +210,7 @@ func (l *lane) due(now instant) instant {
 	if heldBack || l.misrouted || len(l.shed) > 0 {
 		return now
 	}
-	return l.quietSince + worryAfter
+	return l.worriesAt()
 }
 
 // pull appends a frame of waiting calls to b, and counts them as sent.
@@ -411,11 +425,11 @@ type laneReport struct {
 	dropped bool
 	link    *link
 	// quiet is how long calls have waited with no final answer to any of them.
-	quiet     time.Duration
-	misrouted bool
-	inFlight  bool
-	calls     int
-	overdue   []*Call
+	quiet    time.Duration
+	worried  bool
+	inFlight bool
+	calls    int
+	overdue  []*Call
 	// due is when the lane next needs a tick.
 	due instant
 }
@@ -425,19 +439,24 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.flow.held == 0 {
-		l.watched = false
+		l.watched, l.dueAt = false, never
 		return laneReport{dropped: true}
 	}
-	report := laneReport{link: l.link, quiet: now - l.quietSince, misrouted: l.misrouted || l.link == nil}
-	report.inFlight, report.calls = l.sent.Len() > 0, l.sent.Len()+l.waiting.Len()
+	report := laneReport{calls: l.sent.Len() + l.waiting.Len(), due: l.dueAt, worried: l.misrouted || l.link == nil}
+	if now < l.dueAt && !report.worried && !l.owner.watcher.searching.Load() {
+		return report
+	}
+	report.link, report.quiet, report.inFlight = l.link, now-l.quietSince, l.sent.Len() > 0
+	report.worried = report.worried || now >= l.worriesAt()
 	l.noteTravel(now)
-	report.due = l.sweep(now, thorough)
+	report.due = l.sweep(now, thorough || report.calls <= fewToSweep)
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {
 		l.flow.held -= k.cost()
 	}
 	l.schedule(now)
-	report.due = min(report.due, l.due(now))
+	l.dueAt = min(report.due, l.due(now))
+	report.due = l.dueAt
 	return report
 }
 

@@ -286,10 +286,7 @@ func (n *link) finish(done []*Call, now instant) []*Call {
 			k.Owner.Finish()
 		}
 	}
-	if n.writer.slack.Load() > 0 {
-		// These answers may end a long pause.
-		n.send()
-	}
+	n.resume()
 	return done[:0]
 }
 

@@ -22,7 +22,9 @@ const (
 	delaysPerSlack = 2
 	// New calls wait for so many times the slack at most.
 	slacksPerPause = 4
-	longestDelay   = usualDelay + delaysPerSlack*wire.MostSlack
+	// And so many times the slack are no reason to doubt the map.
+	slacksPerCall = slacksPerPause + delaysPerSlack
+	longestDelay  = usualDelay + delaysPerSlack*wire.MostSlack
 	// A client with fewer calls in progress has few to join, and its callers may each wait for their last.
 	manyCalls = 128
 	// A call with less time left needs it all.
@@ -60,13 +62,18 @@ func (n *link) slack() time.Duration {
 	return (late / delaysPerSlack).Truncate(time.Millisecond)
 }
 
-// tellSlack adds a frame to the write in the making, if the slack has changed. With slack, the next write can acknowledge this one's answers.
+// toldSlack is what the node was last told. n may be nil.
+func (n *link) toldSlack() time.Duration {
+	if n == nil {
+		return 0
+	}
+	return time.Duration(n.writer.slack.Load())
+}
+
+// tellSlack adds a frame to the write in the making, if the slack has changed.
 func (n *link) tellSlack() {
 	w, slack := &n.writer, n.slack()
-	if slack > 0 {
-		transport.DelayAck(w.conn)
-	}
-	told := time.Duration(w.slack.Load())
+	told := n.toldSlack()
 	if slack == told {
 		return
 	}
@@ -82,16 +89,29 @@ func (n *link) tellSlack() {
 
 // longPause is what the slack adds to the present pause.
 func (n *link) longPause() time.Duration {
-	told := time.Duration(n.writer.slack.Load())
+	told := n.toldSlack()
 	if told == 0 || n.hurried.Load() {
 		return 0
 	}
 	return slacksPerPause * min(told, n.slack())
 }
 
+// resume follows answers, which may have ended a long pause.
+func (n *link) resume() {
+	if n.toldSlack() == 0 || n.unanswered.Load() > 0 && n.slack() > 0 {
+		return
+	}
+	n.mu.Lock()
+	waiting := len(n.ready) > 0
+	n.mu.Unlock()
+	if waiting {
+		n.send()
+	}
+}
+
 // hurry ends a long pause, for what cannot wait or has company enough.
 func (n *link) hurry() {
-	if n.writer.slack.Load() > 0 && !n.hurried.Swap(true) {
+	if n.toldSlack() > 0 && !n.hurried.Swap(true) {
 		n.wake.Raise()
 	}
 }

@@ -112,3 +112,29 @@ func TestOnlyABusyClientWhoseCallsHaveBecomeLateGathersThem(t *testing.T) {
 		})
 	}
 }
+
+// countedContext counts the looks at it.
+type countedContext struct {
+	context.Context
+	looks int
+}
+
+func (c *countedContext) Err() error {
+	c.looks++
+	return nil
+}
+
+func TestATickLeavesALaneAloneUntilItsCallsAreLaterThanItsSlackExplains(t *testing.T) {
+	l, ctx := newHeldLane(t), &countedContext{Context: t.Context()}
+	l.owner.Close()
+	l.dueAt = never
+	l.link.writer.slack.Store(int64(wire.MostSlack))
+	l.add(&Call{Request: []byte("r"), ctx: ctx, deadline: time.Hour}, time.Second)
+	due := time.Second + worryAfter + slacksPerCall*wire.MostSlack
+	if r := l.tick(due-1, true); r.worried || r.due != due || r.calls != 1 || ctx.looks > 0 {
+		t.Errorf("an early tick took %d looks, and reported %+v", ctx.looks, r)
+	}
+	if r := l.tick(due, true); !r.worried || ctx.looks == 0 {
+		t.Errorf("the tick that was due took %d looks, and reported %+v", ctx.looks, r)
+	}
+}

@@ -25,6 +25,8 @@ type watcher struct {
 	restUntil atomic.Int64
 	// calls counts those that were in progress at the last tick.
 	calls atomic.Int64
+	// cancelled says that the context of some blocking call has ended. The next tick is then searching all lanes for it.
+	cancelled, searching atomic.Bool
 
 	mu    sync.Mutex
 	added []*lane
@@ -96,6 +98,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 
 	now, busy, due := w.owner.now(), lanes[:0], never
 	w.restUntil.Store(int64(now + min(max(now-planned, time.Duration(len(lanes))*tickGapPerLane), worryAfter)))
+	w.searching.Store(w.cancelled.Swap(false))
 	thorough := now >= w.sweepAt
 	if thorough {
 		w.sweepAt = now
@@ -104,7 +107,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		prefetch.Write(l)
 	}
 	var trouble worry
-	var calls int
+	var calls, visited int
 	var slack time.Duration
 	for _, l := range lanes {
 		report := l.tick(now, thorough)
@@ -115,12 +118,12 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		if busy, due = append(busy, l), min(due, report.due); thorough {
 			w.sweepAt += time.Duration(report.calls) * sweepGapPerCall
 		}
-		if report.misrouted || report.quiet >= worryAfter {
+		if report.worried {
 			trouble.add(report.link, report.quiet)
 		}
 		if report.link != nil {
 			report.link.dropIfSilent(report.inFlight, now)
-			slack += time.Duration(report.link.writer.slack.Load())
+			slack, visited = slack+report.link.toldSlack(), visited+1
 		}
 		if len(report.overdue) > 0 {
 			w.endOverdue(report.overdue, l.explain(report.link), now)
@@ -135,7 +138,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 	}
 	w.calls.Store(int64(calls))
 	// Calls that are all late need no finer clock.
-	w.restUntil.Store(max(w.restUntil.Load(), int64(now+slack/time.Duration(max(len(busy), 1)))))
+	w.restUntil.Store(max(w.restUntil.Load(), int64(now+slack/time.Duration(max(visited, 1)))))
 	w.owner.poller.consider(&trouble, now)
 	w.tickBy(due, w.owner.now())
 	return busy

@@ -101,6 +101,9 @@ func (n *link) gather() {
 	if len(w.lanes) == 0 {
 		n.gathered.Store(0)
 		n.hurried.Store(false)
+		if n.toldSlack() > 0 {
+			w.pause.Stop()
+		}
 		w.spare = n.takeReady(w.spare)
 		w.lanes = w.spare
 	}

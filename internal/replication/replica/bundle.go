@@ -49,6 +49,4 @@ func (b *bundler) queued(answers int, more bool) {
 func (b *bundler) release() {
 	b.kept.Store(0)
 	b.sender.Wake()
-	// The next bundle can acknowledge its own calls.
-	transport.DelayAck(b.conn)
 }
