@@ -4,6 +4,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/storage/background"
+	"example.com/catena/internal/storage/store/packs"
 )
 
 func TestTheCacheOfAnIdleShardGivesWayAndComesBack(t *testing.T) {
@@ -52,5 +56,25 @@ func TestAnEntryThatSwellsKeepsItsRoomWhileItIsApplied(t *testing.T) {
 	}
 	if m.swell.Load() != 0 || m.swelling.Load() != 0 {
 		t.Fatalf("after small entries the swell is %d, and %d bytes are kept for it", m.swell.Load(), m.swelling.Load())
+	}
+}
+
+func TestOnlyANodeThatLacksTheMemoryForItsPacksMergesThem(t *testing.T) {
+	const flushes, savesInFlush = 40, 9
+	for floor, merges := range map[int64]bool{16 << 10: true, 16 << 20: false} {
+		e := newEnv(t, vfs.NewMem(), 64<<20)
+		e.large.collectors = packs.NewShared(background.NewScheduler(), ledger.New(floor))
+		r, want := openReplica(t, e, "s"), saves{}
+		for n := range flushes * savesInFlush {
+			if want.put(r, n, n); (n+1)%savesInFlush == 0 {
+				r.flush()
+			}
+		}
+		// A census goes by the bytes that the one before has found.
+		r.packSizes()
+		if sizes := r.packSizes(); len(sizes) < flushes/3 != merges || total(sizes) != want.size() {
+			t.Errorf("with a floor of %d bytes, the packs have %v", floor, sizes)
+		}
+		want.check(r)
 	}
 }

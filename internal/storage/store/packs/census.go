@@ -26,6 +26,8 @@ type census struct {
 	db     *disk.DB
 	latest *Latest
 	probes int
+	// wanted is the size that packs should have.
+	wanted int64
 	packs  []pack
 	usage  []usage
 }
@@ -43,6 +45,7 @@ func takeCensus(ctx context.Context, db *disk.DB, latest *Latest, wasteInLive in
 		return nil, err
 	}
 	n := &census{db: db, latest: latest, probes: deadProbes * int(wasteInLive+1), packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
+	n.wanted = latest.shared.wantedPack()
 	for i, table := range tables {
 		n.packs[i] = pack{first: table.First, last: table.Last, fileSize: table.Size}
 		if _, err := n.survey(ctx, i, false); err != nil {
@@ -122,7 +125,7 @@ func (n *census) survey(ctx context.Context, i int, all bool) ([]item, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := usage{newest: last.version, dead: unlisted(p.fileSize, items)}
+	u := usage{newest: last.version, dead: unlisted(p.fileSize, items), short: n.wanted - p.fileSize}
 	if !all {
 		items = sample(items, n.probes*int(min(max(p.fileSize, smallPack), FullPack))/FullPack)
 	}
@@ -184,7 +187,7 @@ func (n *census) rewrite(ctx context.Context, from, to int, kept []item, class *
 	}
 	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, n.fewOf(kept)}
 	n.packs = slices.Replace(n.packs, from, to, merged)
-	n.usage = slices.Replace(n.usage, from, to, usage{live: sizeOf(kept), newest: n.usage[to-1].newest})
+	n.usage = slices.Replace(n.usage, from, to, usage{live: sizeOf(kept), short: n.wanted - sizeOf(kept), newest: n.usage[to-1].newest})
 	return err
 }
 

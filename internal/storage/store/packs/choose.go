@@ -12,17 +12,34 @@ const fileWaste = 128 << 10
 // usage is what is known of a pack's values, in bytes.
 type usage struct {
 	live, dead int64
+	// short is what the pack lacks of the size that the node's memory asks for. It counts as waste while there is another to merge it with.
+	short int64
 	// newest is the version on its last shelf.
 	newest wire.Version
 }
 
 // total returns the live bytes of some packs, and what rewriting them as one would save.
 func total(packs []usage) (live, waste int64) {
-	for _, p := range packs {
-		live, waste = live+p.live, waste+p.dead+fileWaste
+	var all merger
+	for i := range packs {
+		all.add(&packs[i])
 	}
-	return live, max(waste-fileWaste, 0)
+	return all.live, all.waste()
 }
+
+// merger is packs that are to become one.
+type merger struct {
+	live, dead int64
+	// files is what all the files cost, and left the costliest, which stands for the one that remains.
+	files, left int64
+}
+
+func (m *merger) add(p *usage) {
+	file := max(fileWaste, p.short)
+	*m = merger{m.live + p.live, m.dead + p.dead, m.files + file, max(m.left, file)}
+}
+
+func (m *merger) waste() int64 { return m.dead + m.files - m.left }
 
 // wasteShare returns the part of some packs that rewriting them would save.
 func wasteShare(packs []usage) float64 {
@@ -37,14 +54,14 @@ func wasteShare(packs []usage) float64 {
 func choose(packs []usage) (from, to int) {
 	best := 0.0
 	for first := range packs {
-		live, waste := int64(0), int64(-fileWaste)
+		var run merger
 		for last := first; last < len(packs); last++ {
 			p := &packs[last]
-			if live, waste = live+p.live, waste+p.dead+fileWaste; live > FullPack && last > first {
+			if run.add(p); run.live > FullPack && last > first {
 				break
 			}
 			age := float64(packs[len(packs)-1].newest-p.newest) + 1
-			if worth := float64(waste) / float64(live+fileWaste) * math.Sqrt(age); worth > best {
+			if worth := float64(run.waste()) / float64(run.live+fileWaste) * math.Sqrt(age); worth > best {
 				best, from, to = worth, first, last+1
 			}
 		}

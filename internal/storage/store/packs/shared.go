@@ -13,10 +13,15 @@ import (
 // collectWithin spreads the collection that a flush causes over about the time until the next.
 const collectWithin = 8 * time.Second
 
+// packMemory is about what Pebble and the lookups keep for each table.
+const packMemory = 2 << 10
+
 // Shared is what the collectors of one node share.
 type Shared struct {
 	class  *background.Class
 	memory *ledger.Account
+	// mostPacks take a floor of the ledger together.
+	mostPacks int64
 	// live is the bytes of live values, and debt the waste beyond what is allowed.
 	live, debt atomic.Int64
 	// latestRoom is the memory that no database's Latest has taken.
@@ -27,11 +32,15 @@ type Shared struct {
 // NewShared makes collection a class of the scheduler. The databases' Latest may take as much as a quarter of a floor.
 // That is a cache and no work in progress, so it is on no account.
 func NewShared(scheduler *background.Scheduler, memory *ledger.Ledger) *Shared {
-	s := &Shared{memory: &memory.Collection}
+	s := &Shared{memory: &memory.Collection, mostPacks: int64(memory.Floor()/packMemory) + 1}
 	s.latestRoom.Store(int64(memory.Floor() / 4))
 	s.class = scheduler.NewClass(s.need)
 	return s
 }
+
+// wantedPack is the size at which the live values need no more packs than the node has memory for. A small node's flushes make
+// small ones. The size stays well below a full pack's, since what no merger can remove would use up the waste that is allowed.
+func (s *Shared) wantedPack() int64 { return min(s.live.Load()/s.mostPacks, FullPack/4) }
 
 // withMemory runs one piece of a collection. That holds the lists of a few packs, or a value in its block and in its new pack.
 func (s *Shared) withMemory(ctx context.Context, work func() error) error {
