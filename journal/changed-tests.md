@@ -181,3 +181,15 @@ Another model tester compared them with the tests before 46813b43 and 19fc0705, 
 | A weak disk keeps its places in a small flood | The same load and waits, but **narrower:** it lacks reads, the second slow spell and the stall of 600 ms. As a marked test it demands nothing of the product yet |
 | A disk that stays slow gets 3 s | The same 3 s, but **narrower:** it lacks reads, and follows only the flood of 160 MiB/s. It is marked too |
 | The TypeScript relay wrapped a run's own counters to 64 bits (b1755d8e) | **Was looser,** and is mended. Such a number now goes as text, which fits no counter. It passes only where the model refuses the run's commit |
+
+## Lists of undone trades, passed credits and forgotten shards
+
+Another model tester, who had written none of these, judged them.
+
+| Change | Verdict |
+|---|---|
+| The promise checker gives `restore --partition` the flag `--relist` (2bf5234a) | **Was weaker:** it no longer judged the list that an operator gets. Only a repeat of a failed command has the flag now |
+| The tests of Raft tell a deaf member from a stopped one (954b4922) | As strict, by reading. Only the kind of error differs, as it does on a real network |
+| A cut between racks spreads its stand-ins (4f289fee) | Stricter. The marked case is a demand with the same bound, beside five more |
+| The simulator sends calls at held credits (2dd1d515) | Stricter, by reading. No check is relaxed |
+| A shard that a rebuild has not heard of is no owner (ae6faa58) | **Was weaker.** The excuse rested on the service's own count, so it also covered a rebuild that ignores what a node tells it. With that bug planted, seed 3150021 failed only on its versions. A rebuild must now count as many shards as any node has reported |

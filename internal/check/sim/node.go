@@ -17,8 +17,8 @@ type node struct {
 	name cluster.NodeName
 	host string
 	rack string
-	// toldRacks is the number of racks in the last registration that a leader has had.
-	toldRacks int
+	// toldRacks and toldCount are the numbers of racks and of shards in the last registration that a leader has had.
+	toldRacks, toldCount int
 	// herald is set if clients ask the node for the map.
 	herald bool
 	disk   disk

@@ -215,6 +215,11 @@ func (w *world) rebuild(l *leader, patient bool) *plan.Change {
 	change, err := l.planner.Rebuild(a, w.random.Uint32())
 	if err == nil {
 		w.rebuildKnewRacks = slices.ContainsFunc(need.Reported, func(name cluster.NodeName) bool { return w.byName[name].toldRacks >= 3 })
+		for _, name := range need.Reported {
+			if told, count := w.byName[name].toldCount, change.Shards[0].Config.Count; count < told {
+				w.failf("the rebuilt service counts %d shards, although %s has told it of %d", count, name, told)
+			}
+		}
 	}
 	w.logf("the operator rebuilds the service with %+v (%v)", a, err)
 	return change

@@ -282,7 +282,7 @@ func (p *process) register() {
 	}
 	registration := p.registration()
 	p.tell(nil, func(s *session, now time.Duration) {
-		p.node.toldRacks = registration.Racks
+		p.node.toldRacks, p.node.toldCount = registration.Racks, registration.Count
 		err := s.leader.planner.Register(now, registration)
 		p.logf("%v registers (%v)", p.peer, err)
 		if s.accepted, s.closed = err == nil, err != nil; s.accepted {
