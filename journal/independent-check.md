@@ -484,6 +484,6 @@ Seed 1022 then ran alone. Its moves were still slow, and I stopped it after six 
 
 Another model tester repeated all five modes at 04217164, for 120 s each, with TLS and the default idle data. Plain, `--clocks` and `--steps` passed.
 **`--moves` (seed 1022) and `--restores` (seed 1035) failed, on memory alone:** nodes of 128 MiB reached 134.8 and 130.1, in 5 of their 131 runs. The first run of seed 1022 had reached 133.9 too.
-The cause is not known. The cluster was whole in time, and no history had a loss or a wrong answer.
+The cause was [found later](memory.md#the-parts-added-up-to-more-than-the-whole). The cluster was whole in time, and no history had a loss or a wrong answer.
 
 That tester found the relay's fix slightly looser: it would hide an error of a multiple of 2^64 in what a run sees of a new counter. Committed values are still exact.

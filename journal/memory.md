@@ -183,6 +183,47 @@ The replaced bytes now go to a file without a name (0c2689b). The scenario's bud
 | After, seed 3 | 63,000; 150,000 | 225; 227 |
 | After, seeds 4 and 5 | 103,000; 60,000 | 224; 224 |
 
+## The parts added up to more than the whole
+
+The promise checker took nodes of 128 MiB to 134.8 with `--moves` and to 130.1 with `--restores`. A node of 143 MiB with 3 GB of Kestrel's players reached 161. A throwaway build logged the runtime's figures and `statm` every 10 ms, and kept a heap profile at each new height. It sampled four times as often as usual.
+
+| At one peak of `--moves`, MiB | |
+|---|---|
+| The program's mapped file | 32 |
+| The tables | 33 |
+| The runtime's own tables, stacks, and gaps in spans | 20 |
+| Live objects | 38 |
+| Garbage and free pages | 4 |
+
+So nothing was hidden. The heap's limit was 47 MiB, and it needed 58 with no garbage at all. The filters, the ledger's 17 floors, the links and the connections may each fill a part of their own, and the only answer to that was to collect 13 times a second.
+
+| Cause | Change |
+|---|---|
+| The tables kept their peak, most of it cache | The caches give way to the heap's measured need, and free chunks go back to the system |
+| A backup's piece of 4 MiB grew by doubling to 8, beside its compressor | It grows only to its limit, which is lower on a small node |
+| Each replica kept the lists of its largest burst of reads, at several times the requests' size. That was 12 MB of the 161 MiB | A tick drops the room that is unused, if the node is small |
+| With a partition's name of 1 KiB, an entry of 16 kB takes 2 MB in the tables. Shards took such entries together, and far faster than others evicted. Tables of 16 MiB reached 52 | An entry keeps the room that the last ones needed while it is applied, and a budget that has been passed is evicted in larger steps |
+| The heap profile keeps a record for each place and size. It passed 4 MiB in about 200 s at the fourfold rate | It stops at 1/32 of the budget |
+| Each table takes about 1.2 kB, and a small node's packs have 1 MB | They are merged towards 4 MB once there are more than the memory is meant for |
+
+| Highest resident size, MiB; three crowded cores | Budget | Before | After |
+|---|---|---|---|
+| `--moves`, seed 1022 | 128 | 134.8; 133.9; 127.3 in a run that I stopped | 113.5 |
+| `--restores`, seed 1035 | 128 | 130.1 | 115.0 |
+| 3 GB of players | 143 | 161, and the audit timed out | 125; 124 with merged packs. Both audits passed |
+| 768 commits of 1,000 counters under long names | 128 | 120 | 128 with only the first three changes; then 109, 103, 103 and 103 |
+
+Except as shown, the changes were measured together. The limit of 200 times the budget in the manual is arithmetic: no run had more than 3 GB.
+
+Wrong guesses: that the thousands of tables caused the 161 MiB, when they had 3 MB of it; and that chunks on their way to the system made the tables swell.
+
+| Option | Verdict |
+|---|---|
+| Unmap the program's pages after the start | 6 MiB of 30 stayed away. The system can take those back anyway, so it would mostly improve the figure. Not kept |
+| Smaller fixed parts on a small node | Not built. Most loads would lose their cache for good, and some other mix would still add up to more |
+| Let unflushed changes give way too | Not built. Flushes would shrink, and one stalled shard could stop the others |
+| Leave a swelling entry's room free while it waits in the line | A shard then waited for owners that no longer asked, which a test showed |
+
 ## Still over the budget
 
 Twelve writers of values up to 4 MiB take nodes of 128 MiB to 191. Their profiles have no one cause: Pebble's blocks, a flush, a merge, scans and the gateway each hold two to ten values at a time, and the heap has room for about twelve.

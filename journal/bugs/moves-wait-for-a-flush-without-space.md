@@ -6,7 +6,7 @@
 
 **Cause.** A snapshot first waited for a flush of all that was applied, and that flush waited for space.
 
-**Fix.** None. The first attempt was undone. Once a flush had found no space for 5 s, it made the snapshot of the database as it was, and the joiner fetched the rest from the log. In two runs the drain then ended within 18 s, with every key right.
+**A first attempt was undone.** Once a flush had found no space for 5 s, it made the snapshot of the database as it was, and the joiner fetched the rest from the log. In two runs the drain then ended within 18 s, with every key right.
 
 The model tester of the last fixes then gave such sources a damaged joiner that had applied more than their databases. It discarded each snapshot and asked again, 176 times in 19 s. Each checkpoint took a piece of the reserve, which the other program got, so both sources lost all of theirs and refused deletes too.
 
@@ -21,6 +21,15 @@ With 16 shards, the default, it did harm. Each checkpoint took one or two pieces
 
 A second run refused 58 of 77. So the moves still stopped, and the deletes with them.
 
-A fix needs a checkpoint that takes no new blocks, such as one with its small files in memory and a folder that was made beforehand. That was not tried.
+**Fix.** The receiver names its least position, as in the second attempt. A full disk makes the checkpoint in memory, and keeps its tables from being removed instead of linking them. Other disks still use links, since a manifest can have 4 MiB.
 
-**Test.** `TestAShardWhoseFlushFindsNoSpaceStillGivesASnapshot` is marked as a known bug.
+That alone moved every shard, and still used the reserve up. I guessed at the log and the marks of erasure. But 45 of 48 pieces went to Pebble's disabled log, to which it writes a few bytes when a database closes. That write is now dropped.
+
+| 48 shards with deletes, from 16 pieces on each source; single runs | Shards moved | Pieces left | Deletes refused |
+|---|---|---|---|
+| Checkpoints in memory | 48 | 0, 0, 0 | From the 20th shard on |
+| And an empty log | 48 | 15, 14, 14 | None |
+
+**Left.** A damaged joiner that has applied more than its sources' databases have still waits for their flushes. The runs used the simulated disk, not a real file system.
+
+**Tests.** `TestShardsLeaveDisksThatAnotherProgramKeepsFull`, `TestAShardWhoseFlushFindsNoSpaceStillGivesASnapshot`, and those in `disk/image_test.go`.
