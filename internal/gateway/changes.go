@@ -33,9 +33,8 @@ const (
 
 // feeds serves the change feed.
 type feeds struct {
-	client *catena.Client
-	// streams knows when the server shuts down.
-	streams *streams
+	client  *catena.Client
+	serving *transport.Serving
 	memory  *ledger.Ledger
 	// fetching is the memory that all consumers hold for as long as they last.
 	fetching *atomic.Int64
@@ -61,7 +60,7 @@ func (f feeds) admit(o *catena.FeedOptions) (release func(), ok bool) {
 // watched is for a handler whose calls may last.
 func (f feeds) watched(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		f.streams.watchServer(r)
+		f.serving.Watch(r)
 		next.ServeHTTP(w, r)
 	})
 }
@@ -101,7 +100,7 @@ func (f feeds) serve(ctx context.Context, req *api.ChangesRequest, use func(cont
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(f.streams.serving, func() { cancel(errors.New("the node is stopping")) })()
+	defer context.AfterFunc(f.serving, func() { cancel(errors.New("the node is stopping")) })()
 	c := &consumer{form: form{binary: req.GetBinary()}, claim: claimOf(ctx), sight: caller.Sight()}
 	_ = c.claim.deadlines.SetReadDeadline(time.Time{}) // it fails only on a connection that is closed already
 	release, admitted := f.admit(options)

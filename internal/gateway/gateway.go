@@ -38,7 +38,7 @@ func Routes(mux *http.ServeMux, c *catena.Client, own func() cluster.ID, newest 
 	route("/v1/batch", api.CatenaBatchProcedure, unary(api.CatenaBatchProcedure, s.Batch))
 	streams := newStreams(s, memory)
 	mux.Handle(api.CatenaStreamProcedure, explainMisuse(checkCluster(own, streams)))
-	f := feeds{c, streams, memory, new(atomic.Int64)}
+	f := feeds{c, streams.serving, memory, new(atomic.Int64)}
 	route("/v1/changes", api.CatenaChangesProcedure, f.watched(f.pager()))
 	mux.Handle(api.CatenaFollowProcedure, explainMisuse(admit(memory, checkCluster(own, f.watched(f.follower())))))
 }

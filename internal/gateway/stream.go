@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,18 +32,14 @@ type streams struct {
 	next    http.Handler
 	// patience is how long a message may take to arrive once it has begun, or to leave.
 	patience time.Duration
-	// serving ends when the HTTP server shuts down, which would otherwise wait for idle streams.
-	serving context.Context
-	stop    context.CancelFunc
-	watch   sync.Once
+	serving  *transport.Serving
 }
 
 func newStreams(s service, memory *ledger.Ledger) *streams {
-	all := &streams{service: s, memory: memory, patience: bodyTimeout}
+	all := &streams{service: s, memory: memory, patience: bodyTimeout, serving: transport.NewServing()}
 	all.next = inflating(func(more ...connect.HandlerOption) http.Handler {
 		return connect.NewBidiStreamHandler(api.CatenaStreamProcedure, serveStream, append(more, options)...)
 	})
-	all.serving, all.stop = context.WithCancel(context.Background())
 	return all
 }
 
@@ -73,7 +68,7 @@ func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer release()
-	all.watchServer(r)
+	all.serving.Watch(r)
 	c := newClaim(all.memory, w, r)
 	s := &stream{exchange: newExchange(all.service, c), all: all, freed: wake.New()}
 	// Setting a deadline for each message instead would cost more than a small message.
@@ -84,13 +79,6 @@ func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(all.serving, c.cutReads)()
 	c.paced, c.charge = true, s.charge
 	all.next.ServeHTTP(c.meter(w, r.WithContext(context.WithValue(r.Context(), streamKey{}, s))))
-}
-
-// watchServer has serving end with the server of a request.
-func (all *streams) watchServer(r *http.Request) {
-	if server, ok := r.Context().Value(http.ServerContextKey).(*http.Server); ok {
-		all.watch.Do(func() { server.RegisterOnShutdown(all.stop) })
-	}
 }
 
 func stoppedTimer(f func()) *time.Timer {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -74,12 +73,9 @@ func (health) Watch(ctx context.Context, _ *grpchealth.CheckRequest, look func()
 
 // untilShutdown ends its requests when the server shuts down, which would otherwise wait for every watcher.
 func untilShutdown(next http.Handler) http.Handler {
-	serving, stop := context.WithCancel(context.Background())
-	var register sync.Once
+	serving := transport.NewServing()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if server, ok := r.Context().Value(http.ServerContextKey).(*http.Server); ok {
-			register.Do(func() { server.RegisterOnShutdown(stop) })
-		}
+		serving.Watch(r)
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		defer context.AfterFunc(serving, cancel)()
