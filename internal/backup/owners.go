@@ -67,23 +67,11 @@ func (c *Cluster) checkOwners(cut *Cut, wanted cluster.HashRange) error {
 			owned = append(owned, cluster.Ownership{HashRange: r, Shard: p.Shard})
 		}
 	}
-	slices.SortFunc(owned, func(a, b cluster.Ownership) int { return cmp.Compare(a.First, b.First) })
-	for i := 1; i < len(owned); i++ {
-		if a, b := owned[i-1], owned[i]; a.Has(b.First) {
-			return fmt.Errorf("shards %d and %d both own the hashes %v", a.Shard, b.Shard, a.Within(b.HashRange))
-		}
+	gaps, err := cluster.Unowned(owned, wanted)
+	if err == nil && len(gaps) > 0 {
+		return fmt.Errorf("no shard owns the hashes %v", gaps[0])
 	}
-	left := wanted
-	for _, o := range owned {
-		if o.First > left.First {
-			left.Last = o.First - 1
-			break
-		}
-		if left.First = o.Last + 1; o.Last == wanted.Last {
-			return nil
-		}
-	}
-	return fmt.Errorf("no shard owns the hashes %v", left)
+	return err
 }
 
 // owners is the hint of the newest status.

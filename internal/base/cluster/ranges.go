@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -70,6 +71,25 @@ type Ownership struct {
 
 func (o Ownership) String() string {
 	return fmt.Sprintf("%v in shard %d since %d", o.HashRange, o.Shard, o.Since)
+}
+
+// Unowned sorts what shards say that they own of a range, and returns the parts that none has. It is an error if two share any.
+func Unowned(owned []Ownership, whole HashRange) (gaps []HashRange, _ error) {
+	slices.SortFunc(owned, func(a, b Ownership) int { return cmp.Compare(a.First, b.First) })
+	next := whole.First
+	for i, o := range owned {
+		if i > 0 && owned[i-1].Has(o.First) {
+			return gaps, fmt.Errorf("shards %d and %d both own the hashes %v", owned[i-1].Shard, o.Shard, owned[i-1].Within(o.HashRange))
+		}
+		if o.First > next {
+			gaps = append(gaps, HashRange{next, o.First - 1})
+		}
+		next = o.Last + 1
+	}
+	if len(owned) == 0 || owned[len(owned)-1].Last < whole.Last {
+		gaps = append(gaps, HashRange{next, whole.Last})
+	}
+	return gaps, nil
 }
 
 // RangeTable has the ranges that have changed hands, in order and without overlaps. A shard's own

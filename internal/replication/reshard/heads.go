@@ -109,8 +109,8 @@ func (c *Command) settledLayout(ctx context.Context) (layout Layout, err error) 
 
 func checkOwners(layout Layout) error {
 	switch gaps, shared := layout.unowned(); {
-	case shared:
-		return errors.New("two shards own the same hashes, so one has gone back to older folders; try again once the membership service has heard both")
+	case shared != nil:
+		return fmt.Errorf("%w, so one has gone back to older folders; try again once the membership service has heard both", shared)
 	case len(gaps) > 0:
 		return fmt.Errorf("a forced recovery has left the hashes %s without a shard; restore the cluster, or open them empty with `catena open-lost-ranges`", admin.Some(texts(gaps)))
 	}

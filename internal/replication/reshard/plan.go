@@ -1,7 +1,6 @@
 package reshard
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -29,24 +28,15 @@ func (l Layout) add(shard cluster.ShardID, r cluster.HashRange) {
 	}
 }
 
-// unowned returns the ranges that no shard has, and whether two shards share any.
-func (l Layout) unowned() (gaps []cluster.HashRange, shared bool) {
-	all := slices.Concat(l...)
-	slices.SortFunc(all, func(a, b cluster.HashRange) int { return cmp.Compare(a.First, b.First) })
-	next, ended := cluster.Hash(0), false
-	for _, r := range all {
-		if ended || r.First < next {
-			return gaps, true
+// unowned is cluster.Unowned for all hashes.
+func (l Layout) unowned() (gaps []cluster.HashRange, shared error) {
+	var owned []cluster.Ownership
+	for shard, ranges := range l {
+		for _, r := range ranges {
+			owned = append(owned, cluster.Ownership{HashRange: r, Shard: cluster.ShardID(shard)})
 		}
-		if r.First > next {
-			gaps = append(gaps, cluster.HashRange{First: next, Last: r.First - 1})
-		}
-		next, ended = r.Last+1, r.Last == cluster.AllHashes.Last
 	}
-	if !ended {
-		gaps = append(gaps, cluster.HashRange{First: next, Last: cluster.AllHashes.Last})
-	}
-	return gaps, false
+	return cluster.Unowned(owned, cluster.AllHashes)
 }
 
 // Owner returns the shard of a hash that has one.

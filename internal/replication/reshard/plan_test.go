@@ -70,10 +70,10 @@ func TestOnePlanSpreadsEvenlyAndMovesNoMoreThanItMust(t *testing.T) {
 
 func TestGapsAndOverlapsAreFound(t *testing.T) {
 	low, high := cluster.HashRange{First: 0, Last: 9}, cluster.HashRange{First: 20, Last: cluster.AllHashes.Last}
-	if gaps, shared := (Layout{{low}, {high}}).unowned(); shared || len(gaps) != 1 || gaps[0] != (cluster.HashRange{First: 10, Last: 19}) {
+	if gaps, shared := (Layout{{low}, {high}}).unowned(); shared != nil || len(gaps) != 1 || gaps[0] != (cluster.HashRange{First: 10, Last: 19}) {
 		t.Errorf("got the gaps %v (shared: %v)", gaps, shared)
 	}
-	if _, shared := (Layout{{cluster.AllHashes}, {high}}).unowned(); !shared {
+	if _, shared := (Layout{{cluster.AllHashes}, {high}}).unowned(); shared == nil {
 		t.Error("two owners pass")
 	}
 }
