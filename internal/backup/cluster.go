@@ -34,7 +34,7 @@ const (
 type Cluster struct {
 	ID       cluster.ID
 	Settings cluster.Settings
-	// Shards is how many were in use when the command began. Freeze and Thaw may raise it, so nothing else may run beside them.
+	// Shards is how many were in use when the command began. Freeze, Thaw and Feed may raise it, so nothing else may run beside them.
 	Shards int
 
 	network  *transport.Network
@@ -137,6 +137,17 @@ func (c *Cluster) persist(ctx context.Context, attempt func() error) error {
 		again = true
 		return attempt()
 	})
+}
+
+// untilAllKnown repeats a pass over the known shards until their range tables name no further one.
+func (c *Cluster) untilAllKnown(pass func() (named int, _ error)) error {
+	for {
+		named, err := pass()
+		if err != nil || named <= c.Shards {
+			return err
+		}
+		c.Shards = named
+	}
 }
 
 // newest returns the last status. It must not be changed.

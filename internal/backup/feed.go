@@ -20,17 +20,16 @@ func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Rea
 	if to != nil {
 		body = to.Append(nil)
 	}
+	var reaches []changes.Reach
 	// A range that leaves a shard later takes its feed along, so the tables name all shards that could lack one.
-	for {
-		reaches, named, err := c.feedOfKnown(ctx, body)
-		if err != nil && to != nil {
-			err = fmt.Errorf("%w\nSome shards may have the new settings and others not. Run the command again", err)
-		}
-		if err != nil || named <= c.Shards {
-			return reaches, err
-		}
-		c.Shards = named
+	err := c.untilAllKnown(func() (named int, err error) {
+		reaches, named, err = c.feedOfKnown(ctx, body)
+		return named, err
+	})
+	if err != nil && to != nil {
+		err = fmt.Errorf("%w\nSome shards may have the new settings and others not. Run the command again", err)
 	}
+	return reaches, err
 }
 
 // feedOfKnown also returns the number of shards, going by their range tables once they have the settings.

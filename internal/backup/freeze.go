@@ -41,13 +41,7 @@ var (
 
 // switchAll also finds the shards that the command's status lacked. A frozen shard releases no range, so its answer names all that have had one from it.
 func (c *Cluster) switchAll(ctx context.Context, kind store.SwitchKind) error {
-	for {
-		named, err := c.switchKnown(ctx, kind)
-		if err != nil || named <= c.Shards {
-			return err
-		}
-		c.Shards = named
-	}
+	return c.untilAllKnown(func() (int, error) { return c.switchKnown(ctx, kind) })
 }
 
 // switchKnown returns the number of shards, going by their range tables.
