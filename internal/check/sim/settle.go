@@ -156,6 +156,10 @@ func (w *world) probe() error {
 	} else if !silent {
 		return errors.New("idle chains send messages")
 	}
+	// A freeze that was on its way may commit behind the probe's write.
+	if slices.ContainsFunc(w.shards, w.thaw) {
+		return errors.New("a shard is frozen")
+	}
 	for _, n := range w.running() {
 		if p := n.latest; len(p.jobs) > 0 || p.callsInProgress != 0 {
 			return fmt.Errorf("the idle %v has %d jobs, and counts %d calls in progress", p.peer, len(p.jobs), p.callsInProgress)
