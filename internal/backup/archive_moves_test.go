@@ -16,7 +16,7 @@ func TestAnArchiveFollowsRangesThatMove(t *testing.T) {
 	stop := market(t, old)
 	archiver := old.archiveTo(dir)
 	standby := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 3, AwaitRestore: true})
-	standby.spawn("restore", "--follow", dir).awaitNote("follows the archive")
+	standby.follow(dir)
 	first, firstAt := old.tick()
 	old.run("reshard", "4")
 	second, secondAt := old.tick()

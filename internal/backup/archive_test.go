@@ -40,6 +40,14 @@ func (s *site) archiveTo(dir string, flags ...string) *process {
 	return archiver
 }
 
+// follow makes the cluster a standby, and returns the command once it has loaded the full backup.
+func (s *site) follow(dir string) *process {
+	s.t.Helper()
+	standby := s.spawn("restore", "--follow", dir)
+	standby.awaitNote("follows the archive")
+	return standby
+}
+
 // archived returns a cluster of one node, whose archive has a full backup.
 func archived(t *testing.T, shards int) (s *site, dir string, archiver *process) {
 	s, dir = start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: shards}), filepath.Join(t.TempDir(), "archive")
@@ -174,8 +182,7 @@ func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
 
 	// Pruning must not take the standby's backup before that is loaded.
 	archiver.stop()
-	standby := s.spawn("restore", "--follow", dir)
-	standby.awaitNote("follows the archive")
+	standby := s.follow(dir)
 	loaded := must(filepath.Glob(filepath.Join(dir, "full", "*")))
 	archiver = old.spawn("backup", "--follow", dir, "--full-every", "2s", "--keep", "2s")
 	s.Nodes()[0].Kill()
@@ -223,8 +230,7 @@ func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {
 	before, beforeAt := old.tick()
 	archiver.stop()
 	standby := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
-	follower := standby.spawn("restore", "--follow", dir)
-	follower.awaitNote("follows the archive")
+	follower := standby.follow(dir)
 
 	_, inGap := old.tick()
 	old.run("feed", "--off")

@@ -8,8 +8,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-func growingSettings() settings {
-	calm := calmSettings(3, 3, 1)
+func movingSettings(nodes, replicas, shards int) settings {
+	calm := calmSettings(nodes, replicas, shards)
 	calm.moveGap, calm.flush = time.Second, ms
 	return calm
 }
@@ -28,7 +28,7 @@ func TestTheServiceIsLostAtEachStepOfAddingAShard(t *testing.T) {
 	for _, powerCut := range []bool{false, true} {
 		for after := time.Duration(0); after < 20*ms; after += ms / 2 {
 			t.Run(fmt.Sprint(powerCut, after), func(t *testing.T) {
-				playWith(t, growingSettings(), func(s script) {
+				playWith(t, movingSettings(3, 3, 1), func(s script) {
 					s.addShard()
 					if s.runFor(after); powerCut {
 						s.loseEverything(false, s.nodes...)
@@ -47,7 +47,7 @@ func TestTheServiceIsLostAtEachStepOfAddingAShard(t *testing.T) {
 // The recovery's history is empty, so no copy has an entry by which it could vouch for that a second time.
 func TestAnAddedShardThatNeverOpenedIsRecoveredTwiceWithNoWord(t *testing.T) {
 	t.Parallel()
-	playWith(t, growingSettings(), func(s script) {
+	playWith(t, movingSettings(3, 3, 1), func(s script) {
 		added := s.addShard()
 		loseHead := func() {
 			s.stop(s.byName[added.config.Members[0].Node], true)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"example.com/catena/internal/base/cluster"
 	server "example.com/catena/internal/replication/replica"
@@ -19,9 +18,7 @@ func TestAMoveOutlastsALossThatNoCopyShows(t *testing.T) {
 		for imageAt := 0; imageAt < steps; imageAt += 2 {
 			for cutAt := imageAt + 1; cutAt <= steps; cutAt += 2 {
 				t.Run(fmt.Sprint(losers, imageAt, cutAt), func(t *testing.T) {
-					calm := calmSettings(3, 3, 2)
-					calm.moveGap, calm.flush = time.Second, ms
-					playWith(t, calm, func(s script) { s.loseAmidMove(losers, imageAt, cutAt) })
+					playWith(t, movingSettings(3, 3, 2), func(s script) { s.loseAmidMove(losers, imageAt, cutAt) })
 				})
 			}
 		}
@@ -60,9 +57,7 @@ func TestASourceTakesItsRangeBackAmidSurveys(t *testing.T) {
 	t.Parallel()
 	for cutAt := 1; cutAt <= 12; cutAt++ {
 		t.Run(fmt.Sprint(cutAt), func(t *testing.T) {
-			calm := calmSettings(3, 3, 6)
-			calm.moveGap, calm.flush = time.Second, ms
-			playWith(t, calm, func(s script) {
+			playWith(t, movingSettings(3, 3, 6), func(s script) {
 				var insist func()
 				insist = func() {
 					s.openLostRanges()

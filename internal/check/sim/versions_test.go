@@ -16,9 +16,7 @@ func TestAHeadGoesOnAboveTheUncommittedStepsOfAMove(t *testing.T) {
 	t.Parallel()
 	for step := 1; step <= 6; step++ {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
-			calm := calmSettings(6, 3, 2)
-			calm.moveGap, calm.flush = time.Second, ms
-			playWith(t, calm, func(s script) { s.failTargetAt(step) })
+			playWith(t, movingSettings(6, 3, 2), func(s script) { s.failTargetAt(step) })
 		})
 	}
 }
