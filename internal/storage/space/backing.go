@@ -97,8 +97,8 @@ func (b *backing) enterLocked(path string, now time.Time) {
 	b.held.Add(size)
 }
 
-// adjust adds or removes one file of about that size, and reports whether it has.
-func (b *backing) adjust(size int64, now time.Time, lasts time.Duration) bool {
+// adjust adds or removes one file of about that size, and reports whether it has. It leaves a surplus of up to kept.
+func (b *backing) adjust(size, kept int64, now time.Time, lasts time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	need := b.need.Load()
@@ -109,7 +109,7 @@ func (b *backing) adjust(size int64, now time.Time, lasts time.Duration) bool {
 	if lacking >= size {
 		return b.addLocked(size, now)
 	}
-	if len(b.files) == 0 || now.Sub(b.files[len(b.files)-1].wantedAt) < lasts {
+	if len(b.files) == 0 || kept > 0 && b.held.Load()-need <= kept || now.Sub(b.files[len(b.files)-1].wantedAt) < lasts {
 		return false
 	}
 	b.removeLastLocked()
@@ -174,7 +174,7 @@ func (a *Account) back(now time.Time) {
 	}
 	for changed := reserve > 0; changed && a.ctx.Err() == nil; {
 		before := a.backing.held.Load()
-		changed = a.backing.adjust(reserve/sharesInReserve, now, lasts)
+		changed = a.backing.adjust(reserve/sharesInReserve, a.Spares.Unfreed(), now, lasts)
 		if freed := before - a.backing.held.Load(); freed > 0 && a.Disk().State == cluster.DiskOK {
 			sleep.For(a.ctx, min(time.Duration(freed)*time.Second/freedInSecond, measureEvery))
 		}

@@ -4,9 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/storage/background"
+	"example.com/catena/internal/storage/spares"
 )
 
 func (r *rig) commit(unwritten int64, now time.Time) {
@@ -85,5 +89,18 @@ func TestTheBackingOfTheLastRunStaysUntilItsChangesAreReplayed(t *testing.T) {
 	r.unreplayed = false
 	if r.commit(0, now.Add(2*surplusLasts)); r.backing.held.Load() > 0 {
 		t.Fatal("the backing outlasts the replay")
+	}
+}
+
+func TestAWritingNodeKeepsSomeSurplusUntilItIsQuiet(t *testing.T) {
+	r, now := newRig(t), time.Now()
+	r.Spares = spares.New(spares.Options{FS: vfs.Default, Dir: r.Dir, Scheduler: background.NewScheduler()})
+	r.commit(16*mib, now)
+	for _, c := range []struct{ busy, want int64 }{{8, 12}, {0, 5}} {
+		r.Spares.Limit(spares.Limits{Most: 100 * mib, Busy: c.busy * mib})
+		if r.commit(4*mib, now.Add(surplusLasts)); r.backing.held.Load()/mib != c.want {
+			t.Errorf("with %d MiB to leave unfreed the backing has %d bytes, want %d MiB", c.busy, r.backing.held.Load(), c.want)
+		}
+		r.expect("with a surplus", 52, cluster.DiskOK)
 	}
 }

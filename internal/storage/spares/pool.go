@@ -154,8 +154,13 @@ func (p *Pool) examine(path string) (*spare, bool) {
 	return &spare{path: path, inode: inode, size: info.Size()}, links == 1
 }
 
-// Take gives path, which must not exist, to the spare that is nearest to the
-// size, and at most twice as large. It returns that file's length, or zero if there is none.
+// PaddedInFile is the part of its size by which a spare may be too long, so that its writer had better pad it.
+// A cut makes the disk discard blocks, which holds up the log however few they are.
+const PaddedInFile = 8
+
+// Take gives path, which must not exist, to the spare that is nearest to the size, and at most twice as large.
+// While the pool can keep a longer one for a file that fills it, it gives none that is too long to pad.
+// It returns that file's length, or zero if there is none.
 func (p *Pool) Take(path string, size int64) int64 {
 	if p == nil {
 		return 0
@@ -163,7 +168,11 @@ func (p *Pool) Take(path string, size int64) int64 {
 	kind := p.kindOf(path)
 	distance := func(s *spare) int64 { return max(s.size-size, size-s.size) }
 	p.mu.Lock()
-	fitting := slices.DeleteFunc(p.unreadLocked(), func(s *spare) bool { return s.kind != kind || s.size > 2*size })
+	most := 2 * size
+	if kind == Table && p.bytes < p.limits.unfreed()/2 {
+		most = size + size/PaddedInFile
+	}
+	fitting := slices.DeleteFunc(p.unreadLocked(), func(s *spare) bool { return s.kind != kind || s.size > most })
 	if len(fitting) == 0 {
 		p.mu.Unlock()
 		return 0
@@ -187,3 +196,15 @@ func (p *Pool) unreadLocked() []*spare {
 func (p *Pool) withdrawLocked(s *spare) {
 	p.spares = slices.DeleteFunc(p.spares, func(o *spare) bool { return o == s })
 }
+
+// Unfreed returns how many dead bytes the node would rather keep than free, since its syncs would wait for that.
+func (p *Pool) Unfreed() int64 {
+	if p == nil {
+		return 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.limits.unfreed()
+}
+
+func (l Limits) unfreed() int64 { return min(l.Busy, l.Most) }

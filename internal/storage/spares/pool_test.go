@@ -189,3 +189,12 @@ func TestACutFreesTheBlocksPastTheEnd(t *testing.T) {
 		t.Fatalf("the file has %d bytes of blocks", held)
 	}
 }
+
+func TestAWritingNodeCutsASpareOnlyOnceItHasMany(t *testing.T) {
+	f := newFixture(t, t.TempDir(), Limits{Most: 100 * mib, Busy: 10 * mib})
+	f.must(f.files.Remove(f.write("a.table", 3*mib)))
+	f.wantTaken("1.table", 2*mib, 0)
+	f.must(f.files.Remove(f.write("b.table", 3*mib)))
+	f.wantTaken("2.table", 2*mib, 3*mib)
+	f.wantTaken("3.table", 3*mib-mib/4, 3*mib)
+}

@@ -6,11 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/disk/blocks"
 )
-
-// A table that is shorter than its spare by up to this part is padded. A cut would make the disk discard blocks, which holds up the log however few they are.
-const paddedInFile = 32
 
 // ApartFile is a table of a batch with keys from Apart on, and one block for each. Keys come in rising order.
 type ApartFile struct {
@@ -64,27 +62,38 @@ func (f *ApartFile) write(build func(*ApartFile) error) (err error) {
 	if err != nil {
 		return err
 	}
-	length := int64(0)
-	if info.Size()-int64(f.end) <= int64(f.end)/paddedInFile {
-		length = info.Size()
-	}
-	ending, err := f.index.Ending(f.end, length)
+	index, footer, err := f.index.Ending(f.end)
 	if err != nil {
 		return err
 	}
-	if _, err := f.file.Write(ending); err != nil {
+	parts := [][]byte{index}
+	if left := info.Size() - int64(f.end); left <= int64(f.end)/spares.PaddedInFile {
+		for left -= int64(len(index) + len(footer)); left > 0; left -= tableBuffer {
+			parts = append(parts, padding[:min(left, tableBuffer)])
+		}
+	}
+	if err := f.append(append(parts, footer)...); err != nil {
 		return err
 	}
 	return f.file.Sync()
 }
 
-// Set writes a value. It keeps the key.
-func (f *ApartFile) Set(key, value []byte) error {
-	frame := blocks.NewFrame(key, value)
-	for _, part := range [...][]byte{frame.Before, frame.Value, frame.After} {
+var padding [tableBuffer]byte
+
+func (f *ApartFile) append(parts ...[]byte) error {
+	for _, part := range parts {
 		if _, err := f.file.Write(part); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// Set writes a value. It keeps the key.
+func (f *ApartFile) Set(key, value []byte) error {
+	frame := blocks.NewFrame(key, value)
+	if err := f.append(frame.Before, frame.Value, frame.After); err != nil {
+		return err
 	}
 	f.Keep(key, blocks.Place{Offset: f.end, Size: uint32(frame.Size())})
 	f.end += uint32(frame.Size())

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -30,13 +29,18 @@ type Index struct {
 // Add takes the next key, which it keeps.
 func (x *Index) Add(key []byte, p Place) { x.keys, x.places = append(x.keys, key), append(x.places, p) }
 
-// Ending returns what makes a table of a file with these blocks, when it is written at their end. Zeros before its footer bring the table to at least that length.
-func (x *Index) Ending(end uint32, length int64) ([]byte, error) {
-	e := ending{start: uint64(end)}
+// Ending returns what makes a table of a file with these blocks, when it is written at their end. Padding may come before the footer.
+func (x *Index) Ending(end uint32) (index, footer []byte, err error) {
+	// A bare block has its key twice, in a block of its own and in the index.
+	const besideKey, besideKeys = 80, 1 << 10
+	room := besideKeys
+	for _, key := range x.keys {
+		room += 2*len(key) + besideKey
+	}
+	e := ending{start: uint64(end), bytes: make([]byte, 0, room)}
 	part, top := rowblk.Writer{RestartInterval: 1}, rowblk.Writer{RestartInterval: 1}
 	var parts, blockBytes uint64
 	var bare bareBlocks
-	var err error
 	for i, key := range x.keys {
 		p := x.places[i]
 		if blockBytes += uint64(p.Size); p.Bare {
@@ -75,9 +79,8 @@ func (x *Index) Ending(end uint32, length int64) ([]byte, error) {
 	handles := make([]byte, handlesInFooter)
 	copy(handles, append(e.add(&meta), topHandle...))
 	magic, version := sstable.TableFormatPebblev4.AsTuple()
-	footer := append(le.AppendUint32(append([]byte{byte(block.ChecksumTypeCRC32c)}, handles...), version), magic...)
-	padding := make([]byte, max(length-int64(end)-int64(len(e.bytes)+len(footer)), 0))
-	return slices.Concat(e.bytes, padding, footer), err
+	footer = append(le.AppendUint32(append([]byte{byte(block.ChecksumTypeCRC32c)}, handles...), version), magic...)
+	return e.bytes, footer, err
 }
 
 // ending gathers the blocks that follow a table's values.
