@@ -53,7 +53,7 @@ type parcels struct {
 type parcel struct {
 	number  uint64
 	arrived time.Duration
-	// A value is nil once an entry has had it. Only a head has their hashes.
+	// A value is nil once an entry has had it. A head makes their hashes if it has to search.
 	values  [][]byte
 	hashes  []uint64
 	unused  int
@@ -147,7 +147,7 @@ func parcelOf(calls []store.Call) *parcel {
 		}
 		for j := 0; err == nil && j < len(ops); j++ {
 			if op := &ops[j]; (op.Code == wire.OpPut || op.Code == wire.OpPutFor) && len(op.Value) >= packs.Least {
-				p.values, p.hashes, p.size = append(p.values, op.Value), append(p.hashes, xxh3.Hash(op.Value)), p.size+len(op.Value)
+				p.values, p.size = append(p.values, op.Value), p.size+len(op.Value)
 			}
 		}
 	}
@@ -230,7 +230,7 @@ func (r *replica) logDrafting(e cluster.Entry) chain.Ticket {
 	// saved is the bytes that are written already, less those that are not.
 	saved := 0
 	for _, v := range values {
-		p, i := ps.sourceOf(e, v)
+		p, i := ps.sourceOf(e, v, own == 0)
 		if p != nil && p.written != nil {
 			sent, saved = append(sent, wal.Sent{Value: v, In: p.written, Index: i}), saved+v.End-v.Start
 		} else {
@@ -250,7 +250,7 @@ func (r *replica) logDrafting(e cluster.Entry) chain.Ticket {
 }
 
 // sourceOf returns the parcel that has a value's bytes, or nil, and their place in it.
-func (ps *parcels) sourceOf(e cluster.Entry, v packs.Value) (*parcel, int) {
+func (ps *parcels) sourceOf(e cluster.Entry, v packs.Value, atHead bool) (*parcel, int) {
 	if e.Epoch != ps.epoch {
 		return nil, 0
 	}
@@ -259,12 +259,21 @@ func (ps *parcels) sourceOf(e cluster.Entry, v packs.Value) (*parcel, int) {
 			return ps.find(g.parcel), g.index
 		}
 	}
-	if len(ps.kept[0].hashes) == 0 {
+	if !atHead {
 		return nil, 0
 	}
 	value := e.Payload[v.Start:v.End]
+	// Calls mostly run in the order of their parcel.
+	for _, p := range ps.kept {
+		if next := len(p.values) - p.unused; p.unused > 0 && bytes.Equal(p.values[next], value) {
+			return p, next
+		}
+	}
 	hash := xxh3.Hash(value)
 	for _, p := range ps.kept {
+		for _, its := range p.values[len(p.hashes):] {
+			p.hashes = append(p.hashes, xxh3.Hash(its))
+		}
 		for i := range p.hashes {
 			if p.hashes[i] == hash && bytes.Equal(p.values[i], value) {
 				return p, i
