@@ -16,11 +16,11 @@ const garbage, garbageAtStart = 400, 25
 // are not on it. So a small heap may have this part of the budget in garbage, up to ampleGarbage.
 const garbageInBudget, ampleGarbage = 6, int64(bytesize.GiB)
 
-// garbagePercent goes in doublings, since each change stops all goroutines.
+// garbagePercent goes in steps of a quarter, since each change stops all goroutines.
 func (b budget) garbagePercent(live int64) int {
 	percent, wanted := int64(garbage), min(b.total/garbageInBudget, ampleGarbage)
-	for live > 0 && 2*percent*live <= 100*wanted {
-		percent *= 2
+	for live > 0 && (percent+percent/4)*live <= 100*wanted {
+		percent += percent / 4
 	}
 	return int(percent)
 }

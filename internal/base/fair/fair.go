@@ -2,12 +2,7 @@
 // has waiting, the first item of another is behind at most one item of each.
 package fair
 
-import (
-	"hash/maphash"
-	"sync"
-
-	"example.com/catena/internal/base/ring"
-)
+import "hash/maphash"
 
 // Key stands for a partition. Two that share a key merely share a place in the order.
 type Key uint64
@@ -26,25 +21,45 @@ type Item[T any] struct {
 
 // Queue keeps the order of each key's items. The zero value is empty.
 type Queue[T any] struct {
+	// An empty queue has no room, and so keeps none of the memory that a backlog took. byKey is the room's.
+	room  *room[T]
 	byKey map[Key]*flow[T]
 	// first starts a circle of the flows, none of which is empty.
-	first *flow[T]
-	// spare has flows that have ended, for the next that begin.
-	spare []*flow[T]
-	// drained has the last one to end, unless garbage has been collected twice since. So a backlog
-	// that comes and goes need not grow anew each time, and an idle queue keeps none of its memory.
-	drained   *sync.Pool
+	first     *flow[T]
 	len, size int
 }
 
-// mostSpare bounds what a queue keeps of flows that have ended.
-const mostSpare = 8
-
 // flow is one key's items.
 type flow[T any] struct {
-	items          ring.Queue[Item[T]]
-	size           int
+	oldest, newest *node[T]
+	len, size      int
 	previous, next *flow[T]
+}
+
+type node[T any] struct {
+	Item[T]
+	next *node[T]
+}
+
+func (f *flow[T]) pushBack(n *node[T]) {
+	if f.oldest == nil {
+		f.oldest = n
+	} else {
+		f.newest.next = n
+	}
+	f.newest, n.next = n, nil
+}
+
+func (f *flow[T]) pushFront(n *node[T]) {
+	if f.oldest == nil {
+		f.newest = n
+	}
+	f.oldest, n.next = n, f.oldest
+}
+
+func (f *flow[T]) popFront() (n *node[T]) {
+	n, f.oldest = f.oldest, f.oldest.next
+	return n
 }
 
 // Len counts the items.
@@ -67,7 +82,7 @@ func (q *Queue[T]) SizeOf(key Key) int {
 // Oldest returns a key's first item, or nil.
 func (q *Queue[T]) Oldest(key Key) *Item[T] {
 	if f := q.byKey[key]; f != nil {
-		return f.items.At(0)
+		return &f.oldest.Item
 	}
 	return nil
 }
@@ -78,49 +93,45 @@ func (q *Queue[T]) HasItsShare(key Key) bool {
 }
 
 // Push adds an item behind those of its key.
-func (q *Queue[T]) Push(item Item[T]) { q.count(item).items.PushBack(item) }
+func (q *Queue[T]) Push(item Item[T]) {
+	f, n := q.count(&item)
+	f.pushBack(n)
+}
 
 // Return undoes the Pop of an item. Several must be returned in the reverse order.
 func (q *Queue[T]) Return(item Item[T]) {
-	f := q.count(item)
-	f.items.PushFront(item)
+	f, n := q.count(&item)
+	f.pushFront(n)
 	q.unlink(f)
 	q.link(f)
 	q.first = f
 }
 
-// count returns the flow to which the caller adds the item.
-func (q *Queue[T]) count(item Item[T]) *flow[T] {
+// count returns a node with the item, and the flow to which the caller adds it.
+func (q *Queue[T]) count(item *Item[T]) (*flow[T], *node[T]) {
+	if q.room == nil {
+		q.room = takeRoom[T]()
+		q.byKey = q.room.byKey
+	}
 	f := q.byKey[item.Key]
 	if f == nil {
-		if q.byKey == nil {
-			q.byKey = map[Key]*flow[T]{}
-		}
-		f = q.emptyFlow()
+		f = q.room.takeFlow()
 		q.byKey[item.Key] = f
 		q.link(f)
 	}
-	f.size, q.size, q.len = f.size+item.Size, q.size+item.Size, q.len+1
-	return f
-}
-
-func (q *Queue[T]) emptyFlow() (f *flow[T]) {
-	if last := len(q.spare) - 1; last >= 0 {
-		f, q.spare = q.spare[last], q.spare[:last]
-		return f
-	}
-	if q.drained == nil {
-		q.drained = &sync.Pool{New: func() any { return new(flow[T]) }}
-	}
-	return q.drained.Get().(*flow[T])
+	f.size, f.len, q.size, q.len = f.size+item.Size, f.len+1, q.size+item.Size, q.len+1
+	n := q.room.takeNode(q.len)
+	n.Item = *item
+	return f, n
 }
 
 // Pop removes the first item of the next key that is allowed, and puts that key last. A nil allowed allows all.
 func (q *Queue[T]) Pop(allowed func(Key) bool) (item Item[T], ok bool) {
 	if f := q.next(allowed); f != nil {
-		return q.pop(f), true
+		item, ok = f.oldest.Item, true
+		q.dropOldest(f)
 	}
-	return item, false
+	return item, ok
 }
 
 // Has reports whether Pop would find an item.
@@ -129,7 +140,7 @@ func (q *Queue[T]) Has(allowed func(Key) bool) bool { return q.next(allowed) != 
 func (q *Queue[T]) next(allowed func(Key) bool) *flow[T] {
 	f := q.first
 	for range len(q.byKey) {
-		if allowed == nil || allowed(f.items.At(0).Key) {
+		if allowed == nil || allowed(f.oldest.Key) {
 			return f
 		}
 		f = f.next
@@ -137,25 +148,24 @@ func (q *Queue[T]) next(allowed func(Key) bool) *flow[T] {
 	return nil
 }
 
-func (q *Queue[T]) pop(f *flow[T]) Item[T] {
-	item := f.items.PopFront()
-	f.size, q.size, q.len = f.size-item.Size, q.size-item.Size, q.len-1
-	if q.first == f && f.items.Len() > 0 {
+func (q *Queue[T]) dropOldest(f *flow[T]) {
+	n := f.popFront()
+	f.size, f.len, q.size, q.len = f.size-n.Size, f.len-1, q.size-n.Size, q.len-1
+	switch {
+	case f.len == 0:
+		q.unlink(f)
+		delete(q.byKey, n.Key)
+		q.room.freeFlow(f)
+	case f == q.first:
 		q.first = f.next
-		return item
-	}
-	if q.unlink(f); f.items.Len() > 0 {
+	default:
+		q.unlink(f)
 		q.link(f)
-		return item
 	}
-	delete(q.byKey, item.Key)
-	if q.len == 0 {
-		*q = Queue[T]{drained: q.drained}
-		q.drained.Put(f)
-	} else if len(q.spare) < mostSpare {
-		q.spare = append(q.spare, f)
+	if q.room.freeNode(n); q.len == 0 {
+		q.room.leave()
+		*q = Queue[T]{}
 	}
-	return item
 }
 
 // PopWhile removes each key's first items for as long as take accepts them.
@@ -163,8 +173,9 @@ func (q *Queue[T]) PopWhile(take func(*Item[T]) bool) {
 	f := q.first
 	for range len(q.byKey) {
 		next := f.next
-		for f.items.Len() > 0 && take(f.items.At(0)) {
-			q.pop(f)
+		// A flow that has ended may be another queue's at once.
+		for left := f.len; left > 0 && take(&f.oldest.Item); left-- {
+			q.dropOldest(f)
 		}
 		f = next
 	}
@@ -175,11 +186,11 @@ func (q *Queue[T]) DeleteFunc(unwanted func(T) bool) {
 	f := q.first
 	for range len(q.byKey) {
 		next := f.next
-		for range f.items.Len() {
-			if unwanted(f.items.At(0).Value) {
-				q.pop(f)
+		for range f.len {
+			if unwanted(f.oldest.Value) {
+				q.dropOldest(f)
 			} else {
-				f.items.PushBack(f.items.PopFront())
+				f.pushBack(f.popFront())
 			}
 		}
 		f = next

@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -68,4 +69,31 @@ func TestPopWhileLooksAtEveryKey(t *testing.T) {
 	}
 	q.PopWhile(func(*Item[string]) bool { return true })
 	expect(t, q, nil)
+}
+
+func TestQueuesThatTakeOverEachOthersRoomsKeepTheirOwnItems(t *testing.T) {
+	var queues [3]Queue[int]
+	var want [3][4][]int
+	random := rand.New(rand.NewPCG(1, 2))
+	for value := range 20_000 {
+		i, key := random.IntN(len(queues)), Key(random.IntN(4))
+		switch q, w := &queues[i], &want[i]; random.IntN(5) {
+		case 0:
+			q.Push(Item[int]{key, 1, value})
+			w[key] = append(w[key], value)
+		case 1:
+			q.Return(Item[int]{key, 1, value})
+			w[key] = slices.Insert(w[key], 0, value)
+		default:
+			if item, ok := q.Pop(nil); ok {
+				if len(w[item.Key]) == 0 || w[item.Key][0] != item.Value {
+					t.Fatalf("got %v from %v", item, *w)
+				}
+				w[item.Key] = w[item.Key][1:]
+			}
+			if n := len(slices.Concat(w[:]...)); q.Len() != n || q.Size() != n || q.Has(nil) != (n > 0) {
+				t.Fatalf("a queue has %d items of size %d, want %v", q.Len(), q.Size(), *w)
+			}
+		}
+	}
 }

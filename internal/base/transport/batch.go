@@ -9,6 +9,9 @@ import (
 // leastLent is the size from which a write of its own costs less than a copy.
 const leastLent = 128 << 10
 
+// fullBatch is the size from which further frames go to another. One that grew on would be copied each time, and be too large to use again.
+const fullBatch = maxDirect / 2
+
 // batch is frames that wait for their stream.
 type batch struct {
 	// bytes lacks those of the loans, whose buffers are held.
@@ -17,6 +20,9 @@ type batch struct {
 	held  buffer.Retained
 	// taken is how far next has given out bytes, and repaid how many loans.
 	taken, repaid int
+	// later are the batches that follow this one, of which next has given out so many.
+	later  []*batch
+	passed int
 }
 
 // loan belongs before bytes[at].
@@ -27,6 +33,19 @@ type loan struct {
 
 // idleBatches has those that have been written, so that an idle stream keeps none.
 var idleBatches = sync.Pool{New: func() any { return new(batch) }}
+
+// last returns the batch that takes the next frame.
+func (b *batch) last() *batch {
+	last := b
+	if n := len(b.later); n > 0 {
+		last = b.later[n-1]
+	}
+	if len(last.bytes) >= fullBatch {
+		last = idleBatches.Get().(*batch)
+		b.later = append(b.later, last)
+	}
+	return last
+}
 
 // add appends the parts, or borrows those that are large. It returns the bytes that it has borrowed.
 func (b *batch) add(parts [][]byte, in buffer.Retained) (lent int) {
@@ -54,6 +73,13 @@ func (b *batch) next() (piece []byte) {
 		}
 	}
 	piece, b.taken = b.bytes[b.taken:end], end
+	for len(piece) == 0 && b.passed < len(b.later) {
+		if piece = b.later[b.passed].next(); len(piece) == 0 {
+			b.later[b.passed].drop()
+			b.later[b.passed] = nil
+			b.passed++
+		}
+	}
 	return piece
 }
 

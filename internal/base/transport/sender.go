@@ -138,7 +138,8 @@ func (s *Sender) queue(shard cluster.ShardID, encode func([]byte) []byte, parts 
 	if s.queued == nil {
 		s.queued = idleBatches.Get().(*batch)
 	}
-	b, start := s.queued, len(s.queued.bytes)
+	b := s.queued.last()
+	start := len(b.bytes)
 	b.bytes = encode(BeginFrame(b.bytes, shard))
 	lent := b.add(parts, in)
 	size := len(b.bytes) - start + lent

@@ -110,15 +110,24 @@ func appendGapped(b []byte, m chain.Message, gaps []gap) []byte {
 			b = binary.AppendUvarint(b, n)
 		}
 	}
+	size := 0
+	for _, payload := range m.Payloads {
+		size += len(payload)
+	}
+	for _, g := range gaps {
+		size -= g.end - g.start
+	}
+	rest, held := buffer.New(size)
+	defer held.Release()
 	m.Payloads = slices.Clone(m.Payloads)
 	for len(gaps) > 0 {
 		seq, at := gaps[0].seq, 0
 		whole := m.Payloads[seq-m.First]
-		var rest []byte
 		for ; len(gaps) > 0 && gaps[0].seq == seq; gaps = gaps[1:] {
 			rest, at = append(rest, whole[at:gaps[0].start]...), gaps[0].end
 		}
-		m.Payloads[seq-m.First] = append(rest, whole[at:]...)
+		rest = append(rest, whole[at:]...)
+		m.Payloads[seq-m.First], rest = rest, rest[len(rest):]
 	}
 	return m.Append(b)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store/disk/blocks"
@@ -65,26 +66,31 @@ type Sent struct {
 
 // AppendSent is Append for an entry with such values, which are in order. Its record only refers to them.
 func (s *Shard) AppendSent(e cluster.Entry, values []Sent) chain.Ticket {
-	if t, ok := s.appendScattered(scatter(s.id, e, values), values); ok {
+	r, held := scatter(s.id, e, values)
+	if len(r.Payload) < leastLent {
+		defer held.Release()
+	}
+	if t, ok := s.appendScattered(r, values); ok {
 		return t
 	}
 	return s.Append(e)
 }
 
-func scatter(id cluster.ShardID, e cluster.Entry, values []Sent) *record {
+func scatter(id cluster.ShardID, e cluster.Entry, values []Sent) (*record, *buffer.Buffer) {
 	const mostForValue = 3*binary.MaxVarintLen32 + addressSize
 	room := binary.MaxVarintLen32 + len(e.Payload)
 	for _, v := range values {
 		room += mostForValue - (v.End - v.Start)
 	}
-	b, at := appendNumbers(make([]byte, 0, room), uint64(len(values))), 0
+	b, held := buffer.New(room)
+	b, at := appendNumbers(b, uint64(len(values))), 0
 	for _, v := range values {
 		c := v.In.cavities[v.Index]
 		c.before, at = e.Payload[at:v.Start], v.End
 		b = appendAddress(c.append(b), c.draft, c.Offset)
 	}
 	e.Payload = append(b, e.Payload[at:]...)
-	return &record{kind: kindScattered, shard: id, Entry: e}
+	return &record{kind: kindScattered, shard: id, Entry: e}, held
 }
 
 func (s *Shard) appendScattered(r *record, values []Sent) (_ chain.Ticket, ok bool) {

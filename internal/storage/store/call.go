@@ -84,9 +84,12 @@ type scratch struct {
 	changes          []change
 	hashes, idHashes []uint64
 	reply, feedBody  []byte
+	gathered         []byte
 	executor         txn.Executor
 	view             view
 	reader           entryReader
+	// ignored takes what an entry does to the meta, where only its changes are wanted.
+	ignored meta
 	crossScratch
 }
 
@@ -230,7 +233,7 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			used++
 			err := r.err
 			if err == nil {
-				w.view = view{shard: s, call: call, partition: &r.partition, uncommitted: !reads, due: due, operations: len(r.ops), fetch: s.validFetch(call)}
+				w.view = view{shard: s, room: &w.gathered, call: call, partition: &r.partition, uncommitted: !reads, due: due, operations: len(r.ops), fetch: s.validFetch(call)}
 				err = s.runCall(w, call, r, run)
 				work += w.view.work
 			}

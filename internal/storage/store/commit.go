@@ -23,6 +23,10 @@ type change struct {
 
 // appendChange returns the value for the caller to fill in. Building a change elsewhere and copying it takes several times as long.
 func appendChange(changes []change, partition *rows.Partition, space rows.Space, name []byte) ([]change, *wire.Value) {
+	if len(changes) == cap(changes) {
+		// By itself a long list grows by quarters, which leaves four times its size in garbage.
+		changes = slices.Grow(changes, min(len(changes), keptChanges))
+	}
 	changes = append(changes, change{})
 	c := &changes[len(changes)-1]
 	c.key.Partition, c.key.Name, c.key.Space, c.key.Hash = partition.Name, name, space, partition.Hash(space, name)

@@ -19,7 +19,8 @@ func ValuesToDraft(payload []byte) (values []packs.Value) {
 	}
 	w := takeScratch()
 	defer w.release()
-	err := w.reader.open(payload, new(meta))
+	w.ignored = meta{}
+	err := w.reader.open(payload, &w.ignored)
 	var row []byte
 	size := 0
 	for err == nil && w.reader.more() {

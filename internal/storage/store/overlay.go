@@ -63,7 +63,7 @@ const (
 	// changeSize is what a change takes in a layer, with its slots.
 	changeSize = int(unsafe.Sizeof(change{})) + 4*8
 	// A layer with room for more changes than this is kept only while the entries need it.
-	keptChanges = 2048
+	keptChanges = 8192
 )
 
 // layerPool leaves an idle shard with no layer, and gives a busy one a layer that the processor has cached.

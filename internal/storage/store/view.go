@@ -27,6 +27,8 @@ type view struct {
 	replied int
 	// gathered is the bytes that this run has copied out of the tables.
 	gathered int
+	// room is the batch's for those.
+	room *[]byte
 	// lacking is the page for want of which Scan returned errCold.
 	lacking *page
 	// lackingValue is the row for want of whose bytes Get did.
@@ -117,14 +119,26 @@ func (v *view) get(k *rows.Key, content bool, value *wire.Value) error {
 	return nil
 }
 
+// gatherRoom is how many bytes a read gathers into reused memory.
+const gatherRoom = 128 << 10
+
 // gather copies a large value out of the tables, once the call has room for it. Otherwise a batch of
 // calls that must wait would each make the copy and a reply in vain, faster than those are collected.
 func (v *view) gather(k *rows.Key, value *wire.Value) error {
+	before := v.gathered
 	v.gathered += v.shard.rows.Length(k)
 	if err := v.call.reserve(&v.shard.env.ledger.Reads, v.gathered); err != nil {
 		return err
 	}
-	v.shard.rows.Get(k, true, value)
+	var room []byte
+	// A read copies the value to its reply at once.
+	if !v.uncommitted && v.gathered <= gatherRoom {
+		if *v.room == nil {
+			*v.room = make([]byte, gatherRoom)
+		}
+		room = (*v.room)[before:before:v.gathered]
+	}
+	value.Bytes = v.shard.rows.Gather(k, room)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -109,8 +110,11 @@ type tableFile struct {
 	job  *background.Job
 }
 
+var idleTableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBuffer) }}
+
 func (d *DB) newTableFile(f vfs.File, path string, start int64, job *background.Job) *tableFile {
-	buffer := bufio.NewWriterSize(io.NewOffsetWriter(f, start), tableBuffer)
+	buffer := idleTableBuffers.Get().(*bufio.Writer)
+	buffer.Reset(io.NewOffsetWriter(f, start))
 	return &tableFile{File: f, path: path, spares: d.shared.spares, buffer: buffer, end: start, pushed: start, job: job}
 }
 
@@ -160,4 +164,11 @@ func (f *tableFile) SyncData() error { return f.finish(f.File.SyncData) }
 // SyncTo leaves that to push.
 func (f *tableFile) SyncTo(int64) (bool, error) { return false, nil }
 
-func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+func (f *tableFile) Close() (err error) {
+	if f.buffer != nil {
+		err = f.buffer.Flush()
+		idleTableBuffers.Put(f.buffer)
+		f.buffer = nil
+	}
+	return errors.Join(err, f.File.Close())
+}

@@ -125,6 +125,8 @@ func readList(db *disk.DB, first, last []byte) (items []item, err error) {
 			return err
 		}
 		d := wire.NewDecoder(bytes.Clone(list))
+		// Names are much alike, and each comes with its length and a size.
+		items = make([]item, 0, len(list)/(len(first)+3)+1)
 		for d.More() {
 			items = append(items, item{d.Bytes(), int(d.Uvarint())})
 		}

@@ -91,6 +91,12 @@ func (t *Table) Length(k *Key) int {
 	return t.find(k, &probe).length()
 }
 
+// Gather returns those bytes, in buffer if they fit.
+func (t *Table) Gather(k *Key, buffer []byte) []byte {
+	var probe arena.Probe
+	return Row{t.pool, t.find(k, &probe)}.Bytes(&buffer)
+}
+
 // Hides reports whether a cut hides the row from the disk with this key and version.
 func (t *Table) Hides(k *Key, version wire.Version) bool {
 	if t.cuts.Empty() || k.Space != Data {
