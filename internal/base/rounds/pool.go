@@ -13,6 +13,7 @@ package rounds
 
 import (
 	"cmp"
+	"example.com/catena/internal/base/knob"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -130,7 +131,7 @@ func (p *Pool) AddCalls(weight int) {
 func (p *Pool) SetDelay(delay time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.pace.delay = delay
+	p.pace.delay = delay * time.Duration(1-knob.NoStretch.Load())
 }
 
 // Rounds counts those that have begun.

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"example.com/catena/internal/base/knob"
 	"net"
 	"time"
 
@@ -56,7 +57,7 @@ type acks struct {
 }
 
 func (a *acks) afterRead(delay time.Duration) {
-	if delay < fewAcksFrom {
+	if delay < fewAcksFrom || knob.NoAcks.Load() > 0 {
 		if a.reads > 0 {
 			a.reads = 0
 			transport.Ack(a.conn)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"example.com/catena/internal/base/knob"
 	"net"
 	"sync/atomic"
 	"time"
@@ -49,4 +50,7 @@ func (b *bundler) queued(answers int, more bool) {
 func (b *bundler) release() {
 	b.kept.Store(0)
 	b.sender.Wake()
+	if knob.NoRide.Load() == 0 {
+		transport.DelayAck(b.conn)
+	}
 }
