@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"encoding/binary"
-	"example.com/catena/internal/base/knob"
 	"sync/atomic"
 	"time"
 
@@ -57,10 +56,10 @@ func (d *delay) note(done []*Call, now instant) {
 
 func (n *link) slack() time.Duration {
 	late := time.Duration(n.delay.Load()) - usualDelay
-	if knob.NoSlack.Load() > 0 || late <= 0 || n.class != smallWrites || n.owner.watcher.calls.Load() < manyCalls || n.owner.routes.Load().mayHaveOldNodes() {
+	if late <= 0 || n.class != smallWrites || n.owner.watcher.calls.Load() < manyCalls || n.owner.routes.Load().mayHaveOldNodes() {
 		return 0
 	}
-	return min(late/delaysPerSlack+late*time.Duration(knob.Hold.Load())/4, wire.MostSlack).Truncate(time.Millisecond)
+	return (late / delaysPerSlack).Truncate(time.Millisecond)
 }
 
 // toldSlack is what the node was last told. n may be nil.
@@ -75,9 +74,6 @@ func (n *link) toldSlack() time.Duration {
 func (n *link) tellSlack() {
 	w, slack := &n.writer, n.slack()
 	told := n.toldSlack()
-	if slack > 0 && knob.NoRide.Load() == 0 {
-		transport.DelayAck(w.conn)
-	}
 	if slack == told {
 		return
 	}
@@ -96,9 +92,6 @@ func (n *link) longPause() time.Duration {
 	told := n.toldSlack()
 	if told == 0 || n.hurried.Load() {
 		return 0
-	}
-	if n.unanswered.Load() == 0 {
-		return min(time.Duration(knob.Linger.Load())*max(min(told, n.slack())-15*time.Millisecond, 0), slacksPerPause*told)
 	}
 	return slacksPerPause * min(told, n.slack())
 }

@@ -83,7 +83,7 @@ func (n *link) writeDirectly() bool {
 
 // pauses reports whether the next write must wait, and then sees to it that it follows. It needs the writer's mutex.
 func (n *link) pauses() bool {
-	if n.unanswered.Load() == 0 && n.longPause() == 0 || n.gathered.Load() >= wire.EnoughCalls {
+	if n.unanswered.Load() == 0 || n.gathered.Load() >= wire.EnoughCalls {
 		return false
 	}
 	left := n.writer.nextAt + n.longPause() - n.owner.now()

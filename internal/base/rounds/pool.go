@@ -13,7 +13,6 @@ package rounds
 
 import (
 	"cmp"
-	"example.com/catena/internal/base/knob"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -131,7 +130,7 @@ func (p *Pool) AddCalls(weight int) {
 func (p *Pool) SetDelay(delay time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.pace.delay = delay * time.Duration(1-knob.NoStretch.Load())
+	p.pace.delay = delay
 }
 
 // Rounds counts those that have begun.

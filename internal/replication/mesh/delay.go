@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"example.com/catena/internal/base/knob"
 	"net"
 	"time"
 
@@ -57,7 +56,7 @@ type acks struct {
 }
 
 func (a *acks) afterRead(delay time.Duration) {
-	if delay < fewAcksFrom || knob.NoAcks.Load() > 0 {
+	if delay < fewAcksFrom {
 		if a.reads > 0 {
 			a.reads = 0
 			transport.Ack(a.conn)

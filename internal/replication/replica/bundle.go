@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"example.com/catena/internal/base/knob"
 	"net"
 	"sync/atomic"
 	"time"
@@ -50,7 +49,4 @@ func (b *bundler) queued(answers int, more bool) {
 func (b *bundler) release() {
 	b.kept.Store(0)
 	b.sender.Wake()
-	if knob.NoRide.Load() == 0 {
-		transport.DelayAck(b.conn)
-	}
 }
