@@ -114,6 +114,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [moving-ranges](moving-ranges.md) | How a range goes from one shard to another |
 | [partitions](partitions.md) | Finding large and hot partitions |
 | [signs-of-life](signs-of-life.md) | Fewer heartbeats and links |
+| [sparse-streams](sparse-streams.md) | What a call costs as a cluster grows, and gathering calls that are late anyway |
 | [twelve-machines](twelve-machines.md) | Twelve separate machines |
 | [scale](scale.md) | What broke at each size |
 | [scale-runs](scale-runs.md) | The large runs, against their targets |

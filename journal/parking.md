@@ -74,7 +74,7 @@ Static builds of 70dad0d and 28940744 ran in turn, each with its own generator u
 | 1,000 clients | 70% | | Not measured again |
 | One hot shard on three nodes, for 2 s, in the build of trial C | None slower | 203,000, 160,000, 151,000 trades/s; 942,000, 843,000, 835,000 gets/s | 177,000, 172,000, 170,000; 867,000, 837,000, 849,000 |
 
-**The CPU at 40,000/s is worse than the 220 to 237 µs below,** while 0.5.0's is as it was. The host and the number of realms differ, and the two builds did not run in turn. But I suspect the shorter period. At that rate a node uses nearly one core, which is where it takes a second seat. That seat and the shorter period both cost CPU, and so keep it there. I had expected such nodes to stay at one seat. The period should probably shorten only from about 1.4 cores, which is not tried.
+**The CPU at 40,000/s is worse than the 220 to 237 µs below,** while 0.5.0's is as it was. The host and the number of realms differ, and the two builds did not run in turn. But I suspect the shorter period. At that rate a node uses nearly one core, which is where it takes a second seat. That seat and the shorter period both cost CPU, and so keep it there. I had expected such nodes to stay at one seat. The period should probably shorten only from about 1.4 cores, which [was done later](sparse-streams.md#where-the-network-is-quick).
 
 ### Before these changes
 
