@@ -14,18 +14,14 @@ const viaBackup = "backup://"
 
 // keepBackingUp checks one backup after the other, until stop is called. A fault may make any of them fail, so stop may add one.
 func (n *nemesis) keepBackingUp() (stop func() error) {
-	ctx, cancel := context.WithCancel(n.ctx)
-	ended := make(chan error)
-	go func() {
-		var err error
+	stopBackups := background(n.ctx, func(ctx context.Context) (err error) {
 		for ; err == nil && ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
 			err = n.checkBackup()
 		}
-		ended <- err
-	}()
+		return err
+	})
 	return func() error {
-		cancel()
-		if err := <-ended; err != nil || slices.ContainsFunc(n.load.allSpanning(), func(c *call) bool { return c.Via == viaBackup }) {
+		if err := stopBackups(); err != nil || slices.ContainsFunc(n.load.allSpanning(), func(c *call) bool { return c.Via == viaBackup }) {
 			return err
 		}
 		return n.checkBackup()

@@ -115,6 +115,17 @@ func steps(all ...step) error {
 	return nil
 }
 
+// background starts run. stop ends its context, and waits for its result.
+func background(ctx context.Context, run func(context.Context) error) (stop step) {
+	ctx, cancel := context.WithCancel(ctx)
+	ended := make(chan error, 1)
+	go func() { ended <- run(ctx) }()
+	return func() error {
+		cancel()
+		return <-ended
+	}
+}
+
 func (n *nemesis) healed() error { return n.awaitWhole(n.ctx) }
 
 func (n *nemesis) wait(most int) step { return func() error { n.sleep(most); return nil } }

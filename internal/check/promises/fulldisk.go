@@ -80,18 +80,14 @@ func (n *nemesis) starve() error {
 		return err
 	}
 	starved := n.choose(n.nodes, []int{tolerated, nodeCount, nodeCount}[n.random.IntN(3)])
-	ctx, cancel := context.WithCancel(n.ctx)
-	ended := make(chan error)
-	go func() {
-		var err error
+	stop := background(n.ctx, func(ctx context.Context) (err error) {
 		for ; err == nil && ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			err = clutterDisks(starved...)()
 		}
-		ended <- err
-	}()
+		return err
+	})
 	err = steps(n.note("starved", starved), n.wait(6000), n.crash, n.wait(6000))
-	cancel()
-	if err := errors.Join(err, <-ended); err != nil {
+	if err := errors.Join(err, stop()); err != nil {
 		return err
 	}
 	return steps(clearDisks(starved...), s.demandRoom, n.healed)

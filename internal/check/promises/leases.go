@@ -206,8 +206,6 @@ func (o *Options) nodeClockError() time.Duration {
 
 // wrongClocks gives one node after another, and one of the members, a wrong clock until stop is called.
 func (n *nemesis) wrongClocks() (stop func() error) {
-	ctx, cancel := context.WithCancel(n.ctx)
-	ended := make(chan error, 1)
 	o := n.load.options
 	// A node goes on from a member's last time for as long as it has no contact. If both were behind, that would be two wrong clocks.
 	member, errs := n.members[o.Seed%uint64(len(n.members))], []time.Duration{o.nodeClockError(), -o.nodeClockError()}
@@ -215,8 +213,7 @@ func (n *nemesis) wrongClocks() (stop func() error) {
 	if o.Seed%2 == 0 {
 		memberError, errs = -time.Hour, errs[:1]
 	}
-	go func() {
-		var err error
+	return background(n.ctx, func(ctx context.Context) (err error) {
 		for turn := 0; o.Clocks && err == nil && ctx.Err() == nil; turn++ {
 			p, wrongBy := member, memberError
 			if place := turn % (len(n.nodes) + 1); place < len(n.nodes) {
@@ -226,9 +223,8 @@ func (n *nemesis) wrongClocks() (stop func() error) {
 			time.Sleep(2 * time.Second)
 			err = errors.Join(err, p.setSwitch("ClockError", 0))
 		}
-		ended <- err
-	}()
-	return func() error { cancel(); return <-ended }
+		return err
+	})
 }
 
 func leaseNeeds(o *Options) (needs []string) {

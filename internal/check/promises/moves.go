@@ -21,10 +21,7 @@ func (n *nemesis) keepMoving() (stop func() error, _ error) {
 	if err := steps(n.mustReshard(mostShards), n.healed, n.mustReshard(mostShards-1)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(n.ctx)
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
+	stopMoves := background(n.ctx, func(ctx context.Context) error {
 		random := rand.New(rand.NewPCG(n.load.options.Seed, 1))
 		for isolated := ""; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			// One shard is left for a partition to have alone.
@@ -39,12 +36,11 @@ func (n *nemesis) keepMoving() (stop func() error, _ error) {
 				isolated = ""
 			}
 		}
-	}()
+		return nil
+	})
 	stopBackups := n.keepBackingUp()
 	return func() error {
-		cancel()
-		<-ended
-		return errors.Join(steps(n.healed, n.mustReshard(shards)), stopBackups())
+		return errors.Join(stopMoves(), steps(n.healed, n.mustReshard(shards)), stopBackups())
 	}, nil
 }
 

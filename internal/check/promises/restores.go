@@ -210,8 +210,7 @@ func (r *restorer) inspect(restored *cluster, via string, at span) error {
 			}
 			c := &call{Partition: p.name, Looks: []look{{Items: itemsOf(items)}}, Recalled: map[string]reply{}}
 			for _, write := range nearest(writes[p.name], at.from) {
-				peek := write.again(resolveCall)
-				peek.Peek = true
+				peek := write.peek()
 				route.send(ctx, peek)
 				c.Recalled[write.ID] = peek.Reply
 			}

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/catena"
 )
 
@@ -172,17 +170,13 @@ func (r *restorer) record(w *worker, d *rewind) error {
 // amid repeats one step for as long as the others take.
 func amid(repeated step, others ...step) step {
 	return func() error {
-		ctx, cancel := context.WithCancel(context.Background())
-		var group errgroup.Group
-		group.Go(func() (err error) {
+		stop := background(context.Background(), func(ctx context.Context) (err error) {
 			for err == nil && ctx.Err() == nil {
 				err = repeated()
 			}
 			return err
 		})
-		err := steps(others...)
-		cancel()
-		return errors.Join(err, group.Wait())
+		return errors.Join(steps(others...), stop())
 	}
 }
 

@@ -121,12 +121,8 @@ func record(l *workload, during func() error) error {
 		return err
 	}
 	return l.withTypeScript(func() error {
-		ctx, cancel := context.WithCancel(context.Background())
-		ended := make(chan error)
-		go func() { ended <- l.run(ctx) }()
-		err := during()
-		cancel()
-		return errors.Join(err, <-ended)
+		stop := background(context.Background(), l.run)
+		return errors.Join(during(), stop())
 	})
 }
 

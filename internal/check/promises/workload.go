@@ -578,12 +578,13 @@ func (w *worker) peekAround(p *partition) {
 	if strings.HasPrefix(write.ID, noID) {
 		return
 	}
-	peek := func() *call {
-		c := write.again(resolveCall)
-		c.Peek = true
-		return c
-	}
-	w.do(w.route(), peek(), w.timeout())
-	w.together(w.timeout, write, peek())
-	w.do(w.route(), peek(), w.timeout())
+	w.do(w.route(), write.peek(), w.timeout())
+	w.together(w.timeout, write, write.peek())
+	w.do(w.route(), write.peek(), w.timeout())
+}
+
+func (c *call) peek() *call {
+	peek := c.again(resolveCall)
+	peek.Peek = true
+	return peek
 }
