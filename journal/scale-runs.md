@@ -249,3 +249,5 @@ and what a client waits for once its chains are open again. Half of those machin
 Two smaller questions follow from it, and 48 such machines can answer them: which way of sharing packets pays where a packet is dear, and whether a bulk load still evicts nodes whose hosts steal their cores.
 
 Kestrel's 120 machines have three questions left, each of which failed or was cut short only at that size: a whole upgrade from 0.5.0 at the peak, a bulk load with no eviction, and the growth to 900 shards with all the data.
+
+With the fixes, the 500 machines and their reference are asked the same two questions as before: how quick a failover is, and what each machine does. They get little data, since neither depended on it.
