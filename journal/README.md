@@ -28,6 +28,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [consistent-scans](consistent-scans.md) | A consistent scan in linear time |
 | [small-operations](small-operations.md) | Reverse scans, counts, gets in a commit, and peeks |
 | [several-partitions](several-partitions.md) | The protocol of calls over several partitions |
+| [cheaper-holds](cheaper-holds.md) | What a crossing trade costs, and how a call passes a held credit |
 | [several-partitions-for-users](several-partitions-for-users.md) | Calls over several partitions, as callers see them |
 | [expiry](expiry.md) | Keys that expire |
 | [named-ids](named-ids.md) | Named IDs that end |

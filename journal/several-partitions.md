@@ -77,7 +77,7 @@ Two aims are missed.
 | Four lanes, batches of 128; of 512 | 51,000; 82,000 | 85; 42 |
 | Eight lanes, batches of 32 | 96,000 | 149 |
 
-Four times would need 63 µs a trade. Even the narrow cluster, with its larger batches, takes half as much again, so no tuning was tried. It would take one hold and one decision for a batch of trades between two shards.
+Four times would need 63 µs a trade. Even the narrow cluster, with its larger batches, takes half as much again, so no tuning was tried. I guessed that it would take one hold and one decision for a batch of trades between two shards. [Cheaper holds](cheaper-holds.md) goes on from here.
 
 ## The checks
 
