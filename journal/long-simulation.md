@@ -30,6 +30,7 @@ A seed replays only on its build.
 | 2810003 | **It still fails on the last build.** The cluster is not at rest 60 s after the faults. The shard serves, while the service evens out its replicas one at a time, and a joiner takes 17 s to replay 1,672 entries into a database that flushes after every two. With ten times the limit the run passes, and ends 21 s later. The limit stays |
 | 3150021, 3172407 | [A rebuild that forgot the added shards](bugs/rebuild-forgets-added-shards.md) |
 | 3237453 | A gap in the model: it took a cluster to be at rest with a shard still frozen, and expected keys to expire there. It now thaws the shard first |
+| 3268710 | [A half-erased copy that counted as sound](bugs/half-erased-copy.md) |
 
 Seeds 7771300, 7916105, 7057059 and 7960822 pass on the last two builds, though [they now draw other runs](changed-tests.md).
 

@@ -265,7 +265,7 @@ func (r *replica) persistDisown(disowned bool) {
 			d.leftOver = append(without(d.leftOver, r.shard), r.shard)
 		}
 		c.emptyDatabase()
-		c.hasDatabase, c.listed, c.damaged = false, false, false
+		c.hasDatabase, c.listed, c.damaged = false, false, c.damaged && len(c.lost) > 0
 		r.dropEmptyCopy()
 	}
 }

@@ -74,6 +74,20 @@ func TestAnErasedCopyCanStandInAgain(t *testing.T) {
 	}
 }
 
+// The power fails between the two records of an erase. The copy came by a snapshot, so its log is not enough.
+func TestAHalfErasedCopyCountsAsDamaged(t *testing.T) {
+	r := newRig(t)
+	a, b := r.soleCopy(), r.start("b")
+	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner))
+	log := b.Log.Shard(0)
+	r.until("b relies on its database", func() bool { return b.report.Load().CaughtUp && log.Floor() > 0 })
+	b.Log.Await(log.Disown(true))
+	b.stop()
+	if !r.start("b").isDamaged() {
+		t.Fatal("the copy counts as sound without its database")
+	}
+}
+
 var catalogHarms = map[string]func(string) error{
 	"missing": os.Remove,
 	"empty":   func(path string) error { return os.Truncate(path, 0) },

@@ -49,7 +49,10 @@ func (f *folder) load(log ShardLog) error {
 		if err := f.open(); err != nil {
 			return err
 		}
-		return f.erase(log)
+		// The start goes on like any other, since a loss of power may have left the copy's entries in the log.
+		if err := f.erase(log); err != nil {
+			return err
+		}
 	}
 	// floor is the last entry for which the log relies on the database.
 	listed, floor := f.set.Stores.Listed(f.shard), log.Floor()
