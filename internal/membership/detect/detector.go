@@ -96,6 +96,7 @@ func (d *Detector) Heartbeat(n *Node, h cluster.Health) {
 	if h.Pace != nil {
 		d.notePace(n)
 		d.weighOutlier(n)
+		d.weighLag(n)
 	}
 	d.Judge(n)
 }

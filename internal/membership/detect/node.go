@@ -57,6 +57,7 @@ type Node struct {
 	history
 	pace
 	loading
+	lagging
 	backoff
 }
 
