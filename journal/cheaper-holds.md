@@ -80,7 +80,7 @@ These were switches in a throwaway.
 
 ## What stands in the way
 
-On the wide cluster a crossing trade takes five times the CPU of a local one: 108, 109 and 124 µs against 21, 21 and 26. Four times PostgreSQL's rate would need 60. No function has 3% of the profile. Heads take 43%, applying a fifth, sockets and TLS an eighth, and flushes 9%. It would take fewer runs and records for each trade, which is another protocol.
+On the wide cluster a crossing trade takes five times the CPU of a local one: 108, 109 and 124 µs against 21, 21 and 26. Four times PostgreSQL's rate would need 60. Beside copies of memory, no function has 3% of the profile. Heads take 43%, applying a fifth, sockets and TLS an eighth, and flushes 9%. It would take fewer runs and records for each trade, which is another protocol.
 
 ## Wrong guesses
 
