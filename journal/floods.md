@@ -71,6 +71,18 @@ That time was 1.5 s in a bulk load and about 50 ms with a save for every trade. 
 
 And a link's easy load now grows with the calls, up to threefold. More than that at once is an overload.
 
+## On 48 machines
+
+Machines of two cores, with four nodes each, took in 180 GB. Each build ran once, the new one first, and the loads took as long.
+
+| Build | Reports: slow; down; stalled | Changes of chains |
+|---|---|---|
+| 2f6b0eb5 | 79; 8; 1 | 380 |
+| 516d2726, with this rule and [that for full cores](full-cores.md) | 0; 0; 0 | 0 |
+
+The new leader recorded a sample of its heartbeats. In 2,438 of them, from 58 nodes, a wait had lasted at over 20 ms, and at up to 315. None was above 62% of its limit. The calls alone excused them all.
+In 2,409 the node also counted as hot, so the rule for full cores knows these machines too. It has not been tried alone on them.
+
 ## What remains
 
 Both faults remain where bytes rise beside as many calls as before. A disk that is far slower than its peers' at under 48 MiB a second is then replaced, even if that load is the cause, and a link that fails just then cannot be told from a full one.
