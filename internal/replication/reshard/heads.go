@@ -16,24 +16,32 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
+type datedView struct {
+	*admin.Overview
+	until time.Time
+}
+
 // overview goes on with the last one while there is no other, since moves that have begun need no membership service.
+// Only one caller waits for a new one, which takes long if any node is silent.
 func (c *Command) overview(ctx context.Context) (*admin.Overview, error) {
-	c.viewing.Lock()
-	defer c.viewing.Unlock()
-	if c.view != nil && time.Since(c.viewedAt) < max(viewLasts, time.Duration(len(c.view.Status.Nodes))*viewLastsPerNode) {
-		return c.view, nil
+	last := c.view.Load()
+	if last != nil {
+		if time.Now().Before(last.until) || !c.viewing.TryLock() {
+			return last.Overview, nil
+		}
+		defer c.viewing.Unlock()
 	}
 	view, err := c.Operator.Overview(ctx)
 	if err == nil && len(view.Status.Shards) == 0 {
 		err = errors.New("the cluster has no shards yet")
 	}
-	if err == nil {
-		c.view = view
-	} else if c.view == nil {
+	if err != nil && last == nil {
 		return nil, final{err}
+	} else if err != nil {
+		view = last.Overview
 	}
-	c.viewedAt = time.Now()
-	return c.view, nil
+	c.view.Store(&datedView{view, time.Now().Add(max(viewLasts, time.Duration(len(view.Status.Nodes))*viewLastsPerNode))})
+	return view, nil
 }
 
 func (c *Command) tell(ctx context.Context, view *admin.Overview, shard cluster.ShardID, o replica.MoveOrder) (status store.MoveStatus, err error) {
@@ -49,8 +57,33 @@ func (c *Command) tell(ctx context.Context, view *admin.Overview, shard cluster.
 	return status, err
 }
 
+// teller is a way to deal with a head that does not answer. Among thousands, some head is always changing or starved.
+type teller func(context.Context, cluster.ShardID, replica.MoveOrder) (store.MoveStatus, error)
+
+// insist repeats an order until the shard answers.
+func (c *Command) insist(ctx context.Context, shard cluster.ShardID, o replica.MoveOrder) (status store.MoveStatus, err error) {
+	err = c.persist(ctx, func() error {
+		view, err := c.overview(ctx)
+		if err == nil {
+			status, err = c.tell(ctx, view, shard, o)
+		}
+		return err
+	})
+	return status, err
+}
+
+// tellOrRecall tries once, and then takes the ranges that the shard last reported to the membership service.
+func (c *Command) tellOrRecall(ctx context.Context, shard cluster.ShardID, o replica.MoveOrder) (store.MoveStatus, error) {
+	view := c.view.Load().Overview
+	status, err := c.tell(ctx, view, shard, o)
+	if _, isFinal := errors.AsType[final](err); err == nil || isFinal || ctx.Err() != nil || int(shard) >= len(view.Status.Shards) {
+		return status, err
+	}
+	return store.MoveStatus{Ranges: view.Status.Shards[shard].Ranges}, nil
+}
+
 // tellAll also returns what the shards own, unless any is still busy.
-func (c *Command) tellAll(ctx context.Context, o replica.MoveOrder) (Layout, error) {
+func (c *Command) tellAll(ctx context.Context, tell teller, o replica.MoveOrder) (Layout, error) {
 	view, err := c.overview(ctx)
 	if err != nil {
 		return nil, err
@@ -58,15 +91,7 @@ func (c *Command) tellAll(ctx context.Context, o replica.MoveOrder) (Layout, err
 	layout, busy := make(Layout, len(view.Status.Shards)), make([]error, len(view.Status.Shards))
 	err = parallel.Do(ctx, len(layout), quota.OpenFiles().Questions(), func(ctx context.Context, i int) error {
 		shard := cluster.ShardID(i)
-		var status store.MoveStatus
-		// Among thousands of shards, some head is always changing.
-		err := c.persist(ctx, func() error {
-			view, err := c.overview(ctx)
-			if err == nil {
-				status, err = c.tell(ctx, view, shard, o)
-			}
-			return err
-		})
+		status, err := tell(ctx, shard, o)
 		for _, r := range (cluster.Owners{Founders: view.Status.Settings.Shards, Moved: status.Ranges}).RangesOf(shard, cluster.AllHashes) {
 			layout.add(shard, r)
 		}
@@ -94,10 +119,11 @@ func busyWith(shard cluster.ShardID, s *store.MoveStatus) error {
 }
 
 // settledLayout waits until no shard is busy. The heads answer at different moments, so it must find the same twice.
-func (c *Command) settledLayout(ctx context.Context) (layout Layout, err error) {
-	err = c.persist(ctx, func() (err error) {
+// layout is what the last pass has found, or nil.
+func (c *Command) settledLayout(ctx context.Context, layout Layout) (Layout, error) {
+	err := c.persist(ctx, func() (err error) {
 		last := layout
-		if layout, err = c.tellAll(ctx, replica.MoveOrder{}); err != nil {
+		if layout, err = c.tellAll(ctx, c.insist, replica.MoveOrder{}); err != nil {
 			layout = nil
 		} else if !slices.EqualFunc(layout, last, slices.Equal) {
 			return errUnderWay

@@ -8,8 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
@@ -57,31 +55,8 @@ func (c *Command) prepare(ctx context.Context, moves []Move) error {
 	})
 }
 
-// moveAll runs several moves at once, of which no two share a shard.
-func (c *Command) moveAll(ctx context.Context, moves []Move) error {
-	view, err := c.overview(ctx)
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	most, running, busy, ended := max(len(view.Status.Nodes)/nodesForMove, 1), 0, map[cluster.ShardID]bool{}, make(chan Move, len(moves))
-	for len(moves) > 0 && ctx.Err() == nil {
-		i := slices.IndexFunc(moves, func(m Move) bool { return !busy[m.From] && !busy[m.To] })
-		if i < 0 || running == most {
-			m := <-ended
-			busy[m.From], busy[m.To], running = false, false, running-1
-			continue
-		}
-		m := moves[i]
-		moves, busy[m.From], busy[m.To], running = slices.Delete(moves, i, i+1), true, true, running+1
-		group.Go(func() error {
-			defer func() { ended <- m }()
-			return c.move(ctx, m)
-		})
-	}
-	stopped := context.Cause(ctx)
-	return cmp.Or(group.Wait(), stopped)
-}
+// errGivenUp is part of the error of a range that was copied too often.
+var errGivenUp = errors.New("given up")
 
 // move gives its order again whenever the source's head does not have it.
 func (c *Command) move(ctx context.Context, m Move) error {
@@ -125,7 +100,7 @@ func (c *Command) move(ctx context.Context, m Move) error {
 		case obstacle != nil:
 			return obstacle
 		case givenUp == mostCopies:
-			return final{fmt.Errorf("the copy from shard %d to shard %d was given up %d times: %s", m.From, m.To, givenUp, status.Obstacle)}
+			return final{fmt.Errorf("the copy from shard %d to shard %d was %w %d times: %s", m.From, m.To, errGivenUp, givenUp, status.Obstacle)}
 		case status.Obstacle != "":
 			return fmt.Errorf("the move from shard %d to shard %d: %s", m.From, m.To, status.Obstacle)
 		}

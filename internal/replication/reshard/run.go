@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -22,8 +23,6 @@ const (
 	orderTimeout            = 5 * time.Second
 	// The status and the list of old clients take a question to every node. They are used for the longer of these times.
 	viewLasts, viewLastsPerNode = 500 * time.Millisecond, 10 * time.Millisecond
-	// nodesForMove leaves most nodes without a copy to read or to load.
-	nodesForMove = 3
 	// mostPlans ends a command that another keeps undoing.
 	mostPlans = 4
 	// mostCopies ends a command whose copies of one range are all given up. Each counts as progress, so patience would not.
@@ -45,9 +44,8 @@ type Command struct {
 	// Patience is how long it waits without progress.
 	Patience time.Duration
 
-	viewing  sync.Mutex
-	view     *admin.Overview
-	viewedAt time.Time
+	viewing sync.Mutex
+	view    atomic.Pointer[datedView]
 
 	weighing sync.Mutex
 	largest  []partitions.Partition
@@ -76,6 +74,8 @@ var errUnderWay = errors.New("a move is under way")
 
 // final is an error that no wait would remove.
 type final struct{ error }
+
+func (f final) Unwrap() error { return f.error }
 
 // persist repeats a step until it returns nil or a final error, or the whole command has made no progress for too long.
 func (c *Command) persist(ctx context.Context, step func() error) error {
@@ -115,14 +115,10 @@ func (c *Command) Run(ctx context.Context, goal Goal) (Layout, error) {
 		return nil, err
 	}
 	for range mostPlans {
-		layout, err := c.settledLayout(ctx)
-		if err == nil {
-			err = checkOwners(layout)
-		}
+		layout, moves, err := c.plan(ctx, goal)
 		if err != nil {
 			return nil, err
 		}
-		moves := goal(layout)
 		if len(moves) == 0 {
 			return layout, nil
 		}
@@ -137,12 +133,36 @@ func (c *Command) Run(ctx context.Context, goal Goal) (Layout, error) {
 	return nil, errors.New("the ranges keep changing, so another command must be moving them")
 }
 
+// plan waits for no silent head if there are moves to make, since each source checks its own order.
+// That none is left, or that a range has no owner, takes the word of every head.
+func (c *Command) plan(ctx context.Context, goal Goal) (layout Layout, moves []Move, err error) {
+	err = c.persist(ctx, func() (err error) {
+		layout, err = c.tellAll(ctx, c.tellOrRecall, replica.MoveOrder{})
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if checkOwners(layout) != nil {
+		layout = nil
+	} else if moves = goal(layout); len(moves) > 0 {
+		return layout, moves, nil
+	}
+	if layout, err = c.settledLayout(ctx, layout); err == nil {
+		err = checkOwners(layout)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return layout, goal(layout), nil
+}
+
 // OpenLost opens, empty, the ranges that no shard owns, and returns them.
 func (c *Command) OpenLost(ctx context.Context) ([]cluster.HashRange, error) {
 	if err := c.begin(ctx); err != nil {
 		return nil, err
 	}
-	layout, err := c.settledLayout(ctx)
+	layout, err := c.settledLayout(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -152,8 +172,8 @@ func (c *Command) OpenLost(ctx context.Context) ([]cluster.HashRange, error) {
 			return nil
 		}
 		// The next pass shows whether the order has arrived.
-		_, _ = c.tellAll(ctx, replica.MoveOrder{OpenLost: true})
-		if layout, err = c.settledLayout(ctx); err != nil {
+		_, _ = c.tellAll(ctx, c.insist, replica.MoveOrder{OpenLost: true})
+		if layout, err = c.settledLayout(ctx, nil); err != nil {
 			return final{err}
 		}
 		return checkOwners(layout)

@@ -127,9 +127,10 @@ func (w *sending) pagesInPiece() int {
 	return min(max(int(w.repeat.trip/tripPerPage), 1), mostPagesInPiece)
 }
 
+// answered lets the best trip rise by a quarter each time. One late answer so counts for little, and one early answer not for long.
 func (w *sending) answered(now time.Duration) {
 	trip := now - w.askedAt
-	w.awaited, w.refusal, w.repeat.trip = nil, "", min(trip, cmp.Or(w.repeat.trip, trip))
+	w.awaited, w.refusal, w.repeat.trip = nil, "", min(trip, cmp.Or(w.repeat.trip+w.repeat.trip/4, trip))
 }
 
 func (x *execution) hearAsSource(m *move.Message) {
