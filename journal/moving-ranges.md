@@ -95,6 +95,38 @@ With 20 ms added to each sync on three nodes, a reshard that moved about 60 MiB 
 
 The command also needed all heads to answer in one pass, and now asks each until it does. It asks a move less often as that lasts, and all nodes less often the more there are.
 
+## 240 GB on 120 machines
+
+At 400,000 trades/s, `reshard 900` did nothing for 72 s, and then moved about 15 GiB in 110 s.
+
+| Suspect | What the run showed |
+|---|---|
+| **Moves at once** | 40, one for each three nodes, at about 3.5 MB/s each. They went in the order of the shards, whose neighbours often share a head |
+| **Round trips** | A piece waits for a commit of the source and one of the target. One node's mean commit took 66 ms, which allows about 7 MB/s. I take the other half to be the pieces' size, which followed the shortest trip ever seen |
+| Pacing | A wrong guess. Nearly every node's allowance was at its least, but scans have 100 MiB/s beside that. In a dump of all nodes, 3 scans were reading and none was pausing |
+| Scans and the executor | Under 2% and 1% of the nodes' CPU |
+| **The start** | It needed two answers from every head, and the heads on one node timed out for 50 s |
+
+What changed:
+
+- **The limit is for each node,** which counts as a source's head or a target's member. A higher fixed count would suit slow chains and flood fast ones. So the command measures the moves' speed each second, and allows a node as many as make 32 MiB/s. Congestion also slows moves, so there are never more than 8.
+- Moves with the most others behind them go first. In a test of the schedule alone, 12, 120 and 1,200 nodes all grow by half within 7 rounds.
+- The shortest trip may rise by a quarter with each answer, so one lucky trip no longer keeps the pieces small and the repeats early.
+- A silent head's ranges are taken from the service's record, if all then fit together. That can at worst give an order that the source turns down. Success, and a lost range, still take every head's word.
+- Only one of the command's moves waits for a new status. A range whose copies are given up no longer cancels the others.
+
+12 nodes on three crowded cores grew from 36 to 54 shards, with 750 MB, 200 trades/s and 15 ms added to each sync and message. These are single runs, and the changes were not timed apart.
+
+| | Growth, s | Trades' p99, ms; calm 100 | Longest wait, ms |
+|---|---|---|---|
+| Before | 28.6 | 103 | 213 |
+| After | 12.7 | 103 | 253 |
+
+With no delay and 600 MB it took 4.1 s against 6.4. The p99 was 16 against 9 ms, and 18 against 13 in the calm before, so that pair says nothing about waits.
+With a whole chain paused, 8 of 13 ranges moved, and the others once it went on.
+
+**One move is still slow on a slow chain.** A third of a 64 GiB shard takes about an hour at 7 MB/s, however many machines there are. Several pieces in flight are the next thing to try.
+
 ## On real processes
 
 `promisecheck --moves` passed twice: 397,438 calls under its whole deck of faults, and 108,446 under crashes with values of up to 4 MiB. An archive that was taken during two reshards, with a fifth of the trades over two realms, restored to the same export.
