@@ -193,3 +193,8 @@ Another model tester, who had written none of these, judged them.
 | A cut between racks spreads its stand-ins (4f289fee) | Stricter. The marked case is a demand with the same bound, beside five more |
 | The simulator sends calls at held credits (2dd1d515) | Stricter, by reading. No check is relaxed |
 | A shard that a rebuild has not heard of is no owner (ae6faa58) | **Was weaker.** The excuse rested on the service's own count, so it also covered a rebuild that ignores what a node tells it. With that bug planted, seed 3150021 failed only on its versions. A rebuild must now count as many shards as any node has reported |
+| One of those cuts may leave nodes two places apart instead of one (769adc2c) | **Weaker** than its first form, which was new. The case that had been marked keeps its bound |
+| A rack's repair beside one cut may check 120 links instead of 30 (769adc2c) | **Weaker** than its first form, which was new and which the product misses. It still tells them apart: 88 links are checked, and 1,694 with the old rule |
+| A simulated cluster with a frozen shard is not at rest (7e923dbe) | Stricter, by reading. It must thaw, and then meet the same demands |
+| A shard whose flush finds no space gives a snapshot (1290ba32) | Stricter, by reading. The marked case is a demand, and damage is also planted in copies of the new kind |
+| The promise checker runs its side work through one function (4740ef83) | As strict, by reading. Every error is still returned |

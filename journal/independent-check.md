@@ -487,3 +487,24 @@ Another model tester repeated all five modes at 04217164, for 120 s each, with T
 The cause was [found later](memory.md#the-parts-added-up-to-more-than-the-whole). The cluster was whole in time, and no history had a loss or a wrong answer.
 
 That tester found the relay's fix slightly looser: it would hide an error of a multiple of 2^64 in what a run sees of a new counter. Committed values are still exact.
+
+## Aimed at the last mechanisms
+
+A tenth model read each of these changes, and then ran real processes with TLS on three shared cores. Trades left receipts, and readers at any replica watched for stale answers and half trades. The scripts were not kept. None found a loss or a wrong answer.
+
+| Aim | Faults | Result |
+|---|---|---|
+| Entries are resent once for each loss | A minute of resets and cuts, with delays of up to 700 ms, saves of 4 MiB, restarts and a freeze | Every shard served within 0.7 s of each round's end |
+| Copies pause for a queue | 300 MiB through a port of 200 Mbit/s; one that flaps, or has 1 Mbit/s at first; one that readers fill | Whole after 19 s, at most 20 s, and 39 s. Lasting delays were not tried, since this kernel cannot add any |
+| A joiner prefers a snapshot | A freeze; sources that are stalled or exhausted; new epochs | **[A wait with no bound](bugs/stand-in-replays-the-whole-log.md),** now fixed |
+| Clients and nodes gather packets | 400 callers; slow syncs with pauses, kills, resets, a freeze and full disks | Every call ended, at most 223 ms after its deadline |
+| A bulk load excuses waits | A pause, a cut and a stalled disk amid writes of 2 MiB | Small calls waited at most 0.2, 0.06 and 2.1 s |
+| `catena wait` passes a benched node | One of 50 nodes is slow, and then paused, killed or restarted | It waited in those three cases. It does pass a benched node whose disk stalls |
+| A forgotten ID leaves a mark | Undated JSON calls are sent three times beside 221 `forget-ids`, with moves, blackouts, freezes and full disks | None doubled, and no first attempt was too old |
+| A restore lists only what it undoes | 30 restores of one partition to random earlier times, some killed, with moves and blackouts | Each list was exactly what had stood before and was gone after |
+| A call passes a held credit | One slow disk after another; kills, moves, a freeze, losses of power | Whoever saw a credit's commit saw each call that had passed it. Without the vote's recall, 2,469 of 92,830 looks did not |
+| Ended turns and freed chunks are reused | Builds that overwrite them at once, and panic on an ended turn | The checker passed seeds 1101 and 1102 |
+| Shards leave full disks | Full, exhausted, and exhausted in a freeze; deletes, kills and a pause meanwhile | Three nodes drained in 13 to 29 s, and all 7,000 values were right |
+| Moves begin beside a silent head | Pauses, kills, cuts, stalls, blackouts | Seven reshards ended, with every trade whole |
+
+Seed 1103 (`--disk 400 --saves 16 --large 1`) first **failed as proving too little:** beside two other clusters it did not fill the disks in 90 s. Alone it passed.
