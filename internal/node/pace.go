@@ -21,7 +21,7 @@ type paceMeter struct {
 	lags                                  gauge.Waits
 	of                                    [cluster.Gauges]gauge.Recent
 	writeLoad, readLoad, netLoad, cpuLoad gauge.Recent
-	busyCores, ownCores, callRate         gauge.Recent
+	busyCores, callRate                   gauge.Recent
 	// slowest and nextSlowest are round trips, for as long as the slowest link has led to slowestPeer.
 	slowestPeer          cluster.Peer
 	slowest, nextSlowest gauge.Recent
@@ -53,11 +53,10 @@ func (n *node) readPace(m *paceMeter) *cluster.Pace {
 	calls := n.callsTaken()
 	m.callRate.Note(float64(calls-m.calls)/period, calls >= m.calls)
 	m.calls = calls
-	use := m.readCores(period, cpu-m.cpu)
 	m.at, m.written, m.read, m.carried, m.cpu = now, written, read, carried, cpu
 
 	pace := &cluster.Pace{WriteLoad: m.writeLoad.Mean(), ReadLoad: m.readLoad.Mean(), NetLoad: m.netLoad.Mean(), CPULoad: m.cpuLoad.Mean()}
-	pace.Calls, pace.Cores = m.callRate.Mean(), use
+	pace.Calls, pace.BusyCores = m.callRate.Mean(), m.readCores(period)
 	for g := range m.of {
 		pace.Of[g] = m.of[g].Range()
 	}
@@ -72,18 +71,13 @@ func (n *node) callsTaken() (calls uint64) {
 	return calls
 }
 
-// readCores takes the length of the period, and the CPU time that the node had in it.
-func (m *paceMeter) readCores(period float64, used time.Duration) cluster.CoreUse {
+// readCores returns how full the cores have been.
+func (m *paceMeter) readCores(period float64) float32 {
 	allowed, before, wasAllowed := cores.Allowed(), m.idle, m.allowed
 	idle, ok := cores.Idle(allowed)
-	if m.allowed, m.idle = allowed, idle; !ok || !slices.Equal(allowed, wasAllowed) {
-		return cluster.CoreUse{}
-	}
-	// The system times the idle spells, but only samples the rest.
-	all := period * float64(len(allowed))
-	m.busyCores.Note(1-(idle-before).Seconds()/all, true)
-	m.ownCores.Note(used.Seconds()/all, true)
-	return cluster.CoreUse{First: allowed[0], Busy: m.busyCores.Mean(), Own: m.ownCores.Mean()}
+	m.allowed, m.idle = allowed, idle
+	m.busyCores.Note(1-(idle-before).Seconds()/period/float64(len(allowed)), ok && slices.Equal(allowed, wasAllowed))
+	return m.busyCores.Mean()
 }
 
 // leastOutlier, in seconds, keeps the differences between quick links out of the heartbeats.

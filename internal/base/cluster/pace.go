@@ -44,19 +44,10 @@ type Pace struct {
 	NetLoad float32 `json:",omitempty"`
 	// Calls is how many reads and writes its replicas took from callers in a second.
 	Calls float32 `json:",omitempty"`
-	// Cores is zero if it does not tell.
-	Cores CoreUse `json:",omitzero"`
+	// BusyCores is the share of its cores' time that went to anything, a virtual machine's host included, or zero if it does not tell.
+	BusyCores float32 `json:",omitempty"`
 	// Outlier is nil unless one link has lasted at a longer round trip than all the node's others.
 	Outlier *Outlier `json:",omitempty"`
-}
-
-// CoreUse says how full the cores are on which a node may run.
-type CoreUse struct {
-	// First is the lowest of their numbers. Nodes of one host that agree in it share their cores.
-	First int `json:"f,omitempty"`
-	// Busy is the share of their time that went to anything, a virtual machine's host included, and Own the share that the node had.
-	Busy float32 `json:"b"`
-	Own  float32 `json:"o"`
 }
 
 // Outlier is a node's slowest link.

@@ -22,17 +22,18 @@ type loading struct {
 	diskQueues, stalls peak
 	// ownPause is the pause that its own work explains, and hotPause the same while it is hot.
 	ownPause, hotPause peak
-	// heat is the time for which it has been hot, less the time since.
-	heat     time.Duration
-	carrying [carriers]carrying
-	pacedAt  time.Duration
+	// busyCores is how full its cores have been.
+	busyCores peak
+	carrying  [carriers]carrying
+	pacedAt   time.Duration
 }
 
 func (d *Detector) noteLoad(n *Node, p *cluster.Pace) {
 	n.commitWaits.noteOverload(d.now, seconds(max(p.Of[cluster.Lag].Most, p.Of[cluster.Trip].Most, p.Of[cluster.Sync].Most)))
 	n.diskQueues.noteOverload(d.now, seconds(max(p.Of[cluster.Sync].Least, p.Of[cluster.Read].Least)))
 	n.trips.noteOverload(d.now, seconds(p.Of[cluster.Trip].Least))
-	d.noteCPU(n, p, d.now-n.pacedAt)
+	n.busyCores.note(d.now, float64(p.BusyCores), overloadMemory)
+	d.noteCPU(n, p)
 	for by := range carriers {
 		d.noteCarried(n, by, p, d.now-n.pacedAt)
 	}

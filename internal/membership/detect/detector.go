@@ -27,8 +27,6 @@ type Detector struct {
 
 	nodes  []*Node
 	byName map[cluster.NodeName]*Node
-	// byHost has the nodes that have registered.
-	byHost map[string][]*Node
 	// probes lists the nodes to ask for a heartbeat.
 	probes []*Node
 	// cutsStand is set while more than a few live nodes are parted by cuts that are not mended.
@@ -38,7 +36,7 @@ type Detector struct {
 
 // New starts a leadership. Times are read from any monotonic clock.
 func New(o Options, c Cluster, now time.Duration) *Detector {
-	d := &Detector{options: o.WithDefaults(), cluster: c, callerAt: now, byName: map[cluster.NodeName]*Node{}, byHost: map[string][]*Node{}}
+	d := &Detector{options: o.WithDefaults(), cluster: c, callerAt: now, byName: map[cluster.NodeName]*Node{}}
 	d.setLimits()
 	return d
 }
@@ -67,7 +65,7 @@ func (d *Detector) Recall(n *Node, record cluster.Node) {
 }
 
 // Register starts a session with a run of the node.
-func (d *Detector) Register(n *Node, run cluster.RunID, rack, host string) {
+func (d *Detector) Register(n *Node, run cluster.RunID, rack string) {
 	if run != n.peer.Run {
 		if n.registered && n.State != Failed && !n.health.Leaving {
 			d.strike(n, 0)
@@ -77,7 +75,6 @@ func (d *Detector) Register(n *Node, run cluster.RunID, rack, host string) {
 	}
 	d.hear(n)
 	n.peer.Run, n.rack, n.registered = run, rack, true
-	d.lodge(n, host)
 	if len(n.checks) > 0 {
 		d.order(n)
 	}

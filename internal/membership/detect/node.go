@@ -44,10 +44,10 @@ type Node struct {
 	// Held is set while a node that is slow, flaps or has an unproven disk should get no new place.
 	Held bool
 
-	peer       cluster.Peer
-	rack, host string
-	index      int
-	health     cluster.Health
+	peer   cluster.Peer
+	rack   string
+	index  int
+	health cluster.Health
 	// failed lasts until the node is heard again.
 	failed bool
 	stuck  []cluster.ShardID

@@ -143,7 +143,11 @@ func (d *Detector) slowFrom(n *Node, g cluster.Gauge) time.Duration {
 
 // ownSlowFrom leaves the cluster's load out of that.
 func (d *Detector) ownSlowFrom(n *Node, g cluster.Gauge) time.Duration {
-	busy := max(d.queueAhead(n, g), d.queueForCPU(n), d.callTime())
+	busy := max(d.queueAhead(n, g), min(time.Duration(n.hotPause.left(d.now)), maxBusy*d.options.Stall))
+	// A bulk load goes at the pace of its slowest node. It excuses none for which the others stand idle.
+	if bulk := d.callTime(); bulk > max(busy, d.options.SlowFrom) && !d.starved(n) {
+		busy = bulk
+	}
 	return d.options.SlowFrom + busy/margin
 }
 

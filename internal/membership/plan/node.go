@@ -199,7 +199,7 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	n.session++
 	n.listedCopies, n.presence = false, cluster.OutOfReach
 	p.noteFolder(n, r.Memos)
-	p.detector.Register(n.health, n.Run, n.Rack, n.Host)
+	p.detector.Register(n.health, n.Run, n.Rack)
 	p.save(n)
 	p.touchNode(n)
 	return nil
