@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"math"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
@@ -9,6 +10,9 @@ import (
 // retryTicks is the pause after every source has been tried in vain.
 const retryTicks = 4
 
+// promptTicks is how long a batch may take before another source is tried.
+const promptTicks = 2
+
 // shortHistory is how many entries a joiner with no copy would rather replay than have a source flush for a snapshot.
 const shortHistory = 1 << 14
 
@@ -16,8 +20,11 @@ const shortHistory = 1 << 14
 // each source's log, and then a snapshot from each source that lacked the
 // entry. A source that cannot be reached is no reason for a snapshot.
 type filler struct {
-	// sources starts with the one that last helped.
+	// sources starts with the one that is likely to help soonest.
 	sources []cluster.Peer
+	// waited counts the ticks of the present read, and delays has those of each source's last, beyond promptTicks.
+	waited  int
+	delays  []int
 	tried   int
 	lacking []cluster.Peer
 	read    logRead
@@ -33,6 +40,24 @@ type filler struct {
 }
 
 func (f *filler) startPass() { f.tried, f.lacking = 0, nil }
+
+// noteDelay is told of each read from the source that is being tried.
+func (f *filler) noteDelay(ticks int) {
+	if f.delays == nil {
+		f.delays = make([]int, len(f.sources))
+	}
+	f.delays[f.tried] = ticks
+}
+
+// helped puts the quickest source first. One that is slow to send has a queue, in which its chains' calls wait too.
+func (f *filler) helped() {
+	f.noteDelay(max(f.waited-promptTicks, 0))
+	best := slices.Index(f.delays, slices.Min(f.delays))
+	f.sources[0], f.sources[best] = f.sources[best], f.sources[0]
+	f.delays[0], f.delays[best] = f.delays[best], f.delays[0]
+	f.startPass()
+	f.stuck = false
+}
 
 type snapshotState int
 
@@ -96,7 +121,7 @@ func (r *Replica) tryNextSource(gap cluster.Span) {
 	}
 	switch {
 	case f.tried < len(f.sources):
-		f.beyond = false
+		f.beyond, f.waited = false, 0
 		r.startRead(&f.read, f.sources[f.tried], gap)
 	case len(f.lacking) > 0:
 		r.snapshot = snapshot{state: copying, job: r.newJob(), begun: r.commit}
@@ -126,6 +151,7 @@ func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
 		if err == nil {
 			f.lacking = append(f.lacking, f.sources[f.tried])
 		}
+		f.noteDelay(math.MaxInt)
 		f.tried++
 		return
 	}
@@ -135,12 +161,9 @@ func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
 			f.tickets[1] = r.log.append(r.host, e, r.commit)
 		}
 	}
-	if r.extend(); f.beyond {
-		return
+	if r.extend(); !f.beyond {
+		f.helped()
 	}
-	f.sources[0], f.sources[f.tried] = f.sources[f.tried], f.sources[0]
-	f.startPass()
-	f.stuck = false
 }
 
 // SnapshotFetched answers Host.FetchSnapshot. The staged copy has every entry up to at.

@@ -138,3 +138,37 @@ func TestNewEpochsDoNotKeepAJoinerAskingForSnapshots(t *testing.T) {
 		t.Fatal("it has not caught up from the log")
 	}
 }
+
+func TestAJoinerFetchesFromTheQuickerSource(t *testing.T) {
+	const never = -1
+	for name, test := range map[string]struct {
+		// ticks is how long a batch takes from the head and from the tail.
+		ticks  [2]int
+		wanted int
+	}{
+		"both are prompt":      {[2]int{0, promptTicks}, 1},
+		"the tail has a queue": {[2]int{1, 10}, 0},
+		"the head's is longer": {[2]int{20, 10}, 1},
+		"the head has no log":  {[2]int{never, 10}, 1},
+	} {
+		c := newTestChain(full, full)
+		for head := c.hosts[0]; head.last < 200; c.run() {
+			head.Propose([]byte("entry"))
+		}
+		if test.ticks[0] == never {
+			clear(c.hosts[0].entries)
+		}
+		joiner := c.add(Disk{})
+		var asked [2]int
+		joiner.fetchTicks = func(source cluster.Peer) int {
+			if source == joiner.self {
+				return 0
+			}
+			asked[source.Run-1]++
+			return test.ticks[source.Run-1]
+		}
+		if c.configure(full, full, cluster.Joiner); !joiner.latest.CaughtUp || asked[1-test.wanted] > 1 {
+			t.Errorf("%s: the head and the tail are asked %v times, and the report is %+v", name, asked, joiner.latest)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type testHost struct {
 	gone    bool
 
 	asideJobs []JobID
+	// fetchTicks, if set, says how long a fetch takes.
+	fetchTicks func(source cluster.Peer) int
 }
 
 func newTestChain(roles ...cluster.Role) *testChain {
@@ -125,7 +127,14 @@ func (h *testHost) Fetch(job JobID, source cluster.Peer, span cluster.Span) {
 			entries = append(entries, e)
 		}
 	}
-	h.jobs = append(h.jobs, func() { h.Fetched(job, entries, nil) })
+	h.jobs = append(h.jobs, func() {
+		if h.fetchTicks != nil {
+			for range h.fetchTicks(source) {
+				h.Tick()
+			}
+		}
+		h.Fetched(job, entries, nil)
+	})
 }
 
 func (h *testHost) Apply(cluster.Entry) bool          { return !h.full }

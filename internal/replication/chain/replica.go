@@ -175,7 +175,7 @@ func (r *Replica) LinkReset(peer cluster.Peer) {
 // tick is asked for again.
 func (r *Replica) Tick() {
 	r.replay.read.failed, r.down.read.failed = false, false
-	r.fill.pause = max(r.fill.pause-1, 0)
+	r.fill.pause, r.fill.waited = max(r.fill.pause-1, 0), r.fill.waited+1
 	if !r.isMember() {
 		return
 	}
