@@ -81,7 +81,7 @@ Machines of two cores, with four nodes each, took in 180 GB. Each build ran once
 | 516d2726, with this rule and [that for full cores](full-cores.md) | 0; 0; 0 | 0 |
 
 The new leader recorded a sample of its heartbeats. In 2,438 of them, from 58 nodes, a wait had lasted at over 20 ms, and at up to 315. None was above 62% of its limit. The calls alone excused them all.
-In 2,409 the node also counted as hot, so the rule for full cores knows these machines too. It has not been tried alone on them.
+The rule for full cores was [then removed](full-cores.md#what-120-machines-showed). By that record, what took its place would have replaced no node there either.
 
 ## What remains
 

@@ -26,9 +26,9 @@ On 120 machines, five of six nodes had paused for 120 to 260 ms with cores to sp
 | Count stolen time | It says that the machine is worse, and not whether its load is what makes it wait. Not built |
 | Excuse any node whose cores are full | So are those of a node that another program starves, and of every test on one machine. Not built |
 | Compare a full machine only with other full ones | A starved node that is alone in that would never be judged. Not built |
-| Excuse it if its host's nodes get a quarter of the full cores, and most peers have twice as much to spare | **Chosen.** It compares speeds and not queues, with the usual margin, and extends the rule for a busy gateway |
+| Excuse it if its host's nodes get a quarter of the full cores, and most peers have twice as much to spare | Built (e036c0ab) and [removed](#what-120-machines-showed) (ba17209e) |
 | Let any node that takes in over 48 MiB a second pause for up to 500 ms | Built (e036c0ab) and removed. It would also delay the failover at a high rate of trades, and the 464 machines' nodes took in less |
-| [Weigh a wait against the calls that it holds up](floods.md#what-the-calls-tell) | **Chosen,** for those pauses |
+| [Weigh a wait against the calls that it holds up](floods.md#what-the-calls-tell) | **Chosen** |
 
 Two more faults showed on the way.
 
@@ -48,6 +48,26 @@ Eleven nodes on three cores took in 1.1 GB. Three of them shared a core with a r
 | 455a411e | 0, 0, 0 | 18.3, 13.9, 15.2 |
 
 So the load now waits for the weak machine, and has no copies left to make at its end. All three cores were full, so this shows the rule about calls, and not the one about cores.
+
+## What 120 machines showed
+
+Both rules ran at afbf6c5f, on machines of which 15 had 30 to 60% stolen.
+
+- **I had thought that a full machine only answers later. It turns calls away.** At 400,000 trades/s, four with waits for a CPU of 28 ms were kept, and up to 2% of all calls failed for minutes. Only a loader slows down for such a node.
+  With the rule for full cores off, four nodes were out within 5 s. Failures fell from 0.5 to 0.9% to about 0.3%, so there was more to it.
+- **A bulk load went at the pace of the two worst,** and took 188 s, against 60 to 84 on calmer hosts. Their cores were 78% full and the median machine's 16%. So a bulk load no longer excuses lasting waits where that ratio is over three. On the 464 machines it was 1.5.
+
+## The price in failovers
+
+`torture slow --rate 6000` ran on three crowded cores, three times each in turn, before that removal.
+
+| | The new rules off | On |
+|---|---|---|
+| Longest wait for a freeze; a cut, ms | 212 to 247; 160 to 224 | 185 to 239; 165 to 233 |
+| For a stalled disk; a kill | 184 to 264; 160 to 207 | 188 to 204; 207 to 249 |
+| Packets 20 ms late are hidden after, s | 1.9, 0.9, 0.8 | 1.3, 1.3, 4.9 |
+
+No new rule bears on a kill. I did not find the cause of the 4.9 s, nor of an earlier run in which packets 150 ms late were named only after 6.5 s.
 
 ## `catena wait`
 
