@@ -61,6 +61,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [saves-ahead](saves-ahead.md) | Sending saves ahead of their commit |
 | [one-lane](one-lane.md) | What the slowest trades wait for: the disk's queue, discards and garbage |
 | [two-rounds](two-rounds.md) | Two rounds of the log in flight, and the period of a busy node |
+| [garbage](garbage.md) | Why three busy nodes collected garbage ever more often, and what else limits them |
 | [waves](waves.md) | When everybody saves at once |
 | [cold-data](cold-data.md) | Data far larger than memory |
 | [background-work](background-work.md) | Pacing flushes and merges, and spare files |
