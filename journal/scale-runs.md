@@ -251,3 +251,5 @@ Two smaller questions follow from it, and 48 such machines can answer them: whic
 Kestrel's 120 machines have three questions left, each of which failed or was cut short only at that size: a whole upgrade from 0.5.0 at the peak, a bulk load with no eviction, and the growth to 900 shards with all the data.
 
 With the fixes, the 500 machines and their reference are asked the same two questions as before: how quick a failover is, and what each machine does. They get little data, since neither depended on it.
+
+That run's failovers had no load, by my mistake, and the budget cannot pay for either full size again. So the failovers are repeated on the 232 machines, and Kestrel's questions on 60.
