@@ -210,10 +210,15 @@ So nothing was hidden. The heap's limit was 47 MiB, and it needed 58 with no gar
 |---|---|---|---|
 | `--moves`, seed 1022 | 128 | 134.8; 133.9; 127.3 in a run that I stopped | 113.5 |
 | `--restores`, seed 1035 | 128 | 130.1 | 115.0 |
-| 3 GB of players | 143 | 161, and the audit timed out | 125; 124 with merged packs. Both audits passed |
+| 3 GB of players | 143 | 161, and the audit timed out | 125; 124 and 126 with merged packs. All audits passed |
 | 768 commits of 1,000 counters under long names | 128 | 120 | 128 with only the first three changes; then 109, 103, 103 and 103 |
 
 Except as shown, the changes were measured together. The limit of 200 times the budget in the manual is arithmetic: no run had more than 3 GB.
+
+| Thousand small trades/s for 5 s, 9bd35466 and ea27f341 in turn, on a host that sped up meanwhile | Before | After |
+|---|---|---|
+| Three nodes of 4 GiB | 574, 815, 886 | 702, 915, 891 |
+| Three nodes of 256 MiB | 397, 461, 477, with about 1.5% errors in each | 424, 492, 473, with as many in the last |
 
 Wrong guesses: that the thousands of tables caused the 161 MiB, when they had 3 MB of it; and that chunks on their way to the system made the tables swell.
 
@@ -224,6 +229,6 @@ Wrong guesses: that the thousands of tables caused the 161 MiB, when they had 3 
 | Let unflushed changes give way too | Not built. Flushes would shrink, and one stalled shard could stop the others |
 | Leave a swelling entry's room free while it waits in the line | A shard then waited for owners that no longer asked, which a test showed |
 
-## Still over the budget
+## Large values on the least budget
 
-Twelve writers of values up to 4 MiB take nodes of 128 MiB to 191. Their profiles have no one cause: Pebble's blocks, a flush, a merge, scans and the gateway each hold two to ten values at a time, and the heap has room for about twelve.
+Twelve writers of values up to 4 MiB once took nodes of 128 MiB to 191. Their profiles had no one cause: Pebble's blocks, a flush, a merge, scans and the gateway each hold two to ten values at a time, and the heap has room for about twelve. Since the caches give way, four such writers have reached 117, in one run of 60 s. Twelve were not run again.
