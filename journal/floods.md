@@ -83,6 +83,8 @@ Machines of two cores, with four nodes each, took in 180 GB. Each build ran once
 The new leader recorded a sample of its heartbeats. In 2,438 of them, from 58 nodes, a wait had lasted at over 20 ms, and at up to 315. None was above 62% of its limit. The calls alone excused them all.
 The rule for full cores was [then removed](full-cores.md#what-120-machines-showed). By that record, what took its place would have replaced no node there either.
 
+At 36da4f30, still with both rules, 1,680 nodes on 420 such machines took in 210 GB in 70 s. Two were called slow, and one down.
+
 ## What remains
 
 Both faults remain where bytes rise beside as many calls as before. A disk that is far slower than its peers' at under 48 MiB a second is then replaced, even if that load is the cause, and a link that fails just then cannot be told from a full one.
