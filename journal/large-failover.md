@@ -44,3 +44,51 @@ Its waits of 2 to 10 s were from 8 cores of a busy machine. The scenario uses ab
 | 2b813507 | 905, 781; 715, 716; 807, 644 | 3.0; 2.8; 2.7 |
 
 So the changes gain nothing that shows at 120 nodes.
+
+## On 232 machines
+
+Two runs had 928 nodes on two-core machines, and 1,000 trades/s from each of 14 and 16 loaders. One was before these changes (2f6b0eb5), and one after (e3fcfbc0).
+Each froze a quarter of the machines twice, and the second time killed the leader 0.6 s later. **The longest wait did not fall, and still misses the 3 s.**
+
+Times are seconds after the freeze was due. The leader logs its counts every 0.25 to 0.5 s, and only the later run kept all nodes' logs.
+
+| Phase | Rack: before | After | With the leader: before | After |
+|---|---|---|---|---|
+| The median neighbour complains | 0.4 | 0.4 | 0.4 | 0.4 |
+| Another member leads | | | 1.1 | 1.0 |
+| The leader knows all broken chains, about 2,000 of 2,784 | 1.0 | 2.0 | 2.1 | 1.9 |
+| Their members have a new epoch: half; 99% | | 1.5; 2.3 | | 1.9; 2.2 |
+| 95% of all chains are open | 1.4 | 2.5 | 2.3 | 2.3 |
+| 99% are | 1.6 | 2.8 | 2.6 | 2.6 |
+| The 79 chains that changed again within 4.5 s last did so: half; 90% | | 2.9; 3.6 | | 3.3; 4.1 |
+| The median loader's p99 of trades, over 18 s | 1.1 | 1.9 | 1.8 | 2.0 |
+| The longest wait: median loader; worst | 3.2; 3.7 | 3.0; 3.9 | 3.0; 3.7 | 3.5; 4.0 |
+| *Chains closed at 3.1 s* | 22 | 20 | 11 | 27 |
+| *Cores stolen from the leader's four* | 1.0 | 2.0 | 0.2 | 0.6 |
+
+The 3.9 is from the log of a loader that left no result, and had 2.4 of its four cores stolen. The next worst was 3.4.
+
+- **Most chains wait for the leader.** In the second column it made eight changes in a row, with 0.8 s of deciding and 1.1 s of committing.
+  That column is 1.1 s behind the first. Its leader lost twice as much to the host, and neither follower had a calm one. I take that for the cause, but one run of each cannot show it.
+- **The last second goes to chains that had already lost a member to a starved host.** With the rack they are down to one full copy, and so call the slow node back at once.
+  That takes two more epochs, one to join and one to be promoted, and each goes at that node's pace. Of the 79 chains, 69 had called back a node that was lately reported, and the second time all had.
+- Not explained: in the third column only three chains were closed at 2.6 s, yet every loader had a wait at least that long.
+
+### Waits of 5 to 8 s with no fault
+
+The later run had these 13 to 21 s after the rack's second return. I suspected the client's [new pauses](sparse-streams.md), but it was the same rule.
+
+Three shards had two of their homes on machines that lost 1.1 and 1.4 of their two cores to the host. When the second was put out, the chains took both back as joiners, and let the sound stand-ins go.
+One was promoted and put out again, and so on: ten epochs in 9 s. Exactly the 11 loaders with a partition in those shards had the long waits, and the other five did not.
+
+The rule is older than both builds. Since d84950c2 the stand-in does not copy meanwhile, but by the code both slow nodes would have joined before that too.
+
+| Option, none built | Price |
+|---|---|
+| Call back one slow node, not both | The chain still goes at its pace, and it may be the worse one |
+| Leave slow nodes out while a stand-in copies | One full copy for as long as a snapshot takes, which [has been a bug](bugs/restart-beside-a-slow-node.md) |
+| Let the slow node fetch its log outside the chain | A new role in the protocol. Its promotion would still slow the chain |
+
+### The reports of slow nodes
+
+The logs have 496 and 566. Before the peak, 187 and 257 named a reading. In both runs 89% of those were of a machine with half a core or more stolen, at a median of 1.1 cores. The median of all machines was 0.15 and 0.16.
