@@ -256,6 +256,7 @@ func (d *draft) finish() []cluster.Member {
 		copy(full[1:i+1], full[:i])
 		full[0] = head
 	}
+	d.shelter(d.members[:countFull(d.members)])
 	return d.members
 }
 

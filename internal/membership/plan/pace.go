@@ -78,9 +78,10 @@ func (p *Planner) pace() {
 // only that one. The gaps that it may fill at once grow with the time that it has
 // been back, so that slow ones cannot keep the rest waiting for long. But if the
 // logs no longer reach back, each gap is a whole copy, and more would only swamp its disk.
+// They would also swamp a node that lags.
 func (p *Planner) mayReturn(n *node) bool {
 	gaps := p.options.Rebuilds
-	if !p.detector.Busy(n.health) {
+	if !p.detector.Busy(n.health) && !n.health.Lags() {
 		gaps += int((p.now - n.welcomeAt) / (p.options.Patience / 2))
 	}
 	return n.entering == 0 && n.load.copying < gaps

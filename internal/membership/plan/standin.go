@@ -64,7 +64,14 @@ func (d *draft) leastCost(n *node, others []*node) cost {
 	return c
 }
 
-func (p *Planner) places(n *node) int { return n.load.members + n.courted + p.scale.surplus(n) }
+// places is n's load in replicas. A node that lags is full already, so its homes count twice.
+func (p *Planner) places(n *node) int {
+	places := n.load.members + n.courted + p.scale.surplus(n)
+	if n.health.Lags() {
+		places += n.load.homes
+	}
+	return places
+}
 
 // worthOfLinks is at most a third of n's usual load. Only the link to the last member carries writes, so it counts most.
 func (d *draft) worthOfLinks(n *node, others []*node) int {

@@ -1,0 +1,23 @@
+package plan
+
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// shelter moves the full members that lag to the middle, the head first. No client calls them
+// there, and in a wide cluster most of a node's packets are its clients' (journal/weak-machines.md).
+func (d *draft) shelter(full []cluster.Member) {
+	if len(full) < 3 {
+		return
+	}
+	keepsUp := func(m cluster.Member) bool { return !d.p.node(m.Node).health.Lags() }
+	tail := len(full) - 1
+	middle := full[1:tail]
+	for _, end := range [...]int{0, tail} {
+		if i := slices.IndexFunc(middle, keepsUp); i >= 0 && !keepsUp(full[end]) {
+			full[end], middle[i] = middle[i], full[end]
+		}
+	}
+}
