@@ -10,6 +10,9 @@ import (
 // A node whose load explains its queues keeps its places. But it has no room for more work, and had better
 // do less (journal/weak-machines.md). It looks well as soon as it does, so it counts as lagging for usualMemory.
 
+// leastLag is a round trip with which a commit takes about as long as a failover.
+const leastLag = 50 * time.Millisecond
+
 // lagging is how a node's queues compare with its peers'.
 type lagging struct {
 	lags bool
@@ -36,12 +39,18 @@ func (d *Detector) weighLag(n *Node) {
 	}
 }
 
-// queuesUp goes by round trips, which wait for the node's cores as well as for its links. In a bulk load every role has the same work.
+// queuesUp goes by round trips, which wait for the node's cores as well as for its links.
 func (d *Detector) queuesUp(n *Node) bool {
 	own := n.reading(cluster.Trip).Least
-	if seconds(own) <= max(margin*d.options.SlowFrom, d.usualTrips) || d.callTime() > d.options.leastStall {
+	if seconds(own) <= max(leastLag, d.usualTrips) || d.bytesQueue(n) {
 		return false
 	}
 	peers, comparable := d.peersReading(n, cluster.Trip)
 	return comparable && float64(own) > 2*peers
+}
+
+// bytesQueue reports whether n's load is one of bytes more than of calls. No other role would spare it those.
+func (d *Detector) bytesQueue(n *Node) bool {
+	c := &n.carrying[network]
+	return d.callTime() > d.options.leastStall || d.queueIn(n, network) > 0 && d.calls <= mostGrowth*c.easyCalls
 }

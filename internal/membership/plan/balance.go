@@ -46,7 +46,7 @@ func (p *Planner) homeMayChange(s *shard) bool {
 	if config.Epoch == 0 {
 		return len(s.home) > 0
 	}
-	if s.changed || s.faulty != 0 || !config.Open || len(config.FullMembers()) != len(s.members) || !slices.Equal(s.members, s.home) {
+	if s.changed || s.faulty != 0 || !config.Open || len(config.FullMembers()) != len(s.members) || !s.atHome() {
 		return false
 	}
 	return !slices.ContainsFunc(s.members, func(n *node) bool { return !n.usable() })

@@ -21,3 +21,11 @@ func (d *draft) shelter(full []cluster.Member) {
 		}
 	}
 }
+
+// atHome reports whether the members are those of the home, and in its order unless one is sheltered.
+func (s *shard) atHome() bool {
+	if !slices.ContainsFunc(s.members, func(n *node) bool { return n.health.Lags() }) {
+		return slices.Equal(s.members, s.home)
+	}
+	return len(s.members) == len(s.home) && !slices.ContainsFunc(s.home, func(n *node) bool { return !slices.Contains(s.members, n) })
+}
