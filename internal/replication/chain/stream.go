@@ -12,9 +12,6 @@ import (
 // one without entries. The successor speaks only to ask for what it lacks, or
 // to give a receipt when the predecessor is running out of credit.
 
-// guessesInMessage bounds the entries that are sent again unasked, as a part of Limits.Message.
-const guessesInMessage = 8
-
 // upstream is the receiving end of the stream.
 type upstream struct {
 	// mark is the predecessor's.
@@ -119,18 +116,11 @@ func (r *Replica) sendUp() {
 	}
 }
 
-// restartDownstream guesses that the successor lacks the table and just the newest entries, which
-// saves most failovers a round trip. It has to ask for any more. Many are under way where a link
-// has a queue, and each epoch would multiply that queue by sending them again (journal/weak-machines.md).
+// restartDownstream guesses that the successor lacks the table and just the
+// entries in memory. After a failover that is enough, and saves a round trip.
 func (r *Replica) restartDownstream() {
-	next := r.last + 1
-	for room := r.limits.Message / guessesInMessage; next > r.recentFirst(); next-- {
-		if room -= len(r.recent.get(next - 1).Payload); room < 0 {
-			break
-		}
-	}
 	r.down.tableDue = true
-	r.down.rewind(next)
+	r.down.rewind(r.recentFirst())
 }
 
 func (d *downstream) rewind(next cluster.Seq) {

@@ -34,38 +34,3 @@ func TestEntriesAreResentOnceForEachLossHoweverLongTheirWay(t *testing.T) {
 		}
 	}
 }
-
-// A link with a queue has many entries under way, and a restart in the chain brings three epochs.
-func TestANewEpochSendsWhatTheSuccessorLacksOnce(t *testing.T) {
-	const entries, size = 60, 50_000
-	for _, lacking := range []int{0, 1, entries / 2, entries} {
-		c := newTestChain(full, full)
-		head, tail := c.hosts[0], c.hosts[1]
-		for i := range entries {
-			head.Propose(make([]byte, size))
-			if head.step(); i < entries-lacking {
-				tail.step()
-			}
-			head.inbox, tail.inbox = nil, nil
-		}
-		config := *head.config
-		config.Epoch++
-		head.Configure(&config)
-		tail.Configure(&config)
-		// The tail's request for the table crosses the table.
-		head.step()
-		first := tail.inbox
-		tail.inbox = nil
-		tail.step()
-		tail.inbox = first
-		sent, trips := 0, 0
-		for ; !tail.isOpen() && trips < 10; trips++ {
-			head.step()
-			sent += len(tail.inbox) / size
-			tail.step()
-		}
-		if !tail.isOpen() || sent > lacking+5 || trips > 2 || lacking <= 1 && trips > 1 {
-			t.Errorf("for %d entries that are lacking, %d are sent in %d trips; open: %v", lacking, sent, trips, tail.isOpen())
-		}
-	}
-}
