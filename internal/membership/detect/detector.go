@@ -14,6 +14,8 @@ type Cluster struct {
 	PartedFor time.Duration
 	// Neighbours returns the nodes that share a chain with this one. It may repeat them.
 	Neighbours func(cluster.NodeName) []*Node
+	// Whole reports whether all chains that concern a node are.
+	Whole func(cluster.NodeName) bool
 	// Changed says that the node's state, its hold or one of its links may have changed.
 	Changed func(cluster.NodeName)
 }

@@ -15,26 +15,42 @@ const leastLag = 50 * time.Millisecond
 
 // lagging is how a node's queues compare with its peers'.
 type lagging struct {
-	lags bool
-	// queuedAt is since when they have been far longer, or zero.
-	queuedAt, lagsTill time.Duration
+	lags, overworked verdict
+	// queuedAt is since when they have been far longer, or zero. inRepair says that one of its chains has not been whole meanwhile.
+	queuedAt time.Duration
+	inRepair bool
+}
+
+// verdict holds until some time after its last proof.
+type verdict struct {
+	holds bool
+	till  time.Duration
 }
 
 // Lags reports whether n has lately had far longer queues than its peers.
-func (n *Node) Lags() bool { return n.lags }
+func (n *Node) Lags() bool { return n.lags.holds }
+
+// Overworked reports whether it had them with no more than its ordinary work.
+func (n *Node) Overworked() bool { return n.overworked.holds }
 
 func (d *Detector) weighLag(n *Node) {
 	if d.queuesUp(n) {
-		n.queuedAt = cmp.Or(n.queuedAt, d.now)
+		n.queuedAt, n.inRepair = cmp.Or(n.queuedAt, d.now), n.inRepair || !d.cluster.Whole(n.peer.Node)
 	} else {
-		n.queuedAt = 0
+		n.queuedAt, n.inRepair = 0, false
 	}
 	// The pause lets a faulty node be found slow first. A change of its roles would only hold up its replacement.
-	if n.queuedAt != 0 && (n.slow || d.now-n.queuedAt >= d.heartbeatEvery()+wellFor/2) || n.lags && n.slow {
-		n.lagsTill = d.now + usualMemory
+	proven := n.queuedAt != 0 && (n.slow || d.now-n.queuedAt >= d.heartbeatEvery()+wellFor/2)
+	d.renew(n, &n.lags, proven)
+	d.renew(n, &n.overworked, proven && !n.inRepair)
+}
+
+func (d *Detector) renew(n *Node, v *verdict, proven bool) {
+	if proven || v.holds && n.slow {
+		v.till = d.now + usualMemory
 	}
-	if lags := d.now < n.lagsTill; lags != n.lags {
-		n.lags = lags
+	if holds := d.now < v.till; holds != v.holds {
+		v.holds = holds
 		d.cluster.Changed(n.peer.Node)
 	}
 }

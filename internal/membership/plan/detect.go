@@ -14,7 +14,7 @@ const maxDoublings = 4
 func (p *Planner) newDetector(now time.Duration) *detect.Detector {
 	return detect.New(p.options.Detection, detect.Cluster{
 		Expected: p.options.FirstNodes, Tolerated: p.settings.Replicas - 1, PartedFor: p.options.StandInGrace,
-		Neighbours: p.neighbours, Changed: func(name cluster.NodeName) { p.noteState(p.nodes[name]) },
+		Neighbours: p.neighbours, Whole: p.allWhole, Changed: func(name cluster.NodeName) { p.noteState(p.nodes[name]) },
 	}, now)
 }
 

@@ -6,13 +6,13 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-// shelter moves the full members that lag to the middle, the head first. No client calls them
+// shelter moves the full members that are overworked to the middle, the head first. No client calls them
 // there, and in a wide cluster most of a node's packets are its clients' (journal/weak-machines.md).
 func (d *draft) shelter(full []cluster.Member) {
 	if len(full) < 3 {
 		return
 	}
-	keepsUp := func(m cluster.Member) bool { return !d.p.node(m.Node).health.Lags() }
+	keepsUp := func(m cluster.Member) bool { return !d.p.node(m.Node).health.Overworked() }
 	tail := len(full) - 1
 	middle := full[1:tail]
 	for _, end := range [...]int{0, tail} {
@@ -24,8 +24,12 @@ func (d *draft) shelter(full []cluster.Member) {
 
 // atHome reports whether the members are those of the home, and in its order unless one is sheltered.
 func (s *shard) atHome() bool {
-	if !slices.ContainsFunc(s.members, func(n *node) bool { return n.health.Lags() }) {
+	if !slices.ContainsFunc(s.members, func(n *node) bool { return n.health.Overworked() }) {
 		return slices.Equal(s.members, s.home)
 	}
 	return len(s.members) == len(s.home) && !slices.ContainsFunc(s.home, func(n *node) bool { return !slices.Contains(s.members, n) })
+}
+
+func (p *Planner) allWhole(name cluster.NodeName) bool {
+	return !slices.ContainsFunc(p.node(name).shards, func(id cluster.ShardID) bool { return !p.whole(p.shards[id]) })
 }
