@@ -16,11 +16,8 @@ const (
 	readGroup = 64
 	// readCost is what a read is charged beside its answer.
 	readCost = 64
-	// eagerRounds of confirmations start at once. One takes two or three of the nodes' rounds, and each of those may bring reads.
-	eagerRounds = 4
-	// Further ones start roundGap apart. Otherwise a slow member would keep reads in their queue, where they pass for an overload.
-	mostRounds = 40
-	roundGap   = maxQueueDelay / 4
+	// mostRounds of confirmations may be under way. One takes two or three of the nodes' rounds, and each of those may bring reads.
+	mostRounds = 4
 )
 
 // reads holds the calls that wait for confirmations. Those for which no round can start stay queued, and share the next.
@@ -46,12 +43,6 @@ type reads struct {
 type readRound struct {
 	number                chain.ReadRound
 	calls, buffers, bytes int
-	began                 time.Duration
-}
-
-func (rs *reads) mayStartRound(now time.Duration) bool {
-	n := len(rs.rounds)
-	return n < eagerRounds || n < mostRounds && now-rs.rounds[n-1].began >= roundGap
 }
 
 // serveReads answers confirmed reads, at least one group of them, and starts the next round.
@@ -75,7 +66,7 @@ func (r *replica) serveReads() {
 		r.ran(l, r.answerReads(calls))
 	}
 	r.more = r.more || len(l.arrived) > 0
-	if r.postpone(l); rs.mayStartRound(r.now) {
+	if r.postpone(l); len(rs.rounds) < mostRounds {
 		r.confirmReads()
 	}
 	// A chain of one member confirms with no message that would wake us.
@@ -124,7 +115,7 @@ func (r *replica) confirmReads() {
 		rs.buffers = rs.buffers[:buffers]
 		return
 	}
-	round := readRound{number: r.chain.Confirm(), calls: len(rs.confirming) - calls, buffers: len(rs.buffers) - buffers, began: r.now}
+	round := readRound{number: r.chain.Confirm(), calls: len(rs.confirming) - calls, buffers: len(rs.buffers) - buffers}
 	round.bytes = requestBytes(rs.confirming[calls:])
 	if rs.rounds = append(rs.rounds, round); len(rs.rounds) == 1 {
 		rs.began = r.now
