@@ -32,6 +32,9 @@ func (w *world) settle() {
 			// A machine with an older program may be added during the probe, and is no use until it has been restarted.
 			err = cmp.Or(w.probe(), w.finishUpgrade())
 		}
+		if errors.Is(err, errNotSilent) && w.now > deadline && w.fallsSilent() {
+			err = w.atRest()
+		}
 		if err == nil {
 			return
 		}
@@ -47,12 +50,13 @@ func (w *world) settle() {
 }
 
 var (
-	errNotWhole = errors.New("the chain is not whole")
-	errBehind   = errors.New("a member is behind")
-	errWaiting  = errors.New("a call is still waiting")
-	errPending  = errors.New("a hold or a decision is left over")
-	errMoving   = errors.New("a move, an erasure or a survey is under way")
-	errLeftOver = errors.New("a copy or snapshot is left over")
+	errNotWhole  = errors.New("the chain is not whole")
+	errNotSilent = errors.New("idle chains send messages")
+	errBehind    = errors.New("a member is behind")
+	errWaiting   = errors.New("a call is still waiting")
+	errPending   = errors.New("a hold or a decision is left over")
+	errMoving    = errors.New("a move, an erasure or a survey is under way")
+	errLeftOver  = errors.New("a copy or snapshot is left over")
 )
 
 // unsettled returns a reason why the cluster is not yet at rest, or nil.
@@ -154,8 +158,22 @@ func (w *world) probe() error {
 	if silent, err := w.probeCalls(); err != nil {
 		return err
 	} else if !silent {
-		return errors.New("idle chains send messages")
+		return errNotSilent
 	}
+	return w.atRest()
+}
+
+// fallsSilent reports whether messages stop once the probes have. After a write, a head moves its feed's floors at
+// a moment of its own in each second, and many shards leave no probe a silence between those entries.
+func (w *world) fallsSilent() bool {
+	const aftermath = 5 * time.Second
+	w.runFor(aftermath)
+	sent := w.counts[Messages]
+	w.runFor(aftermath)
+	return w.counts[Messages] == sent
+}
+
+func (w *world) atRest() error {
 	// A freeze that was on its way may commit behind the probe's write.
 	if slices.ContainsFunc(w.shards, w.thaw) {
 		return errors.New("a shard is frozen")
