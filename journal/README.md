@@ -89,6 +89,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [slow-nodes](slow-nodes.md) | Nodes that are slow but alive |
 | [floods](floods.md) | A weak node in a flood, against a faulty one |
 | [full-cores](full-cores.md) | Machines that their load fills, and `catena wait` among thousands of nodes |
+| [weak-machines](weak-machines.md) | A rack's restart beside machines that are full already |
 | [failover](failover.md) | Where a failover's time goes |
 | [quick-return](quick-return.md) | A node's quick return, and quick copies |
 | [stand-ins](stand-ins.md) | Stand-ins against riding out a stall |

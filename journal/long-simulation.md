@@ -31,6 +31,7 @@ A seed replays only on its build.
 | 3150021, 3172407 | [A rebuild that forgot the added shards](bugs/rebuild-forgets-added-shards.md) |
 | 3237453 | A gap in the model: it took a cluster to be at rest with a shard still frozen, and expected keys to expire there. It now thaws the shard first |
 | 3268710 | [A half-erased copy that counted as sound](bugs/half-erased-copy.md) |
+| 7100005, with 140 nodes and 100 shards | A gap in the model: each probe's writes had the feeds move their floors within a second, which broke the next probe's silence. If no probe is silent for a minute, it now stops them, and demands 5 s without a message |
 
 Seeds 7771300, 7916105, 7057059 and 7960822 pass on the last two builds, though [they now draw other runs](changed-tests.md).
 

@@ -11,6 +11,6 @@ There were two more causes. A link counted as two replicas of load, also on a no
 **Fix.** A chain whose spare has a third more than its usual places waits up to 333 ms for a lighter one. Links are worth at most a third of a node's load. A node is not blamed for a cut that a member in its own rack has too.
 With 48 shards on 12 nodes, the busiest in the third rack is in 18 chains, and was in 22. The first change alone made that rack even, but at 21.
 
-**Test.** `TestACutBetweenRacksSpreadsItsStandIns`. In one run of the trial, on three cores at 31,000 trades/s, the eight stand-ins were on eight nodes. It was not repeated at 258,000.
+**Test.** `TestACutBetweenRacksSpreadsItsStandIns`. In one run of the trial, on three cores at 31,000 trades/s, the eight stand-ins were on eight nodes. At 258,000 with TLS, on eight cores, one later run passed every check. That rate overloaded them even before the cut, and 11 million trades failed in all. The build also had [two changes that were then removed](../weak-machines.md#two-that-lost).
 
 The joiners were also slow because they [replayed whole logs](stand-in-replays-the-whole-log.md). That is fixed, and the trial has passed since.
