@@ -43,7 +43,7 @@ The rules against stand-ins and many gaps on such a node were on in all those ru
 | Reads start further rounds of confirmations every 125 ms, so that a slow member does not pass for an overload (7c71f300) | 1.4, 2.9; 2.4, 4.7 |
 
 I had expected most from the first, since each epoch can triple a shard's queue. It saved no bytes, and I take it that the successor mostly lacks those entries and now needs another round trip through the queue. The shards had a sixth of the real ones' traffic.
-With the second, no read was shed by new nodes in any run, but waits grew and trades failed instead.
+With the second, waits grew and trades failed in the place of reads. With both, five runs of new nodes at 110% of the calm use waited 2.0 to 10.0 s, against 3.3 to 8.6 in three without. Ten runs in which the cores were full are left out.
 
 ## What remains
 
