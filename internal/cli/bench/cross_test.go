@@ -23,7 +23,8 @@ func TestATradeIsOneRequestInGoAndInTheSchema(t *testing.T) {
 		for range 1000 {
 			trade := b.picker.trade(random, 1)
 			converted, err := gateway.Txn(message.fill(b.world, &trade).GetCommit())
-			if built := (&caller{Bench: b}).build(&trade); err != nil || !reflect.DeepEqual(built, converted) {
+			// A message with no began_at_ms says that its beginning is unknown.
+			if built := (&caller{Bench: b}).build(&trade).BegunAt(time.Time{}); err != nil || !reflect.DeepEqual(built, converted) {
 				t.Fatalf("%+v is %v in Go, and %v in the schema, with the error %v", trade, built, converted, err)
 			}
 			if trade.sellersRealm() != 1 {
