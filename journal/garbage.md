@@ -73,3 +73,50 @@ A trace of the device showed about 11,000 to 18,000 requests a second, and one u
 | A table takes no spare that is too long to pad, and pads up to an eighth | −6; −6 | Until the pool is half full |
 
 The trace also had 87 to 114 MB/s of discards. Most were probably the backing's surplus, which went 15 s after the load had ended. A node that is writing now keeps that, as it does its spares. Discards fell to 29 MB/s, **but the p99 did not:** 8.3 ms against 7.1, in one pair on a calm disk. I kept it for the disks on which [putting discards off](saves-ahead.md#what-it-gains-by-itself) had gained a quarter. It costs space that counts as free: 3.5 times so little live data, against about 3.
+
+Waves later ran with and without both changes, in turn. The p99 in the waves was 6.7, 6.6 and 7.1 ms with them, and 6.9, 9.3 and 8.1 without.
+
+## Against the targets
+Release 0.5.0 and this build ran in turn, each with its own generator under `GOGC=400`. [Performance](../docs/performance.md#three-nodes) has the commands. **Steps lasted 10 to 16 s, where 120 were asked for.** Every audit passed, and the hosts stole at most 0.3%. Rates at a p99 of 10 ms are interpolated.
+
+| In memory, at c2608176: p99; CPU µs a trade | 0.5.0 | Now |
+|---|---|---|
+| 160,000/s | 6.7, 6.6, 6.8; 43, 40, 40 | |
+| 190,000 | 10.4, 6.8, 7.4; 47, 39, 41 | |
+| 220,000 | 15.3, 11.8, 15.0; 44, 40, 40 | 6.3, 5.5, 4.6; 42, 42, 39 |
+| 250,000 | | 13.6, 16.8, 8.7; 42, 43, 41 |
+| 280,000 | | 11.5, 15.1, 17.4; 38, 39, 38 |
+| Thousands at 10 ms | 187, 209, 200 | 235, 232, 254 |
+
+**That is 1.26, 1.11 and 1.27 times, against a target of 1.5.** A cluster's first step is probably its easiest, since its databases still grow. That flatters this build at 220,000/s. At 280,000 the nodes use 89% of their cores, so the target needs less CPU for a trade too.
+
+| A save for every 8 trades, at 1aa0ee38: p99; a bare sync's | 0.5.0 | Now |
+|---|---|---|
+| 18,000/s | 7.4, 7.9, 8.7; 2.1, 2.4, 2.8 | |
+| 30,000 | 9.5, 13.1, 12.2; 3.0, 5.1, 4.1 | 6.3, 8.2, 6.9; 1.7, 1.8, 1.8 |
+| The saves' p99 there | 184, 222, 244 | 29, 32, 30 |
+| CPU µs a trade there | 146, 155, 158 | 169, 166, 174 |
+| 45,000 | | 11.7, 10.8, 12.5; 4.5, 3.1, 4.4 |
+| Thousands at 10 ms | Over 30, 23, 22 | 40, 40, 38 |
+
+**That is under 1.34, 1.77 and 1.70 times, against a target of 2.**
+
+| Waves at 40,000/s on the same disk | 0.5.0 | Now |
+|---|---|---|
+| The p99 in them | 10.8, 12.3, 12.6 | 6.7, 6.6, 7.1 |
+| Between them | 7.7, 8.4, 7.6 | 5.1, 6.0, 6.1 |
+| **The ratio, whose target is 1.3** | 1.40, 1.46, 1.66 | 1.31, 1.10, 1.16 |
+| CPU µs a trade | 111, 106, 109 | 121, 120, 121 |
+
+**Below their limit, nodes on a disk still take 7 to 16% more CPU than 0.5.0.** A period half as long again saved 8% at 110,000/s, and added 11% to the median and 6 to the p99. The score is the p99, so the period stays.
+
+| A disk that stalled now and then: p99; a bare sync's | 0.5.0 | Now |
+|---|---|---|
+| 70,000/s | 121, 78, 62; 19, 29, 17 | |
+| 100,000 | 13.5, 62, 12.8; 4.8, 25, 4.8 | 277, 6.4, 139; 59, 1.6, 48 |
+| Calls that failed there | None | 936, 0, 534 |
+| 140,000 | | 13.6, 29, 11.3; 4.1, 14, 4.6 |
+| Then 40,000 in waves | 28, 14, 23; 5.2, 3.4, 4.9 | 27, 61, 63; 6.7, 13, 7.8 |
+| Between them | 9.5, 7.8, 8.8 | 9.3, 7.3, 8.2 |
+
+That disk mostly stalled in the step after the load, and gives no ratio. **In its waves this build was the worse.** They followed heavier steps than those of 0.5.0, but I did not find the cause.
