@@ -78,6 +78,14 @@ These were switches in a throwaway.
 | No wait for the home's own keys before the guests are asked | A fifth of a run less for each trade, and no gain that showed in one turn |
 | Four, two or one small entries in flight, and not 16 | Up to half the entries, and 78 to 89 µs against 76 and 84 |
 
+## Against the aims
+
+[Performance](../docs/performance.md#trades-between-realms) has the figures, of commit 2195ac9d.
+
+- **With a tenth crossing,** 72,000 trades/s held on two clusters of three. Those two had room left at 90,000 with none crossing. Neither limit was found there, so a share of 80% on equal terms is not shown.
+- **With all crossing,** 30,000 held on all three.
+- **The peak is missed:** 2.4 to 2.8 times PostgreSQL's, which was not run again. That build also has other work, and a calmer host. Straight after these changes the peak was 181,000, 210,000 and 207,000. Just before them, on another host, it was 132,000 and 146,000, and 37,000 while the host stole 60%.
+
 ## What stands in the way
 
 On the wide cluster a crossing trade takes five times the CPU of a local one: 108, 109 and 124 µs against 21, 21 and 26. Four times PostgreSQL's rate would need 60. Beside copies of memory, no function has 3% of the profile. Heads take 43%, applying a fifth, sockets and TLS an eighth, and flushes 9%. It would take fewer runs and records for each trade, which is another protocol.
