@@ -198,3 +198,7 @@ Another model tester, who had written none of these, judged them.
 | A simulated cluster with a frozen shard is not at rest (7e923dbe) | Stricter, by reading. It must thaw, and then meet the same demands |
 | A shard whose flush finds no space gives a snapshot (1290ba32) | Stricter, by reading. The marked case is a demand, and damage is also planted in copies of the new kind |
 | The promise checker runs its side work through one function (4740ef83) | As strict, by reading. Every error is still returned |
+| `TestSnapshotSpreadsNoDamage` has 20 more tries, on a full disk (1290ba32) | Stricter, by reading. Each try has the same demands. But nothing demands that one of the new tries finds harm |
+| Full cores excuse nothing (ba17209e) | Changed with the product, whose excuse was new. Two cases that it would have excused must now be replaced in 350 ms |
+| A simulated cluster may fall silent after its last probe (fcec3a81) | **Slightly weaker,** by reading. Messages may now follow a write for 5 s, also with no feed. Endless ones still fail, since 5 s of silence must follow |
+| A trade in the schema is compared with an undated one (f5ad75ae) | As strict. Every field must still be equal |
