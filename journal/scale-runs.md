@@ -220,7 +220,7 @@ It happened again in the growth to 900 shards, with no fault. A disk's stall and
 ### The 120 machines again
 
 The stalls were reproduced on one machine as a storm of resent entries behind a queue on one link. With that fixed, with copies that yield to such a queue and with placement that waits for a steady load,
-the same load and faults ran at f5068d1d, on new machines. Those hosts stole less, so the run alone does not prove which change helped. [The manual](../docs/scale.md#120-machines) has its figures.
+the same load and faults ran at f5068d1d, on new machines. Those hosts stole less, so the run alone does not prove which change helped. The trades' p99 was 132 ms when calm, 443 in the flaps, 164 with the disk and the machine, 360 in the restarts and 134 in the growth.
 No call failed. The longest wait was 2.3 s, against 1.7 s in the calm steps. But the median load machine's rose from about 0.5 to 1.4 s in the flaps, so the target of a second more was only just met.
 
 The restarts and the growth ran on a new cluster of the 119 machines that were left, with 30 GB, so that the growth would end within the budget. Its skew was 0.6, which gives the hottest of 100 realms the share that it has
@@ -228,7 +228,7 @@ among 800 at 0.8. Those were restarts with the same program: **the upgrade from 
 
 ### 3 TB on 500 machines
 
-1,000 machines were not to be had. So the run had 500, of which 464 stored data, with two cores and twice the data each. It ran once, at a2cbed92, and [the manual](../docs/scale.md#3-tb-on-500-machines) has its figures.
+1,000 machines were not to be had. So the run had 500, of which 464 stored data, with two cores and twice the data each. It ran once, at a2cbed92, at 32,000 trades/s. The longest waits in its three faults were 3.1, 4.3 and 9.9 s.
 
 - **The targets for failovers were missed.** The service had the chains open again in 1.5, 2.4 and 4.4 s, and clients waited about twice as long, against targets of 1 and 3 s. Even calm waits reached 1.3 s,
   and the bare hops' 0.5 s. I did not find out where the rest goes. Each client has to open streams to new heads then, and these tunnels delay the first packet to a new peer.
@@ -253,3 +253,26 @@ Kestrel's 120 machines have three questions left, each of which failed or was cu
 With the fixes, the 500 machines and their reference are asked the same two questions as before: how quick a failover is, and what each machine does. They get little data, since neither depended on it.
 
 That run's failovers had no load, by my mistake, and the budget cannot pay for either full size again. So the failovers are repeated on the 232 machines, and Kestrel's questions on 60.
+
+| Run | Build | What it showed | Core-hours |
+|---|---|---|---|
+| 232 machines, profiled | 2f6b0eb5 | [The queue was in the load machines' tunnels](sparse-streams.md), and [much of a failover in the leader](large-failover.md). I gave the machines back before I had the load machines' profiles | 75 |
+| 48, and 32 twice | Trials | [A bulk load drew 88 reports before, and none after](full-cores.md). Gathering calls gained a quarter | 45 |
+| 120 | afbf6c5f | It failed: see below | 214 |
+| 96 and 420 | 36da4f30 | 69% for each machine, so **80% is still missed.** A bulk load of 210 GB drew 3 reports | 248 |
+| 232 again | e3fcfbc0 | **Failovers under load were no quicker,** on worse hosts. A load machine's peak rose from 9,800 to 16,200 trades/s. One of 16 audits was cut off by my time limit | 68 |
+| 60 | 82fdb8cf | The upgrade, the bulk load, the faults and the growth failed no call. The level was raised 8 s after the upgrade's load had ended. All 60 audits passed, and so did `promisecheck` on 399,077 calls | 99 |
+
+[The manual](../docs/scale.md) has the figures of the last three.
+
+**The earlier 53% measured the load, not the servers.** 8,192 calls in flight on few load machines never reached the peak. In that set-up the 96 machines now did 1,990 each, against 1,160, and with enough load three times as much.
+The same step on the 420 was lost, with their failovers under load: I had allowed 55 s for a loading that took 55 to 68, and those load machines missed their start. I had made the same mistake on the 120. Load first, and choose the start afterwards.
+
+**The 120 machines had the worst hosts so far,** which took 30 to 60% of about 15 of them.
+- The upgrade ended in 100 s, but about 170,000 calls were shed in it, with waits of up to 10 s. Its audits passed.
+- The bulk load of 210 GB failed no call. It took 188 s, at the pace of the weakest machines, and three nodes were reported.
+- With a tenth between realms and the feed on, **2% of the calls failed before any fault,** and up to 4% in the flaps. Four machines with full cores turned calls away, and a rule that was an hour old kept them in their chains.
+  Members without that rule put four weak machines out within 5 s, and 0.3% still failed. The rule [was removed](full-cores.md), and [weak machines are now spared](weak-machines.md).
+- `reshard 900` waited 80 s for one head, and then moved 15 GiB in 110 s. I ended the run there, before its last audits. [Moves are now scheduled by node](moving-ranges.md).
+
+The 60 machines had all those fixes, but also calmer hosts, with one weak machine. So they do not prove that the 120 would pass.
