@@ -77,7 +77,7 @@ The trace also had 87 to 114 MB/s of discards. Most were probably the backing's 
 Waves later ran with and without both changes, in turn. The p99 in the waves was 6.7, 6.6 and 7.1 ms with them, and 6.9, 9.3 and 8.1 without.
 
 ## Against the targets
-Release 0.5.0 and this build ran in turn, each with its own generator under `GOGC=400`. [Performance](../docs/performance.md#three-nodes) has the commands. **Steps lasted 10 to 16 s, where 120 were asked for.** Every audit passed, and the hosts stole at most 0.3%. Rates at a p99 of 10 ms are interpolated.
+Release 0.5.0 and this build ran in turn, each with its own generator under `GOGC=400`. [Performance](../docs/performance.md#three-nodes) has the commands. **Steps lasted 8 to 16 s, where 120 were asked for.** Every audit passed, and the hosts stole at most 0.3% in the steps below. Rates at a p99 of 10 ms are interpolated.
 
 | In memory, at c2608176: p99; CPU µs a trade | 0.5.0 | Now |
 |---|---|---|
@@ -120,3 +120,12 @@ Release 0.5.0 and this build ran in turn, each with its own generator under `GOG
 | Between them | 9.5, 7.8, 8.8 | 9.3, 7.3, 8.2 |
 
 That disk mostly stalled in the step after the load, and gives no ratio. **In its waves this build was the worse.** They followed heavier steps than those of 0.5.0, but I did not find the cause.
+
+| One that stalled throughout, with be14e97a and steps of 8 s | 0.5.0 | Now |
+|---|---|---|
+| 70,000/s: p99; a bare sync's | 153, 151, 144; 23, 40, 24 | |
+| 100,000 | 444, 110, 121; 49, 37, 44 | 434, 330, 137; 91, 79, 65 |
+| The saves' p99 there | 475, 132, 133 | 4,611, 2,795, 2,013 |
+| Calls that failed there | None | 2,786, 436, 300 |
+
+**So the usual shape still has no new ratio on a calm disk, and on a stalling one this build is worse than 0.5.0.** That rate was its first step and the second of 0.5.0, so the pairs are not quite alike. [An earlier build](two-rounds.md#against-the-targets) failed calls on such a disk too. I suspect that the lane and the three batches which a head may send ahead bound the saves by the disk's delay, where 0.5.0 gives it more at once. That is not tested.

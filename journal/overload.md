@@ -130,3 +130,7 @@ Release 0.5.0 and d32d7999 ran in turn, on three nodes that shared three AMD EPY
 All three runs meet the target, but **only the last had a calm host.** The 153% probably says that the host took more during the peak than after it, and the 86% may be off in either direction. The databases came close to their limit within 17 s, and a longer overload was not measured. In every run of both builds some save waited its whole 10 s.
 
 In the last run, executing and applying took 27% of the nodes' CPU both at the peak and beyond it. In the overload, garbage took 3.4%, and the backlog and refusals 4.4%.
+
+### Again, with be14e97a
+
+The same pairs ran with `--warm-up 4s --duration 8s`, on another host. All audits passed, no map changed, and no call ended as unknown. [Performance](../docs/performance.md#an-overload) has this build's figures, which meet the target in all three runs. Release 0.5.0 did 16%, 16% and 15% of its peaks of 57,100, 64,200 and 79,400 trades/s, and its databases reached 2.17 to 2.41 times their live data.
