@@ -486,7 +486,7 @@ Another model tester repeated all five modes at 04217164, for 120 s each, with T
 **`--moves` (seed 1022) and `--restores` (seed 1035) failed, on memory alone:** nodes of 128 MiB reached 134.8 and 130.1, in 5 of their 131 runs. The first run of seed 1022 had reached 133.9 too.
 The cause was [found later](memory.md#the-parts-added-up-to-more-than-the-whole). The cluster was whole in time, and no history had a loss or a wrong answer.
 
-That tester found the relay's fix slightly looser: it would hide an error of a multiple of 2^64 in what a run sees of a new counter. Committed values are still exact.
+That tester found the relay's fix slightly looser: it would hide an error of a multiple of 2^64 in what a run sees of a new counter. Committed values are still exact. It is [as strict again](changed-tests.md) since c57a574b.
 
 ## Aimed at the last mechanisms
 
@@ -508,3 +508,27 @@ A tenth model read each of these changes, and then ran real processes with TLS o
 | Moves begin beside a silent head | Pauses, kills, cuts, stalls, blackouts | Seven reshards ended, with every trade whole |
 
 Seed 1103 (`--disk 400 --saves 16 --large 1`) first **failed as proving too little:** beside two other clusters it did not fill the disks in 90 s. Alone it passed.
+
+### At d35c4129
+
+The promise checker ran for 120 s with `--tls`, `--typescript` and the default idle data, on three cores and a RAM disk. Each is a first run.
+
+| Seed | Flag | Calls | Highest peak, of 128 MiB | Result |
+|---|---|---|---|---|
+| 1022 | `--moves` | 532,722 | 111.6 | Passed |
+| 1035 | `--restores` | 848,195 | 113.9 | Passed |
+| 1034 | `--steps` | 366,006 | 111.6 | Passed |
+| 1033 | `--clocks` | 325,546 | 110.8 | Passed |
+| 1031 | | 351,077 | 111.4 | Passed |
+
+The outside checker passed the same 20 scenarios as at 6dc6b9e8. Of 135 scripts for earlier bugs, 130 hold, the two on memory among them. The other five hold only as mended copies, as before.
+
+The scripts on marks, lists and leaving full disks passed again. **The one with 400 callers failed once:** 1.5 s after exhausted disks had their space back, its next write was still turned away as `DISK_FULL`. That demand is the script's own. Writes went on in its next round, which also restarted the nodes, and its audit passed. It was not repeated.
+
+The requirements' five promises are all in the tables above. Those that are new have no check in either checker: marks of forgotten IDs, lists after several restores, and leaving full disks. Only the scripts and the project's tests cover them.
+
+Three promises are narrower than they were:
+
+- The memory budget holds for data of up to 200 times its size. It was for any amount, with a caveat for small nodes.
+- Versions rest on chance after a rebuild that heard of no move.
+- `catena wait` passes one benched node in 50.
