@@ -58,7 +58,21 @@ The program's code cannot go on huge pages on those machines' kernel. A profile-
 
 ## Against release 0.5.0
 
-Static builds of 70dad0d and 28940744 ran in turn, each with its own generator under `GOGC=400`. [Performance](../docs/performance.md#a-wide-cluster) has the commands and the new build's other figures. They include all changes since that release, whose shares were not taken apart. On the first host the second pair's rates followed from the first pair's misses.
+Static builds of 70dad0d and d35c4129 and PostgreSQL ran in turn on nine nodes, by [the manual's commands](../docs/performance.md#a-wide-cluster). No call failed, and every audit passed. On a calm host each first climbed steps of 3 s. It then ran for 60 s on a fresh cluster, at the highest rate that had kept a p99 of 9 ms, or else at the lowest.
+
+| Thousands of trades/s: p99, ms | Steps of 3 s, calm host | 60 s, calm host | 60 s, busy host (CPU stolen) |
+|---|---|---|---|
+| 0.5.0 | 40: 10.6; 48: 13.1; 56: 18.2; 64: 34.8; 72: 19.7; 80: 24.7 | 40: 8.2 | 48: 11.4 (7.4%) |
+| d35c4129 | 80: 6.3; 95: 5.9; 110: 6.8; 125: 10.3; 140: 8.3; 155: 15.9; 170: 21.0 | 140: 9.4 | 140: 49.7 (7.3%); 90: 103 (10.7%) |
+| PostgreSQL | 40: 8.1; 48: 8.5; 56: 10.8; 64: 10.8; 72: 12.2 | 48: 10.5 | 48: 164 (32%) |
+
+The targets are 2.5 times 0.5.0 and twice PostgreSQL. **Both were met once, on the calm host, and not repeated.** The rates there are 3.5 and 2.9 times. The first is too kind, since 0.5.0 had room left at 40,000 and held 45,000 below, which gives 3.1. None of the three kept 10 ms in its worst 10 s: 11.0, 14.3 and 11.5, in the table's order.
+
+On the busy host nothing held, and 0.5.0 came far nearer than the new build. The stolen share moved too much to say why. The pinned loops may suffer more from a stolen core, which was not tested.
+
+### At 28940744
+
+Static builds of 70dad0d and 28940744 ran in turn, each with its own generator under `GOGC=400`. PostgreSQL had a p99 of 9.9 ms at 50,000 trades/s on the first host. On the second it had 12.1, and 44.5 at 60,000. The figures include all changes since that release, whose shares were not taken apart. On the first host the second pair's rates followed from the first pair's misses.
 
 | Nine nodes, 60 s | 0.5.0: trades/s; p50; p99; CPU stolen | The p99 now, at twice that rate |
 |---|---|---|
