@@ -523,7 +523,7 @@ The promise checker ran for 120 s with `--tls`, `--typescript` and the default i
 
 The outside checker passed the same 20 scenarios as at 6dc6b9e8. Of 135 scripts for earlier bugs, 130 hold, the two on memory among them. The other five hold only as mended copies, as before.
 
-The scripts on marks, lists and leaving full disks passed again. **The one with 400 callers failed once:** 1.5 s after exhausted disks had their space back, its next write was still turned away as `DISK_FULL`. That demand is the script's own. Writes went on in its next round, which also restarted the nodes, and its audit passed. It was not repeated.
+The scripts on marks, lists and leaving full disks passed again. **The one with 400 callers failed once:** 1.5 s after exhausted disks had their space back, its next write was still turned away as `DISK_FULL`. Its audit passed. The manual says that a node notices within a second. In five more rounds the last refusals came after 0.4, 2.6, 3.1, 2.8 and 0.6 s. It is not new: 04217164 had one after 2.5 s, and calls that timed out in two rounds. The cause is not known. The disks were simulated, and the script had deleted their reserves.
 
 The requirements' five promises are all in the tables above. Those that are new have no check in either checker: marks of forgotten IDs, lists after several restores, and leaving full disks. Only the scripts and the project's tests cover them.
 
