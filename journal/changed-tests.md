@@ -202,3 +202,19 @@ Another model tester, who had written none of these, judged them.
 | Full cores excuse nothing (ba17209e) | Changed with the product, whose excuse was new. Two cases that it would have excused must now be replaced in 350 ms |
 | A simulated cluster may fall silent after its last probe (fcec3a81) | **Slightly weaker,** by reading. Messages may now follow a write for 5 s, also with no feed. Endless ones still fail, since 5 s of silence must follow |
 | A trade in the schema is compared with an undated one (f5ad75ae) | As strict. Every field must still be equal |
+
+## The simulated log, and the removals of rules
+
+Another model tester, who had written none of these, judged them.
+
+| Change | Verdict |
+|---|---|
+| A simulated copy with lost entries stays damaged through a disowning (bbb2145b) | Stricter, by reading. The replica must now report that damage, and may serve no read. Such a copy also counts as a loss for longer, which is right, since its log has the hole |
+| Four removals follow their rules to new code (473c6cef, 5ddf30e1) | As strict. Seed 20 notices `ranges-are-held`, seed 253 `expiry-waits`, and the store's scripts `prepare-waits-in-line` and `stuck-call-is-passed`. All 68 patterns match exactly once |
+| Eight removals are new (643a3c28, 2dd1d515) | Stricter, by reading. None was dropped |
+| Simulated folders store the number of shards (22738781) | Changed with the product. No check is relaxed |
+| Runs with moves share their settings (f09051b3) | As strict, by reading. Every value is the same |
+| `TestShardsLeaveDisksThatAnotherProgramKeepsFull` | New, and replaces nothing in its package |
+
+The excuse of fcec3a81 is too narrow for its purpose. At 506c725d, with `--nodes 140 --shards 100`, seeds 7100001 and 7100012 of the 30 from 7100000 end with "a member is behind".
+In their last seconds that reason alternates with "idle chains send messages", and names another shard each time. Only the latter is excused at the deadline. Given the same 10 s without probes, both runs are silent and at rest. The check is unchanged, so **both still fail.**
