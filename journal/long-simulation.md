@@ -42,3 +42,8 @@ Runs with moves have all their faults again, the service may be lost before an a
 At first 14 of 400 picked seeds failed. They passed once the simulated operator gave the `accept-loss` that [the manual](../docs/resharding.md#after-a-forced-recovery) asks for, which it does only for an added shard that never opened and is in no memo.
 
 With more faults fewer moves finish. `scripts/remove-rules.py` still noticed each of the 13 rules of moves that I removed, the last at seed 1,690. Members that take keys for due 100 ms early now fail seed 3.
+
+## Seeds from 3,000,000
+
+803,750 more ran on the builds from 2f6b0eb5 to d35c4129. Four failed, and all four are fixed. 3150021 found nodes that forgot added shards, 3268710 [a half-erased copy](bugs/half-erased-copy.md), and 3172407 and 3237453 gaps in the model.
+None of the 292,000 on d35c4129, the last build, failed. So a million on one build is still missed.
