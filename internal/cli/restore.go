@@ -12,11 +12,9 @@ type restoreCommand struct {
 	At        time.Time `env:"-" xor:"at" placeholder:"TIME" help:"From an archive, the state at this time, such as 2027-01-05T01:52:37Z (default: the latest)."`
 	Follow    bool      `env:"-" xor:"at,check" help:"Keep the cluster closed and up to date with an archive, as a standby, until it is promoted."`
 	CheckOnly bool      `env:"-" xor:"check" help:"Only check that the backup is complete and undamaged. This needs no cluster."`
-	Partition *string   `env:"-" xor:"check" help:"Replace only this partition, in the running cluster whose archive this is. It prints the transactions that are undone."`
-	As        *string   `env:"-" placeholder:"PARTITION" help:"With --partition, leave it alone, and copy its keys into this empty one."`
-	Relist    bool      `env:"-" help:"With --partition, also print the transactions that an earlier restore has undone and printed."`
 
-	targetFlags `embed:""`
+	partitionFlags `embed:""`
+	targetFlags    `embed:""`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, console *Console) error {

@@ -12,7 +12,14 @@ import (
 	"example.com/catena/internal/gateway"
 )
 
-func (c *restoreCommand) checkPartitions() error {
+// partitionFlags are those of the restore of one partition.
+type partitionFlags struct {
+	Partition *string `env:"-" xor:"check" help:"Replace only this partition, in the running cluster whose archive this is. It prints the transactions that are undone."`
+	As        *string `env:"-" placeholder:"PARTITION" help:"With --partition, leave it alone, and copy its keys into this empty one."`
+	Relist    bool    `env:"-" help:"With --partition, also print the transactions that an earlier restore has undone and printed."`
+}
+
+func (c *partitionFlags) checkPartitions() error {
 	if c.Partition == nil && c.As != nil {
 		return errors.New("--as needs --partition")
 	} else if c.Relist && (c.Partition == nil || c.As != nil) {
