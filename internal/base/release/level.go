@@ -12,11 +12,13 @@ type Level uint8
 const (
 	// Level0 is that of release 0.5.0.
 	Level0 Level = iota
-	// Level1 is the first that a cluster can reach without stopping.
+	// Level1 is that of release 0.6.0.
 	Level1
+	// Level2 lets a shard refuse an operator's late step, and carries the fence of forgotten IDs on every path.
+	Level2
 
 	// Highest is the highest level that this build knows.
-	Highest = Level1
+	Highest = Level2
 )
 
 // Levels is how far a cluster's upgrades have come. Neither ever falls, and InForce never passes Pinned.
