@@ -107,7 +107,11 @@ func (s *Shard) appendScattered(r *record, values []Sent) (_ chain.Ticket, ok bo
 		d := v.In.draft
 		d.values = append(d.values, draftedValue{packs.Drafted{Name: v.Name, Place: v.In.cavities[v.Index].Place}, r.Position})
 	}
-	return s.appendLocked(r, sum), true
+	ticket := s.appendLocked(r, sum)
+	if len(l.drafts.unsynced) == 0 {
+		l.markValuesLocked()
+	}
+	return ticket, true
 }
 
 // awaitTurn enters the node's lane. It returns nil instead while a ticket waits for the shard.

@@ -88,8 +88,7 @@ func syncedBefore(unsynced []*extension) chain.Ticket {
 	return unsynced[0].ticket - 1
 }
 
-// finishExtensionLocked publishes a synced extension. It also logs how far all values
-// are synced, without which a start could not tell a damaged one from a torn one.
+// finishExtensionLocked publishes a synced extension.
 func (l *Log) finishExtensionLocked(e *extension) {
 	s, d, i := e.shard, &l.drafts, slices.Index(l.drafts.unsynced, e)
 	s.extensions, e.frames = slices.Delete(s.extensions, 0, 1), nil
@@ -101,10 +100,15 @@ func (l *Log) finishExtensionLocked(e *extension) {
 	if i >= 0 {
 		d.unsynced = slices.Delete(d.unsynced, i, i+1)
 	}
-	if i != 0 {
-		return
+	if i == 0 {
+		l.publishLocked()
+		l.markValuesLocked()
 	}
-	l.publishLocked()
+}
+
+// markValuesLocked logs how far all values are synced, without which a start could not tell
+// a damaged one from a torn one. It is due whenever that place passes a record that lacks its values.
+func (l *Log) markValuesLocked() {
 	if whole := l.valuesSyncedToLocked(); whole.segment == l.filling.file.number {
 		l.noteLocked(kindMark, 0, appendNumbers(nil, uint64(whole.offset)))
 	}

@@ -19,6 +19,19 @@ func leadOf(seq, commit cluster.Seq) lead {
 	return 0
 }
 
+// commit returns the commit point that an entry's record shows, or zero.
+func (r *record) commit() cluster.Seq {
+	if r.lead == 0 {
+		return 0
+	}
+	return r.Seq + 1 - cluster.Seq(r.lead)
+}
+
+// confirms reports whether r shows that the entry of an earlier record has committed since that was logged.
+func (r *record) confirms(earlier record) bool {
+	return earlier.shard == r.shard && earlier.commit() < earlier.Seq && earlier.Seq <= r.commit()
+}
+
 // proof is a commit point, and the entry that was logged with it.
 type proof struct {
 	commit cluster.Seq
@@ -63,5 +76,5 @@ func (l *Log) readProof(id cluster.ShardID, last run) proof {
 	if source.readAt(data, offset) != nil || !r.decode(data, last.file.salt, offset) || r.shard != id || r.Seq != last.Last || r.lead == 0 {
 		return proof{}
 	}
-	return proof{commit: r.Seq + 1 - cluster.Seq(r.lead), entry: r.Position}
+	return proof{commit: r.commit(), entry: r.Position}
 }

@@ -69,12 +69,12 @@ func (t tears) cover(r *record) bool {
 	return torn && r.offset >= at
 }
 
-// findTears checks the values of a segment that no mark calls synced. It
+// findTears checks the values of a segment that no later record calls synced or committed. It
 // syncs those that it finds, which a killed process may have left in the page cache.
 func (l *Log) findTears(f *file, data []byte) (_ tears, err error) {
 	var unproven []record
 	for r := range records(data, f.salt) {
-		if r.kind.lacksValues() {
+		if unproven = slices.DeleteFunc(unproven, r.confirms); r.kind.lacksValues() {
 			unproven = append(unproven, *r)
 		} else if r.kind == kindMark {
 			synced, _ := binary.Uvarint(r.Payload)

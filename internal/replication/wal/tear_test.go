@@ -256,14 +256,51 @@ func TestDamageToASyncedValueIsNoTearAfterALossOfPower(t *testing.T) {
 	h.appendAt(0, firstEpoch(1))
 	h.Shard(0).Append(entryAt(0, firstEpoch(2)))
 	h.syncRecords()
-	drafts, _ := h.Drafts(0, 1)
-	crashed := h.cutPower()
-	must(t, crashed.Remove(drafts[0].Path))
-	l, _ := openDrafting(t, crashed)
+	h.requireLostWithItsDraft(h.cutPower())
+}
+
+// requireLostWithItsDraft removes the draft of shard 0's first entry. The second must stay, above a hole.
+func (h *holder) requireLostWithItsDraft(crashed *vfs.MemFS) {
+	h.t.Helper()
+	h.mu.Lock()
+	path := h.draftPath(h.shards[0].drafts[0].id)
+	h.mu.Unlock()
+	must(h.t, crashed.Remove(path))
+	l, _ := openDrafting(h.t, crashed)
 	if _, held := l.Shard(0).Held(); !slices.Equal(held, []cluster.Span{{First: 2, Last: 2}}) || l.Shard(0).Floor() != 1 {
-		t.Errorf("it holds %v above the floor %d", held, l.Shard(0).Floor())
+		h.t.Errorf("it holds %v above the floor %d", held, l.Shard(0).Floor())
 	}
-	must(t, l.Close())
+	must(h.t, l.Close())
+}
+
+func TestDamageToAValueThatWasWrittenAheadIsNoTear(t *testing.T) {
+	h := newHolder(t)
+	enter, release := h.holdAhead(0)
+	release()
+	enter(1)
+	h.Await(h.Shard(0).Append(entryAt(0, firstEpoch(2))))
+	h.requireLostWithItsDraft(h.cutPower())
+}
+
+// Another shard's slow draft keeps any mark from being logged. The logs of release 0.6.0 lack marks too.
+func TestDamageToACommittedValueIsNoTearWithoutAMark(t *testing.T) {
+	h := newHolder(t)
+	h.hold(1, 1)
+	saved, release := h.hold(0, 1)
+	release()
+	h.await(0, saved)
+	h.Shard(0).Committed(1)
+	h.await(0, h.Shard(0).Append(entryAt(0, firstEpoch(2))))
+	h.requireLostWithItsDraft(h.cutPower())
+}
+
+func TestAValueThatCommittedWithoutThisLogMayBeTorn(t *testing.T) {
+	h := newHolder(t)
+	h.Shard(0).Committed(2)
+	h.hold(0, 1)
+	h.Shard(0).Append(entryAt(0, firstEpoch(2)))
+	h.syncRecords()
+	requireHeld(t, h.cutPower(), 0)
 }
 
 // cachedDrafts is a file system after a failed sync, as on Linux. The page cache still
