@@ -35,6 +35,22 @@ func TestImportReplacesAValueOnlyIfTold(t *testing.T) {
 	s.prints(kept, "scan", "p", "name", "--json")
 }
 
+func TestAnExpiredLineReplacesNoValue(t *testing.T) {
+	_, s := smallCluster(t, 3)
+	const lines = `{"partition":"p","key":"bought","value":"steel","expires_at_ms":"1500000000000"}
+{"partition":"p","key":"gold","counter":"5","expires_at_ms":"1500000000000"}
+{"partition":"p","key":"name","value":"Zoë"}
+`
+	s.ok("put", "p", "bought", "steel")
+	s.ok("add", "p", "gold", "70")
+	want := s.export() + `{"partition":"p","key":"name","value":"Zoë"}` + "\n"
+	for _, command := range [][]string{{"import", "--overwrite"}, {"import"}} {
+		s.with(lines).prints("imported 1 keys\n", command...)
+		s.holds(want)
+		s.ok("delete", "p", "name")
+	}
+}
+
 func TestImportComparesWithValuesThatFillSeveralReplies(t *testing.T) {
 	_, s := smallCluster(t, 3)
 	var lines strings.Builder

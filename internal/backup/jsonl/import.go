@@ -1,11 +1,11 @@
 package jsonl
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"example.com/catena"
@@ -51,7 +51,10 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 	if err != nil {
 		return 0, fmt.Errorf("%w\nThe import is %w: the first %d lines are done, and some later ones may be. Run it again to store all", err, ErrUnfinished, doneLine)
 	}
-	return keys, nil
+	if m.spared.Load() > 0 {
+		fmt.Fprintf(m.Progress, "%d keys keep their present values, since their lines have expired\n", m.spared.Load())
+	}
+	return keys - m.spared.Load(), nil
 }
 
 // ErrUnfinished marks the error of an import that may have stored some keys.
@@ -65,6 +68,8 @@ type importer struct {
 	// rows counts the lines of keys, and ids those of IDs.
 	rows atomic.Int64
 	ids  int64
+	// spared counts the keys that have another value than their expired line.
+	spared atomic.Int64
 }
 
 func (m *importer) check(ctx context.Context) error {
@@ -107,7 +112,7 @@ func (m *importer) findClashes(ctx context.Context) error {
 	var found clashes
 	_, _, err := m.eachBatch(ctx, "compared", func(ctx context.Context, b *batch) error {
 		_, other, err := compare(ctx, m.client, b.partition, b.rows)
-		found.add(other)
+		found.add(slices.DeleteFunc(other, hasExpired))
 		return err
 	})
 	if err != nil {
@@ -145,28 +150,33 @@ func (m *importer) eachBatch(ctx context.Context, verb string, work func(context
 	return keys, d.doneLine, err
 }
 
-// store commits the rows whose keys do not have their values yet. Unless it may overwrite, each key
-// that it writes is guarded as absent, so a value that another writer has put there meanwhile stays.
-func (m *importer) store(ctx context.Context, b *batch) error {
-	if m.Overwrite {
-		missing, other, err := compare(ctx, m.client, b.partition, b.rows)
-		if err != nil {
+// store commits the rows whose keys do not have their values yet. A row that may replace nothing
+// is guarded as absent, so a value that another writer has put there meanwhile stays.
+func (m *importer) store(ctx context.Context, b *batch) (err error) {
+	for rows, look := b.rows, m.Overwrite; ; look = true {
+		if look {
+			if rows, err = m.toStore(ctx, b.partition, rows); err != nil {
+				return err
+			}
+		}
+		if err := m.commit(ctx, b.partition, rows); !errors.Is(err, catena.ErrConflict) {
 			return err
 		}
-		return m.commit(ctx, b.partition, append(missing, other...))
 	}
-	for rows := b.rows; ; {
-		err := m.commit(ctx, b.partition, rows)
-		if !errors.Is(err, catena.ErrConflict) {
-			return err
-		}
-		var found clashes
-		missing, other, err := compare(ctx, m.client, b.partition, rows)
-		if found.add(other); err != nil || len(other) > 0 {
-			return cmp.Or(err, found.err())
-		}
-		rows = missing
+}
+
+func (m *importer) toStore(ctx context.Context, partition string, rows []row) ([]row, error) {
+	missing, other, err := compare(ctx, m.client, partition, rows)
+	if err != nil {
+		return nil, err
 	}
+	live := slices.DeleteFunc(other, hasExpired)
+	if m.spared.Add(int64(len(other) - len(live))); m.Overwrite {
+		return append(missing, live...), nil
+	}
+	var found clashes
+	found.add(live)
+	return missing, found.err()
 }
 
 func (m *importer) commit(ctx context.Context, partition string, rows []row) error {
@@ -176,7 +186,7 @@ func (m *importer) commit(ctx context.Context, partition string, rows []row) err
 	txn := catena.NewTxn(partition)
 	for _, r := range rows {
 		key := string(r.key)
-		if !m.Overwrite {
+		if !m.Overwrite || hasExpired(r) {
 			txn.Guard(catena.Absent(key))
 		}
 		if r.value.Kind == wire.Counter {

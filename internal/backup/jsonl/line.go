@@ -78,6 +78,10 @@ func (r *row) expiresAt() time.Time {
 	return time.UnixMilli(int64(r.value.Deadline))
 }
 
+// hasExpired reports whether storing r over a value would only delete that. This machine's clock
+// decides no more: where the key is missing the row is stored, and the cluster's clocks end it.
+func hasExpired(r row) bool { return r.value.Deadline != 0 && r.expiresAt().Before(time.Now()) }
+
 // operations is the most that the row adds to a commit: a guard, its value and its deadline.
 func (r *row) operations() int {
 	if r.value.Deadline == 0 {
