@@ -107,6 +107,7 @@ func TestAFollowerThatFallsBehindTakesNoMoreThanItHasRoomFor(t *testing.T) {
 	release()
 	for _, tag := range tags {
 		r.until("the write is answered", func() bool {
+			a.Tick()
 			b.Tick()
 			return m.reply(tag) != nil
 		})
