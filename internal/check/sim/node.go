@@ -120,7 +120,7 @@ func (w *world) addNode() *node {
 		herald: i < cluster.Heralds, program: release.Highest,
 	}
 	if w.chance(w.olderPrograms) {
-		n.program--
+		n.program = w.olderProgram()
 	}
 	w.nodes, w.byName[n.name] = append(w.nodes, n), n
 	return n

@@ -12,6 +12,11 @@ import (
 // A process of an older program is this build, which says and stores nothing of the levels above its own.
 // It could read their forms, so the checks in levels.go stand for the damage that the real one would find.
 
+// olderProgram returns the level that it knows: the cluster's first, and at most the last but one.
+func (w *world) olderProgram() release.Level {
+	return min(w.settings.planner.FirstLevel, release.Highest-1)
+}
+
 // startUpgrade has an operator replace programs, forward and back, and try to raise the level at any moment.
 // That goes on whenever there are faults.
 func (w *world) startUpgrade() {
@@ -22,7 +27,7 @@ func (w *world) startUpgrade() {
 			return
 		}
 		if w.chance(0.15) {
-			wanted = pick(w.random, release.Highest, release.Highest, release.Highest-1)
+			wanted = pick(w.random, release.Highest, release.Highest, w.olderProgram())
 		}
 		if w.chance(0.5) {
 			w.orderUpgrade()
