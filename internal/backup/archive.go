@@ -75,6 +75,14 @@ type blur struct {
 
 func (b blur) spoils(before int64) bool { return b.From < before && before < b.Until }
 
+// isBlurring reports whether a blur has no end yet.
+func (e *entry) isBlurring() bool {
+	return slices.ContainsFunc(e.Places, func(p place) bool { return p.BlurFrom > 0 })
+}
+
+// isBlurred is true of every entry that has a record without its large value.
+func (e *entry) isBlurred() bool { return len(e.Blurs) > 0 || e.isBlurring() }
+
 // section is a part of a file, with records of one range in their order.
 type section struct {
 	File   string `json:"file"`
@@ -201,22 +209,43 @@ func (s section) isMalformed() bool {
 	return !changesFiles.Has(s.File) || s.Offset < 0 || s.Size <= 0 || s.Size > maxSection || s.First > s.Last
 }
 
-// entries returns those after one and up to another, and checks that they follow each other.
-func (a *Archive) entries(ctx context.Context, after, last uint64) ([]*entry, error) {
-	all := make([]*entry, last-after+1)
+// entries returns those after one and up to another, and checks that they follow each other and what the proof has seen.
+func (a *Archive) entries(ctx context.Context, p *proof, after, last uint64) ([]*entry, error) {
+	all := make([]*entry, last-after)
 	err := parallel.Do(ctx, len(all), shardsAtOnce, func(ctx context.Context, i int) (err error) {
-		all[i], err = a.entry(ctx, after+uint64(i))
+		all[i], err = a.entry(ctx, after+1+uint64(i))
 		return err
 	})
 	if err == nil {
 		err = a.checkSame(ctx)
 	}
-	for i := 1; err == nil && i < len(all); i++ {
-		if all[i].Follows != all[i-1].hash {
-			err = final{fmt.Errorf("%s does not follow the entry before it", target.Path(a.Target, entryFile(all[i].Number)))}
+	for i := 0; err == nil && i < len(all); i++ {
+		err = p.takeEntry(a, all[i])
+	}
+	return all, err
+}
+
+// eachBatch visits the entries after one and up to another, which must be one chain.
+func (a *Archive) eachBatch(ctx context.Context, after, last uint64, visit func([]*entry) error) error {
+	for chain := new(proof); after < last; after += entriesInRound {
+		entries, err := a.entries(ctx, chain, after, min(after+entriesInRound, last))
+		if err == nil {
+			err = visit(entries)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return all[1:], err
+	return nil
+}
+
+func (a *Archive) eachEntry(ctx context.Context, after, last uint64, visit func(*entry) error) error {
+	return a.eachBatch(ctx, after, last, func(entries []*entry) (err error) {
+		for i := 0; err == nil && i < len(entries); i++ {
+			err = visit(entries[i])
+		}
+		return err
+	})
 }
 
 // reach returns the first entry, of a backup's run and from one on, that has all records before a time. Failing that, it returns
@@ -226,7 +255,9 @@ func (a *Archive) reach(ctx context.Context, base, from uint64, before int64) (e
 	if err == nil {
 		end, err = a.entry(ctx, from)
 	}
-	if err != nil || end.Through >= before {
+	if err == nil && end.Run > base {
+		return nil, false, final{fmt.Errorf("%s no longer belongs to the full backup before it", target.Path(a.Target, entryFile(from)))}
+	} else if err != nil || end.Through >= before {
 		return end, false, err
 	}
 	// No replay gets past a lost entry, so the search stays below any that it meets.
@@ -260,20 +291,35 @@ type base struct {
 
 func (a *Archive) baseOptions(number uint64) Options { return a.in(numbered(basesFolder, number)) }
 
+// readBase refuses a backup whose entry was lost and written anew after its cut, since no replay would read that.
+func (a *Archive) readBase(ctx context.Context, number uint64) (base, error) {
+	r, err := beginReading(ctx, a.baseOptions(number))
+	if err != nil {
+		return base{}, err
+	}
+	e, err := a.entry(ctx, number)
+	if err != nil && !errors.As(err, new(lostEntry)) {
+		return base{}, err
+	} else if cut := int64(r.manifest.shardTime()); err == nil && slices.ContainsFunc(e.Places, func(p place) bool { return p.Time > cut }) {
+		return base{}, final{fmt.Errorf("the entries that followed %v are lost", r.Target)}
+	}
+	return base{number, r.manifest}, nil
+}
+
 // baseBefore returns the newest that is finished and has only records from before a time. Its manifest is nil if there is none.
 // It passes over one whose manifest is damaged, since an older one leads to the same states.
 func (a *Archive) baseBefore(ctx context.Context, before int64) (base, error) {
 	numbers, err := a.numbersIn(ctx, basesFolder)
 	for _, number := range slices.Backward(numbers) {
-		r, err := beginReading(ctx, a.baseOptions(number))
+		b, err := a.readBase(ctx, number)
 		switch {
 		case errors.Is(err, errNoManifest):
 		case errors.As(err, new(final)):
 			fmt.Fprintf(a.Progress, "passing over a full backup: %v\n", err)
 		case err != nil:
 			return base{}, err
-		case int64(r.manifest.shardTime()) < before:
-			return base{number, r.manifest}, nil
+		case int64(b.manifest.shardTime()) < before:
+			return b, nil
 		}
 	}
 	return base{}, err

@@ -92,7 +92,7 @@ func TestOfTwoCommandsOnlyOneAddsAnEntry(t *testing.T) {
 	if err := a.add(t.Context(), theirs.next()); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := a.entries(t.Context(), 1, 3); !strings.Contains(fmt.Sprint(err), "does not follow") {
+	if _, err := a.entries(t.Context(), new(proof), 1, 3); !strings.Contains(fmt.Sprint(err), "does not follow") {
 		t.Errorf("a chain of two commands' entries gave %v", err)
 	}
 }

@@ -46,6 +46,7 @@ type rewinder struct {
 
 	archive *Archive
 	base    base
+	proof   proof
 	// floor is the version up to which the backup has the partition, and scanned the last entry that has been read.
 	floor   wire.Version
 	before  int64

@@ -37,6 +37,9 @@ func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error
 		at, err = lastInstant(r.before), r.scanTo(ctx, end.Number)
 	}
 	if err == nil {
+		err = r.proof.checkValues()
+	}
+	if err == nil {
 		err = r.findDecisions(ctx, from)
 	}
 	if err == nil {
@@ -116,7 +119,7 @@ func (r *rewinder) scanTo(ctx context.Context, last uint64) error {
 			return nil, fmt.Errorf("the archive has a gap after %s, so not all that would be undone is known; --as makes a copy", lastInstant(r.before))
 		}
 		r.held.noteEntry(e)
-		return r.ownSections(e), nil
+		return r.ownSections(e), r.proof.takeEntry(r.archive, e)
 	})
 	r.scanned = max(r.scanned, last)
 	return err
@@ -139,6 +142,9 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 		return nil
 	}
 	wanted := record.Time < r.before
+	if wanted {
+		r.proof.takeRecord(record)
+	}
 	for i := 0; i < len(record.Changes) && err == nil; i++ {
 		c := &record.Changes[i]
 		if ticket, isLock := store.LockIn(record.Partition, c); isLock {

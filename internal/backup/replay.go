@@ -65,10 +65,10 @@ func (r *replay) advance(ctx context.Context, before int64, last uint64) error {
 	return nil
 }
 
-// pointOf returns where a shard's next or unfinished round begins.
+// pointOf returns where a shard's next or unfinished round begins. Its Entry is a plain number.
 func (r *replay) pointOf(shard int) store.ReplayPoint {
 	p := r.origins[shard].Replayed.ReplayPoint
-	p.Entry, p.Count = max(p.Entry, r.base.number+1), 0
+	p.Entry, p.Count = max(bookmarkOf(p).next, r.base.number+1), 0
 	return p
 }
 
@@ -105,7 +105,7 @@ func (r *replay) laggards(before int64) (shards []cluster.ShardID, point store.R
 }
 
 // window returns a round's end, and the entries that have its records.
-func (r *replay) window(ctx context.Context, p store.ReplayPoint, limit int64, last uint64) (to int64, entries []*entry, _ error) {
+func (r *replay) window(ctx context.Context, chain *proof, p store.ReplayPoint, limit int64, last uint64) (to int64, entries []*entry, _ error) {
 	least := p.From + 1
 	if p.To > p.From {
 		least = limit
@@ -116,7 +116,7 @@ func (r *replay) window(ctx context.Context, p store.ReplayPoint, limit int64, l
 		if after >= last {
 			return 0, nil, errMoved
 		}
-		more, err := r.archive.entries(ctx, after, min(after+r.stride, last))
+		more, err := r.archive.entries(ctx, chain, after, min(after+r.stride, last))
 		if err != nil {
 			return 0, nil, err
 		}
@@ -136,32 +136,30 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 		return true, nil
 	}
 	r.reached.Store(p.From)
-	to, entries, err := r.window(ctx, p, limit, last)
+	records, entries, err := r.provenWindow(ctx, p, limit, last)
 	if err != nil {
 		return false, err
 	}
-	p.To = to
-	newest, founders := entries[len(entries)-1], cluster.Owners{Founders: r.Settings.Shards}
-	end := store.ReplayPoint{From: to, To: to, Entry: newest.Number + 1}
+	to, newest, founders := records.before, entries[len(entries)-1], cluster.Owners{Founders: r.Settings.Shards}
+	after := bookmark{newest.Number + 1, newest.seal()}
 	sections, floors := map[cluster.ShardID][]section{}, map[cluster.ShardID][]floor{}
 	for _, e := range entries {
-		for _, s := range e.Sections {
-			if s.Latest >= to {
-				end.Entry = min(end.Entry, e.Number)
-			}
-			for shard := founders.Locate(s.First); shard <= founders.Locate(s.Last) && s.Latest >= p.From && s.Earliest < to; shard++ {
+		if slices.ContainsFunc(e.Sections, func(s section) bool { return s.Latest >= to }) {
+			after.next = min(after.next, e.Number)
+		}
+		for _, s := range records.sectionsOf(e) {
+			for shard := founders.Locate(s.First); shard <= founders.Locate(s.Last); shard++ {
 				sections[shard] = append(sections[shard], s)
 			}
 		}
 	}
-	for i := 0; p.From == 0 && i < len(r.base.manifest.Shards); i++ {
-		file := &r.base.manifest.Shards[i]
-		for _, hashes := range file.Ranges {
-			for shard := founders.Locate(hashes.First); shard <= founders.Locate(hashes.Last); shard++ {
-				floors[shard] = append(floors[shard], floor{hashes, file.Version})
-			}
+	for _, f := range records.floors {
+		for shard := founders.Locate(f.First); shard <= founders.Locate(f.Last); shard++ {
+			floors[shard] = append(floors[shard], f)
 		}
 	}
+	p.To, p.Entry = to, bookmark{p.Entry, after.seal}.stored()
+	end := store.ReplayPoint{From: to, To: to, Entry: after.stored()}
 	// As in Expiry.edge, the command's clock keeps shard times that were all ahead from spoiling the restore.
 	edge := ids.Millis(max(min(to-1, time.Now().UnixMilli())-newest.Window.Milliseconds(), 0))
 	pass := func(stages bool) error {

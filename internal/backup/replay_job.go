@@ -86,9 +86,7 @@ type replayBatch struct {
 }
 
 func (j *replayJob) wants(r *changes.Record) bool {
-	h := cluster.HashOfBytes(r.Partition)
-	return j.Round.From <= r.Time && r.Time < j.Round.To && (cluster.Owners{Founders: j.Founders}).Locate(h) == j.Shard &&
-		!slices.ContainsFunc(j.Floors, func(f floor) bool { return f.Has(h) && r.Version <= f.Version })
+	return (cluster.Owners{Founders: j.Founders}).Locate(cluster.HashOfBytes(r.Partition)) == j.Shard && period{j.Round.From, j.Round.To, j.Floors}.has(r)
 }
 
 // add reports whether the step is full.

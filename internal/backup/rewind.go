@@ -48,7 +48,7 @@ func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry,
 	} else if b.manifest == nil {
 		return b, nil, 0, fmt.Errorf("the archive %v has no full backup from %s or earlier", a.Target, lastInstant(before))
 	}
-	end, gap, err := a.reach(ctx, b.number, b.number, limit)
+	end, gap, err := a.reach(ctx, b.number, b.number+1, limit)
 	switch {
 	case err != nil:
 		return b, nil, 0, err
@@ -80,14 +80,17 @@ func (a *Archive) Check(ctx context.Context, at time.Time) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	needed := b.upTo(before)
+	if err := a.prove(ctx, b.number, end.Number, needed); err != nil {
+		return "", err
+	}
 	if _, err := Check(ctx, a.baseOptions(b.number)); err != nil {
 		return "", err
 	}
-	all := func(e *entry) ([]section, error) { return e.Sections, nil }
-	if err := a.walk(ctx, b.number, end.Number, all, func([]byte) error { return nil }); err != nil {
-		return "", err
-	}
-	return lastInstant(before), nil
+	choose := func(e *entry) ([]section, error) { return needed.sectionsOf(e), nil }
+	return lastInstant(before), a.walk(ctx, b.number, end.Number, choose, func(content []byte) error {
+		return eachRecord(content, func(*changes.Record) error { return nil })
+	})
 }
 
 // beginReplay returns the aim of the restore that the shards have begun, if there is one: from this archive, or from any if that is nil.
@@ -169,16 +172,23 @@ func (c *Cluster) RestoreAt(ctx context.Context, a *Archive, at time.Time) (stri
 		return "", err
 	}
 	defer r.http.CloseIdleConnections()
-	var end *entry
+	var (
+		b   base
+		end *entry
+	)
 	switch before := boundAt(at); {
 	case to.archive != "" && to.before == 0 && r.count(store.Restoring) > 0:
 		return "", errors.New("the cluster is a standby of this archive; `catena promote` opens it")
 	case to.before > 0 && (before == 0 || before == to.before):
-		end, _, err = a.reach(ctx, to.base, to.base, to.before)
+		if b, err = a.readBase(ctx, to.base); err == nil {
+			end, _, err = a.reach(ctx, to.base, to.base+1, to.before)
+		}
 	default:
-		var b base
 		b, end, before, err = a.choose(ctx, before)
 		to = aim{a.ID, b.number, before}
+	}
+	if err == nil {
+		err = a.prove(ctx, b.number, end.Number, b.upTo(to.before))
 	}
 	if err == nil {
 		err = r.loadBase(ctx, to)

@@ -18,11 +18,7 @@ import (
 
 // walk visits the chosen sections of the entries after one, up to the last.
 func (a *Archive) walk(ctx context.Context, after, last uint64, choose func(*entry) ([]section, error), visit func(content []byte) error) error {
-	for ; after < last; after += entriesInRound {
-		entries, err := a.entries(ctx, after, min(after+entriesInRound, last))
-		if err != nil {
-			return err
-		}
+	return a.eachBatch(ctx, after, last, func(entries []*entry) error {
 		var sections []section
 		for _, e := range entries {
 			chosen, err := choose(e)
@@ -31,11 +27,8 @@ func (a *Archive) walk(ctx context.Context, after, last uint64, choose func(*ent
 			}
 			sections = append(sections, chosen...)
 		}
-		if err := a.eachSection(ctx, sections, visit); err != nil {
-			return err
-		}
-	}
-	return nil
+		return a.eachSection(ctx, sections, visit)
+	})
 }
 
 // eachSection reads and checks some at once, and visits them in order.

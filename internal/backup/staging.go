@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -72,13 +73,12 @@ func (b *replayBatch) unstage() {
 	b.step.Records = b.run.Append(b.step.Records, 1, 0, r.AppendBody(nil))
 }
 
-// furthest is the end of the latest round that any shard has begun.
-func (r *replay) furthest() (to int64) {
-	for _, o := range r.origins {
-		to = max(to, o.Replayed.To)
-	}
-	return to
+// lead is the point of a shard that has begun the latest round, and furthest that round's end.
+func (r *replay) lead() store.ReplayPoint {
+	return slices.MaxFunc(r.origins, func(a, b store.Origin) int { return cmp.Compare(a.Replayed.To, b.Replayed.To) }).Replayed.ReplayPoint
 }
+
+func (r *replay) furthest() int64 { return r.lead().To }
 
 // settle brings all shards to that time, with what they have staged.
 func (r *replay) settle(ctx context.Context) error {
@@ -86,12 +86,12 @@ func (r *replay) settle(ctx context.Context) error {
 		if err := r.everywhere(ctx, nil); err != nil {
 			return err
 		}
-		to := r.furthest()
+		to := r.lead()
 		return parallel.Do(ctx, len(r.origins), r.Parallel, func(ctx context.Context, i int) error {
 			switch r.origins[i].Replayed.From {
 			case 0:
 				return errNotStaged
-			case to:
+			case to.To:
 				return nil
 			}
 			return r.replayStaged(ctx, cluster.ShardID(i), to)
@@ -99,14 +99,14 @@ func (r *replay) settle(ctx context.Context) error {
 	})
 }
 
-func (r *replay) replayStaged(ctx context.Context, shard cluster.ShardID, to int64) error {
+func (r *replay) replayStaged(ctx context.Context, shard cluster.ShardID, lead store.ReplayPoint) error {
 	cut, err := r.Cut(ctx, []cluster.ShardID{shard})
 	if err != nil {
 		return err
 	}
 	defer cut.Close()
-	at := r.origins[shard].Replayed
-	round := store.ReplayPoint{From: at.From, To: to, Entry: at.Entry}
+	at, to := r.origins[shard].Replayed, lead.To
+	round := store.ReplayPoint{From: at.From, To: to, Entry: bookmark{bookmarkOf(at.ReplayPoint).next, bookmarkOf(lead).seal}.stored()}
 	b := &replayBatch{replayJob: r.newJob(shard, round)}
 	b.step = b.Step
 	var run []byte
@@ -125,7 +125,7 @@ func (r *replay) replayStaged(ctx context.Context, shard cluster.ShardID, to int
 		if run = run[:0]; err != nil {
 			return final{err}
 		} else if k.First == k.Last {
-			b.step.Edge, b.End = k.Edge, &store.ReplayPoint{From: to, To: to, Entry: at.Entry}
+			b.step.Edge, b.End = k.Edge, &store.ReplayPoint{From: to, To: to, Entry: round.Entry}
 		}
 		return b.finish(ctx, r.take)
 	}

@@ -31,6 +31,8 @@ func (c *Cluster) StandBy(ctx context.Context, a *Archive) error {
 	}
 	if err := r.loadBase(ctx, to); err != nil {
 		return err
+	} else if err := r.proveUnsealed(ctx); err != nil {
+		return err
 	}
 	trouble, caughtUp := complainer{notes: a.Progress}, false
 	for unsure := false; ctx.Err() == nil; sleep.For(ctx, waveEvery/2) {
@@ -55,7 +57,7 @@ func (c *Cluster) StandBy(ctx context.Context, a *Archive) error {
 
 // reachable returns the last entry that the standby can come to, and whether a gap follows.
 func (r *replay) reachable(ctx context.Context) (end *entry, gap bool, _ error) {
-	from := r.base.number
+	from := r.base.number + 1
 	for i := range r.origins {
 		from = max(from, r.pointOf(i).Entry-1)
 	}
@@ -132,6 +134,8 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 		}
 	}
 	if err := r.loadBase(ctx, to); err != nil {
+		return err
+	} else if err := r.proveUnsealed(ctx); err != nil {
 		return err
 	}
 	if err := r.enter(ctx, store.Promoting); err != nil {

@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"io"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+)
+
+// OmitValue adds an entry to an archive whose command has stopped. It has a write without its bytes, in a blur that
+// ends although nothing replaces the value. Release 0.6.0 made such entries of ranges that had moved.
+func OmitValue(t *testing.T, dir, partition, key string) {
+	t.Helper()
+	AddChange(t, dir, partition, changes.Change{Space: changes.Keys, Key: []byte(key), Value: wire.Value{Kind: wire.Bytes}, Omitted: 8192})
+}
+
+// AddChange is OmitValue for any change.
+func AddChange(t *testing.T, dir, partition string, c changes.Change) {
+	t.Helper()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	a, err := OpenArchive(t.Context(), Options{Target: target.Folder(dir), Progress: io.Discard})
+	check(err)
+	number, err := a.lastNumber(t.Context())
+	check(err)
+	last, err := a.entry(t.Context(), number)
+	check(err)
+	e, at := last.next(), last.Through
+	record := changes.Record{Time: at, Cause: changes.Committed, Partition: []byte(partition), Changes: []changes.Change{c}}
+	for _, p := range e.Places {
+		record.Version = max(record.Version, p.Version+wire.Version(e.Number))
+	}
+	g := new(gatherer)
+	g.packer = newPacker(target.Link{}, &g.hash, blockSize)
+	g.addRecord(&record)
+	g.flush()
+	file := numbered(numbered(changesFolder, 0), e.Number) + "-A.zst"
+	check(a.create(t.Context(), file, g.content))
+	e.Sections = []section{{File: file, Size: int64(len(g.content)), XXH3: xxh3.Hash(g.content), HashRange: cluster.AllHashes, Earliest: at, Latest: at}}
+	if e.Window, e.Through = last.Window, at+1; c.Omitted > 0 {
+		e.Blurs = append(e.Blurs, blur{at, at + 1})
+	}
+	check(a.add(t.Context(), e))
+}

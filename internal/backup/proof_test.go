@@ -1,0 +1,94 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/catena"
+	"example.com/catena/internal/backup"
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/cli/launch"
+)
+
+func newSite(t *testing.T) *site {
+	return start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2, AwaitRestore: true})
+}
+
+func entriesOf(dir string) []string {
+	return must(filepath.Glob(filepath.Join(dir, "index", "*", strings.Repeat("[0-9]", 10))))
+}
+
+func TestNoReaderOfAnArchiveTakesAnOmittedValueForAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 2)
+	old.commit(catena.NewTxn("realm").Put("save", []byte("whole")))
+	ticks, at := old.tick()
+	archiver.stop()
+	standby, s := newSite(t), newSite(t)
+	follower := standby.follow(dir)
+	backup.OmitValue(t, dir, "realm", "save")
+
+	const lacks = `lacks 1 large values that the change feed had dropped, such as that of "save" in "realm"`
+	s.refuses(lacks, "restore", dir, "--check-only")
+	s.refuses(lacks, "restore", dir)
+	old.refuses(lacks, "restore", dir, "--partition", "realm", "--as", "copy")
+	old.run("restore", dir, "--partition", "clock", "--as", "copy")
+	follower.endsWith(lacks)
+	old.KillAll()
+	standby.refuses(lacks, "promote", dir)
+
+	standby.run("promote", "--without-archive")
+	s.run("restore", dir, "--at", stamp(at))
+	for _, s := range []*site{s, standby} {
+		if save := must(s.client.Get(t.Context(), "realm", "save")); string(save.Bytes) != "whole" || s.ticks() != ticks {
+			t.Errorf("the state before the harm has %q, and %d ticks of %d", save.Bytes, s.ticks(), ticks)
+		}
+	}
+	backup.AddChange(t, dir, "realm", changes.Change{Space: changes.Keys, Key: []byte("other"), Prefix: true})
+	s.refuses(lacks, "restore", dir, "--check-only")
+	backup.AddChange(t, dir, "realm", changes.Change{Space: changes.Keys, Key: []byte("sa"), Prefix: true})
+	s.run("restore", dir, "--check-only")
+}
+
+func TestAStandbyDoesNotSkipAnEntryThatWasWrittenAnew(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	kept, at := old.tick()
+	old.awaitMetric("archive", at)
+	archiver.stop()
+	s := newSite(t)
+	s.follow(dir).end(syscall.SIGKILL)
+
+	entries := entriesOf(dir)
+	check(t, os.Remove(entries[len(entries)-1]))
+	old.commit(catena.NewTxn("realm").Put("skipped", nil))
+	_, at = old.tick()
+	archiver = old.spawn("backup", "--follow", dir)
+	old.awaitMetric("archive", at)
+	archiver.stop()
+	old.KillAll()
+
+	s.refuses("has another in its place", "promote", dir)
+	if s.run("promote", "--without-archive"); s.ticks() != kept {
+		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)
+	}
+}
+
+func TestAFullBackupNeedsNoEntryFromBeforeItsCut(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	ticks, _ := old.tick()
+	archiver.stop()
+	number := filepath.Base(must(filepath.Glob(filepath.Join(dir, "full", "*")))[0])
+	check(t, os.Truncate(filepath.Join(filepath.Dir(entriesOf(dir)[0]), number), 5))
+
+	s := newSite(t)
+	s.run("restore", dir, "--check-only")
+	old.run("restore", dir, "--partition", "clock", "--as", "copy")
+	if s.run("restore", dir); s.ticks() != ticks {
+		t.Errorf("the restore has %d ticks of %d", s.ticks(), ticks)
+	}
+}
