@@ -52,7 +52,7 @@ type Config struct {
 	SpellIn Epoch `json:"spell_in,omitzero"`
 	// Recovery is set when Epoch is a seal.
 	Recovery *Recovery `json:"recovery,omitempty"`
-	// Drop orders these runs to erase their copy, unless they have seen a later epoch.
+	// Drop orders these runs to erase their copy once a full one has answered them, unless they have seen a later epoch.
 	Drop []Peer `json:"drop,omitempty"`
 	// Discard is like Drop, but on an operator's word, so it overrules an alarm.
 	Discard []Peer `json:"discard,omitempty"`

@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -18,10 +19,18 @@ func eraseWhileOpening(s script, copies int) *process {
 		}
 	}
 	s.open = time.Second
-	s.hold(func(e envelope) bool { return e.report != nil && e.from == spare.node })
+	keeper := s.config.Members[0]
+	s.hold(func(e envelope) bool {
+		// The chain knows nothing of these epochs, so the test answers for it.
+		if e.from == spare.node && isKind(e, chain.KindQuery) {
+			answer := chain.Message{Kind: chain.KindAck, Epoch: e.message.Epoch, Round: e.message.Round}
+			spare.after(0, func() { spare.receive(keeper.Peer, s.id, answer.Append(nil)) })
+		}
+		return e.from == spare.node && (e.report != nil || isKind(e, chain.KindQuery))
+	})
 	for i := range cluster.Epoch(copies) {
 		s.tell(spare, &cluster.Config{Epoch: 2*i + 1, Members: []cluster.Member{{Peer: spare.peer, Role: cluster.Full}}})
-		s.tell(spare, &cluster.Config{Epoch: 2*i + 2, Drop: []cluster.Peer{spare.peer}})
+		s.tell(spare, &cluster.Config{Epoch: 2*i + 2, Members: []cluster.Member{keeper}, Drop: []cluster.Peer{spare.peer}})
 	}
 	s.require(s.counts[Erasures] == uint64(copies), "the copies were not erased")
 	return spare

@@ -44,6 +44,7 @@ type epochState struct {
 	fill     filler
 	caughtUp bool
 	seal     seal
+	erasure  erasure
 }
 
 // member is what is owed to, and awaited from, another member.

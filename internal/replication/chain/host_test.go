@@ -60,6 +60,10 @@ func (c *testChain) configure(roles ...cluster.Role) {
 	for i, role := range roles {
 		config.Members = append(config.Members, cluster.Member{Peer: c.hosts[i].self, Role: role})
 	}
+	c.publish(config)
+}
+
+func (c *testChain) publish(config *cluster.Config) {
 	for _, h := range c.hosts {
 		h.Configure(config)
 	}

@@ -89,7 +89,7 @@ func (r *Replica) report() {
 	if !r.caughtUp && r.isMember() && r.role != cluster.Full {
 		r.caughtUp = r.isOpen() && r.gapless(r.commit) && !r.behind() && r.applied.Seq > 0
 	}
-	assembled := r.seal.assembling && r.gapless(r.seal.end)
+	assembled := r.assembled()
 	now := cluster.Report{
 		Shard: r.shard, Epoch: r.epoch(), WantOpen: r.wantsOpen(), CaughtUp: r.caughtUp, Committed: r.shown,
 		Holdings: r.seal.holdings, Assembled: assembled, AssemblyStuck: r.seal.assembling && !assembled && r.fill.stuck,
@@ -106,18 +106,4 @@ func (r *Replica) report() {
 	}
 }
 
-// mayErase reports whether the service has ordered this run to drop its copy.
-// Configure has already refused an order from before an epoch seen here.
-func (r *Replica) mayErase() bool {
-	if r.isMember() || r.config == nil || r.snapshot.state == installing {
-		return false
-	}
-	mustKeep := r.alarm != "" || r.config.Asks(r.self.Node)
-	return slices.Contains(r.config.Drop, r.self) && !mustKeep || slices.Contains(r.config.Discard, r.self)
-}
-
-func (r *Replica) erase() {
-	r.discardSnapshot()
-	r.erased = true
-	r.host.Erase()
-}
+func (r *Replica) assembled() bool { return r.seal.assembling && r.gapless(r.seal.end) }

@@ -101,7 +101,7 @@ func New(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host, limits 
 
 // Receive handles a message. It keeps the payloads, and nothing else of m.
 func (r *Replica) Receive(from cluster.Peer, m *Message) {
-	if !r.isMember() || m.Epoch != r.config.Epoch {
+	if r.config == nil || m.Epoch != r.config.Epoch || r.receiveAboutErasure(from, m) || !r.isMember() {
 		return
 	}
 	sender := r.config.Index(from)
@@ -176,6 +176,7 @@ func (r *Replica) LinkReset(peer cluster.Peer) {
 func (r *Replica) Tick() {
 	r.replay.read.failed, r.down.read.failed = false, false
 	r.fill.pause, r.fill.waited = max(r.fill.pause-1, 0), r.fill.waited+1
+	r.erasure.pause = max(r.erasure.pause-1, 0)
 	if !r.isMember() {
 		return
 	}
@@ -198,8 +199,7 @@ func (r *Replica) Flush() {
 	if r.erased {
 		return
 	}
-	if r.mayErase() {
-		r.erase()
+	if r.followErasure(); r.erased {
 		return
 	}
 	r.fillGaps()

@@ -121,12 +121,11 @@ func TestCommittedEntryOffTheTableRaisesTheAlarm(t *testing.T) {
 	if wiser.latest.Alarm == "" || wiser.ticket != 0 || c.hosts[0].Leading() {
 		t.Fatalf("it joined, with %d writes and %+v", wiser.ticket, wiser.latest)
 	}
-	wiser.Configure(&cluster.Config{Epoch: 7, Drop: []cluster.Peer{wiser.self}})
-	if wiser.Flush(); wiser.gone {
+	members := []cluster.Member{{Peer: c.hosts[0].self, Role: full}}
+	if c.publish(&cluster.Config{Epoch: 7, Members: members, Drop: []cluster.Peer{wiser.self}}); wiser.gone {
 		t.Fatal("it erased its copy")
 	}
-	wiser.Configure(&cluster.Config{Epoch: 7, Discard: []cluster.Peer{wiser.self}})
-	if wiser.Flush(); !wiser.gone {
+	if c.publish(&cluster.Config{Epoch: 7, Members: members, Discard: []cluster.Peer{wiser.self}}); !wiser.gone {
 		t.Fatal("it keeps its copy against the operator's word")
 	}
 }
@@ -137,9 +136,11 @@ func TestDropOrderMustNameTheRunAndBeCurrent(t *testing.T) {
 		run    cluster.RunID
 		erases bool
 	}{"current": {5, 1, true}, "old epoch": {4, 1, false}, "other run": {5, 2, false}} {
-		h := new(testChain).add(Disk{History: cluster.History{Promised: 5}})
-		h.Configure(&cluster.Config{Epoch: test.epoch, Drop: []cluster.Peer{{Node: h.self.Node, Run: test.run}}})
-		if h.Flush(); h.gone != test.erases {
+		c := new(testChain)
+		h := c.add(Disk{History: cluster.History{Promised: 5}})
+		members := []cluster.Member{{Peer: c.add(Disk{}).self, Role: full}}
+		c.publish(&cluster.Config{Epoch: test.epoch, Members: members, Drop: []cluster.Peer{{Node: h.self.Node, Run: test.run}}})
+		if h.gone != test.erases {
 			t.Errorf("%s: erased is %v", name, h.gone)
 		}
 	}

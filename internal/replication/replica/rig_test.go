@@ -178,6 +178,10 @@ type carrier struct {
 func (c carrier) Send(to cluster.Peer, shard cluster.ShardID, encode func([]byte) []byte) {
 	message, in := reused(encode(nil))
 	defer in.Release()
+	if to == elsewhere {
+		c.node(c.from.Node).answerFromElsewhere(shard, message)
+		return
+	}
 	if carry := c.carry.Load(); carry != nil {
 		message = (*carry)(to.Node, message)
 	}
@@ -231,11 +235,6 @@ func (r *rig) open(epoch cluster.Epoch, members ...cluster.Member) {
 		r.node(m.Node).configure(&cluster.Config{Epoch: epoch, Members: members, Open: true})
 	}
 	r.until("the head leads", func() bool { return r.node(members[0].Node).CheckHead(0) == nil })
-}
-
-// drop orders the node to erase its copy.
-func (n *testNode) drop(epoch cluster.Epoch) {
-	n.configure(&cluster.Config{Epoch: epoch, Drop: []cluster.Peer{n.Self}})
 }
 
 // inside runs task in a step of the replica, and waits for it.
