@@ -185,11 +185,13 @@ func (c *Cluster) postAt(ctx context.Context, client *http.Client, path string, 
 }
 
 func postForShard(ctx context.Context, client *http.Client, id cluster.ID, url string, shard cluster.ShardID, payload []byte, into any) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("%s?shard=%d", url, shard), bytes.NewReader(payload))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(payload))
 	if err != nil {
 		return err
 	}
-	req.Header = headerFor(id)
+	query := req.URL.Query()
+	query.Set("shard", fmt.Sprint(shard))
+	req.Header, req.URL.RawQuery = headerFor(id), query.Encode()
 	resp, err := transport.Fetch(client, req)
 	if err != nil {
 		return err

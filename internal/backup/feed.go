@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,32 +13,72 @@ import (
 	"example.com/catena/internal/base/release"
 )
 
-// Feed gives every shard's change feed new settings, unless those are nil, and returns what each has then.
+// Feed changes every shard's change feed, unless to is nil, and returns what each has then.
+// Zero settings turn it off. Otherwise a Keep or a Size of zero stays as it is.
 func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Reach, error) {
 	if err := c.newest().Level.Allows("the change feed", release.Level1); err != nil {
 		return nil, err
 	}
-	var body []byte
-	if to != nil {
-		body = to.Append(nil)
+	reaches, err := c.readFeed(ctx)
+	if err != nil || to == nil {
+		return reaches, err
 	}
-	var reaches []changes.Reach
+	common := widest(reaches)
+	if to.Size > 0 && !to.On() && !common.On() {
+		return nil, errors.New("the change feed is off; turn it on with --keep")
+	}
 	// A range that leaves a shard later takes its feed along, so the tables name all shards that could lack one.
-	err := c.untilAllKnown(func() (named int, err error) {
-		reaches, named, err = c.feedOfKnown(ctx, body)
+	if err := c.untilAllKnown(func() (named int, err error) {
+		reaches, named, err = c.setFeedOfKnown(ctx, *to, common)
 		return named, err
+	}); err != nil {
+		return nil, fmt.Errorf("%w\nSome shards may have the new settings and others not. Run the command again", err)
+	}
+	return reaches, nil
+}
+
+// usualFeedSize is the Size of a feed that has never been given one.
+const usualFeedSize = 8 << 30
+
+// widest returns the settings that keep all that any shard keeps.
+func widest(reaches []changes.Reach) (s changes.Settings) {
+	for _, r := range reaches {
+		s = changes.Settings{Keep: max(s.Keep, r.Keep), KeepValues: max(s.KeepValues, r.KeepValues), Size: max(s.Size, r.Size)}
+	}
+	return s
+}
+
+// readFeed shows a shard that has neither a feed nor a range with the others' settings, which come with its first range.
+func (c *Cluster) readFeed(ctx context.Context) ([]changes.Reach, error) {
+	reaches := make([]changes.Reach, c.Shards)
+	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		return c.postAt(ctx, client, changes.SettingsPath, shard, nil, &reaches[shard])
 	})
-	if err != nil && to != nil {
-		err = fmt.Errorf("%w\nSome shards may have the new settings and others not. Run the command again", err)
+	common, owners := widest(reaches), c.owners()
+	for i := range reaches {
+		if !reaches[i].On() && len(owners.RangesOf(cluster.ShardID(i), cluster.AllHashes)) == 0 {
+			reaches[i].Settings = common
+		}
 	}
 	return reaches, err
 }
 
-// feedOfKnown also returns the number of shards, going by their range tables once they have the settings.
-func (c *Cluster) feedOfKnown(ctx context.Context, body []byte) ([]changes.Reach, int, error) {
+// setFeedOfKnown also returns the number of shards, going by their range tables once they have the settings.
+// A shard without a feed takes from common what to leaves open.
+func (c *Cluster) setFeedOfKnown(ctx context.Context, to, common changes.Settings) ([]changes.Reach, int, error) {
 	reaches, named := make([]changes.Reach, c.Shards), make([]int, c.Shards)
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
-		if err := c.postAt(ctx, client, changes.SettingsPath, shard, body, &reaches[shard]); err != nil || body == nil {
+		var now changes.Standing
+		if err := c.postAt(ctx, client, changes.SettingsPath, shard, nil, &now); err != nil {
+			return err
+		}
+		var next changes.Settings
+		if to != next {
+			keep := cmp.Or(to.Keep, now.Keep, common.Keep)
+			next = changes.Settings{Keep: keep, KeepValues: keep, Size: cmp.Or(to.Size, now.Size, common.Size, usualFeedSize)}
+		}
+		path := fmt.Sprintf("%s?epoch=%d&seq=%d", changes.SettingsPath, now.At.Epoch, now.At.Seq)
+		if err := c.postAt(ctx, client, path, shard, next.Append(nil), &reaches[shard]); err != nil {
 			return err
 		}
 		var after restoreAnswer

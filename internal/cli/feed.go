@@ -17,52 +17,42 @@ import (
 )
 
 const (
-	usualKeepValues = 15 * time.Minute
-	usualFeedSize   = 8 << 30
-	leastFeedKeep   = time.Second
-	leastFeedSize   = 1 << 20
+	leastFeedKeep = time.Second
+	leastFeedSize = 1 << 20
 )
 
 type feedCommand struct {
 	Keep       *time.Duration `env:"-" xor:"off" placeholder:"DURATION" help:"Turn the feed on, and keep changes for this long, such as 4h."`
-	KeepValues *time.Duration `env:"-" placeholder:"DURATION" help:"With --keep: how long values of 4 KiB or more stay once they are replaced (default: 15m, or --keep if that is shorter)."`
-	Size       *bytesize.Size `env:"-" placeholder:"SIZE" help:"With --keep: the most that each shard keeps of changes, and of those values too (default: 8GiB)."`
+	KeepValues *time.Duration `env:"-" placeholder:"DURATION" help:"Has no effect: large values stay for as long as their changes."`
+	Size       *bytesize.Size `env:"-" placeholder:"SIZE" help:"The most that each shard keeps of changes, and of their values of 4 KiB or more too (default: as it is, or 8GiB at first)."`
 	Off        bool           `env:"-" xor:"off" help:"Turn the feed off, and drop all that it has."`
 	JSON       bool           `env:"-" name:"json" help:"Print each shard's figures as JSON."`
 
 	clusterFlags `embed:""`
 }
 
-// settings returns nil if the command only asks.
+// settings returns nil if the command only asks. Those that it was not given are zero.
 func (c *feedCommand) settings() (*changes.Settings, error) {
 	switch {
-	case c.Keep == nil && (c.KeepValues != nil || c.Size != nil):
-		return nil, errors.New("--keep-values and --size need --keep")
-	case c.Off:
-		return &changes.Settings{}, nil
-	case c.Keep == nil:
+	case c.Off && c.Size != nil:
+		return nil, errors.New("--off takes no --size")
+	case c.Keep != nil && *c.Keep < leastFeedKeep:
+		return nil, fmt.Errorf("--keep must be at least %v; to turn the feed off, use --off", leastFeedKeep)
+	case c.Size != nil && *c.Size < leastFeedSize:
+		return nil, fmt.Errorf("--size must be at least %v", bytesize.Size(leastFeedSize))
+	case c.Keep == nil && c.Size == nil && !c.Off:
 		return nil, nil
 	}
-	s := &changes.Settings{
-		Keep:       *c.Keep,
-		KeepValues: *cmp.Or(c.KeepValues, new(min(*c.Keep, usualKeepValues))),
-		Size:       int64(*cmp.Or(c.Size, new(bytesize.Size(usualFeedSize)))),
-	}
-	switch {
-	case s.Keep < leastFeedKeep:
-		return nil, fmt.Errorf("--keep must be at least %v; to turn the feed off, use --off", leastFeedKeep)
-	case s.KeepValues < leastFeedKeep || s.KeepValues > s.Keep:
-		return nil, fmt.Errorf("--keep-values must be from %v up to --keep", leastFeedKeep)
-	case s.Size < leastFeedSize:
-		return nil, fmt.Errorf("--size must be at least %v", bytesize.Size(leastFeedSize))
-	}
-	return s, nil
+	return &changes.Settings{Keep: *cmp.Or(c.Keep, new(time.Duration)), Size: int64(*cmp.Or(c.Size, new(bytesize.Size)))}, nil
 }
 
 func (c *feedCommand) Run(ctx context.Context, console *Console) error {
 	settings, err := c.settings()
 	if err != nil {
 		return usage(err)
+	}
+	if c.KeepValues != nil {
+		console.note("catena: warning: --keep-values has no effect; large values stay for --keep, within --size")
 	}
 	return c.withHeads(ctx, func(heads *backup.Cluster) error {
 		reaches, err := heads.Feed(ctx, settings)
@@ -93,7 +83,7 @@ func describeFeed(console *Console, reaches []changes.Reach) {
 			console.confirm("the change feed is off in %d of %d shards", s.shards, len(reaches))
 			continue
 		}
-		console.confirm("the change feed is on in %d of %d shards: it keeps %v, replaced large values for %v, and up to %v of each in a shard\nit has every change since %s, in %s for each copy",
-			s.shards, len(reaches), s.Keep, s.KeepValues, bytesize.Size(s.Size), time.UnixMilli(s.Since).UTC().Format(time.RFC3339), humanize.IBytes(uint64(s.Bytes)))
+		console.confirm("the change feed is on in %d of %d shards: it keeps %v, and in a shard up to %v each of changes and of their large values\nit has every change since %s, in %s for each copy",
+			s.shards, len(reaches), s.Keep, bytesize.Size(s.Size), time.UnixMilli(s.Since).UTC().Format("2006-01-02T15:04:05.000Z"), humanize.IBytes(uint64(s.Bytes)))
 	}
 }

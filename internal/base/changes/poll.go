@@ -14,7 +14,7 @@ import (
 const (
 	Path      = "/v1/feed"
 	PartsPath = "/admin/v1/feed"
-	// SettingsPath takes a POST of encoded Settings or of nothing for one shard, and answers with its Reach in JSON.
+	// SettingsPath takes a POST of encoded Settings or of nothing for one shard, and answers with its Standing in JSON.
 	SettingsPath = PartsPath + "/settings"
 )
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -13,8 +14,9 @@ import (
 // because every replica stores it, and it takes about a sixth more of the store's instructions for each trade.
 // Turn it on for a consumer, an archive or a standby. See journal/change-feed.md.
 type Settings struct {
-	// Keep is for how long records stay, and KeepValues the large values in them that later writes have replaced.
-	Keep       time.Duration `json:"keep_ns"`
+	// Keep is for how long records stay, with their large values.
+	Keep time.Duration `json:"keep_ns"`
+	// KeepValues is stored and shown, but only a head of release 0.6.0 goes by it. New settings have it equal to Keep.
 	KeepValues time.Duration `json:"keep_values_ns"`
 	// Size bounds the bytes of the records, and those of the large values too.
 	Size int64 `json:"size"`
@@ -43,4 +45,11 @@ type Reach struct {
 	// Bytes is the size of the records on disk, and ValueBytes that of the large values that they keep there.
 	Bytes      int64 `json:"bytes"`
 	ValueBytes int64 `json:"value_bytes"`
+}
+
+// Standing is the answer at SettingsPath.
+type Standing struct {
+	Reach
+	// At is an entry that the shard had applied by then. New settings name it, as the parameters epoch and seq.
+	At cluster.Position `json:"at"`
 }

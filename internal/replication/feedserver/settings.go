@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -19,16 +20,24 @@ func (s *Server) serveSettings(w http.ResponseWriter, r *http.Request) {
 	}
 	var record store.Record
 	body, err := io.ReadAll(io.LimitReader(r.Body, wire.Short))
-	if d, set := wire.NewDecoder(body), new(store.SetFeed); err == nil && d.More() {
+	if d, set := wire.NewDecoder(body), new(store.ChangeFeed); err == nil && d.More() {
 		if set.Decode(&d); d.Err() != nil || d.More() {
 			http.Error(w, "the settings of the change feed are malformed", http.StatusBadRequest)
+			return
+		}
+		if !r.URL.Query().Has("seq") {
+			http.Error(w, "the command is too old to change the feed safely; upgrade it", http.StatusBadRequest)
+			return
+		}
+		if !transport.Number(w, r, "epoch", &set.After.Epoch) || !transport.Number(w, r, "seq", &set.After.Seq) {
 			return
 		}
 		record = set
 		transport.Audit(r.Context(), "feed", "shard", shard, "keep", set.Keep, "keep_values", set.KeepValues, "size", set.Size)
 	}
+	var after replica.Committed
 	if err == nil {
-		_, err = s.replicas.Commit(r.Context(), shard, record)
+		after, err = s.replicas.Commit(r.Context(), shard, record)
 	}
 	var reach changes.Reach
 	if db := s.replicas.Store(shard); db != nil && err == nil {
@@ -40,5 +49,5 @@ func (s *Server) serveSettings(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	transport.WriteJSON(w, reach)
+	transport.WriteJSON(w, changes.Standing{Reach: reach, At: after.At})
 }

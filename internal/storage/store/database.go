@@ -110,7 +110,7 @@ func (d *database) open() (meta, error) {
 	if err != nil {
 		return meta{}, err
 	}
-	if err := d.startPacks(keptValues(&m.feed)); err != nil {
+	if err := d.startPacks(m.feed.KeptValues()); err != nil {
 		return meta{}, err
 	}
 	d.feedStored(m.feed)

@@ -155,6 +155,9 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 	}
 	x := execution{Shard: s, scratch: takeScratch(), now: now}
 	defer x.release()
+	if err := x.admitFeedChange(record); err != nil {
+		return Proposal{}, err
+	}
 	if x.begin(); record == nil {
 		return x.finish(), nil
 	}

@@ -21,6 +21,9 @@ import (
 
 var hourOfFeed = changes.Settings{Keep: time.Hour, KeepValues: time.Minute, Size: 1 << 30}
 
+// smallFeed has room for many records, and for no value of a megabyte.
+var smallFeed = changes.Settings{Keep: time.Hour, KeepValues: time.Hour, Size: 1 << 19}
+
 func feedReplica(t *testing.T) *replica {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 32<<20), "s")
 	r.commitRecords(&SetFeed{hourOfFeed})
@@ -265,7 +268,12 @@ func TestReplacedValuesStayUntilTheirOwnFloor(t *testing.T) {
 		t.Fatal("a value has gone early")
 	}
 	r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 3 })
-	r.idleFor(2 * time.Minute)
+	r.idleFor(59 * time.Minute)
+	if r.flush(); omitted() != 0 {
+		t.Fatal("a value has gone for its age, before its record")
+	}
+	r.commitRecords(&SetFeed{smallFeed})
+	r.idleFor(time.Second)
 	if r.flush(); omitted() != 5 {
 		t.Fatalf("%d values have gone, want all but the last", omitted())
 	}

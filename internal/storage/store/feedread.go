@@ -44,7 +44,7 @@ func (s *Shard) FeedReach() changes.Reach {
 	v := tail.View()
 	reach := changes.Reach{Settings: v.Settings}
 	if v.On() {
-		reach.Since = v.Floors.Time
+		reach.Since, reach.KeepValues = v.Whole().Time, v.Keep
 	}
 	reach.Bytes, reach.ValueBytes = v.Held(tail.Marks())
 	return reach

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/packs"
@@ -20,7 +23,29 @@ func (s *SetFeed) decode(body *wire.Decoder)    { s.Settings.Decode(body) }
 func (s *SetFeed) apply(r *entryReader) {
 	m := r.meta
 	r.flush = r.flush || m.feed.On() && !s.On()
-	m.feed.Set(s.Settings, m.version, int64(m.time))
+	m.feed.Set(s.Settings, m.version, int64(m.time), r.level)
+}
+
+// ChangeFeed is a SetFeed that a head logs only if it has logged no other since an entry of its own.
+// So one that comes late, or twice, does nothing.
+type ChangeFeed struct {
+	SetFeed
+	After cluster.Position
+}
+
+var errFeedChanged = errors.New("the settings of the change feed may have changed since the command has read them")
+
+// admitFeedChange sees each record that comes from outside, and each empty entry. The first is as far as the head remembers.
+func (x *execution) admitFeedChange(record Record) error {
+	o, at := &x.overlay, x.now.At
+	o.feedSetAt = cmp.Or(o.feedSetAt, at.Seq)
+	if change, ok := record.(*ChangeFeed); ok {
+		if change.After.Epoch != at.Epoch || change.After.Seq < o.feedSetAt {
+			return errFeedChanged
+		}
+		o.feedSetAt = at.Seq
+	}
+	return nil
 }
 
 // HasFeed reports whether the feed is on, as of the last entry applied.

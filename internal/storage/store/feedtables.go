@@ -4,18 +4,16 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/feed"
 )
 
 // writeFeed adds a generation's records to its flush, and the large values that its rows no longer have.
 func (w *flushWriter) writeFeed(b batch, g *generation) error {
-	floors := g.meta.feed.Floors
 	if !w.inline {
-		g.tail.Values(g.feed, floors.Values, w.packs.Keep)
+		g.tail.Values(g.feed, g.meta.feed.KeptValues(), w.packs.Keep)
 	}
-	return g.tail.Tables(g.feed, floors.Records, b.FileRoom(), b.writeApart)
+	return g.tail.Tables(g.feed, g.meta.feed.Floors.Records, b.FileRoom(), b.writeApart)
 }
 
 // feedStored takes the feed's state on disk, at a start and after each flush. Only a task may call it then.
@@ -31,14 +29,6 @@ func (d *database) feedStored(state feed.State) {
 		})
 	}
 	d.feedChanged.Raise()
-}
-
-// keptValues returns the version above which the collector must leave large values alone.
-func keptValues(state *feed.State) wire.Version {
-	if state.On() {
-		return state.Floors.Values
-	}
-	return ^wire.Version(0)
 }
 
 func (d *database) tendFeedTables() error {

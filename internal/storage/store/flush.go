@@ -114,7 +114,7 @@ func (d *database) flush(g *generation) error {
 	defer slots.release()
 	drafts, done := d.shard.env.drafts(d.shard.id, g.meta.position.Seq)
 	defer done()
-	d.collector.KeepAbove(keptValues(&g.meta.feed))
+	d.collector.Keep(g.meta.feed.KeptValues())
 	job, frozen := d.shard.env.classes.flushes.NewJob(d.ctx), d.shard.use.frozen.Load()
 	if err := d.write(job, drafts, func(b *disk.Batch) error { return d.writer.write(diskBatch{b}, g) }); err != nil {
 		return err

@@ -53,12 +53,29 @@ func TestWithNoFeedOnlyPartsAreKept(t *testing.T) {
 		t.Error("the copy differs")
 	}
 
-	for _, settings := range []changes.Settings{hourOfFeed, {}} {
-		o.commitRecords(&SetFeed{settings})
-		o.payAmongTrades()
-		wantParts(o.replica, second, changes.TooOld, 0)
-		wantParts(o.replica, changes.Oldest, changes.Served, 2)
+	o.pass(time.Second)
+	o.commitRecords(&SetFeed{hourOfFeed}, &SetFeed{})
+	o.payAmongTrades()
+	wantParts(o.replica, second, changes.TooOld, 0)
+	wantParts(o.replica, changes.Oldest, changes.Served, 2)
+}
+
+func TestTurningTheFeedOnKeepsTheParts(t *testing.T) {
+	o := newOffice(t)
+	o.payAmongTrades()
+	o.idleFor(2 * time.Hour)
+	o.commitRecords(&SetFeed{hourOfFeed})
+	o.payAmongTrades()
+	o.chill()
+	o.settleFeed(func(marks []feed.Mark) bool { return len(marks) > 0 })
+	o.idleFor(2 * time.Hour)
+	wantParts(o.replica, 1, changes.Served, 4)
+	c := consumerFrom(changes.Oldest)
+	if status := c.catchUp(o.replica); status != changes.Served || len(c.records) != 4 || consumerFrom(1).catchUp(o.replica) != changes.TooOld {
+		t.Errorf("the feed does not begin where it was turned on: it is %v, with %d records", status, len(c.records))
 	}
+	o.idleFor(73 * time.Hour)
+	wantParts(o.replica, 1, changes.TooOld, 0)
 }
 
 func TestKeptPartsGiveWayToTimeAndToAFullDisk(t *testing.T) {

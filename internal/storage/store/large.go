@@ -39,12 +39,11 @@ func (s *Shard) put(k *rows.Key, v *wire.Value) {
 }
 
 // startPacks prepares an open database for large values, and starts their collection.
-func (d *database) startPacks(keptAbove wire.Version) (err error) {
+func (d *database) startPacks(kept packs.Kept) (err error) {
 	if d.writer.packs, err = packs.NewWriter(d.disk, d.latest); err != nil {
 		return err
 	}
-	d.collector = packs.NewCollector(d.disk, d.latest)
-	d.collector.KeepAbove(keptAbove)
+	d.collector = packs.NewCollector(d.disk, d.latest, kept)
 	if err := d.whenItFits(d.beginUpgrade); err != nil {
 		return err
 	}

@@ -100,6 +100,10 @@ var metaFields = [...]struct {
 		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.inherited)) },
 		func(m *meta, d *wire.Decoder) { m.inherited = wire.Version(d.Uvarint()) },
 	},
+	15: {
+		func(m *meta, b []byte) []byte { return m.feed.AppendBegan(b) },
+		func(m *meta, d *wire.Decoder) { m.feed.Began.Decode(d) },
+	},
 }
 
 func (m *meta) append(b []byte) []byte {

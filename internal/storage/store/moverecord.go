@@ -56,7 +56,11 @@ func (p *Move) apply(r *entryReader) {
 			if m.origin.Stage == Empty {
 				since = 0
 			}
-			m.feed.Set(settings, before, since)
+			// Of the versions since the last part, only this step's has a record.
+			if m.feed.KeepsParts(r.level) {
+				before = m.version
+			}
+			m.feed.Set(settings, before, since, r.level)
 		}
 		m.origin.use()
 	case move.Piece:

@@ -31,6 +31,8 @@ type overlay struct {
 	ticker ids.Ticker
 	// feedDueAt is the monotonic time of the next look at the change feed.
 	feedDueAt time.Duration
+	// feedSetAt is an entry since which no command has changed the feed's settings, or zero.
+	feedSetAt cluster.Seq
 	// lastLoad is the last entry that loads rows. The layers lack those.
 	lastLoad cluster.Seq
 }

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -43,32 +42,44 @@ func (s *State) Held(marks []Mark) (records, values int64) {
 // Where room is scarce, history may take as much as it leaves free. What it frees counts for the room only a few seconds
 // later, so unless the disk is full it gives up at most a quarter at a time, beside what those seconds have brought.
 func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed bool) {
+	kept := s.kept()
+	if records, values := s.Held(marks); s.Began != (Floors{}) && records+values <= partsKept.Size {
+		// The parts from before the feed keep their own time and space, and no later record can go before them.
+		kept.Keep = max(kept.Keep, partsKept.Keep)
+	}
+	due = s.floorsWithin(marks, now-kept.Keep.Milliseconds(), kept.Size, kept.Size)
+	if !room.Scarce {
+		return due, false
+	}
+	marks = s.withLeftValues(marks)
 	records, values := s.Held(marks)
 	const lately = 2 * time.Second
 	older, _ := slices.BinarySearchFunc(marks, now-lately.Milliseconds(), func(m Mark, at int64) int { return cmp.Compare(m.Time, at) })
 	olderRecords, olderValues := s.Held(marks[:older])
 	fits := func(older int64) int64 {
-		switch {
-		case !room.Scarce:
-			return math.MaxInt64
-		case room.Bytes <= 0:
+		if room.Bytes <= 0 {
 			return 0
 		}
 		return max(room.Bytes/2, older-older/4)
 	}
 	mostRecords, mostValues := fits(olderRecords), fits(olderValues)
-	pressed = records > mostRecords || values > mostValues
-	old := func(m Mark, keep time.Duration) bool { return m.Time < now-keep.Milliseconds() }
-	due, kept := s.Floors, s.kept()
+	return due.orAbove(s.floorsWithin(marks, 0, mostRecords, mostValues)), records > mostRecords || values > mostValues
+}
+
+// floorsWithin returns the lowest that leave no table which ends before a time, and at most so many bytes.
+// Large values have no age of their own: nothing records when one was replaced.
+func (s *State) floorsWithin(marks []Mark, since, mostRecords, mostValues int64) Floors {
+	due := s.Floors
+	records, values := s.Held(marks)
 	for _, m := range marks {
-		if m.Version > due.Records && (old(m, kept.Keep) || records > min(kept.Size, mostRecords)) {
+		if m.Version > due.Records && (m.Time < since || records > mostRecords) {
 			due.Records, due.Time, records = m.Version, m.Time+1, records-m.Bytes
 		}
-		if m.Version > due.Values && (m.Version <= due.Records || old(m, kept.KeepValues) || values > min(kept.Size, mostValues)) {
+		if m.Version > due.Values && (m.Version <= due.Records || values > mostValues) {
 			due.Values, values = m.Version, values-m.ValueBytes
 		}
 	}
-	return due, pressed
+	return due
 }
 
 // The tables of a quiet shard are small, and would be very many. So a replica joins them, this many at a time.
@@ -80,15 +91,11 @@ func (s *State) Joinable(marks []Mark) (from, to int) {
 	for from = 0; from+joinedAtOnce <= len(marks); from++ {
 		group := marks[from : from+joinedAtOnce]
 		var size, largest int64
-		keep := kept.Keep
 		for _, m := range group {
 			size, largest = size+m.Bytes, max(largest, m.Bytes)
-			if m.Version > s.Floors.Values && m.ValueBytes > 0 {
-				keep = min(keep, kept.KeepValues)
-			}
 		}
 		// No table is rewritten unless that doubles it.
-		if span := group[len(group)-1].Time - group[0].Time; size <= min(fullTable, kept.Size/16) && 2*largest <= size && span <= keep.Milliseconds()/8 {
+		if span := group[len(group)-1].Time - group[0].Time; size <= min(fullTable, kept.Size/16) && 2*largest <= size && span <= kept.Keep.Milliseconds()/8 {
 			return from, from + joinedAtOnce
 		}
 	}

@@ -91,7 +91,7 @@ func (r *Reader) Read(from Source, q *changes.Question, p changes.Place, budget 
 	case changes.Served:
 		r.page.Records = r.out
 	case changes.TooOld:
-		r.page.Time, r.count = r.Tail.View().Floors.Time, 0
+		r.page.Time, r.count = max(r.view.Floors.Time, r.Tail.View().Floors.Time), 0
 	default:
 		r.count = 0
 	}
@@ -104,6 +104,8 @@ func (r *Reader) read() (changes.Status, error) {
 	r.owners = cluster.Owners{Founders: r.Founders, Moved: v.Ranges}
 	if r.question.Parts {
 		v.Handovers, p.Copying = nil, false
+	} else {
+		v.Floors = v.Whole()
 	}
 	switch {
 	case r.Founders == 0 || v.Restoring || v.Empty && r.AwaitsRestore:
@@ -341,6 +343,9 @@ func (r *Reader) fill(version wire.Version) error {
 		}
 		if found {
 			c.Value.Bytes, c.Omitted, r.values = all[len(r.values):], 0, all
+		} else if version <= r.Tail.View().Floors.Records {
+			// The value may have gone with its record, and not because it was replaced.
+			return errDropped
 		}
 	}
 	return nil

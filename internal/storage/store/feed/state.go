@@ -23,6 +23,7 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -33,6 +34,10 @@ type Floors struct {
 	Time    int64
 	// Values is the last version whose large values may go once their rows have changed.
 	Values wire.Version
+}
+
+func (f Floors) orAbove(o Floors) Floors {
+	return Floors{max(f.Records, o.Records), max(f.Time, o.Time), max(f.Values, o.Values, o.Records)}
 }
 
 // Handover is a range that has come to the shard, or gone from it.
@@ -51,6 +56,8 @@ type Handover struct {
 type State struct {
 	changes.Settings
 	Floors Floors
+	// Began is where the feed was turned on, while the floors are below that. Only parts have records before it.
+	Began Floors
 	// LastPart is the version of the newest part of a commit over several partitions.
 	LastPart wire.Version
 	// Handovers are those from the floor on, oldest first.
@@ -79,9 +86,19 @@ func (s *State) End(version wire.Version) wire.Version {
 	return max(s.LastPart, s.Floors.Records)
 }
 
+// Whole returns the floors above which the feed has every record.
+func (s *State) Whole() Floors { return s.Floors.orAbove(s.Began) }
+
+// KeepsParts reports whether turning the feed on at a level would leave earlier parts in it.
+func (s *State) KeepsParts(level release.Level) bool {
+	return level >= release.Level2 && !s.On() && s.LastPart > s.Floors.Records
+}
+
 // Set takes new settings, in a shard that has come to this version and time.
-func (s *State) Set(to changes.Settings, version wire.Version, time int64) {
-	if to.On() != s.On() {
+func (s *State) Set(to changes.Settings, version wire.Version, time int64, level release.Level) {
+	if to.On() && s.KeepsParts(level) {
+		s.Began, s.Floors.Values = Floors{version, time, version}, version
+	} else if to.On() != s.On() {
 		s.Raise(Floors{version, time, version})
 	}
 	s.Settings = to
@@ -96,9 +113,10 @@ func (s *State) Restart(version wire.Version, time int64) {
 
 // Raise lowers no floor.
 func (s *State) Raise(to Floors) {
-	f := &s.Floors
-	*f = Floors{max(f.Records, to.Records), max(f.Time, to.Time), max(f.Values, to.Values, to.Records)}
-	for len(s.Handovers) > 0 && s.Handovers[0].Version < f.Records {
+	if s.Floors = s.Floors.orAbove(to); s.Floors.Records >= s.Began.Records {
+		s.Floors, s.Began = s.Whole(), Floors{}
+	}
+	for len(s.Handovers) > 0 && s.Handovers[0].Version < s.Floors.Records {
 		s.Handovers = s.Handovers[1:]
 	}
 }
@@ -118,6 +136,14 @@ func (f Floors) Append(b []byte) []byte {
 // Decode reads what Append wrote.
 func (f *Floors) Decode(d *wire.Decoder) {
 	*f = Floors{wire.Version(d.Uvarint()), d.Varint(), wire.Version(d.Uvarint())}
+}
+
+// AppendBegan encodes what Append leaves out, if it is set.
+func (s *State) AppendBegan(b []byte) []byte {
+	if s.Began == (Floors{}) {
+		return b
+	}
+	return s.Began.Append(b)
 }
 
 // Append adds nothing unless the state is Used.

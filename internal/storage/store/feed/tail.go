@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/arena"
+	"example.com/catena/internal/storage/store/packs"
 )
 
 // View is what a reader knows of the applied state.
@@ -255,10 +256,10 @@ func (t *Tail) Tables(g *Segment, floor wire.Version, room int64, write func(siz
 	return nil
 }
 
-// Values visits a frozen segment's large values above a floor. content may put the bytes in buffer, which it may grow.
-func (t *Tail) Values(g *Segment, floor wire.Version, visit func(name []byte, size int, content func(buffer *[]byte) []byte)) {
+// Values visits a frozen segment's large values that are to be kept. content may put the bytes in buffer, which it may grow.
+func (t *Tail) Values(g *Segment, kept packs.Kept, visit func(name []byte, size int, content func(buffer *[]byte) []byte)) {
 	for _, l := range g.large {
-		if l.version > floor {
+		if kept.Has(l.name) {
 			visit(l.name, l.size, func(buffer *[]byte) []byte {
 				*buffer = g.values.read(t.pool, (*buffer)[:0], l.at, l.size)
 				return *buffer

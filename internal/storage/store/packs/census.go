@@ -25,6 +25,7 @@ const (
 type census struct {
 	db     *disk.DB
 	latest *Latest
+	keeps  func(name []byte) bool
 	probes int
 	// wanted is the size that packs should have.
 	wanted int64
@@ -39,12 +40,12 @@ type pack struct {
 	live []item
 }
 
-func takeCensus(ctx context.Context, db *disk.DB, latest *Latest, wasteInLive int64, through wire.Version) (*census, error) {
+func takeCensus(ctx context.Context, db *disk.DB, latest *Latest, wasteInLive int64, through wire.Version, keeps func(name []byte) bool) (*census, error) {
 	tables, err := packsBetween(db, 0, through)
 	if err != nil {
 		return nil, err
 	}
-	n := &census{db: db, latest: latest, probes: deadProbes * int(wasteInLive+1), packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
+	n := &census{db: db, latest: latest, keeps: keeps, probes: deadProbes * int(wasteInLive+1), packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
 	n.wanted = latest.shared.wantedPack()
 	for i, table := range tables {
 		n.packs[i] = pack{first: table.First, last: table.Last, fileSize: table.Size}
@@ -129,7 +130,7 @@ func (n *census) survey(ctx context.Context, i int, all bool) ([]item, error) {
 	if !all {
 		items = sample(items, n.probes*int(min(max(p.fileSize, smallPack), FullPack))/FullPack)
 	}
-	live, err := keepLive(ctx, n.db, n.latest, items)
+	live, err := keepLive(ctx, n.db, n.latest, items, n.keeps)
 	u.live = sizeOf(live)
 	u.dead += sizeOf(items) - u.live
 	n.usage[i], p.live = u, n.fewOf(live)
@@ -139,8 +140,9 @@ func (n *census) survey(ctx context.Context, i int, all bool) ([]item, error) {
 // fewOf returns one pack's part of the witnesses.
 func (n *census) fewOf(live []item) []item { return sample(live, witnesses/len(n.packs)+1) }
 
-// keepLive returns the items whose rows still point to them.
-func keepLive(ctx context.Context, db *disk.DB, latest *Latest, items []item) (kept []item, err error) {
+// keepLive returns the items whose rows still point to them, and those that keeps wants.
+// That is asked after the row, so it knows of the batch that has changed it.
+func keepLive(ctx context.Context, db *disk.DB, latest *Latest, items []item, keeps func(name []byte) bool) (kept []item, err error) {
 	job := latest.shared.class.NewJob(ctx)
 	err = db.Read(func(r *disk.Reader) error {
 		for _, v := range items {
@@ -151,7 +153,7 @@ func keepLive(ctx context.Context, db *disk.DB, latest *Latest, items []item) (k
 					return err
 				}
 			}
-			if live {
+			if live || keeps(v.name) {
 				// A name would keep its whole list in memory.
 				kept = append(kept, item{bytes.Clone(v.name), v.size})
 			}

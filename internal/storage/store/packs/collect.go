@@ -39,8 +39,7 @@ type Collector struct {
 	changed wake.Flag
 	// grown is the bytes of packs added since the last census.
 	grown atomic.Int64
-	// kept is the complement of what KeepAbove was given, so that zero keeps nothing.
-	kept atomic.Uint64
+	kept  atomic.Pointer[Kept]
 
 	// collecting is held from a census to the last rewrite that relies on it, and guards what follows.
 	collecting sync.Mutex
@@ -55,8 +54,10 @@ type Collector struct {
 }
 
 // NewCollector returns a collector that has yet to Run.
-func NewCollector(db *disk.DB, latest *Latest) *Collector {
-	return &Collector{db: db, latest: latest, shared: latest.shared, changed: wake.New()}
+func NewCollector(db *disk.DB, latest *Latest, kept Kept) *Collector {
+	c := &Collector{db: db, latest: latest, shared: latest.shared, changed: wake.New()}
+	c.Keep(kept)
+	return c
 }
 
 // Changed says that rows have changed on disk, and how many bytes of packs came with them.
@@ -67,10 +68,26 @@ func (c *Collector) Changed(added int64) {
 	c.changed.Raise()
 }
 
-// KeepAbove has the packs with later versions left alone, for the change feed. It must come before the batch that stores them.
-func (c *Collector) KeepAbove(version wire.Version) { c.kept.Store(^uint64(version)) }
+// Kept says which values stay for the change feed, although they are dead.
+type Kept struct {
+	// Above is the version after which all do.
+	Above wire.Version
+	// Also, unless it is nil, picks earlier ones by their stored keys and versions.
+	Also func(row []byte, version wire.Version) bool
+}
 
-func (c *Collector) keptAbove() wire.Version { return wire.Version(^c.kept.Load()) }
+// Has takes a key that Name has given.
+func (k Kept) Has(name []byte) bool {
+	s, row, _, err := splitName(name)
+	return err == nil && (s.version > k.Above || k.Also != nil && s.serial == 0 && k.Also(row, s.version))
+}
+
+// Keep must come before the batch that stores those values, or that leaves them dead.
+func (c *Collector) Keep(kept Kept) { c.kept.Store(&kept) }
+
+func (c *Collector) keptAbove() wire.Version { return c.kept.Load().Above }
+
+func (c *Collector) keeps(name []byte) bool { return c.kept.Load().Has(name) }
 
 // released returns the bytes of the packs that the last census had to leave out, and the next need not.
 func (c *Collector) released() (bytes int64, _ error) {
@@ -126,7 +143,7 @@ func (c *Collector) due(ctx context.Context, flushed bool) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	alive, err := keepLive(ctx, c.db, c.latest, c.witnesses)
+	alive, err := keepLive(ctx, c.db, c.latest, c.witnesses, c.keeps)
 	return c.outdatedBy(released + sizeOf(c.witnesses) - sizeOf(alive)), err
 }
 
@@ -144,7 +161,7 @@ func (c *Collector) Collect(ctx context.Context) error {
 		c.through = c.keptAbove()
 		var n *census
 		if err := c.shared.withMemory(ctx, func() (err error) {
-			n, err = takeCensus(ctx, c.db, c.latest, c.limit(), c.through)
+			n, err = takeCensus(ctx, c.db, c.latest, c.limit(), c.through, c.keeps)
 			return err
 		}); err != nil {
 			return err

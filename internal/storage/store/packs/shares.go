@@ -24,7 +24,7 @@ func SampleLive(ctx context.Context, db *disk.DB, latest *Latest, probes int, vi
 		table := byName[string(chosen.name)]
 		items, err := readList(db, table.First, table.Last)
 		if err == nil {
-			items, err = keepLive(ctx, db, latest, sample(items, probes*chosen.size/total+1))
+			items, err = keepLive(ctx, db, latest, sample(items, probes*chosen.size/total+1), func([]byte) bool { return false })
 		}
 		if err != nil {
 			return err

@@ -1,0 +1,39 @@
+package following
+
+import (
+	"encoding/json"
+	"regexp"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+)
+
+func (s *site) mustKeep(shards int, keep time.Duration, size int64) {
+	s.t.Helper()
+	var reaches []changes.Reach
+	if err := json.Unmarshal([]byte(s.run("feed", "--json")), &reaches); err != nil || len(reaches) != shards {
+		s.t.Fatalf("the feed is %+v: %v", reaches, err)
+	}
+	for shard, r := range reaches {
+		if r.Settings != (changes.Settings{Keep: keep, KeepValues: keep, Size: size}) {
+			s.t.Fatalf("shard %d keeps %+v", shard, r.Settings)
+		}
+	}
+}
+
+func TestOneSettingOfTheFeedLeavesTheOtherAlone(t *testing.T) {
+	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 2}})
+	if code, out := s.try("feed", "--size", "1GiB"); code == 0 {
+		t.Errorf("a feed that is off takes a size: %s", out)
+	}
+	s.run("feed", "--keep", "4h")
+	s.mustKeep(2, 4*time.Hour, 8<<30)
+	s.run("feed", "--size", "64GiB")
+	s.mustKeep(2, 4*time.Hour, 64<<30)
+	said := s.run("feed", "--keep", "8h")
+	s.mustKeep(2, 8*time.Hour, 64<<30)
+	s.run("changes", "--since", regexp.MustCompile(`since (\S+),`).FindStringSubmatch(said)[1])
+}

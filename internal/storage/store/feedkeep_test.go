@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/feed"
+	"example.com/catena/internal/storage/store/rows"
+)
+
+// hasValue flushes and collects, and reports whether the large value that a version gave the key "save" is still stored.
+func (r *replica) hasValue(version wire.Version) bool {
+	r.flush()
+	check(r.t, r.db.Load().collector.Collect(r.t.Context()))
+	_, found, err := feedDatabase{r.db.Load()}.Value(nil, rows.AppendStored(nil, rows.Data, []byte("p"), []byte("save")), version)
+	check(r.t, err)
+	return found
+}
+
+func TestTheValuesOfARangeThatHasLeftStayWithTheirRecords(t *testing.T) {
+	for name, press := range map[string]func(*replica){
+		"age":  func(r *replica) { r.pass(2 * time.Hour) },
+		"room": func(r *replica) { r.clock.Shortage.Room = feed.Room{Scarce: true, Bytes: 1 << 19} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 128<<20), "head", "follower")
+			head, follower, save := replicas[0], replicas[1], bytes.Repeat([]byte("s"), 1<<20)
+			head.commitRecords(&SetFeed{smallFeed})
+			version := head.writeTable(put("save", save))
+			if head.idleFor(time.Minute); head.applied.feed.Floors.Values < version {
+				t.Fatal("the floor of the values has not risen")
+			}
+			erased := movedChange{space: rows.Data, partition: []byte("p"), name: []byte("save")}
+			head.commitRecords(assignTo(1, 0), &Move{Message: move.Message{Verb: move.Erase, Body: erased.append(nil)}})
+			// The follower has the value and its erasure in one flush.
+			follower.catchUp(head.log)
+			for _, r := range replicas {
+				if !r.hasValue(version) {
+					t.Fatalf("the %s has lost the value", r.dir)
+				}
+				r.reopen()
+				r.hasValue(version)
+				c := consumerFrom(changes.Oldest)
+				c.places[0].HashRange = cluster.HashOf("p").Alone()
+				c.step(r)
+				if c.step(r); len(c.records) != 1 || !bytes.Equal(c.records[0].Changes[0].Value.Bytes, save) {
+					t.Fatalf("the feed of the %s lacks the value after a restart", r.dir)
+				}
+			}
+			head.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 2 })
+			press(head)
+			if head.idleFor(time.Minute); head.hasValue(version) || head.applied.feed.Floors.Records < version {
+				t.Error("the value and its record have not gone together")
+			}
+		})
+	}
+}
+
+func TestALateOrRepeatedChangeOfTheFeedDoesNothing(t *testing.T) {
+	r := feedReplica(t)
+	prepare := func(to changes.Settings) *ChangeFeed {
+		r.commitRecords(nil)
+		return &ChangeFeed{SetFeed{to}, r.Applied()}
+	}
+	refuse := func(why string, change *ChangeFeed) {
+		if _, err := r.ExecuteRecord(change, r.now()); !errors.Is(err, errFeedChanged) {
+			t.Fatalf("a change %s gives %v", why, err)
+		}
+	}
+	late, off := prepare(changes.Settings{}), prepare(changes.Settings{})
+	r.commitRecords(off)
+	r.commitRecords(prepare(hourOfFeed))
+	refuse("that is late", late)
+	refuse("that is repeated", off)
+	r.chill()
+	refuse("from before a restart", late)
+	foreign := prepare(changes.Settings{})
+	foreign.After.Epoch++
+	refuse("that another head has prepared", foreign)
+	if r.applied.feed.Settings != hourOfFeed {
+		t.Errorf("the settings are %+v", r.applied.feed.Settings)
+	}
+}
