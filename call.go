@@ -27,6 +27,9 @@ type call struct {
 	// These are the fields of those names in wire.Request.
 	deliberate, undated bool
 	began               int64
+	// These are those of an asynchronous commit's Txn.
+	doubt   *asyncDoubt
+	request uint64
 
 	// Space for what the callbacks get.
 	counters []int64
@@ -77,6 +80,14 @@ func (k *call) release() {
 }
 
 func (k *call) isRead() bool { return k.Kind == wire.KindRead }
+
+// lastBegan is began, unless the call has begun again.
+func (k *call) lastBegan() int64 {
+	if wire.HasBegan(k.Request) {
+		return k.Decoded().Began
+	}
+	return k.began
+}
 
 // start checks and encodes a request, and queues the call. After an error the call is gone.
 func (c *Client) start(ctx context.Context, k *call, b *body, now time.Time) error {
@@ -145,7 +156,11 @@ func (k *call) Prepare() {
 func (k *call) Finish() {
 	switch {
 	case k.onResult != nil:
-		k.onResult(k.result())
+		result, err := k.result()
+		if errors.Is(err, ErrUnknown) {
+			k.doubt.note(k.request, k.lastBegan())
+		}
+		k.onResult(result, err)
 	case k.onSnapshot != nil:
 		s := Snapshot{Values: k.values}
 		err := k.snapshot(&s)
@@ -214,14 +229,14 @@ func (k *call) judge(o *wire.Outcome, d *wire.Decoder) *Error {
 			e.Guest, e.Key = keyOf(k.Decoded().Ops, o.Op)
 		}
 	}
-	if at := wire.BeginAt(k.Reply); at != 0 && !k.InDoubt {
+	if at := wire.BeginAt(k.Reply); at != 0 && (!k.InDoubt || k.Kind == wire.KindResolve) {
 		e.BeginAt = time.UnixMilli(at)
 	}
 	// These answers are not recorded under the ID, so they say nothing about an
 	// earlier attempt that is still on its way.
 	if !e.recorded() && k.InDoubt && !k.isRead() {
 		unknown := k.unanswered(e.Reason, nil, "an earlier attempt may have arrived, and the last one got: "+e.Error())
-		unknown.conflicted = e.Outcome == Conflict
+		unknown.conflicted, unknown.BeginAt = e.Outcome == Conflict, e.BeginAt
 		return unknown
 	}
 	return e

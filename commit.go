@@ -21,6 +21,7 @@ func (c *Client) Commit(ctx context.Context, t *Txn) (Result, error) {
 }
 
 // CommitAsync starts a Commit and returns at once; t may then be reused.
+// Until it is Reset or gets another ID, each further commit of t is an attempt of this call.
 //
 // If it returns nil, done is called exactly once, on one of the client's
 // goroutines. It must not block, but may start asynchronous calls. The
@@ -32,7 +33,13 @@ func (c *Client) CommitAsync(ctx context.Context, t *Txn, done func(Result, erro
 	t = t.root()
 	k := newCall(&t.body)
 	k.onResult = done
-	return c.startWrite(ctx, k, t, t.kind())
+	if t.doubt == nil {
+		t.doubt = new(asyncDoubt)
+	}
+	k.doubt, k.request = t.doubt, t.request
+	err := c.startWrite(ctx, k, t, t.kind())
+	t.sentAsync = t.sentAsync || err == nil
+	return err
 }
 
 // Resolve settles an ID whose outcome is unknown, in the home of its commit. It returns what Commit
@@ -40,6 +47,20 @@ func (c *Client) CommitAsync(ctx context.Context, t *Txn, done func(Result, erro
 // ErrRefused with ReasonCancelled. After ErrUnknown, call it again.
 func (c *Client) Resolve(ctx context.Context, partition string, id ID) (Result, error) {
 	return c.ask(ctx, partition, id, wire.KindResolve)
+}
+
+// ResolveTxn is Resolve for the ID of t and the call that t belongs to: see BegunAt. If that call
+// has a beginning, the cancellation of an ID with KeptFor ends as any other outcome would have.
+func (c *Client) ResolveTxn(ctx context.Context, t *Txn) (Result, error) {
+	t = t.root()
+	if err := t.id.check(); err != nil {
+		return Result{}, err
+	}
+	resolve := &Txn{body: body{partition: t.partition}, id: t.id, inDoubt: true, dated: true}
+	if t.takeDoubt(); !t.undated {
+		resolve.began = t.began
+	}
+	return c.write(ctx, resolve, wire.KindResolve)
 }
 
 // Peek is a Resolve that cancels nothing. For an ID without an outcome it returns
@@ -71,9 +92,8 @@ func (c *Client) write(ctx context.Context, t *Txn, kind wire.Kind) (Result, err
 	c.dispatcher.Await(ctx, k.finished)
 	defer k.release()
 	result, err := k.result()
-	if err != nil && wire.HasBegan(k.Request) {
-		// The call may have begun again.
-		t.began = k.Decoded().Began
+	if err != nil {
+		t.began = k.lastBegan()
 	}
 	result.Counters = append([]int64(nil), result.Counters...)
 	return result, err
@@ -87,10 +107,10 @@ func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind
 	if err := t.id.check(); err != nil {
 		return err
 	}
-	if !t.dated && !t.inDoubt {
+	if t.takeDoubt(); !t.dated && !t.inDoubt && !t.begun && !t.sentAsync {
 		t.began = now.UnixMilli()
 	}
-	k.began, k.Dated, k.undated = t.began, t.dated, t.undated
+	k.began, k.Dated, k.undated = t.began, t.dated || t.sentAsync, t.undated
 	k.Kind, k.id, k.InDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
 	return c.start(ctx, k, &t.body, now)
 }

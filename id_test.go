@@ -102,3 +102,45 @@ func TestAnUpdateThatGivesUpFindsItsRunUnderAnIDThatEnds(t *testing.T) {
 	}
 	p.expect(Applied)
 }
+
+func TestATxnKeepsTheBeginningAndTheDoubtOfCommitAsync(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, txn := f.client(nil), put("p").WithID(NamedID("order").KeptFor(time.Hour))
+	earlier, ended := time.Now().Add(-time.Minute).UnixMilli(), make(chan error, 1)
+	if err := c.CommitAsync(t.Context(), txn, func(_ Result, err error) { ended <- err }); err != nil {
+		t.Fatal(err)
+	}
+	f.nodes[0].next().send(wire.AppendBeginAt((&wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonClockAhead}).Append(nil), earlier))
+	f.nodes[0].next().answer(unknown)
+	f.nodes[0].next().answer(conflict)
+	if err := <-ended; !errors.Is(err, ErrUnknown) {
+		t.Fatal(err)
+	}
+	for _, want := range []Outcome{Unknown, Conflict} {
+		p := beginCommit(t, c, txn)
+		a := f.nodes[0].next()
+		if a.answer(conflict); (a.Began == earlier) != (want == Unknown) {
+			t.Errorf("a commit of %v began at %d, and the one in doubt at %d", string(a.Name), a.Began, earlier)
+		}
+		p.expect(want)
+		txn.WithID(NamedID("next").KeptFor(time.Hour))
+	}
+}
+
+func TestAnUpdateBeginsBeforeItsFunctionRuns(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, ran := f.client(nil), make(chan int64, 1)
+	p := begin(t, func(ctx context.Context) (Result, error) {
+		return c.UpdateWithID(ctx, "p", NamedID("order").KeptFor(time.Hour), func(r *Run) error {
+			ran <- time.Now().UnixMilli()
+			time.Sleep(2 * time.Millisecond)
+			r.Add("gold", 1)
+			return nil
+		})
+	})
+	a := f.nodes[0].next()
+	if a.answer(applied); a.Began > <-ran {
+		t.Error("a function that outlasts its ID would apply it again")
+	}
+	p.expect(Applied)
+}

@@ -42,8 +42,13 @@ type Txn struct {
 	isRun bool
 	// inDoubt says that an earlier Commit of this ID ended unknown.
 	inDoubt bool
-	// began is as in wire.Request. Unless the caller has dated it, each Commit sets it that follows none in doubt.
+	// began is as in wire.Request. Each Commit sets it that follows none in doubt, unless t is dated or begun.
 	began int64
+	// begun says that an update has set began. sentAsync says that CommitAsync has, and may still be using it.
+	begun, sentAsync bool
+	// request counts the requests that t has been, for doubt.
+	request uint64
+	doubt   *asyncDoubt
 	// undated says that attempts from elsewhere may have come before began.
 	dated, undated bool
 	// meant says that the caller chose a body which unset values would also make.
@@ -70,7 +75,7 @@ func (t *Txn) root() *Txn {
 // Reset empties t and forgets its ID. It also readies a zero Txn.
 func (t *Txn) Reset(partition string) *Txn {
 	t = t.root()
-	*t = Txn{body: t.emptied(partition)}
+	*t = Txn{body: t.emptied(partition), request: t.request + 1, doubt: t.doubt}
 	return t
 }
 
@@ -81,6 +86,9 @@ func (t *Txn) WithID(id ID) *Txn {
 		id = emptyID
 	}
 	root := t.root()
+	if id != root.id && root.sentAsync {
+		root.request, root.sentAsync = root.request+1, false
+	}
 	root.id, root.inDoubt = id, root.inDoubt && id == root.id
 	return t
 }
@@ -103,7 +111,7 @@ func (t *Txn) AsRun() *Txn {
 // BegunAt makes t a further attempt of a call that began at that time, which matters only if its ID is a named one.
 // Attempts with the same time apply once at most, however late they arrive: once the ID has ended or is forgotten, they get ErrTooOld.
 // Commit and UpdateWithID see to this among their own attempts.
-// The zero time says that the beginning is unknown. That gets ErrTooOld for an hour after the ID is forgotten.
+// The zero time says that the beginning is unknown. That gets ErrTooOld once the ID has ended, and for an hour after it is forgotten.
 func (t *Txn) BegunAt(at time.Time) *Txn {
 	root := t.root()
 	root.began, root.dated, root.undated = at.UnixMilli(), !at.IsZero(), at.IsZero()

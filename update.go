@@ -27,7 +27,7 @@ func (c *Client) Update(ctx context.Context, partition string, fn func(*Run) err
 
 // UpdateWithID is Update under the caller's ID, so that it can be repeated
 // from any process. If the ID has an outcome already, that is returned,
-// whatever fn does now. Otherwise an error from fn cancels the ID for good.
+// whatever fn does now. Otherwise an error from fn cancels the ID, for as long as that is kept.
 // A call that ends before it has learnt whether there is one returns ErrUnknown.
 // The zero ID is invalid, and fn does not run.
 func (c *Client) UpdateWithID(ctx context.Context, partition string, id ID, fn func(*Run) error) (Result, error) {
@@ -55,7 +55,7 @@ type update struct {
 	shared bool
 	// inDoubt says that one of this call's runs may still commit.
 	inDoubt bool
-	// runBegan is what the last run had as its wire.Request.Began. It stays from the first that is in doubt.
+	// runBegan is the wire.Request.Began of all runs. Only the cluster moves it, and only while none is in doubt.
 	runBegan int64
 	// seenFree says that the head has found the ID without an outcome since this call began.
 	seenFree bool
@@ -142,7 +142,7 @@ func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, 
 func (u *update) commit(ctx context.Context, run *Run) (_ Result, conflict bool, err error) {
 	txn := run.txn
 	txn.WithID(u.id).AsRun()
-	txn.inDoubt, txn.began = u.inDoubt, u.runBegan
+	txn.inDoubt, txn.began, txn.begun = u.inDoubt, u.runBegan, true
 	// A function that has decided to do nothing has that decision recorded.
 	txn.meant = txn.meant || txn.isEmpty()
 	result, err := u.client.Commit(ctx, txn)
@@ -188,7 +188,9 @@ func (u *update) look(ctx context.Context) (_ Result, recorded bool, _ error) {
 	if !u.shared {
 		return Result{}, false, nil
 	}
-	result, err := u.client.Commit(ctx, NewTxn(u.partition).WithID(u.id).AsRun().Guard(Exists("k"), Absent("k")))
+	probe := NewTxn(u.partition).WithID(u.id).AsRun().Guard(Exists("k"), Absent("k"))
+	probe.began, probe.begun, probe.dated = u.runBegan, true, u.inDoubt
+	result, err := u.client.Commit(ctx, probe)
 	e, failed := errors.AsType[*Error](err)
 	if !failed || e.recorded() {
 		return result, true, err

@@ -628,12 +628,12 @@ type CommitRequest struct {
 	// bodies differ, and at most one commits.
 	Update bool `protobuf:"varint,6,opt,name=update,proto3" json:"update,omitempty"`
 	// For how long an id is remembered after its outcome, and for a second at
-	// least. Afterwards a new call with it applies again.
+	// least. Afterwards a call with a later began_at_ms applies again.
 	KeepIdMs *int64 `protobuf:"varint,7,opt,name=keep_id_ms,json=keepIdMs,proto3,oneof" json:"keep_id_ms,omitempty"`
 	// With an id: when the call began, in milliseconds since the Unix epoch.
 	// Attempts with the same time apply once at most, however late they arrive:
-	// once the id has ended or is forgotten, they are TOO_OLD. Without it, each
-	// request is a new call, but TOO_OLD for an hour after its id is forgotten.
+	// once the id has ended or is forgotten, they are TOO_OLD. Without it, a
+	// request is TOO_OLD once its id has ended, and for an hour after it is forgotten.
 	BeganAtMs     *int64 `protobuf:"varint,8,opt,name=began_at_ms,json=beganAtMs,proto3,oneof" json:"began_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1545,7 +1545,11 @@ type ResolveRequest struct {
 	//	*ResolveRequest_ExpiringId
 	RequestId isResolveRequest_RequestId `protobuf_oneof:"request_id"`
 	// Leaves an ID without an outcome as it is, instead of cancelling it.
-	Peek          bool `protobuf:"varint,4,opt,name=peek,proto3" json:"peek,omitempty"`
+	Peek bool `protobuf:"varint,4,opt,name=peek,proto3" json:"peek,omitempty"`
+	// Those of the call that is to be settled. With both, a cancellation ends as
+	// the call's own outcome would have. Otherwise it lasts for good.
+	KeepIdMs      *int64 `protobuf:"varint,5,opt,name=keep_id_ms,json=keepIdMs,proto3,oneof" json:"keep_id_ms,omitempty"`
+	BeganAtMs     *int64 `protobuf:"varint,6,opt,name=began_at_ms,json=beganAtMs,proto3,oneof" json:"began_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1617,6 +1621,20 @@ func (x *ResolveRequest) GetPeek() bool {
 		return x.Peek
 	}
 	return false
+}
+
+func (x *ResolveRequest) GetKeepIdMs() int64 {
+	if x != nil && x.KeepIdMs != nil {
+		return *x.KeepIdMs
+	}
+	return 0
+}
+
+func (x *ResolveRequest) GetBeganAtMs() int64 {
+	if x != nil && x.BeganAtMs != nil {
+		return *x.BeganAtMs
+	}
+	return 0
 }
 
 type isResolveRequest_RequestId interface {
@@ -3340,15 +3358,20 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\x05items\x18\b \x03(\v2\x0f.catena.v1.ItemR\x05items\x12#\n" +
 	"\vbegin_at_ms\x18\t \x01(\x03H\x01R\tbeginAtMs\x88\x01\x01B\x05\n" +
 	"\x03_opB\x0e\n" +
-	"\f_begin_at_ms\"\x85\x01\n" +
+	"\f_begin_at_ms\"\xec\x01\n" +
 	"\x0eResolveRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x02id\x18\x02 \x01(\tH\x00R\x02id\x12!\n" +
 	"\vexpiring_id\x18\x03 \x01(\tH\x00R\n" +
 	"expiringId\x12\x12\n" +
-	"\x04peek\x18\x04 \x01(\bR\x04peekB\f\n" +
+	"\x04peek\x18\x04 \x01(\bR\x04peek\x12!\n" +
 	"\n" +
-	"request_id\"\xee\x01\n" +
+	"keep_id_ms\x18\x05 \x01(\x03H\x01R\bkeepIdMs\x88\x01\x01\x12#\n" +
+	"\vbegan_at_ms\x18\x06 \x01(\x03H\x02R\tbeganAtMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"request_idB\r\n" +
+	"\v_keep_id_msB\x0e\n" +
+	"\f_began_at_ms\"\xee\x01\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x03get\x18\x02 \x03(\tR\x03get\x12\x1b\n" +

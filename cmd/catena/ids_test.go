@@ -41,9 +41,16 @@ func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
 	pay("3", "old", "bob/1")
 	pay("1", "new", "ann/1")
 
-	brief := s.with(`{"partition":"brief","id":"once","keep_id_ms":5000,"ops":[{"key":"gold","add":1}]}`)
+	const brief = `{"partition":"brief","id":"once","keep_id_ms":5000,%s"ops":[{"key":"gold","add":1}]}`
+	undated := s.with(fmt.Sprintf(brief, ""))
+	for code := 0; code != tooOld; {
+		code, _, _ = undated.run("txn", "--id", "once")
+		if code == 2 || strings.Contains(s.ok("scan", "brief"), "gold\t2") {
+			t.Fatalf("a resend without a time has exited with %d, or applied again", code)
+		}
+	}
 	for !strings.Contains(s.ok("scan", "brief"), "gold\t2") {
-		brief.run("txn")
+		s.with(fmt.Sprintf(brief, fmt.Sprintf(`"began_at_ms":%d,`, time.Now().UnixMilli()))).run("txn")
 	}
 	s.with(`{"partition":"p","id":"late","keep_id_ms":5000,"began_at_ms":1700000000000,"ops":[{"key":"k","add":1}]}`).fails(tooOld, "too old", "txn")
 	s.with(`{"partition":"p","expiring_id":"0190a1b2-0000-7000-8000-000000000000","keep_id_ms":5,"ops":[{"key":"k","add":1}]}`).fails(invalid, "named", "txn")

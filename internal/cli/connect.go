@@ -142,7 +142,11 @@ func (f *writeFlags) commit(ctx context.Context, t *catena.Txn) (result catena.R
 		if t.ID().IsExpiring() {
 			flag = "--expiring-id " + t.ID().String()
 		}
-		err = fmt.Errorf("%w\nTo find out, repeat the command or run `catena resolve`, with %s", err, flag)
+		how := "repeat the command or run `catena resolve`"
+		if id := t.ID(); !id.IsExpiring() && id != catena.NamedID(id.String()) {
+			how = "do not repeat the command, which applies again once its ID has ended, but run `catena resolve`"
+		}
+		err = fmt.Errorf("%w\nTo find out, %s, with %s", err, how, flag)
 	}
 	return result, err
 }

@@ -139,8 +139,15 @@ func (c *txnCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return console.printOutcome(catena.Result{}, err)
 	}
-	if id, _ := c.id(); !id.IsZero() && request.GetRequestId() != nil && id != t.ID() {
+	switch id, _ := c.id(); {
+	case id.IsZero() || request.GetRequestId() == nil || id == t.ID():
+	case id.String() != t.ID().String() || id.IsExpiring() != t.ID().IsExpiring():
 		return usage(fmt.Errorf("the flag gives the ID %q, and %s gives %q", id, inputName(c.File), t.ID()))
+	case c.KeepID == nil:
+		// The document's ID is the same, and has its time to be kept.
+		c.ID = nil
+	case request.KeepIdMs != nil:
+		return usage(fmt.Errorf("--keep-id is %v, and keep_id_ms in %s is %d", *c.KeepID, inputName(c.File), request.GetKeepIdMs()))
 	}
 	return console.printOutcome(c.commit(ctx, t))
 }

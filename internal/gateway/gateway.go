@@ -198,5 +198,9 @@ func (s service) resolve(ctx context.Context, req *api.ResolveRequest) (catena.R
 	if req.GetPeek() {
 		return s.client.Peek(ctx, req.GetPartition(), id)
 	}
-	return s.client.Resolve(ctx, req.GetPartition(), id)
+	call := catena.NewTxn(req.GetPartition())
+	if err := identify(call, id, req.KeepIdMs, req.BeganAtMs); err != nil {
+		return catena.Result{}, err
+	}
+	return s.client.ResolveTxn(ctx, call)
 }

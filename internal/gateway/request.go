@@ -30,22 +30,8 @@ func buildTxn(txn *catena.Txn, req *api.CommitRequest) error {
 	if err := eachGuard(req.GetGuards(), home, func(partition string, c catena.Condition) { txn.In(partition).Guard(c) }); err != nil {
 		return err
 	}
-	if keep := req.KeepIdMs; keep != nil {
-		if id.IsZero() || *keep < 1 || *keep > wire.MaxLifetime {
-			return invalid(errors.New("keep_id_ms needs an id, and is 1 ms to 100 years"))
-		}
-		id = id.KeptFor(time.Duration(*keep) * time.Millisecond)
-	}
-	if began := req.BeganAtMs; began != nil {
-		if id.IsZero() || id.IsExpiring() || *began == 0 {
-			return invalid(errors.New("began_at_ms needs an id, and is not 0"))
-		}
-		txn.BegunAt(time.UnixMilli(*began))
-	} else {
-		txn.BegunAt(time.Time{})
-	}
-	if !id.IsZero() {
-		txn.WithID(id)
+	if err := identify(txn, id, req.KeepIdMs, req.BeganAtMs); err != nil {
+		return err
 	}
 	if req.GetUpdate() {
 		txn.AsRun()
@@ -58,6 +44,28 @@ func buildTxn(txn *catena.Txn, req *api.CommitRequest) error {
 		if err := addOperation(part, op); err != nil {
 			return invalid(fmt.Errorf("operation %d: %w", i, err))
 		}
+	}
+	return nil
+}
+
+// identify gives a Txn its ID, unless that is zero, with the fields keep_id_ms and began_at_ms.
+func identify(txn *catena.Txn, id catena.ID, keep, began *int64) error {
+	if keep != nil {
+		if id.IsZero() || *keep < 1 || *keep > wire.MaxLifetime {
+			return invalid(errors.New("keep_id_ms needs an id, and is 1 ms to 100 years"))
+		}
+		id = id.KeptFor(time.Duration(*keep) * time.Millisecond)
+	}
+	if began != nil {
+		if id.IsZero() || id.IsExpiring() || *began == 0 {
+			return invalid(errors.New("began_at_ms needs an id, and is not 0"))
+		}
+		txn.BegunAt(time.UnixMilli(*began))
+	} else {
+		txn.BegunAt(time.Time{})
+	}
+	if !id.IsZero() {
+		txn.WithID(id)
 	}
 	return nil
 }

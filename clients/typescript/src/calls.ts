@@ -1,7 +1,7 @@
 import { snapshotOf, valueOf } from "./decode.js";
 import { begunAt, encodeCommit, encodeRead, encodeResolve, type Commit } from "./encode.js";
-import { CatenaError } from "./error.js";
-import { limitMs, type RequestId } from "./id.js";
+import { asValue, CatenaError } from "./error.js";
+import { limitMs, type Attempts, type RequestId } from "./id.js";
 import type { Dispatcher, Limit, Request } from "./net/dispatcher.js";
 import type { Query, Snapshot } from "./query.js";
 import type { Result } from "./txn.js";
@@ -9,8 +9,6 @@ import type { Result } from "./txn.js";
 /** The cluster's calls, all under one deadline. */
 export class Calls {
   readonly limit: Limit;
-  /** When the commits began. It must stay once one of them is in doubt. */
-  beganAt: number | undefined;
   readonly #dispatcher: Dispatcher;
   #writesEnd: number | undefined;
 
@@ -19,18 +17,19 @@ export class Calls {
     this.limit = limit;
   }
 
-  /** `inDoubt` says that an earlier call with this ID may still take effect. */
-  async commit(commit: Commit, inDoubt: boolean): Promise<Result> {
-    this.beganAt ??= Date.now();
-    for (let body = encodeCommit(commit, this.beganAt); ; body = begunAt(body, this.beganAt)) {
-      const request: Request = { body, id: commit.id, inDoubt };
-      try {
-        return await this.#write(request, commit.id);
-      } catch (error) {
-        if (request.inDoubt || !request.beginAt) throw error;
-        this.beganAt = request.beginAt;
-      }
-    }
+  /** A `probe` is a commit that cannot apply, so it neither shares nor adds to the doubt of its call. */
+  async commit(commit: Commit, attempts: Attempts, { probe = false } = {}): Promise<Result> {
+    const request = { body: encodeCommit(commit, attempts.beganAt), id: commit.id, inDoubt: attempts.inDoubt && !probe };
+    return await this.#attempt(request, attempts, !probe);
+  }
+
+  /** A resolve as a part of the call that it settles. */
+  async settle(partition: string, id: RequestId, attempts: Attempts): Promise<Result> {
+    return await this.#attempt(
+      { body: encodeResolve(partition, id, false, attempts.beganAt), id, inDoubt: true },
+      attempts,
+      false,
+    );
   }
 
   async resolve(partition: string, id: RequestId, { peek = false } = {}): Promise<Result> {
@@ -42,6 +41,24 @@ export class Calls {
     const answer = await this.#dispatcher.call({ body: encodeRead(partition, query), id: undefined, inDoubt: false }, this.limit);
     if (answer.case !== "snapshot") throw new CatenaError("RETRYABLE", "the node's reply is not that of a read");
     return snapshotOf(answer.value, partition);
+  }
+
+  /** The only place where the beginning of a call moves. */
+  async #attempt(first: Request & { id: RequestId }, attempts: Attempts, mayApply: boolean): Promise<Result> {
+    for (let { body } = first; ; body = begunAt(body, attempts.beganAt)) {
+      const request = { ...first, body };
+      attempts.running++;
+      try {
+        return await this.#write(request, first.id);
+      } catch (error) {
+        const unsettled = asValue(error).outcome === "UNKNOWN" || asValue(error).outcome === "TOO_OLD";
+        attempts.inDoubt ||= mayApply && unsettled && (request.inDoubt || !request.beginAt);
+        if (attempts.inDoubt || attempts.running > 1 || !request.beginAt) throw error;
+        attempts.beganAt = request.beginAt;
+      } finally {
+        attempts.running--;
+      }
+    }
   }
 
   async #write(request: Request, id: RequestId): Promise<Result> {

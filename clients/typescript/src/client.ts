@@ -1,6 +1,6 @@
 import { Calls } from "./calls.js";
 import { batchOf, requestFor, type Batch, type FeedOptions, type Start } from "./changes.js";
-import { CatenaError, invalid } from "./error.js";
+import { invalid } from "./error.js";
 import { newExpiringId, type RequestId } from "./id.js";
 import type { Bytes, Range } from "./input.js";
 import { Dialer, type TlsFiles } from "./net/dialer.js";
@@ -8,7 +8,7 @@ import { Directory } from "./net/directory.js";
 import { Dispatcher } from "./net/dispatcher.js";
 import { follow } from "./net/follow.js";
 import { cut, keysWanted, only, type Item, type Query, type Scan, type Snapshot } from "./query.js";
-import type { Result, Txn } from "./txn.js";
+import { nextAttempts, type Result, type Txn } from "./txn.js";
 import { Update, type UpdateFunction } from "./update.js";
 
 export interface Options {
@@ -42,8 +42,6 @@ export class Client {
   readonly #dispatcher: Dispatcher;
   readonly #timeoutMs: number;
   readonly #closed = new AbortController();
-  /** The transactions that have ended as unknown, by what all their partitions share. No later failure may say that nothing has happened. Each has the time at which it began. */
-  readonly #inDoubt = new WeakMap<Txn["ops"], number | undefined>();
 
   /** `addresses` has HOST:PORT of any node, or of several with commas. The client learns the others. */
   constructor(addresses: string, options: Options = {}) {
@@ -60,14 +58,7 @@ export class Client {
 
   /** Runs a transaction. Any outcome but applied is a `CatenaError`. After `UNKNOWN`, commit the same `Txn` again, or resolve its ID. */
   async commit(txn: Txn, options?: CallOptions): Promise<Result> {
-    const calls = this.#calls(options);
-    calls.beganAt = this.#inDoubt.get(txn.ops);
-    try {
-      return await calls.commit(txn, this.#inDoubt.has(txn.ops));
-    } catch (error) {
-      if (error instanceof CatenaError && error.outcome === "UNKNOWN") this.#inDoubt.set(txn.ops, calls.beganAt);
-      throw error;
-    }
+    return await this.#calls(options).commit(txn, txn[nextAttempts]());
   }
 
   /** Ends as the ID's commit did, or else cancels the ID for good and rejects with the reason `CANCELLED`. After `UNKNOWN`, call it again. */
@@ -128,7 +119,7 @@ export class Client {
 
   /**
    * An update that any process can repeat. If the ID has an outcome, that is returned, whatever `fn` does now.
-   * Otherwise an exception from `fn` cancels the ID for good.
+   * Otherwise an exception from `fn` cancels the ID, for as long as that is kept.
    */
   async updateWithId(partition: string, id: RequestId, fn: UpdateFunction, options?: CallOptions): Promise<Result> {
     return await new Update(this.#calls(options), partition, id, { shared: true }).loop(fn);

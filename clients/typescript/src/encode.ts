@@ -37,11 +37,24 @@ export function encodeCommit({ partition, id, ops, guards, update = false }: Com
   });
 }
 
-/** Changes an encoded commit, since its `Txn` may have been added to meanwhile. */
-export function begunAt(commit: Uint8Array, at: number): Uint8Array {
-  const request = fromBinary(pb.CallSchema, commit).request;
-  if (request.case !== "commit") throw invalid("only a commit can begin again");
+/** Changes an encoded write, since its `Txn` may have been added to meanwhile. */
+export function begunAt(write: Uint8Array, at: number): Uint8Array {
+  const request = fromBinary(pb.CallSchema, write).request;
+  if (request.case !== "commit" && request.case !== "resolve") throw invalid("only a write can begin again");
   request.value.beganAtMs = BigInt(at);
+  return encode(request);
+}
+
+/**
+ * Returns a write without its beginning, for a node that refuses that field: 0.5.0 does in a commit, and 0.6.0 in a resolve.
+ * The cluster is then only quicker to call it too old. A commit whose ID must end has no such form.
+ */
+export function undated(write: Uint8Array): Uint8Array | undefined {
+  const request = fromBinary(pb.CallSchema, write).request;
+  if (request.case !== "resolve" && (request.case !== "commit" || request.value.keepIdMs !== undefined)) return undefined;
+  if (request.value.beganAtMs === undefined) return undefined;
+  delete request.value.beganAtMs;
+  delete request.value.keepIdMs;
   return encode(request);
 }
 
@@ -52,8 +65,13 @@ function keepOf(id: RequestId, beganAt: number): { keepIdMs?: bigint; beganAtMs?
   return { keepIdMs: BigInt(id.keepMs), beganAtMs: BigInt(beganAt) };
 }
 
-export function encodeResolve(partition: string, id: RequestId, peek: boolean): Uint8Array {
-  const value = create(pb.ResolveRequestSchema, { partition: checkText("partition", partition), requestId: requestId(id), peek });
+export function encodeResolve(partition: string, id: RequestId, peek: boolean, beganAt?: number): Uint8Array {
+  const value = create(pb.ResolveRequestSchema, {
+    partition: checkText("partition", partition),
+    requestId: requestId(id),
+    peek,
+    ...(beganAt === undefined ? {} : keepOf(id, beganAt)),
+  });
   return encode({ case: "resolve", value });
 }
 

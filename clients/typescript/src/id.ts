@@ -23,3 +23,13 @@ export function newExpiringId(): RequestId {
 function hex(n: number, digits: number): string {
   return n.toString(16).padStart(digits, "0");
 }
+
+/** What all attempts of one call share. */
+export class Attempts {
+  /** When the call began. It must stay once a write with it may have arrived. */
+  beganAt = Date.now();
+  /** A write may have arrived whose outcome is not known. */
+  inDoubt = false;
+  /** How many are under way. */
+  running = 0;
+}

@@ -1,5 +1,6 @@
+import { isDeepStrictEqual } from "node:util";
 import type { Condition, Placed } from "./condition.js";
-import { newExpiringId, type RequestId } from "./id.js";
+import { Attempts, newExpiringId, type RequestId } from "./id.js";
 import { copyOf, type Amount, type Bytes } from "./input.js";
 import type { Value } from "./query.js";
 
@@ -115,12 +116,15 @@ export abstract class Operations {
   }
 }
 
+/** The key of a method that is for the client alone. */
+export const nextAttempts = Symbol("nextAttempts");
+
 /** Operations, which run in order, all or none. It is one request with one ID, so committing it again replays its outcome. */
 export class Txn extends Operations {
   /** The home, to which the ID belongs. */
   readonly partition: string;
   // The box tells an ID that was never given from one that was given as undefined, which is invalid.
-  #whole: { ops: Operation[]; guards: Condition[]; given?: { id: RequestId } } = { ops: [], guards: [] };
+  #whole: { ops: Operation[]; guards: Condition[]; given?: { id: RequestId; attempts?: Attempts } } = { ops: [], guards: [] };
   #guest: Placed | undefined;
 
   constructor(partition: string) {
@@ -149,8 +153,16 @@ export class Txn extends Operations {
   }
 
   withId(id: RequestId): this {
-    this.#whole.given = { id };
+    const whole = this.#whole;
+    if (!whole.given || !isDeepStrictEqual(whole.given.id, id)) whole.given = { id };
     return this;
+  }
+
+  /** A commit goes on with the call of an earlier one, by any client, while that may still take effect. */
+  [nextAttempts](): Attempts {
+    const given = (this.#whole.given ??= { id: newExpiringId() });
+    if (!given.attempts?.inDoubt && !given.attempts?.running) given.attempts = new Attempts();
+    return given.attempts;
   }
 
   /** Asks for a key's value, as the operations before it leave it. The gets of a commit may return 4 KiB. */

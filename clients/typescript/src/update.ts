@@ -1,10 +1,9 @@
-import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Calls } from "./calls.js";
 import { absent, exists, type Condition } from "./condition.js";
 import { requestId } from "./encode.js";
 import { asValue, CatenaError, isRecorded, lastAnswer, WrongClusterError } from "./error.js";
-import type { RequestId } from "./id.js";
+import { Attempts, type RequestId } from "./id.js";
 import { OpenRun, RunPart, type Run } from "./run.js";
 import type { Operation, Result } from "./txn.js";
 import { View } from "./view.js";
@@ -35,8 +34,7 @@ export class Update {
   readonly #id: RequestId;
   /** Other calls may have sent runs under the ID. */
   readonly #shared: boolean;
-  /** One of this call's runs may still commit. */
-  #inDoubt = false;
+  readonly #attempts = new Attempts();
   /** The head has found the ID without an outcome since this call began. */
   #seenFree = false;
   /** What the update ends with at its deadline, once conflicts have taken most of its time. */
@@ -88,7 +86,7 @@ export class Update {
     }
     // The function did not get to decide, so the ID stays free for another try.
     if (run.failure) return await this.#fail(run.failure);
-    const mayHaveOutcome = this.#inDoubt || this.#shared;
+    const mayHaveOutcome = this.#attempts.inDoubt || this.#shared;
     if (thrown && mayHaveOutcome) return await this.#settle(thrown.error);
     if (thrown) throw thrown.error;
     if (run.ops.length > 0 || mayHaveOutcome) return await this.#commit(run.ops, view.guards);
@@ -97,9 +95,9 @@ export class Update {
   }
 
   /** Returns a result, or a failure that is not recorded under the ID. It throws one that is. */
-  async #send(ops: Operation[], guards: Condition[], inDoubt: boolean): Promise<Result | CatenaError> {
+  async #send(ops: Operation[], guards: Condition[], { probe = false } = {}): Promise<Result | CatenaError> {
     const run = { partition: this.#partition, id: this.#id, ops, guards, update: true };
-    const ending = await this.#calls.commit(run, inDoubt).catch(asValue);
+    const ending = await this.#calls.commit(run, this.#attempts, { probe }).catch(asValue);
     if (ending instanceof CatenaError) {
       if (isRecorded(ending)) throw ending;
       this.#seenFree ||= foundIdFree(ending);
@@ -108,9 +106,8 @@ export class Update {
   }
 
   async #commit(ops: Operation[], guards: Condition[]): Promise<Result | CatenaError> {
-    const ending = await this.#send(ops, ops.length + guards.length > 0 ? guards : [always], this.#inDoubt);
+    const ending = await this.#send(ops, ops.length + guards.length > 0 ? guards : [always]);
     if (!(ending instanceof CatenaError)) return ending;
-    this.#inDoubt ||= ending.outcome === "UNKNOWN";
     if (lastAnswer(ending).outcome === "CONFLICT") return lastAnswer(ending);
     if (ending.outcome === "UNKNOWN" || foundIdFree(ending)) throw ending;
     return await this.#fail(ending);
@@ -118,7 +115,7 @@ export class Update {
 
   /** Asks for a shared ID's outcome, and leaves an ID without one free. The guards cannot both hold, and the head replays before it checks any. */
   async #look(): Promise<Result | CatenaError | undefined> {
-    return this.#shared ? await this.#send([], never, false) : undefined;
+    return this.#shared ? await this.#send([], never, { probe: true }) : undefined;
   }
 
   /**
@@ -129,7 +126,7 @@ export class Update {
     // The deadline mostly falls within a run.
     const late = cause.outcome === "RETRYABLE" && cause.reason === "DEADLINE" && !this.#calls.limit.signal?.aborted;
     const failure = late ? (this.#starved ?? cause) : cause;
-    if (this.#inDoubt) return await this.#settle(failure);
+    if (this.#attempts.inDoubt) return await this.#settle(failure);
     const found = await this.#look();
     if (found && !(found instanceof CatenaError)) return found;
     if (!found || this.#seenFree) throw failure;
@@ -139,25 +136,13 @@ export class Update {
     throw new CatenaError("UNKNOWN", message, { reason: found.reason, id: this.#id, cause: found });
   }
 
-  /** A resolve also cancels an ID that was forgotten after a run had committed. The shard then takes no new ID from this call. */
-  async #checkRemembered(): Promise<void> {
-    const id = this.#id;
-    if (!this.#inDoubt || !("name" in id)) return;
-    const probe = { partition: this.#partition, id: { ...id, name: randomUUID() }, ops: [], guards: never };
-    const ending = await this.#calls.commit(probe, true).catch(asValue);
-    if (ending instanceof CatenaError && !foundIdFree(ending)) {
-      throw new CatenaError(ending.outcome, ending.message, { reason: ending.reason, id });
-    }
-  }
-
   /** Throws the failure once it is sure that no run commits, or else ends as the ID did. */
   async #settle(failure: unknown): Promise<Result> {
     try {
-      return await this.#calls.resolve(this.#partition, this.#id);
+      return await this.#calls.settle(this.#partition, this.#id, this.#attempts);
     } catch (error) {
       const { outcome, message, reason, replay, id } = asValue(error);
       if (reason !== "CANCELLED") throw error;
-      await this.#checkRemembered();
       // An earlier cancellation is the ID's outcome. A lost attempt of this call may have made it, so the failure stays in reach.
       throw this.#shared && replay ? new CatenaError(outcome, message, { reason, replay, id, cause: failure }) : failure;
     }

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import {
   absent,
@@ -225,5 +226,15 @@ test("a key expires, unless it is renewed", async ({ name }) => {
   await assert.rejects(client.commit(new Txn(name).renew("c", hour)), { outcome: "REFUSED", reason: "MISSING" });
   for (const lifetime of [{ ttl: 5 }, { ttlMs: undefined }, { ttlMs: 0 }, 5, null]) {
     await assert.rejects(client.commit(new Txn(name).put("a", "", lifetime as never)), { outcome: "INVALID" });
+  }
+});
+
+test("an ID that an update has cancelled ends like any other", async () => {
+  const claim = (fn: (run: Run) => unknown) => client.updateWithId("daily", namedId("reward", { keepMs: 3000 }), fn);
+  await assert.rejects(claim(() => Promise.reject(new Error("the bag is full"))));
+  const deadline = Date.now() + 60_000;
+  while (!(await claim((run) => run.add("gold", 1)).catch(() => undefined))) {
+    assert.ok(Date.now() < deadline, "the cancellation does not end");
+    await sleep(50);
   }
 });

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import dns from "node:dns/promises";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Outcome } from "../src/gen/catena/v1/catena_pb.js";
+import { Outcome, type Call } from "../src/gen/catena/v1/catena_pb.js";
 import { CatenaError, Client, namedId, Txn, WrongClusterError, type Run } from "../src/index.js";
 import { applied, failure, fakeNode, snapshot, type Reply } from "./fake.js";
 
@@ -65,19 +65,64 @@ test("a call begins again when it is asked to, unless it is in doubt", async (t)
   assert.deepEqual(times, [5n, 5n, 5n]);
 });
 
+function beginnings(calls: Call[]): (bigint | undefined)[] {
+  return calls.flatMap(({ request }) =>
+    request.case === "commit" || request.case === "resolve" ? [request.value.beganAtMs] : [],
+  );
+}
+
 test("an update in doubt trusts a cancellation only if its ID cannot have been forgotten", async (t) => {
-  for (const [probed, want] of [
-    [conflict, "Error: sold out"],
+  for (const [resolved, want] of [
+    [cancelled, "Error: sold out"],
     [failure("TOO_OLD"), "TOO_OLD"],
   ] as const) {
-    const client = new Client((await fakeNode(t, [unknown, conflict, cancelled, probed])).address, { timeoutMs: 60_000 });
+    const { address, calls } = await fakeNode(t, [unknown, conflict, resolved]);
     let runs = 0;
-    const update = client.updateWithId("p", namedId("order"), (run) => {
+    const update = new Client(address, { timeoutMs: 60_000 }).updateWithId("p", namedId("order", { keepMs: 60_000 }), (run) => {
       if (runs++ > 0) throw new Error("sold out");
       run.add("gold", 1);
     });
     assert.equal(await ending(update), want);
+    const [resolve, [began]] = [calls[2]?.request, beginnings(calls)];
+    assert.ok(began && resolve?.case === "resolve");
+    assert.deepEqual([resolve.value.beganAtMs, resolve.value.keepIdMs], [began, 60_000n]);
   }
+});
+
+test("no look at its ID moves the beginning of an update in doubt", async (t) => {
+  const later: Reply = { case: "failure", value: { outcome: Outcome.TOO_OLD, beginAtMs: 5n } };
+  const { address, calls } = await fakeNode(t, [unknown, conflict, conflict, later, conflict, applied]);
+  let runs = 0;
+  const update = new Client(address, { timeoutMs: 60_000 }).updateWithId("p", namedId("order"), async (run) => {
+    if (++runs === 2) await run.get("level");
+    run.add("gold", 1);
+  });
+  assert.equal(await ending(update), "TOO_OLD");
+  assert.equal(new Set(beginnings(calls)).size, 1);
+});
+
+test("a Txn takes its beginning and its doubt to any client, until it gets another ID", async (t) => {
+  const { address, calls } = await fakeNode(t, [unknown, frozen]);
+  const [txn, endings] = [reward(), new Array<string>()];
+  for (const name of ["order", "order", "next"]) {
+    endings.push(await ending(new Client(address, { timeoutMs: 60_000 }).commit(txn.withId(namedId(name)))));
+    await sleep(3);
+  }
+  assert.deepEqual(endings, ["UNKNOWN", "UNKNOWN", "RETRYABLE"]);
+  assert.deepEqual(
+    beginnings(calls).map((at, _, [first]) => at === first),
+    [true, true, true, false],
+  );
+});
+
+test("a node of an earlier release gets a write without its beginning, unless the ID must end", async (t) => {
+  const message = "the CommitRequest has a field that this node does not know";
+  const old: Reply = { case: "failure", value: { outcome: Outcome.INVALID, message } };
+  const { address, calls } = await fakeNode(t, [old, applied, old]);
+  const client = new Client(address, { timeoutMs: 60_000 });
+  assert.equal(await ending(client.commit(reward().withId(namedId("order")))), "APPLIED");
+  assert.equal(await ending(client.commit(reward().withId(namedId("daily", { keepMs: 60_000 })))), "INVALID");
+  assert.deepEqual(beginnings(calls).map(Boolean), [true, false, true]);
 });
 
 test("a Txn remembers its doubt from one commit to the next", async (t) => {

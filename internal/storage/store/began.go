@@ -33,48 +33,64 @@ func (x *execution) shardTime() ids.Millis {
 	return max(x.header.time, x.overlay.meta.time, ids.Millis(wire.MinDeadline))
 }
 
-// checkBegan is for a request whose named ID has no row.
-func (x *execution) checkBegan(r *request) error {
+func (r *request) undated() bool { return r.Undated || r.Began == 0 }
+
+// beganFrom returns the earliest time at which the call may have begun, as far as erasures can matter.
+func (r *request) beganFrom(shardTime ids.Millis) ids.Millis {
+	if r.undated() {
+		return min(cmp.Or(ids.Millis(r.Began), shardTime), shardTime) - markLife
+	}
+	return ids.Millis(r.Began)
+}
+
+// checkBegan is for a request whose named ID has no row. Where the mark has gone,
+// the call's Keep turns it away if the ID had ended, and the shard's earliest time if it was erased.
+func (x *execution) checkBegan(r *request) (err error) {
 	if x.header.level == release.Level0 {
 		return nil
+	}
+	if r.mark, err = x.markOf(r); err != nil {
+		return err
+	}
+	if err := x.checkMark(r); err != nil || r.Began == 0 {
+		return err
 	}
 	began, time, earliest := ids.Millis(r.Began), x.shardTime(), x.overlay.meta.earliest
 	o := wire.Outcome{Status: wire.TooOld}
 	switch {
-	case began == 0:
-		return x.checkMark(r)
 	case r.Keep != 0 && began+ids.Millis(max(r.Keep, wire.LeastKeep)) < time:
 	case began < min(earliest, time-markLife):
 		o.Message = "the call began over an hour ago, and an operator has forgotten IDs of this shard since"
 	case began > time+mostAhead:
 		o = wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonClockAhead, Message: "the call began more than a minute ahead of the cluster's clocks"}
 	default:
-		return x.checkMark(r)
+		return nil
 	}
 	return declined(wire.AppendBeginAt(o.Append(nil), int64(max(time, min(earliest, time+mostAhead)))))
 }
 
+// checkMark names a time to begin at only to a call that began after the ID had gone. Any other is a repeat, and would run as a new call.
 func (x *execution) checkMark(r *request) error {
-	began := r.beganFrom(x.shardTime())
-	if began >= x.overlay.meta.earliest {
-		return nil
-	}
-	var mark wire.Value
-	if err := x.view.get(new(x.view.partition.Key(spaceNamed, r.markName())), true, &mark); err != nil || !IsMark(&mark) || began >= earliestIn(&mark) {
-		return err
-	}
+	m, began := r.mark, r.beganFrom(x.shardTime())
 	o := wire.Outcome{Status: wire.TooOld, Message: "an operator has forgotten IDs within the last hour, and this is one of them"}
-	if r.undated() {
-		// With a time to begin at, whoever passes the attempt on would make a new call of it.
+	switch ended := m.from != 0 && !m.erased; {
+	case ended && r.undated():
+		o.Message = "the ID has had an outcome, and has ended; a new call with it needs began_at_ms"
+	case began >= m.from:
+		return nil
+	case ended:
+		o.Message = "the ID has had an outcome, and has ended since this call began"
+	case r.undated():
 		o.Message += "; until that hour ends, a new call with it needs began_at_ms"
-		return declined(o.Append(nil))
+	case began >= m.from-mostAhead-1:
+		return declined(wire.AppendBeginAt(o.Append(nil), int64(max(x.shardTime(), m.from))))
 	}
-	return declined(wire.AppendBeginAt(o.Append(nil), int64(max(x.shardTime(), earliestIn(&mark)))))
+	return declined(o.Append(nil))
 }
 
-// leaveBehind moves the earliest time past every call that had an outcome at one of the shard's times, or now if that is zero.
-func (x *execution) leaveBehind(listed ids.Millis) {
-	if at := min(cmp.Or(listed, ids.Never), x.shardTime()) + mostAhead + 1; at > x.overlay.meta.earliest {
-		x.logAs(&newEarliest{at}, 0)
+// leaveBehind raises the earliest time.
+func (x *execution) leaveBehind(earliest ids.Millis) {
+	if earliest > x.overlay.meta.earliest {
+		x.logAs(&newEarliest{earliest}, 0)
 	}
 }

@@ -66,7 +66,9 @@ type request struct {
 	// ops has the guards and then the operations in the partition. all has those in its guests too.
 	ops, all          []wire.Op
 	guards, allGuards int
-	keptUntil         wire.Deadline
+	// These are set once its named ID is found to have no row, or to be due.
+	keptUntil wire.Deadline
+	mark      mark
 }
 
 // id returns the space and the bytes of a write's ID.

@@ -4,43 +4,156 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"time"
 
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
 
-// A forgotten ID leaves a mark, which turns away the calls with that name that may have begun before its erasure.
-// It is a row among the named IDs, so moves, backups and the sweep treat it as one. It has only a hash of the name, and no outcome.
+// A named ID that ends or is erased leaves a mark, which turns away the calls with that name that may have begun while it was known.
+// It is a row among the named IDs, so moves, backups, exports and the sweep treat it as one. It has only a hash of the name, and no outcome.
+//
+// A mark goes only once those calls cannot run anyway: see checkBegan.
 
-// markLife is for how long a mark outlasts the beginning of the last call that it turns away.
+// markLife is the least time for which a mark outlasts the beginning of the last call that it turns away.
 const markLife = ids.Millis(time.Hour / time.Millisecond)
 
-// markVerdict is one that no call leaves under a named ID.
+// markVerdict is one that no call leaves under a named ID. An erased ID's mark has nothing else, and an ended one's its end.
 var markVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindResolve}, &wire.Outcome{Status: wire.TooOld})
 
-// IsMark reports whether the row of a named ID with this value is the mark of a forgotten one.
-func IsMark(v *wire.Value) bool { return bytes.Equal(v.Bytes, markVerdict) }
+// IsMark reports whether the row of a named ID with this value is a mark.
+func IsMark(v *wire.Value) bool { return markIn(v) != mark{} }
 
 func (r *Row) isMark() bool { return r.Kind == NamedIDRow && IsMark(&r.Value) }
 
-func (r *request) markName() []byte {
-	return new(sha256.Sum256(append(wire.AppendBytes([]byte("forgotten ID"), r.Partition), r.Name...)))[:]
+// mark is the content of such a row. The zero value turns nothing away.
+type mark struct {
+	// from is when a call must have begun to pass.
+	from ids.Millis
+	// until is the row's deadline, or ids.Never.
+	until ids.Millis
+	// erased says that the ID did not reach its end. Its own call may then have begun ahead of the clocks, and so from is.
+	erased bool
 }
 
-func (r *request) mark(earliest ids.Millis) *namedID {
-	return &namedID{r.Partition, r.markName(), wire.Value{Kind: wire.Bytes, Bytes: markVerdict, Deadline: wire.Deadline(earliest + markLife)}}
-}
+func erasure(from ids.Millis) mark { return mark{from, from + markLife, true} }
 
-// earliestIn returns the time from which a call must have begun to pass a mark.
-func earliestIn(mark *wire.Value) ids.Millis { return ids.Millis(mark.Deadline) - markLife }
-
-func (r *request) undated() bool { return r.Undated || r.Began == 0 }
-
-// beganFrom returns the earliest time at which the call may have begun, as far as marks can matter.
-func (r *request) beganFrom(shardTime ids.Millis) ids.Millis {
-	if r.undated() {
-		return min(cmp.Or(ids.Millis(r.Began), shardTime), shardTime) - markLife
+func markIn(v *wire.Value) mark {
+	rest, is := bytes.CutPrefix(v.Bytes, markVerdict)
+	if !is {
+		return mark{}
+	} else if len(rest) == 0 {
+		return erasure(ids.Millis(v.Deadline) - markLife)
 	}
-	return ids.Millis(r.Began)
+	d := wire.NewDecoder(rest)
+	if end := decodeMillis(&d); d.Err() == nil && !d.More() {
+		return mark{from: end, until: cmp.Or(ids.Millis(v.Deadline), ids.Never)}
+	}
+	return mark{}
+}
+
+func (m mark) value() wire.Value {
+	v := wire.Value{Kind: wire.Bytes, Bytes: bytes.Clone(markVerdict)}
+	if !m.erased {
+		v.Bytes = appendUvarints(v.Bytes, uint64(m.from))
+	}
+	if m.until != ids.Never {
+		v.Deadline = wire.Deadline(m.until)
+	}
+	return v
+}
+
+// join returns the mark that turns away the calls of both.
+func (m mark) join(other mark) mark {
+	if other.from > m.from {
+		m, other = other, m
+	}
+	if !m.erased {
+		m.until = max(m.until, other.until)
+	}
+	return m
+}
+
+// earliestIn returns the least that meta.earliest must be in a shard that has this mark.
+func earliestIn(v *wire.Value) ids.Millis {
+	if m := markIn(v); m.erased {
+		return m.from
+	}
+	return 0
+}
+
+// EarliestCallRow returns the mark of no ID. It takes a shard's earliest call to whichever shard adopts it.
+func EarliestCallRow(partition []byte, earliest ids.Millis) *Row {
+	return &Row{NamedIDRow, partition, markName(nil), erasure(earliest).value()}
+}
+
+// markName leaves out the partition, so that a mark holds after an import under another name.
+func markName(name []byte) []byte {
+	return new(sha256.Sum256(append([]byte("the mark of an ID"), name...)))[:]
+}
+
+// level1MarkName is where heads of level 1 leave and seek a mark.
+func level1MarkName(partition, name []byte) []byte {
+	return new(sha256.Sum256(append(wire.AppendBytes([]byte("forgotten ID"), partition), name...)))[:]
+}
+
+// markNames returns the rows that may turn the request away.
+func (r *request) markNames(m *meta) [][]byte {
+	if m.earliest != 0 && r.beganFrom(m.time) < m.earliest {
+		return [][]byte{markName(r.Name), level1MarkName(r.Partition, r.Name)}
+	}
+	return [][]byte{markName(r.Name)}
+}
+
+func (x *execution) markOf(r *request) (m mark, _ error) {
+	for _, name := range r.markNames(&x.overlay.meta) {
+		var row wire.Value
+		if err := x.view.get(new(x.view.partition.Key(spaceNamed, name)), true, &row); err != nil {
+			return m, err
+		}
+		m = m.join(markIn(&row))
+	}
+	return m, nil
+}
+
+// fenceID must go with every erasure of a named ID's row. It reads no row, and deletes none.
+//
+// listed is a time of the shard at which the ID had its outcome, or zero for the present. With one,
+// any number of entries leave the shard's time as it is, which each must otherwise raise by a millisecond.
+func (x *execution) fenceID(partition, name []byte, listed ids.Millis) {
+	passed := min(cmp.Or(listed, ids.Never), max(x.header.time, ids.Millis(wire.MinDeadline))) + 1
+	x.leaveBehind(max(passed, x.shardTime()) + mostAhead)
+	row := markName(name)
+	if x.header.level < release.Level2 {
+		row = level1MarkName(partition, name)
+	}
+	x.log(&namedID{partition, row, erasure(x.overlay.meta.earliest).value()})
+}
+
+// fenceEnd adds to the mark that the request's ID has, so that it holds from the ID's end until a time.
+func (x *execution) fenceEnd(r *request, end wire.Deadline, until ids.Millis) {
+	if m := r.mark.join(mark{from: ids.Millis(end), until: until}); m != r.mark && x.header.level >= release.Level2 {
+		x.log(&namedID{r.Partition, markName(r.Name), m.value()})
+	}
+}
+
+// adoptMark joins another cluster's mark with the row that has its name.
+func (x *execution) adoptMark(r *request, row *wire.Value) error {
+	if err := x.header.level.Allows("importing the marks of ended or forgotten IDs", release.Level2); err != nil {
+		return err
+	}
+	earliest := earliestIn(r.Verdict)
+	if earliest > x.shardTime()+2*mostAhead {
+		return errors.New("it was forgotten at a time that is over a minute ahead of this cluster's clocks")
+	}
+	if err := x.checkWritable(r); err != nil {
+		return err
+	}
+	x.leaveBehind(earliest)
+	if m := markIn(row).join(markIn(r.Verdict)); m != markIn(row) {
+		x.log(&namedID{r.Partition, r.Name, m.value()})
+	}
+	return nil
 }

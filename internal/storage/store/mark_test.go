@@ -1,11 +1,15 @@
 package store
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -41,6 +45,104 @@ func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) {
 	r.wait(3 * time.Minute)
 	r.sweepAll()
 	gets(wire.TooOld, "an attempt that outlasts the mark", first)
-	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: (&request{Request: *first}).markName()})
+	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: markName(first.Name)})
 	gets(wire.Applied, "a new call with no time", attempt("order", 0, false))
+}
+
+func namedAt(r *replica, keep time.Duration) *wire.Request {
+	request := commitAt(r.clock.Wall, 1, add("gold", 1))
+	request.Name, request.Keep, request.Began = []byte("order"), keep.Milliseconds(), r.clock.Wall.UnixMilli()
+	return request
+}
+
+func (r *replica) payAndForget(request *wire.Request, between func()) {
+	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, request, new(r.outcome(request)))}
+	between()
+	r.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: request.Partition, Name: request.Name, Verdict: &verdict})
+}
+
+func TestADelayedRepeatIsNotToldToBeginAgain(t *testing.T) {
+	for _, keep := range []time.Duration{0, 10 * time.Second, 24 * time.Hour} {
+		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+		var repeat *wire.Request
+		if keep == 0 {
+			r.payAndForget(namedAt(r, 0), func() { repeat = namedAt(r, 0); r.wait(time.Second) })
+		} else {
+			r.outcome(namedAt(r, keep))
+			r.wait(keep * 7 / 10)
+			repeat = namedAt(r, keep)
+			r.wait(keep / 2)
+			r.sweepAll()
+		}
+		reply := r.beside(repeat)
+		if status, _ := wire.Peek(reply); status != wire.TooOld || wire.BeginAt(reply) != 0 {
+			t.Errorf("the repeat of an ID that is kept for %v got %q", keep, reply)
+		}
+	}
+}
+
+func TestAnUndatedRetryNeverOutlivesItsID(t *testing.T) {
+	retry := func(t testing.TB, keep time.Duration) wire.Status {
+		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+		request := namedAt(r, keep)
+		if request.Undated = true; keep == 0 {
+			r.payAndForget(request, func() {})
+		} else {
+			r.outcome(request)
+		}
+		r.wait(1000 * time.Hour)
+		r.sweepAll()
+		request.Began = r.clock.Wall.UnixMilli()
+		return wire.Status(r.beside(request)[0])
+	}
+	if status := retry(t, time.Second); status != wire.TooOld {
+		t.Errorf("after the end of its ID, it got the status %d", status)
+	}
+	t.Run("forgotten", func(t *testing.T) {
+		var err error
+		if status := retry(t, 0); status != wire.TooOld {
+			err = fmt.Errorf("it got the status %d", status)
+		}
+		knownbug.Shows(t, "a retry without began_at_ms runs again an hour after forget-ids", err)
+	})
+}
+
+func TestLevel1LeavesTheMarksThatRelease060Reads(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	r.clock.Level = release.Level1
+	first, kept := namedAt(r, 0), namedAt(r, 2*time.Hour)
+	r.payAndForget(first, func() {})
+	kept.Name = []byte("kept")
+	r.outcome(kept)
+	check(t, eachRow(encodeCapture(t, r.Capture()), func(row *Row) {
+		if row.isMark() && (!bytes.Equal(row.Name, level1MarkName(first.Partition, first.Name)) || !bytes.Equal(row.Value.Bytes, markVerdict)) {
+			t.Errorf("level 1 has the mark %+v", row)
+		}
+	}))
+	r.clock.Level = release.Level2
+	if o := r.outcome(first); o.Status != wire.TooOld {
+		t.Errorf("after the upgrade a late attempt got %+v", o)
+	}
+}
+
+func TestAnIDIsNotEditedBeforeTheReplicaHasTheLevel(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	r.clock.Level, r.env.level = release.Level0, func() release.Level { return release.Level1 }
+	request := namedAt(r, 0)
+	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, request, new(r.outcome(request)))}
+	if o := r.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: request.Partition, Name: request.Name, Verdict: &verdict}); o.Status != wire.Retryable {
+		t.Errorf("got %+v", o)
+	}
+}
+
+func TestAVerdictThatIsCutShortIsNotAdopted(t *testing.T) {
+	request := commitAt(startClock.Wall, 1, add("gold", 1))
+	for _, o := range []wire.Outcome{{Status: wire.Applied, Version: 1 << 40, Counters: []int64{1000, 5}}, {Status: wire.Refused, Reason: wire.ReasonCancelled}} {
+		whole := appendVerdict(nil, request, &o)
+		for size := range len(whole) + 1 {
+			if err := CheckVerdict(request.Partition, []byte("order"), wire.Value{Kind: wire.Bytes, Bytes: whole[:size]}); (err == nil) != (size == len(whole)) {
+				t.Errorf("%d of %d bytes give %v", size, len(whole), err)
+			}
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
@@ -46,7 +47,7 @@ func (n *namedID) apply(r *entryReader) {
 
 // CheckVerdict returns an error unless a named ID can have it.
 func CheckVerdict(partition, name []byte, verdict wire.Value) error {
-	if n := (namedID{partition, name, verdict}); verdict.Kind == wire.Missing || !n.valid() {
+	if n := (namedID{partition, name, verdict}); verdict.Kind == wire.Missing || !n.valid() || !isWhole(&verdict) {
 		return errors.New("the ID or its outcome is not one that a cluster has exported")
 	}
 	return nil
@@ -62,14 +63,39 @@ func (x *execution) keptUntil(r *request) (wire.Deadline, error) {
 	return max(now, wire.Deadline(r.Began)) + wire.Deadline(max(r.Keep, wire.LeastKeep)), err
 }
 
-// editID is given the verdict that the ID has, or nil. A repeated call changes nothing, even if the ID has been used anew.
-func (x *execution) editID(r *request, stored []byte) error {
-	if err := CheckVerdict(r.Partition, r.Name, *r.Verdict); err != nil {
+// keepID gives the ID that has just been recorded its end. The row does not tell for how
+// long its attempts may come after that. So a mark that must outlast markLife is left at once.
+func (x *execution) keepID(r *request, verdict []byte) {
+	x.log(&namedID{r.Partition, r.Name, wire.Value{Kind: wire.Bytes, Bytes: verdict, Deadline: r.keptUntil}})
+	switch keep := ids.Millis(r.Keep); {
+	case r.undated():
+		x.fenceEnd(r, r.keptUntil, ids.Never)
+	case keep > markLife:
+		x.fenceEnd(r, r.keptUntil, ids.Millis(r.keptUntil)+keep)
+	}
+}
+
+// editID adopts or forgets an ID. A repeated call changes nothing, even if the ID has been used anew.
+func (x *execution) editID(r *request) error {
+	// A node may know of a level before this replica writes at it.
+	if x.header.level == release.Level0 {
+		return errBusy
+	}
+	adopts := r.Kind == wire.KindAdoptID
+	if err := CheckVerdict(r.Partition, r.Name, *r.Verdict); err != nil && adopts {
 		return err
 	}
-	outcome, same := wire.Outcome{Status: wire.Applied}, bytes.Equal(stored, r.Verdict.Bytes)
-	switch adopts, barred := r.Kind == wire.KindAdoptID, x.checkWritable(r); {
-	case stored != nil && !same:
+	var row wire.Value
+	if err := x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), true, &row); err != nil {
+		return err
+	}
+	outcome, same := wire.Outcome{Status: wire.Applied}, row.Bytes != nil && bytes.Equal(row.Bytes, r.Verdict.Bytes)
+	switch barred := x.checkWritable(r); {
+	case adopts && IsMark(r.Verdict) && (row.Bytes == nil || IsMark(&row)):
+		if err := x.adoptMark(r, &row); err != nil {
+			return err
+		}
+	case row.Bytes != nil && !same:
 		outcome = wire.Outcome{Status: wire.Conflict, Reason: wire.ReasonIDReused}
 	case adopts == same:
 	case barred != nil:
@@ -77,20 +103,27 @@ func (x *execution) editID(r *request, stored []byte) error {
 	case adopts:
 		x.log(&namedID{r.Partition, r.Name, *r.Verdict})
 	default:
-		x.leaveBehind(ids.Millis(r.Began))
-		x.log(r.mark(x.overlay.meta.earliest))
+		x.fenceID(r.Partition, r.Name, ids.Millis(r.Began))
 		x.log(&namedID{partition: r.Partition, name: r.Name})
 	}
 	x.reply = outcome.Append(x.reply[:0])
 	return nil
 }
 
-// expireID logs the end of the request's ID if that is due.
+// expireID logs the end of the request's ID, or of a mark, if that is due. The sweep calls it, and so does each call with the ID.
 func (x *execution) expireID(r *request) error {
-	var verdict wire.Value
-	err := x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), false, &verdict)
-	if err == nil && verdict.Deadline.Before(x.view.due) {
-		x.log(&namedID{partition: r.Partition, name: r.Name})
+	var row wire.Value
+	err := x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), true, &row)
+	if err != nil || !row.Deadline.Before(x.view.due) {
+		return err
 	}
-	return err
+	// No call leaves a named ID too old, so such a row stands for none.
+	if wire.Status(outcomeIn(row.Bytes)[0]) != wire.TooOld {
+		if r.mark, err = x.markOf(r); err != nil {
+			return err
+		}
+		x.fenceEnd(r, row.Deadline, ids.Millis(row.Deadline)+markLife)
+	}
+	x.log(&namedID{partition: r.Partition, name: r.Name})
+	return nil
 }

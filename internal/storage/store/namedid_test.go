@@ -73,9 +73,14 @@ func TestNoAttemptOfACallAppliesAfterItsIDHasEnded(t *testing.T) {
 			t.Fatalf("with a skew of %v a slow head answered %+v", skew, o)
 		}
 		r.clock.Lag = 0
-		again := *attempt
-		if again.Began = wire.BeginAt(r.beside(attempt)); again.Began == 0 || r.outcome(&again).Status != wire.Applied {
-			t.Fatalf("with a skew of %v, once all clocks have gone back, the attempt has run or a new call cannot", skew)
+		if wire.BeginAt(r.beside(attempt)) != 0 {
+			t.Fatalf("with a skew of %v the attempt is told to begin again", skew)
+		}
+		again, other := *attempt, *attempt
+		other.Name, other.Began = []byte("other"), r.clock.Wall.UnixMilli()
+		other.Began = wire.BeginAt(r.beside(&other))
+		if again.Began = other.Began; other.Began == 0 || r.outcome(&other).Status != wire.Applied || r.outcome(&again).Status != wire.Applied {
+			t.Fatalf("with a skew of %v, once all clocks have gone back, a new call cannot run", skew)
 		}
 		attempt.Name, attempt.Began = []byte("next"), attempt.Began+time.Hour.Milliseconds()
 		if o = r.outcome(attempt); o.Reason != wire.ReasonClockAhead {
@@ -104,7 +109,8 @@ func TestNoAttemptOfACallAppliesAfterItsIDIsForgotten(t *testing.T) {
 			if status, _ := wire.Peek(reply); status != wire.TooOld {
 				t.Fatalf("with a skew of %v, a late attempt of use %d got the status %d", skew, use, status)
 			}
-			attempt.Began = wire.BeginAt(reply)
+			attempt.Began = int64(r.Outline().Time)
+			attempt.Began = wire.BeginAt(r.beside(attempt))
 		}
 	}
 }
@@ -150,7 +156,7 @@ func TestARefusalOutlastsTheEndOfAnEarlierUseOfItsID(t *testing.T) {
 	r.outcome(first)
 	r.wait(time.Minute)
 	r.sweepAll()
-	r.outcome(&wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name})
+	r.outcome(&wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name, Began: r.clock.Wall.UnixMilli()})
 	r.flush()
 	r.reopen()
 	if o := r.outcome(first); o.Reason != wire.ReasonCancelled {

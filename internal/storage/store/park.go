@@ -111,8 +111,10 @@ func (f *fetch) readAgain(row *fetchedRow) {
 
 func (v *view) wantID(r *request) {
 	space, id := r.id()
-	if m := &v.shard.overlay.meta; space == spaceNamed && m.earliest != 0 && r.beganFrom(m.time) < m.earliest && !v.call.isInternal() && !r.Kind.EditsID() {
-		v.want(space, r.markName(), true)
+	if m := &v.shard.overlay.meta; space == spaceNamed && !r.Kind.EditsID() {
+		for _, name := range r.markNames(m) {
+			v.want(space, name, true)
+		}
 	}
 	if _, err := v.verdict(space, id); !errors.Is(err, errCold) {
 		return

@@ -128,6 +128,16 @@ func fingerprintLength(verdict []byte) int {
 
 func wellFormed(verdict []byte) bool { return len(verdict) > outcomeAt(verdict)+1 }
 
+// isWhole reports whether a verdict that is wellFormed is a mark, or has an outcome that a client can read to its end.
+func isWhole(verdict *wire.Value) bool {
+	var o wire.Outcome
+	d := wire.NewDecoder(outcomeIn(verdict.Bytes))
+	for o.Decode(&d); o.Status == wire.Applied && d.More(); {
+		new(wire.Value).Decode(&d)
+	}
+	return IsMark(verdict) || d.Err() == nil && !d.More() && (o.Status == wire.Applied || o.Status == wire.Refused)
+}
+
 func outcomeIn(verdict []byte) []byte { return verdict[outcomeAt(verdict):] }
 
 // answers reports whether a verdict is that of the request's body.

@@ -29,12 +29,18 @@ func (x *execution) run(r *request) error {
 	if expiring && at < x.overlay.meta.horizon.Edge {
 		return errTooOld
 	}
+	if r.Kind.EditsID() {
+		return x.editID(r)
+	}
+	if !expiring {
+		if err := x.expireID(r); err != nil {
+			return err
+		}
+	}
 	verdict, err := x.view.verdict(space, id)
 	switch {
 	case err != nil:
 		return err
-	case r.Kind.EditsID():
-		return x.editID(r, verdict)
 	case verdict != nil:
 		return x.replay(r, verdict)
 	case r.Kind == wire.KindPeek:
@@ -141,7 +147,7 @@ func (x *execution) record(r *request, result *txn.Result) {
 	x.payload = x.header.appendCommit(x.payload, &id, result, version)
 	x.takeIn(version)
 	if r.keptUntil != 0 {
-		x.log(&namedID{r.Partition, name, wire.Value{Kind: wire.Bytes, Bytes: id.Verdict, Deadline: r.keptUntil}})
+		x.keepID(r, id.Verdict)
 	}
 	x.reply = append(x.reply[:0], outcomeIn(x.reply)...)
 	x.names += len(r.Partition) * len(result.Writes)
