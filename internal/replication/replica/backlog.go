@@ -14,7 +14,7 @@ import (
 // Heads' windows bound what a node is sent, but each may be passed by an entry of any size, and other
 // nodes choose their own. So a node whose disk falls behind stops taking entries:
 //
-//   - While the log is crowded, a head proposes none, a joiner fetches none, and a follower takes none.
+//   - While the log is crowded, a head proposes none, a joiner fetches and logs none, and a follower takes none.
 //   - While the followers' backlog is full, each takes no more than its shares.
 //
 // Both wait only for the node's own disk, so no two nodes can wait for each other. An entry that is
@@ -30,9 +30,23 @@ const (
 	leastInBacklog = 4
 	// placeLapses is how long room is left for a follower that has asked again and got nothing, or is gone.
 	placeLapses = time.Second
+	// crowdedPause is the time between two looks at a crowded log, which does not announce its room.
+	crowdedPause = 20 * time.Millisecond
 )
 
 func (s *Set) logCrowded() bool { return s.LogCrowded != nil && s.LogCrowded() }
+
+// whenLogHasRoom runs task in a step in which the log is not crowded. What was true before that step, such as when
+// a fetch began, says nothing: all the node's replicas may have seen the same room.
+func (r *replica) whenLogHasRoom(task func()) {
+	r.inbox.do(func() {
+		if r.set.logCrowded() {
+			r.set.Scheduler.After(crowdedPause, func() { r.whenLogHasRoom(task) })
+		} else {
+			task()
+		}
+	})
+}
 
 // window is how many bytes of entries a head may have under way.
 func (s *Set) window() int {

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/wal"
 )
 
@@ -51,6 +54,42 @@ func TestNoEntryGoesToACrowdedLog(t *testing.T) {
 	b.Tick()
 	c.expectCount(second, 2, false)
 	c.expect(third, wire.Applied)
+}
+
+// crowdingCopier gives a joiner the log of source, and crowds the joiner's own while the first batch is on its way.
+type crowdingCopier struct {
+	Copier
+	source *testNode
+	crowd  func()
+}
+
+func (c crowdingCopier) Entries(ctx context.Context, from cluster.Peer, shard cluster.ShardID, span cluster.Span) (bulk.Batch, error) {
+	if from != c.source.Self {
+		return c.Copier.Entries(ctx, from, shard, span)
+	}
+	defer c.crowd()
+	return c.source.Copier.Entries(ctx, from, shard, span)
+}
+
+func TestFetchedEntriesWaitForALogThatHasBecomeCrowded(t *testing.T) {
+	r := newRig(t)
+	a, b := r.start("a"), r.start("b")
+	b.Copier = crowdingCopier{b.Copier, a, sync.OnceFunc(func() { b.logCrowded.Store(true) })}
+	var refusals atomic.Int64
+	b.LogCrowded = func() bool { return b.logCrowded.Load() && refusals.Add(1) > 0 }
+	r.open(1, a.as(cluster.Full))
+	c := a.connect()
+	c.expectCount(c.call(increment("first")), 1, false)
+	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner))
+	r.until("the batch has waited for a while", func() bool {
+		var held []cluster.Span
+		if b.inside(func(r *replica) { _, held = r.log.Held() }); len(held) > 0 && held[0].First == 1 {
+			t.Fatal("the batch has gone to a crowded log")
+		}
+		return refusals.Load() > 10
+	})
+	b.logCrowded.Store(false)
+	r.until("the joiner has caught up", func() bool { return b.report.Load().CaughtUp })
 }
 
 func TestTheWindowsFitTheLogAtAnyMemory(t *testing.T) {

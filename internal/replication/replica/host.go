@@ -74,12 +74,14 @@ func (h host) Erase() { h.erase = true }
 // finish runs event in the replica's next step, unless the copy that asked for
 // the work has been erased by then: its successor counts its jobs afresh.
 func (r *replica) finish(asker *chain.Replica, event func()) {
-	r.withChain(func(c *chain.Replica) {
-		if c == asker {
+	r.inbox.do(func() {
+		if r.isCopy(asker) {
 			event()
 		}
 	})
 }
+
+func (r *replica) isCopy(c *chain.Replica) bool { return r.chain == c && !r.erase }
 
 func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 	if source == h.set.Self {
@@ -99,13 +101,13 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 		entries, err := h.fetchEntries(source, span)
 		size := sizeOf(entries)
 		lease.Set(size)
-		h.finish(asker, func() {
-			if onCredit {
-				h.catchUp.fetchCredit -= size
+		h.whenLogHasRoom(func() {
+			if h.isCopy(asker) {
+				if onCredit {
+					h.catchUp.fetchCredit -= size
+				}
+				asker.Fetched(job, entries, err)
 			}
-			asker.Fetched(job, entries, err)
-		})
-		h.inbox.do(func() {
 			h.set.Scheduler.Go(func() {
 				h.set.Log.Await(chain.Ticket(h.lastTicket.Load()))
 				lease.Release()
