@@ -62,6 +62,9 @@ type entry struct {
 	Blurs    []blur    `json:"blurs,omitempty"`
 	Sections []section `json:"sections,omitempty"`
 	Places   []place   `json:"places"`
+	// Servers has the cluster's addresses. Heirs are the standbys that have been promoted, after which no record follows.
+	Servers []string `json:"servers,omitempty"`
+	Heirs   []site   `json:"heirs,omitempty"`
 
 	hash uint64
 }
@@ -74,6 +77,14 @@ type blur struct {
 }
 
 func (b blur) spoils(before int64) bool { return b.From < before && before < b.Until }
+
+// latest is the time of the range that is furthest ahead.
+func (e *entry) latest() (time int64) {
+	for _, p := range e.Places {
+		time = max(time, p.Time)
+	}
+	return time
+}
 
 // isBlurring reports whether a blur has no end yet.
 func (e *entry) isBlurring() bool {
@@ -182,7 +193,45 @@ func (a *Archive) add(ctx context.Context, e *entry) error {
 	encoded, _ := json.Marshal(e) // it holds only numbers and names
 	file := entryPacker.EncodeAll(encoded, nil)
 	e.hash = xxh3.Hash(file)
-	return a.create(ctx, entryFile(e.Number), file)
+	err := a.create(ctx, entryFile(e.Number), file)
+	if errors.As(err, new(notEmptyError)) {
+		return errEntryTaken
+	}
+	return err
+}
+
+var errEntryTaken = errors.New("another command is writing to the archive")
+
+// lastEntry returns the one that the next must follow. In place of one that is lost it returns one without places, which ends the run.
+func (a *Archive) lastEntry(ctx context.Context) (*entry, error) {
+	// A backup is begun after the entry with its number, so it is listed first.
+	bases, err := a.numbersIn(ctx, basesFolder)
+	if err != nil {
+		return nil, err
+	}
+	number, err := a.lastNumber(ctx)
+	if err != nil {
+		return nil, err
+	}
+	last, lost := &entry{hash: xxh3.HashString(a.ID)}, uint64(0)
+	if n := len(bases); n > 0 && bases[n-1] > number {
+		lost = bases[n-1]
+	}
+	for ; number > 0; number-- {
+		e, err := a.entry(ctx, number)
+		if err == nil {
+			last = e
+			break
+		} else if !errors.As(err, new(lostEntry)) {
+			return nil, err
+		} else if lost = max(lost, number); errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	if lost > 0 {
+		return &entry{Number: lost, Run: lost, Servers: last.Servers, Heirs: last.Heirs}, nil
+	}
+	return last, nil
 }
 
 // lostEntry says that an entry is damaged or missing.

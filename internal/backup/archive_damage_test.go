@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -41,6 +42,32 @@ func TestAnArchiveThatLosesItsFullBackupTakesAnother(t *testing.T) {
 	archiver.Signal(syscall.SIGINT)
 	archiver.Signal(syscall.SIGCONT)
 	archiver.endsWith("no finished full backup")
+}
+
+func TestAnArchiveThatCannotBeRestoredSaysSoAndHeals(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	removeLast := func(pattern string) {
+		files := must(filepath.Glob(filepath.Join(dir, pattern)))
+		check(t, os.Remove(files[len(files)-1]))
+	}
+	for _, c := range []struct {
+		says string
+		harm func()
+	}{
+		{"is missing, or cut short", func() { removeLast("changes/*/*.zst") }},
+		{"is missing, or cut short", func() { removeLast("full/*/*.zst") }},
+		{"lacks 1 large values", func() { backup.OmitValue(t, dir, "realm", "save") }},
+		{"is lost or damaged", func() { check(t, os.RemoveAll(filepath.Join(dir, "index"))) }},
+	} {
+		old.tick()
+		archiver.stop()
+		c.harm()
+		old.refuses("", "restore", "--check-only", dir)
+		archiver = old.archiveTo(dir)
+		archiver.awaitNote(c.says)
+		old.run("restore", "--check-only", dir)
+	}
 }
 
 func TestAStandbyDoesNotFollowAnotherArchiveInTheSamePlace(t *testing.T) {
@@ -112,6 +139,7 @@ func TestAStandbyCanBeOpenedWithoutChangesThatAreLost(t *testing.T) {
 	archiver.stop()
 	files := must(filepath.Glob(filepath.Join(dir, "changes", "*", "*")))
 	check(t, os.Remove(files[len(files)-1]))
+	old.KillAll()
 	s.refuses("--without-archive` for the state as of", "promote", dir)
 	if s.run("promote", "--without-archive"); s.ticks() != kept {
 		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)

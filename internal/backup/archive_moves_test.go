@@ -42,6 +42,7 @@ func TestAnArchiveFollowsRangesThatMove(t *testing.T) {
 	old.awaitMetric("archive", at)
 	archiver.stop()
 
+	old.run("freeze")
 	standby.run("promote", dir)
 	// A shard to which a range comes back has its earlier expiring IDs twice.
 	standby.restoresTo(slices.Compact(old.records()))

@@ -248,6 +248,9 @@ func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {
 	s.refuses("is not an archive", "restore", old.backup(), "--at", stamp(beforeAt))
 	s.run("restore", "--check-only", dir, "--at", stamp(beforeAt))
 	follower.awaitNote("which a standby cannot cross")
+	old.run("freeze")
+	standby.refuses("the archive has a gap", "promote", dir)
+	old.KillAll()
 	standby.spawn("promote", dir).succeeds("goes on after a gap")
 	if s.run("restore", dir); s.ticks() != last || standby.ticks() != before {
 		t.Errorf("the restore has %d ticks of %d, and the standby %d of %d", s.ticks(), last, standby.ticks(), before)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -15,23 +14,19 @@ import (
 	"example.com/catena/internal/base/sleep"
 )
 
-const (
-	// pruneEvery is how often an archive with a limit is pruned, beside after each full backup.
-	pruneEvery = 10 * time.Minute
-	// checkBaseEvery is how long the loss of the newest full backup can go unnoticed.
-	checkBaseEvery = 10 * time.Second
-)
+// pruneEvery is how often an archive with a limit is pruned, beside after each full backup.
+const pruneEvery = 10 * time.Minute
 
 // tendBases takes the full backups of a run, and prunes, until ctx ends.
 func (f *follower) tendBases(ctx context.Context, run uint64) {
 	var (
 		known bool
 		// newest is the time of the run's last backup, or zero.
-		newest          int64
-		pruned, checked time.Time
+		newest int64
+		pruned time.Time
 	)
 	adopt := func(b base) {
-		if b.manifest == nil || b.number < run {
+		if b.manifest == nil || b.number < run || b.number <= f.spoiled.Load() {
 			newest, b.number = 0, 0
 		} else {
 			newest = int64(b.manifest.shardTime())
@@ -39,12 +34,8 @@ func (f *follower) tendBases(ctx context.Context, run uint64) {
 		f.base.Store(b.number)
 	}
 	tend := func() error {
-		if newest > 0 && time.Since(checked) >= checkBaseEvery {
-			checked = time.Now()
-			if err := f.checkBase(ctx); err != nil {
-				return err
-			}
-			known = known && f.base.Load() > 0
+		if f.base.Load() <= f.spoiled.Load() {
+			adopt(base{})
 		}
 		if !known {
 			b, err := f.baseBefore(ctx, changes.Now)
@@ -78,27 +69,6 @@ func (f *follower) tendBases(ctx context.Context, run uint64) {
 	}
 }
 
-// checkBase forgets the run's newest backup if that has been deleted, as by a store's rule for old objects.
-func (f *follower) checkBase(ctx context.Context) error {
-	number := f.base.Load()
-	if number == 0 {
-		return nil
-	}
-	err := retry(ctx, f.patience, func() error {
-		file, err := f.baseOptions(number).Target.Open(ctx, manifestFile)
-		if err != nil {
-			return err
-		}
-		return file.Close()
-	})
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	f.base.Store(0)
-	fmt.Fprintf(f.Progress, "the archive's newest full backup is gone: %v\n", err)
-	return nil
-}
-
 // takeBase carries on with the run's unfinished backup, if there is one.
 func (f *follower) takeBase(ctx context.Context, last *entry) (base, error) {
 	number := last.Number
@@ -106,7 +76,7 @@ func (f *follower) takeBase(ctx context.Context, last *entry) (base, error) {
 	if err != nil {
 		return base{}, err
 	}
-	if n := len(numbers); n > 0 && numbers[n-1] >= last.Run {
+	if n := len(numbers); n > 0 && numbers[n-1] >= last.Run && numbers[n-1] > f.spoiled.Load() {
 		names, err := f.baseOptions(numbers[n-1]).list(ctx)
 		if err != nil {
 			return base{}, err

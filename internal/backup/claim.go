@@ -70,13 +70,19 @@ func claimTarget(ctx context.Context, o Options, id cluster.ID) (*claim, error) 
 	}
 	if !begun {
 		c.draft = &draft{Cluster: id, Owner: c.owner, Saved: time.Now()}
-		return c, c.create(ctx, claimFile, c.draft.encode())
+		if err := c.create(ctx, claimFile, c.draft.encode()); err != nil {
+			return nil, err
+		}
+		return c, c.checkExclusive(ctx, claimFile)
 	}
 	if c.draft, err = c.awaitSilence(ctx, id); err != nil {
 		return nil, err
 	}
 	c.draft.Owner, c.left = c.owner, c.draft.Saved
-	return c, retry(ctx, o.Patience, func() error { return o.Target.Put(ctx, claimFile, c.draft.encode()) })
+	if err := retry(ctx, o.Patience, func() error { return o.Target.Put(ctx, claimFile, c.draft.encode()) }); err != nil {
+		return nil, err
+	}
+	return c, c.checkExclusive(ctx, claimFile)
 }
 
 func (c *claim) awaitSilence(ctx context.Context, id cluster.ID) (*draft, error) {

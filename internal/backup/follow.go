@@ -12,8 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
+	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/owned"
@@ -46,8 +45,9 @@ type follower struct {
 	// last is the newest entry, which is never changed. current says that no place was behind or stuck in it.
 	last    atomic.Pointer[entry]
 	current atomic.Bool
-	// base is the number of the run's newest finished backup, or zero.
-	base atomic.Uint64
+	// base is the number of the run's newest finished backup, or zero. spoiled is the last that has failed an audit.
+	base, spoiled atomic.Uint64
+	auditor       auditor
 }
 
 // gapError says that the feed no longer has what the archive needs next.
@@ -76,10 +76,10 @@ func (c *Cluster) Follow(ctx context.Context, o Options, r Retention) (through s
 		err = f.finish(context.WithoutCancel(ctx))
 	}
 	if err == nil {
-		err = f.checkBase(context.WithoutCancel(ctx))
+		err = f.auditLast(context.WithoutCancel(ctx))
 	}
 	if err == nil && f.base.Load() == 0 {
-		err = errors.New("the archive has no finished full backup since its start or its last gap; run the same command again")
+		err = errors.New("the archive has no finished full backup since its start, its last gap or a loss; run the same command again")
 	}
 	return lastInstant(f.last.Load().Through), err
 }
@@ -99,18 +99,17 @@ func (f *follower) open(ctx context.Context, o Options) (err error) {
 	if f.archiveInfo.Cluster != f.Cluster.ID {
 		return fmt.Errorf("%v is the archive of cluster %s; this one needs a target of its own", o.Target, f.archiveInfo.Cluster)
 	}
-	last := &entry{hash: xxh3.HashString(f.archiveInfo.ID)}
-	number, err := f.lastNumber(ctx)
-	if err == nil && number > 0 {
-		last, err = f.entry(ctx, number)
+	if err := f.checkExclusive(ctx, archiveFile); err != nil {
+		return err
 	}
-	if errors.As(err, new(lostEntry)) {
-		// A standby may have read it, so its number is not used again.
-		fmt.Fprintf(o.Progress, "the archive has a gap until its next full backup, because %v\n", err)
-		last, err = &entry{Number: number}, nil
+	last, err := f.lastEntry(ctx)
+	if err != nil {
+		return err
+	} else if last.Number > 0 && len(last.Places) == 0 {
+		fmt.Fprintf(o.Progress, "the archive has a gap until its next full backup, because %s is lost or damaged\n", target.Path(o.Target, entryFile(last.Number)))
 	}
 	f.last.Store(last)
-	return err
+	return f.checkOpen(last)
 }
 
 func (f *follower) newArchive(ctx context.Context, o Options) (*Archive, error) {
@@ -159,6 +158,7 @@ func (f *follower) followRun(ctx context.Context, next *entry) error {
 	defer stop()
 	run := next.Run
 	tender.Go(func() { f.tendBases(tending, run) })
+	tender.Go(func() { f.keepAuditing(tending) })
 	// An entry that is cut off might still be stored, so an interruption lets the wave end.
 	waves, cancel := withGrace(ctx, f.patience)
 	defer cancel()
@@ -187,8 +187,20 @@ func (f *follower) finish(ctx context.Context) error {
 			return fmt.Errorf("the archive lacks what came after %s: %w", lastInstant(f.last.Load().Through), err)
 		}
 		if goal == 0 && f.current.Load() {
-			goal = slices.MaxFunc(next.Places, func(a, b place) int { return cmp.Compare(a.Time, b.Time) }).Time + 1
+			goal = next.latest() + 1
 		}
 	}
 	return nil
+}
+
+// auditLast does not let a long index keep the command from ending.
+func (f *follower) auditLast(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, f.patience)
+	defer cancel()
+	err := f.audit(ctx)
+	if err != nil && ctx.Err() != nil {
+		fmt.Fprintln(f.Progress, "there was no time to look for lost files once more; `catena restore --check-only` does")
+		return nil
+	}
+	return err
 }

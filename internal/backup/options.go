@@ -63,6 +63,21 @@ func (o Options) create(ctx context.Context, name string, file []byte) error {
 	return err
 }
 
+// checkExclusive fails unless the target refuses to create a file that it has. Some stores ignore that condition.
+func (o Options) checkExclusive(ctx context.Context, name string) error {
+	file, err := o.fetch(ctx, name)
+	if err != nil {
+		return err
+	}
+	err = retry(ctx, o.Patience, func() error { return o.Target.Create(ctx, name, file) })
+	if err == nil {
+		return fmt.Errorf("%v: %w", o.Target, target.ErrNoConditions)
+	} else if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
 func (o Options) delete(ctx context.Context, name string) error {
 	return retry(ctx, o.Patience, func() error { return o.Target.Delete(ctx, name) })
 }

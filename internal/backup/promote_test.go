@@ -16,6 +16,7 @@ func TestAllPromotionsOfAStandbyPrintOneTime(t *testing.T) {
 	standby.end(syscall.SIGKILL)
 	_, at := old.tick()
 	old.awaitMetric("archive", at)
+	old.run("freeze")
 	archiver.stop()
 
 	timeOf := func(p *process) string { return regexp.MustCompile(`as of \S+`).FindString(p.succeeds("as of")) }
@@ -26,4 +27,42 @@ func TestAllPromotionsOfAStandbyPrintOneTime(t *testing.T) {
 			t.Errorf("one command has the state %s, and another %s", got, want)
 		}
 	}
+}
+
+func TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 2)
+	s, second := newSite(t), newSite(t)
+	s.follow(dir)
+	second.follow(dir)
+	archiver.end(syscall.SIGKILL)
+	ticks, at := old.tick()
+	s.refuses("takes writes", "promote", dir)
+	old.run("freeze")
+	s.refuses("has writes that the standby would lack", "promote", dir)
+
+	archiver = old.spawn("backup", "--follow", dir)
+	old.awaitMetric("archive", at)
+	archiver.stop()
+	if s.run("promote", dir); s.ticks() != ticks {
+		t.Errorf("the standby has %d ticks of %d", s.ticks(), ticks)
+	}
+	second.refuses("another standby of this archive has been promoted", "promote", dir)
+	s.KillAll()
+	if second.run("promote", dir); second.ticks() != ticks {
+		t.Errorf("the second standby has %d ticks of %d", second.ticks(), ticks)
+	}
+}
+
+func TestAPromotionEndsACommandThatWasOnlyPaused(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	s := newSite(t)
+	s.follow(dir)
+	archiver.Signal(syscall.SIGSTOP)
+	old.run("freeze")
+	s.run("promote", dir)
+	archiver.Signal(syscall.SIGCONT)
+	archiver.endsWith("is closed, since its standby")
+	old.spawn("backup", "--follow", dir).endsWith("is closed, since its standby")
 }

@@ -128,8 +128,9 @@ func (r *replay) hasOvertaken(last *replay) bool {
 }
 
 func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
-	if r.highestPhase() < store.Ending {
-		if err := r.archive.checkStill(ctx); err != nil {
+	// Once a shard is open, a refusal would only leave the others closed.
+	if r.count(store.Restored) == 0 {
+		if err := r.closeArchive(ctx, to); err != nil {
 			return err
 		}
 	}
@@ -206,19 +207,4 @@ func (r *replay) promote(ctx context.Context) error {
 		err = r.open(ctx)
 	}
 	return unfinished(err)
-}
-
-// checkStill refuses an archive that is being written, since its cluster would go on taking writes beside the promoted one.
-func (a *Archive) checkStill(ctx context.Context) error {
-	first, err := a.lastNumber(ctx)
-	for began := time.Now(); err == nil && time.Since(began) < 3*waveEvery; {
-		if !sleep.For(ctx, waveEvery/2) {
-			return context.Cause(ctx)
-		}
-		var now uint64
-		if now, err = a.lastNumber(ctx); err == nil && now != first {
-			return errors.New("the archive is still being written; freeze or stop its cluster, stop `catena backup --follow`, and try again")
-		}
-	}
-	return err
 }

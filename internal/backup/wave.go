@@ -27,13 +27,13 @@ func (f *follower) wave(ctx context.Context, e *entry) error {
 	if err != nil {
 		return err
 	}
-	e.Window, e.Sections = f.Settings.IDWindow, sections
+	e.Window, e.Sections, e.Servers = f.Settings.IDWindow, sections, f.site().Servers
 	if err := e.take(reads); err != nil {
 		return err
 	}
 	for err = f.add(ctx, e); err != nil; err = f.add(ctx, e) {
-		if errors.As(err, new(notEmptyError)) {
-			return fmt.Errorf("another command is writing to the archive %v", f.Target)
+		if errors.Is(err, errEntryTaken) {
+			return f.overtaken(ctx, e.Number)
 		} else if isFinal(err) || ctx.Err() != nil {
 			return err
 		}
@@ -52,6 +52,14 @@ func (f *follower) wave(ctx context.Context, e *entry) error {
 		sleep.For(ctx, time.Until(due))
 	}
 	return nil
+}
+
+// overtaken says who has created an entry first.
+func (f *follower) overtaken(ctx context.Context, number uint64) error {
+	if theirs, err := f.entry(ctx, number); err == nil && len(theirs.Heirs) > 0 {
+		return f.checkOpen(theirs)
+	}
+	return fmt.Errorf("%w %v", errEntryTaken, f.Target)
 }
 
 // take moves the places and Through on.

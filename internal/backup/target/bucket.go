@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -119,18 +120,15 @@ func (b *bucket) Put(ctx context.Context, name string, content []byte) error {
 	return b.put(ctx, name, content, minio.PutObjectOptions{})
 }
 
-// Create also looks first, since some stores ignore the condition.
+// ErrNoConditions says that a store cannot keep one command from replacing what another has written.
+var ErrNoConditions = errors.New("the store lacks conditional writes (If-None-Match), which keep two commands from spoiling each other's files; use one that has them, or a folder")
+
 func (b *bucket) Create(ctx context.Context, name string, content []byte) error {
-	if file, err := b.Open(ctx, name); err == nil {
-		return errors.Join(file.Close(), fmt.Errorf("%s: %w", Path(b, name), fs.ErrExist))
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	var ifAbsent minio.PutObjectOptions
 	ifAbsent.SetMatchETagExcept("*")
 	err := b.put(ctx, name, content, ifAbsent)
 	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusNotImplemented {
-		return b.Put(ctx, name, content)
+		return explain(Path(b, name), ErrNoConditions)
 	}
 	return err
 }
@@ -174,13 +172,19 @@ func (r *Refusal) Is(other error) bool {
 	return other == fs.ErrNotExist && r.Code == minio.NoSuchKey || other == fs.ErrExist && r.Status == http.StatusPreconditionFailed
 }
 
+// lastingCodes are the answers that only an operator can change. Stores and the proxies before them have too many
+// ways to say "not now" to list those, and to wait in vain costs less than to end an archive.
+var lastingCodes = []string{
+	"AccessDenied", "AccountProblem", "AllAccessDisabled", "AuthorizationHeaderMalformed", "AuthorizationQueryParametersError", "InvalidAccessKeyId",
+	"InvalidBucketName", "InvalidObjectState", "InvalidRange", "NoSuchBucket", "NoSuchKey", "PermanentRedirect", "SignatureDoesNotMatch",
+}
+
 // Lasting reports whether the same request would fail in the same way.
 func Lasting(err error) bool {
-	if refusal, ok := errors.AsType[*Refusal](err); ok {
-		passing := refusal.Status == http.StatusTooManyRequests || refusal.Status == http.StatusConflict || refusal.Code == "RequestTimeout" || refusal.Code == "BadDigest"
-		return refusal.Status < http.StatusInternalServerError && !passing
+	if refusal, ok := errors.AsType[*Refusal](err); ok && slices.Contains(lastingCodes, refusal.Code) {
+		return true
 	}
-	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, fs.ErrExist)
+	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, fs.ErrExist) || errors.Is(err, ErrNoConditions)
 }
 
 // explain names the file, and drops the URL.

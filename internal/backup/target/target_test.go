@@ -98,6 +98,17 @@ func TestAStore(t *testing.T) {
 			t.Errorf("a broken connection gave %v", err)
 		}
 	})
+	t.Run("may get over an answer that it does not explain", func(t *testing.T) {
+		where := open(t, "s3://backups/x", teststore.SecretKey)
+		must(where.List(ctx))
+		defer store.Filter(nil)
+		for status, body := range map[int]string{408: "", 499: "", 404: "<html>no upstream</html>", 400: "<Error><Code>ExpiredToken</Code></Error>"} {
+			store.Filter(func(w http.ResponseWriter, _ *http.Request) bool { http.Error(w, body, status); return true })
+			if _, err := where.Open(ctx, "a"); err == nil || target.Lasting(err) {
+				t.Errorf("an answer of %d gave %v, for good", status, err)
+			}
+		}
+	})
 	t.Run("asks for a role only when told to", func(t *testing.T) {
 		var asked atomic.Int64
 		roles := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

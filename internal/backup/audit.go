@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"time"
+
+	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/sleep"
+)
+
+// The command that writes an archive keeps looking whether its latest time can be restored. If not, it stops
+// telling the nodes so, and takes a full backup. That makes no gap, since a standby may have what was lost.
+
+const (
+	// auditPause is the least time between two audits. A long audit is followed by auditRest times as long a pause.
+	auditPause = 10 * time.Second
+	auditRest  = 9
+)
+
+// auditor remembers the values that it has proved, so that it reads no changes twice.
+type auditor struct {
+	base, proved uint64
+	values       proof
+}
+
+func (f *follower) keepAuditing(ctx context.Context) {
+	for due := (time.Time{}); sleep.For(ctx, waveEvery/10); {
+		if began := time.Now(); f.base.Load() > 0 && began.After(due) {
+			if err := f.audit(ctx); err != nil && ctx.Err() == nil {
+				fmt.Fprintf(f.Progress, "the archive cannot be checked for lost files: %v\n", err)
+			}
+			due = time.Now().Add(max(auditPause, auditRest*time.Since(began)))
+		}
+	}
+}
+
+// audit gives up the run's newest backup if that no longer leads to the last entry. An error says that it cannot tell.
+func (f *follower) audit(ctx context.Context) error {
+	number := f.base.Load()
+	if number == 0 {
+		return nil
+	}
+	err := f.auditor.check(ctx, f.Archive, number, f.last.Load().Number)
+	if !errors.As(err, new(final)) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// One that has a successor may just have been pruned.
+	if f.base.CompareAndSwap(number, 0) {
+		f.spoiled.Store(number)
+		fmt.Fprintf(f.Progress, "the archive's latest time cannot be restored until its next full backup, because %v\n", err)
+	}
+	return nil
+}
+
+// check reads the manifest and the entries. Of the other files it knows only the sizes.
+func (u *auditor) check(ctx context.Context, a *Archive, number, last uint64) error {
+	b, err := a.readBase(ctx, number)
+	if err != nil {
+		return err
+	}
+	files := stock{Options: a.Options}
+	for _, shard := range b.manifest.Shards {
+		for _, piece := range shard.Pieces {
+			if err := files.checkHas(ctx, path.Join(numbered(basesFolder, number), piece.Name), piece.Size); err != nil {
+				return err
+			}
+		}
+	}
+	if u.base != number {
+		*u = auditor{base: number}
+	}
+	records := b.upTo(changes.Now)
+	return a.eachEntry(ctx, number, last, func(e *entry) error {
+		for _, s := range e.Sections {
+			if err := files.checkHas(ctx, s.File, s.Offset+s.Size); err != nil {
+				return err
+			}
+		}
+		if e.Number <= u.proved {
+			return nil
+		} else if err := u.values.readValues(ctx, a, records, e); err != nil {
+			return err
+		} else if u.proved = e.Number; e.isBlurring() {
+			return nil
+		}
+		return u.values.checkValues()
+	})
+}
+
+// stock has the listing of the last folder that was asked about. So all files must be older than the first question.
+type stock struct {
+	Options
+	folder string
+	sizes  map[string]int64
+}
+
+func (s *stock) checkHas(ctx context.Context, file string, size int64) (err error) {
+	folder, name := path.Split(file)
+	if folder != s.folder {
+		if s.sizes, err = s.in(folder).list(ctx); err != nil {
+			return err
+		}
+		s.folder = folder
+	}
+	if s.sizes[name] < size {
+		return final{fmt.Errorf("%s is missing, or cut short", target.Path(s.Target, file))}
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/sleep"
+)
+
+// A promotion ends its archive by creating the next entry itself. Only one command can create an entry, so
+// from then on the archive takes no record that the standby lacks, however slow or paused its command was.
+
+var errStillWritten = errors.New("the archive is still being written; freeze or stop its cluster, stop `catena backup --follow`, and try again")
+
+// closeArchive refuses while there is any sign that another cluster with the same data takes writes.
+func (r *replay) closeArchive(ctx context.Context, to aim) error {
+	a, isOwn := r.archive, func(heir site) bool { return heir.Cluster == r.ID }
+	if err := a.checkExclusive(ctx, archiveFile); err != nil {
+		return fmt.Errorf("a promotion must write to the archive, to close it: %w", err)
+	}
+	for {
+		last, err := a.lastEntry(ctx)
+		if err != nil {
+			return err
+		}
+		closed := slices.ContainsFunc(last.Heirs, isOwn)
+		if len(last.Heirs) == 0 {
+			err = a.watchAfter(ctx, last)
+		}
+		if err == nil {
+			err = r.checkSoleWriter(ctx, last, to.base)
+		}
+		if err == nil && !closed {
+			end := last.next()
+			end.Window, end.Servers, end.Heirs = last.Window, last.Servers, append(last.Heirs, r.site())
+			err = a.add(ctx, end)
+		}
+		if !errors.Is(err, errEntryTaken) {
+			return err
+		}
+		// Another promotion may have come first.
+		if next, err := a.entry(ctx, last.Number+1); err != nil {
+			return err
+		} else if len(next.Heirs) == 0 {
+			return errStillWritten
+		}
+	}
+}
+
+// watchAfter looks for an entry after the last. That is the only sign of a cluster which reaches the archive, and which this command does not reach.
+func (a *Archive) watchAfter(ctx context.Context, last *entry) error {
+	for began := time.Now(); time.Since(began) < 3*waveEvery; {
+		if !sleep.For(ctx, waveEvery/2) {
+			return context.Cause(ctx)
+		}
+		if now, err := a.lastNumber(ctx); err != nil {
+			return err
+		} else if now > last.Number {
+			return errEntryTaken
+		}
+	}
+	return nil
+}
+
+// checkOpen is for a command that would write after an entry.
+func (a *Archive) checkOpen(e *entry) error {
+	if len(e.Heirs) == 0 {
+		return nil
+	}
+	return final{fmt.Errorf("the archive %v is closed, since its standby %s has been promoted; retire this cluster, or if it is to go on, stop the other and archive this one into a new target",
+		a.Target, e.Heirs[len(e.Heirs)-1].Cluster)}
+}

@@ -1,0 +1,166 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
+)
+
+// Before a standby opens, its command looks at the clusters that the archive names: the archived one, and standbys that were promoted before.
+
+// site says where a cluster was.
+type site struct {
+	Cluster cluster.ID `json:"cluster"`
+	Servers []string   `json:"servers"`
+}
+
+func (c *Cluster) site() site {
+	s, status := site{Cluster: c.ID}, c.newest()
+	for _, n := range status.Nodes {
+		s.Servers = append(s.Servers, n.Address)
+	}
+	for _, m := range status.Membership {
+		s.Servers = append(s.Servers, m.Address)
+	}
+	return s
+}
+
+var (
+	errWritable   = errors.New("takes writes")
+	errLeftBehind = errors.New("it has writes that the standby would lack")
+)
+
+// checkSoleWriter passes a cluster that does not answer, since a standby is for the day on which one is gone.
+func (r *replay) checkSoleWriter(ctx context.Context, last *entry, base uint64) error {
+	for _, heir := range last.Heirs {
+		if heir.Cluster == r.ID {
+			continue
+		} else if err := r.visit(ctx, heir, func(*Cluster) error { return nil }); err != nil {
+			return fmt.Errorf("another standby of this archive has been promoted, and %w; stop it first", err)
+		}
+	}
+	err := r.visit(ctx, site{r.archive.Cluster, last.Servers}, func(old *Cluster) error {
+		if err := r.archive.checkHasAll(ctx, old, last, base); err != nil {
+			return fmt.Errorf("the old cluster is frozen, but %w; run `catena backup --follow` there, stop it, and try again, or stop that cluster to go on without those writes", err)
+		}
+		return nil
+	})
+	if errors.Is(err, errWritable) {
+		return fmt.Errorf("the old %w; freeze it, let `catena backup --follow` archive its last writes, stop that command, and try again", err)
+	}
+	return err
+}
+
+// visit fails if a shard of the cluster can be seen to take writes. It calls frozen if all are seen to take none.
+func (r *replay) visit(ctx context.Context, s site, frozen func(*Cluster) error) error {
+	operator := admin.NewPinnedClient(r.network, s.Servers, s.Cluster)
+	defer operator.Close()
+	unseen := errors.New("the archive does not have its addresses")
+	if len(s.Servers) > 0 {
+		var other *Cluster
+		if other, unseen = Connect(ctx, r.network, operator, r.patience); unseen == nil {
+			unseen = other.checkFrozen(ctx)
+		}
+		if unseen == nil {
+			return frozen(other)
+		} else if errors.Is(unseen, errWritable) {
+			return unseen
+		}
+	}
+	fmt.Fprintf(r.Progress, "cannot see whether cluster %s takes writes, so retire it if it is ever back: %v\n", s.Cluster, unseen)
+	return context.Cause(ctx)
+}
+
+// checkFrozen asks all shards at once, so that those which hang hide no other.
+func (c *Cluster) checkFrozen(ctx context.Context) error {
+	client := c.network.HTTPClient()
+	defer client.CloseIdleConnections()
+	var silent atomic.Int64
+	err := parallel.Do(ctx, c.Shards, c.Shards, func(ctx context.Context, i int) error {
+		var answer restoreAnswer
+		err := c.persist(ctx, func() error { return c.post(ctx, client, cluster.ShardID(i), nil, &answer) })
+		writable := !answer.Frozen
+		if status := c.newest(); err != nil {
+			silent.Add(1)
+			writable = status.Current && status.Shards[i].Available && status.Shards[i].Access != cluster.Frozen
+		}
+		if writable {
+			return fmt.Errorf("cluster %s %w, as in its shard %d at %s", c.ID, errWritable, i, c.newest().HeadAddress(cluster.ShardID(i)))
+		}
+		return nil
+	})
+	if err == nil && silent.Load() > 0 {
+		return fmt.Errorf("%d of its %d shards do not answer", silent.Load(), c.Shards)
+	}
+	return err
+}
+
+// checkHasAll fails unless a replay from the backup to the last entry has every request that a frozen cluster has recorded.
+// Such a cluster still settles its holds, and so will the standby.
+func (a *Archive) checkHasAll(ctx context.Context, c *Cluster, last *entry, base uint64) (err error) {
+	if last.Run > base {
+		return errors.New("the archive has a gap, which the standby cannot cross")
+	}
+	beyond := period{from: last.Through, before: changes.Now}
+	check := func(content []byte) error {
+		return eachRecord(content, func(r *changes.Record) error {
+			if beyond.has(r) && (len(r.Verdict) > 0 || r.Cause == changes.Restored) {
+				return errLeftBehind
+			}
+			return nil
+		})
+	}
+	for e := last; err == nil && e.latest() >= last.Through && e.Number > base; {
+		if err = a.eachSection(ctx, beyond.sectionsOf(e), check); err == nil {
+			e, err = a.entry(ctx, e.Number-1)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.patience+callTimeout, errors.New("its change feed was not read in time"))
+	defer cancel()
+	return parallel.Do(ctx, len(last.Places), shardsAtOnce, func(ctx context.Context, i int) error {
+		return c.readOn(ctx, last.Places[i].Place, check)
+	})
+}
+
+// readOn visits the sections that an archive would get next from a place, until it has caught up.
+func (c *Cluster) readOn(ctx context.Context, from changes.Place, visit func(content []byte) error) error {
+	for places := []changes.Place{from}; len(places) > 0; places = places[1:] {
+		var (
+			content []byte
+			read    placeRead
+		)
+		err := c.persist(ctx, func() error {
+			address, err := c.head(places[0].Shard)
+			if err != nil {
+				return err
+			}
+			content = nil
+			result, err := c.runJob(ctx, address, &job{Gather: &gatherJob{Places: places[:1]}}, &content)
+			if reads := result.Gathered.Reads; err != nil {
+				return err
+			} else if !slices.ContainsFunc(reads, func(r placeRead) bool { return r.Status == changes.Served }) {
+				return errors.New("it does not go on where the archive ends")
+			}
+			read = result.Gathered.Reads[0]
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("the change feed of its shard %d cannot be read: %w", places[0].Shard, err)
+		} else if err := visit(content); err != nil {
+			return err
+		} else if read.Behind {
+			places = append(places, read.Next...)
+		}
+	}
+	return nil
+}
