@@ -157,10 +157,14 @@ func testLimitedPaths(s shell, c *testcluster.Cluster) {
 func testAudit(s shell, c *testcluster.Cluster) {
 	farClear := filepath.Join(s.TempDir(), "clear.json")
 	s.must(os.WriteFile(farClear, []byte(`{"partition":"new","id":"far","ops":[{"partition":"old","clear_partition":true}]}`), 0o600))
+	ids := filepath.Join(s.TempDir(), "ids.jsonl")
 	for _, call := range []struct{ command, name, details string }{
 		{"clear old --id wipe", "clear_partition", "partition=old id=wipe applies=true"},
 		{"clear old --id wipe", "clear_partition", "partition=old id=wipe applies=false"},
 		{"txn " + farClear, "clear_partition", "partition=old id=far applies=true"},
+		{"export " + ids + " --partition old --ids", "export", `shard=\d partition=old`},
+		{"forget-ids old --all", "forget-ids", "partition=old"},
+		{"import " + ids + " --partition copy", "import-ids", "partition=copy"},
 		{"undrain node1", "undrain", `on="node node1"`},
 		{"undrain node2 --cluster " + c.Members()[0].Address, "undrain", `on="node node2"`},
 		{"freeze", "freeze", "shard=3"},
@@ -184,6 +188,7 @@ func TestNoMistakeMakesACertificateForAllPartitions(t *testing.T) {
 	s.fails(usage, "--partitions", issue("writer", "--partitions=")...)
 	s.fails(failure, `the prefix ""`, issue("writer", "--partitions", ",game-a/")...)
 	s.fails(failure, "over the limit", issue("writer", "--partitions", strings.Repeat("a,", 65))...)
+	s.fails(failure, `end it with a separator, as in "game-a/"`, issue("writer", "--partitions", "game-a")...)
 	s.fails(failure, "only a reader or a writer", issue("admin", "--partitions", "game-a/")...)
 	s.ok(issue("writer", "--partitions", "game-a/", "--partitions", "spiel-ä/")...)
 	s.fails(failure, "never lifts", issue("writer", "--renew")...)

@@ -57,7 +57,7 @@ func (c *caCommand) Run(console *Console) error {
 type issueCommand struct {
 	Name       string         `arg:"" help:"Who the certificate is for, which also names its files."`
 	Role       transport.Role `env:"-" required:"" placeholder:"ROLE" help:"reader, writer, admin, or node for a storage node or a member of the membership service."`
-	Partitions []string       `env:"-" placeholder:"PREFIX" help:"For a reader or a writer: only the partitions whose names start with one of these."`
+	Partitions []string       `env:"-" placeholder:"PREFIX" help:"For a reader or a writer: only the partitions whose names start with one of these. Each ends with a separator, as in game-a/."`
 	Hosts      []string       `env:"-" placeholder:"HOST" help:"For the role node: the names and IP addresses at which others reach it."`
 	Days       int            `env:"-" default:"365" help:"How long the certificate is valid."`
 	Renew      bool           `env:"-" help:"Replace an existing certificate, and keep its key."`

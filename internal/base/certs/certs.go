@@ -106,6 +106,9 @@ func (r Request) units() (units []string, _ error) {
 		if prefix == "" || len(prefix) > maxPrefix || !utf8.ValidString(prefix) {
 			return nil, fmt.Errorf("the prefix %.200q is not 1 to %d bytes of UTF-8", prefix, maxPrefix)
 		}
+		if whole := transport.Separated(prefix); whole != prefix {
+			return nil, fmt.Errorf("the prefix %q may begin another game's name; end it with a separator, as in %q", prefix, whole)
+		}
 		units = append(units, r.Role.UnitWithin(prefix))
 	}
 	return units, nil

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // Caller is who has opened a connection, and what its certificate lets it do.
@@ -36,6 +38,14 @@ func (r Role) UnitWithin(prefix string) string { return r.Unit() + ":" + prefix 
 // TakesPrefixes reports whether the role can be limited to partitions. The higher ones act on whole shards.
 func (r Role) TakesPrefixes() bool { return r == Reader || r == Writer }
 
+// Separated returns the prefix of a grant, with a slash added if it ends within a word. As bare bytes, game-a would cover game-ab.
+func Separated(prefix string) string {
+	if last, _ := utf8.DecodeLastRuneInString(prefix); unicode.In(last, unicode.Letter, unicode.Number, unicode.Mark) {
+		return prefix + "/"
+	}
+	return prefix
+}
+
 // HolderOf returns the caller that shows a certificate, which must have been verified.
 func HolderOf(certificate *x509.Certificate) Caller {
 	c := Caller{Name: certificate.Subject.CommonName, checked: true, role: certificateRole(certificate)}
@@ -44,7 +54,7 @@ func HolderOf(certificate *x509.Certificate) Caller {
 		if name, prefix, _ := strings.Cut(unit, ":"); prefix != "" {
 			for role := Reader; role.TakesPrefixes(); role++ {
 				if name == role.Unit() {
-					c.grants = append(c.grants, grant{role, prefix})
+					c.grants = append(c.grants, grant{role, Separated(prefix)})
 				}
 			}
 		}

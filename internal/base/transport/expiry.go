@@ -16,15 +16,28 @@ func (n *Network) Expiry() (time.Time, error) {
 	return c.expiry, nil
 }
 
-// findExpiry follows the chain that lasts longest, since a peer needs only one.
 func (c *credentials) findExpiry() time.Time {
 	chains, err := c.verify("", x509.ExtKeyUsageAny)
 	if err != nil {
 		chains = [][]*x509.Certificate{c.chain}
 	}
+	return endOf(chains)
+}
+
+// endOf follows the chain that lasts longest, since a peer needs only one.
+func endOf(chains [][]*x509.Certificate) time.Time {
 	var ends []time.Time
 	for _, chain := range chains {
 		ends = append(ends, slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter)
 	}
 	return slices.MaxFunc(ends, time.Time.Compare)
+}
+
+// closeAt ends the connection when its caller's certificate does. Nothing looks at that after the handshake.
+func (a *accepted) closeAt(end time.Time) {
+	a.port.mu.Lock()
+	defer a.port.mu.Unlock()
+	if a.class != gone {
+		a.expiry = time.AfterFunc(time.Until(end), func() { _ = a.Close() }) // its reader reports the end
+	}
 }

@@ -79,6 +79,8 @@ type accepted struct {
 	place *list.Element
 	// held is its part of the port's used, and requests counts those in progress.
 	held, requests int
+	// expiry is nil unless the caller has shown a certificate.
+	expiry *time.Timer
 }
 
 func newPort(l *net.TCPListener, connections func() int, memory int, secure bool) *port {
@@ -278,6 +280,9 @@ func (a *accepted) Close() error {
 	p := a.port
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if a.expiry != nil {
+		a.expiry.Stop()
+	}
 	if a.class != gone {
 		p.members[a.class].Remove(a.place)
 		a.addLocked(-a.held)

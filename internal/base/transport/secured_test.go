@@ -29,6 +29,10 @@ func check(t *testing.T, err error) {
 func securedPair(t *testing.T, relay func(to io.Writer, from io.Reader)) (dialed, accepted net.Conn) {
 	local := certs.Local(t.TempDir())
 	check(t, local.Make())
+	return pairWith(t, local, transport.Node, relay)
+}
+
+func pairWith(t *testing.T, local certs.Local, dialer transport.Role, relay func(to io.Writer, from io.Reader)) (dialed, accepted net.Conn) {
 	network := local.Network(transport.Node)
 	port, err := network.Listen("127.0.0.1:0")
 	check(t, err)
@@ -53,7 +57,7 @@ func securedPair(t *testing.T, relay func(to io.Writer, from io.Reader)) (dialed
 			relay(far, near)
 		}
 	}()
-	dialed, err = network.Dial(t.Context(), middle.Addr().String(), "/", nil)
+	dialed, err = local.Network(dialer).Dial(t.Context(), middle.Addr().String(), "/", nil)
 	check(t, err)
 	accepted = <-streams
 	t.Cleanup(func() { _, _, _ = dialed.Close(), accepted.Close(), server.Close() })

@@ -80,6 +80,9 @@ func (c *served) greet(conn *tls.Conn) error {
 		return io.EOF
 	case speaksTLS:
 		c.stream, c.tlsState = conn, new(conn.ConnectionState())
+		if chains := c.tlsState.VerifiedChains; len(chains) > 0 {
+			c.place.closeAt(endOf(chains))
+		}
 	default:
 		c.stream = under
 	}

@@ -92,7 +92,7 @@ func TestACertificateLearnsNothingOfAGuestOutsideIt(t *testing.T) {
 	}
 
 	// The largest outcome, with the longest names, still has room for enough of each.
-	long := func(i int) string { return fmt.Sprintf("%s%0*d", strings.Repeat("g", 64), wire.MaxPartition-64, i) }
+	long := func(i int) string { return fmt.Sprintf("%s%0*d", strings.Repeat("g", 63)+"/", wire.MaxPartition-64, i) }
 	s.commit(catena.NewTxn(long(0)).Put("v", make([]byte, wire.MaxGot-16)))
 	id = catena.NamedID(strings.Repeat("i", wire.MaxID))
 	txn = catena.NewTxn(long(0)).WithID(id).Get("v")
@@ -100,7 +100,7 @@ func TestACertificateLearnsNothingOfAGuestOutsideIt(t *testing.T) {
 		txn.In(long(i%wire.MaxPartitions)).Add(fmt.Sprint(i), math.MaxInt64)
 	}
 	s.commit(txn)
-	limited, _ := s.asWriter("long", strings.Repeat("g", 64))
+	limited, _ := s.asWriter("long", strings.Repeat("g", 63)+"/")
 	if result, err := limited.client.Resolve(s.ctx, long(0), id); err != nil || len(result.Counters) != wire.MaxOps-1 {
 		t.Errorf("the largest outcome has %d counters: %v", len(result.Counters), err)
 	}

@@ -15,8 +15,8 @@ import (
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/bulk"
+	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 )
 

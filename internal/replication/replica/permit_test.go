@@ -20,23 +20,25 @@ func TestEachCallOfAFrameIsPermittedAlone(t *testing.T) {
 	a := r.start("a")
 	r.open(1, a.as(cluster.Full))
 	limited, unlimited := a.connect(), a.connect()
-	limited.caller = holder(transport.Writer.UnitWithin("p"))
-	elsewhere := func(encoded []byte) []byte {
+	limited.caller = holder(transport.Writer.UnitWithin("p/"))
+	in := func(partition string, encoded []byte) []byte {
 		var request wire.Request
 		if err := request.Decode(encoded); err != nil {
 			t.Fatal(err)
 		}
-		request.Partition = []byte("q")
+		request.Partition = []byte(partition)
 		return request.Append(nil)
 	}
+	own := func(encoded []byte) []byte { return in("p/1", encoded) }
+	elsewhere := func(encoded []byte) []byte { return in("q", encoded) }
 
-	last := limited.call(elsewhere(increment("1")), increment("2"), elsewhere(increment("3")), increment("4"), elsewhere(increment("5")))
+	last := limited.call(elsewhere(increment("1")), own(increment("2")), elsewhere(increment("3")), own(increment("4")), elsewhere(increment("5")))
 	limited.expectCount(last-3, 1, false)
 	limited.expectCount(last-1, 2, false)
 	for _, tag := range []wire.Tag{last - 4, last - 2, last} {
 		limited.expect(tag, wire.Invalid)
 	}
-	last = limited.call(get("count"), elsewhere(get("count")))
+	last = limited.call(own(get("count")), elsewhere(get("count")))
 	limited.expect(last-1, wire.Applied)
 	limited.expect(last, wire.Invalid)
 	limited.expect(limited.call(slices.Repeat([][]byte{elsewhere(increment("6"))}, 300)...), wire.Invalid)
@@ -48,18 +50,18 @@ func TestEachCallOfAFrameIsPermittedAlone(t *testing.T) {
 }
 
 func TestACallNeedsItsRoleInEveryPartition(t *testing.T) {
-	c := client{caller: holder(transport.Writer.UnitWithin("p"), transport.Reader.UnitWithin("q"))}
-	home, k := []byte("p1"), []byte("k")
+	c := client{caller: holder(transport.Writer.UnitWithin("p/"), transport.Reader.UnitWithin("q/"))}
+	home, k := []byte("p/1"), []byte("k")
 	for _, test := range []struct {
 		kind      wire.Kind
 		guard, op wire.Op
 		allowed   bool
 	}{
-		{wire.KindCommit, wire.Op{Partition: []byte("p2")}, wire.Op{Code: wire.OpMove, Value: k, ToPartition: []byte("p3")}, true},
-		{wire.KindCommit, wire.Op{}, wire.Op{Code: wire.OpDelete, Partition: []byte("q")}, false},
-		{wire.KindCommit, wire.Op{}, wire.Op{Code: wire.OpMove, Value: k, ToPartition: []byte("q")}, false},
+		{wire.KindCommit, wire.Op{Partition: []byte("p/2")}, wire.Op{Code: wire.OpMove, Value: k, ToPartition: []byte("p/3")}, true},
+		{wire.KindCommit, wire.Op{}, wire.Op{Code: wire.OpDelete, Partition: []byte("q/1")}, false},
+		{wire.KindCommit, wire.Op{}, wire.Op{Code: wire.OpMove, Value: k, ToPartition: []byte("q/1")}, false},
 		{wire.KindCommit, wire.Op{Partition: []byte("r")}, wire.Op{Code: wire.OpDelete}, false},
-		{wire.KindRead, wire.Op{}, wire.Op{Code: wire.OpGet, Partition: []byte("q")}, true},
+		{wire.KindRead, wire.Op{}, wire.Op{Code: wire.OpGet, Partition: []byte("q/1")}, true},
 		{wire.KindRead, wire.Op{}, wire.Op{Code: wire.OpGet, Partition: []byte("r")}, false},
 	} {
 		test.guard.Code, test.guard.Key, test.op.Key = wire.OpExists, k, k
