@@ -9,16 +9,20 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
-// permit returns why the client may not make a request, or nil. It needs the same role in every
-// partition that it names. A new kind of call is denied until it has a case of its own.
-func (c *client) permit(request []byte) error {
-	need := transport.Admin
-	switch wire.KindOf(request) {
+// roleFor returns the role that a call needs. A new kind needs an admin, and so is audited, until it has a case of its own.
+func roleFor(kind wire.Kind) transport.Role {
+	switch kind {
 	case wire.KindRead:
-		need = transport.Reader
+		return transport.Reader
 	case wire.KindCommit, wire.KindUpdate, wire.KindResolve, wire.KindPeek:
-		need = transport.Writer
+		return transport.Writer
 	}
+	return transport.Admin
+}
+
+// permit returns why the client may not make a request, or nil. It needs the same role in every partition that it names.
+func (c *client) permit(request []byte) error {
+	need := roleFor(wire.KindOf(request))
 	for partition := range wire.PartitionsOf(request) {
 		if err := c.caller.Require(need, unsafe.String(unsafe.SliceData(partition), len(partition))); err != nil {
 			return err
@@ -66,17 +70,4 @@ func (c *client) keepPermitted(shard cluster.ShardID, body []byte, reads bool) [
 		c.send(shard, 0, func(b []byte) []byte { return append(b, answers...) })
 	}
 	return kept
-}
-
-// auditClear logs each partition that a write clears. The head calls it before it proposes the entry, so none takes effect unlogged.
-func auditClear(call *store.Call, reply []byte) {
-	var request wire.Request
-	if request.Decode(call.Request) != nil {
-		return
-	}
-	status, _ := wire.Peek(reply)
-	for _, partition := range request.Cleared() {
-		call.Origin.(*client).caller.Audit("clear_partition", "partition", string(partition), "id", request.ID(),
-			"applies", status == wire.Applied && reply[0]&wire.ReplayBit == 0)
-	}
 }

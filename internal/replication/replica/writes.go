@@ -9,7 +9,6 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store"
@@ -60,6 +59,8 @@ type writes struct {
 	heardBytes int
 	posting    encoder[envelope]
 	moves      moves
+	// audited is the last line of the audit.
+	audited adminCalls
 }
 
 // proposal is an entry's answers. Even a replay or a conflict waits here,
@@ -180,9 +181,7 @@ func (r *replica) answerWrite(call *store.Call, reply []byte) {
 		r.leases.executed += lease.Held()
 		r.leases.moved.Take(lease)
 	}
-	if wire.IsDeliberate(call.Request) {
-		auditClear(call, reply)
-	}
+	r.audit(call, reply)
 	r.writes.executed.add(call, reply)
 }
 

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+)
+
+var auditNames = map[wire.Kind]string{wire.KindAdoptID: "import-ids", wire.KindForgetID: "forget-ids"}
+
+// adminCalls is what one line of the audit stands for. A command may make millions of calls.
+type adminCalls struct {
+	client    *client
+	kind      wire.Kind
+	partition string
+	entry     cluster.Position
+}
+
+// audit logs a write that needs an admin, or clears a partition. The head calls it before it proposes
+// the entry, so none takes effect unlogged. It names no ID, since one may be forgotten to erase that name.
+func (r *replica) audit(call *store.Call, reply []byte) {
+	if kind := wire.KindOf(call.Request); roleFor(kind) == transport.Admin {
+		calls := adminCalls{call.Origin.(*client), kind, string(wire.PartitionOf(call.Request)), r.chain.Next()}
+		if calls != r.writes.audited {
+			r.writes.audited = calls
+			calls.client.caller.Audit(cmp.Or(auditNames[kind], fmt.Sprint("call-", kind)), "partition", calls.partition[:min(len(calls.partition), wire.MaxPartition)])
+		}
+	} else if wire.IsDeliberate(call.Request) {
+		auditClear(call, reply)
+	}
+}
+
+// auditClear logs each partition that a write clears.
+func auditClear(call *store.Call, reply []byte) {
+	var request wire.Request
+	if request.Decode(call.Request) != nil {
+		return
+	}
+	status, _ := wire.Peek(reply)
+	for _, partition := range request.Cleared() {
+		call.Origin.(*client).caller.Audit("clear_partition", "partition", string(partition), "id", request.ID(),
+			"applies", status == wire.Applied && reply[0]&wire.ReplayBit == 0)
+	}
+}
