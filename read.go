@@ -48,12 +48,7 @@ func (c *Client) Get(ctx context.Context, partition, key string) (Value, error) 
 	return s.Values[0], nil
 }
 
-// scanPage is how many keys Scan asks for at a time.
-const scanPage = 1000
-
-// Scan yields the keys of a range of any size, in order, and stops after an
-// error. Each page comes from a snapshot of its own, so a transaction that
-// commits meanwhile may show in part. ScanAll rules that out.
+// Scan yields a range in order, as it was at one moment, or else one error. It reads all of it first, under the rules of ScanAll.
 func (c *Client) Scan(ctx context.Context, partition string, r Range) iter.Seq2[Item, error] {
 	return c.scan(ctx, partition, wire.OpScan, r)
 }
@@ -65,8 +60,36 @@ func (c *Client) ScanReverse(ctx context.Context, partition string, r Range) ite
 
 func (c *Client) scan(ctx context.Context, partition string, code wire.OpCode, r Range) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
+		items, err := c.scanAll(ctx, partition, code, r)
+		if err != nil {
+			yield(Item{}, err)
+		}
+		for _, item := range items {
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
+// browsePage is how many keys Browse asks for at a time.
+const browsePage = 1000
+
+// Browse yields the keys of a range of any size, in order, and stops after an error. Each page
+// comes from a snapshot of its own, so a key that is moved meanwhile may show twice or never.
+func (c *Client) Browse(ctx context.Context, partition string, r Range) iter.Seq2[Item, error] {
+	return c.browse(ctx, partition, wire.OpScan, r)
+}
+
+// BrowseReverse is Browse from the range's last key down.
+func (c *Client) BrowseReverse(ctx context.Context, partition string, r Range) iter.Seq2[Item, error] {
+	return c.browse(ctx, partition, wire.OpScanReverse, r)
+}
+
+func (c *Client) browse(ctx context.Context, partition string, code wire.OpCode, r Range) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
 		for rest := r; ; {
-			s, err := c.Read(ctx, NewQuery(partition).page(code, rest, scanPage))
+			s, err := c.Read(ctx, NewQuery(partition).page(code, rest, browsePage))
 			if err != nil {
 				yield(Item{}, err)
 				return
@@ -87,12 +110,19 @@ func (c *Client) scan(ctx context.Context, partition string, code wire.OpCode, r
 // ScanAll returns a range as it was at one moment, however many pages that
 // takes. It starts again when a page that it has read changes, and returns
 // ErrConflict if writers keep doing that until the deadline.
-func (c *Client) ScanAll(ctx context.Context, partition string, r Range) (items []Item, err error) {
+func (c *Client) ScanAll(ctx context.Context, partition string, r Range) ([]Item, error) {
+	return c.scanAll(ctx, partition, wire.OpScan, r)
+}
+
+func (c *Client) scanAll(ctx context.Context, partition string, code wire.OpCode, r Range) (items []Item, err error) {
 	_, err = c.Update(ctx, partition, func(run *Run) (err error) {
-		items, err = run.Scan(r, 0)
+		items, err = run.scan(code, r, 0)
 		return err
 	})
-	return items, err
+	if err != nil {
+		return nil, err
+	}
+	return items, nil
 }
 
 // Count returns how many keys a range had at one moment. Its time grows with their

@@ -100,9 +100,9 @@ func (c *scanCommand) keys() catena.Range {
 }
 
 func (c *scanCommand) scan(ctx context.Context, client *catena.Client, show func(catena.Item) error) error {
-	byPages, atOnce := client.Scan, (*catena.Run).Scan
+	byPages, atOnce := client.Browse, (*catena.Run).Scan
 	if c.Reverse {
-		byPages, atOnce = client.ScanReverse, (*catena.Run).ScanReverse
+		byPages, atOnce = client.BrowseReverse, (*catena.Run).ScanReverse
 	}
 	if !c.Consistent {
 		for item, err := range byPages(ctx, c.Partition, c.keys()) {

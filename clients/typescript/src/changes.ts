@@ -23,6 +23,8 @@ export interface FeedOptions {
   prefix?: Bytes;
 }
 
+export const feedOptions = ["partition", "share", "partitionPrefixes", "prefix"];
+
 export interface Batch {
   /** Those of one partition are in the order in which they were applied. There may be none. */
   readonly transactions: Transaction[];
@@ -120,6 +122,7 @@ export function requestFor(from: Start, options: FeedOptions): pb.ChangesRequest
     if (index >>> 0 !== index || of >>> 0 !== of || of === 0) throw invalid(`there is no share ${index} of ${of}`);
     [request.share, request.shares] = [index, of];
   }
+  if (options.partitionPrefixes?.length === 0) throw invalid("the option partitionPrefixes is empty");
   request.partitionPrefixes = (options.partitionPrefixes ?? []).map((prefix) => checkText("prefix of partitions", prefix));
   return request;
 }

@@ -1,13 +1,13 @@
 import { Calls } from "./calls.js";
-import { batchOf, requestFor, type Batch, type FeedOptions, type Start } from "./changes.js";
+import { batchOf, feedOptions, requestFor, type Batch, type FeedOptions, type Start } from "./changes.js";
 import { invalid } from "./error.js";
 import { newExpiringId, type RequestId } from "./id.js";
-import type { Bytes, Range } from "./input.js";
+import { checkOptions, type Bytes, type Range } from "./input.js";
 import { Dialer, type TlsFiles } from "./net/dialer.js";
 import { Directory } from "./net/directory.js";
 import { Dispatcher } from "./net/dispatcher.js";
 import { follow } from "./net/follow.js";
-import { cut, keysWanted, only, type Item, type Query, type Scan, type Snapshot } from "./query.js";
+import { cut, keysWanted, only, scanOptions, type Item, type Query, type Scan, type Snapshot } from "./query.js";
 import { nextAttempts, type Result, type Txn } from "./txn.js";
 import { Update, type UpdateFunction } from "./update.js";
 
@@ -27,8 +27,9 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
-/** How many keys `scan` asks for at a time. */
-const scanPage = 1000;
+const callOptions = ["timeoutMs", "signal"];
+/** How many keys `browse` asks for at a time. */
+const browsePage = 1000;
 const maxTimeoutMs = 24 * 3600 * 1000;
 
 function checkTimeout(ms: number): number {
@@ -45,7 +46,8 @@ export class Client {
 
   /** `addresses` has HOST:PORT of any node, or of several with commas. The client learns the others. */
   constructor(addresses: string, options: Options = {}) {
-    if ("clusterId" in options && !options.clusterId) throw invalid("clusterId is empty");
+    checkOptions("a client", options, ["clusterId"], ["timeoutMs", "tls"]);
+    if (options.clusterId === "") throw invalid("clusterId is empty");
     this.#timeoutMs = checkTimeout(options.timeoutMs ?? 10_000);
     this.#directory = new Directory(new Dialer(options.tls), addresses, options.clusterId);
     this.#dispatcher = new Dispatcher(this.#directory);
@@ -81,10 +83,16 @@ export class Client {
     return only((await this.read(partition, { get: [key] }, options)).items);
   }
 
-  /** Yields a range of any size, in order. Each page has a snapshot and a timeout of its own, so a commit meanwhile may show in part. */
+  /** Yields a range in order, as it was at one moment. It reads all of it first, under the rules of `scanAll`. */
   async *scan(partition: string, scan: Scan = {}, options?: CallOptions): AsyncGenerator<Item, void, undefined> {
+    yield* await this.scanAll(partition, scan, options);
+  }
+
+  /** Yields a range of any size, in order. Each page has a snapshot and a timeout of its own, so a key that is moved meanwhile may show twice or never. */
+  async *browse(partition: string, scan: Scan = {}, options?: CallOptions): AsyncGenerator<Item, void, undefined> {
+    checkOptions("a scan", scan, scanOptions);
     for (let rest = scan, left = keysWanted(scan); left > 0;) {
-      const { pages } = await this.read(partition, { scan: [{ ...rest, limit: Math.min(left, scanPage) }] }, options);
+      const { pages } = await this.read(partition, { scan: [{ ...rest, limit: Math.min(left, browsePage) }] }, options);
       const { items, next } = only(pages);
       yield* items;
       if (!next) return;
@@ -130,6 +138,7 @@ export class Client {
    * It goes on through failures, and is `RETRYABLE` only if it gets nothing for the timeout.
    */
   async *changes(from: Start, options: FeedOptions & CallOptions = {}): AsyncGenerator<Batch, void, undefined> {
+    checkOptions("a feed", options, feedOptions, callOptions);
     const signal = AbortSignal.any([this.#closed.signal, ...(options.signal ? [options.signal] : [])]);
     const timeoutMs = checkTimeout(options.timeoutMs ?? this.#timeoutMs);
     let caughtUp = false;
@@ -144,8 +153,8 @@ export class Client {
     this.#dispatcher.close();
   }
 
-  #calls(options: CallOptions | undefined): Calls {
-    const deadline = performance.now() + checkTimeout(options?.timeoutMs ?? this.#timeoutMs);
-    return new Calls(this.#dispatcher, { deadline, signal: options?.signal });
+  #calls(options: CallOptions = {}): Calls {
+    const { timeoutMs, signal } = checkOptions("a call", options, [], callOptions);
+    return new Calls(this.#dispatcher, { deadline: performance.now() + checkTimeout(timeoutMs ?? this.#timeoutMs), signal });
   }
 }

@@ -5,8 +5,8 @@ import type { Condition } from "./condition.js";
 import { invalid } from "./error.js";
 import * as pb from "./gen/catena/v1/catena_pb.js";
 import type { RequestId } from "./id.js";
-import { checkAmount, checkText, toBuffer, type Bytes } from "./input.js";
-import { keysWanted, type Place, type Query, type Scan } from "./query.js";
+import { checkAmount, checkOptions, checkText, toBuffer, type Bytes } from "./input.js";
+import { keysWanted, scanOptions, type Place, type Query, type Scan } from "./query.js";
 import type { Operation } from "./txn.js";
 
 /** The node holds a request to its exact limit of 8 MiB. One far beyond that would break the stream for all other calls. */
@@ -75,7 +75,8 @@ export function encodeResolve(partition: string, id: RequestId, peek: boolean, b
   return encode({ case: "resolve", value });
 }
 
-export function encodeRead(partition: string, { get = [], scan = [], guards = [] }: Query): Uint8Array {
+export function encodeRead(partition: string, query: Query): Uint8Array {
+  const { get = [], scan = [], guards = [] } = checkOptions("a read", query, ["get", "scan", "guards"]);
   const value = create(pb.ReadRequestSchema, {
     partition: checkText("partition", partition),
     // The node answers each list in turn, so the keys keep their order only in one.
@@ -118,8 +119,7 @@ function placeOf(place: Bytes | Place, home: string): pb.Place {
 }
 
 function scanOf(scan: Scan & { count?: boolean; partition?: string }): pb.Scan {
-  // A bound that is there but undefined must not widen the scan to other players' keys.
-  const { prefix, start, end } = { prefix: "", start: "", end: "", ...scan };
+  const { prefix = "", start = "", end = "" } = checkOptions("a scan", scan, [...scanOptions, "count", "partition"]);
   const limit = keysWanted(scan);
   return create(pb.ScanSchema, {
     under: either("prefix", "prefixBytes", prefix),
@@ -139,13 +139,11 @@ function operation(op: Operation | undefined, home: string): pb.Operation {
   // A partition that is there but undefined must not become the home.
   if ("partition" in op && op.partition !== home) message.partition = checkText("partition", op.partition);
   if ("toPartition" in op) message.toPartition = checkText("partition", op.toPartition);
-  if (op.kind === "put" && op.lifetime) message.ttlMs = checkAmount("ttlMs", op.lifetime.ttlMs);
+  if ("lifetime" in op) message.ttlMs = checkAmount("ttlMs", checkOptions("a put", op.lifetime, ["ttlMs"]).ttlMs);
   if (op.kind === "add") {
-    // A floor that is undefined or misspelt must not become no floor.
-    for (const [name, bound] of Object.entries(op.bounds)) {
-      if (name !== "floor" && name !== "ceiling") throw invalid(`an add has no bound ${JSON.stringify(name)}`);
-      message[name] = checkAmount(name, bound);
-    }
+    const { floor, ceiling } = checkOptions("an add", op.bounds, ["floor", "ceiling"]);
+    if (floor !== undefined) message.floor = checkAmount("floor", floor);
+    if (ceiling !== undefined) message.ceiling = checkAmount("ceiling", ceiling);
   }
   return message;
 }

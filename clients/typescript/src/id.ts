@@ -1,10 +1,12 @@
 import { randomUUID } from "node:crypto";
+import { checkOptions } from "./input.js";
 
 /** Makes a write take effect once, however often and from wherever it is sent. It is unique within a partition, and can be stored as JSON. */
 export type RequestId = { readonly name: string; readonly keepMs?: number } | { readonly uuid: string };
 
 /** An ID of your choice, such as "order-8812", of 1 to 128 bytes. The cluster remembers it for good, or for `keepMs` after its outcome and a second at least. A call with it ends within that time. */
-export function namedId(name: string, { keepMs }: { keepMs?: number } = {}): RequestId {
+export function namedId(name: string, options: { keepMs?: number } = {}): RequestId {
+  const { keepMs } = checkOptions("a named ID", options, ["keepMs"]);
   return keepMs === undefined ? { name } : { name, keepMs };
 }
 

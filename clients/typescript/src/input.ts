@@ -14,6 +14,8 @@ export interface Range {
   end?: Bytes;
 }
 
+export const rangeOptions = ["prefix", "start", "end"];
+
 export function checkText(what: string, text: unknown): string {
   if (typeof text !== "string") throw invalid(`the ${what} is of type ${typeof text}`);
   // UTF-8 has one spelling for all lone surrogates, so two IDs or keys would become one.
@@ -34,4 +36,24 @@ export function copyOf(bytes: Bytes): Bytes {
 
 export function toBuffer(what: string, bytes: Bytes): Buffer {
   return Buffer.from(bytes instanceof Uint8Array ? bytes : checkText(what, bytes));
+}
+
+function isOptions(value: unknown): value is object {
+  return Object.prototype.toString.call(value) === "[object Object]";
+}
+
+/** `copyOf` for options. Anything else stays as it is, for `checkOptions` to refuse. */
+export function copyOfOptions<T>(options: T): T {
+  return isOptions(options) ? { ...options } : options;
+}
+
+/** An option that is misspelt, unset or not in an object must not pass for one that was left out, since that may widen the call. */
+export function checkOptions<T>(of: string, options: T, names: readonly string[], mayBeUnset: readonly string[] = []): T {
+  if (!isOptions(options)) throw invalid(`the options of ${of} must be an object with ${[...names, ...mayBeUnset].join(", ")}`);
+  for (const [name, value] of Object.entries(options)) {
+    if (mayBeUnset.includes(name)) continue;
+    if (!names.includes(name)) throw invalid(`${of} has no option ${JSON.stringify(name)}`);
+    if (value === undefined || value === null) throw invalid(`the option ${name} of ${of} is ${String(value)}`);
+  }
+  return options;
 }

@@ -2,7 +2,7 @@ import { isUtf8 } from "node:buffer";
 import { inspect } from "node:util";
 import type { Condition } from "./condition.js";
 import { invalid } from "./error.js";
-import type { Bytes, Range } from "./input.js";
+import { rangeOptions, type Bytes, type Range } from "./input.js";
 
 export interface Scan extends Range {
   /** The most keys to return. Without it, or with 0, there is no limit but a page's size. */
@@ -10,6 +10,8 @@ export interface Scan extends Range {
   /** Goes from the last key down. */
   reverse?: boolean;
 }
+
+export const scanOptions = [...rangeOptions, "limit", "reverse"];
 
 /** A key of any partition. */
 export interface Place {

@@ -1,7 +1,7 @@
 import { asValue, type CatenaError } from "./error.js";
-import { copyOf, type Bytes, type Range } from "./input.js";
+import { checkOptions, copyOf, copyOfOptions, rangeOptions, type Bytes, type Range } from "./input.js";
 import { rawKey } from "./order.js";
-import { only, type Item, type Scan } from "./query.js";
+import { only, scanOptions, type Item, type Scan } from "./query.js";
 import { Operations, type Operation } from "./txn.js";
 import type { View } from "./view.js";
 
@@ -46,12 +46,13 @@ export class RunPart extends Operations implements Run {
     }>;
   }
 
-  scan({ ...scan }: Scan = {}): Promise<Item[]> {
-    return this.#run.inTurn((view) => view.scan(this.#partition, scan));
+  scan(scan: Scan = {}): Promise<Item[]> {
+    const own = copyOfOptions(scan);
+    return this.#run.inTurn((view) => view.scan(this.#partition, checkOptions("a scan", own, scanOptions)));
   }
 
   countStored(range: Range): Promise<number> {
-    return this.#run.inTurn((view) => view.countStored(this.#partition, range));
+    return this.#run.inTurn((view) => view.countStored(this.#partition, checkOptions("a count", range, rangeOptions)));
   }
 
   protected append(op: Operation): this {

@@ -1,7 +1,7 @@
 import { isDeepStrictEqual } from "node:util";
 import type { Condition, Placed } from "./condition.js";
 import { Attempts, newExpiringId, type RequestId } from "./id.js";
-import { copyOf, type Amount, type Bytes } from "./input.js";
+import { copyOf, copyOfOptions, type Amount, type Bytes } from "./input.js";
 import type { Value } from "./query.js";
 
 /** What the result of an add must respect. */
@@ -48,7 +48,7 @@ export abstract class Operations {
   /** With a lifetime, the key expires. Adds and moves keep a key's deadline; `setCounter` and a put without one clear it. */
   put(key: Bytes, value: Bytes, lifetime?: Lifetime): this {
     const op = { kind: "put", key: copyOf(key), value: copyOf(value) } as const;
-    return this.append(lifetime === undefined ? op : { ...op, lifetime: { ...lifetime } });
+    return this.append(lifetime === undefined ? op : { ...op, lifetime: copyOfOptions(lifetime) });
   }
 
   /** Makes a key expire after a lifetime, whether or not it had a deadline. It is refused if the key is missing. */
@@ -71,8 +71,8 @@ export abstract class Operations {
   }
 
   /** Adds to a counter. A missing one is 0. There is no floor unless you give one, so take payments with `spend`. */
-  add(key: Bytes, amount: Amount, bounds?: Bounds): this {
-    return this.append({ kind: "add", key: copyOf(key), amount, bounds: { ...bounds } });
+  add(key: Bytes, amount: Amount, bounds: Bounds = {}): this {
+    return this.append({ kind: "add", key: copyOf(key), amount, bounds: copyOfOptions(bounds) });
   }
 
   /** Takes from a counter, and is refused if that would leave less than 0. A negative amount is invalid. */

@@ -94,6 +94,8 @@ test("bad and unset values are invalid, and change nothing", async ({ name }) =>
     ...[unset, Buffer.alloc(5 << 20), Buffer.alloc(20 << 20)].map((value) => (txn: Txn) => txn.put("k", value)),
     (txn) => txn.add("gold", -9, { floor: unset }),
     (txn) => txn.add("gold", -9, { flor: 0 } as never),
+    ...[0, null, [0]].map((floor) => (txn: Txn) => txn.add("gold", -19, floor as never)),
+    ...[0, null, 5000].map((lifetime) => (txn: Txn) => txn.put("k", "v", lifetime as never)),
     (txn) => txn.require(unset),
     (txn) => txn.delete(unset),
   ];
@@ -108,7 +110,44 @@ test("bad and unset values are invalid, and change nothing", async ({ name }) =>
   );
   assert.deepEqual(await client.scanAll(name), []);
 });
+
+test("options of the wrong shape widen nothing", async ({ name }) => {
+  const ranges = ["alice/", Buffer.from("alice/"), [], null, 0, { prefx: "alice/" }, { limit: undefined }] as never[];
+  const feeds = [{ partitionPrefixes: undefined }, { partitionPrefixes: [] }, { partitions: ["a/"] }, "realm"] as never[];
+  const mistakes = [
+    ...[...ranges, { partition: "other" } as never].flatMap((range) => [
+      () => client.update(name, (run) => run.scan(range)),
+      () => client.scanAll(name, range),
+      () => client.scan(name, range).next(),
+      () => client.count(name, range),
+    ]),
+    ...ranges.map((range) => () => client.read(name, { scan: [range] })),
+    ...([{ guards: undefined }, { guard: [exists("k")] }] as object[]).map(
+      (more) => () => client.read(name, { get: ["k"], ...more }),
+    ),
+    ...feeds.map((options) => () => client.changes("now", options).next()),
+    () => client.get(name, "k", 5000 as never),
+    () => namedId("order", 5000 as never),
+    () => namedId("order", { keepMs: undefined as never }),
+    () => new Client("127.0.0.1:1", { clusterID: "misspelt" } as never),
+  ];
+  for (const [i, mistake] of mistakes.entries()) {
+    const refusal = { outcome: "INVALID", message: /option/ };
+    await assert.rejects(async () => await mistake(), refusal, `${i}: ${mistake.toString()}`);
+  }
+});
 /* eslint-enable @typescript-eslint/no-unsafe-never */
+
+test("a scan shows no part of a trade that commits meanwhile", async ({ name }) => {
+  await times(2500, (i) => client.commit(new Txn(name).add(`m${i}`, 1)));
+  await client.commit(new Txn(name).put("alice/sword", "steel"));
+  const swords = [];
+  for await (const { key } of client.scan(name)) {
+    if (key === "alice/sword") await client.commit(new Txn(name).move(key, "zoe/sword"));
+    if (key.endsWith("sword")) swords.push(key);
+  }
+  assert.deepEqual(swords, ["alice/sword"]);
+});
 
 test("scans take as many pages as they need", async ({ name }) => {
   const keys = Array.from({ length: 40_000 }, (_, i) => Buffer.of(0xff, i >> 8, i & 0xff));
@@ -117,13 +156,15 @@ test("scans take as many pages as they need", async ({ name }) => {
     contents(await client.scanAll(name, { prefix: Buffer.of(0xff) })),
     keys.map((key) => [key, 1n]),
   );
-  const seen = [];
-  for await (const item of client.scan(name, { start: Buffer.of(0xff, 1), limit: 2500 })) seen.push(item.keyBytes);
-  assert.deepEqual(seen, keys.slice(256, 2756));
   assert.equal(await client.count(name, { start: Buffer.of(0xff, 1) }), keys.length - 256);
-  const last = [];
-  for await (const item of client.scan(name, { reverse: true, limit: 2500 })) last.push(item.keyBytes);
-  assert.deepEqual(last, keys.slice(-2500).reverse());
+  for (const way of ["scan", "browse"] as const) {
+    const seen = [];
+    for await (const item of client[way](name, { start: Buffer.of(0xff, 1), limit: 2500 })) seen.push(item.keyBytes);
+    assert.deepEqual(seen, keys.slice(256, 2756));
+    const last = [];
+    for await (const item of client[way](name, { reverse: true, limit: 2500 })) last.push(item.keyBytes);
+    assert.deepEqual(last, keys.slice(-2500).reverse());
+  }
 });
 
 test("the largest values go both ways, many at once", async ({ name }) => {

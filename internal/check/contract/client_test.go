@@ -127,7 +127,7 @@ func TestScansOfManyPages(t *testing.T) {
 		commit(t, txn)
 	}
 	var streamed []catena.Item
-	for item, err := range client.Scan(t.Context(), p, catena.Prefix("k")) {
+	for item, err := range client.Browse(t.Context(), p, catena.Prefix("k")) {
 		if streamed = append(streamed, item); err != nil {
 			t.Fatal(err)
 		}

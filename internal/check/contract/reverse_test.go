@@ -31,7 +31,7 @@ func TestReverseScansAndCountsOfManyPages(t *testing.T) {
 	}
 	slices.Reverse(want)
 	var paged, whole []catena.Item
-	for item, err := range client.ScanReverse(ctx, p, catena.Range{}) {
+	for item, err := range client.BrowseReverse(ctx, p, catena.Range{}) {
 		if paged = append(paged, item); err != nil {
 			t.Fatal(err)
 		}

@@ -87,7 +87,7 @@ func (l *workload) scanReceipts(p *partition) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	c := &call{Kind: receiptsCall, Partition: p.name, Start: l.now(), Looks: []look{{}}, Reply: reply{Outcome: applied}}
-	for it, err := range l.clients[1].client.Scan(ctx, p.name, catena.Prefix(receiptPrefix)) {
+	for it, err := range l.clients[1].client.Browse(ctx, p.name, catena.Prefix(receiptPrefix)) {
 		if err != nil {
 			return fmt.Errorf("scan the receipts of %s: %w", p.name, err)
 		}

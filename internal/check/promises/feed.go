@@ -253,7 +253,7 @@ func (l *workload) storedIn(partition string) (map[string]item, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	stored := map[string]item{}
-	for it, err := range l.clients[0].client.Scan(ctx, partition, catena.Range{}) {
+	for it, err := range l.clients[0].client.Browse(ctx, partition, catena.Range{}) {
 		if err != nil {
 			return nil, fmt.Errorf("scan %s: %w", partition, err)
 		}

@@ -86,7 +86,7 @@ func conserved(found []stock, players int) error {
 
 func (b *Bench) takeRealmStock(ctx context.Context, realm int, adopting bool) (*stocktaking, error) {
 	count := &stocktaking{world: b.world, ledger: b.ledger, witness: b.witness, realm: realm, adopting: adopting}
-	for item, err := range b.client(realm).Scan(ctx, b.Partition(realm), catena.Prefix(playerPrefix)) {
+	for item, err := range b.client(realm).Browse(ctx, b.Partition(realm), catena.Prefix(playerPrefix)) {
 		if err != nil {
 			return count, fmt.Errorf("read %s: %w", b.Partition(realm), err)
 		}

@@ -1,0 +1,13 @@
+# TypeScript dropped a floor or a filter of the wrong shape
+
+**Found by** two model testers, of the public interfaces and of the clients.
+
+**How it showed.** `run.scan("alice/")` gave the whole partition, `add(key, -50, 0)` had no floor, and `partitionPrefixes: undefined` followed every game. A `partition` in a run's scan read that partition, and filed its keys under the run's own, which then stored a wrong balance.
+
+**Cause.** Options were spread, so anything passed for an object with nothing set, and unknown names travelled on.
+
+**Fix.** One function checks every argument of options: it is an object, has only known names, and none is unset.
+
+**Cost.** A program that passes a wider object gets `INVALID`. An add pays for one check.
+
+**Test.** "options of the wrong shape widen nothing".
