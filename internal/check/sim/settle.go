@@ -25,14 +25,19 @@ func (w *world) settle() {
 	// By then every destroyed machine has its successor.
 	w.after(patience/4, w.retireRacks)
 	deadline := w.now + patience
-	for {
+	for probedAt := time.Duration(0); ; {
 		// The service may yet move a replica, which starts the checks afresh.
 		err := cmp.Or(w.finishUpgrade(), w.unsettled())
 		if err == nil {
 			// A machine with an older program may be added during the probe, and is no use until it has been restarted.
 			err = cmp.Or(w.probe(), w.finishUpgrade())
 		}
-		if errors.Is(err, errNotSilent) && w.now > deadline && w.fallsSilent() {
+		if errors.Is(err, errNotSilent) {
+			probedAt = w.now
+		}
+		// The entries that break the silence also leave a member behind while they are on their way.
+		onlyBusy := errors.Is(err, errNotSilent) || errors.Is(err, errBehind) && w.now-probedAt < aftermath
+		if onlyBusy && w.now > deadline && w.fallsSilent() {
 			err = w.atRest()
 		}
 		if err == nil {
@@ -113,6 +118,8 @@ type shardError struct {
 	cause error
 }
 
+func (e *shardError) Unwrap() error { return e.cause }
+
 func (e *shardError) Error() string {
 	text := fmt.Sprintf("%v: %s", e.cause, describeConfig(e.shard.config))
 	if l := e.service.leader; l != nil {
@@ -163,10 +170,12 @@ func (w *world) probe() error {
 	return w.atRest()
 }
 
+// aftermath is for how long a write may bring further entries about.
+const aftermath = 5 * time.Second
+
 // fallsSilent reports whether messages stop once the probes have. After a write, a head moves its feed's floors at
 // a moment of its own in each second, and many shards leave no probe a silence between those entries.
 func (w *world) fallsSilent() bool {
-	const aftermath = 5 * time.Second
 	w.runFor(aftermath)
 	sent := w.counts[Messages]
 	w.runFor(aftermath)

@@ -24,8 +24,7 @@ type step struct {
 // improve moves a chain with no fault towards its home, or queues it if too many steps are under way.
 func (p *Planner) improve(s *shard, members []cluster.Member) {
 	// The order of a home is not worth an epoch before all of it has joined, which it may never do.
-	reorders := len(members) == len(s.members) && !slices.ContainsFunc(members, func(m cluster.Member) bool { return !slices.Contains(s.record.Config.Members, m) })
-	if reorders && slices.ContainsFunc(s.home, func(n *node) bool { return !slices.Contains(s.members, n) }) {
+	if sameMembers(members, s.record.Config.Members) && slices.ContainsFunc(s.home, func(n *node) bool { return !slices.Contains(s.members, n) }) {
 		members = s.record.Config.Members
 	}
 	if len(p.steps) >= maxSteps && !p.exposed(s) && !slices.Equal(members, s.record.Config.Members) {

@@ -210,3 +210,8 @@ func countFull(members []cluster.Member) int {
 	}
 	return n
 }
+
+// sameMembers reports whether two chains differ at most in their order.
+func sameMembers(a, b []cluster.Member) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(m cluster.Member) bool { return !slices.Contains(b, m) })
+}

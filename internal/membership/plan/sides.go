@@ -130,7 +130,7 @@ func (p *Planner) choose(s *shard, t *triage) *draft {
 // crossing returns a chain that copies s to a node whose side can be filled up, if one reaches
 // a member of the short chain. A copy that is under way is waited for, since its node may be such a one.
 func (p *Planner) crossing(s *shard, short *draft) *draft {
-	if !slices.Equal(short.members, s.record.Config.FullMembers()) {
+	if !sameMembers(short.members, s.record.Config.FullMembers()) {
 		return nil
 	}
 	for _, n := range slices.Concat(s.home, s.scouts) {
