@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/catena/internal/membership/feed"
@@ -48,7 +49,9 @@ func (s *service) takeLocked(a arrival) {
 		s.removeLocked(a.at, a.from)
 		return
 	}
-	a.from.heardAt = time.Now()
+	if a.from.heardAt, a.from.node = time.Now(), cmp.Or(a.up.Node, a.from.node); a.isHello() {
+		a.from.node = a.up.Hello.Registration.Node
+	}
 	// A node that knows more than the leader halts the service. A follower may have applied
 	// the change in flight already, and given it to the node, so a hello is judged only after it.
 	if a.isHello() && s.inFlight {

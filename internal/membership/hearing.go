@@ -1,9 +1,16 @@
 package membership
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
@@ -13,9 +20,11 @@ import (
 const (
 	// heardFor is how long a stream counts as alive. A node speaks to each member at least every feed.PingEvery.
 	heardFor = 2 * feed.PingEvery
-	// A leader hands over once another member has heard a third more nodes in so many surveys in a row.
+	// A leader hands over once another member has heard better in so many surveys in a row.
 	deafSurveys = 3
 	surveyEvery = 500 * time.Millisecond
+	// A survey asks about at most so many nodes.
+	mostAsked = 64
 )
 
 // awaitsNodesLocked reports whether the leader has just been cut off, and has not yet heard all nodes again that it
@@ -34,43 +43,71 @@ func (s *service) awaitsNodesLocked(outage group.Outage) bool {
 	return false
 }
 
-// hears counts the nodes that reach this member.
-func (s *service) hears() (nodes int) {
+// hears says which nodes reach this member.
+func (s *service) hears(asked []cluster.NodeName) (h group.Hearing) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for c := range s.streams {
-		if time.Since(c.heardAt) < heardFor+s.heartbeatLocked() {
-			nodes++
+		if time.Since(c.heardAt) >= heardFor+s.heartbeatLocked() {
+			continue
+		}
+		if h.Hears++; slices.Contains(asked, c.node) {
+			h.Heard = append(h.Heard, c.node)
 		}
 	}
-	return nodes
+	return h
 }
 
-// handOverIfDeaf gives the lead to a member that far more nodes reach, until ctx ends.
-// Each change goes to a member that hears more, so a lasting cut brings few of them.
+// handOverIfDeaf gives the lead to a member that hears far more nodes, or one that a stopped shard needs, until ctx ends.
+// Members that each miss another such node would pass the lead around for good, so a node is a reason only once in group.LeastReign.
 func (s *service) handOverIfDeaf(ctx context.Context) error {
+	spent := map[cluster.NodeName]time.Time{}
 	for deaf := 0; sleep.For(ctx, surveyEvery); {
-		better, theirs := s.bestListener(ctx)
-		if ours := s.hears(); theirs <= ours || 3*theirs < 4*ours {
+		maps.DeleteFunc(spent, func(_ cluster.NodeName, at time.Time) bool { return time.Since(at) >= group.LeastReign })
+		if better := s.betterListener(ctx, s.missedNodes(spent)); better == nil {
 			deaf = 0
 		} else if deaf++; deaf == deafSurveys {
-			s.logger.Warn("handing the lead to a member that more nodes reach", "to", better, "its_nodes", theirs, "own_nodes", ours)
-			s.group.HandOver(better)
-			deaf = 0
+			s.logger.Warn("handing the lead to a member that more nodes reach", "to", better.Address, "its_nodes", better.Hears,
+				"own_nodes", s.hears(nil).Hears, "needed_nodes", better.Heard)
+			if deaf = 0; !s.group.Yield(ctx, better.Address) {
+				continue
+			}
+			for _, name := range better.Heard {
+				spent[name] = time.Now()
+			}
 		}
 	}
 	return ctx.Err()
 }
 
-// bestListener returns the other member that hears most nodes, if this one leads.
-func (s *service) bestListener(ctx context.Context) (address string, nodes int) {
-	if !s.group.Leads() {
-		return "", 0
+// missedNodes returns a sample of the nodes that a stopped shard may need, and that this member does not hear although it leads.
+func (s *service) missedNodes(except map[cluster.NodeName]time.Time) []cluster.NodeName {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.planner == nil || s.state.Levels().InForce < release.Level2 {
+		return nil
 	}
-	for _, m := range s.group.Survey(ctx) {
-		if m.Reached && m.Waiting == "" && m.Address != s.options.Advertise && m.Hears > nodes {
-			address, nodes = m.Address, m.Hears
+	names := slices.DeleteFunc(s.planner.Missed(), func(name cluster.NodeName) bool { return !except[name].IsZero() })
+	rand.Shuffle(len(names), reflect.Swapper(names))
+	return names[:min(len(names), mostAsked)]
+}
+
+// betterListener returns the member to hand over to, if this one leads and there is any. Its Heard has only what this one lacks.
+func (s *service) betterListener(ctx context.Context, missed []cluster.NodeName) (best *group.Sighting) {
+	if !s.group.Leads() {
+		return nil
+	}
+	members := s.group.Survey(ctx, missed...)
+	ours := s.hears(missed)
+	for _, m := range members {
+		m.Heard = slices.DeleteFunc(slices.Clone(m.Heard), func(name cluster.NodeName) bool { return slices.Contains(ours.Heard, name) })
+		farMore := m.Hears > ours.Hears && 3*m.Hears >= 4*ours.Hears
+		if !m.Reached || m.Waiting != "" || m.Address == s.options.Advertise || !farMore && len(m.Heard) == 0 {
+			continue
+		}
+		if best == nil || cmp.Or(len(m.Heard)-len(best.Heard), m.Hears-best.Hears) > 0 {
+			best = &m
 		}
 	}
-	return address, nodes
+	return best
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,37 @@ func TestALeaderThatNoNodeReachesHandsOver(t *testing.T) {
 	leader := r.leader()
 	leader.deafToNodes.Store(true)
 	r.killAndRepair()
+}
+
+func TestALeaderThatMissesAShardsOnlySurvivorHandsOver(t *testing.T) {
+	r := startRig(t)
+	// Among so many, one node is too few for a leader to count as deaf.
+	for i := range 3 {
+		r.nodes = append(r.nodes, startNode(t, 4+i, "", []string{r.members[0].Listen}))
+	}
+	r.admin = admin.NewClient(network, []string{r.members[0].Listen})
+	t.Cleanup(r.admin.Close)
+	status := r.await("the new nodes are up", func(s *admin.Status) bool { return s.Whole && len(s.Nodes) == len(r.nodes) })
+	var chain []*node
+	for _, m := range status.Shards[0].Members {
+		chain = append(chain, r.nodes[slices.IndexFunc(r.nodes, func(n *node) bool { return n.name == m.Node })])
+	}
+	survivor, dead := chain[0], []cluster.Peer{chain[1].peer, chain[2].peer}
+	r.leader().deafTo.Store(&survivor.name)
+	// The rig knows a stream by the name in it, and the service ignores a node's cut from itself.
+	survivor.cut.Store(&[]cluster.Peer{survivor.peer, dead[0], dead[1]})
+	survivor.Nudge()
+	for _, n := range r.nodes {
+		if n != survivor {
+			n.cut.Store(&dead)
+		}
+	}
+	chain[1].stop()
+	chain[2].stop()
+	r.await("the shard serves without the dead", func(s *admin.Status) bool {
+		isDead := func(m admin.Member) bool { return m.Node == dead[0].Node || m.Node == dead[1].Node }
+		return s.Current && s.Shards[0].Available && !slices.ContainsFunc(s.Shards[0].Members, isDead)
+	})
 }
 
 func TestTheWaitForNodesAfterALongOutageEndsOnceTheyWouldHaveDialledAgain(t *testing.T) {

@@ -117,7 +117,7 @@ func (m *member) startBare(t *testing.T) *group.Group {
 	o := m.Options
 	check(t, o.complete())
 	ctx, cancel := context.WithCancel(context.Background())
-	g := must(openGroup(ctx, &o, vfs.Default, func() int { return 0 }, o.Logger))(t).Group
+	g := must(openGroup(ctx, &o, vfs.Default, nil, o.Logger))(t).Group
 	mux := http.NewServeMux()
 	g.Routes(mux)
 	server, l := o.Server(mux), m.listen()

@@ -59,8 +59,10 @@ type member struct {
 	silent atomic.Bool
 	// deafToNodes does the same to the nodes' streams alone, and slow holds all bytes up.
 	deafToNodes, slow atomic.Bool
-	stop              func()
-	ended             chan error
+	// deafTo does it to the stream of one node.
+	deafTo atomic.Pointer[cluster.NodeName]
+	stop   func()
+	ended  chan error
 }
 
 func newMember(t *testing.T, name string) *member {
@@ -148,10 +150,11 @@ type mutableConn struct {
 	net.Conn
 	member   *member
 	fromNode atomic.Bool
+	shunned  atomic.Bool
 }
 
 func (c *mutableConn) silent() bool {
-	return c.member.silent.Load() || c.fromNode.Load() && c.member.deafToNodes.Load()
+	return c.member.silent.Load() || c.shunned.Load() || c.fromNode.Load() && c.member.deafToNodes.Load()
 }
 
 func (c *mutableConn) Read(p []byte) (int, error) {
@@ -159,6 +162,9 @@ func (c *mutableConn) Read(p []byte) (int, error) {
 		n, err := c.Conn.Read(p)
 		if bytes.Contains(p[:n], []byte(path.Base(feed.Path)+" HTTP/")) {
 			c.fromNode.Store(true)
+		}
+		if name := c.member.deafTo.Load(); name != nil && c.fromNode.Load() && bytes.Contains(p[:n], fmt.Appendf(nil, "%q", *name)) {
+			c.shunned.Store(true)
 		}
 		waitWhile(&c.member.slow)
 		if err != nil || !c.silent() {

@@ -23,7 +23,7 @@ type folder struct {
 
 // openGroup opens the member's folder, and keeps a reserve in it until ctx ends.
 // A write that finds the disk full takes from that, and then waits for space.
-func openGroup(ctx context.Context, o *Options, disk vfs.FS, hears func() int, logger *slog.Logger) (*folder, error) {
+func openGroup(ctx context.Context, o *Options, disk vfs.FS, hears func(asked []cluster.NodeName) group.Hearing, logger *slog.Logger) (*folder, error) {
 	// No write to a Raft log can be put off, so none counts as a table's.
 	account := space.New(ctx, space.Options{FS: disk, Dir: o.Dir, IsTable: func(string) bool { return false }, LongestLog: 2 * snapshotAfter, Logger: logger})
 	g, err := group.Open(group.Options{

@@ -33,6 +33,8 @@ type stream struct {
 	// The service's mutex guards the rest.
 	notice  *[]byte
 	heardAt time.Time
+	// node is empty until it has given its name.
+	node cluster.NodeName
 	// peer is zero outside a session.
 	peer    cluster.Peer
 	version cluster.MapVersion

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/membership/feed"
@@ -266,12 +267,15 @@ func (a *Agent) previewed(d *cluster.Delta) error {
 }
 
 // nextMessage returns what l is to send now, and when it is to ask again. A member that
-// does not lead gets only a sign of life, by which the members tell which of them hears most nodes.
+// does not lead gets only a sign of life, by which the members tell which of them hears which nodes.
 func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.leader != l {
 		l.session = 0
+		if m := a.Map(); m != nil && m.Levels.InForce >= release.Level2 {
+			return &feed.Up{Node: a.options.Registration.Node}, feed.PingEvery
+		}
 		return &feed.Up{}, feed.PingEvery
 	}
 	up := &feed.Up{Audience: a.hasAudienceLocked()}

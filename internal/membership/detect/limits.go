@@ -14,8 +14,8 @@ import (
 //
 // Upwards: an overload looks like many failures, and each repair adds to it. What tells them apart is that the
 // nodes speak again. Two signs count. One is that the median node is late: then the leader or most nodes are
-// starved. The other is that more than a few nodes have had a silence, a stall or a cut that was long enough to
-// evict them, and then ended. Evictions alone can keep a minority of the nodes that busy for ever.
+// starved. The other is that more than a few nodes, beyond one rack, have had a silence, a stall or a cut that was long
+// enough to evict them, and then ended. Evictions alone can keep a minority of the nodes that busy for ever.
 const (
 	// margin is how many times its peers' worst a node may take.
 	margin = 4
@@ -104,9 +104,9 @@ func (d *Detector) setLimits() {
 	few := max(live/fewShare, d.cluster.Tolerated, 1)
 	d.leeway = max(
 		d.need(max(live/2, few), o.Silence, func(n *Node) peak { return n.late }),
-		d.need(few, o.Silence, func(n *Node) peak { return n.pauses }),
+		d.sharedNeed(few, o.Silence, func(n *Node) peak { return n.pauses }),
 	) - o.Silence
-	d.hiccupLeeway = max(d.leeway, d.need(few, o.Silence, func(n *Node) peak { return n.hiccups })-o.Silence)
+	d.hiccupLeeway = max(d.leeway, d.sharedNeed(few, o.Silence, func(n *Node) peak { return n.hiccups })-o.Silence)
 
 	d.silence, d.stall = o.leastSilence, o.leastStall
 	d.weighStrain(live)
@@ -135,6 +135,31 @@ func (d *Detector) need(but int, floor time.Duration, delay func(*Node) peak) ti
 	}
 	slices.Sort(needs)
 	return needs[len(needs)-1-but]
+}
+
+// sharedNeed is need for delays that no single rack explains. A rack's nodes share a switch and their power, so they
+// fail as one. That does not go for a rack with most of the nodes, which the others could not stand in for.
+func (d *Detector) sharedNeed(but int, floor time.Duration, delay func(*Node) peak) time.Duration {
+	all := d.need(but, floor, delay)
+	if all == floor {
+		return floor
+	}
+	sizes, sums, worst := map[string]int{}, map[string]float64{}, ""
+	for _, n := range d.nodes {
+		sizes[n.rack]++
+		if sums[n.rack] += delay(n).left(d.now); sums[n.rack] > sums[worst] {
+			worst = n.rack
+		}
+	}
+	if worst == "" || 2*sizes[worst] > len(d.nodes) {
+		return all
+	}
+	return min(all, d.need(but-1, floor, func(n *Node) peak {
+		if n.rack == worst {
+			return peak{}
+		}
+		return delay(n)
+	}))
 }
 
 func (d *Detector) noteLateness(n *Node, late time.Duration) {

@@ -126,7 +126,7 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	}
 	peers, comparable := d.peersReading(n, g)
 	limit := max(floor, margin*peers)
-	if !comparable || own <= limit || d.rackShares(n, g, limit) {
+	if !comparable || own <= limit || g != cluster.Loss && d.rackShares(n, g, limit) {
 		return false
 	}
 	n.cause = &Cause{g, float64(r.Most), peers}
@@ -188,7 +188,7 @@ func (d *Detector) sample(n *Node) func(func(*Node) bool) {
 }
 
 // rackShares reports whether most other nodes of n's rack are over the limit too. The rack may
-// be far away by design, and its copies would otherwise end up in fewer racks.
+// be far away by design, and its copies would otherwise end up in fewer racks. No design explains lost packets.
 func (d *Detector) rackShares(n *Node, g cluster.Gauge, limit float64) bool {
 	mates, over := 0, 0
 	for _, o := range d.nodes {

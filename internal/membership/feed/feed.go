@@ -34,6 +34,8 @@ const (
 
 // Up is a message from a node. Its parts apply in the order of the fields.
 type Up struct {
+	// Node names the sender to a member that does not lead, from release.Level2 on.
+	Node    cluster.NodeName `json:"node,omitempty"`
 	Hello   *Hello           `json:"hello,omitempty"`
 	Reports []cluster.Report `json:"reports,omitempty"`
 	// Health makes every message a heartbeat.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"time"
 
@@ -54,18 +55,28 @@ type Answer struct {
 	Settled bool `json:"settled,omitempty"`
 	// Waiting, if not empty, says what it needs before it can take part: answers, or its disk.
 	Waiting string `json:"waiting,omitempty"`
-	// Hears counts the storage nodes that reach it.
-	Hears int `json:"hears,omitempty"`
+	Hearing
 	// Fresh says that an entry proposed after the question arrived is committed.
 	Fresh bool `json:"fresh,omitempty"`
+}
+
+// Hearing says which storage nodes reach a member.
+type Hearing struct {
+	// Hears counts them all, and Heard names those that the question was about.
+	Hears int                `json:"hears,omitempty"`
+	Heard []cluster.NodeName `json:"heard,omitempty"`
 }
 
 // Routes serves the calls that members make to each other.
 func (g *Group) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+messagesPath, g.serveMessages)
 	mux.HandleFunc("POST "+echoPath, g.serveEcho)
-	mux.HandleFunc("POST "+askPath, func(w http.ResponseWriter, _ *http.Request) {
-		transport.WriteJSON(w, g.answer())
+	mux.HandleFunc("POST "+askPath, func(w http.ResponseWriter, r *http.Request) {
+		var asked []cluster.NodeName
+		for _, name := range r.URL.Query()["node"] {
+			asked = append(asked, cluster.NodeName(name))
+		}
+		transport.WriteJSON(w, g.answer(asked...))
 	})
 	mux.HandleFunc("POST "+freshPath, func(w http.ResponseWriter, r *http.Request) {
 		if err := g.commitFreshEntry(r.Context()); err != nil {
@@ -82,14 +93,14 @@ func (g *Group) Routes(mux *http.ServeMux) {
 	})
 }
 
-func (g *Group) answer() *Answer {
+func (g *Group) answer(asked ...cluster.NodeName) *Answer {
 	o := &g.options
 	a := &Answer{
 		Format: wireFormat, Name: o.Name, Address: o.Address, PID: os.Getpid(), Dir: o.Dir, Release: release.Name(),
 		Knows: release.Highest, Run: g.run, Peers: o.Peers, Settings: o.Settings,
 	}
 	if o.Hears != nil {
-		a.Hears = o.Hears()
+		a.Hearing = o.Hears(asked)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -178,7 +189,12 @@ func checkFormat(format int) error {
 
 // askAll returns an element for each address, which is nil for a member that did not answer within patience.
 // A question gets at least the time of Raft's messages, so that a far member's connection is made for the next one.
-func (g *Group) askAll(ctx context.Context, addresses []string, patience time.Duration) map[string]*Answer {
+func (g *Group) askAll(ctx context.Context, addresses []string, patience time.Duration, about ...cluster.NodeName) map[string]*Answer {
+	query := url.Values{}
+	for _, name := range about {
+		query.Add("node", string(name))
+	}
+	question := url.URL{Path: askPath, RawQuery: query.Encode()}
 	type reply struct {
 		address string
 		answer  *Answer
@@ -187,7 +203,7 @@ func (g *Group) askAll(ctx context.Context, addresses []string, patience time.Du
 	for _, address := range addresses {
 		answers[address] = nil
 		go func() {
-			answer, _ := g.ask(ctx, address, askPath, max(patience, sendTimeout))
+			answer, _ := g.ask(ctx, address, question.String(), max(patience, sendTimeout))
 			replies <- reply{address, answer}
 		}()
 	}
@@ -212,19 +228,19 @@ type Sighting struct {
 	Incompatible string
 }
 
-// Survey asks every member how it is. At most one is shown as leading: the one
+// Survey asks every member how it is, and which of these nodes it hears. At most one is shown as leading: the one
 // whose term no running member has passed.
-func (g *Group) Survey(ctx context.Context) []Sighting {
+func (g *Group) Survey(ctx context.Context, about ...cluster.NodeName) []Sighting {
 	self := g.answer()
 	addresses := self.Committed.Addresses()
 	if self.Charter == nil {
 		addresses = self.Peers
 	}
-	answers := g.askAll(ctx, addresses, surveyTimeout)
+	answers := g.askAll(ctx, addresses, surveyTimeout, about...)
 	// A member that has been away may not know the present ones, nor that it is no longer one of them.
 	if roster, _ := (&inquiry{self: self, answers: answers}).roster(); self.Charter != nil && roster.Version > self.Committed.Version {
 		addresses = roster.Addresses()
-		answers = g.askAll(ctx, addresses, surveyTimeout)
+		answers = g.askAll(ctx, addresses, surveyTimeout, about...)
 	}
 	sightings := make([]Sighting, len(addresses))
 	var term uint64

@@ -75,8 +75,8 @@ type Options struct {
 	Logger        *slog.Logger
 	// OutOfSpace, if not nil, reports whether a write to FS is likely to wait for space.
 	OutOfSpace func() bool
-	// Hears, if not nil, counts the storage nodes that reach this member.
-	Hears func() int
+	// Hears, if not nil, says which storage nodes reach this member.
+	Hears func(asked []cluster.NodeName) Hearing
 }
 
 // Update is one step of the committed log. Its parts apply in the order of the fields.

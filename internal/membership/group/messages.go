@@ -39,13 +39,15 @@ type outbox struct {
 	// answeredAt is when the member last took a batch, and failing says that it did not take the latest.
 	answeredAt time.Time
 	failing    bool
+	// quickest is the least time that a batch has taken.
+	quickest time.Duration
 }
 
 // sendLocked queues m, or drops it if the queue is full: Raft sends again.
 func (g *Group) sendLocked(ctx context.Context, m *raftpb.Message) {
 	box := g.outboxes[m.To]
 	if box == nil && g.addresses[m.To] != "" {
-		box = &outbox{address: g.addresses[m.To], wake: wake.New()}
+		box = &outbox{address: g.addresses[m.To], wake: wake.New(), quickest: sendTimeout}
 		g.outboxes[m.To] = box
 		id := m.To
 		g.workers.Go(func() { g.deliver(ctx, id, box) })
@@ -81,12 +83,13 @@ func (g *Group) deliver(ctx context.Context, id uint64, box *outbox) {
 			continue
 		}
 		timeout := sendTimeout + time.Duration(len(batch)/slowestLink)*time.Second
+		began := time.Now()
 		_, err := g.post(ctx, box.address, messagesPath, bytes.NewReader(batch), timeout)
 		g.mu.Lock()
 		g.reportLocked(id, hasSnapshot, err == nil)
 		g.noteDeliveryLocked(id, err)
 		if box.failing = err != nil; err == nil {
-			box.answeredAt = time.Now()
+			box.answeredAt, box.quickest = time.Now(), min(time.Since(began), box.quickest)
 			g.noteContactLocked()
 		}
 		g.mu.Unlock()

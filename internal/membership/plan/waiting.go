@@ -1,6 +1,24 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// Missed returns the nodes that this leader has lost, and that have a part in a shard which takes no writes.
+func (p *Planner) Missed() (names []cluster.NodeName) {
+	for _, n := range p.ring {
+		stopped := func(id cluster.ShardID) bool {
+			s := p.shards[id]
+			return !s.record.Config.Open || s.faulty != 0 || n.health.State.Down() && slices.Contains(s.members, n)
+		}
+		if n.health.State.Gone() && slices.ContainsFunc(n.shards, stopped) {
+			names = append(names, n.Node)
+		}
+	}
+	return names
+}
 
 // explainKept names the nodes whose copies must stay as they are, and each word of an operator that stands.
 func (p *Planner) explainKept(s *shard, e *Explanation) {

@@ -1,0 +1,58 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+func (w *world) flap(machines []*machine, down, up time.Duration) {
+	w.isolate(machines...)
+	w.run(down)
+	for _, m := range machines {
+		m.isolated = false
+	}
+	w.run(up)
+}
+
+func TestAFlappingRackIsNoOverload(t *testing.T) {
+	t.Parallel()
+	for _, size := range [][2]int{{9, 3}, {8, 2}, {40, 4}} {
+		for _, down := range []time.Duration{700 * ms, 1400 * ms, 5000 * ms} {
+			for _, up := range []time.Duration{100 * ms, 500 * ms, 2000 * ms} {
+				w := newWorld(t, size[0], size[1], 2*size[0], Options{})
+				for end := w.now + 15*time.Second; w.now < end; {
+					w.flap(w.rack("rack1"), down, up)
+				}
+				w.want(w.longest <= 600*ms, "%v nodes and racks, down for %v and up for %v: a chain waited %v", size, down, up, w.longest)
+			}
+		}
+	}
+}
+
+func TestBriefSilencesInManyRacksAreAnOverload(t *testing.T) {
+	for _, racks := range []int{1, 4} {
+		w := newWorld(t, 12, racks, 24, Options{})
+		w.flap(w.machines[:4], time.Second, time.Second)
+		w.changes = nil
+		for range 10 {
+			w.flap(w.machines[4:8], time.Second, 500*ms)
+			for _, m := range w.machines[4:8] {
+				w.want(w.planner.detector.Steady(w.planner.nodes[m.Node].health), "%d racks: %s has failed", racks, m.Node)
+			}
+		}
+	}
+}
+
+func TestARackThatLosesPacketsIsReplacedUntilItIsWell(t *testing.T) {
+	w := pacedWorld(t, 9, 3, 18, Options{})
+	rack := w.rack("rack1")
+	setPace(paceOf(cluster.Loss, 0.1), rack...)
+	w.run(2 * time.Second)
+	for _, m := range rack {
+		w.want(w.places(m) == 0, "%s is still in %d chains", m.Node, w.places(m))
+	}
+	setPace(quick, rack...)
+	w.awaitWhole(10 * time.Second)
+}

@@ -1,0 +1,15 @@
+# A rack that lost packets kept the leader, and its places
+
+**Found by** a model tester of the chains and the membership service.
+
+**How it showed.** The leader's rack lost 30% of its packets, and calls waited for 23 to 56 s.
+
+**Cause.** Raft's time-out grows with the gaps between messages, so the leader stayed. To it the sound racks were late. And no node counted as slow for a reading that its rack shared, so at 15 to 25% the rack kept returning to its chains, wherever the leader was.
+
+**Fix.** A leader hands over once it has been without a quorum's answers for a quarter of the time in which it ran. Under 15% of loss it had them for about half of the time, and under 30% for about a third. A rack's excuse, that it may be far away by design, no longer covers lost packets.
+
+I weighed having the members compare their contact first. The answers would have to cross the bad link, so the leader just tries. If the lead comes back with the same trouble, it stays for a minute.
+
+**Cost.** A network that is bad for all members causes up to one election a minute for each. A rack that loses over 1% of its packets gets stand-ins, so its shards have a full copy less until it is well or the grace period ends.
+
+**Test.** `TestALeaderThatKeepsLosingItsQuorumHandsOver`, `TestALeaderThatHasHandedOverInVainStays` and `TestARackThatLosesPacketsIsReplacedUntilItIsWell`.
