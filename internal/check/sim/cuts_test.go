@@ -249,16 +249,20 @@ func TestAShortChainCrossesACutWhateverItsOrder(t *testing.T) {
 			s.stop(n, false)
 		}
 		s.await("a short chain", func() bool { return s.leadsWithout(others...) })
+		s.part(cutOff, others)
+		for _, n := range others {
+			s.start(n)
+		}
+		s.runFor(5 * time.Second)
+		// A move of the home can leave the chain due another order, which waits until all of the home has joined.
 		s.order(func(*plan.Planner) (*plan.Change, error) {
 			record := *s.service.state.Shard(s.id)
 			record.Home = []cluster.NodeName{record.Home[1], record.Home[0], record.Home[2]}
 			return &plan.Change{Format: plan.Format, Base: s.service.state.Version(), Shards: []*plan.ShardRecord{&record}}, nil
 		})
+		s.mend()
 		s.part(cutOff[:1], others[1:])
 		s.part(cutOff[1:], others)
-		for _, n := range others {
-			s.start(n)
-		}
 		s.await("a whole chain beyond the cut", func() bool { return s.leadsWithout(cutOff...) })
 	})
 }
