@@ -32,7 +32,8 @@ func FromNow() Start { return Start{set: true, since: changes.Now} }
 // FromOldest begins with the oldest transactions that each shard has kept.
 func FromOldest() Start { return Start{set: true, since: changes.Oldest} }
 
-// FromTime begins with the transactions whose Time is t or later. It is ErrTooOld if some of those are gone.
+// FromTime begins with the transactions whose Time is t or later. It is ErrTooOld if some of those are gone,
+// and invalid if t is over 3 s ahead.
 func FromTime(t time.Time) Start {
 	return Start{set: !t.IsZero(), since: max(t.UnixMilli(), changes.Oldest+1)}
 }
@@ -136,7 +137,7 @@ func (f *FeedOptions) resolve(from Start) (o consume.Options, err error) {
 }
 
 // Next waits for transactions, and returns them. Those of one partition are in the order in which they were applied.
-// It returns none when the feed has just caught up, and about once a second while it is quiet, so that its cursor can be saved.
+// It returns none when the feed has just caught up, and about once a second while all shards confirm that it is quiet, so that its cursor can be saved.
 //
 // No error moves the cursor past a transaction. ErrRetryable says that ctx has ended, or that some shard
 // has not answered for the client's timeout. Next may then be called again. Any other error is final.
@@ -169,7 +170,7 @@ func feedError(err error) error {
 		e.Reason = ReasonNoFeed
 	case errors.Is(err, consume.ErrOtherCluster):
 		e.cause = ErrWrongCluster
-	case errors.Is(err, ErrWrongCluster), errors.Is(err, release.ErrLevel), transport.Refused(err):
+	case errors.Is(err, ErrWrongCluster), errors.Is(err, consume.ErrFuture), errors.Is(err, release.ErrLevel), transport.Refused(err):
 	default:
 		e.Outcome, e.Reason = Retryable, ReasonDeadline
 	}

@@ -47,12 +47,15 @@ type Change struct {
 	MovedFrom string
 }
 
-// Added returns by how much a counter has changed, if that is known.
+// Added returns by how much a counter has changed, if that is known and fits an int64.
 func (c *Change) Added() (amount int64, known bool) {
 	if c.Kind != Counter || c.Old == nil || c.Old.Kind == Bytes {
 		return 0, false
 	}
-	return c.Counter - c.Old.Counter, true
+	if amount = c.Counter - c.Old.Counter; amount < 0 != (c.Counter < c.Old.Counter) {
+		return 0, false
+	}
+	return amount, true
 }
 
 // slab hands out parts of few arrays, where one for each transaction would cost more than decoding it.

@@ -17,7 +17,7 @@ Nobody could follow the trades. An outbox cost a trade three times its CPU, and 
 | Who wakes a consumer | Nobody. A poll looks at its shards every 3 ms, and more rarely when there are over 15 | A list of waiters, which a head's step would have to wake. A thousand consumers would then slow its writes |
 | The transport | One long poll for each node, with nothing kept between two | The client protocol's lanes, which route by partition and take a slow answer for a dead node |
 | Which replica | The head, which applies at once | The tail, which lets entries wait while nobody reads |
-| Confirming a state | Only at the start, and before a final error. Whatever any replica has applied is committed | For each poll: two messages for each shard, 300 times a second |
+| Confirming a state | Only at the start, and before a final error. Whatever any replica has applied is committed. [That was wrong](bugs/feed-cut-off-head.md) | For each poll: two messages for each shard, 300 times a second |
 | What the floors go by | The head's own tables, whose last keys have a version, a time and a count of bytes | Marks in the meta, which every flush and checksum would carry |
 | A disk that fills | History may take as much as it leaves free | Dropping all at `low`. A cluster can stay there for months, with no feed at all |
 

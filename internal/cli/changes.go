@@ -15,9 +15,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/dispatch/consume"
 	"example.com/catena/internal/gateway"
 )
 
@@ -115,29 +118,28 @@ func (c *changesCommand) Run(ctx context.Context, console *Console) error {
 
 // print saves a cursor only once all before it has been written.
 func (c *changesCommand) print(ctx context.Context, feed *catena.Feed, console *Console) error {
-	var savedAt time.Time
+	file := cursorFile{path: c.CursorFile}
 	for {
-		if time.Since(savedAt) >= saveCursorEvery {
-			if err := c.save(feed); err != nil {
-				return err
-			}
-			savedAt = time.Now()
-		}
+		before := feed.Cursor()
 		if !c.Follow && feed.CaughtUp() {
-			return c.save(feed)
+			return file.save(before)
+		} else if err := file.saveIfDue(func() string { return before }); err != nil {
+			return err
 		}
 		transactions, err := feed.Next(ctx)
 		switch {
 		case c.Follow && ctx.Err() != nil && err != nil:
-			return c.save(feed)
+			return file.save(feed.Cursor())
 		case c.Follow && errors.Is(err, catena.ErrRetryable):
 			console.note("catena: warning: %v", err)
 		case err != nil:
-			return errors.Join(err, c.save(feed))
+			return errors.Join(err, file.save(feed.Cursor()))
 		}
-		lines, err := asLines(transactions)
-		if err == nil && len(lines) > 0 {
-			_, err = console.Out.Write(lines)
+		pieces, err := inPieces(transactions)
+		for i := 0; i < len(pieces) && err == nil; i++ {
+			if _, err = console.Out.Write(pieces[i]); err == nil && i+1 < len(pieces) {
+				err = file.saveIfDue(func() string { return cursorAmid(before, feed.Cursor(), transactions, (i+1)*linesInPiece) })
+			}
 		}
 		if err != nil {
 			return err
@@ -145,26 +147,57 @@ func (c *changesCommand) print(ctx context.Context, feed *catena.Feed, console *
 	}
 }
 
-func (c *changesCommand) save(feed *catena.Feed) error {
-	if c.CursorFile == nil {
-		return nil
-	}
-	return durable.ReplaceFile(vfs.Default, *c.CursorFile, []byte(feed.Cursor()+"\n"))
+// cursorFile does nothing without a path.
+type cursorFile struct {
+	path    *string
+	savedAt time.Time
 }
 
-// asLines uses all cores, since writing JSON takes many times as long as reading the feed.
+func (f *cursorFile) saveIfDue(cursor func() string) error {
+	if f.path == nil || time.Since(f.savedAt) < saveCursorEvery {
+		return nil
+	}
+	return f.save(cursor())
+}
+
+func (f *cursorFile) save(cursor string) error {
+	if f.path == nil {
+		return nil
+	}
+	defer func() { f.savedAt = time.Now() }()
+	return durable.ReplaceFile(vfs.Default, *f.path, []byte(cursor+"\n"))
+}
+
+// cursorAmid returns that after the first n transactions of a batch, which a slow reader may take minutes over.
+func cursorAmid(before, after string, batch []catena.Transaction, n int) string {
+	// The feed has given both.
+	from, _ := consume.ParseCursor(before)
+	to, _ := consume.ParseCursor(after)
+	steps := make([]consume.Step, len(batch))
+	for i := range batch {
+		steps[i] = consume.Step{Hash: cluster.HashOf(batch[i].Partition), Version: wire.Version(batch[i].Version)}
+	}
+	return from.Amid(to, steps, n).String()
+}
+
+const linesInPiece = 64
+
 func asLines(transactions []catena.Transaction) ([]byte, error) {
-	const atOnce = 256
-	groups := slices.Collect(slices.Chunk(transactions, atOnce))
-	texts := make([][]byte, len(groups))
-	err := parallel.Do(context.Background(), len(groups), cores.Count(), func(_ context.Context, i int) error {
+	pieces, err := inPieces(transactions)
+	return bytes.Join(pieces, nil), err
+}
+
+// inPieces uses all cores, since writing JSON takes many times as long as reading the feed.
+func inPieces(transactions []catena.Transaction) (pieces [][]byte, _ error) {
+	groups := slices.Collect(slices.Chunk(transactions, linesInPiece))
+	pieces = make([][]byte, len(groups))
+	return pieces, parallel.Do(context.Background(), len(groups), cores.Count(), func(_ context.Context, i int) error {
 		for j := range groups[i] {
 			line, err := gateway.Marshal(gateway.Transaction(&groups[i][j]))
-			if texts[i] = append(texts[i], line...); err != nil {
+			if pieces[i] = append(pieces[i], line...); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	return bytes.Join(texts, nil), err
 }

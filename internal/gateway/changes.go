@@ -18,6 +18,7 @@ import (
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/dispatch/consume"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 	// fullResponse is the cost at which Changes stops gathering.
 	fullResponse = copies << 20
 	maxFeedWait  = time.Minute
+	// Transactions whose text would take more than mostEscaped in JSON are shortened, which keeps the largest within 32 MiB.
+	mostEscaped = 24 << 20
 )
 
 // feeds serves the change feed.
@@ -86,6 +89,8 @@ type consumer struct {
 	claim *claim
 	// base is what the claim holds with no response in hand.
 	base int
+	// gathered is what it held before the transactions that are being fetched.
+	gathered int
 }
 
 // serve opens a feed for use, whose context ends when the node stops.
@@ -108,7 +113,7 @@ func (f feeds) serve(ctx context.Context, req *api.ChangesRequest, use func(cont
 	if c.base = c.claim.held(); !admitted {
 		return feedFailure(noRoom(catena.Retryable, errManyConsumers))
 	}
-	if c.Feed, err = f.client.Changes(ctx, from, options); err != nil {
+	if c.Feed, err = f.client.Changes(consume.WithReserve(ctx, c.reserveAnswer), from, options); err != nil {
 		return feedFailure(err)
 	}
 	defer c.Close()
@@ -149,16 +154,17 @@ func feedFor(req *api.ChangesRequest) (from catena.Start, _ *catena.FeedOptions,
 
 // gather adds the feed's next transactions to a response. After an error that still has those before them, and their cursor.
 func (c *consumer) gather(ctx context.Context, resp *api.ChangesResponse) error {
+	c.gathered = c.claim.held()
 	transactions, err := c.Next(ctx)
 	if err != nil {
 		return err
 	}
-	total := c.claim.held()
+	total := c.gathered
 	for i := range transactions {
 		total += c.costOf(&transactions[i])
 	}
-	if !c.claim.reserve(total) && !c.claim.await(ctx, total) {
-		return noRoom(catena.Retryable, errFull)
+	if err := c.reserve(ctx, total); err != nil {
+		return err
 	}
 	for i := range transactions {
 		for j, partition := range transactions[i].Partitions {
@@ -166,10 +172,35 @@ func (c *consumer) gather(ctx context.Context, resp *api.ChangesResponse) error 
 				transactions[i].Partitions[j] = ""
 			}
 		}
-		resp.Transactions = append(resp.Transactions, c.form.transaction(&transactions[i]))
+		t := c.form.transaction(&transactions[i])
+		if c.claim.isJSON && total-c.gathered > copies*mostEscaped {
+			shorten(t)
+		}
+		resp.Transactions = append(resp.Transactions, t)
 	}
 	resp.Outcome, resp.Cursor, resp.CaughtUp = api.Outcome_APPLIED, c.Cursor(), c.CaughtUp()
 	return nil
+}
+
+// shorten gives those values as bytes that take less in base64 than as escaped text.
+func shorten(t *api.Transaction) {
+	for _, c := range t.Changes {
+		if text := c.GetValue(); jsonLength(text) > base64Length(text) {
+			c.Content = &api.Change_ValueBytes{ValueBytes: []byte(text)}
+		}
+	}
+}
+
+func (c *consumer) reserve(ctx context.Context, total int) error {
+	if !c.claim.reserve(total) && !c.claim.await(ctx, total) {
+		return noRoom(catena.Retryable, errFull)
+	}
+	return nil
+}
+
+// reserveAnswer is a consume.Reserve.
+func (c *consumer) reserveAnswer(ctx context.Context, bytes int) error {
+	return c.reserve(ctx, c.gathered+copies*(bytes+wire.Large))
 }
 
 func (c *consumer) costOf(t *catena.Transaction) int {

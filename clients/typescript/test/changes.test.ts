@@ -1,7 +1,37 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, namedId, Txn, type Batch, type FeedOptions, type Start } from "../src/index.js";
-import { catena, Cluster } from "./cluster.js";
+import { Client, namedId, Txn, WrongClusterError, type Batch, type FeedOptions, type Start } from "../src/index.js";
+import { catena, Cluster, execute } from "./cluster.js";
+import { fakeNode } from "./fake.js";
+
+test("no feed is read while the addresses name two clusters", async (t) => {
+  const [ours, theirs] = [await fakeNode(t, []), await fakeNode(t, [], "theirs")];
+  const client = new Client(`${theirs.address},${ours.address}`);
+  t.after(() => client.close());
+  await assert.rejects(client.changes("now").next(), WrongClusterError);
+});
+
+test("a consumer hears of one silent shard among several", async (t) => {
+  const cluster = await Cluster.start("--nodes", "4", "--replicas", "1", "--min-copies", "1");
+  t.after(() => cluster.stop());
+  await catena("feed", "--keep", "1h", "--cluster", cluster.address);
+  const { pid } = (await cluster.status()).nodes.at(-1) ?? assert.fail("there is no node");
+  const client = new Client(cluster.address, { timeoutMs: 8000 });
+  t.after(() => client.close());
+  const feed = client.changes("now", { signal: AbortSignal.timeout(90_000) });
+  await feed.next();
+  process.kill(pid, "SIGSTOP");
+  try {
+    await assert.rejects(
+      async () => {
+        for await (const { transactions } of feed) assert.deepEqual(transactions, []);
+      },
+      { outcome: "RETRYABLE" },
+    );
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+});
 
 test("the change feed", async (t) => {
   const cluster = await Cluster.start("--nodes", "5");
@@ -47,6 +77,14 @@ test("the change feed", async (t) => {
       await assert.rejects(read(from as Start), { outcome: "INVALID" });
     for (const options of [{ partition: undefined }, { share: { index: 2, of: 2 } }, { share: { index: 0.5, of: 2 } }])
       await assert.rejects(read("now", options as FeedOptions), { outcome: "INVALID" });
+  });
+
+  await t.test("does not keep the process alive while it rests", async () => {
+    const program = `import { Client } from "${new URL("../src/index.js", import.meta.url).href}";
+      const client = new Client("${cluster.address}", { timeoutMs: 60_000 });
+      await client.changes("now").next();
+      client.close();`;
+    await execute(process.execPath, ["--input-type=module", "--eval", program], { timeout: 90_000 });
   });
 
   await t.test("has no gap or repeat while each node freezes in turn", async () => {

@@ -58,7 +58,7 @@ type Poll struct {
 	Question
 	// Wait is how long the node may hold its answer while it has no record to send.
 	Wait time.Duration
-	// Confirm asks for states that have all that was committed before the poll arrived.
+	// Confirm asks for final statuses, and goes with no Wait. Every poll gets states that have all that was committed before it arrived.
 	Confirm bool
 	// Bytes is about the most that the answer should have.
 	Bytes  int
@@ -127,6 +127,8 @@ type Page struct {
 	Behind bool
 	// Time is such that every later record of the range has it or a later one. For TooOld it is the oldest that the shard has.
 	Time int64
+	// Held is the version of the oldest hold that was to give the place a record when the poll arrived, or zero. See WriteHeld.
+	Held wire.Version
 	// Records is a Run. See Each.
 	Records []byte
 }

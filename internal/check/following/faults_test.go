@@ -168,9 +168,12 @@ func TestAConsumerFollowsARangeToAnotherShard(t *testing.T) {
 		write(residents[to])
 		write(wanderer)
 		record := store.Assign{HashRange: cluster.HashOf(wanderer).Alone(), Shard: to}
-		s.assign(from, record)
-		record.After, record.From = wire.Version(must(s.client.Read(s.ctx, catena.NewQuery(residents[from]).Get("gold"))).Version), from
+		// As in a move, the target hears of the range before the source lets it go.
+		const unused = 1000
+		record.After, record.From = wire.Version(must(s.client.Read(s.ctx, catena.NewQuery(residents[from]).Get("gold"))).Version)+unused, from
 		s.assign(to, record)
+		record.After--
+		s.assign(from, record)
 	}
 	write(wanderer)
 	finish()

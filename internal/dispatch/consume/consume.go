@@ -11,13 +11,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/dispatch"
 )
 
@@ -26,10 +27,14 @@ const (
 	pollWait = time.Second
 	// A node that has failed a poll, or served none of it, is left alone for restFor.
 	restFor = 20 * time.Millisecond
-	// The map is fetched every chartEvery, since a head that is cut off goes on saying that it has nothing new.
+	// The map is fetched every chartEvery, since a member that is no longer the head applies its entries late.
 	chartEvery = time.Second
+	// A consumer's first answer waits up to roundFor for those of the other nodes.
+	roundFor = 250 * time.Millisecond
 	// planEvery is how often a consumer that has no trouble looks at all its places.
 	planEvery = 100 * time.Millisecond
+	// mostAhead is how far a start may be in the future.
+	mostAhead = 3 * time.Second
 	// DefaultBytes is about what all polls together may bring.
 	DefaultBytes = 8 << 20
 )
@@ -51,6 +56,7 @@ type Consumer[T any] struct {
 	options    Options
 	dispatcher *dispatch.Dispatcher
 	decode     func(pages []changes.Page) (T, error)
+	reserve    Reserve
 	life       context.Context
 	end        context.CancelCauseFunc
 
@@ -61,24 +67,19 @@ type Consumer[T any] struct {
 	routes  int
 	answers chan *poll[T]
 	resting map[route]rest
-	// turns counts each route's polls, so that each of its places is first in some.
-	turns map[route]int
+	// turns counts each route's polls, so that each of its places is first in some. They count from firstTurn,
+	// which is random, since a caller that reads in pages has a new consumer for each.
+	turns     map[route]int
+	firstTurn int
+	// round has the answers of the first round that are yet to be taken.
+	round      []*poll[T]
+	firstRound bool
+	// stuck is an error for the next step.
+	stuck error
 	// again is the poll that was last taken, if it has left its parts on its route. It is then made again without a new plan.
 	again                        *poll[T]
 	troubled, caughtUp           bool
 	planned, charted, handedOver time.Time
-}
-
-// part is a place, with what the consumer knows of it.
-type part struct {
-	changes.Place
-	// confirmed says that its shard has answered from a state that had all earlier commits. goal was then the newest.
-	confirmed, hasGoal bool
-	goal               wire.Version
-	// behind says that more is to be had at once.
-	behind bool
-	// askedAt is when a poll first asked for it since it was last served. It is zero while none does.
-	askedAt time.Time
 }
 
 type route struct {
@@ -122,7 +123,11 @@ func Open[T any](ctx context.Context, d *dispatch.Dispatcher, o Options, decode 
 	c := &Consumer[T]{options: o, dispatcher: d, decode: decode, polls: map[route]*poll[T]{}, answers: make(chan *poll[T]), resting: map[route]rest{}, turns: map[route]int{}}
 	_, _, life := d.HTTP()
 	c.life, c.end = context.WithCancelCause(life)
-	err := c.begin(ctx)
+	c.reserve, _ = ctx.Value(reserveKey{}).(Reserve)
+	err := c.awaitSince(ctx)
+	if err == nil {
+		err = c.begin(ctx)
+	}
 	for err == nil && slices.ContainsFunc(c.parts, (*part).starts) {
 		_, err = c.step(ctx)
 	}
@@ -130,10 +135,26 @@ func Open[T any](ctx context.Context, d *dispatch.Dispatcher, o Options, decode 
 		c.Close()
 		return nil, err
 	}
+	c.firstTurn, c.firstRound = rand.IntN(1<<30), true
 	return c, nil
 }
 
-func (p *part) starts() bool { return p.Stage == changes.Starting }
+// ErrFuture is the error for a start that is too far ahead to wait for.
+var ErrFuture = errors.New("the start is in the future")
+
+// awaitSince lets a time come that is a little ahead, as by another machine's clock. A cursor cannot name one that has not.
+func (c *Consumer[T]) awaitSince(ctx context.Context) error {
+	if c.options.Since == changes.Now {
+		return nil
+	}
+	ahead := time.Until(time.UnixMilli(c.options.Since))
+	if ahead > min(c.options.Patience, mostAhead) {
+		return fmt.Errorf("%w, by %v", ErrFuture, ahead.Round(time.Second))
+	} else if ahead > 0 && !sleep.For(ctx, ahead) {
+		return context.Cause(ctx)
+	}
+	return nil
+}
 
 func (c *Consumer[T]) begin(ctx context.Context) error {
 	for began := time.Now(); c.chart == nil; {
@@ -179,7 +200,8 @@ func (c *Consumer[T]) begin(ctx context.Context) error {
 func (c *Consumer[T]) Close() { c.end(dispatch.ErrClosed) }
 
 // Next returns the next answer that has records. It returns one that has none when the consumer has just caught
-// up, and once in a while so that a quiet cursor can be saved. After an error the cursor is as it was before the call, or has passed no record.
+// up, and once in a while so that a quiet cursor can be saved. Once it has caught up, that takes a new proof from every shard.
+// After an error the cursor is as it was before the call, or has passed no record.
 func (c *Consumer[T]) Next(ctx context.Context) (T, error) {
 	caughtUp := c.CaughtUp()
 	for {
@@ -187,8 +209,12 @@ func (c *Consumer[T]) Next(ctx context.Context) (T, error) {
 		if err != nil {
 			return *new(T), err
 		}
-		if p.hasRecords() || !caughtUp && c.CaughtUp() || time.Since(c.handedOver) >= pollWait {
+		quiet := time.Since(c.handedOver) >= pollWait && (!caughtUp || !slices.ContainsFunc(c.parts, func(p *part) bool { return !p.fresh }))
+		if p.hasRecords() || !caughtUp && c.CaughtUp() || quiet {
 			c.handedOver = time.Now()
+			for _, p := range c.parts {
+				p.fresh = false
+			}
 			return p.records, nil
 		}
 	}
@@ -198,6 +224,10 @@ func (c *Consumer[T]) Next(ctx context.Context) (T, error) {
 func (c *Consumer[T]) step(ctx context.Context) (*poll[T], error) {
 	for {
 		if err := cmp.Or(context.Cause(ctx), context.Cause(c.life)); err != nil {
+			return nil, err
+		}
+		if err := c.stuck; err != nil {
+			c.stuck = nil
 			return nil, err
 		}
 		now, wait, again := time.Now(), planEvery, c.again
@@ -212,16 +242,41 @@ func (c *Consumer[T]) step(ctx context.Context) (*poll[T], error) {
 				return nil, err
 			}
 		}
-		select {
-		case p := <-c.answers:
-			if taken, err := c.take(p); taken || err != nil {
+		if p := c.nextAnswer(ctx, wait); p != nil {
+			if taken, err := c.take(ctx, p); taken || err != nil {
 				return p, err
 			}
-		case <-time.After(wait):
-		case <-ctx.Done():
-		case <-c.life.Done():
 		}
 	}
+}
+
+// nextAnswer takes those of the first round in a random order. Otherwise the quickest nodes would fill every page.
+func (c *Consumer[T]) nextAnswer(ctx context.Context, wait time.Duration) *poll[T] {
+	if len(c.round) == 0 && !c.receive(ctx, time.After(wait)) {
+		return nil
+	}
+	if c.firstRound {
+		for end := time.After(roundFor); c.firstRound; {
+			c.firstRound = len(c.round) < len(c.polls) && c.receive(ctx, end)
+		}
+		rand.Shuffle(len(c.round), func(i, j int) { c.round[i], c.round[j] = c.round[j], c.round[i] })
+	}
+	p := c.round[0]
+	c.round = slices.Delete(c.round, 0, 1)
+	return p
+}
+
+// receive adds an answer to the round, if one comes in time.
+func (c *Consumer[T]) receive(ctx context.Context, end <-chan time.Time) bool {
+	select {
+	case p := <-c.answers:
+		c.round = append(c.round, p)
+		return true
+	case <-end:
+	case <-ctx.Done():
+	case <-c.life.Done():
+	}
+	return false
 }
 
 // plan gives each part a poll, unless its node is resting or it has none.
@@ -302,13 +357,20 @@ func (c *Consumer[T]) overdue(now time.Time) error {
 }
 
 // take moves the places on by an answer, unless its poll has failed or been dropped.
-func (c *Consumer[T]) take(p *poll[T]) (taken bool, _ error) {
+func (c *Consumer[T]) take(ctx context.Context, p *poll[T]) (taken bool, _ error) {
 	if c.polls[p.to] != p {
 		return false, nil
 	}
 	delete(c.polls, p.to)
+	if err := c.finish(ctx, p); err != nil {
+		return false, err
+	}
 	if err := p.failure(); err != nil {
 		return false, cmp.Or(c.chart.Levels.InForce.Allows("the change feed", release.Level1), err)
+	}
+	// The next poll begins with the first place that this one had no room for.
+	if skipped := slices.IndexFunc(p.pages, func(page changes.Page) bool { return page.Status == changes.Unserved && page.Behind }); skipped > 0 {
+		c.turns[p.to] += skipped - 1
 	}
 	served, stays := false, p.err == nil && !p.to.confirm
 	for i := range p.pages {
@@ -317,8 +379,10 @@ func (c *Consumer[T]) take(p *poll[T]) (taken bool, _ error) {
 		case page.Status == changes.Served:
 			// A range whose owner is not known yet is sent to and fro.
 			served = served || page.Next[0].Stage != changes.Starting
-			if next := own.after(page, p.to.confirm); len(next) == 1 {
+			taken = true
+			if next := own.after(page, time.Now()); len(next) == 1 {
 				*own = *next[0]
+				c.noteStuck(own, p.sendAt)
 			} else {
 				at := slices.Index(c.parts, own)
 				c.parts, stays = slices.Replace(c.parts, at, at+1, next...), false
@@ -335,27 +399,18 @@ func (c *Consumer[T]) take(p *poll[T]) (taken bool, _ error) {
 	} else if stays {
 		c.again = p
 	}
-	return p.err == nil, nil
+	return taken, nil
+}
+
+// noteStuck reports a hold that a poll has still met, although that was sent long after the hold was first seen.
+func (c *Consumer[T]) noteStuck(p *part, sent time.Time) {
+	if p.held && sent.Sub(p.markedAt) > c.options.Patience {
+		p.markedAt = sent
+		c.stuck = Unavailable{fmt.Errorf("shard %d has waited for %v to hear whether a commit over several partitions has applied", p.Shard, c.options.Patience)}
+	}
 }
 
 var errUnserved = errors.New("its head has not confirmed its state, or the shard does not have the range yet")
-
-// after returns the parts that follow from a page.
-func (p *part) after(page *changes.Page, confirmed bool) (parts []*part) {
-	for _, place := range page.Next {
-		next := &part{Place: place, behind: page.Behind}
-		if place.Stage == changes.Starting {
-			next.askedAt = p.askedAt
-		} else if place.Shard == p.Shard {
-			next.confirmed, next.hasGoal, next.goal = true, p.hasGoal, p.goal
-			if confirmed && !p.hasGoal {
-				next.hasGoal, next.goal = true, page.Newest
-			}
-		}
-		parts = append(parts, next)
-	}
-	return parts
-}
 
 // join makes one part of neighbours that have come to the same place, as after ranges have been moved together.
 func (c *Consumer[T]) join() {
@@ -372,14 +427,6 @@ func (c *Consumer[T]) join() {
 	c.parts = parts
 }
 
-func (p *part) joins(next *part) bool {
-	same := next.Place
-	same.HashRange = p.HashRange
-	return same == p.Place && p.Last+1 == next.First && p.Stage == changes.Reading && p.hasGoal && next.hasGoal
-}
-
-func (p *part) caughtUp() bool { return p.hasGoal && p.Version >= p.goal && !p.Copying }
-
 // CaughtUp reports whether Next has returned all that was committed before Open.
 func (c *Consumer[T]) CaughtUp() bool {
 	c.caughtUp = c.caughtUp || !slices.ContainsFunc(c.parts, func(p *part) bool { return !p.caughtUp() })
@@ -388,9 +435,13 @@ func (c *Consumer[T]) CaughtUp() bool {
 
 // Cursor returns the place after all that Next has returned.
 func (c *Consumer[T]) Cursor() Cursor {
-	cursor := Cursor{c.chart.Cluster, make([]changes.Place, len(c.parts))}
-	for i, p := range c.parts {
-		cursor.Places[i] = p.Place
+	cursor := Cursor{c.chart.Cluster, make([]changes.Place, 0, len(c.parts))}
+	for _, p := range c.parts {
+		if last := len(cursor.Places) - 1; last >= 0 && adjoin(cursor.Places[last], p.Place) {
+			cursor.Places[last].Last = p.Last
+		} else {
+			cursor.Places = append(cursor.Places, p.Place)
+		}
 	}
 	return cursor
 }

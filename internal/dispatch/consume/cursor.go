@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
+	"sort"
 	"strings"
 
 	"example.com/catena/internal/base/changes"
@@ -59,4 +61,34 @@ func (c Cursor) Within(r cluster.HashRange) (Cursor, bool) {
 		}
 	}
 	return part, changes.Covers(part.Places, r)
+}
+
+// Step is a record of a batch.
+type Step struct {
+	Hash    cluster.Hash
+	Version wire.Version
+}
+
+// Amid returns the cursor after the first n records of a batch that leads from c to next. A place stays as it is
+// unless its records are known to be in one shard's order, and so does one amid a snapshot.
+func (c Cursor) Amid(next Cursor, batch []Step, n int) Cursor {
+	amid := Cursor{c.Cluster, slices.Clone(c.Places)}
+	versions := map[int][]wire.Version{}
+	for i, step := range batch {
+		at := sort.Search(len(c.Places)-1, func(at int) bool { return c.Places[at].Last >= step.Hash })
+		if versions[at] = append(versions[at], step.Version); i < n {
+			amid.Places[at].Version = step.Version
+		}
+	}
+	for at, own := range versions {
+		p := c.Places[at]
+		stays := slices.ContainsFunc(next.Places, func(later changes.Place) bool {
+			later.Version = p.Version
+			return later == p
+		})
+		if !stays || p.Stage != changes.Reading || p.Copying || !slices.IsSorted(own) {
+			amid.Places[at] = p
+		}
+	}
+	return amid
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
 )
 
 const (
@@ -34,7 +35,9 @@ type poll[T any] struct {
 	cancel   context.CancelFunc
 	answered atomic.Bool
 
-	pages   []changes.Page
+	pages []changes.Page
+	// unread is an answer that has to wait for memory.
+	unread  *http.Response
 	records T
 	err     error
 }
@@ -59,7 +62,7 @@ func (p *poll[T]) failure() error {
 // start is given when the last poll of the route was sent, if that is known.
 func (c *Consumer[T]) start(to route, parts []*part, last, now time.Time) {
 	c.turns[to]++
-	p := &poll[T]{to: to, parts: parts, shift: c.turns[to] % len(parts)}
+	p := &poll[T]{to: to, parts: parts, shift: (c.firstTurn + c.turns[to]) % len(parts)}
 	question := changes.Poll{Question: c.options.Question, Wait: pollWait, Confirm: to.confirm, Bytes: cmp.Or(c.options.Bytes, DefaultBytes) / c.routes}
 	for i := range parts {
 		own := parts[(i+p.shift)%len(parts)]
@@ -68,6 +71,8 @@ func (c *Consumer[T]) start(to route, parts []*part, last, now time.Time) {
 		}
 		if p.asked = append(p.asked, own.Place); own.behind || to.confirm {
 			question.Wait = 0
+		} else if own.held {
+			question.Wait = min(question.Wait, restFor)
 		}
 	}
 	question.Places = p.asked
@@ -77,19 +82,19 @@ func (c *Consumer[T]) start(to route, parts []*part, last, now time.Time) {
 		p.sendAt = now.Add(max(changes.Pace-now.Sub(last), 0))
 	}
 	go func(id cluster.ID) {
-		defer cancel()
 		time.Sleep(time.Until(p.sendAt))
-		answer, err := c.ask(ctx, to.address, id, &question)
-		if err == nil {
-			p.pages, err = changes.DecodePages(answer, p.asked)
+		// The answer may be read after this goroutine has ended.
+		bounded, release := context.WithTimeout(ctx, pollTimeout)
+		context.AfterFunc(ctx, release)
+		switch answer, err := c.ask(bounded, to.address, id, &question); { //nolint:bodyclose // the end of the poll closes it
+		case err != nil:
+			p.err = fmt.Errorf("%s: %w", to.address, err)
+		case c.reserve != nil && answer.ContentLength > int64(question.Bytes+wire.Large):
+			p.unread = answer
+		default:
+			c.read(p, answer)
 		}
-		if err == nil {
-			p.records, err = c.decode(p.pages)
-		}
-		if err != nil {
-			p.pages, p.err = nil, fmt.Errorf("%s: %w", to.address, err)
-		}
-		p.answered.Store(slices.ContainsFunc(p.pages, func(page changes.Page) bool { return page.Status != changes.Unserved }))
+		p.answered.Store(p.unread != nil || slices.ContainsFunc(p.pages, func(page changes.Page) bool { return page.Status != changes.Unserved }))
 		select {
 		case c.answers <- p:
 		case <-ctx.Done():
@@ -97,9 +102,8 @@ func (c *Consumer[T]) start(to route, parts []*part, last, now time.Time) {
 	}(c.chart.Cluster)
 }
 
-func (c *Consumer[T]) ask(ctx context.Context, address string, id cluster.ID, question *changes.Poll) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
+// ask returns an answer whose body is closed when ctx ends.
+func (c *Consumer[T]) ask(ctx context.Context, address string, id cluster.ID, question *changes.Poll) (*http.Response, error) {
 	client, url, _ := c.dispatcher.HTTP()
 	path := changes.Path
 	if question.Parts {
@@ -110,15 +114,57 @@ func (c *Consumer[T]) ask(ctx context.Context, address string, id cluster.ID, qu
 		return nil, err
 	}
 	req.Header.Set(transport.ClusterHeader, string(id))
-	body, length, err := transport.FetchWithLength(client, req)
+	answer, err := client.Do(req)
 	if err != nil {
 		return nil, err
 	}
-	defer body.Close()
-	if length < 0 || length > maxAnswer {
+	context.AfterFunc(ctx, func() { _ = answer.Body.Close() })
+	switch length := answer.ContentLength; {
+	case answer.StatusCode != http.StatusOK:
+		return nil, transport.ResponseError(answer)
+	case length < 0 || length > maxAnswer:
 		return nil, fmt.Errorf("the answer to a poll has the length %d", length)
 	}
-	answer := make([]byte, length)
-	_, err = io.ReadFull(body, answer)
-	return answer, err
+	return answer, nil
+}
+
+func (c *Consumer[T]) read(p *poll[T], answer *http.Response) {
+	body := make([]byte, answer.ContentLength)
+	_, err := io.ReadFull(answer.Body, body)
+	if err == nil {
+		p.pages, err = changes.DecodePages(body, p.asked)
+	}
+	if err = cmp.Or(err, answer.Body.Close(), changes.ReadHeld(answer.Header, p.pages)); err == nil {
+		p.records, err = c.decode(p.pages)
+	}
+	if err != nil {
+		p.pages, p.err = nil, fmt.Errorf("%s: %w", p.to.address, err)
+	}
+}
+
+// Reserve finds memory for an answer that is far larger than its poll has asked for, as a transaction comes whole.
+// Next calls it before it reads that answer, and returns its error.
+type Reserve func(ctx context.Context, bytes int) error
+
+type reserveKey struct{}
+
+// WithReserve returns a context for Open. It is how a node's gateway passes one through the public client.
+func WithReserve(ctx context.Context, reserve Reserve) context.Context {
+	return context.WithValue(ctx, reserveKey{}, reserve)
+}
+
+// finish ends a poll's request, after reading its answer if that has waited for memory.
+func (c *Consumer[T]) finish(ctx context.Context, p *poll[T]) error {
+	defer p.cancel()
+	if p.unread == nil {
+		return nil
+	}
+	if err := c.reserve(ctx, int(p.unread.ContentLength)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Patience)
+	defer cancel()
+	defer context.AfterFunc(ctx, p.cancel)()
+	c.read(p, p.unread)
+	return nil
 }

@@ -3,13 +3,14 @@ package feedserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/feed"
 )
 
@@ -30,8 +31,8 @@ type answer struct {
 	// lease has base bytes for the poll itself.
 	lease ledger.Lease
 	base  int
-	// confirmed is nil unless the poll asks for that.
-	confirmed map[cluster.ShardID]bool
+	// proofs has the shards whose stores have all that was committed before the poll. No other is served.
+	proofs map[cluster.ShardID][]store.HeldPart
 	// pages has the last of each place, without its records.
 	pages []changes.Page
 	// work is set while pages are read, and once they are worth sending.
@@ -59,16 +60,14 @@ func (a *answer) await() error {
 	for i := range a.pages {
 		a.pages[i].Status = changes.Unserved
 	}
-	if a.poll.Confirm {
-		a.confirmed = a.replicas.Confirm(a.ctx, a.poll.Places, confirmFor)
-	}
+	a.proofs = a.replicas.Prove(a.ctx, a.poll.Places, longestWait, stragglersFor)
 	// A consumer has paused by itself before its poll. On a busy node each sleep ends late.
 	for end, paused := time.Now().Add(min(a.poll.Wait, longestWait)), changes.Pace; ; paused = 0 {
 		if pause := max(changes.Pace, time.Duration(a.Polls.Load())*lookApart) - paused; pause > 0 && a.poll.Wait > 0 && !sleep.For(a.ctx, pause) {
 			return a.ctx.Err()
 		}
-		last := !time.Now().Before(end)
-		if !last && !a.hasNews() {
+		last := !time.Now().Before(end) || slices.ContainsFunc(a.poll.Places, a.unproven)
+		if !last && a.withNews() == 0 {
 			continue
 		}
 		worthSending, err := a.look()
@@ -89,14 +88,31 @@ func (a *answer) place(i int) changes.Place {
 	return a.poll.Places[i]
 }
 
-func (a *answer) hasNews() bool {
+func (a *answer) unproven(p changes.Place) bool {
+	_, proven := a.proofs[p.Shard]
+	return !proven
+}
+
+// withNews counts the places that a page may move on.
+func (a *answer) withNews() (count int) {
 	for i := range a.pages {
 		p := a.place(i)
-		if db := a.replicas.Store(p.Shard); db != nil && (a.pages[i].Status != changes.Served || p.Copying || db.FeedEnd() != p.Version) {
-			return true
+		if db := a.replicas.Store(p.Shard); db != nil && (p.Stage != changes.Reading || p.Copying || db.FeedEnd() != p.Version) {
+			count++
 		}
 	}
-	return false
+	return count
+}
+
+// noteHeld sets each page's Held.
+func (a *answer) noteHeld() {
+	for i, p := range a.poll.Places {
+		for _, part := range a.proofs[p.Shard] {
+			if oldest := &a.pages[i].Held; (*oldest == 0 || part.Version < *oldest) && a.poll.Admits(part.Partition) && p.Has(cluster.HashOfBytes(part.Partition)) {
+				*oldest = part.Version
+			}
+		}
+	}
 }
 
 // look reads a page for each place, as far as the answer has room.
@@ -135,10 +151,14 @@ func (a *answer) readPages(limit int) (worthSending bool, _ error) {
 	}
 	w := a.work
 	w.encoded, a.records = w.encoded[:0], 0
+	rivals := a.withNews()
 	for i := range a.pages {
-		page, err := a.readPage(i, limit)
+		page, err := a.readPage(i, limit, rivals)
 		if err != nil {
 			return false, err
+		}
+		if len(page.Records) > 0 {
+			rivals--
 		}
 		w.encoded = append(page.AppendHeader(w.encoded), page.Records...)
 		asked := a.poll.Places[i]
@@ -150,17 +170,19 @@ func (a *answer) readPages(limit int) (worthSending bool, _ error) {
 	return worthSending, nil
 }
 
-func (a *answer) readPage(i, limit int) (changes.Page, error) {
+func (a *answer) readPage(i, limit, rivals int) (changes.Page, error) {
 	p, w := a.place(i), a.work
 	db := a.replicas.Store(p.Shard)
-	if db == nil || a.poll.Confirm && !a.confirmed[p.Shard] {
+	if db == nil || a.unproven(p) {
 		return changes.Page{Status: changes.Unserved}, nil
 	}
 	skipped := changes.Page{Status: changes.Unserved, Behind: true}
 	if a.records > 0 && len(w.encoded) >= limit {
 		return skipped, nil
 	}
-	page, err := db.ReadFeed(&w.reader, &a.poll.Question, p, feed.Budget{Bytes: max(limit-len(w.encoded), wire.Short), Grow: func(total int) error {
+	// Each place that has news gets its share, so that none waits for another's backlog.
+	share := max((limit-len(w.encoded))/max(rivals, 1), leastAnswer)
+	page, err := db.ReadFeed(&w.reader, &a.poll.Question, p, feed.Budget{Bytes: share, Grow: func(total int) error {
 		if total += a.base + copiesOfAnswer*limit + total/2; !a.lease.Reserve(total) {
 			return lacksMemory(total)
 		}
@@ -170,7 +192,7 @@ func (a *answer) readPage(i, limit int) (changes.Page, error) {
 	case err != nil && a.records > 0:
 		return skipped, nil
 	case page.Status >= changes.Off && !a.poll.Confirm:
-		// This replica may be behind, or out of its chain.
+		// This replica may have left its chain while the poll has waited.
 		return changes.Page{Status: changes.Unsure}, nil
 	case len(page.Records) > 0:
 		a.records += w.reader.Count()

@@ -1,7 +1,7 @@
 // Package feedserver answers consumers' polls of the change feed.
 //
-// It keeps nothing between two polls, and a poll that waits holds no memory and is known to no replica: it
-// looks at its shards at a pace of its own. So no consumer, however slow or numerous, adds to a write's work.
+// Each poll begins with the confirmation that a read has. The server keeps nothing between two polls, and a poll
+// that waits holds no memory and is known to no replica: it looks at its shards at a pace of its own.
 package feedserver
 
 import (
@@ -29,8 +29,8 @@ const (
 	lookApart = 200 * time.Microsecond
 	// longestWait also bounds how long a node that is stopping has a poll.
 	longestWait = 2 * time.Second
-	// confirmFor is how long the other shards of a poll wait for one that does not confirm its state.
-	confirmFor = 500 * time.Millisecond
+	// stragglersFor is how long the other shards of a poll wait for one that does not confirm its state. That then gets a poll of its own.
+	stragglersFor = 50 * time.Millisecond
 	// A poll has transferTimeout to arrive, and its answer to leave. While others lack memory, it may stand still for only stallTimeout.
 	transferTimeout = 30 * time.Second
 	stallTimeout    = 2 * time.Second
@@ -83,6 +83,8 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the node has had no room for the poll: "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	a.noteHeld()
+	changes.WriteHeld(w.Header(), a.pages)
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(len(a.work.encoded)))
 	a.lease.Set(cap(a.work.encoded))

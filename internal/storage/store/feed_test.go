@@ -15,6 +15,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/packs"
 )
@@ -351,6 +352,7 @@ func TestConsumersFollowARangeFromShardToShard(t *testing.T) {
 		live.catchUp(shards...)
 		shards[from].commitRecords(setGold(int64(i)))
 		want = append(want, shards[from].applied.version)
+		shards[to].commitRecords(&Move{Message: move.Message{Verb: move.Offer, HashRange: cluster.HashOf("p").Alone(), Body: hourOfFeed.Append(nil)}})
 		shards[from].commitRecords(assignTo(to, 0))
 		if status := live.catchUp(shards...); status != changes.Unserved {
 			t.Fatalf("a range on its way is %v", status)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
@@ -35,6 +37,23 @@ func (s *Shard) ReadFeed(r *feed.Reader, q *changes.Question, p changes.Place, b
 	return unserved, refused
 }
 
+// HeldPart is a guest's part of a commit, which its home may have acknowledged already.
+type HeldPart struct {
+	Partition []byte
+	// Version is that of its hold.
+	Version wire.Version
+}
+
+// HeldParts returns those that the feed may yet get. Only the owner may call it.
+func (s *Shard) HeldParts() (parts []HeldPart) {
+	for _, h := range s.pending.Table().Holds() {
+		if h.Changes() && !h.IsLock() {
+			parts = append(parts, HeldPart{bytes.Clone(h.Partition), h.Ticket})
+		}
+	}
+	return parts
+}
+
 // FeedEnd returns the last version that ReadFeed has. Any goroutine may call it, and FeedReach.
 func (s *Shard) FeedEnd() wire.Version { return s.db.Load().tail.End() }
 
@@ -44,7 +63,7 @@ func (s *Shard) FeedReach() changes.Reach {
 	v := tail.View()
 	reach := changes.Reach{Settings: v.Settings}
 	if v.On() {
-		reach.Since, reach.KeepValues = v.Whole().Time, v.Keep
+		reach.Since, reach.KeepValues = v.Oldest(tail.Marks(), v.Time).Time, v.Keep
 	}
 	reach.Bytes, reach.ValueBytes = v.Held(tail.Marks())
 	return reach

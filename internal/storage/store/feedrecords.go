@@ -167,7 +167,7 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 func (s *Shard) publishFeed() {
 	if m := &s.applied; m.feed.Used() {
 		s.db.Load().tail.Publish(&feed.View{
-			State: m.feed, Version: m.feedEnd(), Time: int64(m.time), Ranges: m.ranges,
+			State: m.feed, Version: m.feedEnd(), Time: int64(m.time), Ranges: m.ranges, Incoming: m.moves.In,
 			Empty: m.origin.Stage == Empty, Restoring: m.origin.Stage == Restoring,
 		})
 	}

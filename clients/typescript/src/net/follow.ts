@@ -14,6 +14,8 @@ import { pause } from "./pause.js";
 const tickMs = 250;
 const deadAfterTicks = 16;
 const retryAfterMs = 50;
+/** A node ends a stream well within this if one of its shards is silent. */
+const soundAfterMs = 15_000;
 /** The gRPC codes of a request that no node would take: invalid, denied and unimplemented. */
 const hopelessCodes = ["3", "7", "12"];
 
@@ -78,27 +80,48 @@ async function* responsesOf(contact: Contact, request: pb.ChangesRequest, signal
 
 /** Yields responses for good, going on from the last cursor at another node after any failure that may pass. */
 export async function* follow(directory: Directory, request: pb.ChangesRequest, timeoutMs: number, signal: AbortSignal) {
-  // Connections alone do not keep the process alive.
+  // Connections alone do not keep the process alive. This does, while the caller waits for a response.
   const keepAlive = setInterval(() => undefined, timeoutMs);
   const ended = () => signal.aborted;
+  const checkCluster = () => {
+    if (directory.dispute) throw directory.dispute;
+  };
+  // The clock stands still while the caller has a response in hand.
+  let callersTime = 0;
+  const now = () => performance.now() - callersTime;
   let contact: Contact | undefined;
+  let caughtUp = false;
+  // It is set from a failure until all shards are known to answer.
+  let failingSince: number | undefined;
   try {
-    for (let heardAt = performance.now(); !ended();) {
+    for (let heardAt = now(); !ended();) {
       try {
         contact = await directory.connect(contact?.address);
-        let opening = true;
+        checkCluster();
+        let openedAt: number | undefined;
         for await (const response of responsesOf(contact, request, signal)) {
+          checkCluster();
           request.from = { case: "cursor", value: response.cursor };
-          const yieldedAt = performance.now();
-          yield response;
           // The first response of a stream from a cursor says nothing of the shards.
-          heardAt = opening ? heardAt + performance.now() - yieldedAt : performance.now();
-          opening = false;
+          if (openedAt === undefined) openedAt = now();
+          else heardAt = now();
+          if (response.caughtUp || now() - openedAt > soundAfterMs) failingSince = undefined;
+          // To a caller that has caught up, an empty batch says that nothing is new.
+          if (caughtUp && !response.caughtUp && response.transactions.length === 0) continue;
+          caughtUp ||= response.caughtUp;
+          const yieldedAt = performance.now();
+          keepAlive.unref();
+          yield response;
+          keepAlive.ref();
+          callersTime += performance.now() - yieldedAt;
         }
       } catch (error) {
+        checkCluster();
         if (error instanceof Unreachable && error.hopeless && error.stranger) throw error.stranger;
         if (error instanceof CatenaError && error.outcome !== "RETRYABLE") throw error;
-        if (!ended() && performance.now() - heardAt > timeoutMs)
+        failingSince ??= now();
+        const since = error instanceof CatenaError ? Math.min(heardAt, failingSince) : heardAt;
+        if (!ended() && now() - since > timeoutMs)
           throw new CatenaError("RETRYABLE", `the time ran out: ${(error as Error).message}`, {
             reason: "DEADLINE",
             cause: error,

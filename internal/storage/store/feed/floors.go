@@ -37,12 +37,25 @@ func (s *State) Held(marks []Mark) (records, values int64) {
 	return records, values
 }
 
+// Records stay for half as long again as they must, up to mostGrace. With one part in sizeInGrace of
+// the size, that is the head start of a consumer which begins at the oldest.
+const (
+	mostGrace   = time.Minute
+	sizeInGrace = 16
+)
+
+// Oldest returns where a consumer can begin without being overtaken by the floors at once.
+func (s *State) Oldest(marks []Mark, now int64) Floors {
+	return s.Whole().orAbove(s.floorsWithin(marks, now-s.Keep.Milliseconds(), s.Size-s.Size/sizeInGrace, s.Size))
+}
+
 // Due returns the floors that the settings and the room call for, and whether the room does. A head asks once a second.
 //
 // Where room is scarce, history may take as much as it leaves free. What it frees counts for the room only a few seconds
 // later, so unless the disk is full it gives up at most a quarter at a time, beside what those seconds have brought.
 func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed bool) {
 	kept := s.kept()
+	kept.Keep += min(kept.Keep/2, mostGrace)
 	if records, values := s.Held(marks); s.Began != (Floors{}) && records+values <= partsKept.Size {
 		// The parts from before the feed keep their own time and space, and no later record can go before them.
 		kept.Keep = max(kept.Keep, partsKept.Keep)

@@ -17,6 +17,12 @@ func (s *State) handoverAfter(version wire.Version, r cluster.HashRange) (_ Hand
 	return s.Handovers[i], true
 }
 
+// departureAt returns the handover by which a hash left at a version.
+func (s *State) departureAt(version wire.Version, hash cluster.Hash) (_ Handover, found bool) {
+	h, found := s.handoverAfter(version-1, hash.Alone())
+	return h, found && !h.Came && h.Version == version
+}
+
 // follow returns the place at which a range goes on once it has gone.
 func (h Handover) follow(p changes.Place) changes.Place {
 	p.HashRange, p.Shard, p.Stage, p.Version = h.HashRange, h.Other, changes.Arriving, h.Version
@@ -31,9 +37,9 @@ func (r *Reader) start(p changes.Place, version wire.Version) []changes.Place {
 		p.Stage, p.Version = changes.Reading, version
 		return []changes.Place{p}
 	}
-	if p.Version > 0 && version >= p.Version {
-		// The range had left by then. If its handover is gone too, the table still leads to it.
-		h, found := v.handoverAfter(p.Version-1, p.First.Alone())
+	h, found := v.departureAt(p.Version, p.First)
+	if p.Version > 0 && (version >= p.Version || !found && r.question.Since == changes.Oldest) {
+		// The range had left by then, or a forced recovery has lost the end of its stay. Only the consumer is sure where it went.
 		if !found {
 			at := r.owners.At(p.First)
 			h = Handover{HashRange: at.HashRange, Other: at.Shard}
@@ -50,6 +56,9 @@ func (r *Reader) start(p changes.Place, version wire.Version) []changes.Place {
 		case h.Version <= version || !h.Overlaps(begun.HashRange):
 		case !h.Has(p.First):
 			begun.Last = h.First - 1
+		case h.Came && h.Other == r.Shard:
+			// The range was lost, and began anew here.
+			begun.Last, owned, version = min(begun.Last, h.Last), true, h.Version
 		default:
 			begun.Last, begun.Shard, begun.Version, owned = min(begun.Last, h.Last), h.Other, h.After, !h.Came
 		}
@@ -68,12 +77,13 @@ func (r *Reader) arrive(p *changes.Place) changes.Status {
 			return changes.Served
 		}
 	}
-	switch since := wire.Version(r.owners.At(p.First).Since); {
-	case since <= p.Version:
+	switch in := r.view.Incoming; {
+	// A target takes the offer before the source lets go, and keeps it until the range has come.
+	case in != nil && in.Overlaps(p.HashRange):
 		return changes.Unserved
 	case p.Version < r.view.Floors.Records:
 		return changes.TooOld
 	}
-	// The range has come, but not from the version that the consumer has seen.
+	// A forced recovery has lost one side of the handover.
 	return changes.Rewound
 }

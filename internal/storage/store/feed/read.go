@@ -140,8 +140,10 @@ func (r *Reader) begin() (changes.Status, error) {
 	version := v.Version
 	switch {
 	case since == changes.Now || r.place.Copying:
-	case since == changes.Oldest:
+	case since == changes.Oldest && r.question.Parts:
 		version = v.Floors.Records
+	case since == changes.Oldest:
+		version = min(v.Oldest(r.Tail.Marks(), v.Time).Records, v.Version)
 	case since < v.Floors.Time:
 		return changes.TooOld, nil
 	default:
@@ -307,7 +309,8 @@ func (r *Reader) keepForUsers() bool {
 	}
 	record.Changes = slices.DeleteFunc(record.Changes, func(c changes.Change) bool { return c.Space != changes.Keys })
 	if len(prefix) == 0 {
-		return len(record.Changes) > 0 || record.Cause == changes.Committed || record.Cause == changes.Restored
+		// The end of a decision that follows another is stored as Committed too, with no ID.
+		return len(record.Changes) > 0 || record.Cause == changes.Committed && len(record.ID) > 0 || record.Cause == changes.Restored
 	}
 	return slices.ContainsFunc(record.Changes, func(c changes.Change) bool {
 		return bytes.HasPrefix(c.Key, prefix) || c.Prefix && bytes.HasPrefix(prefix, c.Key)

@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/packs"
 )
@@ -20,6 +21,8 @@ type View struct {
 	Version wire.Version
 	Time    int64
 	Ranges  cluster.RangeTable
+	// Incoming is the offer of a range that is on its way here, or nil.
+	Incoming *move.Message
 	// Empty says that the shard could still take a restore, and Restoring that it does.
 	Empty, Restoring bool
 }

@@ -1,0 +1,88 @@
+package consume
+
+import (
+	"time"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+)
+
+// part is a place, with what the consumer knows of it.
+type part struct {
+	changes.Place
+	proof
+	// confirmed says that its shard has served its last poll.
+	confirmed bool
+	// behind says that more is to be had at once.
+	behind bool
+	// askedAt is when a poll first asked for it since it was last served. It is zero while none does.
+	askedAt time.Time
+	// sender is the shard that has sent a place which is Starting to its range's former owner.
+	sender cluster.ShardID
+}
+
+// proof is what a part knows of the commits that were acknowledged before its polls.
+//
+// A home acknowledges a commit before its guests have applied their parts, but after they have logged their holds. So all that
+// was acknowledged before one page is in the shard once a later page shows no hold from before the first one's newest version.
+type proof struct {
+	// mark is that version, which was learnt at markedAt. held says that such a hold is left.
+	mark     wire.Version
+	markedAt time.Time
+	held     bool
+	// goal is a version through which the shard has all that was acknowledged before the first page.
+	hasGoal bool
+	goal    wire.Version
+	// fresh says that a proof has been completed since Next last returned.
+	fresh bool
+}
+
+func (f proof) after(page *changes.Page, now time.Time) proof {
+	if f.markedAt.IsZero() {
+		f.mark, f.markedAt = page.Newest, now
+	}
+	if f.held = page.Held > 0 && page.Held <= f.mark; f.held {
+		return f
+	}
+	if !f.hasGoal {
+		f.hasGoal, f.goal = true, page.Newest
+	}
+	f.mark, f.markedAt, f.fresh = page.Newest, now, true
+	return f
+}
+
+func (p *part) starts() bool { return p.Stage == changes.Starting }
+
+// after returns the parts that follow from a page.
+func (p *part) after(page *changes.Page, now time.Time) (parts []*part) {
+	for _, place := range page.Next {
+		next := &part{Place: place, behind: page.Behind}
+		switch {
+		case next.starts() && place.Shard == p.Shard:
+			next.askedAt, next.sender = p.askedAt, p.sender
+		case next.starts():
+			next.askedAt, next.sender = p.askedAt, p.Shard
+		case p.starts() && place.Stage == changes.Arriving:
+			// The former owner has nothing to give, and may have forgotten where the range went.
+			next.Shard = p.sender
+		case place.Shard == p.Shard:
+			next.confirmed, next.proof = true, p.proof.after(page, now)
+		}
+		parts = append(parts, next)
+	}
+	return parts
+}
+
+func (p *part) joins(next *part) bool {
+	return adjoin(p.Place, next.Place) && p.hasGoal && next.hasGoal
+}
+
+// adjoin reports whether two places could be one.
+func adjoin(p, next changes.Place) bool {
+	same := next
+	same.HashRange = p.HashRange
+	return same == p && p.Last+1 == next.First && p.Stage == changes.Reading
+}
+
+func (p *part) caughtUp() bool { return p.hasGoal && p.Version >= p.goal && !p.Copying }

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/move"
+)
+
+// readOnce returns where one page leads a place in the partition "p", for a consumer from the oldest.
+func (r *replica) readOnce(stage changes.Stage, version wire.Version) (changes.Status, changes.Place) {
+	c := consumerFrom(changes.Oldest)
+	c.places[0] = changes.Place{HashRange: cluster.HashOf("p").Alone(), Stage: stage, Version: version}
+	status, _ := c.step(r)
+	return status, c.places[0]
+}
+
+func TestAnArrivalIsNotTakenForADroppedDeparture(t *testing.T) {
+	r := feedReplica(t)
+	r.commitRecords(assignTo(1, 0))
+	left := r.applied.version
+	r.commitRecords(&Effects{Partition: []byte("neighbour")}, &SetFeed{}, &SetFeed{hourOfFeed})
+	back := assignTo(0, left+100)
+	back.From = 2
+	r.commitRecords(back)
+	if _, next := r.readOnce(changes.Starting, left); next.Stage != changes.Arriving || next.Shard == back.From {
+		t.Errorf("the place becomes %+v", next)
+	}
+}
+
+func TestAHandoverThatOneSideHasLostIsNotWaitedFor(t *testing.T) {
+	r := feedReplica(t)
+	arrival := assignTo(0, 100)
+	arrival.From = 1
+	r.commitRecords(arrival)
+	// A source that has lost its release gives the range up again, at a later version.
+	if status, _ := r.readOnce(changes.Arriving, r.applied.version+100); status != changes.Rewound {
+		t.Errorf("a place that follows is %v", status)
+	}
+	source := feedReplica(t)
+	lost := source.write(add("gold", 1)).Version + 10
+	source.commitRecords(assignTo(1, lost+100))
+	if _, next := source.readOnce(changes.Starting, lost); next.Stage != changes.Arriving || next.Version != lost {
+		t.Errorf("the oldest start is before the loss, at %+v", next)
+	}
+}
+
+func TestTheFeedOfALostRangeBeginsWhereItWasOpened(t *testing.T) {
+	r := feedReplica(t)
+	r.commitRecords(&Move{Message: move.Message{Verb: move.Claim, HashRange: cluster.HashOf("p").Alone()}})
+	if _, next := r.readOnce(changes.Starting, 0); next.Stage != changes.Reading || next.Version != r.applied.version {
+		t.Errorf("the place becomes %+v", next)
+	}
+}
+
+func TestAConsumerFromTheOldestHasAHeadStart(t *testing.T) {
+	r := feedReplica(t)
+	for range 12 {
+		r.writeTable(add("gold", 1))
+		r.idleFor(20 * time.Second)
+	}
+	r.idleFor(58 * time.Minute)
+	c := consumerFrom(changes.Oldest)
+	c.step(r)
+	floor := r.applied.feed.Floors.Records
+	if r.idleFor(30 * time.Second); r.applied.feed.Floors.Records == floor {
+		t.Fatal("the floor stands still")
+	}
+	if status := c.catchUp(r); status != changes.Served || len(c.records) != 6 {
+		t.Errorf("the consumer is %v, with %d records", status, len(c.records))
+	}
+}
+
+func TestTheEndsOfDecisionsAreNoTransactions(t *testing.T) {
+	o := newOffice(t)
+	o.commitRecords(&SetFeed{hourOfFeed})
+	for _, key := range []string{"a", "b", "c"} {
+		o.begin("home", add(key, 1), in("p", credit(key, 1)))
+	}
+	o.carryAll()
+	o.pass(time.Second)
+	c := consumerFrom(changes.Oldest)
+	if c.catchUp(o.replica); len(c.records) != 6 {
+		t.Errorf("three commits of two parts leave %d transactions", len(c.records))
+	}
+}

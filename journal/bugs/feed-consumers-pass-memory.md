@@ -1,0 +1,11 @@
+# Consumers took a node far past its memory
+
+**Found by** a model tester. 400 of them and one commit of 8 MB took a node of 1 GiB to 3.
+
+**Cause.** The gateway read an answer before it reserved memory for it.
+
+**Fix.** An answer that is far larger than was asked for stays unread until the consumer's own goroutine has reserved its length. So a paused consumer holds none.
+
+**Test.** `TestExtremeTransactionsAndStarts`.
+
+**Cost.** Such an answer is read while the consumer's other answers wait.
