@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/release"
@@ -118,8 +119,25 @@ func writeFile(path string, total *atomic.Int64, fill func(take func(block []byt
 
 // needs returns the least level of a cluster that can hold a row.
 func needs(r *store.Row) release.Level {
-	if r.Kind > store.ExpiringIDRow || r.Value.Deadline != 0 {
+	if r.Kind > store.ExpiringIDRow || r.Value.Deadline != 0 || r.HasGuests() {
 		return release.Level1
 	}
 	return release.Level0
+}
+
+// checkLevel returns an error unless a cluster of this level can hold the backup.
+func (r *reading) checkLevel(ctx context.Context, level release.Level) error {
+	const what = "what this backup holds"
+	if err := level.Allows(what, r.manifest.Level); err != nil || level > release.Level0 || r.manifest.Format < piecedFormat {
+		return err
+	}
+	// A manifest of release 0.6.0 does not count the IDs of commits over several partitions.
+	return r.eachSource(ctx, "searched", func(ctx context.Context, source cluster.ShardID, read *atomic.Int64) error {
+		for _, piece := range r.manifest.PiecesOf(source) {
+			if err := r.eachRow(ctx, piece, read, func(row *store.Row, _ []byte) error { return level.Allows(what, needs(row)) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }

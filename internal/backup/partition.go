@@ -1,48 +1,48 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"net/http"
 	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store"
 )
 
 // One partition is restored into a serving cluster in two parts. First all that it needs is read and checked, into
-// temporary files. Only then is it closed, cleared and filled. An attempt that stops leaves it closed, and the next begins anew.
+// temporary files. Only then is it closed, cleared and filled. An attempt that is killed leaves it closed, and the next begins anew.
 
 // Rewind says what is to be restored.
 type Rewind struct {
 	Partition string
 	// As is the partition that gets a copy of the keys. Without it, Partition itself is replaced, with its named IDs.
 	As string
-	// Vacant returns an error unless As may be overwritten.
-	Vacant func() error
 	// At is for an archive. Zero is the latest time.
 	At time.Time
 	// Undone gets what this restore takes back, or with Relist all since the time.
 	Undone UndoneList
 	Relist bool
+	// SplitCommits lets it undo its parts of commits over several partitions.
+	SplitCommits bool
 }
 
-// rewinder is one run of it.
+// rewinder is the part of a run that reads.
 type rewinder struct {
-	*Cluster
 	Rewind
-	notes io.Writer
-	hash  cluster.Hash
-	http  *http.Client
-	// The steps of forgotten delete the named IDs that came after the time, those of kept put back the ones of them
-	// that must stay, and those of state make the wanted state.
-	forgotten, kept, state stepSpool
-	read                   atomic.Int64
-	held                   heldParts
+	notes  io.Writer
+	source string
+	hash   cluster.Hash
+	// The steps of state make the wanted keys.
+	state stepSpool
+	ids   rewoundIDs
+	read  atomic.Int64
+	held  heldParts
 
 	archive *Archive
 	base    base
@@ -51,55 +51,89 @@ type rewinder struct {
 	floor   wire.Version
 	before  int64
 	scanned uint64
-	// lockedThen says that the partition had a lock at the time. lockedNow is its ticket as of scanned, or zero.
+	// lockedThen says that the partition had a lock at the time. lastLock is the one that it has as of scanned, or nil.
 	lockedThen bool
-	lockedNow  wire.Version
-	// lastRewrite is the version of the last step of an earlier restore, and lastKept the last ID and verdict that were kept.
-	lastRewrite wire.Version
-	lastKept    [2]string
+	lastLock   *store.Lock
+	// own has the time and the version of the last step of any restore, which in the end is this run's.
+	own receipt
 	// later has the transactions since the time, and earlier those before it if any of them is undone.
 	earlier, later transactions
 	receipts       []receipt
-	own            receipt
-	// ticket is that of this run's lock.
-	ticket wire.Version
+	// readBackFor is how many receipts were known when earlier was read. forkUnknown says that the archive lacks some of that.
+	readBackFor int
+	forkUnknown bool
 }
 
 // RestorePartition takes a partition from an archive, or from a backup if that is nil. It returns the time that it has,
 // also with an error that came after the partition was restored.
 func (c *Cluster) RestorePartition(ctx context.Context, o Options, a *Archive, goal Rewind) (at string, err error) {
-	if err := c.newest().Level.Allows("the restore of a partition", release.Level1); err != nil {
+	if err := c.checkLockLevel(); err != nil {
 		return "", err
+	} else if goal.As == "" && (a == nil || a.archiveInfo.Cluster != c.ID) {
+		return "", errNotOwnArchive
 	}
-	if goal.As == "" && (a == nil || a.archiveInfo.Cluster != c.ID) {
-		return "", errors.New("a partition can be replaced only from this cluster's own archive, which knows the request IDs to undo; --as makes a copy")
-	}
-	r := &rewinder{Cluster: c, Rewind: goal, notes: o.Progress, hash: cluster.HashOf(goal.Partition), http: c.network.HTTPClient(), archive: a}
-	r.held.since, r.held.ended = map[cross.Name]int64{}, map[cross.Name]wire.Version{}
+	r := &replacement{door: c.doorOf(cmp.Or(goal.As, goal.Partition)), rewinder: newRewinder(o, a, goal)}
 	defer r.http.CloseIdleConnections()
-	defer func() {
-		err = errors.Join(err, r.state.close(), r.forgotten.close(), r.kept.close(), r.earlier.close(), r.later.close())
-	}()
+	defer func() { err = errors.Join(err, r.close()) }()
 	// Reading may take long, so it asks before and after.
-	if err := r.checkVacant(); err != nil {
+	if err = r.checkVacantEarly(ctx); err != nil {
 		return "", err
 	} else if at, err = r.prepare(ctx, o); err != nil {
 		return "", err
-	} else if err := r.checkVacant(); err != nil {
-		return "", err
+	} else if r.As == "" {
+		// An entry that is added from now on shows that the archive is alive.
+		err = r.scanUntil(ctx, r.patience, func(entries int) (bool, error) { return entries > 0, nil })
 	}
-	if err := r.replace(ctx); err != nil {
-		return "", err
+	for _, step := range []func(context.Context) error{r.checkRead, r.checkVacantEarly, r.run} {
+		if err == nil {
+			err = step(ctx)
+		}
 	}
-	if r.As != "" {
+	if err != nil {
+		return "", err
+	} else if r.As != "" {
 		return at, nil
+	} else if err := r.list(ctx); err != nil {
+		return at, fmt.Errorf("the list of what was undone is incomplete: %w", err)
 	}
-	return at, r.report(ctx)
+	listed := &store.Rewrite{Receipt: r.receipt(true), Effects: store.Effects{Partition: r.name}}
+	if err := r.send(ctx, store.EncodeStep(listed, time.Now())); err != nil {
+		return at, fmt.Errorf("a later restore may list the same transactions again: %w", err)
+	}
+	return at, nil
 }
 
-func (r *rewinder) checkVacant() error {
-	if r.As == "" {
-		return nil
+// CheckPartition makes all checks of RestorePartition that need no cluster, and returns the time.
+func CheckPartition(ctx context.Context, o Options, a *Archive, goal Rewind) (at string, err error) {
+	if goal.As == "" && a == nil {
+		return "", errNotOwnArchive
 	}
-	return r.Vacant()
+	r := newRewinder(o, a, goal)
+	defer func() { err = errors.Join(err, r.close()) }()
+	if at, err = r.prepare(ctx, o); err == nil && r.As == "" {
+		err = r.scanUntil(ctx, 0, func(int) (bool, error) { return true, nil })
+	}
+	if err != nil {
+		return "", err
+	}
+	return at, r.checkRead(ctx)
+}
+
+var errNotOwnArchive = errors.New("a partition can be replaced only from this cluster's own archive, which knows the request IDs to undo; --as makes a copy")
+
+func newRewinder(o Options, a *Archive, goal Rewind) *rewinder {
+	r := &rewinder{Rewind: goal, notes: o.Progress, source: fmt.Sprint(o.Target), hash: cluster.HashOf(goal.Partition), archive: a}
+	r.held.since, r.held.ended = map[cross.Name]int64{}, map[cross.Name]wire.Version{}
+	return r
+}
+
+func (r *rewinder) checkRead(ctx context.Context) error {
+	if r.state.taken+r.ids.then.taken == 0 && r.later.size == 0 {
+		return fmt.Errorf("%s has nothing of a partition %q", r.source, r.Partition)
+	}
+	return r.checkSplits(ctx)
+}
+
+func (r *rewinder) close() error {
+	return errors.Join(r.state.close(), r.ids.close(), r.earlier.close(), r.later.close())
 }

@@ -153,7 +153,7 @@ func (r *rewinder) settleHolds() (err error) {
 		}
 	}
 	if len(credited) > 0 {
-		err = r.state.eachStep(func(step *store.Rewrite, _ int) error { follow(step.Prefixes, step.Writes); return nil })
+		err = r.state.eachStep(func(step *store.LockStep, _ int) error { follow(step.Prefixes, step.Writes); return nil })
 	}
 	for _, held := range holds {
 		prefixes, writes := held.Settle(r.held.Committed(held.Name, held.Ticket).Moved)

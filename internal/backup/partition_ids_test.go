@@ -2,16 +2,18 @@ package backup_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/cli"
 )
 
 func TestAnIDThatARestoreHasBroughtBackGoesWithItsKeys(t *testing.T) {
 	t.Parallel()
 	s, dir, _ := archived(t, 1)
 	named := func(id string) *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID(id)).Add("gold", 1) }
-	rewind := func(to string) { s.run("restore", dir, "--partition", "realm", "--at", to) }
+	rewind := func(to string) { s.run("restore", dir, "--partition", "realm", "--at", to, "--split-commits") }
 	unpaid := s.tickInto("realm")
 	s.commit(named("payment"))
 	paid := s.lastChange("realm")
@@ -33,4 +35,63 @@ func TestAnIDThatARestoreHasBroughtBackGoesWithItsKeys(t *testing.T) {
 	if _, err := s.client.Commit(t.Context(), named("cancelled")); !errors.Is(err, catena.ErrRefused) {
 		t.Errorf("a cancelled ID gave %v", err)
 	}
+}
+
+func TestAnIDThatMustStayIsNotReplacedByAnEarlierUseOfItsName(t *testing.T) {
+	t.Parallel()
+	s, dir, _ := archived(t, 1)
+	named := func(id string) *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID(id)) }
+	for _, id := range []string{"gift", "order", "payment"} {
+		s.commit(named(id).Add("earlier", 1))
+	}
+	at := s.lastChange("realm")
+	s.run("forget-ids", "realm", "--all")
+	gift := func() *catena.Txn { return named("gift").Add("gold", -10).In("guest").Credit("gold", 10) }
+	s.commit(gift())
+	s.commit(named("payment").Add("gold", 1))
+	refused := func() {
+		t.Helper()
+		if _, err := s.client.Commit(t.Context(), named("order").Spend("gems", 1)); !errors.Is(err, catena.ErrRefused) {
+			t.Errorf("the order gave %v", err)
+		}
+	}
+	refused()
+	s.run("restore", dir, "--partition", "realm", "--at", at, "--split-commits")
+	if !s.commit(gift()).Replay || s.commit(named("payment").Add("gold", 1)).Replay || s.gold("guest") != 10 || s.gold("realm") != 1 {
+		t.Errorf("the guest has %d gold and the realm %d; want one gift and one payment", s.gold("guest"), s.gold("realm"))
+	}
+	s.commit(catena.NewTxn("realm").Add("gems", 1))
+	refused()
+}
+
+func TestARestoreSplitsNoCommitUnasked(t *testing.T) {
+	t.Parallel()
+	s, dir, _ := archived(t, 1)
+	to := func(at string, flags ...string) []string {
+		return append([]string{"restore", dir, "--partition", "realm", "--at", at}, flags...)
+	}
+	checked := func(at string) *strings.Builder {
+		notes := new(strings.Builder)
+		cli.Main(t.Context(), to(at, "--check-only"), &cli.Console{Out: notes, Err: notes})
+		return notes
+	}
+	const refusal = `1 commits with "guest"`
+	before := s.paid("realm")
+	if notes := checked(before); !strings.Contains(notes.String(), "checked the partition") {
+		t.Errorf("the check says %q", notes)
+	}
+	// The gift comes after every check but the one under the lock.
+	restore := s.restoreUpTo(takes, to(before)[1:]...)
+	s.commit(catena.NewTxn("realm").Add("gold", -2).In("guest").Credit("gold", 2))
+	restore.deliver()
+	if restore.failsWith(t, refusal, "open, and as it was"); s.gold("realm") != 0 {
+		t.Fatal("the gold that was given away is back")
+	}
+	if notes := checked(before); !strings.Contains(notes.String(), refusal) {
+		t.Errorf("the check says %q", notes)
+	}
+	after := s.tickInto("realm")
+	s.run(to(before, "--split-commits")...)
+	s.run(to(before)...)
+	s.refuses(refusal, to(after)...)
 }

@@ -45,17 +45,11 @@ func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error
 	if err == nil {
 		err = r.settleHolds()
 	}
-	if err == nil && r.As == "" {
-		// An entry that is added from now on shows that the archive is alive.
-		err = r.scanUntil(ctx, func(entries int) (bool, error) { return entries > 0, nil })
-	}
 	switch {
 	case err != nil:
 		return "", err
 	case r.lockedThen:
 		return "", fmt.Errorf("the partition %q was being restored at %s; choose another time", r.Partition, at)
-	case r.state.taken == 0 && r.later.size == 0:
-		return "", fmt.Errorf("%v has nothing of a partition %q", o.Target, r.Partition)
 	}
 	return at, nil
 }
@@ -83,9 +77,9 @@ func (r *rewinder) takeRow(row *store.Row, _ []byte) error {
 	case row.Kind == store.KeyRow:
 		return r.state.write(row.Name, row.Value)
 	case row.Kind == store.NamedIDRow && r.As == "":
-		return r.state.writeID(row.Name, row.Value)
+		return r.ids.takeEarlier(row.Name, row.Value)
 	case row.IsLock():
-		r.lockedThen, r.lockedNow = true, 1
+		r.lockedThen = true
 	case row.Kind == store.HoldRow:
 		return r.held.take(row.Name, row.Value, 0)
 	}
@@ -93,7 +87,7 @@ func (r *rewinder) takeRow(row *store.Row, _ []byte) error {
 }
 
 // scanUntil reads the archive to its end, and then as it grows. done is told how many entries have come since that first end.
-func (r *rewinder) scanUntil(ctx context.Context, done func(entries int) (bool, error)) error {
+func (r *rewinder) scanUntil(ctx context.Context, patience time.Duration, done func(entries int) (bool, error)) error {
 	first, err := r.archive.lastNumber(ctx)
 	for last, grown := first, time.Now(); err == nil; last, err = r.archive.lastNumber(ctx) {
 		if last > r.scanned {
@@ -104,7 +98,7 @@ func (r *rewinder) scanUntil(ctx context.Context, done func(entries int) (bool, 
 		}
 		if is, err := done(int(last - first)); is || err != nil {
 			return err
-		} else if time.Since(grown) > r.patience+2*waveEvery {
+		} else if time.Since(grown) > patience+2*waveEvery {
 			return errors.New("the archive is not being written; `catena backup --follow` must run, so that all that is undone is known")
 		} else if !sleep.For(ctx, waveEvery/4) {
 			return context.Cause(ctx)
@@ -147,54 +141,40 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 	}
 	for i := 0; i < len(record.Changes) && err == nil; i++ {
 		c := &record.Changes[i]
-		if ticket, isLock := store.LockIn(record.Partition, c); isLock {
-			r.lockedNow, r.lockedThen = ticket, wanted && ticket != 0 || !wanted && r.lockedThen
-			r.lastRewrite = record.Version
-			r.own = receipt{Time: record.Time, Version: record.Version, Before: r.before}
+		if lock, isLock := store.LockIn(record.Partition, c); isLock {
+			r.lastLock, r.lockedThen = lock, wanted && lock != nil || !wanted && r.lockedThen
+			r.own = receipt{Time: record.Time, Version: record.Version}
 		}
 		switch {
 		case !wanted && c.Space == store.NamedIDSpace && r.As == "":
-			err = r.undoID(record.Version, c)
+			r.ids.takeLater(c.Key, c.Value, record.Version == r.own.Version)
 		case !wanted && c.Space == store.HoldSpace:
 			r.held.noteEnd(c.Key, record.Version)
 		case !wanted:
-		case c.Space == store.HoldSpace && record.Version != r.lastRewrite:
+		case c.Space == store.HoldSpace && record.Version != r.own.Version:
 			err = r.held.take(c.Key, c.Value, record.Time)
 		case c.Space == changes.Keys && c.Prefix:
 			err = r.state.deletePrefix(c.Key)
 		case c.Space == changes.Keys:
 			err = r.state.write(c.Key, c.Value)
 		case c.Space == store.NamedIDSpace && r.As == "":
-			err = r.state.writeID(c.Key, c.Value)
+			err = r.ids.takeEarlier(c.Key, c.Value)
 		}
 	}
 	if err != nil || r.As != "" {
 		return err
 	}
 	switch verdict := (wire.Value{Kind: wire.Bytes, Bytes: record.Verdict}); {
-	case !record.Named || len(record.Verdict) == 0:
-	case wanted:
-		err = r.state.writeID(record.ID, verdict)
-	case record.Cause == changes.Committed && undoneBy(record).MayRunAgain():
-		err = r.forgotten.writeID(record.ID, wire.Value{})
-	default:
-		r.lastKept, err = [2]string{string(record.ID), string(record.Verdict)}, r.kept.writeID(record.ID, verdict)
+	case len(record.Verdict) == 0:
+	case record.Named && wanted:
+		err = r.ids.takeEarlier(record.ID, verdict)
+	case record.Named:
+		r.ids.takeLater(record.ID, verdict, false)
+	case !wanted && store.Undoable(record.Verdict):
+		err = r.ids.expiring.add(record.ID)
 	}
 	if err == nil && !wanted {
 		err = r.later.take(record)
 	}
 	return errors.Join(err, r.takeReceipt(record))
-}
-
-// undoID takes a change of a named ID after the time, by anything but its own commit. An ID that an earlier
-// restore or an import has brought goes with the keys that came with it, or it would replay with no effect.
-func (r *rewinder) undoID(version wire.Version, c *changes.Change) error {
-	switch deleted := c.Value.Kind == wire.Missing; {
-	case version == r.lastRewrite && deleted, store.IsMark(&c.Value):
-		return nil
-	case version != r.lastRewrite && (deleted || r.lastKept == [2]string{string(c.Key), string(c.Value.Bytes)}):
-		// It has ended, or got its deadline.
-		return r.kept.writeID(c.Key, c.Value)
-	}
-	return r.forgotten.writeID(c.Key, wire.Value{})
 }

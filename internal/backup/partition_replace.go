@@ -3,10 +3,10 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,109 +16,194 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
-func (r *rewinder) replace(ctx context.Context) error {
-	wasLocked := r.lockedNow != 0
-	err := r.lock(ctx)
-	if err != nil && r.ticket != 0 && r.As == "" && !wasLocked && r.send(context.WithoutCancel(ctx), new(store.Rewrite), true) == nil {
-		return fmt.Errorf("%w\nThe partition is open, and as it was", err)
-	}
-	if err == nil {
-		err = r.fill(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("%w\nThe partition may be closed until the same command has succeeded", err)
+// replacement is the part of a restore that changes the cluster.
+type replacement struct {
+	door
+	*rewinder
+	// lock is as the last step that was sent leaves it.
+	lock store.Lock
+	// asked has the last version on which each shard was asked for the lock.
+	asked map[cluster.ShardID]wire.Version
+	// opening says that the last step has been sent.
+	opening bool
+}
+
+func (r *replacement) run(ctx context.Context) error {
+	r.lock.Owner, r.asked = rand.Uint64(), map[cluster.ShardID]wire.Version{}
+	for _, step := range []func(context.Context) error{r.take, r.checkLocked, r.fill, r.open} {
+		if err := step(ctx); err != nil {
+			return fmt.Errorf("%w\n%s", err, r.withdraw(context.WithoutCancel(ctx)))
+		}
 	}
 	return nil
 }
 
-// lock returns once the partition's last change is known.
-func (r *rewinder) lock(ctx context.Context) error {
+// take returns once the commits that were under way have settled. From then on only this run changes the partition, or its next step fails.
+func (r *replacement) take(ctx context.Context) error {
 	err := r.persist(ctx, func() error {
-		// An attempt that arrives late must not pass for the one that the next steps follow.
-		ticket := store.FirstLockTicket + rand.N(store.FirstLockTicket/2)
-		err := r.postRewrite(ctx, &store.Rewrite{Ticket: ticket})
-		if err == nil {
-			r.ticket = ticket
+		shard, locks, err := r.look(ctx)
+		if err != nil {
+			return err
 		}
-		return err
+		found, _ := locks.Of(r.name)
+		if err := r.checkContent(found.Content); err != nil {
+			return final{err}
+		}
+		r.lock.Content, r.asked[shard] = found.Content, locks.Version
+		return r.postTo(ctx, shard, r.encode(&store.LockStep{Act: store.TakeLock, Lock: r.lock, Seen: locks.Version}, 0))
 	})
-	if err == nil {
-		// The shard takes this once the commits that were under way have settled.
-		err = r.send(ctx, new(store.Rewrite), false)
-	}
-	if err != nil || r.As != "" {
+	if err != nil {
 		return err
 	}
-	// Repeating that step changes nothing, but ends the wait for a lock that is gone.
-	last := &store.Rewrite{After: r.ticket - 1, Ticket: r.ticket}
-	return r.scanUntil(ctx, func(int) (bool, error) {
-		return r.lockedNow == r.ticket, r.persist(ctx, func() error { return r.postRewrite(ctx, last) })
+	return r.send(ctx, r.next(&store.LockStep{Act: store.WriteLocked}, 0))
+}
+
+// next encodes the step that follows the last.
+func (r *replacement) next(step *store.LockStep, size int) []byte {
+	r.lock.Steps++
+	step.Lock = r.lock
+	return r.encode(step, size)
+}
+
+// checkLocked makes the checks that count. Those before the lock only spare the partition a needless closing.
+func (r *replacement) checkLocked(ctx context.Context) error {
+	if r.As != "" {
+		return r.checkVacant(ctx, r.lock.Content)
+	}
+	// Repeating the last step changes nothing, but ends the wait for a lock that is gone.
+	last := r.encode(&store.LockStep{Act: store.WriteLocked, Lock: r.lock}, 0)
+	err := r.scanUntil(ctx, r.patience, func(int) (bool, error) {
+		return r.lastLock != nil && *r.lastLock == r.lock, r.send(ctx, last)
+	})
+	if err != nil {
+		return err
+	}
+	return r.checkSplits(ctx)
+}
+
+// checkContent keeps a copy from a partition that its own restore has left unfinished.
+func (r *replacement) checkContent(content store.Content) error {
+	if content == store.Torn && r.As != "" && r.As != r.Partition {
+		return fmt.Errorf("the partition %q is not empty: it is in the middle of a restore of its own", r.As)
+	}
+	return nil
+}
+
+// checkVacant returns an error unless a copy may replace the partition.
+func (r *replacement) checkVacant(ctx context.Context, content store.Content) error {
+	if content != store.Intact {
+		return r.checkContent(content)
+	}
+	return r.persist(ctx, func() error {
+		// No call can read a partition that is closed.
+		cut, err := r.cutOwner(ctx, r.As)
+		if err != nil {
+			return outOfPatience{err}
+		}
+		defer cut.Close()
+		return cut.Parts[0].Scan(ctx, store.Selection{KeysOnly: true, Partition: r.name}, func(block []byte) error {
+			return Records(block, func(*store.Row, []byte) error {
+				return final{fmt.Errorf("the partition %q is not empty; clear it, or choose another", r.As)}
+			})
+		})
 	})
 }
 
-func (r *rewinder) fill(ctx context.Context) error {
+func (r *replacement) checkVacantEarly(ctx context.Context) error {
+	if r.As == "" {
+		return nil
+	}
+	var locks *store.Locks
+	if err := r.persist(ctx, func() (err error) { _, locks, err = r.look(ctx); return err }); err != nil {
+		return err
+	}
+	found, _ := locks.Of(r.name)
+	return r.checkVacant(ctx, found.Content)
+}
+
+func (r *replacement) fill(ctx context.Context) error {
+	if r.As != "" {
+		r.lock.Content = max(r.lock.Content, store.PartOfCopy)
+	} else {
+		r.lock.Content = store.Torn
+	}
+	// A full $TMPDIR must show before any key is deleted.
+	if err := errors.Join(r.ids.plan(r.name, r.Settings.IDWindow, r.own.Time), r.ids.steps.finish(), r.state.finish()); err != nil {
+		return err
+	}
 	var sent atomic.Int64
-	total := r.forgotten.size + r.kept.size + r.state.size
+	total := r.ids.steps.size + r.state.size
 	defer progress.Show(r.notes, func() string {
 		return fmt.Sprintf("the partition is closed; restored %d%%", min(100*sent.Load()/max(total, 1), 100))
 	})()
 	// Each step waits for the one before, so the next is made ready meanwhile.
-	ready, ticket := make(chan []byte, 1), r.ticket
+	ready := make(chan []byte, 1)
 	sender, sending := errgroup.WithContext(ctx)
 	sender.Go(func() error {
-		for payload := range ready {
-			if err := r.persist(sending, func() error { return r.postEncoded(sending, payload) }); err != nil {
+		for step := range ready {
+			if err := r.send(sending, step); err != nil {
 				return err
 			}
-			r.ticket++
 		}
 		return nil
 	})
-	send := func(step *store.Rewrite, size int) error {
+	send := func(step *store.LockStep, size int) error {
 		sent.Add(int64(size))
-		step.Partition, step.After, step.Ticket, ticket = r.into(), ticket, ticket+1, ticket+1
 		select {
-		case ready <- store.EncodeStepIn(make([]byte, size+2*wire.MaxPartition), step, time.Now()):
+		case ready <- r.next(step, size):
 			return nil
 		case <-sending.Done():
 			return context.Cause(sending)
 		}
 	}
-	err := send(&store.Rewrite{Effects: store.Effects{Prefixes: [][]byte{nil}}}, 0)
-	for _, steps := range []*stepSpool{&r.forgotten, &r.kept, &r.state} {
+	err := send(&store.LockStep{Act: store.WriteLocked, Effects: store.DeleteAll(r.name)}, 0)
+	for _, steps := range []*stepSpool{&r.ids.steps, &r.state} {
 		if err == nil {
 			err = steps.eachStep(send)
 		}
 	}
 	close(ready)
-	if err := cmp.Or(sender.Wait(), err); err != nil {
-		return err
-	}
-	return r.send(ctx, new(store.Rewrite), true)
+	return cmp.Or(sender.Wait(), err)
 }
 
-func (r *rewinder) send(ctx context.Context, step *store.Rewrite, last bool) error {
-	if step.After, step.Ticket = r.ticket, r.ticket+1; last {
-		step.Ticket = 0
+func (r *replacement) open(ctx context.Context) error {
+	step := &store.LockStep{Act: store.OpenRestored}
+	if r.opening = true; r.As == "" {
+		step.Receipt = r.receipt(false)
 	}
-	err := r.persist(ctx, func() error { return r.postRewrite(ctx, step) })
-	if err == nil {
-		r.ticket = step.Ticket
-	}
-	return err
+	return r.send(ctx, r.next(step, len(step.Receipt)))
 }
 
-func (r *rewinder) into() []byte { return []byte(cmp.Or(r.As, r.Partition)) }
+var errTorn = errors.New("the partition has lost keys")
 
-func (r *rewinder) postRewrite(ctx context.Context, step *store.Rewrite) error {
-	step.Partition = r.into()
-	return r.postEncoded(ctx, store.EncodeStep(step, time.Now()))
-}
-
-func (r *rewinder) postEncoded(ctx context.Context, step []byte) error {
-	shard := r.owners().Locate(cluster.HashOfBytes(r.into()))
-	if err := r.post(ctx, r.http, shard, step, new(restoreAnswer)); err != nil {
-		return fmt.Errorf("shard %d: %w", shard, err)
+// withdraw follows a failure. It opens the partition if that loses nothing, and says how it has left it.
+func (r *replacement) withdraw(ctx context.Context) string {
+	if len(r.asked) == 0 {
+		return "This command has changed nothing"
 	}
-	return nil
+	var err error
+	for shard, seen := range r.asked {
+		if step := r.encode(&store.LockStep{Act: store.CallOff, Seen: seen}, 0); r.lock.Steps == 0 {
+			err = errors.Join(err, r.persist(ctx, func() error { return r.postTo(ctx, shard, step) }))
+		}
+	}
+	ended, failed := r.giveUp(ctx, func(lock store.Lock) error {
+		if lock.Owner != r.lock.Owner {
+			return store.ErrOvertaken
+		} else if lock.Content == store.Torn {
+			return errTorn
+		}
+		return nil
+	})
+	switch err = errors.Join(err, failed); {
+	case err == nil && ended != nil:
+		return "The partition is open, and as it was"
+	case r.opening:
+		return "The last step may have taken effect or not. `catena reopen` shows whether the partition is closed, and the same command lists what this one has undone"
+	case errors.Is(err, errTorn):
+		return "The partition stays closed until the same command has succeeded. `catena reopen --empty` would open it with no keys"
+	case err == nil || errors.Is(err, store.ErrOvertaken):
+		return "This command does not keep the partition closed"
+	}
+	return "The partition may be closed. Run the same command again, or `catena reopen`"
 }

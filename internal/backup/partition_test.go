@@ -77,8 +77,8 @@ func TestAPartitionGoesBackWholeWhileOthersServe(t *testing.T) {
 	}
 
 	// An attempt dies with the partition closed, which outlasts the loss of the power and is in a backup.
-	rewind := []string{"restore", dir, "--partition", "realm", "--at", at}
-	for ; ; s.run("restore", dir, "--partition", "realm", "--at", laterAt) {
+	rewind := []string{"restore", dir, "--partition", "realm", "--at", at, "--split-commits"}
+	for ; ; s.run("restore", dir, "--partition", "realm", "--at", laterAt, "--split-commits") {
 		first, before := s.spawn(rewind...), closed.Load()
 		eventually(t, "the partition is closed", func() bool { return closed.Load() > before || first.State() != nil })
 		first.end(syscall.SIGKILL)
@@ -110,6 +110,9 @@ func TestAPartitionGoesBackWholeWhileOthersServe(t *testing.T) {
 			t.Errorf("commits that were turned away have left %d gems in their home", gems)
 		}
 	}
+	// Whether or not the attempt has changed the partition, it can be emptied and copied to.
+	elsewhere.run("reopen", "realm", "--empty")
+	elsewhere.run("clear", "realm")
 	if elsewhere.run("restore", dir, "--partition", "realm", "--at", at, "--as", "realm"); elsewhere.keysOf("realm") != want {
 		t.Error("a copy has not opened the partition")
 	}
@@ -128,12 +131,15 @@ func TestAPartitionGoesBackWholeWhileOthersServe(t *testing.T) {
 	if _, err := s.client.Commit(ctx, named("cancelled").Add("gems", 1)); !errors.Is(err, catena.ErrRefused) {
 		t.Errorf("a cancelled ID gave %v", err)
 	}
-	if !s.commit(kept).Replay || !s.commit(exploit).Replay || !s.commit(trade).Replay || s.commit(payment).Counters[0] != 500 || !s.commit(payment).Replay {
+	if !s.commit(kept).Replay || !s.commit(trade).Replay || s.commit(payment).Counters[0] != 500 || !s.commit(payment).Replay {
 		t.Error("an ID has run that must not, or the payment has not run once")
+	}
+	if _, err := s.client.Commit(ctx, exploit); !errors.Is(err, catena.ErrTooOld) {
+		t.Errorf("an undone expiring ID gave %v", err)
 	}
 
 	// The archive has the rewind as well, and it can be undone.
-	if s.run("restore", dir, "--partition", "realm", "--at", laterAt); s.keysOf("realm") != later || s.commit(payment).Counters[0] != 500 || s.keysOf("realm") != later {
+	if s.run("restore", dir, "--partition", "realm", "--at", laterAt, "--split-commits"); s.keysOf("realm") != later || s.commit(payment).Counters[0] != 500 || !s.commit(exploit).Replay || s.keysOf("realm") != later {
 		t.Error("the rewind was not undone")
 	}
 	s.run("verify")
@@ -173,7 +179,7 @@ func TestAPartitionInTheMiddleOfTradesGoesBackAndCountsWhatItCuts(t *testing.T) 
 		eventually(t, "more is paid", func() bool { return paid.Load() > before+50 })
 	}
 	goesOn()
-	cut := int64(strings.Count(s.run("restore", dir, "--partition", "realm", "--at", at), `"partitions"`))
+	cut := int64(strings.Count(s.run("restore", dir, "--partition", "realm", "--at", at, "--split-commits"), `"partitions"`))
 	goesOn()
 	stop()
 	if realm, bank := s.gold("realm"), s.gold("bank"); cut == 0 || bank != -paid.Load() || realm != paid.Load()-cut {

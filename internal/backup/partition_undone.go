@@ -3,10 +3,13 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
@@ -55,7 +58,7 @@ func (t *transactions) take(record *changes.Record) error {
 	return t.add(encoded)
 }
 
-// receipt is what a restore leaves in the feed once its list is out. Without one, the next restore lists the same again.
+// receipt is what a restore leaves in the feed as it opens the partition, and again once its list is out.
 type receipt struct {
 	// Time and Version are those of the restore's lock.
 	Time    int64        `json:"time"`
@@ -63,6 +66,8 @@ type receipt struct {
 	// The restored state has the records from Before this time, and the Late ones, whose homes had decided by then.
 	Before int64          `json:"before"`
 	Late   []wire.Version `json:"late,omitempty"`
+	// Unlisted marks the first. Without the second, the next restore lists the same again.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // stretch is a part of the history with no restore in it. It begins after one, or at a time if that has no version.
@@ -106,43 +111,84 @@ func (r *rewinder) takeReceipt(record *changes.Record) error {
 	return json.Unmarshal(encoded, &r.receipts[len(r.receipts)-1])
 }
 
-// report lists what this run has undone, and leaves its receipt.
-func (r *rewinder) report(ctx context.Context) error {
-	r.own.Late = r.held.late()
-	if err := r.list(ctx); err != nil {
-		return fmt.Errorf("the list of what was undone is incomplete: %w", err)
-	}
-	encoded, _ := json.Marshal(&r.own) // it has only numbers
-	if err := r.persist(ctx, func() error { return r.postRewrite(ctx, &store.Rewrite{Receipt: encoded}) }); err != nil {
-		return fmt.Errorf("a later restore may list the same transactions again: %w", err)
-	}
-	return nil
+// wanted describes the state to which this run goes.
+func (r *rewinder) wanted() receipt {
+	return receipt{Time: r.own.Time, Version: r.own.Version, Before: r.before, Late: r.held.late()}
 }
 
-func (r *rewinder) list(ctx context.Context) error {
-	if r.Relist {
-		r.receipts = nil
-	}
-	if err := r.readBackToFork(ctx); err != nil {
-		return err
-	}
-	undone, redone, _ := fork(r.receipts, r.own)
-	passed := 0
+func (r *rewinder) receipt(listed bool) []byte {
+	own := r.wanted()
+	own.Unlisted = !listed
+	encoded, _ := json.Marshal(&own) // it has only numbers
+	return encoded
+}
+
+// listedReceipts returns those of the restores whose lists are not to come again.
+func (r *rewinder) listedReceipts() []receipt {
+	return slices.DeleteFunc(slices.Clone(r.receipts), func(earlier receipt) bool { return earlier.Unlisted || r.Relist })
+}
+
+// eachIn visits the transactions of some stretches, and counts the others since the time.
+func (r *rewinder) eachIn(stretches []stretch, visit func(*Undone) error) (passed int, err error) {
 	for _, all := range []*transactions{&r.earlier, &r.later} {
 		err := all.each(func(encoded []byte) error {
 			var u Undone
 			if err := json.Unmarshal(encoded, &u); err != nil {
 				return err
-			} else if slices.ContainsFunc(undone, func(s stretch) bool { return s.has(&u) }) {
-				return r.Undone.Add(&u)
+			} else if slices.ContainsFunc(stretches, func(s stretch) bool { return s.has(&u) }) {
+				return visit(&u)
 			} else if all == &r.later {
 				passed++
 			}
 			return nil
 		})
 		if err != nil {
-			return err
+			return 0, err
 		}
+	}
+	return passed, nil
+}
+
+// checkSplits refuses to change only one part of a commit over several partitions, unless the operator has said so.
+func (r *rewinder) checkSplits(ctx context.Context) error {
+	if r.As != "" || r.SplitCommits {
+		return nil
+	} else if err := r.readBackToFork(ctx); err != nil {
+		return err
+	}
+	const advice = "--as makes a copy to look at. --split-commits restores the partition all the same, and lists the commits for you to settle"
+	undone, redone, _ := fork(r.receipts, r.wanted())
+	split, others := 0, map[string]bool{}
+	_, err := r.eachIn(slices.Concat(undone, redone), func(u *Undone) error {
+		split += min(len(u.Partitions), 1)
+		for _, name := range u.Partitions {
+			if string(name) != r.Partition {
+				others[fmt.Sprintf("%q", name)] = true
+			}
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case split > 0:
+		return fmt.Errorf("the restore would undo, or bring back, the parts in %q of %d commits with %s, and leave the other parts as they are; "+
+			"what those commits have moved could then exist twice, or not at all\n%s", r.Partition, split, admin.Some(slices.Sorted(maps.Keys(others))), advice)
+	case r.forkUnknown:
+		return errors.New("without that history, the restore may undo only one part of a commit over several partitions\n" + advice)
+	}
+	return nil
+}
+
+// list gives the operator what this run has undone.
+func (r *rewinder) list(ctx context.Context) error {
+	if err := r.readBackToFork(ctx); err != nil {
+		return err
+	}
+	undone, redone, _ := fork(r.listedReceipts(), r.wanted())
+	passed, err := r.eachIn(undone, r.Undone.Add)
+	if err != nil {
+		return err
 	}
 	if passed > 0 {
 		fmt.Fprintf(r.notes, "an earlier restore has undone and listed %d more transactions since that time; --relist lists those too\n", passed)
@@ -156,6 +202,16 @@ func (r *rewinder) list(ctx context.Context) error {
 // readBackToFork is for a time whose own history an earlier restore has left. That may have brought back
 // transactions from before the time, which an even earlier one had undone.
 func (r *rewinder) readBackToFork(ctx context.Context) error {
+	if len(r.receipts) == r.readBackFor {
+		return nil
+	}
+	defer func() { r.readBackFor = len(r.receipts) }()
+	// The list goes by fewer receipts than the state does.
+	forks := func() ([]stretch, int64) {
+		undone, redone, at := fork(r.receipts, r.wanted())
+		listed, _, listedAt := fork(r.listedReceipts(), r.wanted())
+		return slices.Concat(undone, redone, listed), min(at, listedAt)
+	}
 	// first is the backup since which all receipts are known.
 	first, whole := r.base, true
 	read := func(take func(*changes.Record) error) error {
@@ -169,8 +225,8 @@ func (r *rewinder) readBackToFork(ctx context.Context) error {
 			return r.ownSections(e), nil
 		})
 	}
-	undone, _, at := fork(r.receipts, r.own)
-	for ; whole && int64(first.manifest.shardTime()) >= at; undone, _, at = fork(r.receipts, r.own) {
+	differing, at := forks()
+	for ; whole && int64(first.manifest.shardTime()) >= at; differing, at = forks() {
 		older, err := r.archive.baseBefore(ctx, at)
 		if whole = older.manifest != nil; whole {
 			first = older
@@ -180,11 +236,13 @@ func (r *rewinder) readBackToFork(ctx context.Context) error {
 			return err
 		}
 	}
-	if !whole {
+	if r.forkUnknown = !whole; r.forkUnknown {
 		fmt.Fprintf(r.notes, "the archive lacks some history since %s, to which an earlier restore went; what that one brought back may be missing from the list\n", lastInstant(at))
 	}
-	if !slices.ContainsFunc(undone, func(s stretch) bool { return max(s.from.Before, s.from.Time) < r.before }) {
+	if !slices.ContainsFunc(differing, func(s stretch) bool { return max(s.from.Before, s.from.Time) < r.before }) {
 		return nil
 	}
-	return read(r.earlier.take)
+	err := r.earlier.close()
+	r.earlier = transactions{}
+	return errors.Join(err, read(r.earlier.take))
 }

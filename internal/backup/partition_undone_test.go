@@ -67,7 +67,7 @@ func (p *payments) pay(id string) {
 }
 
 func (p *payments) command(to string) []string {
-	return []string{"restore", p.dir, "--partition", "realm", "--at", p.after[to]}
+	return []string{"restore", p.dir, "--partition", "realm", "--at", p.after[to], "--split-commits"}
 }
 
 func (p *payments) rewind(to string, flags ...string) string {

@@ -68,6 +68,8 @@ type restoreAnswer struct {
 	speaks
 	// Shards is one more than the highest shard that the range table names.
 	Shards int `json:"shards,omitzero"`
+	// Locks is set from level 2 on.
+	Locks *store.Locks `json:"locks,omitempty"`
 }
 
 // blockSize is the size past which a block takes no further record.

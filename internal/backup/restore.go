@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -32,6 +34,9 @@ type restore struct {
 	origins []store.Origin
 	// due counts the backup's records that belong to each shard, in the files that have been read.
 	due []atomic.Uint64
+	// These are for a refill. laterDecisions is set if an archive is replayed after the backup, and leftOut if a range cannot be filled.
+	laterDecisions func(context.Context, []*cross.Decision) ([]*cross.Decision, error)
+	leftOut        error
 }
 
 // Restore fills an empty cluster from a backup, or carries on where a restore of the same backup stopped.
@@ -41,7 +46,7 @@ func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.newest().Level.Allows("what this backup holds", from.manifest.Level); err != nil {
+	if err := from.checkLevel(ctx, c.newest().Level); err != nil {
 		return nil, err
 	}
 	r := c.newRestore(from)
@@ -71,6 +76,7 @@ func (r *restore) survey(ctx context.Context) error {
 	case err == nil && r.count(store.Restored) == len(r.origins):
 		return errors.New("the cluster is not empty: the restore of this backup into it has finished")
 	}
+	r.leftOut = r.leaveOutMoved()
 	return err
 }
 
@@ -110,7 +116,14 @@ func (r *restore) fill(ctx context.Context, begin *store.BeginRestore) error {
 	if done := r.count(store.Restored); done > 0 {
 		fmt.Fprintf(r.Progress, "%d of %d shards have this backup already, and keep all that was written to them since\n", done, len(r.origins))
 	}
+	decisions, err := r.forgottenDecisions(ctx)
+	if err != nil {
+		return err
+	}
 	if err := r.everywhere(ctx, begin); err != nil {
+		return err
+	}
+	if err := r.redecide(ctx, decisions); err != nil {
 		return err
 	}
 	if err := r.keepFrozen(ctx); err != nil {
@@ -201,7 +214,7 @@ func (r *restore) finish(ctx context.Context, step func(shard int) store.Record)
 	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Stage != store.Restored }); err == nil && i >= 0 {
 		return errLostRecords(cluster.ShardID(i))
 	}
-	return err
+	return cmp.Or(err, r.leftOut)
 }
 
 func (r *restore) count(stage store.Stage) (shards int) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
 )
@@ -65,6 +66,12 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	switch step := step.(type) {
 	case *store.Replay:
 		s.auditRarely(r.Context(), "replay", "shard", shard)
+	case *store.LockStep:
+		if step.Act == store.GiveUpLock {
+			transport.Audit(r.Context(), "reopen", "partition", string(step.Partition))
+		} else {
+			s.auditRarely(r.Context(), "restore-partition", "partition", string(step.Partition))
+		}
 	case *store.Rewrite:
 		s.auditRarely(r.Context(), "restore-partition", "partition", string(step.Partition))
 	default:
@@ -72,7 +79,7 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	}
 	// The step keeps its place and its memory for as long as the chain has it.
 	after, err := s.Replicas.Commit(context.WithoutCancel(r.Context()), shard, step)
-	if errors.Is(err, store.ErrOvertaken) {
+	if errors.Is(err, store.ErrOvertaken) || errors.Is(err, store.ErrOldRestore) {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	} else if err != nil {
@@ -85,6 +92,9 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 		s.replayed.Store(0)
 	}
 	answer := restoreAnswer{Origin: after.Origin, speaks: speaks{format}}
+	if m.Levels.InForce >= release.Level2 {
+		answer.Locks = &after.Locks
+	}
 	for _, o := range after.Ranges {
 		answer.Shards = max(answer.Shards, int(o.Shard)+1)
 	}
@@ -95,7 +105,7 @@ func auditName(step store.Record) string {
 	switch step := step.(type) {
 	case *store.BeginRestore:
 		return "begin-restore"
-	case *store.LoadRows:
+	case *store.LoadRows, *store.Redecide:
 		return "restore"
 	case *store.StopReplay:
 		return "promote"

@@ -108,33 +108,13 @@ func TestPartitionsOfOneTimeHaveNoHalfOfACommit(t *testing.T) {
 	stop := bazaar(t, s)
 	archiver := s.archiveTo(archive)
 	first := time.Now()
-	var plain, at string
+	var plain string
 	eventually(t, "a backup with a hold or a decision", func() bool {
 		plain = s.backup()
 		counts, _ := readManifest(t, plain).Total()
 		return counts.Others > 0
 	})
-	type line struct {
-		Partition, ID string
-		Partitions    []string
-		Time          time.Time
-	}
-	var late line
-	eventually(t, "a toll that is taken after its home's time", func() bool {
-		decided, taken := map[string]time.Time{}, []line(nil)
-		for text := range strings.Lines(s.run("changes", "--since", stamp(first))) {
-			var l line
-			if check(t, json.Unmarshal([]byte(text), &l)); l.Partition == "tolls" {
-				taken = append(taken, l)
-			} else if len(l.Partitions) > 0 && l.Partition == l.Partitions[0] {
-				decided[l.ID] = l.Time
-			}
-		}
-		return slices.ContainsFunc(taken, func(l line) bool {
-			late, at = l, stamp(decided[l.ID])
-			return decided[l.ID].After(first) && decided[l.ID].Before(l.Time)
-		})
-	})
+	late, at := s.lateToll(first, func(string) bool { return true })
 	stop()
 	s.awaitMetric("archive", late.Time)
 
@@ -150,8 +130,35 @@ func TestPartitionsOfOneTimeHaveNoHalfOfACommit(t *testing.T) {
 		}
 		checkExport(t, all, true)
 	}
-	if undone := s.run("restore", archive, "--at", at, "--partition", "tolls"); strings.Contains(undone, late.ID) || s.keysOf("tolls") != s.keysOf("archived-tolls") {
+	if undone := s.run("restore", archive, "--at", at, "--partition", "tolls", "--split-commits"); strings.Contains(undone, late.ID) || s.keysOf("tolls") != s.keysOf("archived-tolls") {
 		t.Errorf("the commit %s had happened at %s, and is undone", late.ID, at)
 	}
 	archiver.stop()
+}
+
+type tollLine struct {
+	Partition, ID string
+	Partitions    []string
+	Time          time.Time
+}
+
+// lateToll returns a toll from one of the chosen homes, and a time at which it was decided and not yet taken.
+func (s *site) lateToll(first time.Time, chosen func(home string) bool) (late tollLine, at string) {
+	t := s.t
+	eventually(t, "a toll that is taken after its home's time", func() bool {
+		decided, taken := map[string]time.Time{}, []tollLine(nil)
+		for text := range strings.Lines(s.run("changes", "--since", stamp(first))) {
+			var l tollLine
+			if check(t, json.Unmarshal([]byte(text), &l)); l.Partition == "tolls" {
+				taken = append(taken, l)
+			} else if len(l.Partitions) > 0 && l.Partition == l.Partitions[0] {
+				decided[l.ID] = l.Time
+			}
+		}
+		return slices.ContainsFunc(taken, func(l tollLine) bool {
+			late, at = l, stamp(decided[l.ID])
+			return decided[l.ID].After(first) && decided[l.ID].Before(l.Time) && chosen(l.Partitions[0])
+		})
+	})
+	return late, at
 }

@@ -72,7 +72,7 @@ type stepSpool struct {
 	// taken counts the changes.
 	taken int
 
-	step        store.Rewrite
+	step        store.LockStep
 	bytes       int
 	writes, ids map[string]int
 	// copies has the step's names and values.
@@ -84,6 +84,9 @@ const stepSize = 256 << 10
 
 // mostCopies ends a step whose keys are overwritten again and again.
 const mostCopies = 64 * stepSize
+
+// mostIDs bounds the entry of a step, to which the head adds a record with the partition's name for each ID.
+const mostIDs = 1000
 
 func (s *stepSpool) keep(b []byte) []byte {
 	s.copies = append(s.copies, b...)
@@ -122,7 +125,7 @@ func (s *stepSpool) deletePrefix(prefix []byte) error {
 }
 
 func (s *stepSpool) flushFull() error {
-	if s.taken++; s.bytes < stepSize && len(s.copies) < mostCopies {
+	if s.taken++; s.bytes < stepSize && len(s.copies) < mostCopies && len(s.step.IDs) < mostIDs {
 		return nil
 	}
 	return s.flush()
@@ -133,7 +136,7 @@ func (s *stepSpool) flush() error {
 		return nil
 	}
 	// The sender sets these anew.
-	s.step.After, s.step.Partition = 1, []byte{0}
+	s.step.Act, s.step.Content, s.step.Partition = store.WriteLocked, store.Torn, []byte{0}
 	s.encoded = store.EncodeStepIn(s.encoded, &s.step, time.Time{})
 	s.step.IDs, s.step.Prefixes, s.step.Writes = s.step.IDs[:0], s.step.Prefixes[:0], s.step.Writes[:0]
 	s.copies, s.bytes = s.copies[:0], 0
@@ -142,7 +145,15 @@ func (s *stepSpool) flush() error {
 	return s.add(s.encoded)
 }
 
-func (s *stepSpool) eachStep(visit func(step *store.Rewrite, size int) error) error {
+// finish writes all that is still in memory.
+func (s *stepSpool) finish() error {
+	if err := s.flush(); err != nil || s.file == nil {
+		return err
+	}
+	return s.out.Flush()
+}
+
+func (s *stepSpool) eachStep(visit func(step *store.LockStep, size int) error) error {
 	if err := s.flush(); err != nil {
 		return err
 	}
@@ -151,6 +162,6 @@ func (s *stepSpool) eachStep(visit func(step *store.Rewrite, size int) error) er
 		if err != nil {
 			return err
 		}
-		return visit(step.(*store.Rewrite), len(message))
+		return visit(step.(*store.LockStep), len(message))
 	})
 }

@@ -61,6 +61,7 @@ type commands struct {
 
 	Backup  backupCommand  `cmd:"" group:"Backups" help:"Copy the running cluster, as of one instant or without end, into a folder or a store."`
 	Restore restoreCommand `cmd:"" group:"Backups" help:"Fill a new cluster from a backup or an archive."`
+	Reopen  reopenCommand  `cmd:"" group:"Backups" help:"Give up the restore of a partition and open it, or list the partitions that a restore has closed."`
 	Promote promoteCommand `cmd:"" group:"Backups" help:"Open a standby, with all that its archive has."`
 	Export  exportCommand  `cmd:"" group:"Backups" help:"Write keys and values as JSON Lines."`
 	Import  importCommand  `cmd:"" group:"Backups" help:"Store the keys and values in a file of JSON Lines."`

@@ -14,16 +14,19 @@ import (
 
 // partitionFlags are those of the restore of one partition.
 type partitionFlags struct {
-	Partition *string `env:"-" xor:"check" help:"Replace only this partition, in the running cluster whose archive this is. It prints the transactions that are undone."`
-	As        *string `env:"-" placeholder:"PARTITION" help:"With --partition, leave it alone, and copy its keys into this empty one."`
-	Relist    bool    `env:"-" help:"With --partition, also print the transactions that an earlier restore has undone and printed."`
+	Partition    *string `env:"-" help:"Replace only this partition, in the running cluster whose archive this is. It prints the transactions that are undone."`
+	As           *string `env:"-" placeholder:"PARTITION" help:"With --partition, leave it alone, and copy its keys into this empty one."`
+	Relist       bool    `env:"-" help:"With --partition, also print the transactions that an earlier restore has undone and printed."`
+	SplitCommits bool    `env:"-" help:"With --partition, also undo its parts of commits over several partitions. The others keep theirs, so goods may be doubled or lost."`
 }
 
-func (c *partitionFlags) checkPartitions() error {
-	if c.Partition == nil && c.As != nil {
+func (c *restoreCommand) checkPartitions() error {
+	if c.Partition != nil && c.Follow {
+		return errors.New("--follow and --partition can't be used together")
+	} else if c.Partition == nil && c.As != nil {
 		return errors.New("--as needs --partition")
-	} else if c.Relist && (c.Partition == nil || c.As != nil) {
-		return errors.New("--relist needs --partition, and no --as")
+	} else if (c.Relist || c.SplitCommits) && (c.Partition == nil || c.As != nil) {
+		return errors.New("--relist and --split-commits need --partition, and no --as")
 	}
 	for _, name := range []*string{c.Partition, c.As} {
 		if name == nil {
@@ -34,21 +37,6 @@ func (c *partitionFlags) checkPartitions() error {
 		}
 	}
 	return nil
-}
-
-// checkEmpty takes a partition that an unfinished restore has closed for empty.
-func (c *restoreCommand) checkEmpty(ctx context.Context, partition string) error {
-	return c.withClient(func(client *catena.Client) error {
-		for _, err := range client.Scan(ctx, partition, catena.Range{}) {
-			if e, is := errors.AsType[*catena.Error](err); is && e.Reason == catena.ReasonNotRestored {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			return fmt.Errorf("the partition %q is not empty; clear it, or choose another", partition)
-		}
-		return nil
-	})
 }
 
 // undoneList prints and counts.
@@ -75,11 +63,14 @@ func (l *undoneList) Close() error { return l.out.Flush() }
 
 func (c *restoreCommand) restorePartition(ctx context.Context, console *Console, o backup.Options, archive *backup.Archive) error {
 	began, undone := time.Now(), &undoneList{partition: *c.Partition, out: bufio.NewWriter(console.Out)}
-	goal := backup.Rewind{Partition: *c.Partition, At: c.At, Undone: undone, Relist: c.Relist}
+	goal := backup.Rewind{Partition: *c.Partition, At: c.At, Undone: undone, Relist: c.Relist, SplitCommits: c.SplitCommits}
 	if c.As != nil {
-		goal.As, goal.Vacant = *c.As, func() error { return c.checkEmpty(ctx, *c.As) }
+		goal.As = *c.As
 	} else if c.At.IsZero() {
 		return usage(errors.New("--partition needs --at, or --as"))
+	}
+	if c.CheckOnly {
+		return reportTime(console, "checked the partition", func() (string, error) { return backup.CheckPartition(ctx, o, archive, goal) })
 	}
 	return c.withHeads(ctx, func(heads *backup.Cluster) error {
 		at, err := heads.RestorePartition(ctx, o, archive, goal)

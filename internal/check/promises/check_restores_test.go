@@ -96,7 +96,7 @@ func soundRewind() *rewind {
 		}
 		d.writes, d.retries = append(d.writes, c), append(d.retries, c.again(commitCall).at(60, 61, replayed(c.Reply)))
 	}
-	d.retries[1].Reply = done(60)
+	d.retries[1].Reply, d.retries[2].Reply = done(60), reply{Outcome: tooOld}
 	d.reads = []*call{readOf(43, 31, 0, 1, 2, 3), readOf(46, 31, 0, 1, 2, 3), readOf(47, 45, 0), readOf(53, 51, 0, 5)}
 	d.restored, d.last, d.copied, d.otherLast = marked(0, 5), marked(0, 1, 5), marked(0), marked(3)
 	return d
@@ -142,7 +142,9 @@ func TestEachFaultOfARestoredPartitionIsFound(t *testing.T) {
 		"a trade without its partitions": {func(d *rewind) { d.undone[2].Partitions = nil }, promiseUndone},
 		"a named ID that is replayed":    {func(d *rewind) { d.retries[1].Reply, d.last = replayed(done(11)), d.restored }, promiseRerun},
 		"an expiring ID that runs":       {func(d *rewind) { d.last = marked(0, 1, 2, 5) }, promiseRerun},
-		"an expiring ID that ends early": {func(d *rewind) { d.retries[2].Reply = reply{Outcome: tooOld} }, promiseRerun},
+		"an expiring ID that ends early": {func(d *rewind) { d.writes[0].Expiring, d.retries[0].Reply = true, reply{Outcome: tooOld} }, promiseRerun},
+		"an undone ID that is applied":   {func(d *rewind) { d.retries[2].Reply = replayed(done(21)) }, promiseRerun},
+		"a named ID that stays fenced":   {func(d *rewind) { d.retries[1].Reply, d.last = reply{Outcome: tooOld}, d.restored }, promiseRerun},
 		"a trade that runs again":        {func(d *rewind) { d.retries[3].Reply = done(61) }, promiseRerun},
 		"a trade that loses both parts":  {func(d *rewind) { d.otherLast = nil }, promiseRerun},
 		"a kept ID that runs again":      {func(d *rewind) { d.retries[0].Reply = done(61) }, promiseRerun},

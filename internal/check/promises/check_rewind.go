@@ -154,8 +154,12 @@ func (k *rewindChecker) checkRetries() {
 	for i, c := range k.writes {
 		again, want := k.retries[i], marks(k.restored, c)
 		sound := again.Reply.same(c.Reply) && again.Reply.Replay || again.Reply.Outcome == tooOld && c.Expiring && again.End > c.Expiry-int64(clockSlack)
-		if k.wasUndone(c) && !c.Expiring && !c.Spans {
+		// A write that was undone before it was answered is too old to tell.
+		undone := !c.Spans && (k.wasUndone(c) || c.Reply.Outcome == tooOld && k.lists(c))
+		if undone && !c.Expiring {
 			sound, want = again.Reply.Outcome == applied && again.Reply.Version > k.restored.get(countKey).Version, 1
+		} else if undone {
+			sound = again.Reply.Outcome == tooOld
 		}
 		if !sound || marks(k.last, c) != want || c.Reply.Outcome == refused && want != 0 || c.Spans && marks(k.otherLast, c) != 1 {
 			k.fail(promiseRerun, "undone is %v for %v\n  and after %v\n  it counts %d times, and %d times in the other partition",

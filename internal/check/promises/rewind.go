@@ -42,6 +42,10 @@ type undoneLine struct {
 	Partitions []string
 }
 
+func (d *rewind) lists(c *call) bool {
+	return slices.ContainsFunc(d.undone, func(line undoneLine) bool { return line.ID == c.ID })
+}
+
 func markOf(c *call) string { return markPrefix + c.ID }
 
 func freight(i int) item {
@@ -108,7 +112,7 @@ func (r *restorer) record(w *worker, d *rewind) error {
 		// A run may be killed when it has done all. Its output is then lost, so the later ones list it again.
 		var repeat []string
 		output, err := r.persistWith(func() []string {
-			args := slices.Concat(command, []string{d.partition}, repeat)
+			args := slices.Concat(command, []string{d.partition, "--split-commits"}, repeat)
 			repeat = []string{"--relist"}
 			return args
 		})
@@ -129,8 +133,13 @@ func (r *restorer) record(w *worker, d *rewind) error {
 		for _, c := range d.writes {
 			again := c.again(commitCall)
 			d.retries = append(d.retries, again)
-			if err := w.settle(again); err != nil {
-				return err
+			// The fence of an undone name turns away the calls that are undated or in doubt, so it may take several.
+			for first := w.now(); ; time.Sleep(20 * time.Millisecond) {
+				if err := w.settle(again); err != nil {
+					return err
+				} else if again.Reply.Outcome != tooOld || c.Expiring || c.Spans || !d.lists(c) || w.now()-first > int64(patience) {
+					break
+				}
 			}
 		}
 		return nil

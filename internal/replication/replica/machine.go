@@ -144,6 +144,7 @@ type Store interface {
 	Apply(e cluster.Entry) bool
 	Applied() cluster.Position
 	Origin() store.Origin
+	Locks() store.Locks
 	HasFeed() bool
 	Ranges() cluster.RangeTable
 	Flush()

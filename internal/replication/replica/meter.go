@@ -103,7 +103,7 @@ func (r *replica) publishHolds(now time.Duration) {
 	if p.Holds == 0 || !p.OldestHold.Equal(m.oldestHold) {
 		m.oldestHold, m.heldSince = p.OldestHold, now
 	}
-	m.shown.Holds = admin.Holds{Count: p.Holds, Decisions: p.Decisions, Oldest: now - m.heldSince}
+	m.shown.Holds = admin.Holds{Count: p.Holds, Decisions: p.Decisions, Locks: p.Locks, Oldest: now - m.heldSince}
 	if now > m.heldSince && r.set.Locate != nil {
 		if home := r.set.Locate(cluster.HashOf(p.OldestHome)); home != nil {
 			m.shown.Holds.Home = home.Shard

@@ -66,6 +66,7 @@ type Committed struct {
 	At     cluster.Position
 	Origin store.Origin
 	Ranges cluster.RangeTable
+	Locks  store.Locks
 }
 
 // Commit logs a record, or an empty entry for nil, on a shard that this node leads, and waits until it is applied.
@@ -74,7 +75,7 @@ func (s *Set) Commit(ctx context.Context, shard cluster.ShardID, record store.Re
 	err := s.asHead(ctx, shard, func(r *replica, done func(error)) {
 		r.proposeRecord(record, func(err error) {
 			if err == nil {
-				after = Committed{r.store.Applied(), r.store.Origin(), r.store.Ranges()}
+				after = Committed{r.store.Applied(), r.store.Origin(), r.store.Ranges(), r.store.Locks()}
 				r.reportAccess()
 			}
 			done(err)

@@ -8,8 +8,8 @@ import (
 	"example.com/catena/internal/base/wire"
 )
 
-// A lock is a hold on a whole partition that belongs to no call, so it has no home to vote to. Only its
-// taker ends it. Being a hold, it is in every snapshot, backup and archive, and goes where the partition goes.
+// A lock is a hold on a whole partition that belongs to no call, so it has no home to vote to. Only an
+// operator's command ends it. Being a hold, it is in every snapshot, backup and archive, and goes where the partition goes.
 
 // LockName is the same for all locks of a partition, so each replaces the last.
 func LockName(partition []byte) Name {
@@ -17,10 +17,10 @@ func LockName(partition []byte) Name {
 	return Name(sum[:len(Name{})])
 }
 
-// EncodeLock returns a hold.
-func EncodeLock(partition []byte, ticket wire.Version, age Age) []byte {
+// EncodeLock returns a hold, which has the state as its Notes.
+func EncodeLock(partition []byte, ticket wire.Version, age Age, state []byte) []byte {
 	return (&Hold{
-		Name: LockName(partition), Ticket: ticket, Age: age, Partition: partition,
+		Name: LockName(partition), Ticket: ticket, Age: age, Partition: partition, Notes: state,
 		Label: LabelOf(new(wire.Request), [][]byte{partition}), Uses: Footprint{{Mode: Writes, Ranged: true}},
 	}).Append(nil)
 }
@@ -43,6 +43,15 @@ func (t *Table) Lock(partition []byte) *Hold {
 		}
 	}
 	return nil
+}
+
+// Locks visits them all.
+func (t *Table) Locks(visit func(*Hold) bool) {
+	for _, c := range t.holds.ranged {
+		if c.owner.IsLock() && !visit(c.owner) {
+			return
+		}
+	}
 }
 
 // HeldByCalls reports whether a partition has a hold that is no lock.

@@ -163,6 +163,9 @@ func (r *Roll) Clashes(partition []byte, uses Footprint) bool {
 // Lock is as for a Table. No hold with a range is on the shelf.
 func (r *Roll) Lock(partition []byte) *Hold { return r.table.Lock(partition) }
 
+// Locks is as for a Table.
+func (r *Roll) Locks(visit func(*Hold) bool) { r.table.Locks(visit) }
+
 // Empty is as for a Table.
 func (r *Roll) Empty() bool { return r.Size() == 0 }
 
@@ -181,7 +184,7 @@ func (r *Roll) Load(encoded []byte) error { return r.Table().Load(encoded) }
 // Release is as for a Table.
 func (r *Roll) Release(released cluster.HashRange) { r.Table().Release(released) }
 
-// Count returns how many there are, and the oldest hold, which is valid until the next call.
+// Count returns how many there are, and the oldest hold of a call, which is valid until the next call.
 func (r *Roll) Count() (holds, decisions int, oldest *Hold) {
 	var first shelved
 	for item := range r.holds.items.all {
@@ -193,7 +196,7 @@ func (r *Roll) Count() (holds, decisions int, oldest *Hold) {
 		oldest = &r.hold
 	}
 	for h := range r.table.holds.all {
-		if oldest == nil || h.Age < oldest.Age {
+		if !h.IsLock() && (oldest == nil || h.Age < oldest.Age) {
 			oldest = h
 		}
 	}

@@ -116,11 +116,14 @@ func (s *Shard) applyPayload(payload []byte) (_ asks, err error) {
 			s.applyChanges(w)
 		}
 		if moves {
-			s.applyMove(step)
+			err = s.applyMove(step)
 		} else if replay, is := r.record.(*Replay); is && r.loaded != nil {
-			s.replay(replay)
+			err = s.replay(replay)
 		} else if r.loaded != nil {
-			s.load(r.loaded)
+			err = s.load(r.loaded)
+		}
+		if err != nil {
+			return asks{}, err
 		}
 	}
 	s.expiries.swept = max(s.expiries.swept, r.swept)

@@ -202,7 +202,7 @@ func (m *meta) scanRows(content scanner, founders int, wanted Selection, from Cu
 		at.Records++
 		sent := at.Records <= from.Records && bytes.Equal(at.Key, from.Key)
 		void := r.Kind == ExpiringIDRow && m.voidIDs().has(at.Key, r.Partition)
-		return sent || void || wanted.KeysOnly && r.isMark() || owners.Locate(cluster.HashOfBytes(r.Partition)) != m.shard || visit(r, at)
+		return sent || void || wanted.KeysOnly && (r.isMark() || r.isTombstone()) || owners.Locate(cluster.HashOfBytes(r.Partition)) != m.shard || visit(r, at)
 	}
 	for _, space := range wanted.spaces() {
 		start, end := wanted.boundsIn(space)

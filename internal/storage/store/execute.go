@@ -184,10 +184,10 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 			return Proposal{}, errHeld
 		}
 	}
-	if rewrite, ok := record.(*Rewrite); ok {
-		if repeated, err := rewrite.admit(&x); err != nil {
+	if step, ok := record.(conditional); ok {
+		if done, err := step.admit(&x); err != nil {
 			return Proposal{}, err
-		} else if repeated {
+		} else if done {
 			return x.finish(), nil
 		}
 	}
@@ -197,6 +197,9 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 			return Proposal{}, restriction(access)
 		}
 		x.resumeVersions()
+		if step, ok := record.(*LockStep); ok {
+			record = step.logPrelude(&x)
+		}
 		version = x.nextVersion()
 	}
 	if changes := x.logAs(record, version); len(changes) > 0 {

@@ -118,6 +118,8 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 		}
 	case *Effects:
 		record.Cause = changes.Committed
+	case *LockStep:
+		record.Cause = step.cause()
 	case *Rewrite:
 		if record.Cause = step.cause(); step.isReceipt() {
 			record.Partition, record.ID, record.Named = step.Partition, step.Receipt, true

@@ -54,6 +54,7 @@ func FuzzEntry(f *testing.F) {
 		source.write(add("n", 1), put("a", []byte("b")), wire.Op{Code: wire.OpDeletePrefix, Key: []byte("c")})
 		source.executeAll([]Call{{Request: request}}, func(*Call, []byte) {})
 	}
+	source.clock.Level = release.Highest
 	source.commitRecords(sampleRecords()...)
 	for _, e := range source.log {
 		f.Add(e.Payload)

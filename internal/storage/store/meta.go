@@ -38,6 +38,7 @@ type meta struct {
 	earliest ids.Millis
 	// inherited is above every version that a restore has brought, from level 1 on.
 	inherited wire.Version
+	locks     lockHistory
 }
 
 // taggedMeta begins a meta from level 1 on. An untagged one begins with a uvarint, which these bytes are not.
@@ -103,6 +104,10 @@ var metaFields = [...]struct {
 	15: {
 		func(m *meta, b []byte) []byte { return m.feed.AppendBegan(b) },
 		func(m *meta, d *wire.Decoder) { m.feed.Began.Decode(d) },
+	},
+	16: {
+		func(m *meta, b []byte) []byte { return m.locks.append(b) },
+		func(m *meta, d *wire.Decoder) { m.locks.decode(d) },
 	},
 }
 

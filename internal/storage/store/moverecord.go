@@ -140,40 +140,43 @@ func (m *meta) yield(word cluster.Ownership, owned bool) {
 }
 
 // applyMove follows the reading of a step with what it does to the rows, the holds and the decisions.
-func (s *Shard) applyMove(p *Move) {
+func (s *Shard) applyMove(p *Move) error {
 	if p.changes > 0 {
-		s.loadMoved(p)
+		if err := s.loadMoved(p); err != nil {
+			return err
+		}
 	}
 	switch p.Verb {
 	case move.Release, move.Yield:
 		s.pending.Release(p.HashRange)
 	case move.Acquire, move.Reclaim:
-		// They have been checked. A head has executed no call since this entry.
-		if _ = s.pending.Load(p.Pending); s.head != nil {
-			_ = s.head.Load(p.Pending)
+		// A head has executed no call since this entry.
+		if err := s.loadPending(func(t pendingTable) error { return t.Load(p.Pending) }); err != nil {
+			return err
 		}
 	case move.Claim:
 	case move.Reach:
 		s.mover.stirred = true
-		return
+		return nil
 	case move.Erased:
 		for _, erased := range s.applied.moves.Void {
 			if erased.Since == p.Query {
 				s.ids.Void(erased.HashRange)
 			}
 		}
-		return
+		return nil
 	default:
-		return
+		return nil
 	}
 	s.digests = digests{}
 	s.breakLatches(func(l *longCall) bool { return p.Has(cluster.HashOf(l.partition)) })
+	return nil
 }
 
-func (s *Shard) loadMoved(p *Move) {
+func (s *Shard) loadMoved(p *Move) error {
 	var encoded []byte
 	local := s.applied.version - wire.Version(p.changes)
-	_ = eachMoved(p.Body, func(c *movedChange) {
+	return eachMoved(p.Body, func(c *movedChange) {
 		switch local++; c.space {
 		case spaceTimely:
 			encoded = s.loadExpiringID(encoded, c.partition, c.name, c.value.Bytes)

@@ -116,7 +116,10 @@ func (v *view) wantID(r *request) {
 			v.want(space, name, true)
 		}
 	}
-	if _, err := v.verdict(space, id); !errors.Is(err, errCold) {
+	if verdict, err := v.verdict(space, id); !errors.Is(err, errCold) {
+		if v.shard.overlay.meta.mayBeUndone(r, verdict) {
+			v.want(spaceNamed, tombstoneName(r.Partition, id), true)
+		}
 		return
 	}
 	if space == spaceNamed {

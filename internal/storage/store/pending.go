@@ -78,10 +78,20 @@ func (s *settlement) apply(r *entryReader) {
 
 // pendingTable is a cross.Table, the applied cross.Roll, or a cross.Head.
 type pendingTable interface {
+	Load(encoded []byte) error
 	LoadHold(encoded []byte) error
 	LoadDecision(encoded []byte) error
 	EndHold(cross.Name)
 	EndDecision(cross.Name)
+}
+
+// loadPending changes the applied table and the head's, for records that do not pass through the overlay.
+// A hold that is lost is half a commit, so an error must damage the replica.
+func (s *Shard) loadPending(load func(pendingTable) error) error {
+	if err := load(&s.pending); err != nil || s.head == nil {
+		return err
+	}
+	return load(s.head)
 }
 
 // changePending takes a change of a hold or a decision, which is always the first of its record.
@@ -134,7 +144,8 @@ func (r *Row) eachPending(encoded []byte, visit func(*Row) bool) (bool, error) {
 
 // Pending describes a shard's holds and decisions.
 type Pending struct {
-	Holds, Decisions int
+	// Holds leaves out the Locks.
+	Holds, Decisions, Locks int
 	// OldestHold is when the call with the oldest hold reached its home, which is OldestHome.
 	OldestHold time.Time
 	OldestHome string
@@ -144,6 +155,9 @@ type Pending struct {
 func (s *Shard) Pending() Pending {
 	holds, decisions, oldest := s.pending.Count()
 	p := Pending{Holds: holds, Decisions: decisions}
+	for range s.pending.Locks {
+		p.Holds, p.Locks = p.Holds-1, p.Locks+1
+	}
 	if oldest != nil {
 		p.OldestHold, p.OldestHome = time.Unix(0, int64(oldest.Age)), string(oldest.Label.Home())
 	}

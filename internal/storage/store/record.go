@@ -19,6 +19,12 @@ type Record interface {
 	apply(r *entryReader)
 }
 
+// conditional is a Record that a head logs only in some states.
+type conditional interface {
+	// admit reports whether the record has nothing left to do, or else why it must not be logged now.
+	admit(x *execution) (done bool, _ error)
+}
+
 // recordKind is a record's tag. The numbers are stored.
 type recordKind byte
 
@@ -47,6 +53,8 @@ const (
 	kindMove
 	kindRewrite
 	kindEarliest
+	kindLockStep
+	kindRedecide
 )
 
 // hasNotes is a bit of a stored kind. The record is then followed by a string of txn.Result.Notes.
@@ -89,6 +97,8 @@ var recordKinds = map[recordKind]recordTraits{
 	kindNamedID:       {name: "named ID", blank: blank[namedID], level: release.Level1, versioned: true},
 	kindRewrite:       {name: "rewrite", blank: blank[Rewrite], level: release.Level1, versioned: true, grows: true, step: true},
 	kindEarliest:      {name: "earliest call", blank: blank[newEarliest], level: release.Level1},
+	kindLockStep:      {name: "a partition's lock", blank: blank[LockStep], level: release.Level2, versioned: true, step: true},
+	kindRedecide:      {name: "a decision from a backup", blank: blank[Redecide], level: release.Level2, versioned: true, step: true},
 }
 
 func blank[T any, P interface {

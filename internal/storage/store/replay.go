@@ -158,11 +158,11 @@ func (p *Replay) apply(r *entryReader) {
 }
 
 // replay stores the records of the Replay that has just been read.
-func (s *Shard) replay(p *Replay) {
+func (s *Shard) replay(p *Replay) (failed error) {
 	s.breakLatches(func(*longCall) bool { return true })
 	var encoded []byte
 	local := s.applied.version - wire.Version(p.count)
-	_ = changes.Each(p.Records, func(r *changes.Record) {
+	err := changes.Each(p.Records, func(r *changes.Record) {
 		local++
 		partition := rows.NewPartition(r.Partition)
 		if id, has := idRow(r); has && r.Named {
@@ -176,14 +176,13 @@ func (s *Shard) replay(p *Replay) {
 			case r.Changes[i].Prefix:
 				s.rows.DeletePrefix(r.Partition, c.key.Name, local)
 			case isPending(c.key.Space):
-				if _ = changePending(&s.pending, &c); s.head != nil {
-					_ = changePending(s.head, &c)
-				}
+				failed = cmp.Or(failed, s.loadPending(func(t pendingTable) error { return changePending(t, &c) }))
 			default:
 				s.rows.Load(&c.key, &c.value, local)
 			}
 		}
 	})
+	return cmp.Or(err, failed)
 }
 
 // StopReplay is the record that raises a standby's Phase. A Replay that does not name it is then ignored.

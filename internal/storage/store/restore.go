@@ -149,7 +149,7 @@ func (l *LoadRows) decode(body *wire.Decoder) {
 // check fails the decoder that the record came from, unless a shard can have all its rows.
 func (l *LoadRows) check(from *wire.Decoder) {
 	if eachRow(l.Rows, func(row *Row) {
-		l.count, l.version, l.needsLevel1 = l.count+1, max(l.version, row.Value.Version), l.needsLevel1 || row.Value.Deadline != 0 || row.isPending()
+		l.count, l.version, l.needsLevel1 = l.count+1, max(l.version, row.Value.Version), l.needsLevel1 || row.Value.Deadline != 0 || row.isPending() || row.HasGuests()
 		if row.isMark() {
 			l.earliest = max(l.earliest, earliestIn(&row.Value))
 		}
@@ -214,14 +214,12 @@ func (f *FinishRestore) apply(r *entryReader) {
 }
 
 // load stores rows that have been checked. Their versions are out of order, which the table allows because each key comes once.
-func (s *Shard) load(loaded []byte) {
+func (s *Shard) load(loaded []byte) (failed error) {
 	s.breakLatches(func(*longCall) bool { return true })
 	var encoded []byte
-	_ = eachRow(loaded, func(r *Row) {
+	err := eachRow(loaded, func(r *Row) {
 		if r.isPending() {
-			if _ = r.loadInto(&s.pending); s.head != nil {
-				_ = r.loadInto(s.head)
-			}
+			failed = cmp.Or(failed, s.loadPending(r.loadInto))
 			return
 		}
 		if r.Kind == ExpiringIDRow {
@@ -235,6 +233,7 @@ func (s *Shard) load(loaded []byte) {
 		key := partition.Key(space, r.Name)
 		s.put(&key, &r.Value)
 	})
+	return cmp.Or(err, failed)
 }
 
 // loadExpiringID stores one that comes from elsewhere. It returns its buffer for the next.

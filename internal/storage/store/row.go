@@ -42,6 +42,11 @@ func (r *Row) Decode(d *wire.Decoder) {
 	}
 }
 
+// HasGuests reports whether the row is the ID of a call over several partitions.
+func (r *Row) HasGuests() bool {
+	return (r.Kind == NamedIDRow || r.Kind == ExpiringIDRow) && guestsIn(r.Value.Bytes) != nil
+}
+
 // isName reports whether the bytes may name a partition, a key or an ID, given its limit.
 func isName(name []byte, longest int) bool { return len(name) > 0 && len(name) <= longest }
 

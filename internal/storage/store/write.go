@@ -125,6 +125,9 @@ func (x *execution) replay(r *request, verdict []byte) error {
 	if !answers(verdict, &r.Request) {
 		return errIDReused
 	}
+	if err := x.checkUndone(r, verdict); err != nil {
+		return err
+	}
 	if guests := guestsIn(verdict); guests != nil && !x.view.call.maySee(r, guests) {
 		return errOutOfSight
 	}

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/storage/store"
+)
+
+// door is a command's way to one partition's lock, on whichever shard that is. See store.LockStep.
+type door struct {
+	*Cluster
+	http *http.Client
+	name []byte
+}
+
+func (c *Cluster) doorOf(partition string) door {
+	return door{c, c.network.HTTPClient(), []byte(partition)}
+}
+
+func (c *Cluster) checkLockLevel() error {
+	return c.newest().Level.Allows("restoring or reopening a partition", release.Level2)
+}
+
+func (d *door) shard() cluster.ShardID { return d.owners().Locate(cluster.HashOfBytes(d.name)) }
+
+// look makes one attempt to get the locks of the shard that has the partition.
+func (d *door) look(ctx context.Context) (cluster.ShardID, *store.Locks, error) {
+	var answer restoreAnswer
+	shard := d.shard()
+	err := d.post(ctx, d.http, shard, nil, &answer)
+	if err == nil && answer.Locks == nil {
+		err = errNoLocks
+	} else if err == nil && (cluster.Owners{Founders: d.Settings.Shards, Moved: answer.Locks.Ranges}).Locate(cluster.HashOfBytes(d.name)) != shard {
+		err = errors.New("it does not have the partition")
+	}
+	return shard, answer.Locks, onShard(shard, err)
+}
+
+var errNoLocks = errors.New("its head has not heard of the upgrade yet")
+
+func onShard(shard cluster.ShardID, err error) error {
+	if err != nil {
+		return fmt.Errorf("shard %d: %w", shard, err)
+	}
+	return nil
+}
+
+func (d *door) encode(step *store.LockStep, size int) []byte {
+	step.Partition = d.name
+	return store.EncodeStepIn(make([]byte, size+len(d.name)+maxSwitch), step, time.Now())
+}
+
+// postTo makes one attempt.
+func (d *door) postTo(ctx context.Context, shard cluster.ShardID, step []byte) error {
+	return onShard(shard, d.post(ctx, d.http, shard, step, new(restoreAnswer)))
+}
+
+func (d *door) send(ctx context.Context, step []byte) error {
+	return d.persist(ctx, func() error { return d.postTo(ctx, d.shard(), step) })
+}
+
+// giveUp ends the partition's lock unless check objects to it. It returns the lock that it has asked to end, or nil if there was none.
+func (d *door) giveUp(ctx context.Context, check func(store.Lock) error) (ended *store.Lock, _ error) {
+	err := d.persist(ctx, func() error {
+		shard, locks, err := d.look(ctx)
+		if err != nil {
+			return err
+		}
+		lock, closed := locks.Of(d.name)
+		if !closed {
+			// An attempt whose answer was lost may have ended it, but so may another command.
+			ended = nil
+			return nil
+		} else if ended != nil && lock.Owner != ended.Owner {
+			return final{store.ErrOvertaken}
+		} else if err := check(lock); err != nil {
+			return final{err}
+		}
+		ended = &lock
+		return d.postTo(ctx, shard, d.encode(&store.LockStep{Act: store.GiveUpLock, Lock: lock}, 0))
+	})
+	return ended, err
+}
+
+// Reopen ends a partition's restore without finishing it, and returns the lock that it had, or nil if it is open.
+// One that has lost keys to the restore is opened only if mayEmpty is set.
+func (c *Cluster) Reopen(ctx context.Context, partition string, mayEmpty bool) (*store.Lock, error) {
+	if err := c.checkLockLevel(); err != nil {
+		return nil, err
+	}
+	d := c.doorOf(partition)
+	defer d.http.CloseIdleConnections()
+	return d.giveUp(ctx, func(lock store.Lock) error {
+		if lock.Content == store.Torn && !mayEmpty {
+			return fmt.Errorf("a restore may have deleted keys of %q; run that restore again, or use --empty to open the partition with no keys at all", partition)
+		}
+		return nil
+	})
+}
+
+// ClosedPartitions lists those that have a lock.
+func (c *Cluster) ClosedPartitions(ctx context.Context) ([]store.Closed, error) {
+	if err := c.checkLockLevel(); err != nil {
+		return nil, err
+	}
+	byShard := make([][]store.Closed, c.Shards)
+	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		var answer restoreAnswer
+		if err := c.post(ctx, client, shard, nil, &answer); err != nil {
+			return err
+		} else if answer.Locks == nil {
+			return errNoLocks
+		}
+		byShard[shard] = answer.Locks.Closed
+		return nil
+	})
+	return slices.Concat(byShard...), err
+}

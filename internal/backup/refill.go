@@ -1,0 +1,105 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store"
+)
+
+// A refill is a restore into the shards that a loss has emptied, while the others have the backup already and have gone on from it.
+
+func (r *restore) stageOf(partition []byte) store.Stage {
+	return r.origins[r.targets.Locate(cluster.HashOfBytes(partition))].Stage
+}
+
+// forgottenDecisions returns the backup's decisions that the shards to be filled need from homes which are open. Those homes
+// may have forgotten them, and would then call the guests' parts off although they have their own.
+func (r *restore) forgottenDecisions(ctx context.Context) ([]*cross.Decision, error) {
+	if r.count(store.Restored) == 0 {
+		return nil, nil
+	}
+	all, err := r.decisionsInBackup(ctx)
+	if err == nil && r.laterDecisions != nil {
+		all, err = r.laterDecisions(ctx, all)
+	}
+	hasGuest := func(d *cross.Decision, upTo store.Stage) bool {
+		return slices.ContainsFunc(d.Guests, func(g cross.Guest) bool { return r.stageOf(g.Partition) <= upTo })
+	}
+	needed := slices.DeleteFunc(all, func(d *cross.Decision) bool {
+		return r.stageOf(d.Label.Home()) != store.Restored || !hasGuest(d, store.Restoring)
+	})
+	tooLow := r.newest().Level.Allows("filling a shard again from a backup that has commits under way", release.Level2)
+	switch {
+	case err != nil || tooLow == nil:
+		return needed, err
+	case slices.ContainsFunc(needed, func(d *cross.Decision) bool { return hasGuest(d, store.Empty) }):
+		return nil, tooLow
+	}
+	// A first restore has stopped while it opened the shards, so the homes still wait for these guests.
+	return nil, nil
+}
+
+func (r *restore) decisionsInBackup(ctx context.Context) ([]*cross.Decision, error) {
+	bySource := make([][]*cross.Decision, len(r.manifest.Shards))
+	err := r.eachSource(ctx, "searched", func(ctx context.Context, source cluster.ShardID, read *atomic.Int64) error {
+		for _, piece := range r.manifest.PiecesOf(source) {
+			if piece.Others == 0 {
+				read.Add(piece.Size)
+				continue
+			}
+			err := r.eachRow(ctx, piece, read, func(row *store.Row, _ []byte) error {
+				if row.Kind != store.DecisionRow {
+					return nil
+				}
+				decision, d := new(cross.Decision), wire.NewDecoder(row.Value.Bytes)
+				decision.Decode(&d)
+				bySource[source] = append(bySource[source], decision)
+				return d.Err()
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(bySource...), nil
+}
+
+// redecide needs the guests to be Restoring. They answer no home until they are opened, so each keeps its decision until then.
+func (r *restore) redecide(ctx context.Context, decisions []*cross.Decision) error {
+	return parallel.Do(ctx, len(decisions), shardsAtOnce, func(ctx context.Context, i int) error {
+		home := r.targets.Locate(cluster.HashOfBytes(decisions[i].Label.Home()))
+		_, err := r.take(ctx, home, &store.Redecide{Decision: decisions[i].Encoded()})
+		return err
+	})
+}
+
+// leaveOutMoved takes the ranges from the targets that had moved to a shard which is to be filled. That shard has lost
+// them with its table, and takes only its founding range. It returns an error for the end of the restore, if there are any.
+func (r *restore) leaveOutMoved() (atEnd error) {
+	var lost []cluster.HashRange
+	r.targets.Moved = slices.DeleteFunc(slices.Clone(r.targets.Moved), func(o cluster.Ownership) bool {
+		gone := r.origins[o.Shard].Stage != store.Restored
+		if gone {
+			lost = append(lost, o.HashRange)
+		}
+		return gone
+	})
+	if lost == nil {
+		return nil
+	}
+	return takenError{fmt.Errorf("the shards are open, but the hashes %s had moved to one that was lost, and are not restored; "+
+		"`catena open-lost-ranges` opens them with no keys, and `catena restore --partition P --as P` then copies a partition's", admin.Some(lost))}
+}

@@ -1,0 +1,93 @@
+package backup_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/catena"
+	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/cross"
+)
+
+func (s *site) awaitSettled() {
+	s.t.Helper()
+	eventually(s.t, "no hold and no decision is left", func() bool {
+		counts, _ := readManifest(s.t, s.backup()).Total()
+		return counts.Others == 0
+	})
+}
+
+func TestARefillSplitsNoCommitThatItsBackupHasWhole(t *testing.T) {
+	t.Parallel()
+	old := start(t, launch.Settings{Nodes: 3, Shards: 5})
+	stop := bazaar(t, old)
+	var dir string
+	var guest cluster.ShardID
+	eventually(t, "a backup with a part that is decided and not applied", func() bool {
+		dir = old.backup()
+		pending, owners := must(backup.PendingIn(t.Context(), backup.Options{Target: target.Folder(dir)})), cluster.Owners{Founders: 2}
+		return slices.ContainsFunc(pending.Holds(), func(h *cross.Hold) bool {
+			guest = owners.Locate(cluster.HashOfBytes(h.Partition))
+			return pending.Committed(h.Name, h.Ticket) != nil && owners.Locate(cluster.HashOfBytes(h.Label.Home())) != guest
+		})
+	})
+	stop()
+	old.KillAll()
+	refillsWhole(t, guest, "restore", dir)
+}
+
+func refillsWhole(t *testing.T, lost cluster.ShardID, restore ...string) {
+	s := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
+	s.run(restore...)
+	s.awaitSettled()
+	s.loseShard(lost)
+	s.run(restore...)
+	s.awaitSettled()
+	checkExport(t, s.run("export"), true)
+}
+
+func TestARefillAfterAReshardOpensItsShardAndSaysWhatItLacks(t *testing.T) {
+	t.Parallel()
+	const partitions = 30
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	for i := range partitions {
+		old.commit(catena.NewTxn(fmt.Sprint("p", i)).Add("gold", 1))
+	}
+	dir, s := old.backup(), start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
+	s.run("restore", dir)
+	s.run("reshard", "2")
+	s.loseShard(0)
+	s.refuses("are not restored", "restore", dir)
+	s.run("open-lost-ranges")
+	copied := 0
+	for i := range partitions {
+		if p := fmt.Sprint("p", i); s.gold(p) == 0 && (cluster.Owners{Founders: 3}).Locate(cluster.HashOf(p)) == 2 {
+			s.run("restore", dir, "--partition", p, "--as", p)
+			copied++
+		}
+	}
+	if got := strings.Count(s.run("export"), `"gold"`); got != partitions || copied == 0 {
+		t.Errorf("%d of %d partitions are there, of which %d were copied", got, partitions, copied)
+	}
+}
+
+func TestAnIDWithGuestsNeedsLevel1(t *testing.T) {
+	t.Parallel()
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	s.commit(catena.NewTxn("home").Add("gold", -1).In("guest").Add("gold", 1))
+	s.awaitSettled()
+	dir := s.backup()
+	if err := backup.CheckRowsForLevel0(t.Context(), backup.Options{Target: target.Folder(dir), Parallel: 1, Progress: t.Output()}); !errors.Is(err, release.ErrLevel) {
+		t.Errorf("under a manifest that does not say so, the check gave %v", err)
+	}
+	if level := readManifest(t, dir).Level; level != release.Level1 {
+		t.Errorf("the manifest has level %d", level)
+	}
+}

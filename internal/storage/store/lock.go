@@ -1,0 +1,168 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/rows"
+)
+
+// A lock closes a partition while a restore replaces it. It is stored as a hold, so it goes wherever the partition goes.
+// Only a LockStep changes it.
+
+// Content says what a locked partition holds. It only rises, also when the lock changes hands. The numbers are stored.
+type Content byte
+
+// The contents.
+const (
+	// Intact is all that the partition had when it was closed.
+	Intact Content = iota
+	// PartOfCopy is some of a copy, in a partition that had no keys when it was closed.
+	PartOfCopy
+	// Torn is anything: keys that clients have written may be gone.
+	Torn
+)
+
+// Lock is the state of a partition's lock.
+type Lock struct {
+	// Owner is a random number of the command that has taken it.
+	Owner uint64 `json:"owner"`
+	// Steps counts those that the owner has made since.
+	Steps   uint64  `json:"steps"`
+	Content Content `json:"content"`
+}
+
+// firstLockTicket is above every version, so no call's hold waits for its turn behind a lock.
+const firstLockTicket wire.Version = 1 << 63
+
+// lockedOut is the restriction of a partition that has a lock.
+const lockedOut restriction = "partition"
+
+func (l Lock) append(b []byte) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(b, byte(l.Content)), l.Owner), l.Steps)
+}
+
+func decodeLock(d *wire.Decoder) (l Lock) {
+	var owner [8]byte
+	l.Content = Content(d.Byte())
+	copy(owner[:], d.Fixed(uint64(len(owner))))
+	if l.Owner, l.Steps = binary.LittleEndian.Uint64(owner[:]), d.Uvarint(); l.Content > Torn {
+		d.Fail()
+	}
+	return l
+}
+
+// lockOf reads a hold that is a lock. One of level 1 has only a random ticket, and does not say what was done under it.
+func lockOf(h *cross.Hold) Lock {
+	d := wire.NewDecoder(h.Notes)
+	if l := decodeLock(&d); d.Err() == nil {
+		return l
+	}
+	return Lock{Owner: uint64(h.Ticket), Content: Torn}
+}
+
+// lockHistory is what a shard remembers of locks, so that it can judge the steps that come late. Such a step names the
+// shard that it is for, so no move and no backup carries this. Its list is never changed.
+type lockHistory struct {
+	// changed is the version of the last step that has taken or ended a lock, or has called a taking off.
+	changed wire.Version
+	// opened has the owners of the last locks that ended with their restores done, oldest first.
+	opened []uint64
+}
+
+// mostOpened is how many restores can end on a shard before the first can no longer learn that it did.
+const mostOpened = 32
+
+func (h *lockHistory) append(b []byte) []byte {
+	return appendUvarints(appendUnlessZero(b, uint64(h.changed)), h.opened...)
+}
+
+func (h *lockHistory) decode(d *wire.Decoder) {
+	for h.changed = wire.Version(d.Uvarint()); d.More(); {
+		h.opened = append(h.opened, d.Uvarint())
+	}
+}
+
+// Locks lists a shard's closed partitions as of one of its versions.
+type Locks struct {
+	Version wire.Version `json:"version"`
+	Closed  []Closed     `json:"closed,omitempty"`
+	// Ranges says which partitions the list speaks for.
+	Ranges cluster.RangeTable `json:"ranges,omitempty"`
+}
+
+// Closed is a partition with its lock.
+type Closed struct {
+	Partition []byte `json:"partition"`
+	Lock
+}
+
+// Of returns a partition's lock.
+func (l *Locks) Of(partition []byte) (_ Lock, has bool) {
+	if i := slices.IndexFunc(l.Closed, func(c Closed) bool { return bytes.Equal(c.Partition, partition) }); i >= 0 {
+		return l.Closed[i].Lock, true
+	}
+	return Lock{}, false
+}
+
+// Locks is as of the last entry applied.
+func (s *Shard) Locks() Locks {
+	locks := Locks{Version: s.applied.version, Ranges: s.applied.ranges}
+	for held := range s.pending.Locks {
+		locks.Closed = append(locks.Closed, Closed{bytes.Clone(held.Partition), lockOf(held)})
+	}
+	return locks
+}
+
+// setLock adds the change of a partition's lock, which ends if the ticket is zero.
+func (r *entryReader) setLock(partition []byte, ticket wire.Version, state []byte) {
+	lock := pendingRow{space: spaceHolds, partition: partition, name: new(cross.LockName(partition))[:]}
+	if ticket != 0 {
+		lock.content = cross.EncodeLock(partition, ticket, cross.Age(int64(r.time)*int64(time.Millisecond)), state)
+	}
+	lock.apply(r)
+}
+
+// checkLock lets only the Commits through that end a partition's older holds. An expiry finds each key held.
+func (s *Shard) checkLock(r *request, call *Call, read bool) error {
+	var lock *cross.Hold
+	if read {
+		lock = s.pending.Lock(r.Partition)
+	} else {
+		lock = s.newestPending().Lock(r.Partition)
+	}
+	if lock == nil || call.isInternal() && !(call.isErrand() && call.turn.Errand.Verb == cross.Prepare) {
+		return nil
+	}
+	return lockedOut
+}
+
+// LockIn reports whether a raw change is of its partition's lock, and what it leaves of that.
+func LockIn(partition []byte, c *changes.Change) (left *Lock, is bool) {
+	if rows.Space(c.Space) != spaceHolds || len(c.Key) != len(cross.Name{}) || cross.LockName(partition) != cross.Name(c.Key) {
+		return nil, false
+	} else if c.Value.Kind == wire.Missing {
+		return nil, true
+	}
+	var h cross.Hold
+	h.Decode(new(wire.NewDecoder(c.Value.Bytes)))
+	return new(lockOf(&h)), true
+}
+
+// IsLock reports whether the row is its partition's lock.
+func (r *Row) IsLock() bool {
+	return r.Kind == HoldRow && len(r.Name) == len(cross.Name{}) && cross.LockName(r.Partition) == cross.Name(r.Name)
+}
+
+// The Spaces of raw changes of named IDs, holds and decisions. One of the last two is always the first of its record.
+const (
+	NamedIDSpace  = byte(spaceNamed)
+	HoldSpace     = byte(spaceHolds)
+	DecisionSpace = byte(spaceDecisions)
+)

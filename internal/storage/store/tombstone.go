@@ -1,0 +1,63 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"time"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/txn"
+)
+
+// The verdict of an expiring ID can be neither changed nor removed. So the restore of a partition leaves a tombstone for
+// each whose commit it has undone, and the ID no longer answers that it was applied. Like a mark, that is a row among the named IDs.
+
+// tombstoneSlack is for how long a tombstone outlasts its ID's window.
+const tombstoneSlack = ids.Millis(time.Hour / time.Millisecond)
+
+// tombstoneVerdict is one that no call leaves.
+var tombstoneVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindUpdate}, &wire.Outcome{Status: wire.TooOld, Reason: wire.ReasonCancelled})
+
+// IsTombstone reports whether the row of a named ID with this value is one.
+func IsTombstone(v *wire.Value) bool { return bytes.Equal(v.Bytes, tombstoneVerdict) }
+
+func (r *Row) isTombstone() bool { return r.Kind == NamedIDRow && IsTombstone(&r.Value) }
+
+// Undoable reports whether a verdict is that of a commit which the restore of its partition can undo as a whole.
+func Undoable(verdict []byte) bool {
+	return wellFormed(verdict) && wire.Status(outcomeIn(verdict)[0]) == wire.Applied && guestsIn(verdict) == nil
+}
+
+// Tombstone returns the row for an expiring ID.
+func Tombstone(partition, id []byte, window time.Duration) txn.Write {
+	return txn.Write{Key: tombstoneName(partition, id), Value: wire.Value{Kind: wire.Bytes, Bytes: tombstoneVerdict, Deadline: wire.Deadline(tombstoneEnd(id, window))}}
+}
+
+func tombstoneName(partition, id []byte) []byte {
+	return new(sha256.Sum256(append(wire.AppendBytes([]byte("undone ID"), partition), id...)))[:]
+}
+
+func tombstoneEnd(id []byte, window time.Duration) ids.Millis {
+	return ids.TimeOf(id) + ids.Millis(window.Milliseconds()) + tombstoneSlack
+}
+
+// mayBeUndone spares most replays a read. A restore that leaves tombstones moves the earliest call past the time of every ID that has run.
+func (m *meta) mayBeUndone(r *request, verdict []byte) bool {
+	return len(r.Name) == 0 && ids.TimeOf(r.Expiring[:]) < m.earliest && Undoable(verdict)
+}
+
+// checkUndone is for a request whose ID has this verdict.
+func (x *execution) checkUndone(r *request, verdict []byte) error {
+	if !x.overlay.meta.mayBeUndone(r, verdict) {
+		return nil
+	} else if tombstoneEnd(r.Expiring[:], x.now.Window) < x.shardTime() {
+		// The window's edge stands still while a shard is down, so an ID can outlast its tombstone.
+		return errTooOld
+	}
+	var row wire.Value
+	if err := x.view.get(new(x.view.partition.Key(spaceNamed, tombstoneName(r.Partition, r.Expiring[:]))), true, &row); err != nil || !IsTombstone(&row) {
+		return err
+	}
+	return declined((&wire.Outcome{Status: wire.TooOld, Message: "a restore of the partition has undone this ID's commit, and the ID never runs again"}).Append(nil))
+}
