@@ -51,6 +51,9 @@ type Request struct {
 	Shards int `json:"shards,omitzero"`
 	// Level is the one to upgrade to.
 	Level release.Level `json:"level,omitzero"`
+	// Follows is the version of the map that the caller saw, which Client.Call fills in. The service refuses a call
+	// whose nodes or shards have changed since. It travels in the URL, where release 0.6.0 ignores it.
+	Follows cluster.MapVersion `json:"-"`
 }
 
 func (r Request) String() string {
@@ -80,6 +83,8 @@ const (
 	callTimeout = 20 * time.Second
 	// lifeEvery is how often a process that has a call is asked for a sign of life.
 	lifeEvery = 500 * time.Millisecond
+	// A call that a change overtakes within renewFor of its beginning is made anew, as if the operator had typed it that much later.
+	renewFor = 3 * time.Second
 )
 
 // Client makes the operator's calls, all to one cluster. It is safe for concurrent use.
@@ -172,16 +177,30 @@ func (c *Client) ReplaceMember(ctx context.Context, oldAddress, newAddress strin
 	return c.Call(ctx, ReplaceMemberPath, Request{Old: oldAddress, New: newAddress})
 }
 
-// Call makes the call at path. It tries each address until one accepts or refuses it.
+// Call makes the call at path, for the cluster as it is now. A relay passes on what its own caller saw.
 func (c *Client) Call(ctx context.Context, path string, r Request) error {
+	if c.direct {
+		return c.send(ctx, path, r)
+	}
+	for began := time.Now(); ; {
+		// This also learns the addresses to go on with. If it fails, so will the call, which says why.
+		r.Follows = 1
+		if status, err := c.Status(ctx); err == nil {
+			r.Follows = max(status.Version, 1)
+		}
+		if err := c.send(ctx, path, r); !isOvertaken(err) || time.Since(began) > renewFor || !sleep.For(ctx, renewFor/50) {
+			return err
+		}
+	}
+}
+
+// send tries each address until one accepts or refuses the call.
+func (c *Client) send(ctx context.Context, path string, r Request) error {
 	body, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
-	if !c.direct && !c.hasLearnt() {
-		// This learns the addresses to go on with. If it fails, so will the call, which says why.
-		_, _ = c.Status(ctx)
-	}
+	path = fmt.Sprintf("%s?follows=%d", path, r.Follows)
 	return c.reach(ctx, func(address string, id cluster.ID) (bool, error) {
 		ctx, cancel := c.whileAlive(ctx, address, id)
 		defer cancel()

@@ -22,8 +22,18 @@ type Backend interface {
 
 // Refuse marks err as final: any other process would answer the same.
 func Refuse(err error) error {
+	if isOvertaken(err) {
+		return err
+	}
 	return &transport.StatusError{Code: http.StatusConflict, Message: err.Error()}
 }
+
+// Overtaken is Refuse for a call whose Request.Follows is out of date.
+func Overtaken(err error) error {
+	return &transport.StatusError{Code: http.StatusPreconditionFailed, Message: err.Error()}
+}
+
+func isOvertaken(err error) bool { return transport.StatusOf(err) == http.StatusPreconditionFailed }
 
 // Passing reports whether a request to a shard's head that failed with err is worth
 // making again with a newer status. The head may have died, and another cluster taken its address.
@@ -46,6 +56,9 @@ func serveCall(w http.ResponseWriter, r *http.Request, path string, b Backend) {
 	request, err := decodeRequest(path, http.MaxBytesReader(w, r.Body, maxRequest))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if r.URL.Query().Has("follows") && !transport.Number(w, r, "follows", &request.Follows) {
 		return
 	}
 	transport.Audit(r.Context(), strings.TrimPrefix(path, Prefix), "on", request.String())

@@ -56,15 +56,9 @@ func (c *Client) learn(s *Status) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.Current || len(c.learnt) == 0 {
+	if s.Current && len(addresses) > 0 || len(c.learnt) == 0 {
 		c.learnt = addresses
 	}
-}
-
-func (c *Client) hasLearnt() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.learnt) > 0
 }
 
 // candidates has the learnt addresses only once the cluster's ID guards against those that have passed to another.

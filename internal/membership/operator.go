@@ -85,7 +85,7 @@ func (s *service) execute(ctx context.Context, path string, r admin.Request, exc
 	case admin.ReplaceMemberPath:
 		err = s.group.Replace(ctx, r.Old, r.New)
 	case admin.RecoverPath:
-		err = s.recoverWithout(ctx, r.Without, excused)
+		err = s.recoverWithout(ctx, r, excused)
 	case admin.RemovePath:
 		err = s.remove(ctx, r)
 	case admin.UpgradePath:
@@ -99,18 +99,18 @@ func (s *service) execute(ctx context.Context, path string, r admin.Request, exc
 	return err
 }
 
-// recoverWithout goes on without the members among names, and then without the nodes and racks.
-func (s *service) recoverWithout(ctx context.Context, names, members []string) error {
+// recoverWithout goes on without the members that r names, and then without the nodes and racks.
+func (s *service) recoverWithout(ctx context.Context, r admin.Request, members []string) error {
 	for _, address := range members {
 		if err := s.group.Reseat(ctx, address); err != nil {
 			return err
 		}
 	}
-	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(members, name) })
-	if len(names) == 0 {
+	r.Without = slices.DeleteFunc(slices.Clone(r.Without), func(name string) bool { return slices.Contains(members, name) })
+	if len(r.Without) == 0 {
 		return nil
 	}
-	return s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout(names) })
+	return s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) { return decideCall(p, admin.RecoverPath, r) })
 }
 
 func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, error) {
@@ -120,7 +120,21 @@ func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, er
 	if err := p.Halted(); err != nil {
 		return nil, err
 	}
+	if r.Follows == 0 || path == admin.AddShardsPath {
+		// The command of release 0.6.0 names no version, and a number of shards is right at any.
+		return decideWord(p, path, r)
+	}
+	change, err := p.Following(r.Follows, func() (*plan.Change, error) { return decideWord(p, path, r) })
+	if errors.Is(err, plan.ErrOvertaken) {
+		err = admin.Overtaken(err)
+	}
+	return change, err
+}
+
+func decideWord(p *plan.Planner, path string, r admin.Request) (*plan.Change, error) {
 	switch path {
+	case admin.RecoverPath:
+		return p.RecoverWithout(r.Without)
 	case admin.DestroyedPath:
 		return p.DeclareDestroyed(r.Node)
 	case admin.AcceptLossPath:

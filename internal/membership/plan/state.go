@@ -45,6 +45,7 @@ type State struct {
 	nodes  history[cluster.NodeName, *NodeRecord]
 	shards history[cluster.ShardID, *ShardRecord]
 	pasts  map[cluster.ShardID]past
+	turns  turns
 }
 
 // maxReplicas keeps a chain, joiners included, within the bits of shard.faulty.
@@ -150,11 +151,17 @@ func (s *State) putNode(r *NodeRecord, v cluster.MapVersion) {
 		r = new(*r)
 		r.Run = s.binding.Generation.EarlierRuns()
 	}
+	if r.turnsFrom(s.nodes.get(r.Name)) {
+		noteTurn(&s.turns.nodes, r.Name, v)
+	}
 	s.nodes.put(r.Name, r, v)
 }
 
 func (s *State) putShard(r *ShardRecord, v cluster.MapVersion) {
 	id := r.Config.Shard
+	if r.turnsFrom(s.Shard(id)) {
+		noteTurn(&s.turns.shards, id, v)
+	}
 	s.shards.put(id, r, v)
 	if s.pasts == nil {
 		s.pasts = map[cluster.ShardID]past{}

@@ -1,0 +1,81 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// An operator's call can arrive long after it was made, or twice, and then meet another outage than the one
+// that it was for. So it names the version of the map that its caller saw, and does nothing if
+// what it would change has taken a turn since. Lesser changes go on all the time, and do not count.
+
+// ErrOvertaken is part of the refusal of such a call.
+var ErrOvertaken = errors.New("see `catena status`, and give the command again if it still applies")
+
+// turns has the version of each record's last turn. It is no part of a snapshot, after which every record's last change counts as one.
+type turns struct {
+	nodes  map[cluster.NodeName]cluster.MapVersion
+	shards map[cluster.ShardID]cluster.MapVersion
+}
+
+func noteTurn[K comparable](turns *map[K]cluster.MapVersion, key K, v cluster.MapVersion) {
+	if *turns == nil {
+		*turns = map[K]cluster.MapVersion{}
+	}
+	(*turns)[key] = v
+}
+
+// turnsFrom reports whether the node has restarted, gone down, come back or been given an order. old may be nil.
+func (r *NodeRecord) turnsFrom(old *NodeRecord) bool {
+	return r.orderedSince(old) || r.Run != old.Run || (r.State == cluster.NodeDown) != (old.State == cluster.NodeDown)
+}
+
+func (r *NodeRecord) orderedSince(old *NodeRecord) bool {
+	return old == nil || r.Draining != old.Draining || r.Destroyed != old.Destroyed || r.Removed != old.Removed
+}
+
+// turnsFrom reports whether an epoch has opened, or a word has lapsed. old may be nil.
+func (r *ShardRecord) turnsFrom(old *ShardRecord) bool {
+	return old == nil || r.Config.LastOpened() != old.Config.LastOpened() || old.hasWord() && !r.hasWord()
+}
+
+// Following returns the change of a command, unless that rests on something which has taken a turn after the version seen.
+func (p *Planner) Following(seen cluster.MapVersion, command func() (*Change, error)) (*Change, error) {
+	change, err := command()
+	if change == nil || err != nil {
+		return nil, err
+	}
+	if err := p.checkTurns(seen, change); err != nil {
+		p.sync()
+		return nil, fmt.Errorf("%w since the command was given: %w", err, ErrOvertaken)
+	}
+	return change, nil
+}
+
+func (p *Planner) checkTurns(seen cluster.MapVersion, c *Change) error {
+	if seen > p.state.version {
+		return errors.New("the membership service has gone back")
+	}
+	var names []cluster.NodeName
+	for _, r := range c.Nodes {
+		if r.orderedSince(p.state.nodes.get(r.Name)) {
+			names = append(names, r.Name)
+		}
+	}
+	for _, r := range c.Shards {
+		id := r.Config.Shard
+		if p.state.turns.shards[id] > seen {
+			return fmt.Errorf("shard %d has changed", id)
+		}
+		names = append(names, p.state.Shard(id).holders()...)
+	}
+	for _, n := range p.lookUp(names) {
+		// The leader acts on what it knows of a node before that is on record.
+		if known, _ := n.wantedRecord(); p.state.turns.nodes[n.Node] > seen || known.turnsFrom(&n.record) {
+			return fmt.Errorf("node %q has changed", n.Node)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package plan
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestAWordDoesNothingInALaterOutage(t *testing.T) {
+	for name, word := range map[string]func(p *Planner, absent *machine) (*Change, error){
+		"accept-loss": func(p *Planner, _ *machine) (*Change, error) { return p.AcceptLoss(0) },
+		"recover":     func(p *Planner, m *machine) (*Change, error) { return p.RecoverWithout([]string{string(m.Node)}) },
+		"destroyed":   func(p *Planner, m *machine) (*Change, error) { return p.DeclareDestroyed(m.Node) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 3, 1, Options{})
+			absent := w.machines[0]
+			powerCut := func() {
+				w.kill(w.machines...)
+				for _, m := range w.machines[1:] {
+					w.start(m)
+				}
+				w.run(5 * time.Second)
+			}
+			powerCut()
+			seen := w.state.Version()
+			arrive := func() (*Change, error) {
+				return w.planner.Following(seen, func() (*Change, error) { return word(w.planner, absent) })
+			}
+			w.start(absent)
+			w.awaitWhole(10 * time.Second)
+			powerCut()
+			for range 2 {
+				_, err := arrive()
+				w.want(errors.Is(err, ErrOvertaken), "the late word ends with %v", err)
+				w.run(5 * time.Second)
+				w.want(!w.planner.Explain(0).Available, "the shard has gone on")
+				w.elect()
+				w.run(5 * time.Second)
+			}
+			seen = w.state.Version()
+			w.commit(arrive())
+			w.awaitWrites(10 * time.Second)
+		})
+	}
+}
+
+func TestAWordForAShardThatWasWellDoesNothingOnceItsNodesAreDown(t *testing.T) {
+	w := newWorld(t, 6, 6, 1, Options{})
+	seen := w.state.Version()
+	w.kill(w.chain(0)...)
+	w.run(5 * time.Second)
+	_, err := w.planner.Following(seen, func() (*Change, error) { return w.planner.AcceptLoss(0) })
+	w.want(errors.Is(err, ErrOvertaken), "the late word ends with %v", err)
+}
+
+func TestADrainCanBeRepeatedUntilItIsTakenBack(t *testing.T) {
+	w := newWorld(t, 4, 4, 1, Options{})
+	name, seen := w.machines[0].Node, w.state.Version()
+	drain := func() (*Change, error) {
+		return w.planner.Following(seen, func() (*Change, error) { return w.planner.Drain(name) })
+	}
+	w.commit(drain())
+	w.run(5 * time.Second)
+	w.commit(drain())
+	w.commit(w.planner.Undrain(name))
+	_, err := drain()
+	w.want(errors.Is(err, ErrOvertaken), "the late drain ends with %v", err)
+}
