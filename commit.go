@@ -14,7 +14,8 @@ import (
 func (c *Client) Commit(ctx context.Context, t *Txn) (Result, error) {
 	t = t.root()
 	result, err := c.write(ctx, t, t.kind())
-	if errors.Is(err, ErrUnknown) {
+	// A call that is too old to tell may have had its outcome too.
+	if e, failed := errors.AsType[*Error](err); failed && (e.Outcome == Unknown || e.Outcome == TooOld && e.BeginAt.IsZero()) {
 		t.inDoubt = true
 	}
 	return result, err

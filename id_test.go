@@ -144,3 +144,29 @@ func TestAnUpdateBeginsBeforeItsFunctionRuns(t *testing.T) {
 	}
 	p.expect(Applied)
 }
+
+func TestACallThatHasWaitedForAnHourDoesNotBeginAgain(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	txn := put("p").WithID(NamedID("order"))
+	txn.began, txn.begun = time.Now().Add(-time.Hour).UnixMilli(), true
+	p := beginCommit(t, f.client(nil), txn)
+	f.nodes[0].next().send(wire.AppendBeginAt((&wire.Outcome{Status: wire.TooOld}).Append(nil), time.Now().UnixMilli()))
+	p.expect(TooOld)
+}
+
+func TestATxnThatIsTooOldIsNoNewCallWhenItIsRepeated(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, txn := f.client(nil), put("p").WithID(NamedID("order"))
+	var began [2]int64
+	for i := range began {
+		p := beginCommit(t, c, txn)
+		a := f.nodes[0].next()
+		time.Sleep(2 * time.Millisecond)
+		a.answer(wire.Outcome{Status: wire.TooOld})
+		p.expect(TooOld)
+		began[i] = a.Began
+	}
+	if began[0] != began[1] {
+		t.Errorf("it began at %d", began)
+	}
+}

@@ -16,7 +16,7 @@ That mark holds from the very end, and not from a minute later as an erasure's d
 
 ## Beginning again
 
-A mark alone did not stop the doubled payment. It answered with a time to begin at, and a delayed repeat with no attempt in doubt would take that. So only a call that began after the ID had gone gets such a time.
+A mark alone did not stop the doubled payment. It answered with a time to begin at, and a delayed repeat with no attempt in doubt would take that. So only a call that began after the ID had gone gets such a time. Once an erasure's mark has ended the shard cannot tell, so the clients refuse the offer if their call is half an hour old.
 
 ## Requests without a time
 

@@ -135,6 +135,9 @@ func (c *txnCommand) Run(ctx context.Context, console *Console) error {
 	if err := gateway.Unmarshal(document, &request); err != nil {
 		return invalid(fmt.Errorf("%s: %w", inputName(c.File), err))
 	}
+	if c.ID != nil && request.GetRequestId() == nil {
+		request.RequestId = &api.CommitRequest_Id{Id: *c.ID}
+	}
 	t, err := gateway.Txn(&request)
 	if err != nil {
 		return console.printOutcome(catena.Result{}, err)

@@ -53,7 +53,7 @@ export class Calls {
       } catch (error) {
         const unsettled = asValue(error).outcome === "UNKNOWN" || asValue(error).outcome === "TOO_OLD";
         attempts.inDoubt ||= mayApply && unsettled && (request.inDoubt || !request.beginAt);
-        if (attempts.inDoubt || attempts.running > 1 || !request.beginAt) throw error;
+        if (attempts.inDoubt || attempts.running > 1 || !attempts.isYoung || !request.beginAt) throw error;
         attempts.beganAt = request.beginAt;
       } finally {
         attempts.running--;

@@ -34,4 +34,10 @@ export class Attempts {
   inDoubt = false;
   /** How many are under way. */
   running = 0;
+  readonly #started = performance.now();
+
+  /** After an hour a shard cannot tell a repeat that has waited from a new call whose clock is behind. */
+  get isYoung(): boolean {
+    return performance.now() - this.#started < 30 * 60_000;
+  }
 }
