@@ -108,3 +108,6 @@ What I would try next:
 - **A stream for parcels, and a large save's SHA-256 outside its shard's step,** for the waves.
 
 The throwaways are patches in commit 1110ba71, each named for the commit that it applies to.
+
+## Removed
+It [made saves fail on a stalling disk](bugs/saves-fail-on-slow-disk.md), and is gone.

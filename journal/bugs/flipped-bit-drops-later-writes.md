@@ -6,8 +6,8 @@
 
 **Cause.** A start takes a bad value for a torn end unless a mark calls it synced. Marks were logged only when a ticket had waited for the value, and a value that is sent ahead is synced before it has a ticket.
 
-**Fix.** The mark is logged whenever the synced place passes such a record. A start also uses evidence that was always there, which covers the logs of 0.6.0 and a mark that another shard's slow draft holds up: a later entry whose commit point has reached the record. An entry that was already committed when it was logged proves nothing about this disk, and may still be torn.
+**Fix.** Values are [no longer sent ahead](saves-fail-on-slow-disk.md), so each gets its mark. A start also uses evidence that was always there, which covers the logs of 0.6.0 and a mark that another shard's slow draft holds up: a later entry whose commit point has reached the record. An entry that was already committed when it was logged proves nothing about this disk, and may still be torn.
 
-**Cost.** 48 bytes of log for each entry with values sent ahead. No format changes.
+**Cost.** None.
 
 **Tests.** `TestDamageToAValueThatWasWrittenAheadIsNoTear` and `TestDamageToACommittedValueIsNoTearWithoutAMark` fail without it. `TestAValueThatCommittedWithoutThisLogMayBeTorn` guards the other side.

@@ -9,7 +9,6 @@ const (
 	Steps
 	Messages
 	DiskLimits
-	ParcelMessages
 	Faults
 	LostDisks
 	DamagedDatabases
@@ -72,7 +71,7 @@ const (
 )
 
 var counterNames = [counters]string{
-	"events", "steps of replicas", "chain messages", "limits sent for want of room", "messages about parcels",
+	"events", "steps of replicas", "chain messages", "limits sent for want of room",
 	"faults", "lost or old disks", "damaged databases", "epochs", "seals", "assemblies",
 	"entries fetched by assemblers",
 	"committed entries", "writes answered", "retries answered", "reads answered",

@@ -96,10 +96,6 @@ func (l shardLog) Append(e cluster.Entry) chain.Ticket {
 
 func (l shardLog) AppendDrafting(e cluster.Entry, _ []packs.Value) chain.Ticket { return l.Append(e) }
 
-func (l shardLog) AppendSent(e cluster.Entry, _ []wal.Sent) chain.Ticket { return l.Append(e) }
-
-func (shardLog) WriteAhead([][]byte) *wal.Ahead { return nil }
-
 func (l shardLog) SaveHistory(h cluster.History) chain.Ticket {
 	if l.trace != nil {
 		l.logf("saves %+v", h)

@@ -7,10 +7,8 @@ import (
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
-	server "example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
 )
@@ -70,8 +68,6 @@ func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []b
 	m := p.decode(data)
 	if isLetter(data) {
 		w.counts[Letters]++
-	} else if server.IsAboutParcel(data) {
-		w.counts[ParcelMessages]++
 	} else if m == nil {
 		w.counts[DiskLimits]++
 	} else if w.counts[Messages]++; m.Kind == chain.KindReceipt {
@@ -111,9 +107,9 @@ func (w *world) encode(encode func([]byte) []byte) []byte {
 	return data
 }
 
-// decode returns nil for a node's limit on writes, for a letter and for what is about a parcel, which are not a chain's.
+// decode returns nil for a node's limit on writes and for a letter, which are not a chain's.
 func (p *process) decode(data []byte) *chain.Message {
-	if data[0] == 0 || isLetter(data) || server.IsAboutParcel(data) {
+	if data[0] == 0 || isLetter(data) {
 		return nil
 	}
 	if err := p.message.Decode(data); err != nil {
@@ -133,9 +129,6 @@ func (p *process) describe(data []byte) string {
 	var m cross.Message
 	if isLetter(data) && m.Decode(data[1:]) == nil {
 		return fmt.Sprintf("verb %d from %s to %s of attempt %x, ticket %d, urgent %v", m.Verb, m.From, m.To, m.Name, m.Ticket, m.Urgent)
-	}
-	if server.IsAboutParcel(data) {
-		return fmt.Sprintf("%d bytes about a parcel, which begin with %v", len(data), data[:3])
 	}
 	return describeMessage(p.decode(data))
 }
@@ -163,9 +156,6 @@ func (p *process) receive(from cluster.Peer, id cluster.ShardID, data []byte) {
 	}
 	if p.trace != nil {
 		p.logf("%s shard %d gets from %s %s", p.node.name, id, from.Node, p.describe(data))
-	}
-	if server.IsAboutParcel(data) {
-		p.checkReaches(release.Level1, "a message about a parcel")
 	}
 	if p.knows < p.everLevels.InForce && p.decode(data) != nil {
 		p.checkPayloads((*process).checkReaches, p.message.Payloads...)

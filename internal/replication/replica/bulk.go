@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
@@ -33,13 +32,12 @@ type bulkWrites struct {
 	allowance bulkAllowance
 }
 
-// takeBulk takes a batch of bulk writes if one is due, and lines up those that may run.
+// takeBulk lines up a batch of bulk writes if one is due.
 func (r *replica) takeBulk() {
-	r.lineUpBatches(parcelPatience)
-	b := &r.writes.bulk
+	b, l := &r.writes.bulk, &r.writes.ready
 	batch := b.allowance.limit(min(r.set.share(), bulkBatch))
 	queued := b.queue.await(1)
-	if queued == 0 || batch <= 0 || len(r.parcels.batches) >= mostBatchesAhead || !r.set.Stores.MaySave(r.wall, 0) {
+	if queued == 0 || batch <= 0 || !r.set.Stores.MaySave(r.wall, 0) {
 		return
 	}
 	paced, due := r.now < time.Duration(r.set.smallWriteAt.Load())+smallWritesLinger, b.paid
@@ -50,8 +48,7 @@ func (r *replica) takeBulk() {
 		r.wakeForBulk(due)
 		return
 	}
-	var buffers buffer.Retained
-	calls := r.takeCalls(nil, &buffers, &b.queue, 1, batch)
+	calls := r.takeCalls(nil, &l.buffers, &b.queue, 1, batch)
 	if b.taken = r.now; r.storeIsCrowded() {
 		calls = slices.DeleteFunc(calls, r.refuseIfBehindParked)
 	}
@@ -60,7 +57,7 @@ func (r *replica) takeBulk() {
 	if b.allowance.spend(bytes); paced && bytes > 0 {
 		r.payForBulk(bytes, calls[0].Arrived)
 	}
-	r.queueBatch(calls, buffers, paced)
+	l.arrived = append(l.arrived, calls...)
 	r.more = r.more || b.queue.await(1) > 0
 }
 

@@ -4,6 +4,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/storage/store"
 )
 
 // host carries out the chain's effects on the real log, store and network.
@@ -17,7 +18,7 @@ func (h host) Send(to cluster.Peer, m *chain.Message) {
 	if m.Unhurried {
 		h.set.Peers.SendLater(to, h.shard, m.Append)
 	} else {
-		h.set.Peers.Send(to, h.shard, h.parcels.encoderOf(m))
+		h.set.Peers.Send(to, h.shard, h.sending.of(m))
 	}
 }
 
@@ -41,7 +42,7 @@ func (h host) logEntry(e cluster.Entry) chain.Ticket {
 	if !h.chain.Serving() {
 		return h.issued(h.log.Append(e))
 	}
-	return h.issued(h.logDrafting(e))
+	return h.issued(h.log.AppendDrafting(e, store.ValuesToDraft(e.Payload)))
 }
 
 func (h host) SaveHistory(history cluster.History) chain.Ticket {

@@ -149,7 +149,7 @@ func (l *lineup) partFor(call *store.Call) *fair.Queue[backlogged] {
 }
 
 // flowOf returns the key of a call's partition, or for a large call its complement. Those have waited in a queue of their
-// own. Behind the small ones they would outlast their parcels, and be sent and written twice.
+// own, so they do not wait behind the small ones too.
 func flowOf(call *store.Call) fair.Key {
 	key := fair.KeyOf(wire.PartitionOf(call.Request))
 	if len(call.Request) >= wire.Large {

@@ -68,8 +68,6 @@ type ShardLog interface {
 	Committed(seq cluster.Seq)
 	Append(e cluster.Entry) chain.Ticket
 	AppendDrafting(e cluster.Entry, values []packs.Value) chain.Ticket
-	WriteAhead(values [][]byte) *wal.Ahead
-	AppendSent(e cluster.Entry, values []wal.Sent) chain.Ticket
 	SaveHistory(h cluster.History) chain.Ticket
 	Absorbed(seq cluster.Seq)
 	WantsFlush() bool

@@ -70,10 +70,9 @@ func (r *replica) updateLeases() {
 		_, waiting := r.store.Waiting()
 		parked, overlay = parked+waiting+r.writes.heardBytes, r.store.OverlaySize()
 	}
-	waiting, ahead := r.parcels.sizes()
-	l, writes := &r.leases, r.writes.ready.size()+parked+waiting
+	l, writes := &r.leases, r.writes.ready.size()+parked
 	l.calls.Track(writes + r.reads.ready.size() + r.writes.answerBytes + overlay)
-	l.entries.Track(unapplied + ahead + r.countReadBack())
+	l.entries.Track(unapplied + r.parcels.size() + r.countReadBack())
 	r.countBacklog(unapplied)
 	if held := l.large.Held(); held > 0 {
 		l.large.Track(min(held, copiesOfWrite*(writes+unapplied)))

@@ -112,7 +112,6 @@ func (n *testNode) awaitEmptyLedger() {
 func TestLargeWritesWaitForMemoryAndSmallOnesPass(t *testing.T) {
 	m := newManyChains(t, true, false, false)
 	first := m.put(0, largeValue)
-	// After the small write it would be sent ahead, and its lost parcel would wait for a tick.
 	m.awaitUnderWay(0)
 	second, third := m.put(1, largeValue), m.put(2, largeValue)
 	m.expect(m.put(1, 10), wire.Applied)

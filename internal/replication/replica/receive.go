@@ -15,7 +15,7 @@ func (r *replica) receive() {
 			in.buffer.Release()
 			continue
 		}
-		if r.receiveAboutParcel(in) {
+		if r.receiveParcel(in) {
 			continue
 		}
 		whole, err := r.parcels.decodeWhole(&in, m)
@@ -31,6 +31,6 @@ func (r *replica) receive() {
 		clear(m.Payloads)
 		in.buffer.Release()
 	}
-	r.source, r.parcels.arriving = nil, nil
+	r.source = nil
 	clear(r.batch.messages)
 }

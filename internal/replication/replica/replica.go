@@ -80,6 +80,7 @@ type shardCopy struct {
 	endSnapshot context.CancelFunc
 	kept        ring.Queue[keptPayload]
 	parcels     parcels
+	sending     encoder[*chain.Message]
 	erase       bool // the chain has ordered it
 }
 
@@ -154,7 +155,6 @@ func (r *replica) tick() {
 	r.dismissOlder(&r.reads.ready, stale)
 	if r.writes.openAt < stale {
 		// Those that have begun hold memory, for which other chains' calls may be waiting.
-		r.lineUpBatches(0)
 		r.dismissAll(&r.writes.ready, overloaded)
 	}
 	r.trimLists()

@@ -145,7 +145,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 		r.must(log.Close())
 		return nil, err
 	}
-	// A start counts as a small write, so the speed of the disk would decide whether the first saves are sent ahead.
+	// A start counts as a small write, so the speed of the disk would decide whether the first saves are paced.
 	n.smallWriteAt.Store(-int64(smallWritesLinger))
 	// Others find this node's log empty, and so copy a snapshot.
 	mux := http.NewServeMux()

@@ -104,7 +104,7 @@ func (r *replica) step(now time.Time, budget int) (more bool) {
 
 func (r *replica) advance() {
 	r.takeLosses()
-	r.tendParcels()
+	r.dropParcels()
 	if r.store != nil && (r.inbox.storeNews.Swap(false) || r.batch.unusual() || r.flushDue()) {
 		r.pollStore()
 	}

@@ -272,7 +272,6 @@ func (r *replica) stepDown() {
 		w.proposed[i].answers.sendInstead(r.shard, unknown)
 	}
 	w.proposed, w.answerBytes, w.calls = nil, 0, 0
-	r.lineUpBatches(0)
 	l := &w.ready
 	l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.queue, 1, math.MaxInt)
 	l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.bulk.queue, 1, math.MaxInt)

@@ -11,7 +11,6 @@ import (
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/diskmeter"
-	"example.com/catena/internal/storage/store/disk/blocks"
 	"example.com/catena/internal/storage/store/packs"
 )
 
@@ -51,7 +50,9 @@ type draft struct {
 	used, size uint32
 	// allocated is how far it has blocks, which may be past its length.
 	allocated uint32
-	values    []draftedValue
+	// ticket is the last one that wrote to it.
+	ticket chain.Ticket
+	values []draftedValue
 }
 
 type draftedValue struct {
@@ -69,7 +70,7 @@ type drafts struct {
 	longest uint32
 	// wanted says that spares are to be kept.
 	wanted bool
-	// unsynced has the extensions of all shards that tickets wait for, in the order of those.
+	// unsynced has all shards' extensions, oldest first.
 	unsynced      []*extension
 	unsyncedBytes int
 	// writing has an element for each extension that is being written.
@@ -97,20 +98,17 @@ func (s *Shard) appendHollow(h *hollowed, values []packs.Value) (_ chain.Ticket,
 	if d == nil {
 		return 0, false
 	}
-	s.awaitExtensionLocked(s.extendLocked(d, h.frames, h.size))
+	s.extendLocked(d, h)
 	h.address(d.id, d.used)
+	l.filling.file.refer(d.id, h.size)
 	for i, frame := range h.frames {
-		d.values = append(d.values, draftedValue{packs.Drafted{Name: values[i].Name, Place: l.placeLocked(d, frame)}, h.Position})
+		place := frame.At(d.used)
+		d.values = append(d.values, draftedValue{packs.Drafted{Name: values[i].Name, Place: place}, h.Position})
+		d.used = place.End()
 	}
-	return s.appendLocked(&h.record, h.sum), true
-}
-
-// placeLocked gives the next frame of an extension its place.
-func (l *Log) placeLocked(d *draft, frame blocks.Frame) blocks.Place {
-	place := frame.At(d.used)
-	d.used = place.End()
 	l.drafts.longest = max(l.drafts.longest, d.used)
-	return place
+	d.ticket = s.appendLocked(&h.record, h.sum)
+	return d.ticket, true
 }
 
 // draftLocked returns the draft that can take so many bytes, or nil.
@@ -186,9 +184,8 @@ func (l *Log) Drafts(id cluster.ShardID, through cluster.Seq) (lent []packs.Draf
 	defer l.mu.Unlock()
 	s := l.shardLocked(id)
 	var ids []draftID
-	// The entries of values that were written ahead may never come.
-	applied := func(d *draft) bool { return len(d.values) > 0 && d.values[0].entry.Seq <= through }
-	for slices.ContainsFunc(s.drafts, applied) {
+	var last chain.Ticket
+	for len(s.drafts) > 0 && s.drafts[0].values[0].entry.Seq <= through {
 		d := s.drafts[0]
 		s.drafts = slices.Delete(s.drafts, 0, 1)
 		next := packs.Draft{Path: l.draftPath(d.id), Size: uint32(roundUp(int(d.used), blockSize))}
@@ -198,13 +195,10 @@ func (l *Log) Drafts(id cluster.ShardID, through cluster.Seq) (lent []packs.Draf
 				next.Values = append(next.Values, v.Drafted)
 			}
 		}
-		lent, ids = append(lent, next), append(ids, d.id)
+		lent, ids, last = append(lent, next), append(ids, d.id), d.ticket
 		l.drafts.lent[d.id] = true
 	}
-	for l.err == nil && slices.ContainsFunc(s.extensions, func(e *extension) bool { return slices.Contains(ids, e.id) }) {
-		l.progress.Wait()
-	}
-	if l.err != nil {
+	if l.awaitLocked(last) != nil {
 		lent = nil
 	}
 	return lent, func() {
@@ -233,11 +227,6 @@ func (l *Log) takeDeadDraftsLocked() (dead []draftID) {
 	}
 	for _, d := range l.drafts.spare {
 		needed[d.id] = true
-	}
-	for _, s := range l.shards {
-		for _, e := range s.extensions {
-			needed[e.id] = true
-		}
 	}
 	for id := range l.drafts.all {
 		if !needed[id] && !l.drafts.lent[id] {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/gather"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/diskmeter"
@@ -17,8 +16,8 @@ const keepOpen = 500 * time.Millisecond
 // extender writes one shard's extensions one by one, so that the values that come meanwhile share a sync.
 type extender struct {
 	shard *Shard
-	// due says that the shard has an extension again, and hurry that a ticket waits for one.
-	due, hurry wake.Flag
+	// due says that the shard has an extension again.
+	due wake.Flag
 	// handle is nil, or has that draft open.
 	handle vfs.File
 	draft  draftID
@@ -60,7 +59,6 @@ func (x *extender) retire() bool {
 // writeNext writes the shard's oldest extension, and reports whether another is to follow.
 func (x *extender) writeNext() bool {
 	s, l := x.shard, x.shard.log
-	leave := x.awaitTurn()
 	l.drafts.writing <- struct{}{}
 	l.mu.Lock()
 	e := s.extensions[0]
@@ -68,10 +66,7 @@ func (x *extender) writeNext() bool {
 	err := l.err
 	l.mu.Unlock()
 	if err == nil {
-		err = x.write(e, leave != nil)
-	}
-	if leave != nil {
-		leave()
+		err = x.write(e)
 	}
 	if err == nil {
 		err = x.handle.SyncData()
@@ -99,7 +94,7 @@ var padding [maxBlockSize]byte
 
 // write goes through the page cache, where logins and the collector then find the values.
 // It covers whole blocks, since the kernel would read a spare's page before it changed a part of it.
-func (x *extender) write(e *extension, inPieces bool) error {
+func (x *extender) write(e *extension) error {
 	if err := x.open(e.id); err != nil {
 		return err
 	}
@@ -108,20 +103,8 @@ func (x *extender) write(e *extension, inPieces bool) error {
 		parts = append(parts, frame.Before, frame.Value, frame.After)
 	}
 	parts = append(parts, padding[:roundUp(e.size, e.block)-e.size])
-	if err := gather.WriteAt(x.handle, parts, int64(e.offset)); err != nil {
-		return err
-	}
-	pieces := int64(e.size+aheadPiece-1) / aheadPiece
-	// Pieces would only delay a ticket that has begun to wait.
-	for i := int64(1); inPieces && i <= pieces && !x.shard.awaitsValues(); i++ {
-		if err := durable.WriteOut(x.handle, int64(e.offset)+int64(e.size)*i/pieces); err != nil {
-			return err
-		}
-	}
-	return nil
+	return gather.WriteAt(x.handle, parts, int64(e.offset))
 }
-
-func (s *Shard) awaitsValues() bool { return s.valuesSynced.Load() < never }
 
 func (x *extender) open(id draftID) error {
 	if x.handle != nil && x.draft == id {

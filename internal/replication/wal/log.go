@@ -67,7 +67,7 @@ type Options struct {
 	TakeSpare func(path string, size int64) int64
 	// Rounds runs the writer until Close has returned.
 	Rounds *rounds.Pool
-	// Scheduler is told how long the rounds take, and paces the zeros of new segments and the values that are written ahead.
+	// Scheduler is told how long the rounds take, and paces the zeros of new segments.
 	Scheduler *background.Scheduler
 	// SizeCap is the room for segments, in bytes. Spill files come on top.
 	SizeCap int64
@@ -96,7 +96,6 @@ type Log struct {
 	workers       sync.WaitGroup
 	witness       witness
 	meter         *Meter
-	lane          *background.Lane
 	writer        writer
 
 	// roundsSynced is the last ticket whose record is synced. Up to synced, the values in drafts are too.
@@ -170,7 +169,6 @@ func Open(o Options) (*Log, error) {
 		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}, writing: make(chan struct{}, mostExtensions)},
 		witness:     newWitness(o.FS, o.Dir),
 		meter:       newMeter(o.Scheduler),
-		lane:        &o.Scheduler.Lane,
 	}
 	l.zeros = o.Scheduler.NewClass(l.zerosNeed)
 	l.target, l.flushAfter = o.SizeCap, o.FlushAfter

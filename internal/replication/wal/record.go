@@ -38,7 +38,7 @@ const (
 	kindDisown
 	// kindHollow is an entry whose large values lie in a draft.
 	kindHollow
-	// kindScattered is one whose values were written ahead, so that each has an address of its own. It needs level 1.
+	// kindScattered is one whose values each have an address of their own. Only release 0.6.0 wrote it.
 	kindScattered
 )
 

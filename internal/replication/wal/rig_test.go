@@ -85,8 +85,6 @@ type rig struct {
 	configure func(*Options)
 	// drafting has parts of most entries put in drafts.
 	drafting bool
-	// sender, if set, writes those ahead.
-	sender *sender
 
 	mu  sync.Mutex
 	log *Log
@@ -189,9 +187,6 @@ func (r *rig) append(id cluster.ShardID, seq cluster.Seq) {
 			s.entries[seq] = e
 		}
 	}, func(s *Shard) chain.Ticket {
-		if r.sender != nil {
-			return r.sender.append(s, p)
-		}
 		if r.drafting {
 			return s.AppendDrafting(entryAt(id, p), valuesAt(id, p))
 		}

@@ -273,16 +273,7 @@ func (h *holder) requireLostWithItsDraft(crashed *vfs.MemFS) {
 	must(h.t, l.Close())
 }
 
-func TestDamageToAValueThatWasWrittenAheadIsNoTear(t *testing.T) {
-	h := newHolder(t)
-	enter, release := h.holdAhead(0)
-	release()
-	enter(1)
-	h.Await(h.Shard(0).Append(entryAt(0, firstEpoch(2))))
-	h.requireLostWithItsDraft(h.cutPower())
-}
-
-// Another shard's slow draft keeps any mark from being logged. The logs of release 0.6.0 lack marks too.
+// Another shard's slow draft keeps any mark from being logged.
 func TestDamageToACommittedValueIsNoTearWithoutAMark(t *testing.T) {
 	h := newHolder(t)
 	h.hold(1, 1)

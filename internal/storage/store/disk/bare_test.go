@@ -2,7 +2,6 @@ package disk
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,14 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/storage/store/disk/blocks"
 	"example.com/catena/internal/storage/store/disk/lookup"
 )
 
-const bareKeys = 600
+const bareKeys = 120
 
 func bareKey(i int) []byte   { return fmt.Appendf([]byte{Apart}, "%03d", i) }
-func bareValue(i int) []byte { return bytes.Repeat(bareKey(i), 1000+i) }
+func bareValue(i int) []byte { return bytes.Repeat(bareKey(i), 250+i) }
 
 func writeAt(t *testing.T, fs vfs.FS, path string, content []byte, offset int) {
 	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -27,40 +25,17 @@ func writeAt(t *testing.T, fs vfs.FS, path string, content []byte, offset int) {
 	must(t, f.Close())
 }
 
-// writeBare stores a table whose file had two thirds of the values beforehand, without keys and backwards. The file has at least that length.
-func writeBare(t *testing.T, fs vfs.FS, d *DB, length int) (path string) {
-	var draft []byte
-	places := map[int]blocks.Place{}
-	for i := bareKeys - 1; i >= 0; i-- {
-		if frame := blocks.NewBareFrame(bareValue(i)); i%3 > 0 {
-			places[i], draft = frame.At(uint32(len(draft))), append(append(draft, frame.Value...), frame.After...)
-		}
-	}
-	writeAt(t, fs, "draft", bytes.Repeat([]byte("?"), length), 0)
-	writeAt(t, fs, "draft", draft, 0)
-	must(t, d.Replace(context.Background(), []byte{Apart}, []byte{Apart + 1}, unhurried(), func(b *Batch) error {
-		return b.ContinueApart("draft", uint32(len(draft)), func(f *ApartFile) error {
-			for i := range bareKeys {
-				if place, ok := places[i]; ok {
-					f.Keep(bareKey(i), place)
-				} else {
-					must(t, f.Set(bareKey(i), bareValue(i)))
-				}
-			}
-			return nil
-		})
-	}))
-	return d.tableFiles()[0]
+// bareDatabase returns a copy of one that release 0.6.0 wrote. Its table has two thirds of the values without keys and backwards, and padding before its footer.
+func bareDatabase(t *testing.T) vfs.FS {
+	fs := vfs.NewMem()
+	_, err := vfs.Clone(vfs.Default, fs, "testdata/bare-0.6.0", "db")
+	must(t, err)
+	return fs
 }
 
 func TestEveryReaderFindsValuesWithoutTheirKeysInAPaddedTable(t *testing.T) {
-	fs := vfs.NewMem()
-	info, err := fs.Stat(writeBare(t, fs, openTestDB(t, fs, Create, 1<<20), 0))
-	must(t, err)
-	// This time the file is a little too long, and nothing cuts it.
-	fs = vfs.NewMem()
-	d := openTestDB(t, fs, Create, 1<<20)
-	must(t, d.shared.Verify(writeBare(t, fs, d, int(info.Size())+20_000)))
+	d := openTestDB(t, bareDatabase(t), Existing, 1<<20)
+	must(t, d.shared.Verify(d.tableFiles()[0]))
 	var buffer lookup.Buffer
 	for i := range 2 * bareKeys {
 		if got, result := d.tables.Get(d.db, bareKey(i/2), &buffer); result != lookup.Found || !bytes.Equal(got, bareValue(i/2)) {
@@ -83,13 +58,13 @@ func TestEveryReaderFindsValuesWithoutTheirKeysInAPaddedTable(t *testing.T) {
 }
 
 func TestDamageToAValueWithoutItsKeyIsFound(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := bareDatabase(t)
 	s := newTestShared(fs, Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, func(err error) { t.Error(err) })
 	defer s.Close()
-	d, err := s.Open("db", Create, func(error) {})
+	d, err := s.Open("db", Existing, func(error) {})
 	must(t, err)
 	defer func() { must(t, d.Close()) }()
-	path := writeBare(t, fs, d, 0)
+	path := d.tableFiles()[0]
 	content, err := durable.ReadFile(fs, path)
 	must(t, err)
 	const harmed = 100

@@ -44,15 +44,13 @@ var (
 type Frame struct{ Before, Value, After []byte }
 
 // NewFrame returns the block that sets key to value.
-func NewFrame(key, value []byte) Frame { return newFrame(key, block.InPlaceValuePrefix(false), value) }
-
-func newFrame(key []byte, prefix block.ValuePrefix, value []byte) Frame {
+func NewFrame(key, value []byte) Frame {
 	const sharedWithLastKey, firstRestart, restarts = 0, 0, 1
 	b := make([]byte, 0, 3*binary.MaxVarintLen32+len(key)+keyTrailerSize+1+afterValue)
 	b = binary.AppendUvarint(append(b, sharedWithLastKey), uint64(len(key)+keyTrailerSize))
 	b = binary.AppendUvarint(b, uint64(1+len(value)))
 	b = le.AppendUint64(append(b, key...), uint64(setKey(key).Trailer))
-	before := append(b, byte(prefix))
+	before := append(b, byte(block.InPlaceValuePrefix(false)))
 	after := le.AppendUint32(le.AppendUint32(before[len(before):], firstRestart), restarts)
 	after = append(after, byte(block.NoCompressionIndicator))
 	return Frame{before, value, le.AppendUint32(after, uint32(checksum(before, value, after)))}
@@ -62,7 +60,7 @@ func newFrame(key []byte, prefix block.ValuePrefix, value []byte) Frame {
 func (f Frame) Size() int { return len(f.Before) + len(f.Value) + len(f.After) }
 
 // At returns the block's place if it is written at that offset.
-func (f Frame) At(offset uint32) Place { return Place{offset, uint32(f.Size()), len(f.Before) == 0} }
+func (f Frame) At(offset uint32) Place { return Place{Offset: offset, Size: uint32(f.Size())} }
 
 // Sum returns the block's checksum.
 func (f Frame) Sum() Sum { return Sum(le.Uint32(f.After[len(f.After)-sumSize:])) }

@@ -31,23 +31,17 @@ func (x *Index) Add(key []byte, p Place) { x.keys, x.places = append(x.keys, key
 
 // Ending returns what makes a table of a file with these blocks, when it is written at their end. Padding may come before the footer.
 func (x *Index) Ending(end uint32) (index, footer []byte, err error) {
-	// A bare block has its key twice, in a block of its own and in the index.
 	const besideKey, besideKeys = 80, 1 << 10
 	room := besideKeys
 	for _, key := range x.keys {
-		room += 2*len(key) + besideKey
+		room += len(key) + besideKey
 	}
 	e := ending{start: uint64(end), bytes: make([]byte, 0, room)}
 	part, top := rowblk.Writer{RestartInterval: 1}, rowblk.Writer{RestartInterval: 1}
 	var parts, blockBytes uint64
-	var bare bareBlocks
 	for i, key := range x.keys {
 		p := x.places[i]
-		if blockBytes += uint64(p.Size); p.Bare {
-			frame := newFrame(key, block.ValueBlockHandlePrefix(false, 0), bare.add(p))
-			p = frame.At(end + uint32(len(e.bytes)))
-			e.bytes = append(append(append(e.bytes, frame.Before...), frame.Value...), frame.After...)
-		}
+		blockBytes += uint64(p.Size)
 		err = errors.Join(err, part.Add(setKey(key), appendHandle(nil, uint64(p.Offset), int(p.Size)-block.TrailerLen)))
 		if part.EstimatedSize() >= fullIndex && part.EntryCount() >= leastInIndex || i == len(x.keys)-1 {
 			err = errors.Join(err, top.Add(setKey(key), e.add(&part)))
@@ -58,13 +52,6 @@ func (x *Index) Ending(end uint32) (index, footer []byte, err error) {
 
 	number := func(n uint64) []byte { return binary.AppendUvarint(nil, n) }
 	properties, meta := rowblk.Writer{RestartInterval: math.MaxInt32}, rowblk.Writer{RestartInterval: 1}
-	if bare.count > 0 {
-		widths := []byte{bareFieldSize, bareFieldSize, bareFieldSize}
-		err = errors.Join(err,
-			properties.AddRawString("pebble.num.value-blocks", number(uint64(bare.count))),
-			meta.AddRawString("pebble.value_index", append(e.addBlock(bare.rows), widths...)),
-		)
-	}
 	err = errors.Join(err,
 		properties.AddRawString("rocksdb.block.based.table.index.type", le.AppendUint32(nil, twoLevelIndex)),
 		properties.AddRawString("rocksdb.comparator", []byte(pebble.DefaultComparer.Name)),
