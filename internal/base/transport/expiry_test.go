@@ -26,7 +26,8 @@ func TestAConnectionEndsWithItsCallersCertificate(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() { ended <- transport.NewInlet(pool, accepted, make(bodies)).Run(t.Context()) }()
 	select {
-	case <-ended:
+	case err := <-ended:
+		t.Log(err)
 	case <-time.After(time.Minute):
 		t.Fatal("the connection has outlasted its certificate")
 	}
