@@ -2,8 +2,12 @@ package cli
 
 import (
 	"context"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/alecthomas/kong"
 )
 
 // startServer runs a server that its other flags stop at once, with exit code 1, if its settings pass.
@@ -74,5 +78,19 @@ func TestOtherVariablesDoNotStopAServer(t *testing.T) {
 				t.Errorf("it did not warn of a variable without effect: %q", messages)
 			}
 		})
+	}
+}
+
+func TestNoVariableChangesWhatACommandMeans(t *testing.T) {
+	ofTheWay := regexp.MustCompile(`^(cluster|cluster-id|insecure|timeout|parallel|tls-.*|s3-.*)$`)
+	for _, command := range kong.Must(new(commands), kong.DefaultEnvars("CATENA")).Model.Children {
+		if slices.Contains([]string{"node", "membership", "up", "demo", "bench"}, command.Name) {
+			continue
+		}
+		for _, flag := range flagsUnder(command) {
+			if len(flag.Envs) > 0 && !ofTheWay.MatchString(flag.Name) {
+				t.Errorf("%s takes --%s from %s", command.Name, flag.Name, flag.Envs)
+			}
+		}
 	}
 }

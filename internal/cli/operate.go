@@ -21,7 +21,7 @@ type nodeArgs struct {
 
 type drainCommand struct {
 	nodeArgs `embed:""`
-	NoWait   bool `help:"Return at once, instead of when no shard needs the node."`
+	NoWait   bool `env:"-" help:"Return at once, instead of when no shard needs the node."`
 }
 
 func (c *drainCommand) Run(ctx context.Context, console *Console) error {

@@ -58,7 +58,7 @@ type scanCommand struct {
 	Limit      uint   `env:"-" xor:"limit" placeholder:"N" help:"At most this many keys (default: all)."`
 	Reverse    bool   `env:"-" help:"Go from the last key down."`
 	Count      bool   `env:"-" xor:"limit" help:"Print only the number of keys."`
-	Consistent bool   `default:"true" negatable:"" help:"Show the keys as they were at one moment, which is the default. Otherwise only each 1,000 keys are, so a trade can show in part."`
+	Consistent bool   `env:"-" default:"true" negatable:"" help:"Show the keys as they were at one moment, which is the default. Otherwise only each 1,000 keys are, so a trade can show in part."`
 	JSON       bool   `env:"-" name:"json" help:"Print one JSON object for each key."`
 
 	clusterFlags `embed:""`

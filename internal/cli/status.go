@@ -16,7 +16,7 @@ import (
 
 type statusCommand struct {
 	JSON bool `env:"-" name:"json" help:"Print JSON."`
-	All  bool `help:"List every node and shard, even in a large cluster."`
+	All  bool `env:"-" help:"List every node and shard, even in a large cluster."`
 
 	clusterFlags `embed:""`
 }
