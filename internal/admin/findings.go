@@ -156,6 +156,7 @@ func (s *Status) Findings() []string {
 	case s.Current:
 		groups := s.ByCondition()
 		stuck, changing := s.Split(groups[Unavailable])
+		f.lostRanges(s)
 		f.access(s)
 		f.shards(stuck, "takes no writes", "take no writes")
 		f.recovery(s)

@@ -10,3 +10,10 @@ func (s *Status) Owners() cluster.Owners {
 	}
 	return cluster.Owners{Founders: s.Settings.Shards, Moved: cluster.Latest(tables)}
 }
+
+func (f *findings) lostRanges(s *Status) {
+	if len(s.LostRanges) > 0 {
+		f.add("no shard owns the hashes " + Some(s.LostRanges) + ", so their partitions serve no call: " +
+			"restore the cluster from a backup, or open them empty with `catena open-lost-ranges`")
+	}
+}

@@ -36,8 +36,10 @@ type Status struct {
 	Current bool `json:"current"`
 	// Ready says that the status is current and every shard is available.
 	Ready bool `json:"ready"`
-	// Whole says that the status is current and every shard is whole.
+	// Whole says that the status is current, every shard is whole and no range is lost.
 	Whole bool `json:"whole"`
+	// LostRanges has the hashes that a forced recovery has left without a shard.
+	LostRanges []cluster.HashRange `json:"lost_ranges,omitempty"`
 	// Problem says in plain words what is wrong with the cluster, if anything.
 	Problem    string          `json:"problem,omitempty"`
 	Membership []ServiceMember `json:"membership"`

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
@@ -14,7 +17,54 @@ type recoverCommand struct {
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
-	return c.withAdmin(func(operator *admin.Client) error { return operator.RecoverWithout(ctx, c.Without) })
+	return c.withAdmin(func(operator *admin.Client) error {
+		if err := operator.RecoverWithout(ctx, c.Without); err != nil {
+			return err
+		}
+		s := watch(ctx, operator, c.Timeout, func(s *admin.Status) bool { return c.leftWaiting(s) == nil || len(c.awaited(s, offered)) > 0 })
+		if s == nil {
+			return errors.New("the command was taken, but the status is not to be had; run `catena status` to see whether any shard still waits")
+		}
+		return c.leftWaiting(s)
+	})
+}
+
+// leftWaiting names the shards that still wait for a node which they were to go on without. The word covers only those that
+// were ready for it, and is not given again unasked, since it may have lapsed.
+func (c *recoverCommand) leftWaiting(s *admin.Status) error {
+	ids := c.awaited(s, heldUp)
+	if len(ids) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the command was taken, but these shards still wait for what it names: %s. `catena status` says why, and may offer it again", admin.Some(ids))
+}
+
+// awaited returns the shards that wait in some way for one of the absent nodes that the command names.
+func (c *recoverCommand) awaited(s *admin.Status, waits func(*admin.Shard, cluster.NodeName) bool) (ids []cluster.ShardID) {
+	named := map[cluster.NodeName]bool{}
+	for _, name := range c.Without {
+		isRack := !slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return string(n.Name) == name })
+		for _, n := range s.Nodes {
+			if string(n.Name) == name || isRack && n.Rack == cluster.PlaceName(name) && !n.State.Works() {
+				named[n.Name] = true
+			}
+		}
+	}
+	for _, shard := range s.Shards {
+		if slices.ContainsFunc(shard.WaitsFor, func(node cluster.NodeName) bool { return named[node] && waits(&shard, node) }) {
+			ids = append(ids, shard.ID)
+		}
+	}
+	return ids
+}
+
+func offered(shard *admin.Shard, node cluster.NodeName) bool {
+	return slices.Contains(shard.RecoversWithout, node)
+}
+
+// heldUp leaves out a chain that has gone on, and only keeps the node's place.
+func heldUp(shard *admin.Shard, node cluster.NodeName) bool {
+	return shard.Sealed || !shard.Available && slices.ContainsFunc(shard.Members, func(m admin.Member) bool { return m.Node == node })
 }
 
 type discardCommand struct {

@@ -15,7 +15,7 @@ import (
 
 type waitCommand struct {
 	Nodes int           `env:"-" placeholder:"N" help:"Also wait until this many nodes are up and hold replicas."`
-	Whole bool          `env:"-" help:"Wait for every slow node too. Otherwise the shards of one node in 50 may have stand-ins for it."`
+	Whole bool          `env:"-" default:"true" negatable:"" help:"Wait until every shard has all its full copies. With --no-whole, one slow node in 50 may have stand-ins, and the next stop can leave a shard one full copy."`
 	For   time.Duration `env:"-" default:"10m" help:"Give up after this long."`
 
 	clusterFlags `embed:""`
@@ -97,7 +97,7 @@ func (g *gate) changed(s *admin.Status) bool {
 }
 
 func (c *waitCommand) mayBench(s *admin.Status) int {
-	if c.Whole || !s.Current {
+	if c.Whole || !s.Current || len(s.LostRanges) > 0 {
 		return 0
 	}
 	return len(s.Nodes) / benchedShare

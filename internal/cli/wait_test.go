@@ -2,8 +2,11 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
@@ -67,6 +70,20 @@ func TestWhatAWaitPutsUpWith(t *testing.T) {
 		}
 		if ended != c.ends {
 			t.Errorf("%s: ended is %v", name, ended)
+		}
+	}
+}
+
+func TestAWaitExcusesNoNodeUnlessItIsToldTo(t *testing.T) {
+	for args, excuses := range map[string]bool{"wait": false, "wait --whole": false, "wait --no-whole": true} {
+		var parsed commands
+		if _, err := kong.Must(&parsed).Parse(strings.Fields(args)); err != nil {
+			t.Fatal(err)
+		}
+		s := wholeStatus(100)
+		benchInTurn(s, 0, 1)
+		if err := parsed.Wait.whole(s); (err == nil) != excuses {
+			t.Errorf("%s: %v", args, err)
 		}
 	}
 }

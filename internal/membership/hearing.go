@@ -58,13 +58,20 @@ func (s *service) hears(asked []cluster.NodeName) (h group.Hearing) {
 	return h
 }
 
-// handOverIfDeaf gives the lead to a member that hears far more nodes, or one that a stopped shard needs, until ctx ends.
+// surveyMembers reads their clocks while this one leads, until ctx ends. It gives the lead to a member that hears far more nodes, or one that a stopped shard needs.
 // Members that each miss another such node would pass the lead around for good, so a node is a reason only once in group.LeastReign.
-func (s *service) handOverIfDeaf(ctx context.Context) error {
+func (s *service) surveyMembers(ctx context.Context) error {
 	spent := map[cluster.NodeName]time.Time{}
 	for deaf := 0; sleep.For(ctx, surveyEvery); {
 		maps.DeleteFunc(spent, func(_ cluster.NodeName, at time.Time) bool { return time.Since(at) >= group.LeastReign })
-		if better := s.betterListener(ctx, s.missedNodes(spent)); better == nil {
+		if !s.group.Leads() {
+			deaf = 0
+			continue
+		}
+		missed := s.missedNodes(spent)
+		members := s.group.Survey(ctx, missed...)
+		s.noteClocks(members)
+		if better := s.betterListener(members, missed); better == nil {
 			deaf = 0
 		} else if deaf++; deaf == deafSurveys {
 			s.logger.Warn("handing the lead to a member that more nodes reach", "to", better.Address, "its_nodes", better.Hears,
@@ -92,12 +99,8 @@ func (s *service) missedNodes(except map[cluster.NodeName]time.Time) []cluster.N
 	return names[:min(len(names), mostAsked)]
 }
 
-// betterListener returns the member to hand over to, if this one leads and there is any. Its Heard has only what this one lacks.
-func (s *service) betterListener(ctx context.Context, missed []cluster.NodeName) (best *group.Sighting) {
-	if !s.group.Leads() {
-		return nil
-	}
-	members := s.group.Survey(ctx, missed...)
+// betterListener returns the member to hand over to, if there is any. Its Heard has only what this one lacks.
+func (s *service) betterListener(members []group.Sighting, missed []cluster.NodeName) (best *group.Sighting) {
 	ours := s.hears(missed)
 	for _, m := range members {
 		m.Heard = slices.DeleteFunc(slices.Clone(m.Heard), func(name cluster.NodeName) bool { return slices.Contains(ours.Heard, name) })

@@ -59,10 +59,11 @@ type member struct {
 	silent atomic.Bool
 	// deafToNodes does the same to the nodes' streams alone, and slow holds all bytes up.
 	deafToNodes, slow atomic.Bool
-	// deafTo does it to the stream of one node.
-	deafTo atomic.Pointer[cluster.NodeName]
-	stop   func()
-	ended  chan error
+	// deafTo does it to the stream of one node, and deafToNewNodes to the streams that begin meanwhile.
+	deafToNewNodes atomic.Bool
+	deafTo         atomic.Pointer[cluster.NodeName]
+	stop           func()
+	ended          chan error
 }
 
 func newMember(t *testing.T, name string) *member {
@@ -162,6 +163,7 @@ func (c *mutableConn) Read(p []byte) (int, error) {
 		n, err := c.Conn.Read(p)
 		if bytes.Contains(p[:n], []byte(path.Base(feed.Path)+" HTTP/")) {
 			c.fromNode.Store(true)
+			c.shunned.Store(c.member.deafToNewNodes.Load())
 		}
 		if name := c.member.deafTo.Load(); name != nil && c.fromNode.Load() && bytes.Contains(p[:n], fmt.Appendf(nil, "%q", *name)) {
 			c.shunned.Store(true)

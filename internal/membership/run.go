@@ -82,7 +82,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	parts.Go(func() error { return g.Run(running) })
 	parts.Go(func() error { return s.run(running) })
 	parts.Go(func() error { return s.narrate(running) })
-	parts.Go(func() error { return s.handOverIfDeaf(running) })
+	parts.Go(func() error { return s.surveyMembers(running) })
 	parts.Go(func() error { return g.YieldIfCutOff(running) })
 	if err := parts.Wait(); ctx.Err() == nil {
 		return err

@@ -77,6 +77,7 @@ type service struct {
 	term    uint64
 	// ledSince is for the grace periods, which must not stand whenever a quorum is slow to answer.
 	ledSince time.Time
+	clocks   clocks
 	// notice is the frame that every stream is to have been sent.
 	notice *[]byte
 	// announced is what that frame says.
@@ -317,7 +318,7 @@ func (s *service) leadLocked(term uint64) {
 		session.peer = cluster.Peer{}
 	}
 	clear(s.sessions)
-	s.term, s.planner = term, nil
+	s.term, s.planner, s.clocks = term, nil, clocks{}
 	if term == 0 {
 		s.logger.Info("no longer leading")
 		return

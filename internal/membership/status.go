@@ -94,7 +94,8 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		return status
 	}
 	status.Upgrade = describeUpgrade(planner, all.Levels, status)
-	status.Ready, status.Whole = true, true
+	status.LostRanges = planner.LostRanges()
+	status.Ready, status.Whole = true, len(status.LostRanges) == 0
 	for i := range status.Shards {
 		shard := &status.Shards[i]
 		e := planner.Explain(shard.ID)

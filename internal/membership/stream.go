@@ -92,6 +92,9 @@ func (s *service) serveStream(w http.ResponseWriter, r *http.Request) {
 func (s *service) answerEcho(c *stream, echo *feed.Echo) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if ceiling := s.clocks.ceiling; ceiling != nil {
+		echo.Most = &feed.Echo{Asked: echo.Asked, Clock: ceiling.At(time.Now()).UnixMicro(), Left: s.clocks.floor.At(time.Now()).UnixMicro()}
+	}
 	if c.echo = echo; !c.echoed {
 		c.echoed, c.pingDue = true, true
 		c.wake.Raise()
@@ -221,6 +224,9 @@ func (s *service) pingLocked(c *stream) *feed.Down {
 	now := fault.Wall(time.Now())
 	down := &feed.Down{Clock: now.UnixMilli(), Echo: c.echo, Heartbeat: s.heartbeatLocked()}
 	if c.echo != nil {
+		if most, floor := c.echo.Most, s.clocks.floor; most != nil && floor != nil {
+			most.Left = floor.At(time.Now()).UnixMicro()
+		}
 		down.Echo.Left, c.echo = now.UnixMicro(), nil
 	}
 	if s.planner != nil {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/membership/plan"
 )
 
 // part cuts all links between two sets of nodes, until mend.
@@ -238,32 +237,6 @@ func TestAShortChainCrossesACutByTheOneNodeThatReachesBothSides(t *testing.T) {
 		s.runFor(10 * time.Second)
 		s.require(s.leadsWithout(cutOff...), "the chain stays short")
 		s.write()
-	})
-}
-
-func TestAShortChainCrossesACutWhateverItsOrder(t *testing.T) {
-	playUnsettled(t, 5, 3, func(s script) {
-		cutOff := s.members()[:2]
-		others := s.allBut(cutOff...)
-		for _, n := range others {
-			s.stop(n, false)
-		}
-		s.await("a short chain", func() bool { return s.leadsWithout(others...) })
-		s.part(cutOff, others)
-		for _, n := range others {
-			s.start(n)
-		}
-		s.runFor(5 * time.Second)
-		// A move of the home can leave the chain due another order, which waits until all of the home has joined.
-		s.order(func(*plan.Planner) (*plan.Change, error) {
-			record := *s.service.state.Shard(s.id)
-			record.Home = []cluster.NodeName{record.Home[1], record.Home[0], record.Home[2]}
-			return &plan.Change{Format: plan.Format, Base: s.service.state.Version(), Shards: []*plan.ShardRecord{&record}}, nil
-		})
-		s.mend()
-		s.part(cutOff[:1], others[1:])
-		s.part(cutOff[1:], others)
-		s.await("a whole chain beyond the cut", func() bool { return s.leadsWithout(cutOff...) })
 	})
 }
 

@@ -61,7 +61,7 @@ type Options struct {
 type Agent struct {
 	options Options
 	mirror  mirror
-	clock   atomic.Pointer[reading]
+	clock   atomic.Pointer[feed.Reading]
 	bounds  atomic.Pointer[bounds]
 	silence atomic.Int64
 	trial   trial
@@ -80,7 +80,9 @@ type Agent struct {
 	mu        sync.Mutex
 	links     map[string]*link
 	firstEcho time.Time
-	rosters   rosters
+	// relayed is what the leaders have read of most members' clocks.
+	relayed bounds
+	rosters rosters
 	// leader is the link that outranks all others that claim to lead, or nil.
 	leader    *link
 	heartbeat time.Duration

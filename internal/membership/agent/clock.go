@@ -9,22 +9,6 @@ import (
 	"example.com/catena/internal/membership/feed"
 )
 
-// reading is another machine's clock, carried forward on this one's monotonic
-// time. The trip of a ping makes it earlier, and that of a question later.
-type reading struct{ theirs, taken time.Time }
-
-func (r *reading) at(now time.Time) time.Time { return r.theirs.Add(now.Sub(r.taken)) }
-
-// agreed returns the latest reading that most of the members have reached, or
-// nil if too few have given one.
-func agreed(readings []*reading, members int, now time.Time) *reading {
-	if len(readings) <= members/2 {
-		return nil
-	}
-	slices.SortFunc(readings, func(a, b *reading) int { return b.at(now).Compare(a.at(now)) })
-	return readings[members/2]
-}
-
 // ClockDoubt returns how far now, which is from time.Now, is ahead of the clocks
 // of most members of the service. Until they have been heard, that is without
 // limit. Afterwards it needs no contact with them. It never blocks.
@@ -33,20 +17,20 @@ func (a *Agent) ClockDoubt(now time.Time) time.Duration {
 	if r == nil {
 		return math.MaxInt64
 	}
-	return max(fault.Wall(now).Sub(r.at(now)), 0)
+	return max(fault.Wall(now).Sub(r.At(now)), 0)
 }
 
 // ClockLag returns how far, at most, now is behind those clocks. It is negative until most members have sent an echo.
 func (a *Agent) ClockLag(now time.Time) time.Duration {
 	if b := a.bounds.Load(); b != nil && b.floor != nil {
-		return max(b.ceiling.at(now).Sub(fault.Wall(now)), 0)
+		return max(b.ceiling.At(now).Sub(fault.Wall(now)), 0)
 	}
 	return -1
 }
 
 // bounds enclose the latest time that most members have reached.
-// A node that cannot reach so many has no floor, and one member's ceiling.
-type bounds struct{ floor, ceiling *reading }
+// A node that reaches neither so many nor a leader that does has no floor, and one member's ceiling.
+type bounds struct{ floor, ceiling *feed.Reading }
 
 // ClusterTime returns the node's clock at now, moved no further than into the bounds. So clocks that
 // agree give one time however slow the messages are, and a wrong one is off by the quickest trip to or
@@ -55,10 +39,10 @@ func (a *Agent) ClusterTime(now time.Time) time.Time {
 	switch b, wall := a.bounds.Load(), fault.Wall(now); {
 	case b == nil:
 		return time.Time{}
-	case wall.After(b.ceiling.at(now)):
-		return b.ceiling.at(now)
-	case b.floor != nil && wall.Before(b.floor.at(now)):
-		return b.floor.at(now)
+	case wall.After(b.ceiling.At(now)):
+		return b.ceiling.At(now)
+	case b.floor != nil && wall.Before(b.floor.At(now)):
+		return b.floor.At(now)
 	default:
 		return wall
 	}
@@ -82,25 +66,29 @@ func (a *Agent) echoed(l *link, echo *feed.Echo) {
 	if a.firstEcho.IsZero() {
 		a.firstEcho = now
 	}
-	if ceiling := a.agreedLocked(now, func(l *link) *reading { return l.ceiling }); ceiling != nil {
-		a.bounds.Store(&bounds{a.agreedLocked(now, func(l *link) *reading { return l.floor }), ceiling})
+	if ceiling := a.agreedLocked(now, func(l *link) *feed.Reading { return l.ceiling }); ceiling != nil {
+		a.bounds.Store(&bounds{a.agreedLocked(now, func(l *link) *feed.Reading { return l.floor }), ceiling})
+	} else if echo.Most != nil {
+		a.relayed.narrow(echo.Most, now)
+		a.bounds.Store(new(a.relayed))
+		a.clock.Store(a.relayed.floor)
 	} else if b := a.bounds.Load(); now.Sub(a.firstEcho) > feed.SilenceLimit && (b == nil || b.floor == nil) {
 		a.bounds.Store(&bounds{ceiling: l.ceiling})
 	}
 }
 
-// narrow keeps the closest bounds that the member's echoes have given, unless the latest shows that a clock has jumped.
-func (l *link) narrow(echo *feed.Echo, now time.Time) {
+// narrow keeps the closest bounds that echoes have given, unless the latest shows that a clock has jumped.
+func (b *bounds) narrow(echo *feed.Echo, now time.Time) {
 	floor := time.UnixMicro(echo.Left)
 	ceiling := time.UnixMicro(echo.Clock + 1).Add(now.Sub(origin) - echo.Asked)
-	if l.floor != nil {
-		drift := now.Sub(l.floor.taken) / steadiness
-		if low, high := l.floor.at(now).Add(-drift), l.ceiling.at(now).Add(drift); !low.After(ceiling) && !high.Before(floor) {
+	if b.floor != nil {
+		drift := now.Sub(b.floor.Taken) / steadiness
+		if low, high := b.floor.At(now).Add(-drift), b.ceiling.At(now).Add(drift); !low.After(ceiling) && !high.Before(floor) {
 			floor = slices.MaxFunc([]time.Time{floor, low}, time.Time.Compare)
 			ceiling = slices.MinFunc([]time.Time{ceiling, high}, time.Time.Compare)
 		}
 	}
-	l.floor, l.ceiling = &reading{floor, now}, &reading{ceiling, now}
+	b.floor, b.ceiling = &feed.Reading{Theirs: floor, Taken: now}, &feed.Reading{Theirs: ceiling, Taken: now}
 }
 
 // askTime adds the question to a link's next message, if it is due.
@@ -112,22 +100,22 @@ func (a *Agent) askTime(l *link, up *feed.Up) {
 	}
 }
 
-func (a *Agent) agreedLocked(now time.Time, of func(*link) *reading) *reading {
-	var readings []*reading
+func (a *Agent) agreedLocked(now time.Time, of func(*link) *feed.Reading) *feed.Reading {
+	var readings []*feed.Reading
 	for _, l := range a.links {
 		if r := of(l); r != nil {
 			readings = append(readings, r)
 		}
 	}
-	return agreed(readings, len(a.links), now)
+	return feed.Agreed(readings, len(a.links), now)
 }
 
 func (a *Agent) clocked(l *link, theirs time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
-	l.clock = &reading{theirs, now}
-	if r := a.agreedLocked(now, func(l *link) *reading { return l.clock }); r != nil {
+	l.clock = &feed.Reading{Theirs: theirs, Taken: now}
+	if r := a.agreedLocked(now, func(l *link) *feed.Reading { return l.clock }); r != nil {
 		a.clock.Store(r)
 	}
 }

@@ -46,8 +46,9 @@ type link struct {
 	binding cluster.Binding
 	// foreign says that it is another cluster's, and stranger that that cluster has data.
 	foreign, stranger bool
-	// clock is the member's in its last ping. By its echoes it lies between floor and ceiling.
-	clock, floor, ceiling *reading
+	// clock is the member's in its last ping. By its echoes it lies within bounds.
+	clock *feed.Reading
+	bounds
 	// asksTime says that the next message is to ask for an echo.
 	asksTime bool
 	// removals is the last Up.Removals that was sent.

@@ -95,6 +95,8 @@ type Echo struct {
 	Clock int64         `json:"clock_us"`
 	// Left is the member's time when it sent the echo.
 	Left int64 `json:"left_us"`
+	// Most has the same for the latest time that most members have reached. A leader gives it from release.Level2 on.
+	Most *Echo `json:"most,omitempty"`
 }
 
 // Notice is what a member says about itself.

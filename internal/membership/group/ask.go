@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 )
@@ -56,6 +57,9 @@ type Answer struct {
 	// Waiting, if not empty, says what it needs before it can take part: answers, or its disk.
 	Waiting string `json:"waiting,omitempty"`
 	Hearing
+	// Clock is its time, in Unix microseconds, from release.Level2 on. It was read between AskedAt and AnsweredAt on the caller's.
+	Clock               int64     `json:"clock,omitzero"`
+	AskedAt, AnsweredAt time.Time `json:"-"`
 	// Fresh says that an entry proposed after the question arrived is committed.
 	Fresh bool `json:"fresh,omitempty"`
 }
@@ -106,6 +110,9 @@ func (g *Group) answer(asked ...cluster.NodeName) *Answer {
 	defer g.mu.Unlock()
 	a.standing = g.disk.standing()
 	a.Waiting, a.Leading = cmp.Or(g.heldUpLocked(), g.waitingFor), g.leadsLocked()
+	if a.Pinned >= release.Level2 {
+		a.Clock = fault.Wall(time.Now()).UnixMicro()
+	}
 	a.Settled = g.gaps.term != 0
 	return a
 }
@@ -138,6 +145,7 @@ func (g *Group) Leads() bool {
 }
 
 func (g *Group) ask(ctx context.Context, address, path string, timeout time.Duration) (*Answer, error) {
+	asked := time.Now()
 	body, err := g.post(ctx, address, path, nil, timeout)
 	g.noteProtocol(address, err)
 	if err != nil {
@@ -156,6 +164,7 @@ func (g *Group) ask(ctx context.Context, address, path string, timeout time.Dura
 		}
 		return nil, err
 	}
+	a.AskedAt, a.AnsweredAt = asked, time.Now()
 	g.lastHeard[address] = a
 	return a, nil
 }

@@ -23,14 +23,16 @@ func (s *State) ShardCount() int {
 func (p *Planner) AddShards(count int) (*Change, error) {
 	p.sync()
 	count = max(count, len(p.shards))
+	if !p.state.Placed() {
+		// Such a service has no level either.
+		return nil, cluster.ErrNotPlaced
+	}
 	if err := p.state.Level().Allows("moving ranges", release.Level1); err != nil {
 		return nil, err
 	}
 	switch absent := p.absentSinceRebuild(); {
 	case count > cluster.MaxShards:
 		return nil, fmt.Errorf("a cluster has at most %d shards, not %d", cluster.MaxShards, count)
-	case !p.state.Placed():
-		return nil, errors.New("the cluster's first shards have not been placed yet")
 	case p.state.Shard(0).Config.Count == count:
 		return nil, nil
 	case slices.ContainsFunc(p.shards, func(s *shard) bool { return s.access != cluster.Unrestricted }):

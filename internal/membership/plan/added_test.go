@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -62,4 +63,11 @@ func TestAReportFromBeforeAShardIsAddedCounts(t *testing.T) {
 	w.await(time.Minute, "only the chain has copies", func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.copies[1] != nil && !slices.Contains(w.chain(1), m) })
 	})
+}
+
+func TestALostServiceDoesNotBlameTheLevel(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	w.loseService()
+	_, err := w.planner.AddShards(2)
+	w.want(errors.Is(err, cluster.ErrNotPlaced), "the refusal is: %v", err)
 }

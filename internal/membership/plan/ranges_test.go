@@ -67,3 +67,19 @@ func TestAShardIsDoubtedIfAnotherHasItsRangeWithNoSpellOnRecord(t *testing.T) {
 		w.want(w.config(0).Doubt > 0 != spell.Moving(), "the former owner has %+v", w.config(0))
 	}
 }
+
+func TestARangeIsLostOnlyIfNoShardHasItOrMayBeTakingIt(t *testing.T) {
+	w := newWorld(t, 3, 3, 2, Options{})
+	moved := cluster.RangeTable{{HashRange: cluster.HashRange{First: 3, Last: 9}, Shard: 1, Since: 5}}
+	say := func(id cluster.ShardID, table cluster.RangeTable, spell cluster.Spell, want ...cluster.HashRange) {
+		t.Helper()
+		w.planner.Report(w.now, w.chain(id)[0].Peer, cluster.Report{Shard: id, Epoch: w.config(id).Epoch, Ranges: &table, Spell: spell})
+		w.commit(w.planner.Plan(w.now), nil)
+		w.want(slices.Equal(w.planner.LostRanges(), want), "%v are lost, and not %v", w.planner.LostRanges(), want)
+	}
+	say(0, nil, 0)
+	say(0, moved, 1)
+	say(1, moved, 0)
+	say(0, moved, 2)
+	say(1, nil, 0, moved[0].HashRange)
+}

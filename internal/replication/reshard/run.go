@@ -105,6 +105,9 @@ func (c *Command) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if view.Status.Shards[0].Epoch == 0 {
+		return cluster.ErrNotPlaced
+	}
 	return view.Status.Level.Allows("moving ranges", release.Level1)
 }
 

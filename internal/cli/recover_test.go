@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"testing"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+)
+
+func TestARecoveryFailsWhileAShardStillWaitsForItsNodes(t *testing.T) {
+	absent := []cluster.NodeName{"n3"}
+	for name, c := range map[string]struct {
+		shard admin.Shard
+		fails bool
+	}{
+		"sealed after the command": {admin.Shard{Sealed: true, WaitsFor: absent, RecoversWithout: absent}, true},
+		"not sealed yet":           {admin.Shard{Members: []admin.Member{{Node: "n3"}}, WaitsFor: absent}, true},
+		"waits for another node":   {admin.Shard{Sealed: true, WaitsFor: []cluster.NodeName{"n1"}}, false},
+		"has gone on":              {admin.Shard{Members: []admin.Member{{Node: "n1"}}, WaitsFor: absent}, false},
+	} {
+		s := &admin.Status{Nodes: []admin.Node{{Name: "n1", Rack: "r1"}, {Name: "n3", Rack: "r3", State: cluster.NodeDown}}, Shards: []admin.Shard{c.shard}}
+		for _, without := range []string{"n3", "r3"} {
+			if err := (&recoverCommand{Without: []string{without}}).leftWaiting(s); (err != nil) != c.fails {
+				t.Errorf("%s, without %s: %v", name, without, err)
+			}
+		}
+	}
+}
