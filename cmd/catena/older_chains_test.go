@@ -65,6 +65,10 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 			s.must(c.WaitWhole(s.ctx))
 		}
 	}
+	olderFormat := "format-3"
+	if !strings.Contains(s.okWithOlder("version"), "levels up to") {
+		olderFormat = "format-2"
+	}
 	odd, others := c.Nodes()[0], c.Nodes()[1:]
 	for _, change := range []func(){
 		func() {},
@@ -78,7 +82,7 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 		func() { s.renew(c, c.All()...) },
 	} {
 		change()
-		round("format-2")
+		round(olderFormat)
 	}
 	if !ledOther[*older] || !ledOther[newer] {
 		t.Errorf("only these programs have led the other: %v", ledOther)
