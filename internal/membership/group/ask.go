@@ -56,7 +56,9 @@ type Answer struct {
 	Settled bool `json:"settled,omitempty"`
 	// Waiting, if not empty, says what it needs before it can take part: answers, or its disk.
 	Waiting string `json:"waiting,omitempty"`
-	Hearing
+	// Hears and Heard are its Hearing.
+	Hears int                `json:"hears,omitempty"`
+	Heard []cluster.NodeName `json:"heard,omitempty"`
 	// Clock is its time, in Unix microseconds, from release.Level2 on. It was read between AskedAt and AnsweredAt on the caller's.
 	Clock               int64     `json:"clock,omitzero"`
 	AskedAt, AnsweredAt time.Time `json:"-"`
@@ -67,8 +69,8 @@ type Answer struct {
 // Hearing says which storage nodes reach a member.
 type Hearing struct {
 	// Hears counts them all, and Heard names those that the question was about.
-	Hears int                `json:"hears,omitempty"`
-	Heard []cluster.NodeName `json:"heard,omitempty"`
+	Hears int
+	Heard []cluster.NodeName
 }
 
 // Routes serves the calls that members make to each other.
@@ -104,7 +106,8 @@ func (g *Group) answer(asked ...cluster.NodeName) *Answer {
 		Knows: release.Highest, Run: g.run, Peers: o.Peers, Settings: o.Settings,
 	}
 	if o.Hears != nil {
-		a.Hearing = o.Hears(asked)
+		h := o.Hears(asked)
+		a.Hears, a.Heard = h.Hears, h.Heard
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
