@@ -62,12 +62,12 @@ func (c *changesCommand) options() (*catena.FeedOptions, error) {
 }
 
 func parseSince(text string) (time.Time, error) {
-	if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
+	if ago, err := parseDuration(text); err == nil && ago >= 0 {
 		return time.Now().Add(-ago), nil
 	}
-	at, err := time.Parse(time.RFC3339, text)
+	at, err := parseTime(text)
 	if err != nil {
-		return at, usage(fmt.Errorf("--since %q is neither like 20m nor like 2027-01-08T10:00:00Z", text))
+		return at, usage(fmt.Errorf("--since is not like 20m, and %w", err))
 	}
 	return at, nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/prometheus/common/model"
 )
 
 // strictValues replaces those of kong's decoders that would misread a value in silence, or not say how to write it.
@@ -20,6 +22,7 @@ func strictValues() []kong.Option {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeNumber)))
 	}
 	return append(options,
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
 		kong.TypeMapper(reflect.TypeFor[time.Time](), kong.MapperFunc(decodeTime)),
 		kong.TypeMapper(reflect.TypeFor[*time.Time](), kong.MapperFunc(decodeTime)))
 }
@@ -29,9 +32,9 @@ func decodeTime(ctx *kong.DecodeContext, target reflect.Value) error {
 	if err != nil {
 		return err
 	}
-	at, err := time.Parse(time.RFC3339, token.String())
+	at, err := parseTime(token.String())
 	if err != nil {
-		return fmt.Errorf("%q is not a date and a time with its zone; write it like 2027-01-08T10:00:00Z or 2027-01-08T11:00:00+01:00", token.String())
+		return err
 	}
 	if target.Kind() == reflect.Pointer {
 		target.Set(reflect.ValueOf(&at))
@@ -39,6 +42,47 @@ func decodeTime(ctx *kong.DecodeContext, target reflect.Value) error {
 		target.Set(reflect.ValueOf(at))
 	}
 	return nil
+}
+
+// writtenTime has the date, the minute, the seconds, and the hours and minutes of a zone other than UTC.
+var writtenTime = regexp.MustCompile(`(?i)^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:\d\d(?:[.,]\d+)?)? ?(?:Z|UTC|([+-]\d\d)(?::?(\d\d))?)$`)
+
+// parseTime takes RFC 3339 with the liberties of people and their tools. It never guesses a zone.
+func parseTime(text string) (time.Time, error) {
+	var strict string
+	if m := writtenTime.FindStringSubmatch(strings.TrimSpace(text)); m != nil {
+		strict = m[1] + "T" + m[2] + cmp.Or(m[3], ":00") + cmp.Or(m[4], "+00") + ":" + cmp.Or(m[5], "00")
+	}
+	at, err := time.Parse(time.RFC3339, strict)
+	if err != nil {
+		return at, fmt.Errorf("%q is not a date and a time with its zone; write it like 2027-01-08T10:00:00Z or 2027-01-08T11:00:00+01:00", text)
+	} else if at.Unix() <= 0 {
+		return at, fmt.Errorf("%s is too early, like a time that was never set", text)
+	}
+	return at.UTC(), nil
+}
+
+func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("duration")
+	if err != nil {
+		return err
+	}
+	d, err := parseDuration(token.String())
+	target.SetInt(int64(d))
+	return err
+}
+
+var spaceAfterUnit = regexp.MustCompile(`([a-z]) +`)
+
+// parseDuration adds days and weeks to Go's units, and lets a space follow each.
+func parseDuration(text string) (time.Duration, error) {
+	joined := spaceAfterUnit.ReplaceAllString(strings.TrimSpace(text), "$1")
+	if d, err := time.ParseDuration(joined); err == nil {
+		return d, nil
+	} else if d, err := model.ParseDuration(joined); err == nil {
+		return time.Duration(d), nil
+	}
+	return 0, fmt.Errorf("%q is not a duration; write it like 90s, 1h30m or 30d, with the units ms, s, m, h, d and w", text)
 }
 
 var (

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 )
 
@@ -66,6 +67,8 @@ func (c OpCode) SetsDeadline() bool { return c >= OpPutFor && c <= OpExpireAt }
 
 func (o *Op) checkLifetime() error {
 	switch {
+	case o.Code != OpExpireAt && o.N == 0:
+		return errors.New("the lifetime is under 1 ms")
 	case o.Code != OpExpireAt && (o.N < 1 || o.N > MaxLifetime):
 		return fmt.Errorf("the lifetime of %d ms is not between 1 ms and 100 years", o.N)
 	case o.N < 0 || Deadline(o.N) > MaxDeadline:
