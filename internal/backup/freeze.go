@@ -66,6 +66,9 @@ func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind) (int, 
 		named[shard] = after.Shards
 		return nil
 	})
+	if err == nil {
+		err = c.checkSwitched(ctx, kind, access)
+	}
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("%w\nSome shards may be frozen and others not. Run `catena freeze` or `catena thaw` again", err)
@@ -75,6 +78,21 @@ func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind) (int, 
 		return 0, errAwaitsRestore
 	}
 	return slices.Max(named), nil
+}
+
+// checkSwitched comes after all shards have switched. So a freeze and a thaw that both pass it came in one order on every shard.
+func (c *Cluster) checkSwitched(ctx context.Context, kind store.SwitchKind, before []cluster.Access) error {
+	return c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		if kind == store.Thaw && before[shard].LacksRestore() {
+			return nil
+		}
+		var now restoreAnswer
+		err := c.post(ctx, client, shard, nil, &now)
+		if err == nil && now.Frozen != (kind == store.Freeze) {
+			return final{errors.New("another freeze or thaw has undone this one")}
+		}
+		return err
+	})
 }
 
 // Probe commits an empty entry on each shard, which leaves a new cluster fit for a restore, and returns each one's access.
