@@ -3,7 +3,7 @@
 //
 // Invariants:
 //
-//   - A cut is the cluster at one instant. Every head notes the end of its log;
+//   - A cut is the cluster at one instant. Every head notes the end of its log, and sees it commit;
 //     only when all have, each appends an entry, provided that its log has not
 //     grown. Time-outs can make a cut fail, and never make it wrong.
 //   - A backup's cut is kept by every replica, on disk, until its command lets go or has long been silent.

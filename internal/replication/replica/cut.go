@@ -38,16 +38,23 @@ type Pause struct {
 }
 
 // Pause pauses the writes of a shard that this node leads, until Cut, Release or the limit.
+// It returns once the log has committed to its end, so that the cut has no write which a later read could still miss.
 func (s *Set) Pause(shard cluster.ShardID, limit time.Duration) (*Pause, error) {
 	p := new(Pause)
 	err := s.asHead(context.Background(), shard, func(r *replica, done func(error)) {
 		began, resume := s.now(), r.pause()
-		*p = Pause{replica: r, chain: r.chain, next: r.chain.Next(), resume: sync.OnceFunc(func() {
+		*p = Pause{replica: r, chain: r.chain, resume: sync.OnceFunc(func() {
 			p.Lasted = s.now() - began
 			resume()
 		})}
 		s.Scheduler.After(min(limit, MaxPause), p.Release)
-		done(nil)
+		if waiting, _ := r.chain.Uncommitted(); waiting == 0 {
+			p.next = r.chain.Next()
+			done(nil)
+			return
+		}
+		r.proposeRecord(nil, done)
+		p.next = r.chain.Next()
 	})
 	if err != nil {
 		return nil, err
