@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,12 +15,12 @@ import (
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/owned"
-	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/sleep"
 )
 
 // A command owns a target by saving its draft there again and again. Another takes over only once that has stopped.
-// Time decides only who goes on. Two that both did would harm no finished backup, since a manifest is created once.
+// Time decides only who goes on, and two may both believe that they do. So a piece is deleted only where a file that is
+// created once shows that no manifest will list it: the manifest itself, or the fate of the piece's cut.
 
 const (
 	// claimFile has the draft, until the manifest is there.
@@ -34,7 +33,25 @@ const (
 )
 
 // leftovers are the files that a backup can have left beside its own.
-var leftovers = owned.Matching(piecePattern + `(\..*)?|(` + claimFile + `|` + manifestFile + `)\..*`)
+var leftovers = owned.Matching(piecePattern + `(\..*)?|(` + claimFile + `|` + manifestFile + `)\..*|fate-[A-Z2-7]+(\..*)?`)
+
+// fate is the content of the file that settles whether a cut's pieces may be in the manifest, or may be deleted.
+type fate string
+
+const (
+	fateKept    fate = "kept\n"
+	fateDropped fate = "dropped\n"
+)
+
+func (c *claim) decide(ctx context.Context, cut string, f fate) error {
+	err := c.create(ctx, "fate-"+cut, []byte(f))
+	if errors.As(err, new(notEmptyError)) {
+		return errOtherFate
+	}
+	return err
+}
+
+var errOtherFate = final{errors.New("another command has taken the backup over")}
 
 func saveEvery(file []byte) time.Duration {
 	return max(savePause, time.Duration(len(file))*time.Second/savePace)
@@ -195,27 +212,37 @@ func (c *claim) missing(names map[string]int64) (name string) {
 	return name
 }
 
-// sweep deletes the leftovers that the draft does not list.
-func (c *claim) sweep(ctx context.Context, names map[string]int64) error {
-	var listed map[string]int64
-	c.with(func(d *draft) { listed = d.pieces() })
-	dead := slices.DeleteFunc(slices.Collect(maps.Keys(names)), func(name string) bool { return listed[name] > 0 || !leftovers.Has(name) })
-	return parallel.Do(ctx, len(dead), shardsAtOnce, func(ctx context.Context, i int) error {
-		return c.delete(ctx, dead[i])
-	})
-}
-
-// clear forgets the cut, and deletes its pieces.
-func (c *claim) clear(ctx context.Context) error {
-	c.with(func(d *draft) { *d = draft{Cluster: d.Cluster, Owner: d.Owner} })
-	if err := c.saveNow(ctx); err != nil {
-		return err
-	}
+// sweep deletes the leftovers that the manifest does not list, once this command has created that.
+func (c *claim) sweep(ctx context.Context) error {
 	names, err := c.list(ctx)
 	if err != nil {
 		return err
 	}
-	return c.sweep(ctx, names)
+	listed := c.draft.pieces()
+	maps.DeleteFunc(names, func(name string, _ int64) bool { return listed[name] > 0 || !leftovers.Has(name) })
+	return c.deleteAll(ctx, names)
+}
+
+// clear forgets the cut, and deletes its pieces.
+func (c *claim) clear(ctx context.Context) error {
+	var old draft
+	c.with(func(d *draft) { old, *d = *d, draft{Cluster: d.Cluster, Owner: d.Owner} })
+	if err := c.saveNow(ctx); err != nil || len(old.pieces()) == 0 {
+		return err
+	}
+	if err := c.decide(ctx, old.Cut, fateDropped); errors.Is(err, errOtherFate) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// A command that finishes deletes the fates, so this one counts only if none has finished yet.
+	names, err := c.list(ctx)
+	if _, finished := names[manifestFile]; err != nil {
+		return err
+	} else if finished {
+		return errOtherFate
+	}
+	return c.deleteAll(ctx, old.pieces())
 }
 
 // complete makes the target a backup, if it still has every piece.
@@ -230,10 +257,12 @@ func (c *claim) complete(ctx context.Context) error {
 	if name := c.missing(names); name != "" {
 		return fmt.Errorf("%s was removed or changed during the backup", target.Path(c.Target, name))
 	}
-	if err := c.create(ctx, manifestFile, c.draft.Manifest.seal()); err != nil {
+	if err := c.decide(ctx, c.draft.Cut, fateKept); err != nil {
+		return err
+	} else if err := c.create(ctx, manifestFile, c.draft.Manifest.seal()); err != nil {
 		return err
 	}
-	if err := errors.Join(c.sweep(ctx, names), c.Target.Delete(ctx, claimFile)); err != nil {
+	if err := errors.Join(c.sweep(ctx), c.Target.Delete(ctx, claimFile)); err != nil {
 		fmt.Fprintf(c.Progress, "the backup is complete, but some files that it does not need remain: %v\n", err)
 	}
 	return nil
@@ -243,15 +272,16 @@ func (c *claim) complete(ctx context.Context) error {
 func (c *claim) leave(ctx context.Context) (kept bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), roundPatience)
 	defer cancel()
-	if len(c.draft.pieces()) == 0 {
-		if c.clear(ctx) == nil {
+	if kept = len(c.draft.pieces()) > 0; !kept && c.clear(ctx) == nil {
+		// Other files need the draft beside them, or the next command would take them for someone else's.
+		if names, err := c.list(ctx); err == nil && len(names) == 1 {
 			_ = c.Target.Delete(ctx, claimFile) // or the next command takes it over
+			return false
 		}
-		return false
 	}
 	c.draft.Owner = ""
 	if _, err := c.save(ctx); err != nil {
-		return !isFinal(c.checkOwner(ctx))
+		return kept && !isFinal(c.checkOwner(ctx))
 	}
-	return true
+	return kept
 }

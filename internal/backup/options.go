@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/parallel"
 )
 
 // Options are those of a backup or a restore.
@@ -80,6 +83,11 @@ func (o Options) checkExclusive(ctx context.Context, name string) error {
 
 func (o Options) delete(ctx context.Context, name string) error {
 	return retry(ctx, o.Patience, func() error { return o.Target.Delete(ctx, name) })
+}
+
+func (o Options) deleteAll(ctx context.Context, listing map[string]int64) error {
+	names := slices.Collect(maps.Keys(listing))
+	return parallel.Do(ctx, len(names), shardsAtOnce, func(ctx context.Context, i int) error { return o.delete(ctx, names[i]) })
 }
 
 // link has no URL unless the target is shared.
