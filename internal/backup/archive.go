@@ -58,6 +58,8 @@ type entry struct {
 	// Through is such that this entry and those before have every record with an earlier time. It is in no blur, and never falls.
 	Through int64         `json:"through_ms"`
 	Window  time.Duration `json:"id_window_ns"`
+	// Clock is that of the command, once it had read the records.
+	Clock int64 `json:"clock_ms,omitzero"`
 	// Blurs are those that Through had not passed before this entry.
 	Blurs    []blur    `json:"blurs,omitempty"`
 	Sections []section `json:"sections,omitempty"`
@@ -84,6 +86,17 @@ func (e *entry) latest() (time int64) {
 		time = max(time, p.Time)
 	}
 	return time
+}
+
+// clockSlack is how far the shards' time may be ahead of the command's clock before that means anything.
+const clockSlack = int64(time.Minute / time.Millisecond)
+
+// isAhead reports whether the cluster's clocks are or were ahead. A shard's time never goes back.
+func (e *entry) isAhead() bool { return e.Clock > 0 && e.Through > e.Clock+clockSlack }
+
+// leapsOver is for the first entry that passes a time. If that had not come yet, what was written by then has a later one.
+func (e *entry) leapsOver(time int64) bool {
+	return e.Clock > 0 && e.Clock < time && time < e.Through-clockSlack
 }
 
 // isBlurring reports whether a blur has no end yet.

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/sleep"
 )
 
@@ -23,13 +21,14 @@ func (f *follower) tendBases(ctx context.Context, run uint64) {
 		known bool
 		// newest is the time of the run's last backup, or zero.
 		newest int64
-		pruned time.Time
+		// taken is when the command learnt of it. That clock goes on while the shards' time stands still.
+		taken, pruned time.Time
 	)
 	adopt := func(b base) {
 		if b.manifest == nil || b.number < run || b.number <= f.spoiled.Load() {
 			newest, b.number = 0, 0
 		} else {
-			newest = int64(b.manifest.shardTime())
+			newest, taken = int64(b.manifest.shardTime()), time.Now()
 		}
 		f.base.Store(b.number)
 	}
@@ -45,7 +44,7 @@ func (f *follower) tendBases(ctx context.Context, run uint64) {
 			adopt(b)
 		}
 		// A backup needs a place in every range that is older than its cut.
-		if last := f.last.Load(); f.current.Load() && last.Run == run && (newest == 0 || last.Through-newest >= f.FullEvery.Milliseconds()) {
+		if last := f.last.Load(); f.current.Load() && last.Run == run && (newest == 0 || max(last.Through-newest, time.Since(taken).Milliseconds()) >= f.FullEvery.Milliseconds()) {
 			b, err := f.takeBase(ctx, last)
 			if err != nil {
 				return err
@@ -118,11 +117,17 @@ func (f *follower) prune(ctx context.Context) error {
 	var oldest base
 	numbers, err := f.numbersIn(ctx, basesFolder)
 	if err == nil && f.Keep > 0 {
-		oldest, err = f.baseBefore(ctx, f.last.Load().Through-f.Keep.Milliseconds())
+		// Neither the cluster's clocks nor the command's can delete anything early on their own.
+		oldest, err = f.baseBefore(ctx, min(f.last.Load().Through, time.Now().UnixMilli())-f.Keep.Milliseconds())
 	}
 	if err != nil {
 		return err
 	}
+	borrowed, err := f.sweepLoans(ctx, "")
+	if err != nil {
+		return err
+	}
+	oldest.number = min(oldest.number, borrowed)
 	for _, number := range numbers[:max(len(numbers)-1, 0)] {
 		names, err := f.baseOptions(number).list(ctx)
 		if _, finished := names[manifestFile]; err == nil && (!finished || number < oldest.number) {
@@ -154,11 +159,11 @@ func (a *Archive) deleteBefore(ctx context.Context, number uint64) error {
 
 // deleteFolder takes a manifest first, so that what a crash leaves is no backup.
 func (a *Archive) deleteFolder(ctx context.Context, folder string, names map[string]int64) error {
-	o, files := a.in(folder), slices.Collect(maps.Keys(names))
+	o := a.in(folder)
 	if err := o.delete(ctx, manifestFile); err != nil {
 		return err
 	}
-	if err := parallel.Do(ctx, len(files), shardsAtOnce, func(ctx context.Context, i int) error { return o.delete(ctx, files[i]) }); err != nil {
+	if err := o.deleteAll(ctx, names); err != nil {
 		return err
 	}
 	return a.delete(ctx, folder)

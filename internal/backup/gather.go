@@ -32,6 +32,8 @@ type gatherJob struct {
 	Probe bool
 	// Restorable is the time up to which the archive can be restored, for the node's metric.
 	Restorable int64
+	// Pass is the latest time that any shard has had. Its records can be restored only once all shards are past it.
+	Pass int64 `json:",omitzero"`
 }
 
 // gathered describes the file, whose name the sections lack.
@@ -67,7 +69,9 @@ type gatherer struct {
 }
 
 func (s *server) gather(st *stream, j *gatherJob) (gathered, error) {
-	s.noteTime(&s.archived, j.Restorable)
+	// A time ahead would silence the alert until it has come.
+	s.noteTime(&s.archived, min(j.Restorable, time.Now().UnixMilli()))
+	s.Replicas.PassTime(j.Pass)
 	g := &gatherer{server: s, job: j, lease: s.Replicas.Ledger.Backups.Lease()}
 	defer g.lease.Release()
 	err := s.makePiece(st, j.Link, &g.lease, func(ctx context.Context) (*packer, error) {

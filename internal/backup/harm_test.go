@@ -22,18 +22,12 @@ func OmitValue(t *testing.T, dir, partition, key string) {
 // AddChange is OmitValue for any change.
 func AddChange(t *testing.T, dir, partition string, c changes.Change) {
 	t.Helper()
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	a, err := OpenArchive(t.Context(), Options{Target: target.Folder(dir), Progress: io.Discard})
-	check(err)
+	succeed(t, err)
 	number, err := a.lastNumber(t.Context())
-	check(err)
+	succeed(t, err)
 	last, err := a.entry(t.Context(), number)
-	check(err)
+	succeed(t, err)
 	e, at := last.next(), last.Through
 	record := changes.Record{Time: at, Cause: changes.Committed, Partition: []byte(partition), Changes: []changes.Change{c}}
 	for _, p := range e.Places {
@@ -44,10 +38,17 @@ func AddChange(t *testing.T, dir, partition string, c changes.Change) {
 	g.addRecord(&record)
 	g.flush()
 	file := numbered(numbered(changesFolder, 0), e.Number) + "-A.zst"
-	check(a.create(t.Context(), file, g.content))
+	succeed(t, a.create(t.Context(), file, g.content))
 	e.Sections = []section{{File: file, Size: int64(len(g.content)), XXH3: xxh3.Hash(g.content), HashRange: cluster.AllHashes, Earliest: at, Latest: at}}
 	if e.Window, e.Through = last.Window, at+1; c.Omitted > 0 {
 		e.Blurs = append(e.Blurs, blur{at, at + 1})
 	}
-	check(a.add(t.Context(), e))
+	succeed(t, a.add(t.Context(), e))
+}
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }

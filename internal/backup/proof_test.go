@@ -10,6 +10,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -90,5 +91,23 @@ func TestAFullBackupNeedsNoEntryFromBeforeItsCut(t *testing.T) {
 	old.run("restore", dir, "--partition", "clock", "--as", "copy")
 	if s.run("restore", dir); s.ticks() != ticks {
 		t.Errorf("the restore has %d ticks of %d", s.ticks(), ticks)
+	}
+}
+
+func TestTwoCommandsLeaveAStandbyThatNeedsNoArchive(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 2)
+	s := newSite(t)
+	s.follow(dir).end(syscall.SIGKILL)
+	for _, partition := range testcluster.PartitionsByShard("realm-", 2) {
+		old.commit(catena.NewTxn(partition).Add("gold", 1))
+	}
+	_, at := old.tick()
+	old.awaitMetric("archive", at)
+	archiver.stop()
+
+	backup.RaceRounds(t, s.heads(), dir, at)
+	if s.run("promote", "--without-archive"); s.run("export", "-") != old.run("export", "-") {
+		t.Error("the standby differs from its cluster")
 	}
 }

@@ -135,7 +135,10 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 		r.reached.Store(before)
 		return true, nil
 	}
-	r.reached.Store(p.From)
+	if r.reached.Store(p.From); r.staging != nil && p.From > 0 && r.furthest() > before {
+		// Another command has begun a longer round, and a shorter one would delete what that has staged.
+		return true, nil
+	}
 	records, entries, err := r.provenWindow(ctx, p, limit, last)
 	if err != nil {
 		return false, err
@@ -172,6 +175,12 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 	// Before the end of its first round a standby has no state to fall back on.
 	if r.staging != nil && p.From > 0 && to > r.furthest() {
 		if err := pass(true); err != nil {
+			return false, err
+		}
+		// Two commands may have staged different rounds. The first shard decides which one all take.
+		first := &replayBatch{replayJob: r.newJob(shards[0], p)}
+		first.step = first.Step
+		if err := first.send(ctx, r.take, p); err != nil {
 			return false, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/catena/internal/base/changes"
@@ -21,11 +22,19 @@ type aim struct {
 	base    uint64
 	// before is past the time of every record that is wanted, or zero for a standby.
 	before int64
+	// latest says that no time was asked for.
+	latest bool
 }
 
-const aimFormat = "archive %s %d %d"
+const aimFormat, latestSuffix = "archive %s %d %d", " latest"
 
-func (a aim) String() string { return fmt.Sprintf(aimFormat, a.archive, a.base, a.before) }
+func (a aim) String() string {
+	name := fmt.Sprintf(aimFormat, a.archive, a.base, a.before)
+	if a.latest {
+		name += latestSuffix
+	}
+	return name
+}
 
 // boundAt returns zero for the zero time.
 func boundAt(at time.Time) int64 {
@@ -59,6 +68,9 @@ func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry,
 		return b, nil, 0, fmt.Errorf("the archive has a gap from %s until its next full backup", lastInstant(end.Through))
 	case before > end.Through:
 		return b, nil, 0, fmt.Errorf("the archive reaches only to %s", lastInstant(end.Through))
+	case end.leapsOver(before):
+		return b, nil, 0, fmt.Errorf("the cluster's time leapt from %s to %s, as when most of its clocks are ahead, so no time in between can be told from another; `catena changes` prints the time of each write",
+			lastInstant(end.Clock), lastInstant(end.Through))
 	}
 	if i := slices.IndexFunc(end.Blurs, func(b blur) bool { return b.spoils(before) }); i >= 0 {
 		return b, nil, 0, fmt.Errorf("the archive lacks large values that were replaced before it had them; choose a time up to %s, or from %s on",
@@ -80,6 +92,7 @@ func (a *Archive) Check(ctx context.Context, at time.Time) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	defer a.borrow(ctx, b.number).end(ctx)
 	needed := b.upTo(before)
 	if err := a.prove(ctx, b.number, end.Number, needed); err != nil {
 		return "", err
@@ -106,7 +119,7 @@ func (c *Cluster) beginReplay(ctx context.Context, o Options, a *Archive) (r *re
 		return err
 	})
 	for _, o := range r.origins {
-		var found aim
+		found := aim{latest: strings.HasSuffix(o.Backup, latestSuffix)}
 		if _, err := fmt.Sscanf(o.Backup, aimFormat, &found.archive, &found.base, &found.before); err == nil && (a == nil || found.archive == a.ID) {
 			begun = found
 		}
@@ -121,16 +134,13 @@ func (r *replay) takeUp(ctx context.Context, to aim) error {
 	return r.survey(ctx)
 }
 
-// loadBase takes up an aim, and loads the backup into the shards that may lack some of it.
-func (r *replay) loadBase(ctx context.Context, to aim) error {
-	if err := r.takeUp(ctx, to); err != nil {
-		return err
-	}
+// loadBase loads the aim's backup into the shards that may lack some of it.
+func (r *replay) loadBase(ctx context.Context) error {
 	// A standby outlives its backup.
 	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }) {
 		return nil
 	}
-	from, err := beginReading(ctx, r.archive.baseOptions(to.base))
+	from, err := beginReading(ctx, r.archive.baseOptions(r.base.number))
 	if err != nil {
 		return err
 	}
@@ -176,28 +186,37 @@ func (c *Cluster) RestoreAt(ctx context.Context, a *Archive, at time.Time) (stri
 		b   base
 		end *entry
 	)
+	begun := r.count(store.Restoring) > 0
 	switch before := boundAt(at); {
-	case to.archive != "" && to.before == 0 && r.count(store.Restoring) > 0:
+	case to.archive != "" && to.before == 0 && begun:
 		return "", errors.New("the cluster is a standby of this archive; `catena promote` opens it")
-	case to.before > 0 && (before == 0 || before == to.before):
+	case to.before > 0 && (before == 0 && to.latest || before == to.before):
 		if b, err = a.readBase(ctx, to.base); err == nil {
 			end, _, err = a.reach(ctx, to.base, to.base+1, to.before)
 		}
+	case to.before > 0 && begun:
+		return "", fmt.Errorf("the cluster holds an unfinished restore to another time; finish it with --at %s, or take a new cluster", lastInstant(to.before))
 	default:
 		b, end, before, err = a.choose(ctx, before)
-		to = aim{a.ID, b.number, before}
+		to = aim{a.ID, b.number, before, at.IsZero()}
 	}
 	if err == nil {
-		err = a.prove(ctx, b.number, end.Number, b.upTo(to.before))
+		err = r.takeUp(ctx, to)
 	}
-	if err == nil {
-		err = r.loadBase(ctx, to)
+	if err != nil {
+		return "", err
 	}
-	if err == nil {
-		err = unfinished(r.advanceVisibly(ctx, to.before, end.Number))
+	loan := a.borrowFor(ctx, string(c.ID), b.number)
+	defer loan.leave()
+	if err := a.prove(ctx, b.number, end.Number, b.upTo(to.before)); err != nil {
+		return "", err
+	} else if err := r.loadBase(ctx); err != nil {
+		return "", err
+	} else if err := r.advanceVisibly(ctx, to.before, end.Number); err != nil {
+		return "", unfinished(err)
+	} else if err := r.open(ctx); err != nil {
+		return "", unfinished(err)
 	}
-	if err == nil {
-		err = unfinished(r.open(ctx))
-	}
-	return lastInstant(to.before), err
+	loan.end(ctx)
+	return lastInstant(to.before), nil
 }

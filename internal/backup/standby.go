@@ -29,7 +29,12 @@ func (c *Cluster) StandBy(ctx context.Context, a *Archive) error {
 		}
 		to = aim{archive: a.ID, base: b.number}
 	}
-	if err := r.loadBase(ctx, to); err != nil {
+	if err := r.takeUp(ctx, to); err != nil {
+		return err
+	}
+	loan := a.borrowFor(ctx, string(c.ID), to.base)
+	defer loan.leave()
+	if err := r.loadBase(ctx); err != nil {
 		return err
 	} else if err := r.proveUnsealed(ctx); err != nil {
 		return err
@@ -47,6 +52,7 @@ func (c *Cluster) StandBy(ctx context.Context, a *Archive) error {
 			trouble.say("the standby waits", err)
 		case err == nil && !caughtUp:
 			caughtUp = true
+			loan.end(ctx)
 			fmt.Fprintf(a.Progress, "the standby has all up to %s, and follows the archive\n", lastInstant(r.reached.Load()))
 		case err == nil:
 			trouble.over("the standby goes on")
@@ -75,7 +81,9 @@ func (r *replay) keepUp(ctx context.Context, unsure bool) error {
 	if err == nil {
 		err = r.advance(ctx, end.Through, end.Number)
 	}
-	if err == nil && gap {
+	if err == nil && r.furthest() > end.Through {
+		return errMoved
+	} else if err == nil && gap {
 		return final{fmt.Errorf("the archive has a gap from %s on, which a standby cannot cross; this one can still be promoted, and a new one follows from the next full backup", lastInstant(end.Through))}
 	}
 	return err
@@ -134,7 +142,9 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 			return err
 		}
 	}
-	if err := r.loadBase(ctx, to); err != nil {
+	if err := r.takeUp(ctx, to); err != nil {
+		return err
+	} else if err := r.loadBase(ctx); err != nil {
 		return err
 	} else if err := r.proveUnsealed(ctx); err != nil {
 		return err

@@ -27,7 +27,7 @@ func (f *follower) wave(ctx context.Context, e *entry) error {
 	if err != nil {
 		return err
 	}
-	e.Window, e.Sections, e.Servers = f.Settings.IDWindow, sections, f.site().Servers
+	e.Window, e.Clock, e.Sections, e.Servers = f.Settings.IDWindow, time.Now().UnixMilli(), sections, f.site().Servers
 	if err := e.take(reads); err != nil {
 		return err
 	}
@@ -40,7 +40,9 @@ func (f *follower) wave(ctx context.Context, e *entry) error {
 		f.trouble.say("the archive cannot be written", err)
 	}
 	behind, stuck := slices.ContainsFunc(e.Places, func(p place) bool { return p.behind }), slices.ContainsFunc(e.Places, func(p place) bool { return p.stuck })
-	f.last.Store(e)
+	if last := f.last.Swap(e); e.isAhead() && !last.isAhead() {
+		fmt.Fprintf(f.Progress, "the cluster's time has leapt to %s, and later writes have about that time until the clocks pass it\n", lastInstant(e.Through))
+	}
 	f.current.Store(!behind && !stuck)
 	if !stuck {
 		f.trouble.over("the archive goes on")
@@ -114,9 +116,10 @@ func (f *follower) readAll(ctx context.Context, places []place, number uint64, p
 		atOnce = max(len(groups), 1)
 	}
 	err := parallel.Do(ctx, len(groups), atOnce, func(ctx context.Context, i int) error {
-		j := &gatherJob{Probe: probe}
+		last := f.last.Load()
+		j := &gatherJob{Probe: probe, Pass: max(last.latest(), last.Through)}
 		if f.base.Load() > 0 {
-			j.Restorable = f.last.Load().Through
+			j.Restorable = last.Through
 		}
 		for _, at := range groups[i].places {
 			j.Places = append(j.Places, places[at].Place)

@@ -83,6 +83,8 @@ type Set struct {
 	smallWriteAt, smallWrites atomic.Int64
 	// slowUntil is the time until which the node's chains count as slow. See watchProgress.
 	slowUntil atomic.Int64
+	// passed is a time, in milliseconds, that new entries must be later than. See PassTime.
+	passed atomic.Int64
 	// passedOverdrafts counts those that stuck heads have passed on. See probe.
 	passedOverdrafts atomic.Uint64
 

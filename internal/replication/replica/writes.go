@@ -139,7 +139,7 @@ func (r *replica) beginEntry(shortage store.Shortage) store.Now {
 	}
 	if clusterTime := r.set.ClusterTime; clusterTime != nil {
 		// The step may have begun before its calls were sent.
-		now.Stamp = clusterTime(r.set.Scheduler.Now())
+		now.Stamp = r.set.stamp(clusterTime(r.set.Scheduler.Now()))
 	}
 	return now
 }
