@@ -79,11 +79,43 @@ func (n *nemesis) forceRecovery(way string, trails []*trail) error {
 	if way == "rebuild-membership" {
 		loseService = wipe(n.members...)
 	}
-	return steps(each((*trail).begin), n.keepCopies(old...), n.healed, each((*trail).extend), n.healed,
+	return steps(each((*trail).begin), n.copyBefore(each((*trail).extend), absent, old),
 		n.send(syscall.SIGKILL, n.everyone()...), rollBack(old...), loseService, n.restart(50, without(n.everyone(), chain[:1])...),
 		n.force(way, absent), n.serving("after "+way), each((*trail).redo), findLost,
 		n.restart(1, absent), kept, n.wait(2000), n.send(syscall.SIGKILL, absent), n.restart(1, absent), n.serving("beside a kept copy"), kept,
 		n.discardKept, each((*trail).checkGuards))
+}
+
+// copyBefore copies the folders of old, and then makes the writes. If a shard has meanwhile moved
+// to old and absent alone, no folder that comes back would have any of it, and the try is given up.
+func (n *nemesis) copyBefore(writes step, absent *process, old []*process) step {
+	return func() error {
+		var before, after status
+		look := func(into *status) step {
+			return func() error {
+				return n.awaitStatus("the chains are whole", func(s status) bool { *into = s; return n.whole(s) })
+			}
+		}
+		if err := steps(look(&before), n.keepCopies(old...), n.healed, writes, n.healed, look(&after)); err != nil {
+			return err
+		}
+		for id, shard := range after.Shards {
+			returns := func(m struct{ Node string }) bool {
+				rolledBack := slices.ContainsFunc(old, func(p *process) bool { return p.Name == m.Node })
+				return m.Node != absent.Name && (!rolledBack || id < len(before.Shards) && slices.Contains(before.Shards[id].Members, m))
+			}
+			if slices.ContainsFunc(shard.Members, returns) {
+				continue
+			}
+			for _, p := range old {
+				if err := os.RemoveAll(p.Dir + ".old"); err != nil {
+					return err
+				}
+			}
+			return fmt.Errorf("%w, since shard %d moved after the folders were copied", errNothingLost, id)
+		}
+		return nil
+	}
 }
 
 // force gives the operator's word that the shards are to go on without a node. If a chain changed

@@ -114,6 +114,10 @@ func (a *Agent) clocked(l *link, theirs time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
+	// A ping may have waited for any time, and be the last. Only an echo can show that a clock has gone back.
+	if l.floor != nil && l.floor.At(now).After(theirs) {
+		theirs = l.floor.At(now)
+	}
 	l.clock = &feed.Reading{Theirs: theirs, Taken: now}
 	if r := a.agreedLocked(now, func(l *link) *feed.Reading { return l.clock }); r != nil {
 		a.clock.Store(r)

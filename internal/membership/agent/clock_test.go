@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -131,6 +132,29 @@ func TestANodeThatReachesOneMemberWaitsOnlySecondsForTheTime(t *testing.T) {
 		exchange(a, links[0], -time.Hour, 0, 0)
 		if off := a.ClusterTime(time.Now()).Sub(time.Now().Add(-time.Hour)); off.Abs() > time.Millisecond || a.ClockLag(time.Now()) >= 0 {
 			t.Errorf("the time is off by %v, and the lag is %v", off, a.ClockLag(time.Now()))
+		}
+	})
+}
+
+func TestAPingThatWaitedOutAPauseSetsNoClockBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, links := withMembers("a", "b", "c")
+		for _, l := range links {
+			exchange(a, l, 0, 0, 0)
+		}
+		sent := time.UnixMilli(time.Now().UnixMilli())
+		time.Sleep(10 * time.Second)
+		for _, l := range links {
+			a.clocked(l, sent)
+		}
+		if doubt := a.ClockDoubt(time.Now()); doubt > time.Millisecond {
+			t.Errorf("keys expire %v late", doubt)
+		}
+		for _, l := range slices.Repeat(links, 2) {
+			exchange(a, l, -time.Hour, 0, 0)
+		}
+		if doubt := a.ClockDoubt(time.Now()); doubt < time.Hour {
+			t.Errorf("after the members' clocks were set back by an hour, the doubt is %v", doubt)
 		}
 	})
 }

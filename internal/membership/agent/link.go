@@ -146,8 +146,8 @@ func (l *link) read(running context.Context, conn net.Conn) error {
 				err = l.agent.previewed(down.Preview)
 			}
 		case down.Clock != 0 && known:
-			l.agent.clocked(l, time.UnixMilli(down.Clock))
 			l.agent.echoed(l, down.Echo)
+			l.agent.clocked(l, time.UnixMilli(down.Clock))
 			l.irreplaceable.Store(down.Irreplaceable)
 			l.unheard.Store(down.Unheard)
 		case down.Refusal != "":
