@@ -106,7 +106,7 @@ func (q *quality) read(now time.Duration) (trip time.Duration, loss float64, ok 
 }
 
 func (l *link) sendEcho() {
-	watched := l.mesh.ticks < l.watchedTill || l.checked()
+	watched := l.mesh.ticks < l.watchedTill || l.checked() || l.way.asks()
 	scheduled := l.witness || watched || l.neighbour && (l.mesh.ticks+l.phase)%l.mesh.round == 0
 	if e, due := l.quality.next(l.mesh.clock(), scheduled); due {
 		e.Answer, e.Unheard, e.Trouble = l.witness || watched, uint16(l.way.unheard), l.mesh.trouble

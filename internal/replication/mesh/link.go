@@ -40,6 +40,7 @@ type link struct {
 
 	sent      atomic.Bool // since the last tick
 	heard     atomic.Bool // since the last tick
+	wanted    atomic.Bool // since the last tick; see Doubts
 	lost      atomic.Bool // a message was dropped since the last Reset
 	streaming atomic.Bool // not dialling
 	refused   atomic.Bool // the last dial showed that the run is gone
@@ -88,10 +89,11 @@ func (l *link) tick() {
 	excused := l.resting > 0
 	l.resting = max(l.resting-1, 0)
 	l.unused++
-	if sent || heard || l.neighbour {
+	if l.wanted.Swap(false) || sent || heard || l.neighbour {
 		l.unused = 0
 	}
 	l.way.tick(heard)
+	l.way.awaitAnswer(sent, l.neighbour)
 	if !l.neighbour {
 		return
 	}

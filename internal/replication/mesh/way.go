@@ -15,6 +15,8 @@ const (
 	longAgo = math.MaxUint16
 	// CheckTicks is for how long Check has a link tried. An unused link lasts longer.
 	CheckTicks = unusedTicks / 2
+	// askTicks is how often a peer that leaves messages unanswered is asked for an echo.
+	askTicks = SilentTicks / 2
 )
 
 // paddingShard marks a frame that says nothing.
@@ -32,6 +34,8 @@ var padding = func() []byte {
 type way struct {
 	// echo is the peer's, if one came since the last tick.
 	echo atomic.Pointer[heardEcho]
+	// doubted is the answer of Doubts.
+	doubted atomic.Bool
 
 	// The rest is guarded by the mesh's mutex.
 
@@ -42,6 +46,8 @@ type way struct {
 	trusted     int
 	checkedTill int
 	reached     bool
+	// unanswered is for how long a peer that is no neighbour has been silent since it was sent something.
+	unanswered int
 }
 
 func (w *way) tick(heard bool) {
@@ -52,6 +58,29 @@ func (w *way) tick(heard bool) {
 	if e := w.echo.Swap(nil); e != nil {
 		w.said, w.echoAge = *e, 0
 	}
+}
+
+// awaitAnswer follows tick. Only neighbours owe each other beats, so any other link is tried only while it is used and silent.
+func (w *way) awaitAnswer(sent, neighbour bool) {
+	if neighbour || w.unheard == 0 {
+		w.unanswered = 0
+	} else if sent || w.unanswered > 0 {
+		w.unanswered++
+	}
+	missed := w.echoAge < SilentTicks && w.said.Answer && w.said.Unheard >= SilentTicks
+	w.doubted.Store(w.unanswered >= SilentTicks || missed)
+}
+
+func (w *way) asks() bool { return w.unanswered > 0 && w.unanswered%askTicks == 0 }
+
+// Doubts reports whether messages to a peer seem not to arrive. Such a link stays open, so that it shows when they do again.
+func (m *Mesh) Doubts(p cluster.Peer) bool {
+	l := (*m.links.Load())[p]
+	doubted := l != nil && l.way.doubted.Load()
+	if doubted {
+		l.wanted.Store(true)
+	}
+	return doubted
 }
 
 // works reports whether bytes have lately arrived in both directions.
@@ -66,7 +95,7 @@ func (l *link) checked() bool { return l.mesh.ticks < l.way.checkedTill }
 func (l *link) streamIsDead() bool {
 	w := &l.way
 	told := w.echoAge < redialTicks
-	if w.trusted++; !l.streaming.Load() || !l.neighbour && !l.checked() && (!told || !w.said.Answer) {
+	if w.trusted++; !l.streaming.Load() || !l.neighbour && !l.checked() && w.unanswered == 0 && (!told || !w.said.Answer) {
 		w.trusted = 0
 	}
 	silence := w.unheard

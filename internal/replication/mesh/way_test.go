@@ -120,3 +120,26 @@ func TestACheckFailsOnAPathThatDropsLargePackets(t *testing.T) {
 	b.port.narrow.Store(false)
 	tickUntil(t, a, b, "the check passes on the mended path", reached)
 }
+
+func TestADeadLinkOutsideAllChainsIsDoubtedAndMadeAnew(t *testing.T) {
+	for name, bothWays := range map[string]bool{"one way": false, "both ways": true} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t)
+			say(a, b, "hello")
+			say(b, a, "hello")
+			a.SetNeighbours(nil)
+			b.SetNeighbours(nil)
+			streams := b.port.accepted.Load()
+			if b.port.dead.Store(streams); bothWays {
+				a.port.dead.Store(a.port.accepted.Load())
+			}
+			doubted := func() bool {
+				a.Send(b.Self, 0, func(empty []byte) []byte { return empty })
+				b.Send(a.Self, 0, func(empty []byte) []byte { return empty })
+				return a.Doubts(b.Self)
+			}
+			tickUntil(t, a, b, "a doubts the link", doubted)
+			tickUntil(t, a, b, "a new stream works", func() bool { return !doubted() && b.port.accepted.Load() > streams })
+		})
+	}
+}

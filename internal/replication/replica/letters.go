@@ -13,8 +13,8 @@ import (
 )
 
 // Heads write to each other on the streams that carry their chains' entries, so a letter shares its round's packets.
-// Nothing watches the link between two heads that share no chain, and a map may be old. So a letter that is
-// repeated goes to any member of the other chain, which passes it on to its head.
+// No chain changes for a cut between two heads that share none, and a map may be old. So a letter that is repeated,
+// or whose link is in doubt, goes to another member of that chain, which passes it on to its head.
 
 // A letter's first byte is one of these. No limit and no chain message starts with them.
 const (
@@ -48,11 +48,22 @@ func (r *replica) postTo(c *cluster.Config, l *cross.Letter) {
 	if c == nil || len(c.Members) == 0 {
 		return
 	}
-	to := c.Members[0].Peer
+	first := uint64(0)
 	if l.Repeated {
-		to = c.Members[(xxh3.Hash(l.Body)+uint64(r.now))%uint64(len(c.Members))].Peer
+		first = xxh3.Hash(l.Body) + uint64(r.now)
 	}
-	r.sendLetter(to, c.Shard, envelope{letterKind, l.Body}, l.Unhurried)
+	r.sendLetter(r.set.wayInto(c.Members, first), c.Shard, envelope{letterKind, l.Body}, l.Unhurried)
+}
+
+// wayInto returns the next member from first on whose link is not in doubt, or else that one.
+func (s *Set) wayInto(members []cluster.Member, first uint64) cluster.Peer {
+	count := uint64(len(members))
+	for i := range count {
+		if to := members[(first+i)%count].Peer; s.Doubts == nil || !s.Doubts(to) {
+			return to
+		}
+	}
+	return members[first%count].Peer
 }
 
 // envelope is a letter behind its first byte.

@@ -44,6 +44,8 @@ type Options struct {
 	ClockDoubt, ClockLag func(now time.Time) time.Duration
 	// ClusterTime gives it its Stamp, or zero for some seconds after the node's start. It may be nil.
 	ClusterTime func(now time.Time) time.Time
+	// Doubts is mesh.Mesh.Doubts. It may be nil.
+	Doubts func(cluster.Peer) bool
 	// LogCrowded is wal.Log.Crowded. If it is nil, the log takes any backlog.
 	LogCrowded func() bool
 	// Fatal stops the node, by ending the context that Start was given.

@@ -29,6 +29,8 @@ type Message struct {
 	Urgent bool
 	// Repeated says that it is sent again, or answers one that is. The straight way to the other head may be cut.
 	Repeated bool
+	// Forwarded says that a former owner of To has passed it on. It needs level 2.
+	Forwarded bool
 	// Unheld says of a vote that it has no hold, and of a Prepare that it asks again after such a vote. See unheld.go.
 	Unheld bool
 	// Time is the sending shard's, in milliseconds. The receiver's does not stay below it.
@@ -51,10 +53,11 @@ type Message struct {
 
 // These share the first byte with the verb.
 const (
-	urgentBit   = 0x80
-	repeatedBit = 0x40
-	unheldBit   = 0x20
-	verbBits    = unheldBit - 1
+	urgentBit    = 0x80
+	repeatedBit  = 0x40
+	unheldBit    = 0x20
+	forwardedBit = 0x10
+	verbBits     = forwardedBit - 1
 )
 
 // VerbOf returns that of an encoded message, or zero if it has none that is known.
@@ -74,6 +77,9 @@ func (m *Message) Append(b []byte) []byte {
 	if m.Repeated {
 		first |= repeatedBit
 	}
+	if m.Forwarded {
+		first |= forwardedBit
+	}
 	if m.Unheld {
 		first |= unheldBit
 	}
@@ -91,8 +97,8 @@ func (m *Message) Decode(b []byte) error {
 	d := wire.NewDecoder(b)
 	first := d.Byte()
 	*m = Message{
-		Verb: VerbOf(b), Urgent: first&urgentBit != 0, Repeated: first&repeatedBit != 0, Unheld: first&unheldBit != 0, Time: d.Varint(),
-		To: DecodePartition(&d), From: DecodePartition(&d), Name: decodeName(&d), Ticket: wire.Version(d.Uvarint()),
+		Verb: VerbOf(b), Urgent: first&urgentBit != 0, Repeated: first&repeatedBit != 0, Unheld: first&unheldBit != 0, Forwarded: first&forwardedBit != 0,
+		Time: d.Varint(), To: DecodePartition(&d), From: DecodePartition(&d), Name: decodeName(&d), Ticket: wire.Version(d.Uvarint()),
 	}
 	if m.Verb == Prepare {
 		m.Age, m.Share, m.Label = Age(d.Varint()), int(min(d.Uvarint(), wire.MaxMessage)), DecodeLabel(&d)

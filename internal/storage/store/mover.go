@@ -152,12 +152,16 @@ func (x *execution) post(m move.Message, repeated bool) {
 	x.mover.letters = append(x.mover.letters, move.Letter{To: m.To, Body: m.Append(nil), Repeated: repeated})
 }
 
-// forward spares a message the wait for its repeat while the maps still name the former owner.
-// It then counts as repeated, so it cannot go to and fro while a range has no owner.
+// forward is the only way of a message while the maps name the former owner, which lasts for as long as the service
+// is away. It does so once, so that none goes to and fro while a range has no owner. Level 1 can only mark it as repeated.
 func (x *execution) forward(m *cross.Message, to cluster.ShardID) {
-	if !m.Repeated && x.shardCount > 0 {
-		m.Repeated = true
-		x.mover.letters = append(x.mover.letters, move.Letter{To: to, Body: m.Append(nil)})
+	passed := &m.Forwarded
+	if x.header.level < release.Level2 {
+		passed = &m.Repeated
+	}
+	if repeated := m.Repeated; !*passed && x.shardCount > 0 {
+		*passed = true
+		x.mover.letters = append(x.mover.letters, move.Letter{To: to, Body: m.Append(nil), Repeated: repeated})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -132,5 +133,30 @@ func TestALoadedRowOutlivesEarlierErasuresAndNoLaterOne(t *testing.T) {
 		}
 		r.chill()
 		expect("restarted", wire.Value{Version: 7, Counter: 100}, "k")
+	}
+}
+
+func TestAFormerOwnerPassesEveryLetterOnOnce(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 16<<20), "former")
+	r.shardCount = 1
+	r.commitRecords(assignTo(7, 0))
+	hear := func(letter []byte) Proposal {
+		now := r.now()
+		now.Heard = [][]byte{letter}
+		entry, _ := r.Execute(nil, now, nil)
+		if entry.Made() {
+			r.commitPayload(entry.Payload)
+		}
+		return entry
+	}
+	for _, repeated := range []bool{false, true} {
+		vote := cross.Message{Verb: cross.Vote, Repeated: repeated, To: []byte("p"), From: []byte("guest"), Ticket: 1}
+		passed := hear(vote.Append(nil)).Letters
+		if len(passed) != 1 || passed[0].To != 7 {
+			t.Fatalf("%+v is passed on as %+v", vote, passed)
+		}
+		if again := hear(passed[0].Body).Letters; len(again) > 0 {
+			t.Errorf("%+v goes to and fro", vote)
+		}
 	}
 }
