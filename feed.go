@@ -66,19 +66,16 @@ type Feed struct {
 
 // Changes opens the change feed, which `catena feed` must have turned on. ctx bounds only the opening. The options may be nil.
 func (c *Client) Changes(ctx context.Context, from Start, options *FeedOptions) (*Feed, error) {
-	return c.openFeed(ctx, from, cmp.Or(options, &FeedOptions{}), false)
+	return c.openFeed(ctx, from, cmp.Or(options, &FeedOptions{}), changes.Question{}, decodeTransactions)
 }
 
-// openFeed is told whether to ask for changes.Question.Parts.
-func (c *Client) openFeed(ctx context.Context, from Start, options *FeedOptions, parts bool) (*Feed, error) {
+// openFeed takes Parts and Receipts from the question.
+func (c *Client) openFeed(ctx context.Context, from Start, options *FeedOptions, q changes.Question, decode func([]changes.Page) ([]Transaction, error)) (*Feed, error) {
 	o, err := options.resolve(from)
 	if err != nil {
 		return nil, invalid(ID{}, err.Error())
 	}
-	decode := decodeTransactions
-	if o.Parts, o.Patience = parts, c.timeout; parts {
-		decode = decodeParts
-	}
+	o.Parts, o.Receipts, o.Patience = q.Parts, q.Receipts, c.timeout
 	consumer, err := consume.Open(ctx, c.dispatcher, o, decode)
 	if err != nil {
 		return nil, feedError(err)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
@@ -55,10 +56,10 @@ type rewinder struct {
 	lockedThen bool
 	lastLock   *store.Lock
 	// own has the time and the version of the last step of any restore, which in the end is this run's.
-	own receipt
+	own changes.Receipt
 	// later has the transactions since the time, and earlier those before it if any of them is undone.
 	earlier, later transactions
-	receipts       []receipt
+	receipts       []changes.Receipt
 	// readBackFor is how many receipts were known when earlier was read. forkUnknown says that the archive lacks some of that.
 	readBackFor int
 	forkUnknown bool

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -93,5 +94,12 @@ func TestARestoreSplitsNoCommitUnasked(t *testing.T) {
 	after := s.tickInto("realm")
 	s.run(to(before, "--split-commits")...)
 	s.run(to(before)...)
+	s.refuses("1 commits may be half applied", "half-applied", "--since", before)
 	s.refuses(refusal, to(after)...)
+	s.run(to(after, "--split-commits")...)
+	// The feed may be too young for the command to vouch for all of that time.
+	var notes strings.Builder
+	if parts, _ := s.command("", &notes, "half-applied", "--since", before); parts != "" || !regexp.MustCompile("all (its|their) parts").MatchString(notes.String()) {
+		t.Errorf("the gift is whole again, and half-applied says %s%s", parts, &notes)
+	}
 }

@@ -143,7 +143,7 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 		c := &record.Changes[i]
 		if lock, isLock := store.LockIn(record.Partition, c); isLock {
 			r.lastLock, r.lockedThen = lock, wanted && lock != nil || !wanted && r.lockedThen
-			r.own = receipt{Time: record.Time, Version: record.Version}
+			r.own = changes.Receipt{Time: record.Time, Version: record.Version}
 		}
 		switch {
 		case !wanted && c.Space == store.NamedIDSpace && r.As == "":

@@ -12,11 +12,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
 )
-
-// Each restore of a partition forks its history. A restore undoes what the present state has and the wanted one lacks,
-// so both are followed back, through the earlier restores, until they meet.
 
 // Undone is a transaction that the restore of a partition has taken back.
 type Undone struct {
@@ -58,62 +54,14 @@ func (t *transactions) take(record *changes.Record) error {
 	return t.add(encoded)
 }
 
-// receipt is what a restore leaves in the feed as it opens the partition, and again once its list is out.
-type receipt struct {
-	// Time and Version are those of the restore's lock.
-	Time    int64        `json:"time"`
-	Version wire.Version `json:"version"`
-	// The restored state has the records from Before this time, and the Late ones, whose homes had decided by then.
-	Before int64          `json:"before"`
-	Late   []wire.Version `json:"late,omitempty"`
-	// Unlisted marks the first. Without the second, the next restore lists the same again.
-	Unlisted bool `json:"unlisted,omitempty"`
-}
-
-// stretch is a part of the history with no restore in it. It begins after one, or at a time if that has no version.
-type stretch struct{ from, to receipt }
-
-func (s *stretch) has(u *Undone) bool {
-	within := func(r *receipt) bool { return u.Time.UnixMilli() < r.Before || slices.Contains(r.Late, u.Version) }
-	if s.from.Version != 0 {
-		return u.Version > s.from.Version && within(&s.to)
-	}
-	return !within(&s.from) && within(&s.to)
-}
-
-// fork returns what only the present state has, and only the wanted one, and the time before which they are the same.
-func fork(receipts []receipt, wanted receipt) (undone, redone []stretch, at int64) {
-	ends := [2]receipt{{Before: changes.Now}, wanted}
-	var own [2][]stretch
-	for ends[0].Before != ends[1].Before {
-		later := 0
-		if ends[1].Before > ends[0].Before {
-			later = 1
-		}
-		end, other := ends[later], ends[1-later]
-		from := receipt{Before: other.Before, Late: other.Late}
-		for _, r := range receipts {
-			if r.Time >= other.Before && r.Time < end.Before && r.Before < end.Before && r.Version > from.Version {
-				from = r
-			}
-		}
-		own[later], ends[later] = append(own[later], stretch{from, end}), from
-	}
-	return own[0], own[1], ends[0].Before
-}
-
-func (r *rewinder) takeReceipt(record *changes.Record) error {
-	encoded := store.ReceiptIn(record)
-	if encoded == nil {
-		return nil
-	}
-	r.receipts = append(r.receipts, receipt{})
-	return json.Unmarshal(encoded, &r.receipts[len(r.receipts)-1])
+func (r *rewinder) takeReceipt(record *changes.Record) (err error) {
+	r.receipts, err = record.AppendReceipt(r.receipts)
+	return err
 }
 
 // wanted describes the state to which this run goes.
-func (r *rewinder) wanted() receipt {
-	return receipt{Time: r.own.Time, Version: r.own.Version, Before: r.before, Late: r.held.late()}
+func (r *rewinder) wanted() changes.Receipt {
+	return changes.Receipt{Time: r.own.Time, Version: r.own.Version, Before: r.before, Late: r.held.late()}
 }
 
 func (r *rewinder) receipt(listed bool) []byte {
@@ -124,18 +72,18 @@ func (r *rewinder) receipt(listed bool) []byte {
 }
 
 // listedReceipts returns those of the restores whose lists are not to come again.
-func (r *rewinder) listedReceipts() []receipt {
-	return slices.DeleteFunc(slices.Clone(r.receipts), func(earlier receipt) bool { return earlier.Unlisted || r.Relist })
+func (r *rewinder) listedReceipts() []changes.Receipt {
+	return slices.DeleteFunc(slices.Clone(r.receipts), func(earlier changes.Receipt) bool { return earlier.Unlisted || r.Relist })
 }
 
 // eachIn visits the transactions of some stretches, and counts the others since the time.
-func (r *rewinder) eachIn(stretches []stretch, visit func(*Undone) error) (passed int, err error) {
+func (r *rewinder) eachIn(stretches []changes.Stretch, visit func(*Undone) error) (passed int, err error) {
 	for _, all := range []*transactions{&r.earlier, &r.later} {
 		err := all.each(func(encoded []byte) error {
 			var u Undone
 			if err := json.Unmarshal(encoded, &u); err != nil {
 				return err
-			} else if slices.ContainsFunc(stretches, func(s stretch) bool { return s.has(&u) }) {
+			} else if slices.ContainsFunc(stretches, func(s changes.Stretch) bool { return s.Has(u.Version, u.Time.UnixMilli()) }) {
 				return visit(&u)
 			} else if all == &r.later {
 				passed++
@@ -157,7 +105,7 @@ func (r *rewinder) checkSplits(ctx context.Context) error {
 		return err
 	}
 	const advice = "--as makes a copy to look at. --split-commits restores the partition all the same, and lists the commits for you to settle"
-	undone, redone, _ := fork(r.receipts, r.wanted())
+	undone, redone, _ := changes.Fork(r.receipts, r.wanted())
 	split, others := 0, map[string]bool{}
 	_, err := r.eachIn(slices.Concat(undone, redone), func(u *Undone) error {
 		split += min(len(u.Partitions), 1)
@@ -185,7 +133,7 @@ func (r *rewinder) list(ctx context.Context) error {
 	if err := r.readBackToFork(ctx); err != nil {
 		return err
 	}
-	undone, redone, _ := fork(r.listedReceipts(), r.wanted())
+	undone, redone, _ := changes.Fork(r.listedReceipts(), r.wanted())
 	passed, err := r.eachIn(undone, r.Undone.Add)
 	if err != nil {
 		return err
@@ -194,7 +142,7 @@ func (r *rewinder) list(ctx context.Context) error {
 		fmt.Fprintf(r.notes, "an earlier restore has undone and listed %d more transactions since that time; --relist lists those too\n", passed)
 	}
 	for _, s := range slices.Backward(redone) {
-		fmt.Fprintf(r.notes, "what an earlier restore undid between %s and %s applies again\n", lastInstant(max(s.from.Before, s.from.Time)), lastInstant(s.to.Before))
+		fmt.Fprintf(r.notes, "what an earlier restore undid between %s and %s applies again\n", lastInstant(max(s.From.Before, s.From.Time)), lastInstant(s.To.Before))
 	}
 	return r.Undone.Close()
 }
@@ -207,9 +155,9 @@ func (r *rewinder) readBackToFork(ctx context.Context) error {
 	}
 	defer func() { r.readBackFor = len(r.receipts) }()
 	// The list goes by fewer receipts than the state does.
-	forks := func() ([]stretch, int64) {
-		undone, redone, at := fork(r.receipts, r.wanted())
-		listed, _, listedAt := fork(r.listedReceipts(), r.wanted())
+	forks := func() ([]changes.Stretch, int64) {
+		undone, redone, at := changes.Fork(r.receipts, r.wanted())
+		listed, _, listedAt := changes.Fork(r.listedReceipts(), r.wanted())
 		return slices.Concat(undone, redone, listed), min(at, listedAt)
 	}
 	// first is the backup since which all receipts are known.
@@ -239,7 +187,7 @@ func (r *rewinder) readBackToFork(ctx context.Context) error {
 	if r.forkUnknown = !whole; r.forkUnknown {
 		fmt.Fprintf(r.notes, "the archive lacks some history since %s, to which an earlier restore went; what that one brought back may be missing from the list\n", lastInstant(at))
 	}
-	if !slices.ContainsFunc(differing, func(s stretch) bool { return max(s.from.Before, s.from.Time) < r.before }) {
+	if !slices.ContainsFunc(differing, func(s changes.Stretch) bool { return max(s.From.Before, s.From.Time) < r.before }) {
 		return nil
 	}
 	err := r.earlier.close()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/release"
@@ -75,6 +76,34 @@ func (r *restore) decisionsInBackup(ctx context.Context) ([]*cross.Decision, err
 		return nil, err
 	}
 	return slices.Concat(bySource...), nil
+}
+
+// replayDecisions takes those of the backup to the time at which the other shards were opened.
+func (r *replay) replayDecisions(ctx context.Context, first []*cross.Decision) ([]*cross.Decision, error) {
+	var table cross.Table
+	for _, d := range first {
+		table.AddDecision(d)
+	}
+	open := r.origins[slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Stage == store.Restored })]
+	needed := r.base.upTo(open.Replayed.From)
+	end, _, err := r.archive.reach(ctx, r.base.number, r.base.number+1, needed.before)
+	if err != nil {
+		return nil, err
+	}
+	choose := func(e *entry) ([]section, error) { return needed.sectionsOf(e), nil }
+	err = r.archive.walk(ctx, r.base.number, end.Number, choose, func(content []byte) error {
+		return eachRecord(content, func(record *changes.Record) error {
+			switch c := record.Changes; {
+			case len(c) == 0 || c[0].Space != store.DecisionSpace || !needed.has(record):
+			case c[0].Value.Kind != wire.Missing:
+				return table.LoadDecision(c[0].Value.Bytes)
+			default:
+				table.EndDecision(cross.Name(c[0].Key))
+			}
+			return nil
+		})
+	})
+	return table.Decisions(), err
 }
 
 // redecide needs the guests to be Restoring. They answer no home until they are opened, so each keeps its decision until then.

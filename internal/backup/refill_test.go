@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/cross"
@@ -41,6 +43,18 @@ func TestARefillSplitsNoCommitThatItsBackupHasWhole(t *testing.T) {
 	stop()
 	old.KillAll()
 	refillsWhole(t, guest, "restore", dir)
+}
+
+func TestARefillSplitsNoCommitThatItsArchiveHasWhole(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 3)
+	stop, first, owners := bazaar(t, old), time.Now(), cluster.Owners{Founders: 2}
+	guest := owners.Locate(cluster.HashOf("tolls"))
+	_, at := old.lateToll(first, func(home string) bool { return owners.Locate(cluster.HashOf(home)) != guest })
+	stop()
+	archiver.stop()
+	old.KillAll()
+	refillsWhole(t, guest, "restore", dir, "--at", at)
 }
 
 func refillsWhole(t *testing.T, lost cluster.ShardID, restore ...string) {
@@ -90,4 +104,25 @@ func TestAnIDWithGuestsNeedsLevel1(t *testing.T) {
 	if level := readManifest(t, dir).Level; level != release.Level1 {
 		t.Errorf("the manifest has level %d", level)
 	}
+}
+
+func TestARetryAfterTheLossOfItsHomeCreditsTheGuestOnce(t *testing.T) {
+	t.Parallel()
+	s, owners := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), cluster.Owners{Founders: 2}
+	home, guest := owners.Locate(cluster.HashOf("home")), "guest"
+	for owners.Locate(cluster.HashOf(guest)) == home {
+		guest += "+"
+	}
+	pay := func() int64 {
+		s.run("thaw", "--without-restore")
+		check(t, s.commitOnceOpen(catena.NewTxn("home").WithID(catena.NamedID("order")).Add("orders", 1).In(guest).Credit("gold", 100)))
+		return s.gold(guest)
+	}
+	pay()
+	s.loseShard(home)
+	var broken error
+	if gold := pay(); gold != 100 {
+		broken = fmt.Errorf("the guest has %d gold", gold)
+	}
+	knownbug.Shows(t, "a retry after the loss of its home pays the guests twice", broken)
 }

@@ -112,6 +112,7 @@ func (c *Cluster) beginReplay(ctx context.Context, o Options, a *Archive) (r *re
 		return nil, begun, err
 	}
 	r = &replay{restore: c.newRestore(&reading{Options: o}), archive: a, stride: entriesInRound}
+	r.laterDecisions = r.replayDecisions
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var answer restoreAnswer
 		err := c.post(ctx, client, shard, nil, &answer)

@@ -10,4 +10,4 @@
 
 **Cost.** A refill reads the pieces that have decisions once more, and needs level 2 if it finds any for its shards.
 
-**Test.** `TestARefillSplitsNoCommitThatItsBackupHasWhole`.
+**Test.** `TestARefillSplitsNoCommitThatItsBackupHasWhole` and `TestARefillSplitsNoCommitThatItsArchiveHasWhole`.

@@ -14,6 +14,8 @@ import (
 const (
 	Path      = "/v1/feed"
 	PartsPath = "/admin/v1/feed"
+	// ReceiptsQuery is ignored by release 0.6.0.
+	ReceiptsQuery = "receipts"
 	// SettingsPath takes a POST of encoded Settings or of nothing for one shard, and answers with its Standing in JSON.
 	SettingsPath = PartsPath + "/settings"
 )
@@ -31,6 +33,8 @@ type Question struct {
 	// Parts asks for the parts of commits over several partitions that a place's own shard
 	// has applied, wherever their ranges are now. It has those even while the feed is off. It is not encoded: the path says it.
 	Parts bool
+	// Receipts, with Parts, asks for those of restores in their place. The path has ReceiptsQuery then.
+	Receipts bool
 	// Since is the time from which a place that is Starting reads.
 	Since int64
 	// Partition, if set, is the only one. Otherwise a partition must start with one of Prefixes, if there are any.

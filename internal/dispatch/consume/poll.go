@@ -109,6 +109,9 @@ func (c *Consumer[T]) ask(ctx context.Context, address string, id cluster.ID, qu
 	if question.Parts {
 		path = changes.PartsPath
 	}
+	if question.Receipts {
+		path += "?" + changes.ReceiptsQuery
+	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url(address, path), bytes.NewReader(question.Append(nil)))
 	if err != nil {
 		return nil, err

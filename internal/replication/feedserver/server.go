@@ -111,6 +111,7 @@ func (a *answer) receive(r *http.Request, control *http.ResponseController) erro
 	}
 	err := a.poll.Decode(body)
 	a.poll.Parts = r.URL.Path == changes.PartsPath
+	a.poll.Receipts = a.poll.Parts && r.URL.Query().Has(changes.ReceiptsQuery)
 	return err
 }
 

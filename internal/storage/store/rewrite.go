@@ -27,14 +27,6 @@ func (*Rewrite) kind() recordKind { return kindRewrite }
 
 func (w *Rewrite) isReceipt() bool { return w.After == 0 && w.Ticket == 0 }
 
-// ReceiptIn returns the Receipt that a raw record has in the place of an ID, or nil.
-func ReceiptIn(r *changes.Record) []byte {
-	if r.Cause != changes.Internal || !r.Named {
-		return nil
-	}
-	return r.ID
-}
-
 func (w *Rewrite) append(payload []byte) []byte {
 	payload = appendIDRows(appendUvarints(payload, uint64(w.After), uint64(w.Ticket)), w.IDs)
 	if w.isReceipt() {

@@ -268,6 +268,12 @@ func (r *Reader) wants(partition []byte) bool {
 
 // take adds a record to the page, as far as it is wanted.
 func (r *Reader) take(at changes.Run, body []byte) error {
+	if r.question.Receipts {
+		if changes.IsReceipt(body) {
+			r.add(at, body)
+		}
+		return nil
+	}
 	if partition := changes.PartitionOf(body); len(partition) == 0 || r.question.Parts && !changes.IsJoint(body) || !r.wants(partition) {
 		return nil
 	}
