@@ -164,7 +164,7 @@ func (h *Head) receiveVote(m *Message) {
 			h.askAgain(a)
 			return
 		}
-		if h.wakeIfAnswered(t); c.replied() > wire.MaxMessage {
+		if h.wakeIfAnswered(t); t.TooLong() {
 			h.wake(t)
 		}
 	}
@@ -215,8 +215,8 @@ func (h *Head) tendAttempts(t *Turn) {
 // Declined returns the reply of a guest that has turned its part away, or nil. It ends the call.
 func (t *Turn) Declined() []byte { return t.crossing.declined }
 
-// TooLong reports whether the guests' replies are more than a whole one may be.
-func (t *Turn) TooLong() bool { return t.crossing.replied() > wire.MaxMessage }
+// TooLong reports whether the guests' replies to a read are too long, however its scans are cut. Those to a commit never are.
+func (t *Turn) TooLong() bool { return t.crossing.replied() > MostReplied }
 
 // HasVotes reports whether every guest holds its part, behind no hold that is undecided.
 func (t *Turn) HasVotes() bool {

@@ -16,6 +16,16 @@ var (
 	ErrMovesTooMuch = errors.New("the commit moves more than 1 MiB between partitions")
 )
 
+// IsOversize reports whether a part has failed for the size of the values that it has found.
+func IsOversize(err error) bool {
+	return errors.Is(err, ErrPartTooLarge) || errors.Is(err, ErrGetsTooMuch) || errors.Is(err, txn.ErrEffectsTooLarge) || errors.Is(err, txn.ErrReplyTooLarge)
+}
+
+// AppendOversize appends the reply of such a part. It is the call's only if no other part has a conflict or a refusal.
+func AppendOversize(b []byte, err error) []byte {
+	return (&wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: err.Error()}).Append(b)
+}
+
 // MaxPartGot bounds what the gets of a part return: the call's own, and the values that it moves to other partitions.
 const MaxPartGot = wire.MaxGot + wire.MaxPart + wire.MaxOps*32
 
@@ -112,9 +122,11 @@ func ParsePart(r *wire.Request, ops []wire.Op) (_ []wire.Op, guards int, err err
 const (
 	firstShare  = wire.MaxValue + 16*wire.MaxKey
 	laterShares = wire.MaxMessage - firstShare - wire.MaxOps*(wire.MaxKey+32)
+	// MostReplied bounds the replies of all parts of a valid call: a whole reply of gets, and the shares of its scans.
+	MostReplied = 2 * wire.MaxMessage
 )
 
-// Share is the bytes of a part's reply within which its scans must stay. So all parts fit one reply, and the first scan gets on.
+// Share is the bytes of a part's reply within which its scans must stay. So all scans fit one reply, and the first scan gets on.
 // In a commit it is the Hold.Room that is asked for first.
 func (w *Whole) Share(part int) int {
 	if w.Request.Kind != wire.KindRead {
@@ -146,6 +158,7 @@ func (w *Whole) firstRoom(part int) int {
 }
 
 // open reads the parts' outcomes, and returns the first failure in the order of the whole call, if there is any.
+// A part that is invalid for its size has passed all its guards and operations, so it comes last.
 func (w *Whole) open(replies [][]byte) (failure *wire.Outcome, _ error) {
 	first := len(w.ops)
 	for part, reply := range replies {
@@ -154,7 +167,10 @@ func (w *Whole) open(replies [][]byte) (failure *wire.Outcome, _ error) {
 		if o.Decode(d); d.Err() != nil {
 			return nil, d.Err()
 		}
-		if o.Status == wire.Applied {
+		if o.Status == wire.Invalid && failure == nil {
+			failure = o
+		}
+		if o.Status == wire.Applied || o.Status == wire.Invalid {
 			continue
 		}
 		// A move fails for its source before it does for its target.
@@ -162,7 +178,9 @@ func (w *Whole) open(replies [][]byte) (failure *wire.Outcome, _ error) {
 			first, failure = at, o
 		}
 	}
-	if failure != nil {
+	if failure != nil && failure.Status == wire.Invalid {
+		return nil, errors.New(failure.Message)
+	} else if failure != nil {
 		if failure.Op = first; failure.Status == wire.Refused {
 			failure.Op -= w.guards
 		}
@@ -241,19 +259,36 @@ func (w *Whole) JoinRead(b []byte, replies [][]byte) ([]byte, error) {
 		return failure.Append(b), nil
 	}
 	b = w.outcomes[0].Append(b)
-	for i := w.guards; i < len(w.ops); i++ {
-		d := &w.rests[w.partOf(w.ops[i].Partition)]
+	queries := w.ops[w.guards:]
+	results, size, scanned, scans := make([][]byte, len(queries)), len(b), 0, 0
+	for i := range queries {
+		d := &w.rests[w.partOf(queries[i].Partition)]
 		result := d.Unread()
-		if skipResult(d, w.ops[i].Code); d.Err() != nil {
+		if skipResult(d, queries[i].Code); d.Err() != nil {
 			return b, d.Err()
 		}
-		b = append(b, result[:len(result)-d.Len()]...)
+		results[i] = result[:len(result)-d.Len()]
+		if size += len(results[i]); hasItems(queries[i].Code) {
+			scanned, scans = scanned+len(results[i]), scans+1
+		}
+	}
+	// No part knows what the gets of the others take. So the scans are cut here, to the room that those leave.
+	b = slices.Grow(b, min(size, wire.MaxMessage))
+	room := txn.RoomForItems(size-scanned, scans)
+	for i, result := range results {
+		if size > wire.MaxMessage && hasItems(queries[i].Code) {
+			b, room = txn.AppendShortened(b, &queries[i], result, room)
+		} else {
+			b = append(b, result...)
+		}
 	}
 	if len(b) > wire.MaxMessage {
 		return b, txn.ErrReplyTooLarge
 	}
 	return b, nil
 }
+
+func hasItems(query wire.OpCode) bool { return query.IsScan() && query != wire.OpCount }
 
 func skipResult(d *wire.Decoder, query wire.OpCode) {
 	var v wire.Value

@@ -50,10 +50,17 @@ func moveTo(key, partition string) wire.Op {
 
 // begin runs a commit, or a read at the head, as far as it gets with no letter.
 func (o *office) begin(home string, ops ...wire.Op) wire.Tag {
+	return o.beginGuarded(home, nil, ops...)
+}
+
+func (o *office) beginGuarded(home string, guards []wire.Op, ops ...wire.Op) wire.Tag {
 	o.tags++
 	o.clock.Wall = o.clock.Wall.Add(time.Millisecond)
 	r := commitAt(o.clock.Wall, uint64(o.tags), ops...)
-	r.Partition, r.Spans = []byte(home), slices.ContainsFunc(ops, func(op wire.Op) bool { return op.Spans() })
+	r.Partition, r.Spans = []byte(home), slices.ContainsFunc(slices.Concat(guards, ops), func(op wire.Op) bool { return op.Spans() })
+	for i := range guards {
+		r.Guards = guards[i].Append(r.Guards)
+	}
 	if ops[0].Code.IsQuery() {
 		r.Kind, r.Queued, r.Deliberate = wire.KindRead, true, false
 	}

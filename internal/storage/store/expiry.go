@@ -123,7 +123,10 @@ func (x *execution) runOnLiveKeys(r *request) error {
 			return nil
 		}
 		x.logExpiry(v.met)
+		key, held := errors.AsType[heldOverdue](err)
 		switch v.met = v.met[:0]; {
+		case held:
+			return x.queueForExpiry(r, key)
 		case errors.Is(err, errSpoiled):
 			if v.due, v.progress = x.timing.due, (txn.Progress{}); v.hasLatch {
 				x.beginLatch(v.call.long, r)

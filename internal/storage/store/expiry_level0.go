@@ -25,7 +25,7 @@ var errUnswept = errors.New("the call waits for the sweep")
 
 func (w withoutDeadlines) Get(name []byte, content bool, value *wire.Value) error {
 	err := w.lookUp(name, content, value)
-	if err == nil && value.Deadline != 0 && w.isOverdue(name, value) {
+	if err == nil && value.Deadline != 0 && w.isOverdue(value) {
 		return errUnswept
 	}
 	value.Deadline = 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
@@ -74,14 +75,20 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 		return err
 	}
 	held := cross.Hold{Name: m.Name, Ticket: x.nextVersion(), Age: m.Age, Partition: r.Partition, Label: m.Label, Follows: len(x.ahead) > 0, Uses: x.uses}
+	var err error
 	if r.Kind == wire.KindRead {
-		if err := x.readPart(r, m.Share); err != nil {
-			return err
-		} else if x.now.Shortage.bars(r) {
-			return x.voteUnheld(m)
-		}
-	} else if err := x.stage(r, &held); err != nil {
+		err = x.readPart(r, m.Share)
+	} else {
+		err = x.stage(r, &held)
+	}
+	// An older home would record such a vote as the outcome of the ID.
+	if err != nil && cross.IsOversize(err) && x.header.level >= release.Level2 {
+		x.reply = cross.AppendOversize(x.reply[:0], err)
+	} else if err != nil {
 		return err
+	}
+	if x.now.Shortage.bars(r) {
+		return x.voteUnheld(m)
 	}
 	x.encoded = held.Append(x.encoded[:0])
 	size := len(x.encoded) + len(x.reply)
@@ -111,7 +118,7 @@ func (x *execution) checkRoom(r *request, m *cross.Message, size int) error {
 		return nil
 	}
 	switch older, own := x.head.HeldFor(m.Age); {
-	case r.Kind == wire.KindRead && own > wire.MaxMessage:
+	case r.Kind == wire.KindRead && own > cross.MostReplied:
 		return txn.ErrReplyTooLarge
 	case 4*older >= mostPending:
 		return errBusy

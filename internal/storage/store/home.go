@@ -48,10 +48,8 @@ func (x *execution) awaitVotes(r *request) error {
 	switch {
 	case !t.Crosses():
 		return x.askGuests(r, t)
-	case t.TooLong() && r.Kind == wire.KindRead:
-		return txn.ErrReplyTooLarge
 	case t.TooLong():
-		return cross.ErrMovesTooMuch
+		return txn.ErrReplyTooLarge
 	case t.Declined() != nil:
 		return declined(t.Declined())
 	case t.Expired && !t.HasVotes():
@@ -103,10 +101,14 @@ func (x *execution) commitWhole(r *request) (_ *txn.Result, moved [][]byte, _ er
 		return nil, nil, err
 	}
 	result, err := x.runPart(&x.view, r, x.nextVersion()+1)
-	if err != nil {
+	switch {
+	case err == nil:
+		x.reply = result.Outcome.Append(x.reply[:0])
+	case cross.IsOversize(err):
+		x.reply = cross.AppendOversize(x.reply[:0], err)
+	default:
 		return nil, nil, err
 	}
-	x.reply = result.Outcome.Append(x.reply[:0])
 	x.replies[0] = x.reply
 	outcome, moved, err := x.whole.JoinCommit(x.replies)
 	if err != nil {
@@ -152,7 +154,9 @@ func (x *execution) runQueuedRead(r *request) error {
 		x.reply = append(x.reply, answer...)
 		return nil
 	}
-	if err := x.readPart(r, x.whole.Share(0)); err != nil {
+	if err := x.readPart(r, x.whole.Share(0)); cross.IsOversize(err) {
+		x.reply = cross.AppendOversize(x.reply[:0], err)
+	} else if err != nil {
 		return err
 	}
 	x.replies[0] = x.reply

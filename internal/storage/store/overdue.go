@@ -3,7 +3,10 @@ package store
 import (
 	"errors"
 
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
 )
 
 // No scan, count or range guard shows a key that is overdue, however far the sweep is behind. A member sends such a
@@ -36,9 +39,19 @@ func (v *view) overdue() wire.Deadline {
 	return min(bound, call.overdue)
 }
 
-// isOverdue leaves out a key that is held, which must stay until that commit has ended.
-func (v *view) isOverdue(name []byte, value *wire.Value) bool {
-	return value.Deadline.Before(v.overdue()) && value.Version <= v.call.since && !v.shard.isHeld(v.partition.Name, name)
+func (v *view) isOverdue(value *wire.Value) bool {
+	return value.Deadline.Before(v.overdue()) && value.Version <= v.call.since
+}
+
+// heldOverdue is a key that a call may not show, and that cannot be deleted before a read over several partitions has ended.
+type heldOverdue []byte
+
+func (heldOverdue) Error() string { return "a key that is overdue is held" }
+
+// queueForExpiry has a call wait for the holds on such a key, as if it wrote that.
+func (x *execution) queueForExpiry(r *request, key []byte) error {
+	x.uses = append(x.uses.Of(r.ops), cross.Use{Mode: cross.Writes, Key: key})
+	return x.queue(r)
 }
 
 // passOver hides an overdue key from the run, and has it deleted when that ends.
@@ -46,6 +59,8 @@ func (v *view) passOver(name []byte, value *wire.Value) error {
 	switch {
 	case !v.uncommitted:
 		return errDue
+	case v.shard.isHeld(v.partition.Name, name):
+		return heldOverdue(name)
 	case !v.hasLatch && v.shard.isLatched(v.partition.Name, name):
 		return errLatched
 	}
@@ -59,6 +74,18 @@ type Arrears struct {
 	// No key has a deadline before Swept, unless it is held. None should have one before Overdue.
 	Swept   wire.Deadline `json:"swept_ms"`
 	Overdue wire.Deadline `json:"overdue_ms"`
+	// Held has the earliest deadline of the keys that wait for holds, by their partition's hash. It needs level 2.
+	Held map[cluster.Hash]wire.Deadline `json:"held_ms,omitempty"`
+}
+
+// SweptIn returns the time before which no key of a partition has a deadline, or no key at all if that is empty.
+func (a Arrears) SweptIn(partition string) wire.Deadline {
+	for hash, first := range a.Held {
+		if partition == "" || hash == cluster.HashOf(partition) {
+			a.Swept = a.Swept.Earlier(first)
+		}
+	}
+	return a.Swept
 }
 
 // Arrears is for an export, which cannot have keys deleted as it goes. It includes the entries that are not applied.
@@ -72,12 +99,27 @@ func (s *Shard) Arrears() Arrears {
 			first = first.Earlier(w.gathered)
 		}
 	}
-	return Arrears{overdue.Earlier(first).Earlier(s.rows.NextDeadline()), overdue}
+	return Arrears{overdue.Earlier(first).Earlier(s.rows.NextDeadline()), overdue, s.heldArrears(overdue)}
+}
+
+func (s *Shard) heldArrears(overdue wire.Deadline) map[cluster.Hash]wire.Deadline {
+	w := s.expiries.sweep
+	if w == nil || s.overlay.meta.level < release.Level2 {
+		return nil
+	}
+	held := map[cluster.Hash]wire.Deadline{}
+	for _, b := range w.kept {
+		if partition := wire.PartitionOf(b.request); !b.ofID && b.first.Before(overdue) && s.newestPending().Lock(partition) == nil {
+			hash := cluster.HashOfBytes(partition)
+			held[hash] = held[hash].Earlier(b.first)
+		}
+	}
+	return held
 }
 
 // orSpoiled follows each run of the executor on a head.
 func (v *view) orSpoiled(err error) error {
-	if err == nil && v.progress.Spoiled {
+	if v.progress.Spoiled && (err == nil || cross.IsOversize(err)) {
 		return errSpoiled
 	}
 	return err

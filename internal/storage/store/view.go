@@ -66,8 +66,8 @@ func (v *view) Get(name []byte, content bool, value *wire.Value) error {
 		return err
 	case value.Deadline < v.due:
 		return errDue
-	case v.isOverdue(name, value):
-		// A latch has kept it from expiring before the run.
+	case v.isOverdue(value) && !v.shard.isHeld(v.partition.Name, name):
+		// A latch has kept it from expiring before the run. Only a commit that has happened gets this far with one that is held.
 		return v.passOver(name, value)
 	}
 	return nil
@@ -204,7 +204,7 @@ func (v *view) Scan(start, end []byte, reverse bool, contents int64, visit func(
 		}
 		onDisk := bytes.Equal(name, stored.name)
 		if value.Kind != wire.Missing {
-			if value.Deadline != 0 && v.isOverdue(name, value) {
+			if value.Deadline != 0 && v.isOverdue(value) {
 				if err := v.passOver(name, value); err != nil {
 					return err
 				}

@@ -169,3 +169,29 @@ func (e *Executor) appendItems(p *Progress, op *wire.Op) (next []byte, _ error) 
 	}
 	return next, err
 }
+
+// RoomForItems returns what a reply with so many scans has left for their keys and values, beside other bytes.
+func RoomForItems(other, scans int) int { return wire.MaxMessage - other - scans*pageEndSize }
+
+// AppendShortened appends the result of a scan as it would have been with so much room, and returns what is left of that. page must be well formed.
+func AppendShortened(b []byte, op *wire.Op, page []byte, room int) (_ []byte, left int) {
+	var (
+		w    walk
+		v    wire.Value
+		last []byte
+	)
+	for d := wire.NewDecoder(page); ; {
+		items, key := len(page)-d.Len(), d.Bytes()
+		if len(key) == 0 {
+			return append(b, page...), room - items
+		}
+		if v.Decode(&d); len(page)-d.Len() <= room {
+			w.add(key, &v)
+			last = key
+			continue
+		}
+		w.reached(op, key)
+		w.passed(op, last)
+		return (&wire.PageEnd{Next: w.next, Digest: w.sum.Digest()}).Append(append(b, page[:items]...)), 0
+	}
+}

@@ -76,6 +76,8 @@ type Executor struct {
 	// written indexes result.Writes once it is too long to search.
 	written map[string]int
 	value   wire.Value
+	// gotTooMuch ends a commit only if nothing refuses it, as every limit on a size does.
+	gotTooMuch bool
 }
 
 const longWriteList = 16
@@ -89,6 +91,9 @@ func (e *Executor) Commit(state State, guards, ops []wire.Op, version wire.Versi
 	}
 	if ok, err := e.run(ops, len(guards), wire.Refused); !ok {
 		return &e.result, err
+	}
+	if e.gotTooMuch {
+		return nil, ErrGotTooMuch
 	}
 	// Moved bytes are read last, so that a commit which is over the limit reads little more than that.
 	size := 0
@@ -108,7 +113,7 @@ func (e *Executor) Commit(state State, guards, ops []wire.Op, version wire.Versi
 }
 
 func (e *Executor) begin(state State, version wire.Version) {
-	e.state, e.version, e.written = state, version, nil
+	e.state, e.version, e.written, e.gotTooMuch = state, version, nil, false
 	r := &e.result
 	r.Outcome = wire.Outcome{Status: wire.Applied, Version: version, Counters: r.Outcome.Counters[:0], Got: r.Outcome.Got[:0]}
 	r.Size, r.Prefixes, r.Writes, r.Notes, e.reads = 0, r.Prefixes[:0], r.Writes[:0], r.Notes[:0], e.reads[:0]
@@ -164,6 +169,9 @@ func (e *Executor) step(op *wire.Op, index int) (wire.Reason, error) {
 
 // report adds a key's value to the outcome.
 func (e *Executor) report(key []byte) error {
+	if e.gotTooMuch {
+		return nil
+	}
 	v, err := e.get(key, true)
 	if err != nil {
 		return err
@@ -173,7 +181,8 @@ func (e *Executor) report(key []byte) error {
 			return nil
 		}
 	}
-	return ErrGotTooMuch
+	e.gotTooMuch = true
+	return nil
 }
 
 func (e *Executor) add(op *wire.Op, v *wire.Value) wire.Reason {

@@ -37,9 +37,9 @@ func (p Partition) Commit(r *wire.Request, version wire.Version) (Partition, wir
 		case op.Code == wire.OpGet:
 			outcome.Got = new(next[string(op.Key)]).Append(outcome.Got)
 		}
-		if len(outcome.Got) > wire.MaxGot {
-			return p, wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: txn.ErrGotTooMuch.Error()}
-		}
+	}
+	if len(outcome.Got) > wire.MaxGot {
+		return p, wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonBadRequest, Message: txn.ErrGotTooMuch.Error()}
 	}
 	return next, outcome
 }
