@@ -99,7 +99,7 @@ start_three
 catena restore backup-1
 [ "$(catena add realm-7 alice/gold 100 --id top-up-1)" = 100 ]
 [ "$(catena get realm-7 alice/gold)" = 100 ]
-catena export | awk '
+catena export --no-ids | awk '
   /"key":"p[0-9]+\/gold"/ { match($0, /"counter":"?[0-9]+/); n = substr($0, RSTART, RLENGTH); gsub(/[^0-9]/, "", n); gold += n }
   END { printf "the players have %.0f gold\n", gold; exit gold != 100 * 200 * 1000000 }'
 catena bench trade --realms 10 --players 200 --rate "$rate" --duration 2s | tail -n 1

@@ -26,7 +26,7 @@ func TestABackupFillsASecureClusterFromUp(t *testing.T) {
 	s = s.as(issued, transport.Admin)
 	s.ok("restore", backup)
 	s.prints("7\n", "add", "realm", "gold", "7", "--id", "first")
-	s.prints(`{"partition":"realm","key":"gold","counter":"7"}`+"\n", "export")
+	s.prints(`{"partition":"realm","key":"gold","counter":"7"}`+"\n", "export", "--no-ids")
 	up.signal(syscall.SIGTERM)
 	up.exits(0)
 }

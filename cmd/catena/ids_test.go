@@ -21,8 +21,8 @@ func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
 	s.ok("put", "new", "other", "x", "--id", "bob/1")
 
 	file := filepath.Join(t.TempDir(), "old.jsonl")
-	s.ok("export", "--partition", "old", "--ids", file)
-	if text := s.contents(file); strings.Count(text, `"id":`) != 3 || strings.Count(text, "expires_at_ms") != 1 {
+	s.ok("export", "--partition", "old", file)
+	if text := s.contents(file); strings.Count(text, `"id":`) != 3 || strings.Count(text, `"id_bytes":`) != 1 || strings.Count(text, "expires_at_ms") != 2 {
 		t.Fatalf("the export is %s", text)
 	}
 	if code, _, notes := s.run("import", "--partition", "new", file); code != 0 || !strings.Contains(notes, "imported 2 IDs; 1 more") {

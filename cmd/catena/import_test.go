@@ -65,7 +65,7 @@ func TestImportComparesWithValuesThatFillSeveralReplies(t *testing.T) {
 func (s shell) export() string {
 	s.Helper()
 	file := filepath.Join(s.TempDir(), "export.jsonl")
-	s.ok("export", file)
+	s.ok("export", "--no-ids", file)
 	content, err := os.ReadFile(file)
 	s.must(err)
 	return string(content)

@@ -66,7 +66,7 @@ func testLimitedCommands(s shell, _ *testcluster.Cluster) {
 	reader.fails(invalid, "role writer", "add", "game-a/1", "gold", "1")
 	writer.with(`{"partition":"game-a/1","ops":[{"partition":"shared/1","key":"gold","credit":1}]}`).ok("txn")
 	writer.with(`{"partition":"game-a/1","ops":[{"key":"gold","move_to":"k","to_partition":"game-b/1"}]}`).fails(invalid, `in the partition "game-b/1"`, "txn")
-	line := s.ok("export", "--partition", "game-a/1")
+	line := s.ok("export", "--no-ids", "--partition", "game-a/1")
 	writer.with(line).ok("import", "--partition", "game-a/2")
 	writer.with(s.ok("export", "--partition", "game-a/1", "--ids")).fails(failure, "nothing was imported: the input has request IDs", "import")
 	for _, s := range []shell{writer, reader} {

@@ -20,7 +20,7 @@ func scriptedArchive(t *testing.T) *Archive {
 	if err := a.create(t.Context(), archiveFile, fmt.Appendf(nil, `{"id": %q}`, a.ID)); err != nil {
 		t.Fatal(err)
 	}
-	m := &Manifest{Format: piecedFormat, Shards: []ShardFile{{Summary: store.Summary{Time: ids.Millis(10)}}}}
+	m := &Manifest{Format: piecedFormat, Shards: []ShardFile{{Summary: store.Summary{Carried: store.Carried{Time: ids.Millis(10)}}}}}
 	if err := a.baseOptions(1).create(t.Context(), manifestFile, m.seal()); err != nil {
 		t.Fatal(err)
 	}

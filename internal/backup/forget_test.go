@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -68,9 +69,36 @@ func TestAnUndatedRetryFindsItsIDForgottenEvenAfterARestore(t *testing.T) {
 		restored.run("restore", source)
 		sites = append(sites, restored)
 	}
-	for i, s := range sites {
+	imported, file := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}), filepath.Join(t.TempDir(), "export")
+	s.run("export", file)
+	imported.run("import", file)
+	for i, s := range append(sites, imported) {
 		if retry, other := post(s, "order"), post(s, "next"); !strings.Contains(retry, "TOO_OLD") || s.gold("realm") != 2 {
 			t.Errorf("in cluster %d the retry got %s, and another call %s", i, retry, other)
 		}
+	}
+}
+
+func TestTheEarliestCallAndTheMarksGoWhereverAPartitionGoes(t *testing.T) {
+	t.Parallel()
+	small := launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}
+	s, restored, imported, file := start(t, small), start(t, small), start(t, small), filepath.Join(t.TempDir(), "export")
+	pay := func(realm, id string, began time.Time) *catena.Txn {
+		return catena.NewTxn(realm).WithID(catena.NamedID(id)).BegunAt(began).Add("gold", 1)
+	}
+	began := time.Now()
+	s.commit(pay("realm", "order", began))
+	s.run("forget-ids", "realm", "--all")
+	restored.run("restore", s.backup())
+	s.run("export", file, "--partition", "realm")
+	imported.run("import", file, "--partition", "merged")
+	for realm, s := range map[string]*site{"realm": restored, "merged": imported} {
+		// The second stands for an ID whose mark has ended.
+		for _, attempt := range []*catena.Txn{pay(realm, "order", began), pay(realm, "older", began.Add(-2*time.Hour))} {
+			if _, err := s.client.Commit(t.Context(), attempt); !errors.Is(err, catena.ErrTooOld) {
+				t.Errorf("a late attempt of %v in %s gives %v", attempt.ID(), realm, err)
+			}
+		}
+		s.commit(pay(realm, "next", began))
 	}
 }

@@ -56,8 +56,10 @@ type Manifest struct {
 	Level release.Level `json:"level,omitzero"`
 	// Expiry is zero if the nodes were of release 0.5.0 or earlier.
 	Expiry Expiry `json:"id_expiry,omitzero"`
-	// Checksum covers all the other fields but Expiry and the shards' times. It is also the backup's name in a restore.
+	// Checksum covers all the other fields but Expiry and the shards' times and earliest calls. It is also the backup's name in a restore.
 	Checksum string `json:"checksum,omitempty"`
+	// CallsChecksum covers the shards' earliest calls, which release 0.6.0 does not read.
+	CallsChecksum string `json:"earliest_calls_checksum,omitempty"`
 }
 
 // ShardFile describes one shard's rows. From piecedFormat on it has Ranges and Pieces, and no SHA256 of its own.
@@ -113,18 +115,32 @@ func (m *Manifest) PiecesOf(shard cluster.ShardID) []Piece {
 }
 
 // shardTime is the latest of the shards', or zero at level 0.
-func (m *Manifest) shardTime() (latest ids.Millis) {
+func (m *Manifest) shardTime() ids.Millis { return m.carried().Time }
+
+// carried joins all shards', since a shard of another cluster may inherit from any of them.
+func (m *Manifest) carried() (all store.Carried) {
 	for _, f := range m.Shards {
-		latest = max(latest, f.Time)
+		all = all.Join(f.Carried)
 	}
-	return latest
+	return all
+}
+
+func (m *Manifest) sumCalls() string {
+	if m.carried().Earliest == 0 {
+		return ""
+	}
+	text := []byte(m.Checksum)
+	for _, f := range m.Shards {
+		text = fmt.Appendf(text, " %d", f.Earliest)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
 func (m Manifest) sum() string {
-	m.Checksum, m.Expiry = "", Expiry{}
+	m.Checksum, m.CallsChecksum, m.Expiry = "", "", Expiry{}
 	m.Shards = slices.Clone(m.Shards)
 	for i := range m.Shards {
-		m.Shards[i].Time = 0
+		m.Shards[i].Time, m.Shards[i].Earliest = 0, 0
 	}
 	encoded, _ := json.Marshal(m) // a time that was read from JSON can be written as JSON
 	sum := sha256.Sum256(encoded)
@@ -134,7 +150,7 @@ func (m Manifest) sum() string {
 // seal sets the checksums, and returns the file.
 func (m *Manifest) seal() []byte {
 	m.Checksum = m.sum()
-	m.Expiry = m.Expiry.sealed(m)
+	m.Expiry, m.CallsChecksum = m.Expiry.sealed(m), m.sumCalls()
 	encoded, _ := json.MarshalIndent(m, "", "  ") // as in sum
 	return append(encoded, '\n')
 }
@@ -168,7 +184,7 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("has format %d, and this version knows only formats %d to %d", m.Format, firstFormat, piecedFormat)
 	case err != nil:
 		return nil, fmt.Errorf("is damaged: %w", err)
-	case m.Checksum != m.sum() || m.Expiry != m.Expiry.sealed(m) || m.Format < firstFormat || len(m.Shards) == 0:
+	case m.Checksum != m.sum() || m.Expiry != m.Expiry.sealed(m) || m.CallsChecksum != m.sumCalls() || m.Format < firstFormat || len(m.Shards) == 0:
 		return nil, errors.New("is damaged: its checksum does not match")
 	}
 	for _, f := range m.Shards {

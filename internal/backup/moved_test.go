@@ -126,7 +126,7 @@ func TestEverythingFindsARangeWithoutTheMapAndTheMapLearnsOfIt(t *testing.T) {
 		status, err := s.Status(t.Context())
 		return err == nil && status.Ready && status.Owners().At(cluster.HashOf(wanderer)).Since > 1<<40
 	})
-	exported, restored := s.run("export", "-"), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 3})
+	exported, restored := s.run("export", "-", "--no-ids"), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 3})
 	restored.run("restore", s.backup())
 	left := must(restored.client.Get(t.Context(), wanderer, "left behind"))
 	if strings.Count(exported, "\n") != 2 || left.Version != 0 || restored.gold(wanderer) != 7 || restored.gold(resident) != 3 {

@@ -18,7 +18,7 @@ import (
 
 // keysOf exports a partition, without its name.
 func (s *site) keysOf(partition string) string {
-	return strings.ReplaceAll(s.run("export", "-", "--partition", partition), `"`+partition+`"`, `""`)
+	return strings.ReplaceAll(s.run("export", "-", "--no-ids", "--partition", partition), `"`+partition+`"`, `""`)
 }
 
 // lastChange returns the time of a partition's newest transaction, once a later one would have another.

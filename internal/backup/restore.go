@@ -97,7 +97,10 @@ func (r *restore) prepare(ctx context.Context) (*store.BeginRestore, error) {
 	if err != nil {
 		return nil, err
 	}
-	begin.Backup = r.name
+	if begin.Backup = r.name; r.newest().Level == release.Level0 {
+		// There no call says when it began.
+		begin.Earliest = 0
+	}
 	return begin, r.check(ctx, r.isLoaded)
 }
 
@@ -229,11 +232,7 @@ func (r *restore) count(stage store.Stage) (shards int) {
 // firstStep starts the versions above those that the old cluster has issued since the backup, through hundreds of forced
 // recoveries or thousands of restarts. The random part keeps two restores of one backup apart. Neither needs a clock.
 func (m *Manifest) firstStep(window time.Duration) (*store.BeginRestore, error) {
-	step := &store.BeginRestore{Edge: m.Expiry.edge(window, time.Now()), Time: m.shardTime()}
-	for _, f := range m.Shards {
-		// A shard may inherit from several. Below the edge of any of them, an unknown ID may have run.
-		step.Version, step.Edge = max(step.Version, f.Version), max(step.Edge, f.Edge)
-	}
+	step := m.carried().Join(store.Carried{Edge: m.Expiry.edge(window, time.Now())}).BeginRestore()
 	if step.Version > math.MaxInt64-cluster.VersionGap*cluster.VersionShare {
 		return nil, fmt.Errorf("the backup's versions reach %d, which leaves no room for another restore; use export and import", step.Version)
 	}

@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/backup/jsonl"
 	"example.com/catena/internal/backup/namedids"
 	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/release"
 )
 
 // onePartition refuses a --partition that is empty, as from an unset variable, rather than take it for all.
@@ -32,7 +33,7 @@ func onePartition(flag *string) (string, error) {
 type exportCommand struct {
 	File      string  `arg:"" optional:"" default:"-" path:"or-stream" help:"A new file, which appears only when it is complete (default: standard output)."`
 	Partition *string `env:"-" placeholder:"NAME" help:"Only this partition."`
-	IDs       bool    `env:"-" name:"ids" help:"Also write the named request IDs, so that their writes do not apply again after an import."`
+	IDs       bool    `env:"-" name:"ids" default:"true" negatable:"" help:"Write the named request IDs too. Without them, their writes can apply again after an import."`
 
 	clusterFlags `embed:""`
 }
@@ -44,7 +45,9 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 	}
 	what := "keys"
 	if c.IDs {
-		if err := c.requireIDLevel(ctx); err != nil {
+		if err := c.requireIDLevel(ctx, release.Level1); errors.Is(err, release.ErrLevel) {
+			return fmt.Errorf("%w\nTo export only the keys, pass --no-ids. Writes with named IDs can then apply again after an import", err)
+		} else if err != nil {
 			return err
 		}
 		what = "keys and IDs"
@@ -120,7 +123,7 @@ func (c *importCommand) Run(ctx context.Context, console *Console) error {
 		defer in.Close()
 		keys, err := jsonl.Import(ctx, client, in, jsonl.ImportOptions{
 			Into: into, Overwrite: c.Overwrite, Progress: console.Err,
-			MayEditIDs: func() error { return c.mayEditIDs(ctx) },
+			MayEditIDs: func(needs release.Level) error { return c.mayEditIDs(ctx, needs) },
 			NewEditor:  func() *namedids.Editor { return c.newEditor(ctx) },
 		})
 		if _, bad := errors.AsType[*jsonl.LineError](err); bad {

@@ -1,6 +1,7 @@
 package jsonl
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -13,13 +14,14 @@ import (
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 // ExportOptions adjust an export.
 type ExportOptions struct {
 	// Partition, if not empty, is the only one.
 	Partition string
-	// IDs adds the named request IDs.
+	// IDs adds the named request IDs, and what those that have gone leave behind.
 	IDs bool
 	// Marked is for an output that others may read although it is not complete.
 	Marked bool
@@ -27,7 +29,7 @@ type ExportOptions struct {
 	Progress io.Writer
 }
 
-// Export writes the keys as they were at one instant, and returns the number of lines.
+// Export writes the keys as they were at one instant, and returns the number of keys and IDs.
 func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptions) (int64, error) {
 	partition := o.Partition
 	cut, err := sweptCut(ctx, c, o)
@@ -48,11 +50,15 @@ func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptio
 	})()
 	lines := &lineWriter{out: out, marked: o.Marked}
 	flush := func(err error) error {
-		keys.Store(lines.lines)
+		keys.Store(lines.lines - lines.idMarks)
 		return lines.flush(err)
 	}
 	for i, part := range cut.Parts {
-		err := part.Scan(ctx, store.Selection{KeysOnly: true, Named: o.IDs, Partition: []byte(partition)}, func(block []byte) error {
+		if o.IDs {
+			lines.earliest = part.Earliest
+		}
+		lines.enter([]byte(partition))
+		err := part.Scan(ctx, store.Selection{KeysOnly: true, Named: o.IDs, Marks: o.IDs, Partition: []byte(partition)}, func(block []byte) error {
 			return flush(backup.Records(block, func(r *store.Row, _ []byte) error {
 				if r.Kind == store.NamedIDRow {
 					return lines.add(r)
@@ -110,16 +116,35 @@ type lineWriter struct {
 	out     io.Writer
 	marked  bool
 	lines   int64
+	idMarks int64
 	pending []byte
+	// earliest is the shard's earliest call, and partition that of the newest line.
+	earliest  ids.Millis
+	partition []byte
 }
 
 func (w *lineWriter) add(r *store.Row) error {
+	w.enter(r.Partition)
+	w.addLine(r)
+	return nil
+}
+
+// enter gives each partition the earliest call, since each may be imported into another shard.
+func (w *lineWriter) enter(partition []byte) {
+	if w.earliest != 0 && len(partition) > 0 && !bytes.Equal(partition, w.partition) {
+		w.partition = append(w.partition[:0], partition...)
+		w.addLine(store.EarliestCallRow(partition, w.earliest))
+	}
+}
+
+func (w *lineWriter) addLine(r *store.Row) {
 	if w.lines > 0 {
 		w.endLine(firstMark, w.lines == 1)
 	}
 	w.pending = appendFields(w.pending, r)
-	w.lines++
-	return nil
+	if w.lines++; r.Kind == store.NamedIDRow && store.IsMark(&r.Value) {
+		w.idMarks++
+	}
 }
 
 // flush writes the lines that have been added, unless that has failed.

@@ -11,7 +11,9 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/backup/namedids"
 	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
 )
 
 // ImportOptions adjust an import.
@@ -21,7 +23,7 @@ type ImportOptions struct {
 	// Overwrite lets a line replace another value. Without it that is a *ClashError.
 	Overwrite bool
 	// These two are called if the input has named IDs, the first before anything is stored.
-	MayEditIDs func() error
+	MayEditIDs func(needs release.Level) error
 	NewEditor  func() *namedids.Editor
 	// Progress takes lines for people.
 	Progress io.Writer
@@ -31,11 +33,11 @@ type ImportOptions struct {
 // keys. It reads its input up to four times: to check it, to compare it with
 // the cluster, to store its IDs and to store its keys.
 func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o ImportOptions) (int64, error) {
-	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats()}
+	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), needs: release.Level1}
 	err := m.check(ctx)
 	if err == nil && m.ids > 0 {
-		if err = o.MayEditIDs(); err != nil {
-			err = fmt.Errorf("the input has request IDs: %w\nTo import only the keys, export them without --ids", err)
+		if err = o.MayEditIDs(m.needs); err != nil {
+			err = fmt.Errorf("the input has request IDs: %w\nTo import only the keys, export them with --no-ids", err)
 		}
 	}
 	if err == nil && !o.Overwrite {
@@ -68,6 +70,8 @@ type importer struct {
 	// rows counts the lines of keys, and ids those of IDs.
 	rows atomic.Int64
 	ids  int64
+	// needs is the level at which a cluster takes all those IDs.
+	needs release.Level
 	// spared counts the keys that have another value than their expired line.
 	spared atomic.Int64
 }
@@ -76,7 +80,9 @@ func (m *importer) check(ctx context.Context) error {
 	defer progress.Show(m.Progress, func() string { return fmt.Sprintf("checked %d keys", m.rows.Load()) })()
 	return readRows(m.in, m.Into, func(r row) error {
 		if r.isID() {
-			m.ids++
+			if m.ids++; store.IsMark(&r.asID().Value) {
+				m.needs = release.Level2
+			}
 		} else {
 			m.rows.Add(1)
 			m.repeats.note(r)
@@ -94,7 +100,9 @@ func (m *importer) adoptIDs() error {
 		return err
 	}
 	editor := m.NewEditor()
-	stop := progress.Show(m.Progress, func() string { return fmt.Sprintf("imported %d of %d IDs", editor.Done.Load(), m.ids) })
+	stop := progress.Show(m.Progress, func() string {
+		return fmt.Sprintf("imported %d of %d IDs and marks", editor.Done.Load()+editor.Marks.Load(), m.ids)
+	})
 	err := editor.Finish(readRows(m.in, m.Into, func(r row) error {
 		if !r.isID() {
 			return nil

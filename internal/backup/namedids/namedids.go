@@ -27,8 +27,8 @@ type Editor struct {
 	ctx        context.Context
 	calls      *errgroup.Group
 	began      atomic.Bool
-	// Done counts the IDs that are as wanted, and Others those that were left since they have another outcome.
-	Done, Others atomic.Int64
+	// Done counts the IDs that are as wanted, and Others those that were left since they have another outcome. Marks are no IDs.
+	Done, Others, Marks atomic.Int64
 }
 
 // NewEditor returns one that the caller must Finish.
@@ -90,6 +90,10 @@ func (e *Editor) start(kind wire.Kind, id *store.Row, listedAt int64) error {
 	finished, partition := make(waiter, 1), string(id.Partition)
 	request := wire.Request{Kind: kind, Partition: id.Partition, Name: id.Name, Began: listedAt, Verdict: &id.Value}
 	k := &dispatch.Call{Kind: kind, Blocking: true, Request: request.Append(nil), Owner: finished}
+	done := &e.Done
+	if store.IsMark(&id.Value) {
+		done = &e.Marks
+	}
 	e.calls.Go(func() error {
 		failure := e.dispatcher.Start(e.ctx, partition, k, time.Now())
 		if failure == nil {
@@ -102,7 +106,7 @@ func (e *Editor) start(kind wire.Kind, id *store.Row, listedAt int64) error {
 		var outcome wire.Outcome
 		switch outcome.Decode(new(wire.NewDecoder(k.Reply))); outcome.Status {
 		case wire.Applied:
-			e.Done.Add(1)
+			done.Add(1)
 		case wire.Conflict:
 			e.Others.Add(1)
 		default:

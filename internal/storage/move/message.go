@@ -66,6 +66,8 @@ type Message struct {
 	Base wire.Version
 	// Edge is that of the source's ID window. Calls that began before Earliest may have had their named IDs forgotten there.
 	Edge, Earliest int64
+	// Inherited is above every version that a restore has brought to the source. It is zero below level 2.
+	Inherited wire.Version
 	// Body has changes, or the feed's settings in an Offer, a text in a Refusal, and a Standing in a Table.
 	Body []byte
 	// Pending is a cross.Table.
@@ -75,12 +77,19 @@ type Message struct {
 // marker is a message's first byte. No message of package cross has it.
 const marker = 0x20
 
+// hasInherited is a bit of an encoded verb.
+const hasInherited = 0x80
+
 // IsMessage tells an encoded message from one of package cross.
 func IsMessage(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == marker }
 
 // Append encodes m.
 func (m *Message) Append(b []byte) []byte {
-	b = append(b, marker, byte(m.Verb))
+	if m.Inherited == 0 {
+		b = append(b, marker, byte(m.Verb))
+	} else {
+		b = binary.AppendUvarint(append(b, marker, byte(m.Verb|hasInherited)), uint64(m.Inherited))
+	}
 	for _, n := range [...]uint64{
 		uint64(m.From), uint64(m.To), uint64(m.First), uint64(m.Last), m.Nonce, uint64(m.Number),
 		m.Count, m.Query, uint64(m.Version), uint64(m.Time), uint64(m.Doubt), uint64(m.Edge), uint64(m.Base), uint64(m.Earliest),
@@ -92,11 +101,16 @@ func (m *Message) Append(b []byte) []byte {
 
 // Decode reads a message, which points into the input.
 func (m *Message) Decode(d *wire.Decoder) {
-	first, verb, from, to := d.Byte(), Verb(d.Byte()), d.Uvarint(), d.Uvarint()
+	first, verb := d.Byte(), Verb(d.Byte())
+	var inherited wire.Version
+	if verb&hasInherited != 0 {
+		verb, inherited = verb&^hasInherited, wire.Version(d.Uvarint())
+	}
+	from, to := d.Uvarint(), d.Uvarint()
 	*m = Message{
 		Verb: verb, From: cluster.ShardID(from), To: cluster.ShardID(to), HashRange: decodeRange(d), Nonce: d.Uvarint(), Number: wire.Version(d.Uvarint()),
 		Count: d.Uvarint(), Query: d.Uvarint(), Version: wire.Version(d.Uvarint()), Time: int64(d.Uvarint()), Doubt: cluster.Epoch(d.Uvarint()),
-		Edge: int64(d.Uvarint()), Base: wire.Version(d.Uvarint()), Earliest: int64(d.Uvarint()), Body: d.Bytes(), Pending: d.Bytes(),
+		Edge: int64(d.Uvarint()), Base: wire.Version(d.Uvarint()), Earliest: int64(d.Uvarint()), Inherited: inherited, Body: d.Bytes(), Pending: d.Bytes(),
 	}
 	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, int64(m.Version), int64(m.Base)) < 0 {
 		m.Verb = 0

@@ -16,12 +16,7 @@ import (
 // Summary is what a shard's state has beside its records.
 type Summary struct {
 	Position cluster.Position `json:"position"`
-	// Version is the number of the last commit.
-	Version wire.Version `json:"version,string"`
-	// Edge is the oldest time at which expiring IDs are still remembered.
-	Edge ids.Millis `json:"id_edge_ms"`
-	// Time is the shard's, from level 1 on.
-	Time ids.Millis `json:"time_ms,omitzero"`
+	Carried
 }
 
 // Outline is all that a cut needs to know of a shard, beside its records.
@@ -39,7 +34,7 @@ type Outline struct {
 // Outline describes the applied state.
 func (s *Shard) Outline() Outline {
 	m := &s.applied
-	return Outline{Summary{m.position, m.version, m.horizon.Edge, m.time}, s.Access(), m.origin.Switches, s.ownersIn(m), s.pending.Append(nil)}
+	return Outline{Summary{m.position, m.carried()}, s.Access(), m.origin.Switches, s.ownersIn(m), s.pending.Append(nil)}
 }
 
 // Capture is a shard's state at one position, kept on disk until Discard. It
@@ -115,6 +110,8 @@ type Selection struct {
 	// With KeysOnly, Named adds the named IDs and OnlyNamed has them alone. In a partition all names start with Prefix.
 	Named, OnlyNamed bool   `json:",omitempty"`
 	Prefix           []byte `json:",omitempty"`
+	// Marks adds to those IDs the marks of the ones that have gone.
+	Marks bool `json:",omitempty"`
 }
 
 // spaces returns the parts to scan, in order.
@@ -202,7 +199,8 @@ func (m *meta) scanRows(content scanner, founders int, wanted Selection, from Cu
 		at.Records++
 		sent := at.Records <= from.Records && bytes.Equal(at.Key, from.Key)
 		void := r.Kind == ExpiringIDRow && m.voidIDs().has(at.Key, r.Partition)
-		return sent || void || wanted.KeysOnly && (r.isMark() || r.isTombstone()) || owners.Locate(cluster.HashOfBytes(r.Partition)) != m.shard || visit(r, at)
+		unwanted := wanted.KeysOnly && (!wanted.Marks && r.isMark() || r.isTombstone())
+		return sent || void || unwanted || owners.Locate(cluster.HashOfBytes(r.Partition)) != m.shard || visit(r, at)
 	}
 	for _, space := range wanted.spaces() {
 		start, end := wanted.boundsIn(space)

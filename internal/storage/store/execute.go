@@ -191,6 +191,9 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 			return x.finish(), nil
 		}
 	}
+	if begin, ok := record.(*BeginRestore); ok {
+		record = begin.logEarliest(&x)
+	}
 	var version wire.Version
 	if traits.versioned {
 		if access := s.accessIn(&x.overlay.meta); access.LacksRestore() {

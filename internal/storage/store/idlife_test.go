@@ -134,10 +134,24 @@ func (l *lives) edit(kind wire.Kind, id *Row) {
 	}
 }
 
-// relocate goes on in another replica.
+// relocate goes on in another replica, which gets a snapshot, a backup or an export.
 func (l *lives) relocate() {
 	from := l.replica
 	l.replica = openReplica(l.t, newEnv(l.t, vfs.NewMem(), 8<<20), "shard")
 	l.clock = from.clock
-	l.install(bytes.NewReader(from.snapshot()))
+	switch l.random.IntN(3) {
+	case 0:
+		l.install(bytes.NewReader(from.snapshot()))
+	case 1:
+		c := from.Capture()
+		l.commitRecords(must(DecodeStep(EncodeStep(c.BeginRestore(), l.clock.Wall))), &LoadRows{Rows: encodeCapture(l.t, c)}, new(FinishRestore))
+	default:
+		c := from.Capture()
+		if c.Earliest != 0 {
+			l.edit(wire.KindAdoptID, EarliestCallRow(l.calls[0].Partition, c.Earliest))
+		}
+		adopt := func(id *Row, _ Cursor) error { l.edit(wire.KindAdoptID, id); return nil }
+		check(l.t, c.Scan(Selection{KeysOnly: true, OnlyNamed: true, Marks: true}, Cursor{}, Visitor{Record: adopt, Interrupt: func() {}}))
+		check(l.t, c.Discard())
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
-	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -76,8 +75,8 @@ func (p *Move) apply(r *entryReader) {
 		state.Out.Verb, state.Out.Version = move.Acquire, m.version
 		m.assign(p.HashRange, p.To, 0, 0)
 	case move.Acquire:
-		state.In, m.horizon.Edge = nil, max(m.horizon.Edge, ids.Millis(p.Edge))
-		m.raiseEarliest(ids.Millis(p.Earliest))
+		state.In = nil
+		m.carry(carriedIn(&p.Message))
 		m.assign(p.HashRange, m.shard, p.From, p.Version)
 	case move.Acquired:
 		state.Out = nil

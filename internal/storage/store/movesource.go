@@ -244,8 +244,8 @@ func (x *execution) tryRelease(w *sending) bool {
 		return false
 	}
 	release := w.Message
-	release.Verb, release.From, release.Edge = move.Release, x.id, int64(x.overlay.meta.horizon.Edge)
-	release.Earliest = int64(x.overlay.meta.earliest)
+	release.Verb, release.From = move.Release, x.id
+	x.overlay.meta.carried().putIn(&release, x.header.level)
 	release.Body, release.Pending = bytes.Join(w.backlog, nil), pending.Append(nil)
 	x.mover.sending, x.mover.acquire = nil, repeat{trip: w.repeat.trip}
 	x.logMove(release)

@@ -94,18 +94,31 @@ type BeginRestore struct {
 	// Version is the one after which the shard goes on, and Edge that of the ID window.
 	Version wire.Version
 	Edge    ids.Millis
-	// Time is the latest of the backup's shards.
-	Time ids.Millis
+	// Time and Earliest are the latest of the backup's shards. Only the step has Earliest: see logEarliest.
+	Time, Earliest ids.Millis
 }
 
 func (*BeginRestore) kind() recordKind { return kindBeginRestore }
 
 func (b *BeginRestore) append(payload []byte) []byte {
-	return appendUvarints(wire.AppendBytes(payload, b.Backup), uint64(b.Version), uint64(b.Edge), uint64(b.Time))
+	payload = appendUvarints(wire.AppendBytes(payload, b.Backup), uint64(b.Version), uint64(b.Edge), uint64(b.Time))
+	return appendUnlessZero(payload, uint64(b.Earliest))
 }
 
 func (b *BeginRestore) decode(body *wire.Decoder) {
-	*b = BeginRestore{decodeBackupName(body), wire.Version(body.Uvarint()), decodeMillis(body), decodeMillis(body)}
+	*b = BeginRestore{decodeBackupName(body), wire.Version(body.Uvarint()), decodeMillis(body), decodeMillis(body), 0}
+	if body.More() {
+		b.Earliest = decodeMillis(body)
+	}
+}
+
+// logEarliest gives that time a record of its own, which replicas of release 0.6.0 read too. It returns the rest of the step.
+func (b BeginRestore) logEarliest(x *execution) Record {
+	if x.header.level > release.Level0 && (x.overlay.meta.origin.Stage == Empty || x.overlay.meta.origin.restores(b.Backup)) {
+		x.leaveBehind(b.Earliest)
+	}
+	b.Earliest = 0
+	return &b
 }
 
 func (b *BeginRestore) apply(r *entryReader) {
@@ -115,10 +128,8 @@ func (b *BeginRestore) apply(r *entryReader) {
 	}
 	// The feed keeps its records in the order of their versions.
 	m.feed.Restart(m.version, int64(m.time))
-	m.origin.Stage, m.origin.Backup, m.version, m.horizon.Edge = Restoring, b.Backup, max(b.Version, m.feed.Floors.Records), b.Edge
-	if m.level > release.Level0 {
-		m.time, m.inherited = max(m.time, b.Time), b.Version
-	}
+	m.origin.Stage, m.origin.Backup, m.version, m.horizon.Edge = Restoring, b.Backup, m.feed.Floors.Records, 0
+	m.carry(b.carried())
 }
 
 // LoadRows is the record that takes encoded Rows from one of the backup's shards, if exactly After have been taken from it.

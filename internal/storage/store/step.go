@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -19,6 +20,9 @@ func EncodeStepIn(room []byte, step Record, now time.Time) []byte {
 		return nil
 	}
 	header := entryHeader{level: recordKinds[step.kind()].level, clock: clockAt(now)}
+	if begin, ok := step.(*BeginRestore); ok && begin.Earliest != 0 {
+		header.level = release.Level1
+	}
 	var version wire.Version
 	if recordKinds[step.kind()].versioned {
 		// The head gives it its own.

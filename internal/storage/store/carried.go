@@ -1,0 +1,60 @@
+package store
+
+import (
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+// Carried is the part of a shard's meta that must go wherever its rows go. Each field is a bound that only rises.
+type Carried struct {
+	// Version is the number of the last commit.
+	Version wire.Version `json:"version,string"`
+	// Edge is the oldest time at which expiring IDs are still remembered.
+	Edge ids.Millis `json:"id_edge_ms"`
+	// Time is the shard's, from level 1 on.
+	Time ids.Millis `json:"time_ms,omitzero"`
+	// Earliest is when a call must have begun to be sure that its named ID was not erased.
+	Earliest ids.Millis `json:"earliest_call_ms,omitzero"`
+	// Inherited is above every version that a restore has brought. A backup needs none, since its restore brings all.
+	Inherited wire.Version `json:"-"`
+}
+
+// Join returns what a shard must have that takes rows from both.
+func (c Carried) Join(o Carried) Carried {
+	return Carried{max(c.Version, o.Version), max(c.Edge, o.Edge), max(c.Time, o.Time), max(c.Earliest, o.Earliest), max(c.Inherited, o.Inherited)}
+}
+
+func (m *meta) carried() Carried {
+	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited}
+}
+
+func (m *meta) carry(c Carried) {
+	c = c.Join(m.carried())
+	if m.version, m.horizon.Edge = c.Version, c.Edge; m.level > release.Level0 {
+		m.time, m.inherited = c.Time, c.Inherited
+		m.raiseEarliest(c.Earliest)
+	}
+}
+
+// putIn is for the release of a range.
+func (c Carried) putIn(m *move.Message, level release.Level) {
+	m.Version, m.Edge, m.Time, m.Earliest = c.Version, int64(c.Edge), int64(c.Time), int64(c.Earliest)
+	if level >= release.Level2 {
+		m.Inherited = c.Inherited
+	}
+}
+
+func carriedIn(m *move.Message) Carried {
+	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited}
+}
+
+// BeginRestore returns the first step of a restore that brings c. The caller names the backup.
+func (c Carried) BeginRestore() *BeginRestore {
+	return &BeginRestore{"", c.Version, c.Edge, c.Time, c.Earliest}
+}
+
+func (b *BeginRestore) carried() Carried {
+	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version}
+}
