@@ -47,9 +47,9 @@ var errManyConsumers = errors.New("the node has as many consumers of the change 
 
 // admit finds memory for what a consumer fetches. Idle ones keep theirs, so together they
 // get half of their account's floor, and nothing that polls or other calls could need.
-func (f feeds) admit(o *catena.FeedOptions) (release func(), ok bool) {
+func (f feeds) admit(o *catena.FeedOptions, single bool) (release func(), ok bool) {
 	most := int64(f.memory.Floor() / 2)
-	if o.FetchBytes = leastFetch; o.Partition == "" {
+	if o.FetchBytes = leastFetch; !single {
 		o.FetchBytes = int(min(max((most-f.fetching.Load())/(16*copies), leastFetch), mostFetch))
 	}
 	lease, size := f.memory.Feed.Lease(), copies*o.FetchBytes
@@ -58,6 +58,12 @@ func (f feeds) admit(o *catena.FeedOptions) (release func(), ok bool) {
 		lease.Release()
 		f.fetching.Add(-int64(size))
 	}, f.fetching.Add(int64(size)) <= most
+}
+
+// followsOne reports whether a request is for a single partition, which its cursor may keep.
+func followsOne(req *api.ChangesRequest) bool {
+	from, _ := consume.ParseCursor(req.GetCursor()) // the client refuses a bad one
+	return req.GetPartition() != "" || len(from.Places) == 1 && from.Places[0].First == from.Places[0].Last
 }
 
 // watched is for a handler whose calls may last.
@@ -108,7 +114,7 @@ func (f feeds) serve(ctx context.Context, req *api.ChangesRequest, use func(cont
 	defer context.AfterFunc(f.serving, func() { cancel(errors.New("the node is stopping")) })()
 	c := &consumer{form: form{binary: req.GetBinary()}, claim: claimOf(ctx), sight: caller.Sight()}
 	_ = c.claim.deadlines.SetReadDeadline(time.Time{}) // it fails only on a connection that is closed already
-	release, admitted := f.admit(options)
+	release, admitted := f.admit(options, followsOne(req))
 	defer release()
 	if c.base = c.claim.held(); !admitted {
 		return feedFailure(noRoom(catena.Retryable, errManyConsumers))

@@ -8,4 +8,4 @@
 
 **Test.** `TestAHeadThatIsCutOffDoesNotSayThatNothingIsNew`, `TestAHeadThatIsCutOffDoesNotTellTheArchiverThatItHasAll`.
 
-**Cost.** One round of the chain for each shard of each poll, which reads and other polls share. It was not timed. A stalled chain no longer serves its backlog.
+**Cost.** One round of the chain for each shard of each poll, which reads and other polls share. In one run each, of three nodes on four cores of a shared machine, with 10,000 trades a second and two consumers, 0.6.0 took 198 µs of CPU for a trade and this build 208. The consumers' lag went from 2.9 to 4.1 ms at the median and from 7 to 16 at the p99, and the trades' p99 from 3.9 to 8.8 ms. The second run had more stolen CPU, and other fixes too. A stalled chain no longer serves its backlog.
