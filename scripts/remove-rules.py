@@ -21,7 +21,7 @@ def early(verb):
 
 
 def ignores_holds(which):
-    return STORE + "crossing.go", "[:0]); !blocked {", f"[:0]); !blocked || {which} {{"
+    return STORE + "crossing.go", "return blocked, nil", f"return blocked && !({which}), nil"
 
 
 def rechecks_not(what):
@@ -40,7 +40,7 @@ RULES = {
     "abort-needs-ticket": (CROSS + "table.go", "h != nil && h.Ticket == ticket", "h != nil"),
     "decision-answers-vote": (CROSS + "home.go", "case g != nil:", "case g != nil && false:"),
     "reads-are-held": (CROSS + "use.go", "return m != other || m == Writes", "return m != other && m != Reads || m == Writes"),
-    "ranges-are-held": (CROSS + "index.go", "unmarked = x.ranged", "unmarked = nil"),
+    "ranges-are-held": (CROSS + "index.go", "if !has {", "if !has || !uses.needsTrees() {"),
     "add-waits-for-credit": (CROSS + "use.go", "return m != other || m == Writes", "return m != other && m+other != Writes+Credits || m == Writes && other == Writes"),
     "failure-is-held": (STORE + "guest.go", "\tx.staged = cross.AppendEffects", "\tif result.Outcome.Status != wire.Applied {\n\t\theld.Uses = nil\n\t}\n\tx.staged = cross.AppendEffects"),
     "prepare-waits": ignores_holds("v.call.isErrand()"),

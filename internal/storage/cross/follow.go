@@ -82,13 +82,19 @@ func (h *Head) abort(held *Hold) {
 	if held.aborted {
 		return
 	}
-	held.aborted, h.aborted = true, append(h.aborted, held.Name)
+	held.aborted = true
+	var followers []*Hold
 	h.holds.find(held.Partition, held.Uses, func(other *Hold) bool {
 		if other.follows(held) {
-			h.abort(other)
+			followers = append(followers, other)
 		}
 		return false
 	})
+	for _, other := range followers {
+		h.abort(other)
+	}
+	// They may end in different entries, and no follower must outlast it.
+	h.aborted = append(h.aborted, held.Name)
 }
 
 func appendLeaders(b []byte, ahead []*Hold) []byte {

@@ -11,7 +11,7 @@ import (
 // ballot is what a head knows of a hold's vote. It is zero for a hold that the head has inherited.
 type ballot struct {
 	repeater
-	since time.Duration
+	since, urgedAt time.Duration
 	// reply is of use only to a live attempt, so it is not logged. Without it the home begins another.
 	reply, leaders []byte
 	// leads says that a Prepare may follow the hold.
@@ -72,16 +72,27 @@ func (h *Head) Held(prepare *Message, reply []byte, ahead []*Hold) {
 	}
 }
 
-// HeldFor returns the bytes of the holds and replies of the calls that are older than this age, and those of its own call's replies.
-func (h *Head) HeldFor(age Age) (older, own int) {
+// UseSize is about the memory that each use of a hold takes beside its encoding.
+const UseSize = 128
+
+// lingers reports whether a hold has outlasted those of sound homes, so that no call should wait for its room.
+func (h *Head) lingers(held *Hold) bool { return h.now-held.since >= mostPatience }
+
+// HeldFor returns the memory of the holds and replies of the calls that are older than this age, and that of its own call's replies.
+// Holds that linger are counted apart, and without the replies that they are about to lose.
+func (h *Head) HeldFor(age Age) (older, own, lingering int) {
 	for held := range h.holds.all {
-		if held.Age < age {
-			older += len(held.encoded) + len(held.reply)
-		} else if held.Age == age {
+		switch size := len(held.encoded) + UseSize*len(held.Uses); {
+		case held.Age == age:
 			own += len(held.reply)
+		case held.Age > age:
+		case h.lingers(held):
+			lingering += size
+		default:
+			older += size + len(held.reply)
 		}
 	}
-	return older, own
+	return older, own, lingering
 }
 
 // Decline answers a Prepare that takes no hold. reply is an outcome that is retryable or invalid.
@@ -105,7 +116,7 @@ func (h *Head) vote(held *Hold) {
 func (h *Head) urge(t *Turn) {
 	h.holds.find(t.wants.partition, t.wants.uses, func(held *Hold) bool {
 		if held.Age > t.Age && !held.urgent {
-			held.urgent = true
+			held.urgent, held.urgedAt = true, h.now
 			h.vote(held)
 		}
 		return false
@@ -114,25 +125,17 @@ func (h *Head) urge(t *Turn) {
 
 // repeatVotes also finds out which calls are stuck.
 func (h *Head) repeatVotes() {
-	// A hold of this age is taken to wait for a home that is down.
-	overdueAfter := 2 * h.patience()
-	var overdue index[Hold]
 	for held := range h.holds.all {
 		if h.now >= held.due {
-			h.vote(held)
+			// A home that still wants the reply begins another attempt.
+			if h.vote(held); len(held.reply) >= wire.Large && h.lingers(held) {
+				held.reply, h.size = nil, h.size-len(held.reply)
+			}
 		}
-		if h.now-held.since >= overdueAfter && h.waiters.len() > 0 {
-			overdue.add(new(claim[Hold]), held, held.Partition, held.Uses)
+		for t := held.behind.first; t != nil; t = t.next {
+			if !t.stuck && h.isOverdueFor(t, held) {
+				h.getStuck(t)
+			}
 		}
-	}
-	for t := range h.waiters.all {
-		stuck := overdue.find(t.wants.partition, t.wants.uses, nil) != nil
-		if stuck && !t.stuck {
-			h.stir(&t.behind)
-		} else if t.stuck && !stuck {
-			// Younger calls have passed it.
-			h.urge(t)
-		}
-		t.stuck = stuck
 	}
 }

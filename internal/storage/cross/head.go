@@ -29,7 +29,7 @@ const (
 // Head is what a shard's head knows, from its first call until it steps down. Its attempts end with it.
 //
 // Around each entry the store calls Advance and Owns, then Receive for each message, runs the calls from
-// Next, and takes the Mail. It logs the Aborted holds, and in any entry the Finished decisions.
+// Next, and takes the Mail. It logs the end of aborted holds, and in any entry the Finished decisions.
 type Head struct {
 	// Table includes the entries that have not committed.
 	Table
@@ -205,15 +205,27 @@ func (h *Head) TakeMail() (mail Mail) {
 	return mail
 }
 
-// Aborted returns the holds that the store must end with no effect, before it runs any call.
-func (h *Head) Aborted() (holds []*Hold) {
-	for _, name := range h.aborted {
-		if held := h.holdOf.get(name); held != nil && held.aborted {
-			holds = append(holds, held)
+// EndAborted shows end the holds that the store must end with no effect, until that has taken so much work.
+// It reports whether none is left. Until then no turn may run.
+func (h *Head) EndAborted(most int, end func(*Hold)) (all bool) {
+	done := 0
+	for ; done < len(h.aborted) && h.work() < most; done++ {
+		if held := h.holdOf.get(h.aborted[done]); held != nil && held.aborted {
+			end(held)
 		}
 	}
-	h.aborted = h.aborted[:0]
-	return holds
+	h.aborted = slices.Delete(h.aborted, 0, done)
+	return len(h.aborted) == 0
+}
+
+func (h *Head) work() int { return h.holds.work + h.waiters.work }
+
+// TakeWork returns about the time that holds and waiting calls have taken since the last call, in units of 10 ns. h may be nil.
+func (h *Head) TakeWork() (work int) {
+	if h != nil {
+		work, h.holds.work, h.waiters.work = h.work(), 0, 0
+	}
+	return work
 }
 
 // Finished shows forget each decision that the store may.

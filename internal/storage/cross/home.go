@@ -12,8 +12,9 @@ type crossing struct {
 	attempts []attempt
 	// heldSince is when the oldest ticket was counted, if any is.
 	heldSince time.Duration
-	// patience is how long the call keeps those while it waits for another partition. It doubles each time that it runs out.
-	patience time.Duration
+	// patience is how long the call keeps those while it waits for another partition.
+	// nextPatience is for when it asks the guests again that it has freed. It is at least twice as long, and twice what they took.
+	patience, nextPatience time.Duration
 	// declined is the reply of a guest that has taken no hold.
 	declined []byte
 	// answer is kept by Recheck.
@@ -30,9 +31,10 @@ type attempt struct {
 	partition, request []byte
 	share              int
 	// live says that the name is in use. Otherwise the guest is asked only once the others have voted.
-	live  bool
-	name  Name
-	asked time.Duration
+	live bool
+	name Name
+	// took is how long after asked its vote was counted.
+	asked, took time.Duration
 	repeater
 	// ticket is set once a vote is counted.
 	ticket wire.Version
@@ -158,7 +160,7 @@ func (h *Head) receiveVote(m *Message) {
 		if !c.any((*attempt).counted) {
 			c.heldSince = h.now
 		}
-		a.ticket, a.reply, a.unheld = m.Ticket, m.Body, m.Unheld
+		a.ticket, a.reply, a.unheld, a.took = m.Ticket, m.Body, m.Unheld, h.now-a.asked
 		h.noteAnswer(h.now - a.asked)
 		if h.charge(t, len(a.reply)); len(a.reply) == 0 || !h.follow(a, m.Leaders) {
 			h.askAgain(a)
@@ -166,6 +168,9 @@ func (h *Head) receiveVote(m *Message) {
 		}
 		if h.wakeIfAnswered(t); t.TooLong() {
 			h.wake(t)
+		}
+		if h.freeGuests(t); !a.live {
+			return
 		}
 	}
 	// A call that is awake is about to be decided, which frees the hold as soon.
@@ -191,23 +196,39 @@ func (h *Head) giveWay(t *Turn) {
 	}
 }
 
-// tendAttempts frees the guests that have voted, if the call has waited too long for
-// another or for its home. They are asked again only when that wait has ended.
+// tendAttempts repeats the Prepares that have had no answer.
 func (h *Head) tendAttempts(t *Turn) {
 	c := t.crossing
-	impatient := t.asleep && h.now-c.heldSince > c.patience && c.any((*attempt).counted)
-	if impatient {
-		c.patience *= 2
+	// A call that is awake for so long waits for the disk or for a latch.
+	if h.freeGuests(t); h.now-c.heldSince >= leastPatience {
+		h.giveWay(t)
 	}
 	for i := range c.attempts {
-		switch a := &c.attempts[i]; {
-		case impatient && a.counted():
-			h.endAttempt(a)
-		case a.pending() && h.now >= a.due:
+		if a := &c.attempts[i]; a.pending() && h.now >= a.due {
 			h.solicit(a)
 		}
 	}
-	if impatient && !t.inLine() {
+}
+
+// freeGuests frees those that have voted, if the call has waited too long for another or for its home. They are asked again only when that wait has ended.
+//
+// A guest's silence counts from when it was asked. Otherwise each call in the line for a key would keep that for its whole patience.
+func (h *Head) freeGuests(t *Turn) {
+	c := t.crossing
+	silent := func(a *attempt) bool {
+		return a.pending() && h.now-a.asked > c.patience+time.Duration(len(a.request))*repeatPerByte
+	}
+	impatient := t.asleep && c.any((*attempt).counted) && (h.now-c.heldSince > c.patience || c.any(silent))
+	if !impatient {
+		return
+	}
+	for i := range c.attempts {
+		if a := &c.attempts[i]; a.counted() {
+			c.nextPatience = max(c.nextPatience, 2*c.patience, 2*a.took)
+			h.endAttempt(a)
+		}
+	}
+	if !t.inLine() {
 		h.wakeIfAnswered(t)
 	}
 }
@@ -233,6 +254,7 @@ func (h *Head) Votes(t *Turn, replies [][]byte) (_ [][]byte, all bool) {
 		return replies, true
 	}
 	if h.leaveLine(t); !c.any((*attempt).waits) {
+		c.patience = max(c.patience, c.nextPatience)
 		for i := range c.attempts {
 			if a := &c.attempts[i]; !a.live {
 				h.ask(a)

@@ -16,10 +16,13 @@ type claim[T any] struct {
 	owner     *T
 	partition []byte
 	uses      Footprint
-	marks     []mark[T]
-	place     int
-	group     byte
-	ranged    bool
+	// It has either marks, or nodes if it is ordered.
+	marks []mark[T]
+	nodes []node[T]
+	place int
+	// hash is the partition's.
+	hash, serial    uint64
+	ranged, ordered bool
 }
 
 // mark is a claim's use of one key. link is what points to it.
@@ -34,14 +37,22 @@ func (c *claim[T]) blocks(partition []byte, uses Footprint) bool {
 	return bytes.Equal(c.partition, partition) && c.uses.clashes(uses)
 }
 
-// index finds the claims that a call clashes with. Unless there is a range, the others cost it nothing. The zero value is empty.
+// index finds the claims that a call clashes with. The others cost it next to nothing. The zero value is empty.
+//
+// A claim of a few keys, such as a trade's, is in a hash table until a call with a range looks at its partition. Any other is in trees.
 type index[T any] struct {
 	claims []*claim[T]
 	// ranged has those with a range.
 	ranged []*claim[T]
 	// Each bucket has a list for each mode, the newest first.
 	buckets [][modes]*mark[T]
-	uses    int
+	// trees has one for each mode, by the partition's hash.
+	trees map[uint64][modes]*node[T]
+	// uses counts those of all claims, and marked those in the buckets.
+	uses, marked int
+	serial       uint64
+	// work is about the time that the index has taken, in units of 10 ns.
+	work int
 	// groups counts the claims by some bits of their partition's hash, which spares most calls any further look.
 	groups [256]int32
 }
@@ -50,6 +61,12 @@ func groupOf(partition []byte) byte { return byte(maphash.Bytes(seed, partition)
 
 // An index that is empty keeps no more than keptBuckets.
 const leastBuckets, keptBuckets = 64, 1024
+
+// mostMarks is the most uses of a claim or a call for which the hash table is used.
+const mostMarks = 32
+
+// These are the work of a stretch's way through a tree, and of a look at a claim that is found there.
+const stretchWork, matchWork = 64, 8
 
 func (x *index[T]) len() int { return len(x.claims) }
 
@@ -64,22 +81,32 @@ func (x *index[T]) all(yield func(*T) bool) {
 
 // add keeps partition and uses until the claim is removed.
 func (x *index[T]) add(c *claim[T], owner *T, partition []byte, uses Footprint) {
-	if x.uses += len(uses); x.uses >= len(x.buckets) {
-		size := max(len(x.buckets), leastBuckets)
-		for size <= x.uses {
-			size *= 2
-		}
-		x.buckets = make([][modes]*mark[T], size)
-		for _, other := range x.claims {
-			x.link(other)
-		}
-	}
+	x.serial++
 	c.owner, c.partition, c.uses, c.place, c.ranged = owner, partition, uses, len(x.claims), uses.ranged()
-	if x.claims = append(x.claims, c); c.ranged {
+	if c.hash, c.serial = maphash.Bytes(seed, partition), x.serial; uses.needsTrees() {
+		x.order(c)
+	} else {
+		x.makeBuckets(len(uses))
+		x.link(c)
+	}
+	if x.claims, x.uses = append(x.claims, c), x.uses+len(uses); c.ranged {
 		x.ranged = append(x.ranged, c)
 	}
-	x.link(c)
-	x.groups[c.group]++
+	x.groups[byte(c.hash)]++
+}
+
+func (f Footprint) needsTrees() bool { return len(f) > mostMarks || f.ranged() }
+
+func (x *index[T]) makeBuckets(more int) {
+	if x.marked += more; x.marked < len(x.buckets) {
+		return
+	}
+	x.buckets = make([][modes]*mark[T], max(2*len(x.buckets), leastBuckets))
+	for _, c := range x.claims {
+		if !c.ordered {
+			x.link(c)
+		}
+	}
 }
 
 func (x *index[T]) bucket(hash uint64) *[modes]*mark[T] {
@@ -87,22 +114,19 @@ func (x *index[T]) bucket(hash uint64) *[modes]*mark[T] {
 }
 
 func (x *index[T]) link(c *claim[T]) {
-	partition := maphash.Bytes(seed, c.partition)
-	c.group, c.marks = byte(partition), slices.Grow(c.marks[:0], len(c.uses))
+	c.marks = slices.Grow(c.marks[:0], len(c.uses))
 	for i := range c.uses {
-		if u := &c.uses[i]; !u.Ranged {
-			hash := hashOfKey(partition, u.Key)
-			first := &x.bucket(hash)[u.Mode]
-			c.marks = append(c.marks, mark[T]{hash, c, *first, first})
-			m := &c.marks[len(c.marks)-1]
-			if *first = m; m.next != nil {
-				m.next.link = &m.next
-			}
+		hash := hashOfKey(c.hash, c.uses[i].Key)
+		first := &x.bucket(hash)[c.uses[i].Mode]
+		c.marks = append(c.marks, mark[T]{hash, c, *first, first})
+		m := &c.marks[i]
+		if *first = m; m.next != nil {
+			m.next.link = &m.next
 		}
 	}
 }
 
-func (x *index[T]) remove(c *claim[T]) {
+func (x *index[T]) unlink(c *claim[T]) {
 	for i := range c.marks {
 		m := &c.marks[i]
 		if *m.link = m.next; m.next != nil {
@@ -110,49 +134,118 @@ func (x *index[T]) remove(c *claim[T]) {
 		}
 	}
 	clear(c.marks)
+	x.marked -= len(c.marks)
+}
+
+func (x *index[T]) order(c *claim[T]) {
+	if x.trees == nil {
+		x.trees = map[uint64][modes]*node[T]{}
+	}
+	outline, trees := c.uses.outline(nil), x.trees[c.hash]
+	c.nodes, c.ordered = make([]node[T], len(outline)), true
+	for i, s := range outline {
+		c.nodes[i] = node[T]{stretch: s, claim: c, priority: maphash.Comparable(seed, [...]uint64{c.serial, uint64(i)})}
+		trees[s.first.Mode] = trees[s.first.Mode].with(&c.nodes[i])
+	}
+	x.trees[c.hash], x.work = trees, x.work+stretchWork*len(c.uses)
+}
+
+func (x *index[T]) disorder(c *claim[T]) {
+	trees := x.trees[c.hash]
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		trees[n.first.Mode] = trees[n.first.Mode].without(n)
+	}
+	if x.trees[c.hash] = trees; trees == [modes]*node[T]{} {
+		delete(x.trees, c.hash)
+	}
+	c.nodes, c.ordered, x.work = nil, false, x.work+stretchWork*len(c.nodes)
+}
+
+func (x *index[T]) remove(c *claim[T]) {
+	if c.ordered {
+		x.disorder(c)
+	} else {
+		x.unlink(c)
+	}
 	last := x.claims[len(x.claims)-1]
 	x.claims[c.place], last.place = last, c.place
 	if x.claims = slices.Delete(x.claims, len(x.claims)-1, len(x.claims)); c.ranged {
 		x.ranged = slices.DeleteFunc(x.ranged, func(other *claim[T]) bool { return other == c })
 	}
-	x.groups[c.group]--
+	x.groups[byte(c.hash)]--
 	if x.uses, c.owner = x.uses-len(c.uses), nil; len(x.claims) == 0 && len(x.buckets) > keptBuckets {
 		x.buckets = nil
 	}
 }
 
-// find returns the owner of a claim that a call clashes with and that such accepts, or nil. such may be nil, and may be
-// shown an owner several times. The order does not depend on the seed, so that a simulation can be repeated.
+// find returns the owner of a claim that a call clashes with and that such accepts, or nil. such may be nil, may be shown
+// an owner several times, and must not use the index. Neither the order nor the work depends on the seed, so that a simulation can be repeated.
 func (x *index[T]) find(partition []byte, uses Footprint, such func(*T) bool) *T {
 	if len(x.claims) == 0 {
 		return nil
 	}
-	group := maphash.Bytes(seed, partition)
-	if x.groups[byte(group)] == 0 {
+	hash := maphash.Bytes(seed, partition)
+	if x.groups[byte(hash)] == 0 {
 		return nil
 	}
-	unmarked := x.claims
-	if !uses.ranged() {
-		for i := range uses {
-			if owner := x.findByKey(hashOfKey(group, uses[i].Key), uses[i].Mode, such); owner != nil {
-				return owner
-			}
-		}
-		unmarked = x.ranged
+	if uses.needsTrees() {
+		x.orderAll(hash)
+		return x.findInTrees(hash, uses, such)
 	}
-	for _, c := range unmarked {
-		if c.group == byte(group) && c.blocks(partition, uses) && (such == nil || such(c.owner)) {
-			return c.owner
+	for i := 0; i < len(uses) && x.marked > 0; i++ {
+		if owner := x.findByKey(hashOfKey(hash, uses[i].Key), uses[i].Mode, such); owner != nil {
+			return owner
+		}
+	}
+	return x.findInTrees(hash, uses, such)
+}
+
+func (x *index[T]) orderAll(partition uint64) {
+	for i := 0; i < len(x.claims) && x.marked > 0; i++ {
+		if c := x.claims[i]; c.hash == partition && !c.ordered {
+			x.unlink(c)
+			x.order(c)
+		}
+	}
+}
+
+func (x *index[T]) clash(mode, other Mode) bool {
+	return mode.clashes(other) || mode == Credits && x.uses >= maxHeldCredits
+}
+
+func (x *index[T]) findByKey(hash uint64, mode Mode, such func(*T) bool) *T {
+	for other, m := range x.bucket(hash) {
+		for ; m != nil && x.clash(mode, Mode(other)); m = m.next {
+			if m.hash != hash {
+				continue
+			}
+			if x.work++; such == nil || such(m.claim.owner) {
+				return m.claim.owner
+			}
 		}
 	}
 	return nil
 }
 
-func (x *index[T]) findByKey(hash uint64, mode Mode, such func(*T) bool) *T {
-	for other, m := range x.bucket(hash) {
-		for ; m != nil && (mode.clashes(Mode(other)) || mode == Credits && x.uses >= maxHeldCredits); m = m.next {
-			if m.hash == hash && (such == nil || such(m.claim.owner)) {
-				return m.claim.owner
+func (x *index[T]) findInTrees(partition uint64, uses Footprint, such func(*T) bool) *T {
+	trees, has := x.trees[partition]
+	if !has {
+		return nil
+	}
+	accepts := func(owner *T) bool {
+		x.work += matchWork
+		return such == nil || such(owner)
+	}
+	x.work += stretchWork * len(uses)
+	var few [8]stretch
+	for _, s := range uses.outline(few[:]) {
+		for other, tree := range trees {
+			if !x.clash(s.first.Mode, Mode(other)) {
+				continue
+			}
+			if owner := tree.find(s, accepts); owner != nil {
+				return owner
 			}
 		}
 	}

@@ -15,7 +15,7 @@ type waiter struct {
 	wanted []byte
 	// joined orders calls of the same age.
 	joined uint64
-	// stuck says that an overdue hold is in its way.
+	// stuck says that it stands behind an overdue hold.
 	stuck  bool
 	behind line
 	// link is what points to the turn in its line.
@@ -49,27 +49,27 @@ func (t *Table) stir(l *line) {
 
 // Blocks reports whether a call must wait. Its turn is nil unless it has one. If a Prepare need not, the holds that it follows are appended to ahead.
 func (h *Head) Blocks(t *Turn, partition []byte, uses Footprint, ahead []*Hold) (bool, []*Hold) {
-	l, ahead := h.obstacle(t, partition, uses, ahead)
+	l, _, ahead := h.obstacle(t, partition, uses, ahead)
 	return l != nil, ahead
 }
 
-// obstacle returns the line behind something that must go before the call can run, or nil.
+// obstacle returns the line behind something that must go before the call can run, or nil. It also returns that if it is a hold.
 //
 // A Prepare also waits behind older calls that it clashes with, or a stream of holds could starve them.
 // It does not wait behind one that is stuck, so that a home which is down holds up only the calls that clash with its holds.
-func (h *Head) obstacle(t *Turn, partition []byte, uses Footprint, ahead []*Hold) (*line, []*Hold) {
+func (h *Head) obstacle(t *Turn, partition []byte, uses Footprint, ahead []*Hold) (*line, *Hold, []*Hold) {
 	var held *Hold
 	if t == nil || t.Errand == nil {
 		held = h.holds.find(partition, uses, nil)
 	} else if older := h.waiters.find(partition, uses, t.isBarredBy); older != nil {
-		return &older.behind, ahead
+		return &older.behind, nil, ahead
 	} else {
 		ahead, held = h.ahead(ahead, t, partition, uses)
 	}
 	if held == nil {
-		return nil, ahead
+		return nil, nil, ahead
 	}
-	return &held.behind, ahead
+	return &held.behind, held, ahead
 }
 
 func (t *Turn) isBarredBy(other *Turn) bool {
@@ -97,10 +97,32 @@ func (h *Head) Queue(t *Turn, partition []byte, uses Footprint) {
 
 // standBehind reports whether anything is in the way of a call in line. If not, h.followed has the holds that it may follow.
 func (h *Head) standBehind(t *Turn) bool {
-	var l *line
-	l, h.followed = h.obstacle(t, t.wants.partition, t.wants.uses, h.followed[:0])
+	l, held, followed := h.obstacle(t, t.wants.partition, t.wants.uses, h.followed[:0])
+	if h.followed = followed; t.stuck && l != nil {
+		held = h.holds.find(t.wants.partition, t.wants.uses, func(other *Hold) bool { return h.isOverdueFor(t, other) })
+	}
+	switch {
+	case held != nil && h.isOverdueFor(t, held):
+		l = &held.behind
+		h.getStuck(t)
+	case t.stuck:
+		// Younger calls have passed it.
+		t.stuck = false
+		h.urge(t)
+	}
 	t.standIn(l)
 	return l != nil
+}
+
+// isOverdueFor reports whether a call takes a hold to wait for a home that is down. One that is only slow looks the same.
+// So a younger hold must first have been asked to give way, or slow calls that pass one after the other would starve the call.
+func (h *Head) isOverdueFor(t *Turn, held *Hold) bool {
+	return (held.Age <= t.Age || held.urgent) && h.now-max(held.since, held.urgedAt) >= 2*h.patience()
+}
+
+func (h *Head) getStuck(t *Turn) {
+	t.stuck = true
+	h.stir(&t.behind)
 }
 
 func (h *Head) leaveLine(t *Turn) {
@@ -112,8 +134,8 @@ func (h *Head) leaveLine(t *Turn) {
 }
 
 // wakeStirred leaves out the calls that are awake, since they queue again if they must.
-func (h *Head) wakeStirred() {
-	for t := h.stirred.first; t != nil; t = h.stirred.first {
+func (h *Head) wakeStirred(most int) {
+	for t := h.stirred.first; t != nil && h.work() < most; t = h.stirred.first {
 		if t.standIn(nil); t.asleep && !h.standBehind(t) {
 			h.wake(t)
 		}

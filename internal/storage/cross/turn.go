@@ -113,8 +113,9 @@ func (h *Head) wake(t *Turn) {
 func (h *Head) Resume(t *Turn) { h.woken = append(h.woken, t) }
 
 // Next returns the turns that are to run now, in the place of turns. Commits come first, since they end holds.
-func (h *Head) Next(turns []*Turn) []*Turn {
-	h.wakeStirred()
+// It looks for further ones only until that has taken so much work.
+func (h *Head) Next(turns []*Turn, most int) []*Turn {
+	h.wakeStirred(most)
 	turns = append(turns[:0], h.woken...)
 	clear(h.woken)
 	h.woken = h.woken[:0]

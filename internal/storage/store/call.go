@@ -237,7 +237,7 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			if err == nil {
 				w.view = view{shard: s, room: &w.gathered, call: call, partition: &r.partition, uncommitted: !reads, due: due, operations: len(r.ops), fetch: s.validFetch(call)}
 				err = s.runCall(w, call, r, run)
-				work += w.view.work
+				work += w.view.work + s.head.TakeWork()
 			}
 			if err != nil && isPassing(err) {
 				if err = s.suspend(w, call, r, err); err == nil && work >= s.env.slice {

@@ -120,8 +120,11 @@ func (x *execution) hear() {
 // takeTurns ends the aborted holds, and runs the calls whose turn has come, until enough says to stop.
 func (x *execution) takeTurns(enough func() bool, reply func(*Call, []byte)) {
 	h := x.head
-	for _, held := range h.Aborted() {
-		x.logPending(spaceHolds, held.Partition, held.Name, nil)
+	// Each kind of work has a slice of its own, so that none keeps the others or the clients' calls from their turn.
+	h.TakeWork()
+	all := h.EndAborted(x.env.slice, func(held *cross.Hold) { x.logPending(spaceHolds, held.Partition, held.Name, nil) })
+	if h.TakeWork(); !all {
+		return
 	}
 	answer := func(call *Call, outcome []byte) {
 		if call.isErrand() {
@@ -132,7 +135,8 @@ func (x *execution) takeTurns(enough func() bool, reply func(*Call, []byte)) {
 	}
 	full := false
 	for work := 0; !full && work < x.env.slice; {
-		if x.turns = h.Next(x.turns); len(x.turns) == 0 {
+		x.turns = h.Next(x.turns, x.env.slice)
+		if work += h.TakeWork(); len(x.turns) == 0 {
 			break
 		}
 		for _, t := range x.turns {
@@ -229,19 +233,30 @@ func (x *execution) wait(t *cross.Turn) error {
 // awaitHolds returns nil if no hold is in the way of a call. It leaves the call's footprint in x.uses, and the
 // holds that a Prepare follows in x.ahead, unless the partition has no hold and the call is a client's.
 func (x *execution) awaitHolds(r *request) error {
+	if blocked, err := x.isBlocked(r); !blocked || err != nil {
+		return err
+	}
+	if passed, err := x.passCredits(r); passed || err != nil {
+		return err
+	}
+	return x.queue(r)
+}
+
+// isBlocked is awaitHolds, but leaves the call out of the line.
+func (x *execution) isBlocked(r *request) (blocked bool, _ error) {
 	h, v := x.head, &x.view
 	if h == nil || !v.call.isErrand() && !h.MayHold(r.Partition) {
-		return nil
+		return false, nil
 	}
 	x.uses = x.uses.Of(r.ops)
 	for i := range x.uses {
 		if u := &x.uses[i]; u.Mode == cross.Credits || u.Mode == cross.Reads && !u.Ranged && x.isHeld(r.Partition, u.Key) {
 			var value wire.Value
 			if err := v.lookUp(u.Key, false, &value); err != nil {
-				return err
+				return false, err
 			}
 			// A key that is due has to be deleted first. Holds that overlap would otherwise keep it for good.
-			switch due := value.Deadline.Before(v.due); {
+			switch due := value.Deadline.Before(x.timing.due); {
 			case u.Mode == cross.Reads && due:
 				// The read stays in the footprint, since it must follow no hold.
 				x.uses = append(x.uses, cross.Use{Mode: cross.Writes, Key: u.Key})
@@ -250,14 +265,8 @@ func (x *execution) awaitHolds(r *request) error {
 			}
 		}
 	}
-	var blocked bool
-	if blocked, x.ahead = h.Blocks(v.call.turn, r.Partition, x.uses, x.ahead[:0]); !blocked {
-		return nil
-	}
-	if passed, err := x.passCredits(r); passed || err != nil {
-		return err
-	}
-	return x.queue(r)
+	blocked, x.ahead = h.Blocks(v.call.turn, r.Partition, x.uses, x.ahead[:0])
+	return blocked, nil
 }
 
 // passCredits reports whether the running call may come before all the holds in its way. If so, their votes wait for this entry.

@@ -71,15 +71,15 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	case r.Kind != wire.KindRead && x.now.Shortage.bars(r):
 		return x.now.Shortage
 	}
-	if err := x.awaitHolds(r); err != nil {
+	part, err := x.awaitPart(r)
+	if err != nil {
 		return err
 	}
 	held := cross.Hold{Name: m.Name, Ticket: x.nextVersion(), Age: m.Age, Partition: r.Partition, Label: m.Label, Follows: len(x.ahead) > 0, Uses: x.uses}
-	var err error
 	if r.Kind == wire.KindRead {
 		err = x.readPart(r, m.Share)
 	} else {
-		err = x.stage(r, &held)
+		err = x.stage(part, &held)
 	}
 	// An older home would record such a vote as the outcome of the ID.
 	if err != nil && cross.IsOversize(err) && x.header.level >= release.Level2 {
@@ -87,12 +87,21 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	} else if err != nil {
 		return err
 	}
+	if status, _ := wire.Peek(x.reply); status == wire.Conflict {
+		// Guards only read, so all the calls that have lost a race share their holds.
+		held.Uses = held.Uses[:r.guards]
+	} else if part != r {
+		if _, err := x.isBlocked(r); err != nil {
+			return err
+		}
+		return x.queue(r)
+	}
 	if x.now.Shortage.bars(r) {
 		return x.voteUnheld(m)
 	}
 	x.encoded = held.Append(x.encoded[:0])
 	size := len(x.encoded) + len(x.reply)
-	if err := x.checkRoom(r, m, size); err != nil {
+	if err := x.checkRoom(r, m, size+cross.UseSize*len(held.Uses)); err != nil {
 		return err
 	}
 	if err := x.view.call.reserve(&x.env.ledger.Reads, size); err != nil {
@@ -101,6 +110,19 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	x.logPending(spaceHolds, r.Partition, m.Name, x.encoded)
 	h.Held(m, x.reply, x.ahead)
 	return nil
+}
+
+// awaitPart returns as much of a part as no hold is in the way of: all of it, or only its guards, which may be enough for a conflict.
+func (x *execution) awaitPart(r *request) (*request, error) {
+	if r.Kind == wire.KindRead || r.guards == 0 {
+		return r, x.awaitHolds(r)
+	}
+	if blocked, err := x.isBlocked(r); !blocked || err != nil {
+		return r, err
+	}
+	guards := *r
+	guards.ops = r.ops[:r.guards]
+	return &guards, x.awaitHolds(&guards)
 }
 
 func (x *execution) voteUnheld(m *cross.Message) error {
@@ -117,10 +139,10 @@ func (x *execution) checkRoom(r *request, m *cross.Message, size int) error {
 	} else if size < wire.Large {
 		return nil
 	}
-	switch older, own := x.head.HeldFor(m.Age); {
+	switch older, own, lingering := x.head.HeldFor(m.Age); {
 	case r.Kind == wire.KindRead && own > cross.MostReplied:
 		return txn.ErrReplyTooLarge
-	case 4*older >= mostPending:
+	case 4*older >= mostPending, 4*(older+lingering) >= 3*mostPending:
 		return errBusy
 	}
 	return nil

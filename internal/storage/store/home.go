@@ -10,6 +10,7 @@ import (
 )
 
 // mostPending bounds the bytes of a shard's holds and decisions. Large ones are turned away from a quarter on, so that small ones still find room.
+// Those of homes that are down may take a further half.
 const mostPending = 32 << 20
 
 // declined is the outcome with which a guest has turned its part away.

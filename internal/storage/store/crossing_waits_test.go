@@ -1,0 +1,129 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
+)
+
+// after lets time pass, and carries the letters once.
+func (o *office) after(d time.Duration) {
+	o.clock.Mono += d
+	o.carry()
+}
+
+func TestPartsWithManyRangesTakeAnEntryEach(t *testing.T) {
+	o := newLevel2Office(t)
+	var (
+		ranges []wire.Op
+		tags   []wire.Tag
+	)
+	for i := range wire.MaxOps {
+		key := fmt.Appendf(nil, "%04d", i)
+		ranges = append(ranges, in("p", wire.Op{Code: wire.OpCount, Key: key, Value: wire.PrefixEnd(key)}))
+	}
+	for range 20 {
+		tags = append(tags, o.begin("home", ranges...))
+	}
+	before := o.applied.position.Seq
+	if o.carry(); o.applied.position.Seq-before < 20 {
+		t.Errorf("other calls have had a turn only %d times", o.applied.position.Seq-before)
+	}
+	o.carryAll()
+	for _, tag := range tags {
+		o.want(tag, wire.Applied, 0)
+	}
+	o.wantNothingPending()
+}
+
+func TestSlowReadsThatOverlapStarveNoWrite(t *testing.T) {
+	o := newLevel2Office(t)
+	// The home keeps each hold for a second, unless it is asked to give way.
+	const step = 20 * time.Millisecond
+	firstVote := map[cross.Name]time.Duration{}
+	o.lose = func(m *cross.Message) bool {
+		if _, seen := firstVote[m.Name]; !seen {
+			firstVote[m.Name] = o.clock.Mono
+		}
+		return m.Verb == cross.Vote && !m.Urgent && o.clock.Mono-firstVote[m.Name] < time.Second
+	}
+	var write wire.Tag
+	for i := range 2 * time.Second / step {
+		if i%10 == 0 {
+			o.begin("home", in("p", get("gold")))
+		}
+		if o.after(step); i == 0 {
+			write = o.begin("p", add("gold", 1))
+		}
+	}
+	o.want(write, wire.Applied, 0)
+}
+
+func TestACallOverTwoSlowGuestsAsksEachAtMostTwice(t *testing.T) {
+	o := newLevel2Office(t)
+	asked := map[cross.Name]time.Duration{}
+	takes := map[string]time.Duration{"east": time.Second, "west": 1500 * time.Millisecond}
+	o.lose = func(m *cross.Message) bool {
+		if _, seen := asked[m.Name]; !seen {
+			asked[m.Name] = o.clock.Mono
+		}
+		return m.Verb == cross.Prepare && o.clock.Mono-asked[m.Name] < takes[string(m.To)]
+	}
+	tag := o.begin("home", in("east", get("gold")), in("west", get("gold")))
+	o.pass(3500 * time.Millisecond)
+	o.want(tag, wire.Applied, 0)
+}
+
+func TestCallsThatWaitForAGuestThatIsDownKeepNoOtherKeyInTurn(t *testing.T) {
+	o := newLevel2Office(t)
+	o.lose = to("down")
+	for i := range 20 {
+		o.begin(fmt.Sprint(i), in("p", add("stock", -1)), in("down", credit("gold", 1)))
+	}
+	o.carryAll()
+	local := o.begin("p", add("stock", 1))
+	o.pass(200 * time.Millisecond)
+	o.want(local, wire.Applied, 0)
+}
+
+func TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers(t *testing.T) {
+	large := make([]byte, wire.MaxPart-100)
+	for _, op := range []func(string) wire.Op{func(string) wire.Op { return get("world") }, func(key string) wire.Op { return put(key, large) }} {
+		o := newOffice(t)
+		o.begin("p", put("world", large))
+		o.lose = to("down")
+		for i := range 10 {
+			o.begin("down", in("p", op(fmt.Sprint(i))))
+		}
+		o.pass(1500 * time.Millisecond)
+		tag := o.begin("home", in("p", put("save", make([]byte, 100<<10))))
+		o.carryAll()
+		o.want(tag, wire.Applied, 0)
+		o.lose = nil
+		o.pass(time.Second)
+		o.wantNothingPending()
+	}
+}
+
+func TestTheLosersOfARaceForAGuestsKeyFailTogether(t *testing.T) {
+	o := newLevel2Office(t)
+	unset := []wire.Op{in("p", wire.Op{Code: wire.OpVersionIs, Key: []byte("members")})}
+	var tags []wire.Tag
+	for i := range 20 {
+		tags = append(tags, o.beginGuarded(fmt.Sprint(i), unset, in("p", add("members", 1))))
+	}
+	// The Prepares, the winner's Vote and Commit, and the losers' Votes.
+	for range 4 {
+		o.carry()
+	}
+	o.want(tags[0], wire.Applied, 0)
+	for _, tag := range slices.Delete(tags, 0, 1) {
+		o.want(tag, wire.Conflict, wire.ReasonVersionDiffers)
+	}
+	o.carryAll()
+	o.wantNothingPending()
+}
