@@ -89,7 +89,7 @@ func sweptCut(ctx context.Context, c *backup.Cluster, o ExportOptions) (*backup.
 		}
 		behind := 0
 		for _, part := range cut.Parts {
-			if overdue[part.Shard] = overdue[part.Shard].Earlier(part.Arrears.Overdue); part.Arrears.Swept.Before(overdue[part.Shard]) {
+			if overdue[part.Shard] = overdue[part.Shard].Earlier(part.Arrears.Overdue); part.Arrears.SweptIn(o.Partition).Before(overdue[part.Shard]) {
 				behind++
 			}
 		}
