@@ -137,3 +137,14 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestStatusFindsANodeThatKnowsTheShardsWhileTheServiceIsLost(t *testing.T) {
+	restarted := &backend{status: Status{Current: true, Rebuild: new(RebuildNeed)}}
+	knowing := &backend{status: Status{Current: true, Rebuild: new(RebuildNeed), Shards: make([]Shard, 2)}}
+	for want, c := range map[int]*Client{0: clientOf(t, restarted), 2: clientOf(t, restarted, knowing)} {
+		c.cluster, c.favourite = "test", c.addresses[0]
+		if s, err := c.Status(t.Context()); err != nil || len(s.Shards) != want || !s.Current {
+			t.Errorf("got %+v, %v, want %d shards", s, err, want)
+		}
+	}
+}

@@ -132,10 +132,11 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		if err := c.do(ctx, id, statusTimeout, http.MethodGet, c.network.URL(address, StatusPath), nil, status); err != nil {
 			return false, err
 		}
-		if status.Current || newest == nil || status.Version > newest.Version {
+		if status.Current || newest == nil || !newest.Current && status.Version > newest.Version {
 			newest = c.withLevels(ctx, id, address, status)
 		}
-		return status.Current, nil
+		// While the service waits to be rebuilt, only a node that has kept its map knows the shards.
+		return status.Current && (status.Rebuild == nil || len(status.Shards) > 0 || c.direct), nil
 	})
 	if newest == nil {
 		return nil, fmt.Errorf("get the cluster's status: %w", err)

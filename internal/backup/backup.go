@@ -56,7 +56,7 @@ func (c *Cluster) Backup(ctx context.Context, o Options) (*Manifest, error) {
 	}
 	if err == nil {
 		c.releaseCut(ctx, reminder{Name: cut, Finished: m.Taken.UnixMilli()})
-	} else if cut != "" {
+	} else if cut != "" && !b.hasSuccessor(ctx) {
 		c.releaseCut(ctx, reminder{Name: cut})
 	}
 	return m, err

@@ -153,6 +153,15 @@ func (c *claim) checkOwner(ctx context.Context) error {
 	return nil
 }
 
+// hasSuccessor reports whether the target has another command's draft. That may need the same cut.
+func (c *claim) hasSuccessor(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), roundPatience)
+	defer cancel()
+	file, err := target.Read(ctx, c.Target, claimFile)
+	d, ok := decodeDraft(file)
+	return err == nil && ok && d.Owner != c.owner && d.Cut != ""
+}
+
 // save tries once, and returns when the next is due.
 func (c *claim) save(ctx context.Context) (next time.Duration, _ error) {
 	c.saving.Lock()

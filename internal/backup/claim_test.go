@@ -48,3 +48,12 @@ func TestABackupThatWasTakenOverDeletesNothingOfItsSuccessors(t *testing.T) {
 		t.Errorf("the finished backup has lost its piece: %v", err)
 	}
 }
+
+// TakeOver leaves the draft as a successor does that is interrupted.
+func TakeOver(t *testing.T, dir string) {
+	file, err := target.Read(t.Context(), target.Folder(dir), claimFile)
+	succeed(t, err)
+	d, _ := decodeDraft(file)
+	d.Owner = ""
+	succeed(t, target.Folder(dir).Put(t.Context(), claimFile, d.encode()))
+}

@@ -4,8 +4,8 @@
 // Invariants:
 //
 //   - A cut is the cluster at one instant. Every head notes the end of its log, and sees it commit;
-//     only when all have, each appends an entry, provided that its log has not
-//     grown. Time-outs can make a cut fail, and never make it wrong.
+//     only when all have, each appends an entry, provided that its log has had
+//     only empty ones since. Time-outs can make a cut fail, and never make it wrong.
 //   - A backup's cut is kept by every replica, on disk, until its command lets go or has long been silent.
 //     An export's belongs to one connection, and ends with it.
 //   - A target is a backup only once it has a manifest, which is written last, by the one command that claimed it.

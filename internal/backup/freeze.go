@@ -21,6 +21,9 @@ func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, st
 // would stay closed. With withoutRestore it opens shards that await one as they are, which is empty.
 func (c *Cluster) Thaw(ctx context.Context, withoutRestore bool) error {
 	if !withoutRestore {
+		if err := c.checkRestored(ctx); err != nil {
+			return err
+		}
 		return c.switchAll(ctx, store.Thaw)
 	}
 	// One empty shard that is opened would spoil a restore that has begun on others.
@@ -38,6 +41,33 @@ var (
 	errRestoring     = errors.New("the cluster is closed until its restore has finished: run the same `catena restore` again")
 	errAwaitsRestore = errors.New("the cluster is closed until it is restored: run `catena restore`, or open its empty shards for good with --without-restore")
 )
+
+// checkRestored asks only the shards that the status calls closed, so that one which is unavailable keeps no other frozen.
+func (c *Cluster) checkRestored(ctx context.Context) error {
+	client := c.network.HTTPClient()
+	defer client.CloseIdleConnections()
+	shards := c.newest().Shards
+	access := make([]cluster.Access, len(shards))
+	err := parallel.Do(ctx, len(shards), shardsAtOnce, func(ctx context.Context, i int) error {
+		var origin restoreAnswer
+		if shard := cluster.ShardID(i); shards[i].Access.LacksRestore() && c.post(ctx, client, shard, nil, &origin) == nil {
+			access[i] = origin.Access(c.Settings.Closes(shard))
+		}
+		return nil
+	})
+	return cmp.Or(err, whyClosed(access))
+}
+
+// whyClosed is nil unless a shard lacks its restore.
+func whyClosed(access []cluster.Access) error {
+	switch {
+	case slices.Contains(access, cluster.Restoring):
+		return errRestoring
+	case slices.Contains(access, cluster.AwaitsRestore):
+		return errAwaitsRestore
+	}
+	return nil
+}
 
 // switchAll also finds the shards that the command's status lacked. A frozen shard releases no range, so its answer names all that have had one from it.
 func (c *Cluster) switchAll(ctx context.Context, kind store.SwitchKind) error {
@@ -69,13 +99,10 @@ func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind) (int, 
 	if err == nil {
 		err = c.checkSwitched(ctx, kind, access)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, fmt.Errorf("%w\nSome shards may be frozen and others not. Run `catena freeze` or `catena thaw` again", err)
-	case kind == store.Thaw && slices.Contains(access, cluster.Restoring):
-		return 0, errRestoring
-	case kind == store.Thaw && slices.Contains(access, cluster.AwaitsRestore):
-		return 0, errAwaitsRestore
+	} else if closed := whyClosed(access); kind == store.Thaw && closed != nil {
+		return 0, fmt.Errorf("%w\nAny shards that are not closed have been thawed", closed)
 	}
 	return slices.Max(named), nil
 }

@@ -1,9 +1,13 @@
 package backup_test
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/catena/internal/cli/launch"
 )
@@ -24,4 +28,22 @@ func TestAFreezeAndAThawThatBothSucceedLeaveAllShardsAlike(t *testing.T) {
 			t.Fatalf("both succeeded, and the shards are %q", access)
 		}
 	}
+}
+
+func TestANodeThatHasConsentedToARetirementThawsNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	s.run("freeze")
+	ask := func() bool {
+		code, _ := postTo(s.Nodes()[0], "/admin/retire/ask", fmt.Sprintf(`{"cluster": %q, "servers": [{"node": "node1"}]}`, s.heads().ID))
+		return code == http.StatusOK
+	}
+	eventually(t, "the node consents", ask)
+	// The promise would run out on a slow machine.
+	stop := keepRunning(t, 1, func(int, int) error { ask(); time.Sleep(100 * time.Millisecond); return nil })
+	if notes, code := s.impatiently("thaw"); code == 0 || !strings.Contains(notes, "is being retired") {
+		t.Errorf("a thaw ended with %d: %s", code, notes)
+	}
+	stop()
+	s.run("thaw")
 }

@@ -77,6 +77,14 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	default:
 		transport.Audit(r.Context(), auditName(step), "shard", shard)
 	}
+	if step, is := step.(*store.Switch); is && step.Kind != store.Freeze {
+		end, err := s.BeginThaw()
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		defer end()
+	}
 	// The step keeps its place and its memory for as long as the chain has it.
 	after, err := s.Replicas.Commit(context.WithoutCancel(r.Context()), shard, step)
 	if errors.Is(err, store.ErrOvertaken) || errors.Is(err, store.ErrOldRestore) {

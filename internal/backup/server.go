@@ -34,6 +34,8 @@ type Node struct {
 	Newest func() *cluster.Map
 	Disk   func() *cluster.Disk
 	Logger *slog.Logger
+	// BeginThaw fails while the cluster is being retired.
+	BeginThaw func() (end func(), _ error)
 }
 
 type server struct {

@@ -56,6 +56,7 @@ func TestARestoreIntoAFrozenClusterFreezesAShardThatWasLost(t *testing.T) {
 	s.run("freeze")
 	s.run("restore", dir)
 	s.loseShard(0)
+	s.refuses("closed until it is restored", "thaw")
 	s.run("restore", dir)
 	if got := must(s.heads().Probe(t.Context())); !slices.Equal(got, []cluster.Access{cluster.Frozen, cluster.Frozen}) {
 		t.Errorf("the shards' access is %q", got)

@@ -9,9 +9,20 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
-func (n *node) retireRoutes(mux *http.ServeMux) {
-	live := &retire.Live{FS: n.space.Files(), Dir: n.Dir, Self: retire.Server{Node: n.self.Node, Address: n.Advertise}, Consent: n.mayRetire, Stop: n.retired.Raise}
+func (n *node) retireRoutes(mux *http.ServeMux) *retire.Promise {
+	promise := new(retire.Promise)
+	consent := func(r *retire.Record) ([]retire.Server, error) {
+		// A command lists the servers only once it means to go on.
+		if r.Cluster == n.clusterID() && len(r.Servers) > 0 {
+			if err := promise.Give(); err != nil {
+				return nil, err
+			}
+		}
+		return n.mayRetire(r)
+	}
+	live := &retire.Live{FS: n.space.Files(), Dir: n.Dir, Self: retire.Server{Node: n.self.Node, Address: n.Advertise}, Consent: consent, Stop: n.retired.Raise}
 	live.Routes(mux)
+	return promise
 }
 
 // mayRetire does not rely on the command's look at the status. A frozen

@@ -29,7 +29,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	mux.HandleFunc("GET "+cluster.StatsPath, n.serveStats)
 	n.monitorRoutes(mux, feedserver.Routes(mux, n.replicas))
 	n.faultRoutes(mux)
-	n.retireRoutes(mux)
+	promise := n.retireRoutes(mux)
 	reshard.Routes(mux, n.replicas)
 	mux.Handle("GET "+mesh.Path, n.mesh)
 	bulk.NewServer(n.serveLog, n.replicas.Store, n.space.Disk, int64(n.CopyRate)).Routes(mux)
@@ -40,6 +40,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	go verifier.Run(ctx, n.VerifyEvery)
 	n.diskUse.backups = backup.Routes(ctx, mux, backup.Node{
 		Replicas: n.replicas, Cuts: n.stores.Cuts(), Network: &n.Network, Newest: n.newestMap, Disk: n.space.Disk, Logger: n.logger,
+		BeginThaw: promise.BeginThaw,
 	})
 
 	client, err := catena.NewClient(n.Advertise, &catena.Options{ClusterID: string(n.clusterID()), Network: inside{&n.Network, n.memory}})

@@ -81,7 +81,7 @@ func (o *Order) CarryOut(ctx context.Context, operator *admin.Client) (int, erro
 	}
 }
 
-// prepare finds the servers, and changes nothing.
+// prepare finds the servers, and changes nothing for good.
 func (r *retirement) prepare(ctx context.Context, operator *admin.Client) error {
 	if r.round(ctx, askPath, r.Addresses); len(r.retired) > 0 {
 		r.round(ctx, askPath, r.allAddresses())
@@ -109,6 +109,11 @@ func (r *retirement) prepare(ctx context.Context, operator *admin.Client) error 
 		}
 		r.record.add(listed)
 	}
+	if err := r.objection(); err != nil {
+		return err
+	}
+	// With the list of servers, a node's consent is a promise.
+	r.round(ctx, askPath, r.addressesOf(func(s Server) bool { return s.Node != "" }))
 	return r.objection()
 }
 

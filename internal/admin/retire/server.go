@@ -21,7 +21,7 @@ import (
 
 // Both paths take a POST of a Record. A retired server answers with its own, and any server may refuse with 409.
 const (
-	// askPath changes nothing. A server that would obey answers with null.
+	// askPath changes nothing but a Promise. A server that would obey answers with null.
 	askPath = admin.Prefix + "retire/ask"
 	// orderPath is answered with null too, or not at all, by a server that is about to stop serving.
 	orderPath = admin.Prefix + "retire/order"

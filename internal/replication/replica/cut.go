@@ -24,7 +24,7 @@ func (r *replica) pause() (resume func()) {
 }
 
 // Pause is a stop in a head's writes. The pause only makes a cut likely to
-// succeed. What makes it right is that the log has not grown since.
+// succeed. What makes it right is that the log has had only empty entries since.
 type Pause struct {
 	// Lasted is how long writes were paused, once Cut has succeeded.
 	Lasted time.Duration
@@ -33,7 +33,7 @@ type Pause struct {
 
 	replica *replica
 	chain   *chain.Replica
-	next    cluster.Position
+	filled  uint64
 	resume  func()
 }
 
@@ -43,18 +43,16 @@ func (s *Set) Pause(shard cluster.ShardID, limit time.Duration) (*Pause, error) 
 	p := new(Pause)
 	err := s.asHead(context.Background(), shard, func(r *replica, done func(error)) {
 		began, resume := s.now(), r.pause()
-		*p = Pause{replica: r, chain: r.chain, resume: sync.OnceFunc(func() {
+		*p = Pause{replica: r, chain: r.chain, filled: r.writes.filled, resume: sync.OnceFunc(func() {
 			p.Lasted = s.now() - began
 			resume()
 		})}
 		s.Scheduler.After(min(limit, MaxPause), p.Release)
-		if waiting, _ := r.chain.Uncommitted(); waiting == 0 {
-			p.next = r.chain.Next()
+		if waiting, _ := r.chain.Uncommitted(); waiting > 0 {
+			r.proposeRecord(nil, done)
+		} else {
 			done(nil)
-			return
 		}
-		r.proposeRecord(nil, done)
-		p.next = r.chain.Next()
 	})
 	if err != nil {
 		return nil, err
@@ -82,11 +80,11 @@ func (p *Pause) Keep(name string) (outline store.Outline, err error) {
 }
 
 // end calls take on the state at a new entry. Since that commits, the state has every write that committed
-// before end was called. Since it follows the end of the log as Pause found it, it has none executed later.
+// before end was called. Since only empty entries have followed the pause, it has none executed later.
 func (p *Pause) end(record store.Record, take func(Store)) error {
 	return p.replica.set.asHead(context.Background(), p.replica.shard, func(r *replica, done func(error)) {
 		p.resume()
-		if r.chain != p.chain || r.chain.Next() != p.next {
+		if r.chain != p.chain || r.writes.filled != p.filled {
 			done(errors.New("the pause in writes ran out before the cut, or the chain changed"))
 			return
 		}

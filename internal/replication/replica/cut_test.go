@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/store"
 )
 
 func TestAPauseIsNotReportedWhileAWriteHasYetToCommit(t *testing.T) {
@@ -27,5 +28,21 @@ func TestAPauseIsNotReportedWhileAWriteHasYetToCommit(t *testing.T) {
 	r.until("the pause has begun", func() bool { return len(paused) > 0 || uncommitted() > 1 })
 	if a.stop(); <-paused == nil {
 		t.Error("the cut may go on, and would have a write that no read has seen")
+	}
+}
+
+func TestOnlyAnEntryWithContentSpoilsACut(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	r.write(a, "first")
+	for _, record := range []store.Record{nil, &store.Switch{Kind: store.Freeze}} {
+		pause, err := a.Pause(0, MaxPause)
+		r.must(err)
+		_, err = a.Commit(t.Context(), 0, record)
+		r.must(err)
+		if err := pause.end(nil, func(Store) {}); (err == nil) != (record == nil) {
+			t.Errorf("after the record %v, the cut gave %v", record, err)
+		}
 	}
 }

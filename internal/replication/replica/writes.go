@@ -48,6 +48,8 @@ type writes struct {
 	executing bool
 	// pauses counts those who keep calls in the queue.
 	pauses int
+	// filled counts the entries with a payload that this replica has proposed.
+	filled uint64
 	// openAt is the last step in which the head could run calls.
 	openAt time.Duration
 	// timelessAt is the first in which it lacked the cluster's time.
@@ -170,6 +172,9 @@ func (r *replica) logProposal(entry store.Proposal, p proposal) {
 	r.source.Release()
 	r.source = nil
 	w := &r.writes
+	if len(entry.Payload) > 0 {
+		w.filled++
+	}
 	w.proposed = append(w.proposed, p)
 	w.answerBytes += len(p.answers.encoded)
 	w.calls += p.answers.calls

@@ -1,0 +1,13 @@
+# A thaw beside a retirement left a cluster that took writes with no service
+
+**Found by** a model tester, in release 0.6.0.
+
+**How it showed.** `thaw` succeeded while `retire` waited for a paused member. The members were then retired, and the nodes refused.
+
+**Cause.** A node's consent bound it to nothing, and the members, which go first, cannot see a freeze.
+
+**Fix.** Just before it orders the members, the command asks the nodes once more. A node that consents then refuses thaws for 7 s, which covers that order. This rests on time: a command that is suspended for longer between the two steps, or a node that restarts, can still let a thaw in. No data is lost by that, and a freeze and the same command finish the retirement. A record in every shard's log would close the gap, but would need a way to be undone, and a place in every path that carries a freeze.
+
+**Cost.** One more round of questions, and a thaw waits for up to 7 s after a retirement that was given up.
+
+**Test.** `TestANodeThatHasConsentedToARetirementThawsNothing`.
