@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "Calls over several partitions have held keys for {{ $value | humanizeDuration }}"
           description: "Calls on those keys wait until the holds' homes answer. catena status names the shards."
+      - alert: CatenaPartitionClosed
+        expr: sum(catena_shard_closed_partitions) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A restore keeps {{ $value }} partitions closed"
+          description: "If no catena restore --partition is at work, catena reopen names them and says what to do."
       - alert: CatenaReplicaAlarm
         expr: max by (node) (catena_cluster_kept_copies) > 0
         labels: {severity: page}

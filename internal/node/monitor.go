@@ -171,6 +171,7 @@ func (n *node) collectCalls(s monitor.Scrape) {
 		s.Gauge("shard_commit_wait_seconds", "Age of the head's oldest uncommitted entry.", r.CommitWait.Seconds(), "shard", shard)
 		s.Gauge("shard_holds", "Parts of calls over several partitions that the head holds keys for.", float64(r.Holds.Count), "shard", shard)
 		s.Gauge("shard_oldest_hold_seconds", "How long the head has seen its oldest hold.", r.Holds.Oldest.Seconds(), "shard", shard)
+		s.Gauge("shard_closed_partitions", "Partitions that a restore has closed, as the head sees them.", float64(r.Holds.Locks), "shard", shard)
 		s.Gauge("shard_decisions", "Commits over several partitions that the head has decided, and some guest has not confirmed.", float64(r.Holds.Decisions), "shard", shard)
 		s.Gauge("shard_missing_entries", "Committed entries that the replica lacks.", float64(r.Missing), "shard", shard)
 	}

@@ -45,6 +45,13 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertname="CatenaKeysHeld",alertstate="firing"}[1m])', eval_time: 1m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="CatenaKeysHeld",alertstate="firing"})', eval_time: 2m, exp_samples: [{value: 1}]}
+  - name: a partition that stays closed pages
+    interval: 15s
+    input_series:
+      - {series: 'catena_shard_closed_partitions{instance="a",shard="1"}', values: 0 1 0 0 1x12}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="CatenaPartitionClosed",alertstate="firing"}[1m])', eval_time: 1m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="CatenaPartitionClosed",alertstate="firing"})', eval_time: 3m, exp_samples: [{value: 1}]}
   - name: a kept copy pages at once
     interval: 1m
     input_series:
