@@ -29,7 +29,17 @@ func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Rea
 	}
 	// A range that leaves a shard later takes its feed along, so the tables name all shards that could lack one.
 	if err := c.untilAllKnown(func() (named int, err error) {
-		reaches, named, err = c.setFeedOfKnown(ctx, *to, common)
+		if reaches, named, err = c.setFeedOfKnown(ctx, *to, common); err != nil {
+			return 0, err
+		}
+		// A shard that was added meanwhile may have been offered a range with the old settings.
+		err = c.persist(ctx, func() error {
+			status, err := c.operator.Status(ctx)
+			if err == nil {
+				named = max(named, len(status.Shards))
+			}
+			return err
+		})
 		return named, err
 	}); err != nil {
 		return nil, fmt.Errorf("%w\nSome shards may have the new settings and others not. Run the command again", err)

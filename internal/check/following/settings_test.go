@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -36,4 +39,29 @@ func TestOneSettingOfTheFeedLeavesTheOtherAlone(t *testing.T) {
 	said := s.run("feed", "--keep", "8h")
 	s.mustKeep(2, 8*time.Hour, 64<<30)
 	s.run("changes", "--since", regexp.MustCompile(`since (\S+),`).FindStringSubmatch(said)[1])
+}
+
+func (s *site) addShards(total int) {
+	operator := s.Admin()
+	s.eventually("the shards are added", func() bool {
+		_ = operator.Call(s.ctx, admin.AddShardsPath, admin.Request{Shards: total})
+		status, err := s.Status(s.ctx)
+		return err == nil && len(status.Shards) == total
+	})
+}
+
+func TestShardsWithoutRangesCountAsHavingTheFeed(t *testing.T) {
+	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 2}})
+	s.run("feed", "--keep", "4h")
+	s.addShards(3)
+	s.mustKeep(3, 4*time.Hour, 8<<30)
+}
+
+func TestAChangeOfTheFeedReachesAShardThatWasAddedMeanwhile(t *testing.T) {
+	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 2}})
+	command := must(backup.Connect(s.ctx, new(transport.Network), s.Admin(), patience))
+	s.addShards(3)
+	if reaches := must(command.Feed(s.ctx, &changes.Settings{Keep: time.Hour})); len(reaches) != 3 || reaches[2].Keep != time.Hour {
+		t.Errorf("the shards have %+v", reaches)
+	}
 }
