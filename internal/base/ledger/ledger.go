@@ -28,6 +28,8 @@ type Ledger struct {
 	Forwarded Account
 	// Calls has the frames of clients until they are answered, and LargeWrites those of large writes.
 	Calls, LargeWrites Account
+	// Votes has the large replies that the home of a read has asked its guests for.
+	Votes Account
 	// Reads has what is fetched from the disk for calls, and replies until they have been sent.
 	Reads Account
 	// Replication has the entries that are not applied yet, and what joiners fetch.
@@ -75,7 +77,7 @@ func (l *Ledger) Accounts() iter.Seq2[string, *Account] {
 	return func(yield func(string, *Account) bool) {
 		_ = yield("gateway", &l.Gateway) && yield("gateway_large", &l.GatewayLarge) &&
 			yield("forwarded", &l.Forwarded) && yield("calls", &l.Calls) &&
-			yield("large_writes", &l.LargeWrites) && yield("reads", &l.Reads) && yield("replication", &l.Replication) &&
+			yield("large_writes", &l.LargeWrites) && yield("votes", &l.Votes) && yield("reads", &l.Reads) && yield("replication", &l.Replication) &&
 			yield("merges", &l.Merges) && yield("collection", &l.Collection) && yield("checksums", &l.Checksums) &&
 			yield("copies", &l.Copies) && yield("backups", &l.Backups) && yield("feed", &l.Feed)
 	}

@@ -14,6 +14,8 @@ type ballot struct {
 	since, urgedAt time.Duration
 	// reply is of use only to a live attempt, so it is not logged. Without it the home begins another.
 	reply, leaders []byte
+	// leftOut is the length of a reply that the home has no room for.
+	leftOut int
 	// leads says that a Prepare may follow the hold.
 	leads, urgent, aborted bool
 
@@ -59,9 +61,10 @@ func (h *Head) receiveAbort(m *Message) {
 	}
 }
 
-// Held follows the record of a Prepare's hold. reply is what its part has answered, and ahead the holds that it follows.
-func (h *Head) Held(prepare *Message, reply []byte, ahead []*Hold) {
+// Held follows the record of a Prepare's hold. reply is what its part has answered, unless that is LeftOut, and ahead the holds that it follows.
+func (h *Head) Held(prepare *Message, reply []byte, leftOut int, ahead []*Hold) {
 	held := h.holdOf.get(prepare.Name)
+	held.leftOut = leftOut
 	held.sent, held.since, held.reply, h.size = prepare.Repeated, h.now, append(held.encoded[len(held.encoded):], reply...), h.size+len(reply)
 	status, _ := wire.Peek(reply)
 	held.leaders, held.leads = appendLeaders(nil, ahead), status == wire.Applied && len(held.Uses) <= mostUsesToFollow
@@ -108,7 +111,7 @@ func (h *Head) vote(held *Hold) {
 	held.onlyVote = nil
 	h.send(&Message{
 		Verb: Vote, Urgent: held.urgent, To: held.Label.Home(), From: held.Partition, Name: held.Name, Ticket: held.Ticket,
-		Leaders: held.leaders, Body: held.reply,
+		Leaders: held.leaders, Body: held.reply, ReplySize: held.leftOut,
 	}, &held.repeater)
 }
 

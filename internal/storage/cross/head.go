@@ -15,8 +15,8 @@ const (
 	ticksInPatience = 5
 	// longestWait is how long a call may wait before its client is told to try again.
 	longestWait = 5 * time.Second
-	// crowdedWait takes its place while the calls that wait have half their room. So those
-	// that wait for a shard which is down leave room for the others.
+	// crowdedWait takes its place for the calls beyond half the room. So those that wait for a shard
+	// which is down leave room for the others, and in an overload the first still have time to end.
 	crowdedWait = 2 * leastPatience
 	// turnSize is about what a call takes beside its request.
 	turnSize = 768
@@ -167,15 +167,11 @@ func (h *Head) Tick() bool {
 	}
 	h.nextTick = h.now + h.patience()/ticksInPatience
 	h.spares = slices.Delete(h.spares, 0, (len(h.spares)+7)/8)
-	longest := longestWait
-	if 2*h.crowd >= h.room {
-		longest = crowdedWait
-	}
 	for _, t := range h.turns {
 		if t.passage == inWindow && h.now-t.admitted > h.patience() {
 			h.leaveWindow(t)
 		}
-		if h.now > t.Deadline || h.now-t.began > longest {
+		if h.now > t.Deadline || h.now-t.began > h.longestFor(t) {
 			t.Expired = true
 			h.wake(t)
 		} else if t.crossing != nil {
@@ -189,6 +185,15 @@ func (h *Head) Tick() bool {
 		}
 	}
 	return true
+}
+
+func (h *Head) isCrowded() bool { return 2*h.crowd >= h.room }
+
+func (h *Head) longestFor(t *Turn) time.Duration {
+	if t.cameToCrowd && h.isCrowded() {
+		return crowdedWait
+	}
+	return longestWait
 }
 
 // Busy reports whether the head has work for an entry.

@@ -3,6 +3,7 @@ package cross
 import (
 	"time"
 
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -17,6 +18,8 @@ type crossing struct {
 	patience, nextPatience time.Duration
 	// declined is the reply of a guest that has taken no hold.
 	declined []byte
+	// room is the memory for the replies, once that is more than usual.
+	room int
 	// answer is kept by Recheck.
 	answer []byte
 
@@ -30,6 +33,8 @@ type attempt struct {
 	turn               *Turn
 	partition, request []byte
 	share              int
+	// room is the ReplySize of its Prepare, and needs the length of the last reply that the guest has had.
+	room, needs int
 	// live says that the name is in use. Otherwise the guest is asked only once the others have voted.
 	live bool
 	name Name
@@ -59,7 +64,7 @@ type announcement struct {
 func (t *Turn) Crosses() bool { return t.crossing != nil }
 
 // Begin sends each guest its part of a call.
-func (h *Head) Begin(t *Turn, call *Whole) {
+func (h *Head) Begin(t *Turn, call *Whole, level release.Level) {
 	guests := call.Partitions[1:]
 	if t.spare == nil {
 		t.spare = new(crossing)
@@ -73,7 +78,9 @@ func (h *Head) Begin(t *Turn, call *Whole) {
 		a := &c.attempts[i]
 		a.turn, a.request, a.share = t, call.appendPart(room, i+1), call.Share(i+1)
 		a.partition, room = wire.PartitionOf(a.request), a.request[len(a.request):]
-		h.charge(t, len(a.request))
+		if h.charge(t, len(a.request)); call.Request.Kind == wire.KindRead && level >= release.Level2 {
+			a.room = usualReplies / len(guests)
+		}
 		h.ask(a)
 	}
 }
@@ -89,7 +96,7 @@ func (h *Head) solicit(a *attempt) {
 	c := a.turn.crossing
 	h.send(&Message{
 		Verb: Prepare, To: a.partition, From: c.label.Home(), Name: a.name, Age: a.turn.Age, Share: a.share, Label: c.label, Body: a.request,
-		Unheld: a.turn.Rechecks(),
+		Unheld: a.turn.Rechecks(), ReplySize: a.room,
 	}, &a.repeater)
 }
 
@@ -161,8 +168,9 @@ func (h *Head) receiveVote(m *Message) {
 			c.heldSince = h.now
 		}
 		a.ticket, a.reply, a.unheld, a.took = m.Ticket, m.Body, m.Unheld, h.now-a.asked
-		h.noteAnswer(h.now - a.asked)
-		if h.charge(t, len(a.reply)); len(a.reply) == 0 || !h.follow(a, m.Leaders) {
+		a.needs = max(len(a.reply), m.ReplySize)
+		h.noteAnswer(a.took)
+		if h.charge(t, len(a.reply)); a.needs == 0 || !h.follow(a, m.Leaders) {
 			h.askAgain(a)
 			return
 		}
@@ -216,7 +224,7 @@ func (h *Head) tendAttempts(t *Turn) {
 func (h *Head) freeGuests(t *Turn) {
 	c := t.crossing
 	silent := func(a *attempt) bool {
-		return a.pending() && h.now-a.asked > c.patience+time.Duration(len(a.request))*repeatPerByte
+		return a.pending() && h.now-a.asked > c.patience+timeToSend(len(a.request))
 	}
 	impatient := t.asleep && c.any((*attempt).counted) && (h.now-c.heldSince > c.patience || c.any(silent))
 	if !impatient {
@@ -249,7 +257,7 @@ func (h *Head) Votes(t *Turn, replies [][]byte) (_ [][]byte, all bool) {
 	c := t.crossing
 	if t.HasVotes() {
 		for i := range c.attempts {
-			replies = append(replies, c.attempts[i].reply)
+			replies = append(replies, c.attempts[i].wholeReply())
 		}
 		return replies, true
 	}

@@ -2,7 +2,6 @@ package cross
 
 import (
 	"slices"
-	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
@@ -44,6 +43,9 @@ type Message struct {
 	Age   Age
 	Share int
 	Label Label
+	// ReplySize needs level 2. In a Prepare it is the longest reply that the vote may have, or zero for any.
+	// In a Vote it is the length of a reply that is left out for that. See replies.go.
+	ReplySize int
 	// Leaders is for a Vote. It has the name and the ticket of each hold that this one follows.
 	Leaders []byte
 	// Body is the part's request in a Prepare, its reply in a Vote, and the moved values in a Commit.
@@ -57,7 +59,8 @@ const (
 	repeatedBit  = 0x40
 	unheldBit    = 0x20
 	forwardedBit = 0x10
-	verbBits     = forwardedBit - 1
+	sizeBit      = 0x08
+	verbBits     = sizeBit - 1
 )
 
 // VerbOf returns that of an encoded message, or zero if it has none that is known.
@@ -83,7 +86,12 @@ func (m *Message) Append(b []byte) []byte {
 	if m.Unheld {
 		first |= unheldBit
 	}
-	b = wire.AppendBytes(wire.AppendBytes(appendVarint(append(b, first), m.Time), m.To), m.From)
+	if m.ReplySize > 0 {
+		b = appendUvarint(append(b, first|sizeBit), m.ReplySize)
+	} else {
+		b = append(b, first)
+	}
+	b = wire.AppendBytes(wire.AppendBytes(appendVarint(b, m.Time), m.To), m.From)
 	if b = appendUvarint(append(b, m.Name[:]...), m.Ticket); m.Verb == Prepare {
 		b = wire.AppendBytes(appendUvarint(appendVarint(b, m.Age), m.Share), m.Label)
 	} else if m.Verb == Vote {
@@ -95,10 +103,13 @@ func (m *Message) Append(b []byte) []byte {
 // Decode reads a message, which points into b.
 func (m *Message) Decode(b []byte) error {
 	d := wire.NewDecoder(b)
-	first := d.Byte()
+	first, size := d.Byte(), 0
+	if first&sizeBit != 0 {
+		size = int(min(d.Uvarint(), wire.MaxMessage))
+	}
 	*m = Message{
 		Verb: VerbOf(b), Urgent: first&urgentBit != 0, Repeated: first&repeatedBit != 0, Unheld: first&unheldBit != 0, Forwarded: first&forwardedBit != 0,
-		Time: d.Varint(), To: DecodePartition(&d), From: DecodePartition(&d), Name: decodeName(&d), Ticket: wire.Version(d.Uvarint()),
+		ReplySize: size, Time: d.Varint(), To: DecodePartition(&d), From: DecodePartition(&d), Name: decodeName(&d), Ticket: wire.Version(d.Uvarint()),
 	}
 	if m.Verb == Prepare {
 		m.Age, m.Share, m.Label = Age(d.Varint()), int(min(d.Uvarint(), wire.MaxMessage)), DecodeLabel(&d)
@@ -152,7 +163,7 @@ func (h *Head) send(m *Message, r *repeater) {
 		h.chunk = make([]byte, 0, chunkSize)
 	}
 	if m.Time = h.time; r != nil {
-		m.Repeated, *r = r.sent, repeater{h.now + h.patience() + time.Duration(len(m.Body))*repeatPerByte, true}
+		m.Repeated, *r = r.sent, repeater{h.now + h.patience() + timeToSend(len(m.Body)), true}
 	}
 	letter := Letter{To: cluster.HashOfBytes(m.To), Body: m.Append(h.chunk), Repeated: m.Repeated, Unhurried: m.Verb == Done}
 	if size := len(letter.Body); size <= cap(h.chunk) {

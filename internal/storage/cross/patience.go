@@ -10,6 +10,8 @@ const (
 	repeatPerByte = 250 * time.Nanosecond
 )
 
+func timeToSend(bytes int) time.Duration { return time.Duration(bytes) * repeatPerByte }
+
 // noteAnswer takes how long another head has taken over one. The usual time steps towards the median. So it
 // follows a slow network or an overload, but not the calls that wait for a hot key or for a shard which is down.
 func (h *Head) noteAnswer(took time.Duration) {

@@ -19,11 +19,11 @@ type Turn struct {
 	// Expired says that the call must not wait again.
 	Expired bool
 
-	head            *Head
-	place, size     int
-	began, admitted time.Duration
-	passage         passage
-	asleep          bool
+	head                *Head
+	place, size         int
+	began, admitted     time.Duration
+	passage             passage
+	asleep, cameToCrowd bool
 
 	waiter
 
@@ -48,7 +48,7 @@ func (h *Head) NewTurn(arrived time.Time, deadline time.Duration, size int) *Tur
 func (h *Head) newTurn(age Age, deadline time.Duration, size int) *Turn {
 	t := h.takeSpare()
 	t.Age, t.Deadline, t.head, t.place, t.began = age, deadline, h, len(h.turns), h.now
-	h.turns = append(h.turns, t)
+	t.cameToCrowd, h.turns = h.isCrowded(), append(h.turns, t)
 	h.charge(t, turnSize+size)
 	return t
 }

@@ -19,7 +19,7 @@ type unheldVotes struct {
 }
 
 // VoteUnheld answers the Prepare of a read in the entry at, and reports whether there was room to. version is the shard's newest.
-func (h *Head) VoteUnheld(prepare *Message, reply []byte, version wire.Version, at, applied cluster.Seq) bool {
+func (h *Head) VoteUnheld(prepare *Message, reply []byte, leftOut int, version wire.Version, at, applied cluster.Seq) bool {
 	if h.unheld.at <= applied {
 		h.unheld.bytes = 0
 	}
@@ -28,7 +28,7 @@ func (h *Head) VoteUnheld(prepare *Message, reply []byte, version wire.Version, 
 	}
 	h.unheld = unheldVotes{h.unheld.bytes + len(reply), at}
 	vote := prepare.answer(Vote, reply)
-	vote.Unheld, vote.Ticket = true, version+1
+	vote.Unheld, vote.Ticket, vote.ReplySize = true, version+1, leftOut
 	h.send(vote, nil)
 	return true
 }

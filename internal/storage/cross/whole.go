@@ -142,6 +142,9 @@ func (w *Whole) Share(part int) int {
 			scans[w.partOf(op.Partition)], parts = true, parts+1
 		}
 	}
+	if !scans[part] {
+		return 0
+	}
 	return laterShares / max(parts-1, 1)
 }
 

@@ -31,6 +31,8 @@ type Call struct {
 	// long is set once a run of the call has taken a whole slice, or latches have thwarted it twice.
 	long  *longCall
 	claim *claim
+	// votes is the memory for the replies of its guests.
+	votes *claim
 	// thwarted says that a wait for a latch has cost the call its memory, or what it had fetched.
 	thwarted bool
 	// gaveWayAt is the guard before which a long read last gave up its latch.
@@ -285,6 +287,7 @@ func (s *Shard) Forget(call *Call) {
 		call.Request = nil
 	}
 	call.Lease().Release()
+	call.releaseVotes()
 	s.head.End(call.turn)
 	call.fetch, call.long, call.claim, call.turn = nil, nil, nil, nil
 }

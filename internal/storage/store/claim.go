@@ -52,16 +52,42 @@ func (c *Call) reserve(account *ledger.Account, bytes int) error {
 
 func (c *Call) lacksMemory() bool { return c.claim != nil && c.claim.lacking > 0 }
 
-// awaitMemory parks a call until it has more memory than it lacked.
+// reserveForVotes is for the replies that a home is about to ask its guests for. The call keeps that memory while it waits for them.
+func (c *Call) reserveForVotes(account *ledger.Account, bytes int) error {
+	if bytes == 0 {
+		return nil
+	}
+	if c.votes == nil {
+		c.votes = &claim{Lease: account.Lease()}
+	}
+	if total := copiesInCall * bytes; !c.votes.Reserve(total) {
+		c.votes.lacking = total
+		return errNoMemory
+	}
+	return nil
+}
+
+func (c *Call) releaseVotes() {
+	if c.votes != nil {
+		c.votes.Release()
+		c.votes = nil
+	}
+}
+
+// awaitMemory parks a call until it has more memory than it lacked, or the room for its votes.
 func (s *Shard) awaitMemory(call *Call, r *request) {
 	if call.long != nil {
-		if s.endLatch(call.long); call.thwarted {
+		if s.endLatch(call.long); call.thwarted && call.lacksMemory() {
 			s.keepTurn(call.long, r)
 		}
 	}
-	c, d := call.claim, s.db.Load()
+	c, growth, d := call.claim, growthOnWait, s.db.Load()
+	if !call.lacksMemory() {
+		call.Lease().Release()
+		c, growth = call.votes, 1
+	}
 	c.Release()
-	c.awaited, c.lacking = growthOnWait*c.lacking, 0
+	c.awaited, c.lacking = growth*c.lacking, 0
 	parked := []Call{s.keep(call, r, newFetch(nil, 0))}
 	if !d.enter() {
 		s.handBack(parked, false)

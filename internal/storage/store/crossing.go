@@ -328,14 +328,14 @@ func (e *Effects) footprint() (uses cross.Footprint) {
 	return uses
 }
 
-// sleep keeps a call until its turn comes. It lets go of its latch, its memory and what it has fetched.
+// sleep keeps a call until its turn comes. It lets go of its latch, what it has fetched, and all memory but that for its votes.
 func (s *Shard) sleep(call *Call) {
-	t := call.turn
-	call.turn = nil
+	t, votes := call.turn, call.votes
+	call.turn, call.votes = nil, nil
 	s.Forget(call)
 	kept := keptBy(t)
 	kept.Call = *call
-	kept.Request, kept.turn = kept.request, t
+	kept.Request, kept.turn, kept.votes = kept.request, t, votes
 	s.head.Sleep(t)
 }
 

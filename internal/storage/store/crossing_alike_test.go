@@ -6,15 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
-
-func newLevel2Office(t *testing.T) *office {
-	o := newOffice(t)
-	o.clock.Level = release.Level2
-	return o
-}
 
 // results returns a decoder that is behind the outcome of an applied read.
 func (o *office) results(tag wire.Tag) *wire.Decoder {
@@ -35,7 +28,7 @@ func keysOfPage(d *wire.Decoder) (keys [][]byte, end wire.PageEnd) {
 }
 
 func TestScansLeaveRoomForTheGetsOfOtherPartitions(t *testing.T) {
-	o := newLevel2Office(t)
+	o := newOffice(t)
 	o.begin("home", put("save", make([]byte, 2<<20)))
 	for i := range 10 {
 		o.begin("p", put(fmt.Sprint(i), make([]byte, 500<<10)))
@@ -62,7 +55,7 @@ func TestScansLeaveRoomForTheGetsOfOtherPartitions(t *testing.T) {
 }
 
 func TestALimitOnASizeHidesNoConflictAndNoRefusal(t *testing.T) {
-	o := newLevel2Office(t)
+	o := newOffice(t)
 	for _, partition := range []string{"home", "p"} {
 		o.begin(partition, put("big", make([]byte, 3<<20)))
 	}
@@ -90,7 +83,7 @@ func TestALimitOnASizeHidesNoConflictAndNoRefusal(t *testing.T) {
 }
 
 func TestAnExpiredKeyThatAReadHoldsIsShownToNoOne(t *testing.T) {
-	o := newLevel2Office(t)
+	o := newOffice(t)
 	o.begin("p", putFor("lease", time.Second), put("other", nil))
 	o.lose = to("down")
 	scan := wire.Op{Code: wire.OpScan}

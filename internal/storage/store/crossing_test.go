@@ -29,6 +29,8 @@ type office struct {
 	// slow keeps the letters that wait for their entries in outboxes.
 	slow     bool
 	outboxes []cross.Outbox
+	// leavesParked is for calls that stay parked until others have had their letters.
+	leavesParked bool
 }
 
 func newOffice(t *testing.T) *office {
@@ -89,7 +91,7 @@ func (o *office) work(calls []Call, heard [][]byte) {
 			o.release(len(o.outboxes))
 		}
 		if calls = calls[used:]; len(calls) == 0 && !o.Crossing() {
-			if parked, _ := o.Parked(); parked == 0 {
+			if parked, _ := o.Parked(); parked == 0 || o.leavesParked {
 				return
 			}
 			o.until(func() bool { calls = o.Warmed(); return len(calls) > 0 || o.Crossing() })

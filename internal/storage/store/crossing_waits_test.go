@@ -2,10 +2,10 @@ package store
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 )
@@ -17,7 +17,7 @@ func (o *office) after(d time.Duration) {
 }
 
 func TestPartsWithManyRangesTakeAnEntryEach(t *testing.T) {
-	o := newLevel2Office(t)
+	o := newOffice(t)
 	var (
 		ranges []wire.Op
 		tags   []wire.Tag
@@ -41,7 +41,7 @@ func TestPartsWithManyRangesTakeAnEntryEach(t *testing.T) {
 }
 
 func TestSlowReadsThatOverlapStarveNoWrite(t *testing.T) {
-	o := newLevel2Office(t)
+	o := newOffice(t)
 	// The home keeps each hold for a second, unless it is asked to give way.
 	const step = 20 * time.Millisecond
 	firstVote := map[cross.Name]time.Duration{}
@@ -64,7 +64,7 @@ func TestSlowReadsThatOverlapStarveNoWrite(t *testing.T) {
 }
 
 func TestACallOverTwoSlowGuestsAsksEachAtMostTwice(t *testing.T) {
-	o := newLevel2Office(t)
+	o := newOffice(t)
 	asked := map[cross.Name]time.Duration{}
 	takes := map[string]time.Duration{"east": time.Second, "west": 1500 * time.Millisecond}
 	o.lose = func(m *cross.Message) bool {
@@ -79,7 +79,7 @@ func TestACallOverTwoSlowGuestsAsksEachAtMostTwice(t *testing.T) {
 }
 
 func TestCallsThatWaitForAGuestThatIsDownKeepNoOtherKeyInTurn(t *testing.T) {
-	o := newLevel2Office(t)
+	o := newOffice(t)
 	o.lose = to("down")
 	for i := range 20 {
 		o.begin(fmt.Sprint(i), in("p", add("stock", -1)), in("down", credit("gold", 1)))
@@ -94,6 +94,8 @@ func TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers(t *testing.T) {
 	large := make([]byte, wire.MaxPart-100)
 	for _, op := range []func(string) wire.Op{func(string) wire.Op { return get("world") }, func(key string) wire.Op { return put(key, large) }} {
 		o := newOffice(t)
+		// At this level a read's first hold has its reply.
+		o.clock.Level = release.Level1
 		o.begin("p", put("world", large))
 		o.lose = to("down")
 		for i := range 10 {
@@ -110,7 +112,9 @@ func TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers(t *testing.T) {
 }
 
 func TestTheLosersOfARaceForAGuestsKeyFailTogether(t *testing.T) {
-	o := newLevel2Office(t)
+	o := newOffice(t)
+	// Parts that wait for the disk come back in any order.
+	o.begin("p", wire.Op{Code: wire.OpDelete, Key: []byte("members")})
 	unset := []wire.Op{in("p", wire.Op{Code: wire.OpVersionIs, Key: []byte("members")})}
 	var tags []wire.Tag
 	for i := range 20 {
@@ -121,7 +125,7 @@ func TestTheLosersOfARaceForAGuestsKeyFailTogether(t *testing.T) {
 		o.carry()
 	}
 	o.want(tags[0], wire.Applied, 0)
-	for _, tag := range slices.Delete(tags, 0, 1) {
+	for _, tag := range tags[1:] {
 		o.want(tag, wire.Conflict, wire.ReasonVersionDiffers)
 	}
 	o.carryAll()

@@ -96,8 +96,12 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 		}
 		return x.queue(r)
 	}
+	leftOut := m.LeftOut(x.reply)
+	if x.replied += leftOut; leftOut > 0 {
+		x.reply = x.reply[:0]
+	}
 	if x.now.Shortage.bars(r) {
-		return x.voteUnheld(m)
+		return x.voteUnheld(m, leftOut)
 	}
 	x.encoded = held.Append(x.encoded[:0])
 	size := len(x.encoded) + len(x.reply)
@@ -108,7 +112,7 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 		return err
 	}
 	x.logPending(spaceHolds, r.Partition, m.Name, x.encoded)
-	h.Held(m, x.reply, x.ahead)
+	h.Held(m, x.reply, leftOut, x.ahead)
 	return nil
 }
 
@@ -125,8 +129,8 @@ func (x *execution) awaitPart(r *request) (*request, error) {
 	return &guards, x.awaitHolds(&guards)
 }
 
-func (x *execution) voteUnheld(m *cross.Message) error {
-	if !x.head.VoteUnheld(m, x.reply, x.overlay.meta.version, x.now.At.Seq, x.applied.position.Seq) {
+func (x *execution) voteUnheld(m *cross.Message, leftOut int) error {
+	if !x.head.VoteUnheld(m, x.reply, leftOut, x.overlay.meta.version, x.now.At.Seq, x.applied.position.Seq) {
 		return errBusy
 	}
 	return nil

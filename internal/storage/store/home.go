@@ -56,6 +56,9 @@ func (x *execution) awaitVotes(r *request) error {
 	case t.Expired && !t.HasVotes():
 		return x.wait(t)
 	}
+	if err := x.view.call.reserveForVotes(&x.env.ledger.Votes, x.head.RoomForReplies(t)); err != nil {
+		return err
+	}
 	var all bool
 	if x.replies, all = x.head.Votes(t, append(x.replies[:0], nil)); !all {
 		return errWaits
@@ -73,7 +76,7 @@ func (x *execution) askGuests(r *request, t *cross.Turn) error {
 	if err := x.awaitHolds(r); err != nil {
 		return err
 	}
-	x.head.Begin(t, &x.whole)
+	x.head.Begin(t, &x.whole, x.header.level)
 	return errWaits
 }
 

@@ -242,12 +242,16 @@ func (s *Shard) releasable() bool { return s.released < s.flushed && s.pins[s.re
 
 // Close frees the shard. What is not yet durable is dropped.
 func (s *Shard) Close() error {
+	for _, call := range s.resign() {
+		call.releaseVotes()
+	}
 	s.env.memory.leave(s)
 	err := s.detach()
 	s.warmed.Lock()
 	defer s.warmed.Unlock()
 	for _, call := range slices.Concat(s.warmed.groups...) {
 		call.Lease().Release()
+		call.releaseVotes()
 	}
 	return err
 }

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/wire"
+)
+
+// savesIn stores a value of this size in so many partitions, and returns their gets.
+func (o *office) savesIn(partitions, size int) (gets []wire.Op) {
+	for i := range partitions {
+		o.begin(fmt.Sprint(i), put("save", make([]byte, size)))
+		gets = append(gets, in(fmt.Sprint(i), get("save")))
+	}
+	return gets
+}
+
+// carryReserved carries all letters, and wants memory to be reserved for the large ones.
+func (o *office) carryReserved() {
+	o.t.Helper()
+	for ; len(o.mail) > 0; o.carry() {
+		size := 0
+		for _, m := range o.mail {
+			size += len(m.Body)
+		}
+		if reserved := o.env.ledger.Votes.Reserved(); size > reserved+wire.Large {
+			o.t.Fatalf("%d bytes are on their way, and %d are reserved", size, reserved)
+		}
+	}
+}
+
+func TestAHomeReservesMemoryBeforeItsGuestsSendLargeReplies(t *testing.T) {
+	o := newOffice(t)
+	tag := o.begin("home", o.savesIn(15, 400<<10)...)
+	if o.carryReserved(); o.results(tag).Len() < 15*400<<10 || o.env.ledger.Votes.Reserved() != 0 {
+		t.Errorf("the reply has %d bytes, and %d stay reserved", len(o.replies[tag]), o.env.ledger.Votes.Reserved())
+	}
+	tag = o.begin("home", o.savesIn(3, 3<<20)...)
+	o.carryReserved()
+	o.want(tag, wire.Invalid, wire.ReasonBadRequest)
+	o.wantNothingPending()
+}
+
+func TestLargeReadsTakeTurnsAtTheMemoryForVotes(t *testing.T) {
+	o := newOffice(t)
+	gets := o.savesIn(2, 3<<20)
+	var tags []wire.Tag
+	for range 6 {
+		tags = append(tags, o.begin("home", gets...))
+	}
+	for o.leavesParked = true; ; {
+		if o.carryReserved(); len(o.replies) == int(o.tags) {
+			break
+		}
+		var calls []Call
+		o.until(func() bool { calls = o.Warmed(); return len(calls) > 0 || o.Crossing() })
+		o.work(calls, nil)
+	}
+	for _, tag := range tags {
+		o.want(tag, wire.Applied, 0)
+	}
+	if votes := &o.env.ledger.Votes; votes.Shortages() == 0 || votes.Reserved() != 0 {
+		t.Errorf("%d reads have waited, and %d bytes stay reserved", votes.Shortages(), votes.Reserved())
+	}
+}
+
+func TestAShardThatClosesFreesTheMemoryForVotes(t *testing.T) {
+	o := newOffice(t)
+	o.begin("home", o.savesIn(1, 100<<10)...)
+	o.carry()
+	o.carry()
+	before := o.env.ledger.Votes.Reserved()
+	if o.reopen(); before == 0 || o.env.ledger.Votes.Reserved() != 0 {
+		t.Errorf("%d of %d bytes stay reserved", o.env.ledger.Votes.Reserved(), before)
+	}
+}
+
+func TestAReplyThatGrowsBetweenTwoRoundsComesWhole(t *testing.T) {
+	o := newOffice(t)
+	tag := o.begin("home", o.savesIn(1, 100<<10)...)
+	o.carry()
+	o.carry()
+	prepare := o.mail[0]
+	o.mail = o.mail[1:]
+	o.carry()
+	o.savesIn(1, 900<<10)
+	o.mail = append(o.mail, prepare)
+	if o.carryReserved(); o.results(tag).Len() < 900<<10 {
+		t.Errorf("the reply has %d bytes", len(o.replies[tag]))
+	}
+}
+
+func TestTheFirstCallsOfACrowdHaveTheUsualTime(t *testing.T) {
+	o := newOffice(t)
+	o.clock.WaitingRoom = 16 << 10
+	var tags []wire.Tag
+	for i := range 16 {
+		tags = append(tags, o.begin("home", in("slow", put(fmt.Sprint(i), nil))))
+	}
+	o.lose = to("slow")
+	o.pass(time.Second)
+	o.want(tags[15], wire.Retryable, wire.ReasonHeld)
+	o.lose = nil
+	o.pass(time.Second)
+	o.want(tags[0], wire.Applied, 0)
+}
