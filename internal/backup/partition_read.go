@@ -24,6 +24,7 @@ func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error
 		if r.base, end, r.before, err = r.archive.choose(ctx, boundAt(r.At)); err != nil {
 			return "", err
 		}
+		defer r.archive.borrow(ctx, r.base.number).end(ctx)
 		o, r.scanned = r.archive.baseOptions(r.base.number), r.base.number
 	}
 	from, err := beginReading(ctx, o)

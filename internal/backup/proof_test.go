@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"archive/zip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -109,5 +110,19 @@ func TestTwoCommandsLeaveAStandbyThatNeedsNoArchive(t *testing.T) {
 	backup.RaceRounds(t, s.heads(), dir, at)
 	if s.run("promote", "--without-archive"); s.run("export", "-") != old.run("export", "-") {
 		t.Error("the standby differs from its cluster")
+	}
+}
+
+// That release wrote this archive. Its command was stopped at the time below, and was away while large values were written and moved.
+func TestAnArchiveOfRelease060RestoresUpToItsHarm(t *testing.T) {
+	t.Parallel()
+	packed, dir, s := must(zip.OpenReader("testdata/archive-0.6.0.zip")), t.TempDir(), newSite(t)
+	defer packed.Close()
+	check(t, os.CopyFS(dir, packed))
+	s.refuses("lacks 20 large values", "restore", dir)
+	s.run("restore", dir, "--at", "2027-01-09T09:12:50.189Z")
+	gold, large := must(s.client.Get(t.Context(), "realm-0", "gold")), must(s.client.Get(t.Context(), "realm-0", "map"))
+	if gold.Counter != 105 || string(large.Bytes) != strings.Repeat("m", 8192) {
+		t.Errorf("the restore has %d gold, and a map of %d bytes", gold.Counter, len(large.Bytes))
 	}
 }

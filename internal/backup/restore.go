@@ -123,7 +123,10 @@ func (r *restore) fill(ctx context.Context, begin *store.BeginRestore) error {
 	if err != nil {
 		return err
 	}
-	if err := r.everywhere(ctx, begin); err != nil {
+	// The first shard decides between two restores that begin at once.
+	if _, err := r.take(ctx, 0, begin); err != nil {
+		return err
+	} else if err := r.everywhere(ctx, begin); err != nil {
 		return err
 	}
 	if err := r.redecide(ctx, decisions); err != nil {

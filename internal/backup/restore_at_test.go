@@ -1,10 +1,12 @@
 package backup_test
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -63,4 +65,24 @@ func TestAnInterruptedRestoreKeepsItsBackupAndItsAim(t *testing.T) {
 	}
 	awaitPruning()
 	old.spawn(with("restore", "--check-only", "--at", stamp(at))...).endsWith("has no full backup from")
+}
+
+func TestOfTwoRestoresThatBeginAtOnceOneFinishes(t *testing.T) {
+	t.Parallel()
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 24, AwaitRestore: true})
+	var (
+		both     sync.WaitGroup
+		finished atomic.Int64
+	)
+	for _, dir := range []string{old.backup(), old.backup()} {
+		both.Go(func() {
+			if _, code := s.command("", io.Discard, "restore", dir); code == 0 {
+				finished.Add(1)
+			}
+		})
+	}
+	if both.Wait(); finished.Load() != 1 {
+		t.Errorf("%d restores have finished", finished.Load())
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/seeds"
 )
 
 // Before a standby opens, its command looks at the clusters that the archive names: the archived one, and standbys that were promoted before.
@@ -73,6 +74,9 @@ func (r *replay) visit(ctx context.Context, s site, frozen func(*Cluster) error)
 		} else if errors.Is(unseen, errWritable) {
 			return unseen
 		}
+	}
+	if answer, is := errors.AsType[*seeds.Mismatch](unseen); is && answer.Retired {
+		return nil
 	}
 	fmt.Fprintf(r.Progress, "cannot see whether cluster %s takes writes, so retire it if it is ever back: %v\n", s.Cluster, unseen)
 	return context.Cause(ctx)

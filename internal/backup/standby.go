@@ -136,17 +136,21 @@ func (r *replay) hasOvertaken(last *replay) bool {
 }
 
 func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
+	if err := r.takeUp(ctx, to); err != nil {
+		return err
+	} else if err := r.proveUnsealed(ctx); err != nil {
+		return err
+	}
 	// Once a shard is open, a refusal would only leave the others closed.
 	if r.count(store.Restored) == 0 {
 		if err := r.closeArchive(ctx, to); err != nil {
 			return err
 		}
 	}
-	if err := r.takeUp(ctx, to); err != nil {
+	// The command that follows may have gone on meanwhile.
+	if err := r.survey(ctx); err != nil {
 		return err
 	} else if err := r.loadBase(ctx); err != nil {
-		return err
-	} else if err := r.proveUnsealed(ctx); err != nil {
 		return err
 	}
 	if err := r.enter(ctx, store.Promoting); err != nil {

@@ -10,4 +10,4 @@
 
 **Cost.** A restore reads the index twice. The command itself reads the changes of a blur, and keeps the names of the keys that lack a value in memory.
 
-**Test.** `TestNoReaderOfAnArchiveTakesAnOmittedValueForAnEmptyOne`.
+**Tests.** `TestNoReaderOfAnArchiveTakesAnOmittedValueForAnEmptyOne` and `TestAnArchiveOfRelease060RestoresUpToItsHarm`.
