@@ -14,7 +14,7 @@ Six bugs came from one design: a lock was always granted, had no owner, and left
 
 - **The head checks emptiness as it logs the step.** A record cannot wait for the disk, as a call can. The command reads a cut under its lock instead. The shard takes the next step only if that lock has stood throughout, so the answer is still true.
 - **A counter for each partition.** It would be a row that stays for ever and must be read from disk. One version for the shard costs only a retry when two restores begin together.
-- **Keeping the old steps for old commands.** They are the bugs. Nodes still apply them from their logs, and refuse them from commands.
+- **Refusing the old steps at once.** That was tried, and [stranded a partition](bugs/upgrade-strands-closed-partition.md) in a rolling upgrade. Heads refuse them from level 2 on.
 
 ## Not checked
 

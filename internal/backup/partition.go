@@ -52,6 +52,7 @@ type rewinder struct {
 	floor   wire.Version
 	before  int64
 	scanned uint64
+	gaps    gaps
 	// lockedThen says that the partition had a lock at the time. lastLock is the one that it has as of scanned, or nil.
 	lockedThen bool
 	lastLock   *store.Lock

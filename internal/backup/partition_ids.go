@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -14,17 +15,66 @@ import (
 
 // idFate is what has become of a name since the time.
 type idFate struct {
-	// undone says that its present row must go, and removed that an earlier restore has left it with none.
-	undone, removed bool
-	// ended says that its keep or an operator has ended it meanwhile, so the row that it had at the time stays gone.
+	// then is its row at the time. ended says that the keep of that row, or an operator, has ended it, so that it stays gone.
+	then  wire.Value
 	ended bool
+	// These describe its present row.
+	now      rowClass
+	deadline wire.Deadline
+}
+
+type rowClass byte
+
+const (
+	noRow rowClass = iota
+	// sameRow has the outcome that the name had at the time.
+	sameRow
+	undoneRow
+	refusalRow
+	// jointRow is that of a commit whose other partitions keep their parts.
+	jointRow
+)
+
+// take follows a change at a time.
+func (f *idFate) take(row *wire.Value, at int64, byRestore bool) {
+	switch f.deadline = row.Deadline; {
+	case row.Kind == wire.Missing:
+		f.now, f.ended = noRow, f.ended || f.now == sameRow && !byRestore
+		return
+	case bytes.Equal(row.Bytes, f.then.Bytes):
+		f.now, f.ended = sameRow, false
+		return
+	case store.Undoable(row.Bytes) || store.IsTombstone(row):
+		f.now = undoneRow
+	case store.IsApplied(row.Bytes):
+		f.now = jointRow
+	default:
+		f.now = refusalRow
+	}
+	// A row that a restore had removed has no record of its end.
+	f.ended = f.ended || f.then.Deadline.Before(wire.Deadline(at))
+}
+
+// change returns the row that must replace the present one, if any must.
+func (f *idFate) change() (row wire.Value, changes bool) {
+	if !f.ended {
+		row = f.then
+	}
+	if f.now == refusalRow && store.IsApplied(row.Bytes) {
+		// The commit is in force again, so its ID must not deny that. It bars the name for as long as the refusal would have.
+		if f.deadline == 0 || row.Deadline.Before(f.deadline) {
+			row.Deadline = f.deadline
+		}
+		return row, true
+	}
+	return row, f.now == undoneRow || f.now == noRow && row.Kind != wire.Missing
 }
 
 // rewoundIDs works out the changes of a partition's IDs.
 type rewoundIDs struct {
-	// then has the changes of named IDs up to the time, and since the names that have changed after it.
+	// then has the changes of named IDs up to the time, and later those after it.
 	then  stepSpool
-	since map[string]idFate
+	later spool
 	// expiring has the expiring IDs of the commits that are undone.
 	expiring spool
 	steps    stepSpool
@@ -37,42 +87,59 @@ func (r *rewoundIDs) takeEarlier(name []byte, row wire.Value) error {
 	return r.then.writeID(name, row)
 }
 
-func (r *rewoundIDs) takeLater(name []byte, row wire.Value, byRestore bool) {
+func (r *rewoundIDs) takeLater(name []byte, row wire.Value, at int64, byRestore bool) error {
 	if store.IsMark(&row) {
-		return
-	} else if r.since == nil {
-		r.since = map[string]idFate{}
+		return nil
 	}
-	gone := row.Kind == wire.Missing
-	r.since[string(name)] = idFate{
-		undone:  store.Undoable(row.Bytes) || store.IsTombstone(&row),
-		removed: gone && byRestore,
-		ended:   gone && !byRestore || r.since[string(name)].ended,
-	}
+	return r.later.add(row.Append(wire.AppendBool(binary.AppendVarint(wire.AppendBytes(nil, name), at), byRestore)))
 }
 
-// plan makes the steps, once all changes up to the lock have been taken. now is the lock's time.
-func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64) error {
-	err := r.expiring.each(func(id []byte) error {
-		stone := store.Tombstone(partition, id, window)
-		if int64(stone.Value.Deadline) < now {
-			return nil
-		}
-		delete(r.since, string(stone.Key))
-		return r.steps.writeID(stone.Key, stone.Value)
+// fates returns those of the names that have changed since the time.
+func (r *rewoundIDs) fates() (map[string]*idFate, error) {
+	fates := map[string]*idFate{}
+	err := r.later.each(func(change []byte) error {
+		fates[string(new(wire.NewDecoder(change)).Bytes())] = new(idFate)
+		return nil
 	})
-	back := map[string]wire.Value{}
 	err = errors.Join(err, r.then.eachStep(func(step *store.LockStep, _ int) error {
 		for _, id := range step.IDs {
-			if fate := r.since[string(id.Key)]; (fate.undone || fate.removed) && !fate.ended {
+			if fate := fates[string(id.Key)]; fate != nil && id.Value.Kind == wire.Missing {
+				*fate = idFate{}
+			} else if fate != nil {
 				id.Value.Bytes = bytes.Clone(id.Value.Bytes)
-				back[string(id.Key)] = id.Value
+				*fate = idFate{then: id.Value, now: sameRow}
 			}
 		}
 		return nil
 	}))
-	for name, fate := range r.since {
-		if row := back[name]; err == nil && (fate.undone || row.Kind != wire.Missing) {
+	return fates, errors.Join(err, r.later.each(func(change []byte) error {
+		var row wire.Value
+		d := wire.NewDecoder(change)
+		name, at, byRestore := d.Bytes(), d.Varint(), d.Bool()
+		row.Decode(&d)
+		if fate := fates[string(name)]; fate != nil {
+			fate.take(&row, at, byRestore)
+		}
+		return d.Err()
+	}))
+}
+
+// plan makes the steps, once all changes up to the lock have been taken. now is the lock's time.
+func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64) error {
+	fates, err := r.fates()
+	if err != nil {
+		return err
+	}
+	err = r.expiring.each(func(id []byte) error {
+		stone := store.Tombstone(partition, id, window)
+		if int64(stone.Value.Deadline) < now {
+			return nil
+		}
+		delete(fates, string(stone.Key))
+		return r.steps.writeID(stone.Key, stone.Value)
+	})
+	for name, fate := range fates {
+		if row, changes := fate.change(); err == nil && changes {
 			err = r.steps.writeID([]byte(name), row)
 		}
 	}
@@ -80,5 +147,5 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64) err
 }
 
 func (r *rewoundIDs) close() error {
-	return errors.Join(r.then.close(), r.expiring.close(), r.steps.close())
+	return errors.Join(r.then.close(), r.later.close(), r.expiring.close(), r.steps.close())
 }

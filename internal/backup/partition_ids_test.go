@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -101,5 +102,32 @@ func TestARestoreSplitsNoCommitUnasked(t *testing.T) {
 	var notes strings.Builder
 	if parts, _ := s.command("", &notes, "half-applied", "--since", before); parts != "" || !regexp.MustCompile("all (its|their) parts").MatchString(notes.String()) {
 		t.Errorf("the gift is whole again, and half-applied says %s%s", parts, &notes)
+	}
+}
+
+func TestTheIDOfACommitThatIsInForceReplaysAfterARestore(t *testing.T) {
+	t.Parallel()
+	s, dir, _ := archived(t, 1)
+	pay := func() *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID("pay")).Add("gold", 1) }
+	buy := func() *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID("buy")).Spend("gold", 1) }
+	s.commit(pay())
+	paid, export := s.lastChange("realm"), filepath.Join(t.TempDir(), "export")
+	s.commit(buy())
+	bought := s.lastChange("realm")
+	s.run("export", export, "--ids")
+	s.run("forget-ids", "realm", "--prefix", "pay")
+	s.run("import", export)
+
+	s.run("restore", dir, "--partition", "realm", "--at", paid)
+	if !s.commit(pay()).Replay {
+		t.Error("the restore has dropped an ID that was forgotten and imported again")
+	}
+	s.commit(catena.NewTxn("realm").SetCounter("gold", 0))
+	if _, err := s.client.Commit(t.Context(), buy()); !errors.Is(err, catena.ErrRefused) {
+		t.Fatalf("the undone purchase gave %v", err)
+	}
+	s.run("restore", dir, "--partition", "realm", "--at", bought)
+	if result, err := s.client.Commit(t.Context(), buy()); err != nil || !result.Replay {
+		t.Errorf("the purchase that is back gave %+v and %v", result, err)
 	}
 }

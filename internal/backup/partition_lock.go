@@ -68,7 +68,18 @@ func (d *door) send(ctx context.Context, step []byte) error {
 
 // giveUp ends the partition's lock unless check objects to it. It returns the lock that it has asked to end, or nil if there was none.
 func (d *door) giveUp(ctx context.Context, check func(store.Lock) error) (ended *store.Lock, _ error) {
+	// A request for the lock may still be on its way.
 	err := d.persist(ctx, func() error {
+		shard, locks, err := d.look(ctx)
+		if err != nil {
+			return err
+		}
+		return d.postTo(ctx, shard, d.encode(&store.LockStep{Act: store.CallOff, Seen: locks.Version}, 0))
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = d.persist(ctx, func() error {
 		shard, locks, err := d.look(ctx)
 		if err != nil {
 			return err

@@ -14,7 +14,9 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/cli"
+	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -195,4 +197,36 @@ func TestAClosedPartitionShowsAndCanBeReopened(t *testing.T) {
 	if s.run(append([]string{"restore"}, rewind...)...); s.gold("realm") != 1 {
 		t.Error("it could not be restored afterwards")
 	}
+}
+
+func TestReopenCallsOffALockThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	seen := s.commit(catena.NewTxn("realm").Add("gold", 1)).Version
+	s.run("reopen", "realm")
+	take := &store.LockStep{Act: store.TakeLock, Seen: wire.Version(seen)}
+	if err := s.heads().PostLockStep(t.Context(), "realm", take); err == nil || s.isClosed("realm") {
+		t.Errorf("the late step gave %v", err)
+	}
+}
+
+func TestARestoreGoesOnAfterAGapOnlyIfItsLockHasStoodThroughout(t *testing.T) {
+	t.Parallel()
+	s, dir, archiver := archived(t, 1)
+	rewind := map[string][]string{}
+	for _, partition := range []string{"closed", "reopened"} {
+		rewind[partition] = []string{"restore", dir, "--partition", partition, "--at", s.paid(partition)}
+		torn := s.restoreUpTo(fills, rewind[partition][1:]...)
+		torn.interrupt()
+		torn.failsWith(t, "stays closed")
+	}
+	archiver.stop()
+	s.run("feed", "--off")
+	s.run("reopen", "reopened", "--empty")
+	s.run("feed", "--keep", "1h")
+	s.archiveTo(dir)
+	if undone := s.run(rewind["closed"]...); strings.Count(undone, "\n") != 1 || s.gold("closed") != 1 {
+		t.Errorf("the gold is %d, and undone is %q", s.gold("closed"), undone)
+	}
+	s.refuses("has a gap", rewind["reopened"]...)
 }

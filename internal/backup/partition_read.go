@@ -109,15 +109,26 @@ func (r *rewinder) scanUntil(ctx context.Context, patience time.Duration, done f
 }
 
 func (r *rewinder) scanTo(ctx context.Context, last uint64) error {
+	var afterGap *entry
 	err := r.eachArchived(ctx, r.scanned, last, r.takeRecord, func(e *entry) ([]section, error) {
-		if e.Run > r.base.number {
-			return nil, fmt.Errorf("the archive has a gap after %s, so not all that would be undone is known; --as makes a copy", lastInstant(r.before))
+		if afterGap == nil && e.Run > max(r.base.number, r.gaps.run) {
+			afterGap = e
+		}
+		if afterGap != nil {
+			return nil, nil
 		}
 		r.held.noteEntry(e)
 		return r.ownSections(e), r.proof.takeEntry(r.archive, e)
 	})
-	r.scanned = max(r.scanned, last)
-	return err
+	if err != nil {
+		return err
+	} else if afterGap == nil {
+		r.scanned = max(r.scanned, last)
+		return r.checkGaps(r.lastLock)
+	} else if err := r.crossGap(afterGap); err != nil {
+		return err
+	}
+	return r.scanTo(ctx, last)
 }
 
 func (r *rewinder) ownSections(e *entry) []section {
@@ -148,7 +159,7 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 		}
 		switch {
 		case !wanted && c.Space == store.NamedIDSpace && r.As == "":
-			r.ids.takeLater(c.Key, c.Value, record.Version == r.own.Version)
+			err = r.ids.takeLater(c.Key, c.Value, record.Time, record.Version == r.own.Version)
 		case !wanted && c.Space == store.HoldSpace:
 			r.held.noteEnd(c.Key, record.Version)
 		case !wanted:
@@ -170,7 +181,7 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 	case record.Named && wanted:
 		err = r.ids.takeEarlier(record.ID, verdict)
 	case record.Named:
-		r.ids.takeLater(record.ID, verdict, false)
+		err = r.ids.takeLater(record.ID, verdict, record.Time, false)
 	case !wanted && store.Undoable(record.Verdict):
 		err = r.ids.expiring.add(record.ID)
 	}

@@ -10,9 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/progress"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -22,14 +20,12 @@ type replacement struct {
 	*rewinder
 	// lock is as the last step that was sent leaves it.
 	lock store.Lock
-	// asked has the last version on which each shard was asked for the lock.
-	asked map[cluster.ShardID]wire.Version
-	// opening says that the last step has been sent.
-	opening bool
+	// asked says that the first step has been sent, and opening that the last has.
+	asked, opening bool
 }
 
 func (r *replacement) run(ctx context.Context) error {
-	r.lock.Owner, r.asked = rand.Uint64(), map[cluster.ShardID]wire.Version{}
+	r.lock.Owner = rand.Uint64()
 	for _, step := range []func(context.Context) error{r.take, r.checkLocked, r.fill, r.open} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("%w\n%s", err, r.withdraw(context.WithoutCancel(ctx)))
@@ -46,10 +42,15 @@ func (r *replacement) take(ctx context.Context) error {
 			return err
 		}
 		found, _ := locks.Of(r.name)
-		if err := r.checkContent(found.Content); err != nil {
+		if r.As == "" && found.Before == r.before {
+			r.lock.Spell = found.Spell
+		} else if r.As == "" {
+			r.lock.Spell = store.Spell{Since: locks.Version, Before: r.before}
+		}
+		if err := errors.Join(r.checkContent(found.Content), r.checkGaps(&found)); err != nil {
 			return final{err}
 		}
-		r.lock.Content, r.asked[shard] = found.Content, locks.Version
+		r.lock.Content, r.asked = found.Content, true
 		return r.postTo(ctx, shard, r.encode(&store.LockStep{Act: store.TakeLock, Lock: r.lock, Seen: locks.Version}, 0))
 	})
 	if err != nil {
@@ -70,15 +71,17 @@ func (r *replacement) checkLocked(ctx context.Context) error {
 	if r.As != "" {
 		return r.checkVacant(ctx, r.lock.Content)
 	}
-	// Repeating the last step changes nothing, but ends the wait for a lock that is gone.
-	last := r.encode(&store.LockStep{Act: store.WriteLocked, Lock: r.lock}, 0)
 	err := r.scanUntil(ctx, r.patience, func(int) (bool, error) {
-		return r.lastLock != nil && *r.lastLock == r.lock, r.send(ctx, last)
+		if seen := r.lastLock; seen != nil && seen.Owner == r.lock.Owner && seen.Steps > 0 {
+			return true, nil
+		}
+		// Another step ends the wait for a lock that is gone, and for a record that has fallen into a gap.
+		return false, r.send(ctx, r.next(&store.LockStep{Act: store.WriteLocked}, 0))
 	})
 	if err != nil {
 		return err
 	}
-	return r.checkSplits(ctx)
+	return cmp.Or(r.checkGaps(&r.lock), r.checkSplits(ctx))
 }
 
 // checkContent keeps a copy from a partition that its own restore has left unfinished.
@@ -178,16 +181,10 @@ var errTorn = errors.New("the partition has lost keys")
 
 // withdraw follows a failure. It opens the partition if that loses nothing, and says how it has left it.
 func (r *replacement) withdraw(ctx context.Context) string {
-	if len(r.asked) == 0 {
+	if !r.asked {
 		return "This command has changed nothing"
 	}
-	var err error
-	for shard, seen := range r.asked {
-		if step := r.encode(&store.LockStep{Act: store.CallOff, Seen: seen}, 0); r.lock.Steps == 0 {
-			err = errors.Join(err, r.persist(ctx, func() error { return r.postTo(ctx, shard, step) }))
-		}
-	}
-	ended, failed := r.giveUp(ctx, func(lock store.Lock) error {
+	ended, err := r.giveUp(ctx, func(lock store.Lock) error {
 		if lock.Owner != r.lock.Owner {
 			return store.ErrOvertaken
 		} else if lock.Content == store.Torn {
@@ -195,7 +192,7 @@ func (r *replacement) withdraw(ctx context.Context) string {
 		}
 		return nil
 	})
-	switch err = errors.Join(err, failed); {
+	switch {
 	case err == nil && ended != nil:
 		return "The partition is open, and as it was"
 	case r.opening:

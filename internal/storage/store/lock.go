@@ -36,6 +36,14 @@ type Lock struct {
 	// Steps counts those that the owner has made since.
 	Steps   uint64  `json:"steps"`
 	Content Content `json:"content"`
+	Spell
+}
+
+// Spell names the locks that follow each other with no break, for restores to one time. Their commands pass it on. A copy has none.
+type Spell struct {
+	// Since is the Seen of the first, and Before the bound of the time.
+	Since  wire.Version `json:"since,omitzero"`
+	Before int64        `json:"before_ms,omitzero"`
 }
 
 // firstLockTicket is above every version, so no call's hold waits for its turn behind a lock.
@@ -45,7 +53,7 @@ const firstLockTicket wire.Version = 1 << 63
 const lockedOut restriction = "partition"
 
 func (l Lock) append(b []byte) []byte {
-	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(b, byte(l.Content)), l.Owner), l.Steps)
+	return appendUvarints(binary.LittleEndian.AppendUint64(append(b, byte(l.Content)), l.Owner), l.Steps, uint64(l.Since), uint64(l.Before))
 }
 
 func decodeLock(d *wire.Decoder) (l Lock) {
@@ -55,6 +63,7 @@ func decodeLock(d *wire.Decoder) (l Lock) {
 	if l.Owner, l.Steps = binary.LittleEndian.Uint64(owner[:]), d.Uvarint(); l.Content > Torn {
 		d.Fail()
 	}
+	l.Spell = Spell{wire.Version(d.Uvarint()), int64(decodeMillis(d))}
 	return l
 }
 

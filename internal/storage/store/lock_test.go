@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -148,26 +149,31 @@ func TestALockEndsOnAFullDisk(t *testing.T) {
 	r.wantGold(0)
 }
 
-func TestALockOfLevel1CountsAsTornAndCanBeEnded(t *testing.T) {
-	r, a, _ := withFiveGold(t)
-	old := &Rewrite{Ticket: firstLockTicket + 77, Effects: Effects{Partition: []byte("p")}}
-	r.answers(ErrOldRestore, old)
-	leave := func() Lock {
-		x := execution{Shard: r.Shard, scratch: takeScratch(), now: r.now()}
-		defer x.release()
-		x.begin()
-		x.log(old)
-		r.commitPayload(x.finish().Payload)
+func TestALockOfLevel1CanBeEndedAtEitherLevel(t *testing.T) {
+	const ticket = firstLockTicket + 77
+	take, end := &Rewrite{Ticket: ticket, Effects: Effects{Partition: []byte("p")}}, &Rewrite{After: ticket, Effects: Effects{Partition: []byte("p")}}
+	locked := func(then release.Level) *replica {
+		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
+		r.clock.Level = release.Level1
+		r.write(add("gold", 5))
+		r.answers(nil, take)
 		r.chill()
 		r.wantGold(closed)
-		return r.Locks().Closed[0].Lock
+		r.clock.Level = then
+		return r
 	}
-	operator := &locker{r, leave()}
-	r.answers(nil, operator.step(GiveUpLock))
+	r := locked(release.Level1)
+	r.answers(nil, end)
+	r.wantGold(5)
+
+	r = locked(release.Level2)
+	r.answers(ErrOldRestore, take, end)
+	r.answers(nil, (&locker{r, r.Locks().Closed[0].Lock}).step(GiveUpLock))
 	r.wantGold(0)
-	leave()
-	r.answers(nil, a.take(), a.write(1), a.open())
-	r.wantGold(1)
+
+	a := &locker{locked(release.Level2), Lock{Owner: 1}}
+	a.r.answers(nil, a.take(), a.write(1), a.open())
+	a.r.wantGold(1)
 }
 
 // Three commands at a time restore the partition to their own number, by way of a negative one. Each step that was ever sent may come again.

@@ -25,8 +25,11 @@ func IsTombstone(v *wire.Value) bool { return bytes.Equal(v.Bytes, tombstoneVerd
 func (r *Row) isTombstone() bool { return r.Kind == NamedIDRow && IsTombstone(&r.Value) }
 
 // Undoable reports whether a verdict is that of a commit which the restore of its partition can undo as a whole.
-func Undoable(verdict []byte) bool {
-	return wellFormed(verdict) && wire.Status(outcomeIn(verdict)[0]) == wire.Applied && guestsIn(verdict) == nil
+func Undoable(verdict []byte) bool { return IsApplied(verdict) && guestsIn(verdict) == nil }
+
+// IsApplied reports whether a verdict is that of an applied commit.
+func IsApplied(verdict []byte) bool {
+	return wellFormed(verdict) && wire.Status(outcomeIn(verdict)[0]) == wire.Applied
 }
 
 // Tombstone returns the row for an expiring ID.
