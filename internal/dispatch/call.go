@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -40,6 +41,10 @@ type Call struct {
 	expendable bool
 	// held says that its last answer was ReasonHeld.
 	held bool
+	// aside says that its lane has set it aside. shards and resumeAt are only for that.
+	aside    bool
+	shards   cluster.ShardSet
+	resumeAt instant
 	// refusals counts up to mostRefusals.
 	refusals uint8
 	// hops counts the answers of "moved", up to one more than quickHops.

@@ -85,14 +85,17 @@ func (d *Dispatcher) relocate(l *lane, now instant) {
 func (l *lane) takeWaiting(wanted func(*Call) bool) (taken []*Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting.deleteFunc(func(k *Call) bool {
+	take := func(k *Call) bool {
 		if !wanted(k) {
 			return false
 		}
+		l.takeBack(k)
 		taken, l.flow.held = append(taken, k), l.flow.held-k.cost()
 		return true
-	})
-	if len(taken) > 0 && l.flow.held == 0 {
+	}
+	l.waiting.deleteFunc(take)
+	l.aside.deleteFunc(take)
+	if len(taken) > 0 && l.isEmpty() {
 		l.quietSince = 0
 	}
 	return taken

@@ -27,6 +27,7 @@ type lane struct {
 	link    *link // nil while the shard has no member
 	waiting waiting
 	sent    attempts
+	aside   aside
 	// shed has the calls that the next tick ends.
 	shed []*Call
 	flow flow
@@ -74,6 +75,8 @@ func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 	switch {
 	case l.closed:
 		return nil, l.owner.ended()
+	case l.isFullFor(k):
+		return nil, errGuestsFull
 	case k.expendable && l.isBehind(now):
 		return nil, errShedEvenly
 	case !k.Blocking && !l.flow.mayHold(l.waiting.Len(), now) && !l.waiting.crowdsOut(k) && !l.shares.crowdsOut(k, &l.flow, &l.waiting.backlog):
@@ -150,10 +153,10 @@ func (l *lane) enlist(now instant) *link {
 
 // maySend reports whether takeNext has a call.
 func (l *lane) maySend(now instant) bool {
-	if l.waiting.Len() == 0 || now < l.flow.resumeAt {
+	if l.waiting.Len()+len(l.aside.ready) == 0 || now < l.flow.resumeAt {
 		return false
 	}
-	if l.hasRoomInFlight() {
+	if len(l.aside.ready) > 0 || l.hasRoomInFlight() {
 		return true
 	}
 	if l.shares == nil {
@@ -171,6 +174,9 @@ func (l *lane) mayOvertake(partition fair.Key) bool {
 }
 
 func (l *lane) takeNext() *Call {
+	if len(l.aside.ready) > 0 {
+		return l.aside.takeReady()
+	}
 	if l.hasRoomInFlight() {
 		return l.waiting.PopFront()
 	}
@@ -180,6 +186,9 @@ func (l *lane) takeNext() *Call {
 
 // countInFlight adds a call to those in flight, or with a change of -1 takes it away.
 func (l *lane) countInFlight(k *Call, change int) {
+	if k.aside {
+		return
+	}
 	l.flow.inFlight, l.flow.calls = l.flow.inFlight+change*k.cost(), l.flow.calls+change
 	if l.shares != nil {
 		l.shares.count(k, change)
@@ -198,8 +207,10 @@ func (l *lane) schedule(now instant) {
 	l.remind(now)
 }
 
+func (l *lane) isEmpty() bool { return l.flow.held+l.aside.cost == 0 }
+
 func (l *lane) remind(now instant) {
-	if l.flow.held > 0 {
+	if !l.isEmpty() {
 		l.tickBy(l.due(now), now)
 	}
 }
@@ -261,7 +272,7 @@ func (l *lane) hopeless(k *Call, now instant) bool {
 	switch waited := now - k.startedAt; {
 	case k.overdue(now) != nil:
 		return true
-	case k.Blocking || k.InDoubt:
+	case k.Blocking || k.InDoubt || k.aside:
 		return false
 	case k.expendable:
 		return k.refusals > 0 || waited > maxWaitInLane
@@ -320,22 +331,15 @@ func (l *lane) settle(answers []answer, done []*Call, now instant) (_, moved []*
 		l.land(a.number, k)
 		switch status, reason := wire.Peek(a.reply); {
 		case status == wire.Retryable && k.needsAnotherLane(reason), status != wire.Applied && k.mayBeginAgain(a.reply):
+			l.takeBack(k)
 			k.Reply, moved, served = a.reply, append(moved, k), served+k.cost()
 		// Calls that waited for an operator would hold up those behind them, such as the deletes on a full disk.
 		case status == wire.Retryable && !reason.Lasts() || status == wire.Unknown:
 			k.InDoubt = k.InDoubt || status == wire.Unknown
 			l.misrouted = l.misrouted || reason == wire.ReasonWrongNode || status == wire.Unknown
-			// That one call's time has run out, or its keys are held, says nothing about what the node will take.
-			if k.held = reason == wire.ReasonHeld; reason != wire.ReasonDeadline && !k.held {
-				l.flow.refused(reason == wire.ReasonOverloaded, now-l.quietSince, now)
-			}
-			if k.refusals = min(k.refusals+1, mostRefusals); reason == wire.ReasonOverloaded {
-				if k.noteIfLarge(Hindered); len(k.Request) >= wire.Large {
-					l.flow.refusedLarge(now-k.sentAt, now)
-				}
-			}
-			l.waiting.PushFront(k)
+			l.retry(k, reason, now)
 		default:
+			l.takeBack(k)
 			k.Reply, done, served = a.reply, append(done, k), served+k.cost()
 		}
 	}
@@ -344,12 +348,33 @@ func (l *lane) settle(answers []answer, done []*Call, now instant) (_, moved []*
 	}
 	if left := len(done) - before + len(moved); left > 0 {
 		l.flow.served(left, served, now-l.quietSince, now)
-		if l.quietSince, l.misrouted = now, false; l.flow.held == 0 {
+		if l.quietSince, l.misrouted = now, false; l.isEmpty() {
 			l.quietSince = 0
 		}
 	}
 	l.schedule(now)
 	return done, moved
+}
+
+// retry takes a call whose answer asks for another attempt.
+func (l *lane) retry(k *Call, reason wire.Reason, now instant) {
+	if k.held = reason == wire.ReasonHeld; k.held && l.mayGoAside(k) {
+		l.setAside(k)
+	}
+	if k.aside {
+		l.pause(k, reason, now)
+		return
+	}
+	// That one call's time has run out, or its keys are held, says nothing about what the node will take.
+	if reason != wire.ReasonDeadline && !k.held {
+		l.flow.refused(reason == wire.ReasonOverloaded, now-l.quietSince, now)
+	}
+	if k.refusals = min(k.refusals+1, mostRefusals); reason == wire.ReasonOverloaded {
+		if k.noteIfLarge(Hindered); len(k.Request) >= wire.Large {
+			l.flow.refusedLarge(now-k.sentAt, now)
+		}
+	}
+	l.waiting.PushFront(k)
 }
 
 // land ends a call's attempt.
@@ -367,7 +392,11 @@ func (l *lane) recall() {
 		k.InDoubt, recalled = true, append(recalled, k)
 	}
 	for _, k := range slices.Backward(recalled) {
-		l.waiting.PushFront(k)
+		if k.aside {
+			l.aside.ready = append(l.aside.ready, k)
+		} else {
+			l.waiting.PushFront(k)
+		}
 	}
 	l.sent.trim()
 	l.scheduled = false
@@ -416,7 +445,11 @@ func (l *lane) takeAll() (left []*Call) {
 	for l.waiting.Len() > 0 {
 		left = append(left, l.waiting.PopFront())
 	}
-	l.flow.held = 0
+	left = slices.Concat(left, l.aside.paused, l.aside.ready)
+	for _, k := range left {
+		k.aside = false
+	}
+	l.flow.held, l.aside = 0, aside{}
 	return left
 }
 
@@ -438,11 +471,11 @@ type laneReport struct {
 func (l *lane) tick(now instant, thorough bool) laneReport {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.flow.held == 0 {
+	if l.isEmpty() {
 		l.watched, l.dueAt = false, never
 		return laneReport{dropped: true}
 	}
-	report := laneReport{calls: l.sent.Len() + l.waiting.Len(), due: l.dueAt, worried: l.misrouted || l.link == nil}
+	report := laneReport{calls: l.sent.Len() + l.waiting.Len() + l.aside.unsent(), due: l.dueAt, worried: l.misrouted || l.link == nil}
 	if now < l.dueAt && !report.worried && !l.owner.watcher.searching.Load() {
 		return report
 	}
@@ -452,6 +485,7 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 	report.due = l.sweep(now, thorough || report.calls <= fewToSweep)
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {
+		l.takeBack(k)
 		l.flow.held -= k.cost()
 	}
 	l.schedule(now)
@@ -477,19 +511,27 @@ func (l *lane) sweep(now instant, thorough bool) (due instant) {
 		} else if due = min(due, k.due(now)); !thorough {
 			due = now
 			break
+		} else if now-k.sentAt >= asideAfter && l.mayGoAside(k) {
+			l.countInFlight(k, -1)
+			l.setAside(k)
 		}
 	}
 	l.sent.trim()
 	if thorough {
-		l.waiting.deleteFunc(func(k *Call) bool {
+		shedIfOverdue := func(k *Call) bool {
 			if k.overdue(now) != nil {
 				l.shed = append(l.shed, k)
 				return true
 			}
 			due = min(due, k.due(now))
 			return false
-		})
-		return due
+		}
+		l.waiting.deleteFunc(shedIfOverdue)
+		l.aside.deleteFunc(shedIfOverdue)
+		return min(due, l.aside.resume(now))
+	}
+	if l.aside.unsent() > 0 {
+		due = now
 	}
 	for l.waiting.Len() > 0 {
 		k := l.waiting.PopFront()

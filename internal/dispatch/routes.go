@@ -121,7 +121,7 @@ func (d *Dispatcher) learn(delta *cluster.Delta) error {
 func (l *lane) hasCalls() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.flow.held > 0
+	return !l.isEmpty()
 }
 
 // holdLinkLocked returns the link for the lane at an index, or nil if it has nowhere to send.

@@ -146,7 +146,7 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 	case *api.Call_Read:
 		t.startRead(ctx, request.Read, 0)
 	case *api.Call_Resolve:
-		err := t.admit(ctx, request.Resolve.GetPartition(), false, 0)
+		err := t.admit(ctx, request.Resolve, 0)
 		if err == nil {
 			err = t.grow(goroutineOverhead, 0)
 		}
@@ -167,7 +167,7 @@ func (t *ticket) admitCommit(ctx context.Context, req *api.CommitRequest) error 
 			gets++
 		}
 	}
-	if err := t.admit(ctx, req.GetPartition(), false, len(req.GetOps())*counterSize+gotSize(gets)); err != nil || gets == 0 {
+	if err := t.admit(ctx, req, len(req.GetOps())*counterSize+gotSize(gets)); err != nil || gets == 0 {
 		return err
 	}
 	return t.grow(2*gotSize(gets), 0)
@@ -183,16 +183,16 @@ func (t *ticket) resolve(ctx context.Context, req *api.ResolveRequest) {
 }
 
 // admit gives the call its place in a line, and room for an answer of that size.
-func (t *ticket) admit(ctx context.Context, partition string, isRead bool, size int) error {
+func (t *ticket) admit(ctx context.Context, req request, size int) error {
 	x := t.exchange
-	to := x.service.lines.targetOf(partition, isRead)
+	to := x.service.lines.targetFor(req)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	keeps, port := t.cost, 0
 	switch {
 	case x.inReply(size) > x.replyRoom:
 		return errReplyFull
-	case x.claim.paced && to.line.calls.Load() >= fewCalls && x.waiting.holdsUp(to) && x.waiting.stalled() >= x.claim.share():
+	case x.claim.paced && to.line.calls.Load() >= fewCalls && x.waiting.isFullFor(to, x.claim.share()):
 		// A stream's calls for stalled shards and held partitions have a share of their own.
 		return errShardFull
 	case !x.claim.paced && x.waiting.byLine[to.line] == 0:
@@ -218,7 +218,7 @@ func (x *exchange) inReply(size int) int {
 // startRead takes the bytes that the call has for its answer already. If they are too few and the node has no more, it
 // waits for them and reads again, as a single read does. Only one call waits at a time, since it may then get the overdraft.
 func (t *ticket) startRead(ctx context.Context, req *api.ReadRequest, prepaid int) {
-	if err := t.admit(ctx, req.GetPartition(), skipsTheHead(req), 0); err != nil {
+	if err := t.admit(ctx, req, 0); err != nil {
 		t.read(failedRead(noRoom(catena.Retryable, err)))
 		return
 	}

@@ -84,9 +84,9 @@ type service struct {
 }
 
 // place is for the one call of a request.
-func (s service) place(ctx context.Context, partition string, isRead bool) (_ *place, ok bool) {
+func (s service) place(ctx context.Context, req request) (_ *place, ok bool) {
 	c, p := claimOf(ctx), new(place)
-	return p, s.lines.join(ctx, p, s.lines.targetOf(partition, isRead), c, c.held(), c.held(), c.port)
+	return p, s.lines.join(ctx, p, s.lines.targetFor(req), c, c.held(), c.held(), c.port)
 }
 
 func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {
@@ -96,7 +96,7 @@ func (s service) Commit(ctx context.Context, req *api.CommitRequest) (*api.Commi
 	c := claimOf(ctx)
 	// A body that came compressed has been charged in both forms.
 	c.set(min(c.held(), goroutineOverhead+copies*proto.Size(req)))
-	p, ok := s.place(ctx, req.GetPartition(), false)
+	p, ok := s.place(ctx, req)
 	if !ok {
 		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Retryable, errShardFull)))
 	}
@@ -129,7 +129,7 @@ func (s service) Read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespo
 	}
 	c, done := claimOf(ctx), make(chan *api.ReadResponse, 1)
 	for request := c.held(); ; {
-		p, ok := s.place(ctx, req.GetPartition(), skipsTheHead(req))
+		p, ok := s.place(ctx, req)
 		if !ok {
 			return conclude(failedRead(noRoom(catena.Retryable, errShardFull)))
 		}
@@ -177,7 +177,7 @@ func (s service) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.Com
 	if err := permitAlone(ctx, req); err != nil {
 		return nil, err
 	}
-	p, ok := s.place(ctx, req.GetPartition(), false)
+	p, ok := s.place(ctx, req)
 	if !ok {
 		// Failing to ask must not read as "the write did not happen".
 		return conclude(CommitResponse(catena.Result{}, noRoom(catena.Unknown, errShardFull)))

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/api"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
 )
 
 // A call holds its memory until its shard answers, so a shard that does not would take all that there is. The gateway
@@ -59,8 +61,10 @@ type line struct {
 
 // target is what a call waits for.
 type target struct {
-	line      *line
+	line *line
+	// partition stands for all the shards of a call that spans, since it may wait for any of them.
 	partition fair.Key
+	spans     bool
 }
 
 // moment is a time on the monotonic clock.
@@ -72,7 +76,23 @@ func (m *moment) note()              { m.Store(int64(time.Since(started))) }
 func (m *moment) age() time.Duration { return time.Since(started) - time.Duration(m.Load()) }
 
 func (all *lines) targetOf(partition string, isRead bool) target {
-	return target{all.of(partition, isRead), fair.KeyOf([]byte(partition))}
+	return target{all.of(partition, isRead), fair.KeyOf([]byte(partition)), false}
+}
+
+func (all *lines) targetFor(req request) target {
+	var few [wire.MaxPartitions]cluster.ShardID
+	m, home, shards := all.newest(), req.GetPartition(), few[:0]
+	for partition := range partitionsOf(req) {
+		if partition != home && m != nil {
+			shards = append(shards, m.Locate(partition))
+		}
+	}
+	if len(shards) == 0 {
+		_, isRead := req.(*api.ReadRequest)
+		return all.targetOf(home, isRead)
+	}
+	// A read that spans goes to the head, as writes do.
+	return target{all.of(home, false), fair.Key(cluster.SetOf(append(shards, m.Locate(home)))), true}
 }
 
 // of goes by the map. A call that the client takes on to another shard stays in its line, since the map soon follows.

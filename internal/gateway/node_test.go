@@ -108,7 +108,7 @@ func (n *testNode) serveShards(w http.ResponseWriter, r *http.Request) {
 				err = link.answer(tag, (&wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonOverloaded}).Append(nil))
 			case partition == late:
 				time.AfterFunc(2*stallTimeout, func() { _ = link.answer(tag, replyTo(request)) })
-			case shard == 0 && partition != held && (partition != queued || !large):
+			case !namesStalled(request) && shard == 0 && partition != held && (partition != queued || !large):
 				err = link.answer(tag, replyTo(request))
 			default:
 				var r wire.Request
@@ -120,6 +120,15 @@ func (n *testNode) serveShards(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	}
+}
+
+func namesStalled(request []byte) bool {
+	for partition := range wire.PartitionsOf(request) {
+		if string(partition) == stalled {
+			return true
+		}
+	}
+	return false
 }
 
 // testLink is a shard's end of a connection.

@@ -60,16 +60,6 @@ func partitionsOf(req request) iter.Seq[string] {
 	}
 }
 
-// skipsTheHead reports whether a read names one partition, so that it goes on while that shard's writes wait.
-func skipsTheHead(req *api.ReadRequest) bool {
-	for partition := range partitionsOf(req) {
-		if partition != req.GetPartition() {
-			return false
-		}
-	}
-	return true
-}
-
 // permitAlone is permit for a request that is in no batch or stream.
 func permitAlone(ctx context.Context, req request) error {
 	if err := permit(new(transport.CallerOf(ctx)), req); err != nil {

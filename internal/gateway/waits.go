@@ -13,12 +13,16 @@ type waits struct {
 	byPartition map[target]partitionWait
 	// held has at most fewPartitions. In an overload all are late, and must still hold the caller back.
 	held []target
+	// lateGuests is the cost of all targets that span and are late. One shard that is down makes any number so.
+	lateGuests int
 }
 
 type partitionWait struct {
 	cost int
 	// movedAt is when one of its calls was last answered, or the first came, since started.
 	movedAt time.Duration
+	// late says that the cost is in lateGuests.
+	late bool
 }
 
 func newWaits() waits {
@@ -30,6 +34,8 @@ func (w *waits) add(to target, cost int) {
 	p, waiting := w.byPartition[to]
 	if p.cost += cost; !waiting {
 		p.movedAt = time.Since(started)
+	} else if p.late {
+		w.lateGuests += cost
 	}
 	w.byPartition[to] = p
 }
@@ -39,6 +45,11 @@ func (w *waits) remove(to target, cost int, answered bool) {
 		delete(w.byLine, to.line)
 	}
 	p := w.byPartition[to]
+	if p.late && answered {
+		p.late, w.lateGuests = false, w.lateGuests-p.cost
+	} else if p.late {
+		w.lateGuests -= cost
+	}
 	if p.cost -= cost; answered || p.cost == 0 {
 		w.held = slices.DeleteFunc(w.held, func(t target) bool { return t == to })
 	}
@@ -52,12 +63,17 @@ func (w *waits) remove(to target, cost int, answered bool) {
 	w.byPartition[to] = p
 }
 
-// findHeld notes the costliest partitions that are stalled while their shards are not.
+// findHeld notes the costliest partitions that are stalled while their shards are not, and all such calls that span.
 func (w *waits) findHeld() {
 	now := time.Since(started)
 	var still []target
 	for to, p := range w.byPartition {
-		if now-p.movedAt >= stalledAfter && !to.line.stalled() {
+		switch {
+		case now-p.movedAt < stalledAfter || p.late || to.line.stalled():
+		case to.spans:
+			p.late, w.lateGuests = true, w.lateGuests+p.cost
+			w.byPartition[to] = p
+		default:
 			still = append(still, to)
 		}
 	}
@@ -65,10 +81,14 @@ func (w *waits) findHeld() {
 	w.held = append(w.held[:0], still[:min(len(still), fewPartitions)]...)
 }
 
-// holdsUp reports whether one more call would join the stalled ones.
-func (w *waits) holdsUp(to target) bool { return to.stalled() || slices.Contains(w.held, to) }
+// isFullFor reports whether one more call would join stalled ones that have their share. Calls that span may each
+// name other shards, so all count as such once the late ones have several shares.
+func (w *waits) isFullFor(to target, share int) bool {
+	joins := to.stalled() || slices.Contains(w.held, to) || to.spans && (w.byPartition[to].late || w.lateGuests >= 3*share)
+	return joins && w.stalled() >= share
+}
 
-// stalled is the cost of the calls that wait for stalled shards and held partitions.
+// stalled is the cost of the calls that wait for stalled shards, held partitions and late guests.
 func (w *waits) stalled() (cost int) {
 	for l, waiting := range w.byLine {
 		if l.stalled() {
@@ -80,5 +100,5 @@ func (w *waits) stalled() (cost int) {
 			cost += w.byPartition[to].cost
 		}
 	}
-	return cost
+	return cost + w.lateGuests
 }
