@@ -10,19 +10,19 @@ import (
 
 // Commit runs t and returns its result if it was applied, or else an *Error.
 // It retries until the context's deadline, or for the client's timeout if the
-// context has none.
+// context has none. Until t is Reset or gets another ID, all its commits are attempts of one call.
 func (c *Client) Commit(ctx context.Context, t *Txn) (Result, error) {
 	t = t.root()
 	result, err := c.write(ctx, t, t.kind())
-	// A call that is too old to tell may have had its outcome too.
-	if e, failed := errors.AsType[*Error](err); failed && (e.Outcome == Unknown || e.Outcome == TooOld && e.BeginAt.IsZero()) {
+	if e, failed := errors.AsType[*Error](err); !failed || e.recorded() {
+		t.answered = true
+	} else if e.Outcome == Unknown {
 		t.inDoubt = true
 	}
 	return result, err
 }
 
 // CommitAsync starts a Commit and returns at once; t may then be reused.
-// Until it is Reset or gets another ID, each further commit of t is an attempt of this call.
 //
 // If it returns nil, done is called exactly once, on one of the client's
 // goroutines. It must not block, but may start asynchronous calls. The
@@ -108,10 +108,10 @@ func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind
 	if err := t.id.check(); err != nil {
 		return err
 	}
-	if t.takeDoubt(); !t.dated && !t.inDoubt && !t.begun && !t.sentAsync {
+	if t.takeDoubt(); t.began == 0 && !t.dated && !kind.AsksForOutcome() {
 		t.began = now.UnixMilli()
 	}
-	k.began, k.Dated, k.undated = t.began, t.dated || t.sentAsync, t.undated
+	k.began, k.Dated, k.undated = t.began, t.dated || t.answered || t.sentAsync, t.undated
 	k.Kind, k.id, k.InDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
 	return c.start(ctx, k, &t.body, now)
 }

@@ -37,7 +37,7 @@ func TestEveryAttemptSaysWhenItsCallBegan(t *testing.T) {
 		return began
 	}
 	failed, inDoubt, repeat := commit(Conflict, conflict), commit(Unknown, unknown, conflict), commit(Applied, applied)
-	if inDoubt == failed || repeat != inDoubt {
+	if inDoubt != failed || repeat != inDoubt {
 		t.Fatalf("a failed commit began at %d, one in doubt at %d, and its repeat at %d", failed, inDoubt, repeat)
 	}
 }
@@ -148,25 +148,27 @@ func TestAnUpdateBeginsBeforeItsFunctionRuns(t *testing.T) {
 func TestACallThatHasWaitedForAnHourDoesNotBeginAgain(t *testing.T) {
 	f := newFakeCluster(t, 1, 1)
 	txn := put("p").WithID(NamedID("order"))
-	txn.began, txn.begun = time.Now().Add(-time.Hour).UnixMilli(), true
+	txn.began = time.Now().Add(-time.Hour).UnixMilli()
 	p := beginCommit(t, f.client(nil), txn)
 	f.nodes[0].next().send(wire.AppendBeginAt((&wire.Outcome{Status: wire.TooOld}).Append(nil), time.Now().UnixMilli()))
 	p.expect(TooOld)
 }
 
-func TestATxnThatIsTooOldIsNoNewCallWhenItIsRepeated(t *testing.T) {
+func TestATxnIsOneCallWhateverItsCommitsEndAs(t *testing.T) {
 	f := newFakeCluster(t, 1, 1)
-	c, txn := f.client(nil), put("p").WithID(NamedID("order"))
-	var began [2]int64
-	for i := range began {
+	c := f.client(nil)
+	for _, answer := range []wire.Outcome{applied, {Status: wire.TooOld}} {
+		txn := put("p").WithID(NamedID("order"))
 		p := beginCommit(t, c, txn)
-		a := f.nodes[0].next()
+		first := f.nodes[0].next()
 		time.Sleep(2 * time.Millisecond)
-		a.answer(wire.Outcome{Status: wire.TooOld})
-		p.expect(TooOld)
-		began[i] = a.Began
-	}
-	if began[0] != began[1] {
-		t.Errorf("it began at %d", began)
+		first.answer(answer)
+		p.expect(Outcome(answer.Status))
+		p = beginCommit(t, c, txn)
+		second := f.nodes[0].next()
+		second.send(wire.AppendBeginAt((&wire.Outcome{Status: wire.TooOld}).Append(nil), time.Now().UnixMilli()))
+		if p.expect(TooOld); second.Began != first.Began {
+			t.Errorf("it began at %d and at %d", first.Began, second.Began)
+		}
 	}
 }

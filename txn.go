@@ -42,10 +42,11 @@ type Txn struct {
 	isRun bool
 	// inDoubt says that an earlier Commit of this ID ended unknown.
 	inDoubt bool
-	// began is as in wire.Request. Each Commit sets it that follows none in doubt, unless t is dated or begun.
+	// began is as in wire.Request. Unless t is dated, the first commit under its ID sets it.
 	began int64
-	// begun says that an update has set began. sentAsync says that CommitAsync has, and may still be using it.
-	begun, sentAsync bool
+	// answered says that a commit has met the ID's outcome, or its end. sentAsync says that one may have, unseen.
+	// After either, not even the cluster moves began.
+	answered, sentAsync bool
 	// request counts the requests that t has been, for doubt.
 	request uint64
 	doubt   *asyncDoubt
@@ -86,10 +87,12 @@ func (t *Txn) WithID(id ID) *Txn {
 		id = emptyID
 	}
 	root := t.root()
-	if id != root.id && root.sentAsync {
-		root.request, root.sentAsync = root.request+1, false
+	if id != root.id {
+		root.id, root.request = id, root.request+1
+		if root.inDoubt, root.answered, root.sentAsync = false, false, false; !root.dated {
+			root.began = 0
+		}
 	}
-	root.id, root.inDoubt = id, root.inDoubt && id == root.id
 	return t
 }
 
@@ -114,7 +117,9 @@ func (t *Txn) AsRun() *Txn {
 // The zero time says that the beginning is unknown. That gets ErrTooOld once the ID has ended, and for an hour after it is forgotten.
 func (t *Txn) BegunAt(at time.Time) *Txn {
 	root := t.root()
-	root.began, root.dated, root.undated = at.UnixMilli(), !at.IsZero(), at.IsZero()
+	if root.began, root.dated, root.undated = at.UnixMilli(), !at.IsZero(), at.IsZero(); root.undated {
+		root.began = 0
+	}
 	return t
 }
 

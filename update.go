@@ -142,7 +142,7 @@ func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, 
 func (u *update) commit(ctx context.Context, run *Run) (_ Result, conflict bool, err error) {
 	txn := run.txn
 	txn.WithID(u.id).AsRun()
-	txn.inDoubt, txn.began, txn.begun = u.inDoubt, u.runBegan, true
+	txn.inDoubt, txn.began = u.inDoubt, u.runBegan
 	// A function that has decided to do nothing has that decision recorded.
 	txn.meant = txn.meant || txn.isEmpty()
 	result, err := u.client.Commit(ctx, txn)
@@ -189,7 +189,7 @@ func (u *update) look(ctx context.Context) (_ Result, recorded bool, _ error) {
 		return Result{}, false, nil
 	}
 	probe := NewTxn(u.partition).WithID(u.id).AsRun().Guard(Exists("k"), Absent("k"))
-	probe.began, probe.begun, probe.dated = u.runBegan, true, u.inDoubt
+	probe.began, probe.dated = u.runBegan, u.inDoubt
 	result, err := u.client.Commit(ctx, probe)
 	e, failed := errors.AsType[*Error](err)
 	if !failed || e.recorded() {

@@ -12,7 +12,7 @@ A call may run until its own beginning plus its time to be kept. So the mark mus
 | The row has the time to be kept | It changes the verdict, which exports, archives and release 0.6.0 read |
 | **A commit that is kept for over an hour leaves the mark at once. Others leave it at their end** | Chosen |
 
-That mark holds from the very end, and not from a minute later as an erasure's does. The call that had the outcome is behind it under any clocks. A separate repeat, from a machine whose clock is past the end, counts as a new call.
+A mark has two times: when the ID went, and from when a call passes. The second is later if a call from a clock that is ahead has had the outcome, as its own or as a replay. At first there was one time, and such a replay's next attempt applied. A call that the shard never saw, and that says it began after the end, is a new call: no state or byte tells it from one.
 
 ## Beginning again
 
@@ -30,4 +30,4 @@ An erased ID cannot have that cure. Three things cannot all hold: nothing of the
 
 ## The simulation
 
-The cluster's simulator takes a name for its request, so it cannot use one twice. `TestNoAttemptOutlivesItsID` runs one real store instead, with three names, late attempts, erasures, restarts and copies. It has no change of head and no wrong clock.
+The cluster's simulator takes a name for its request, so it cannot use one twice. `TestNoAttemptOutlivesItsID` runs one real store instead, with three names, late attempts, clients' clocks that are ahead, erasures, restarts, backups and exports. It has no change of head.

@@ -18,6 +18,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/release"
 )
 
 // An archive is full backups and all the feed's records in between. See docs/archive.md.
@@ -60,6 +61,8 @@ type entry struct {
 	Window  time.Duration `json:"id_window_ns"`
 	// Clock is that of the command, once it had read the records.
 	Clock int64 `json:"clock_ms,omitzero"`
+	// Level, unless zero, is the least of a cluster that can take this entry's records.
+	Level release.Level `json:"level,omitzero"`
 	// Blurs are those that Through had not passed before this entry.
 	Blurs    []blur    `json:"blurs,omitempty"`
 	Sections []section `json:"sections,omitempty"`

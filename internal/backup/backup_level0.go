@@ -117,14 +117,6 @@ func writeFile(path string, total *atomic.Int64, fill func(take func(block []byt
 	return f, file.Sync()
 }
 
-// needs returns the least level of a cluster that can hold a row.
-func needs(r *store.Row) release.Level {
-	if r.Kind > store.ExpiringIDRow || r.Value.Deadline != 0 || r.HasGuests() {
-		return release.Level1
-	}
-	return release.Level0
-}
-
 // checkLevel returns an error unless a cluster of this level can hold the backup.
 func (r *reading) checkLevel(ctx context.Context, level release.Level) error {
 	const what = "what this backup holds"
@@ -134,7 +126,7 @@ func (r *reading) checkLevel(ctx context.Context, level release.Level) error {
 	// A manifest of release 0.6.0 does not count the IDs of commits over several partitions.
 	return r.eachSource(ctx, "searched", func(ctx context.Context, source cluster.ShardID, read *atomic.Int64) error {
 		for _, piece := range r.manifest.PiecesOf(source) {
-			if err := r.eachRow(ctx, piece, read, func(row *store.Row, _ []byte) error { return level.Allows(what, needs(row)) }); err != nil {
+			if err := r.eachRow(ctx, piece, read, func(row *store.Row, _ []byte) error { return level.Allows(what, row.Needs()) }); err != nil {
 				return err
 			}
 		}

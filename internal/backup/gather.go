@@ -10,8 +10,10 @@ import (
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/background"
+	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/feed"
 )
 
@@ -45,6 +47,8 @@ type gathered struct {
 
 // placeRead is like a page that has all the pages of a job. Unless it is Behind, it has all that was committed before the job.
 type placeRead struct {
+	// Level is as in an entry.
+	Level  release.Level `json:",omitzero"`
 	Status changes.Status
 	Next   []changes.Place
 	Time   int64
@@ -143,13 +147,18 @@ func (g *gatherer) addPage(records []byte, part *section, read *placeRead) error
 		if part.Latest = run.Time; part.Earliest == 0 {
 			part.Earliest = run.Time
 		}
-		if read.BlurFrom > 0 || changes.IsPlain(body) {
+		if changes.IsPlain(body) {
 			continue
 		}
 		if err := g.record.DecodeBody(body); err != nil {
 			return err
-		} else if slices.ContainsFunc(g.record.Changes, func(c changes.Change) bool { return c.Omitted > 0 }) {
+		} else if read.BlurFrom == 0 && slices.ContainsFunc(g.record.Changes, func(c changes.Change) bool { return c.Omitted > 0 }) {
 			read.BlurFrom = run.Time
+		}
+		for i := range g.record.Changes {
+			if c := &g.record.Changes[i]; c.Space == store.NamedIDSpace {
+				read.Level = max(read.Level, store.LevelOfID(&c.Value))
+			}
 		}
 	}
 	defer g.flush()

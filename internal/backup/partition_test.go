@@ -131,6 +131,10 @@ func TestAPartitionGoesBackWholeWhileOthersServe(t *testing.T) {
 	if _, err := s.client.Commit(ctx, named("cancelled").Add("gems", 1)); !errors.Is(err, catena.ErrRefused) {
 		t.Errorf("a cancelled ID gave %v", err)
 	}
+	if _, err := s.client.Commit(ctx, payment); !errors.Is(err, catena.ErrTooOld) {
+		t.Errorf("an attempt of the undone payment gave %v", err)
+	}
+	payment = named("payment").Add("gems", 500)
 	if !s.commit(kept).Replay || !s.commit(trade).Replay || s.commit(payment).Counters[0] != 500 || !s.commit(payment).Replay {
 		t.Error("an ID has run that must not, or the payment has not run once")
 	}

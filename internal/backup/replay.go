@@ -123,7 +123,16 @@ func (r *replay) window(ctx context.Context, chain *proof, p store.ReplayPoint, 
 		entries = append(entries, more...)
 		to = min(entries[len(entries)-1].Through, limit)
 	}
-	return to, entries[:slices.IndexFunc(entries, func(e *entry) bool { return e.Through >= to })+1], nil
+	entries = entries[:slices.IndexFunc(entries, func(e *entry) bool { return e.Through >= to })+1]
+	for _, e := range entries {
+		if e.Level > r.newest().Level {
+			r.refresh(ctx)
+		}
+		if err := r.newest().Level.Allows("what this archive holds", e.Level); err != nil {
+			return 0, nil, final{err}
+		}
+	}
+	return to, entries, nil
 }
 
 // round reports whether none was needed.

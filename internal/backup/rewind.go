@@ -145,6 +145,9 @@ func (r *replay) loadBase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := from.checkLevel(ctx, r.newest().Level); err != nil {
+		return err
+	}
 	r.Target, r.manifest, r.base.manifest = from.Target, from.manifest, from.manifest
 	if r.loaded = slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.To == 0 }); !r.loaded {
 		return nil

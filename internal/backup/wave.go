@@ -28,6 +28,9 @@ func (f *follower) wave(ctx context.Context, e *entry) error {
 		return err
 	}
 	e.Window, e.Clock, e.Sections, e.Servers = f.Settings.IDWindow, time.Now().UnixMilli(), sections, f.site().Servers
+	for _, read := range reads {
+		e.Level = max(e.Level, read.Level)
+	}
 	if err := e.take(reads); err != nil {
 		return err
 	}

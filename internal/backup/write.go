@@ -90,7 +90,7 @@ func (p *packer) memory() int { return 3*window + cap(p.content) + cap(p.block) 
 // add reports whether the row has filled a block.
 func (p *packer) add(r *store.Row) bool {
 	_ = p.Counts.add(r, nil)
-	p.Level, p.block = max(p.Level, needs(r)), r.Append(p.block)
+	p.Level, p.block = max(p.Level, r.Needs()), r.Append(p.block)
 	return len(p.block) >= blockSize
 }
 

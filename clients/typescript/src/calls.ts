@@ -1,6 +1,6 @@
 import { snapshotOf, valueOf } from "./decode.js";
 import { begunAt, encodeCommit, encodeRead, encodeResolve, type Commit } from "./encode.js";
-import { asValue, CatenaError } from "./error.js";
+import { asValue, CatenaError, isRecorded } from "./error.js";
 import { limitMs, type Attempts, type RequestId } from "./id.js";
 import type { Dispatcher, Limit, Request } from "./net/dispatcher.js";
 import type { Query, Snapshot } from "./query.js";
@@ -49,11 +49,13 @@ export class Calls {
       const request = { ...first, body };
       attempts.running++;
       try {
-        return await this.#write(request, first.id);
+        const result = await this.#write(request, first.id);
+        attempts.answered = true;
+        return result;
       } catch (error) {
-        const unsettled = asValue(error).outcome === "UNKNOWN" || asValue(error).outcome === "TOO_OLD";
-        attempts.inDoubt ||= mayApply && unsettled && (request.inDoubt || !request.beginAt);
-        if (attempts.inDoubt || attempts.running > 1 || !attempts.isYoung || !request.beginAt) throw error;
+        attempts.inDoubt ||= mayApply && (request.inDoubt || asValue(error).outcome === "UNKNOWN");
+        attempts.answered ||= isRecorded(asValue(error)) && !request.beginAt;
+        if (attempts.inDoubt || attempts.answered || attempts.running > 1 || !attempts.isYoung || !request.beginAt) throw error;
         attempts.beganAt = request.beginAt;
       } finally {
         attempts.running--;

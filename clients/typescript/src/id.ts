@@ -32,6 +32,8 @@ export class Attempts {
   beganAt = Date.now();
   /** A write may have arrived whose outcome is not known. */
   inDoubt = false;
+  /** A write has met the ID's outcome, or its end. */
+  answered = false;
   /** How many are under way. */
   running = 0;
   readonly #started = performance.now();

@@ -158,11 +158,10 @@ export class Txn extends Operations {
     return this;
   }
 
-  /** A commit goes on with the call of an earlier one, by any client, while that may still take effect. */
+  /** All commits under one ID, by any client, are attempts of one call. */
   [nextAttempts](): Attempts {
     const given = (this.#whole.given ??= { id: newExpiringId() });
-    if (!given.attempts?.inDoubt && !given.attempts?.running) given.attempts = new Attempts();
-    return given.attempts;
+    return (given.attempts ??= new Attempts());
   }
 
   /** Asks for a key's value, as the operations before it leave it. The gets of a commit may return 4 KiB. */

@@ -277,3 +277,14 @@ test("a name's stale record leads no call to another cluster", async (t) => {
   for (let i = 0; i < 8; i++) await new Client(`localhost:${port}`, { clusterId: "ours" }).commit(reward());
   assert.deepEqual([ours.calls.length, theirs.calls.length], [8, 0]);
 });
+
+test("a Txn is one call, whatever its commits end as", async (t) => {
+  const later: Reply = { case: "failure", value: { outcome: Outcome.TOO_OLD, beginAtMs: 5n } };
+  const { address, calls } = await fakeNode(t, [frozen, applied, later, applied]);
+  const [client, txn] = [new Client(address, { timeoutMs: 60_000 }), reward().withId(namedId("order"))];
+  for (const want of ["RETRYABLE", "APPLIED", "TOO_OLD"]) {
+    assert.equal(await ending(client.commit(txn)), want);
+    await sleep(3);
+  }
+  assert.equal(new Set(beginnings(calls)).size, 1);
+});

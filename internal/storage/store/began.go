@@ -23,6 +23,8 @@ func (n *newEarliest) apply(r *entryReader)         { r.meta.raiseEarliest(n.at)
 // mostAhead is how far a call's beginning may be past the shard's time.
 var mostAhead = ids.Millis(ids.MaxAhead.Milliseconds())
 
+var beganAhead = wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonClockAhead, Message: "the call began more than a minute ahead of the cluster's clocks"}
+
 // raiseEarliest keeps the span from being empty, even while the shard's time stands still.
 func (m *meta) raiseEarliest(to ids.Millis) {
 	m.earliest, m.time = max(m.earliest, to), max(m.time, to-mostAhead)
@@ -62,7 +64,7 @@ func (x *execution) checkBegan(r *request) (err error) {
 	case began < min(earliest, time-markLife):
 		o.Message = "the call began over an hour ago, and an operator has forgotten IDs of this shard since"
 	case began > time+mostAhead:
-		o = wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonClockAhead, Message: "the call began more than a minute ahead of the cluster's clocks"}
+		o = beganAhead
 	default:
 		return nil
 	}
@@ -73,16 +75,19 @@ func (x *execution) checkBegan(r *request) (err error) {
 func (x *execution) checkMark(r *request) error {
 	m, began := r.mark, r.beganFrom(x.shardTime())
 	o := wire.Outcome{Status: wire.TooOld, Message: "an operator has forgotten IDs within the last hour, and this is one of them"}
-	switch ended := m.from != 0 && !m.erased; {
+	switch ended := m.from != 0 && !m.isErasure(); {
 	case ended && r.undated():
 		o.Message = "the ID has had an outcome, and has ended; a new call with it needs began_at_ms"
 	case began >= m.from:
 		return nil
-	case ended:
+	case ended && began < m.gone:
 		o.Message = "the ID has had an outcome, and has ended since this call began"
 	case r.undated():
 		o.Message += "; until that hour ends, a new call with it needs began_at_ms"
-	case began >= m.from-mostAhead-1:
+	case began >= m.gone:
+		if ended {
+			o.Message = "the ID has ended, and a call that was ahead of the clocks has had its outcome"
+		}
 		return declined(wire.AppendBeginAt(o.Append(nil), int64(max(x.shardTime(), m.from))))
 	}
 	return declined(o.Append(nil))

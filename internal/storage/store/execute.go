@@ -165,8 +165,8 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 	if err := x.header.level.Allows("a record of "+traits.name, traits.level); err != nil {
 		return Proposal{}, err
 	}
-	if load, ok := record.(*LoadRows); ok && load.needsLevel1 {
-		if err := x.header.level.Allows("a backup of keys that expire, or of commits over several partitions,", release.Level1); err != nil {
+	if foreign, ok := record.(interface{ rowsNeed() release.Level }); ok {
+		if err := x.header.level.Allows("what this backup or archive holds", foreign.rowsNeed()); err != nil {
 			return Proposal{}, err
 		}
 	}

@@ -32,6 +32,8 @@ type lifeCall struct {
 	wire.Request
 	// spent says that the call has had its outcome, or began while its ID had one.
 	spent bool
+	// at is the true time of its beginning.
+	at time.Time
 }
 
 var keeps = map[string]time.Duration{"for good": 0, "brief": 10 * time.Second, "daily": 24 * time.Hour}
@@ -85,6 +87,10 @@ func (l *lives) begin(name string) {
 	l.wait(3 * time.Millisecond)
 	c := &lifeCall{Request: *commitAt(l.clock.Wall, 1, add("gold", 1)), spent: l.isKnown(name)}
 	c.Name, c.Keep, c.Began = []byte(name), keeps[name].Milliseconds(), l.clock.Wall.UnixMilli()
+	if c.at = l.clock.Wall; l.random.IntN(4) == 0 {
+		// Until the shard has seen it, such a call counts as one that begins then.
+		c.Began, c.spent = c.Began+l.random.Int64N(50_000), false
+	}
 	if l.calls = append(l.calls, c); l.random.IntN(3) == 0 {
 		return
 	}
@@ -105,10 +111,10 @@ func (l *lives) attempt(c *lifeCall) (o wire.Outcome) {
 		if c.spent = true; l.uses[name] != nil {
 			l.seen["used again"]++
 		}
-		l.uses[name] = &use{appendVerdict(nil, &c.Request, &o), max(l.clock.Wall.UnixMilli(), c.Began) + c.Keep}
+		l.uses[name] = &use{appendVerdict(nil, &c.Request, &o), l.clock.Wall.UnixMilli() + c.Keep}
 	case o.Status != wire.TooOld:
 		l.t.Fatalf("a call with %q got %+v", name, o)
-	case c.Began == l.clock.Wall.UnixMilli() && wire.BeginAt(reply) > c.Began && !c.spent:
+	case c.at.Equal(l.clock.Wall) && wire.BeginAt(reply) > c.Began && !c.spent:
 		l.seen["began again"]++
 		c.Began = wire.BeginAt(reply)
 		return l.attempt(c)

@@ -20,7 +20,7 @@ import (
 // markLife is the least time for which a mark outlasts the beginning of the last call that it turns away.
 const markLife = ids.Millis(time.Hour / time.Millisecond)
 
-// markVerdict is one that no call leaves under a named ID. An erased ID's mark has nothing else, and an ended one's its end.
+// markVerdict is one that no call leaves under a named ID. A mark of level 1 has nothing else, and any other its times.
 var markVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindResolve}, &wire.Outcome{Status: wire.TooOld})
 
 // IsMark reports whether the row of a named ID with this value is a mark.
@@ -28,17 +28,27 @@ func IsMark(v *wire.Value) bool { return markIn(v) != mark{} }
 
 func (r *Row) isMark() bool { return r.Kind == NamedIDRow && IsMark(&r.Value) }
 
+// LevelOfID returns the least level at which every head heeds a row among the named IDs, as far as that is no ID.
+func LevelOfID(v *wire.Value) release.Level {
+	if IsTombstone(v) || IsMark(v) && len(v.Bytes) > len(markVerdict) {
+		return release.Level2
+	}
+	return release.Level0
+}
+
 // mark is the content of such a row. The zero value turns nothing away.
 type mark struct {
-	// from is when a call must have begun to pass.
+	// gone is when the ID went. A call that began earlier is a repeat.
+	gone ids.Millis
+	// from is when a call must have begun to pass. It is later than gone if a call ahead of the clocks may have had the outcome.
 	from ids.Millis
 	// until is the row's deadline, or ids.Never.
 	until ids.Millis
-	// erased says that the ID did not reach its end. Its own call may then have begun ahead of the clocks, and so from is.
-	erased bool
 }
 
-func erasure(from ids.Millis) mark { return mark{from, from + markLife, true} }
+func erasure(from ids.Millis) mark { return mark{from - mostAhead - 1, from, from + markLife} }
+
+func (m mark) isErasure() bool { return m == erasure(m.from) }
 
 func markIn(v *wire.Value) mark {
 	rest, is := bytes.CutPrefix(v.Bytes, markVerdict)
@@ -48,17 +58,14 @@ func markIn(v *wire.Value) mark {
 		return erasure(ids.Millis(v.Deadline) - markLife)
 	}
 	d := wire.NewDecoder(rest)
-	if end := decodeMillis(&d); d.Err() == nil && !d.More() {
-		return mark{from: end, until: cmp.Or(ids.Millis(v.Deadline), ids.Never)}
+	if m := (mark{decodeMillis(&d), decodeMillis(&d), cmp.Or(ids.Millis(v.Deadline), ids.Never)}); d.Err() == nil && !d.More() {
+		return m
 	}
 	return mark{}
 }
 
 func (m mark) value() wire.Value {
-	v := wire.Value{Kind: wire.Bytes, Bytes: bytes.Clone(markVerdict)}
-	if !m.erased {
-		v.Bytes = appendUvarints(v.Bytes, uint64(m.from))
-	}
+	v := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(markVerdict), uint64(m.gone), uint64(m.from))}
 	if m.until != ids.Never {
 		v.Deadline = wire.Deadline(m.until)
 	}
@@ -67,18 +74,12 @@ func (m mark) value() wire.Value {
 
 // join returns the mark that turns away the calls of both.
 func (m mark) join(other mark) mark {
-	if other.from > m.from {
-		m, other = other, m
-	}
-	if !m.erased {
-		m.until = max(m.until, other.until)
-	}
-	return m
+	return mark{max(m.gone, other.gone), max(m.from, other.from), max(m.until, other.until)}
 }
 
 // earliestIn returns the least that meta.earliest must be in a shard that has this mark.
 func earliestIn(v *wire.Value) ids.Millis {
-	if m := markIn(v); m.erased {
+	if m := markIn(v); m.isErasure() {
 		return m.from
 	}
 	return 0
@@ -125,16 +126,25 @@ func (x *execution) markOf(r *request) (m mark, _ error) {
 func (x *execution) fenceID(partition, name []byte, listed ids.Millis) {
 	passed := min(cmp.Or(listed, ids.Never), max(x.header.time, ids.Millis(wire.MinDeadline))) + 1
 	x.leaveBehind(max(passed, x.shardTime()) + mostAhead)
-	row := markName(name)
+	row := namedID{partition, markName(name), erasure(x.overlay.meta.earliest).value()}
 	if x.header.level < release.Level2 {
-		row = level1MarkName(partition, name)
+		row.name, row.verdict.Bytes = level1MarkName(partition, name), markVerdict
 	}
-	x.log(&namedID{partition, row, erasure(x.overlay.meta.earliest).value()})
+	x.log(&row)
 }
 
-// fenceEnd adds to the mark that the request's ID has, so that it holds from the ID's end until a time.
-func (x *execution) fenceEnd(r *request, end wire.Deadline, until ids.Millis) {
-	if m := r.mark.join(mark{from: ids.Millis(end), until: until}); m != r.mark && x.header.level >= release.Level2 {
+// fenceEnd adds to the mark that the request's ID has, so that it turns away
+// this call and all that begin before the ID's end, for as long as they could run.
+func (x *execution) fenceEnd(r *request, end wire.Deadline, forGood bool) {
+	m := mark{gone: ids.Millis(end), from: max(ids.Millis(end), ids.Millis(r.Began)+1), until: ids.Never}
+	if !forGood {
+		m.until = m.from + max(ids.Millis(r.Keep), markLife)
+	}
+	x.addMark(r, m)
+}
+
+func (x *execution) addMark(r *request, m mark) {
+	if m = m.join(r.mark); m != r.mark && x.header.level >= release.Level2 {
 		x.log(&namedID{r.Partition, markName(r.Name), m.value()})
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -143,6 +144,33 @@ func TestAVerdictThatIsCutShortIsNotAdopted(t *testing.T) {
 			if err := CheckVerdict(request.Partition, []byte("order"), wire.Value{Kind: wire.Bytes, Bytes: whole[:size]}); (err == nil) != (size == len(whole)) {
 				t.Errorf("%d of %d bytes give %v", size, len(whole), err)
 			}
+		}
+	}
+}
+
+func TestARepeatIsNotToldToBeginAgainAfterItsIDCameBack(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	first := namedAt(r, 20*time.Second)
+	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, first, new(r.outcome(first))), Deadline: r.wallDeadline() + 20_000}
+	for _, kind := range []wire.Kind{wire.KindForgetID, wire.KindAdoptID} {
+		r.outcome(&wire.Request{Kind: kind, Partition: first.Partition, Name: first.Name, Verdict: &verdict})
+	}
+	r.wait(19 * time.Second)
+	repeat := namedAt(r, 20*time.Second)
+	r.wait(2 * time.Second)
+	if reply := r.beside(repeat); wire.Status(reply[0]) != wire.TooOld || wire.BeginAt(reply) != 0 {
+		t.Errorf("it got %q", reply)
+	}
+}
+
+func TestLevel1TakesNoRowThatItWouldNotHeed(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	r.clock.Level = release.Level1
+	partition, id := []byte("p"), uuidAt(r.clock.Wall, 1)
+	for _, value := range []wire.Value{erasure(clockAt(r.clock.Wall)).value(), Tombstone(partition, id[:], time.Hour).Value} {
+		load := &LoadRows{Rows: (&Row{NamedIDRow, partition, markName(nil), value}).Append(nil)}
+		if _, err := r.ExecuteRecord(must(DecodeStep(EncodeStep(load, r.clock.Wall))), r.now()); !errors.Is(err, release.ErrLevel) {
+			t.Errorf("loading %q gives %v", value.Bytes, err)
 		}
 	}
 }

@@ -54,25 +54,44 @@ func CheckVerdict(partition, name []byte, verdict wire.Value) error {
 }
 
 // keptUntil returns the deadline of a request's ID, which has no row, or zero.
-// A row outlasts the time for which the attempts of its call may run: see checkBegan.
+// Below level 2 no mark follows the row, so it outlasts the time for which the attempts of its call may run.
 func (x *execution) keptUntil(r *request) (wire.Deadline, error) {
 	if r.Keep == 0 {
 		return 0, nil
 	}
 	now, err := x.view.Now()
-	return max(now, wire.Deadline(r.Began)) + wire.Deadline(max(r.Keep, wire.LeastKeep)), err
+	began := ids.Millis(r.Began)
+	if x.header.level >= release.Level2 {
+		began = min(began, x.shardTime())
+	}
+	return max(now, wire.Deadline(began)) + wire.Deadline(max(r.Keep, wire.LeastKeep)), err
 }
 
 // keepID gives the ID that has just been recorded its end. The row does not tell for how
-// long its attempts may come after that. So a mark that must outlast markLife is left at once.
+// long its attempts may come after that. So a mark that must do more than expireID's is left at once.
 func (x *execution) keepID(r *request, verdict []byte) {
 	x.log(&namedID{r.Partition, r.Name, wire.Value{Kind: wire.Bytes, Bytes: verdict, Deadline: r.keptUntil}})
-	switch keep := ids.Millis(r.Keep); {
-	case r.undated():
-		x.fenceEnd(r, r.keptUntil, ids.Never)
-	case keep > markLife:
-		x.fenceEnd(r, r.keptUntil, ids.Millis(r.keptUntil)+keep)
+	if r.undated() || ids.Millis(r.Keep) > markLife || r.beginsAfter(r.keptUntil) {
+		x.fenceEnd(r, r.keptUntil, r.undated())
 	}
+}
+
+func (r *request) beginsAfter(end wire.Deadline) bool {
+	return end != 0 && !r.undated() && wire.Deadline(r.Began) >= end
+}
+
+// fenceReplay comes before the replay for a call whose clock is past the ID's end. Its next attempt would pass for a new call.
+func (x *execution) fenceReplay(r *request, end wire.Deadline) (err error) {
+	if r.mark, err = x.markOf(r); err != nil || ids.Millis(r.Began) < r.mark.from {
+		return err
+	}
+	if ids.Millis(r.Began) > x.shardTime()+mostAhead {
+		return declined(wire.AppendBeginAt(beganAhead.Append(nil), int64(x.shardTime())))
+	}
+	if err = x.checkWritable(r); err == nil {
+		x.fenceEnd(r, end, false)
+	}
+	return err
 }
 
 // editID adopts or forgets an ID. A repeated call changes nothing, even if the ID has been used anew.
@@ -110,19 +129,27 @@ func (x *execution) editID(r *request) error {
 	return nil
 }
 
-// expireID logs the end of the request's ID, or of a mark, if that is due. The sweep calls it, and so does each call with the ID.
+// expireID logs the end of the request's ID, or of a mark, if that is due, and otherwise provides for it.
+// The sweep calls it, and so does each call with the ID.
 func (x *execution) expireID(r *request) error {
 	var row wire.Value
 	err := x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), true, &row)
-	if err != nil || !row.Deadline.Before(x.view.due) {
+	switch {
+	case err != nil:
 		return err
+	case row.Deadline.Before(x.view.due):
+	case r.beginsAfter(row.Deadline) && x.header.level >= release.Level2:
+		return x.fenceReplay(r, row.Deadline)
+	default:
+		return nil
 	}
 	// No call leaves a named ID too old, so such a row stands for none.
 	if wire.Status(outcomeIn(row.Bytes)[0]) != wire.TooOld {
 		if r.mark, err = x.markOf(r); err != nil {
 			return err
 		}
-		x.fenceEnd(r, row.Deadline, ids.Millis(row.Deadline)+markLife)
+		end := ids.Millis(row.Deadline)
+		x.addMark(r, mark{end, end, end + markLife})
 	}
 	x.log(&namedID{partition: r.Partition, name: r.Name})
 	return nil

@@ -73,13 +73,13 @@ func TestNoAttemptOfACallAppliesAfterItsIDHasEnded(t *testing.T) {
 			t.Fatalf("with a skew of %v a slow head answered %+v", skew, o)
 		}
 		r.clock.Lag = 0
-		if wire.BeginAt(r.beside(attempt)) != 0 {
+		if skew < wire.LeastKeep*time.Millisecond && wire.BeginAt(r.beside(attempt)) != 0 {
 			t.Fatalf("with a skew of %v the attempt is told to begin again", skew)
 		}
 		again, other := *attempt, *attempt
 		other.Name, other.Began = []byte("other"), r.clock.Wall.UnixMilli()
 		other.Began = wire.BeginAt(r.beside(&other))
-		if again.Began = other.Began; other.Began == 0 || r.outcome(&other).Status != wire.Applied || r.outcome(&again).Status != wire.Applied {
+		if again.Began = max(other.Began, wire.BeginAt(r.beside(attempt))); other.Began == 0 || r.outcome(&other).Status != wire.Applied || r.outcome(&again).Status != wire.Applied {
 			t.Fatalf("with a skew of %v, once all clocks have gone back, a new call cannot run", skew)
 		}
 		attempt.Name, attempt.Began = []byte("next"), attempt.Began+time.Hour.Milliseconds()

@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
@@ -71,13 +72,16 @@ type Replay struct {
 	Edge    ids.Millis
 	Records []byte
 
-	// decode sets the number of records, their highest version, and the latest time in a mark.
+	// decode sets the number of records, their highest version, the latest time in a mark, and the level that they need.
 	count    uint64
 	version  wire.Version
 	earliest ids.Millis
+	needs    release.Level
 }
 
 func (*Replay) kind() recordKind { return kindReplay }
+
+func (p *Replay) rowsNeed() release.Level { return p.needs }
 
 func (p *Replay) append(payload []byte) []byte {
 	payload = p.Next.append(p.At.append(wire.AppendBytes(payload, p.Backup)))
@@ -92,8 +96,8 @@ func (p *Replay) decode(body *wire.Decoder) {
 	err := changes.Each(p.Records, func(r *changes.Record) {
 		p.count, p.version, sound = p.count+1, max(p.version, r.Version), sound && isReplayable(r)
 		for i := range r.Changes {
-			if c := &r.Changes[i]; c.Space == NamedIDSpace && IsMark(&c.Value) {
-				p.earliest = max(p.earliest, earliestIn(&c.Value))
+			if c := &r.Changes[i]; c.Space == NamedIDSpace {
+				p.earliest, p.needs = max(p.earliest, earliestIn(&c.Value)), max(p.needs, LevelOfID(&c.Value))
 			}
 		}
 	})

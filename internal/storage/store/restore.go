@@ -139,14 +139,16 @@ type LoadRows struct {
 	After  uint64
 	Rows   []byte
 
-	// check sets the number of rows, their highest version, the latest time in a mark, and whether any needs level 1.
-	count       uint64
-	version     wire.Version
-	earliest    ids.Millis
-	needsLevel1 bool
+	// check sets the number of rows, their highest version, the latest time in a mark, and the level that they need.
+	count    uint64
+	version  wire.Version
+	earliest ids.Millis
+	needs    release.Level
 }
 
 func (*LoadRows) kind() recordKind { return kindLoadRows }
+
+func (l *LoadRows) rowsNeed() release.Level { return l.needs }
 
 func (l *LoadRows) append(payload []byte) []byte {
 	return append(appendUvarints(wire.AppendBytes(payload, l.Backup), uint64(l.Source), l.After), l.Rows...)
@@ -160,7 +162,7 @@ func (l *LoadRows) decode(body *wire.Decoder) {
 // check fails the decoder that the record came from, unless a shard can have all its rows.
 func (l *LoadRows) check(from *wire.Decoder) {
 	if eachRow(l.Rows, func(row *Row) {
-		l.count, l.version, l.needsLevel1 = l.count+1, max(l.version, row.Value.Version), l.needsLevel1 || row.Value.Deadline != 0 || row.isPending() || row.HasGuests()
+		l.count, l.version, l.needs = l.count+1, max(l.version, row.Value.Version), max(l.needs, row.Needs())
 		if row.isMark() {
 			l.earliest = max(l.earliest, earliestIn(&row.Value))
 		}

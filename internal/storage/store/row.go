@@ -1,6 +1,7 @@
 package store
 
 import (
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
@@ -45,6 +46,17 @@ func (r *Row) Decode(d *wire.Decoder) {
 // HasGuests reports whether the row is the ID of a call over several partitions.
 func (r *Row) HasGuests() bool {
 	return (r.Kind == NamedIDRow || r.Kind == ExpiringIDRow) && guestsIn(r.Value.Bytes) != nil
+}
+
+// Needs returns the least level of a cluster that can hold the row.
+func (r *Row) Needs() (level release.Level) {
+	if r.Kind == NamedIDRow {
+		level = LevelOfID(&r.Value)
+	}
+	if r.Kind > ExpiringIDRow || r.Value.Deadline != 0 || r.HasGuests() {
+		level = max(level, release.Level1)
+	}
+	return level
 }
 
 // isName reports whether the bytes may name a partition, a key or an ID, given its limit.
