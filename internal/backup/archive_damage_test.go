@@ -57,6 +57,12 @@ func TestAnArchiveThatCannotBeRestoredSaysSoAndHeals(t *testing.T) {
 	}{
 		{"is missing, or cut short", func() { removeLast("changes/*/*.zst") }},
 		{"is missing, or cut short", func() { removeLast("full/*/*.zst") }},
+		{"", func() {
+			manifests := must(filepath.Glob(filepath.Join(dir, "full", "*", "manifest.json")))
+			for _, manifest := range manifests {
+				check(t, os.Rename(manifest, filepath.Join(filepath.Dir(manifest), "unfinished")))
+			}
+		}},
 		{"lacks 1 large values", func() { backup.OmitValue(t, dir, "realm", "save") }},
 		{"is lost or damaged", func() { check(t, os.RemoveAll(filepath.Join(dir, "index"))) }},
 	} {

@@ -80,7 +80,12 @@ func (f *follower) takeBase(ctx context.Context, last *entry) (base, error) {
 		if err != nil {
 			return base{}, err
 		} else if _, finished := names[manifestFile]; !finished && names[claimFile] > 0 {
-			number = numbers[n-1]
+			file, err := f.baseOptions(numbers[n-1]).fetch(ctx, claimFile)
+			if err != nil {
+				return base{}, err
+			} else if _, sound := decodeDraft(file); sound {
+				number = numbers[n-1]
+			}
 		}
 	}
 	o := f.baseOptions(number)
@@ -123,12 +128,14 @@ func (f *follower) prune(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	borrowed, err := f.sweepLoans(ctx, "")
-	if err != nil {
-		return err
-	}
-	oldest.number = min(oldest.number, borrowed)
-	for _, number := range numbers[:max(len(numbers)-1, 0)] {
+	for i, number := range numbers {
+		// A reader may have come while the backup before was deleted.
+		borrowed, err := f.sweepLoans(ctx, "")
+		if oldest.number = min(oldest.number, borrowed); err != nil {
+			return err
+		} else if i == len(numbers)-1 {
+			break
+		}
 		names, err := f.baseOptions(number).list(ctx)
 		if _, finished := names[manifestFile]; err == nil && (!finished || number < oldest.number) {
 			err = f.deleteFolder(ctx, numbered(basesFolder, number), names)

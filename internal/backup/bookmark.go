@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -17,7 +21,7 @@ import (
 type bookmark struct {
 	// next is the first entry that has a record which the shard lacks.
 	next uint64
-	// seal is that of the first entry that reaches the point's To. It is zero if release 0.6.0 wrote the point.
+	// seal is that of the first entry that reaches the point's To. It is zero if the point was written below level 2.
 	seal uint32
 }
 
@@ -28,6 +32,18 @@ func bookmarkOf(p store.ReplayPoint) bookmark {
 func (b bookmark) stored() uint64 { return uint64(b.seal)<<32 | b.next }
 
 func (e *entry) seal() uint32 { return max(uint32(e.hash), 1) }
+
+// sealOf is zero while the cluster can go back to a release whose command would take a seal for part of the number.
+func (r *replay) sealOf(e *entry) uint32 {
+	if r.newest().Level < release.Level2 {
+		return 0
+	}
+	return e.seal()
+}
+
+func errRewritten(before int64) error {
+	return final{fmt.Errorf("the archive has lost the entry from which the cluster has the changes up to %s, and has another in its place; only a new cluster can be brought past that time", lastInstant(before))}
+}
 
 // provenWindow is window for entries that go on from those which the shards have replayed. A standby can be
 // opened after any round, so each of its rounds must also end with every value.
@@ -40,6 +56,10 @@ func (r *replay) provenWindow(ctx context.Context, at store.ReplayPoint, limit i
 	if at.Entry > r.base.number+1 {
 		if known, err = r.archive.entries(ctx, &p, at.Entry-2, at.Entry-1); err != nil {
 			return records, nil, err
+		}
+		// That needs no seal: an entry that the shards are done with has nothing after their time.
+		if done := known[0]; done.Through > at.From || len(period{from: at.From, before: changes.Now}.sectionsOf(done)) > 0 {
+			return records, nil, errRewritten(at.From)
 		}
 	}
 	if records.from = at.From; at.From == 0 {
@@ -59,16 +79,16 @@ func (r *replay) provenWindow(ctx context.Context, at store.ReplayPoint, limit i
 
 // checkSeals covers the shards whose points lie in a round, or at its ends.
 func (r *replay) checkSeals(round period, entries []*entry) error {
-	for i, o := range r.origins {
+	for _, o := range r.origins {
 		to, seal := o.Replayed.To, bookmarkOf(o.Replayed.ReplayPoint).seal
 		if seal != 0 && round.from <= to && to <= round.before && !slices.ContainsFunc(entries, func(e *entry) bool { return e.seal() == seal }) {
-			return final{fmt.Errorf("the archive has lost the entry from which shard %d has the changes up to %s, and has another in its place; only a new cluster can be brought past that time", i, lastInstant(to))}
+			return errRewritten(to)
 		}
 	}
 	return nil
 }
 
-// proveUnsealed checks what release 0.6.0 has replayed into a standby, as far as the archive still has it.
+// proveUnsealed checks what release 0.6.0 may have replayed into a standby, as far as the archive still has it.
 func (r *replay) proveUnsealed(ctx context.Context) error {
 	lead := r.lead()
 	if lead.To == 0 || bookmarkOf(lead).seal != 0 {
@@ -86,9 +106,36 @@ func (r *replay) proveUnsealed(ctx context.Context) error {
 	} else if !errors.As(err, new(final)) {
 		return err
 	}
-	end, _, err := r.archive.reach(ctx, r.base.number, after+1, lead.To)
+	last, err := r.archive.lastNumber(ctx)
 	if err != nil {
 		return err
 	}
-	return r.archive.prove(ctx, after, end.Number, replayed)
+	return r.archive.proveRemains(ctx, after, last, replayed)
+}
+
+// proveRemains is prove for records that have been replayed already, and so passes over files that were lost since.
+func (a *Archive) proveRemains(ctx context.Context, after, last uint64, replayed period) error {
+	var p proof
+	unlessLost := func(err error) error {
+		if errors.As(err, new(final)) || errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	for reached := int64(0); after < last && reached < replayed.before; after += entriesInRound {
+		entries := make([]*entry, min(entriesInRound, last-after))
+		err := parallel.Do(ctx, len(entries), shardsAtOnce, func(ctx context.Context, i int) (err error) {
+			entries[i], err = a.entry(ctx, after+1+uint64(i))
+			return unlessLost(err)
+		})
+		for _, e := range entries {
+			if err == nil && e != nil {
+				reached, err = e.Through, unlessLost(p.readValues(ctx, a, replayed, e))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return p.checkValues()
 }

@@ -1,10 +1,13 @@
 package backup_test
 
 import (
+	"io"
 	"regexp"
 	"syscall"
 	"testing"
+	"time"
 
+	"example.com/catena"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -36,14 +39,26 @@ func TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites(t *testing.T) {
 	s.follow(dir)
 	second.follow(dir)
 	archiver.end(syscall.SIGKILL)
-	ticks, at := old.tick()
+	old.commit(catena.NewTxn("paid").WithID(catena.NamedID("pay")).Delete("debt"))
+	ticks, _ := old.tick()
 	s.refuses("takes writes", "promote", dir)
 	old.run("freeze")
 	s.refuses("has writes that the standby would lack", "promote", dir)
 
-	archiver = old.spawn("backup", "--follow", dir)
-	old.awaitMetric("archive", at)
-	archiver.stop()
+	catchUp := func() {
+		archiver = old.spawn("backup", "--follow", dir)
+		old.awaitMetric("archive", time.Now())
+		archiver.stop()
+	}
+	catchUp()
+	old.run("thaw")
+	if _, code := old.command(old.run("export", "-", "--partition", "paid", "--ids"), io.Discard, "import", "-", "--partition", "merged"); code != 0 {
+		t.Fatal("the import of an ID has failed")
+	}
+	old.run("freeze")
+	s.refuses("has writes that the standby would lack", "promote", dir)
+
+	catchUp()
 	if s.run("promote", dir); s.ticks() != ticks {
 		t.Errorf("the standby has %d ticks of %d", s.ticks(), ticks)
 	}

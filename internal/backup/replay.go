@@ -153,7 +153,7 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 		return false, err
 	}
 	to, newest, founders := records.before, entries[len(entries)-1], cluster.Owners{Founders: r.Settings.Shards}
-	after := bookmark{newest.Number + 1, newest.seal()}
+	after := bookmark{newest.Number + 1, r.sealOf(newest)}
 	sections, floors := map[cluster.ShardID][]section{}, map[cluster.ShardID][]floor{}
 	for _, e := range entries {
 		if slices.ContainsFunc(e.Sections, func(s section) bool { return s.Latest >= to }) {

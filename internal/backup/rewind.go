@@ -50,17 +50,20 @@ func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry,
 	if limit == 0 {
 		limit = changes.Now
 	}
-	if b, err = a.baseBefore(ctx, limit); err != nil {
-		return b, nil, 0, err
-	} else if b.manifest == nil && before == 0 {
-		return b, nil, 0, fmt.Errorf("the archive %v has no finished full backup yet", a.Target)
-	} else if b.manifest == nil {
-		return b, nil, 0, fmt.Errorf("the archive %v has no full backup from %s or earlier", a.Target, lastInstant(before))
+	gap := false
+	// An index that has lost its newest entries may end before a backup's cut.
+	for cutBefore := limit; end == nil || end.Through <= cutBefore; cutBefore = int64(b.manifest.shardTime()) {
+		if b, err = a.baseBefore(ctx, cutBefore); err != nil {
+			return b, nil, 0, err
+		} else if b.manifest == nil && before == 0 {
+			return b, nil, 0, fmt.Errorf("the archive %v has no finished full backup yet", a.Target)
+		} else if b.manifest == nil {
+			return b, nil, 0, fmt.Errorf("the archive %v has no full backup from %s or earlier", a.Target, lastInstant(cutBefore))
+		} else if end, gap, err = a.reach(ctx, b.number, b.number+1, limit); err != nil {
+			return b, nil, 0, err
+		}
 	}
-	end, gap, err := a.reach(ctx, b.number, b.number+1, limit)
 	switch {
-	case err != nil:
-		return b, nil, 0, err
 	case before == 0:
 		a.noteGap(end, gap)
 		return b, end, end.Through, nil

@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/storage/store"
 )
 
 // Before a standby opens, its command looks at the clusters that the archive names: the archived one, and standbys that were promoted before.
@@ -106,7 +107,7 @@ func (c *Cluster) checkFrozen(ctx context.Context) error {
 	return err
 }
 
-// checkHasAll fails unless a replay from the backup to the last entry has every request that a frozen cluster has recorded.
+// checkHasAll fails unless a replay from the backup to the last entry has every request and edit of an ID that a frozen cluster has recorded.
 // Such a cluster still settles its holds, and so will the standby.
 func (a *Archive) checkHasAll(ctx context.Context, c *Cluster, last *entry, base uint64) (err error) {
 	if last.Run > base {
@@ -115,7 +116,8 @@ func (a *Archive) checkHasAll(ctx context.Context, c *Cluster, last *entry, base
 	beyond := period{from: last.Through, before: changes.Now}
 	check := func(content []byte) error {
 		return eachRecord(content, func(r *changes.Record) error {
-			if beyond.has(r) && (len(r.Verdict) > 0 || r.Cause == changes.Restored) {
+			editsID := slices.ContainsFunc(r.Changes, func(c changes.Change) bool { return c.Space == store.NamedIDSpace })
+			if beyond.has(r) && (len(r.Verdict) > 0 || r.Cause == changes.Restored || editsID) {
 				return errLeftBehind
 			}
 			return nil

@@ -175,8 +175,8 @@ func (r *Refusal) Is(other error) bool {
 // lastingCodes are the answers that only an operator can change. Stores and the proxies before them have too many
 // ways to say "not now" to list those, and to wait in vain costs less than to end an archive.
 var lastingCodes = []string{
-	"AccessDenied", "AccountProblem", "AllAccessDisabled", "AuthorizationHeaderMalformed", "AuthorizationQueryParametersError", "InvalidAccessKeyId",
-	"InvalidBucketName", "InvalidObjectState", "InvalidRange", "NoSuchBucket", "NoSuchKey", "PermanentRedirect", "SignatureDoesNotMatch",
+	"AccessDenied", "AccountProblem", "AllAccessDisabled", "AuthorizationHeaderMalformed", "AuthorizationQueryParametersError", "ExpiredToken", "InvalidAccessKeyId",
+	"InvalidBucketName", "InvalidObjectState", "InvalidRange", "InvalidToken", "NoSuchBucket", "NoSuchKey", "PermanentRedirect", "SignatureDoesNotMatch",
 }
 
 // Lasting reports whether the same request would fail in the same way.
