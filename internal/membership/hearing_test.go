@@ -19,14 +19,11 @@ func TestALeaderThatNoNodeReachesHandsOver(t *testing.T) {
 }
 
 func TestALeaderThatMissesAShardsOnlySurvivorHandsOver(t *testing.T) {
-	r := startRig(t)
-	// Among so many, one node is too few for a leader to count as deaf.
-	for i := range 3 {
-		r.nodes = append(r.nodes, startNode(t, 4+i, "", []string{r.members[0].Listen}))
-	}
+	// Among so many, one node is too few for a leader to count as deaf. One shard is never moved, which could lead to a seal that these nodes do not answer.
+	r := startRigOf(t, 7, 1)
 	r.admin = admin.NewClient(network, []string{r.members[0].Listen})
 	t.Cleanup(r.admin.Close)
-	status := r.await("the new nodes are up", func(s *admin.Status) bool { return s.Whole && len(s.Nodes) == len(r.nodes) })
+	status := r.await("the chain is whole", func(s *admin.Status) bool { return s.Whole })
 	var chain []*node
 	for _, m := range status.Shards[0].Members {
 		chain = append(chain, r.nodes[slices.IndexFunc(r.nodes, func(n *node) bool { return n.name == m.Node })])

@@ -271,7 +271,7 @@ func startNode(t *testing.T, number int, id cluster.ID, addresses []string) *nod
 	return n
 }
 
-// rig is three members and four nodes.
+// rig is three members and some nodes, usually four.
 type rig struct {
 	*testing.T
 	members []*member
@@ -288,19 +288,22 @@ func newMembers(t *testing.T) []*member {
 	return members
 }
 
-func startRig(t *testing.T) *rig {
+func startRig(t *testing.T) *rig { return startRigOf(t, 4, 8) }
+
+func startRigOf(t *testing.T, nodes, shards int) *rig {
 	t.Parallel()
 	r := &rig{T: t, members: newMembers(t)}
 	for _, m := range r.members {
+		m.Nodes, m.Shards = nodes, shards
 		m.start(t)
 	}
-	for i := range 4 {
+	for i := range nodes {
 		// One address is enough to find the others.
 		r.nodes = append(r.nodes, startNode(t, i, "", []string{r.members[i%3].Listen}))
 	}
 	r.admin = admin.NewClient(network, []string{r.nodes[0].address})
 	t.Cleanup(r.admin.Close)
-	r.await("the cluster is whole", func(s *admin.Status) bool { return s.Whole && len(s.Nodes) == 4 })
+	r.await("the cluster is whole", func(s *admin.Status) bool { return s.Whole && len(s.Nodes) == nodes })
 	return r
 }
 

@@ -10,4 +10,4 @@
 
 **Cost.** An overload of one rack alone gets that rack replaced. Two racks that flap at once still look like an overload, and so do nodes without `--rack` behind one switch.
 
-**Test.** `TestAFlappingRackIsNoOverload`. `TestBriefSilencesInManyRacksAreAnOverload` holds the other side.
+**Test.** `TestAFlappingRackIsNoOverload`. `TestBriefSilencesInManyRacksAreAnOverload` holds the other side, and `TestTwoRacksThatFlapTogetherAreNoOverload` shows what is open.

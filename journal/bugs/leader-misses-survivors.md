@@ -13,3 +13,5 @@ Handing over to any member that hears more nodes would need no names. But it doe
 **Cost.** One election. The names are new fields, so the rule needs level 2.
 
 **Test.** `TestALeaderThatMissesAShardsOnlySurvivorHandsOver`.
+
+The test's first form added nodes just before the fault, and failed 2 times in 24. The lead passed each time, but a move that was under way led to a seal, which its stand-ins for nodes do not answer. It now founds the cluster with all nodes.

@@ -13,3 +13,15 @@ I weighed having the members compare their contact first. The answers would have
 **Cost.** A network that is bad for all members causes up to one election a minute for each. A rack that loses over 1% of its packets gets stand-ins, so its shards have a full copy less until it is well or the grace period ends.
 
 **Test.** `TestALeaderThatKeepsLosingItsQuorumHandsOver`, `TestALeaderThatHasHandedOverInVainStays` and `TestARackThatLosesPacketsIsReplacedUntilItIsWell`.
+
+**Sweep.** Real processes on one crowded machine, 360 writes a second, 20 to 25 s for each case, once with the leader in the faulty rack and once outside it. Waits are sampled once a second, so shorter ones can be missed.
+
+| Fault | Nodes and racks | Longest wait |
+|---|---|---|
+| Down for 0.1 to 5 s, and up for 0.1 to 5 s | 3, 6 or 9 in 3; 16 in 4; 8 in 2 | 0.9 s |
+| 2 to 16% lost | 9 in 3 | 1.0 s |
+| 20 to 50% lost | 6 or 9 in 3; 16 in 4 | 3.1 s |
+| 25% lost | 3 in 3, so with no spare node | 3.3 s |
+| 25% lost | 8 in 2 | 8.2 s |
+
+The cases with two racks ran only with the leader outside. The last one is open: both racks measure the same loss, so neither is slower than its peers. `TestOneOfTwoRacksThatLosesPacketsIsReplaced` shows it.

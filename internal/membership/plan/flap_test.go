@@ -1,10 +1,13 @@
 package plan
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 )
 
 func (w *world) flap(machines []*machine, down, up time.Duration) {
@@ -55,4 +58,32 @@ func TestARackThatLosesPacketsIsReplacedUntilItIsWell(t *testing.T) {
 	}
 	setPace(quick, rack...)
 	w.awaitWhole(10 * time.Second)
+}
+
+func TestTwoRacksThatFlapTogetherAreNoOverload(t *testing.T) {
+	w := newWorld(t, 24, 8, 48, Options{})
+	flapping := slices.Concat(w.rack("rack1"), w.rack("rack2"))
+	for range 10 {
+		w.flap(flapping, time.Second, 500*ms)
+	}
+	var broken error
+	if silence, _ := w.planner.Limits(); silence > time.Second {
+		broken = fmt.Errorf("a silence may last %v, and %s is in %d chains", silence, flapping[0].Node, w.places(flapping[0]))
+	}
+	knownbug.Shows(t, "several racks that flap together pass for an overload", broken)
+}
+
+// Both racks measure the same loss. Only the heartbeats of the one that is far from the leader show which is at fault.
+func TestOneOfTwoRacksThatLosesPacketsIsReplaced(t *testing.T) {
+	w := pacedWorld(t, 8, 2, 16, Options{})
+	setPace(paceOf(cluster.Loss, 0.25), w.machines...)
+	far := w.rack("rack1")
+	for range 20 {
+		w.flap(far, 150*ms, 150*ms)
+	}
+	var broken error
+	if places := w.places(far[0]); places > 0 {
+		broken = fmt.Errorf("%s is still in %d chains", far[0].Node, places)
+	}
+	knownbug.Shows(t, "with two racks, neither is blamed for the packets that are lost between them", broken)
 }
