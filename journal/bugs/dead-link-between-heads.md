@@ -11,3 +11,5 @@
 **Cost.** One echo each way, 100 ms after the last letter on a link that falls quiet.
 
 **Test.** `TestADeadLinkOutsideAllChainsIsDoubtedAndMadeAnew`, and `TestLettersGoRoundALinkInDoubt`.
+
+**Open.** A later model tester cut a head off from all three members of another chain, and their trades stopped. The letters would have to leave through its own followers, which needs a new message. `TestLettersReachAChainThatTheirHeadIsCutOffFrom` is expected to fail.

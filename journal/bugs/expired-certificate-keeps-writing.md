@@ -10,4 +10,6 @@
 
 **Cost.** A connection that was opened before a renewal is made again once, at the old certificate's end. A cluster whose certificates were not renewed now stops then, and not at its next failure.
 
-**Test.** `TestAConnectionEndsWithItsCallersCertificate`.
+**What it broke.** A model tester saw renewed servers show their ended certificates, once with the eviction of a sound node. All links closed in one moment, and only the first handshake waited for the files. Now all do when the certificate is at its end. The same tester saw an export fail, with a clear error, because it had begun under the old certificate. That follows from the fix, since an export's streams cannot resume.
+
+**Tests.** `TestAConnectionEndsWithItsCallersCertificate` and `TestNoHandshakeGetsAnEndedCertificateWhileItsRenewalIsRead`.

@@ -6,8 +6,8 @@
 
 **Cause.** Options were spread, so anything passed for an object with nothing set, and unknown names travelled on.
 
-**Fix.** One function checks every argument of options: it is an object, has only known names, and none is unset.
+**Fix.** One function checks every argument of options: it is an object, has only known names, and none is unset. A third tester found that its copy still dropped the getters of a class, so it now reads each known name.
 
 **Cost.** A program that passes a wider object gets `INVALID`. An add pays for one check.
 
-**Test.** "options of the wrong shape widen nothing".
+**Tests.** "options of the wrong shape widen nothing" and "options may be the getters of a class".

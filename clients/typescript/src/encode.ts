@@ -7,7 +7,7 @@ import * as pb from "./gen/catena/v1/catena_pb.js";
 import type { RequestId } from "./id.js";
 import { checkAmount, checkOptions, checkText, toBuffer, type Bytes } from "./input.js";
 import { keysWanted, scanOptions, type Place, type Query, type Scan } from "./query.js";
-import type { Operation } from "./txn.js";
+import { boundOptions, lifetimeOptions, type Operation } from "./txn.js";
 
 /** The node holds a request to its exact limit of 8 MiB. One far beyond that would break the stream for all other calls. */
 const maxCall = 9 << 20;
@@ -139,9 +139,9 @@ function operation(op: Operation | undefined, home: string): pb.Operation {
   // A partition that is there but undefined must not become the home.
   if ("partition" in op && op.partition !== home) message.partition = checkText("partition", op.partition);
   if ("toPartition" in op) message.toPartition = checkText("partition", op.toPartition);
-  if ("lifetime" in op) message.ttlMs = checkAmount("ttlMs", checkOptions("a put", op.lifetime, ["ttlMs"]).ttlMs);
+  if ("lifetime" in op) message.ttlMs = checkAmount("ttlMs", checkOptions("a put", op.lifetime, lifetimeOptions).ttlMs);
   if (op.kind === "add") {
-    const { floor, ceiling } = checkOptions("an add", op.bounds, ["floor", "ceiling"]);
+    const { floor, ceiling } = checkOptions("an add", op.bounds, boundOptions);
     if (floor !== undefined) message.floor = checkAmount("floor", floor);
     if (ceiling !== undefined) message.ceiling = checkAmount("ceiling", ceiling);
   }

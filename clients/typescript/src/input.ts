@@ -42,13 +42,17 @@ function isOptions(value: unknown): value is object {
   return Object.prototype.toString.call(value) === "[object Object]";
 }
 
-/** `copyOf` for options. Anything else stays as it is, for `checkOptions` to refuse. */
-export function copyOfOptions<T>(options: T): T {
-  return isOptions(options) ? { ...options } : options;
+/** `copyOf` for options, of which the named ones may be inherited. Anything else stays as it is, for `checkOptions` to refuse. */
+export function copyOfOptions<T>(options: T, names: readonly string[]): T {
+  if (!isOptions(options)) return options;
+  const copy = { ...options };
+  for (const name of names) if (name in options) Reflect.set(copy, name, Reflect.get(options, name));
+  return copy;
 }
 
 /** An option that is misspelt, unset or not in an object must not pass for one that was left out, since that may widen the call. */
-export function checkOptions<T>(of: string, options: T, names: readonly string[], mayBeUnset: readonly string[] = []): T {
+export function checkOptions<T>(of: string, given: T, names: readonly string[], mayBeUnset: readonly string[] = []): T {
+  const options = copyOfOptions(given, [...names, ...mayBeUnset]);
   if (!isOptions(options)) throw invalid(`the options of ${of} must be an object with ${[...names, ...mayBeUnset].join(", ")}`);
   for (const [name, value] of Object.entries(options)) {
     if (mayBeUnset.includes(name)) continue;

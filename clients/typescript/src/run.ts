@@ -47,7 +47,7 @@ export class RunPart extends Operations implements Run {
   }
 
   scan(scan: Scan = {}): Promise<Item[]> {
-    const own = copyOfOptions(scan);
+    const own = copyOfOptions(scan, scanOptions);
     return this.#run.inTurn((view) => view.scan(this.#partition, checkOptions("a scan", own, scanOptions)));
   }
 

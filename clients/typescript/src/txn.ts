@@ -15,6 +15,9 @@ export interface Lifetime {
   ttlMs: Amount;
 }
 
+export const boundOptions = ["floor", "ceiling"];
+export const lifetimeOptions = ["ttlMs"];
+
 export type Change = Readonly<
   | { kind: "put"; key: Bytes; value: Bytes; lifetime?: Lifetime }
   | { kind: "renewMs" | "expireAtMs"; key: Bytes; amount: Amount }
@@ -48,7 +51,7 @@ export abstract class Operations {
   /** With a lifetime, the key expires. Adds and moves keep a key's deadline; `setCounter` and a put without one clear it. */
   put(key: Bytes, value: Bytes, lifetime?: Lifetime): this {
     const op = { kind: "put", key: copyOf(key), value: copyOf(value) } as const;
-    return this.append(lifetime === undefined ? op : { ...op, lifetime: copyOfOptions(lifetime) });
+    return this.append(lifetime === undefined ? op : { ...op, lifetime: copyOfOptions(lifetime, lifetimeOptions) });
   }
 
   /** Makes a key expire after a lifetime, whether or not it had a deadline. It is refused if the key is missing. */
@@ -72,7 +75,7 @@ export abstract class Operations {
 
   /** Adds to a counter. A missing one is 0. There is no floor unless you give one, so take payments with `spend`. */
   add(key: Bytes, amount: Amount, bounds: Bounds = {}): this {
-    return this.append({ kind: "add", key: copyOf(key), amount, bounds: copyOfOptions(bounds) });
+    return this.append({ kind: "add", key: copyOf(key), amount, bounds: copyOfOptions(bounds, boundOptions) });
   }
 
   /** Takes from a counter, and is refused if that would leave less than 0. A negative amount is invalid. */

@@ -17,6 +17,9 @@ import (
 // renewed certificate takes effect without a restart.
 const reloadAfter = time.Second
 
+// nearEnd is how long before its end a peer's clock may take a certificate for ended.
+const nearEnd = time.Minute
+
 type credentials struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
@@ -35,8 +38,8 @@ type source struct {
 	// hosts has a key for each host at which the process serves with these files.
 	hosts sync.Map
 
-	// Whoever holds reloading reads the files, and nobody else waits for that:
-	// a stalled disk must not stop every handshake.
+	// Whoever holds reloading reads the files, and others wait for that only if the
+	// certificate is of no more use: a stalled disk must not stop every handshake.
 	reloading sync.Mutex
 	readAt    time.Time
 	complaint string
@@ -79,7 +82,9 @@ func (n *Network) source() (*source, error) {
 }
 
 func (s *source) refresh() *credentials {
-	if !s.reloading.TryLock() {
+	if time.Until(s.current.Load().expiry) < nearEnd {
+		s.reloading.Lock()
+	} else if !s.reloading.TryLock() {
 		return s.current.Load()
 	}
 	defer s.reloading.Unlock()

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/storage/cross"
 )
 
@@ -26,4 +29,22 @@ func TestLettersGoRoundALinkInDoubt(t *testing.T) {
 	if got["tail"] != 20 {
 		t.Errorf("the letters went to %v", got)
 	}
+}
+
+func TestLettersReachAChainThatTheirHeadIsCutOffFrom(t *testing.T) {
+	r := newRig(t)
+	a, follower, far := r.start("a"), r.start("follower"), r.start("far")
+	a.Doubts = func(p cluster.Peer) bool { return p == far.Self }
+	r.open(1, a.as(cluster.Full), follower.as(cluster.Full))
+	letter, broken := []byte("a letter"), errors.New("the letter went only into the cut")
+	r.carry.Store(new(func(to cluster.NodeName, body []byte) []byte {
+		if to == "follower" && bytes.Contains(body, letter) {
+			broken = nil
+		}
+		return nil
+	}))
+	a.inside(func(r *replica) {
+		r.postTo(&cluster.Config{Shard: 1, Members: []cluster.Member{far.as(cluster.Full)}}, &cross.Letter{Body: letter, Repeated: true})
+	})
+	knownbug.Shows(t, "a head that is cut off from a whole chain", broken)
 }
