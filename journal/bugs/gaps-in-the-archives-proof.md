@@ -10,6 +10,6 @@
 | An upgraded standby ended over an entry that it had long replayed | Its proof needed every entry | That passes over lost files | `TestAStandbyNeedsNoEntryThatItHasReplayed` |
 | Pruning deleted a marked backup | It read the marks only once | It reads them before each backup | `TestPruningSparesABackupThatIsBorrowedMeanwhile` |
 | A standby could not go back to 0.6.0 | Its points had a hash at level 1 | They have one from level 2 on | Only the tester's, which needs the old program |
-| An expired key was tried without end | Its code was not among the lasting ones | It is | Only the tester's |
+| An expired key was tried without end | Its code was not among the lasting ones | It is | `TestAKeyThatIsRefusedIsNotTriedAgain` |
 
 **Cost.** Below level 2 a standby's commands read the whole index at each start.

@@ -147,3 +147,11 @@ func TestABadTargetIsRefusedAndNotRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatIsRefusedIsNotTriedAgain(t *testing.T) {
+	for _, code := range []string{"ExpiredToken", "InvalidToken", "InvalidAccessKeyId"} {
+		if !target.Lasting(&target.Refusal{Status: http.StatusBadRequest, Code: code}) {
+			t.Errorf("%s counts as passing", code)
+		}
+	}
+}
