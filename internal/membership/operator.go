@@ -140,6 +140,9 @@ func decideWord(p *plan.Planner, path string, r admin.Request) (*plan.Change, er
 	case admin.AcceptLossPath:
 		return p.AcceptLoss(*r.Shard)
 	case admin.DiscardPath:
+		if err := p.CheckDiscard(r.Node, r.Shard); err != nil {
+			return nil, err
+		}
 		return p.Discard(r.Node, r.Shard)
 	case admin.AddShardsPath:
 		return p.AddShards(r.Shards)

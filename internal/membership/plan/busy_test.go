@@ -119,3 +119,15 @@ func TestAStreamThatIsMadeAnewInAnOverloadIsNoFailure(t *testing.T) {
 	w.run(2 * time.Second)
 	w.want(w.epochs() == 0, "%d epochs", w.epochs())
 }
+
+func TestStuckReplicasDoNotTakeTurnsAsTheJoiner(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	hung := w.chain(0)[1:]
+	for _, m := range hung {
+		m.stuck = []cluster.StuckReplica{{Shard: 0, For: time.Minute}}
+		w.run(2 * time.Second)
+	}
+	w.want(w.epochs() <= 2, "%d epochs", w.epochs())
+	hung[0].stuck = nil
+	w.await(2*time.Second, "the one that moves again takes over", func() bool { return w.places(hung[0]) == 1 && w.places(hung[1]) == 0 })
+}

@@ -111,6 +111,10 @@ func (d *draft) standInCost(n *node, others []*node, c cost) (cost, bool) {
 	if s.wasStuck(n) && len(others) >= p.settings.MinCopies && !p.narrow(others) {
 		return c, false
 	}
+	// Two replicas that are stuck would take each other's place without end.
+	if hangs := func(o *node) bool { return o.health.Stuck(s.id) }; hangs(n) && slices.ContainsFunc(s.members, hangs) {
+		return c, false
+	}
 	switch c.fit = p.fit(s, n); {
 	case s.wasStuck(n):
 		c.doubt = 3

@@ -137,7 +137,9 @@ func (s *State) Apply(c *Change) error {
 	}
 	s.levels = s.levels.Join(c.Levels)
 	for _, n := range c.Nodes {
-		s.putNode(n, s.version)
+		if s.putNode(n, s.version); c.isOrder() {
+			noteTurn(&s.turns.nodes, n.Name, s.version)
+		}
 	}
 	for _, r := range c.Shards {
 		s.putShard(r.upgraded(c.Format), s.version)

@@ -32,6 +32,9 @@ func (r *NodeRecord) turnsFrom(old *NodeRecord) bool {
 	return r.orderedSince(old) || r.Run != old.Run || (r.State == cluster.NodeDown) != (old.State == cluster.NodeDown)
 }
 
+// isOrder reports whether c is an operator's order for its nodes, which carries no clock. One that changes nothing still overrules those before it.
+func (c *Change) isOrder() bool { return c.Clock == 0 }
+
 func (r *NodeRecord) orderedSince(old *NodeRecord) bool {
 	return old == nil || r.Draining != old.Draining || r.Destroyed != old.Destroyed || r.Removed != old.Removed
 }

@@ -67,3 +67,11 @@ func TestADrainCanBeRepeatedUntilItIsTakenBack(t *testing.T) {
 	_, err := drain()
 	w.want(errors.Is(err, ErrOvertaken), "the late drain ends with %v", err)
 }
+
+func TestAnUndrainThatChangesNothingStillStopsALateDrain(t *testing.T) {
+	w := newWorld(t, 4, 4, 1, Options{})
+	name, seen := w.machines[0].Node, w.state.Version()
+	w.commit(w.planner.Undrain(name))
+	_, err := w.planner.Following(seen, func() (*Change, error) { return w.planner.Drain(name) })
+	w.want(errors.Is(err, ErrOvertaken), "the late drain ends with %v", err)
+}
