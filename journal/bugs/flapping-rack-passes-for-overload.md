@@ -11,3 +11,5 @@
 **Cost.** An overload of one rack alone gets that rack replaced. Two racks that flap at once still look like an overload, and so do nodes without `--rack` behind one switch.
 
 **Test.** `TestAFlappingRackIsNoOverload`. `TestBriefSilencesInManyRacksAreAnOverload` holds the other side, and `TestTwoRacksThatFlapTogetherAreNoOverload` shows what is open.
+
+A model tester of this fix flapped only the link between two racks, and calls waited for 40 s. Those cuts count against nodes of both racks. That is open too, and I have tried no cure: `TestAFlappingLinkBetweenTwoRacksIsNoOverload`.

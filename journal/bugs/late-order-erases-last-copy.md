@@ -10,6 +10,6 @@
 
 The full copies can still be lost after one has answered, as they can just after the erasure. No further message could tell the two apart.
 
-**Cost.** One round trip before each erasure. A node that reaches no full copy keeps its own, and the space that takes. The two messages are those of a read's confirmation, so no format changes, but release 0.6.0 ignores the question. In an upgrade a copy therefore stays until one full member of its chain has the new program. A model tester of this fix showed that `discard` then succeeded and did nothing. A leader with the new program now refuses it (`TestADiscardThatNoFullCopyCouldAnswerIsRefused`).
+**Cost.** One round trip before each erasure. A node that reaches no full copy keeps its own, and the space that takes. The two messages are those of a read's confirmation, so no format changes, but release 0.6.0 ignores the question. In an upgrade a copy therefore stays until one full member of its chain has the new program. A model tester of this fix showed that `discard` then succeeded and did nothing. The leader now refuses it (`TestADiscardThatNoFullCopyCouldAnswerIsRefused`). So does the command, since the leader may be of 0.6.0 too (`TestADiscardThatCannotEndIsNotSentToAnOlderLeader`).
 
 **Test.** `TestALateOrderErasesNothing` and `TestAnAnswerCountsOnlyForTheOrderThatItFollowed`.

@@ -87,3 +87,25 @@ func TestOneOfTwoRacksThatLosesPacketsIsReplaced(t *testing.T) {
 	}
 	knownbug.Shows(t, "with two racks, neither is blamed for the packets that are lost between them", broken)
 }
+
+func TestAFlappingLinkBetweenTwoRacksIsNoOverload(t *testing.T) {
+	w := newWorld(t, 9, 3, 18, Options{})
+	some, others := w.rack("rack1"), w.rack("rack2")
+	for flap := range time.Duration(20) {
+		w.longest = 0
+		for i := range some {
+			some[i].cannotSee, others[i].cannotSee = others, some
+		}
+		// The first cuts end before they are proven.
+		w.run(min(80*ms+flap*300*ms, time.Second))
+		for _, m := range w.machines {
+			m.cannotSee = nil
+		}
+		w.run(500 * ms)
+	}
+	var broken error
+	if w.planner.detector.Overloaded() {
+		broken = fmt.Errorf("a cut may last %v longer, and a chain waited %v in the last one", w.planner.detector.Leeway(), w.longest)
+	}
+	knownbug.Shows(t, "a link between two racks that flaps passes for an overload", broken)
+}
