@@ -2,6 +2,91 @@
 
 [The changelog](../CHANGELOG.md) has a summary of each, with its formats and the steps of its upgrade. These are the full lists, as they were written then.
 
+## 0.6.0
+
+### New
+
+- **[Wide clusters](../docs/performance.md#a-wide-cluster) with TLS take far less CPU,** and gets are quicker than trades. A quiet node with few connections no longer waits for a clock. A busy node that has its cores to itself [pins its loops](../docs/settings.md) to them.
+- Nodes and Go clients [send fewer packets](../docs/architecture.md#inside-a-node) while those stand in queues, and a client of a large cluster takes less CPU.
+- A node's connections are limited only by its files and memory, and a Go client mostly needs one to each node. A crowd that connects at once leaves the cores to those who are connected.
+- **[Shards can be added and emptied while the cluster serves](../docs/resharding.md):** `catena reshard N` and `catena isolate PARTITION`. A shard above `--split-at`, 64 GiB by default, splits by itself. `catena open-lost-ranges` opens the ranges that a forced recovery has left without a shard.
+- **[Named IDs can end](../docs/api.md#request-ids):** `keep_id_ms`, `catena forget-ids`, and `export --ids` for a realm that is merged. A new one mostly needs no disk read. No retry applies twice because its ID has ended or been forgotten meanwhile.
+- A node that returns within the grace period takes only what it missed, since its peers' logs now grow for it. One with no copy takes a snapshot rather than a long log.
+- A node keeps its places in a bulk load. `catena wait` no longer waits for [one slow node in 50](../docs/operations.md), unless given `--whole`.
+- A node with [long queues](../docs/membership.md#nodes-that-lag) gives up being a head or a tail, and is spared stand-ins. A returning node catches up from its quicker peer.
+- A copy uses the cores and the disk that are spare. `--copy-rate` is now 320 MiB by default, and a busy node gives a copy a quarter of it, not two fifths.
+- **A commit, a read or an `Update` can span [16 partitions](../docs/api.md#several-partitions),** in one call and under one ID, on every interface. `credit` adds to a counter without making other trades wait. Both need `catena upgrade`. The status and the metrics show keys that stay held, `catena bench` has `--cross` and `--house`, and `examples/escrow` is now one commit.
+- `catena half-applied` finds the commits over several partitions that [a loss has split](../docs/failures.md#commits-that-a-loss-has-split), with or without the change feed.
+- **[A change feed](../docs/changes.md),** after `catena upgrade`. `catena feed --keep 4h` turns it on, and `catena changes`, Go, gRPC, JSON and TypeScript follow it. `catena bench feed` measures its consumers.
+- [Placement](../docs/membership.md#placement) and the choice of heads follow bytes, calls and the disks' sizes. An uneven cluster starts to move shards a few minutes after its members are upgraded.
+- **`catena partitions`** lists [the hottest and the largest](../docs/monitoring.md#hot-and-large-partitions). The status page shows hot partitions and keys, and each shard's size.
+- In an [overload](../docs/memory.md#overload), saves and reads no longer push trades out, and the Go client sheds the surplus before it is sent.
+- A weak node is no longer [replaced as slow](../docs/failures-in-detail.md#slow-nodes) during a bulk load, and an overload lets no faulty one back in.
+- **Saves are [sent ahead](../docs/background-work.md#bulk-writes) of their commit,** after `catena upgrade`, so trades no longer wait for their syncs. Their pace follows a rise in all calls at once.
+- **Background writes [take turns](../docs/background-work.md#the-lane) at the disk,** so the log's syncs wait behind less. A busy node keeps up to 1.5 GiB of spare files, and uses more of `--memory` to collect garbage less often.
+- A busy node makes far less garbage, above all while calls queue, so its p99 is shorter.
+- A busy node keeps collecting dead saves, and takes fewer new ones while it is behind.
+- The simulator runs the real store and transactions, and mixes the programs of two levels.
+- **A cluster has a level,** which `catena upgrade` raises. The status, its page and the metrics show it, and what an upgrade waits for.
+- At level 1 a log entry is a list of [tagged records](../docs/formats-store.md#an-entrys-payload) with a time that never falls, and a database has format 3.
+- **[Continuous backup](../docs/archive.md).** `catena backup --follow` archives every change, `catena restore --at` fills a new cluster with the state at any time, or with `--partition` takes one realm back in a running one, and `catena restore --follow` keeps a standby until `catena promote`, which also works when the archive is lost. Metrics and alerts give their age.
+- **Backups scale.** The target can be [an S3-compatible store](../docs/backup.md#a-store), which every node writes and reads itself. A backup carries on through restarts, failovers and its own crash. At level 1 it has format 3, which this release's command can restore into a cluster of 0.5.0 unless it has deadlines or holds.
+- **Access by partition.** `catena certs issue --partitions game-a/` [limits](../docs/security.md#access-by-partition) a reader or a writer. Servers of 0.5.0 refuse such a certificate.
+- **[Keys that expire](../docs/api.md#keys-that-expire),** after `catena upgrade`. A Go client of 0.5.0 reads them without their deadlines. `catena get` has `--json`.
+- The manual is sorted by reader, and has a guide to [modelling a game](../docs/modelling.md).
+- **A [TypeScript client](../docs/typescript.md)** for Node.js, which replaces `examples/node`.
+- A commit can [get](../docs/api.md#operations) small values, and [a peek](../docs/api.md#request-ids) looks at an ID without cancelling it. [Scans](../docs/api.md#scans) can go in reverse, or only count. All four need `catena upgrade`.
+- Every operator's call and every `clear_partition` is [logged](../docs/security.md#the-audit) with its certificate's name, at the new level `AUDIT`.
+- [Health checks](../docs/monitoring.md#health-checks) need neither a certificate nor TLS, and gRPC has its standard health service. Any other request without a certificate gets HTTP 403 instead of a failed handshake.
+- A reply that gzip would not shrink is no longer compressed.
+- `deploy/` has a Grafana dashboard, and the release package has the manual, the schema and the source.
+- **`catena retire`** makes a frozen cluster turn all callers away for good, and deletes no data. The cut-over uses it, so old machines that boot answer no stale reads.
+
+### Wrong answers and lost writes
+
+- A node or member that still answers [keeps its name](../docs/failures.md#two-processes-with-one-name) from a process on a copy of its folder. Nodes of 0.5.0 are protected too, once the members are upgraded.
+- A chain whose members all return on older copies of their folders waits, if the membership leader has heard of later writes.
+- A node that release 0.4.0 removed no longer takes its name back from a new one.
+- `catena remove` exits with 1 until enough nodes have stored the removal. Repeat it.
+- A rebuild from folders of 0.2.0 takes any `--shards` that the keys fit, and no longer suggests a wrong one.
+- A client with no cluster ID and one stale address could write to another cluster while its own nodes were silent, or at any time if the address was the first of a DNS name.
+- A copy of a `marker` file in a database's folder made the database count as damaged.
+- A shard could open without committed writes whose last copy was in a spill of a damaged log.
+- `accept-loss` thawed a frozen shard.
+- A rebuild ended the alarm for writes that were set aside. It could also serve an old copy although a running node knew of a later chain.
+- A copy that a recovery of release 0.2.0 had left out was erased with no alarm.
+- A file in `set-aside/` has every entry that the log held behind its hole.
+- `catena scan` of over 1,000 keys could show half of a trade.
+- A URL, or `-` as a backup's folder, was taken for a local path. Two exports to one name could both succeed.
+- A command did nothing and exited with 0 if `COMP_LINE` was set. An applied write exited with 1 if its result could not be printed, and an unfinished `import` with 6.
+- `UpdateWithID` on a cancelled ID returned only its function's error.
+- **A node deletes only what it has made.** A safety copy in a shard's folder, named by a number, made a start delete both it and the database.
+- A restore into a longer `--id-window` runs no ID that was past the old window. One that release 0.4.0 had called too old could run.
+
+### Outages
+
+- A rack's failover is quicker in a large cluster, also if the membership leader dies in it. Clients no longer wait behind their questions to frozen nodes, or throw a newer map away.
+- A cut between two racks spreads its stand-ins evenly.
+- A link between nodes that was overloaded for a moment no longer stays full of resent entries, which stopped its shards.
+- **A rebuild could begin minutes after `--stand-in-grace` had ended,** if the members of the service often took over 40 ms to answer their leader.
+- After a rebuild, a sound folder rejoins if it is up to 128 epochs old. It was kept out from about 30.
+- A node that fails to set writes aside tries again.
+- A loss of power while a damaged copy was being discarded could make its shard ask for `accept-loss`.
+- A dead node shows as down even if the joiners of its chain have restarted. `catena destroyed` was refused for good.
+- `catena discard` ends the alarm of a clone whose original has its name back.
+- One hung node stopped new clients whose seed was a name for all nodes.
+- A node that could not dial its own advertised address answered no JSON or gRPC call.
+- `bench --dataset` finishes a load that was cut short.
+- After `rebuild-membership`, a shard no longer asks for `accept-loss` if another copy shows that an old database is of its history.
+- A node refuses to start on files that it may not write, as after a run as root, and a checkpoint that fails no longer ends it.
+- Starts that fail no longer fill the disk with log segments, and nodes run on file systems that report 8 EiB or no size.
+- A log gives its space back even if the disk has no block left for a new segment.
+- A failover no longer stops an `import` of keys that are there already.
+- In a backlog that outlasted the time between two flushes, calls on cold data could read the disk again and again without ending.
+- **A small node could pass `--memory`** in moves, backups and restores, with gigabytes of data, or with long names of partitions. Its caches now [give way](../docs/memory.md) to work in progress.
+- **Shards could not move off disks that another program kept full.**
+- **A node on a crowded machine could pass `--memory` in a flood of the greatest values.** Near its budget, large buffers now wait for a garbage collection.
+
 ## 0.5.0
 
 ### Recoveries and operators' commands
