@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/packs"
@@ -22,7 +23,7 @@ func (s *SetFeed) decode(body *wire.Decoder)    { s.Settings.Decode(body) }
 
 func (s *SetFeed) apply(r *entryReader) {
 	m := r.meta
-	r.flush = r.flush || m.feed.On() && !s.On()
+	r.flush = r.flush || (m.feed.On() || m.feed.KeepsParts(r.level)) && !s.On()
 	m.feed.Set(s.Settings, m.version, int64(m.time), r.level)
 }
 
@@ -143,11 +144,13 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 	body, notes := record.AppendBody(w.feedBody[:0]), wire.NewDecoder(r.notes)
 	var c changes.Change
 	plain := record.Cause == changes.Committed
+	// Nobody has asked for a history, so a deleted value must not live on in a part.
+	bare := !s.HasFeed() && r.level >= release.Level2
 	for i := range own {
 		k, v := &own[i].key, &own[i].value
 		c.Space, c.Key, c.Prefix, c.Value = byte(k.Space), k.Name, v.Kind == deletedPrefix, *v
 		c.Omitted, c.HasOld, c.From = 0, false, nil
-		if c.Value.Version = 0; isLargeValue(k.Space, len(v.Bytes)) {
+		if c.Value.Version = 0; isLargeValue(k.Space, len(v.Bytes)) || bare && k.Space == rows.Data {
 			if s.HasFeed() {
 				tail.AddValue(s.applied.version, packs.Name(rows.AppendStored(nil, k.Space, k.Partition, k.Name), s.applied.version), v.Bytes)
 			}

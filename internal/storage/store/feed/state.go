@@ -4,7 +4,7 @@
 // no other, so they are never merged with rows, and snapshots carry them.
 //
 // While the feed is off, it still keeps the parts of commits over several partitions, and nothing
-// else. A forced recovery can split such a commit, and no other trace of it may be left by then.
+// else, with no values but counters. A forced recovery can split such a commit, and no other trace of it may be left by then.
 //
 // Invariants:
 //
@@ -98,7 +98,7 @@ func (s *State) KeepsParts(level release.Level) bool {
 func (s *State) Set(to changes.Settings, version wire.Version, time int64, level release.Level) {
 	if to.On() && s.KeepsParts(level) {
 		s.Began, s.Floors.Values = Floors{version, time, version}, version
-	} else if to.On() != s.On() {
+	} else if to.On() != s.On() || !to.On() && s.KeepsParts(level) {
 		s.Raise(Floors{version, time, version})
 	}
 	s.Settings = to

@@ -1,0 +1,13 @@
+# With the feed off, an admin could read erased values
+
+**Found by** a model tester of the defaults.
+
+**How it showed.** A commit over two partitions stored a player's address. After it was deleted, `EachPart` still gave it, also after `feed --off`.
+
+**Cause.** Parts are kept for 72 hours as evidence for `half-applied`, and had their small values. Turning off a feed that was off did nothing.
+
+**Fix.** From level 2 on, a part that is made while the feed is off has only the lengths of values, and `feed --off` always drops the parts. Keys, IDs and counters stay, since a repair needs them.
+
+**Cost.** With the feed off, `half-applied` prints no values but counters. One that has not been replaced can be read from its key.
+
+**Test.** `TestWithNoFeedPartsHaveNoValuesAndCanBeDropped`.
