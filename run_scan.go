@@ -158,7 +158,7 @@ func (r *Run) withChanges(changes []wire.Op, page *Page) ([]Item, error) {
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
-	values, err := r.GetMany(keys...)
+	values, err := r.getInParts(keys)
 	var items []Item
 	for i, v := range values {
 		if v.Exists() {
@@ -166,4 +166,19 @@ func (r *Run) withChanges(changes []wire.Op, page *Page) ([]Item, error) {
 		}
 	}
 	return items, err
+}
+
+// getInParts is GetMany for values that may not fit one reply, as those that the run has moved. Their sizes are not known beforehand.
+func (r *Run) getInParts(keys []string) ([]Value, error) {
+	sound := r.failure == nil
+	values, err := r.GetMany(keys...)
+	if !sound || OutcomeOf(err) != Invalid || len(keys) < 2 {
+		return values, err
+	}
+	r.failure = nil
+	if values, err = r.getInParts(keys[:len(keys)/2]); err != nil {
+		return nil, err
+	}
+	rest, err := r.getInParts(keys[len(keys)/2:])
+	return append(values, rest...), err
 }

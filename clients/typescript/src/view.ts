@@ -1,5 +1,6 @@
 import type { Calls } from "./calls.js";
 import { versionIs, type Condition } from "./condition.js";
+import { CatenaError } from "./error.js";
 import type { Range } from "./input.js";
 import { bytesOf, rawKey, within, type RawKey } from "./order.js";
 import { Overlay } from "./overlay.js";
@@ -65,7 +66,7 @@ export class View {
         keys = [...new Set(keys.concat(changed))].sort();
         if (scan.reverse) keys.reverse();
       }
-      for (const item of await this.get(partition, keys)) if (item.exists && found.length < wanted) found.push(item);
+      for (const item of await this.#getInParts(partition, keys)) if (item.exists && found.length < wanted) found.push(item);
       if (!next) break;
       rest = { ...cut(rest, next).rest, limit: wanted === Infinity ? 0 : 2 * items.length };
     }
@@ -79,6 +80,17 @@ export class View {
       sum += count;
       if (!next) return sum;
       rest = cut(rest, next).rest;
+    }
+  }
+
+  /** The values that the run has moved may not fit one reply, and their sizes are not known beforehand. */
+  async #getInParts(partition: string, keys: readonly RawKey[]): Promise<Item[]> {
+    try {
+      return await this.get(partition, keys);
+    } catch (error) {
+      if (!(error instanceof CatenaError) || error.outcome !== "INVALID" || keys.length < 2) throw error;
+      const first = await this.#getInParts(partition, keys.slice(0, keys.length >> 1));
+      return first.concat(await this.#getInParts(partition, keys.slice(first.length)));
     }
   }
 

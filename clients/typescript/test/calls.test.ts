@@ -279,3 +279,15 @@ test("an ID that an update has cancelled ends like any other", async () => {
     await sleep(50);
   }
 });
+
+test("a run scans more moved values than one reply holds", async ({ name }) => {
+  const slots = [1, 2, 3];
+  for (const i of slots) await client.commit(new Txn(name).put(`guest/${i}`, Buffer.alloc(3 << 20, i)));
+  await client.update(name, async (run) => {
+    for (const i of slots) run.move(`guest/${i}`, `alice/${i}`);
+    assert.deepEqual(
+      (await run.scan({ prefix: "alice/" })).map((item) => [item.key, (item.content as Uint8Array)[0]]),
+      slots.map((i) => [`alice/${i}`, i]),
+    );
+  });
+});

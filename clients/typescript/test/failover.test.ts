@@ -4,8 +4,9 @@ import type { Socket } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Market } from "../bench/market.js";
-import { Client } from "../src/index.js";
+import { Client, Txn } from "../src/index.js";
 import { catena, Cluster } from "./cluster.js";
+import { applied, failure, fakeNode, type Reply } from "./fake.js";
 
 test("each trade takes effect once while nodes freeze and die", async (t) => {
   const cluster = await Cluster.start("--nodes", "6");
@@ -49,4 +50,15 @@ test("each trade takes effect once while nodes freeze and die", async (t) => {
   stop.abort();
   await traders;
   await market.audit();
+});
+
+test("a client leaves a node that keeps turning its call away", async (t) => {
+  const replies: Reply[][] = [[applied], [applied]];
+  const nodes = await Promise.all(replies.map((script) => fakeNode(t, script)));
+  const client = new Client(nodes.map((node) => node.address).join(), { timeoutMs: 30_000 });
+  const reward = () => client.commit(new Txn("realm").add("gold", 1));
+  await reward();
+  replies[nodes.findIndex((node) => node.calls.length > 0)]?.push(failure("RETRYABLE", "OVERLOADED"));
+  await reward();
+  assert.ok(nodes.every((node) => node.calls.length > 0));
 });

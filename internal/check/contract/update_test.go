@@ -183,3 +183,24 @@ func TestAScanAmongDeletedPrefixesIsOneOperation(t *testing.T) {
 		}
 	}
 }
+
+func TestARunScansMoreMovedValuesThanOneReplyHolds(t *testing.T) {
+	const size = 3 << 20
+	p, slots := newPartition(), []string{"1", "2", "3"}
+	for _, slot := range slots {
+		commit(t, catena.NewTxn(p).Put("guest/"+slot, slices.Repeat([]byte(slot), size)))
+	}
+	var found []catena.Item
+	_, err := client.Update(t.Context(), p, func(run *catena.Run) (err error) {
+		for _, slot := range slots {
+			run.Move("guest/"+slot, "alice/"+slot)
+		}
+		found, err = run.Scan(catena.Prefix("alice/"), 0)
+		return err
+	})
+	if err != nil || !slices.EqualFunc(found, slots, func(item catena.Item, slot string) bool {
+		return item.Key == "alice/"+slot && len(item.Bytes) == size && item.Bytes[0] == slot[0]
+	}) {
+		t.Errorf("got %d items and %v", len(found), err)
+	}
+}

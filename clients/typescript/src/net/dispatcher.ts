@@ -57,6 +57,7 @@ interface Call {
   link: Link<Call> | undefined;
   patienceMs: number;
   failures: number;
+  firstFailedAt: number | undefined;
   lastFailure: string | undefined;
 }
 
@@ -98,6 +99,7 @@ export class Dispatcher {
         link: undefined,
         patienceMs: firstPatienceMs,
         failures: 0,
+        firstFailedAt: undefined,
         lastFailure: undefined,
       };
       this.#calls.add(call);
@@ -211,15 +213,16 @@ export class Dispatcher {
       this.#fail(call, errorOf(result.value, request.id));
       return;
     }
-    if (reason === pb.Reason.DEADLINE) {
-      call.patienceMs = Math.min(2 * call.patienceMs, maxPatienceMs);
-      this.#suspect(link);
-    }
+    const timedOut = reason === pb.Reason.DEADLINE;
+    if (timedOut) call.patienceMs = Math.min(2 * call.patienceMs, maxPatienceMs);
+    // A node that is cut off refuses at once when its queue is full.
+    call.firstFailedAt ??= performance.now();
+    if (timedOut || performance.now() - call.firstFailedAt >= firstPatienceMs) this.#suspect(link);
     call.lastFailure = message;
     setTimeout(() => this.#enqueue(call), pauseAfter(call.failures++)).unref();
   }
 
-  /** Leaves a node on which a call has run out of time. The shard may be at fault instead, so each node gets a while. */
+  /** Leaves a node that does not get a call done. The shard may be at fault instead, so each node gets a while. */
   #suspect(link: Link<Call> | undefined): void {
     if (link && performance.now() - link.openedAt >= leastStayMs) link.retire();
   }
