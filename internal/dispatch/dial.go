@@ -49,15 +49,19 @@ func (n *link) dial() (net.Conn, error) {
 	// A node that has fallen silent on an earlier connection is more likely frozen than crowded.
 	ctx, cancel := attempt(n.life, func() { n.inLine.CompareAndSwap(false, n.heardAt.Load() == 0) })
 	defer cancel()
-	header := wire.WithLevel(http.Header{transport.ClusterHeader: {string(n.owner.routes.Load().chart.Cluster)}})
-	if n.class == smallWrites {
-		wire.AskForShortAnswers(header)
-	}
-	conn, err := n.owner.options.Network.Dial(ctx, n.address, wire.ClientPath, header)
+	conn, err := n.owner.options.Network.Dial(ctx, n.address, wire.ClientPath, n.header())
 	if n.inLine.Store(isFull(err)); err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("connect to %s: %w", n.address, context.Cause(ctx))
 	}
 	return conn, err
+}
+
+func (n *link) header() http.Header {
+	header := wire.WithLevel(http.Header{transport.ClusterHeader: {string(n.owner.routes.Load().chart.Cluster)}})
+	if n.class == smallWrites {
+		wire.AskForShortAnswers(header)
+	}
+	return header
 }
 
 func isFull(err error) bool { return transport.StatusOf(err) == http.StatusServiceUnavailable }

@@ -144,8 +144,11 @@ func (n *link) run() {
 // session connects, and returns when the connection has failed and its last answer has been handed on.
 func (n *link) session() error {
 	conn, err := n.dial()
-	if err != nil {
-		return err
+	direct := err == nil
+	if !direct {
+		if conn = n.detour(err); conn == nil {
+			return err
+		}
 	}
 	n.lastError.Store(nil)
 	n.progress.restart()
@@ -162,10 +165,13 @@ func (n *link) session() error {
 		informants.Store(n.address, asked)
 		defer informants.CompareAndDelete(n.address, asked)
 	}
-	var reader sync.WaitGroup
-	reader.Go(func() { fail(n.read(ctx, conn, asked)) })
+	var helpers sync.WaitGroup
+	helpers.Go(func() { fail(n.read(ctx, conn, asked)) })
+	if !direct {
+		helpers.Go(func() { fail(n.awaitDirect(ctx)) })
+	}
 	fail(n.write(ctx, conn))
-	reader.Wait()
+	helpers.Wait()
 	return context.Cause(ctx)
 }
 
@@ -277,6 +283,7 @@ func (n *link) finish(done []*Call, now instant) []*Call {
 		n.timed(now - done[0].sentAt)
 		n.delay.note(done, now)
 		n.owner.bulk.note(done)
+		n.owner.routes.Load().explainOldNodes(done)
 	}
 	for group := range slices.Chunk(done, finishTogether) {
 		for _, k := range group {

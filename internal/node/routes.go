@@ -43,7 +43,9 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 		BeginThaw: promise.BeginThaw,
 	})
 
-	client, err := catena.NewClient(n.Advertise, &catena.Options{ClusterID: string(n.clusterID()), Network: inside{&n.Network, n.memory}})
+	network := inside{&n.Network, n.memory}
+	network.detourRoutes(mux, n.newestMap)
+	client, err := catena.NewClient(n.Advertise, &catena.Options{ClusterID: string(n.clusterID()), Network: network})
 	if err != nil {
 		return nil, err
 	}
