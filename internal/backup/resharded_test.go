@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/replication/reshard"
 )
@@ -64,4 +66,33 @@ func TestARestoreSaysThatItsClusterHasBeenResharded(t *testing.T) {
 	dir := s.backup()
 	s.run("reshard", "2")
 	s.refuses("has been resharded", "restore", dir)
+}
+
+func TestAReshardLeavesAloneWhatWasIsolatedAfterItsPlan(t *testing.T) {
+	t.Parallel()
+	// The second lies in the range that is to move.
+	for _, partition := range testcluster.PartitionsByShard("realm-", 2) {
+		s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+		operator := s.Admin()
+		t.Cleanup(operator.Close)
+		isolate := sync.OnceFunc(func() { s.run("isolate", partition) })
+		layout, err := (&reshard.Command{Operator: operator, Patience: patience}).Run(t.Context(), func(l reshard.Layout) []reshard.Move {
+			isolate()
+			return reshard.Spread(2)(l)
+		})
+		if err != nil || layout.Isolated() != 1 || len(layout) != 3 {
+			t.Errorf("beside the isolation of %s, a reshard gives %v and %v", partition, layout, err)
+		}
+	}
+}
+
+func TestAReshardAddsNoShardsThatTheMemoryCannotHold(t *testing.T) {
+	t.Parallel()
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	operator := s.Admin()
+	defer operator.Close()
+	_, err := (&reshard.Command{Operator: operator, Patience: patience}).Run(t.Context(), reshard.Spread(2000))
+	if shards := len(must(s.Status(t.Context())).Shards); !strings.Contains(fmt.Sprint(err), "--memory") || shards != 1 {
+		t.Errorf("it gives %v, and leaves %d shards", err, shards)
+	}
 }

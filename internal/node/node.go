@@ -13,6 +13,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/catena/internal/admin/retire"
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
@@ -25,6 +27,7 @@ import (
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/mesh"
 	"example.com/catena/internal/replication/replica"
+	"example.com/catena/internal/replication/reshard"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/diskmeter"
@@ -64,6 +67,7 @@ type node struct {
 	mesh           *mesh.Mesh
 	agent          *agent.Agent
 	health         health
+	oldClients     *reshard.Sighting
 
 	diskUse diskUse
 	// shardCounts is set before the agent runs.
@@ -125,6 +129,7 @@ func serve(ctx context.Context, o Options) error {
 	go func() { stop(n.agent.Run(alive)) }()
 	go n.watch(alive)
 	go n.narrate(alive)
+	go n.watchOldClients(alive)
 	go n.splitLargeShards(alive)
 	n.logger.Info("node started", "run", n.self, "address", o.Advertise, "memory", o.Memory, "release", release.Name())
 
@@ -154,6 +159,7 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.oldClients = reshard.OpenSighting(vfs.Default, n.Dir, time.Now())
 	debug.FreeOSMemory()
 	debug.SetGCPercent(garbageAtStart)
 	defer func() { go n.budget.spaceCollections(ctx) }()

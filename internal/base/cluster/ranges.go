@@ -188,3 +188,6 @@ func (t RangeTable) extend(o Ownership) RangeTable {
 	}
 	return append(t, o)
 }
+
+// IsOneHash reports whether ranges are those of a shard that isolates a partition.
+func IsOneHash(ranges []HashRange) bool { return len(ranges) == 1 && ranges[0].First == ranges[0].Last }

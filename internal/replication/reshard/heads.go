@@ -58,14 +58,24 @@ func (c *Command) tell(ctx context.Context, view *admin.Overview, shard cluster.
 }
 
 // teller is a way to deal with a head that does not answer. Among thousands, some head is always changing or starved.
-type teller func(context.Context, cluster.ShardID, replica.MoveOrder) (store.MoveStatus, error)
+type teller func(context.Context, cluster.ShardID, replica.MoveOrder) (answer, error)
+
+type answer struct {
+	store.MoveStatus
+	// recalled says that the head was silent.
+	recalled bool
+}
+
+func ownersBy(view *admin.Overview, s *store.MoveStatus) cluster.Owners {
+	return cluster.Owners{Founders: view.Status.Settings.Shards, Moved: s.Ranges}
+}
 
 // insist repeats an order until the shard answers.
-func (c *Command) insist(ctx context.Context, shard cluster.ShardID, o replica.MoveOrder) (status store.MoveStatus, err error) {
+func (c *Command) insist(ctx context.Context, shard cluster.ShardID, o replica.MoveOrder) (status answer, err error) {
 	err = c.persist(ctx, func() error {
 		view, err := c.overview(ctx)
 		if err == nil {
-			status, err = c.tell(ctx, view, shard, o)
+			status.MoveStatus, err = c.tell(ctx, view, shard, o)
 		}
 		return err
 	})
@@ -73,13 +83,13 @@ func (c *Command) insist(ctx context.Context, shard cluster.ShardID, o replica.M
 }
 
 // tellOrRecall tries once, and then takes the ranges that the shard last reported to the membership service.
-func (c *Command) tellOrRecall(ctx context.Context, shard cluster.ShardID, o replica.MoveOrder) (store.MoveStatus, error) {
+func (c *Command) tellOrRecall(ctx context.Context, shard cluster.ShardID, o replica.MoveOrder) (answer, error) {
 	view := c.view.Load().Overview
 	status, err := c.tell(ctx, view, shard, o)
 	if _, isFinal := errors.AsType[final](err); err == nil || isFinal || ctx.Err() != nil || int(shard) >= len(view.Status.Shards) {
-		return status, err
+		return answer{MoveStatus: status}, err
 	}
-	return store.MoveStatus{Ranges: view.Status.Shards[shard].Ranges}, nil
+	return answer{store.MoveStatus{Ranges: view.Status.Shards[shard].Ranges}, true}, nil
 }
 
 // tellAll also returns what the shards own, unless any is still busy.
@@ -88,20 +98,33 @@ func (c *Command) tellAll(ctx context.Context, tell teller, o replica.MoveOrder)
 	if err != nil {
 		return nil, err
 	}
-	layout, busy := make(Layout, len(view.Status.Shards)), make([]error, len(view.Status.Shards))
+	layout, answers := make(Layout, len(view.Status.Shards)), make([]answer, len(view.Status.Shards))
 	err = parallel.Do(ctx, len(layout), quota.OpenFiles().Questions(), func(ctx context.Context, i int) error {
 		shard := cluster.ShardID(i)
 		status, err := tell(ctx, shard, o)
-		for _, r := range (cluster.Owners{Founders: view.Status.Settings.Shards, Moved: status.Ranges}).RangesOf(shard, cluster.AllHashes) {
+		for _, r := range ownersBy(view, &status.MoveStatus).RangesOf(shard, cluster.AllHashes) {
 			layout.add(shard, r)
 		}
-		busy[i] = busyWith(shard, &status)
-		if slices.ContainsFunc(status.Ranges, func(o cluster.Ownership) bool { return int(o.Shard) >= len(layout) }) {
-			busy[i] = errors.New("the status lacks a shard that has been added")
-		}
+		answers[i] = status
 		return err
 	})
-	return layout, cmp.Or(err, cmp.Or(busy...))
+	return layout, cmp.Or(err, checkIdle(answers))
+}
+
+// checkIdle passes over a copy from a silent source. Only that could end it, and it holds up only the moves to its target.
+func checkIdle(answers []answer) error {
+	for i, a := range answers {
+		if slices.ContainsFunc(a.Ranges, func(o cluster.Ownership) bool { return int(o.Shard) >= len(answers) }) {
+			return errors.New("the status lacks a shard that has been added")
+		}
+		if from := a.Receiving; from != nil && int(from.Shard) < len(answers) && answers[from.Shard].recalled {
+			a.Receiving = nil
+		}
+		if err := busyWith(cluster.ShardID(i), &a.MoveStatus); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func busyWith(shard cluster.ShardID, s *store.MoveStatus) error {

@@ -48,6 +48,9 @@ func (c *Command) prepare(ctx context.Context, moves []Move) error {
 		if err = cmp.Or(err, mayMove(view)); err != nil {
 			return err
 		}
+		if err := checkMemory(view, needed); err != nil {
+			return final{err}
+		}
 		if err = c.Operator.Call(ctx, admin.AddShardsPath, admin.Request{Shards: needed}); transport.Refused(err) {
 			return final{err}
 		}
@@ -58,7 +61,7 @@ func (c *Command) prepare(ctx context.Context, moves []Move) error {
 // errGivenUp is part of the error of a range that was copied too often.
 var errGivenUp = errors.New("given up")
 
-// move gives its order again whenever the source's head does not have it.
+// move gives its order again whenever the source's head does not have it. It leaves an outdated move to the next plan.
 func (c *Command) move(ctx context.Context, m Move) error {
 	var last store.MoveStatus
 	var givenUp int
@@ -92,7 +95,7 @@ func (c *Command) move(ctx context.Context, m Move) error {
 			givenUp++
 		}
 		last = status
-		left := cluster.Owners{Founders: view.Status.Settings.Shards, Moved: status.Ranges}.RangesOf(m.From, m.HashRange)
+		left := ownersBy(view, &status).RangesOf(m.From, m.HashRange)
 		switch {
 		case status.Sending == nil && width(left...) < width(m.HashRange)/2:
 			c.advance(func(p *Progress) { p.Moved++ })
@@ -101,6 +104,11 @@ func (c *Command) move(ctx context.Context, m Move) error {
 			return obstacle
 		case givenUp == mostCopies:
 			return final{fmt.Errorf("the copy from shard %d to shard %d was %w %d times: %s", m.From, m.To, errGivenUp, givenUp, status.Obstacle)}
+		case status.Obstacle != "" && c.isOutdated(ctx, view, m, &status):
+			if status.Sending != nil && *status.Sending == part {
+				c.cancel(ctx, m)
+			}
+			return nil
 		case status.Obstacle != "":
 			return fmt.Errorf("the move from shard %d to shard %d: %s", m.From, m.To, status.Obstacle)
 		}
@@ -110,6 +118,19 @@ func (c *Command) move(ctx context.Context, m Move) error {
 		c.cancel(ctx, m)
 	}
 	return err
+}
+
+// isOutdated reports whether another command has taken a part of the range, or has isolated a partition in the target.
+func (c *Command) isOutdated(ctx context.Context, view *admin.Overview, m Move, source *store.MoveStatus) bool {
+	var owned []cluster.Ownership
+	for _, r := range ownersBy(view, source).RangesOf(m.From, m.HashRange) {
+		owned = append(owned, cluster.Ownership{HashRange: r, Shard: m.From})
+	}
+	if gone, _ := cluster.Unowned(owned, m.HashRange); len(gone) > 0 {
+		return source.Sending == nil
+	}
+	target, err := c.tell(ctx, view, m.To, replica.MoveOrder{})
+	return err == nil && cluster.IsOneHash(ownersBy(view, &target).RangesOf(m.To, cluster.AllHashes))
 }
 
 // cancel is only a courtesy: a move that it does not reach ends by itself, and does no harm.

@@ -46,9 +46,7 @@ func (l Layout) Owner(h cluster.Hash) cluster.ShardID {
 }
 
 // isolates reports whether a shard has one partition and nothing else.
-func (l Layout) isolates(shard cluster.ShardID) bool {
-	return len(l[shard]) == 1 && l[shard][0].First == l[shard][0].Last
-}
+func (l Layout) isolates(shard cluster.ShardID) bool { return cluster.IsOneHash(l[shard]) }
 
 // Isolated counts the shards that have one partition and nothing else.
 func (l Layout) Isolated() (count int) {

@@ -3,6 +3,7 @@ package reshard
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -10,6 +11,25 @@ import (
 	"example.com/catena/internal/admin/partitions"
 	"example.com/catena/internal/base/cluster"
 )
+
+// replicaMemory is the least of a node's budget that a replica needs under load.
+const replicaMemory = (128 << 20) / 100
+
+// checkMemory returns an error if an even share of so many shards is too much for a node. No shard could be removed again.
+func checkMemory(view *admin.Overview, shards int) error {
+	if shards <= len(view.Status.Shards) {
+		return nil
+	}
+	homes := slices.DeleteFunc(slices.Clone(view.Status.Nodes), func(n admin.Node) bool { return n.Draining })
+	for i := range homes {
+		name, share := homes[i].Name, min(shards, (shards*view.Status.Settings.Replicas+len(homes)-1)/len(homes))
+		if a := view.Activity[name]; a != nil && a.Memory > 0 && uint64(share) > a.Memory/replicaMemory {
+			return fmt.Errorf("with %d shards a node would have about %d replicas, and the --memory of %s, %v, is enough for %d; ask for fewer, or add nodes or memory",
+				shards, share, name, humanize.IBytes(a.Memory), a.Memory/replicaMemory)
+		}
+	}
+	return nil
+}
 
 // checkRoom returns an error if a copy of so many bytes would fill a disk of a shard.
 func checkRoom(view *admin.Overview, shard cluster.ShardID, bytes int64) error {

@@ -2,6 +2,7 @@ package reshard
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -87,6 +88,11 @@ func (s *Splitter) choose(view *admin.Overview, now time.Time) (largest cluster.
 	if now.Before(s.allRestUntil) || !status.Whole || status.Level < release.Level1 || mayMove(view) != nil {
 		return 0, false
 	}
+	for _, a := range view.Activity {
+		if a.HadOldClient {
+			return 0, false
+		}
+	}
 	most := s.Limit
 	for i := range status.Shards {
 		if shard := &status.Shards[i]; !now.Before(s.restsUntil[shard.ID]) && sizeOf(view, shard) > most {
@@ -123,6 +129,9 @@ func (s *Splitter) split(ctx context.Context, view *admin.Overview, shard cluste
 	command := Command{Operator: s.Operator, Patience: splitPatience}
 	if _, err := command.Run(ctx, Halve(shard)); err != nil {
 		return err
+	}
+	if p := command.Progress(); p.Moved < p.Planned {
+		return errors.New("a command has moved ranges meanwhile")
 	}
 	s.restsUntil[shard] = time.Now().Add(rest)
 	s.Logger.Info("a shard is split", "shard", shard, "bytes_moved", command.Progress().Bytes)

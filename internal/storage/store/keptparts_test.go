@@ -94,3 +94,25 @@ func TestKeptPartsGiveWayToTimeAndToAFullDisk(t *testing.T) {
 		o.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 0 })
 	}
 }
+
+func TestWithNoFeedPartsHaveNoValuesAndCanBeDropped(t *testing.T) {
+	o := newOffice(t)
+	const address = "alice@example.com"
+	tag := o.begin("home", put("email", []byte(address)), in("p", put("email", []byte(address))))
+	o.carryAll()
+	o.want(tag, wire.Applied, 0)
+	c := consumerFrom(changes.Oldest)
+	c.question.Parts = true
+	if c.catchUp(o.replica); len(c.records) != 2 {
+		t.Fatalf("there are %d parts", len(c.records))
+	}
+	for _, r := range c.records {
+		if change := r.Changes[0]; change.Omitted != len(address) || len(change.Value.Bytes) > 0 {
+			t.Errorf("a part has %+v", change)
+		}
+	}
+	o.commitRecords(&SetFeed{})
+	wantParts(o.replica, changes.Oldest, changes.Served, 0)
+	o.payAmongTrades()
+	wantParts(o.replica, changes.Oldest, changes.Served, 2)
+}

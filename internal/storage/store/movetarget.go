@@ -44,6 +44,8 @@ func (x *execution) checkOffer(m *move.Message) error {
 		return fmt.Errorf("shard %d is being given another range", x.id)
 	case len(x.owners().RangesOf(x.id, m.HashRange)) > 0:
 		return fmt.Errorf("shard %d owns a part of the range", x.id)
+	case cluster.IsOneHash(x.owners().RangesOf(x.id, cluster.AllHashes)):
+		return fmt.Errorf("shard %d isolates a partition", x.id)
 	case state.moves.HasRowsIn(m.HashRange):
 		return fmt.Errorf("shard %d is erasing older rows of the range", x.id)
 	}
