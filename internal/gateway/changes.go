@@ -236,8 +236,9 @@ func (f feeds) Changes(ctx context.Context, req *api.ChangesRequest) (resp *api.
 			if resp.CaughtUp {
 				gathering = waiting
 			} else if len(resp.Transactions) > 0 && gathering == catchingUp {
+				// The next page asks anew, so a shard that needs longer than this would be in none.
 				var cancel context.CancelFunc
-				gathering, cancel = context.WithTimeout(ctx, stallTimeout/20)
+				gathering, cancel = context.WithTimeout(ctx, stallTimeout)
 				defer cancel()
 			}
 			err = c.gather(gathering, resp)

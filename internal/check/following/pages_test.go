@@ -65,6 +65,30 @@ func TestEveryShardGetsItsTurnInPages(t *testing.T) {
 	mustTakeTurns(sound)
 }
 
+func TestAPageWaitsForAShardThatIsOnlySlow(t *testing.T) {
+	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 2, Shards: 2, Replicas: 1, MinCopies: 1}, MemberFlags: testcluster.PatientService})
+	s.run("feed", "--keep", "1h")
+	cursor := s.open(catena.FromNow(), nil).Cursor()
+	for _, realm := range testcluster.PartitionsByShard("realm-", 2) {
+		s.commit(catena.NewTxn(realm).Add("gold", 1))
+	}
+	// A crowded machine may stretch a delay into a silence.
+	const pages, delay = 10, 700 * time.Millisecond
+	for range pages {
+		var slow sync.WaitGroup
+		s.Nodes()[1].Pause()
+		slow.Go(func() {
+			time.Sleep(delay)
+			s.Nodes()[1].Resume()
+		})
+		page := s.page(new(transport.Network), `{"cursor": "`+cursor+`"}`)
+		if slow.Wait(); len(page.Transactions) == 2 {
+			return
+		}
+	}
+	t.Errorf("a shard that answers after %v is in none of %d pages", delay, pages)
+}
+
 func TestExtremeTransactionsAndStarts(t *testing.T) {
 	s, plain := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Shards: 1, Replicas: 1, MinCopies: 1}, NodeMemory: 1 << 30}), new(transport.Network)
 	moves := catena.NewTxn("zeros")
