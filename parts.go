@@ -58,7 +58,7 @@ func (r *restores) decodeParts(pages []changes.Page) ([]Transaction, error) {
 // EachPart visits the applied parts of commits over several partitions, as `catena half-applied` does. Shards keep
 // those even while the change feed is off. It needs an admin's certificate, and starts FromTime or FromOldest.
 //
-// Those from while it was off have counters, and other values only as Omitted.
+// Those from while it was off have the values that they put only as Omitted.
 // It leaves out those that the restore of their partition has undone.
 // The parts come in no order, from the shards that the client has heard of. A new client has heard of all.
 // The Time of a guest's part is when its call reached the home, so it may be before the start. A restore's is in 1970.

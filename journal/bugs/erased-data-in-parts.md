@@ -6,8 +6,10 @@
 
 **Cause.** Parts are kept for 72 hours as evidence for `half-applied`, and had their small values. Turning off a feed that was off did nothing.
 
-**Fix.** From level 2 on, a part that is made while the feed is off has only the lengths of values, and `feed --off` always drops the parts. Keys, IDs and counters stay, since a repair needs them.
+**Fix.** From level 2 on, a part that is made while the feed is off has only the lengths of the values that it puts, and `feed --off` always drops the parts.
 
-**Cost.** With the feed off, `half-applied` prints no values but counters. One that has not been replaced can be read from its key.
+**Still open.** Keys, IDs and counters stay. So does a value that such a commit has itself replaced or deleted: after a loss that may be the only copy of a traded item.
 
-**Test.** `TestWithNoFeedPartsHaveNoValuesAndCanBeDropped`.
+**Cost.** With the feed off, `half-applied` prints no value that was put. One that has not been replaced can be read from its key.
+
+**Test.** `TestWithNoFeedPartsHaveNoNewValuesAndCanBeDropped`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more question to a head while a move meets an obstacle.
 
-**Test.** `TestAReshardLeavesAloneWhatWasIsolatedAfterItsPlan`.
+**Test.** `TestAReshardLeavesAloneWhatWasIsolatedAfterItsPlan`, and `TestAShardThatIsolatesAPartitionTakesNoOtherRange`.

@@ -144,7 +144,7 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 	body, notes := record.AppendBody(w.feedBody[:0]), wire.NewDecoder(r.notes)
 	var c changes.Change
 	plain := record.Cause == changes.Committed
-	// Nobody has asked for a history, so a deleted value must not live on in a part.
+	// Nobody has asked for a history, so a part has only what its undoing needs, which is in the notes.
 	bare := !s.HasFeed() && r.level >= release.Level2
 	for i := range own {
 		k, v := &own[i].key, &own[i].value

@@ -95,7 +95,7 @@ func TestKeptPartsGiveWayToTimeAndToAFullDisk(t *testing.T) {
 	}
 }
 
-func TestWithNoFeedPartsHaveNoValuesAndCanBeDropped(t *testing.T) {
+func TestWithNoFeedPartsHaveNoNewValuesAndCanBeDropped(t *testing.T) {
 	o := newOffice(t)
 	const address = "alice@example.com"
 	tag := o.begin("home", put("email", []byte(address)), in("p", put("email", []byte(address))))

@@ -4,7 +4,7 @@
 // no other, so they are never merged with rows, and snapshots carry them.
 //
 // While the feed is off, it still keeps the parts of commits over several partitions, and nothing
-// else, with no values but counters. A forced recovery can split such a commit, and no other trace of it may be left by then.
+// else. A forced recovery can split such a commit, and no other trace of it may be left by then.
 //
 // Invariants:
 //

@@ -1,0 +1,21 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/move"
+)
+
+func TestAShardThatIsolatesAPartitionTakesNoOtherRange(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
+	for i, step := range []*Assign{{HashRange: cluster.AllHashes, Shard: 1}, assignTo(0, 0), {HashRange: cluster.HashOf("q").Alone()}} {
+		r.commitRecords(step)
+		x := execution{Shard: r.Shard}
+		if err := x.checkOffer(&move.Message{HashRange: cluster.HashRange{Last: 9}}); (err != nil) != (i == 1) {
+			t.Errorf("with %d partitions, an offer gives %v", i, err)
+		}
+	}
+}
