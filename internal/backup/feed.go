@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
@@ -19,14 +20,20 @@ func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Rea
 	if err := c.newest().Level.Allows("the change feed", release.Level1); err != nil {
 		return nil, err
 	}
-	reaches, err := c.readFeed(ctx)
-	if err != nil || to == nil {
-		return reaches, err
+	if to == nil {
+		return c.readFeed(ctx)
 	}
-	common := widest(reaches)
-	if to.Size > 0 && !to.On() && !common.On() {
-		return nil, errors.New("the change feed is off; turn it on with --keep")
+	// This takes every shard's answer, so it is asked only where it is needed.
+	common := sync.OnceValues(func() (changes.Settings, error) {
+		reaches, err := c.readFeed(ctx)
+		return widest(reaches), err
+	})
+	if to.Size > 0 && !to.On() {
+		if now, err := common(); err != nil || !now.On() {
+			return nil, cmp.Or(err, errors.New("the change feed is off; turn it on with --keep"))
+		}
 	}
+	var reaches []changes.Reach
 	// A range that leaves a shard later takes its feed along, so the tables name all shards that could lack one.
 	if err := c.untilAllKnown(func() (named int, err error) {
 		if reaches, named, err = c.setFeedOfKnown(ctx, *to, common); err != nil {
@@ -75,7 +82,7 @@ func (c *Cluster) readFeed(ctx context.Context) ([]changes.Reach, error) {
 
 // setFeedOfKnown also returns the number of shards, going by their range tables once they have the settings.
 // A shard without a feed takes from common what to leaves open.
-func (c *Cluster) setFeedOfKnown(ctx context.Context, to, common changes.Settings) ([]changes.Reach, int, error) {
+func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, common func() (changes.Settings, error)) ([]changes.Reach, int, error) {
 	reaches, named := make([]changes.Reach, c.Shards), make([]int, c.Shards)
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var now changes.Standing
@@ -84,8 +91,14 @@ func (c *Cluster) setFeedOfKnown(ctx context.Context, to, common changes.Setting
 		}
 		var next changes.Settings
 		if to != next {
-			keep := cmp.Or(to.Keep, now.Keep, common.Keep)
-			next = changes.Settings{Keep: keep, KeepValues: keep, Size: cmp.Or(to.Size, now.Size, common.Size, usualFeedSize)}
+			if !now.On() {
+				var err error
+				if now.Settings, err = common(); err != nil {
+					return err
+				}
+			}
+			keep := cmp.Or(to.Keep, now.Keep)
+			next = changes.Settings{Keep: keep, KeepValues: keep, Size: cmp.Or(to.Size, now.Size, usualFeedSize)}
 		}
 		path := fmt.Sprintf("%s?epoch=%d&seq=%d", changes.SettingsPath, now.At.Epoch, now.At.Seq)
 		if err := c.postAt(ctx, client, path, shard, next.Append(nil), &reaches[shard]); err != nil {

@@ -1,11 +1,14 @@
 package following
 
 import (
+	"context"
 	"encoding/json"
 	"regexp"
+	"sync"
 	"testing"
 	"time"
 
+	"example.com/catena"
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/changes"
@@ -64,4 +67,23 @@ func TestAChangeOfTheFeedReachesAShardThatWasAddedMeanwhile(t *testing.T) {
 	if reaches := must(command.Feed(s.ctx, &changes.Settings{Keep: time.Hour})); len(reaches) != 3 || reaches[2].Keep != time.Hour {
 		t.Errorf("the shards have %+v", reaches)
 	}
+}
+
+func TestAShardThatIsDownKeepsNoOtherFromNewSettings(t *testing.T) {
+	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 2, Shards: 2, Replicas: 1, MinCopies: 1}, MemberFlags: testcluster.PatientService})
+	s.run("feed", "--keep", "1h")
+	must(s.Chain(s.ctx, 1))[0].Kill()
+	ctx, interrupt := context.WithCancel(s.ctx)
+	var command sync.WaitGroup
+	defer command.Wait()
+	defer interrupt()
+	command.Go(func() {
+		if code, out := runAlone(ctx, append([]string{"feed", "--off"}, s.flags...)...); code == 0 {
+			t.Errorf("it succeeds without a shard: %s", out)
+		}
+	})
+	s.eventually("the sound shard's feed is off", func() bool {
+		_, _, err := s.read(catena.FromOldest(), &catena.FeedOptions{Partition: testcluster.PartitionsByShard("realm-", 2)[0]})
+		return hasReason(err, catena.ReasonNoFeed)
+	})
 }
