@@ -218,3 +218,33 @@ Another model tester, who had written none of these, judged them.
 
 The excuse of fcec3a81 is too narrow for its purpose. At 506c725d, with `--nodes 140 --shards 100`, seeds 7100001 and 7100012 of the 30 from 7100000 end with "a member is behind".
 In their last seconds that reason alternates with "idle chains send messages", and names another shard each time. Only the latter is excused at the deadline. Given the same 10 s without probes, both runs are silent and at rest. The check is unchanged, so **both still fail.**
+
+## The fixes after 0.6.0
+
+A model reviewer, who had written none of these, judged them. The verdicts are by reading, unless they say more.
+
+| Change | Verdict |
+|---|---|
+| `TestAFollowerThatFallsBehindTakesNoMoreThanItHasRoomFor` ticks the head | As strict. A real node does, and the bound is checked before the first tick |
+| The simulator's end also waits out "a member is behind" (8098bc98) | Wider by 10 s in that case, and right. Silence must follow, and `atRest` checks every member again |
+| A run whose node has shown a newer table is no survivor (8098bc98) | **Weaker.** The excuse is right for a clone, but it rests on the service's own record, so a wrong sighting would excuse itself. Not mended |
+| A forced recovery's try is given up if it would roll back every copy | As strict. Three such tries fail the run |
+| An undone expiring ID is `TOO_OLD`, and an undone name is sent until it passes its fence | Changed with the product. The name must still apply once, and two more histories are planted |
+| `--split-commits`, `--no-ids`, `Browse`, prefixes with separators, a freeze or kill before `promote` | As strict. Each asks for the earlier behaviour |
+| Orders to erase name a member that answers. A range is offered before it is assigned | As strict, with the same demands |
+| `lock_test.go` replaces `rewrite_test.go` | As strict: early, repeated and overtaken steps, and a closed partition after a restart |
+| The tests of saves that are sent ahead are gone | Gone with their code. Tables of that kind are read from a stored one of 0.6.0 |
+| The model checks the size of gets after the last operation | Changed with the product. Each commit still has one right outcome |
+| A `Txn` keeps its beginning after a conflict. Resolves are dated. The feed's values go by size, and turning it on keeps parts | Changed with the product, with demands as exact |
+| `TestNoAttemptOfACallAppliesAfterItsIDHasEnded` | **Was weaker:** an attempt that ran after all clocks had gone back passed. It must be `TOO_OLD` again |
+| `TestRestoresHaveTheStateOfTheirTime` | It has its first options again, with crashes. That [showed an error of the checker](bugs/note-tears-the-checkers-list.md) |
+
+Faults were planted for the new tests that nobody had seen fail.
+
+| Planted fault | Result |
+|---|---|
+| A backup drops the earliest call. Level 1 loads marks. An ID that came back lets a repeat begin again. An ID outlives its keep. `txn --id` refuses a keep. A consumer ignores holds. A cursor passes unsorted records | Each fails its test |
+| A replay for a fast clock leaves no mark | `TestNoAttemptOutlivesItsID` passed. The new `TestAReplayedCallWhoseClockIsPastTheEndNeverApplies` fails |
+| A `Txn` forgets its beginning or its answer. A call of an hour ago begins again | Their two tests passed, since the fake cluster has level 0, to which a call's beginning goes only with a keep |
+| A head answers polls unconfirmed | **`TestAHeadThatIsCutOffDoesNotTellTheArchiverThatItHasAll` passes** |
+| The gateway reserves nothing for a large answer of the feed | **`TestExtremeTransactionsAndStarts` passes** |

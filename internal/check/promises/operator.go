@@ -23,8 +23,11 @@ func (c *cluster) toolWithin(limit time.Duration, args ...string) ([]byte, error
 func (c *cluster) toolAs(holder string, limit time.Duration, args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	output, err := c.command(ctx, holder, args...).CombinedOutput()
-	if err != nil {
+	// The notes go last, since in one pipe a note can fall amid a line of the result.
+	command, notes := c.command(ctx, holder, args...), new(strings.Builder)
+	command.Stderr = notes
+	output, err := command.Output()
+	if output = append(output, notes.String()...); err != nil {
 		err = fmt.Errorf("catena %s: %w: %s", args[0], err, output)
 	}
 	return output, err

@@ -35,9 +35,9 @@ func TestACertificateKeepsToItsPartitionsAmidCrashes(t *testing.T) {
 	runOwn(t, &Options{Seed: 6, Duration: 6 * time.Second, Workers: 12, Pause: 15 * time.Millisecond, Feed: true, Crashes: true, TLS: true})
 }
 
-// With no Duration there is no episode of faults, and the calls go on until each kind of restore has been judged.
+// The calls go on until each kind of restore has been judged.
 func TestRestoresHaveTheStateOfTheirTime(t *testing.T) {
-	runOwn(t, &Options{Seed: 7, Workers: 12, Pause: 30 * time.Millisecond, Spans: 8, Feed: true, Restores: true})
+	runOwn(t, &Options{Seed: 7, Duration: 4 * time.Second, Workers: 12, Pause: 15 * time.Millisecond, Spans: 8, Feed: true, Crashes: true, Restores: true})
 }
 
 func runOwn(t *testing.T, o *Options, tags ...string) {

@@ -73,8 +73,8 @@ func TestNoAttemptOfACallAppliesAfterItsIDHasEnded(t *testing.T) {
 			t.Fatalf("with a skew of %v a slow head answered %+v", skew, o)
 		}
 		r.clock.Lag = 0
-		if skew < wire.LeastKeep*time.Millisecond && wire.BeginAt(r.beside(attempt)) != 0 {
-			t.Fatalf("with a skew of %v the attempt is told to begin again", skew)
+		if reply := r.beside(attempt); wire.Status(reply[0]) != wire.TooOld || skew < wire.LeastKeep*time.Millisecond && wire.BeginAt(reply) != 0 {
+			t.Fatalf("with a skew of %v the attempt has run, or is told to begin again: %q", skew, reply)
 		}
 		again, other := *attempt, *attempt
 		other.Name, other.Began = []byte("other"), r.clock.Wall.UnixMilli()
