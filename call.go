@@ -28,7 +28,7 @@ type call struct {
 	deliberate, undated bool
 	began               int64
 	// These are those of an asynchronous commit's Txn.
-	doubt   *asyncDoubt
+	ends    *asyncEnds
 	request uint64
 
 	// Space for what the callbacks get.
@@ -157,8 +157,9 @@ func (k *call) Finish() {
 	switch {
 	case k.onResult != nil:
 		result, err := k.result()
-		if errors.Is(err, ErrUnknown) {
-			k.doubt.note(k.request, k.lastBegan())
+		// Only a named ID has a beginning.
+		if k.id.kind == namedID || errors.Is(err, ErrUnknown) {
+			k.ends.note(k.request, k.lastBegan(), pastOf(err))
 		}
 		k.onResult(result, err)
 	case k.onSnapshot != nil:

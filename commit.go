@@ -2,7 +2,6 @@ package catena
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"example.com/catena/internal/base/wire"
@@ -14,11 +13,7 @@ import (
 func (c *Client) Commit(ctx context.Context, t *Txn) (Result, error) {
 	t = t.root()
 	result, err := c.write(ctx, t, t.kind())
-	if e, failed := errors.AsType[*Error](err); !failed || e.recorded() {
-		t.answered = true
-	} else if e.Outcome == Unknown {
-		t.inDoubt = true
-	}
+	t.past.add(pastOf(err))
 	return result, err
 }
 
@@ -34,12 +29,14 @@ func (c *Client) CommitAsync(ctx context.Context, t *Txn, done func(Result, erro
 	t = t.root()
 	k := newCall(&t.body)
 	k.onResult = done
-	if t.doubt == nil {
-		t.doubt = new(asyncDoubt)
+	if t.ends == nil {
+		t.ends = new(asyncEnds)
 	}
-	k.doubt, k.request = t.doubt, t.request
+	k.ends, k.request = t.ends, t.request
 	err := c.startWrite(ctx, k, t, t.kind())
-	t.sentAsync = t.sentAsync || err == nil
+	if err == nil {
+		t.unseen++
+	}
 	return err
 }
 
@@ -57,8 +54,8 @@ func (c *Client) ResolveTxn(ctx context.Context, t *Txn) (Result, error) {
 	if err := t.id.check(); err != nil {
 		return Result{}, err
 	}
-	resolve := &Txn{body: body{partition: t.partition}, id: t.id, inDoubt: true, dated: true}
-	if t.takeDoubt(); !t.undated {
+	resolve := &Txn{body: body{partition: t.partition}, id: t.id, past: past{inDoubt: true}, dated: true}
+	if t.takeEnds(); !t.undated {
 		resolve.began = t.began
 	}
 	return c.write(ctx, resolve, wire.KindResolve)
@@ -75,7 +72,7 @@ func (c *Client) ask(ctx context.Context, partition string, id ID, kind wire.Kin
 		return Result{}, err
 	}
 	// Failing to ask must not read as "the write did not happen".
-	return c.write(ctx, &Txn{body: body{partition: partition}, id: id, inDoubt: true}, kind)
+	return c.write(ctx, &Txn{body: body{partition: partition}, id: id, past: past{inDoubt: true}}, kind)
 }
 
 func (t *Txn) kind() wire.Kind {
@@ -93,9 +90,7 @@ func (c *Client) write(ctx context.Context, t *Txn, kind wire.Kind) (Result, err
 	c.dispatcher.Await(ctx, k.finished)
 	defer k.release()
 	result, err := k.result()
-	if err != nil {
-		t.began = k.lastBegan()
-	}
+	t.began = k.lastBegan()
 	result.Counters = append([]int64(nil), result.Counters...)
 	return result, err
 }
@@ -108,10 +103,10 @@ func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind
 	if err := t.id.check(); err != nil {
 		return err
 	}
-	if t.takeDoubt(); t.began == 0 && !t.dated && !kind.AsksForOutcome() {
+	if t.takeEnds(); t.began == 0 && !t.dated && !kind.AsksForOutcome() {
 		t.began = now.UnixMilli()
 	}
-	k.began, k.Dated, k.undated = t.began, t.dated || t.answered || t.sentAsync, t.undated
+	k.began, k.Dated, k.undated = t.began, t.dated || t.answered || t.unseen > 0, t.undated
 	k.Kind, k.id, k.InDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
 	return c.start(ctx, k, &t.body, now)
 }

@@ -1,34 +1,63 @@
 package catena
 
-import "sync"
+import (
+	"errors"
+	"sync"
+)
 
-// asyncDoubt is how a CommitAsync that ends as ErrUnknown tells its Txn, which the caller may be using or have reset.
-type asyncDoubt struct {
+// past is what the commits of one call have met so far. After either, not even the cluster moves the call's beginning.
+type past struct {
+	// answered says that one has met the ID's outcome, or its end, and inDoubt that one has ended unknown.
+	answered, inDoubt bool
+}
+
+func pastOf(err error) past {
+	e, failed := errors.AsType[*Error](err)
+	return past{answered: !failed || e.recorded(), inDoubt: failed && e.Outcome == Unknown}
+}
+
+func (p *past) add(other past) {
+	p.answered, p.inDoubt = p.answered || other.answered, p.inDoubt || other.inDoubt
+}
+
+// asyncEnds is how a CommitAsync tells its Txn, which the caller may be using or have reset, how it has ended.
+type asyncEnds struct {
 	mu sync.Mutex
-	// request is the latest Txn.request that has ended so, and began its time.
+	// request is the latest Txn.request of which one has ended. The other fields are about that.
 	request uint64
+	untaken int
 	began   int64
+	past
 }
 
-func (d *asyncDoubt) note(request uint64, began int64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if request >= d.request {
-		d.request, d.began = request, began
+func (e *asyncEnds) note(request uint64, began int64, met past) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if request < e.request {
+		return
+	} else if request > e.request {
+		e.request, e.untaken, e.past = request, 0, past{}
 	}
+	if e.untaken++; e.past == (past{}) {
+		e.began = began
+	}
+	e.add(met)
 }
 
-// takeDoubt leaves t as a blocking Commit would have.
-func (t *Txn) takeDoubt() {
-	if !t.sentAsync {
+// takeEnds leaves t as blocking Commits would have.
+func (t *Txn) takeEnds() {
+	if t.unseen == 0 {
 		return
 	}
-	d := t.doubt
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.request == t.request && d.began != 0 && !t.inDoubt {
-		if t.inDoubt = true; !t.dated {
-			t.began = d.began
-		}
+	e := t.ends
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.request != t.request || e.untaken == 0 {
+		return
 	}
+	if !t.dated && t.past == (past{}) {
+		t.began = e.began
+	}
+	t.unseen, e.untaken = t.unseen-e.untaken, 0
+	t.past.add(e.past)
 }

@@ -172,3 +172,32 @@ func TestATxnIsOneCallWhateverItsCommitsEndAs(t *testing.T) {
 		}
 	}
 }
+
+func TestATxnBeginsAgainUntilItIsAnsweredAndKeepsThatBeginning(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, earlier := f.client(nil), time.Now().Add(-time.Minute).UnixMilli()
+	async := func(ctx context.Context, txn *Txn) (Result, error) {
+		ended := make(chan error, 1)
+		if err := c.CommitAsync(ctx, txn, func(_ Result, err error) { ended <- err }); err != nil {
+			return Result{}, err
+		}
+		return Result{}, <-ended
+	}
+	for _, commit := range []func(context.Context, *Txn) (Result, error){c.Commit, async} {
+		txn := put("p").WithID(NamedID("order").KeptFor(time.Hour))
+		again := func(ctx context.Context) (Result, error) { return commit(ctx, txn) }
+		p := begin(t, again)
+		f.nodes[0].next().answer(conflict)
+		p.expect(Conflict)
+		p = begin(t, again)
+		f.nodes[0].next().send(wire.AppendBeginAt((&wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonClockAhead}).Append(nil), earlier))
+		f.nodes[0].next().answer(applied)
+		p.expect(Applied)
+		p = begin(t, again)
+		a := f.nodes[0].next()
+		a.answer(applied)
+		if p.expect(Applied); a.Began != earlier {
+			t.Errorf("it was applied with the beginning %d, and then sent with %d", earlier, a.Began)
+		}
+	}
+}

@@ -40,16 +40,14 @@ type Txn struct {
 	id    ID
 	// isRun says that the ID is shared with other bodies.
 	isRun bool
-	// inDoubt says that an earlier Commit of this ID ended unknown.
-	inDoubt bool
+	past
 	// began is as in wire.Request. Unless t is dated, the first commit under its ID sets it.
 	began int64
-	// answered says that a commit has met the ID's outcome, or its end. sentAsync says that one may have, unseen.
-	// After either, not even the cluster moves began.
-	answered, sentAsync bool
-	// request counts the requests that t has been, for doubt.
+	// unseen counts the asynchronous commits that are not in past, and may have met anything.
+	unseen int
+	// request counts the requests that t has been, for ends.
 	request uint64
-	doubt   *asyncDoubt
+	ends    *asyncEnds
 	// undated says that attempts from elsewhere may have come before began.
 	dated, undated bool
 	// meant says that the caller chose a body which unset values would also make.
@@ -76,7 +74,7 @@ func (t *Txn) root() *Txn {
 // Reset empties t and forgets its ID. It also readies a zero Txn.
 func (t *Txn) Reset(partition string) *Txn {
 	t = t.root()
-	*t = Txn{body: t.emptied(partition), request: t.request + 1, doubt: t.doubt}
+	*t = Txn{body: t.emptied(partition), request: t.request + 1, ends: t.ends}
 	return t
 }
 
@@ -89,7 +87,7 @@ func (t *Txn) WithID(id ID) *Txn {
 	root := t.root()
 	if id != root.id {
 		root.id, root.request = id, root.request+1
-		if root.inDoubt, root.answered, root.sentAsync = false, false, false; !root.dated {
+		if root.past, root.unseen = (past{}), 0; !root.dated {
 			root.began = 0
 		}
 	}

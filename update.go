@@ -201,7 +201,7 @@ func (u *update) look(ctx context.Context) (_ Result, recorded bool, _ error) {
 
 // settle returns failure once it is sure that no run commits, or else what it found out.
 func (u *update) settle(ctx context.Context, failure error) (Result, error) {
-	resolve := &Txn{body: body{partition: u.partition}, id: u.id, inDoubt: true, began: u.runBegan, dated: u.inDoubt}
+	resolve := &Txn{body: body{partition: u.partition}, id: u.id, past: past{inDoubt: true}, began: u.runBegan, dated: u.inDoubt}
 	result, err := u.client.write(ctx, resolve, wire.KindResolve)
 	e, failed := errors.AsType[*Error](err)
 	switch {
