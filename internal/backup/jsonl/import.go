@@ -81,7 +81,7 @@ func (m *importer) check(ctx context.Context) error {
 	return readRows(m.in, m.Into, func(r row) error {
 		if r.isID() {
 			if m.ids++; store.IsMark(&r.asID().Value) {
-				m.needs = release.Level2
+				m.needs = max(m.needs, store.LevelOfID(&r.asID().Value))
 			}
 		} else {
 			m.rows.Add(1)

@@ -72,6 +72,15 @@ func (m mark) value() wire.Value {
 	return v
 }
 
+// valueAt is for a mark that is an erasure, unless the level is 2.
+func (m mark) valueAt(level release.Level) wire.Value {
+	v := m.value()
+	if level < release.Level2 {
+		v.Bytes = markVerdict
+	}
+	return v
+}
+
 // join returns the mark that turns away the calls of both.
 func (m mark) join(other mark) mark {
 	return mark{max(m.gone, other.gone), max(m.from, other.from), max(m.until, other.until)}
@@ -87,7 +96,7 @@ func earliestIn(v *wire.Value) ids.Millis {
 
 // EarliestCallRow returns the mark of no ID. It takes a shard's earliest call to whichever shard adopts it.
 func EarliestCallRow(partition []byte, earliest ids.Millis) *Row {
-	return &Row{NamedIDRow, partition, markName(nil), erasure(earliest).value()}
+	return &Row{NamedIDRow, partition, markName(nil), erasure(earliest).valueAt(release.Level1)}
 }
 
 // markName leaves out the partition, so that a mark holds after an import under another name.
@@ -126,9 +135,9 @@ func (x *execution) markOf(r *request) (m mark, _ error) {
 func (x *execution) fenceID(partition, name []byte, listed ids.Millis) {
 	passed := min(cmp.Or(listed, ids.Never), max(x.header.time, ids.Millis(wire.MinDeadline))) + 1
 	x.leaveBehind(max(passed, x.shardTime()) + mostAhead)
-	row := namedID{partition, markName(name), erasure(x.overlay.meta.earliest).value()}
+	row := namedID{partition, markName(name), erasure(x.overlay.meta.earliest).valueAt(x.header.level)}
 	if x.header.level < release.Level2 {
-		row.name, row.verdict.Bytes = level1MarkName(partition, name), markVerdict
+		row.name = level1MarkName(partition, name)
 	}
 	x.log(&row)
 }
@@ -151,7 +160,7 @@ func (x *execution) addMark(r *request, m mark) {
 
 // adoptMark joins another cluster's mark with the row that has its name.
 func (x *execution) adoptMark(r *request, row *wire.Value) error {
-	if err := x.header.level.Allows("importing the marks of ended or forgotten IDs", release.Level2); err != nil {
+	if err := x.header.level.Allows("importing the marks of ended or forgotten IDs", LevelOfID(r.Verdict)); err != nil {
 		return err
 	}
 	earliest := earliestIn(r.Verdict)
@@ -163,7 +172,7 @@ func (x *execution) adoptMark(r *request, row *wire.Value) error {
 	}
 	x.leaveBehind(earliest)
 	if m := markIn(row).join(markIn(r.Verdict)); m != markIn(row) {
-		x.log(&namedID{r.Partition, r.Name, m.value()})
+		x.log(&namedID{r.Partition, r.Name, m.valueAt(x.header.level)})
 	}
 	return nil
 }

@@ -174,3 +174,48 @@ func TestLevel1TakesNoRowThatItWouldNotHeed(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThatNoErasureCouldFenceGetsNoReplay(t *testing.T) {
+	for _, keep := range []time.Duration{0, time.Hour} {
+		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+		repeat := namedAt(r, keep)
+		r.outcome(repeat)
+		repeat.Began += int64(mostAhead) + 3000
+		if reply := r.beside(repeat); wire.Status(reply[0]) != wire.Invalid || wire.BeginAt(reply) == 0 {
+			t.Errorf("for an ID that is kept for %v it got %q", keep, reply)
+		}
+	}
+}
+
+func TestLevel1AdoptsTheMarksOfItsOwnExport(t *testing.T) {
+	from := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	from.clock.Level = release.Level1
+	first := namedAt(from, 0)
+	from.payAndForget(first, func() {})
+	export := EarliestCallRow(first.Partition, from.applied.earliest).Append(encodeCapture(t, from.Capture()))
+	retryIn := func(t *testing.T, partition []byte) wire.Status {
+		r, late := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard"), *first
+		r.clock.Level, late.Partition = release.Level1, partition
+		check(t, eachRow(export, func(row *Row) {
+			if row.isMark() && r.outcome(&wire.Request{Kind: wire.KindAdoptID, Partition: partition, Name: row.Name, Verdict: &row.Value}).Status != wire.Applied {
+				t.Errorf("%+v was not adopted", row)
+			}
+		}))
+		check(t, eachRow(encodeCapture(t, r.Capture()), func(row *Row) {
+			if row.Needs() > release.Level1 {
+				t.Errorf("level 1 has the row %+v", row)
+			}
+		}))
+		return wire.Status(r.beside(&late)[0])
+	}
+	if status := retryIn(t, first.Partition); status != wire.TooOld {
+		t.Errorf("a late attempt got the status %d", status)
+	}
+	t.Run("renamed", func(t *testing.T) {
+		var err error
+		if status := retryIn(t, []byte("renamed")); status != wire.TooOld {
+			err = fmt.Errorf("a late attempt got the status %d", status)
+		}
+		knownbug.Shows(t, "a mark of level 1 does not hold after an import under another partition's name", err)
+	})
+}

@@ -85,9 +85,6 @@ func (x *execution) fenceReplay(r *request, end wire.Deadline) (err error) {
 	if r.mark, err = x.markOf(r); err != nil || ids.Millis(r.Began) < r.mark.from {
 		return err
 	}
-	if ids.Millis(r.Began) > x.shardTime()+mostAhead {
-		return declined(wire.AppendBeginAt(beganAhead.Append(nil), int64(x.shardTime())))
-	}
 	if err = x.checkWritable(r); err == nil {
 		x.fenceEnd(r, end, false)
 	}
@@ -138,6 +135,9 @@ func (x *execution) expireID(r *request) error {
 	case err != nil:
 		return err
 	case row.Deadline.Before(x.view.due):
+	case row.Bytes != nil && !r.undated() && ids.Millis(r.Began) > x.shardTime()+mostAhead:
+		// No erasure's fence reaches so far, so the attempt after a replay could run.
+		return declined(wire.AppendBeginAt(beganAhead.Append(nil), int64(x.shardTime())))
 	case r.beginsAfter(row.Deadline) && x.header.level >= release.Level2:
 		return x.fenceReplay(r, row.Deadline)
 	default:
