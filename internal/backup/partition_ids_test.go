@@ -105,6 +105,29 @@ func TestARestoreSplitsNoCommitUnasked(t *testing.T) {
 	}
 }
 
+func TestHalfAppliedNamesWhatTheEndOfATornRestoreHasSplit(t *testing.T) {
+	t.Parallel()
+	s, dir, _ := archived(t, 1)
+	give := func() { s.commit(catena.NewTxn("realm").Add("gold", -1).In("guest").Credit("gold", 1)) }
+	first := s.paid("realm")
+	give()
+	rewind := []string{dir, "--partition", "realm", "--at", s.paid("realm")}
+	give()
+	tear := func() {
+		torn := s.restoreUpTo(fills, append(rewind, "--split-commits")...)
+		torn.interrupt()
+		torn.failsWith(t, "stays closed")
+	}
+	tear()
+	s.run(append([]string{"restore", "--as", "realm"}, rewind...)...)
+	give()
+	s.refuses("1 commits may be half applied", "half-applied", "--since", first)
+	tear()
+	s.run("reopen", "realm", "--empty")
+	give()
+	s.refuses("3 commits may be half applied", "half-applied", "--since", first)
+}
+
 func TestTheIDOfACommitThatIsInForceReplaysAfterARestore(t *testing.T) {
 	t.Parallel()
 	s, dir, _ := archived(t, 1)

@@ -199,6 +199,17 @@ func TestAClosedPartitionShowsAndCanBeReopened(t *testing.T) {
 	}
 }
 
+func TestReopenLeavesANewClusterFitForARestore(t *testing.T) {
+	t.Parallel()
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	old.commit(catena.NewTxn("realm").Add("gold", 1))
+	s.run("reopen", "realm")
+	if s.run("restore", old.backup()); s.gold("realm") != 1 {
+		t.Error("the partition is not restored")
+	}
+}
+
 func TestReopenCallsOffALockThatIsOnItsWay(t *testing.T) {
 	t.Parallel()
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})

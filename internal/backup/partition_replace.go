@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/storage/store"
 )
@@ -171,8 +172,13 @@ func (r *replacement) fill(ctx context.Context) error {
 
 func (r *replacement) open(ctx context.Context) error {
 	step := &store.LockStep{Act: store.OpenRestored}
-	if r.opening = true; r.As == "" {
+	switch r.opening = true; {
+	case r.As == "":
 		step.Receipt = r.receipt(false)
+	case r.As == r.Partition && r.archive != nil && r.archive.archiveInfo.Cluster == r.ID:
+		step.Receipt = changes.Receipt{Before: r.before, Late: r.held.late(), Unlisted: true}.Encode()
+	case r.lock.Content == store.Torn:
+		step.Receipt = changes.Receipt{Unlisted: true}.Encode()
 	}
 	return r.send(ctx, r.next(step, len(step.Receipt)))
 }

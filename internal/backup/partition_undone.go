@@ -54,8 +54,12 @@ func (t *transactions) take(record *changes.Record) error {
 	return t.add(encoded)
 }
 
-func (r *rewinder) takeReceipt(record *changes.Record) (err error) {
-	r.receipts, err = record.AppendReceipt(r.receipts)
+// takeReceipt passes over that of an emptied partition. To go back before it only makes its commits whole again.
+func (r *rewinder) takeReceipt(record *changes.Record) error {
+	found, err := record.AppendReceipt(nil)
+	if len(found) > 0 && found[0].Before != 0 {
+		r.receipts = append(r.receipts, found...)
+	}
 	return err
 }
 
@@ -67,8 +71,7 @@ func (r *rewinder) wanted() changes.Receipt {
 func (r *rewinder) receipt(listed bool) []byte {
 	own := r.wanted()
 	own.Unlisted = !listed
-	encoded, _ := json.Marshal(&own) // it has only numbers
-	return encoded
+	return own.Encode()
 }
 
 // listedReceipts returns those of the restores whose lists are not to come again.

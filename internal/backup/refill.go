@@ -19,7 +19,15 @@ import (
 // A refill is a restore into the shards that a loss has emptied, while the others have the backup already and have gone on from it.
 
 func (r *restore) stageOf(partition []byte) store.Stage {
-	return r.origins[r.targets.Locate(cluster.HashOfBytes(partition))].Stage
+	return r.stageOfShard(r.targets.Locate(cluster.HashOfBytes(partition)))
+}
+
+// stageOfShard counts an added one as Restored, since its ranges came from shards that were.
+func (r *restore) stageOfShard(shard cluster.ShardID) store.Stage {
+	if int(shard) >= len(r.origins) {
+		return store.Restored
+	}
+	return r.origins[shard].Stage
 }
 
 // forgottenDecisions returns the backup's decisions that the shards to be filled need from homes which are open. Those homes
@@ -108,27 +116,66 @@ func (r *replay) replayDecisions(ctx context.Context, first []*cross.Decision) (
 
 // redecide needs the guests to be Restoring. They answer no home until they are opened, so each keeps its decision until then.
 func (r *restore) redecide(ctx context.Context, decisions []*cross.Decision) error {
+	decisions = r.rehome(decisions)
 	return parallel.Do(ctx, len(decisions), shardsAtOnce, func(ctx context.Context, i int) error {
 		home := r.targets.Locate(cluster.HashOfBytes(decisions[i].Label.Home()))
-		_, err := r.take(ctx, home, &store.Redecide{Decision: decisions[i].Encoded()})
+		_, err := r.take(ctx, home, &store.Redecide{Decision: decisions[i].Append(nil)})
 		return err
 	})
 }
 
-// leaveOutMoved takes the ranges from the targets that had moved to a shard which is to be filled. That shard has lost
-// them with its table, and takes only its founding range. It returns an error for the end of the restore, if there are any.
-func (r *restore) leaveOutMoved() (atEnd error) {
-	var lost []cluster.HashRange
-	r.targets.Moved = slices.DeleteFunc(slices.Clone(r.targets.Moved), func(o cluster.Ownership) bool {
-		gone := r.origins[o.Shard].Stage != store.Restored
-		if gone {
-			lost = append(lost, o.HashRange)
+// rehome makes each guest the home of its own decision, if the real home has no owner. That one would call the part off once it was opened.
+func (r *restore) rehome(decisions []*cross.Decision) (all []*cross.Decision) {
+	for _, d := range decisions {
+		home := cluster.HashOfBytes(d.Label.Home())
+		if !slices.ContainsFunc(r.leftOut, func(lost cluster.HashRange) bool { return lost.Has(home) }) {
+			all = append(all, d)
+			continue
 		}
-		return gone
+		for _, g := range d.Guests {
+			if r.stageOf(g.Partition) != store.Restored {
+				all = append(all, &cross.Decision{Label: d.Label.At(g.Partition), Guests: []cross.Guest{g}})
+			}
+		}
+	}
+	return all
+}
+
+// leaveOutMoved takes the ranges from the targets that had moved to a shard which was emptied. That shard has lost
+// them with its table, and takes only its founding range.
+func (r *restore) leaveOutMoved(ctx context.Context) error {
+	emptied := make([]bool, len(r.due))
+	err := parallel.Do(ctx, len(emptied), shardsAtOnce, func(ctx context.Context, i int) error {
+		shard := cluster.ShardID(i)
+		if i < len(r.origins) || len(r.targets.RangesOf(shard, cluster.AllHashes)) == 0 {
+			emptied[i] = r.stageOfShard(shard) != store.Restored
+			return nil
+		}
+		var answer restoreAnswer
+		err := r.persist(ctx, func() error { return r.post(ctx, r.http, shard, nil, &answer) })
+		emptied[i] = answer.Stage == store.Empty
+		return onShard(shard, err)
 	})
-	if lost == nil {
+	if err != nil {
+		return err
+	}
+	founders := cluster.Owners{Founders: r.targets.Founders}
+	r.targets.Moved = slices.DeleteFunc(slices.Clone(r.targets.Moved), func(o cluster.Ownership) bool {
+		for f := founders.Locate(o.First); emptied[o.Shard] && f <= founders.Locate(o.Last); f++ {
+			if f != o.Shard {
+				r.leftOut = append(r.leftOut, founders.RangesOf(f, o.HashRange)...)
+			}
+		}
+		return emptied[o.Shard]
+	})
+	return nil
+}
+
+func (r *restore) errLeftOut() error {
+	if r.leftOut == nil {
 		return nil
 	}
 	return takenError{fmt.Errorf("the shards are open, but the hashes %s had moved to one that was lost, and are not restored; "+
-		"`catena open-lost-ranges` opens them with no keys, and `catena restore --partition P --as P` then copies a partition's", admin.Some(lost))}
+		"`catena open-lost-ranges` opens them with no keys, and frees the keys elsewhere that their commits hold; "+
+		"`catena restore --partition P --as P` then copies a partition's", admin.Some(r.leftOut))}
 }

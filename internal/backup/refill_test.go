@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,6 +44,64 @@ func TestARefillSplitsNoCommitThatItsBackupHasWhole(t *testing.T) {
 	stop()
 	old.KillAll()
 	refillsWhole(t, guest, "restore", dir)
+}
+
+func TestARefillKeepsThePartsWhoseHomeHadMovedToTheLostShard(t *testing.T) {
+	t.Parallel()
+	old, owners := start(t, launch.Settings{Nodes: 3, Shards: 5}), cluster.Owners{Founders: 2}
+	stop := bazaar(t, old)
+	var dir string
+	eventually(t, "a backup with a decided part in shard 0 whose home is in shard 1", func() bool {
+		dir = old.backup()
+		pending := must(backup.PendingIn(t.Context(), backup.Options{Target: target.Folder(dir)}))
+		return slices.ContainsFunc(pending.Holds(), func(h *cross.Hold) bool {
+			return pending.Committed(h.Name, h.Ticket) != nil && owners.Locate(cluster.HashOfBytes(h.Partition)) < owners.Locate(cluster.HashOfBytes(h.Label.Home()))
+		})
+	})
+	stop()
+	old.KillAll()
+	s := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
+	s.run("restore", dir)
+	s.awaitSettled()
+	moved := map[string]bool{}
+	for text := range strings.Lines(s.run("export", "--no-ids")) {
+		var line struct{ Partition string }
+		if check(t, json.Unmarshal([]byte(text), &line)); owners.Locate(cluster.HashOf(line.Partition)) == 1 {
+			moved[line.Partition] = true
+		}
+	}
+	s.run("reshard", "1")
+	s.loseShard(0)
+	s.refuses("are not restored", "restore", dir)
+	s.run("open-lost-ranges")
+	for p := range moved {
+		s.run("restore", dir, "--partition", p, "--as", p)
+	}
+	s.awaitSettled()
+	checkExport(t, s.run("export", "--no-ids"), true)
+}
+
+func TestARefillLeavesAnAddedShardAlone(t *testing.T) {
+	t.Parallel()
+	var names []string
+	old, dir, archiver := archived(t, 1)
+	for i := 0; len(names) < 2; i++ {
+		if p := fmt.Sprint("p", i); (cluster.Owners{Founders: 2}).Locate(cluster.HashOf(p)) == 0 {
+			old.commit(catena.NewTxn(p).Add("gold", 1))
+			names = append(names, p)
+		}
+	}
+	isolated, stayed := names[0], names[1]
+	restore := []string{"restore", dir, "--at", old.lastChange(stayed)}
+	archiver.stop()
+	s := start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 2, AwaitRestore: true})
+	s.run(restore...)
+	s.run("isolate", isolated)
+	s.commit(catena.NewTxn(isolated).Add("gold", 1))
+	s.loseShard(0)
+	if s.run(restore...); s.gold(stayed) != 1 || s.gold(isolated) != 2 || strings.Count(s.run("export"), `"gold"`) != 2 {
+		t.Errorf("the cluster has %s", s.run("export"))
+	}
 }
 
 func TestARefillSplitsNoCommitThatItsArchiveHasWhole(t *testing.T) {
@@ -89,6 +148,22 @@ func TestARefillAfterAReshardOpensItsShardAndSaysWhatItLacks(t *testing.T) {
 	}
 	if got := strings.Count(s.run("export"), `"gold"`); got != partitions || copied == 0 {
 		t.Errorf("%d of %d partitions are there, of which %d were copied", got, partitions, copied)
+	}
+}
+
+func TestARefillFillsARangeThatHadMovedAwayAndBack(t *testing.T) {
+	t.Parallel()
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	for i := range 10 {
+		old.commit(catena.NewTxn(fmt.Sprint("p", i)).Add("gold", 1))
+	}
+	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
+	s.run("restore", dir)
+	s.run("reshard", "1")
+	s.run("reshard", "2")
+	s.loseShard(1)
+	if s.run("restore", dir); strings.Count(s.run("export"), `"gold"`) != 10 {
+		t.Errorf("the cluster has %s", s.run("export"))
 	}
 }
 

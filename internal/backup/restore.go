@@ -30,13 +30,13 @@ type restore struct {
 	http    *http.Client
 	flight  *flight
 	targets cluster.Owners
-	// origins has each shard's, as of the last step that all took.
+	// origins has each founder's, as of the last step that all took. A shard that was added later takes no restore.
 	origins []store.Origin
 	// due counts the backup's records that belong to each shard, in the files that have been read.
 	due []atomic.Uint64
-	// These are for a refill. laterDecisions is set if an archive is replayed after the backup, and leftOut if a range cannot be filled.
+	// These are for a refill. laterDecisions is set if an archive is replayed after the backup, and leftOut has the ranges that cannot be filled.
 	laterDecisions func(context.Context, []*cross.Decision) ([]*cross.Decision, error)
-	leftOut        error
+	leftOut        []cluster.HashRange
 }
 
 // Restore fills an empty cluster from a backup, or carries on where a restore of the same backup stopped.
@@ -69,15 +69,16 @@ func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
 // survey notes the shards' origins, and fails unless this restore can begin or go on.
 func (r *restore) survey(ctx context.Context) error {
 	err := r.everywhere(ctx, nil)
-	resharded := len(r.origins) != r.targets.Founders || len(r.targets.Moved) > 0
+	resharded := len(r.due) != r.targets.Founders || len(r.targets.Moved) > 0
 	switch {
 	case resharded && (errors.As(err, new(takenError)) || err == nil && r.count(store.Empty) == len(r.origins)):
 		return errors.New("the cluster has been resharded; a restore needs a new one, so start that with the shards that you want, or reshard it afterwards")
 	case err == nil && r.count(store.Restored) == len(r.origins):
 		return errors.New("the cluster is not empty: the restore of this backup into it has finished")
+	case err != nil:
+		return err
 	}
-	r.leftOut = r.leaveOutMoved()
-	return err
+	return r.leaveOutMoved(ctx)
 }
 
 func (c *Cluster) newRestore(from *reading) *restore {
@@ -87,7 +88,7 @@ func (c *Cluster) newRestore(from *reading) *restore {
 	}
 	return &restore{
 		Cluster: c, reading: from, http: c.network.HTTPClient(), flight: newFlight(),
-		targets: status.Owners(), origins: make([]store.Origin, len(status.Shards)), due: make([]atomic.Uint64, len(status.Shards)),
+		targets: status.Owners(), origins: make([]store.Origin, c.Settings.Shards), due: make([]atomic.Uint64, len(status.Shards)),
 	}
 }
 
@@ -164,9 +165,9 @@ func (r *restore) load(ctx context.Context, source cluster.ShardID, read *atomic
 		plan.Seen, pieces = plan.Skip, nil
 		read.Add(r.manifest.Shards[source].Size)
 	} else {
-		for i, o := range r.origins {
-			if o.Stage == store.Restored {
-				plan.Skip[cluster.ShardID(i)] = math.MaxUint64
+		for shard := range cluster.ShardID(len(r.due)) {
+			if r.stageOfShard(shard) == store.Restored {
+				plan.Skip[shard] = math.MaxUint64
 			}
 		}
 	}
@@ -220,7 +221,7 @@ func (r *restore) finish(ctx context.Context, step func(shard int) store.Record)
 	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Stage != store.Restored }); err == nil && i >= 0 {
 		return errLostRecords(cluster.ShardID(i))
 	}
-	return cmp.Or(err, r.leftOut)
+	return cmp.Or(err, r.errLeftOut())
 }
 
 func (r *restore) count(stage store.Stage) (shards int) {

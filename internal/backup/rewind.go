@@ -117,6 +117,9 @@ func (c *Cluster) beginReplay(ctx context.Context, o Options, a *Archive) (r *re
 	r = &replay{restore: c.newRestore(&reading{Options: o}), archive: a, stride: entriesInRound}
 	r.laterDecisions = r.replayDecisions
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		if int(shard) >= len(r.origins) {
+			return nil
+		}
 		var answer restoreAnswer
 		err := c.post(ctx, client, shard, nil, &answer)
 		r.origins[shard] = answer.Origin

@@ -125,10 +125,7 @@ func (c *Cluster) promoteBy(ctx context.Context, o Options, a *Archive, attempt 
 	}
 }
 
-// isOpen leaves out the shards that were added afterwards.
-func (r *replay) isOpen() bool {
-	return r.count(store.Restoring) == 0 && r.count(store.Restored) >= min(len(r.origins), r.Settings.Shards)
-}
+func (r *replay) isOpen() bool { return r.count(store.Restored) == len(r.origins) }
 
 func (r *replay) hasOvertaken(last *replay) bool {
 	return last.phase > store.Following &&

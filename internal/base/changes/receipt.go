@@ -16,10 +16,17 @@ type Receipt struct {
 	Time    int64        `json:"time"`
 	Version wire.Version `json:"version"`
 	// The restored state has the records from Before this time, and the Late ones, whose homes had decided by then.
+	// Before is zero if the state is no part of the partition's history: it was emptied, or came from elsewhere.
 	Before int64          `json:"before"`
 	Late   []wire.Version `json:"late,omitempty"`
 	// Unlisted marks the first. Without the second, the next restore lists the same again.
 	Unlisted bool `json:"unlisted,omitempty"`
+}
+
+// Encode returns what the feed has of it.
+func (r Receipt) Encode() []byte {
+	encoded, _ := json.Marshal(r) // it has only numbers
+	return encoded
 }
 
 // IsReceipt reports whether an encoded body has one, in the place of an ID.

@@ -54,6 +54,12 @@ func (l Label) Home() []byte {
 	return d.Bytes()
 }
 
+// At returns a label with the same ID, whose only partition is another home.
+func (l Label) At(home []byte) Label {
+	_, _, d := l.split()
+	return wire.AppendBytes(bytes.Clone(l[:len(l)-d.Len()]), home)
+}
+
 // Partitions appends them all.
 func (l Label) Partitions(partitions [][]byte) [][]byte {
 	for _, _, d := l.split(); d.More(); {

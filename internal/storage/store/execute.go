@@ -196,7 +196,7 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 	}
 	var version wire.Version
 	if traits.versioned {
-		if access := s.accessIn(&x.overlay.meta); access.LacksRestore() {
+		if access := s.accessIn(&x.overlay.meta); access.LacksRestore() && (access != cluster.Restoring || record.kind() != kindRedecide) {
 			return Proposal{}, restriction(access)
 		}
 		x.resumeVersions()

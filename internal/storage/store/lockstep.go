@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -107,6 +108,9 @@ func (s *LockStep) apply(r *entryReader) {
 		history.changed = r.version
 	}
 	switch s.Act {
+	case CallOff:
+		// It leaves an empty shard fit for a restore.
+		return
 	case TakeLock, WriteLocked:
 		r.setLock(s.Partition, firstLockTicket, s.Lock.append(nil))
 	case OpenRestored:
@@ -194,10 +198,23 @@ func (s *LockStep) logPrelude(x *execution) *LockStep {
 	}
 	switch {
 	case s.Act == OpenRestored && len(s.Receipt) > 0:
-		x.log(&Rewrite{Receipt: s.Receipt, Effects: s.Effects})
+		s.logReceipt(x, s.Receipt)
 		return &LockStep{Act: s.Act, Lock: s.Lock, Effects: s.Effects}
 	case s.Act == GiveUpLock && s.Content != Intact:
 		x.log(&LockStep{Act: WriteLocked, Lock: s.Lock, Effects: DeleteAll(s.Partition)})
+		if s.Content == Torn {
+			s.logReceipt(x, changes.Receipt{Unlisted: true}.Encode())
+		}
 	}
 	return s
+}
+
+// logReceipt dates one that has no version. Only a command that reads its own steps in the archive knows theirs.
+func (s *LockStep) logReceipt(x *execution, encoded []byte) {
+	var r changes.Receipt
+	if json.Unmarshal(encoded, &r) == nil && r.Version == 0 {
+		r.Time, r.Version = int64(x.shardTime()), x.overlay.meta.version
+		encoded = r.Encode()
+	}
+	x.log(&Rewrite{Receipt: encoded, Effects: s.Effects})
 }

@@ -30,6 +30,9 @@ func (d *Redecide) decode(body *wire.Decoder) {
 func (d *Redecide) admit(x *execution) (done bool, _ error) {
 	if !x.MayExecute() {
 		return false, errBusy
+	} else if x.overlay.meta.origin.Stage == Restoring {
+		// It stays in doubt about its ranges until it is open, and acts on no decision before that.
+		return false, nil
 	}
 	return false, x.checkOwner(&x.overlay.meta, cross.LabelOfDecision(d.Decision).Home())
 }
