@@ -1,0 +1,59 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/wire"
+)
+
+func TestARetryNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
+	r := expiringReplica(t)
+	first := namedAt(r, 10*time.Second)
+	r.outcome(first)
+	r.wait(time.Minute)
+	r.sweepAll()
+	later := namedAt(r, 10*time.Second)
+	later.Ops = commitAt(r.clock.Wall, 1, add("gold", 2)).Ops
+	if status := wire.Status(r.beside(later)[0]); status != wire.Applied {
+		t.Fatalf("the later call got the status %d", status)
+	}
+	var broken error
+	if status := wire.Status(r.beside(first)[0]); status != wire.TooOld {
+		broken = fmt.Errorf("the retry of an applied call got the status %d", status)
+	}
+	knownbug.Shows(t, "a late retry is answered by a later use of its name", broken)
+}
+
+func TestAMarkThatIsImportedWithoutItsIDBarsNoNewCall(t *testing.T) {
+	from, r := expiringReplica(t), expiringReplica(t)
+	from.outcome(namedAt(from, 24*time.Hour))
+	r.outcome(namedAt(r, 10*time.Second))
+	check(t, eachRow(encodeCapture(t, from.Capture()), func(row *Row) {
+		if row.Kind == NamedIDRow {
+			r.beside(&wire.Request{Kind: wire.KindAdoptID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
+		}
+	}))
+	r.wait(2 * time.Hour)
+	r.sweepAll()
+	var broken error
+	if status := wire.Status(r.beside(namedAt(r, 10*time.Second))[0]); status != wire.Applied {
+		broken = fmt.Errorf("a new call got the status %d", status)
+	}
+	knownbug.Shows(t, "after a merge, a name is barred until the source's ID would have ended", broken)
+}
+
+func TestADeletedKeyLeavesTheIndexOfDeadlines(t *testing.T) {
+	r := expiringReplica(t)
+	r.write(putFor("mail", 1000*time.Hour))
+	r.flush()
+	r.write(wire.Op{Code: wire.OpDelete, Key: []byte("mail")})
+	r.flush()
+	var broken error
+	if items := r.indexedDeadlines(); len(items) > 0 {
+		broken = fmt.Errorf("the index has %q", items[0].row)
+	}
+	knownbug.Shows(t, "a deleted key's name stays on disk until its deadline", broken)
+}
