@@ -147,7 +147,7 @@ func TestAnUpdateBeginsBeforeItsFunctionRuns(t *testing.T) {
 
 func TestACallThatHasWaitedForAnHourDoesNotBeginAgain(t *testing.T) {
 	f := newFakeCluster(t, 1, 1)
-	txn := put("p").WithID(NamedID("order"))
+	txn := put("p").WithID(NamedID("order").KeptFor(time.Hour))
 	txn.began = time.Now().Add(-time.Hour).UnixMilli()
 	p := beginCommit(t, f.client(nil), txn)
 	f.nodes[0].next().send(wire.AppendBeginAt((&wire.Outcome{Status: wire.TooOld}).Append(nil), time.Now().UnixMilli()))
@@ -158,7 +158,7 @@ func TestATxnIsOneCallWhateverItsCommitsEndAs(t *testing.T) {
 	f := newFakeCluster(t, 1, 1)
 	c := f.client(nil)
 	for _, answer := range []wire.Outcome{applied, {Status: wire.TooOld}} {
-		txn := put("p").WithID(NamedID("order"))
+		txn := put("p").WithID(NamedID("order").KeptFor(time.Hour))
 		p := beginCommit(t, c, txn)
 		first := f.nodes[0].next()
 		time.Sleep(2 * time.Millisecond)

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
@@ -100,6 +101,9 @@ func (r *restore) prepare(ctx context.Context) (*store.BeginRestore, error) {
 	}
 	if begin.Backup = r.name; r.newest().Level == release.Level0 {
 		// There no call says when it began.
+		begin.Earliest = 0
+	} else if begin.Earliest != 0 && slices.ContainsFunc(r.newest().Nodes, func(n admin.Node) bool { return n.Knows == release.Level1 }) {
+		fmt.Fprintln(r.Progress, "nodes of release 0.6.0 cannot take the backup's earliest call, so a call that began over an hour before it could use a forgotten ID again")
 		begin.Earliest = 0
 	}
 	return begin, r.check(ctx, r.isLoaded)
