@@ -35,6 +35,11 @@ func (s *site) restoreUpTo(chosen func(*store.LockStep) bool, args ...string) *h
 	node, held, passes, answered := s.Nodes()[0].Address, make(chan struct{}), make(chan struct{}), make(chan struct{})
 	front, proxy := httptest.NewUnstartedServer(nil), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusServiceUnavailable) }
+	// A command that knew a member's address could get the node's own from there, and go round the proxy.
+	hidden := []string{node, front.Listener.Addr().String()}
+	for _, member := range must(s.Status(s.t.Context())).Membership {
+		hidden = append(hidden, member.Address, front.Listener.Addr().String())
+	}
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if r.Request.URL.Path != admin.StatusPath {
 			return nil
@@ -42,7 +47,7 @@ func (s *site) restoreUpTo(chosen func(*store.LockStep) bool, args ...string) *h
 		defer r.Body.Close()
 		status, err := io.ReadAll(r.Body)
 		r.Header.Del("Content-Length")
-		r.Body = io.NopCloser(strings.NewReader(strings.ReplaceAll(string(status), node, front.Listener.Addr().String())))
+		r.Body = io.NopCloser(strings.NewReader(strings.NewReplacer(hidden...).Replace(string(status))))
 		return err
 	}
 	var first sync.Mutex
