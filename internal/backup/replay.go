@@ -148,6 +148,13 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 		// Another command has begun a longer round, and a shorter one would delete what that has staged.
 		return true, nil
 	}
+	if r.staging != nil && p.From > 0 && p.To > p.From && bookmarkOf(r.origins[shards[0]].Replayed.ReplayPoint).seal == 0 {
+		// Without a seal nothing shows that the archive still has the records in the order in which they were counted.
+		// Only a shard that is being filled again has staged nothing.
+		if err := r.settle(ctx); !errors.Is(err, errNotStaged) {
+			return false, err
+		}
+	}
 	records, entries, err := r.provenWindow(ctx, p, limit, last)
 	if err != nil {
 		return false, err
@@ -192,6 +199,7 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 		if err := first.send(ctx, r.take, p); err != nil {
 			return false, err
 		}
+		r.origins[shards[0]].Replayed = first.step.At
 	}
 	return false, pass(false)
 }
