@@ -126,6 +126,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 | Entry | Subject |
 |---|---|
+| [life-of-an-id](life-of-an-id.md) | The fence that an ID leaves, however it goes |
+| [partition-lock](partition-lock.md) | How a shard decides each step of a partition's restore |
+| [unnamed-racks-and-removed-nodes](unnamed-racks-and-removed-nodes.md) | Two defaults that stay |
 | [backup](backup.md) | Backup and restore |
 | [backups-in-pieces](backups-in-pieces.md) | Backups that outlast restarts, and that the nodes write to a store |
 | [times-in-order](times-in-order.md) | Which clock gives a commit its time, so that a restore to any time is a past state |
@@ -144,6 +147,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 | Entry | Subject |
 |---|---|
+| [where-features-meet](where-features-meet.md) | The hunt for bugs after 0.6.0: what was checked, and what is open |
 | [simulated-store](simulated-store.md) | The real store in the simulator |
 | [long-simulation](long-simulation.md) | What 897,750 seeds with the real store found |
 | [independent-check](independent-check.md) | A checker written from the documents alone |
