@@ -34,6 +34,8 @@ type gatherJob struct {
 	Probe bool
 	// Restorable is the time up to which the archive can be restored, for the node's metric.
 	Restorable int64
+	// Stored is the Through of the archive's last entry. The feeds keep what follows.
+	Stored int64 `json:",omitzero"`
 	// Pass is the latest time that any shard has had. Its records can be restored only once all shards are past it.
 	Pass int64 `json:",omitzero"`
 }
@@ -102,6 +104,9 @@ func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
 	read, db := placeRead{Next: []changes.Place{p}, Behind: true}, g.Replicas.Store(p.Shard)
 	if db == nil {
 		return placeRead{Status: changes.Unserved}, nil
+	}
+	if g.job.Stored > 0 {
+		db.NoteArchived(g.job.Stored)
 	}
 	part := section{Offset: int64(len(g.content)), HashRange: p.HashRange}
 	budget := feed.Budget{Bytes: blockSize, Grow: func(total int) error {

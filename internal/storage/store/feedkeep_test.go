@@ -64,6 +64,38 @@ func TestTheValuesOfARangeThatHasLeftStayWithTheirRecords(t *testing.T) {
 	}
 }
 
+func TestWhatAnArchiveLacksGoesOnlyForItsAge(t *testing.T) {
+	for name, release := range map[string]func(*replica){
+		"archived": func(r *replica) { r.NoteArchived(r.clock.Wall.UnixMilli()) },
+		"age":      func(r *replica) { r.pass(2 * time.Hour) },
+		"off":      func(r *replica) { r.commitRecords(&SetFeed{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 128<<20), "source", "target")
+			source, target := replicas[0], replicas[1]
+			source.commitRecords(&SetFeed{smallFeed})
+			source.NoteArchived(source.clock.Wall.UnixMilli() - 1000)
+			source.idleFor(time.Minute)
+			// The archive's command never hears of this shard.
+			target.commitRecords(&Move{Message: move.Message{Verb: move.Offer, HashRange: cluster.HashOf("q").Alone(), Body: offerFeed(&source.applied.feed)}})
+			for _, r := range replicas {
+				version := r.writeTable(put("save", bytes.Repeat([]byte("s"), 1<<20)))
+				r.writeTable(put("save", nil))
+				r.reopen()
+				r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 2 })
+				r.clock.Shortage.Room = feed.Room{Scarce: true}
+				if r.idleFor(time.Minute); !r.hasValue(version) || r.applied.feed.Floors.Records >= version {
+					t.Fatalf("the %s has dropped what the archive lacks", r.dir)
+				}
+				release(r)
+				if r.idleFor(time.Minute); r.hasValue(version) {
+					t.Errorf("the %s keeps what no archive needs", r.dir)
+				}
+			}
+		})
+	}
+}
+
 func TestALateOrRepeatedChangeOfTheFeedDoesNothing(t *testing.T) {
 	r := feedReplica(t)
 	prepare := func(to changes.Settings) *ChangeFeed {

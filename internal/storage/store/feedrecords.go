@@ -77,6 +77,40 @@ func (n *newFloors) apply(r *entryReader) {
 	r.flush = r.flush || n.pressed
 }
 
+// archivedUpTo is the record that raises feed.State.Archived.
+type archivedUpTo struct{ time int64 }
+
+func (*archivedUpTo) kind() recordKind               { return kindArchived }
+func (a *archivedUpTo) append(payload []byte) []byte { return appendUvarints(payload, uint64(a.time)) }
+func (a *archivedUpTo) decode(body *wire.Decoder)    { a.time = int64(decodeMillis(body)) }
+
+func (a *archivedUpTo) apply(r *entryReader) {
+	if f := &r.meta.feed; f.On() {
+		f.Archived = max(f.Archived, a.time)
+	}
+}
+
+// NoteArchived tells a head that an archive has every record of the cluster before a time. Any goroutine may call it.
+func (s *Shard) NoteArchived(before int64) { s.db.Load().tail.Heard.Store(before) }
+
+// offeredFeed is the body of a move's offer: what the target needs to keep the range's records as the source would.
+type offeredFeed struct {
+	settings changes.Settings
+	archived archivedUpTo
+}
+
+func offerFeed(of *feed.State) []byte {
+	return appendUnlessZero(of.Settings.Append(nil), uint64(of.Archived))
+}
+
+func (o *offeredFeed) decode(body []byte) error {
+	d := wire.NewDecoder(body)
+	if o.settings.Decode(&d); d.More() {
+		o.archived.decode(&d)
+	}
+	return d.Err()
+}
+
 // tendFeedEvery is how often a head looks at the floors, and logs the time of an idle shard that is being archived.
 const tendFeedEvery = time.Second
 
@@ -89,6 +123,9 @@ func (x *execution) tendFeed() (archived bool) {
 	}
 	o.feedDueAt = x.now.Mono + tendFeedEvery
 	tail := x.db.Load().tail
+	if heard := min(tail.Heard.Swap(0), int64(x.header.time)); heard > o.meta.feed.Archived && o.meta.feed.On() && x.header.level >= release.Level2 {
+		x.logAs(&archivedUpTo{heard}, 0)
+	}
 	if due, pressed := o.meta.feed.Due(tail.Marks(), int64(x.header.time), x.now.Shortage.Room); due != o.meta.feed.Floors {
 		x.logAs(&newFloors{due, pressed}, 0)
 	}

@@ -109,6 +109,10 @@ var metaFields = [...]struct {
 		func(m *meta, b []byte) []byte { return m.locks.append(b) },
 		func(m *meta, d *wire.Decoder) { m.locks.decode(d) },
 	},
+	17: {
+		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.feed.Archived)) },
+		func(m *meta, d *wire.Decoder) { m.feed.Archived = int64(decodeMillis(d)) },
+	},
 }
 
 func (m *meta) append(b []byte) []byte {

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 
-	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
@@ -28,9 +27,7 @@ func (p *Move) decode(body *wire.Decoder) {
 	var err error
 	switch p.Verb {
 	case move.Offer:
-		settings := wire.NewDecoder(p.Body)
-		new(changes.Settings).Decode(&settings)
-		err = settings.Err()
+		err = new(offeredFeed).decode(p.Body)
 	case move.Piece, move.Acquire, move.Erase:
 		err = eachMoved(p.Body, func(c *movedChange) { p.changes, p.highest = p.changes+1, max(p.highest, c.value.Version) })
 	}
@@ -48,8 +45,9 @@ func (p *Move) apply(r *entryReader) {
 	case move.Offer:
 		state.In = p.Clone()
 		state.In.Number = r.version
-		var settings changes.Settings
-		if settings.Decode(new(wire.NewDecoder(p.Body))); settings.On() && !m.feed.On() {
+		var offered offeredFeed
+		_ = offered.decode(p.Body) // decode has checked it
+		if offered.settings.On() && !m.feed.On() {
 			since := int64(m.time)
 			// It lacks no record of any time, so a consumer that starts earlier is sent on to the source.
 			if m.origin.Stage == Empty {
@@ -59,8 +57,9 @@ func (p *Move) apply(r *entryReader) {
 			if m.feed.KeepsParts(r.level) {
 				before = m.version
 			}
-			m.feed.Set(settings, before, since, r.level)
+			m.feed.Set(offered.settings, before, since, r.level)
 		}
+		offered.archived.apply(r)
 		m.origin.use()
 	case move.Piece:
 		if state.In != nil {

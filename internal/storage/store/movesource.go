@@ -178,7 +178,7 @@ func (x *execution) tendSending() {
 	if w.Nonce == 0 {
 		w.Nonce, w.withFeed = x.random()|1, state.feed.On()
 		offer := w.Message
-		offer.Verb, offer.Version, offer.Body = move.Offer, state.version, state.feed.Settings.Append(nil)
+		offer.Verb, offer.Version, offer.Body = move.Offer, state.version, offerFeed(&state.feed)
 		x.await(w, offer)
 	}
 	if err := x.checkSending(w); err != nil {

@@ -55,6 +55,7 @@ const (
 	kindEarliest
 	kindLockStep
 	kindRedecide
+	kindArchived
 )
 
 // hasNotes is a bit of a stored kind. The record is then followed by a string of txn.Result.Notes.
@@ -99,6 +100,7 @@ var recordKinds = map[recordKind]recordTraits{
 	kindEarliest:      {name: "earliest call", blank: blank[newEarliest], level: release.Level1},
 	kindLockStep:      {name: "a partition's lock", blank: blank[LockStep], level: release.Level2, versioned: true, step: true},
 	kindRedecide:      {name: "a decision from a backup", blank: blank[Redecide], level: release.Level2, versioned: true, step: true},
+	kindArchived:      {name: "the archive's time", blank: blank[archivedUpTo], level: release.Level2},
 }
 
 func blank[T any, P interface {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -46,7 +47,7 @@ const (
 
 // Oldest returns where a consumer can begin without being overtaken by the floors at once.
 func (s *State) Oldest(marks []Mark, now int64) Floors {
-	return s.Whole().orAbove(s.floorsWithin(marks, now-s.Keep.Milliseconds(), s.Size-s.Size/sizeInGrace, s.Size))
+	return s.Whole().orAbove(s.floorsWithin(marks, now-s.Keep.Milliseconds(), changes.Now, s.Size-s.Size/sizeInGrace, s.Size))
 }
 
 // Due returns the floors that the settings and the room call for, and whether the room does. A head asks once a second.
@@ -60,7 +61,11 @@ func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed boo
 		// The parts from before the feed keep their own time and space, and no later record can go before them.
 		kept.Keep = max(kept.Keep, partsKept.Keep)
 	}
-	due = s.floorsWithin(marks, now-kept.Keep.Milliseconds(), kept.Size, kept.Size)
+	since, needed := now-kept.Keep.Milliseconds(), int64(changes.Now)
+	if s.Archived != 0 && s.Archived >= since {
+		needed = s.Archived
+	}
+	due = s.floorsWithin(marks, since, needed, kept.Size, kept.Size)
 	if !room.Scarce {
 		return due, false
 	}
@@ -76,15 +81,19 @@ func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed boo
 		return max(room.Bytes/2, older-older/4)
 	}
 	mostRecords, mostValues := fits(olderRecords), fits(olderValues)
-	return due.orAbove(s.floorsWithin(marks, 0, mostRecords, mostValues)), records > mostRecords || values > mostValues
+	return due.orAbove(s.floorsWithin(marks, 0, needed, mostRecords, mostValues)), records > mostRecords || values > mostValues
 }
 
 // floorsWithin returns the lowest that leave no table which ends before a time, and at most so many bytes.
+// They stay below any table that reaches the needed time.
 // Large values have no age of their own: nothing records when one was replaced.
-func (s *State) floorsWithin(marks []Mark, since, mostRecords, mostValues int64) Floors {
+func (s *State) floorsWithin(marks []Mark, since, needed, mostRecords, mostValues int64) Floors {
 	due := s.Floors
 	records, values := s.Held(marks)
 	for _, m := range marks {
+		if m.Time >= needed {
+			break
+		}
 		if m.Version > due.Records && (m.Time < since || records > mostRecords) {
 			due.Records, due.Time, records = m.Version, m.Time+1, records-m.Bytes
 		}

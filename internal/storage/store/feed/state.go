@@ -14,6 +14,7 @@
 //     How they are divided into blocks and tables is each replica's own affair.
 //   - A record leaves memory only once it is on disk, and the disk only once a floor on disk has passed it.
 //   - A reader shares no lock with the shard's owner that is held for more than a few assignments, and no reader holds a floor back.
+//     Only an archive does, through the State, and never past Keep.
 package feed
 
 import (
@@ -58,6 +59,8 @@ type State struct {
 	Floors Floors
 	// Began is where the feed was turned on, while the floors are below that. Only parts have records before it.
 	Began Floors
+	// Archived, unless zero, is such that an archive has every record with an earlier time. Later ones go only for their age.
+	Archived int64
 	// LastPart is the version of the newest part of a commit over several partitions.
 	LastPart wire.Version
 	// Handovers are those from the floor on, oldest first.
@@ -101,7 +104,9 @@ func (s *State) Set(to changes.Settings, version wire.Version, time int64, level
 	} else if to.On() != s.On() || !to.On() && s.KeepsParts(level) {
 		s.Raise(Floors{version, time, version})
 	}
-	s.Settings = to
+	if s.Settings = to; !to.On() {
+		s.Archived = 0
+	}
 }
 
 // Restart drops all records, in a shard whose rows have changed without any.

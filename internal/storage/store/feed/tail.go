@@ -38,6 +38,8 @@ type Tail struct {
 	marks    atomic.Pointer[[]Mark]
 	archived atomic.Int32
 	end      atomic.Uint64
+	// Heard is what an archive's command has said of State.Archived since the head last asked, or zero.
+	Heard atomic.Int64
 
 	// copying is held by readers while they copy from the pool, and by a flush to take its segment from them.
 	copying sync.RWMutex
