@@ -12,4 +12,4 @@
 
 **Test.** `TestADeadLinkOutsideAllChainsIsDoubtedAndMadeAnew`, and `TestLettersGoRoundALinkInDoubt`.
 
-**Open.** A later model tester cut a head off from all three members of another chain, and their trades stopped. The letters would have to leave through its own followers, which needs a new message. `TestLettersReachAChainThatTheirHeadIsCutOffFrom` is expected to fail.
+A later model tester [cut a head off from all of another chain](head-cut-from-another-chain.md).

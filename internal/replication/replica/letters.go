@@ -2,11 +2,13 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
@@ -14,12 +16,15 @@ import (
 
 // Heads write to each other on the streams that carry their chains' entries, so a letter shares its round's packets.
 // No chain changes for a cut between two heads that share none, and a map may be old. So a letter that is repeated,
-// or whose link is in doubt, goes to another member of that chain, which passes it on to its head.
+// or whose link is in doubt, goes to another member of that chain, which passes it on to its head. If the links to
+// all of that chain are in doubt, the letter leaves by way of a member of its own.
 
 // A letter's first byte is one of these. No limit and no chain message starts with them.
 const (
 	letterKind   = 1
 	passedOnKind = 2
+	// outboundKind is followed by the shard that the letter is for. It needs release.Level2.
+	outboundKind = 3
 )
 
 // The steps at which a test can stop a node.
@@ -32,7 +37,7 @@ var (
 const waitingShares = 4
 
 func isLetter(message []byte) bool {
-	return len(message) > 1 && (message[0] == letterKind || message[0] == passedOnKind)
+	return len(message) > 1 && (message[0] == letterKind || message[0] == passedOnKind || message[0] == outboundKind)
 }
 
 func (r *replica) post(letters []cross.Letter) {
@@ -52,18 +57,37 @@ func (r *replica) postTo(c *cluster.Config, l *cross.Letter) {
 	if l.Repeated {
 		first = xxh3.Hash(l.Body) + uint64(r.now)
 	}
-	r.sendLetter(r.set.wayInto(c.Members, first), c.Shard, envelope{letterKind, l.Body}, l.Unhurried)
+	to, sound := r.set.wayInto(c.Members, first)
+	if own := r.members(); !sound && len(own) > 1 && r.level >= release.Level2 {
+		follower, _ := r.set.wayInto(own[1:], first)
+		addressed := append(binary.AppendUvarint(nil, uint64(c.Shard)), l.Body...)
+		r.sendLetter(follower, r.shard, envelope{outboundKind, addressed}, l.Unhurried)
+		return
+	}
+	r.sendLetter(to, c.Shard, envelope{letterKind, l.Body}, l.Unhurried)
 }
 
-// wayInto returns the next member from first on whose link is not in doubt, or else that one.
-func (s *Set) wayInto(members []cluster.Member, first uint64) cluster.Peer {
+// carryOut sends a letter of this chain's head into the chain that it is for.
+func (r *replica) carryOut(addressed []byte) {
+	shard, size := binary.Uvarint(addressed)
+	if size <= 0 || r.set.ConfigOf == nil {
+		return
+	}
+	if c := r.set.ConfigOf(cluster.ShardID(shard)); c != nil && len(c.Members) > 0 {
+		to, _ := r.set.wayInto(c.Members, 0)
+		r.sendLetter(to, c.Shard, envelope{letterKind, addressed[size:]}, false)
+	}
+}
+
+// wayInto returns the next member from first on whose link is sound, or else that one.
+func (s *Set) wayInto(members []cluster.Member, first uint64) (_ cluster.Peer, sound bool) {
 	count := uint64(len(members))
 	for i := range count {
 		if to := members[(first+i)%count].Peer; s.Doubts == nil || !s.Doubts(to) {
-			return to
+			return to, true
 		}
 	}
-	return members[first%count].Peer
+	return members[first%count].Peer, false
 }
 
 // envelope is a letter behind its first byte.
@@ -90,6 +114,8 @@ func (r *replica) sendLetter(to cluster.Peer, shard cluster.ShardID, e envelope,
 func (r *replica) hear(letter []byte) {
 	w, body := &r.writes, letter[1:]
 	switch members := r.members(); {
+	case letter[0] == outboundKind:
+		r.carryOut(body)
 	case r.chain.IsHead() && w.heardBytes < transport.MaxFrame:
 		if move.IsMessage(body) {
 			w.moves.hear(body)
