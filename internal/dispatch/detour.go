@@ -28,11 +28,15 @@ const directEvery = time.Second
 
 var errDetourEnded = errors.New("the direct link works again")
 
-// detour tries one other node after a dial has failed, and may return nil. A node that refuses has been reached.
-func (n *link) detour(failure error) net.Conn {
+// detour tries one other node after a dial has failed, and may return nil. lasting says that several have failed in a row.
+func (n *link) detour(failure error, lasting bool) net.Conn {
 	network, can := n.owner.options.Network.(Detouring)
 	chart := n.owner.routes.Load().chart
-	if !can || chart.Levels.InForce < release.Level2 || transport.StatusOf(failure) != 0 || errors.Is(failure, syscall.ECONNREFUSED) {
+	if !can || chart.Levels.InForce < release.Level2 || transport.StatusOf(failure) != 0 {
+		return nil
+	}
+	// A firewall refuses just as the machine of a stopped node does. But that node is soon back, or down in the map.
+	if errors.Is(failure, syscall.ECONNREFUSED) && (!lasting || chart.Nodes[n.peer.Node].State == cluster.NodeDown) {
 		return nil
 	}
 	var others []string

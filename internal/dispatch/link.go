@@ -126,7 +126,7 @@ func (n *link) run() {
 			return
 		}
 		began := n.owner.now()
-		err := n.session()
+		err := n.session(redial >= maxRedial)
 		n.lastError.Store(&err)
 		n.takeReady(nil)
 		for _, l := range n.owner.holdersOf(n) {
@@ -142,11 +142,11 @@ func (n *link) run() {
 }
 
 // session connects, and returns when the connection has failed and its last answer has been handed on.
-func (n *link) session() error {
+func (n *link) session(keepsFailing bool) error {
 	conn, err := n.dial()
 	direct := err == nil
 	if !direct {
-		if conn = n.detour(err); conn == nil {
+		if conn = n.detour(err, keepsFailing); conn == nil {
 			return err
 		}
 	}

@@ -18,15 +18,16 @@ import (
 // cutOff is a gateway's network that cannot reach one address until it has healed.
 type cutOff struct {
 	node.Inside
-	from   string
-	healed atomic.Bool
-	direct atomic.Int64
+	from    string
+	failure error
+	healed  atomic.Bool
+	direct  atomic.Int64
 }
 
 func (c *cutOff) Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error) {
 	if address == c.from {
 		if !c.healed.Load() {
-			return nil, syscall.EHOSTUNREACH
+			return nil, c.failure
 		}
 		c.direct.Add(1)
 	}
@@ -38,7 +39,11 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestAGatewayGoesRoundADeadLinkUntilItHeals(t *testing.T) {
+func TestAGatewayGoesRoundADeadLinkUntilItHeals(t *testing.T) { goRound(t, syscall.EHOSTUNREACH) }
+
+func TestAGatewayGoesRoundALinkThatAFirewallRejects(t *testing.T) { goRound(t, syscall.ECONNREFUSED) }
+
+func goRound(t *testing.T, failure error) {
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
@@ -46,7 +51,7 @@ func TestAGatewayGoesRoundADeadLinkUntilItHeals(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	network := &cutOff{Inside: node.NewInside(), from: status.HeadAddress(0)}
+	network := &cutOff{Inside: node.NewInside(), from: status.HeadAddress(0), failure: failure}
 	own := status.Nodes[0].Address
 	if own == network.from {
 		own = status.Nodes[1].Address
