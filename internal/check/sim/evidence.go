@@ -15,6 +15,8 @@ import (
 type evidence struct {
 	// answers has each node's latest holdings, if they have reached the latest leader in the node's present session.
 	answers []sealAnswer
+	// tables has the newest table that each run has shown to any leader.
+	tables map[cluster.Peer]cluster.Epoch
 	// proven is the highest committed entry that a leader has had the time to record, and proposed that of its change in flight.
 	proven, proposed cluster.Position
 	// lastOpened is zero after a rebuild.
@@ -56,7 +58,23 @@ func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Rep
 	}
 	if s.forgetAnswer(p.peer.Node); report.Holdings != nil && p.admittedBy[p.node] == l.planner {
 		s.answers = append(s.answers, sealAnswer{p.peer, report.Epoch, report.Holdings})
+		if s.tables == nil {
+			s.tables = map[cluster.Peer]cluster.Epoch{}
+		}
+		s.tables[p.peer] = max(s.tables[p.peer], report.Holdings.Table.Newest())
 	}
+}
+
+// outdone reports whether another run of peer's node has shown a newer table than peer has.
+// Such a run cannot be told from a machine that was rolled back with its memory.
+func (e *evidence) outdone(peer cluster.Peer) bool {
+	own, shown := e.tables[peer]
+	for other, table := range e.tables {
+		if shown && other.Node == peer.Node && table > own {
+			return true
+		}
+	}
+	return false
 }
 
 // planChecked returns the leader's next change, once it has held that against the answers to each seal.
@@ -140,6 +158,7 @@ func (w *world) observeEvidence(s *shard, r *plan.ShardRecord) {
 	switch s.proven = s.proposed; {
 	case c.Open:
 		s.proven, s.proposed, s.lastOpened = cluster.Position{}, cluster.Position{}, c.Epoch
+		clear(s.tables)
 	case c.Recovery == nil:
 	case c.Epoch > s.config.Epoch && slices.ContainsFunc(r.Alarms, func(a plan.Alarm) bool { return a.Unwanted }):
 		w.failf("the word to discard a copy of shard %d outlasts a seal", s.id)

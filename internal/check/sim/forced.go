@@ -203,13 +203,7 @@ func (w *world) servesUnsealed(n *node) bool {
 func (w *world) hasSurvivor(s *shard, r *plan.ShardRecord) bool {
 	return slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool {
 		n := w.byName[m.Node]
-		// A run whose clone has shown more cannot be told from a machine that was rolled back with its memory.
-		outdone := func(shown plan.Sighting) bool {
-			stored := n.disk.copyOf(s)
-			return shown.Node == n.name && stored != nil && shown.Taken > stored.history.Table.Newest()
-		}
-		return slices.Contains(r.Config.Recovery.Assembly.Sources, m.Peer) && !s.damagedIn(n, m.Run) && !n.declaredDestroyed &&
-			!slices.ContainsFunc(r.Evidence.Shown, outdone)
+		return slices.Contains(r.Config.Recovery.Assembly.Sources, m.Peer) && !s.damagedIn(n, m.Run) && !n.declaredDestroyed && !s.outdone(m.Peer)
 	})
 }
 
