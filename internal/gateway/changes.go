@@ -224,26 +224,25 @@ func (c *consumer) costOf(t *catena.Transaction) int {
 
 // Changes gathers until it has caught up or has enough. If it has nothing then, it waits.
 func (f feeds) Changes(ctx context.Context, req *api.ChangesRequest) (resp *api.ChangesResponse, _ error) {
-	err := f.serve(ctx, req, func(ctx context.Context, c *consumer) error {
+	err := f.serve(consume.ForOnePage(ctx), req, func(ctx context.Context, c *consumer) error {
 		resp = &api.ChangesResponse{Outcome: api.Outcome_APPLIED, Cursor: c.Cursor(), CaughtUp: c.CaughtUp()}
 		waiting, cancel := context.WithTimeout(ctx, time.Duration(req.GetWaitMs())*time.Millisecond)
 		defer cancel()
-		// A shard that is down, or a long way with nothing wanted on it, must not keep back what the others have given.
+		// A long way with nothing wanted on it must not keep the cursor back.
 		catchingUp, cancel := context.WithTimeout(ctx, catena.DefaultTimeout+2*time.Second)
 		defer cancel()
 		gathering, err := catchingUp, error(nil)
 		for err == nil && c.claim.held() < c.base+fullResponse && (!resp.CaughtUp || len(resp.Transactions) == 0) {
 			if resp.CaughtUp {
 				gathering = waiting
-			} else if len(resp.Transactions) > 0 && gathering == catchingUp {
-				// The next page asks anew, so a shard that needs longer than this would be in none.
-				var cancel context.CancelFunc
-				gathering, cancel = context.WithTimeout(ctx, stallTimeout)
-				defer cancel()
 			}
 			err = c.gather(gathering, resp)
 		}
-		if err != nil && len(resp.Transactions) == 0 && (gathering.Err() == nil || ctx.Err() != nil) {
+		switch {
+		case err == nil:
+		case len(resp.Transactions) > 0:
+			resp.Message = CommitResponse(catena.Result{}, err).Message
+		case gathering.Err() == nil || ctx.Err() != nil:
 			return feedFailure(err)
 		}
 		return nil

@@ -46,6 +46,14 @@ type Question struct {
 	Sight wire.Sight
 }
 
+// StartTime returns Since, or zero if that is no time.
+func (q *Question) StartTime() int64 {
+	if q.Since == Now {
+		return 0
+	}
+	return q.Since
+}
+
 // Admits reports whether a partition's name is among those that are asked for.
 func (q *Question) Admits(partition []byte) bool {
 	if len(q.Partition) > 0 {

@@ -9,10 +9,12 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
@@ -59,6 +61,24 @@ func start(t *testing.T, o testcluster.Options) *site {
 	s.client = must(catena.NewClient(s.Address(), options))
 	t.Cleanup(s.client.Close)
 	return s
+}
+
+// withSwitches gives each process a file of faults, which begins with these.
+func withSwitches(t *testing.T, first fault.Switches) func(*launch.Command) {
+	return func(c *launch.Command) {
+		first.Self = c.Address
+		if err := first.Write(c.Dir + ".faults"); err != nil {
+			t.Error(err)
+		}
+		c.Env = append(c.Env, fault.Variable+"="+c.Dir+".faults")
+	}
+}
+
+func (s *site) setSwitches(p *testcluster.Process, switches fault.Switches) {
+	switches.Self = p.Address
+	if err := errors.Join(switches.Write(p.Dir+".faults"), syscall.Kill(p.PID(), fault.Signal)); err != nil {
+		s.t.Fatal(err)
+	}
 }
 
 func (s *site) try(args ...string) (int, string) { return runAlone(s.ctx, append(args, s.flags...)...) }

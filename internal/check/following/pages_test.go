@@ -13,6 +13,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
@@ -87,6 +88,51 @@ func TestAPageWaitsForAShardThatIsOnlySlow(t *testing.T) {
 		}
 	}
 	t.Errorf("a shard that answers after %v is in none of %d pages", delay, pages)
+}
+
+func TestAPageNamesTheShardThatItLacks(t *testing.T) {
+	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 2, Shards: 2, Replicas: 1, MinCopies: 1}, MemberFlags: testcluster.PatientService})
+	s.run("feed", "--keep", "1h")
+	cursor := s.open(catena.FromNow(), nil).Cursor()
+	var lost int
+	for shard, realm := range testcluster.PartitionsByShard("realm-", 2) {
+		if s.commit(catena.NewTxn(realm).Add("gold", 1)); must(s.Chain(s.ctx, cluster.ShardID(shard)))[0] == s.Nodes()[1] {
+			lost = shard
+		}
+	}
+	s.Nodes()[1].Kill()
+	page := s.page(new(transport.Network), `{"cursor": "`+cursor+`"}`)
+	if len(page.Transactions) != 1 || page.CaughtUp || !strings.Contains(page.Message, fmt.Sprint("shard ", lost)) {
+		t.Errorf("without shard %d the page is %v", lost, page)
+	}
+}
+
+func TestAFeedFromATimeHasNothingEarlier(t *testing.T) {
+	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 2, Shards: 1, Replicas: 2}, MemberFlags: testcluster.PatientService, Prepare: withSwitches(t, fault.Switches{})})
+	s.run("feed", "--keep", "1h")
+	// Some entry is then on its way down the chain at every moment.
+	const syncDelay = 100 * time.Millisecond
+	for _, node := range s.Nodes() {
+		s.setSwitches(node, fault.Switches{SyncDelay: syncDelay})
+	}
+	s.eventually("the syncs are slow", func() bool {
+		began := time.Now()
+		s.commit(catena.NewTxn("realm").Add("gold", 1))
+		return time.Since(began) >= syncDelay
+	})
+	defer s.trade("realm").stop()
+	for range 5 {
+		time.Sleep(syncDelay / 2)
+		since := time.Now().Truncate(time.Millisecond)
+		feed := s.open(catena.FromTime(since), nil)
+		var first []catena.Transaction
+		for len(first) == 0 {
+			first = must(feed.Next(s.ctx))
+		}
+		if feed.Close(); first[0].Time.Before(since) {
+			t.Fatalf("the first transaction is %v before the start", since.Sub(first[0].Time))
+		}
+	}
 }
 
 func TestExtremeTransactionsAndStarts(t *testing.T) {

@@ -12,13 +12,7 @@ import (
 )
 
 func TestAPartThatComesAfterAnOutageIsNoHalf(t *testing.T) {
-	stopAtCommit := func(c *launch.Command) {
-		path := c.Dir + ".faults"
-		if err := (&fault.Switches{Self: c.Address, StopAt: "gets commit"}).Write(path); err != nil {
-			t.Error(err)
-		}
-		c.Env = append(c.Env, fault.Variable+"="+path)
-	}
+	stopAtCommit := withSwitches(t, fault.Switches{StopAt: "gets commit"})
 	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 2, Shards: 2, Replicas: 1, MinCopies: 1}, Prepare: stopAtCommit})
 	realms := testcluster.PartitionsByShard("realm-", 2)
 	// If one node has both shards, it may stop before it has answered.

@@ -74,6 +74,9 @@ type Consumer[T any] struct {
 	// round has the answers of the first round that are yet to be taken.
 	round      []*poll[T]
 	firstRound bool
+	// paged says that it serves one page, which has had records since gaveAt.
+	paged  bool
+	gaveAt time.Time
 	// stuck is an error for the next step.
 	stuck error
 	// again is the poll that was last taken, if it has left its parts on its route. It is then made again without a new plan.
@@ -124,6 +127,7 @@ func Open[T any](ctx context.Context, d *dispatch.Dispatcher, o Options, decode 
 	_, _, life := d.HTTP()
 	c.life, c.end = context.WithCancelCause(life)
 	c.reserve, _ = ctx.Value(reserveKey{}).(Reserve)
+	c.paged = ctx.Value(pageKey{}) != nil
 	err := c.awaitSince(ctx)
 	if err == nil {
 		err = c.begin(ctx)
@@ -144,10 +148,7 @@ var ErrFuture = errors.New("the start is in the future")
 
 // awaitSince lets a time come that is a little ahead, as by another machine's clock. A cursor cannot name one that has not.
 func (c *Consumer[T]) awaitSince(ctx context.Context) error {
-	if c.options.Since == changes.Now {
-		return nil
-	}
-	ahead := time.Until(time.UnixMilli(c.options.Since))
+	ahead := time.Until(time.UnixMilli(c.options.StartTime()))
 	if ahead > min(c.options.Patience, mostAhead) {
 		return fmt.Errorf("%w, by %v", ErrFuture, ahead.Round(time.Second))
 	} else if ahead > 0 && !sleep.For(ctx, ahead) {
@@ -211,7 +212,9 @@ func (c *Consumer[T]) Next(ctx context.Context) (T, error) {
 		}
 		quiet := time.Since(c.handedOver) >= pollWait && (!caughtUp || !slices.ContainsFunc(c.parts, func(p *part) bool { return !p.fresh }))
 		if p.hasRecords() || !caughtUp && c.CaughtUp() || quiet {
-			c.handedOver = time.Now()
+			if c.handedOver = time.Now(); c.paged && c.gaveAt.IsZero() && p.hasRecords() {
+				c.gaveAt = c.handedOver
+			}
 			for _, p := range c.parts {
 				p.fresh = false
 			}
@@ -231,6 +234,9 @@ func (c *Consumer[T]) step(ctx context.Context) (*poll[T], error) {
 			return nil, err
 		}
 		now, wait, again := time.Now(), planEvery, c.again
+		if err := c.endOfPage(now); err != nil {
+			return nil, err
+		}
 		if c.again = nil; c.troubled {
 			wait = restFor
 		}

@@ -60,7 +60,11 @@ func (a *answer) await() error {
 	for i := range a.pages {
 		a.pages[i].Status = changes.Unserved
 	}
-	a.proofs = a.replicas.Prove(a.ctx, a.poll.Places, longestWait, stragglersFor)
+	var since int64
+	if slices.ContainsFunc(a.poll.Places, func(p changes.Place) bool { return p.Stage == changes.Starting }) {
+		since = a.poll.StartTime()
+	}
+	a.proofs = a.replicas.Prove(a.ctx, a.poll.Places, since, longestWait, stragglersFor)
 	// A consumer has paused by itself before its poll. On a busy node each sleep ends late.
 	for end, paused := time.Now().Add(min(a.poll.Wait, longestWait)), changes.Pace; ; paused = 0 {
 		if pause := max(changes.Pace, time.Duration(a.Polls.Load())*lookApart) - paused; pause > 0 && a.poll.Wait > 0 && !sleep.For(a.ctx, pause) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -23,21 +24,24 @@ type confirmation struct {
 	ctx   context.Context
 	chain *chain.Replica
 	round chain.ReadRound
-	done  func(error)
+	// since is a time that the head's clock has yet to reach. through is its last entry at that moment.
+	since   int64
+	through cluster.Seq
+	done    func(error)
 }
 
 // Confirm says for the shard of each place whether its store has all that was committed before the call.
 func (s *Set) Confirm(ctx context.Context, places []changes.Place, patience time.Duration) map[cluster.ShardID]bool {
 	confirmed := map[cluster.ShardID]bool{}
-	for shard := range s.Prove(ctx, places, patience, patience) {
+	for shard := range s.Prove(ctx, places, 0, patience, patience) {
 		confirmed[shard] = true
 	}
 	return confirmed
 }
 
 // Prove is like Confirm, and gives each shard that has confirmed with the parts that it has yet to apply.
-// Once one has, the others get only so much grace.
-func (s *Set) Prove(ctx context.Context, places []changes.Place, patience, grace time.Duration) map[cluster.ShardID][]store.HeldPart {
+// Once one has, the others get only so much grace. Unless since is zero, a shard also has every record that it will ever give an earlier time.
+func (s *Set) Prove(ctx context.Context, places []changes.Place, since int64, patience, grace time.Duration) map[cluster.ShardID][]store.HeldPart {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	type result struct {
@@ -51,7 +55,7 @@ func (s *Set) Prove(ctx context.Context, places []changes.Place, patience, grace
 			continue
 		}
 		asked[p.Shard] = true
-		s.confirm(ctx, p.Shard, func(err error) {
+		s.confirm(ctx, p.Shard, since, func(err error) {
 			r := result{shard: p.Shard}
 			if db := s.Store(p.Shard); err == nil && db != nil {
 				r.confirmed, r.held = true, db.HeldParts()
@@ -77,7 +81,7 @@ func (s *Set) Prove(ctx context.Context, places []changes.Place, patience, grace
 }
 
 // confirm calls done once, which must not wait. Unless it is given an error, it runs in the replica's step.
-func (s *Set) confirm(ctx context.Context, shard cluster.ShardID, done func(error)) {
+func (s *Set) confirm(ctx context.Context, shard cluster.ShardID, since int64, done func(error)) {
 	r := s.all()[shard]
 	if r == nil {
 		done(errNotServing)
@@ -88,7 +92,7 @@ func (s *Set) confirm(ctx context.Context, shard cluster.ShardID, done func(erro
 			done(errNotServing)
 			return
 		}
-		r.reads.consumers = append(r.reads.consumers, confirmation{ctx, r.chain, r.chain.Confirm(), done})
+		r.reads.consumers = append(r.reads.consumers, confirmation{ctx: ctx, chain: r.chain, round: r.chain.Confirm(), since: since, done: done})
 	})
 }
 
@@ -98,11 +102,11 @@ func (r *replica) answerConsumers() {
 	r.reads.consumers = nil
 	for _, c := range waiting {
 		switch {
-		case !r.serving() || r.chain != c.chain:
+		case !r.serving() || r.chain != c.chain || c.since > 0 && !r.chain.IsHead():
 			c.done(errNotServing)
 		case r.store.InDoubt():
 			c.done(errInDoubt)
-		case r.chain.Confirmed() >= c.round:
+		case r.hasAllBefore(&c) && r.chain.Confirmed() >= c.round:
 			c.done(nil)
 		case c.ctx.Err() != nil:
 			c.done(c.ctx.Err())
@@ -110,4 +114,21 @@ func (r *replica) answerConsumers() {
 			r.reads.consumers = append(r.reads.consumers, c)
 		}
 	}
+}
+
+// hasAllBefore reports whether no entry with a time before c.since is on its way down the chain, or yet to be made.
+func (r *replica) hasAllBefore(c *confirmation) bool {
+	if c.since > 0 && r.set.clock().UnixMilli() >= c.since {
+		c.since, c.through = 0, r.chain.Next().Seq-1
+	}
+	return c.since == 0 && r.store.Applied().Seq >= c.through
+}
+
+// clock is the best that the node has for the time of its next entry.
+func (s *Set) clock() time.Time {
+	now := s.Scheduler.Now()
+	if s.ClusterTime != nil {
+		now = cmp.Or(s.ClusterTime(now), now)
+	}
+	return s.stamp(now)
 }
