@@ -15,14 +15,14 @@ import (
 // patience is how long a cluster may take for anything that it has promised to do at all.
 const patience = 90 * time.Second
 
-// audit resolves every ID that was used, and then reads all the data, after which
+// audit resolves every ID that one call alone has used, and then reads all the data, after which
 // the history says what became of each write.
 func (l *workload) audit() error {
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(256)
 	seen := map[string]bool{}
 	for i, c := range slices.Concat(l.all(), l.allSpanning()) {
-		if c.hasID() && !seen[c.ID] && !strings.HasPrefix(c.ID, noID) && ctx.Err() == nil {
+		if c.hasID() && c.Name == "" && !seen[c.ID] && !strings.HasPrefix(c.ID, noID) && ctx.Err() == nil {
 			seen[c.ID] = true
 			group.Go(func() error { return l.insist(l.clients[i%len(l.clients)], c.again(resolveCall)) })
 		}

@@ -6,61 +6,58 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 )
 
-const viaBackup = "backup://"
+// Two spare clusters can run at once.
+const (
+	backupSpare = iota
+	archiveSpare
+)
 
-// keepBackingUp checks one backup after the other, until stop is called. A fault may make any of them fail, so stop may add one.
-func (n *nemesis) keepBackingUp() (stop func() error) {
-	stopBackups := background(n.ctx, func(ctx context.Context) (err error) {
-		for ; err == nil && ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
-			err = n.checkBackup()
-		}
+// withSpare gives use a new cluster that awaits a restore.
+func (n *nemesis) withSpare(number int, use func(*cluster) error) error {
+	spare, err := n.startSpare(n.ctx, filepath.Join(n.dir, fmt.Sprint("spare", number)), n.load.options.Port+ownPorts+number*sparePorts)
+	if err != nil {
 		return err
+	}
+	defer kill(spare.everyone()...)
+	return errors.Join(use(spare), spare.crashed())
+}
+
+// keepBackingUp checks one backup after the other, and in a mixed run exports
+// in between, until stop is called. A fault may make any backup fail, so stop may add one.
+func (n *nemesis) keepBackingUp() (stop func() error) {
+	round := []step{n.checkBackup}
+	if n.load.options.Mixed {
+		round = append(round, n.checkExport)
+	}
+	stopBackups := background(n.ctx, func(ctx context.Context) error {
+		return repeatUntil(ctx, 300*time.Millisecond, func() error { return steps(round...) })
 	})
 	return func() error {
-		if err := stopBackups(); err != nil || slices.ContainsFunc(n.load.allSpanning(), func(c *call) bool { return c.Via == viaBackup }) {
+		if err := stopBackups(); err != nil || n.load.judged.has(viaBackup) {
 			return err
 		}
 		return n.checkBackup()
 	}
 }
 
-// checkBackup records what a restored backup has as one read of all the partitions that commits span, made while the backup ran.
 func (n *nemesis) checkBackup() error {
-	dir := filepath.Join(n.dir, "backup")
-	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o755)); err != nil {
+	l, files := n.load, filepath.Join(n.dir, "backup")
+	if err := os.RemoveAll(files); err != nil {
 		return err
 	}
-	l, files := n.load, filepath.Join(dir, "files")
-	read := l.readOfAllSpans()
-	read.Via, read.Start = viaBackup, l.now()
+	began := l.now()
 	if _, err := n.tool("backup", files); err != nil {
 		l.logf("%.300v", err)
 		return nil
 	}
-	read.End = l.now()
-
-	restored, err := n.startSpare(n.ctx, filepath.Join(dir, "cluster"), l.options.Port+ownPorts)
-	if err != nil {
-		return err
-	}
-	defer kill(restored.everyone()...)
-	if _, err := restored.toolWithin(3*patience, "restore", files); err != nil {
-		return err
-	}
-	route, err := l.dial(restored.addresses()[0], false)
-	if err != nil {
-		return err
-	}
-	defer route.client.Close()
-	ctx, cancel := context.WithTimeout(n.ctx, patience)
-	defer cancel()
-	if route.send(ctx, read); !read.final() {
-		return fmt.Errorf("a restored backup answers %v", read)
-	}
-	l.keep(read)
-	return nil
+	ran := span{began, l.now()}
+	return n.withSpare(backupSpare, func(spare *cluster) error {
+		if _, err := spare.toolWithin(3*patience, "restore", files); err != nil {
+			return err
+		}
+		return l.inspect(spare, viaBackup, ran)
+	})
 }

@@ -104,6 +104,7 @@ func (k *checker) checkPartition(calls []*call) {
 			fates = append(fates, f)
 		}
 	}
+	k.checkNames(writes, fates)
 	k.checkReceipts(fates)
 	k.checkOrder(fates, calls)
 }
@@ -130,7 +131,7 @@ func (k *checker) checkOutcome(c *call) {
 	if c.Peek && (c.final() && !c.Reply.Replay || c.Reply.Reason == frozen || c.Reply.Reason == diskFull) || !c.Peek && c.Reply.Reason == noOutcome {
 		k.fail(promisePeek, "%v", c)
 	}
-	if c.Reply.Outcome == tooOld && (!c.Expiring || c.End < c.Expiry-int64(clockSlack)) {
+	if c.Reply.Outcome == tooOld && c.Name == "" && (!c.Expiring || c.End < c.Expiry-int64(clockSlack)) {
 		k.fail(promiseWindow, "too old within the window: %v", c)
 	}
 }
@@ -154,6 +155,7 @@ func (c *call) mayHaveRun() bool {
 // fateOf checks the calls of one ID against each other.
 // It returns nil if they had no effect on the data and tell nothing about it.
 func (k *checker) fateOf(calls []*call) *fate {
+	calls = slices.DeleteFunc(calls, (*call).metAnother)
 	slices.SortFunc(calls, func(a, b *call) int { return cmp.Compare(a.End, b.End) })
 	k.checkFree(calls)
 	f := &fate{start: math.MaxInt64, end: math.MaxInt64, calls: calls}

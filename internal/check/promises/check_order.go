@@ -110,14 +110,23 @@ func (k *checker) observations(line timeline, c *call) []*event {
 	case c.Kind == readCall && c.Reply.Outcome == applied && !c.Versioned:
 		e.explains = func(s state) bool { return s.shows(c.Looks) }
 	case c.Kind == readCall && c.Reply.Outcome == applied:
-		e.position = sort.Search(len(line.commits), func(i int) bool { return line.commits[i].reply.Version > c.Reply.Version })
+		e.position = line.positionOf(c.Reply.Version)
 		if s := line.states[e.position]; !s.shows(c.Looks) || s.guard(c.Guards).Outcome != applied {
 			k.fail(promiseSnapshot, "%s\n  but the state at that version is %s", show(c), show(s))
 		}
+	case c.Kind == fedCall:
+		if s := line.states[line.positionOf(c.Reply.Version)]; !s.shows(c.Looks) {
+			k.fail(promiseFeedState, "%s\n  but the state at that version is %s", show(c), show(s))
+		}
+		return nil
 	default:
 		return nil
 	}
 	return []*event{e}
+}
+
+func (line timeline) positionOf(version uint64) int {
+	return sort.Search(len(line.commits), func(i int) bool { return line.commits[i].reply.Version > version })
 }
 
 // disturbs reports whether a commit that changed the scan's range can have happened during it.

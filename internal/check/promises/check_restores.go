@@ -21,11 +21,17 @@ func (k *checker) checkRestored(line timeline, events []*event, restored *call, 
 			floor = max(floor, e.position)
 		}
 	}
+	sight := func(it item) item {
+		if !keepsVersions(restored.Via) {
+			it.Version = 0
+		}
+		return it
+	}
 	var keys state
 	receipts := map[string]item{}
 	for _, it := range restored.Looks[0].Items {
 		if keys.set(it); strings.HasPrefix(it.Key, receiptPrefix) {
-			receipts[it.Key] = it
+			receipts[it.Key] = sight(it)
 		}
 	}
 	// A write may change nothing but its receipt, or its ID.
@@ -33,24 +39,37 @@ func (k *checker) checkRestored(line timeline, events []*event, restored *call, 
 		if f.start > restored.End {
 			break // a write that follows this one is too late as well, however early it was sent
 		}
-		if it, leaves := f.receipt(); leaves && receipts[it.Key] == it || restored.Recalled[f.calls[0].ID].Outcome == applied {
+		if it, leaves := f.receipt(); leaves && receipts[it.Key] == sight(it) || restored.Recalled[f.calls[0].ID].Outcome == applied {
 			floor = max(floor, i+1)
 		}
 	}
-	e := &event{end: restored.End, explains: func(s state) bool { return slices.Equal(s, keys) }}
+	e := &event{end: restored.End, explains: func(s state) bool {
+		return slices.EqualFunc(s, keys, func(a, b item) bool { return sight(a) == sight(b) })
+	}}
 	if !line.search(e, floor) {
 		k.fail(promiseRestored, "%v has %s\n  but the state at that time is %s", restored, show(keys), show(line.states[floor]))
 		return
 	}
-	want, has := map[string]item{}, map[string]bool{}
+	want := map[string]item{}
 	for _, f := range line.commits[:e.position] {
-		has[f.calls[0].ID] = true
 		if it, leaves := f.receipt(); leaves {
-			want[it.Key] = it
+			want[it.Key] = sight(it)
 		}
 	}
 	if !maps.Equal(receipts, want) {
 		k.fail(promiseRestored, "%v has %d receipts, which are not the %d of its state", restored, len(receipts), len(want))
+	}
+	k.checkIDs(restored, line.commits[:e.position], calls)
+}
+
+// checkIDs judges what a restored state, which has these writes, knows of the calls.
+func (k *checker) checkIDs(restored *call, present []*fate, calls []*call) {
+	has := map[string]bool{}
+	for _, f := range present {
+		has[f.calls[0].ID] = true
+		if got, sent := restored.Repeated[f.calls[0].ID]; sent && !staysDone(f.reply, got) {
+			k.fail(promiseOneCall, "%v has the write, and answers %+v to one more attempt of %v", restored, got, f.calls)
+		}
 	}
 	asked := slices.DeleteFunc(slices.Clone(calls), func(c *call) bool { return restored.Recalled[c.ID].Outcome == "" })
 	for _, attempts := range groupBy(asked, func(c *call) string { return c.ID }) {
@@ -75,7 +94,7 @@ func recalls(restored *call, attempts []*call, got reply, hasWrite bool) bool {
 }
 
 // checkRestored judges a restored state of all the partitions. The graph has what the answers show, and no real time yet.
-func (k *spanChecker) checkRestored(restored *call, writes map[*fate]*node) {
+func (k *spanChecker) checkRestored(restored *call, writes map[*fate]*node, calls []*call) {
 	sets := countersIn(restored)
 	var present []*fate
 	has := map[*node]bool{}
@@ -108,6 +127,7 @@ func (k *spanChecker) checkRestored(restored *call, writes map[*fate]*node) {
 			k.fail(promiseNoHalves, "%v lacks %s\n  which came before %s", restored, n.about(), n.later[i].about())
 		}
 	}
+	k.checkIDs(restored, present, calls)
 	k.checkTokens(restored)
 	k.checkMoves(present, restored)
 }

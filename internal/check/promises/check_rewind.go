@@ -32,6 +32,7 @@ func (d *rewind) check() []violation {
 	k.checkReads()
 	k.checkVersions()
 	k.checkList()
+	k.checkLate()
 	k.checkRetries()
 	return k.violations
 }
@@ -141,11 +142,19 @@ func (k *rewindChecker) checkVersions() {
 
 func (k *rewindChecker) checkList() {
 	for _, c := range k.writes {
-		i := slices.IndexFunc(k.undone, func(line undoneLine) bool { return line.ID == c.ID })
+		i := slices.IndexFunc(k.undone, func(line undoneLine) bool { return line.is(c) })
 		// One whose fate was not told, or that ran again before it was answered, may be listed too.
 		unsure := c.Reply.Outcome == tooOld || c.Reply.Outcome == applied && c.End > k.command.from && c.Start < k.command.to
 		if k.wasUndone(c) && i < 0 || i >= 0 && (!k.wasUndone(c) && !unsure || c.Spans != (len(k.undone[i].Partitions) > 0)) {
 			k.fail(promiseUndone, "undone is %v for %v, and the list is %v", k.wasUndone(c), c, k.undone)
+		}
+	}
+}
+
+func (k *rewindChecker) checkLate() {
+	for i, late := range k.late {
+		if !staysDone(k.writes[i].Reply, late.Reply) {
+			k.fail(promiseOneCall, "after the restore, %v\n  repeats %v", late, k.writes[i])
 		}
 	}
 }
@@ -156,7 +165,9 @@ func (k *rewindChecker) checkRetries() {
 		sound := again.Reply.same(c.Reply) && again.Reply.Replay || again.Reply.Outcome == tooOld && c.Expiring && again.End > c.Expiry-int64(clockSlack)
 		// A write that was undone before it was answered is too old to tell.
 		undone := !c.Spans && (k.wasUndone(c) || c.Reply.Outcome == tooOld && k.lists(c))
-		if undone && !c.Expiring {
+		if c.Keep > 0 {
+			sound = staysDone(c.Reply, again.Reply)
+		} else if undone && !c.Expiring {
 			sound, want = again.Reply.Outcome == applied && again.Reply.Version > k.restored.get(countKey).Version, 1
 		} else if undone {
 			sound = again.Reply.Outcome == tooOld

@@ -55,6 +55,7 @@ func checkSpans(calls []*call, frozen freezes) []violation {
 			}
 		}
 	}
+	k.checkNames(writes, fates)
 	for _, keys := range k.sets {
 		slices.Sort(keys)
 	}
@@ -75,7 +76,7 @@ func checkSpans(calls []*call, frozen freezes) []violation {
 	k.checkMoves(fates, last)
 	for _, c := range calls {
 		if c.Kind == restoredCall {
-			k.checkRestored(c, nodes)
+			k.checkRestored(c, nodes, writes)
 		}
 	}
 	if cycle := k.graph.cycle(); cycle != nil {

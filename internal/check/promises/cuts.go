@@ -69,6 +69,18 @@ func (n *nemesis) isolateAndCrash() error {
 		n.wait(2000), n.restart(300, rest...))
 }
 
+// flapRack cuts a rack off again and again, for as long as the others need to show that they serve.
+func (n *nemesis) flapRack() error {
+	rack := n.largeRack()
+	sleep := func(least, most int) step {
+		length := time.Duration(least+n.random.IntN(most-least)) * time.Millisecond
+		return func() error { time.Sleep(length); return nil }
+	}
+	away, back := n.during(n.around(rack), sleep(300, 1500)), sleep(100, 700)
+	flap := func() error { return steps(away, back) }
+	return steps(n.healed, n.note("flapping", rack), amid(flap, sleep(2000, 5000), n.serving("while a rack flaps")))
+}
+
 // fray cuts a sixth of all links, each one way, several times over.
 func (n *nemesis) fray() error {
 	for range 3 {

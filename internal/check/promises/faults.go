@@ -57,6 +57,13 @@ func (n *nemesis) run(until time.Time) error {
 	if n.load.options.ThreeRacks && n.load.options.Disk == 0 {
 		episodes = append(episodes, slices.Repeat([]step{n.leaveOneRack}, 1+len(episodes)/4)...)
 	}
+	if n.load.options.Mixed {
+		episodes = append(episodes, slices.Repeat([]step{n.isolate, n.flapRack}, 1+len(episodes)/8)...)
+		// A short run may not get to any of those.
+		if err := steps(n.isolate, n.flapRack, n.crash); err != nil {
+			return err
+		}
+	}
 	if n.load.options.Disk == 0 && n.load.options.Freezes > 0 {
 		episodes = n.addFreezes(episodes)
 		// A short run may not get to any of those.
@@ -170,7 +177,7 @@ func (n *nemesis) serving(situation string) step {
 			n.load.logf("serving after %v %s", time.Since(began).Round(time.Millisecond), situation)
 			return nil
 		}
-		demands := []step{n.load.probe, report, n.load.probeLarge}
+		demands := []step{n.load.probe, report, n.load.probeLarge, n.load.probeProgress}
 		if n.frozen {
 			demands = []step{n.load.probeFrozen, report}
 		}
@@ -440,11 +447,16 @@ func (n *nemesis) leaveOne() error {
 		n.noWrites("with one node alive"), n.restart(300, down...))
 }
 
+// largeRack draws one of the two racks of three that have two nodes.
+func (n *nemesis) largeRack() []*process {
+	first := n.random.IntN(2)
+	return []*process{n.nodes[first], n.nodes[first+3]}
+}
+
 // leaveOneRack demands that the two nodes of a rack acknowledge nothing by themselves, although they
 // are --min-copies. Then one node of a second rack must be enough, or the lone rack loses its disks.
 func (n *nemesis) leaveOneRack() error {
-	first := n.random.IntN(2)
-	lone := []*process{n.nodes[first], n.nodes[first+3]}
+	lone := n.largeRack()
 	down := n.choose(without(n.nodes, lone), nodeCount-len(lone))
 	begin := []step{n.healed, n.send(syscall.SIGKILL, down[:2]...), n.serving("with f nodes down"), n.wait(2000),
 		n.send(syscall.SIGKILL, down[2]), n.noWrites("with one rack of three alive")}

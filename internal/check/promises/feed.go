@@ -17,6 +17,9 @@ import (
 const (
 	promiseFeedOrder = "the change feed has each applied transaction once, in its partition's order"
 	promiseFeedState = "replaying the change feed gives the stored state"
+	promiseCaughtUp  = "a feed that has caught up has all that was acknowledged before it was opened"
+
+	fedValues = fedCall + " " + applied
 	// omittedKind stands for a large value that the feed no longer has.
 	omittedKind = "omitted"
 )
@@ -53,7 +56,13 @@ type consumer struct {
 	cursor string
 	// wholeSince is when it first caught up. Every call that began later must be among its transactions, if it was applied.
 	wholeSince int64
+	// wholeUpTo is when it last opened a feed that then caught up.
+	wholeUpTo int64
+	// mu guards partitions while it consumes.
+	mu         sync.Mutex
 	partitions map[string]*mirror
+	// seen has the keys of each transaction, for the history.
+	seen       []*call
 	count      int
 	violations []violation
 }
@@ -62,7 +71,21 @@ type consumer struct {
 type mirror struct {
 	items        map[string]item
 	last         fed
-	transactions map[string]uint64
+	transactions map[string]arrival
+}
+
+// An arrival is a transaction's version, and its consumer's wholeUpTo when it came.
+type arrival struct {
+	version uint64
+	after   int64
+}
+
+// feedID tells the transactions of a shared name apart.
+func feedID(id string, version uint64) string {
+	if strings.HasPrefix(id, sharedPrefix) {
+		return fmt.Sprint(id, "@", version)
+	}
+	return id
 }
 
 // startConsumers turns the feed on. They go on until stop, and again in auditFeed.
@@ -81,8 +104,8 @@ func (l *workload) startConsumers(c *cluster) (stop func() error, _ error) {
 	}
 	l.consumers = []*consumer{
 		{name: "go", source: l.feedInGo, prefixes: under("")},
-		{name: "grpc", source: l.feedInGRPC, prefixes: under("0", "10", "span-", "saves-", "rewound-0")},
-		{name: "json", source: l.feedInJSON, prefixes: under("3", "lease-", "crowd-0", "rewound-1")},
+		{name: "grpc", source: l.feedInGRPC, prefixes: under("0", "10", "span-", "saves-", "rewound-0", beaconFamily)},
+		{name: "json", source: l.feedInJSON, prefixes: under("3", "lease-", "crowd-0", "rewound-1", "names-", beaconFamily)},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -104,12 +127,16 @@ func (l *workload) startConsumers(c *cluster) (stop func() error, _ error) {
 
 // consume reads from one opening of the feed, while more says so. It returns only failures that are final.
 func (l *workload) consume(ctx context.Context, c *consumer, more func(caughtUp bool) bool) error {
+	opened := l.now()
 	err := c.source(ctx, c.cursor, c.prefixes, func(transactions []fed, cursor string, caughtUp bool) bool {
 		for _, t := range transactions {
 			c.take(t)
 		}
 		if c.cursor = cursor; caughtUp && c.wholeSince == 0 {
 			c.wholeSince = l.now()
+		}
+		if caughtUp {
+			c.wholeUpTo = opened
 		}
 		return more(caughtUp)
 	})
@@ -131,12 +158,35 @@ func (c *consumer) follows(partition string) bool {
 
 func (c *consumer) mirrorOf(partition string) *mirror {
 	if c.partitions[partition] == nil {
-		c.partitions[partition] = &mirror{items: map[string]item{}, last: fed{snapshot: true}, transactions: map[string]uint64{}}
+		c.partitions[partition] = &mirror{items: map[string]item{}, last: fed{snapshot: true}, transactions: map[string]arrival{}}
 	}
 	return c.partitions[partition]
 }
 
+func (c *consumer) item(partition, key string) item {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.mirrorOf(partition).items[key]
+}
+
+// asCall returns what the transaction says of the keys that the model has.
+func (t *fed) asCall(via string) *call {
+	c := &call{Kind: fedCall, Via: via, Partition: t.partition, Reply: reply{Outcome: applied, Version: t.version}}
+	for _, change := range t.changes {
+		if change.Kind == "" {
+			change.item = item{Key: change.Key}
+		}
+		if !change.prefix && !strings.HasPrefix(change.Key, receiptPrefix) {
+			c.Looks = append(c.Looks, look{Key: change.Key, Items: []item{change.item}})
+		}
+	}
+	return c
+}
+
 func (c *consumer) take(t fed) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.id, c.seen = feedID(t.id, t.version), append(c.seen, t.asCall("feed://"+c.name))
 	m := c.mirrorOf(t.partition)
 	inOrder := t.version > m.last.version && (m.last.snapshot || !t.snapshot) || t.version == m.last.version && t.snapshot && m.last.snapshot
 	if !inOrder || t.time.Before(m.last.time) || !c.follows(t.partition) {
@@ -146,9 +196,9 @@ func (c *consumer) take(t fed) {
 		clear(m.transactions) // an undone ID may run again
 	}
 	if earlier, twice := m.transactions[t.id]; twice {
-		c.violate(promiseFeedOrder, t.partition, "the ID %q comes at the versions %d and %d", t.id, earlier, t.version)
+		c.violate(promiseFeedOrder, t.partition, "the ID %q comes at the versions %d and %d", t.id, earlier.version, t.version)
 	} else if t.id != "" {
-		m.transactions[t.id] = t.version
+		m.transactions[t.id] = arrival{t.version, c.wholeUpTo}
 	}
 	for _, change := range t.changes {
 		if before := m.items[change.Key]; change.added != nil && !t.changes[0].prefix && before.Counter+*change.added != change.Counter {
@@ -192,6 +242,7 @@ func (l *workload) auditFeed() error {
 			return err
 		}
 		c.checkAgainst(slices.Concat(l.all(), l.allSpanning()))
+		l.keepFed(c)
 		for _, p := range l.partitions {
 			if c.follows(p.name) {
 				c.mirrorOf(p.name)
@@ -206,6 +257,20 @@ func (l *workload) auditFeed() error {
 	return nil
 }
 
+// keepFed adds a consumer's transactions to the history. A small disk may drop large values, unless the run needs them for its restores.
+func (l *workload) keepFed(c *consumer) {
+	modelled := map[string]bool{}
+	for _, p := range l.partitions {
+		modelled[p.name] = true
+	}
+	for _, seen := range c.seen {
+		seen.Looks = slices.DeleteFunc(seen.Looks, func(got look) bool { return got.Items[0].Kind == omittedKind && !l.options.Restores })
+		if modelled[seen.Partition] {
+			l.keep(seen)
+		}
+	}
+}
+
 func (c *consumer) checkAgainst(calls []*call) {
 	began := map[[2]string]int64{}
 	for _, call := range calls {
@@ -218,10 +283,12 @@ func (c *consumer) checkAgainst(calls []*call) {
 		if !call.hasID() || call.Kind == updateCall || strings.HasPrefix(call.ID, noID) || !c.follows(call.Partition) {
 			continue
 		}
-		version, seen := c.mirrorOf(call.Partition).transactions[call.ID]
+		got, seen := c.mirrorOf(call.Partition).transactions[feedID(call.sentID(), call.Reply.Version)]
 		due := c.wholeSince > 0 && began[[2]string{call.Partition, call.ID}] > c.wholeSince
-		if r := &call.Reply; r.Outcome == applied && (seen || due) && version != r.Version || r.Outcome == refused && seen {
-			c.violate(promiseFeedOrder, call.Partition, "the feed has the version %d for %v", version, call)
+		if r := &call.Reply; r.Outcome == applied && (seen || due) && got.version != r.Version || r.Outcome == refused && seen {
+			c.violate(promiseFeedOrder, call.Partition, "the feed has the version %d for %v", got.version, call)
+		} else if r.Outcome == applied && call.End < got.after {
+			c.violate(promiseCaughtUp, call.Partition, "one that was opened at %v lacked %v", time.Duration(got.after), call)
 		}
 	}
 }

@@ -89,8 +89,10 @@ func (c *call) fill(values []item, pages []look) {
 func (l *look) span() catena.Range { return catena.Range{Start: l.Start, End: l.End} }
 
 func idOf(c *call) catena.ID {
-	if !c.Expiring {
-		return catena.NamedID(c.ID)
+	if c.Keep > 0 {
+		return catena.NamedID(c.sentID()).KeptFor(c.Keep)
+	} else if !c.Expiring {
+		return catena.NamedID(c.sentID())
 	}
 	id, _ := catena.ParseExpiringID(c.ID) // the text came from ID.String
 	return id
@@ -100,6 +102,11 @@ func txnOf(c *call) *catena.Txn {
 	txn := catena.NewTxn(c.Partition).WithID(idOf(c))
 	if c.AsRun {
 		txn.AsRun()
+	}
+	if c.Began != 0 {
+		txn.BegunAt(time.UnixMilli(c.Began))
+	} else if c.Name != "" {
+		txn.BegunAt(time.Time{})
 	}
 	for _, guard := range c.Bodies[0].Guards {
 		txn.In(cmp.Or(guard.Partition, c.Partition)).Guard(conditionOf(guard))

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -44,6 +45,7 @@ const (
 	readCall     = "read"
 	receiptsCall = "receipts" // the last scan of a partition's receipts
 	restoredCall = "restored" // all that a cluster has after a restore, whose time lies between Start and End
+	fedCall      = "fed"      // the keys that a transaction of the change feed has, at its version
 	freezeCall   = "freeze"   // this and the next are runs of the command, which are applied or unknown
 	thawCall     = "thaw"
 )
@@ -133,9 +135,14 @@ type call struct {
 	ID        string `json:",omitempty"`
 	Expiring  bool   `json:",omitempty"`
 	Expiry    int64  `json:",omitempty"` // when the ID leaves the window
-	Peek      bool   `json:",omitempty"` // it is a resolve that cancels nothing
-	AsRun     bool   `json:",omitempty"`
-	Spans     bool   `json:",omitempty"` // it is on the partitions of spans.go, and names one in each operation
+	// Name, if set, is the named ID that is sent in the place of ID, and that other calls have too. It is kept for Keep, or for good.
+	Name string        `json:",omitempty"`
+	Keep time.Duration `json:",omitempty"`
+	// Began is what all attempts give as the call's beginning, in ms since 1970. Without it, those with a Name are undated.
+	Began     int64 `json:",omitempty"`
+	Peek      bool  `json:",omitempty"` // it is a resolve that cancels nothing
+	AsRun     bool  `json:",omitempty"`
+	Spans     bool  `json:",omitempty"` // it is on the partitions of spans.go, and names one in each operation
 	Start     int64
 	End       int64
 	Bodies    []*body `json:",omitempty"`
@@ -143,13 +150,20 @@ type call struct {
 	Looks     []look  `json:",omitempty"`
 	Versioned bool    `json:",omitempty"` // the read's reply has the snapshot's version
 	Reply     reply
-	// Recalled has a restored cluster's answers to peeks, by ID.
-	Recalled map[string]reply `json:",omitempty"`
+	// Recalled has a restored cluster's answers to peeks, by ID, and Repeated those to further attempts of calls with a Name.
+	Recalled, Repeated map[string]reply `json:",omitempty"`
 }
 
+// sentID returns the ID that the cluster sees.
+func (c *call) sentID() string { return cmp.Or(c.Name, c.ID) }
+
 func (c *call) String() string {
-	return fmt.Sprintf("%s via %s, ID %q, from %v to %v: %+v",
-		c.Kind, c.Via, c.ID, time.Duration(c.Start), time.Duration(c.End), c.Reply)
+	id := strconv.Quote(c.ID)
+	if c.Name != "" {
+		id += fmt.Sprintf(" as %q for %v, begun at %d", c.Name, c.Keep, c.Began)
+	}
+	return fmt.Sprintf("%s via %s, ID %s, from %v to %v: %+v",
+		c.Kind, c.Via, id, time.Duration(c.Start), time.Duration(c.End), c.Reply)
 }
 
 func (c *call) unanswered() bool { return c.Reply.Outcome == unknown || c.Reply.Outcome == retryable }

@@ -133,7 +133,13 @@ func requestOf(c *call) object {
 	if c.Expiring {
 		request["expiring_id"] = c.ID
 	} else if c.Kind != readCall {
-		request["id"] = c.ID
+		request["id"] = c.sentID()
+	}
+	if c.Keep > 0 {
+		request["keep_id_ms"] = c.Keep.Milliseconds()
+	}
+	if c.Began != 0 {
+		request["began_at_ms"] = c.Began
 	}
 	if c.Peek {
 		request["peek"] = true

@@ -18,6 +18,14 @@ const (
 	largePrefix     = "g/"
 )
 
+// largePartitions returns few for a mixed run, which copies all its data again and again.
+func (o *Options) largePartitions() int {
+	if o.Mixed {
+		return 4
+	}
+	return largePartitions * min(o.Large, 1)
+}
+
 var largeKeys = []string{largePrefix + "0", largePrefix + "1", largePrefix + "2"}
 
 // largeValue draws a size from 256 KiB to 4 MiB, each doubling as often as the next.
@@ -74,7 +82,7 @@ func (w *worker) stepLarge() {
 	default:
 		w.do(w.route(), largeRead(p, pick(w, largeKeys)), w.largeTimeout())
 	}
-	time.Sleep(time.Duration(w.random.IntN(200)) * time.Millisecond)
+	time.Sleep(time.Duration(w.random.IntN(200*largePartitions/len(w.large))) * time.Millisecond)
 }
 
 func largeRead(p *partition, key string) *call {
@@ -92,7 +100,7 @@ func (l *workload) probeLarge() error {
 	value := expand(fmt.Sprint("probe*", 3*mebibyte/2))
 	var group errgroup.Group
 	group.SetLimit(shards)
-	for i := range 8 * shards {
+	for i := range 2 * len(l.large) {
 		group.Go(func() error {
 			txn := catena.NewTxn(fmt.Sprint(l.prefix, "probe-", i)).WithID(catena.NamedID(fmt.Sprint(l.tags.Add(1)))).Put("large", value)
 			for {

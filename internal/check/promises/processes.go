@@ -78,6 +78,9 @@ func newCluster(o *Options, dir string) *cluster {
 			p.switches, p.switched = filepath.Join(dir, p.Name+".faults"), object{}
 			p.Env = append(p.Env, "CATENA_FAULTS="+p.switches)
 		}
+		if o.Mixed && i < nodeCount {
+			p.Args = append(p.Args, "--split-at", splitAt)
+		}
 		if i < nodeCount {
 			c.nodes = append(c.nodes, p)
 		} else {

@@ -8,20 +8,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"example.com/catena"
-)
-
-// The ways in which a state comes back from the archive.
-const (
-	viaTime    = "restore to a time"
-	viaStandby = "standby"
-	viaOrphan  = "standby without its archive"
 )
 
 // A restorer keeps an archive through the faults, and records what comes back from it.
@@ -33,8 +23,8 @@ type restorer struct {
 	first, last int64
 }
 
-// keepRestoring goes on until stop, which needs a cluster without faults.
-func (n *nemesis) keepRestoring() (stop func() error, _ error) {
+// keepRestoring goes on until the faults end. stop then switches over to a standby.
+func (n *nemesis) keepRestoring(faults context.Context) (stop func() error, _ error) {
 	if !n.load.options.Restores {
 		return func() error { return nil }, nil
 	}
@@ -47,9 +37,11 @@ func (n *nemesis) keepRestoring() (stop func() error, _ error) {
 	if err != nil {
 		return nil, errors.Join(err, r.archiver.stop(syscall.SIGKILL))
 	}
-	faults, cancel := context.WithCancel(n.ctx)
 	var group errgroup.Group
 	group.Go(func() error { return r.keepRewinding(faults) })
+	if n.load.options.Mixed {
+		group.Go(func() error { return r.keepCopying(faults) })
+	}
 	group.Go(func() error {
 		for w := n.load.newWorker(-1); ; {
 			if err := steps(r.promoteOrphan(w), r.restoreToTime(w)); err != nil || faults.Err() != nil {
@@ -59,7 +51,6 @@ func (n *nemesis) keepRestoring() (stop func() error, _ error) {
 		}
 	})
 	return func() error {
-		cancel()
 		return errors.Join(steps(group.Wait, n.healed, r.switchOver, r.restoreToTime(n.load.newWorker(-2))), r.archiver.stop(syscall.SIGKILL))
 	}, nil
 }
@@ -86,16 +77,6 @@ func (r *restorer) around(at int64) span {
 	return span{at - slack, at + slack}
 }
 
-// withSpare gives use a new cluster that awaits a restore.
-func (r *restorer) withSpare(use func(*cluster) error) error {
-	spare, err := r.startSpare(r.ctx, filepath.Join(r.dir, "restored"), r.load.options.Port+ownPorts+sparePorts)
-	if err != nil {
-		return err
-	}
-	defer kill(spare.everyone()...)
-	return errors.Join(use(spare), spare.crashed())
-}
-
 // restoreToTime aims at the middle of a commit over several partitions, and prefers a slow one, which a fault may have met.
 func (r *restorer) restoreToTime(w *worker) step {
 	return func() error {
@@ -108,7 +89,7 @@ func (r *restorer) restoreToTime(w *worker) step {
 				at, longest = c.Start+w.random.Int64N(c.End-c.Start), c.End-c.Start
 			}
 		}
-		return r.withSpare(func(spare *cluster) error {
+		return r.withSpare(archiveSpare, func(spare *cluster) error {
 			command := []string{"restore", r.archive, "--at", r.wall(at)}
 			// The archive may have yet to reach the time.
 			if _, err := spare.persist(append(command, "--check-only")...); err != nil {
@@ -117,14 +98,14 @@ func (r *restorer) restoreToTime(w *worker) step {
 			if _, err := spare.toolWithin(3*patience, command...); err != nil {
 				return err
 			}
-			return r.inspect(spare, viaTime, r.around(at))
+			return r.load.inspect(spare, viaTime, r.around(at))
 		})
 	}
 }
 
 // withStandby gives use a cluster that follows the archive.
 func (r *restorer) withStandby(use func(standby *cluster, follower *service) error) error {
-	return r.withSpare(func(standby *cluster) error {
+	return r.withSpare(archiveSpare, func(standby *cluster) error {
 		follower := standby.startService("restore", r.archive, "--follow")
 		_, err := follower.await("and follows the archive")
 		if err == nil {
@@ -161,7 +142,7 @@ func (r *restorer) promoteOrphan(w *worker) step {
 			if err != nil {
 				return err
 			}
-			return r.inspect(standby, viaOrphan, r.around(at))
+			return r.load.inspect(standby, viaOrphan, r.around(at))
 		})
 	}
 }
@@ -175,68 +156,32 @@ func (r *restorer) switchOver() error {
 			if _, err := standby.toolWithin(3*patience, "promote", r.archive); err != nil {
 				return err
 			}
-			return r.inspect(standby, viaStandby, span{r.load.now(), r.load.now()})
+			return r.load.inspect(standby, viaStandby, span{r.load.now(), r.load.now()})
 		}, r.insistOn(thawCall))
 	})
 }
 
-// inspect records all that a restored cluster has of the workload, and what it knows of the IDs that were used nearest to its time.
-func (r *restorer) inspect(restored *cluster, via string, at span) error {
-	l := r.load
-	route, err := l.dial(restored.addresses()[0], false)
-	if err != nil {
-		return err
-	}
-	defer route.client.Close()
-	ctx, cancel := context.WithTimeout(r.ctx, 3*patience)
-	defer cancel()
-	keep := func(c *call) {
-		c.Kind, c.Via, c.Start, c.End, c.Reply = restoredCall, via, at.from, at.to, reply{Outcome: applied}
-		l.keep(c)
-	}
-	writes := map[string][]*call{}
-	for _, c := range l.all() {
-		if c.hasID() && !strings.HasPrefix(c.ID, noID) {
-			writes[c.Partition] = append(writes[c.Partition], c)
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(16)
-	for _, p := range l.partitions {
-		group.Go(func() error {
-			items, err := route.client.ScanAll(ctx, p.name, catena.Range{})
-			if err != nil {
-				return fmt.Errorf("scan %s in a %s: %w", p.name, via, err)
-			}
-			c := &call{Partition: p.name, Looks: []look{{Items: itemsOf(items)}}, Recalled: map[string]reply{}}
-			for _, write := range nearest(writes[p.name], at.from) {
-				peek := write.peek()
-				route.send(ctx, peek)
-				c.Recalled[write.ID] = peek.Reply
-			}
-			keep(c)
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	if read := l.readOfAllSpans(); l.options.Spans > 0 {
-		if route.send(ctx, read); !read.final() {
-			return fmt.Errorf("a %s answers %v", via, read)
-		}
-		keep(read)
-	}
-	l.logf("%s: has the state of %v", via, time.Duration(at.from))
-	l.judged.count(via)
-	return nil
+// copyAt copies a partition as of a time within the cluster, and returns the copy's name.
+func (r *restorer) copyAt(at int64, partition string) (name string, err error) {
+	// A run that fails may have made its copy all the same, and the next needs an empty partition.
+	_, err = r.persistWith(func() []string {
+		name = r.load.nameOfCopy()
+		return []string{"restore", r.archive, "--at", r.wall(at), "--partition", partition, "--as", name}
+	})
+	return name, err
 }
 
-// nearest returns the few calls that began closest to a time.
-func nearest(calls []*call, at int64) []*call {
-	distance := func(c *call) int64 { return max(c.Start-at, at-c.Start) }
-	slices.SortFunc(calls, func(a, b *call) int { return int(distance(a) - distance(b)) })
-	return calls[:min(len(calls), 12)]
+// keepCopying records one busy partition after another as of a recent time, until the faults end.
+func (r *restorer) keepCopying(faults context.Context) error {
+	w := r.load.newWorker(-6)
+	return repeatUntil(faults, 3*time.Second, func() error {
+		p, at := w.partitionToCopy(), max(r.around(r.first).to, w.now()-w.random.Int64N(int64(30*time.Second)))
+		name, err := r.copyAt(at, p.name)
+		if err != nil {
+			return err
+		}
+		return r.inspectCopy(p, name, viaCopy, r.around(at))
+	})
 }
 
 func restoreNeeds(o *Options) []string {

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"example.com/catena"
 )
 
 // A partition that is taken back has no one timeline, so each has a record of its own. One writer makes one call after
@@ -31,8 +29,10 @@ type rewind struct {
 	at, command span
 	// writes has the last attempt of each, from the start of the first. retries has the same IDs after the restore.
 	writes, retries []*call
-	reads           []*call
-	undone          []undoneLine
+	// late has one more attempt of each write, which comes between the restore and the retries.
+	late   []*call
+	reads  []*call
+	undone []undoneLine
 	// restored is the partition before the retries, and last after them. copied is what --as has made.
 	restored, last, copied, otherLast, otherCopied state
 }
@@ -42,8 +42,13 @@ type undoneLine struct {
 	Partitions []string
 }
 
+// is tells the two calls of a shared name apart by their partitions.
+func (line undoneLine) is(c *call) bool {
+	return line.ID == c.sentID() && (c.Name == "" || c.Spans == (len(line.Partitions) > 0))
+}
+
 func (d *rewind) lists(c *call) bool {
-	return slices.ContainsFunc(d.undone, func(line undoneLine) bool { return line.ID == c.ID })
+	return slices.ContainsFunc(d.undone, func(line undoneLine) bool { return line.is(c) })
 }
 
 func markOf(c *call) string { return markPrefix + c.ID }
@@ -80,8 +85,11 @@ func (r *restorer) record(w *worker, d *rewind) error {
 	}
 	write := func() error {
 		c := d.nextWrite(w)
-		d.writes = append(d.writes, c)
 		time.Sleep(w.options.Pause)
+		if err := d.shareName(w, c); err != nil {
+			return err
+		}
+		d.writes = append(d.writes, c)
 		return w.settle(c)
 	}
 	writeEachKind := func() (err error) {
@@ -99,12 +107,12 @@ func (r *restorer) record(w *worker, d *rewind) error {
 		time.Sleep(w.options.Pause)
 		return nil
 	}
-	var command []string
+	var at int64
 	chooseTime := func() error {
 		// Late in a trade, its home has decided and its guest has yet to apply.
 		trade := d.writes[kindsOfWrite+guestWrite]
-		at := trade.End - w.random.Int64N((trade.End-trade.Start)/2)
-		d.at, command = r.around(at), []string{"restore", r.archive, "--at", r.wall(at), "--partition"}
+		at = trade.End - w.random.Int64N((trade.End-trade.Start)/2)
+		d.at = r.around(at)
 		return nil
 	}
 	restore := func() error {
@@ -112,7 +120,7 @@ func (r *restorer) record(w *worker, d *rewind) error {
 		// A run may be killed when it has done all. Its output is then lost, so the later ones list it again.
 		var repeat []string
 		output, err := r.persistWith(func() []string {
-			args := slices.Concat(command, []string{d.partition, "--split-commits"}, repeat)
+			args := append([]string{"restore", r.archive, "--at", r.wall(at), "--partition", d.partition, "--split-commits"}, repeat...)
 			repeat = []string{"--relist"}
 			return args
 		})
@@ -137,7 +145,7 @@ func (r *restorer) record(w *worker, d *rewind) error {
 			for first := w.now(); ; time.Sleep(20 * time.Millisecond) {
 				if err := w.settle(again); err != nil {
 					return err
-				} else if again.Reply.Outcome != tooOld || c.Expiring || c.Spans || !d.lists(c) || w.now()-first > int64(patience) {
+				} else if again.Reply.Outcome != tooOld || c.Expiring || c.Spans || c.Name != "" || !d.lists(c) || w.now()-first > int64(patience) {
 					break
 				}
 			}
@@ -145,34 +153,23 @@ func (r *restorer) record(w *worker, d *rewind) error {
 		return nil
 	}
 	scan := func(partition string, into *state) step {
-		return func() error {
-			ctx, cancel := context.WithTimeout(r.ctx, 3*patience)
-			defer cancel()
-			items, err := w.clients[0].client.ScanAll(ctx, partition, catena.Range{})
-			for errors.Is(err, catena.ErrRetryable) && ctx.Err() == nil {
-				time.Sleep(100 * time.Millisecond)
-				items, err = w.clients[0].client.ScanAll(ctx, partition, catena.Range{})
-			}
-			*into = itemsOf(items)
+		return func() (err error) {
+			*into, err = w.clients[0].scanAll(partition)
 			return err
 		}
 	}
 	copyOf := func(partition string, into *state) step {
 		return func() error {
-			// A run that fails may have made its copy all the same, and the next needs an empty partition.
-			var name string
-			_, err := r.persistWith(func() []string {
-				name = fmt.Sprint(ownPrefix, "copy-", w.tags.Add(1))
-				return append(command, partition, "--as", name)
-			})
+			name, err := r.copyAt(at, partition)
 			if err != nil {
 				return err
 			}
 			return scan(name, into)()
 		}
 	}
+	sendLate := func() error { return d.sendLate(w) }
 	return steps(amid(read, writeEachKind, chooseTime, writeEachKind, amid(writeSlower, restore), writeEachKind),
-		scan(d.partition, &d.restored), retry, scan(d.partition, &d.last), scan(d.other, &d.otherLast),
+		scan(d.partition, &d.restored), sendLate, retry, scan(d.partition, &d.last), scan(d.other, &d.otherLast),
 		copyOf(d.partition, &d.copied), copyOf(d.other, &d.otherCopied))
 }
 
@@ -226,13 +223,57 @@ func (d *rewind) nextWrite(w *worker) *call {
 	return c
 }
 
+// shareName gives one name to two writes. The first has it at the time of the restore. Once
+// that has ended, a commit over several partitions takes it for good, and must keep it through the restore.
+func (d *rewind) shareName(w *worker, c *call) error {
+	const first, second = kindsOfWrite + namedWrite, 3*kindsOfWrite + homeWrite
+	switch {
+	case w.options.Names == 0:
+	case len(d.writes) == first:
+		c.Name, c.Keep, c.Began = sharedPrefix+c.ID, time.Second, time.Now().UnixMilli()
+	case len(d.writes) == second:
+		peek := d.writes[first].peek()
+		peek.Keep, peek.Began = 0, 0
+		err := await(func() error {
+			if err := w.settle(peek); err != nil || !peek.final() {
+				return err
+			}
+			return fmt.Errorf("the name has not ended: %v", peek)
+		})
+		c.Name, c.Began = peek.Name, time.Now().UnixMilli()
+		return err
+	}
+	return nil
+}
+
+// sendLate sends each write as an attempt that was on its way since the write began.
+func (d *rewind) sendLate(w *worker) error {
+	for _, c := range d.writes {
+		late := c.again(commitCall)
+		if d.late = append(d.late, late); !c.Expiring && c.Began == 0 {
+			late.Began = w.began.Add(time.Duration(c.Start)).UnixMilli()
+		}
+		if err := w.settle(late); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // settle repeats a call that is in no history until it is answered.
 func (w *worker) settle(c *call) error {
-	for c.Start = w.now(); attempt(w.route(), c, 2*time.Second).unanswered(); time.Sleep(20 * time.Millisecond) {
-		if w.now()-c.Start > int64(3*patience) {
+	if c.Began != 0 {
+		return w.settleBy(w.datingRoute, c)
+	}
+	return w.settleBy(w.route, c)
+}
+
+func (l *workload) settleBy(draw func() route, c *call) error {
+	for c.Start = l.now(); attempt(draw(), c, 2*time.Second).unanswered() && c.Reply.Reason != noOutcome; time.Sleep(20 * time.Millisecond) {
+		if l.now()-c.Start > int64(3*patience) {
 			return fmt.Errorf("no answer for %v: %v", 3*patience, c)
 		}
 	}
-	c.End = w.now()
+	c.End = l.now()
 	return nil
 }

@@ -34,13 +34,15 @@ type Options struct {
 	Dir        string        `help:"Where to make the run's folder (default: the temporary folder)."`
 	Workers    int           `help:"Sequences of calls at once." default:"48"`
 	Pause      time.Duration `help:"Mean wait between a worker's calls." default:"15ms"`
-	Archive    int           `help:"MiB of checked data that is idle for most of the time (default: 640 in its own cluster without --disk, else none)." default:"-1" placeholder:"MIB"`
+	Archive    int           `help:"MiB of checked data that is idle for most of the time (default: 640 in its own cluster without --disk or --mixed, else none)." default:"-1" placeholder:"MIB"`
 	Large      int           `help:"More workers, which write and read values of 256 KiB to 4 MiB."`
 	Saves      int           `help:"More workers, which replace, delete and scan values of about 4 to 64 KiB." default:"4"`
 	Crowds     int           `help:"Partitions of about 15,000 keys, with a worker each, which are deleted in hundreds and scanned whole." default:"2"`
 	Hogs       int           `help:"More workers, which each overload one partition with hundreds of calls at once." default:"1"`
 	Spans      int           `help:"More workers, which commit and read over several partitions." default:"12"`
 	Leases     int           `help:"More workers, which put, renew and read keys that expire. With any, one more repeats calls whose IDs end." default:"2"`
+	Names      int           `help:"More workers, which use a few named IDs again once they have ended, and repeat the earlier calls."`
+	Mixed      bool          `help:"Run all features at once: --moves, --restores, --names, --large and --three-racks, with splits, exports, imports, forget-ids and a rack that flaps."`
 	Feed       bool          `help:"Turn on the change feed of its own cluster, and follow it through every interface. Not with --disk." negatable:"" default:"true"`
 	Moves      bool          `help:"Beside the other faults, keep moving ranges between shards with reshard and isolate, and keep restoring backups to a cluster on 4 more ports. Not with --disk."`
 	Restores   bool          `help:"Beside the other faults, keep an archive, and keep restoring single partitions from it, and a cluster on 8 more ports to a time or as a standby. Needs the feed."`
@@ -67,11 +69,16 @@ type Options struct {
 
 // Run makes a record and judges it.
 func Run(ctx context.Context, o *Options) error {
+	if o.Mixed {
+		if err := o.mix(); err != nil {
+			return err
+		}
+	}
 	if o.TLS && (o.Binary == "" || o.From != "") {
 		return errors.New("--tls needs --binary, and no --from; for a running cluster, give --tls-ca, --tls-cert and --tls-key")
 	}
 	if o.Restores && (o.Binary == "" || !o.Feed || o.Disk > 0) {
-		return errors.New("--restores needs --binary and the feed, and so no --disk")
+		return errors.New("--restores and --mixed need --binary and the feed, and so no --disk")
 	}
 	if o.Dir != "" {
 		if err := os.MkdirAll(o.Dir, 0o755); err != nil {
@@ -179,14 +186,19 @@ func recordOwn(ctx context.Context, o *Options, h *history, c *cluster) (err err
 			if err != nil {
 				return errors.Join(err, stopConsumers())
 			}
-			stopRestores, err := n.keepRestoring()
+			// Those that end with the faults begin no further round while the others stop.
+			faults, endFaults := context.WithCancel(ctx)
+			defer endFaults()
+			stopRestores, err := n.keepRestoring(faults)
 			if err != nil {
 				return errors.Join(err, stopMoves(), stopConsumers())
 			}
-			rightClocks := n.wrongClocks()
-			return errors.Join(n.run(time.Now().Add(o.Duration)), rightClocks(), stopMoves(), stopRestores(), stopConsumers())
+			rightClocks, stopMixing := n.wrongClocks(), n.keepMixing(faults)
+			err = n.run(time.Now().Add(o.Duration))
+			endFaults()
+			return errors.Join(err, rightClocks(), stopMixing(), stopMoves(), stopRestores(), stopConsumers())
 		},
-			n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.blackout)
+			n.awaitSplit, n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.blackout)
 	}
 	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries,
 		func() error { return record(l, faults) }, n.healed, l.audit, l.auditFeed, n.healed, c.verify, n.checkTrail)
@@ -245,6 +257,7 @@ func tally(calls []*call) map[string]int {
 func judge(o *Options, h *history) error {
 	counts := tally(h.all())
 	tallySpans(counts, h.allSpanning())
+	tallyNames(counts, slices.Concat(h.all(), h.allSpanning()))
 	maps.Copy(counts, h.judged.counts)
 	unfed, feedNeeds := h.tallyFeed(counts)
 	var summary []string
@@ -269,12 +282,12 @@ func judge(o *Options, h *history) error {
 	if o.Spans > 0 {
 		needs = append(needs, "spanning commit APPLIED", "spanning commit REFUSED", "spanning commit CONFLICT", "spanning update APPLIED", "spanning read APPLIED", "moves between partitions")
 	}
-	needs = slices.Concat(needs, leaseNeeds(o), neighbourNeeds(o), restoreNeeds(o), typeScriptNeeds(o), feedNeeds)
+	needs = slices.Concat(needs, leaseNeeds(o), neighbourNeeds(o), restoreNeeds(o), mixedNeeds(o), typeScriptNeeds(o), feedNeeds)
 	if o.From == "" {
 		needs = append(needs, "counts", "peeks with an outcome", "peeks with none")
 	}
 	if o.Moves && o.Binary != "" {
-		needs = append(needs, "restored backups")
+		needs = append(needs, viaBackup)
 	}
 	if o.Large > 0 {
 		needs = append(needs, "large APPLIED")

@@ -298,9 +298,7 @@ func tallySpans(counts map[string]int, calls []*call) {
 				counts["moves between partitions"]++
 			}
 		}
-		if c.Via == viaBackup {
-			counts["restored backups"]++
-		} else if several {
+		if several {
 			counts["spanning "+c.Kind+" "+c.Reply.Outcome]++
 		}
 	}

@@ -52,12 +52,13 @@ type workload struct {
 	endBundles context.CancelFunc
 	partitions []*partition
 	archive    []*partition // those of partitions that follow the busy ones
-	large      []*partition // this and the next five are also among partitions
+	large      []*partition // this and the next six are also among partitions
 	saves      []*partition
 	crowds     []*partition
 	hogs       []*partition
 	ballast    []*partition
 	zipped     []*partition
+	names      []*partition
 	spans      spans
 	lullEnd    atomic.Int64 // no worker begins a step before this time
 	tags       atomic.Int64
@@ -102,12 +103,16 @@ func newWorkload(o *Options, h *history, addresses []string, window time.Duratio
 		l.partitions = append(l.partitions, &partition{name: fmt.Sprint(l.prefix, i), receipts: i%2 == 0, archived: i >= busyPartitions})
 	}
 	l.archive = l.partitions[busyPartitions:]
-	l.large = l.addPartitions("large-", largePartitions*min(o.Large, 1), true)
+	l.large = l.addPartitions("large-", o.largePartitions(), true)
 	l.saves = l.addPartitions("saves-", savePartitions*min(o.Saves, 1), true)
 	l.crowds = l.addPartitions("crowd-", o.Crowds, true)
 	l.hogs = l.addPartitions("hog-", 2*o.Hogs, true)
 	l.ballast = l.addPartitions("ballast-", ballastPartitions*min(o.Disk, 1), false)
 	l.zipped = l.addPartitions("gzip-", 2, false)
+	l.names = l.addPartitions("names-", namePartitions*min(o.Names, 1), true)
+	for _, p := range l.names {
+		p.receipts = true
+	}
 	l.spans.name(l.prefix)
 	l.suspect.Store(&addresses[0])
 	return l, nil
@@ -159,10 +164,13 @@ func (l *workload) run(ctx context.Context) error {
 	archivists := min(len(l.archive), (l.options.Workers+1)/2)
 	firstSaver := l.options.Workers + archivists + l.options.Large
 	firstHog := firstSaver + l.options.Saves + l.options.Crowds
-	for i := range firstHog + l.options.Hogs + l.options.Spans + l.options.Leases + min(l.options.Leases, 1) {
+	firstSharer := firstHog + l.options.Hogs + l.options.Spans + l.options.Leases + min(l.options.Leases, 1)
+	for i := range firstSharer + l.options.Names {
 		w := l.newWorker(i + 1)
 		step := w.step
 		switch {
+		case i >= firstSharer:
+			step = w.nameSharer()
 		case i == firstHog+l.options.Hogs+l.options.Spans+l.options.Leases:
 			step = w.lateSender()
 		case i >= firstHog+l.options.Hogs+l.options.Spans:
@@ -348,7 +356,7 @@ func (w *worker) named(c *call) *call {
 
 // again returns a new call of this kind, with c's ID.
 func (c *call) again(kind string) *call {
-	next := &call{Kind: kind, Partition: c.Partition, ID: c.ID, Expiring: c.Expiring, Expiry: c.Expiry, Spans: c.Spans}
+	next := &call{Kind: kind, Partition: c.Partition, ID: c.ID, Expiring: c.Expiring, Expiry: c.Expiry, Name: c.Name, Keep: c.Keep, Began: c.Began, Spans: c.Spans}
 	if kind == commitCall {
 		next.Bodies, next.AsRun = c.Bodies, c.AsRun
 	}
@@ -364,6 +372,8 @@ func (w *worker) followUp(c *call) {
 
 func (w *worker) repeat(c *call) {
 	switch {
+	case c.Name != "": // a resolve would have the outcome of any call with the name
+		w.do(w.datingRoute(), c.again(commitCall), w.timeout())
 	case w.chance(40) || c.Kind == resolveCall:
 		w.do(w.route(), c.again(resolveCall), w.timeout())
 	case c.Kind == commitCall:
