@@ -41,7 +41,8 @@ func (h *Head) RoomForReplies(t *Turn) int {
 	}
 	h.leaveLine(t)
 	h.endAttempts(c)
-	c.room = 0
+	// The guests have answered, so the next round has its own time.
+	c.room, t.began = 0, h.now
 	for i := range c.attempts {
 		a := &c.attempts[i]
 		if a.lacksRoom() {

@@ -92,6 +92,19 @@ func TestAReplyThatGrowsBetweenTwoRoundsComesWhole(t *testing.T) {
 	}
 }
 
+func TestASlowGuestHasAsLongForItsSecondRound(t *testing.T) {
+	o := newOffice(t)
+	tag := o.begin("home", o.savesIn(1, 100<<10)...)
+	for range 2 {
+		o.clock.Mono += 3 * time.Second
+		o.work(nil, nil)
+		o.carry()
+		o.carry()
+	}
+	o.carryAll()
+	o.want(tag, wire.Applied, 0)
+}
+
 func TestTheFirstCallsOfACrowdHaveTheUsualTime(t *testing.T) {
 	o := newOffice(t)
 	o.clock.WaitingRoom = 16 << 10
