@@ -148,3 +148,23 @@ func TestStatusFindsANodeThatKnowsTheShardsWhileTheServiceIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThatIsHeldUpPastItsTimeDoesNothing(t *testing.T) {
+	for name, late := range map[string]seeds.Moment{"in time": "", "late": seeds.MomentAt(time.Now().Add(-2 * callTimeout)), "after a restart": "other.1"} {
+		b := new(backend)
+		server := b.serve(t, "test")
+		// It stands for a delay by moving the call's moment back.
+		delay := testport.Server(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Get("moment") != "" && late != "" {
+				r.URL.RawQuery = late.Query()
+			}
+			server.Config.Handler.ServeHTTP(w, r)
+		}))
+		delay.Start()
+		c := NewClient(new(transport.Network), []string{delay.Listener.Addr().String()})
+		err := c.Rebuild(t.Context(), 3, nil, []cluster.NodeName{"n1"})
+		if c.Close(); (err == nil) != (late == "") || (b.calls.Load() == 1) != (late == "") {
+			t.Errorf("a rebuild that arrives %s is made %d times: %v", name, b.calls.Load(), err)
+		}
+	}
+}

@@ -203,9 +203,15 @@ func (c *Client) send(ctx context.Context, path string, r Request) error {
 	}
 	path = fmt.Sprintf("%s?follows=%d", path, r.Follows)
 	return c.reach(ctx, func(address string, id cluster.ID) (bool, error) {
+		asking, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		moment, err := seeds.AskMoment(asking, c.network, c.http, address)
+		if err != nil {
+			return false, err
+		}
 		ctx, cancel := c.whileAlive(ctx, address, id)
 		defer cancel()
-		err := c.do(ctx, id, callTimeout, http.MethodPost, c.network.URL(address, path), body, nil)
+		err = c.do(ctx, id, callTimeout, http.MethodPost, c.network.URL(address, path+"&"+moment.Query()), body, nil)
 		return err == nil || transport.Refused(err), err
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -62,7 +63,13 @@ func serveCall(w http.ResponseWriter, r *http.Request, path string, b Backend) {
 		return
 	}
 	transport.Audit(r.Context(), strings.TrimPrefix(path, Prefix), "on", request.String())
-	err = b.Call(r.Context(), path, request)
+	// The caller has given up by then, and the call could meet another outage than the one that it was for.
+	end, err := seeds.Lapse(r, callTimeout)
+	if err == nil {
+		ctx, cancel := context.WithDeadline(r.Context(), end)
+		defer cancel()
+		err = b.Call(ctx, path, request)
+	}
 	if answer, ok := errors.AsType[*transport.StatusError](err); ok {
 		http.Error(w, answer.Message, answer.Code)
 	} else if err != nil {

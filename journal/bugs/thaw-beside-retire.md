@@ -6,8 +6,8 @@
 
 **Cause.** A node's consent bound it to nothing, and the members, which go first, cannot see a freeze.
 
-**Fix.** Just before it orders the members, the command asks the nodes once more. A node that consents then refuses thaws for 7 s, which covers that order. This rests on time: a command that is suspended for longer between the two steps, or a node that restarts, can still let a thaw in. No data is lost by that, and a freeze and the same command finish the retirement. A record in every shard's log would close the gap, but would need a way to be undone, and a place in every path that carries a freeze.
+**Fix.** Just before it orders the members, the command asks the nodes once more. A node that consents then refuses thaws for 7 s, which covers that order. Each member takes the first order only within 7 s of [a moment of its own](late-call-lapses.md) from before those promises, so a command that was suspended retires nothing. A thaw can still reach a cluster whose retirement was interrupted, or all of whose nodes restart within those seconds. `retire` then fails, no data is lost, and a freeze and the same command finish it. A record in every shard's log would close the gap, but would need a way to be undone, and a place in every path that carries a freeze.
 
 **Cost.** One more round of questions, and a thaw waits for up to 7 s after a retirement that was given up.
 
-**Test.** `TestANodeThatHasConsentedToARetirementThawsNothing`.
+**Test.** `TestANodeThatHasConsentedToARetirementThawsNothing` and `TestNoRetirementBeginsAfterTheNodesPromisesHaveRunOut`.

@@ -8,14 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 )
@@ -50,12 +53,14 @@ type retirement struct {
 	retired, finished map[string]bool
 	// failures has the last one of each address.
 	failures map[string]error
+	// moments has one of each member from before the nodes' promises, while the first order is given.
+	moments map[string]seeds.Moment
 }
 
 // CarryOut returns how many servers are retired, and nil only if that is all but the destroyed ones. It may be repeated.
 // operator must be pinned to the cluster.
 func (o *Order) CarryOut(ctx context.Context, operator *admin.Client) (int, error) {
-	r := &retirement{o, o.Network.HTTPClient(), Record{Cluster: o.Cluster}, map[string]bool{}, map[string]bool{}, map[string]error{}}
+	r := &retirement{o, o.Network.HTTPClient(), Record{Cluster: o.Cluster}, map[string]bool{}, map[string]bool{}, map[string]error{}, nil}
 	defer r.http.CloseIdleConnections()
 	err := r.prepare(ctx, operator)
 	for deadline := time.Now().Add(reportsWithin); errors.Is(err, errRefused) && time.Now().Before(deadline) && sleep.For(ctx, roundsEvery); {
@@ -65,7 +70,9 @@ func (o *Order) CarryOut(ctx context.Context, operator *admin.Client) (int, erro
 		return len(r.retired), err
 	}
 	// The members go first, so that no chain shrinks onto the last nodes.
-	r.round(ctx, orderPath, r.addressesOf(func(s Server) bool { return s.Node == "" }))
+	if err := r.orderMembers(ctx); err != nil {
+		return 0, err
+	}
 	for deadline := time.Now().Add(o.Patience); ; {
 		r.round(ctx, orderPath, r.allAddresses())
 		// A server that has obeyed is waited for even if it was called destroyed.
@@ -112,9 +119,48 @@ func (r *retirement) prepare(ctx context.Context, operator *admin.Client) error 
 	if err := r.objection(); err != nil {
 		return err
 	}
+	r.askMoments(ctx)
 	// With the list of servers, a node's consent is a promise.
 	r.round(ctx, askPath, r.addressesOf(func(s Server) bool { return s.Node != "" }))
 	return r.objection()
+}
+
+func (r *retirement) members() []string {
+	return r.addressesOf(func(s Server) bool { return s.Node == "" })
+}
+
+func (r *retirement) askMoments(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	r.moments = map[string]seeds.Moment{}
+	for _, address := range r.members() {
+		asking.Go(func() {
+			if moment, err := seeds.AskMoment(ctx, r.Network, r.http, address); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				r.moments[address] = moment
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// orderMembers begins a retirement only while the nodes' promises last.
+func (r *retirement) orderMembers(ctx context.Context) error {
+	defer clear(r.moments)
+	if len(r.retired) > 0 {
+		r.round(ctx, orderPath, r.members())
+		return nil
+	}
+	asked := slices.Collect(maps.Keys(r.moments))
+	r.round(ctx, orderPath, asked)
+	// A member that obeys may stop before it has answered.
+	if slices.ContainsFunc(asked, func(address string) bool { return !transport.Refused(r.failures[address]) }) {
+		return nil
+	}
+	return cmp.Or(r.objection(), errors.New("no member of the membership service answers, and nothing is retired"))
 }
 
 // mayBegin allows for shards that have no chain, and so cannot be frozen.
@@ -169,7 +215,7 @@ func (r *retirement) round(ctx context.Context, path string, addresses []string)
 	body, _ := json.Marshal(r.record) // it holds only strings
 	answers, failures := make([]*Record, len(addresses)), make([]error, len(addresses))
 	interrupted := parallel.Do(ctx, len(addresses), serversAtOnce, func(ctx context.Context, i int) error {
-		answers[i], failures[i] = r.post(ctx, r.Network.URL(addresses[i], path), body)
+		answers[i], failures[i] = r.post(ctx, r.Network.URL(addresses[i], path+"?"+r.moments[addresses[i]].Query()), body)
 		return nil
 	})
 	for i, address := range addresses {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// promiseLife covers the rest of the round in which a node consents, and the members' round.
+// promiseLife is also that of the first order to a member, which counts from before any promise. It covers the two rounds in between.
 const promiseLife = 2*answerWithin + time.Second
 
 // Promise keeps a node from thawing a shard between its consent to a retirement and the order.

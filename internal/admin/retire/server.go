@@ -47,7 +47,10 @@ type Live struct {
 // Routes lets an operator retire the server.
 func (l *Live) Routes(mux *http.ServeMux) {
 	for _, path := range []string{askPath, orderPath} {
-		mux.Handle("POST "+path, answer(func(r *Record) (*Record, error) {
+		mux.Handle("POST "+path, answer(func(request *http.Request, r *Record) (*Record, error) {
+			if _, err := seeds.Lapse(request, promiseLife); err != nil {
+				return nil, err
+			}
 			r.Keeper = l.Self
 			more, err := l.Consent(r)
 			if err != nil || path == askPath {
@@ -72,14 +75,14 @@ func (l *Live) obey(r *Record) error {
 // ErrStranger is the refusal of a server that is not of the record's cluster. It does not hold the others' retirement up.
 var ErrStranger = errors.New("the server at that address has no folder of this cluster")
 
-func answer(decide func(*Record) (*Record, error)) http.HandlerFunc {
+func answer(decide func(*http.Request, *Record) (*Record, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var asked Record
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRecord)).Decode(&asked); err != nil || asked.Cluster == "" {
 			http.Error(w, `the request must be JSON that names the "cluster"`, http.StatusBadRequest)
 			return
 		}
-		switch own, err := decide(&asked); {
+		switch own, err := decide(r, &asked); {
 		case errors.Is(err, ErrStranger):
 			http.Error(w, err.Error(), http.StatusMisdirectedRequest)
 		case err != nil:
@@ -122,7 +125,7 @@ func (r *Record) refusals(network *transport.Network) http.Handler {
 	seeds.Routes(mux, r.Cluster.Retired)
 	monitor.Routes(mux, monitor.Process{Network: network, Ready: func(context.Context) error { return retired }, Collect: func(monitor.Scrape) {}})
 	for _, path := range []string{askPath, orderPath} {
-		mux.Handle("POST "+path, answer(func(asked *Record) (*Record, error) {
+		mux.Handle("POST "+path, answer(func(_ *http.Request, asked *Record) (*Record, error) {
 			if asked.Cluster != r.Cluster {
 				return nil, ErrStranger
 			}

@@ -2,6 +2,7 @@ package seeds
 
 import (
 	"net/http"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
@@ -20,7 +21,10 @@ type identity struct {
 
 // Routes serves Path. own returns the process's cluster.
 func Routes(mux *http.ServeMux, own func() cluster.ID) {
-	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, _ *http.Request) { transport.WriteJSON(w, identity{own()}) })
+	mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(momentHeader, string(MomentAt(time.Now())))
+		transport.WriteJSON(w, identity{own()})
+	})
 }
 
 // Servers is the answer at AddressesPath.

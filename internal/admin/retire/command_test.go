@@ -1,0 +1,49 @@
+package retire
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/testport"
+	"example.com/catena/internal/base/transport"
+)
+
+// frozen is a cluster of one member.
+type frozen struct{ address string }
+
+func (f *frozen) Call(context.Context, string, admin.Request) error { return nil }
+
+func (f *frozen) Status(context.Context) *admin.Status {
+	return &admin.Status{Current: true, Membership: []admin.ServiceMember{{Address: f.address}}, Shards: []admin.Shard{{Available: true, Access: cluster.Frozen}}}
+}
+
+func TestNoRetirementBeginsAfterTheNodesPromisesHaveRunOut(t *testing.T) {
+	var stopped atomic.Bool
+	mux, service := http.NewServeMux(), new(frozen)
+	admin.Routes(mux, service)
+	seeds.Routes(mux, func() cluster.ID { return "test" })
+	(&Live{FS: vfs.Default, Dir: t.TempDir(), Consent: func(*Record) ([]Server, error) { return nil, nil }, Stop: func() { stopped.Store(true) }}).Routes(mux)
+	// It stands for a command that is suspended, by moving the order's moment back.
+	member := testport.Server(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("moment") != "" {
+			r.URL.RawQuery = seeds.MomentAt(time.Now().Add(-promiseLife)).Query()
+		}
+		mux.ServeHTTP(w, r)
+	}))
+	service.address = member.Listener.Addr().String()
+	member.Start()
+	order := Order{Network: new(transport.Network), Cluster: "test", Addresses: []string{service.address}}
+	operator := admin.NewPinnedClient(order.Network, order.Addresses, order.Cluster)
+	defer operator.Close()
+	if _, err := order.CarryOut(t.Context(), operator); stopped.Load() || transport.StatusOf(err) != http.StatusConflict {
+		t.Errorf("the member is retired: %v, and the command says: %v", stopped.Load(), err)
+	}
+}
