@@ -32,7 +32,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	promise := n.retireRoutes(mux)
 	reshard.Routes(mux, n.replicas)
 	mux.Handle("GET "+mesh.Path, n.mesh)
-	bulk.NewServer(n.serveLog, n.replicas.Store, n.space.Disk, int64(n.CopyRate)).Routes(mux)
+	bulk.NewServer(n.serveLog, n.replicas.Store, n.space.Disk, n.replicas.Ledger, int64(n.CopyRate)).Routes(mux)
 	n.agent.Routes(mux)
 
 	verifier := &verify.Verifier{Self: n.self, Replicas: n.replicas, Map: n.newestMap, Call: n.copier.Request, Logger: n.logger}

@@ -38,6 +38,8 @@ type Ledger struct {
 	Merges, Collection, Checksums Account
 	// Copies has the buffers of the snapshots that a node sends and receives, and Backups what backups and exports read.
 	Copies, Backups Account
+	// Batches has the entries that a node sends to joiners. A quick return must not wait for a snapshot's memory.
+	Batches Account
 	// Feed has the answers to consumers of the change feed, and what the gateway fetches for its own.
 	Feed Account
 
@@ -79,7 +81,7 @@ func (l *Ledger) Accounts() iter.Seq2[string, *Account] {
 			yield("forwarded", &l.Forwarded) && yield("calls", &l.Calls) &&
 			yield("large_writes", &l.LargeWrites) && yield("votes", &l.Votes) && yield("reads", &l.Reads) && yield("replication", &l.Replication) &&
 			yield("merges", &l.Merges) && yield("collection", &l.Collection) && yield("checksums", &l.Checksums) &&
-			yield("copies", &l.Copies) && yield("backups", &l.Backups) && yield("feed", &l.Feed)
+			yield("copies", &l.Copies) && yield("backups", &l.Backups) && yield("batches", &l.Batches) && yield("feed", &l.Feed)
 	}
 }
 

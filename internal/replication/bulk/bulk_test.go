@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
@@ -76,7 +77,7 @@ func TestLackingDiffersFromFailing(t *testing.T) {
 			return nil, nil
 		}
 		return someEntries, nil
-	}, func(cluster.ShardID) *store.Shard { return nil }, disk, 1<<30).Routes(mux)
+	}, func(cluster.ShardID) *store.Shard { return nil }, disk, ledger.New(1<<20), 1<<30).Routes(mux)
 	c := clientOf(t, mux)
 
 	if got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 7, Last: 9}); err != nil || !sameEntries(got.Entries, someEntries) || got.CopySize != 500 {
@@ -180,7 +181,7 @@ func TestEntriesArriveOverASlowLinkIfTheReceiverComesBack(t *testing.T) {
 	t.Parallel()
 	mux, large := http.NewServeMux(), []cluster.Entry{{Payload: make([]byte, 2*burst)}}
 	readLog := func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error) { return large, nil }
-	NewServer(readLog, nil, func() *cluster.Disk { return new(cluster.Disk) }, 1<<30).Routes(mux)
+	NewServer(readLog, nil, func() *cluster.Disk { return new(cluster.Disk) }, ledger.New(1<<20), 1<<30).Routes(mux)
 	c := clientOver(t, mux, func(l net.Listener) net.Listener { return slowLink{l, 5000} })
 	for range mostLenient {
 		got, err := c.Entries(t.Context(), source, 0, cluster.Span{})
@@ -201,7 +202,7 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 // limiter came further apart than their patience, no batch would ever arrive whole.
 func TestASlowSourceIsNotTakenForASilentOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := NewServer(nil, nil, nil, 1<<20)
+		s := NewServer(nil, nil, nil, nil, 1<<20)
 		var copies sync.WaitGroup
 		var starved atomic.Int64
 		for range 100 {

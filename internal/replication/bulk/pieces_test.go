@@ -42,7 +42,7 @@ func copyOver(t *testing.T, source *rate.Limiter, size int, g *gauge, link func(
 }
 
 func limitedTo(bytesPerSecond int64) *rate.Limiter {
-	return NewServer(nil, nil, nil, bytesPerSecond).limiter
+	return NewServer(nil, nil, nil, nil, bytesPerSecond).limiter
 }
 
 func queueOf(delay time.Duration) func(context.Context) time.Duration {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
@@ -53,16 +54,17 @@ type Server struct {
 	disk    func() *cluster.Disk
 	limiter *rate.Limiter
 	keptFor time.Duration
+	memory  *ledger.Ledger
 
 	mu       sync.Mutex
 	outgoing map[transfer]*outgoing
 }
 
 // NewServer sends at most bytesPerSecond in all. store returns nil for a shard that the node lacks.
-func NewServer(readLog ReadLog, store func(cluster.ShardID) *store.Shard, disk func() *cluster.Disk, bytesPerSecond int64) *Server {
+func NewServer(readLog ReadLog, store func(cluster.ShardID) *store.Shard, disk func() *cluster.Disk, memory *ledger.Ledger, bytesPerSecond int64) *Server {
 	return &Server{
 		readLog: readLog, store: store, disk: disk, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), 8*burst),
-		keptFor: keptFor, outgoing: map[transfer]*outgoing{},
+		keptFor: keptFor, memory: memory, outgoing: map[transfer]*outgoing{},
 	}
 }
 
@@ -88,6 +90,14 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 	if !transport.Number(w, r, "shard", &shard) || !transport.Number(w, r, "first", &span.First) || !transport.Number(w, r, "last", &span.Last) {
 		return
 	}
+	// Until it is encoded a batch is in memory twice. It may have the greatest value, if the node's budget is meant for those.
+	account := &s.memory.Batches
+	lease := account.Lease()
+	if lease.Await(r.Context(), min(s.memory.Floor(), 2*wire.MaxValue)) != nil {
+		http.Error(w, "no memory for a batch", http.StatusServiceUnavailable)
+		return
+	}
+	defer lease.Release()
 	entries, err := s.readLog(shard, span)
 	level := levelOf(r)
 	if slices.ContainsFunc(entries, func(e cluster.Entry) bool { return store.LevelOf(e.Payload) > level }) {
@@ -97,11 +107,25 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	body, out := Batch{entries, s.disk().Shards[shard]}.encode(), throttled{r.Context(), inPieces(w), s.limiter, transport.Queueing}
+	body := Batch{entries, s.disk().Shards[shard]}.encode()
+	lease.Set(len(body))
+	out := throttled{r.Context(), inPieces(watched{w, account}), s.limiter, transport.Queueing}
 	// With a length the receiver sees each byte as it comes, and takes no slow link for a silent one.
 	pieces := (len(body) + out.piece() - 1) / out.piece()
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)+pieces*pieceHead))
 	_, _ = out.Write(body)
+}
+
+// watched cuts a receiver off that stands still while others lack the account's memory. They give up after entriesPatience.
+type watched struct {
+	http.ResponseWriter
+	account *ledger.Account
+}
+
+func (w watched) Write(p []byte) (int, error) {
+	return w.account.Write(w.ResponseWriter, p, entriesPatience/2, func() {
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Unix(1, 0)) // it fails only on a connection that is closed already
+	})
 }
 
 type throttled struct {

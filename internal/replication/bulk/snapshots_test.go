@@ -56,7 +56,7 @@ func newSource(t *testing.T, applied ...cluster.Entry) *sourceNode {
 		n.must(<-closed)
 		n.must(n.env.Close())
 	})
-	n.Server = NewServer(nil, func(cluster.ShardID) *store.Shard { return db }, nil, 1<<30)
+	n.Server = NewServer(nil, func(cluster.ShardID) *store.Shard { return db }, nil, n.memory, 1<<30)
 	n.Routes(n.mux)
 	return n
 }

@@ -149,7 +149,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	n.smallWriteAt.Store(-int64(smallWritesLinger))
 	// Others find this node's log empty, and so copy a snapshot.
 	mux := http.NewServeMux()
-	bulk.NewServer(func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error) { return nil, nil }, n.Store, n.Space.Disk, 1<<30).Routes(mux)
+	bulk.NewServer(func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error) { return nil, nil }, n.Store, n.Space.Disk, memory, 1<<30).Routes(mux)
 	server := httptest.NewServer(new(transport.Network).Server(mux).Handler)
 	n.address = server.Listener.Addr().String()
 	n.stop = sync.OnceFunc(func() {
