@@ -8,6 +8,6 @@
 
 **Fix.** A node's windows sum to 128 MiB, or 128 KiB for each replica if that is more. That alone proves nothing, since other nodes choose their own and one entry can have 16 MiB. So while 256 MiB wait for the disk, heads propose nothing, joiners fetch nothing, and followers [turn entries away](followers-pass-memory.md) and ask for them later. Above about 4 GiB of memory and 16 replicas a head has a smaller window than before.
 
-The check and the append are not one step. About 45 cores that each append an entry of 16 MiB at one instant could still reach the limit.
+That left [two ways past the check](appends-pass-a-crowded-log.md).
 
 **Test.** `TestNoEntryGoesToACrowdedLog`, `TestTheWindowsFitTheLogAtAnyMemory` and `TestALogIsCrowdedLongBeforeItsLimitAndOnlyWhileItsDiskStalls`.

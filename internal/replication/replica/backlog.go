@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 )
@@ -32,18 +34,32 @@ const (
 	placeLapses = time.Second
 	// crowdedPause is the time between two looks at a crowded log, which does not announce its room.
 	crowdedPause = 20 * time.Millisecond
+	// largestAppend bounds an entry, a message and a fetched batch, since each must fit a frame.
+	largestAppend = transport.MaxFrame
 )
 
 func (s *Set) logCrowded() bool { return s.LogCrowded != nil && s.LogCrowded() }
 
+// beginAppend precedes the look at the log by which a step decides to append up to so many bytes, and endAppend follows
+// the append. Otherwise enough cores could all see the same room, and pass the log's limit together.
+// Nothing between the two waits for the disk, so neither does beginAppend.
+func (s *Set) beginAppend(bytes int) {
+	_ = s.appending.Acquire(context.Background(), int64(min(bytes, largestAppend))) // the context never ends
+}
+
+func (s *Set) endAppend(bytes int) { s.appending.Release(int64(min(bytes, largestAppend))) }
+
 // whenLogHasRoom runs task in a step in which the log is not crowded. What was true before that step, such as when
 // a fetch began, says nothing: all the node's replicas may have seen the same room.
-func (r *replica) whenLogHasRoom(task func()) {
+// A task that still waits when ctx ends is dropped.
+func (r *replica) whenLogHasRoom(ctx context.Context, task func()) {
 	r.inbox.do(func() {
-		if r.set.logCrowded() {
-			r.set.Scheduler.After(crowdedPause, func() { r.whenLogHasRoom(task) })
-		} else {
+		r.set.beginAppend(largestAppend)
+		defer r.set.endAppend(largestAppend)
+		if !r.set.logCrowded() {
 			task()
+		} else if ctx.Err() == nil {
+			r.set.Scheduler.After(crowdedPause, func() { r.whenLogHasRoom(ctx, task) })
 		}
 	})
 }

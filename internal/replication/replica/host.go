@@ -102,7 +102,7 @@ func (h host) Fetch(job chain.JobID, source cluster.Peer, span cluster.Span) {
 		entries, err := h.fetchEntries(source, span)
 		size := sizeOf(entries)
 		lease.Set(size)
-		h.whenLogHasRoom(func() {
+		h.whenLogHasRoom(h.set.ctx, func() {
 			if h.isCopy(asker) {
 				if onCredit {
 					h.catchUp.fetchCredit -= size

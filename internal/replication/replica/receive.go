@@ -23,11 +23,17 @@ func (r *replica) receive() {
 			r.logger.Warn("message dropped", "from", in.from, "error", err)
 			continue
 		}
+		bytes := 0
+		for _, payload := range m.Payloads {
+			bytes += len(payload)
+		}
+		r.set.beginAppend(bytes)
 		r.keepToRoom(in.from, m)
 		r.source = in.buffer
 		if r.chain.Receive(in.from, m); !whole {
 			r.chain.LinkReset(in.from)
 		}
+		r.set.endAppend(bytes)
 		clear(m.Payloads)
 		in.buffer.Release()
 	}

@@ -11,9 +11,14 @@ import (
 
 var errDeposed = errors.New("the node stopped being the head before the entry committed")
 
-// asHead runs task in a step of a shard that this node leads, and waits
-// until the task, or something that it set up, calls done.
+// asHead runs task in a step of a shard that this node leads, once the log has room for
+// an entry. It waits until the task, or something that it set up, calls done.
 func (s *Set) asHead(ctx context.Context, shard cluster.ShardID, task func(r *replica, done func(error))) error {
+	return s.asHeadWhen(ctx, shard, (*replica).whenLogHasRoom, task)
+}
+
+// asHeadWhen is asHead in the step that when chooses.
+func (s *Set) asHeadWhen(ctx context.Context, shard cluster.ShardID, when func(*replica, context.Context, func()), task func(r *replica, done func(error))) error {
 	notHead := fmt.Errorf("node %q is not the head of shard %d now", s.Self.Node, shard)
 	r := s.all()[shard]
 	if r == nil {
@@ -28,7 +33,7 @@ func (s *Set) asHead(ctx context.Context, shard cluster.ShardID, task func(r *re
 		result = err
 		close(ended)
 	}
-	r.inbox.do(func() {
+	when(r, ctx, func() {
 		if r.chain == nil || r.erase || !r.chain.Leading() {
 			done(notHead)
 			return
@@ -46,11 +51,13 @@ func (s *Set) asHead(ctx context.Context, shard cluster.ShardID, task func(r *re
 
 // CheckHead returns an error unless this node leads the shard.
 func (s *Set) CheckHead(shard cluster.ShardID) error {
-	return s.asHead(context.Background(), shard, func(_ *replica, done func(error)) { done(nil) })
+	atOnce := func(r *replica, _ context.Context, task func()) { r.inbox.do(task) }
+	return s.asHeadWhen(context.Background(), shard, atOnce, func(_ *replica, done func(error)) { done(nil) })
 }
 
 // proposeRecord has a leading head log an entry of one record, or an empty one if that is nil. It calls then with nil when
 // the entry is the last one applied, or with an error if the store refuses the record or the replica steps down first.
+// The log must have room, unless the entries are tiny and as few as the epochs.
 func (r *replica) proposeRecord(record store.Record, then func(error)) {
 	shortage, _ := r.headLimits()
 	entry, err := r.store.ExecuteRecord(record, r.beginEntry(shortage))

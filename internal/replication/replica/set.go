@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
@@ -22,6 +23,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -81,6 +83,8 @@ type Set struct {
 	// backlog is the bytes of followers' entries that wait for the disk. See countBacklog.
 	backlog atomic.Int64
 	line    waitingLine
+	// appending has the bytes that steps may be about to append. See beginAppend.
+	appending *semaphore.Weighted
 	// smallWriteAt is when a head last took writes that are not bulk. smallWrites counts those since the last bulk writes were paid for.
 	smallWriteAt, smallWrites atomic.Int64
 	// slowUntil is the time until which the node's chains count as slow. See watchProgress.
@@ -113,6 +117,7 @@ type Set struct {
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
 	s.commitTimes, s.asidePermits = newCommitTimes(), newPermits(o.Scheduler)
+	s.appending = semaphore.NewWeighted(wal.MostAtOnce)
 	s.shelves.init(o.Ledger.Floor(), o.Sizes.MostShare)
 	s.replicas.Store(&map[cluster.ShardID]*replica{})
 	shards := append(o.Log.Shards(), o.Stores.Folders()...)

@@ -83,6 +83,8 @@ func (r *replica) propose() bool {
 	if !r.chain.Leading() || w.pauses > 0 || !r.store.MayExecute() || r.awaitsTime() {
 		return false
 	}
+	r.set.beginAppend(largestAppend)
+	defer r.set.endAppend(largestAppend)
 	_, bytes := r.chain.Uncommitted()
 	shortage, window := r.headLimits()
 	if bytes >= window || max(w.answerBytes, r.store.OverlaySize()/overlayShares) >= r.set.share() || r.stuckWithoutRoom() {

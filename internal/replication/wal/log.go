@@ -57,6 +57,9 @@ const (
 	// callers hold their entries back from CrowdedAt on (see Crowded).
 	maxBacklog = 1 << 30
 	CrowdedAt  = maxBacklog / 4
+	// MostAtOnce is what all callers together may append after each has seen that the log is not crowded.
+	// The rest is for the records that are no entries.
+	MostAtOnce = maxBacklog - CrowdedAt - maxBacklog/16
 )
 
 // Options configure a log. All but TakeSpare, Scheduler and FirstSegment are required.
