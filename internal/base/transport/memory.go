@@ -105,6 +105,9 @@ func (a *accepted) addLocked(bytes int) {
 	if a.class != gone {
 		a.held += bytes
 		a.port.used += bytes
+		if a.holder != nil {
+			a.holder.held += bytes
+		}
 	}
 }
 
@@ -114,11 +117,17 @@ func HoldBack(r *http.Request) (release func(), ok bool) {
 	if !counted {
 		return func() {}, true
 	}
+	p := c.place.port
+	p.makeRoom(r, func() bool { return p.fitsLocked(heldBackMemory, forClients) })
 	if !c.place.hold(heldBackMemory, forClients) {
 		dropBody(r)
 		return nil, false
 	}
-	return func() { c.place.release(heldBackMemory) }, true
+	c.place.countStream(1)
+	return func() {
+		c.place.countStream(-1)
+		c.place.release(heldBackMemory)
+	}, true
 }
 
 // dropBody has the server keep nothing of a refused request while the refusal is on its way.

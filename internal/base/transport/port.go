@@ -56,6 +56,7 @@ type port struct {
 	used int
 	// members lists each class's *accepted, the oldest first.
 	members [gone]list.List
+	holders map[identity]*holder
 }
 
 // accepted is a socket of a port.
@@ -77,14 +78,18 @@ type accepted struct {
 	class class
 	since time.Time
 	place *list.Element
-	// held is its part of the port's used, and requests counts those in progress.
-	held, requests int
+	// held is its part of the port's used, and requests counts those in progress. streams counts the lasting ones, and an upgrade.
+	held, requests, streams int
+	// holder is nil unless it has a client's place.
+	holder   *holder
+	inHolder *list.Element
 	// expiry is nil unless the caller has shown a certificate.
 	expiry *time.Timer
 }
 
 func newPort(l *net.TCPListener, connections func() int, memory int, secure bool) *port {
 	p := &port{TCPListener: l, connections: connections, memory: memory, freed: wake.New(), closed: make(chan struct{})}
+	p.holders = map[identity]*holder{}
 	p.turns.free = max(cores.Count()/4, 1)
 	if secure {
 		p.tlsMemory = tlsMemory
@@ -232,31 +237,42 @@ func (a *accepted) Write(p []byte) (int, error) {
 func (a *accepted) begin(want class, r *http.Request) (memory int, ok bool) {
 	a.asked.Store(true)
 	a.endTurn()
-	p, memory := a.port, longHeaders(r)
+	p := a.port
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if a.class <= guest && want > guest {
-		own, l := p.memoryOf(want, r), forRequests
-		if want == client {
-			l = forClients
+	if a.class <= guest && want > guest && p.hasPlaceLocked(want, r) {
+		a.addLocked(p.memoryOf(want, r))
+		a.placed.Store(true)
+		if a.moveLocked(want); want == client {
+			a.joinHolderLocked(identityOf(r))
 		}
-		if p.members[want].Len() < p.places(want) && p.fitsLocked(own, l) {
-			a.addLocked(own)
-			a.placed.Store(true)
-			a.moveLocked(want)
-			p.freed.Raise()
-		}
+		p.freed.Raise()
 	}
-	if a.requests > 0 {
-		memory += requestMemory
-	}
-	if !a.holdLocked(memory, forRequests) {
+	if memory = a.requestMemoryLocked(r); !a.holdLocked(memory, forRequests) {
 		return 0, false
 	}
 	if a.requests++; a.class == newcomer {
 		a.moveLocked(guest)
 	}
 	return memory, true
+}
+
+func (p *port) hasPlaceLocked(want class, r *http.Request) bool {
+	l := forRequests
+	if want == client {
+		l = forClients
+	}
+	return p.members[want].Len() < p.places(want) && p.fitsLocked(p.memoryOf(want, r), l)
+}
+
+// requestMemoryLocked is what a request needs beside its connection.
+func (a *accepted) requestMemoryLocked(r *http.Request) int {
+	return longHeaders(r) + min(a.requests, 1)*requestMemory
+}
+
+// fitsCallLocked reports whether begin would let a client's call in.
+func (a *accepted) fitsCallLocked(r *http.Request) bool {
+	return (a.class > guest || a.port.hasPlaceLocked(client, r)) && a.port.fitsLocked(a.requestMemoryLocked(r), forRequests)
 }
 
 func (a *accepted) end(memory int) {
@@ -286,6 +302,7 @@ func (a *accepted) Close() error {
 	if a.class != gone {
 		p.members[a.class].Remove(a.place)
 		a.addLocked(-a.held)
+		a.leaveHolderLocked()
 		a.class = gone
 		p.open--
 		p.freed.Raise()
@@ -346,6 +363,9 @@ func admit(h http.Handler) http.Handler {
 		// Each Go client fetches the map on a connection of its own, which would take more room than its calls.
 		if want == client && !upgrade && !call && r.URL.Path != IdentityPath && !c.place.placed.Load() && !c.place.port.hasRoom(http1Memory, forQuestions) {
 			w.Header().Set("Connection", "close")
+		}
+		if want == client && (upgrade || call) {
+			c.place.port.makeRoom(r, func() bool { return c.place.fitsCallLocked(r) })
 		}
 		memory, ok := c.place.begin(want, r)
 		if ok {

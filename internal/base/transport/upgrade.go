@@ -89,7 +89,9 @@ func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 		return nil, err
 	}
 	stream := newBufferedConn(conn, buffered.Reader)
-	stream.place, _ = innermost(conn).(*accepted)
+	if stream.place, _ = innermost(conn).(*accepted); stream.place != nil {
+		stream.place.countStream(1)
+	}
 	return stream, nil
 }
 
