@@ -58,7 +58,8 @@ func (o Options) handler(out io.Writer) (slog.Handler, error) {
 	if o.LogFormat == "json" {
 		h = slog.NewJSONHandler(out, options)
 	}
-	return limited{h, level, &allowances{byMessage: map[string]*allowance{}}}, nil
+	queue, _ := out.(*Queue)
+	return limited{h, level, queue, &allowances{byMessage: map[string]*allowance{}}}, nil
 }
 
 func nameAuditLevel(_ []string, a slog.Attr) slog.Attr {
@@ -82,6 +83,8 @@ func (l Lines) Write(p []byte) (int, error) {
 type limited struct {
 	next  slog.Handler
 	level slog.Level
+	// queue is nil if lines are written at once.
+	queue *Queue
 	*allowances
 }
 
@@ -102,6 +105,9 @@ func (l limited) WithGroup(name string) slog.Handler {
 
 func (l limited) Handle(ctx context.Context, r slog.Record) error {
 	if r.Level == transport.AuditLevel {
+		if l.queue != nil {
+			defer l.queue.settle()
+		}
 		return l.next.Handle(ctx, r)
 	}
 	if r.Level >= slog.LevelError {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -13,6 +14,9 @@ const (
 	maxLines = 4096
 	// flushTimeout is how long a process that ends waits for its log's reader.
 	flushTimeout = time.Second
+	// The lines of the audit are waited for up to longestSettling at a stretch. It takes timeForSettling times as long to earn that again.
+	longestSettling = 50 * time.Millisecond
+	timeForSettling = 10
 )
 
 // Queue stands between a server and the reader of its log, so that a reader which is stuck or gone holds up no work.
@@ -20,6 +24,10 @@ const (
 type Queue struct {
 	lines chan line
 	lost  atomic.Int64
+
+	settling  sync.Mutex
+	allowance time.Duration
+	settledAt time.Time
 }
 
 // line has text, or else flushed, which is closed when its turn comes.
@@ -54,8 +62,24 @@ func (q *Queue) Write(p []byte) (int, error) {
 }
 
 // Flush waits a little while for the lines so far to be written.
-func (q *Queue) Flush() {
-	late, flushed := time.After(flushTimeout), make(chan struct{})
+func (q *Queue) Flush() { q.flushWithin(flushTimeout) }
+
+// settle follows a line of the audit, so that no kill finds the call done and its line still in the process.
+// Its caller may be a replica's step. So all waits together have an allowance, which only a slow reader uses up.
+func (q *Queue) settle() {
+	q.settling.Lock()
+	defer q.settling.Unlock()
+	began := time.Now()
+	q.allowance = min(q.allowance+began.Sub(q.settledAt)/timeForSettling, longestSettling)
+	if q.allowance > 0 {
+		q.flushWithin(q.allowance)
+	}
+	q.settledAt = time.Now()
+	q.allowance = max(q.allowance-q.settledAt.Sub(began), 0)
+}
+
+func (q *Queue) flushWithin(patience time.Duration) {
+	late, flushed := time.After(patience), make(chan struct{})
 	select {
 	case q.lines <- line{flushed: flushed}:
 	case <-late:
