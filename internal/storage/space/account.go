@@ -113,6 +113,8 @@ type Account struct {
 	// refused has each shard's last claim if that failed, and ranOutAt says when a write did.
 	refused  map[cluster.ShardID]refusal
 	ranOutAt time.Time
+	// ranOutWith is the free space that the file system showed then.
+	ranOutWith int64
 	// dueAfter is the value that untilDue was last given.
 	dueAfter int64
 	// fullSince is when the disk became full, and overdrawn what has been logged since the slack was used up.
@@ -201,7 +203,7 @@ func (a *Account) measure(b Books) error {
 	if free > 0 {
 		a.reserve.withheld.Store(false)
 	}
-	if a.ranOutLately() {
+	if a.ranOutLately(free) {
 		// A quota, or a lack of inodes, does not show in the free space.
 		free = 0
 	}
@@ -217,15 +219,22 @@ func (a *Account) measure(b Books) error {
 }
 
 func (a *Account) noteRanOut() {
+	usage, _ := a.Usage() // a disk that cannot be measured has no space
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.ranOutAt = time.Now()
+	a.ranOutAt, a.ranOutWith = time.Now(), int64(usage.AvailBytes)
 }
 
-func (a *Account) ranOutLately() bool {
+// ranOutLately reports whether a failed write still says more than the free space does. It no longer
+// does once that has grown by more than a failed flush and a failed merge can have given back.
+func (a *Account) ranOutLately(free int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return time.Since(a.ranOutAt) < failureLasts
+	if time.Since(a.ranOutAt) >= failureLasts {
+		return false
+	}
+	d := a.Disk()
+	return free-a.ranOutWith <= a.unwritten+d.Merge(d.Copies())+d.Slack
 }
 
 // unpromisedLocked is the free space that nothing has a right to yet.

@@ -254,3 +254,15 @@ func TestARefusedClaimFitsOnceWhatItLacksIsFreed(t *testing.T) {
 		t.Fatalf("%d bytes were not enough", noRoom.Lacking)
 	}
 }
+
+func TestSpaceThatIsFreedJustAfterAFailedWriteCountsAtOnce(t *testing.T) {
+	r := newRig(t)
+	r.fillToTheLastByte()
+	if err := r.write("table", 3*mib); !durable.RanOut(err) || r.look().Free > 0 {
+		t.Fatalf("the table got %v, and %d bytes count as free", err, r.Disk().Free)
+	}
+	r.taken.Store(0)
+	if d := r.look(); d.State != cluster.DiskOK {
+		t.Fatalf("the disk is %v", d.State)
+	}
+}
