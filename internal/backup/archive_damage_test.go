@@ -146,8 +146,8 @@ func TestAStandbyCanBeOpenedWithoutChangesThatAreLost(t *testing.T) {
 	files := must(filepath.Glob(filepath.Join(dir, "changes", "*", "*")))
 	check(t, os.Remove(files[len(files)-1]))
 	old.KillAll()
-	s.refuses("--without-archive` for the state as of", "promote", dir)
-	if s.run("promote", "--without-archive"); s.ticks() != kept {
+	s.refuses("--without-archive --accept-loss` for the state as of", "promote", dir, "--accept-loss")
+	if s.run("promote", "--without-archive", "--accept-loss"); s.ticks() != kept {
 		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)
 	}
 }

@@ -209,7 +209,7 @@ func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
 	archiver.end(syscall.SIGKILL)
 	stop()
 	old.KillAll()
-	s.run("promote", dir)
+	s.run("promote", dir, "--accept-loss")
 	standby.succeeds("is being promoted")
 	if audit(t, s); s.ticks() != ticks {
 		t.Errorf("the promoted cluster has %d ticks of %d", s.ticks(), ticks)
@@ -251,7 +251,7 @@ func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {
 	old.run("freeze")
 	standby.refuses("the archive has a gap", "promote", dir)
 	old.KillAll()
-	standby.spawn("promote", dir).succeeds("goes on after a gap")
+	standby.spawn("promote", dir, "--accept-loss").succeeds("goes on after a gap")
 	if s.run("restore", dir); s.ticks() != last || standby.ticks() != before {
 		t.Errorf("the restore has %d ticks of %d, and the standby %d of %d", s.ticks(), last, standby.ticks(), before)
 	}

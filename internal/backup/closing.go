@@ -15,23 +15,37 @@ import (
 
 var errStillWritten = errors.New("the archive is still being written; freeze or stop its cluster, stop `catena backup --follow`, and try again")
 
+// allow is the one rule of all promotions: any doubt needs the operator's word. The standby would have the records before a time.
+func (r *replay) allow(before int64, doubts ...error) error {
+	if len(doubts) == 0 {
+		return nil
+	}
+	loss := fmt.Errorf("the standby lacks any writes that were confirmed after %s, and nothing proves that there are none:\n%w", lastInstant(before), errors.Join(doubts...))
+	if !r.acceptLoss {
+		return fmt.Errorf("%w\nTo open it without them, make sure that no other cluster with this data takes writes, and add --accept-loss", loss)
+	}
+	fmt.Fprintln(r.Progress, loss)
+	return nil
+}
+
 // closeArchive refuses while there is any sign that another cluster with the same data takes writes.
-func (r *replay) closeArchive(ctx context.Context, to aim) error {
+// It returns the time that the standby must reach to have every write, or zero if the operator has accepted a loss.
+func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ error) {
 	a, isOwn := r.archive, func(heir site) bool { return heir.Cluster == r.ID }
 	if err := a.checkExclusive(ctx, archiveFile); err != nil {
-		return fmt.Errorf("a promotion must write to the archive, to close it: %w", err)
+		return 0, fmt.Errorf("a promotion must write to the archive, to close it: %w", err)
 	}
 	for {
 		last, err := a.lastEntry(ctx)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		closed := slices.ContainsFunc(last.Heirs, isOwn)
 		if len(last.Heirs) == 0 {
 			err = a.watchAfter(ctx, last)
 		}
 		if err == nil {
-			err = r.checkSoleWriter(ctx, last, to.base)
+			proved, err = r.proveEnd(ctx, last, to.base)
 		}
 		if err == nil && !closed {
 			end := last.next()
@@ -39,15 +53,28 @@ func (r *replay) closeArchive(ctx context.Context, to aim) error {
 			err = a.add(ctx, end)
 		}
 		if !errors.Is(err, errEntryTaken) {
-			return err
+			return proved, err
 		}
 		// Another promotion may have come first.
 		if next, err := a.entry(ctx, last.Number+1); err != nil {
-			return err
+			return 0, err
 		} else if len(next.Heirs) == 0 {
-			return errStillWritten
+			return 0, errStillWritten
 		}
 	}
+}
+
+func (r *replay) proveEnd(ctx context.Context, last *entry, base uint64) (proved int64, _ error) {
+	doubts, err := r.doubts(ctx, last, base)
+	if err != nil || len(doubts) == 0 {
+		return last.Through, err
+	}
+	before := r.furthest()
+	// The replay reports any damage that is in its way.
+	if end, _, _ := r.reachable(ctx); end != nil {
+		before = max(before, end.Through)
+	}
+	return 0, r.allow(before, doubts...)
 }
 
 // watchAfter looks for an entry after the last. That is the only sign of a cluster which reaches the archive, and which this command does not reach.

@@ -52,3 +52,12 @@ func succeed(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+// AddEntryOfRelease060 adds one without records, which does not say where the cluster is.
+func AddEntryOfRelease060(t *testing.T, dir string) {
+	a, err := OpenArchive(t.Context(), Options{Target: target.Folder(dir)})
+	succeed(t, err)
+	last, err := a.lastEntry(t.Context())
+	succeed(t, err)
+	succeed(t, a.add(t.Context(), last.next()))
+}

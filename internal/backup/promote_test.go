@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -42,6 +43,7 @@ func TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites(t *testing.T) {
 	old.commit(catena.NewTxn("paid").WithID(catena.NamedID("pay")).Delete("debt"))
 	ticks, _ := old.tick()
 	s.refuses("takes writes", "promote", dir)
+	s.refuses("takes writes", "promote", dir, "--accept-loss")
 	old.run("freeze")
 	s.refuses("has writes that the standby would lack", "promote", dir)
 
@@ -63,8 +65,10 @@ func TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites(t *testing.T) {
 		t.Errorf("the standby has %d ticks of %d", s.ticks(), ticks)
 	}
 	second.refuses("another standby of this archive has been promoted", "promote", dir)
+	s.run("freeze")
+	second.refuses("has none of its writes", "promote", dir)
 	s.KillAll()
-	if second.run("promote", dir); second.ticks() != ticks {
+	if second.run("promote", dir, "--accept-loss"); second.ticks() != ticks {
 		t.Errorf("the second standby has %d ticks of %d", second.ticks(), ticks)
 	}
 }
@@ -80,4 +84,28 @@ func TestAPromotionEndsACommandThatWasOnlyPaused(t *testing.T) {
 	archiver.Signal(syscall.SIGCONT)
 	archiver.endsWith("is closed, since its standby")
 	old.spawn("backup", "--follow", dir).endsWith("is closed, since its standby")
+}
+
+func TestAPromotionWithoutProofNeedsTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	kept, _ := old.tick()
+	archiver.stop()
+	s := newSite(t)
+	follower := s.follow(dir)
+	old.tick()
+	old.run("freeze")
+	s.refuses("add --accept-loss", "promote", "--without-archive")
+	old.run("retire", old.client.ClusterID())
+	s.refuses("is retired", "promote", dir)
+	old.KillAll()
+	s.refuses("may have later writes", "promote", dir)
+	backup.AddEntryOfRelease060(t, dir)
+	s.refuses("addresses are not in the archive", "promote", dir)
+	if follower.State() != nil {
+		t.Error("a promotion that was refused has ended the standby's command")
+	}
+	if s.spawn("promote", dir, "--accept-loss").succeeds("lacks any writes that were confirmed after"); s.ticks() != kept {
+		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)
+	}
 }

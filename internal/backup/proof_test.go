@@ -40,9 +40,9 @@ func TestNoReaderOfAnArchiveTakesAnOmittedValueForAnEmptyOne(t *testing.T) {
 	old.run("restore", dir, "--partition", "clock", "--as", "copy")
 	follower.endsWith(lacks)
 	old.KillAll()
-	standby.refuses(lacks, "promote", dir)
+	standby.refuses(lacks, "promote", dir, "--accept-loss")
 
-	standby.run("promote", "--without-archive")
+	standby.run("promote", "--without-archive", "--accept-loss")
 	s.run("restore", dir, "--at", stamp(at))
 	for _, s := range []*site{s, standby} {
 		if save := must(s.client.Get(t.Context(), "realm", "save")); string(save.Bytes) != "whole" || s.ticks() != ticks {
@@ -73,8 +73,8 @@ func TestAStandbyDoesNotSkipAnEntryThatWasWrittenAnew(t *testing.T) {
 	archiver.stop()
 	old.KillAll()
 
-	s.refuses("has another in its place", "promote", dir)
-	if s.run("promote", "--without-archive"); s.ticks() != kept {
+	s.refuses("has another in its place", "promote", dir, "--accept-loss")
+	if s.run("promote", "--without-archive", "--accept-loss"); s.ticks() != kept {
 		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)
 	}
 }
@@ -108,7 +108,7 @@ func TestTwoCommandsLeaveAStandbyThatNeedsNoArchive(t *testing.T) {
 	archiver.stop()
 
 	backup.RaceRounds(t, s.heads(), dir, at)
-	if s.run("promote", "--without-archive"); s.run("export", "-") != old.run("export", "-") {
+	if s.run("promote", "--without-archive", "--accept-loss"); s.run("export", "-") != old.run("export", "-") {
 		t.Error("the standby differs from its cluster")
 	}
 }

@@ -34,6 +34,8 @@ type replay struct {
 	loaded bool
 	// phase is what the shards must have.
 	phase store.Phase
+	// acceptLoss is the operator's word that a standby may open without all writes.
+	acceptLoss bool
 	// staging has each shard's partition for that, in a standby.
 	staging [][]byte
 	// stride is how many entries a round takes, unless its end needs more.

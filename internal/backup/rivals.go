@@ -36,58 +36,65 @@ func (c *Cluster) site() site {
 
 var (
 	errWritable   = errors.New("takes writes")
-	errLeftBehind = errors.New("it has writes that the standby would lack")
+	errLeftBehind = errors.New("it has writes that the standby would lack; run `catena backup --follow` there, stop it, and try again")
 )
 
-// checkSoleWriter passes a cluster that does not answer, since a standby is for the day on which one is gone.
-func (r *replay) checkSoleWriter(ctx context.Context, last *entry, base uint64) error {
+// doubts returns all that keeps it from proving that the archive has the last write of every other cluster, and that
+// those take no more. Only a cluster that is seen to be frozen gives that proof: any other may have been thawed since
+// the last entry. It fails if one is seen to take writes.
+func (r *replay) doubts(ctx context.Context, last *entry, base uint64) (doubts []error, _ error) {
 	for _, heir := range last.Heirs {
 		if heir.Cluster == r.ID {
 			continue
-		} else if err := r.visit(ctx, heir, func(*Cluster) error { return nil }); err != nil {
-			return fmt.Errorf("another standby of this archive has been promoted, and %w; stop it first", err)
+		} else if err := r.visit(ctx, heir, func(*Cluster) error { return nil }); errors.Is(err, errWritable) {
+			return nil, fmt.Errorf("another standby of this archive has been promoted, and %w; stop it first", err)
 		}
+		doubts = append(doubts, fmt.Errorf("another standby, %s, has been promoted, and this archive has none of its writes", heir.Cluster))
 	}
 	err := r.visit(ctx, site{r.archive.Cluster, last.Servers}, func(old *Cluster) error {
 		if err := r.archive.checkHasAll(ctx, old, last, base); err != nil {
-			return fmt.Errorf("the old cluster is frozen, but %w; run `catena backup --follow` there, stop it, and try again, or stop that cluster to go on without those writes", err)
+			return fmt.Errorf("cluster is frozen, but %w", err)
 		}
 		return nil
 	})
 	if errors.Is(err, errWritable) {
-		return fmt.Errorf("the old %w; freeze it, let `catena backup --follow` archive its last writes, stop that command, and try again", err)
+		return nil, fmt.Errorf("the old %w; freeze it, let `catena backup --follow` archive its last writes, stop that command, and try again", err)
+	} else if err != nil {
+		doubts = append(doubts, fmt.Errorf("the old %w", err))
 	}
-	return err
+	return doubts, context.Cause(ctx)
 }
 
-// visit fails if a shard of the cluster can be seen to take writes. It calls frozen if all are seen to take none.
+// visit calls frozen if all shards of the cluster are seen to take no writes, and fails otherwise.
 func (r *replay) visit(ctx context.Context, s site, frozen func(*Cluster) error) error {
+	if len(s.Servers) == 0 {
+		return errors.New("cluster's addresses are not in the archive's last entry; `catena backup --follow` of this release adds them")
+	}
 	operator := admin.NewPinnedClient(r.network, s.Servers, s.Cluster)
 	defer operator.Close()
-	unseen := errors.New("the archive does not have its addresses")
-	if len(s.Servers) > 0 {
-		var other *Cluster
-		if other, unseen = Connect(ctx, r.network, operator, r.patience); unseen == nil {
-			unseen = other.checkFrozen(ctx)
-		}
-		if unseen == nil {
-			return frozen(other)
-		} else if errors.Is(unseen, errWritable) {
-			return unseen
-		}
+	other, err := Connect(ctx, r.network, operator, r.patience)
+	if err == nil {
+		err = other.checkFrozen(ctx)
 	}
-	if answer, is := errors.AsType[*seeds.Mismatch](unseen); is && answer.Retired {
-		return nil
+	switch answer, answers := errors.AsType[*seeds.Mismatch](err); {
+	case err == nil:
+		return frozen(other)
+	case errors.Is(err, errWritable):
+		return err
+	case answers && answer.Retired:
+		return fmt.Errorf("cluster %s is retired, and no longer tells whether the archive has its last writes", s.Cluster)
 	}
-	fmt.Fprintf(r.Progress, "cannot see whether cluster %s takes writes, so retire it if it is ever back: %v\n", s.Cluster, unseen)
-	return context.Cause(ctx)
+	return fmt.Errorf("cluster %s may have later writes, and may still take some, so retire it if it is ever back: %w", s.Cluster, err)
 }
 
 // checkFrozen asks all shards at once, so that those which hang hide no other.
 func (c *Cluster) checkFrozen(ctx context.Context) error {
 	client := c.network.HTTPClient()
 	defer client.CloseIdleConnections()
-	var silent atomic.Int64
+	var (
+		silent   atomic.Int64
+		unlisted atomic.Bool
+	)
 	err := parallel.Do(ctx, c.Shards, c.Shards, func(ctx context.Context, i int) error {
 		var answer restoreAnswer
 		err := c.persist(ctx, func() error { return c.post(ctx, client, cluster.ShardID(i), nil, &answer) })
@@ -95,6 +102,8 @@ func (c *Cluster) checkFrozen(ctx context.Context) error {
 		if status := c.newest(); err != nil {
 			silent.Add(1)
 			writable = status.Current && status.Shards[i].Available && status.Shards[i].Access != cluster.Frozen
+		} else if answer.Shards > c.Shards {
+			unlisted.Store(true)
 		}
 		if writable {
 			return fmt.Errorf("cluster %s %w, as in its shard %d at %s", c.ID, errWritable, i, c.newest().HeadAddress(cluster.ShardID(i)))
@@ -103,6 +112,8 @@ func (c *Cluster) checkFrozen(ctx context.Context) error {
 	})
 	if err == nil && silent.Load() > 0 {
 		return fmt.Errorf("%d of its %d shards do not answer", silent.Load(), c.Shards)
+	} else if err == nil && unlisted.Load() {
+		return errors.New("its status lacks some of its shards")
 	}
 	return err
 }

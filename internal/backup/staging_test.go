@@ -114,7 +114,7 @@ func TestAStandbyWhoseArchiveVanishesInARoundOpensAtTheTimeThatItNames(t *testin
 	s.KillAll()
 	check(t, s.StartAll())
 	check(t, s.WaitWhole(t.Context()))
-	at := regexp.MustCompile(`as of (\S+)`).FindStringSubmatch(s.spawn("promote", "--without-archive").succeeds("as of"))[1]
+	at := regexp.MustCompile(`as of (\S+)`).FindStringSubmatch(s.spawn("promote", "--without-archive", "--accept-loss").succeeds("as of"))[1]
 	audit(t, s)
 	s.run("verify")
 

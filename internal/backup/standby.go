@@ -90,17 +90,18 @@ func (r *replay) keepUp(ctx context.Context, unsure bool) error {
 }
 
 // Promote brings a standby to the end of its archive and opens it. It returns the time that it has, even if it was open already.
-func (c *Cluster) Promote(ctx context.Context, a *Archive) (string, error) {
-	return c.promoteBy(ctx, a.Options, a, (*replay).promoteAtEnd)
+// It needs acceptLoss unless it can prove that the standby then has every write.
+func (c *Cluster) Promote(ctx context.Context, a *Archive, acceptLoss bool) (string, error) {
+	return c.promoteBy(ctx, a.Options, a, acceptLoss, (*replay).promoteAtEnd)
 }
 
-// PromoteWithoutArchive is Promote with what the standby has.
-func (c *Cluster) PromoteWithoutArchive(ctx context.Context, o Options) (string, error) {
-	return c.promoteBy(ctx, o, nil, (*replay).promoteAsItIs)
+// PromoteWithoutArchive is Promote with what the standby has, which proves nothing.
+func (c *Cluster) PromoteWithoutArchive(ctx context.Context, o Options, acceptLoss bool) (string, error) {
+	return c.promoteBy(ctx, o, nil, acceptLoss, (*replay).promoteAsItIs)
 }
 
 // promoteBy starts again whenever another command has taken the promotion further, so all end with one time.
-func (c *Cluster) promoteBy(ctx context.Context, o Options, a *Archive, attempt func(*replay, context.Context, aim) error) (string, error) {
+func (c *Cluster) promoteBy(ctx context.Context, o Options, a *Archive, acceptLoss bool, attempt func(*replay, context.Context, aim) error) (string, error) {
 	var last *replay
 	for failure := error(nil); ; {
 		r, to, err := c.beginReplay(ctx, o, a)
@@ -108,6 +109,7 @@ func (c *Cluster) promoteBy(ctx context.Context, o Options, a *Archive, attempt 
 			return "", cmp.Or(failure, err)
 		}
 		defer r.http.CloseIdleConnections()
+		r.acceptLoss = acceptLoss
 		switch isStandby := to.archive != "" && to.before == 0; {
 		case !isStandby && a == nil:
 			return "", errors.New("the cluster is not a standby")
@@ -132,15 +134,16 @@ func (r *replay) hasOvertaken(last *replay) bool {
 		!slices.EqualFunc(r.origins, last.origins, func(a, b store.Origin) bool { return a.Stage == b.Stage && a.Replayed == b.Replayed })
 }
 
-func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
+func (r *replay) promoteAtEnd(ctx context.Context, to aim) (err error) {
 	if err := r.takeUp(ctx, to); err != nil {
 		return err
 	} else if err := r.proveUnsealed(ctx); err != nil {
 		return err
 	}
 	// Once a shard is open, a refusal would only leave the others closed.
+	var proved int64
 	if r.count(store.Restored) == 0 {
-		if err := r.closeArchive(ctx, to); err != nil {
+		if proved, err = r.closeArchive(ctx, to); err != nil {
 			return err
 		}
 	}
@@ -154,9 +157,14 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 		return unfinished(err)
 	}
 	if err := r.replayRest(ctx); err != nil && r.settle(ctx) == nil {
-		return fmt.Errorf("%w, or run `catena promote --without-archive` for the state as of %s", unfinished(err), lastInstant(r.furthest()))
+		return fmt.Errorf("%w, or run `catena promote --without-archive --accept-loss` for the state as of %s", unfinished(err), lastInstant(r.furthest()))
 	} else if err != nil {
 		return unfinished(err)
+	}
+	if r.furthest() < proved {
+		if err := r.allow(r.furthest(), errors.New("it cannot come to the archive's end, as after a promotion that was begun without the archive")); err != nil {
+			return err
+		}
 	}
 	return r.promote(ctx)
 }
@@ -167,6 +175,11 @@ func (r *replay) promoteAsItIs(ctx context.Context, to aim) error {
 	}
 	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }); i >= 0 {
 		return fmt.Errorf("the standby has no whole state yet: shard %d lacks some of the full backup, or the first changes after it", i)
+	}
+	if r.count(store.Restored) == 0 {
+		if err := r.allow(r.furthest(), errors.New("without the archive, the old cluster cannot be found")); err != nil {
+			return err
+		}
 	}
 	return r.promote(ctx)
 }

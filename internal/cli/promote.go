@@ -11,7 +11,8 @@ import (
 
 type promoteCommand struct {
 	Target         string `arg:"" optional:"" path:"or-store" help:"The archive's folder, or s3://BUCKET/PREFIX."`
-	WithoutArchive bool   `env:"-" help:"Open the standby with what it has, since the archive is lost. Make sure first that the old cluster takes no writes."`
+	WithoutArchive bool   `env:"-" help:"Open the standby with what it has, since the archive is lost. Needs --accept-loss."`
+	AcceptLoss     bool   `env:"-" help:"Open it although it may lack the old cluster's last writes, as when that is gone. Make sure first that it takes no more."`
 	transferFlags  `embed:""`
 }
 
@@ -26,9 +27,9 @@ func (c *promoteCommand) Run(ctx context.Context, console *Console) error {
 	return c.withHeads(ctx, func(heads *backup.Cluster) error {
 		return reportTime(console, "promoted the standby, with the state", func() (string, error) {
 			if c.WithoutArchive {
-				return heads.PromoteWithoutArchive(ctx, o)
+				return heads.PromoteWithoutArchive(ctx, o, c.AcceptLoss)
 			}
-			return heads.Promote(ctx, archive)
+			return heads.Promote(ctx, archive, c.AcceptLoss)
 		})
 	})
 }
@@ -42,7 +43,7 @@ func (c *promoteCommand) open(ctx context.Context, console *Console) (o backup.O
 		return o, nil, err
 	}
 	if archive, err = backup.OpenArchive(ctx, o); archive == nil {
-		err = fmt.Errorf("%w\nIf the archive is lost, `catena promote --without-archive` opens the standby with what it has", cmp.Or(err, errNoArchive(o)))
+		err = fmt.Errorf("%w\nIf the archive is lost, `catena promote --without-archive --accept-loss` opens the standby with what it has", cmp.Or(err, errNoArchive(o)))
 	}
 	return o, archive, err
 }
