@@ -107,6 +107,12 @@ groups:
         annotations:
           summary: "The archive lacks the last {{ $value | humanizeDuration }}"
           description: "See what catena backup --follow says, or start it again."
+      - alert: CatenaArchiveDamaged
+        expr: time() - (max(max_over_time(catena_archive_damage_timestamp_seconds[1d])) > 0) < 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive was found damaged, or got a gap, {{ $value | humanizeDuration }} ago"
+          description: "catena backup --follow says where, and takes a full backup. Some earlier times cannot be restored."
       - alert: CatenaStandbyBehind
         expr: time() - (max(catena_standby_timestamp_seconds) > 0) > 120 and on () max(catena_cluster_restricted_shards{access="restoring"}) > 0
         for: 10m

@@ -76,6 +76,24 @@ func TestAnArchiveThatCannotBeRestoredSaysSoAndHeals(t *testing.T) {
 	}
 }
 
+func TestDamageThatKeepsAFilesSizeShowsInAMetricAndHeals(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	for _, pattern := range []string{"changes/*/*.zst", "full/*/*.zst"} {
+		_, at := old.tick()
+		archiver.stop()
+		files := must(filepath.Glob(filepath.Join(dir, pattern)))
+		content := must(os.ReadFile(files[len(files)-1]))
+		content[len(content)/2]++
+		check(t, os.WriteFile(files[len(files)-1], content, 0o600))
+		old.refuses("is damaged", "restore", "--check-only", dir)
+		archiver = old.archiveTo(dir)
+		archiver.awaitNote("is damaged")
+		old.awaitMetric("archive_damage", at)
+		old.run("restore", "--check-only", dir)
+	}
+}
+
 func TestAStandbyDoesNotFollowAnotherArchiveInTheSamePlace(t *testing.T) {
 	t.Parallel()
 	old, dir, archiver := archived(t, 2)

@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"maps"
 	"path"
+	"slices"
+	"syscall"
 	"time"
 
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/sleep"
 )
 
@@ -17,9 +22,10 @@ import (
 // telling the nodes so, and takes a full backup. That makes no gap, since a standby may have what was lost.
 
 const (
-	// auditPause is the least time between two audits. A long audit is followed by auditRest times as long a pause.
-	auditPause = 10 * time.Second
-	auditRest  = 9
+	// auditPause is the least time between two audits. A long audit is followed by auditRest times as long a pause, up to the longest.
+	auditPause        = 10 * time.Second
+	auditRest         = 9
+	longestAuditPause = 6 * time.Hour
 )
 
 // auditor remembers the values that it has proved, so that it reads no changes twice.
@@ -28,33 +34,62 @@ type auditor struct {
 	values       proof
 }
 
-func (f *follower) keepAuditing(ctx context.Context) {
+// An audit checks what leads from a backup to an entry.
+type audit func(ctx context.Context, a *Archive, base, last uint64) error
+
+func (f *follower) keepAuditing(ctx context.Context, check audit) {
 	for due := (time.Time{}); sleep.For(ctx, waveEvery/10); {
 		if began := time.Now(); f.base.Load() > 0 && began.After(due) {
-			if err := f.audit(ctx); err != nil && ctx.Err() == nil {
+			if err := f.audit(ctx, check); err != nil && ctx.Err() == nil {
 				fmt.Fprintf(f.Progress, "the archive cannot be checked for lost files: %v\n", err)
 			}
-			due = time.Now().Add(max(auditPause, auditRest*time.Since(began)))
+			due = time.Now().Add(min(max(auditPause, auditRest*time.Since(began)), longestAuditPause))
 		}
 	}
 }
 
 // audit gives up the run's newest backup if that no longer leads to the last entry. An error says that it cannot tell.
-func (f *follower) audit(ctx context.Context) error {
+func (f *follower) audit(ctx context.Context, check audit) error {
 	number := f.base.Load()
 	if number == 0 {
 		return nil
 	}
-	err := f.auditor.check(ctx, f.Archive, number, f.last.Load().Number)
-	if !errors.As(err, new(final)) && !errors.Is(err, fs.ErrNotExist) {
+	err := check(ctx, f.Archive, number, f.last.Load().Number)
+	if !errors.As(err, new(final)) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return err
 	}
 	// One that has a successor may just have been pruned.
 	if f.base.CompareAndSwap(number, 0) {
 		f.spoiled.Store(number)
+		f.harmed.Store(time.Now().UnixMilli())
 		fmt.Fprintf(f.Progress, "the archive's latest time cannot be restored until its next full backup, because %v\n", err)
 	}
 	return nil
+}
+
+// scrub reads every byte, and compares the checksums.
+func scrub(ctx context.Context, a *Archive, base, last uint64) error {
+	// A file that is missing needs no reading to be found.
+	if err := new(auditor).check(ctx, a, base, last); err != nil {
+		return err
+	}
+	quiet := a.baseOptions(base)
+	quiet.Progress = io.Discard
+	if _, err := Check(ctx, quiet); err != nil {
+		return err
+	}
+	return a.eachBatch(ctx, base, last, func(entries []*entry) error {
+		byFile := map[string][]section{}
+		for _, e := range entries {
+			for _, s := range e.Sections {
+				byFile[s.File] = append(byFile[s.File], s)
+			}
+		}
+		files := slices.Collect(maps.Values(byFile))
+		return parallel.Do(ctx, len(files), shardsAtOnce, func(ctx context.Context, i int) error {
+			return retry(ctx, a.Patience, func() error { return a.checkFile(ctx, files[i]) })
+		})
+	})
 }
 
 // check reads the manifest and the entries. Of the other files it knows only the sizes.

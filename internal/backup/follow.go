@@ -48,6 +48,8 @@ type follower struct {
 	// base is the number of the run's newest finished backup, or zero. spoiled is the last that has failed an audit.
 	base, spoiled atomic.Uint64
 	auditor       auditor
+	// harmed is when the command last met damage or a gap.
+	harmed atomic.Int64
 }
 
 // gapError says that the feed no longer has what the archive needs next.
@@ -70,6 +72,7 @@ func (c *Cluster) Follow(ctx context.Context, o Options, r Retention) (through s
 		}
 		next = f.last.Load().next()
 		fmt.Fprintf(o.Progress, "the archive has a gap from %s until its next full backup, because %v\n", lastInstant(next.Through), gap)
+		f.harmed.Store(time.Now().UnixMilli())
 		next.Places = nil
 	}
 	if ctx.Err() != nil {
@@ -106,6 +109,7 @@ func (f *follower) open(ctx context.Context, o Options) (err error) {
 	if err != nil {
 		return err
 	} else if last.Number > 0 && len(last.Places) == 0 {
+		f.harmed.Store(time.Now().UnixMilli())
 		fmt.Fprintf(o.Progress, "the archive has a gap until its next full backup, because %s is lost or damaged\n", target.Path(o.Target, entryFile(last.Number)))
 	}
 	f.last.Store(last)
@@ -158,7 +162,9 @@ func (f *follower) followRun(ctx context.Context, next *entry) error {
 	defer stop()
 	run := next.Run
 	tender.Go(func() { f.tendBases(tending, run) })
-	tender.Go(func() { f.keepAuditing(tending) })
+	// The first takes seconds where the second takes hours.
+	tender.Go(func() { f.keepAuditing(tending, f.auditor.check) })
+	tender.Go(func() { f.keepAuditing(tending, scrub) })
 	// An entry that is cut off might still be stored, so an interruption lets the wave end.
 	waves, cancel := withGrace(ctx, f.patience)
 	defer cancel()
@@ -197,9 +203,9 @@ func (f *follower) finish(ctx context.Context) error {
 func (f *follower) auditLast(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, f.patience)
 	defer cancel()
-	err := f.audit(ctx)
+	err := f.audit(ctx, scrub)
 	if err != nil && ctx.Err() != nil {
-		fmt.Fprintln(f.Progress, "there was no time to look for lost files once more; `catena restore --check-only` does")
+		fmt.Fprintln(f.Progress, "there was no time to look for lost or damaged files once more; `catena restore --check-only` does")
 		return nil
 	}
 	return err

@@ -34,6 +34,8 @@ type gatherJob struct {
 	Probe bool
 	// Restorable is the time up to which the archive can be restored, for the node's metric.
 	Restorable int64
+	// Harmed is when the command last met damage or a gap, for another metric.
+	Harmed int64 `json:",omitzero"`
 	// Stored is the Through of the archive's last entry. The feeds keep what follows.
 	Stored int64 `json:",omitzero"`
 	// Pass is the latest time that any shard has had. Its records can be restored only once all shards are past it.
@@ -77,6 +79,7 @@ type gatherer struct {
 func (s *server) gather(st *stream, j *gatherJob) (gathered, error) {
 	// A time ahead would silence the alert until it has come.
 	s.noteTime(&s.archived, min(j.Restorable, time.Now().UnixMilli()))
+	s.noteTime(&s.harmed, min(j.Harmed, time.Now().UnixMilli()))
 	s.Replicas.PassTime(j.Pass)
 	g := &gatherer{server: s, job: j, lease: s.Replicas.Ledger.Backups.Lease()}
 	defer g.lease.Release()

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,9 +83,35 @@ func readSection(ctx context.Context, s section, path string, open opener) ([]by
 	if _, err := buffer.ReadFrom(io.LimitReader(file, s.Size)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	} else if xxh3.Hash(buffer.Bytes()) != s.XXH3 {
-		return nil, final{fmt.Errorf("%s, from byte %d on, is damaged", path, s.Offset)}
+		return nil, s.errDamaged(path)
 	}
 	return buffer.Bytes(), nil
+}
+
+func (s section) errDamaged(path string) error {
+	return final{fmt.Errorf("%s, from byte %d on, is damaged", path, s.Offset)}
+}
+
+// checkFile checks the sections of one file, which must be in their order, with one request.
+func (a *Archive) checkFile(ctx context.Context, sections []section) error {
+	file, err := a.Target.Open(ctx, sections[0].File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	path, at := target.Path(a.Target, sections[0].File), int64(0)
+	for _, s := range sections {
+		var hash xxh3.Hasher
+		_, skipping := io.Copy(io.Discard, io.LimitReader(file, s.Offset-at))
+		_, hashing := io.Copy(&hash, io.LimitReader(file, s.Size))
+		if err := cmp.Or(skipping, hashing); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		} else if hash.Sum64() != s.XXH3 {
+			return s.errDamaged(path)
+		}
+		at = s.Offset + s.Size
+	}
+	return nil
 }
 
 func (a *Archive) opener(s section) opener {

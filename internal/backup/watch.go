@@ -19,7 +19,7 @@ const auditEvery = time.Minute
 // watch is what people learn of a node's part in backups.
 type watch struct {
 	// These are the latest times, in milliseconds, that commands have told this run of the node.
-	backedUp, archived, replayed atomic.Int64
+	backedUp, archived, harmed, replayed atomic.Int64
 
 	mu      sync.Mutex
 	audited map[string]time.Time
@@ -36,6 +36,7 @@ func (w *watch) Collect(s monitor.Scrape) {
 	gauge := func(name, help string, at *atomic.Int64) { s.Gauge(name, help, float64(at.Load())/1000) }
 	gauge("backup_timestamp_seconds", "The time of the last full backup that was finished.", &w.backedUp)
 	gauge("archive_timestamp_seconds", "The latest time to which the cluster's archive can be restored.", &w.archived)
+	gauge("archive_damage_timestamp_seconds", "When the cluster's archive was last found damaged, or got a gap.", &w.harmed)
 	gauge("standby_timestamp_seconds", "The latest time up to which a shard that the node leads has replayed an archive.", &w.replayed)
 }
 

@@ -89,6 +89,13 @@ tests:
         eval_time: 25m
         exp_samples: [{labels: 'ALERTS{alertname="CatenaDiskFull",alertstate="firing",instance="filling",severity="page"}', value: 1}]
       - {expr: 'count(ALERTS{alertname="CatenaDiskLow",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 2}]}
+  - name: damage in an archive gets a ticket that outlasts its healing and a restart
+    interval: 1m
+    input_series:
+      - {series: 'catena_archive_damage_timestamp_seconds{instance="n1"}', values: 0x4 300x5 0x60}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="CatenaArchiveDamaged"})', eval_time: 3m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="CatenaArchiveDamaged",alertstate="firing"})', eval_time: 60m, exp_samples: [{value: 1}]}
   - name: an archive that stops pages through restarts, and a standby gets a ticket only when it lags
     interval: 1m
     input_series:
