@@ -1,14 +1,17 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store"
@@ -21,7 +24,8 @@ import (
 type bookmark struct {
 	// next is the first entry that has a record which the shard lacks.
 	next uint64
-	// seal is that of the first entry that reaches the point's To. It is zero if the point was written below level 2.
+	// seal is that of the first entry that reaches the point's To. Below level 2 it is zero,
+	// but amid a round that was not staged, where nothing else shows in which order the records were counted.
 	seal uint32
 }
 
@@ -45,6 +49,37 @@ func errRewritten(before int64) error {
 	return final{fmt.Errorf("the archive has lost the entry from which the cluster has the changes up to %s, and has another in its place; only a new cluster can be brought past that time", lastInstant(before))}
 }
 
+// endUnsealed sees to it that no count without a seal is applied to the archive, which may have the records in
+// another order by now. Shards that have staged such a round take it from there. It reports whether any has.
+func (r *replay) endUnsealed(ctx context.Context, shards []cluster.ShardID, from, to int64) (bool, error) {
+	var ended atomic.Bool
+	lead := r.lead()
+	staged := r.staging != nil && from > 0 && to == lead.To && slices.ContainsFunc(r.origins, func(o store.Origin) bool {
+		return o.Replayed.To == to && bookmarkOf(o.Replayed.ReplayPoint).seal == 0
+	})
+	err := parallel.Do(ctx, len(shards), r.Parallel, func(ctx context.Context, i int) error {
+		at := r.origins[shards[i]].Replayed.ReplayPoint
+		if at.Count > 0 && bookmarkOf(at).seal != 0 {
+			return nil
+		}
+		if staged {
+			if err := r.replayStaged(ctx, shards[i], lead); !errors.Is(err, errNotStaged) {
+				ended.Store(true)
+				return err
+			}
+		}
+		if at = r.origins[shards[i]].Replayed.ReplayPoint; at.Count == 0 {
+			return nil
+		}
+		// Another command may have ended the round, and so deleted what was staged.
+		if now, err := r.take(ctx, shards[i], nil); err != nil || now.Replayed.ReplayPoint != at {
+			return cmp.Or(err, errMoved)
+		}
+		return final{fmt.Errorf("shard %d was left amid some changes, as by the command of release 0.6.0, and nothing shows that the archive still has them in that order; take a new cluster", shards[i])}
+	})
+	return ended.Load(), err
+}
+
 // provenWindow is window for entries that go on from those which the shards have replayed. A standby can be
 // opened after any round, so each of its rounds must also end with every value.
 func (r *replay) provenWindow(ctx context.Context, at store.ReplayPoint, limit int64, last uint64) (records period, entries []*entry, err error) {
@@ -57,9 +92,8 @@ func (r *replay) provenWindow(ctx context.Context, at store.ReplayPoint, limit i
 		if known, err = r.archive.entries(ctx, &p, at.Entry-2, at.Entry-1); err != nil {
 			return records, nil, err
 		}
-		// That needs no seal: an entry that the shards are done with has nothing after their time.
-		if done := known[0]; done.Through > at.From || len(period{from: at.From, before: changes.Now}.sectionsOf(done)) > 0 {
-			return records, nil, errRewritten(at.From)
+		if err := r.checkDone(ctx, known[0], at.From); err != nil {
+			return records, nil, err
 		}
 	}
 	if records.from = at.From; at.From == 0 {
@@ -75,6 +109,22 @@ func (r *replay) provenWindow(ctx context.Context, at store.ReplayPoint, limit i
 		return records, nil, err
 	}
 	return records, entries, p.checkValues()
+}
+
+// checkDone needs no seal: the entries that the shards are done with have nothing after their time.
+func (r *replay) checkDone(ctx context.Context, last *entry, time int64) (err error) {
+	later := period{from: time, before: changes.Now}
+	for e := last; err == nil; e, err = r.archive.entry(ctx, e.Number-1) {
+		if e.Through > time || len(later.sectionsOf(e)) > 0 {
+			return errRewritten(time)
+		} else if e.latest() < time || e.Number <= r.base.number+1 {
+			return nil
+		}
+	}
+	if errors.As(err, new(lostEntry)) {
+		return nil
+	}
+	return err
 }
 
 // checkSeals covers the shards whose points lie in a round, or at its ends.

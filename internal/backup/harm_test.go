@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
 )
 
 // OmitValue adds an entry to an archive whose command has stopped. It has a write without its bytes, in a blur that
@@ -60,4 +61,16 @@ func AddEntryOfRelease060(t *testing.T, dir string) {
 	last, err := a.lastEntry(t.Context())
 	succeed(t, err)
 	succeed(t, a.add(t.Context(), last.next()))
+}
+
+// Unseal leaves the first shard of an unfinished restore as the command of release 0.6.0 would have.
+func Unseal(t *testing.T, c *Cluster) {
+	r, to, err := c.beginReplay(t.Context(), Options{}, nil)
+	succeed(t, err)
+	succeed(t, r.takeUp(t.Context(), to))
+	at := r.origins[0].Replayed
+	next := at.ReplayPoint
+	next.Entry = bookmarkOf(next).next
+	_, err = r.take(t.Context(), 0, &store.Replay{Backup: r.name, At: at, Next: next})
+	succeed(t, err)
 }

@@ -7,10 +7,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -77,6 +79,46 @@ func TestAStandbyDoesNotSkipAnEntryThatWasWrittenAnew(t *testing.T) {
 	if s.run("promote", "--without-archive", "--accept-loss"); s.ticks() != kept {
 		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)
 	}
+}
+
+func TestARestoreAtLevel1AppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T) {
+	t.Parallel()
+	// Three waves have more sections than one job takes.
+	const shards = 32
+	old, dir, archiver := archived(t, shards)
+	sound := len(entriesOf(dir))
+	var at time.Time
+	for _, key := range []string{"a", "b", "c"} {
+		for _, partition := range testcluster.PartitionsByShard("realm-", shards) {
+			old.commit(catena.NewTxn(partition).Put(key, nil))
+		}
+		_, at = old.tick()
+		old.awaitMetric("archive", at)
+	}
+	archiver.stop()
+	restore := []string{"restore", dir, "--at", stamp(at)}
+	files := must(filepath.Glob(filepath.Join(dir, "changes", "*", "*")))
+	stopMidRound := func() *site {
+		s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Level1)})
+		last := files[len(files)-1]
+		check(t, os.Rename(last, last+"-away"))
+		s.refuses("is incomplete", restore...)
+		check(t, os.Rename(last+"-away", last))
+		return s
+	}
+	resumed, s := stopMidRound(), stopMidRound()
+	resumed.run(restore...)
+	resumed.restoresTo(old.records())
+
+	for _, entry := range entriesOf(dir)[sound:] {
+		check(t, os.Remove(entry))
+	}
+	archiver = old.spawn("backup", "--follow", dir)
+	old.awaitMetric("archive", time.Now())
+	archiver.stop()
+	s.refuses("has another in its place", restore...)
+	backup.Unseal(t, s.heads())
+	s.refuses("nothing shows that the archive still has them in that order", restore...)
 }
 
 func TestAFullBackupNeedsNoEntryFromBeforeItsCut(t *testing.T) {

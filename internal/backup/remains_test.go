@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"path"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,30 @@ func TestAStandbyNeedsNoEntryThatItHasReplayed(t *testing.T) {
 	a, _ := withTwoBackups(t, 4)
 	succeed(t, a.delete(t.Context(), entryFile(2)))
 	succeed(t, a.proveRemains(t.Context(), 1, 4, period{before: 40}))
+}
+
+func TestAnEntryThatWasWrittenAnewWhileAShardWasDownIsNotDoneWith(t *testing.T) {
+	a, last := withTwoBackups(t, 2)
+	ahead := last.next()
+	ahead.Places = []place{{Time: 20}, {Time: 90}}
+	ahead.Sections = []section{{File: "changes/0/3-A.zst", Size: 1, Earliest: 20, Latest: 90}}
+	succeed(t, a.add(t.Context(), ahead))
+	r := &replay{archive: a, base: base{number: 1}}
+	succeed(t, r.checkDone(t.Context(), ahead.next(), 91))
+	if r.checkDone(t.Context(), ahead.next(), 40) == nil {
+		t.Error("a replay would skip the records from 40 to 90")
+	}
+}
+
+func TestABackupAfterWhichTheIndexEndsIsPassedOver(t *testing.T) {
+	a, _ := withTwoBackups(t, 2)
+	if b, _, before, err := a.choose(t.Context(), 0); err != nil || b.number != 1 || before != 20 {
+		t.Errorf("the latest is %d from backup %d: %v", before, b.number, err)
+	}
+	succeed(t, a.delete(t.Context(), entryFile(2)))
+	if _, _, _, err := a.choose(t.Context(), 0); err == nil || !strings.Contains(err.Error(), numbered(basesFolder, 2)) {
+		t.Errorf("with no entry after any backup, the newest is not named: %v", err)
+	}
 }
 
 // deleting calls a function before it deletes.

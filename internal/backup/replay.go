@@ -16,7 +16,7 @@ import (
 
 // A replay goes in rounds. Each brings some shards from one time to a later one, at which the archive has a whole state.
 // So no shard is ever past a time that all can reach. A round's records and their order follow from its times
-// alone, so a count says where to resume, and a failure costs at most reading one round again.
+// and its entries, so a count and a bookmark say where to resume, and a failure costs at most reading one round again.
 
 const (
 	// entriesInRound is the usual stride.
@@ -150,12 +150,8 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 		// Another command has begun a longer round, and a shorter one would delete what that has staged.
 		return true, nil
 	}
-	if r.staging != nil && p.From > 0 && p.To > p.From && bookmarkOf(r.origins[shards[0]].Replayed.ReplayPoint).seal == 0 {
-		// Without a seal nothing shows that the archive still has the records in the order in which they were counted.
-		// Only a shard that is being filled again has staged nothing.
-		if err := r.settle(ctx); !errors.Is(err, errNotStaged) {
-			return false, err
-		}
+	if ended, err := r.endUnsealed(ctx, shards, p.From, limit); ended || err != nil {
+		return false, err
 	}
 	records, entries, err := r.provenWindow(ctx, p, limit, last)
 	if err != nil {
@@ -179,7 +175,12 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 			floors[shard] = append(floors[shard], f)
 		}
 	}
-	p.To, p.Entry = to, bookmark{p.Entry, after.seal}.stored()
+	// Before the end of its first round a standby has no state to fall back on.
+	stages, amid := r.staging != nil && p.From > 0 && to > r.furthest(), bookmark{p.Entry, newest.seal()}
+	if stages {
+		amid.seal = after.seal
+	}
+	p.To, p.Entry = to, amid.stored()
 	end := store.ReplayPoint{From: to, To: to, Entry: after.stored()}
 	// As in Expiry.edge, the command's clock keeps shard times that were all ahead from spoiling the restore.
 	edge := ids.Millis(max(min(to-1, time.Now().UnixMilli())-newest.Window.Milliseconds(), 0))
@@ -190,8 +191,7 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 			return r.replayInto(ctx, sections[j.Shard], end, j)
 		})
 	}
-	// Before the end of its first round a standby has no state to fall back on.
-	if r.staging != nil && p.From > 0 && to > r.furthest() {
+	if stages {
 		if err := pass(true); err != nil {
 			return false, err
 		}

@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"slices"
 	"strings"
@@ -50,18 +52,9 @@ func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry,
 	if limit == 0 {
 		limit = changes.Now
 	}
-	gap := false
-	// An index that has lost its newest entries may end before a backup's cut.
-	for cutBefore := limit; end == nil || end.Through <= cutBefore; cutBefore = int64(b.manifest.shardTime()) {
-		if b, err = a.baseBefore(ctx, cutBefore); err != nil {
-			return b, nil, 0, err
-		} else if b.manifest == nil && before == 0 {
-			return b, nil, 0, fmt.Errorf("the archive %v has no finished full backup yet", a.Target)
-		} else if b.manifest == nil {
-			return b, nil, 0, fmt.Errorf("the archive %v has no full backup from %s or earlier", a.Target, lastInstant(cutBefore))
-		} else if end, gap, err = a.reach(ctx, b.number, b.number+1, limit); err != nil {
-			return b, nil, 0, err
-		}
+	b, end, gap, err := a.reachedBase(ctx, limit)
+	if err != nil {
+		return b, nil, 0, err
 	}
 	switch {
 	case before == 0:
@@ -80,6 +73,33 @@ func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry,
 			lastInstant(end.Blurs[i].From), lastInstant(end.Blurs[i].Until))
 	}
 	return b, end, before, nil
+}
+
+// reachedBase returns the newest backup before a time, and what reach does. An index that has lost its newest entries
+// may end before a backup's cut, and then an older one is taken.
+func (a *Archive) reachedBase(ctx context.Context, limit int64) (b base, end *entry, gap bool, _ error) {
+	last, err := a.lastNumber(ctx)
+	if err != nil {
+		return b, nil, false, err
+	}
+	var passed error
+	for cutBefore := limit; ; {
+		if b, err = a.baseBefore(ctx, cutBefore); err != nil {
+			return b, nil, false, err
+		} else if b.manifest == nil && limit == changes.Now {
+			return b, nil, false, cmp.Or(passed, fmt.Errorf("the archive %v has no finished full backup yet", a.Target))
+		} else if b.manifest == nil {
+			return b, nil, false, cmp.Or(passed, fmt.Errorf("the archive %v has no full backup from %s or earlier", a.Target, lastInstant(cutBefore)))
+		}
+		cutBefore = int64(b.manifest.shardTime())
+		end, gap, err = a.reach(ctx, b.number, b.number+1, limit)
+		if short := b.number >= last && errors.Is(err, fs.ErrNotExist); !short && (err != nil || end.Through > cutBefore) {
+			return b, end, gap, err
+		}
+		why := fmt.Errorf("the archive has lost the entries that reach %v; as a plain backup, that restores the state as of %s", a.baseOptions(b.number).Target, lastInstant(cutBefore+1))
+		fmt.Fprintf(a.Progress, "passing over a full backup: %v\n", why)
+		passed = cmp.Or(passed, why)
+	}
 }
 
 // noteGap tells whoever has asked for the latest state that the cluster went on after it.

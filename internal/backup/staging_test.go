@@ -53,12 +53,15 @@ func failMidRound(store *teststore.Store) (down func() bool, filesRead func() []
 	}
 }
 
+func atLevel(level release.Level) func(*launch.Command) {
+	return func(c *launch.Command) { c.Env = append(c.Env, fmt.Sprint("CATENA_FIRST_LEVEL=", level)) }
+}
+
 // stoppedMidRound returns a standby whose command was killed while it applied a round from these files. with adds the archive to a command.
 func stoppedMidRound(t *testing.T, level release.Level, shards int) (s *site, _ *teststore.Store, with func(...string) []string, files []string) {
-	atLevel := func(c *launch.Command) { c.Env = append(c.Env, fmt.Sprint("CATENA_FIRST_LEVEL=", level)) }
 	store := teststore.Start(t)
-	old := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 6}, Prepare: atLevel})
-	s = startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 2, Replicas: 2, Shards: shards, AwaitRestore: true}, Prepare: atLevel})
+	old := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 6}, Prepare: atLevel(level)})
+	s = startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 2, Replicas: 2, Shards: shards, AwaitRestore: true}, Prepare: atLevel(level)})
 	with = func(args ...string) []string {
 		return slices.Concat(args, []string{"s3://backups/archive", "--s3-endpoint", store.Endpoint})
 	}
