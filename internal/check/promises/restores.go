@@ -132,7 +132,7 @@ func (r *restorer) promoteOrphan(w *worker) step {
 			if wait(150); w.chance(70) {
 				follower.signal(syscall.SIGSTOP)
 			}
-			output, err := standby.toolWithin(3*patience, "promote", "--without-archive")
+			output, err := standby.toolWithin(3*patience, "promote", "--without-archive", "--accept-loss")
 			if err != nil {
 				return err
 			}
