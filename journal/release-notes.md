@@ -7,7 +7,7 @@
 ### New
 
 - **[Wide clusters](../docs/performance.md#a-wide-cluster) with TLS take far less CPU,** and gets are quicker than trades. A quiet node with few connections no longer waits for a clock. A busy node that has its cores to itself [pins its loops](../docs/settings.md) to them.
-- Nodes and Go clients [send fewer packets](../docs/architecture.md#inside-a-node) while those stand in queues, and a client of a large cluster takes less CPU.
+- Nodes and Go clients [send fewer packets](../docs/node.md) while those stand in queues, and a client of a large cluster takes less CPU.
 - A node's connections are limited only by its files and memory, and a Go client mostly needs one to each node. A crowd that connects at once leaves the cores to those who are connected.
 - **[Shards can be added and emptied while the cluster serves](../docs/resharding.md):** `catena reshard N` and `catena isolate PARTITION`. A shard above `--split-at`, 64 GiB by default, splits by itself. `catena open-lost-ranges` opens the ranges that a forced recovery has left without a shard.
 - **[Named IDs can end](../docs/api.md#request-ids):** `keep_id_ms`, `catena forget-ids`, and `export --ids` for a realm that is merged. A new one mostly needs no disk read. No retry applies twice because its ID has ended or been forgotten meanwhile.

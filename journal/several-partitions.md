@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trade between realms took three to five commits and a sweeper. It should be one call, exactly once, and no hot key should make it conflict. The starting design was two-phase commit in which the first partition decides and holds nothing. Its model had passed a million runs. [The architecture](../docs/architecture.md#several-partitions) has the rules as built.
+A trade between realms took three to five commits and a sweeper. It should be one call, exactly once, and no hot key should make it conflict. The starting design was two-phase commit in which the first partition decides and holds nothing. Its model had passed a million runs. [The architecture](../docs/several-partitions.md) has the rules as built.
 
 Unless said otherwise, rates are from three nodes on four crowded cores, with the files in memory, one run of 6 s. They show only large differences.
 

@@ -166,7 +166,7 @@ Release 0.3.0. One partition of 19-byte keys with 16-byte values was read by one
 
 ## A quiet partition beside a busy one
 
-Both are on one shard of three nodes. The table gives the p99 of the quiet one's trades and reads in ms, from single runs of 3 s on 16 cores with the files in memory. [Fair shares](../docs/architecture.md#fair-shares) explains the mechanism.
+Both are on one shard of three nodes. The table gives the p99 of the quiet one's trades and reads in ms, from single runs of 3 s on 16 cores with the files in memory. [Fair shares](../docs/node.md#fair-shares) explains the mechanism.
 
 ```sh
 go test ./internal/check/shares -run '^$' -bench . -benchtime 1x -duration 3s
