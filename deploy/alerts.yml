@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards take no writes"
           description: "catena status names the nodes that they wait for."
+      - alert: CatenaRangesLost
+        expr: max(catena_cluster_lost_ranges) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} ranges have no shard, so their partitions serve no call"
+          description: "catena status names them, and the command that opens them."
       - alert: CatenaShardsOnLastCopy
         expr: max(catena_cluster_shards{condition="last_copy"}) > 0
         for: 2m

@@ -246,5 +246,5 @@ Faults were planted for the new tests that nobody had seen fail.
 | A backup drops the earliest call. Level 1 loads marks. An ID that came back lets a repeat begin again. An ID outlives its keep. `txn --id` refuses a keep. A consumer ignores holds. A cursor passes unsorted records | Each fails its test |
 | A replay for a fast clock leaves no mark | `TestNoAttemptOutlivesItsID` passed. The new `TestAReplayedCallWhoseClockIsPastTheEndNeverApplies` fails |
 | A `Txn` forgets its beginning or its answer. A call of an hour ago begins again | Their two tests passed, since the fake cluster has level 0, to which a call's beginning goes only with a keep |
-| A head answers polls unconfirmed | **`TestAHeadThatIsCutOffDoesNotTellTheArchiverThatItHasAll` passes** |
+| A head answers polls unconfirmed | `TestAHeadThatIsCutOffDoesNotTellTheArchiverThatItHasAll` passed, since such a head cannot commit a later time either. It now also demands that the head refuses, and fails |
 | The gateway reserves nothing for a large answer of the feed | **`TestExtremeTransactionsAndStarts` passes** |

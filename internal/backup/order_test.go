@@ -3,6 +3,8 @@ package backup_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,4 +73,40 @@ func TestCommitsInTurnHaveRisingTimesWhateverTheClocks(t *testing.T) {
 		last = change
 	}
 	knownbug.MayShow(t, "with a wrong clock, a restore to a time can have a later commit without an earlier one", broken)
+}
+
+func TestTheTimesOfCommitsAgreeWithTheOrderThatReadsHaveSeen(t *testing.T) {
+	t.Parallel()
+	s := withWrongClocks(t, 2, nil, 0)
+	partitions := testcluster.PartitionsByShard("realm-", 2)
+	slow, quick, head := partitions[0], partitions[1], must(s.Chain(t.Context(), 0))[0]
+	check(t, (&fault.Switches{Self: head.Address, SyncDelay: time.Second}).Write(head.Dir+".faults"))
+	check(t, syscall.Kill(head.PID(), fault.Signal))
+	stop := keepRunning(t, 1, func(int, int) error {
+		_, err := s.client.Commit(t.Context(), catena.NewTxn(slow).Add("gold", 1))
+		return err
+	})
+	// After each quick commit, seen has the number of slow ones that a read has found.
+	seen := []int64{0}
+	for seen[len(seen)-1] < 3 {
+		s.commit(catena.NewTxn(quick).Add("gold", 1))
+		seen = append(seen, s.gold(slow))
+	}
+	stop()
+	timesOf := func(partition string) (times []time.Time) {
+		for line := range strings.Lines(s.run("changes", partition)) {
+			var change struct{ Time time.Time }
+			check(t, json.Unmarshal([]byte(line), &change))
+			times = append(times, change.Time)
+		}
+		return times
+	}
+	var broken error
+	slowTimes := timesOf(slow)
+	for i, at := range timesOf(quick) {
+		if unseen := int(seen[i+1]); unseen < len(slowTimes) && slowTimes[unseen].Before(at) {
+			broken = fmt.Errorf("a commit that a read saw to come after another has a time %v before it", at.Sub(slowTimes[unseen]))
+		}
+	}
+	knownbug.MayShow(t, "a restore to a time can order two commits that overlapped otherwise than a read did", broken)
 }

@@ -79,16 +79,21 @@ func (r *rewinder) listedReceipts() []changes.Receipt {
 	return slices.DeleteFunc(slices.Clone(r.receipts), func(earlier changes.Receipt) bool { return earlier.Unlisted || r.Relist })
 }
 
-// eachIn visits the transactions of some stretches, and counts the others since the time.
+func (u *Undone) isIn(stretches []changes.Stretch) bool {
+	return slices.ContainsFunc(stretches, func(s changes.Stretch) bool { return s.Has(u.Version, u.Time.UnixMilli()) })
+}
+
+// eachIn visits the transactions of some stretches, and counts the others that the wanted state lacks.
 func (r *rewinder) eachIn(stretches []changes.Stretch, visit func(*Undone) error) (passed int, err error) {
+	lacked, _, _ := changes.Fork(nil, r.wanted())
 	for _, all := range []*transactions{&r.earlier, &r.later} {
 		err := all.each(func(encoded []byte) error {
 			var u Undone
 			if err := json.Unmarshal(encoded, &u); err != nil {
 				return err
-			} else if slices.ContainsFunc(stretches, func(s changes.Stretch) bool { return s.Has(u.Version, u.Time.UnixMilli()) }) {
+			} else if u.isIn(stretches) {
 				return visit(&u)
-			} else if all == &r.later {
+			} else if u.isIn(lacked) {
 				passed++
 			}
 			return nil

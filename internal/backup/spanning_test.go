@@ -130,7 +130,12 @@ func TestPartitionsOfOneTimeHaveNoHalfOfACommit(t *testing.T) {
 		}
 		checkExport(t, all, true)
 	}
-	if undone := s.run("restore", archive, "--at", at, "--partition", "tolls", "--split-commits"); strings.Contains(undone, late.ID) || s.keysOf("tolls") != s.keysOf("archived-tolls") {
+	var notes strings.Builder
+	undone, code := s.command("", &notes, "restore", archive, "--at", at, "--partition", "tolls", "--split-commits")
+	if code != 0 || strings.Contains(notes.String(), "an earlier restore") {
+		t.Fatalf("the first restore has the exit code %d, and says: %s", code, &notes)
+	}
+	if strings.Contains(undone, late.ID) || s.keysOf("tolls") != s.keysOf("archived-tolls") {
 		t.Errorf("the commit %s had happened at %s, and is undone", late.ID, at)
 	}
 	archiver.stop()

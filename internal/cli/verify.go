@@ -82,6 +82,9 @@ func (c *verifyCommand) run(ctx context.Context, console *Console, operator *adm
 	if c.JSON {
 		err = console.printJSON(verdicts)
 	}
+	if lost := newest.Load().LostRanges; err == nil && c.Shard == nil && len(lost) > 0 {
+		err = fmt.Errorf("no shard owns the hashes %s, so their partitions were not compared; see `catena status`", admin.Some(lost))
+	}
 	return cmp.Or(judge(verdicts), err)
 }
 

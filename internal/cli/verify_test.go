@@ -112,3 +112,22 @@ func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyFailsWhileARangeHasNoShard(t *testing.T) {
+	mux := http.NewServeMux()
+	server := testport.Server(t, mux)
+	node := admin.Node{Name: "only", Address: server.Listener.Addr().String(), State: cluster.NodeUp}
+	seeds.Routes(mux, func() cluster.ID { return "test" })
+	mux.HandleFunc(admin.StatusPath, func(w http.ResponseWriter, _ *http.Request) {
+		transport.WriteJSON(w, admin.Status{
+			Cluster: "test", Current: true, Nodes: []admin.Node{node},
+			Shards: []admin.Shard{{Members: []admin.Member{{Node: node.Name}}}}, LostRanges: []cluster.HashRange{cluster.HashOf("p").Alone()},
+		})
+	})
+	mux.HandleFunc(verify.Path, func(w http.ResponseWriter, _ *http.Request) { transport.WriteJSON(w, verify.Result{Equal: true}) })
+	server.Start()
+	var out strings.Builder
+	if code := Main(t.Context(), []string{"verify", "--cluster", node.Address}, &Console{Out: &out, Err: &out}); code != 1 || !strings.Contains(out.String(), "no shard owns") {
+		t.Errorf("exit code %d: %s", code, &out)
+	}
+}

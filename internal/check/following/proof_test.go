@@ -59,6 +59,9 @@ func TestAHeadThatIsCutOffDoesNotTellTheArchiverThatItHasAll(t *testing.T) {
 	archiver.Go(func() {
 		if code, out := runAlone(ctx, "backup", dir, "--follow", "--cluster", s.Address(), "--timeout", "8s"); code == 0 {
 			t.Errorf("the archiver succeeds: %s", out)
+		} else if !strings.Contains(out, "does not serve its feed") {
+			// It would fail in any case, since such a head cannot commit a later time.
+			t.Errorf("the head has served the archiver without its chain: %s", out)
 		}
 	})
 	count := func(pattern string) int { return len(must(filepath.Glob(filepath.Join(dir, pattern)))) }

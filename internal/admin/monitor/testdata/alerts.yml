@@ -89,6 +89,13 @@ tests:
         eval_time: 25m
         exp_samples: [{labels: 'ALERTS{alertname="CatenaDiskFull",alertstate="firing",instance="filling",severity="page"}', value: 1}]
       - {expr: 'count(ALERTS{alertname="CatenaDiskLow",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 2}]}
+  - name: a range without a shard pages
+    interval: 1m
+    input_series:
+      - {series: 'catena_cluster_lost_ranges{instance="m1"}', values: 0x4 1x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="CatenaRangesLost"})', eval_time: 3m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="CatenaRangesLost",alertstate="firing"})', eval_time: 8m, exp_samples: [{value: 1}]}
   - name: damage in an archive gets a ticket that outlasts its healing and a restart
     interval: 1m
     input_series:

@@ -1,0 +1,19 @@
+# A restore to a time can order overlapping commits otherwise than a read did
+
+**Found by** a model tester's checker, with values of 2 MB. The tester took it for a fault of the checker. It is real, and needs no wrong clock.
+
+**How it shows.** Commit A runs at its head, and takes half a second to pass its chain. Meanwhile commit B, on another shard, is sent and answered, and a read sees B without A. A restore to a time between the two has A without B, which no read could have seen.
+
+**Cause.** A commit's time is when its head ran it, and reads see it once it is committed.
+
+**What still holds.** Such commits overlap, so neither caller can have acted on the other's answer. The restore has whole commits, each with all that were answered or read before it was sent.
+
+**Open.** These were reasoned about, and none was built.
+
+| Option | Why not |
+|---|---|
+| Give the time at the commit | It is part of the entry, on which expiry and IDs depend. A second time would need its own pass of the chain, and a new head could not know it |
+| A read waits for all entries that its head has run | Every read, at any replica, would ask the head and wait for the slowest write |
+| Offer only times at which no commit was under way | Under load there are none |
+
+**Test.** `TestTheTimesOfCommitsAgreeWithTheOrderThatReadsHaveSeen`, marked as a known bug.
