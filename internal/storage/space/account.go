@@ -98,6 +98,7 @@ type Account struct {
 	ctx     context.Context
 	reserve reserve
 	backing backing
+	keepers sync.WaitGroup
 
 	disk atomic.Pointer[cluster.Disk]
 	// untilDue is how much may still be logged before the next measurement is due.
@@ -139,11 +140,14 @@ func (a *Account) Start(b Books) error {
 	if err := a.measure(b); err != nil {
 		return fmt.Errorf("measure the disk of %q: %w", a.Dir, err)
 	}
-	go a.keepSurveying(b)
-	go a.keepMeasuring(b)
-	go a.keepBacking()
+	a.keepers.Go(func() { a.keepSurveying(b) })
+	a.keepers.Go(func() { a.keepMeasuring(b) })
+	a.keepers.Go(a.keepBacking)
 	return nil
 }
+
+// Wait returns once the context has ended, and the account makes no more files.
+func (a *Account) Wait() { a.keepers.Wait() }
 
 func (a *Account) keepMeasuring(b Books) {
 	for ticks := time.Tick(measureEvery); ; {

@@ -126,6 +126,7 @@ func TestADeleteIsFlushedAlthoughOthersHaveTakenTheSpaceForTheRowsBeforeIt(t *te
 			account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: IsTable, IsFlush: IsFlush, Logger: slog.New(slog.DiscardHandler)})
 			env := newEnv(t, account.Files(), 128<<20)
 			r := openReplica(t, env, filepath.Join(dir, "shard"))
+			defer account.Wait()
 			defer stop()
 			check(t, account.Start(space.Books{Survey: env.Survey, Unwritten: env.Unflushed, Measured: func(*cluster.Disk) {}}))
 			putSaves := func(prefix string) {
@@ -182,6 +183,7 @@ func TestDeletingHalfOfTheRowsFreesSpaceAlthoughOthersHaveTakenAllOfIt(t *testin
 	account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: IsTable, IsFlush: IsFlush, Logger: slog.New(slog.DiscardHandler)})
 	env := newEnv(t, account.Files(), 128<<20)
 	r := openReplica(t, env, filepath.Join(dir, "shard"))
+	defer account.Wait()
 	defer stop()
 	for i := range rows {
 		r.write(put(fmt.Sprint(i%2, "/", i), make([]byte, rowSize)))

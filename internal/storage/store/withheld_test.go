@@ -33,6 +33,7 @@ func TestADeleteIsFlushedBehindLargeTablesWhereFreedBlocksGoToRoot(t *testing.T)
 			env := newEnv(t, account.Files(), 256*mib)
 			env.LimitFiles(account.LargestTable)
 			r := openReplica(t, env, filepath.Join(dir, "shard"))
+			defer account.Wait()
 			defer stop()
 			check(t, account.Start(space.Books{Survey: env.Survey, Unwritten: env.Unflushed, Measured: func(*cluster.Disk) {}}))
 			eventually := func(what string, done func() bool) {
