@@ -1,4 +1,4 @@
-// Makes the calls of `promisecheck --typescript` through one client. It takes them over HTTP, in the form of the JSON interface.
+// Makes the calls of `promisecheck --typescript` and of the contract tests through one client. It takes them over HTTP, in the form of the JSON interface.
 //
 //   node relay.js ADDRESSES [CA CERT KEY]
 import { createServer, type IncomingMessage } from "node:http";
@@ -13,7 +13,7 @@ interface Op {
   floor?: number;
   ceiling?: number;
   ttl_ms?: number;
-  range_is?: { start: string; end: string; digest: string };
+  range_is?: { start?: string; end?: string; digest: string };
   [kind: string]: unknown;
 }
 
@@ -41,7 +41,7 @@ const amount = (op: Op, field: string) => BigInt(op[field] as string);
 function conditionOf(op: Op): catena.Condition {
   const place = op.partition ? { partition: op.partition } : {};
   if (op.range_is) {
-    const { start, end, digest } = op.range_is;
+    const { start = "", end = "", digest } = op.range_is;
     return { ...place, kind: "rangeIs", start: Buffer.from(start), end: Buffer.from(end), digest: Buffer.from(digest, "base64") };
   }
   if ("exists" in op) return { ...place, ...(op.exists ? catena.exists(op.key) : catena.absent(op.key)) };
@@ -52,9 +52,11 @@ function conditionOf(op: Op): catena.Condition {
 }
 
 function append(to: catena.Txn | catena.Run, op: Op): unknown {
-  const { key, ttl_ms: ttlMs, floor, ceiling = 0 } = op;
-  if ("put" in op) return to.put(key, op.put as string, ttlMs ? { ttlMs } : undefined);
-  if ("add" in op) return to.add(key, amount(op, "add"), floor === undefined ? {} : { floor, ceiling });
+  const { key, ttl_ms: ttlMs, floor, ceiling } = op;
+  const bounds = { ...(floor !== undefined && { floor }), ...(ceiling !== undefined && { ceiling }) };
+  if ("put" in op) return to.put(key, op.put as string, ttlMs === undefined ? undefined : { ttlMs });
+  if ("add" in op) return to.add(key, amount(op, "add"), bounds);
+  if ("expire_at_ms" in op) return to.expireAt(key, new Date(Number(op.expire_at_ms)));
   if ("set_counter" in op) return to.setCounter(key, amount(op, "set_counter"));
   if ("spend" in op) return to.spend(key, amount(op, "spend"));
   if ("credit" in op) return to.credit(key, amount(op, "credit"));
@@ -63,7 +65,7 @@ function append(to: catena.Txn | catena.Run, op: Op): unknown {
   if ("delete" in op) return to.delete(key);
   if ("delete_prefix" in op) return to.deletePrefix(op.delete_prefix as string);
   if ("clear_partition" in op) return to.clearPartition();
-  if (op.to_partition) return to.moveTo(key, op.to_partition, op.move_to as string);
+  if (op.to_partition !== undefined) return to.moveTo(key, op.to_partition, op.move_to as string);
   if ("move_to" in op) return to.move(key, op.move_to as string);
   if ("get" in op) return to.get(key);
   return to.require(conditionOf(op));
@@ -76,18 +78,24 @@ function itemOf(found: catena.Value): object {
   return {
     key: "key" in found ? found.key : undefined,
     [isCounter ? "counter" : "value"]: content?.toString(),
+    missing: content === undefined || undefined,
     version: found.version,
     expires_at_ms: found.expiresAt?.getTime().toString(),
   };
 }
 
-function pageOf({ items, count, next, guard }: catena.Page): object {
-  const digest = guard.kind === "rangeIs" && Buffer.from(guard.digest).toString("base64");
+function pageOf({ items, count, next, guard }: catena.Page, scan: object = {}): object {
+  const text = (bytes: Uint8Array, form?: "base64") => Buffer.from(bytes).toString(form);
+  const range = guard.kind === "rangeIs" && {
+    start: text(guard.start),
+    end: text(guard.end),
+    digest: text(guard.digest, "base64"),
+  };
   return {
     items: items.map(itemOf),
-    count: `${count}`,
-    next: next && Buffer.from(next).toString(),
-    guard: { range_is: { digest } },
+    count: "count" in scan ? `${count}` : undefined,
+    next: next && text(next),
+    guard: { range_is: range },
   };
 }
 
@@ -120,13 +128,13 @@ async function call(
       guards: request.guards.map(conditionOf),
     };
     const { version, items, pages } = await client.read(partition, query, options);
-    return { version, items: items.map(itemOf), pages: pages.map(pageOf) };
+    return { version, items: items.map(itemOf), pages: pages.map((page, i) => pageOf(page, request.scan[i])) };
   }
   const id = request.expiring_id ? { uuid: request.expiring_id } : catena.namedId(request.id);
   let result: catena.Result;
   if (path === "/v1/commit") {
     const txn = new catena.Txn(partition).withId(id).guard(...request.guards.map(conditionOf));
-    for (const op of request.ops) append(op.partition ? txn.in(op.partition) : txn, op);
+    for (const op of request.ops) append(op.partition === undefined ? txn : txn.in(op.partition), op);
     result = await client.commit(txn, options);
   } else if (path === "/v1/update") {
     result = await client.updateWithId(partition, id, follow(request.runs, seen), options);
@@ -137,7 +145,8 @@ async function call(
 }
 
 async function answer(message: IncomingMessage): Promise<object> {
-  const [request, seen] = [(await json(message)) as Request, [] as object[][][]];
+  const request = { guards: [], ops: [], get: [], scan: [], ...((await json(message)) as Partial<Request>) } as Request;
+  const seen: object[][][] = [];
   try {
     const options = { timeoutMs: Number(message.headers["connect-timeout-ms"]) };
     return { outcome: "APPLIED", ...(await call(message.url, request, options, seen)), seen };
@@ -148,9 +157,16 @@ async function answer(message: IncomingMessage): Promise<object> {
   }
 }
 
+/** The JSON interface gives 64 bits as text, and leaves out what is false or empty. */
+function asInJson(name: string, field: unknown): unknown {
+  const isEmpty = ["items", "counters"].includes(name) && (field as unknown[]).length === 0;
+  if (field === false || isEmpty) return undefined;
+  return typeof field === "bigint" ? `${field}` : field;
+}
+
 const server = createServer((message, response) => {
   answer(message).then(
-    (reply) => response.end(JSON.stringify(reply, (_, field: unknown) => (typeof field === "bigint" ? `${field}` : field))),
+    (reply) => response.end(JSON.stringify(reply, asInJson)),
     () => response.destroy(),
   );
 });

@@ -214,8 +214,16 @@ func (s step) document(partition string) []byte {
 }
 
 func TestScripts(t *testing.T) {
-	for door, call := range doors(address) {
+	all := doors(address)
+	all["command"] = viaCommand
+	if relay := startTypeScript(t); relay != nil {
+		all["TypeScript"] = relay
+	}
+	for door, call := range all {
 		for name, steps := range scripts() {
+			if door == "TypeScript" && name == "binary data" {
+				continue // the relay speaks only text
+			}
 			t.Run(door+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)

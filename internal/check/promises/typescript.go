@@ -4,12 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
+
+	"example.com/catena/internal/check/tsrelay"
 )
 
 const (
@@ -36,21 +33,14 @@ func (l *workload) withTypeScript(use func() error) error {
 	if o.TypeScript == "" {
 		return use()
 	}
-	relay := exec.Command("node", filepath.Join(o.TypeScript, "dist", "test", "relay.js"), strings.Join(l.addresses, ","), o.TLSCA, o.TLSCert, o.TLSKey)
-	relay.Stderr = os.Stderr
-	in, inErr := relay.StdinPipe()
-	out, outErr := relay.StdoutPipe()
-	if err := errors.Join(inErr, outErr, relay.Start()); err != nil {
+	base, stop, err := tsrelay.Start(o.TypeScript, l.addresses, o.TLSCA, o.TLSCert, o.TLSKey)
+	if err != nil {
 		return err
 	}
-	var port int
-	if _, err := fmt.Fscan(out, &port); err != nil {
-		return fmt.Errorf("start the TypeScript client, which `npm run build` must have made: %w", errors.Join(err, in.Close(), relay.Wait()))
-	}
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: o.Workers}}
-	url := func(path string) string { return fmt.Sprint("http://127.0.0.1:", port, path) }
+	url := func(path string) string { return base + path }
 	l.typeScript = &relayRoute{jsonRoute{client: client, url: url}, l.clients[0]}
-	return errors.Join(use(), in.Close(), relay.Wait())
+	return errors.Join(use(), stop())
 }
 
 func (*relayRoute) name() string { return viaTypeScript + "://" }
