@@ -69,11 +69,12 @@ type Replica struct {
 
 	damaged bool
 	// alarm says why the replica stays out, and kept is the committed entry that it would have dropped.
-	alarm    string
-	kept     cluster.Position
-	erased   bool
-	reported *cluster.Report
-	lastJob  JobID
+	alarm      string
+	kept       cluster.Position
+	erased     bool
+	reported   *cluster.Report
+	lastJob    JobID
+	comparison comparison
 	// out is reused for every message sent.
 	out Message
 }
@@ -101,7 +102,7 @@ func New(shard cluster.ShardID, self cluster.Peer, disk Disk, host Host, limits 
 
 // Receive handles a message. It keeps the payloads, and nothing else of m.
 func (r *Replica) Receive(from cluster.Peer, m *Message) {
-	if r.config == nil || m.Epoch != r.config.Epoch || r.receiveAboutErasure(from, m) || !r.isMember() {
+	if r.config == nil || m.Epoch != r.config.Epoch || r.receiveAboutErasure(from, m) || r.receiveAboutComparison(from, m) || !r.isMember() {
 		return
 	}
 	sender := r.config.Index(from)

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -20,6 +21,8 @@ type folder struct {
 
 	// lastJob is closed when the newest job has ended. It is for the replica's steps.
 	lastJob chan struct{}
+	// So is makeWayAt, the earliest time for the next job of makeWayOutside.
+	makeWayAt time.Duration
 
 	// The rest is for jobs.
 

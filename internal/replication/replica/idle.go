@@ -20,6 +20,7 @@ func (r *replica) tendStore(now time.Duration) {
 	if r.store == nil {
 		return
 	}
+	r.makeWayOutside()
 	longest := longestUnflushed
 	if r.set.Space.Disk().State >= cluster.DiskFull {
 		longest = longestUnflushedIfFull

@@ -3,10 +3,12 @@ package replica
 import (
 	"context"
 	"errors"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/space"
+	"example.com/catena/internal/storage/store"
 )
 
 func (h host) FetchSnapshot(job chain.JobID, source cluster.Peer) {
@@ -49,7 +51,25 @@ func (r *replica) makeWay(lacking int64) {
 		return
 	}
 	// One that may be sound at the next start is given up only for a copy that then fits.
-	evenUnread := len(c.FullMembers()) > 1 && db.TablesSize() >= lacking
+	r.freeTables(db, len(c.FullMembers()) > 1 && db.TablesSize() >= lacking)
+}
+
+// makeWayOutside follows each tick. An exhausted node joins no chain, and so asks for no snapshot.
+func (r *replica) makeWayOutside() {
+	const again = 5 * time.Second
+	db := r.shared.Load()
+	if !r.damaged || db == nil || r.now < r.folder.makeWayAt || r.set.Space.Disk().State < cluster.DiskFull || !r.chain.MayMakeWay() {
+		return
+	}
+	// The mark of the damage may itself be waiting for space.
+	r.folder.makeWayAt = r.now + again
+	r.folder.start("free the tables of", func() error {
+		r.freeTables(db, false)
+		return nil
+	})
+}
+
+func (r *replica) freeTables(db *store.Shard, evenUnread bool) {
 	if freed, err := db.MakeWay(evenUnread); err != nil {
 		r.logger.Warn("a damaged database could not make way for its replacement", "error", err)
 	} else if freed {

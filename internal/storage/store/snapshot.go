@@ -168,8 +168,10 @@ func (s *Shard) MakeWay(evenUnread bool) (freed bool, _ error) {
 		return false, err
 	}
 	// Without its tables and this mark, a start could take the folder for a new database.
-	if err := e.markDamaged(d.dir, errors.New("its tables have made way for a snapshot")); err != nil {
-		return false, err
+	if !slices.Contains(names, damagedFile) {
+		if err := e.markDamaged(d.dir, errors.New("its tables have made way for a snapshot")); err != nil {
+			return false, err
+		}
 	}
 	for _, name := range names {
 		if IsTable(name) {
