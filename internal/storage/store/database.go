@@ -43,8 +43,10 @@ type database struct {
 	// stuck says that the running flush has found no space for stuckAfter.
 	stuck atomic.Bool
 
-	// writer is used only by tasks.
+	// writer and pruning are used only by tasks.
 	writer    flushWriter
+	pruning   pruning
+	pruneDue  wake.Flag
 	latest    *packs.Latest
 	collector *packs.Collector
 
@@ -68,6 +70,7 @@ type database struct {
 
 func (s *Shard) newDatabase() *database {
 	d := &database{shard: s, tail: feed.NewTail(s.env.pool), feedChanged: wake.New(), heldUp: wake.New(), latest: packs.NewLatest(s.env.large.collectors)}
+	d.pruning.owed, d.pruneDue = true, wake.New()
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.shut = sync.OnceValue(d.close)
 	return d

@@ -87,6 +87,8 @@ type Env struct {
 	stuckFlushes atomic.Int32
 	// flushSlot is held by the one shard whose unhurried flush is under way.
 	flushSlot *semaphore.Weighted
+	// pruneSlot is held through a step of keepPruning, and the rest after it.
+	pruneSlot *semaphore.Weighted
 	// upgradeSlot is held by the one database that is moving values to packs.
 	upgradeSlot *semaphore.Weighted
 	flushCost   flushCost
@@ -135,7 +137,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.disk.Reuse(o.Spares)
 	e.fetchers = startWorkers(fetchWorkers)
 	e.flushSlots.free = max(2, cores.Count())
-	e.flushSlot, e.upgradeSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	e.flushSlot, e.upgradeSlot, e.pruneSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	return e, nil
 }
 

@@ -121,6 +121,11 @@ func (d *database) flush(g *generation) error {
 	}
 	d.shard.env.flushCost.add(job.Spent(), frozen)
 	d.feedStored(g.meta.feed)
+	if d.writer.deleted {
+		if err := d.noteDeletes(); err != nil {
+			return err
+		}
+	}
 	d.noteFlush(g)
 	return nil
 }
@@ -145,12 +150,14 @@ type flushWriter struct {
 	tagged bool
 	// inline says that there are no packs, so large values stay in their rows.
 	inline bool
+	// deleted says that the last flush had deletes.
+	deleted bool
 }
 
 // write makes a file of the IDs that extend spaceTimely, one of deadlines, those of the feed, and one of all else but the large values.
 func (w *flushWriter) write(b batch, g *generation) error {
 	prefixes := g.rows.DeletedPrefixes()
-	if !w.inline {
+	if w.deleted = len(prefixes) > 0; !w.inline {
 		w.packs.DropPrefixes(prefixes)
 	}
 	var deadlines []indexed
@@ -217,6 +224,7 @@ func (w *flushWriter) writeRows(out rowWriter, g *rows.Generation, deadlines *[]
 			w.packs.Drop(key)
 		}
 		if v.Kind == wire.Missing {
+			w.deleted = true
 			return out.Delete(key)
 		}
 		v.Bytes = row.Bytes(&buffer)

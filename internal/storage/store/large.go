@@ -48,7 +48,7 @@ func (d *database) startPacks(kept packs.Kept) (err error) {
 		return err
 	}
 	collect := func() error { return d.whenItFits(func() error { return d.collector.Run(d.ctx) }) }
-	for _, work := range []func() error{collect, d.finishUpgrade} {
+	for _, work := range []func() error{collect, d.finishUpgrade, d.keepPruning} {
 		d.users.Go(func() {
 			if err := work(); err != nil {
 				d.fail(err)

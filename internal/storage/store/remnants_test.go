@@ -55,5 +55,5 @@ func TestADeletedKeyLeavesTheIndexOfDeadlines(t *testing.T) {
 	if items := r.indexedDeadlines(); len(items) > 0 {
 		broken = fmt.Errorf("the index has %q", items[0].row)
 	}
-	knownbug.Shows(t, "a deleted key's name stays on disk until its deadline", broken)
+	check(t, broken)
 }
