@@ -276,8 +276,9 @@ func (ls *limits) room(members []cluster.Member) (least feed.Room) {
 			bytes = 0
 		}
 		if limited && (!least.Scarce || bytes < least.Bytes) {
-			least = feed.Room{Scarce: true, Bytes: bytes}
+			least.Scarce, least.Bytes = true, bytes
 		}
+		least.Low = least.Low || l.state >= cluster.DiskLow
 	}
 	return least
 }

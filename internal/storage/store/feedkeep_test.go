@@ -64,10 +64,11 @@ func TestTheValuesOfARangeThatHasLeftStayWithTheirRecords(t *testing.T) {
 	}
 }
 
-func TestWhatAnArchiveLacksGoesOnlyForItsAge(t *testing.T) {
+func TestWhatAnArchiveLacksGoesOnlyForItsAgeOrALowDisk(t *testing.T) {
 	for name, release := range map[string]func(*replica){
 		"archived": func(r *replica) { r.NoteArchived(r.clock.Wall.UnixMilli()) },
 		"age":      func(r *replica) { r.pass(2 * time.Hour) },
+		"low":      func(r *replica) { r.clock.Shortage.Room.Low = true },
 		"off":      func(r *replica) { r.commitRecords(&SetFeed{}) },
 	} {
 		t.Run(name, func(t *testing.T) {

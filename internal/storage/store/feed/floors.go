@@ -23,6 +23,8 @@ type Room struct {
 	// Scarce says that Bytes is known. A disk with plenty of room does not tell.
 	Scarce bool
 	Bytes  int64
+	// Low says that writes may soon be turned away. They come first, even before an archive.
+	Low bool
 }
 
 // Held returns the bytes of the records and of the large values above the floors.
@@ -68,6 +70,8 @@ func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed boo
 	due = s.floorsWithin(marks, since, needed, kept.Size, kept.Size)
 	if !room.Scarce {
 		return due, false
+	} else if room.Low {
+		needed = changes.Now
 	}
 	marks = s.withLeftValues(marks)
 	records, values := s.Held(marks)

@@ -59,7 +59,7 @@ type State struct {
 	Floors Floors
 	// Began is where the feed was turned on, while the floors are below that. Only parts have records before it.
 	Began Floors
-	// Archived, unless zero, is such that an archive has every record with an earlier time. Later ones go only for their age.
+	// Archived, unless zero, is such that an archive has every record with an earlier time. Later ones go only for their age, or a low disk.
 	Archived int64
 	// LastPart is the version of the newest part of a commit over several partitions.
 	LastPart wire.Version
