@@ -153,6 +153,8 @@ type Shard struct {
 	LastFrozen bool `json:"last_frozen,omitempty"`
 	// Ranges has those that have come to the shard or gone from it.
 	Ranges cluster.RangeTable `json:"ranges,omitempty"`
+	// Moving says that ranges may be changing hands, so that Ranges can be behind.
+	Moving bool `json:"moving,omitempty"`
 	Spread
 	// Problem says in plain words what the shard waits for, if anything.
 	Problem  string             `json:"problem,omitempty"`
@@ -206,7 +208,7 @@ func Describe(m *cluster.Map) *Status {
 
 func describeShard(c *cluster.Config, replicas int) Shard {
 	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil, LastFrozen: c.LastFrozen}
-	s.Whole, s.Ranges = c.Whole(replicas), c.Ranges
+	s.Whole, s.Ranges, s.Moving = c.Whole(replicas), c.Ranges, c.Spell.Moving()
 	for _, m := range c.Members {
 		member := Member{Node: m.Node, State: m.Role}
 		if m.Role == cluster.StandIn {

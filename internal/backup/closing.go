@@ -8,12 +8,15 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/storage/store"
 )
 
 // A promotion ends its archive by creating the next entry itself. Only one command can create an entry, so
 // from then on the archive takes no record that the standby lacks, however slow or paused its command was.
 
 var errStillWritten = errors.New("the archive is still being written; freeze or stop its cluster, stop `catena backup --follow`, and try again")
+
+var errEndsShort = errors.New("it cannot come to the archive's end, as after a promotion that was begun without the archive; a new standby can")
 
 // allow is the one rule of all promotions: any doubt needs the operator's word. The standby would have the records before a time.
 func (r *replay) allow(before int64, doubts ...error) error {
@@ -66,12 +69,15 @@ func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ erro
 
 func (r *replay) proveEnd(ctx context.Context, last *entry, base uint64) (proved int64, _ error) {
 	doubts, err := r.doubts(ctx, last, base)
+	before, ending := r.furthest(), r.highestPhase() == store.Ending
+	if ending && before < last.Through {
+		doubts = append(doubts, errEndsShort)
+	}
 	if err != nil || len(doubts) == 0 {
 		return last.Through, err
 	}
-	before := r.furthest()
 	// The replay reports any damage that is in its way.
-	if end, _, _ := r.reachable(ctx); end != nil {
+	if end, _, _ := r.reachable(ctx); end != nil && !ending {
 		before = max(before, end.Through)
 	}
 	return 0, r.allow(before, doubts...)

@@ -3,6 +3,7 @@ package backup
 import (
 	"io"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -73,4 +74,26 @@ func Unseal(t *testing.T, c *Cluster) {
 	next.Entry = bookmarkOf(next).next
 	_, err = r.take(t.Context(), 0, &store.Replay{Backup: r.name, At: at, Next: next})
 	succeed(t, err)
+}
+
+// InterruptPromotion leaves a standby as a promotion without the archive does that has opened no shard.
+func InterruptPromotion(t *testing.T, c *Cluster) {
+	r, to, err := c.beginReplay(t.Context(), Options{}, nil)
+	succeed(t, err)
+	succeed(t, r.takeUp(t.Context(), to))
+	succeed(t, r.enter(t.Context(), store.Ending))
+}
+
+// ReplayWithoutOpening does all of a restore to a time but its last step.
+func ReplayWithoutOpening(t *testing.T, c *Cluster, dir string, at time.Time) {
+	ctx := t.Context()
+	a, err := OpenArchive(ctx, Options{Target: target.Folder(dir), Parallel: 2, Progress: io.Discard})
+	succeed(t, err)
+	r, _, err := c.beginReplay(ctx, a.Options, a)
+	succeed(t, err)
+	b, end, before, err := a.choose(ctx, boundAt(at))
+	succeed(t, err)
+	succeed(t, r.takeUp(ctx, aim{archive: a.ID, base: b.number, before: before}))
+	succeed(t, r.loadBase(ctx))
+	succeed(t, r.advance(ctx, before, end.Number))
 }

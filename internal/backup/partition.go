@@ -33,6 +33,9 @@ type Rewind struct {
 	SplitCommits bool
 }
 
+// wantsIDs is false for a copy under another name, to which no call of the source comes again.
+func (r *Rewind) wantsIDs() bool { return r.As == "" || r.As == r.Partition }
+
 // rewinder is the part of a run that reads.
 type rewinder struct {
 	Rewind

@@ -21,6 +21,8 @@ type idFate struct {
 	// These describe its present row.
 	now      rowClass
 	deadline wire.Deadline
+	// restored is that row, if a restore has written or removed it.
+	restored *wire.Value
 }
 
 type rowClass byte
@@ -37,6 +39,10 @@ const (
 
 // take follows a change at a time.
 func (f *idFate) take(row *wire.Value, at int64, byRestore bool) {
+	if f.restored = nil; byRestore {
+		f.restored = new(*row)
+		f.restored.Bytes = bytes.Clone(row.Bytes)
+	}
 	switch f.deadline = row.Deadline; {
 	case row.Kind == wire.Missing:
 		f.now, f.ended = noRow, f.ended || f.now == sameRow && !byRestore
@@ -125,7 +131,8 @@ func (r *rewoundIDs) fates() (map[string]*idFate, error) {
 }
 
 // plan makes the steps, once all changes up to the lock have been taken. now is the lock's time.
-func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64) error {
+// After a gap it repeats the changes of earlier attempts, which a forced recovery may have lost.
+func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64, afterGap bool) error {
 	fates, err := r.fates()
 	if err != nil {
 		return err
@@ -140,6 +147,29 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64) err
 	})
 	for name, fate := range fates {
 		if row, changes := fate.change(); err == nil && changes {
+			err = r.steps.writeID([]byte(name), row)
+		} else if err == nil && afterGap && fate.restored != nil {
+			err = r.steps.writeID([]byte(name), *fate.restored)
+		}
+	}
+	return err
+}
+
+// planMissing is for a copy under the partition's own name. It makes steps for the IDs of the time, but for those that eachPresent names.
+func (r *rewoundIDs) planMissing(eachPresent func(visit func(name []byte)) error) error {
+	missing := map[string]wire.Value{}
+	err := r.then.eachStep(func(step *store.LockStep, _ int) error {
+		for _, id := range step.IDs {
+			id.Value.Bytes = bytes.Clone(id.Value.Bytes)
+			missing[string(id.Key)] = id.Value
+		}
+		return nil
+	})
+	if err == nil && len(missing) > 0 {
+		err = eachPresent(func(name []byte) { delete(missing, string(name)) })
+	}
+	for name, row := range missing {
+		if err == nil && row.Kind != wire.Missing {
 			err = r.steps.writeID([]byte(name), row)
 		}
 	}

@@ -77,7 +77,7 @@ func (r *rewinder) takeRow(row *store.Row, _ []byte) error {
 	case string(row.Partition) != r.Partition:
 	case row.Kind == store.KeyRow:
 		return r.state.write(row.Name, row.Value)
-	case row.Kind == store.NamedIDRow && r.As == "":
+	case row.Kind == store.NamedIDRow && r.wantsIDs():
 		return r.ids.takeEarlier(row.Name, row.Value)
 	case row.IsLock():
 		r.lockedThen = true
@@ -169,20 +169,22 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 			err = r.state.deletePrefix(c.Key)
 		case c.Space == changes.Keys:
 			err = r.state.write(c.Key, c.Value)
-		case c.Space == store.NamedIDSpace && r.As == "":
+		case c.Space == store.NamedIDSpace && r.wantsIDs():
 			err = r.ids.takeEarlier(c.Key, c.Value)
 		}
+	}
+	verdict := wire.Value{Kind: wire.Bytes, Bytes: record.Verdict}
+	if err == nil && len(record.Verdict) > 0 && record.Named && wanted && r.wantsIDs() {
+		err = r.ids.takeEarlier(record.ID, verdict)
 	}
 	if err != nil || r.As != "" {
 		return err
 	}
-	switch verdict := (wire.Value{Kind: wire.Bytes, Bytes: record.Verdict}); {
-	case len(record.Verdict) == 0:
-	case record.Named && wanted:
-		err = r.ids.takeEarlier(record.ID, verdict)
+	switch {
+	case len(record.Verdict) == 0, wanted:
 	case record.Named:
 		err = r.ids.takeLater(record.ID, verdict, record.Time, false)
-	case !wanted && store.Undoable(record.Verdict):
+	case store.Undoable(record.Verdict):
 		err = r.ids.expiring.add(record.ID)
 	}
 	if err == nil && !wanted {

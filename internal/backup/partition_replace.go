@@ -70,7 +70,12 @@ func (r *replacement) next(step *store.LockStep, size int) []byte {
 // checkLocked makes the checks that count. Those before the lock only spare the partition a needless closing.
 func (r *replacement) checkLocked(ctx context.Context) error {
 	if r.As != "" {
-		return r.checkVacant(ctx, r.lock.Content)
+		if err := r.checkVacant(ctx, r.lock.Content); err != nil {
+			return err
+		}
+		return r.ids.planMissing(func(visit func(name []byte)) error {
+			return r.scan(ctx, store.Selection{OnlyNamed: true}, func(row *store.Row, _ []byte) error { visit(row.Name); return nil })
+		})
 	}
 	err := r.scanUntil(ctx, r.patience, func(int) (bool, error) {
 		if seen := r.lastLock; seen != nil && seen.Owner == r.lock.Owner && seen.Steps > 0 {
@@ -98,6 +103,14 @@ func (r *replacement) checkVacant(ctx context.Context, content store.Content) er
 	if content != store.Intact {
 		return r.checkContent(content)
 	}
+	return r.scan(ctx, store.Selection{}, func(*store.Row, []byte) error {
+		return final{fmt.Errorf("the partition %q is not empty; clear it, or choose another", r.As)}
+	})
+}
+
+// scan visits the partition's keys, or its named IDs. It may visit the first again, after a failure.
+func (r *replacement) scan(ctx context.Context, wanted store.Selection, visit func(*store.Row, []byte) error) error {
+	wanted.KeysOnly, wanted.Partition = true, r.name
 	return r.persist(ctx, func() error {
 		// No call can read a partition that is closed.
 		cut, err := r.cutOwner(ctx, r.As)
@@ -105,11 +118,7 @@ func (r *replacement) checkVacant(ctx context.Context, content store.Content) er
 			return outOfPatience{err}
 		}
 		defer cut.Close()
-		return cut.Parts[0].Scan(ctx, store.Selection{KeysOnly: true, Partition: r.name}, func(block []byte) error {
-			return Records(block, func(*store.Row, []byte) error {
-				return final{fmt.Errorf("the partition %q is not empty; clear it, or choose another", r.As)}
-			})
-		})
+		return cut.Parts[0].Scan(ctx, wanted, func(block []byte) error { return Records(block, visit) })
 	})
 }
 
@@ -132,7 +141,7 @@ func (r *replacement) fill(ctx context.Context) error {
 		r.lock.Content = store.Torn
 	}
 	// A full $TMPDIR must show before any key is deleted.
-	if err := errors.Join(r.ids.plan(r.name, r.Settings.IDWindow, r.own.Time), r.ids.steps.finish(), r.state.finish()); err != nil {
+	if err := errors.Join(r.ids.plan(r.name, r.Settings.IDWindow, r.own.Time, r.gaps.run != 0), r.ids.steps.finish(), r.state.finish()); err != nil {
 		return err
 	}
 	var sent atomic.Int64

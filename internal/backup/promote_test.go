@@ -109,3 +109,15 @@ func TestAPromotionWithoutProofNeedsTheOperatorsWord(t *testing.T) {
 		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)
 	}
 }
+
+func TestAPromotionThatWasBegunWithoutTheArchiveProvesNothingWithIt(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	s := newSite(t)
+	s.follow(dir).end(syscall.SIGKILL)
+	backup.InterruptPromotion(t, s.heads())
+	old.tick()
+	old.run("freeze")
+	archiver.stop()
+	s.refuses("cannot come to the archive's end", "promote", dir)
+}

@@ -50,7 +50,7 @@ func (r *restore) forgottenDecisions(ctx context.Context) ([]*cross.Decision, er
 	switch {
 	case err != nil || tooLow == nil:
 		return needed, err
-	case slices.ContainsFunc(needed, func(d *cross.Decision) bool { return hasGuest(d, store.Empty) }):
+	case slices.ContainsFunc(needed, func(d *cross.Decision) bool { return hasGuest(d, store.Empty) }), len(needed) > 0 && r.hasGoneBack():
 		return nil, tooLow
 	}
 	// A first restore has stopped while it opened the shards, so the homes still wait for these guests.
@@ -86,14 +86,53 @@ func (r *restore) decisionsInBackup(ctx context.Context) ([]*cross.Decision, err
 	return slices.Concat(bySource...), nil
 }
 
+// openedAt is the end of the replay in the shards that are open, or zero.
+func (r *restore) openedAt() (before int64) {
+	for _, o := range r.origins {
+		if o.Stage == store.Restored {
+			before = o.Replayed.From
+		}
+	}
+	return before
+}
+
+// hasGoneBack reports whether a shard is short of that end, which all had reached before the first was opened.
+func (r *restore) hasGoneBack() bool {
+	end := r.openedAt()
+	return slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From < end })
+}
+
+// rejoin is for shards that have the backup, and are closed while others are open. A recovery may have taken them
+// back to before their opening, so they need all that a refill gives beside rows.
+func (r *replay) rejoin(ctx context.Context) error {
+	if r.count(store.Restored) == 0 {
+		return nil
+	}
+	// A standby outlives its backup, and any other leads to the same decisions.
+	b, err := r.archive.baseBefore(ctx, r.openedAt())
+	if err != nil {
+		return err
+	} else if b.manifest == nil {
+		return fmt.Errorf("the archive no longer has the commits that were under way at %s, when the other shards were opened", lastInstant(r.openedAt()))
+	}
+	from := &replay{restore: new(*r.restore), archive: r.archive, base: b}
+	from.reading, from.laterDecisions = &reading{Options: r.archive.baseOptions(b.number), manifest: b.manifest}, from.replayDecisions
+	decisions, err := from.forgottenDecisions(ctx)
+	if err != nil {
+		return err
+	} else if err := r.redecide(ctx, decisions); err != nil {
+		return err
+	}
+	return r.keepFrozen(ctx)
+}
+
 // replayDecisions takes those of the backup to the time at which the other shards were opened.
 func (r *replay) replayDecisions(ctx context.Context, first []*cross.Decision) ([]*cross.Decision, error) {
 	var table cross.Table
 	for _, d := range first {
 		table.AddDecision(d)
 	}
-	open := r.origins[slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Stage == store.Restored })]
-	needed := r.base.upTo(open.Replayed.From)
+	needed := r.base.upTo(r.openedAt())
 	end, _, err := r.archive.reach(ctx, r.base.number, r.base.number+1, needed.before)
 	if err != nil {
 		return nil, err
@@ -160,6 +199,7 @@ func (r *restore) leaveOutMoved(ctx context.Context) error {
 		return err
 	}
 	founders := cluster.Owners{Founders: r.targets.Founders}
+	r.leftOut = r.leftOutEarlier(emptied)
 	r.targets.Moved = slices.DeleteFunc(slices.Clone(r.targets.Moved), func(o cluster.Ownership) bool {
 		for f := founders.Locate(o.First); emptied[o.Shard] && f <= founders.Locate(o.Last); f++ {
 			if f != o.Shard {
@@ -171,11 +211,34 @@ func (r *restore) leaveOutMoved(ctx context.Context) error {
 	return nil
 }
 
+// leftOutEarlier returns the ranges that were last given to an open shard which does not have them. The status names
+// none as lost while a shard is closed. While an open shard moves ranges, one may only be on its way.
+func (r *restore) leftOutEarlier(emptied []bool) (lost []cluster.HashRange) {
+	shards := r.newest().Shards
+	for i := range emptied {
+		if !emptied[i] && shards[i].Moving {
+			return nil
+		}
+	}
+	for _, given := range r.newest().Owners().Moved {
+		if int(given.Shard) >= len(emptied) || emptied[given.Shard] {
+			continue
+		}
+		var owned []cluster.Ownership
+		for _, hashes := range (cluster.Owners{Founders: r.targets.Founders, Moved: shards[given.Shard].Ranges}).RangesOf(given.Shard, given.HashRange) {
+			owned = append(owned, cluster.Ownership{HashRange: hashes, Shard: given.Shard})
+		}
+		gaps, _ := cluster.Unowned(owned, given.HashRange) // one table has no overlaps
+		lost = append(lost, gaps...)
+	}
+	return lost
+}
+
 func (r *restore) errLeftOut() error {
 	if r.leftOut == nil {
 		return nil
 	}
 	return takenError{fmt.Errorf("the shards are open, but the hashes %s had moved to one that was lost, and are not restored; "+
 		"`catena open-lost-ranges` opens them with no keys, and frees the keys elsewhere that their commits hold; "+
-		"`catena restore --partition P --as P` then copies a partition's", admin.Some(r.leftOut))}
+		"`catena restore --partition P --as P` then copies a partition's, with its named IDs but not its expiring ones", admin.Some(r.leftOut))}
 }

@@ -165,7 +165,7 @@ func (r *replay) takeUp(ctx context.Context, to aim) error {
 func (r *replay) loadBase(ctx context.Context) error {
 	// A standby outlives its backup.
 	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }) {
-		return nil
+		return r.rejoin(ctx)
 	}
 	from, err := beginReading(ctx, r.archive.baseOptions(r.base.number))
 	if err != nil {
@@ -176,7 +176,7 @@ func (r *replay) loadBase(ctx context.Context) error {
 	}
 	r.Target, r.manifest, r.base.manifest = from.Target, from.manifest, from.manifest
 	if r.loaded = slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.To == 0 }); !r.loaded {
-		return nil
+		return r.rejoin(ctx)
 	}
 	begin, err := r.prepare(ctx)
 	if err != nil {

@@ -162,7 +162,7 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) (err error) {
 		return unfinished(err)
 	}
 	if r.furthest() < proved {
-		if err := r.allow(r.furthest(), errors.New("it cannot come to the archive's end, as after a promotion that was begun without the archive")); err != nil {
+		if err := r.allow(r.furthest(), errEndsShort); err != nil {
 			return err
 		}
 	}
@@ -176,10 +176,10 @@ func (r *replay) promoteAsItIs(ctx context.Context, to aim) error {
 	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }); i >= 0 {
 		return fmt.Errorf("the standby has no whole state yet: shard %d lacks some of the full backup, or the first changes after it", i)
 	}
-	if r.count(store.Restored) == 0 {
-		if err := r.allow(r.furthest(), errors.New("without the archive, the old cluster cannot be found")); err != nil {
-			return err
-		}
+	if r.hasGoneBack() {
+		return errors.New("a shard has gone back since others were opened, and needs the archive to make its commits whole")
+	} else if err := r.allow(r.furthest(), errors.New("without the archive, the old cluster cannot be found")); err != nil {
+		return err
 	}
 	return r.promote(ctx)
 }
