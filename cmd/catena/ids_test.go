@@ -22,7 +22,7 @@ func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
 
 	file := filepath.Join(t.TempDir(), "old.jsonl")
 	s.ok("export", "--partition", "old", file)
-	if text := s.contents(file); strings.Count(text, `"id":`) != 3 || strings.Count(text, `"id_bytes":`) != 1 || strings.Count(text, "expires_at_ms") != 2 {
+	if text := s.contents(file); strings.Count(text, `"id":`) != 3 || strings.Count(text, `"id_bytes":`) != 0 || strings.Count(text, "expires_at_ms") != 1 {
 		t.Fatalf("the export is %s", text)
 	}
 	if code, _, notes := s.run("import", "--partition", "new", file); code != 0 || !strings.Contains(notes, "imported 2 IDs; 1 more") {

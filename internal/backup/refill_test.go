@@ -13,7 +13,6 @@ import (
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/cross"
@@ -188,16 +187,31 @@ func TestARetryAfterTheLossOfItsHomeCreditsTheGuestOnce(t *testing.T) {
 	for owners.Locate(cluster.HashOf(guest)) == home {
 		guest += "+"
 	}
-	pay := func() int64 {
-		s.run("thaw", "--without-restore")
-		check(t, s.commitOnceOpen(catena.NewTxn("home").WithID(catena.NamedID("order")).Add("orders", 1).In(guest).Credit("gold", 100)))
-		return s.gold(guest)
+	pay := func(id catena.ID) error {
+		return s.commitOnceOpen(catena.NewTxn("home").WithID(id).Add("orders", 1).In(guest).Credit("gold", 100))
 	}
-	pay()
+	s.run("thaw", "--without-restore")
+	ids := []catena.ID{catena.NamedID("order"), catena.NamedID("daily").KeptFor(24 * time.Hour), catena.NewExpiringID()}
+	for _, id := range ids {
+		check(t, pay(id))
+	}
+	paid := s.gold(guest)
 	s.loseShard(home)
-	var broken error
-	if gold := pay(); gold != 100 {
-		broken = fmt.Errorf("the guest has %d gold", gold)
+	s.run("thaw", "--without-restore")
+	retry := func(where string) {
+		for _, id := range ids {
+			if err := pay(id); !errors.Is(err, catena.ErrTooOld) || s.gold(guest) != paid {
+				t.Fatalf("%s, the retry of %v gave %v, and the guest has %d gold for %d", where, id, err, s.gold(guest), paid)
+			}
+		}
+		check(t, errors.Join(pay(catena.NamedID(where)), pay(catena.NewExpiringID())))
+		paid += 200
 	}
-	knownbug.Shows(t, "a retry after the loss of its home pays the guests twice", broken)
+	retry("after the loss")
+	s.run("isolate", "home")
+	retry("after a move")
+	dir := s.backup()
+	s = start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
+	s.run("restore", dir)
+	retry("after a restore")
 }

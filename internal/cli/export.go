@@ -50,6 +50,9 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 		} else if err != nil {
 			return err
 		}
+		if err := c.requireNewNodes(ctx, "leave out what forgotten IDs leave behind"); err != nil {
+			return fmt.Errorf("%w\nTo export only the keys, pass --no-ids", err)
+		}
 		what = "keys and IDs"
 	}
 	var keys int64
@@ -110,6 +113,13 @@ type importCommand struct {
 	clusterFlags `embed:""`
 }
 
+func (c *importCommand) mayAdoptIDs(ctx context.Context, needs release.Level) error {
+	if err := c.mayEditIDs(ctx, needs); err != nil || c.Partition == nil {
+		return err
+	}
+	return c.requireNewNodes(ctx, "let forgotten IDs run again under another partition's name")
+}
+
 func (c *importCommand) Run(ctx context.Context, console *Console) error {
 	into, err := onePartition(c.Partition)
 	if err != nil {
@@ -123,7 +133,7 @@ func (c *importCommand) Run(ctx context.Context, console *Console) error {
 		defer in.Close()
 		keys, err := jsonl.Import(ctx, client, in, jsonl.ImportOptions{
 			Into: into, Overwrite: c.Overwrite, Progress: console.Err,
-			MayEditIDs: func(needs release.Level) error { return c.mayEditIDs(ctx, needs) },
+			MayEditIDs: func(needs release.Level) error { return c.mayAdoptIDs(ctx, needs) },
 			NewEditor:  func() *namedids.Editor { return c.newEditor(ctx) },
 		})
 		if _, bad := errors.AsType[*jsonl.LineError](err); bad {

@@ -30,7 +30,7 @@ func (c *forgetIDsCommand) Run(ctx context.Context, console *Console) error {
 	if c.Partition == "" || prefix == "" && !c.All {
 		return usage(errors.New("the partition or --prefix is empty; to forget every ID of a partition, use --all"))
 	}
-	if err := c.mayEditIDs(ctx, release.Level1); err != nil {
+	if err := c.mayEditIDs(ctx, release.Level2); err != nil {
 		return fmt.Errorf("no ID was forgotten: %w", err)
 	}
 	editor := c.newEditor(ctx)

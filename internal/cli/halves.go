@@ -86,6 +86,9 @@ func (c *halfAppliedCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	if err := c.requireNewNodes(ctx, "do not tell which parts the restore of a partition has undone"); err != nil {
+		return err
+	}
 	return c.withClient(func(client *catena.Client) error {
 		var tooOld error
 		from := catena.FromTime(since.Add(-partsApart))

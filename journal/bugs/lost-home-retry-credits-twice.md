@@ -1,16 +1,21 @@
-# After the loss of its home, a retry credits a guest twice (open)
+# After the loss of its home, a retry credited a guest twice
 
 **Found by** a model tester.
 
 **How it showed.** All disks of a commit's home were lost, and the operator ran `accept-loss`. The retry gave the guest 200 gems for 100.
 
-**Cause.** Only the home remembers an ID, and it was lost with the home's part.
+**Cause.** Only the home remembered an ID, and it was lost with the home's part.
 
-**No fix yet.** These were worked out on paper, and none was built:
+**Fix.** Each guest keeps a trace of the ID. A shard records when its last era began, which moves and backups carry, and then asks its guests to look for the trace. One that finds it answers "too old to tell". See `loss.go` in the store.
 
-- Each guest keeps the ID too. That adds a row and a lookup to every guest's part, for good if the ID is named, and every end, erasure and restore of an ID must then reach the guests. The retry still cannot be finished, since the home needs the guest's first result and moved values.
-- The recovered home learns the IDs from the parts that the guests keep for `half-applied`, and answers them as too old to tell. That costs a trade nothing, but covers only 72 hours, and the shard must stay closed until every other has answered. It is the one to try.
+I first spared trades the trace, and turned away every expiring ID from before a forced recovery. `promisecheck` failed: `recover --without` mostly loses nothing, and sound calls were too old within their window.
 
-`half-applied` names such a commit, before the retry and after.
+| Weighed on paper | Why not |
+|---|---|
+| The time alone, for named IDs | A payment that is delivered again is a new call, with a new time or none |
+| The home learns the IDs from the parts that `half-applied` reads | Those last 72 hours at most, and the shard would wait for every other |
+| The retry finishes the commit, and leaves the guests out | The operator may have repaired it by hand. The home may now refuse its part, and the guests' results and moved values are gone |
 
-**Test.** `TestARetryAfterTheLossOfItsHomeCreditsTheGuestOnce`, marked as a known bug.
+**Cost.** A commit records one more ID in each guest that it changes, which was not timed. Commits and recoveries from below level 2 are not covered, nor is a rerun of an update that names other guests.
+
+**Tests.** `TestARetryAfterTheLossOfItsHomeCreditsTheGuestOnce`, and `loss_test.go` in the store.

@@ -133,7 +133,7 @@ func (w *lineWriter) add(r *store.Row) error {
 func (w *lineWriter) enter(partition []byte) {
 	if w.earliest != 0 && len(partition) > 0 && !bytes.Equal(partition, w.partition) {
 		w.partition = append(w.partition[:0], partition...)
-		w.addLine(store.EarliestCallRow(partition, w.earliest))
+		w.addLine(store.BareEarliestCallRow(partition, w.earliest))
 	}
 }
 

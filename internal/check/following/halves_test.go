@@ -58,14 +58,16 @@ func findSplitCommits(t *testing.T, withFeed bool) {
 		return err == nil && slices.ContainsFunc(status.Nodes, func(n admin.Node) bool { return n.PID == node.PID() })
 	})
 	s.eventually("the loss is accepted", func() bool { code, _ := s.try("accept-loss", "1"); return code == 0 })
-	s.pay("twice", lost, kept)
+	if _, err := s.client.Commit(s.ctx, payment("twice", lost, kept)); !errors.Is(err, catena.ErrTooOld) {
+		t.Errorf("the retry of a commit whose home was lost gave %v", err)
+	}
 	s.pay("later", kept, lost)
 
 	code, out := s.try("half-applied", "--since", "1h")
 	if !strings.Contains(out, `"added":"-1"`) || !strings.Contains(out, `"added":"1"`) {
 		t.Errorf("the amounts are missing: %s", out)
 	}
-	for id, parts := range map[string]int{"whole": 0, "no-guest": 1, "no-home": 1, "twice": 3, "later": 0} {
+	for id, parts := range map[string]int{"whole": 0, "no-guest": 1, "no-home": 1, "twice": 1, "later": 0} {
 		if code != 10 || strings.Count(out, fmt.Sprintf("%q", id)) != parts {
 			t.Errorf("the command ends with %d, and should print %d parts of %s: %s", code, parts, id, out)
 		}
@@ -96,8 +98,12 @@ func TestTheFeedVouchesForTheCommitsSinceItBegan(t *testing.T) {
 	}
 }
 
+func payment(id, home, guest string) *catena.Txn {
+	return catena.NewTxn(home).WithID(catena.NamedID(id)).Add("gold", -1).In(guest).Add("gold", 1)
+}
+
 func (s *site) pay(id, home, guest string) {
-	s.commit(catena.NewTxn(home).WithID(catena.NamedID(id)).Add("gold", -1).In(guest).Add("gold", 1))
+	s.commit(payment(id, home, guest))
 	// A read waits until the guest has applied its part.
 	must(s.client.Get(s.ctx, guest, "gold"))
 }

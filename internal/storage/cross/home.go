@@ -10,6 +10,7 @@ import (
 // crossing is a call over several partitions at its home.
 type crossing struct {
 	label    Label
+	gap      Gap
 	attempts []attempt
 	// heldSince is when the oldest ticket was counted, if any is.
 	heldSince time.Duration
@@ -64,14 +65,14 @@ type announcement struct {
 func (t *Turn) Crosses() bool { return t.crossing != nil }
 
 // Begin sends each guest its part of a call.
-func (h *Head) Begin(t *Turn, call *Whole, level release.Level) {
+func (h *Head) Begin(t *Turn, call *Whole, gap Gap, level release.Level) {
 	guests := call.Partitions[1:]
 	if t.spare == nil {
 		t.spare = new(crossing)
 	}
 	c := t.spare
 	c.label, c.patience, t.crossing = appendLabel(c.fewBytes[:0], call.Request, call.Partitions), h.patience(), c
-	c.attempts = append(c.oneAttempt[:0], make([]attempt, len(guests))...)
+	c.gap, c.attempts = gap, append(c.oneAttempt[:0], make([]attempt, len(guests))...)
 	room := c.label[len(c.label):]
 	h.leaveLine(t)
 	for i := range guests {
@@ -96,7 +97,7 @@ func (h *Head) solicit(a *attempt) {
 	c := a.turn.crossing
 	h.send(&Message{
 		Verb: Prepare, To: a.partition, From: c.label.Home(), Name: a.name, Age: a.turn.Age, Share: a.share, Label: c.label, Body: a.request,
-		Unheld: a.turn.Rechecks(), ReplySize: a.room,
+		Unheld: a.turn.Rechecks(), ReplySize: a.room, Gap: c.gap,
 	}, &a.repeater)
 }
 

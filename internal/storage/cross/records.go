@@ -86,6 +86,8 @@ type Hold struct {
 	Label     Label
 	// Follows says that it must apply after the holds with lower tickets that it clashes with.
 	Follows bool
+	// Keep is that of the call's named ID. It needs level 2.
+	Keep int64
 	// Room is the most that may be moved to it. The home decides on no more, so that much can be set aside on disk.
 	Room int
 	Uses Footprint
@@ -107,11 +109,21 @@ type item struct {
 	encoded []byte
 }
 
+// The bits of an encoded hold's flags.
+const (
+	followsBit = 1 << iota
+	keepBit
+)
+
 // Append encodes h.
 func (h *Hold) Append(b []byte) []byte {
 	b = appendUvarint(appendVarint(appendUvarint(append(b, h.Name[:]...), h.Ticket), h.Age), h.Room)
 	if b = append(b, 0); h.Follows {
-		b[len(b)-1] = 1
+		b[len(b)-1] = followsBit
+	}
+	if h.Keep != 0 {
+		b[len(b)-1] |= keepBit
+		b = appendVarint(b, h.Keep)
 	}
 	b = wire.AppendBytes(h.Uses.append(wire.AppendBytes(wire.AppendBytes(b, h.Partition), h.Label)), h.Effects)
 	return append(b, h.Notes...)
@@ -129,7 +141,12 @@ func (h *Hold) Decode(from *wire.Decoder) {
 func (h *Hold) parse(encoded []byte) bool {
 	d := wire.NewDecoder(encoded)
 	h.Name, h.Ticket, h.Age = decodeName(&d), wire.Version(d.Uvarint()), Age(d.Varint())
-	h.Room, h.Follows, h.Partition = int(min(d.Uvarint(), wire.MaxMessage)), d.Byte() != 0, DecodePartition(&d)
+	h.Room = int(min(d.Uvarint(), wire.MaxMessage))
+	flags := d.Byte()
+	if h.Follows, h.Keep = flags&followsBit != 0, 0; flags&keepBit != 0 {
+		h.Keep = d.Varint()
+	}
+	h.Partition = DecodePartition(&d)
 	h.Label, h.Uses, h.Effects, h.Notes = DecodeLabel(&d), h.Uses.decode(&d), d.Bytes(), d.Rest()
 	return d.Err() == nil && h.Ticket != 0 && wellFormed(h.Effects)
 }

@@ -92,6 +92,9 @@ func (s *Switch) apply(r *entryReader) {
 	if s.After != o.Switches {
 		return
 	}
+	if o.Frozen {
+		r.meta.resume()
+	}
 	o.Switches, o.Frozen = o.Switches+1, s.Kind == Freeze
 	if s.Kind == OpenEmpty {
 		o.use()

@@ -37,12 +37,22 @@ func (x *execution) shardTime() ids.Millis {
 
 func (r *request) undated() bool { return r.Undated || r.Began == 0 }
 
+// isOver reports whether the call's own ID could have ended by a time.
+func (r *request) isOver(at ids.Millis) bool {
+	return r.Keep != 0 && ids.Millis(r.Began+max(r.Keep, wire.LeastKeep)) < at
+}
+
 // beganFrom returns the earliest time at which the call may have begun, as far as erasures can matter.
 func (r *request) beganFrom(shardTime ids.Millis) ids.Millis {
 	if r.undated() {
 		return min(cmp.Or(ids.Millis(r.Began), shardTime), shardTime) - markLife
 	}
 	return ids.Millis(r.Began)
+}
+
+// oldestCall returns when a call must have begun for no erasure to have gone unnoticed, since marks end.
+func (x *execution) oldestCall() ids.Millis {
+	return min(x.overlay.meta.earliest, x.shardTime()-markLife)
 }
 
 // checkBegan is for a request whose named ID has no row. Where the mark has gone,
@@ -60,8 +70,8 @@ func (x *execution) checkBegan(r *request) (err error) {
 	began, time, earliest := ids.Millis(r.Began), x.shardTime(), x.overlay.meta.earliest
 	o := wire.Outcome{Status: wire.TooOld}
 	switch {
-	case r.Keep != 0 && began+ids.Millis(max(r.Keep, wire.LeastKeep)) < time:
-	case began < min(earliest, time-markLife):
+	case r.isOver(time):
+	case began < x.oldestCall():
 		o.Message = "the call began over an hour ago, and an operator has forgotten IDs of this shard since"
 	case began > time+mostAhead:
 		o = beganAhead
@@ -74,16 +84,18 @@ func (x *execution) checkBegan(r *request) (err error) {
 // checkMark names a time to begin at only to a call that began after the ID had gone. Any other is a repeat, and would run as a new call.
 func (x *execution) checkMark(r *request) error {
 	m, began := r.mark, r.beganFrom(x.shardTime())
-	o := wire.Outcome{Status: wire.TooOld, Message: "an operator has forgotten IDs within the last hour, and this is one of them"}
+	o := wire.Outcome{Status: wire.TooOld, Message: "an operator has forgotten IDs, and this may be one of them"}
 	switch ended := m.from != 0 && !m.isErasure(); {
 	case ended && r.undated():
 		o.Message = "the ID has had an outcome, and has ended; a new call with it needs began_at_ms"
+	case m.until == ids.Never && r.undated():
+		o.Message = "an operator has forgotten this ID, or undone its commit; a new call with it needs began_at_ms"
 	case began >= m.from:
 		return nil
 	case ended && began < m.gone:
 		o.Message = "the ID has had an outcome, and has ended since this call began"
 	case r.undated():
-		o.Message += "; until that hour ends, a new call with it needs began_at_ms"
+		o.Message += "; for an hour after that, a new call with it needs began_at_ms"
 	case began >= m.gone:
 		if ended {
 			o.Message = "the ID has ended, and a call that was ahead of the clocks has had its outcome"

@@ -199,7 +199,7 @@ func (m *meta) scanRows(content scanner, founders int, wanted Selection, from Cu
 		at.Records++
 		sent := at.Records <= from.Records && bytes.Equal(at.Key, from.Key)
 		void := r.Kind == ExpiringIDRow && m.voidIDs().has(at.Key, r.Partition)
-		unwanted := wanted.KeysOnly && (!wanted.Marks && r.isMark() || r.isTombstone())
+		unwanted := wanted.KeysOnly && (!wanted.Marks && r.isMark() || r.isTombstone() || r.isTrace())
 		return sent || void || unwanted || owners.Locate(cluster.HashOfBytes(r.Partition)) != m.shard || visit(r, at)
 	}
 	for _, space := range wanted.spaces() {

@@ -71,11 +71,17 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	case r.Kind != wire.KindRead && x.now.Shortage.bars(r):
 		return x.now.Shortage
 	}
+	if err := x.checkTrace(r, m); err != nil {
+		return err
+	}
 	part, err := x.awaitPart(r)
 	if err != nil {
 		return err
 	}
 	held := cross.Hold{Name: m.Name, Ticket: x.nextVersion(), Age: m.Age, Partition: r.Partition, Label: m.Label, Follows: len(x.ahead) > 0, Uses: x.uses}
+	if x.header.level >= release.Level2 {
+		held.Keep = r.Keep
+	}
 	if r.Kind == wire.KindRead {
 		err = x.readPart(r, m.Share)
 	} else {
@@ -223,6 +229,7 @@ func (x *execution) settle(r *request, m *cross.Message) error {
 		} else if credited.Outcome.Status != wire.Applied {
 			return fmt.Errorf("a held credit is refused for reason %d", credited.Outcome.Reason)
 		}
+		x.leaveTrace(held)
 		record := &x.settled
 		record.name, record.label, record.waited, record.Partition = m.Name[:], held.Label, x.waited(held), r.Partition
 		record.Prefixes, record.Writes = held.SettleInto(record.Writes, m.Body)

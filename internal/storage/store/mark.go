@@ -15,7 +15,7 @@ import (
 // A named ID that ends or is erased leaves a mark, which turns away the calls with that name that may have begun while it was known.
 // It is a row among the named IDs, so moves, backups, exports and the sweep treat it as one. It has only a hash of the name, and no outcome.
 //
-// A mark goes only once those calls cannot run anyway: see checkBegan.
+// A mark goes only once those calls cannot run anyway: see checkBegan. A call that does not say when it began always could, so its mark stays for good.
 
 // markLife is the least time for which a mark outlasts the beginning of the last call that it turns away.
 const markLife = ids.Millis(time.Hour / time.Millisecond)
@@ -28,10 +28,12 @@ func IsMark(v *wire.Value) bool { return markIn(v) != mark{} }
 
 func (r *Row) isMark() bool { return r.Kind == NamedIDRow && IsMark(&r.Value) }
 
-// LevelOfID returns the least level at which every head heeds a row among the named IDs, as far as that is no ID.
+// LevelOfID returns the least level at which every head heeds a row among the named IDs.
 func LevelOfID(v *wire.Value) release.Level {
 	if IsTombstone(v) || IsMark(v) && len(v.Bytes) > len(markVerdict) {
 		return release.Level2
+	} else if wellFormed(v.Bytes) && stampIn(v.Bytes) != (stamp{}) {
+		return release.Level1
 	}
 	return release.Level0
 }
@@ -48,7 +50,10 @@ type mark struct {
 
 func erasure(from ids.Millis) mark { return mark{from - mostAhead - 1, from, from + markLife} }
 
-func (m mark) isErasure() bool { return m == erasure(m.from) }
+func (m mark) isErasure() bool { return m.gone == erasure(m.from).gone }
+
+// fitsLevel1 reports whether the deadline alone tells the mark.
+func (m mark) fitsLevel1() bool { return m == erasure(m.from) }
 
 func markIn(v *wire.Value) mark {
 	rest, is := bytes.CutPrefix(v.Bytes, markVerdict)
@@ -72,10 +77,10 @@ func (m mark) value() wire.Value {
 	return v
 }
 
-// valueAt is for a mark that is an erasure, unless the level is 2.
+// valueAt has the form of a level, if that can tell the mark.
 func (m mark) valueAt(level release.Level) wire.Value {
 	v := m.value()
-	if level < release.Level2 {
+	if level < release.Level2 && m.fitsLevel1() {
 		v.Bytes = markVerdict
 	}
 	return v
@@ -94,9 +99,28 @@ func earliestIn(v *wire.Value) ids.Millis {
 	return 0
 }
 
-// EarliestCallRow returns the mark of no ID. It takes a shard's earliest call to whichever shard adopts it.
+// EarliestCallRow returns the mark of every ID in a partition. It takes a shard's earliest call to whichever shard adopts it.
 func EarliestCallRow(partition []byte, earliest ids.Millis) *Row {
 	return &Row{NamedIDRow, partition, markName(nil), erasure(earliest).valueAt(release.Level1)}
+}
+
+// noName is that of a mark which no call looks for.
+var noName = new(sha256.Sum256([]byte("the mark of no ID")))[:]
+
+// BareEarliestCallRow returns the mark of no ID. It is enough where the marks of the last hour go along.
+func BareEarliestCallRow(partition []byte, earliest ids.Millis) *Row {
+	row := EarliestCallRow(partition, earliest)
+	row.Name = noName
+	return row
+}
+
+// Renamed returns what stands for a row among the named IDs, which has been given another partition's name.
+// A mark of level 1 cannot be found there, and does not tell its ID, so it becomes that of all.
+func (r *Row) Renamed() *Row {
+	if bytes.Equal(r.Value.Bytes, markVerdict) && !bytes.Equal(r.Name, noName) {
+		return EarliestCallRow(r.Partition, earliestIn(&r.Value))
+	}
+	return r
 }
 
 // markName leaves out the partition, so that a mark holds after an import under another name.
@@ -112,7 +136,7 @@ func level1MarkName(partition, name []byte) []byte {
 // markNames returns the rows that may turn the request away.
 func (r *request) markNames(m *meta) [][]byte {
 	if m.earliest != 0 && r.beganFrom(m.time) < m.earliest {
-		return [][]byte{markName(r.Name), level1MarkName(r.Partition, r.Name)}
+		return [][]byte{markName(r.Name), level1MarkName(r.Partition, r.Name), markName(nil)}
 	}
 	return [][]byte{markName(r.Name)}
 }
@@ -132,24 +156,24 @@ func (x *execution) markOf(r *request) (m mark, _ error) {
 //
 // listed is a time of the shard at which the ID had its outcome, or zero for the present. With one,
 // any number of entries leave the shard's time as it is, which each must otherwise raise by a millisecond.
-func (x *execution) fenceID(partition, name []byte, listed ids.Millis) {
+func (x *execution) fenceID(partition, name []byte, listed ids.Millis, erased stamp) {
 	passed := min(cmp.Or(listed, ids.Never), max(x.header.time, ids.Millis(wire.MinDeadline))) + 1
 	x.leaveBehind(max(passed, x.shardTime()) + mostAhead)
-	row := namedID{partition, markName(name), erasure(x.overlay.meta.earliest).valueAt(x.header.level)}
+	m := erasure(x.overlay.meta.earliest)
+	if erased.needsMarkForGood() && x.header.level >= release.Level2 {
+		m.until = ids.Never
+	}
+	row := namedID{partition, markName(name), m.valueAt(x.header.level)}
 	if x.header.level < release.Level2 {
 		row.name = level1MarkName(partition, name)
 	}
 	x.log(&row)
 }
 
-// fenceEnd adds to the mark that the request's ID has, so that it turns away
-// this call and all that begin before the ID's end, for as long as they could run.
-func (x *execution) fenceEnd(r *request, end wire.Deadline, forGood bool) {
-	m := mark{gone: ids.Millis(end), from: max(ids.Millis(end), ids.Millis(r.Began)+1), until: ids.Never}
-	if !forGood {
-		m.until = m.from + max(ids.Millis(r.Keep), markLife)
-	}
-	x.addMark(r, m)
+// fenceEnd adds to the mark that the request's ID has, so that it turns away this call, which began after the ID's end.
+func (x *execution) fenceEnd(r *request, end wire.Deadline) {
+	from := ids.Millis(r.Began) + 1
+	x.addMark(r, mark{ids.Millis(end), from, from + max(ids.Millis(r.Keep), markLife)})
 }
 
 func (x *execution) addMark(r *request, m mark) {
@@ -172,7 +196,7 @@ func (x *execution) adoptMark(r *request, row *wire.Value) error {
 	}
 	x.leaveBehind(earliest)
 	if m := markIn(row).join(markIn(r.Verdict)); m != markIn(row) {
-		x.log(&namedID{r.Partition, r.Name, m.valueAt(x.header.level)})
+		x.log(&namedID{r.Partition, r.Name, m.valueAt(LevelOfID(r.Verdict))})
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
@@ -104,7 +103,7 @@ func TestAnUndatedRetryNeverOutlivesItsID(t *testing.T) {
 		if status := retry(t, 0); status != wire.TooOld {
 			err = fmt.Errorf("it got the status %d", status)
 		}
-		knownbug.Shows(t, "a retry without began_at_ms runs again an hour after forget-ids", err)
+		check(t, err)
 	})
 }
 
@@ -216,6 +215,6 @@ func TestLevel1AdoptsTheMarksOfItsOwnExport(t *testing.T) {
 		if status := retryIn(t, []byte("renamed")); status != wire.TooOld {
 			err = fmt.Errorf("a late attempt got the status %d", status)
 		}
-		knownbug.Shows(t, "a mark of level 1 does not hold after an import under another partition's name", err)
+		check(t, err)
 	})
 }

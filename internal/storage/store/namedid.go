@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 
 	"example.com/catena/internal/base/release"
@@ -67,12 +66,11 @@ func (x *execution) keptUntil(r *request) (wire.Deadline, error) {
 	return max(now, wire.Deadline(began)) + wire.Deadline(max(r.Keep, wire.LeastKeep)), err
 }
 
-// keepID gives the ID that has just been recorded its end. The row does not tell for how
-// long its attempts may come after that. So a mark that must do more than expireID's is left at once.
+// keepID gives the ID that has just been recorded its end.
 func (x *execution) keepID(r *request, verdict []byte) {
 	x.log(&namedID{r.Partition, r.Name, wire.Value{Kind: wire.Bytes, Bytes: verdict, Deadline: r.keptUntil}})
-	if r.undated() || ids.Millis(r.Keep) > markLife || r.beginsAfter(r.keptUntil) {
-		x.fenceEnd(r, r.keptUntil, r.undated())
+	if r.beginsAfter(r.keptUntil) {
+		x.fenceEnd(r, r.keptUntil)
 	}
 }
 
@@ -85,10 +83,21 @@ func (x *execution) fenceReplay(r *request, end wire.Deadline) (err error) {
 	if r.mark, err = x.markOf(r); err != nil || ids.Millis(r.Began) < r.mark.from {
 		return err
 	}
+	if x.overlay.meta.origin.Frozen && ids.Millis(r.Began) <= x.shardTime() {
+		// The mark will reach to the thaw, or to the restore of a backup: see expireID.
+		return nil
+	}
 	if err = x.checkWritable(r); err == nil {
-		x.fenceEnd(r, end, false)
+		x.fenceEnd(r, end)
 	}
 	return err
+}
+
+// resume notes the end of a time in which IDs were replayed past their deadlines.
+func (m *meta) resume() {
+	if m.level >= release.Level2 {
+		m.resumed = m.time + 1
+	}
 }
 
 // editID adopts or forgets an ID. A repeated call changes nothing, even if the ID has been used anew.
@@ -105,7 +114,7 @@ func (x *execution) editID(r *request) error {
 	if err := x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), true, &row); err != nil {
 		return err
 	}
-	outcome, same := wire.Outcome{Status: wire.Applied}, row.Bytes != nil && bytes.Equal(row.Bytes, r.Verdict.Bytes)
+	outcome, same := wire.Outcome{Status: wire.Applied}, isSameUse(row.Bytes, r.Verdict.Bytes)
 	switch barred := x.checkWritable(r); {
 	case adopts && IsMark(r.Verdict) && (row.Bytes == nil || IsMark(&row)):
 		if err := x.adoptMark(r, &row); err != nil {
@@ -119,7 +128,7 @@ func (x *execution) editID(r *request) error {
 	case adopts:
 		x.log(&namedID{r.Partition, r.Name, *r.Verdict})
 	default:
-		x.fenceID(r.Partition, r.Name, ids.Millis(r.Began))
+		x.fenceID(r.Partition, r.Name, ids.Millis(r.Began), stampIn(row.Bytes))
 		x.log(&namedID{partition: r.Partition, name: r.Name})
 	}
 	x.reply = outcome.Append(x.reply[:0])
@@ -148,8 +157,11 @@ func (x *execution) expireID(r *request) error {
 		if r.mark, err = x.markOf(r); err != nil {
 			return err
 		}
-		end := ids.Millis(row.Deadline)
-		x.addMark(r, mark{end, end, end + markLife})
+		m := mark{ids.Millis(row.Deadline), max(ids.Millis(row.Deadline), x.overlay.meta.resumed), ids.Never}
+		if s := stampIn(row.Bytes); !s.needsMarkForGood() {
+			m.until = m.from + max(s.keep, markLife)
+		}
+		x.addMark(r, m)
 	}
 	x.log(&namedID{partition: r.Partition, name: r.Name})
 	return nil

@@ -159,6 +159,10 @@ func TestARefusalOutlastsTheEndOfAnEarlierUseOfItsID(t *testing.T) {
 	r.outcome(&wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name, Began: r.clock.Wall.UnixMilli()})
 	r.flush()
 	r.reopen()
+	if o := r.outcome(first); o.Status != wire.TooOld {
+		t.Fatalf("the retry of the applied call got %+v", o)
+	}
+	first.Began = r.clock.Wall.UnixMilli()
 	if o := r.outcome(first); o.Reason != wire.ReasonCancelled {
 		t.Fatalf("the cancelled ID gave %+v", o)
 	}

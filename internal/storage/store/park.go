@@ -68,6 +68,8 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	}
 	if b := call.batch(); r.Kind != wire.KindRead && !call.isInternal() || b != nil && b.ofID {
 		v.wantID(r)
+	} else if call.isErrand() && call.turn.Errand.Gap.To != 0 {
+		v.wantID(&request{Request: traceOf(r.Partition, call.turn.Errand.Label)})
 	}
 	v.guesses = f.pagesToGuess()
 	for i := range r.ops {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -24,7 +23,7 @@ func TestARetryNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
 	if status := wire.Status(r.beside(first)[0]); status != wire.TooOld {
 		broken = fmt.Errorf("the retry of an applied call got the status %d", status)
 	}
-	knownbug.Shows(t, "a late retry is answered by a later use of its name", broken)
+	check(t, broken)
 }
 
 func TestAMarkThatIsImportedWithoutItsIDBarsNoNewCall(t *testing.T) {
@@ -42,7 +41,7 @@ func TestAMarkThatIsImportedWithoutItsIDBarsNoNewCall(t *testing.T) {
 	if status := wire.Status(r.beside(namedAt(r, 10*time.Second))[0]); status != wire.Applied {
 		broken = fmt.Errorf("a new call got the status %d", status)
 	}
-	knownbug.Shows(t, "after a merge, a name is barred until the source's ID would have ended", broken)
+	check(t, broken)
 }
 
 func TestADeletedKeyLeavesTheIndexOfDeadlines(t *testing.T) {

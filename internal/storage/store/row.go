@@ -52,6 +52,11 @@ func (r *Row) HasGuests() bool {
 func (r *Row) Needs() (level release.Level) {
 	if r.Kind == NamedIDRow {
 		level = LevelOfID(&r.Value)
+	} else if r.Kind == HoldRow {
+		var held cross.Hold
+		if held.Decode(new(wire.NewDecoder(r.Value.Bytes))); held.Keep != 0 {
+			level = release.Level2
+		}
 	}
 	if r.Kind > ExpiringIDRow || r.Value.Deadline != 0 || r.HasGuests() {
 		level = max(level, release.Level1)

@@ -12,7 +12,8 @@ import (
 	"example.com/catena/internal/storage/store/ids"
 )
 
-// A verdict is a fingerprint, which stands for a request's body, then the guests if it had any, and then the encoded outcome.
+// A verdict is a fingerprint, which stands for a request's body, then a list if it needs one, and then the encoded outcome.
+// The list has the guests, and may end with an empty name and a stamp. Release 0.6.0 takes those for guests, so it can read every verdict.
 //
 // A body has bytes that a player has chosen, so its fingerprint is 127 bits of a SHA-256. The other bit is
 // longMark. It tells that form from the short one, in which the outcome's status lies at its place.
@@ -20,7 +21,7 @@ const (
 	fingerprintSize     = 8
 	longFingerprintSize = 16
 	longMark            = wire.ReplayBit
-	// guestsMark, which is no status, comes before the guests.
+	// guestsMark, which is no status, comes before the list.
 	guestsMark = 0x7f
 )
 
@@ -62,22 +63,25 @@ func appendVerdict(b []byte, r *wire.Request, o *wire.Outcome) []byte {
 	return o.Append(appendFingerprint(b, r))
 }
 
-// appendVerdict adds the names of the guests. If the record has no room for them it has their starts,
+// appendVerdict adds the names of the guests, and the stamp. If the record has no room for the names it has their starts,
 // of at least 64 bytes, which can only deny the outcome to a caller who may have it.
-func (r *request) appendVerdict(b []byte, o *wire.Outcome) []byte {
+func (r *request) appendVerdict(b []byte, o *wire.Outcome, stamp []byte) []byte {
 	start := len(b)
-	if b = appendVerdict(b, &r.Request, o); !r.Spans || o.Status == wire.TooOld {
+	if b = appendVerdict(b, &r.Request, o); !r.Spans && stamp == nil || o.Status == wire.TooOld {
 		return b
 	}
-	const lengths = 16 + 2*wire.MaxPartitions
+	const lengths = 18 + 2*wire.MaxPartitions
 	var (
-		names [wire.MaxPartitions + 1][]byte
+		names [wire.MaxPartitions + 3][]byte
 		space [128]byte
 	)
 	guests := r.Partitions(names[:0], r.all)[1:]
-	share := (ids.MaxRecord - lengths - len(r.Partition) - wire.MaxID - (len(b) - start)) / len(guests)
+	share := (ids.MaxRecord - lengths - len(r.Partition) - wire.MaxID - (len(b) - start) - len(stamp)) / max(len(guests), 1)
 	for i, name := range guests {
 		guests[i] = name[:min(len(name), share)]
+	}
+	if stamp != nil {
+		guests = append(guests, nil, stamp)
 	}
 	return slices.Insert(b, start+fingerprintLength(b[start:]), wire.AppendList(append(space[:0], guestsMark), guests)...)
 }
@@ -96,11 +100,33 @@ func (c *Call) maySee(r *request, guests [][]byte) bool {
 }
 
 func guestsIn(verdict []byte) [][]byte {
+	guests, _ := listIn(verdict)
+	return guests
+}
+
+func listIn(verdict []byte) (guests [][]byte, stamp []byte) {
 	d := wire.NewDecoder(verdict[fingerprintLength(verdict):])
 	if d.Byte() != guestsMark {
-		return nil
+		return nil, nil
 	}
-	return wire.DecodeList[[]byte](&d)
+	for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
+		name := d.Bytes()
+		if len(name) == 0 {
+			return guests, d.Bytes()
+		}
+		guests = append(guests, name)
+	}
+	return guests, nil
+}
+
+// isSameUse reports whether a row has a verdict. If that has no stamp, it stands for any with its body and outcome.
+func isSameUse(row, verdict []byte) bool {
+	if !wellFormed(row) || !wellFormed(verdict) {
+		return false
+	} else if stampIn(verdict) != (stamp{}) {
+		return bytes.Equal(row, verdict)
+	}
+	return bytes.HasPrefix(row, verdict[:fingerprintLength(verdict)]) && bytes.Equal(outcomeIn(row), outcomeIn(verdict))
 }
 
 // outcomeAt returns the length of all that comes before the outcome, or of the whole if that is malformed.

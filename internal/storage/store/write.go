@@ -26,7 +26,7 @@ func (x *execution) run(r *request) error {
 	}
 	space, id := r.id()
 	at, expiring := ids.Millis(r.Expiring.Millis()), space == spaceTimely
-	if expiring && at < x.overlay.meta.horizon.Edge {
+	if x.isPastWindow(r) {
 		return errTooOld
 	}
 	if r.Kind.EditsID() {
@@ -96,6 +96,10 @@ func (x *execution) run(r *request) error {
 	return nil
 }
 
+func (x *execution) isPastWindow(r *request) bool {
+	return len(r.Name) == 0 && ids.Millis(r.Expiring.Millis()) < x.overlay.meta.horizon.Edge
+}
+
 // checkWritable returns why the shard may record nothing of a request now, or nil.
 func (x *execution) checkWritable(r *request) error {
 	switch {
@@ -122,6 +126,9 @@ func (x *execution) replay(r *request, verdict []byte) error {
 	if wire.Status(outcomeIn(verdict)[0]) == wire.TooOld {
 		return errTooOld
 	}
+	if err := x.checkStamp(r, stampIn(verdict)); err != nil {
+		return err
+	}
 	if !answers(verdict, &r.Request) {
 		return errIDReused
 	}
@@ -140,7 +147,7 @@ func (x *execution) replay(r *request, verdict []byte) error {
 func (x *execution) record(r *request, result *txn.Result) {
 	x.start()
 	space, name := r.id()
-	x.reply = r.appendVerdict(x.reply[:0], &result.Outcome)
+	x.reply = r.appendVerdict(x.reply[:0], &result.Outcome, x.stampFor(r))
 	id := ids.Record{Partition: r.Partition, ID: name, Named: space == spaceNamed, Verdict: x.reply}
 	var version wire.Version
 	// A named ID's row may follow a deleted one, and rows are ordered by their versions.

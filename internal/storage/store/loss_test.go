@@ -1,0 +1,131 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
+)
+
+// branches are the heads of a home and of its guest.
+type branches struct{ home, guest *office }
+
+func newBranches(t *testing.T) *branches { return &branches{newOffice(t), newOffice(t)} }
+
+// exchange carries the home's letters, and then the guest's answers.
+func (b *branches) exchange() {
+	b.guest.mail, b.home.mail = b.home.mail, nil
+	b.guest.carry()
+	b.home.mail, b.guest.mail = b.guest.mail, nil
+	b.home.carry()
+}
+
+// unnamed stands for the time to be kept of an ID that has no name.
+const unnamed = -1
+
+// send makes a new call with the one ID, up to its reply.
+func (b *branches) send(keep time.Duration) wire.Status {
+	o := b.home
+	r := commitAt(startClock.Wall, 1, add("orders", 1), in("guest", credit("gold", 100)))
+	if r.Spans = true; keep != unnamed {
+		r.Name, r.Keep, r.Began = []byte("order"), keep.Milliseconds(), o.clock.Wall.UnixMilli()
+	}
+	o.tags++
+	o.work([]Call{{Tag: o.tags, Arrived: o.clock.Mono, Deadline: o.clock.Mono + time.Hour, Request: r.Append(nil)}}, nil)
+	b.exchange()
+	status, _ := wire.Peek(o.replies[o.tags])
+	return status
+}
+
+func (b *branches) pays(want wire.Status, what string, keep time.Duration) {
+	b.home.t.Helper()
+	if status := b.send(keep); status != want {
+		b.home.t.Fatalf("%s got the status %d, want %d", what, status, want)
+	}
+	b.exchange()
+}
+
+func (b *branches) wait(d time.Duration) {
+	b.home.wait(d)
+	b.guest.wait(d)
+}
+
+func (b *branches) loseHome(t *testing.T) {
+	clock := b.home.clock
+	b.home = newOffice(t)
+	b.home.clock = clock
+	b.force()
+}
+
+func (b *branches) force() {
+	b.wait(time.Second)
+	b.home.clock.Issuer.Era++
+}
+
+func TestAGuestKnowsALostIDUntilItWouldHaveEnded(t *testing.T) {
+	const keep = 100 * time.Hour
+	b := newBranches(t)
+	b.pays(wire.Applied, "the first call", keep)
+	b.guest.flush()
+	b.guest.reopen()
+	b.loseHome(t)
+	b.wait(keep - time.Minute)
+	b.pays(wire.TooOld, "a repeat", keep)
+	b.wait(2 * time.Minute)
+	b.pays(wire.Applied, "a call after the end", keep)
+}
+
+func TestAfterALossOnlyAnExpiringIDThatHasRunIsTooOld(t *testing.T) {
+	b := newBranches(t)
+	b.force()
+	b.pays(wire.Applied, "a call from before a recovery", unnamed)
+	b.guest.flush()
+	b.guest.reopen()
+	b.loseHome(t)
+	b.pays(wire.TooOld, "its retry", unnamed)
+}
+
+func TestARetryDoesNotOvertakeTheLastLetterOfALostHome(t *testing.T) {
+	b := newBranches(t)
+	b.send(0)
+	late := append([]cross.Message(nil), b.home.mail...)
+	b.loseHome(t)
+	if status := b.send(0); status != wire.Retryable {
+		t.Fatalf("a repeat got the status %d while the guest held its part", status)
+	}
+	b.home.mail = late
+	b.exchange()
+	b.pays(wire.TooOld, "the next repeat", 0)
+}
+
+func TestATraceDoesNotBarAnIDThatWasForgotten(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the first call", 0)
+	b.force()
+	check(t, eachRow(encodeCapture(t, b.home.Capture()), func(row *Row) {
+		if row.Kind == NamedIDRow {
+			b.home.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
+		}
+	}))
+	b.wait(2 * time.Minute)
+	b.pays(wire.Applied, "a new call", 0)
+}
+
+func TestLevel1HasNoTraceAndNoStamp(t *testing.T) {
+	b := newBranches(t)
+	b.home.clock.Level, b.guest.clock.Level = release.Level1, release.Level1
+	b.force()
+	b.send(time.Hour)
+	for range 2 {
+		for _, o := range []*office{b.home, b.guest} {
+			check(t, eachRow(encodeCapture(t, o.Capture()), func(row *Row) {
+				if row.Needs() > release.Level1 || row.isTrace() || row.Kind == NamedIDRow && stampIn(row.Value.Bytes) != (stamp{}) {
+					t.Errorf("level 1 has the row %+v", row)
+				}
+			}))
+		}
+		b.exchange()
+	}
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+)
+
+func (r *replica) answersWith(want wire.Status, what string, request *wire.Request) {
+	r.t.Helper()
+	if reply := r.beside(request); wire.Status(reply[0]) != want {
+		r.t.Errorf("%s got %q, want the status %d", what, reply, want)
+	}
+}
+
+func undatedAt(r *replica, keep time.Duration) *wire.Request {
+	request := namedAt(r, keep)
+	request.Undated = true
+	return request
+}
+
+func TestAnIDFromLevel1IsFencedForGood(t *testing.T) {
+	r := expiringReplica(t)
+	r.clock.Level = release.Level1
+	r.outcome(undatedAt(r, time.Minute))
+	r.clock.Level = release.Level2
+	for range 2 {
+		r.wait(1000 * time.Hour)
+		r.sweepAll()
+	}
+	r.answersWith(wire.TooOld, "a retry", undatedAt(r, time.Minute))
+	r.answersWith(wire.Applied, "a new call", namedAt(r, time.Minute))
+	r.answersWith(wire.TooOld, "a retry after that", undatedAt(r, time.Minute))
+}
+
+func TestARetryThatOutlastsItsMarkGetsNoLaterOutcome(t *testing.T) {
+	r := expiringReplica(t)
+	first := namedAt(r, time.Minute)
+	r.outcome(first)
+	for range 2 {
+		r.wait(2 * time.Hour)
+		r.sweepAll()
+	}
+	r.answersWith(wire.Applied, "a new call", namedAt(r, 0))
+	r.answersWith(wire.TooOld, "the retry after the end", first)
+
+	r = expiringReplica(t)
+	first = namedAt(r, 0)
+	r.payAndForget(first, func() { r.wait(time.Second) })
+	r.wait(2 * time.Hour)
+	r.sweepAll()
+	r.answersWith(wire.Applied, "a new call", namedAt(r, 0))
+	r.answersWith(wire.TooOld, "the retry after the erasure", first)
+}
+
+func TestACallThatIsReplayedInAFreezeNeverRuns(t *testing.T) {
+	r := expiringReplica(t)
+	r.outcome(namedAt(r, time.Minute))
+	r.commitRecords(&Switch{Kind: Freeze})
+	r.wait(2 * time.Minute)
+	c, repeat := r.Capture(), namedAt(r, time.Minute)
+	backup := []Record{c.BeginRestore(), &LoadRows{Rows: encodeCapture(t, c)}, new(FinishRestore)}
+	r.answersWith(wire.Applied|wire.ReplayBit, "a repeat past the deadline", repeat)
+	r.wait(time.Second)
+	restored := expiringReplica(t)
+	restored.clock = r.clock
+	restored.commitRecords(backup...)
+	r.commitRecords(&Switch{Kind: Thaw, After: 1})
+	for _, r := range []*replica{r, restored} {
+		r.wait(time.Second)
+		r.answersWith(wire.TooOld, "its next attempt", repeat)
+		r.answersWith(wire.Applied, "a new call", namedAt(r, time.Minute))
+	}
+}
