@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -183,10 +184,10 @@ func (r *restore) rehome(decisions []*cross.Decision) (all []*cross.Decision) {
 // leaveOutMoved takes the ranges from the targets that had moved to a shard which was emptied. That shard has lost
 // them with its table, and takes only its founding range.
 func (r *restore) leaveOutMoved(ctx context.Context) error {
-	emptied := make([]bool, len(r.due))
+	emptied, hinted := make([]bool, len(r.due)), r.owners()
 	err := parallel.Do(ctx, len(emptied), shardsAtOnce, func(ctx context.Context, i int) error {
 		shard := cluster.ShardID(i)
-		if i < len(r.origins) || len(r.targets.RangesOf(shard, cluster.AllHashes)) == 0 {
+		if i < len(r.origins) || len(hinted.RangesOf(shard, cluster.AllHashes)) == 0 {
 			emptied[i] = r.stageOfShard(shard) != store.Restored
 			return nil
 		}
@@ -198,9 +199,13 @@ func (r *restore) leaveOutMoved(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	tables, err := r.rangeTables(ctx, emptied, hinted)
+	if err != nil {
+		return err
+	}
 	founders := cluster.Owners{Founders: r.targets.Founders}
-	r.leftOut = r.leftOutEarlier(emptied)
-	r.targets.Moved = slices.DeleteFunc(slices.Clone(r.targets.Moved), func(o cluster.Ownership) bool {
+	r.leftOut = r.leftOutEarlier(emptied, tables)
+	r.targets.Moved = slices.DeleteFunc(slices.Clone(cluster.Latest(tables)), func(o cluster.Ownership) bool {
 		for f := founders.Locate(o.First); emptied[o.Shard] && f <= founders.Locate(o.Last); f++ {
 			if f != o.Shard {
 				r.leftOut = append(r.leftOut, founders.RangesOf(f, o.HashRange)...)
@@ -211,21 +216,54 @@ func (r *restore) leaveOutMoved(ctx context.Context) error {
 	return nil
 }
 
+var errMoreShards = errors.New("the cluster has just got more shards; run the command again")
+
+// rangeTables asks the open shards for theirs, since the status can be from before a forced recovery. An emptied shard has none.
+func (r *restore) rangeTables(ctx context.Context, emptied []bool, hinted cluster.Owners) ([]cluster.RangeTable, error) {
+	tables, shards := make([]cluster.RangeTable, len(emptied)), r.newest().Shards
+	if len(shards) > len(tables) {
+		return nil, errMoreShards
+	}
+	if len(hinted.Moved) == 0 {
+		return tables, nil
+	}
+	return tables, parallel.Do(ctx, len(tables), shardsAtOnce, func(ctx context.Context, i int) error {
+		shard := cluster.ShardID(i)
+		if emptied[i] {
+			return nil
+		} else if i >= len(r.origins) && len(hinted.RangesOf(shard, cluster.AllHashes)) == 0 {
+			// It need not be up.
+			tables[i] = shards[i].Ranges
+			return nil
+		}
+		cut, err := r.Cut(ctx, []cluster.ShardID{shard})
+		if err != nil {
+			return err
+		}
+		defer cut.Close()
+		tables[i] = cut.Parts[0].Ranges
+		if slices.ContainsFunc(tables[i], func(o cluster.Ownership) bool { return int(o.Shard) >= len(tables) }) {
+			return errMoreShards
+		}
+		return nil
+	})
+}
+
 // leftOutEarlier returns the ranges that were last given to an open shard which does not have them. The status names
 // none as lost while a shard is closed. While an open shard moves ranges, one may only be on its way.
-func (r *restore) leftOutEarlier(emptied []bool) (lost []cluster.HashRange) {
+func (r *restore) leftOutEarlier(emptied []bool, tables []cluster.RangeTable) (lost []cluster.HashRange) {
 	shards := r.newest().Shards
 	for i := range emptied {
 		if !emptied[i] && shards[i].Moving {
 			return nil
 		}
 	}
-	for _, given := range r.newest().Owners().Moved {
-		if int(given.Shard) >= len(emptied) || emptied[given.Shard] {
+	for _, given := range cluster.Latest(tables) {
+		if emptied[given.Shard] {
 			continue
 		}
 		var owned []cluster.Ownership
-		for _, hashes := range (cluster.Owners{Founders: r.targets.Founders, Moved: shards[given.Shard].Ranges}).RangesOf(given.Shard, given.HashRange) {
+		for _, hashes := range (cluster.Owners{Founders: r.targets.Founders, Moved: tables[given.Shard]}).RangesOf(given.Shard, given.HashRange) {
 			owned = append(owned, cluster.Ownership{HashRange: hashes, Shard: given.Shard})
 		}
 		gaps, _ := cluster.Unowned(owned, given.HashRange) // one table has no overlaps

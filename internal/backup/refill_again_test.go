@@ -13,6 +13,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/check/testcluster"
@@ -31,24 +32,50 @@ func amidToll(t *testing.T, shards int, chosen func(home, guest cluster.ShardID)
 	return []string{"restore", dir, "--at", at}, guest
 }
 
+// snapshot copies the folder of a shard's only node. goBack returns the shard to that, by a forced recovery.
+func (s *site) snapshot(shard cluster.ShardID) (goBack func()) {
+	t := s.t
+	node, earlier := must(s.Chain(t.Context(), shard))[0], filepath.Join(t.TempDir(), "earlier")
+	check(t, errors.Join(node.Stop(patience), os.CopyFS(earlier, os.DirFS(node.Dir)), node.Start(), s.WaitWhole(t.Context())))
+	return func() {
+		epoch := must(s.Status(t.Context())).Shards[shard].Epoch
+		node.Kill()
+		check(t, errors.Join(os.RemoveAll(node.Dir), os.Rename(earlier, node.Dir), node.Start()))
+		eventually(t, "the shard is back", func() bool {
+			s.command("", io.Discard, "accept-loss", fmt.Sprint(shard))
+			status, err := s.Status(t.Context())
+			return err == nil && status.Shards[shard].Epoch > epoch && status.Shards[shard].Available
+		})
+	}
+}
+
+func TestARefillTrustsNoStatusFromBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	old, moved := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), testcluster.PartitionsByShard("realm-", 2)[1]
+	old.commit(catena.NewTxn(moved).Add("gold", 1))
+	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
+	s.run("restore", dir)
+	goBack := s.snapshot(0)
+	s.run("reshard", "1")
+	eventually(t, "the status has the move", func() bool { return must(s.Status(t.Context())).Owners().Locate(cluster.HashOf(moved)) == 0 })
+	command := s.heads()
+	s.loseShard(1)
+	goBack()
+	must(command.Restore(t.Context(), backup.Options{Target: target.Folder(dir), Parallel: 1, Progress: io.Discard}))
+	if gold := s.gold(moved); gold != 1 {
+		t.Errorf("the range that is back with its founder has %d gold", gold)
+	}
+}
+
 func TestAShardThatGoesBackToBeforeItsOpeningSplitsNoCommit(t *testing.T) {
 	t.Parallel()
 	restore, guest := amidToll(t, 2, func(home, guest cluster.ShardID) bool { return home != guest })
 	s, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), restore[1]
 	backup.ReplayWithoutOpening(t, s.heads(), dir, must(time.Parse(time.RFC3339Nano, restore[3])))
-	node, earlier := must(s.Chain(t.Context(), guest))[0], filepath.Join(t.TempDir(), "earlier")
-	check(t, errors.Join(node.Stop(patience), os.CopyFS(earlier, os.DirFS(node.Dir)), node.Start(), s.WaitWhole(t.Context())))
+	goBack := s.snapshot(guest)
 	s.run(restore...)
 	s.awaitSettled()
-
-	epoch := must(s.Status(t.Context())).Shards[guest].Epoch
-	node.Kill()
-	check(t, errors.Join(os.RemoveAll(node.Dir), os.Rename(earlier, node.Dir), node.Start()))
-	eventually(t, "the shard is back", func() bool {
-		s.command("", io.Discard, "accept-loss", fmt.Sprint(guest))
-		status, err := s.Status(t.Context())
-		return err == nil && status.Shards[guest].Epoch > epoch && status.Shards[guest].Available
-	})
+	goBack()
 	s.run(restore...)
 	s.awaitSettled()
 	checkExport(t, s.run("export"), true)
