@@ -31,6 +31,7 @@ type fakeNode struct {
 	cluster *fakeCluster
 	name    cluster.NodeName
 	server  *httptest.Server
+	mux     *http.ServeMux
 	// arrivals gets the calls that respond, if set, does not answer by appending to b.
 	arrivals chan *arrival
 	respond  atomic.Pointer[func(b []byte, r *wire.Request) []byte]
@@ -54,6 +55,7 @@ func newFakeCluster(t testing.TB, nodes, shards int) *fakeCluster {
 	for i := range nodes {
 		n := &fakeNode{cluster: f, name: cluster.NodeName(fmt.Sprint("n", i)), arrivals: make(chan *arrival, 1<<16)}
 		mux := http.NewServeMux()
+		n.mux = mux
 		mux.HandleFunc(cluster.MapPath, n.serveMap)
 		mux.HandleFunc(wire.ClientPath, n.serveCalls)
 		seeds.Routes(mux, f.id)

@@ -63,7 +63,7 @@ func (f feeds) admit(o *catena.FeedOptions, single bool) (release func(), ok boo
 // followsOne reports whether a request is for a single partition, which its cursor may keep.
 func followsOne(req *api.ChangesRequest) bool {
 	from, _ := consume.ParseCursor(req.GetCursor()) // the client refuses a bad one
-	return req.GetPartition() != "" || len(from.Places) == 1 && from.Places[0].First == from.Places[0].Last
+	return req.GetPartition() != "" || from.IsOfOnePartition()
 }
 
 // watched is for a handler whose calls may last.

@@ -29,6 +29,11 @@ export class Overlay {
     );
   }
 
+  /** Reports whether the changes leave a key missing, whatever is stored. */
+  lacks(key: RawKey): boolean {
+    return Object.keys(this.originOf(key)).length === 0;
+  }
+
   /** `target` is the overlay into which a move goes. */
   apply(op: Operation, target: Overlay): void {
     switch (op.kind) {

@@ -57,11 +57,13 @@ export class View {
   async scan(partition: string, scan: Scan): Promise<Item[]> {
     const found: Item[] = [];
     const wanted = keysWanted(scan);
-    // The run may have deleted the keys of a page. Pages double, so that passing them takes few guards.
-    for (let rest = scan; found.length < wanted;) {
+    const { overlay } = this.#part(partition);
+    const removed = [...overlay.changed.keys()].filter(within(scan)).filter((key) => overlay.lacks(key)).length;
+    // The run may have deleted the keys of a page. The first has room for the single ones, and pages double, so that passing them takes few guards.
+    for (let rest = scan.limit ? { ...scan, limit: Math.min(wanted + removed, 0xffff_ffff) } : scan; found.length < wanted;) {
       const { items, next } = await this.#page(partition, rest);
       let keys = items.map((item) => this.#remember(partition, item));
-      const changed = [...this.#part(partition).overlay.changed.keys()].filter(within(next ? cut(rest, next).covered : rest));
+      const changed = [...overlay.changed.keys()].filter(within(next ? cut(rest, next).covered : rest));
       if (changed.length > 0) {
         keys = [...new Set(keys.concat(changed))].sort();
         if (scan.reverse) keys.reverse();

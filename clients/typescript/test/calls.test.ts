@@ -197,6 +197,16 @@ test("a key that appears in a scanned range makes the update run again", async (
   assert.equal((await client.get(name, "count")).counter, 1n);
 });
 
+test("a run takes keys from a queue with one guard for each", async ({ name }) => {
+  const fill = new Txn(name);
+  for (let i = 100; i < 300; i++) fill.put(`queue/${i}`, "");
+  await client.commit(fill);
+  await client.update(name, async (run) => {
+    for (let i = 0; i < 160; i++) for (const { key } of await run.scan({ prefix: "queue/", limit: 1 })) run.delete(key);
+  });
+  assert.equal((await client.scanAll(name, {}))[0]?.key, "queue/260");
+});
+
 test("an update with an ID has its first outcome for good", async ({ name }) => {
   const [idle, failed] = [namedId("idle"), namedId("failed")];
   let leaked: Run | undefined;

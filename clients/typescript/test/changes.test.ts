@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Client, namedId, Txn, WrongClusterError, type Batch, type FeedOptions, type Start } from "../src/index.js";
 import { catena, Cluster, execute } from "./cluster.js";
 import { fakeNode } from "./fake.js";
@@ -77,6 +78,26 @@ test("the change feed", async (t) => {
       await assert.rejects(read(from as Start), { outcome: "INVALID" });
     for (const options of [{ partition: undefined }, { share: { index: 2, of: 2 } }, { share: { index: 0.5, of: 2 } }])
       await assert.rejects(read("now", options as FeedOptions), { outcome: "INVALID" });
+  });
+
+  await t.test("gives no empty batch that lacks an earlier commit", async () => {
+    let wrote = false;
+    for await (const { transactions, caughtUp } of client.changes("now", { partition: "slow" })) {
+      if (wrote) {
+        assert.equal(transactions.length, 1);
+        break;
+      }
+      if (!caughtUp) continue;
+      await setTimeout(2500);
+      await client.commit(new Txn("slow").add("gold", 1));
+      wrote = true;
+    }
+  });
+
+  await t.test("goes on giving empty batches", async () => {
+    let empty = 0;
+    for await (const { caughtUp } of client.changes("now", { partition: "quiet" })) if (caughtUp && ++empty === 3) break;
+    assert.equal(empty, 3);
   });
 
   await t.test("does not keep the process alive while it rests", async () => {

@@ -3,6 +3,7 @@ package changes
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"time"
 
@@ -14,8 +15,9 @@ import (
 const (
 	Path      = "/v1/feed"
 	PartsPath = "/admin/v1/feed"
-	// ReceiptsQuery is ignored by release 0.6.0.
+	// ReceiptsQuery and AloneQuery are ignored by release 0.6.0.
 	ReceiptsQuery = "receipts"
+	AloneQuery    = "alone"
 	// SettingsPath takes a POST of encoded Settings or of nothing for one shard, and answers with its Standing in JSON.
 	SettingsPath = PartsPath + "/settings"
 )
@@ -40,11 +42,16 @@ type Question struct {
 	// Partition, if set, is the only one. Otherwise a partition must start with one of Prefixes, if there are any.
 	Partition []byte
 	Prefixes  []string
+	// Alone says that the consumer's cursor is that of one partition. The path has AloneQuery then.
+	Alone bool
 	// KeyPrefix leaves out the records that change no key under it.
 	KeyPrefix []byte
 	// Sight is the partitions whose names the consumer may learn. It is not encoded: the certificate says it.
 	Sight wire.Sight
 }
+
+// ErrLeftOut keeps the cursor of one partition from passing all its transactions unseen.
+var ErrLeftOut = errors.New("the cursor is that of a partition which the certificate or the prefixes leave out")
 
 // StartTime returns Since, or zero if that is no time.
 func (q *Question) StartTime() int64 {

@@ -105,3 +105,25 @@ func TestACertificateLearnsNothingOfAGuestOutsideIt(t *testing.T) {
 		t.Errorf("the largest outcome has %d counters: %v", len(result.Counters), err)
 	}
 }
+
+func TestAPartitionsCursorDoesNotPassWhatItsCertificateMayNotRead(t *testing.T) {
+	s := start(t, testcluster.Options{TLS: true})
+	s.run("feed", "--keep", "1h")
+	s.commit(catena.NewTxn("bank/1").Add("balance", 1))
+	amidSnapshot := s.open(catena.FromSnapshot(), &catena.FeedOptions{Partition: "bank/1"}).Cursor()
+	cursor := s.open(catena.FromNow(), &catena.FeedOptions{Partition: "bank/2"}).Cursor()
+	s.commit(catena.NewTxn("bank/2").Add("balance", 1))
+	limited, network := s.asWriter("game", "game/")
+	entitled, _ := s.asWriter("bank", "bank/")
+	for _, cursor := range []string{cursor, amidSnapshot} {
+		if got, _, err := limited.read(catena.FromCursor(cursor), nil); !errors.Is(err, catena.ErrInvalid) {
+			t.Errorf("another game gets %v, %v", got, err)
+		}
+		if status, body := s.post(network, "/v1/changes", `{"cursor": "`+cursor+`"}`); !strings.Contains(body, "INVALID") {
+			t.Errorf("in JSON it gets %d: %s", status, body)
+		}
+		if got, _, err := entitled.read(catena.FromCursor(cursor), nil); len(got) != 1 || err != nil {
+			t.Errorf("the bank gets %v, %v", got, err)
+		}
+	}
+}

@@ -77,6 +77,8 @@ type Consumer[T any] struct {
 	// paged says that it serves one page, which has had records since gaveAt.
 	paged  bool
 	gaveAt time.Time
+	// called is when Next last was.
+	called time.Time
 	// stuck is an error for the next step.
 	stuck error
 	// again is the poll that was last taken, if it has left its parts on its route. It is then made again without a new plan.
@@ -93,6 +95,8 @@ type route struct {
 type rest struct {
 	until time.Time
 	cause error
+	// silence is how long the last poll has gone unanswered, if that has ended it.
+	silence time.Duration
 }
 
 // Failure is a shard's final word on a place.
@@ -184,6 +188,7 @@ func (c *Consumer[T]) begin(ctx context.Context) error {
 		}
 		return nil
 	}
+	o.Alone = o.From.IsOfOnePartition()
 	for _, p := range o.From.Places {
 		c.parts = append(c.parts, &part{Place: p})
 	}
@@ -201,22 +206,23 @@ func (c *Consumer[T]) begin(ctx context.Context) error {
 func (c *Consumer[T]) Close() { c.end(dispatch.ErrClosed) }
 
 // Next returns the next answer that has records. It returns one that has none when the consumer has just caught
-// up, and once in a while so that a quiet cursor can be saved. Once it has caught up, that takes a new proof from every shard.
+// up, and once in a while so that a quiet cursor can be saved. Once it has caught up, that takes a proof from every shard which begins with this call.
 // After an error the cursor is as it was before the call, or has passed no record.
 func (c *Consumer[T]) Next(ctx context.Context) (T, error) {
 	caughtUp := c.CaughtUp()
+	c.called = time.Now()
+	for _, p := range c.parts {
+		p.recent = proof{}
+	}
 	for {
 		p, err := c.step(ctx)
 		if err != nil {
 			return *new(T), err
 		}
-		quiet := time.Since(c.handedOver) >= pollWait && (!caughtUp || !slices.ContainsFunc(c.parts, func(p *part) bool { return !p.fresh }))
+		quiet := time.Since(c.handedOver) >= pollWait && (!caughtUp || !slices.ContainsFunc(c.parts, func(p *part) bool { return !p.meets(p.recent) }))
 		if p.hasRecords() || !caughtUp && c.CaughtUp() || quiet {
 			if c.handedOver = time.Now(); c.paged && c.gaveAt.IsZero() && p.hasRecords() {
 				c.gaveAt = c.handedOver
-			}
-			for _, p := range c.parts {
-				p.fresh = false
 			}
 			return p.records, nil
 		}
@@ -385,7 +391,9 @@ func (c *Consumer[T]) take(ctx context.Context, p *poll[T]) (taken bool, _ error
 		case page.Status == changes.Served:
 			// A range whose owner is not known yet is sent to and fro.
 			served = served || page.Next[0].Stage != changes.Starting
-			taken = true
+			if taken = true; !p.sendAt.Before(c.called) {
+				own.recent = own.recent.after(page, time.Now())
+			}
 			if next := own.after(page, time.Now()); len(next) == 1 {
 				*own = *next[0]
 				c.noteStuck(own, p.sendAt)
@@ -401,7 +409,7 @@ func (c *Consumer[T]) take(ctx context.Context, p *poll[T]) (taken bool, _ error
 		stays = stays && own.confirmed
 	}
 	if delete(c.resting, p.to); !served {
-		c.resting[p.to] = rest{time.Now().Add(restFor), cmp.Or(p.err, errUnserved)}
+		c.resting[p.to] = rest{time.Now().Add(restFor), cmp.Or(p.err, errUnserved), p.silence}
 	} else if stays {
 		c.again = p
 	}
@@ -424,7 +432,7 @@ func (c *Consumer[T]) join() {
 	for _, p := range c.parts[1:] {
 		if last := len(parts) - 1; parts[last].joins(p) {
 			joined := *parts[last]
-			joined.Last, joined.goal = p.Last, max(joined.goal, p.goal)
+			joined.Last, joined.goal, joined.recent = p.Last, max(joined.goal, p.goal), proof{}
 			parts[last] = &joined
 		} else {
 			parts = append(parts, p)

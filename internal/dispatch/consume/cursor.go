@@ -51,6 +51,11 @@ func ParseCursor(text string) (Cursor, error) {
 	return c, nil
 }
 
+// IsOfOnePartition reports whether it follows a single one, of which it has only the hash.
+func (c Cursor) IsOfOnePartition() bool {
+	return len(c.Places) == 1 && c.Places[0].First == c.Places[0].Last
+}
+
 // Within returns the part of the cursor that lies in a range, and whether that is all of the range.
 func (c Cursor) Within(r cluster.HashRange) (Cursor, bool) {
 	part := Cursor{Cluster: c.Cluster}

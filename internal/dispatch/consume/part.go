@@ -11,7 +11,9 @@ import (
 // part is a place, with what the consumer knows of it.
 type part struct {
 	changes.Place
+	// proof begins with the consumer, and recent with the present call of Next.
 	proof
+	recent proof
 	// confirmed says that its shard has served its last poll.
 	confirmed bool
 	// behind says that more is to be had at once.
@@ -34,8 +36,6 @@ type proof struct {
 	// goal is a version through which the shard has all that was acknowledged before the first page.
 	hasGoal bool
 	goal    wire.Version
-	// fresh says that a proof has been completed since Next last returned.
-	fresh bool
 }
 
 func (f proof) after(page *changes.Page, now time.Time) proof {
@@ -48,7 +48,7 @@ func (f proof) after(page *changes.Page, now time.Time) proof {
 	if !f.hasGoal {
 		f.hasGoal, f.goal = true, page.Newest
 	}
-	f.mark, f.markedAt, f.fresh = page.Newest, now, true
+	f.mark, f.markedAt = page.Newest, now
 	return f
 }
 
@@ -67,7 +67,7 @@ func (p *part) after(page *changes.Page, now time.Time) (parts []*part) {
 			// The former owner has nothing to give, and may have forgotten where the range went.
 			next.Shard = p.sender
 		case place.Shard == p.Shard:
-			next.confirmed, next.proof = true, p.proof.after(page, now)
+			next.confirmed, next.proof, next.recent = true, p.proof.after(page, now), p.recent
 		}
 		parts = append(parts, next)
 	}
@@ -85,4 +85,6 @@ func adjoin(p, next changes.Place) bool {
 	return same == p && p.Last+1 == next.First && p.Stage == changes.Reading
 }
 
-func (p *part) caughtUp() bool { return p.hasGoal && p.Version >= p.goal && !p.Copying }
+func (p *part) caughtUp() bool { return p.meets(p.proof) }
+
+func (p *part) meets(f proof) bool { return f.hasGoal && p.Version >= f.goal && !p.Copying }

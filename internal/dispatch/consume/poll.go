@@ -18,7 +18,9 @@ import (
 )
 
 const (
-	// pollTimeout ends a poll whose connection has died without a word.
+	// A connection counts as dead if no answer has begun after firstSilence. That doubles, since a node may be waiting for memory.
+	firstSilence = 4 * pollWait
+	// pollTimeout is for the whole answer.
 	pollTimeout = 30 * time.Second
 	// maxAnswer is far above a full answer with the largest transaction in it.
 	maxAnswer = 128 << 20
@@ -40,6 +42,7 @@ type poll[T any] struct {
 	unread  *http.Response
 	records T
 	err     error
+	silence time.Duration
 }
 
 func (p *poll[T]) hasRecords() bool {
@@ -71,7 +74,7 @@ func (c *Consumer[T]) start(to route, parts []*part, last, now time.Time) {
 		}
 		if p.asked = append(p.asked, own.Place); own.behind || to.confirm {
 			question.Wait = 0
-		} else if own.held {
+		} else if own.held || own.recent.held {
 			question.Wait = min(question.Wait, restFor)
 		}
 	}
@@ -81,12 +84,19 @@ func (c *Consumer[T]) start(to route, parts []*part, last, now time.Time) {
 	if p.sendAt = now; question.Wait > 0 {
 		p.sendAt = now.Add(max(changes.Pace-now.Sub(last), 0))
 	}
+	silence := min(max(2*c.resting[to].silence, firstSilence), pollTimeout)
 	go func(id cluster.ID) {
 		time.Sleep(time.Until(p.sendAt))
 		// The answer may be read after this goroutine has ended.
 		bounded, release := context.WithTimeout(ctx, pollTimeout)
 		context.AfterFunc(ctx, release)
+		silent := time.AfterFunc(silence, release)
 		switch answer, err := c.ask(bounded, to.address, id, &question); { //nolint:bodyclose // the end of the poll closes it
+		case !silent.Stop():
+			p.err, p.silence = fmt.Errorf("%s has not answered for %v", to.address, silence), silence
+			// Whatever has cut this connection has probably cut those too.
+			client, _, _ := c.dispatcher.HTTP()
+			client.CloseIdleConnections()
 		case err != nil:
 			p.err = fmt.Errorf("%s: %w", to.address, err)
 		case c.reserve != nil && answer.ContentLength > int64(question.Bytes+wire.Large):
@@ -109,12 +119,14 @@ func (c *Consumer[T]) ask(ctx context.Context, address string, id cluster.ID, qu
 	if question.Parts {
 		path = changes.PartsPath
 	}
-	if question.Receipts {
-		path += "?" + changes.ReceiptsQuery
-	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url(address, path), bytes.NewReader(question.Append(nil)))
 	if err != nil {
 		return nil, err
+	}
+	if question.Receipts {
+		req.URL.RawQuery = changes.ReceiptsQuery
+	} else if question.Alone {
+		req.URL.RawQuery = changes.AloneQuery
 	}
 	req.Header.Set(transport.ClusterHeader, string(id))
 	answer, err := client.Do(req)

@@ -79,7 +79,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusForbidden)
 		return
 	}
-	if err := a.await(); err != nil {
+	if err := a.await(); errors.Is(err, changes.ErrLeftOut) {
+		http.Error(w, err.Error(), http.StatusForbidden)
+		return
+	} else if err != nil {
 		http.Error(w, "the node has had no room for the poll: "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -111,6 +114,7 @@ func (a *answer) receive(r *http.Request, control *http.ResponseController) erro
 	}
 	err := a.poll.Decode(body)
 	a.poll.Parts = r.URL.Path == changes.PartsPath
+	a.poll.Alone = r.URL.Query().Has(changes.AloneQuery)
 	a.poll.Receipts = a.poll.Parts && r.URL.Query().Has(changes.ReceiptsQuery)
 	return err
 }

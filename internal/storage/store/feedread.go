@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/wire"
@@ -10,7 +11,7 @@ import (
 )
 
 // ReadFeed returns the committed records that follow a place. It waits for the disk, and any goroutine but
-// the owner may call it. The only error is that of the budget: a failing disk is the database's affair.
+// the owner may call it. The only errors are that of the budget and changes.ErrLeftOut: a failing disk is the database's affair.
 //
 // A place at the Version of a Capture has all that the capture lacks.
 func (s *Shard) ReadFeed(r *feed.Reader, q *changes.Question, p changes.Place, budget feed.Budget) (changes.Page, error) {
@@ -28,8 +29,8 @@ func (s *Shard) ReadFeed(r *feed.Reader, q *changes.Question, p changes.Place, b
 	}
 	source := feed.Source{Tail: d.tail, Database: feedDatabase{d}, Shard: s.id, Founders: int(s.env.shards.Load()), AwaitsRestore: s.accessIn(new(meta)).LacksRestore()}
 	page, err := r.Read(source, q, p, budget)
-	if err == nil {
-		return page, nil
+	if err == nil || errors.Is(err, changes.ErrLeftOut) {
+		return page, err
 	}
 	if refused == nil {
 		d.fail(err)

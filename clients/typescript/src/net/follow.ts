@@ -78,6 +78,21 @@ async function* responsesOf(contact: Contact, request: pb.ChangesRequest, signal
   }
 }
 
+/**
+ * Is responsesOf, with an empty response that has caught up only from a stream that is newer than the caller's question.
+ * Any other may have waited in a buffer while the caller was busy, or wrote.
+ */
+async function* timelyResponsesOf(contact: Contact, request: pb.ChangesRequest, signal: AbortSignal, askedAt: () => number) {
+  for (;;) {
+    const openedAt = performance.now();
+    for await (const response of responsesOf(contact, request, signal)) {
+      request.from = { case: "cursor", value: response.cursor };
+      if (response.caughtUp && response.transactions.length === 0 && openedAt < askedAt()) break;
+      yield response;
+    }
+  }
+}
+
 /** Yields responses for good, going on from the last cursor at another node after any failure that may pass. */
 export async function* follow(directory: Directory, request: pb.ChangesRequest, timeoutMs: number, signal: AbortSignal) {
   // Connections alone do not keep the process alive. This does, while the caller waits for a response.
@@ -91,6 +106,8 @@ export async function* follow(directory: Directory, request: pb.ChangesRequest, 
   const now = () => performance.now() - callersTime;
   let contact: Contact | undefined;
   let caughtUp = false;
+  // It is when the caller last came for a response, since it has caught up.
+  let askedAt = 0;
   // It is set from a failure until all shards are known to answer.
   let failingSince: number | undefined;
   try {
@@ -99,9 +116,8 @@ export async function* follow(directory: Directory, request: pb.ChangesRequest, 
         contact = await directory.connect(contact?.address);
         checkCluster();
         let openedAt: number | undefined;
-        for await (const response of responsesOf(contact, request, signal)) {
+        for await (const response of timelyResponsesOf(contact, request, signal, () => askedAt)) {
           checkCluster();
-          request.from = { case: "cursor", value: response.cursor };
           // The first response of a stream from a cursor says nothing of the shards.
           if (openedAt === undefined) openedAt = now();
           else heardAt = now();
@@ -114,6 +130,7 @@ export async function* follow(directory: Directory, request: pb.ChangesRequest, 
           yield response;
           keepAlive.ref();
           callersTime += performance.now() - yieldedAt;
+          if (caughtUp) askedAt = performance.now();
         }
       } catch (error) {
         checkCluster();

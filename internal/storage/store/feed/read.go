@@ -266,6 +266,13 @@ func (r *Reader) wants(partition []byte) bool {
 	return r.question.Admits(partition) && r.place.Has(cluster.HashOfBytes(partition))
 }
 
+// namesNone reports whether only the hash of its place says which partition a consumer follows.
+func (r *Reader) namesNone() bool { return r.question.Alone && len(r.question.Partition) == 0 }
+
+func (r *Reader) leavesOut(partition []byte) bool {
+	return r.namesNone() && !r.question.Admits(partition) && r.place.Has(cluster.HashOfBytes(partition))
+}
+
 // take adds a record to the page, as far as it is wanted.
 func (r *Reader) take(at changes.Run, body []byte) error {
 	if r.question.Receipts {
@@ -274,7 +281,13 @@ func (r *Reader) take(at changes.Run, body []byte) error {
 		}
 		return nil
 	}
-	if partition := changes.PartitionOf(body); len(partition) == 0 || r.question.Parts && !changes.IsJoint(body) || !r.wants(partition) {
+	switch partition := changes.PartitionOf(body); {
+	case len(partition) == 0 || r.question.Parts && !changes.IsJoint(body):
+		return nil
+	case r.wants(partition):
+	case r.leavesOut(partition):
+		return changes.ErrLeftOut
+	default:
 		return nil
 	}
 	if changes.IsPlain(body) && len(r.question.KeyPrefix) == 0 && !r.place.Copying && (r.question.Sight == nil || !changes.IsJoint(body)) {

@@ -69,7 +69,10 @@ func (r *Reader) copyRows(at changes.Run, scan Scan) error {
 			p.Copying, p.Row = false, ""
 			return err
 		}
-		if !r.question.Admits(partition) {
+		if r.leavesOut(partition) {
+			return changes.ErrLeftOut
+		}
+		if !r.question.Admits(partition) && !r.namesNone() {
 			from = append(from[:1], r.nextAdmitted(partition)...)
 			continue
 		}
