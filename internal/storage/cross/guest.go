@@ -16,6 +16,8 @@ type ballot struct {
 	reply, leaders []byte
 	// leftOut is the length of a reply that the home has no room for.
 	leftOut int
+	// sentLong says that a long reply has been sent.
+	sentLong bool
 	// leads says that a Prepare may follow the hold.
 	leads, urgent, aborted bool
 
@@ -104,14 +106,22 @@ func (h *Head) Decline(prepare *Message, reply []byte) { h.send(prepare.answer(V
 // Settled answers a Commit whose hold has ended.
 func (h *Head) Settled(commit *Message) { h.send(commit.answer(Done, nil), nil) }
 
+// vote sends a long reply only once, since copies would jam a slow link. A later vote has the home begin another
+// attempt if it arrives first. So for as long as the call may wait, all go the first one's way, which keeps their order.
 func (h *Head) vote(held *Hold) {
 	if held.IsLock() {
 		return
 	}
-	held.onlyVote = nil
+	reply := held.reply
+	if held.onlyVote = nil; held.sentLong {
+		reply = nil
+	}
+	if held.sentLong = held.sentLong || len(reply) >= wire.Large; held.sentLong {
+		held.sent = h.now-held.since > longestWait
+	}
 	h.send(&Message{
 		Verb: Vote, Urgent: held.urgent, To: held.Label.Home(), From: held.Partition, Name: held.Name, Ticket: held.Ticket,
-		Leaders: held.leaders, Body: held.reply, ReplySize: held.leftOut,
+		Leaders: held.leaders, Body: reply, ReplySize: held.leftOut,
 	}, &held.repeater)
 }
 
@@ -130,8 +140,7 @@ func (h *Head) urge(t *Turn) {
 func (h *Head) repeatVotes() {
 	for held := range h.holds.all {
 		if h.now >= held.due {
-			// A home that still wants the reply begins another attempt.
-			if h.vote(held); len(held.reply) >= wire.Large && h.lingers(held) {
+			if h.vote(held); held.sentLong && h.lingers(held) {
 				held.reply, h.size = nil, h.size-len(held.reply)
 			}
 		}

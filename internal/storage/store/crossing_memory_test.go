@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
 )
 
 // savesIn stores a value of this size in so many partitions, and returns their gets.
@@ -103,6 +104,39 @@ func TestASlowGuestHasAsLongForItsSecondRound(t *testing.T) {
 	}
 	o.carryAll()
 	o.want(tag, wire.Applied, 0)
+}
+
+func TestALongReplyIsSentOnceForEachAttempt(t *testing.T) {
+	o := newOffice(t)
+	tag := o.begin("home", o.savesIn(1, 3<<20)...)
+	copies := map[cross.Name]int{}
+	o.lose = func(m *cross.Message) bool {
+		if len(m.Body) < wire.Large {
+			return false
+		}
+		if copies[m.Name]++; copies[m.Name] > 1 {
+			t.Fatal("a reply is sent again")
+		}
+		return len(copies) == 1
+	}
+	o.pass(2 * time.Second)
+	if o.results(tag).Len() < 3<<20 || len(copies) != 2 {
+		t.Errorf("after one loss, %d replies have given %d bytes", len(copies), len(o.replies[tag]))
+	}
+	o.wantNothingPending()
+}
+
+func TestALargePartKeepsItsAgeWhileOlderOnesHaveTheRoom(t *testing.T) {
+	o := newOffice(t)
+	var tags []wire.Tag
+	for i := range 12 {
+		tags = append(tags, o.begin("home", in("p", put(fmt.Sprint(i), make([]byte, wire.MaxPart-100)))))
+	}
+	o.pass(time.Second)
+	for _, tag := range tags {
+		o.want(tag, wire.Applied, 0)
+	}
+	o.wantNothingPending()
 }
 
 func TestTheFirstCallsOfACrowdHaveTheUsualTime(t *testing.T) {

@@ -111,7 +111,7 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	}
 	x.encoded = held.Append(x.encoded[:0])
 	size := len(x.encoded) + len(x.reply)
-	if err := x.checkRoom(r, m, size+cross.UseSize*len(held.Uses)); err != nil {
+	if fits, err := x.checkRoom(r, m, size+cross.UseSize*len(held.Uses)); !fits {
 		return err
 	}
 	if err := x.view.call.reserve(&x.env.ledger.Reads, size); err != nil {
@@ -142,20 +142,22 @@ func (x *execution) voteUnheld(m *cross.Message, leftOut int) error {
 	return nil
 }
 
-// checkRoom turns a large hold away only for older calls, so that the oldest always gets all its holds.
-func (x *execution) checkRoom(r *request, m *cross.Message, size int) error {
+// checkRoom has a large hold wait only for older calls, so that the oldest always gets all its holds.
+// Its Prepare then gets no answer, and comes again with the same age. A client's retry would be the youngest.
+func (x *execution) checkRoom(r *request, m *cross.Message, size int) (fits bool, _ error) {
 	if x.head.Size() >= mostPending {
-		return errBusy
+		return false, errBusy
 	} else if size < wire.Large {
-		return nil
+		return true, nil
 	}
-	switch older, own, lingering := x.head.HeldFor(m.Age); {
+	older, own, lingering := x.head.HeldFor(m.Age)
+	switch {
 	case r.Kind == wire.KindRead && own > cross.MostReplied:
-		return txn.ErrReplyTooLarge
-	case 4*older >= mostPending, 4*(older+lingering) >= 3*mostPending:
-		return errBusy
+		return false, txn.ErrReplyTooLarge
+	case 4*(older+lingering) >= 3*mostPending:
+		return false, errBusy
 	}
-	return nil
+	return 4*older < mostPending, nil
 }
 
 // stage gives a hold the effects of a commit's part, and leaves the part's outcome in x.reply.
