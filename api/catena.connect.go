@@ -63,7 +63,7 @@ type CatenaClient interface {
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
 	// Read runs gets and scans on one linearizable snapshot.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
-	// Resolve returns an ID's outcome, or cancels the ID for good.
+	// Resolve returns an ID's outcome, or cancels the ID so that no late attempt can apply it.
 	Resolve(context.Context, *ResolveRequest) (*CommitResponse, error)
 	// Batch makes many calls side by side, and returns their answers in order
 	// once all have ended. Its success says nothing about theirs.
@@ -205,7 +205,7 @@ type CatenaHandler interface {
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
 	// Read runs gets and scans on one linearizable snapshot.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
-	// Resolve returns an ID's outcome, or cancels the ID for good.
+	// Resolve returns an ID's outcome, or cancels the ID so that no late attempt can apply it.
 	Resolve(context.Context, *ResolveRequest) (*CommitResponse, error)
 	// Batch makes many calls side by side, and returns their answers in order
 	// once all have ended. Its success says nothing about theirs.

@@ -47,7 +47,7 @@ const (
 	Outcome_RETRYABLE Outcome = 5
 	// Send the same ID again, or resolve it.
 	Outcome_UNKNOWN Outcome = 6
-	// The expiring ID is older than the cluster remembers.
+	// The cluster no longer knows the ID's outcome, or has dropped what a feed's start needs.
 	Outcome_TOO_OLD Outcome = 7
 )
 
@@ -130,7 +130,7 @@ const (
 	Reason_NO_FEED    Reason = 36
 	Reason_OVERLOADED Reason = 65
 	Reason_DEADLINE   Reason = 66
-	// A node of the shard has no room for the write. Reads still work, and deletes unless the disk is overfull or exhausted.
+	// A node of the shard has no room for the write. Reads of one partition still work, and deletes unless the disk is overfull or exhausted.
 	Reason_DISK_FULL Reason = 67
 	// An operator has frozen the cluster, which takes no writes until it is thawed.
 	Reason_FROZEN Reason = 68
