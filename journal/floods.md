@@ -90,3 +90,9 @@ At 36da4f30, still with both rules, 1,680 nodes on 420 such machines took in 210
 Both faults remain where bytes rise beside as many calls as before. A disk that is far slower than its peers' at under 48 MiB a second is then replaced, even if that load is the cause, and a link that fails just then cannot be told from a full one.
 A network that is too weak for the first real load of a new cluster keeps its places for an hour.
 A flood beside many calls that rises slowly, or begins under a leader that never saw the node calm, can still have a weak node replaced. So can a sudden doubling of the calls that fills one link.
+
+I looked at the three marked tests of `plan/flood_test.go` again, and built nothing for them:
+
+- The weak disk must stay with syncs of 200 ms at 40 MiB a second, while `TestADiskThatFailsAsTheLoadRisesIsReplaced` wants one with 20 ms at that load gone within a second. No limit on waits gives both.
+- The faulty link must go after a rise by 1.6, and the weak one stay after one by 2.7, with the same readings. A larger `headroom` would pass both, and only move the fault.
+- A shorter memory of a disk's flood would end the third. But merges outlast a flood, so it would trade 6 s of delay for evictions in an overload.

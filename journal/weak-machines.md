@@ -47,10 +47,4 @@ With the second, waits grew and trades failed in the place of reads. With both, 
 
 ## What remains
 
-- A weak machine still becomes a head or a tail while a rack is away. One that is full without that cannot carry it.
-- The nodes of a stopping rack that are last to say so get many of its stand-ins: up to 30, for half a second. Each costs a chain one more epoch. I did not find why they get more than their share.
-- A node that stays weak gets its roles back each minute, and loses them about a second after it lags again.
-- A strained cluster excuses a node that turns calls away. No heartbeat counts refusals, so its marked test has only the long round trips.
-
-The marked tests are in `plan/weak_test.go`. The model shows a stopping rack's surplus only with three racks, where the last node alone gives a chain its third: it stands in 54 times, and the mean is 2.
-With four racks, in six tries with 40 and 120 nodes, the last ones got at most 5, and the others up to 6.
+A node that stays weak gets its roles back each minute, and loses them about a second after it lags again. The other faults that these runs left led to [one ranking of nodes](bugs/weak-nodes-and-stopping-racks.md).

@@ -8,8 +8,8 @@
 
 **Fix.** A rack's nodes share a switch, so they are one witness. The rack with the most delays counts as one node. That does not go for nodes without a rack, or a rack with over half of all nodes, which the others could not stand in for.
 
-**Cost.** An overload of one rack alone gets that rack replaced. Two racks that flap at once still look like an overload, and so do nodes without `--rack` behind one switch.
+**Cost.** An overload of one rack alone gets that rack replaced.
 
-**Test.** `TestAFlappingRackIsNoOverload`. `TestBriefSilencesInManyRacksAreAnOverload` holds the other side, and `TestTwoRacksThatFlapTogetherAreNoOverload` shows what is open.
+**Test.** `TestAFlappingRackIsNoOverload`. `TestBriefSilencesInManyRacksAreAnOverload` holds the other side.
 
-A model tester of this fix flapped only the link between two racks, and calls waited for 40 s. Those cuts count against nodes of both racks. That is open too, and I have tried no cure: `TestAFlappingLinkBetweenTwoRacksIsNoOverload`.
+[Several racks, links between them and nodes without a rack](flaps-beyond-one-rack.md) needed more.

@@ -24,4 +24,4 @@ I weighed having the members compare their contact first. The answers would have
 | 25% lost | 3 in 3, so with no spare node | 3.3 s |
 | 25% lost | 8 in 2 | 8.2 s |
 
-The cases with two racks ran only with the leader outside. The last one is open: both racks measure the same loss, so neither is slower than its peers. `TestOneOfTwoRacksThatLosesPacketsIsReplaced` shows it.
+The cases with two racks ran only with the leader outside. The last one had [a cause of its own](loss-between-two-racks.md).

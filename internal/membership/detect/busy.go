@@ -22,10 +22,10 @@ type loading struct {
 	diskQueues, stalls peak
 	// ownPause is the pause that its own work explains, and hotPause the same while it is hot.
 	ownPause, hotPause peak
-	// busyCores is how full its cores have been.
-	busyCores peak
-	carrying  [carriers]carrying
-	pacedAt   time.Duration
+	// busyCores is how full its cores have been, and coreWaits the longest that it has waited for one.
+	busyCores, coreWaits peak
+	carrying             [carriers]carrying
+	pacedAt              time.Duration
 }
 
 func (d *Detector) noteLoad(n *Node, p *cluster.Pace) {
@@ -33,6 +33,7 @@ func (d *Detector) noteLoad(n *Node, p *cluster.Pace) {
 	n.diskQueues.noteOverload(d.now, seconds(max(p.Of[cluster.Sync].Least, p.Of[cluster.Read].Least)))
 	n.trips.noteOverload(d.now, seconds(p.Of[cluster.Trip].Least))
 	n.busyCores.note(d.now, float64(p.BusyCores), overloadMemory)
+	n.coreWaits.noteOverload(d.now, seconds(p.Of[cluster.Lag].Most))
 	d.noteCPU(n, p)
 	for by := range carriers {
 		d.noteCarried(n, by, p, d.now-n.pacedAt)

@@ -33,6 +33,12 @@ func (n *Node) Lags() bool { return n.lags.holds }
 // Overworked reports whether it had them with no more than its ordinary work.
 func (n *Node) Overworked() bool { return n.overworked.holds }
 
+// beyondRelief reports whether n's queues have stayed far longer than its peers' although it has had the time to
+// give its clients up. The cluster's strain is then not their cause.
+func (d *Detector) beyondRelief(n *Node) bool {
+	return n.Overworked() && n.queuedAt != 0 && d.now-n.queuedAt >= usualMemory/3
+}
+
 func (d *Detector) weighLag(n *Node) {
 	if d.queuesUp(n) {
 		n.queuedAt, n.inRepair = cmp.Or(n.queuedAt, d.now), n.inRepair || !d.cluster.Whole(n.peer.Node)
@@ -42,7 +48,7 @@ func (d *Detector) weighLag(n *Node) {
 	// The pause lets a faulty node be found slow first. A change of its roles would only hold up its replacement.
 	proven := n.queuedAt != 0 && (n.slow || d.now-n.queuedAt >= d.heartbeatEvery()+wellFor/2)
 	d.renew(n, &n.lags, proven)
-	d.renew(n, &n.overworked, proven && !n.inRepair)
+	d.renew(n, &n.overworked, proven && (!n.inRepair || n.Overworked()))
 }
 
 func (d *Detector) renew(n *Node, v *verdict, proven bool) {

@@ -14,7 +14,7 @@ import (
 //
 // Upwards: an overload looks like many failures, and each repair adds to it. What tells them apart is that the
 // nodes speak again. Two signs count. One is that the median node is late: then the leader or most nodes are
-// starved. The other is that more than a few nodes, beyond one rack, have had a silence, a stall or a cut that was long
+// starved. The other is that more than a few nodes (see shared.go) have had a silence, a stall or a cut that was long
 // enough to evict them, and then ended. Evictions alone can keep a minority of the nodes that busy for ever.
 const (
 	// margin is how many times its peers' worst a node may take.
@@ -50,7 +50,11 @@ type limits struct {
 // history is a node's recent delays.
 type history struct {
 	// late is the lateness of its heartbeats. pauses are its brief silences, and hiccups its stalls and cuts that have ended.
-	late, pauses, hiccups peak
+	late            peak
+	pauses, hiccups delays
+	// holdUps counts the heartbeats that were late while the node ran.
+	holdUps peak
+	flapping
 	// usualLate and usualDisk are its lateness and its disk's waits, over usualMemory.
 	usualLate, usualDisk peak
 	// stalledTill is when its last stall stops counting towards a shared one.
@@ -104,9 +108,9 @@ func (d *Detector) setLimits() {
 	few := max(live/fewShare, d.cluster.Tolerated, 1)
 	d.leeway = max(
 		d.need(max(live/2, few), o.Silence, func(n *Node) peak { return n.late }),
-		d.sharedNeed(few, o.Silence, func(n *Node) peak { return n.pauses }),
+		d.pausesNeed(few, o.Silence),
 	) - o.Silence
-	d.hiccupLeeway = max(d.leeway, d.sharedNeed(few, o.Silence, func(n *Node) peak { return n.hiccups })-o.Silence)
+	d.hiccupLeeway = max(d.leeway, d.sharedNeed(few, o.Silence, func(n *Node) *delays { return &n.hiccups })-o.Silence)
 
 	d.silence, d.stall = o.leastSilence, o.leastStall
 	d.weighStrain(live)
@@ -137,36 +141,12 @@ func (d *Detector) need(but int, floor time.Duration, delay func(*Node) peak) ti
 	return needs[len(needs)-1-but]
 }
 
-// sharedNeed is need for delays that no single rack explains. A rack's nodes share a switch and their power, so they
-// fail as one. That does not go for a rack with most of the nodes, which the others could not stand in for.
-func (d *Detector) sharedNeed(but int, floor time.Duration, delay func(*Node) peak) time.Duration {
-	all := d.need(but, floor, delay)
-	if all == floor {
-		return floor
-	}
-	sizes, sums, worst := map[string]int{}, map[string]float64{}, ""
-	for _, n := range d.nodes {
-		sizes[n.rack]++
-		if sums[n.rack] += delay(n).left(d.now); sums[n.rack] > sums[worst] {
-			worst = n.rack
-		}
-	}
-	if worst == "" || 2*sizes[worst] > len(d.nodes) {
-		return all
-	}
-	return min(all, d.need(but-1, floor, func(n *Node) peak {
-		if n.rack == worst {
-			return peak{}
-		}
-		return delay(n)
-	}))
-}
-
 func (d *Detector) noteLateness(n *Node, late time.Duration) {
 	n.late.noteOverload(d.now, late)
+	d.noteHoldUp(n, late)
 	n.usualLate.noteUsual(d.now, late, d.options.Silence)
-	if late < brief && (n.failed || late >= d.options.Silence-d.options.Heartbeat) {
-		n.pauses.noteOverload(d.now, late)
+	if n.failed || late >= d.options.Silence-d.options.Heartbeat {
+		d.noteSilence(n, late)
 	}
 }
 
@@ -174,16 +154,16 @@ func (d *Detector) noteLateness(n *Node, late time.Duration) {
 func (d *Detector) noteHiccups(n *Node, h *cluster.Health) {
 	n.stalls.noteOverload(d.now, h.DiskWait)
 	if stall := n.health.DiskWait; stall >= d.options.Stall && h.DiskWait < stall {
-		n.hiccups.noteOverload(d.now, stall)
+		n.hiccups.note(d.now, stall, "")
 	}
 	for _, c := range n.cuts {
 		if !c.to.State.InContact() || c.to.steadyAt > c.since || n.steadyAt > c.since || slices.Contains(h.Cut, c.to.peer) {
 			continue
 		}
 		// One bad link or node must not count as many.
-		culprit := c.to
+		culprit, other := c.to, n
 		if n.quarrels > c.to.quarrels {
-			culprit = n
+			culprit, other = n, c.to
 		}
 		// A cut that an eviction ended lasted as long as the time-out, and must not raise that in turn.
 		length := d.now - c.since - c.early
@@ -191,7 +171,7 @@ func (d *Detector) noteHiccups(n *Node, h *cluster.Health) {
 			length = min(length, 2*d.options.Heartbeat)
 		}
 		if length >= 0 {
-			culprit.hiccups.noteOverload(d.now, d.options.Silence+length)
+			culprit.hiccups.note(d.now, d.options.Silence+length, other.rack)
 		}
 	}
 }

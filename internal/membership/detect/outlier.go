@@ -70,7 +70,7 @@ func (d *Detector) slowLinkOf(n *Node) (*Node, Cause) {
 	if theirs == nil || theirs.To != n.peer.Node {
 		return nil, Cause{}
 	}
-	cause := Cause{cluster.Trip, float64(min(ours.Trip, theirs.Trip)), float64(max(ours.Next, theirs.Next))}
+	cause := Cause{Gauge: cluster.Trip, Own: float64(min(ours.Trip, theirs.Trip)), Peers: float64(max(ours.Next, theirs.Next))}
 	limit := max(margin*cause.Peers, d.slowFrom(n, cluster.Trip).Seconds(), d.slowFrom(other, cluster.Trip).Seconds())
 	// A link that carries a hot shard has a queue of its own, and in an overload some link is the first to fill up.
 	flooded := d.queueAhead(n, cluster.Trip)+d.queueAhead(other, cluster.Trip) > 0

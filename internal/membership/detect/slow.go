@@ -67,6 +67,8 @@ type Cause struct {
 	Gauge cluster.Gauge
 	// Own is the node's reading, and Peers one that most of its peers stay under.
 	Own, Peers float64
+	// WithRack says that its rack was judged by its heartbeats, and not by Peers.
+	WithRack bool
 }
 
 // Cause returns why a node was last found slow. It is nil until a gauge has shown that to this leader.
@@ -121,6 +123,9 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 		// It has left its chains, so their queues do not explain its waits.
 		floor = d.ownSlowFrom(n, g).Seconds()
 	}
+	if g == cluster.Loss && d.rackLoses(n) {
+		return true
+	}
 	if own <= floor {
 		return false
 	}
@@ -129,7 +134,7 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	if !comparable || own <= limit || g != cluster.Loss && d.rackShares(n, g, limit) {
 		return false
 	}
-	n.cause = &Cause{g, float64(r.Most), peers}
+	n.cause = &Cause{Gauge: g, Own: float64(r.Most), Peers: peers}
 	if float64(r.Least) > limit {
 		n.cause.Own = float64(r.Least)
 	}
@@ -138,7 +143,11 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 
 // slowFrom returns the least lasting wait that no load explains, and that would show beside a commit's trips.
 func (d *Detector) slowFrom(n *Node, g cluster.Gauge) time.Duration {
-	return max(d.ownSlowFrom(n, g), d.strain, d.usualTrips)
+	from := max(d.ownSlowFrom(n, g), d.usualTrips)
+	if d.beyondRelief(n) {
+		return from
+	}
+	return max(from, d.strain)
 }
 
 // ownSlowFrom leaves the cluster's load out of that.

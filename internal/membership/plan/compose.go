@@ -125,20 +125,15 @@ func (d *draft) fill() {
 
 // fillInOrder admits the home nodes, lets the surplus go, and adds stand-ins.
 func (d *draft) fillInOrder() {
-	for _, n := range d.s.home {
+	for _, n := range byStanding(d.s.home) {
 		if !d.has(n.Node) && d.admits(n) {
 			d.add(n.Peer, cluster.Joiner)
 		}
 	}
 	// A stand-in leaves in the epoch that brings the home node back: nothing
 	// commits in that epoch until the home node has logged it.
-	replicas := d.p.settings.Replicas
 	for _, m := range slices.Backward(slices.Clone(d.members)) {
-		surplus := len(d.members) > replicas && (m.Role == cluster.StandIn || !d.urgent())
-		if m.Role == cluster.Full {
-			surplus = countFull(d.members) > replicas
-		}
-		if surplus && !d.s.record.isHome(m.Node) && !d.spans(m) {
+		if !d.s.record.isHome(m.Node) && d.surplus(m) && !d.spans(m) {
 			d.members = slices.DeleteFunc(d.members, func(o cluster.Member) bool { return o == m })
 		}
 	}
@@ -166,7 +161,7 @@ func (d *draft) eligible(n *node, others []*node) bool {
 
 // admits reports whether a home node joins now.
 func (d *draft) admits(n *node) bool {
-	if !n.usable() || n.record.Draining || (n.health.Held || d.avoids(n)) && !d.urgent() || d.shuns(n) || d.s.wasStuck(n) {
+	if !n.usable() || n.record.Draining || (n.health.Held || d.avoids(n)) && !d.needsWorse(n) || d.shuns(n) || d.s.wasStuck(n) {
 		return false
 	}
 	if others := d.p.nodesOf(d.members); d.eligible(n, others) && !d.p.doubts(d.s, n) {
@@ -240,6 +235,8 @@ func (d *draft) finish() []cluster.Member {
 		case m.Role == cluster.Full || d.founding && !d.s.damaged(d.p.node(m.Node)):
 			m.Role = cluster.Full
 		case urgent && (m.Role == cluster.Joiner || !d.awaitsReturn()) || d.s.damaged(d.p.node(m.Node)):
+			m.Role = cluster.Joiner
+		case !d.s.record.isHome(m.Node) && d.succeeds(*m):
 			m.Role = cluster.Joiner
 		case !d.s.record.isHome(m.Node):
 			m.Role = cluster.StandIn

@@ -41,6 +41,7 @@ func (p *Planner) noteState(n *node) {
 	n.wasWelcome = n.welcome()
 	n.unwelcome.note(p.clock, !n.welcome())
 	n.unfit.note(p.clock, !n.is(detect.Up) || n.health.Unproven())
+	p.enrol(n)
 	p.save(n)
 	p.touchNode(n)
 }

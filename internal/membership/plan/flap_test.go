@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 func (w *world) flap(machines []*machine, down, up time.Duration) {
@@ -70,7 +69,9 @@ func TestTwoRacksThatFlapTogetherAreNoOverload(t *testing.T) {
 	if silence, _ := w.planner.Limits(); silence > time.Second {
 		broken = fmt.Errorf("a silence may last %v, and %s is in %d chains", silence, flapping[0].Node, w.places(flapping[0]))
 	}
-	knownbug.Shows(t, "several racks that flap together pass for an overload", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
 }
 
 // Both racks measure the same loss. Only the heartbeats of the one that is far from the leader show which is at fault.
@@ -85,7 +86,9 @@ func TestOneOfTwoRacksThatLosesPacketsIsReplaced(t *testing.T) {
 	if places := w.places(far[0]); places > 0 {
 		broken = fmt.Errorf("%s is still in %d chains", far[0].Node, places)
 	}
-	knownbug.Shows(t, "with two racks, neither is blamed for the packets that are lost between them", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
 }
 
 func TestAFlappingLinkBetweenTwoRacksIsNoOverload(t *testing.T) {
@@ -107,5 +110,47 @@ func TestAFlappingLinkBetweenTwoRacksIsNoOverload(t *testing.T) {
 	if w.planner.detector.Overloaded() {
 		broken = fmt.Errorf("a cut may last %v longer, and a chain waited %v in the last one", w.planner.detector.Leeway(), w.longest)
 	}
-	knownbug.Shows(t, "a link between two racks that flaps passes for an overload", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
+}
+
+func TestNodesWithoutARackThatFlapTogetherAreNoOverload(t *testing.T) {
+	for lag, overload := range map[float32]bool{0.001: false, 0.1: true} {
+		w := emptyWorld(t, 18, Options{FirstNodes: 9})
+		for range 9 {
+			w.add("")
+		}
+		w.awaitWhole(5 * time.Second)
+		waits := paceOf(cluster.Lag, 0.001)
+		waits.CPULoad, waits.Of[cluster.Lag].Most = 0.05, lag
+		setPace(waits, w.machines[:3]...)
+		w.run(time.Second)
+		for range 10 {
+			w.flap(w.machines[:3], time.Second, 500*ms)
+		}
+		silence, _ := w.planner.Limits()
+		w.want(silence > time.Second == overload, "with waits of %v s for a core, a silence may last %v", lag, silence)
+	}
+}
+
+func TestACutChainGoesOnWithTheSideThatTheLeaderHearsWell(t *testing.T) {
+	for _, lossy := range []bool{false, true} {
+		w := newWorld(t, 8, 2, 1, Options{})
+		near, far := w.rack("rack0"), w.rack("rack1")
+		in := func(rack []*machine) int {
+			return len(slices.DeleteFunc(w.chain(0), func(m *machine) bool { return !slices.Contains(rack, m) }))
+		}
+		if in(far) < in(near) {
+			near, far = far, near
+		}
+		if lossy {
+			w.flap(far, 150*ms, 150*ms)
+		}
+		for i := range near {
+			near[i].cannotSee, far[i].cannotSee = far, near
+		}
+		w.run(2 * time.Second)
+		w.want(w.commitAt[0] == w.now && in(near) == 3 == lossy, "with late heartbeats (%v) the chain is %v", lossy, w.config(0).Members)
+	}
 }

@@ -32,6 +32,7 @@ type node struct {
 
 	health *detect.Node
 	awaiting
+	enrolment
 	space
 	// welcomeAt is when the node last became welcome, and entering counts the
 	// planned epochs that bring it into a chain and have not opened.
@@ -97,6 +98,7 @@ func (p *Planner) adopt(r *NodeRecord) {
 		p.detector.Judge(n.health)
 		p.noteState(n)
 	}
+	p.enrol(n)
 	p.save(n)
 }
 
@@ -200,6 +202,7 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	n.listedCopies, n.presence = false, cluster.OutOfReach
 	p.noteFolder(n, r.Memos)
 	p.detector.Register(n.health, n.Run, n.Rack)
+	p.enrol(n)
 	p.save(n)
 	p.touchNode(n)
 	return nil

@@ -23,11 +23,13 @@ const (
 type cost struct {
 	doubt, conflict         int
 	fit                     cluster.Fit
+	standing                standing
 	unheard, stranger, load int
 }
 
 func (c cost) less(o cost) bool {
-	return cmp.Or(c.doubt-o.doubt, c.conflict-o.conflict, int(c.fit-o.fit), c.unheard-o.unheard, c.stranger-o.stranger, c.load-o.load) < 0
+	return cmp.Or(c.doubt-o.doubt, c.conflict-o.conflict, int(c.fit-o.fit), int(c.standing-o.standing),
+		c.unheard-o.unheard, c.stranger-o.stranger, c.load-o.load) < 0
 }
 
 // conflict measures how likely n is to fail together with others.

@@ -48,6 +48,7 @@ type Planner struct {
 	// awaited has the shards that nodes have reported on, and that have not been added.
 	awaited map[cluster.ShardID]*shard
 	racks   racks
+	rolls   map[string]*roll
 	// mark tells the current pick's marked nodes from those of earlier ones.
 	mark int
 
@@ -81,6 +82,7 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		behind:   state.behind,
 		options:  options.WithDefaults(),
 		nodes:    map[cluster.NodeName]*node{},
+		rolls:    map[string]*roll{},
 		awaited:  map[cluster.ShardID]*shard{}, removals: map[cluster.ID]cluster.Removals{},
 		random: rand.New(rand.NewPCG(uint64(state.version), 0)),
 	}

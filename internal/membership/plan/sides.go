@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ type side uint64
 func (k side) has(i int) bool { return k&(1<<i) != 0 }
 
 // sides returns those worth trying, best first: each member's largest, all but one or two members, and each member alone.
-func (t *triage) sides(s *shard) []side {
+func (p *Planner) sides(s *shard, t *triage) []side {
 	var all side
 	for i, c := range t.of {
 		if c == sound || c == severed {
@@ -50,14 +51,41 @@ func (t *triage) sides(s *shard) []side {
 				guilt += n.health.Guilt()
 			}
 		}
-		return []int{-s.fullIn(k), -bits.OnesCount64(uint64(k)), guilt, -int(bits.Reverse64(uint64(k)) >> 1)}
+		return []int{-p.worth(s, k), -bits.OnesCount64(uint64(k)), guilt, -int(bits.Reverse64(uint64(k)) >> 1)}
 	}
 	slices.SortFunc(sides, func(a, b side) int { return slices.Compare(rank(a), rank(b)) })
 	return slices.Compact(sides)
 }
 
-func (s *shard) fullIn(k side) int {
-	return bits.OnesCount64(uint64(k) & (1<<len(s.fullNodes()) - 1))
+// worth counts a side's full members. Those that the leader hears best count before all others, since each
+// further step of the chain has to reach them.
+func (p *Planner) worth(s *shard, k side) (worth int) {
+	fewest := math.Inf(1)
+	for _, n := range s.fullNodes() {
+		if n.inContact() {
+			fewest = min(fewest, p.detector.HoldUps(n.health))
+		}
+	}
+	for i, n := range s.fullNodes() {
+		switch {
+		case !k.has(i):
+		case p.detector.HoldUps(n.health) > 2*fewest:
+			worth++
+		default:
+			worth += len(s.members)
+		}
+	}
+	return worth
+}
+
+// side returns the members that a draft keeps.
+func (d *draft) side() (k side) {
+	for i, m := range d.s.record.Config.Members {
+		if slices.Contains(d.members, m) {
+			k |= 1 << i
+		}
+	}
+	return k
 }
 
 // draftSide returns the chain to build on one side, or nil if that is not known to hold together or has no full member.
@@ -94,20 +122,20 @@ func (p *Planner) choose(s *shard, t *triage) *draft {
 			return best
 		}
 	}
-	// hope is the most full members of a side that may yet be filled up.
+	// hope is the most worth of a side that may yet be filled up.
 	checking, hope := best.checking, 0
 	if checking {
-		hope = countFull(best.members)
+		hope = p.worth(s, best.side())
 	}
-	for _, k := range t.sides(s) {
+	for _, k := range p.sides(s, t) {
 		d, pending := p.draftSide(s, t, k)
 		switch {
-		case d != nil && !d.short() && hope > s.fullIn(k) && p.awaitsChecks(s, true):
+		case d != nil && !d.short() && hope > p.worth(s, k) && p.awaitsChecks(s, true):
 			return nil
 		case d != nil && !d.short():
 			return d
 		case pending:
-			checking, hope = true, max(hope, s.fullIn(k))
+			checking, hope = true, max(hope, p.worth(s, k))
 		}
 		if d != nil && d.length() > best.length() {
 			best = d

@@ -72,6 +72,9 @@ func whySlow(c *detect.Cause) string {
 	if c == nil {
 		return "it has held up its chains, and joins none until it has been quick for a second"
 	}
+	if c.WithRack {
+		return fmt.Sprintf("it loses %.1f%% of its packets, and the heartbeats of its rack keep coming late", 100*c.Own)
+	}
 	if c.Gauge == cluster.Loss {
 		return fmt.Sprintf("it loses %.1f%% of its packets, and its peers at most %.1f%%", 100*c.Own, 100*c.Peers)
 	}

@@ -39,7 +39,8 @@ func (d *draft) cheapestSpare(others, avoid []*node) *node {
 	}
 	for i, n := range p.sample() {
 		// Right after a fault nobody has answered, so that is no flaw yet.
-		flawless := best.cost.doubt == 0 && best.cost.conflict == 0 && best.cost.fit == 0 && (best.cost.unheard == 0 || len(s.courting) == 0)
+		flawless := best.cost.doubt == 0 && best.cost.conflict == 0 && best.cost.fit == 0 && best.cost.standing == prompt &&
+			(best.cost.unheard == 0 || len(s.courting) == 0)
 		if best.node != nil && (i >= sampleSize || i >= quickSample && flawless) {
 			break
 		}
@@ -64,14 +65,8 @@ func (d *draft) leastCost(n *node, others []*node) cost {
 	return c
 }
 
-// places is n's load in replicas. A node that lags is full already, so its homes count twice.
-func (p *Planner) places(n *node) int {
-	places := n.load.members + n.courted + p.scale.surplus(n)
-	if n.health.Lags() {
-		places += n.load.homes
-	}
-	return places
-}
+// places is n's load in replicas.
+func (p *Planner) places(n *node) int { return n.load.members + n.courted + p.scale.surplus(n) }
 
 // worthOfLinks is at most a third of n's usual load. Only the link to the last member carries writes, so it counts most.
 func (d *draft) worthOfLinks(n *node, others []*node) int {
@@ -114,6 +109,10 @@ func (d *draft) standInCost(n *node, others []*node, c cost) (cost, bool) {
 	// Two replicas that are stuck would take each other's place without end.
 	if hangs := func(o *node) bool { return o.health.Stuck(s.id) }; hangs(n) && slices.ContainsFunc(s.members, hangs) {
 		return c, false
+	}
+	// A better standing is worth a chain's third rack, but not its second.
+	if c.standing = n.standing(); c.standing > prompt && len(others) > 1 {
+		c.conflict++
 	}
 	switch c.fit = p.fit(s, n); {
 	case s.wasStuck(n):

@@ -2,11 +2,11 @@ package plan
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // One slow node is enough for a second full copy. If no stand-in ends its copy, each pause leaves one again.
@@ -37,7 +37,9 @@ func TestAChainWithOneFullCopyKeepsASoundStandIn(t *testing.T) {
 	if bothBack > 0 {
 		broken = fmt.Errorf("both slow nodes joined and both stand-ins left after %d pauses of %d", bothBack, pauses)
 	}
-	knownbug.Shows(t, "a chain with one full copy takes back all its slow nodes", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
 }
 
 func (w *world) hadInOneChain(a, b *machine) bool {
@@ -67,7 +69,9 @@ func TestANodeThatLagsTakesNoCallsWhileARackIsAway(t *testing.T) {
 	if ends > 0 {
 		broken = fmt.Errorf("it is the head or the tail in %d of its %d chains", ends, places)
 	}
-	knownbug.Shows(t, "a node that lags gets clients' calls while a rack is away", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
 }
 
 // With three racks, it is the only node that would give each chain its third.
@@ -87,7 +91,9 @@ func TestTheLastNodeOfAStoppingRackGetsOnlyItsShareOfStandIns(t *testing.T) {
 	if got := w.places(last) - before; got > 2*share {
 		broken = fmt.Errorf("it stands in %d times, and the mean is %d", got, share)
 	}
-	knownbug.Shows(t, "the last nodes of a stopping rack get many of its stand-ins", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
 }
 
 // The service is not told of refused calls, so the node has only the queue that comes with them.
@@ -109,5 +115,72 @@ func TestAStrainedClusterReplacesANodeThatStaysFarSlower(t *testing.T) {
 	if places := placesBeside(0.03); places > 0 {
 		broken = fmt.Errorf("after a minute with ten times its peers' longest round trips, it is in %d chains", places)
 	}
-	knownbug.Shows(t, "a strained cluster excuses an overloaded node", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
+}
+
+func TestASoundStandInEndsItsCopyAndTheSlowNodeThenLeaves(t *testing.T) {
+	w := pacedWorld(t, 9, 9, 1, Options{})
+	w.copyTime = 20 * time.Second
+	slow := w.chain(0)[1:]
+	setPace(paceOf(cluster.Lag, 0.05), slow...)
+	w.run(2 * time.Second)
+	w.flap(slow, 2*time.Second, 2*time.Second)
+	w.want(len(w.config(0).FullMembers()) == 2, "after the pause the chain is %v", w.config(0).Members)
+	w.await(w.copyTime, "both have left", func() bool {
+		w.want(len(w.config(0).FullMembers()) >= 2, "the chain is %v", w.config(0).Members)
+		return w.places(slow[0])+w.places(slow[1]) == 0
+	})
+	setPace(quick, slow...)
+	w.awaitWhole(10 * time.Second)
+}
+
+func TestNoLargeCopyBeginsForANodeThatLagsWhileARackIsAwayBriefly(t *testing.T) {
+	w, weak, _ := laggingWorld(t, func(*world) {})
+	for _, s := range w.planner.shards {
+		s.size = 5 * usualCopyRate
+	}
+	stopSecondRack(w)
+	w.run(4 * time.Second)
+	w.want(w.snapshots == 0, "%d copies within 4 s", w.snapshots)
+	w.run(3 * time.Second)
+	w.want(0 < w.snapshots && w.snapshots <= w.places(weak), "%d copies for its %d chains", w.snapshots, w.places(weak))
+}
+
+func TestChainsComeToRestAmongNodesOfAnyStanding(t *testing.T) {
+	t.Parallel()
+	strained := paceOf(cluster.Trip, 0.003)
+	strained.Of[cluster.Trip].Most = 0.03
+	paces := []*cluster.Pace{strained, paceOf(cluster.Trip, 0.1), paceOf(cluster.Trip, 0.9), paceOf(cluster.Loss, 0.6), paceOf(cluster.Sync, 0.6)}
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			w := pacedWorld(t, 8+random.IntN(6), 2+random.IntN(3), 12, Options{})
+			setPace(strained, w.machines...)
+			w.run(time.Second)
+			for range 5 {
+				switch m := w.machines[random.IntN(len(w.machines))]; random.IntN(5) {
+				case 0:
+					m.leaving = true
+				case 1:
+					w.flap([]*machine{m}, 2*time.Second, 0)
+				default:
+					setPace(paces[random.IntN(len(paces))], m)
+				}
+				w.run(time.Duration(random.IntN(1500)) * ms)
+			}
+			// Every verdict has been reached by then, or has run out.
+			w.run(90 * time.Second)
+			w.changes = nil
+			w.run(5 * time.Second)
+			w.want(w.epochs() == 0, "%d epochs while nothing changed", w.epochs())
+			for _, m := range w.machines {
+				m.leaving = false
+			}
+			setPace(quick, w.machines...)
+			w.awaitWhole(80 * time.Second)
+		})
+	}
 }

@@ -1,0 +1,17 @@
+# Flaps beyond one rack passed for an overload
+
+**Found by** a model tester of the [fix for one rack](flapping-rack-passes-for-overload.md), and by that fix's author.
+
+**How it showed.** The link between two racks of three flapped, and calls waited for up to 40 s. So did they when several racks flapped together. With three of nine nodes flapping, and no `--rack`, I saw 23 s.
+
+**Cause.** Delays that end raise the time-outs, unless one named rack has them all. A cut counted against either of its ends, so a link's cuts fell on two racks. Each flap then renewed a time-out that no flap reached.
+
+**Fix.** A rack now also explains the cuts that lead to it. And nodes are no witnesses of an overload once they have twice fallen silent at the same moment, if their waits for a core were short and at least as many others were never silent.
+
+My first rule left out "at the same moment". It failed `TestStarvedMinorityIsRiddenOut` with 827 epochs in a minute: a starved minority also has the same nodes late again and again, but each in its own rhythm.
+
+**Result.** In one run each, the longest wait was 0.7 s for the link, and none was seen without `--rack`. Waits are sampled once a second.
+
+**Cost.** The first two flaps of nodes that share no named rack can still be waited out. A link that flaps between nodes without `--rack`, which the leader hears all the while, still looks like the hiccups of an overload.
+
+**Test.** `TestAFlappingLinkBetweenTwoRacksIsNoOverload`, `TestTwoRacksThatFlapTogetherAreNoOverload` and `TestNodesWithoutARackThatFlapTogetherAreNoOverload`.
