@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/catena/internal/base/knownbug"
 )
 
 // pause holds all of Raft's messages for d.
@@ -98,5 +97,7 @@ func TestAMemberThatDiesAfterEachStartLeavesTheOthersALeaderWhileAnotherIsDown(t
 			broken = errors.New("no leader lasted")
 		}
 	})
-	knownbug.MayShow(t, "with a member missing, each start of another unseats the leader", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
 }

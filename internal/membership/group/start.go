@@ -59,9 +59,9 @@ func (g *Group) hear(ctx context.Context) (verdict, error) {
 		if _, waiting := errors.AsType[*waitError](err); waiting && g.askForFreshEntry(ctx, q) {
 			v, err = q.judge()
 		}
-		// A start with no leader begins a new term. One that came again and again would keep the others from ever having a leader.
-		if v.electing && time.Since(began) < longestElection {
-			err = waitf("waiting for the other members to elect a leader")
+		// A start that came again and again, each time with a new term, would keep the others from having a leader.
+		if v.disrupts && time.Since(began) < longestElection {
+			err = waitf("waiting a moment, since this start would cost the other members an election")
 		}
 		if err == nil {
 			if twin := g.checkAlone(ctx, q); twin != nil {

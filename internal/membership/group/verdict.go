@@ -28,8 +28,8 @@ type verdict struct {
 	floor position
 	// led says that the member may follow the leader of term, instead of unseating it.
 	led bool
-	// electing says that there is no leader, and that a majority of settled members can elect one without this member.
-	electing bool
+	// disrupts says that the start would begin a new term, although a majority of settled members can do without this one.
+	disrupts bool
 }
 
 // inquiry is one round of questions to the other members.
@@ -113,7 +113,7 @@ func (q *inquiry) judge() (verdict, error) {
 	}
 	absent, majority := q.absent()
 	v.led = len(absent) == 0 && q.self.Charter != nil && slices.ContainsFunc(known, func(a *Answer) bool { return a.Leading && a.Term == v.term })
-	v.electing = q.electing(roster)
+	v.disrupts = !v.led && q.othersSuffice(roster)
 	const why = "waiting to hear from %s, since this member's own disk may be out of date"
 	switch {
 	case fresh || len(absent) == 0:
@@ -125,10 +125,11 @@ func (q *inquiry) judge() (verdict, error) {
 	return v, nil
 }
 
-func (q *inquiry) electing(roster Roster) bool {
+func (q *inquiry) othersSuffice(roster Roster) bool {
 	settled := 0
 	for _, a := range q.known() {
-		if a.Leading {
+		// A founder or a successor starts empty, and is awaited.
+		if a.Leading && q.self.Charter == nil {
 			return false
 		}
 		if a.Settled && a.Waiting == "" && roster.id(a.Address) != 0 {
