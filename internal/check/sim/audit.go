@@ -22,7 +22,7 @@ func (d *database) audit(c *store.Capture) {
 		if value := row.Value; row.Kind == store.KeyRow {
 			value.Bytes = bytes.Clone(value.Bytes)
 			partitions[string(row.Partition)][string(row.Name)] = value
-		} else if row.Kind != store.HoldRow && row.Kind != store.DecisionRow {
+		} else if row.Kind != store.HoldRow && row.Kind != store.DecisionRow && !row.IsFence() {
 			recorded[requestIDOf(row.Name)-1] = true
 		}
 		return nil

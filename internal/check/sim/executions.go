@@ -73,6 +73,10 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 		return
 	}
 	known := x.after.verdict(a.id) != nil
+	if got.Status == wire.TooOld && !known && a.request.Spans && d.mayBeSplit(a) {
+		a.executed, a.reply, a.entry = true, reply, now.At
+		return
+	}
 	want := x.after.write(a.id, a.request, now, freedom{
 		version:  max(got.Version, x.after.version+1),
 		expired:  got.Status == wire.TooOld && len(a.request.Name) == 0 && a.request.Expiring.Millis() < s.latestClock-now.Window.Milliseconds(),

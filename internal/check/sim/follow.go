@@ -31,8 +31,9 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 				d.followExpiry(x, now, e, r.Version)
 			} else if r.Attempts != nil {
 				d.followPending(x, now, r, entry.Time)
-			}
-			if r.Kind == "commit" {
+			} else if r.Kind == "named ID" || r.ID.IsFence() {
+				x.takeVersion(r.Version, now)
+			} else if r.Kind == "commit" {
 				recorded = max(recorded, r.Version)
 			}
 			if r.Kind == "decision" {
@@ -49,8 +50,7 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 		d.checkWrite(x, a.attempt, now, a.reply)
 		if (x.after.feed || len(a.request.Name) > 0 && entry.Level > release.Level0) && recorded > x.after.version {
 			// A refusal takes a version too, for its place in the feed or among the named IDs.
-			x.writes = append(x.writes, &write{version: recorded, issuer: now.Issuer})
-			x.after.version, x.after.issuer = recorded, now.Issuer
+			x.takeVersion(recorded, now)
 		}
 		if o := outcomeOf(a.reply); (decides != nil) != (a.id != 0 && a.request.Spans && o.Status == wire.Applied && !o.Replay) {
 			d.failf("%v gives request %d of shard %d the outcome %+v, and decides %x", d.peer, a.id, d.shard.id, o, decides)
@@ -66,6 +66,14 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 	followUpTo(unsettled)
 }
 
+// takeVersion follows a record that applies no request. Zero is no version.
+func (x *execution) takeVersion(version wire.Version, now *store.Now) {
+	if version != 0 {
+		x.writes = append(x.writes, &write{version: version, issuer: now.Issuer})
+		x.after.version, x.after.issuer = version, now.Issuer
+	}
+}
+
 // followPending follows a record that adds or ends a hold or a decision. Only a settlement changes keys.
 func (d *database) followPending(x *execution, now *store.Now, r *store.RecordDescription, at ids.Millis) {
 	if r.Kind == "hold of a write" && (x.after.frozen || now.Shortage.State == cluster.DiskExhausted) {
@@ -74,8 +82,7 @@ func (d *database) followPending(x *execution, now *store.Now, r *store.RecordDe
 	if r.Follows {
 		d.counts[FollowingHolds]++
 	}
-	x.writes = append(x.writes, &write{version: r.Version, issuer: now.Issuer})
-	if x.after.version, x.after.issuer = r.Version, now.Issuer; r.Kind != "settlement" {
+	if x.takeVersion(r.Version, now); r.Kind != "settlement" {
 		return
 	}
 	whole := d.serial.decided[r.Attempts[0]]

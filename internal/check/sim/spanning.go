@@ -152,3 +152,13 @@ func (w *world) sendPayment(s *shard, head *node) {
 		})
 	}
 }
+
+// mayBeSplit reports whether a guest may have its part of a commit whose home has lost the outcome.
+func (w *world) mayBeSplit(a *attempt) bool {
+	for _, earlier := range w.serial.decided {
+		if bytes.Equal(earlier.request.Name, a.request.Name) && earlier.request.Expiring == a.request.Expiring {
+			return w.hasLostHistory()
+		}
+	}
+	return false
+}

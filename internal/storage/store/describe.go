@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
@@ -26,6 +28,13 @@ type RecordDescription struct {
 	Attempts []cross.Name
 	// Follows is that of a hold.
 	Follows bool
+	// ID is the row that a commit or the record of a named ID leaves, or deletes.
+	ID Row
+}
+
+// IsFence reports whether a row among the IDs is no call's outcome, but the store's own means to turn late attempts away.
+func (r *Row) IsFence() bool {
+	return r.isMark() || r.isTombstone() || bytes.HasPrefix(r.Value.Bytes, traceVerdict)
 }
 
 // Describe lists a payload.
@@ -49,6 +58,11 @@ func Describe(payload []byte) (Description, error) {
 		}
 		if r.record != nil {
 			record.Kind = recordKinds[r.record.kind()].name
+		}
+		if r.record == nil || r.record.kind() == kindNamedID {
+			if record.ID = (Row{NamedIDRow, record.Partition, changes[0].key.Name, changes[0].value}); changes[0].key.Space != spaceNamed {
+				record.ID.Kind = ExpiringIDRow
+			}
 		}
 		if len(changes) > 0 && isPending(changes[0].key.Space) {
 			if err := record.describePending(&changes[0]); err != nil {
