@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
@@ -18,6 +19,8 @@ type moves struct {
 	ticked     bool
 	// hadTurn says that the last entry was one of those. The next is then for calls.
 	hadTurn bool
+	// made has the positions of those that may still be in flight.
+	made []cluster.Position
 }
 
 // hear loses a letter if a whole frame's worth is waiting.
@@ -35,7 +38,9 @@ func (r *replica) proposeMove(shortage store.Shortage) bool {
 		return false
 	}
 	// Letters that are repeated would otherwise pile entries onto a chain that is stuck.
-	if len(r.writes.proposed) >= 2*eagerEntries {
+	flying := r.writes.proposed
+	m.made = slices.DeleteFunc(m.made, func(at cluster.Position) bool { return len(flying) == 0 || at.Compare(flying[0].at) < 0 })
+	if len(m.made) >= 2*eagerEntries {
 		return false
 	}
 	if r.more = true; m.hadTurn {
@@ -45,7 +50,8 @@ func (r *replica) proposeMove(shortage store.Shortage) bool {
 	now := r.beginEntry(shortage)
 	now.Heard = m.heard
 	entry := r.store.ExecuteMove(now)
-	if *m = (moves{hadTurn: entry.Made()}); entry.Made() {
+	if *m = (moves{hadTurn: entry.Made(), made: m.made}); entry.Made() {
+		m.made = append(m.made, now.At)
 		r.logProposal(entry, proposal{moves: entry.Letters})
 	}
 	return entry.Made()

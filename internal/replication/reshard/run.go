@@ -90,7 +90,9 @@ func (c *Command) persist(ctx context.Context, step func() error) error {
 		}
 		stalled, obstacle := time.Since(c.advancedAt) > c.Patience, cmp.Or(c.progress.WaitsFor, err)
 		c.mu.Unlock()
-		if stalled {
+		if stalled && !errors.Is(obstacle, err) {
+			return fmt.Errorf("no progress for %v: %w; earlier, %w", c.Patience, err, obstacle)
+		} else if stalled {
 			return fmt.Errorf("no progress for %v: %w", c.Patience, obstacle)
 		}
 		if !sleep.For(ctx, min(max(time.Since(began)/4, soonestPoll), latestPoll)) {
