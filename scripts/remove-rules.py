@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Removes each rule of commits over several partitions, and of moves, in turn, and prints the first seed of the simulator, or test, that fails.
+"""Removes each rule of commits over several partitions, of moves and of named IDs in turn, and prints the first seed of the simulator, or test, that fails.
 
     scripts/remove-rules.py [SEEDS] [RULE...]
 
@@ -85,6 +85,14 @@ RULES = {
     "erasure-ends-a-flush": (STORE + "apply.go", " || asked.freeze", ""),
     "survey-passes-all-jumps": ("internal/storage/move/survey.go", "ceiling.Count(a.Head)", ""),
     "survey-gives-ranges-up": ("internal/storage/move/survey.go", "theirs.Since > ours.Since", "false"),
+    "end-leaves-mark": (STORE + "namedid.go", "\t\tx.addMark(r, m)\n", ""),
+    "erasure-leaves-mark": (STORE + "mark.go", "\tx.log(&row)\n", ""),
+    "id-is-kept": (STORE + "namedid.go", "wire.Deadline(max(r.Keep, wire.LeastKeep))", "wire.Deadline(r.Keep)"),
+    "call-ahead-is-fenced": (STORE + "namedid.go", "if r.beginsAfter(r.keptUntil) {", "if false {"),
+    "replay-ahead-is-fenced": (STORE + "namedid.go", "return x.fenceReplay(r, row.Deadline)", "return nil"),
+    "forget-names-its-use": (STORE + "namedid.go", "isSameUse(row.Bytes, r.Verdict.Bytes)", "row.Bytes != nil"),
+    "outcome-is-not-for-older-call": (STORE + "stamp.go", "case began < s.after:", "case began < 0:"),
+    "name-is-free-after-end": (STORE + "began.go", "case began >= m.from:", "case began >= m.from && !ended:"),
 }
 
 # Time-outs hide these from the simulator, or it has no such case. Scripts in the store's tests have.

@@ -22,6 +22,11 @@ func (w *world) command(to *node, run func(p *process)) {
 	})
 }
 
+// drawHead mostly returns the newest.
+func (w *world) drawHead(s *shard) *node {
+	return s.heads[len(s.heads)-1-pick(w.random, 0, 0, 0, w.random.IntN(len(s.heads)))]
+}
+
 // sendRecord has a head commit a record. The sender does not try again.
 func (w *world) sendRecord(s *shard, to *node, record store.Record) {
 	w.command(to, func(p *process) {

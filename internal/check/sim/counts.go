@@ -29,6 +29,10 @@ const (
 	Cancellations
 	InvalidIDs
 	ExpiredIDs
+	EndedIDs
+	ForgottenIDs
+	ReusedNames
+	LateAttempts
 	ExpiredKeys
 	InternalWrites
 	SpanningCommits
@@ -76,7 +80,9 @@ var counterNames = [counters]string{
 	"entries fetched by assemblers",
 	"committed entries", "writes answered", "retries answered", "reads answered",
 	"calls turned away", "unknown outcomes", "calls that were parked", "long calls", "refusals", "conflicts", "IDs cancelled by a resolve",
-	"IDs reused or from the future", "IDs too old", "keys expired", "writes of the server's own",
+	"IDs reused or from the future", "IDs too old",
+	"named IDs that ended", "named IDs forgotten", "names used again", "attempts that came after their ID had gone",
+	"keys expired", "writes of the server's own",
 	"commits over several partitions", "holds that followed others", "reads that met a hold", "letters between heads", "freezes and thaws", "checksums", "cuts for a backup",
 	"records of the change feed", "consumers that fell behind the floor",
 	"ranges moved", "ranges moved with holds or decisions", "surveys of ranges", "cuts amid a move", "rebuilds amid a move",

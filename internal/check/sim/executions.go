@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
@@ -18,7 +19,7 @@ type execution struct {
 	steps         []step
 }
 
-// write is an outcome that an entry makes final, or with no ID a change that no client has asked for.
+// write is an outcome that an entry makes final, or a change that no client has asked for. Only the first use of an ID names that.
 type write struct {
 	id requestID
 	// version is zero unless it has applied.
@@ -44,10 +45,7 @@ func (d *database) beginEntry(now *store.Now) *execution {
 	}
 	now.Wall, now.Random = now.Wall.Add(d.node.clockError(d.now)), d.random.Uint64
 	d.hearMembers(now)
-	// The edge of the ID window moves with a range.
-	for _, other := range s.readBy {
-		other.latestClock = max(other.latestClock, now.Wall.UnixMilli())
-	}
+	d.allowTime(now.Wall.UnixMilli())
 	before := s.stateAt(d.applied)
 	if last := s.executed[cluster.Position{Epoch: now.At.Epoch, Seq: now.At.Seq - 1}]; last != nil {
 		before = last.after
@@ -55,6 +53,13 @@ func (d *database) beginEntry(now *store.Now) *execution {
 	d.draft = *before
 	d.making = execution{before: before, after: &d.draft}
 	return &d.making
+}
+
+// allowTime notes one that the shard may have. It moves with a range, as the edge of the ID window does.
+func (d *database) allowTime(at int64) {
+	for _, other := range d.shard.readBy {
+		other.latestClock = max(other.latestClock, at)
+	}
 }
 
 // checkWrite holds the store's reply to the model.
@@ -73,8 +78,8 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 		return
 	}
 	known := x.after.verdict(a.id) != nil
-	if got.Status == wire.TooOld && !known && a.request.Spans && d.mayBeSplit(a) {
-		a.executed, a.reply, a.entry = true, reply, now.At
+	if got.Status == wire.TooOld && d.mayNotTell(a, known, now) || len(a.request.Name) > 0 && d.checkName(x, a, now, &got) {
+		a.executed, a.reply, a.entry = got.Status != wire.Retryable, reply, now.At
 		return
 	}
 	want := x.after.write(a.id, a.request, now, freedom{
@@ -87,8 +92,12 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 	if d.reply = want.Append(d.reply[:0]); !bytes.Equal(reply, d.reply) {
 		d.failf("%v gives request %d of shard %d the outcome %+v in %v, and the model %+v", d.peer, a.id, s.id, got, now.At, want)
 	}
-	if !known && x.after.verdict(a.id) != nil && got.Status != wire.TooOld {
-		x.writes = append(x.writes, &write{id: a.id, version: got.Version, issuer: now.Issuer})
+	if v := x.after.verdict(a.id); !known && v != nil && got.Status != wire.TooOld {
+		made := &write{id: a.id, version: got.Version, issuer: now.Issuer}
+		if x.writes = append(x.writes, made); v.earlier != nil {
+			made.id = 0
+			d.counts[ReusedNames]++
+		}
 	}
 	if !got.Replay && got.Status <= wire.Conflict && !a.request.Kind.AsksForOutcome() {
 		x.steps = append(x.steps, step{request: countedAt(a.request, now), reply: reply})
@@ -96,6 +105,15 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 	if got.Status != wire.Retryable {
 		a.executed, a.reply, a.entry = true, reply, now.At
 	}
+}
+
+// mayNotTell reports whether an ID that the window's edge has not passed may be too old, with no record of that.
+func (d *database) mayNotTell(a *attempt, known bool, now *store.Now) bool {
+	if known {
+		// By then the shard no longer knows whether a restore has undone the commit.
+		return len(a.request.Name) == 0 && a.request.Expiring.Millis() < d.latestClock()-(now.Window+time.Hour).Milliseconds()
+	}
+	return a.request.Spans && d.mayBeSplit(a)
 }
 
 // endEntry checks what an entry says of itself, and adds it to the tree.

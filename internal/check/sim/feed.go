@@ -78,8 +78,12 @@ func (d *database) take(c *consumer, page *changes.Page) {
 			d.failf("the feed of shard %d at %v has version %d after %d", d.shard.id, d.peer, r.Version, last)
 		}
 		if joint := r.Joint.Partitions; len(r.ID) > 0 && (len(joint) == 0 || bytes.Equal(joint[0], r.Partition)) {
-			if v := want.verdict(requestIDOf(r.ID)); v == nil || v.outcome.Version != r.Version && v.outcome.Status != wire.TooOld {
-				d.failf("the feed of shard %d at %v has request %d at version %d, and the model %+v", d.shard.id, d.peer, requestIDOf(r.ID), r.Version, v)
+			v := want.lastUse(requestIDOf(r.ID))
+			for v != nil && v.outcome.Version != r.Version && v.outcome.Status != wire.TooOld {
+				v = v.earlier
+			}
+			if v == nil {
+				d.failf("the feed of shard %d at %v has request %d at version %d, and the model has not", d.shard.id, d.peer, requestIDOf(r.ID), r.Version)
 			}
 			c.applied++
 		}

@@ -24,17 +24,27 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 	d.mustSucceed(err)
 	var decides []cross.Name
 	var recorded wire.Version
-	followUpTo := func(version wire.Version) {
+	var rows []wire.Value
+	followUpTo := func(version wire.Version, next *attempt) {
 		for ; len(entry.Records) > 0 && entry.Records[0].Version <= version; entry.Records = entry.Records[1:] {
 			r := &entry.Records[0]
 			if e, is := r.Record.(*store.Expiry); is {
 				d.followExpiry(x, now, e, r.Version)
 			} else if r.Attempts != nil {
 				d.followPending(x, now, r, entry.Time)
-			} else if r.Kind == "named ID" || r.ID.IsFence() {
+			} else if r.ID.IsFence() {
 				x.takeVersion(r.Version, now)
+			} else if r.Kind == "named ID" {
+				x.takeVersion(r.Version, now)
+				d.followNamedID(x, now, &entry, &r.ID, next)
 			} else if r.Kind == "commit" {
-				recorded = max(recorded, r.Version)
+				if r.ID.Kind == store.NamedIDRow {
+					rows = append(rows, wire.Value{Kind: wire.Bytes, Version: r.Version, Bytes: bytes.Clone(r.ID.Value.Bytes)})
+				}
+				if r.Version != 0 {
+					// The end of its ID, and the expiry of keys that it has written past their deadlines, come after the call.
+					recorded, version = r.Version, r.Version
+				}
 			}
 			if r.Kind == "decision" {
 				decides = r.Attempts
@@ -42,12 +52,11 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 		}
 	}
 	for _, a := range replies {
-		if o := outcomeOf(a.reply); a.id != 0 && o.Status == wire.Applied && !o.Replay {
-			// The keys that it has written past their deadlines expire after it.
-			a.after = min(a.after, o.Version)
-		}
-		followUpTo(a.after)
+		followUpTo(a.after, a.attempt)
 		d.checkWrite(x, a.attempt, now, a.reply)
+		if v := x.after.verdict(a.id); len(a.request.Name) > 0 && v != nil && v.row.Bytes == nil {
+			v.row, rows = rows[0], rows[1:]
+		}
 		if (x.after.feed || len(a.request.Name) > 0 && entry.Level > release.Level0) && recorded > x.after.version {
 			// A refusal takes a version too, for its place in the feed or among the named IDs.
 			x.takeVersion(recorded, now)
@@ -63,7 +72,7 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 			d.counts[SpanningCommits]++
 		}
 	}
-	followUpTo(unsettled)
+	followUpTo(unsettled, nil)
 }
 
 // takeVersion follows a record that applies no request. Zero is no version.

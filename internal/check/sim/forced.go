@@ -24,6 +24,7 @@ func (w *world) exceedContract() {
 	if w.moveGap > 0 {
 		w.keepMoving()
 	}
+	w.startMixes()
 	w.startFaults()
 	w.forceRecoveries()
 	for round := range pick(w.random, 1, 2, 3) {

@@ -42,9 +42,18 @@ const verdictsInPage = 32
 type verdict struct {
 	call    *wire.Request
 	outcome wire.Outcome
+	use
 }
 
+// verdict returns that of an ID which is remembered.
 func (s *state) verdict(id requestID) *verdict {
+	if v := s.lastUse(id); v != nil && v.gone == nil {
+		return v
+	}
+	return nil
+}
+
+func (s *state) lastUse(id requestID) *verdict {
 	if page := int(id / verdictsInPage); page < len(s.verdicts) && s.verdicts[page] != nil {
 		return s.verdicts[page][id%verdictsInPage]
 	}
@@ -88,7 +97,10 @@ func (s *state) write(id requestID, call *wire.Request, now *store.Now, free fre
 	switch first := s.verdict(id); {
 	case free.expired:
 	case first != nil:
-		return first.replayFor(call)
+		if outcome = first.replayFor(call); outcome.Replay && call.Kind != wire.KindPeek {
+			s.noteTold(id, callerOf(call))
+		}
+		return outcome
 	case call.Kind == wire.KindPeek:
 		return wire.Outcome{Status: wire.Conflict, Reason: wire.ReasonNoOutcome}
 	case -age > ids.MaxAhead.Milliseconds():
@@ -115,7 +127,8 @@ func (s *state) write(id requestID, call *wire.Request, now *store.Now, free fre
 		}
 	}
 	if outcome.Status != wire.Conflict {
-		s.setVerdict(id, &verdict{call, outcome})
+		keptUntil := now.Wall.Add(now.Lag).UnixMilli() + max(call.Keep, wire.LeastKeep)
+		s.setVerdict(id, &verdict{call, outcome, use{keptUntil: keptUntil, level: max(s.level, now.Level), earlier: s.lastUse(id)}})
 	}
 	return outcome
 }

@@ -80,7 +80,7 @@ func (w *world) keepMoving() {
 
 func (w *world) orderMove(s *shard, order server.MoveOrder) {
 	if len(s.heads) > 0 {
-		w.command(s.heads[len(s.heads)-1-pick(w.random, 0, 0, 0, w.random.IntN(len(s.heads)))], func(p *process) {
+		w.command(w.drawHead(s), func(p *process) {
 			status, err := p.set.OrderMove(context.Background(), s.id, order)
 			p.logf("%v takes the order %v (cancel: %v, open: %v) for shard %d: %+v (%v)", p.peer, order.Begin, order.Cancel, order.OpenLost, s.id, status, err)
 		})
@@ -115,7 +115,7 @@ func (w *world) hasLostHistory() bool {
 // forgetLostIDs lets the requests run again whose partition has come back to s without them.
 func (w *world) forgetLostIDs(s *shard, in *state) {
 	for i, r := range s.requests {
-		if s.seqOf[i] != 0 && in.verdict(requestID(i+1)) == nil && w.hasLostHistory() && w.owns(s, in, cluster.HashOfBytes(r.Partition)) {
+		if s.seqOf[i] != 0 && in.lastUse(requestID(i+1)) == nil && w.hasLostHistory() && w.owns(s, in, cluster.HashOfBytes(r.Partition)) {
 			s.seqOf[i] = 0
 		}
 	}
@@ -207,8 +207,8 @@ func (w *world) replaceRange(s *state, r cluster.HashRange, owner cluster.ShardI
 		}
 	}
 	for i, request := range w.shards[0].requests {
-		if id := requestID(i + 1); s.verdict(id) != from.verdict(id) && r.Has(cluster.HashOfBytes(request.Partition)) {
-			s.setVerdict(id, from.verdict(id))
+		if id := requestID(i + 1); s.lastUse(id) != from.lastUse(id) && r.Has(cluster.HashOfBytes(request.Partition)) {
+			s.setVerdict(id, from.lastUse(id))
 		}
 	}
 }

@@ -12,7 +12,11 @@ import (
 // requestID numbers a shard's writes from one. It is the end of their IDs.
 type requestID uint32
 
-func requestIDOf(id []byte) requestID { return requestID(binary.BigEndian.Uint32(id[len(id)-4:])) }
+const nameSize = 4
+
+func requestIDOf(id []byte) requestID {
+	return requestID(binary.BigEndian.Uint32(id[len(id)-nameSize:]))
+}
 
 // book lists the writes of one shard, or of all if ranges move.
 type book struct {

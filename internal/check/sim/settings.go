@@ -68,6 +68,8 @@ type settings struct {
 	// moveGap, unless zero, is the mean time between two orders to move a range. added shards take part.
 	moveGap time.Duration
 	added   int
+	// nameGap, unless zero, is the mean time between two calls with a name that is used again.
+	nameGap time.Duration
 	// burst is how many writes a stranded head is sent.
 	burst int
 
@@ -137,4 +139,10 @@ func drawSettings(r *rand.Rand, o Options) settings {
 		s.moveGap, s.added, s.consuming = pick(r, 10*ms, 30*ms, 200*ms), max(r.IntN(3), 2-s.cluster.Shards), false
 	}
 	return s
+}
+
+// drawMixes lets more features meet. It has a stream of its own, so a seed that draws none of them keeps its run.
+func (s *settings) drawMixes(seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 1))
+	s.nameGap = pick(r, 0, 0, 0, 0, 15*ms, 60*ms)
 }

@@ -24,6 +24,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/feed"
@@ -50,7 +51,9 @@ type Result struct {
 // Run simulates one cluster from its start until it has settled after the faults.
 func Run(o Options) Result {
 	random := rand.New(rand.NewPCG(o.Seed, 0))
-	return newWorld(drawSettings(random, o), random, o.Trace).runToEnd()
+	s := drawSettings(random, o)
+	s.drawMixes(o.Seed)
+	return newWorld(s, random, o.Trace).runToEnd()
 }
 
 func (w *world) runToEnd() Result {
@@ -62,6 +65,7 @@ func (w *world) runToEnd() Result {
 		if w.moveGap > 0 {
 			w.after(0, w.startMoves)
 		}
+		w.startMixes()
 		w.injectFaults()
 		w.settle()
 		w.checkExpired()
@@ -77,6 +81,13 @@ func (w *world) runToEnd() Result {
 		w.auditReplicas()
 	})
 	return Result{Counts: w.counts, Elapsed: w.now, Err: err}
+}
+
+// startMixes begins what goes on beside the clients for as long as there are faults.
+func (w *world) startMixes() {
+	if w.nameGap > 0 {
+		w.after(0, w.keepUsingNames)
+	}
 }
 
 // world is the whole simulated cluster.
@@ -96,6 +107,7 @@ type world struct {
 	serial  serial
 	disaster
 	moves
+	names
 	// everLevels are the highest that any state of the service has had.
 	everLevels release.Levels
 	cuts       map[link]period
@@ -124,6 +136,7 @@ type world struct {
 func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 	w := &world{settings: s, random: random, trace: trace, byName: map[cluster.NodeName]*node{}, cuts: map[link]period{}}
 	w.serial, w.released = newSerial(), map[[2]uint64]*state{}
+	w.latestBegan = map[*wire.Request]int64{}
 	w.logf("%+v", s)
 	for id := range s.cluster.Shards {
 		w.shards = append(w.shards, newShard(cluster.ShardID(id)))

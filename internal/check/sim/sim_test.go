@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
@@ -15,6 +16,7 @@ import (
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(600)
 	debug.SetMemoryLimit(2500 << 20)
+	slog.SetDefault(slog.New(slog.DiscardHandler))
 	m.Run()
 }
 

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+// The model remembers every use of a name for good, and knows nothing of marks. An ID goes only at its end or on an
+// operator's word. No call from before that gets another outcome, and any later call whose clock is right does.
+
+// caller is all that tells one call with a name from another. Those that do not say when they began have the zero value.
+type caller struct{ began, keep int64 }
+
+func callerOf(r *wire.Request) caller {
+	if r.Undated {
+		return caller{}
+	}
+	return caller{r.Began, r.Keep}
+}
+
+// use is the part of a verdict that only a named ID needs.
+type use struct {
+	// row is as the store has it, for an operator to name.
+	row   wire.Value
+	level release.Level
+	// keptUntil is the least time at which the ID may end, if its call has a keep.
+	keptUntil int64
+	// told has the other calls that have had the outcome.
+	told []caller
+	// gone is set once the ID is no longer remembered. earlier is the use before, which has gone.
+	gone    *departure
+	earlier *verdict
+}
+
+// departure is the end or the erasure of an ID.
+type departure struct {
+	// A call that began before at is a repeat. One that began at clearFrom or later is not to be taken for one.
+	at, clearFrom int64
+	// fenced is false below level 2, where only the call that made the outcome is sure not to run again.
+	fenced bool
+}
+
+// isRepeat reports whether a call is from before the departure of this use, or of an earlier one. v may be nil.
+func (v *verdict) isRepeat(c caller) bool {
+	for ; v != nil; v = v.earlier {
+		made, dated := c == callerOf(v.call), c != caller{}
+		if g := v.gone; g != nil && (made && dated || g.fenced && (made || dated && (c.began < g.at || slices.Contains(v.told, c)))) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayAnswerRepeat reports whether a call from before an earlier departure may get the outcome of this use.
+// A plain resolve asks for just that. A call that is ahead of the clocks looks like one that began after the departure.
+func (v *verdict) mayAnswerRepeat(r *wire.Request) bool {
+	c := callerOf(r)
+	return c == caller{} && r.Kind == wire.KindResolve || !v.earlier.gone.fenced || c.began >= v.earlier.gone.at
+}
+
+// mayTurnAway reports whether a call's time lets a shard say that it cannot tell.
+func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now) bool {
+	c := callerOf(r)
+	if last != nil && last.gone == nil && c == callerOf(last.call) {
+		return false
+	}
+	for v := last; v != nil; v = v.earlier {
+		if v.gone != nil && c.began < v.gone.clearFrom {
+			return true
+		}
+	}
+	life := time.Hour.Milliseconds()
+	if r.Keep != 0 {
+		life = max(r.Keep, wire.LeastKeep)
+	}
+	return r.Began != 0 && (r.Began+life < d.latestClock() || r.Began > surely(now)+ids.MaxAhead.Milliseconds())
+}
+
+// surely returns the time that has come by the head's clock and by the members'.
+func surely(now *store.Now) int64 { return now.Wall.Add(-now.Doubt).UnixMilli() }
+
+// checkName holds the outcome of a call with a named ID to the name's past. It reports whether that leaves the model nothing to run.
+func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire.Outcome) bool {
+	r, last, live := a.request, x.after.lastUse(a.id), x.after.verdict(a.id)
+	cannotRecord := x.after.frozen || now.Shortage.State >= cluster.DiskFull
+	var wrong string
+	switch {
+	case got.Status == wire.Retryable:
+		pastEnd := live != nil && live.row.Deadline.Before(wire.Deadline(r.Began+1))
+		if level := max(x.before.level, now.Level); !(level == release.Level0 && r.Began != 0 || cannotRecord && (pastEnd || r.Kind.EditsID())) {
+			return false
+		}
+	case r.Kind == wire.KindForgetID:
+		if live != nil && (got.Status != wire.Conflict || bytes.Equal(live.row.Bytes, r.Verdict.Bytes)) || live == nil && got.Status != wire.Applied {
+			wrong = "was to forget the ID"
+		}
+	case got.Status == wire.TooOld || got.Reason == wire.ReasonClockAhead:
+		if last.isRepeat(callerOf(r)) {
+			d.counts[LateAttempts]++
+		} else if !d.mayTurnAway(last, r, now) {
+			wrong = "the call is in time"
+		}
+	case last.isRepeat(callerOf(r)) && r.Kind != wire.KindPeek && (live == nil || !live.mayAnswerRepeat(r)):
+		wrong = "the call is from before its ID went"
+	case live != nil && !cannotRecord && live.row.Deadline.Before(wire.Deadline(surely(now))):
+		wrong = "its ID is past its end"
+	default:
+		return false
+	}
+	if wrong != "" {
+		d.failf("%v gives request %d of shard %d, as the call %+v, the outcome %+v in %v, and %s", d.peer, a.id, d.shard.id, callerOf(r), *got, now.At, wrong)
+	}
+	return true
+}
+
+// noteTold follows a replay.
+func (s *state) noteTold(id requestID, c caller) {
+	if v := s.verdict(id); c != callerOf(v.call) && !slices.Contains(v.told, c) {
+		next := *v
+		next.told = append(slices.Clip(v.told), c)
+		s.setVerdict(id, &next)
+	}
+}
+
+// followNamedID follows the record that gives an ID its end, or deletes it. next is the call that is answered after it, or nil.
+func (d *database) followNamedID(x *execution, now *store.Now, entry *store.Description, row *store.Row, next *attempt) {
+	if len(row.Name) != nameSize {
+		return
+	}
+	id := requestIDOf(row.Name)
+	switch v := x.after.verdict(id); {
+	case v == nil:
+		d.failf("%v changes request %d of shard %d, which has no outcome", d.peer, id, d.shard.id)
+	case row.Value.Kind != wire.Missing:
+		v.row.Deadline = row.Value.Deadline
+	case next != nil && next.id == id && next.request.Kind == wire.KindForgetID && v.isNamedBy(next.request.Verdict):
+		d.erase(x, entry, id)
+		d.counts[ForgottenIDs]++
+	case v.call.Keep == 0 || v.keptUntil > surely(now):
+		d.failf("%v forgets request %d of shard %d at %d, which is kept for %d ms, until %d", d.peer, id, d.shard.id, surely(now), v.call.Keep, v.keptUntil)
+	default:
+		d.depart(x, entry, id, 0)
+		d.counts[EndedIDs]++
+	}
+}
+
+// isNamedBy reports whether an operator who has listed a row may mean this use. A refusal below level 2 looks like any later one.
+func (v *verdict) isNamedBy(row *wire.Value) bool {
+	listed := v
+	for listed != nil && !bytes.Equal(listed.row.Bytes, row.Bytes) {
+		listed = listed.earlier
+	}
+	return listed == v || listed != nil && listed.level < release.Level2 && v.outcome.Status == wire.Refused && listed.outcome.Reason == v.outcome.Reason
+}
+
+// erase may bar a name for as long as a clock can be ahead, and may move the shard's time on by a millisecond.
+func (d *database) erase(x *execution, entry *store.Description, id requestID) {
+	d.depart(x, entry, id, ids.MaxAhead)
+	d.allowTime(int64(entry.Time) + 1)
+}
+
+func (d *database) depart(x *execution, entry *store.Description, id requestID, barred time.Duration) {
+	v, at := *x.after.lastUse(id), int64(entry.Time)
+	gone := departure{at - 1, max(at+barred.Milliseconds(), d.latestBegan[d.shard.request(id)]) + 1, entry.Level >= release.Level2}
+	if v.gone != nil {
+		gone.at = v.gone.at
+	} else if v.row.Deadline != 0 {
+		gone.at = min(gone.at, int64(v.row.Deadline))
+	}
+	v.gone = &gone
+	x.after.setVerdict(id, &v)
+}
