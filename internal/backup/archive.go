@@ -19,6 +19,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/storage/store/feed"
 )
 
 // An archive is full backups and all the feed's records in between. See docs/archive.md.
@@ -67,6 +68,8 @@ type entry struct {
 	Blurs    []blur    `json:"blurs,omitempty"`
 	Sections []section `json:"sections,omitempty"`
 	Places   []place   `json:"places"`
+	// Leaps are those of the shards that Through had not passed before this entry.
+	Leaps []feed.Leap `json:"leaps,omitempty"`
 	// Servers has the cluster's addresses. Heirs are the standbys that have been promoted, after which no record follows.
 	Servers []string `json:"servers,omitempty"`
 	Heirs   []site   `json:"heirs,omitempty"`
@@ -97,9 +100,14 @@ const clockSlack = int64(time.Minute / time.Millisecond)
 // isAhead reports whether the cluster's clocks are or were ahead. A shard's time never goes back.
 func (e *entry) isAhead() bool { return e.Clock > 0 && e.Through > e.Clock+clockSlack }
 
-// leapsOver is for the first entry that passes a time. If that had not come yet, what was written by then has a later one.
-func (e *entry) leapsOver(time int64) bool {
-	return e.Clock > 0 && e.Clock < time && time < e.Through-clockSlack
+// leapOver is for the first entry that passes a time. Within a leap, what was written by then has a later one.
+func (e *entry) leapOver(time int64) (_ feed.Leap, leapt bool) {
+	if e.Clock > 0 && e.Clock < time && time < e.Through-clockSlack {
+		return feed.Leap{From: e.Clock, Until: e.Through}, true
+	} else if i := slices.IndexFunc(e.Leaps, func(l feed.Leap) bool { return l.Has(time) }); i >= 0 {
+		return e.Leaps[i], true
+	}
+	return feed.Leap{}, false
 }
 
 // isBlurring reports whether a blur has no end yet.

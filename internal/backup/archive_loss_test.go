@@ -42,3 +42,17 @@ func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveGoesOnAfterAShardWasEmptied(t *testing.T) {
+	t.Parallel()
+	old, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), filepath.Join(t.TempDir(), "archive")
+	old.run("thaw", "--without-restore")
+	old.run("feed", "--keep", "1h")
+	old.archiveTo(dir).stop()
+	old.loseShard(0)
+	old.run("thaw", "--without-restore")
+	archiver := old.archiveTo(dir)
+	_, at := old.tick()
+	archiver.stop()
+	old.run("restore", dir, "--check-only", "--at", stamp(at))
+}

@@ -17,6 +17,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/owned"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/storage/store/feed"
 )
 
 // waveEvery is how often an archive that keeps up takes the new records of all shards, and adds an entry.
@@ -69,6 +70,10 @@ func (c *Cluster) Follow(ctx context.Context, o Options, r Retention) (through s
 		gap, isGap := errors.AsType[gapError](err)
 		if !isGap {
 			break
+		} else if errors.Is(gap.error, errFeedLost) {
+			if err = f.giveFeedBack(ctx); err != nil {
+				break
+			}
 		}
 		next = f.last.Load().next()
 		fmt.Fprintf(o.Progress, "the archive has a gap from %s until its next full backup, because %v\n", lastInstant(next.Through), gap)
@@ -135,11 +140,24 @@ func (f *follower) newArchive(ctx context.Context, o Options) (*Archive, error) 
 
 var errFeedOff = final{errors.New("an archive needs the change feed; turn it on with `catena feed --keep 4h`")}
 
+var errFeedLost = errors.New("has lost its change feed with its data")
+
+// giveFeedBack gives all shards the settings of those that still have a feed.
+func (f *follower) giveFeedBack(ctx context.Context) error {
+	reaches, err := f.Feed(ctx, nil)
+	if common := widest(reaches); err == nil && common.On() {
+		_, err = f.Feed(ctx, &common)
+		return err
+	}
+	return cmp.Or(err, error(errFeedOff))
+}
+
 // next begins the entry that follows.
 func (e *entry) next() *entry {
 	return &entry{
 		Number: e.Number + 1, Follows: e.hash, Run: e.Run, Through: e.Through, Places: slices.Clone(e.Places),
 		Blurs: slices.DeleteFunc(slices.Clone(e.Blurs), func(b blur) bool { return b.Until <= e.Through }),
+		Leaps: slices.DeleteFunc(slices.Clone(e.Leaps), func(l feed.Leap) bool { return l.Until <= e.Through }),
 	}
 }
 

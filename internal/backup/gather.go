@@ -59,6 +59,9 @@ type placeRead struct {
 	Behind bool
 	// BlurFrom is the time of the first record that lacks a large value.
 	BlurFrom int64
+	// Leap is the shard's last. NeverOn says that it has had no feed, as when a forced recovery has emptied it.
+	Leap    feed.Leap `json:",omitzero"`
+	NeverOn bool      `json:",omitzero"`
 }
 
 // gatherer does one job.
@@ -140,6 +143,9 @@ func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
 		}
 		g.lease.Set(g.memory() + g.reader.Size())
 	}
+	// Turning a feed off raises its floors to the shard's version and time.
+	state := db.FeedState()
+	read.Leap, read.NeverOn = state.Leap, !state.On() && (state.Floors.Records < p.Version || state.Floors.Time == 0)
 	if part.Size = int64(len(g.content)) - part.Offset; part.Size > 0 {
 		part.XXH3 = g.hash.Sum64()
 		g.Sections = append(g.Sections, part)

@@ -56,7 +56,7 @@ func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry,
 	if err != nil {
 		return b, nil, 0, err
 	}
-	switch {
+	switch leap, leapt := end.leapOver(before); {
 	case before == 0:
 		a.noteGap(end, gap)
 		return b, end, end.Through, nil
@@ -64,9 +64,9 @@ func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry,
 		return b, nil, 0, fmt.Errorf("the archive has a gap from %s until its next full backup", lastInstant(end.Through))
 	case before > end.Through:
 		return b, nil, 0, fmt.Errorf("the archive reaches only to %s", lastInstant(end.Through))
-	case end.leapsOver(before):
+	case leapt:
 		return b, nil, 0, fmt.Errorf("the cluster's time leapt from %s to %s, as when most of its clocks are ahead, so no time in between can be told from another; `catena changes` prints the time of each write",
-			lastInstant(end.Clock), lastInstant(end.Through))
+			lastInstant(leap.From), lastInstant(leap.Until))
 	}
 	if i := slices.IndexFunc(end.Blurs, func(b blur) bool { return b.spoils(before) }); i >= 0 {
 		return b, nil, 0, fmt.Errorf("the archive lacks large values that were replaced before it had them; choose a time up to %s, or from %s on",

@@ -74,6 +74,10 @@ func (e *entry) take(reads []placeRead) error {
 		switch read := reads[i]; read.Status {
 		case changes.Served:
 			p.Time, p.BlurFrom = max(p.Time, read.Time), cmp.Or(p.BlurFrom, read.BlurFrom)
+			// The short ones are the steps from wave to wave that follow a leap.
+			if l := read.Leap; l.Until > max(e.Through, l.From+clockSlack) && !slices.Contains(e.Leaps, l) {
+				e.Leaps = append(e.Leaps, l)
+			}
 			// A value was dropped only after its key had changed, and a read that is not behind has had that change.
 			if p.BlurFrom > 0 && !read.Behind {
 				e.Blurs, p.BlurFrom = append(e.Blurs, blur{p.BlurFrom, p.Time + 1}), 0
@@ -84,6 +88,9 @@ func (e *entry) take(reads []placeRead) error {
 				places = append(places, place{next, p.Time, p.BlurFrom, read.Behind && !lost, lost})
 			}
 		case changes.Off:
+			if read.NeverOn && p.Stage != changes.Arriving {
+				return gapError{fmt.Errorf("shard %d %w", p.Shard, errFeedLost)}
+			}
 			return errFeedOff
 		case changes.TooOld:
 			return gapError{fmt.Errorf("the change feed of shard %d no longer reaches back that far", p.Shard)}

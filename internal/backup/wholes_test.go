@@ -22,5 +22,6 @@ func TestAPartThatARestoreFinishesIsNoHalf(t *testing.T) {
 	// A read waits for the holds on its keys.
 	_, err := restored.client.Get(t.Context(), "tolls", "gold")
 	check(t, err)
-	restored.run("half-applied", "--since", "1h")
+	// It has no parts from before its restore, so it cannot clear the whole hour.
+	restored.refuses("the commits that are still kept have all their parts", "half-applied", "--since", "1h")
 }

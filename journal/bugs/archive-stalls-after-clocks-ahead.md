@@ -8,7 +8,9 @@
 
 **Fix.** Each wave tells the nodes the latest time that any shard has had, and their next entries pass it. To let each shard rise by itself would not do, since shards stop at different times. Three more things trusted that time: pruning deleted backups within `--keep`, the metric silenced its alert, and no full backup fell due. Each now also looks at a clock. An entry has the command's clock, and `--at` refuses a time that was leapt over.
 
-**What is left.** If the command is away until the clocks have passed such a time, `--at` gives the state from before the leap. Until then commits on different shards are ordered only from wave to wave.
+**A leap that the command did not see.** If it was away, `--at` a time within the leap gave the state from before. Only the heads see such a leap, and only once the clocks are right again. From level 2 they log it, and the next entry has it. Nothing tells when it began, so all times from the command's last wave to the leap's end are refused. `TestALeapThatTheArchiverDidNotSeeIsRefusedToo` shows it.
+
+**What is left.** A leap of under a minute is not noticed. Until the clocks have passed one, commits on different shards are ordered only from wave to wave.
 
 **Cost.** A leap spreads to every shard of an archived cluster, as it did before through commits over several partitions.
 

@@ -112,8 +112,8 @@ var metaFields = [...]struct {
 		func(m *meta, d *wire.Decoder) { m.locks.decode(d) },
 	},
 	17: {
-		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.feed.Archived)) },
-		func(m *meta, d *wire.Decoder) { m.feed.Archived = int64(decodeMillis(d)) },
+		func(m *meta, b []byte) []byte { return m.feed.AppendArchived(b) },
+		func(m *meta, d *wire.Decoder) { m.feed.DecodeArchived(d) },
 	},
 	18: {
 		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.lost)) },

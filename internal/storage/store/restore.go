@@ -233,6 +233,10 @@ func (f *FinishRestore) apply(r *entryReader) {
 		o.Stage, o.Loaded = Restored, nil
 		r.meta.resume()
 		r.meta.feed.Restart(r.meta.version, int64(r.meta.time))
+		if r.level >= release.Level2 {
+			// The restored commits have left no parts here.
+			r.meta.feed.Floors.Time = int64(r.meta.time)
+		}
 	}
 }
 

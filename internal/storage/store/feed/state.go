@@ -53,6 +53,15 @@ type Handover struct {
 	Came  bool
 }
 
+// Leap is a stretch in which the shard's time may have been ahead of the clocks. What was written then has a later time.
+type Leap struct {
+	From  int64 `json:"from_ms"`
+	Until int64 `json:"until_ms"`
+}
+
+// Has reports whether a time lies in it.
+func (l Leap) Has(time int64) bool { return l.From < time && time < l.Until }
+
 // State is the part of a shard's meta that belongs to its feed. It is copied by assignment, so its list is never changed.
 type State struct {
 	changes.Settings
@@ -61,6 +70,7 @@ type State struct {
 	Began Floors
 	// Archived, unless zero, is such that an archive has every record with an earlier time. Later ones go only for their age, or a low disk.
 	Archived int64
+	Leap     Leap
 	// LastPart is the version of the newest part of a commit over several partitions.
 	LastPart wire.Version
 	// Handovers are those from the floor on, oldest first.
@@ -105,7 +115,7 @@ func (s *State) Set(to changes.Settings, version wire.Version, time int64, level
 		s.Raise(Floors{version, time, version})
 	}
 	if s.Settings = to; !to.On() {
-		s.Archived = 0
+		s.Archived, s.Leap = 0, Leap{}
 	}
 }
 
@@ -149,6 +159,34 @@ func (s *State) AppendBegan(b []byte) []byte {
 		return b
 	}
 	return s.Began.Append(b)
+}
+
+// NoteArchived takes the archive's time, and the shard's if that is ahead of the clocks. Nothing tells when
+// it leapt, but until the archive's time its command would have seen that by its own clock.
+func (s *State) NoteArchived(time, ahead int64) {
+	if !s.On() {
+		return
+	}
+	if ahead > s.Leap.Until && s.Archived != 0 {
+		if s.Archived >= s.Leap.Until {
+			s.Leap.From = s.Archived
+		}
+		s.Leap.Until = ahead
+	}
+	s.Archived = max(s.Archived, time)
+}
+
+// AppendArchived encodes what Append leaves out of an archive, if there is one.
+func (s *State) AppendArchived(b []byte) []byte {
+	if s.Archived == 0 {
+		return b
+	}
+	return binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(b, s.Archived), s.Leap.From), s.Leap.Until)
+}
+
+// DecodeArchived reads that.
+func (s *State) DecodeArchived(d *wire.Decoder) {
+	s.Archived, s.Leap = d.Varint(), Leap{d.Varint(), d.Varint()}
 }
 
 // Append adds nothing unless the state is Used.
