@@ -147,7 +147,7 @@ func (r *retirement) askMoments(ctx context.Context) {
 	asking.Wait()
 }
 
-// orderMembers begins a retirement only while the nodes' promises last.
+// orderMembers begins a retirement only while the nodes' promises last, and returns nil once it has seen that one has begun.
 func (r *retirement) orderMembers(ctx context.Context) error {
 	defer clear(r.moments)
 	if len(r.retired) > 0 {
@@ -155,12 +155,17 @@ func (r *retirement) orderMembers(ctx context.Context) error {
 		return nil
 	}
 	asked := slices.Collect(maps.Keys(r.moments))
-	r.round(ctx, orderPath, asked)
-	// A member that obeys may stop before it has answered.
-	if slices.ContainsFunc(asked, func(address string) bool { return !transport.Refused(r.failures[address]) }) {
-		return nil
+	for deadline := time.Now().Add(r.Patience); ; {
+		if r.round(ctx, orderPath, asked); len(r.retired) > 0 {
+			return nil
+		}
+		if err := r.objection(); err != nil {
+			return err
+		}
+		if time.Now().After(deadline) || !sleep.For(ctx, roundsEvery) {
+			return r.unfinished(r.record.Servers)
+		}
 	}
-	return cmp.Or(r.objection(), errors.New("no member of the membership service answers, and nothing is retired"))
 }
 
 // mayBegin allows for shards that have no chain, and so cannot be frozen.

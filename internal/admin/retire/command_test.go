@@ -16,13 +16,13 @@ import (
 	"example.com/catena/internal/base/transport"
 )
 
-// frozen is a cluster of one member.
-type frozen struct{ address string }
+// frozen is a cluster of two members, of which one is down.
+type frozen struct{ address, down string }
 
 func (f *frozen) Call(context.Context, string, admin.Request) error { return nil }
 
 func (f *frozen) Status(context.Context) *admin.Status {
-	return &admin.Status{Current: true, Membership: []admin.ServiceMember{{Address: f.address}}, Shards: []admin.Shard{{Available: true, Access: cluster.Frozen}}}
+	return &admin.Status{Current: true, Membership: []admin.ServiceMember{{Address: f.address}, {Address: f.down}}, Shards: []admin.Shard{{Available: true, Access: cluster.Frozen}}}
 }
 
 func TestNoRetirementBeginsAfterTheNodesPromisesHaveRunOut(t *testing.T) {
@@ -38,7 +38,9 @@ func TestNoRetirementBeginsAfterTheNodesPromisesHaveRunOut(t *testing.T) {
 		}
 		mux.ServeHTTP(w, r)
 	}))
-	service.address = member.Listener.Addr().String()
+	down := testport.Server(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	service.address, service.down = member.Listener.Addr().String(), down.Listener.Addr().String()
+	down.Start()
 	member.Start()
 	order := Order{Network: new(transport.Network), Cluster: "test", Addresses: []string{service.address}}
 	operator := admin.NewPinnedClient(order.Network, order.Addresses, order.Cluster)
