@@ -16,7 +16,7 @@ import (
 	"example.com/catena/internal/base/transport"
 )
 
-// frozen is a cluster of two members, of which one is down.
+// frozen is a cluster of two members, of which one goes down before its order.
 type frozen struct{ address, down string }
 
 func (f *frozen) Call(context.Context, string, admin.Request) error { return nil }
@@ -38,7 +38,12 @@ func TestNoRetirementBeginsAfterTheNodesPromisesHaveRunOut(t *testing.T) {
 		}
 		mux.ServeHTTP(w, r)
 	}))
-	down := testport.Server(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	down := testport.Server(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == orderPath {
+			panic(http.ErrAbortHandler)
+		}
+		mux.ServeHTTP(w, r)
+	}))
 	service.address, service.down = member.Listener.Addr().String(), down.Listener.Addr().String()
 	down.Start()
 	member.Start()
