@@ -25,7 +25,7 @@
 | All, with tables of half their size | 3.2 | 10.4 | 12 |
 | And [fewer shared floors](all-return-passes-memory.md) | 1.8 | 3.9 | 12 |
 
-**What is left.** A small write still waits until the large one before it is applied, which takes a few flushes of other shards. The longest wait was 4 to 5 s in three runs with 25 ms a sync, 6 s with 60 ms, and 15 s with 150 ms. `TestASmallWritePassesALargeOneThatWaitsForTheTables` is marked as a known bug.
+**What is left.** A small write still waits until the large one before it is applied, which takes a few flushes of other shards. The longest wait was 4 to 5 s in three runs with 25 ms a sync, 6 s with 60 ms, and 15 s with 150 ms. That was [mended later](small-writes-pass-a-large-entry.md).
 
 **Not built.** Letting small entries pass a large one that is committed and not applied. The head's window, the followers' room and the marks would all need a second measure, and an entry that is turned away would still be in the way.
 

@@ -1,6 +1,10 @@
 package chain
 
-import "example.com/catena/internal/base/cluster"
+import (
+	"sort"
+
+	"example.com/catena/internal/base/cluster"
+)
 
 // replay reads committed entries back from the log, ahead of the database.
 type replay struct {
@@ -53,13 +57,24 @@ func (r *Replica) Replaying() bool {
 	return r.applied.Seq < r.commit && r.applied.Seq+1 < r.recentFirst()
 }
 
-// behind reports whether the database lags the commit point by more than the backlog limit.
+// Oversize is the size of the entry with which the unapplied ones reach a bound, if that is committed. Any entry may pass
+// a bound. Left out of the count, it holds up no small one while it waits for room in the database.
+func (r *Replica) Oversize(bound int) int {
+	bound += r.recent.bytesThrough(r.applied.Seq)
+	if r.recent.bytesThrough(r.commit) < max(bound, 1) {
+		return 0
+	}
+	i := sort.Search(r.recent.Len(), func(i int) bool { return r.recent.bytesThrough(r.recent.At(i).Seq) >= bound })
+	return len(r.recent.At(i).Payload)
+}
+
+// behind reports whether the database lags the commit point by more than the backlog limit and one entry.
 func (r *Replica) behind() bool {
 	if r.applied.Seq == r.commit {
 		return false
 	}
 	waiting := r.recent.bytesThrough(r.commit) - r.recent.bytesThrough(r.applied.Seq)
-	return r.Replaying() || waiting > r.limits.Backlog
+	return r.Replaying() || waiting-r.Oversize(r.limits.Backlog) > r.limits.Backlog
 }
 
 // releasePayloads forgets the payloads that are done with, or will not be

@@ -13,7 +13,7 @@ import (
 // A seed replays exactly only while the protocol has no source of variation.
 func TestPackageIsPure(t *testing.T) {
 	allowed := []string{
-		`"encoding/binary"`, `"fmt"`, `"math"`, `"slices"`,
+		`"encoding/binary"`, `"fmt"`, `"math"`, `"slices"`, `"sort"`,
 		`"example.com/catena/internal/base/cluster"`, `"example.com/catena/internal/base/ring"`, `"example.com/catena/internal/base/wire"`,
 	}
 	names, err := filepath.Glob("*.go")

@@ -174,7 +174,8 @@ func (r *replica) hasRoomFor(bytes int) bool {
 	}
 	// A failover must not wait for other shards' flushes. It brings only what was under way before.
 	_, unapplied := r.chain.Uncommitted()
-	if c := r.config.Load(); unapplied+bytes <= followerShares*s.share() || c == nil || !c.Open {
+	shares := followerShares * s.share()
+	if c := r.config.Load(); unapplied-r.chain.Oversize(shares)+bytes <= shares || c == nil || !c.Open {
 		return true
 	}
 	inTurn := false

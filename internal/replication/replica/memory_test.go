@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
@@ -258,7 +257,31 @@ func TestASmallWritePassesALargeOneThatWaitsForTheTables(t *testing.T) {
 	if status, _ := wire.Peek(c.reply(small)); status != wire.Applied {
 		broken = fmt.Errorf("its status is %v", status)
 	}
-	knownbug.Shows(t, "a small write waits while a large one of its shard waits for a slow disk", broken)
+	r.must(broken)
+}
+
+func TestSmallWritesPassOneLargeEntryAtEveryMemberAndLargeOnesDoNot(t *testing.T) {
+	r := newRig(t)
+	r.floor = minShare
+	a, b := r.start("a"), r.start("b")
+	r.open(1, a.as(cluster.Full), b.as(cluster.Full))
+	c := a.connect()
+	c.expect(c.call(increment("first")), wire.Applied)
+	for _, n := range []*testNode{a, b} {
+		n.Tick()
+		n.inside(func(r *replica) { r.store = crowdedTables{r.store} })
+	}
+	c.expect(c.call(put("large", "key", largeValue)), wire.Applied)
+	// Other shards have filled the follower's backlog.
+	b.backlog.Add(int64(b.backlogLimit()))
+	c.expect(c.call(increment("second")), wire.Applied)
+	c.call(put("next", "key", wire.Large))
+	c.expect(c.call(increment("third")), wire.Applied)
+	a.inside(func(r *replica) {
+		if _, bytes := r.chain.Uncommitted(); bytes >= largeValue+wire.Large {
+			t.Errorf("the head has %d bytes that are not applied", bytes)
+		}
+	})
 }
 
 // A head with nothing under way cannot tell that its chain has stopped.

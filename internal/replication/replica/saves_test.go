@@ -17,7 +17,7 @@ func TestASaveRunsWithoutWaitingForTheOtherMembers(t *testing.T) {
 	a.inside(func(r *replica) {
 		r.set.smallWriteAt.Store(math.MaxInt64 / 2)
 		c.call(put("save", "key", bulkBatch))
-		if r.takeWrites(); len(r.writes.ready.arrived) != 1 {
+		if r.takeWrites(true); len(r.writes.ready.arrived) != 1 {
 			t.Error("the save is not ready to run")
 		}
 	})

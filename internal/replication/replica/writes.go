@@ -87,14 +87,15 @@ func (r *replica) propose() bool {
 	defer r.set.endAppend(largestAppend)
 	_, bytes := r.chain.Uncommitted()
 	shortage, window := r.headLimits()
-	if bytes >= window || max(w.answerBytes, r.store.OverlaySize()/overlayShares) >= r.set.share() || r.stuckWithoutRoom() {
+	if bytes-r.chain.Oversize(window) >= window || max(w.answerBytes, r.store.OverlaySize()/overlayShares) >= r.set.share() || r.stuckWithoutRoom() {
 		return false
 	}
 	w.openAt = r.now
-	if r.proposeMove(shortage) {
+	anySize := bytes < window
+	if anySize && r.proposeMove(shortage) {
 		return true
 	}
-	r.takeWrites()
+	r.takeWrites(anySize)
 	calls := r.next(&w.ready, math.MaxInt)
 	if len(calls) == 0 && !w.ticked && !r.store.Sweeping() && !r.crossing() {
 		r.earnForBulk(0)
@@ -201,7 +202,7 @@ func leastBatch(inFlight int) int {
 }
 
 // takeWrites moves writes from the queues to the lineup.
-func (r *replica) takeWrites() {
+func (r *replica) takeWrites(bulkToo bool) {
 	w, l := &r.writes, &r.writes.ready
 	most, had := r.intake(l), len(l.arrived)
 	if most == 0 {
@@ -220,7 +221,9 @@ func (r *replica) takeWrites() {
 		r.set.smallWriteAt.Store(int64(r.now))
 		r.set.smallWrites.Add(int64(len(l.arrived) - had))
 	}
-	r.takeBulk()
+	if bulkToo {
+		r.takeBulk()
+	}
 	if r.meter.count(&r.meter.writes, l.arrived[had:]); most > r.set.batch() {
 		r.postpone(l)
 	}
