@@ -37,6 +37,8 @@ type filler struct {
 	// beyond is set while read is for entries after the snapshot, and asked counts the sources that lacked those.
 	beyond bool
 	asked  int
+	// early is set by FillEarly, and copied once a snapshot is installed.
+	early, copied bool
 }
 
 func (f *filler) startPass() { f.tried, f.lacking = 0, nil }
@@ -81,6 +83,12 @@ type snapshot struct {
 // fillTarget is the entry up to which the replica should have no gap.
 func (r *Replica) fillTarget() cluster.Seq { return max(r.commit, r.seal.end) }
 
+// LeavesGapOpen reports whether the replica is a stand-in that only logs.
+func (r *Replica) LeavesGapOpen() bool { return r.role == cluster.StandIn && !r.fill.early }
+
+// FillEarly has a stand-in copy a snapshot and close its gap. That ends with the epoch, or once all sources have failed.
+func (r *Replica) FillEarly() { r.fill.early = true }
+
 func (r *Replica) fillGaps() {
 	if r.snapshot.state == installing {
 		return
@@ -95,7 +103,7 @@ func (r *Replica) fillGaps() {
 	case !active:
 	case r.snapshot.state == staged:
 		r.judgeSnapshot(gap)
-	case r.role == cluster.StandIn || r.fill.read.job != 0 || r.fill.pause > 0 || r.fill.tickets[0] > r.log.synced:
+	case r.LeavesGapOpen() || r.fill.read.job != 0 || r.fill.pause > 0 || r.fill.tickets[0] > r.log.synced:
 	case r.snapshot.state == noSnapshot:
 		r.tryNextSource(gap)
 	default:
@@ -115,8 +123,8 @@ func (r *Replica) fillBeyondSnapshot() {
 
 func (r *Replica) tryNextSource(gap cluster.Span) {
 	f := &r.fill
-	if r.damaged {
-		// No log can mend a database.
+	if r.damaged || f.early && !f.copied {
+		// No log can mend a database, and a stand-in has room only for the outcome of the history.
 		f.lacking, f.tried = append(f.lacking, f.sources[f.tried:]...), len(f.sources)
 	}
 	switch {
@@ -130,7 +138,7 @@ func (r *Replica) tryNextSource(gap cluster.Span) {
 		r.snapshotsTried++
 	default:
 		f.startPass()
-		f.pause, f.stuck = retryTicks, true
+		f.pause, f.stuck, f.early = retryTicks, true, false
 	}
 }
 
@@ -212,7 +220,7 @@ func (r *Replica) SnapshotInstalled() (damaged bool) {
 	r.commit = max(r.commit, at.Seq)
 	r.extend()
 	r.fill.startPass()
-	r.fill.read, r.fill.stuck = logRead{}, false
+	r.fill.read, r.fill.stuck, r.fill.copied = logRead{}, false, true
 	return r.damaged
 }
 

@@ -40,6 +40,7 @@ func (h host) logEntry(e cluster.Entry) chain.Ticket {
 	h.set.Space.Logged(len(e.Payload))
 	// A joiner may never apply the entry, and gets others out of order.
 	if !h.chain.Serving() {
+		h.noteStandInLog(len(e.Payload))
 		return h.issued(h.log.Append(e))
 	}
 	return h.issued(h.log.AppendDrafting(e, store.ValuesToDraft(e.Payload)))

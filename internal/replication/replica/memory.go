@@ -74,6 +74,7 @@ func (r *replica) updateLeases() {
 	l.calls.Track(writes + r.reads.ready.size() + r.writes.answerBytes + overlay)
 	l.entries.Track(unapplied + r.parcels.size() + r.countReadBack())
 	r.countBacklog(unapplied)
+	r.forgetStandInLog()
 	if held := l.large.Held(); held > 0 {
 		l.large.Track(min(held, copiesOfWrite*(writes+unapplied)))
 	}

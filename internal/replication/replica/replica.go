@@ -41,6 +41,7 @@ type replica struct {
 
 	leases    leases
 	follower  follower
+	standIn   standIn
 	writes    writes
 	reads     reads
 	immediate answers // sent at the end of the step

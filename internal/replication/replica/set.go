@@ -85,6 +85,8 @@ type Set struct {
 	line    waitingLine
 	// appending has the bytes that steps may be about to append. See beginAppend.
 	appending *semaphore.Weighted
+	// standInLogs is the sum of the replicas' standIn.logged.
+	standInLogs atomic.Int64
 	// smallWriteAt is when a head last took writes that are not bulk. smallWrites counts those since the last bulk writes were paid for.
 	smallWriteAt, smallWrites atomic.Int64
 	// slowUntil is the time until which the node's chains count as slow. See watchProgress.
