@@ -41,7 +41,9 @@ type rewinder struct {
 	Rewind
 	notes  io.Writer
 	source string
-	hash   cluster.Hash
+	// taken is when the full backup was.
+	taken time.Time
+	hash  cluster.Hash
 	// The steps of state make the wanted keys.
 	state stepSpool
 	ids   rewoundIDs
@@ -128,6 +130,7 @@ var errNotOwnArchive = errors.New("a partition can be replaced only from this cl
 
 func newRewinder(o Options, a *Archive, goal Rewind) *rewinder {
 	r := &rewinder{Rewind: goal, notes: o.Progress, source: fmt.Sprint(o.Target), hash: cluster.HashOf(goal.Partition), archive: a}
+	r.ids.withMarks = goal.As == goal.Partition
 	r.held.since, r.held.ended = map[cross.Name]int64{}, map[cross.Name]wire.Version{}
 	return r
 }

@@ -78,6 +78,8 @@ func (f *idFate) change() (row wire.Value, changes bool) {
 
 // rewoundIDs works out the changes of a partition's IDs.
 type rewoundIDs struct {
+	// withMarks is for a copy, whose cluster may lack those too.
+	withMarks bool
 	// then has the changes of named IDs up to the time, and later those after it.
 	then  stepSpool
 	later spool
@@ -87,7 +89,7 @@ type rewoundIDs struct {
 }
 
 func (r *rewoundIDs) takeEarlier(name []byte, row wire.Value) error {
-	if store.IsMark(&row) {
+	if store.IsMark(&row) && !r.withMarks {
 		return nil
 	}
 	return r.then.writeID(name, row)
@@ -155,8 +157,9 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64, aft
 	return err
 }
 
-// planMissing is for a copy under the partition's own name. It makes steps for the IDs of the time, but for those that eachPresent names.
-func (r *rewoundIDs) planMissing(eachPresent func(visit func(name []byte)) error) error {
+// planMissing is for a copy under the partition's own name. It makes steps for the IDs of the time that are not
+// present, and joins its marks with those that are. It reports whether any ID is among them.
+func (r *rewoundIDs) planMissing(eachPresent func(visit func(*store.Row)) error) (hasIDs bool, _ error) {
 	missing := map[string]wire.Value{}
 	err := r.then.eachStep(func(step *store.LockStep, _ int) error {
 		for _, id := range step.IDs {
@@ -165,15 +168,24 @@ func (r *rewoundIDs) planMissing(eachPresent func(visit func(name []byte)) error
 		}
 		return nil
 	})
-	if err == nil && len(missing) > 0 {
-		err = eachPresent(func(name []byte) { delete(missing, string(name)) })
+	if err == nil {
+		err = eachPresent(func(present *store.Row) {
+			if row := missing[string(present.Name)]; store.IsMark(&row) {
+				missing[string(present.Name)] = store.JoinMarks(&row, &present.Value)
+			} else {
+				delete(missing, string(present.Name))
+			}
+		})
 	}
-	for name, row := range missing {
-		if err == nil && row.Kind != wire.Missing {
-			err = r.steps.writeID([]byte(name), row)
+	// The fence that each ID leaves would replace a mark that came before it.
+	for _, marks := range []bool{false, true} {
+		for name, row := range missing {
+			if err == nil && row.Kind != wire.Missing && store.IsMark(&row) == marks {
+				hasIDs, err = hasIDs || !marks, r.steps.writeID([]byte(name), row)
+			}
 		}
 	}
-	return err
+	return hasIDs, err
 }
 
 func (r *rewoundIDs) close() error {

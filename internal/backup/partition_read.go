@@ -57,6 +57,7 @@ func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error
 
 func (r *rewinder) readBackup(ctx context.Context, from *reading) error {
 	m := from.manifest
+	r.taken = m.Taken
 	for i, file := range m.Shards {
 		// An older backup does not say what each shard owned.
 		if m.Format >= piecedFormat && !slices.ContainsFunc(file.Ranges, func(owned cluster.HashRange) bool { return owned.Has(r.hash) }) {

@@ -13,6 +13,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 // replacement is the part of a restore that changes the cluster.
@@ -23,6 +24,8 @@ type replacement struct {
 	lock store.Lock
 	// asked says that the first step has been sent, and opening that the last has.
 	asked, opening bool
+	// foundTorn says that it took a Torn lock over, and bringsIDs that it is a copy which adds IDs.
+	foundTorn, bringsIDs bool
 }
 
 func (r *replacement) run(ctx context.Context) error {
@@ -51,7 +54,7 @@ func (r *replacement) take(ctx context.Context) error {
 		if err := errors.Join(r.checkContent(found.Content), r.checkGaps(&found)); err != nil {
 			return final{err}
 		}
-		r.lock.Content, r.asked = found.Content, true
+		r.lock.Content, r.foundTorn, r.asked = found.Content, found.Content == store.Torn, true
 		return r.postTo(ctx, shard, r.encode(&store.LockStep{Act: store.TakeLock, Lock: r.lock, Seen: locks.Version}, 0))
 	})
 	if err != nil {
@@ -70,12 +73,10 @@ func (r *replacement) next(step *store.LockStep, size int) []byte {
 // checkLocked makes the checks that count. Those before the lock only spare the partition a needless closing.
 func (r *replacement) checkLocked(ctx context.Context) error {
 	if r.As != "" {
-		if err := r.checkVacant(ctx, r.lock.Content); err != nil {
+		if err := r.checkVacant(ctx, r.lock.Content); err != nil || r.As != r.Partition {
 			return err
 		}
-		return r.ids.planMissing(func(visit func(name []byte)) error {
-			return r.scan(ctx, store.Selection{OnlyNamed: true}, func(row *store.Row, _ []byte) error { visit(row.Name); return nil })
-		})
+		return r.planCopiedIDs(ctx)
 	}
 	err := r.scanUntil(ctx, r.patience, func(int) (bool, error) {
 		if seen := r.lastLock; seen != nil && seen.Owner == r.lock.Owner && seen.Steps > 0 {
@@ -88,6 +89,18 @@ func (r *replacement) checkLocked(ctx context.Context) error {
 		return err
 	}
 	return cmp.Or(r.checkGaps(&r.lock), r.checkSplits(ctx))
+}
+
+func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
+	// Marks that have gone rely on the source's earliest call. Writing any row among the IDs raises the shard's past that.
+	bare := store.BareEarliestCallRow(r.name, ids.Millis(r.taken.UnixMilli()))
+	if err := r.ids.takeEarlier(bare.Name, bare.Value); err != nil {
+		return err
+	}
+	r.bringsIDs, err = r.ids.planMissing(func(visit func(*store.Row)) error {
+		return r.scan(ctx, store.Selection{OnlyNamed: true, Marks: true}, func(row *store.Row, _ []byte) error { visit(row); return nil })
+	})
+	return err
 }
 
 // checkContent keeps a copy from a partition that its own restore has left unfinished.
@@ -170,10 +183,19 @@ func (r *replacement) fill(ctx context.Context) error {
 		}
 	}
 	err := send(&store.LockStep{Act: store.WriteLocked, Effects: store.DeleteAll(r.name)}, 0)
-	for _, steps := range []*stepSpool{&r.ids.steps, &r.state} {
-		if err == nil {
-			err = steps.eachStep(send)
-		}
+	first, second := &r.ids.steps, &r.state
+	if r.As != "" {
+		first, second = second, first
+	}
+	if err == nil {
+		err = first.eachStep(send)
+	}
+	if err == nil && r.bringsIDs {
+		// To give the copy up from here on would leave IDs that answer for keys which are gone.
+		r.lock.Content = store.Torn
+	}
+	if err == nil {
+		err = second.eachStep(send)
 	}
 	close(ready)
 	return cmp.Or(sender.Wait(), err)
@@ -186,7 +208,7 @@ func (r *replacement) open(ctx context.Context) error {
 		step.Receipt = r.receipt(false)
 	case r.As == r.Partition && r.archive != nil && r.archive.archiveInfo.Cluster == r.ID:
 		step.Receipt = changes.Receipt{Before: r.before, Late: r.held.late(), Unlisted: true}.Encode()
-	case r.lock.Content == store.Torn:
+	case r.foundTorn:
 		step.Receipt = changes.Receipt{Unlisted: true}.Encode()
 	}
 	return r.send(ctx, r.next(step, len(step.Receipt)))

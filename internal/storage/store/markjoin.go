@@ -1,0 +1,11 @@
+package store
+
+import "example.com/catena/internal/base/wire"
+
+// JoinMarks returns the row that turns away the calls of both. The second may be missing.
+func JoinMarks(mark, other *wire.Value) wire.Value {
+	if m := markIn(mark).join(markIn(other)); m != markIn(mark) {
+		return m.valueAt(max(LevelOfID(mark), LevelOfID(other)))
+	}
+	return *mark
+}
