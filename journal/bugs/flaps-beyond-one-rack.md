@@ -10,8 +10,10 @@
 
 My first rule left out "at the same moment". It failed `TestStarvedMinorityIsRiddenOut` with 827 epochs in a minute: a starved minority also has the same nodes late again and again, but each in its own rhythm.
 
-**Result.** In one run each, the longest wait was 0.7 s for the link, and none was seen without `--rack`. Waits are sampled once a second.
+**Result.** The longest wait was 0.9 s in three runs with the link, and 0.7 s in three without `--rack`. With two racks of four none was seen, against 25 s before. Waits are sampled once a second.
 
-**Cost.** The first two flaps of nodes that share no named rack can still be waited out. A link that flaps between nodes without `--rack`, which the leader hears all the while, still looks like the hiccups of an overload.
+Twelve nodes that were all starved on one core had no new epoch, in four runs before and four after. With only six of them starved, both builds evicted some: 15 to 89 epochs before, and 0 to 94 after, in six runs each.
+
+**Cost.** The first two flaps of nodes that share no named rack can still be waited out. A link that flaps between nodes without `--rack`, which the leader hears all the while, can still look like the hiccups of an overload. In my one run of that, no call waited for over 1 s.
 
 **Test.** `TestAFlappingLinkBetweenTwoRacksIsNoOverload`, `TestTwoRacksThatFlapTogetherAreNoOverload` and `TestNodesWithoutARackThatFlapTogetherAreNoOverload`.

@@ -16,9 +16,12 @@ Each figure is the longest wait in a run of 40 s, on a crowded machine, with the
 | The far rack is slow, by its present loss | 2.5, 3.0, 4.9, 2.7 | Not run |
 | The same by its late heartbeats, since a silence resets the gauge of loss | 2.3, 3.3 | 31.7, 9.6 |
 | Only the choice of the side | 2.1, 1.3 | 0.7, 1.9 |
-| **Both** | 4.0, 2.2 | 0.8, 0.8 |
+| Both | 4.0, 2.2 | 0.8, 0.8 |
+| **Both, with the members' heartbeats compared among each other** | 1.9, 1.4 | 0.8, 0.8 |
 
 So the choice of the side is the cure. Calling the rack slow gained no time that I could measure, also not at 10 and 18%, where no call waited for 2 s.
+
+With the leader in the other rack at first, the last build waited for 0.8 to 4.6 s in four runs. The two before it waited for 17 and 8 s in one run of two each. In the first of those, a chain that had come to the far side was sealed. Nothing rules that out yet.
 
 **Cost.** A chain may go on with one full copy where it could have had two. It then copies at once, as after the loss of that rack.
 
