@@ -33,7 +33,7 @@ func (n *nemesis) keepBackingUp() (stop func() error) {
 		round = append(round, n.checkExport)
 	}
 	stopBackups := background(n.ctx, func(ctx context.Context) error {
-		return repeatUntil(ctx, 300*time.Millisecond, func() error { return steps(round...) })
+		return repeatUntil(ctx, max(300*time.Millisecond, n.load.options.Rest), func() error { return steps(round...) })
 	})
 	return func() error {
 		if err := stopBackups(); err != nil || n.load.judged.has(viaBackup) {

@@ -44,8 +44,11 @@ func (n *nemesis) note(what string, about any) step {
 }
 
 // isolate leaves up to f nodes with only each other and the clients, who still ask them.
-func (n *nemesis) isolate() error {
-	side := n.victims()
+func (n *nemesis) isolate() error { return n.cutOff(n.victims()) }
+
+func (n *nemesis) isolateOne() error { return n.cutOff(n.victims()[:1]) }
+
+func (n *nemesis) cutOff(side []*process) error {
 	return steps(n.healed, n.note("cut off", side),
 		n.during(n.around(side), n.serving("with up to f nodes cut off"), n.wait(3000)))
 }

@@ -41,7 +41,7 @@ func (n *nemesis) checkExport() error {
 // keepImporting copies one partition after another within the cluster, so that imports too meet moves and faults.
 func (n *nemesis) keepImporting(ctx context.Context) error {
 	w, file := n.load.newWorker(-5), filepath.Join(n.dir, "partition.jsonl")
-	return repeatUntil(ctx, 2*time.Second, func() error {
+	return repeatUntil(ctx, w.options.Rest, func() error {
 		p, name := w.partitionToCopy(), w.nameOfCopy()
 		ran, err := n.export(file, "--partition", p.name)
 		if err != nil {

@@ -60,7 +60,7 @@ func (n *nemesis) run(until time.Time) error {
 	if n.load.options.Mixed {
 		episodes = append(episodes, slices.Repeat([]step{n.isolate, n.flapRack}, 1+len(episodes)/8)...)
 		// A short run may not get to any of those.
-		if err := steps(n.isolate, n.flapRack, n.crash); err != nil {
+		if err := steps(n.isolateOne, n.flapRack, n.crash); err != nil {
 			return err
 		}
 	}

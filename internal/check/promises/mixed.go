@@ -56,10 +56,19 @@ func repeatUntil(ctx context.Context, pause time.Duration, repeated step) error 
 		if err := repeated(); err != nil {
 			return err
 		}
-		if time.Sleep(pause); ctx.Err() != nil {
+		if !rest(ctx, pause) {
 			return nil
 		}
 	}
+}
+
+// rest waits, and reports whether ctx has lasted.
+func rest(ctx context.Context, length time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(length):
+	}
+	return ctx.Err() == nil
 }
 
 // await fails with the last error of a step that has not succeeded within patience.

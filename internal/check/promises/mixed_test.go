@@ -86,3 +86,16 @@ func TestEachKindOfWriteThatDoesNotGetOnIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAConsumerThatLacksOneBeaconIsFound(t *testing.T) {
+	l, c := new(workload), &consumer{partitions: map[string]*mirror{}}
+	for i := range beacons {
+		if l.demandBeacons(c, 7) == nil {
+			t.Fatalf("%d beacons pass", i)
+		}
+		c.take(fed{partition: l.beacon(i), version: 1, changes: []fedChange{{item: counter(beaconKey, 7, 1)}}})
+	}
+	if err := l.demandBeacons(c, 7); err != nil {
+		t.Error(err)
+	}
+}

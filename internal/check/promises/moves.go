@@ -52,9 +52,14 @@ func (n *nemesis) move(args []string) bool {
 	return err == nil
 }
 
+// mustReshard runs the command again only if splits have kept undoing its work. Each shard splits once, so those end.
 func (n *nemesis) mustReshard(count int) step {
 	return func() error {
-		_, err := n.toolWithin(3*patience, "reshard", fmt.Sprint(count))
-		return err
+		for deadline := time.Now().Add(3 * patience); ; {
+			output, err := n.toolWithin(3*patience, "reshard", fmt.Sprint(count))
+			if !n.load.options.Mixed || !strings.Contains(string(output), "the ranges keep changing") || time.Now().After(deadline) {
+				return err
+			}
+		}
 	}
 }

@@ -98,7 +98,7 @@ func (w *worker) datingRoute() route {
 // keepForgetting goes on until ctx ends, and until one run has succeeded.
 func (n *nemesis) keepForgetting(ctx context.Context) error {
 	w := n.load.newWorker(-4)
-	return repeatUntil(ctx, time.Second, func() error {
+	return repeatUntil(ctx, time.Second+w.options.Rest/4, func() error {
 		_, err := n.persist("forget-ids", pick(w, w.names).name, "--prefix", forgottenPrefix)
 		w.judged.count(forgettings)
 		return err

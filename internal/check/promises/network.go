@@ -5,8 +5,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +30,7 @@ type network struct {
 	cut       atomic.Pointer[cut]
 
 	mu      sync.Mutex
-	owners  map[ends]*process
+	owners  map[string]*process
 	scanned time.Time // when the reading of owners began
 }
 
@@ -81,43 +79,27 @@ func (n *network) copy(to, from net.Conn, path func() link) {
 
 // caller returns the process that made a connection to a proxy, or nil for a client.
 func (n *network) caller(front net.Conn, accepted time.Time) *process {
+	socket := fmt.Sprintf("socket:[%d]", inodeOf(front.RemoteAddr().(*net.TCPAddr), front.LocalAddr().(*net.TCPAddr)))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.scanned.Before(accepted) {
 		time.Sleep(time.Until(n.scanned.Add(50 * time.Millisecond))) // so that one scan serves many
 		n.scanned = time.Now()
-		n.owners = n.socketOwners()
+		n.owners = n.fileOwners()
 	}
-	return n.owners[ends{front.RemoteAddr().(*net.TCPAddr).Port, front.LocalAddr().(*net.TCPAddr).Port}]
+	return n.owners[socket]
 }
 
-// ends are the local and the remote port of a socket.
-type ends struct{ local, remote int }
-
-// socketOwners lists the processes' TCP sockets. All loopback connections have the same
+// fileOwners lists the processes' open files. All loopback connections have the same
 // source address, so only Linux's /proc tells who made one. A socket that closes meanwhile
 // is left out, and so is any on another system: a cut then holds nothing, which fails the run.
-func (n *network) socketOwners() map[ends]*process {
-	byInode := map[string]*process{}
+func (n *network) fileOwners() map[string]*process {
+	owners := map[string]*process{}
 	for _, p := range n.processes {
 		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.pid(p)))
 		for _, file := range files {
 			target, _ := os.Readlink(file)
-			if inode, is := strings.CutPrefix(target, "socket:["); is {
-				byInode[strings.TrimSuffix(inode, "]")] = p
-			}
-		}
-	}
-	port := func(address string) int {
-		_, digits, _ := strings.Cut(address, ":")
-		number, _ := strconv.ParseUint(digits, 16, 16)
-		return int(number)
-	}
-	owners := map[ends]*process{}
-	table, _ := os.ReadFile("/proc/net/tcp")
-	for line := range strings.Lines(string(table)) {
-		if fields := strings.Fields(line); len(fields) > 9 && byInode[fields[9]] != nil {
-			owners[ends{port(fields[1]), port(fields[2])}] = byInode[fields[9]]
+			owners[target] = p
 		}
 	}
 	return owners

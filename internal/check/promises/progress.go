@@ -31,20 +31,29 @@ func (l *workload) probeProgress() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	err := await(func() error {
-		for _, c := range l.consumers {
-			for i := range beacons {
-				if c.item(l.beacon(i), beaconKey).Counter != round {
-					return fmt.Errorf("the consumer by %s lacks the last write to %s", c.name, l.beacon(i))
-				}
-			}
-		}
-		return demandWrites(slices.Concat(l.all(), l.allSpanning()), since)
-	})
-	if err == nil {
-		l.logf("all interfaces and consumers got on within %v", time.Duration(l.now()-since).Round(time.Millisecond))
+	took := func() time.Duration { return time.Duration(l.now() - since).Round(time.Millisecond) }
+	report := fmt.Sprint("progress: beacons after ", took())
+	if err := await(func() error { return demandWrites(slices.Concat(l.all(), l.allSpanning()), since) }); err != nil {
+		return err
 	}
-	return err
+	report += fmt.Sprint(", all interfaces ", took())
+	for _, c := range l.consumers {
+		if err := await(func() error { return l.demandBeacons(c, round) }); err != nil {
+			return err
+		}
+		report += fmt.Sprint(", the consumer by ", c.name, " ", took())
+	}
+	l.logf("%s", report)
+	return nil
+}
+
+func (l *workload) demandBeacons(c *consumer, round int64) error {
+	for i := range beacons {
+		if c.item(l.beacon(i), beaconKey).Counter != round {
+			return fmt.Errorf("the consumer by %s lacks the last write to %s", c.name, l.beacon(i))
+		}
+	}
+	return nil
 }
 
 func (l *workload) beacon(i int) string { return fmt.Sprint(l.prefix, beaconFamily, i) }

@@ -44,7 +44,7 @@ func (n *nemesis) keepRestoring(faults context.Context) (stop func() error, _ er
 	}
 	group.Go(func() error {
 		for w := n.load.newWorker(-1); ; {
-			if err := steps(r.promoteOrphan(w), r.restoreToTime(w)); err != nil || faults.Err() != nil {
+			if err := steps(r.promoteOrphan(w), r.restoreToTime(w)); err != nil || !rest(faults, w.options.Rest) {
 				return err
 			}
 			r.archiver.signal(syscall.SIGKILL)
@@ -174,7 +174,7 @@ func (r *restorer) copyAt(at int64, partition string) (name string, err error) {
 // keepCopying records one busy partition after another as of a recent time, until the faults end.
 func (r *restorer) keepCopying(faults context.Context) error {
 	w := r.load.newWorker(-6)
-	return repeatUntil(faults, 3*time.Second, func() error {
+	return repeatUntil(faults, w.options.Rest, func() error {
 		p, at := w.partitionToCopy(), max(r.around(r.first).to, w.now()-w.random.Int64N(int64(30*time.Second)))
 		name, err := r.copyAt(at, p.name)
 		if err != nil {

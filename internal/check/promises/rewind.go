@@ -60,7 +60,7 @@ func freight(i int) item {
 // keepRewinding judges one partition after another, until the faults end.
 func (r *restorer) keepRewinding(faults context.Context) error {
 	w := r.load.newWorker(-3)
-	for i := 0; i == 0 || faults.Err() == nil; i++ {
+	for i := 0; i == 0 || rest(faults, w.options.Rest); i++ {
 		name := fmt.Sprint(w.prefix, "rewound-", i)
 		record := &rewind{partition: name, other: name + "-other"}
 		if err := r.record(w, record); err != nil {

@@ -46,6 +46,7 @@ type Options struct {
 	Feed       bool          `help:"Turn on the change feed of its own cluster, and follow it through every interface. Not with --disk." negatable:"" default:"true"`
 	Moves      bool          `help:"Beside the other faults, keep moving ranges between shards with reshard and isolate, and keep restoring backups to a cluster on 4 more ports. Not with --disk."`
 	Restores   bool          `help:"Beside the other faults, keep an archive, and keep restoring single partitions from it, and a cluster on 8 more ports to a time or as a standby. Needs the feed."`
+	Rest       time.Duration `help:"The wait between two backups, restores or imports of one kind." default:"1s"`
 	Clocks     bool          `help:"Beside the other faults, give one process after another a wrong clock. Needs a program built with -tags faults."`
 	Freezes    int           `help:"The percentage of episodes of faults that are dealt once more, between a freeze and a thaw." default:"25" placeholder:"PERCENT"`
 	Folders    bool          `help:"Make only the faults that harm files, come late or lose the membership service." xor:"deck"`
@@ -140,10 +141,7 @@ func recordRunning(ctx context.Context, o *Options, h *history) error {
 	}
 	defer l.close()
 	wait := func() error {
-		select {
-		case <-ctx.Done():
-		case <-time.After(o.Duration):
-		}
+		rest(ctx, o.Duration)
 		return ctx.Err()
 	}
 	return steps(func() error { return record(l, func() error { return steps(l.openSpans, wait) }) }, l.audit)

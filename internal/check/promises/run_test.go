@@ -40,6 +40,11 @@ func TestRestoresHaveTheStateOfTheirTime(t *testing.T) {
 	runOwn(t, &Options{Seed: 7, Duration: 4 * time.Second, Workers: 12, Pause: 15 * time.Millisecond, Spans: 8, Feed: true, Crashes: true, Restores: true})
 }
 
+// The faults are a cut, a rack that flaps and a crash. The calls go on until each kind of copy has been judged.
+func TestPromisesHoldWhereAllFeaturesMeet(t *testing.T) {
+	runOwn(t, &Options{Seed: 8, Workers: 6, Pause: 40 * time.Millisecond, Spans: 3, Leases: 1, Feed: true, Cuts: true, Mixed: true, Rest: 12 * time.Second})
+}
+
 func runOwn(t *testing.T, o *Options, tags ...string) {
 	t.Helper()
 	if testing.Short() {
