@@ -165,7 +165,7 @@ func (c *verifyCommand) compare(ctx context.Context, operator *admin.Client, cli
 		}
 		first = cmp.Or(first, err.Error())
 		epoch := status.Shards[shard].Epoch
-		if fresh, err := operator.Status(ctx); err == nil && len(fresh.Shards) == len(status.Shards) {
+		if fresh, err := operator.Status(ctx); err == nil && len(fresh.Shards) >= len(status.Shards) {
 			status = fresh
 			newest.Store(fresh)
 		}

@@ -131,3 +131,22 @@ func TestVerifyFailsWhileARangeHasNoShard(t *testing.T) {
 		t.Errorf("exit code %d: %s", code, &out)
 	}
 }
+
+func TestVerifyFindsANewHeadAfterAShardWasAdded(t *testing.T) {
+	mux := http.NewServeMux()
+	server := testport.Server(t, mux)
+	node := admin.Node{Name: "only", Address: server.Listener.Addr().String(), State: cluster.NodeUp}
+	seeds.Routes(mux, func() cluster.ID { return "test" })
+	mux.HandleFunc(admin.StatusPath, func(w http.ResponseWriter, _ *http.Request) {
+		members := []admin.Member{{Node: node.Name}}
+		transport.WriteJSON(w, admin.Status{Cluster: "test", Current: true, Nodes: []admin.Node{node}, Shards: []admin.Shard{{Members: members}, {ID: 1, Members: members}}})
+	})
+	mux.HandleFunc(verify.Path, func(w http.ResponseWriter, _ *http.Request) { transport.WriteJSON(w, verify.Result{Equal: true}) })
+	server.Start()
+	var newest atomic.Pointer[admin.Status]
+	newest.Store(&admin.Status{Shards: make([]admin.Shard, 1)})
+	c := verifyCommand{clusterFlags: clusterFlags{Cluster: node.Address, Timeout: time.Minute}}
+	if v := c.compare(t.Context(), admin.NewClient(&c.Network, []string{node.Address}), server.Client(), &newest, 0); !v.Equal {
+		t.Error(v.String())
+	}
+}
