@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -104,4 +105,14 @@ func (n *nemesis) awaitSplit() error {
 		return nil
 	}
 	return steps(n.blackout, func() error { return await(logged) })
+}
+
+// endSplits has the nodes split no more from their next start, so that the last checks meet a cluster that comes to rest.
+func (n *nemesis) endSplits() error {
+	for _, p := range n.nodes {
+		if i := slices.Index(p.Args, splitAt); i >= 0 {
+			p.Args[i] = "0"
+		}
+	}
+	return nil
 }

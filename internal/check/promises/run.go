@@ -196,7 +196,7 @@ func recordOwn(ctx context.Context, o *Options, h *history, c *cluster) (err err
 			endFaults()
 			return errors.Join(err, rightClocks(), stopMixing(), stopMoves(), stopRestores(), stopConsumers())
 		},
-			n.awaitSplit, n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.blackout)
+			n.awaitSplit, n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.endSplits, n.blackout)
 	}
 	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries,
 		func() error { return record(l, faults) }, n.healed, l.audit, l.auditFeed, n.healed, c.verify, n.checkTrail)
