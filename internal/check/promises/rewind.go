@@ -230,7 +230,7 @@ func (d *rewind) shareName(w *worker, c *call) error {
 	switch {
 	case w.options.Names == 0:
 	case len(d.writes) == first:
-		c.Name, c.Keep, c.Began = sharedPrefix+c.ID, time.Second, time.Now().UnixMilli()
+		c.Name, c.Keep, c.Began = sharedPrefix+c.ID, 5*time.Second, time.Now().UnixMilli()
 	case len(d.writes) == second:
 		peek := d.writes[first].peek()
 		peek.Keep, peek.Began = 0, 0
