@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/check/tsrelay"
+	"example.com/catena/internal/check/promises"
 	"example.com/catena/internal/cli"
 )
 
@@ -43,7 +43,7 @@ func startTypeScript(t *testing.T) caller {
 		t.Log("the scripts leave TypeScript out until `npm run build` has run in", dir)
 		return nil
 	}
-	url, stop, err := tsrelay.Start(dir, []string{address})
+	url, stop, err := promises.StartTypeScript(dir, []string{address})
 	if err != nil {
 		t.Fatal(err)
 	}

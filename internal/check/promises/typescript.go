@@ -4,9 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
-
-	"example.com/catena/internal/check/tsrelay"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 )
 
 const (
@@ -27,13 +30,30 @@ type relayReply struct {
 	Seen [][][]jsonItem
 }
 
+// StartTypeScript returns the URL at which the client in dir takes calls. tls is empty, or the files of the CA, a certificate and its key.
+func StartTypeScript(dir string, addresses []string, tls ...string) (url string, stop func() error, _ error) {
+	relay := exec.Command("node", append([]string{filepath.Join(dir, "dist", "test", "relay.js"), strings.Join(addresses, ",")}, tls...)...)
+	relay.Stderr = os.Stderr
+	in, inErr := relay.StdinPipe()
+	out, outErr := relay.StdoutPipe()
+	if err := errors.Join(inErr, outErr, relay.Start()); err != nil {
+		return "", nil, err
+	}
+	stop = func() error { return errors.Join(in.Close(), relay.Wait()) }
+	var port int
+	if _, err := fmt.Fscan(out, &port); err != nil {
+		return "", nil, fmt.Errorf("start the TypeScript client, which `npm run build` must have made: %w", errors.Join(err, stop()))
+	}
+	return fmt.Sprint("http://127.0.0.1:", port), stop, nil
+}
+
 // withTypeScript gives the workers that route for as long as use runs.
 func (l *workload) withTypeScript(use func() error) error {
 	o := l.options
 	if o.TypeScript == "" {
 		return use()
 	}
-	base, stop, err := tsrelay.Start(o.TypeScript, l.addresses, o.TLSCA, o.TLSCert, o.TLSKey)
+	base, stop, err := StartTypeScript(o.TypeScript, l.addresses, o.TLSCA, o.TLSCert, o.TLSKey)
 	if err != nil {
 		return err
 	}
