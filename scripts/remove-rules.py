@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Removes each rule of commits over several partitions, of moves and of named IDs in turn, and prints the first seed of the simulator, or test, that fails.
+"""Removes each rule of commits over several partitions, of moves, of named IDs and of restores in turn, and prints the first seed of the simulator, or test, that fails.
 
     scripts/remove-rules.py [SEEDS] [RULE...]
 
@@ -93,6 +93,17 @@ RULES = {
     "forget-names-its-use": (STORE + "namedid.go", "isSameUse(row.Bytes, r.Verdict.Bytes)", "row.Bytes != nil"),
     "outcome-is-not-for-older-call": (STORE + "stamp.go", "case began < s.after:", "case began < 0:"),
     "name-is-free-after-end": (STORE + "began.go", "case began >= m.from:", "case began >= m.from && !ended:"),
+    "lock-turns-calls-away": (STORE + "lock.go", "lock = s.pending.Lock(r.Partition)", "_ = lock"),
+    "lock-turns-prepares-away": (STORE + "lock.go", " && !(call.isErrand() && call.turn.Errand.Verb == cross.Prepare)", ""),
+    "late-taking-does-nothing": (STORE + "lockstep.go", "(late || s.Content != lock.Content)", "s.Content != lock.Content"),
+    "taking-is-called-off": (STORE + "lockstep.go", "return late, nil", "return true, nil"),
+    "step-needs-own-lock": (STORE + "lockstep.go", "case !own:", "case held == nil:"),
+    "step-takes-effect-once": (STORE + "lockstep.go", "s.Steps <= lock.Steps:\n\t\treturn true", "s.Steps <= lock.Steps:\n\t\treturn false"),
+    "giving-up-names-content": (STORE + "lockstep.go", "s.Act == GiveUpLock && s.Content != lock.Content", "false"),
+    "giving-up-deletes-keys": (STORE + "lockstep.go", "Effects: DeleteAll(s.Partition)}", "Effects: s.Effects}"),
+    "restore-waits-for-holds": (STORE + "lockstep.go", "case pending.HeldByCalls(s.Partition):", "case false:"),
+    "undone-id-is-fenced": (STORE + "lockstep.go", "i == 0 || !IsTombstone(&id.Value)", "i == 0"),
+    "undone-id-is-not-applied": (STORE + "tombstone.go", "err != nil || !IsTombstone(&row)", "true"),
 }
 
 # Time-outs hide these from the simulator, or it has no such case. Scripts in the store's tests have.

@@ -32,7 +32,7 @@ func (d *database) audit(c *store.Capture) {
 	}
 	for _, name := range d.ownedIn(s, want) {
 		got := partitions[string(name)]
-		if err := checkEconomy(got); err != nil {
+		if err := checkEconomy(got); err != nil && want.doors[string(name)].lock.Content == store.Intact {
 			d.failf("in %s at %v of %v, %v", name, c.Position, d.peer, err)
 		}
 		if !maps.EqualFunc(got, want.partitions[string(name)], equalValues) {

@@ -22,6 +22,17 @@ func (w *world) command(to *node, run func(p *process)) {
 	})
 }
 
+// post sends a shard's head a command that may be lost, or come late or twice, and so be overtaken by later ones.
+func (w *world) post(s *shard, run func(p *process)) {
+	for range pick(w.random, 1, 1, 1, 1, 2, pick(w.random, 0, 1, 3)) {
+		w.after(w.upTo(pick(w.random, 0, 0, 0, 0, 10*w.hop, pick(w.random, tick, w.faultLength))), func() {
+			if w.faulty {
+				w.command(w.drawHead(s), run)
+			}
+		})
+	}
+}
+
 // drawHead mostly returns the newest.
 func (w *world) drawHead(s *shard) *node {
 	return s.heads[len(s.heads)-1-pick(w.random, 0, 0, 0, w.random.IntN(len(s.heads)))]
@@ -102,7 +113,12 @@ func (d *database) followRecord(x *execution, record store.Record, now *store.No
 		}
 	case *store.SetFeed:
 		x.after.feed = r.On()
+	case *store.LockStep:
+		d.followLockStep(x, r, now, payload)
 	case *store.Effects:
+		if x.after.isClosed(r.Partition) {
+			d.failf("%v writes in %s, which is closed", d.peer, r.Partition)
+		}
 		entry, err := store.Describe(payload)
 		d.mustSucceed(err)
 		version := max(entry.Records[len(entry.Records)-1].Version, x.after.version+1)

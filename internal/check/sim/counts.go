@@ -49,6 +49,11 @@ const (
 	Surveys
 	CutsAmidMoves
 	RebuildsAmidMoves
+	Restores
+	RestoresGivenUp
+	RepeatedSteps
+	UndoneCommits
+	MovedLocks
 	Flushes
 	Audits
 	DroppedEntries
@@ -86,6 +91,7 @@ var counterNames = [counters]string{
 	"commits over several partitions", "holds that followed others", "reads that met a hold", "letters between heads", "freezes and thaws", "checksums", "cuts for a backup",
 	"records of the change feed", "consumers that fell behind the floor",
 	"ranges moved", "ranges moved with holds or decisions", "surveys of ranges", "cuts amid a move", "rebuilds amid a move",
+	"partitions restored", "restores given up", "steps of restores that came again", "commits undone", "closed partitions moved",
 	"flushes", "audits of a database",
 	"uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",

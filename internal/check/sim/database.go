@@ -99,7 +99,7 @@ func (d *database) Read(calls []store.Call, reply func(*store.Call, []byte)) (us
 	d.maybeEvict()
 	return d.Shard.Read(calls[:pick(d.random, 1, len(calls))], func(call *store.Call, answer []byte) {
 		a := d.attemptOf(call)
-		if got := outcomeOf(answer); !d.Damaged() && d.turnsAway(d.shard.stateAt(d.applied), a.request, &got) {
+		if got, in := outcomeOf(answer), d.shard.stateAt(d.applied); !d.Damaged() && (d.turnsAway(in, a.request, &got) || d.isClosedTo(in, a.request, &got)) {
 			reply(call, answer)
 			return
 		}

@@ -68,7 +68,10 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 	if d.Damaged() && got.Reason == wire.ReasonWrongNode {
 		return
 	}
-	if d.turnsAway(x.after, a.request, &got) || got.Status == wire.Retryable && (d.mayWait(a.request, &got) || awaitsLevel(x, now, a.request)) {
+	if d.turnsAway(x.after, a.request, &got) || d.isClosedTo(x.after, a.request, &got) {
+		return
+	}
+	if got.Status == wire.Retryable && (d.mayWait(a.request, &got) || awaitsLevel(x, now, a.request)) {
 		return
 	}
 	if a.id == 0 {

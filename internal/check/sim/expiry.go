@@ -47,7 +47,7 @@ func (d *database) hearMembers(now *store.Now) {
 
 // followExpiry holds an expiry to the true time, whatever the head's clock says.
 func (d *database) followExpiry(x *execution, now *store.Now, e *store.Expiry, version wire.Version) {
-	if x.after.frozen || now.Shortage.State >= cluster.DiskOverfull {
+	if x.after.frozen || x.after.isClosed(e.Partition) || now.Shortage.State >= cluster.DiskOverfull {
 		d.failf("%v expires keys of shard %d, which takes no deletes", d.peer, d.shard.id)
 	}
 	p := maps.Clone(x.after.partitions[string(e.Partition)])

@@ -85,14 +85,17 @@ func (x *execution) takeVersion(version wire.Version, now *store.Now) {
 
 // followPending follows a record that adds or ends a hold or a decision. Only a settlement changes keys.
 func (d *database) followPending(x *execution, now *store.Now, r *store.RecordDescription, at ids.Millis) {
-	if r.Kind == "hold of a write" && (x.after.frozen || now.Shortage.State == cluster.DiskExhausted) {
-		d.failf("%v prepares a write in %s, whose shard takes none", d.peer, r.Partition)
+	if r.Kind == "hold of a write" && (x.after.frozen || x.after.isClosed(r.Partition) || now.Shortage.State == cluster.DiskExhausted) {
+		d.failf("%v prepares a write in %s, which takes none", d.peer, r.Partition)
 	}
 	if r.Follows {
 		d.counts[FollowingHolds]++
 	}
 	if x.takeVersion(r.Version, now); r.Kind != "settlement" {
 		return
+	}
+	if x.after.doors[string(r.Partition)].lock.Steps > 0 {
+		d.failf("%v applies a part in %s amid its restore", d.peer, r.Partition)
 	}
 	whole := d.serial.decided[r.Attempts[0]]
 	if whole.request == nil || at < whole.at {

@@ -17,6 +17,7 @@ import (
 // It is copied by assignment, so a method replaces the maps and slices that it changes.
 type state struct {
 	partitions map[string]plain.Partition
+	doors      map[string]door
 	verdicts   []*[verdictsInPage]*verdict
 	// applied counts the requests that have.
 	applied uint32
@@ -42,6 +43,8 @@ const verdictsInPage = 32
 type verdict struct {
 	call    *wire.Request
 	outcome wire.Outcome
+	// undone says that a restore has taken the commit back.
+	undone bool
 	use
 }
 
@@ -72,9 +75,15 @@ func (s *state) setVerdict(id requestID, v *verdict) {
 }
 
 func (s *state) setPartition(name []byte, p plain.Partition) {
-	next := map[string]plain.Partition{}
-	maps.Copy(next, s.partitions)
-	s.partitions, next[string(name)] = next, p
+	s.partitions = with(s.partitions, string(name), p)
+}
+
+// with returns a copy of m that has a value under a name.
+func with[V any](m map[string]V, name string, value V) map[string]V {
+	next := map[string]V{}
+	maps.Copy(next, m)
+	next[name] = value
+	return next
 }
 
 // freedom is what the contract leaves to a head, and so is taken from its answer once that is found allowed.
@@ -128,7 +137,7 @@ func (s *state) write(id requestID, call *wire.Request, now *store.Now, free fre
 	}
 	if outcome.Status != wire.Conflict {
 		keptUntil := now.Wall.Add(now.Lag).UnixMilli() + max(call.Keep, wire.LeastKeep)
-		s.setVerdict(id, &verdict{call, outcome, use{keptUntil: keptUntil, level: max(s.level, now.Level), earlier: s.lastUse(id)}})
+		s.setVerdict(id, &verdict{call: call, outcome: outcome, use: use{keptUntil: keptUntil, level: max(s.level, now.Level), earlier: s.lastUse(id)}})
 	}
 	return outcome
 }
@@ -153,7 +162,9 @@ func (v *verdict) replayFor(call *wire.Request) wire.Outcome {
 	switch {
 	case outcome.Status == wire.TooOld:
 	case same || call.Kind.AsksForOutcome() || first.Kind == wire.KindResolve:
-		outcome.Replay = true
+		if outcome.Replay = true; v.undone {
+			return wire.Outcome{Status: wire.TooOld}
+		}
 	default:
 		return wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonIDReused}
 	}

@@ -204,6 +204,9 @@ func (w *world) replaceRange(s *state, r cluster.HashRange, owner cluster.ShardI
 	for _, p := range w.partitions {
 		if r.Has(cluster.HashOfBytes(p)) {
 			s.setPartition(p, from.partitions[string(p)])
+			if s.doors = with(s.doors, string(p), from.doors[string(p)]); from.isClosed(p) {
+				w.counts[MovedLocks]++
+			}
 		}
 	}
 	for i, request := range w.shards[0].requests {

@@ -34,6 +34,8 @@ type use struct {
 	keptUntil int64
 	// told has the other calls that have had the outcome.
 	told []caller
+	// barredUntil is when a call must have begun not to be taken for a repeat, once the ID has gone.
+	barredUntil int64
 	// gone is set once the ID is no longer remembered. earlier is the use before, which has gone.
 	gone    *departure
 	earlier *verdict
@@ -41,8 +43,8 @@ type use struct {
 
 // departure is the end or the erasure of an ID.
 type departure struct {
-	// A call that began before at is a repeat. One that began at clearFrom or later is not to be taken for one.
-	at, clearFrom int64
+	// A call that began before at is a repeat.
+	at int64
 	// fenced is false below level 2, where only the call that made the outcome is sure not to run again.
 	fenced bool
 }
@@ -72,7 +74,7 @@ func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now) b
 		return false
 	}
 	for v := last; v != nil; v = v.earlier {
-		if v.gone != nil && c.began < v.gone.clearFrom {
+		if c.began < v.barredUntil {
 			return true
 		}
 	}
@@ -168,7 +170,8 @@ func (d *database) erase(x *execution, entry *store.Description, id requestID) {
 
 func (d *database) depart(x *execution, entry *store.Description, id requestID, barred time.Duration) {
 	v, at := *x.after.lastUse(id), int64(entry.Time)
-	gone := departure{at - 1, max(at+barred.Milliseconds(), d.latestBegan[d.shard.request(id)]) + 1, entry.Level >= release.Level2}
+	v.barredUntil = max(v.barredUntil, at+barred.Milliseconds()+1, d.latestBegan[d.shard.request(id)]+1)
+	gone := departure{at - 1, entry.Level >= release.Level2}
 	if v.gone != nil {
 		gone.at = v.gone.at
 	} else if v.row.Deadline != 0 {

@@ -50,6 +50,8 @@ type step struct {
 	attempts []cross.Name
 	// read is set for one.
 	read *attempt
+	// restored has the partition that a restore leaves. Such a step has nothing else.
+	restored map[string]plain.Partition
 }
 
 func (w *world) shardOf(partition []byte) *shard {
@@ -84,6 +86,8 @@ func (r *replica) runSerially(at cluster.Position, steps []step) {
 	for _, s := range steps {
 		var want []byte
 		switch {
+		case s.restored != nil:
+			r.serial.set(s.restored)
 		case s.reply == nil && s.attempts != nil:
 			r.settleSerially(at, s)
 		case s.reply == nil:

@@ -70,6 +70,8 @@ type settings struct {
 	added   int
 	// nameGap, unless zero, is the mean time between two calls with a name that is used again.
 	nameGap time.Duration
+	// restoreGap, unless zero, is that between two commands that restore or reopen a partition.
+	restoreGap time.Duration
 	// burst is how many writes a stranded head is sent.
 	burst int
 
@@ -145,4 +147,5 @@ func drawSettings(r *rand.Rand, o Options) settings {
 func (s *settings) drawMixes(seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	s.nameGap = pick(r, 0, 0, 0, 0, 15*ms, 60*ms)
+	s.restoreGap = pick(r, 0, 0, 0, 0, 100*ms, 500*ms)
 }

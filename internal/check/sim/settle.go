@@ -105,6 +105,9 @@ func (w *world) unsettled() error {
 			}
 		}
 	}
+	if w.restoreGap > 0 && w.reopen() {
+		return errors.New("a partition is closed")
+	}
 	if err := w.unsettledMove(); err != nil {
 		return err
 	}

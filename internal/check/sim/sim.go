@@ -26,6 +26,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/feed"
 )
@@ -88,6 +89,9 @@ func (w *world) startMixes() {
 	if w.nameGap > 0 {
 		w.after(0, w.keepUsingNames)
 	}
+	if w.restoreGap > 0 {
+		w.after(0, w.keepRestoring)
+	}
 }
 
 // world is the whole simulated cluster.
@@ -108,6 +112,7 @@ type world struct {
 	disaster
 	moves
 	names
+	lockSteps map[*store.LockStep]lockStep
 	// everLevels are the highest that any state of the service has had.
 	everLevels release.Levels
 	cuts       map[link]period
@@ -136,7 +141,7 @@ type world struct {
 func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 	w := &world{settings: s, random: random, trace: trace, byName: map[cluster.NodeName]*node{}, cuts: map[link]period{}}
 	w.serial, w.released = newSerial(), map[[2]uint64]*state{}
-	w.latestBegan = map[*wire.Request]int64{}
+	w.latestBegan, w.lockSteps = map[*wire.Request]int64{}, map[*store.LockStep]lockStep{}
 	w.logf("%+v", s)
 	for id := range s.cluster.Shards {
 		w.shards = append(w.shards, newShard(cluster.ShardID(id)))

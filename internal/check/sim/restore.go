@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/txn"
+)
+
+// In some runs operators take partitions back to earlier states, several at once, and give such restores up.
+// The command is a model, which sends the steps of backup.replacement and reads the model in place of an archive. closed.go has the checks.
+
+// restore is one run of `catena restore --partition`, or of `catena reopen --empty`.
+type restore struct {
+	*world
+	partition []byte
+	// then is a state that has the partition as it is wanted.
+	then *state
+	lock store.Lock
+	// The command is killed at killedAt. It withdraws at impatientAt, if it has not yet.
+	killedAt, impatientAt time.Duration
+	// asked numbers its attempts. It hears only the first answer to the last.
+	asked int
+	// opened says that some head has logged its last step.
+	opened bool
+}
+
+// lockStep is a step as it was sent, with what the model needs to follow it.
+type lockStep struct {
+	*restore
+	// requests has the request of each of the step's IDs.
+	requests []requestID
+}
+
+func (w *world) keepRestoring() {
+	if !w.faulty {
+		return
+	}
+	w.after(w.upTo(2*w.restoreGap), w.keepRestoring)
+	partition := w.drawPartition(pick(w.random, w.shards[0], pick(w.random, w.shards...)))
+	closed := slices.DeleteFunc(slices.Clone(w.partitions), func(p []byte) bool { return !w.shardOf(p).newest().isClosed(p) })
+	if len(closed) > 0 && w.chance(0.8) {
+		partition = pick(w.random, closed...)
+	}
+	s := w.shardOf(partition)
+	r := &restore{
+		world: w, partition: partition, then: s.stateAt(s.position(s.committed() - min(s.committed(), pick[cluster.Seq](w.random, 3, 30, 100)))),
+		killedAt: w.now + pick(w.random, forever, forever, w.upTo(w.restoreGap)), impatientAt: w.now + w.upTo(pick(w.random, 20*w.hop, time.Second, time.Second)),
+	}
+	switch r.lock.Owner = w.random.Uint64(); {
+	case s.newest().level < release.Level2 || r.then.isClosed(partition) || !w.owns(s, r.then, cluster.HashOfBytes(partition)):
+	case w.chance(0.1):
+		r.giveUp(func(store.Lock) bool { return true })
+	default:
+		r.take()
+	}
+}
+
+// attempt asks the partition's shard to commit a step, or with nil only for its locks. again follows a failure or a silence.
+func (r *restore) attempt(s *shard, step *store.LockStep, again func(), answered func(*store.Locks, *state)) {
+	r.asked++
+	switch {
+	case !r.faulty || r.now > r.killedAt || len(s.heads) == 0:
+		return
+	case r.now > r.impatientAt:
+		r.withdraw()
+		return
+	}
+	asked := r.asked
+	hear := func(delay time.Duration, next func()) {
+		r.after(delay, func() {
+			if r.asked == asked {
+				r.asked++
+				next()
+			}
+		})
+	}
+	hear(tick+r.upTo(4*tick), again)
+	var record store.Record
+	if step != nil {
+		step.Partition, record = r.partition, step
+		r.lockSteps[step] = lockStep{r, r.lockSteps[step].requests}
+	}
+	r.post(s, func(p *process) {
+		after, err := p.set.Commit(context.Background(), s.id, record)
+		switch {
+		case errors.Is(err, store.ErrOvertaken):
+			hear(r.around(r.hop), r.withdraw)
+		case err != nil:
+			hear(r.upTo(tick/2), again)
+		default:
+			in := s.stateAt(after.At)
+			p.checkLocks(s, in, &after.Locks)
+			if !r.owns(s, in, cluster.HashOfBytes(r.partition)) {
+				hear(r.upTo(tick/2), again)
+				return
+			}
+			hear(r.around(r.hop), func() { answered(&after.Locks, in) })
+		}
+	})
+}
+
+// decide sends the step that choose makes of the locks, if any, until one has committed.
+func (r *restore) decide(choose func(*store.Locks) *store.LockStep, next func()) {
+	s, again := r.shardOf(r.partition), func() { r.decide(choose, next) }
+	r.attempt(s, nil, again, func(locks *store.Locks, _ *state) {
+		if step := choose(locks); step != nil {
+			r.attempt(s, step, again, func(*store.Locks, *state) { next() })
+		}
+	})
+}
+
+// sendAll sends steps under the lock, each until it has committed. next gets the state after the last.
+func (r *restore) sendAll(steps []*store.LockStep, next func(*state)) {
+	r.lock.Steps++
+	steps[0].Lock = r.lock
+	var send func()
+	send = func() {
+		r.attempt(r.shardOf(r.partition), steps[0], send, func(_ *store.Locks, in *state) {
+			if len(steps) > 1 {
+				r.sendAll(steps[1:], next)
+			} else {
+				next(in)
+			}
+		})
+	}
+	send()
+}
+
+func (r *restore) take() {
+	r.decide(func(locks *store.Locks) *store.LockStep {
+		found, _ := locks.Of(r.partition)
+		r.lock.Content = found.Content
+		return &store.LockStep{Act: store.TakeLock, Lock: r.lock, Seen: locks.Version}
+	}, func() { r.sendAll([]*store.LockStep{{Act: store.WriteLocked}}, r.fill) })
+}
+
+// fill replaces the partition, which is closed in the state now.
+func (r *restore) fill(now *state) {
+	r.lock.Content = store.Torn
+	steps := []*store.LockStep{{Act: store.WriteLocked, Effects: store.DeleteAll(r.partition)}, r.planIDs(now)}
+	wanted := r.then.partitions[string(r.partition)]
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(wanted)), 1+len(wanted)/pick(r.random, 1, 2)) {
+		step := &store.LockStep{Act: store.WriteLocked}
+		for _, key := range keys {
+			step.Writes = append(step.Writes, txn.Write{Key: []byte(key), Value: wanted[key]})
+		}
+		steps = append(steps, step)
+	}
+	open := &store.LockStep{Act: store.OpenRestored, Receipt: changes.Receipt{Unlisted: true}.Encode()}
+	r.sendAll(append(steps, open), func(*state) {})
+}
+
+// planIDs returns the step that undoes the commits since the time, and brings back those that another restore has undone.
+func (r *restore) planIDs(now *state) *store.LockStep {
+	step, sent := &store.LockStep{Act: store.WriteLocked}, lockStep{restore: r}
+	for i, request := range r.shardOf(r.partition).requests {
+		id := requestID(i + 1)
+		last, then := now.lastUse(id), r.then.verdict(id)
+		if last == nil || last.outcome.Status != wire.Applied || last.call.Spans || !bytes.Equal(request.Partition, r.partition) {
+			continue
+		}
+		wanted := then != nil && !then.undone && then.outcome.Version == last.outcome.Version
+		if wanted != last.undone || !wanted && last.gone != nil {
+			continue
+		}
+		row := txn.Write{Key: request.Name, Value: last.row}
+		if len(request.Name) == 0 {
+			row = store.Tombstone(r.partition, request.Expiring[:], r.cluster.IDWindow)
+		}
+		if wanted == (len(request.Name) == 0) {
+			row.Value = wire.Value{}
+		}
+		step.IDs, sent.requests = append(step.IDs, row), append(sent.requests, id)
+	}
+	r.lockSteps[step] = sent
+	return step
+}
+
+// withdraw opens the partition if that loses nothing.
+func (r *restore) withdraw() {
+	r.giveUp(func(lock store.Lock) bool { return lock.Owner == r.lock.Owner && lock.Content == store.Intact })
+}
+
+func (r *restore) giveUp(may func(store.Lock) bool) {
+	r.impatientAt, r.killedAt = forever, min(r.killedAt, r.now+time.Second)
+	r.decide(func(locks *store.Locks) *store.LockStep {
+		return &store.LockStep{Act: store.CallOff, Seen: locks.Version}
+	}, func() {
+		r.decide(func(locks *store.Locks) *store.LockStep {
+			if lock, closed := locks.Of(r.partition); closed && may(lock) {
+				return &store.LockStep{Act: store.GiveUpLock, Lock: lock}
+			}
+			return nil
+		}, func() {})
+	})
+}
+
+// reopen is the operator's part once the faults have stopped, which kills every command. It reports whether a partition is closed.
+func (w *world) reopen() (closed bool) {
+	for _, p := range w.partitions {
+		if s := w.shardOf(p); s.newest().isClosed(p) {
+			closed = true
+			w.thaw(s)
+			w.sendRecord(s, s.heads[len(s.heads)-1], &store.LockStep{Act: store.GiveUpLock, Lock: s.newest().doors[string(p)].lock, Effects: store.Effects{Partition: p}})
+		}
+	}
+	return closed
+}
