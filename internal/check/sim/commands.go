@@ -26,7 +26,7 @@ func (w *world) command(to *node, run func(p *process)) {
 func (w *world) post(s *shard, run func(p *process)) {
 	for range pick(w.random, 1, 1, 1, 1, 2, pick(w.random, 0, 1, 3)) {
 		w.after(w.upTo(pick(w.random, 0, 0, 0, 0, 10*w.hop, pick(w.random, tick, w.faultLength))), func() {
-			if w.faulty {
+			if w.faulty && len(s.heads) > 0 {
 				w.command(w.drawHead(s), run)
 			}
 		})

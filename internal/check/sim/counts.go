@@ -44,6 +44,9 @@ const (
 	Cuts
 	FeedRecords
 	ConsumersBehind
+	ConsumersMoved
+	CancelledMoves
+	DroppedCopies
 	MovedRanges
 	MovedHolds
 	Surveys
@@ -90,6 +93,7 @@ var counterNames = [counters]string{
 	"keys expired", "writes of the server's own",
 	"commits over several partitions", "holds that followed others", "reads that met a hold", "letters between heads", "freezes and thaws", "checksums", "cuts for a backup",
 	"records of the change feed", "consumers that fell behind the floor",
+	"consumers that followed a range", "moves cancelled", "copies of ranges given up",
 	"ranges moved", "ranges moved with holds or decisions", "surveys of ranges", "cuts amid a move", "rebuilds amid a move",
 	"partitions restored", "restores given up", "steps of restores that came again", "commits undone", "closed partitions moved",
 	"flushes", "audits of a database",

@@ -16,6 +16,8 @@ type database struct {
 	// disowned says that the database belongs to no copy any more.
 	disowned bool
 	doubt    cluster.Epoch
+	// ordered is the last move that it has begun, unless that was cancelled.
+	ordered cluster.Ownership
 }
 
 // mustBeOwn checks that the replica may use the database now.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,14 +17,13 @@ import (
 	"example.com/catena/internal/storage/txn/plain"
 )
 
-// consumer follows one shard's feed from a snapshot. It asks any copy that has a database, in or out of the
-// chain and of any history. Whenever it has all that the copy has, it must hold just the model's keys.
+// consumer follows one founder's range from a snapshot, wherever its parts move. It asks any copy that has a database, in
+// or out of the chain and of any history. Whenever it has all that the copy has of a part, it must hold just the model's keys.
 type consumer struct {
-	place      changes.Place
+	places     []changes.Place
 	partitions map[string]plain.Partition
-	// applied counts the requests that it has seen applied, and those before it first caught up.
-	applied  uint32
-	counting bool
+	// applied counts the requests that it has seen applied, and those before, in each partition in which it has caught up.
+	applied map[string]int
 }
 
 // drawFeed returns settings under which the floors seldom rise, or often.
@@ -32,7 +32,7 @@ func (w *world) drawFeed() *store.SetFeed {
 	return &store.SetFeed{Settings: changes.Settings{Keep: keep, KeepValues: keep, Size: pick[int64](w.random, 500, 5000, 1<<30)}}
 }
 
-// consume has a shard's consumer read one page. It turns the feed on, and now and then off.
+// consume has a consumer read on. It turns the feed on, and now and then off.
 func (w *world) consume(s *shard, head *node) {
 	switch {
 	case !w.faulty:
@@ -42,50 +42,94 @@ func (w *world) consume(s *shard, head *node) {
 	case w.chance(0.005):
 		w.sendRecord(s, head, pick(w.random, w.drawFeed(), new(store.SetFeed)))
 	}
-	r := pick(w.random, w.nodes...).latest.replica(s.id)
-	if r == nil || !r.hasSoundDatabase() {
+	founder := w.shards[int(s.id)%w.cluster.Shards]
+	if founder.consumer == nil {
+		all := cluster.Owners{Founders: w.cluster.Shards}.RangesOf(founder.id, cluster.AllHashes)[0]
+		start := changes.Place{HashRange: all, Shard: founder.id, Stage: changes.Starting, Copying: true}
+		founder.consumer = &consumer{[]changes.Place{start}, map[string]plain.Partition{}, map[string]int{}}
+	}
+	w.readPages(founder, func(*shard) *node { return pick(w.random, w.nodes...) })
+}
+
+// readPages has a founder's consumer read one at each of its places. It reports whether that has caught up, or was told that it cannot.
+func (w *world) readPages(founder *shard, at func(*shard) *node) (done bool) {
+	c := founder.consumer
+	if c == nil {
+		return true
+	}
+	places := c.places
+	c.places, done = nil, true
+	for _, place := range places {
+		page := changes.Page{Status: changes.Unserved}
+		r := at(w.shards[place.Shard]).latest.replica(place.Shard)
+		if r != nil && r.hasSoundDatabase() {
+			page = r.readPage(place)
+		}
+		switch page.Status {
+		case changes.Served:
+			c.places, done = append(c.places, page.Next...), r.db.take(c, place, &page) && done
+		case changes.TooOld, changes.Rewound:
+			founder.consumer = nil
+			return true
+		default:
+			c.places, done = append(c.places, place), done && page.Status == changes.Off
+		}
+	}
+	return done
+}
+
+// checkConsumers follows the recovery from all faults. No consumer may be stuck between two shards.
+func (w *world) checkConsumers() {
+	if w.moveGap == 0 || !w.consuming || w.unsettled() != nil {
 		return
 	}
-	if s.consumer == nil {
-		all := cluster.Owners{Founders: len(w.shards)}.RangesOf(s.id, cluster.AllHashes)[0]
-		s.consumer = &consumer{place: changes.Place{HashRange: all, Shard: s.id, Stage: changes.Starting, Copying: true}, partitions: map[string]plain.Partition{}}
-	}
-	c := s.consumer
-	page, err := r.db.ReadFeed(&w.feedReader, new(changes.Question), c.place, feed.Budget{Bytes: pick(w.random, 1, 300, 1<<20, 1<<20), Grow: func(int) error { return nil }})
-	r.db.mustSucceed(err)
-	switch behind := page.Newest < c.place.Version; {
-	case r.db.Damaged():
-		w.failf("reading the feed of shard %d has damaged it at %v", s.id, r.peer)
-	case page.Status == changes.Served:
-		r.db.take(c, &page)
-	case page.Status == changes.TooOld && c.place.Version < page.Newest:
-		s.consumer = nil
-		w.counts[ConsumersBehind]++
-	case page.Status == changes.Off, page.Status == changes.Unserved:
-	case page.Status == changes.Rewound && behind && (s.cutAt == 0 || r.applied.Seq < s.committed()):
-		// A server confirms its state before it says so.
-	case page.Status == changes.Rewound && s.cutAt > 0:
-		s.consumer = nil
-	default:
-		w.failf("%v calls the place %+v %v, at version %d", r.peer, c.place, page.Status, page.Newest)
+	for _, founder := range w.shards[:w.cluster.Shards] {
+		for deadline := w.now + patience; !w.readPages(founder, func(s *shard) *node { return s.heads[len(s.heads)-1] }); w.runFor(tick / 5) {
+			if w.now > deadline {
+				w.failf("a consumer does not catch up from %+v", founder.consumer.places)
+			}
+		}
 	}
 }
 
-func (d *database) take(c *consumer, page *changes.Page) {
-	want, last := d.shard.stateAt(d.applied), c.place.Version
+func (r *replica) readPage(place changes.Place) changes.Page {
+	w, s := r.world, r.shard
+	page, err := r.db.ReadFeed(&w.feedReader, new(changes.Question), place, feed.Budget{Bytes: pick(w.random, 1, 300, 1<<20, 1<<20), Grow: func(int) error { return nil }})
+	r.db.mustSucceed(err)
+	switch behind := page.Newest < place.Version || place.Stage == changes.Arriving; {
+	case r.db.Damaged():
+		w.failf("reading the feed of shard %d has damaged it at %v", s.id, r.peer)
+	case page.Status == changes.TooOld && place.Version < page.Newest:
+		w.counts[ConsumersBehind]++
+	case page.Status == changes.Served, page.Status == changes.Off, page.Status == changes.Unserved:
+	case page.Status == changes.Rewound && behind && r.applied.Seq < s.committed():
+		// A server confirms its state before it says so.
+		page.Status = changes.Unserved
+	case page.Status == changes.Rewound && slices.ContainsFunc(s.readBy, func(s *shard) bool { return s.cutAt > 0 }):
+	default:
+		w.failf("%v calls the place %+v %v, at version %d", r.peer, place, page.Status, page.Newest)
+	}
+	return page
+}
+
+// take reports whether the page leaves the consumer caught up at its place.
+func (d *database) take(c *consumer, place changes.Place, page *changes.Page) bool {
+	if place.Stage == changes.Arriving {
+		d.counts[ConsumersMoved]++
+	}
+	want, last := d.shard.stateAt(d.applied), place.Version
 	d.mustSucceed(changes.Each(bytes.Clone(page.Records), func(r *changes.Record) {
 		if r.Version < last || r.Version == last && r.Cause != changes.Snapshot {
 			d.failf("the feed of shard %d at %v has version %d after %d", d.shard.id, d.peer, r.Version, last)
 		}
 		if joint := r.Joint.Partitions; len(r.ID) > 0 && (len(joint) == 0 || bytes.Equal(joint[0], r.Partition)) {
-			v := want.lastUse(requestIDOf(r.ID))
-			for v != nil && v.outcome.Version != r.Version && v.outcome.Status != wire.TooOld {
-				v = v.earlier
-			}
-			if v == nil {
+			// Its partition may have left since.
+			if !want.hasApplied(r) && !d.shard.firstWith(r.Version, d.applied).hasApplied(r) {
 				d.failf("the feed of shard %d at %v has request %d at version %d, and the model has not", d.shard.id, d.peer, requestIDOf(r.ID), r.Version)
 			}
-			c.applied++
+			if n, counting := c.applied[string(r.Partition)]; counting {
+				c.applied[string(r.Partition)] = n + 1
+			}
 		}
 		for _, change := range r.Changes {
 			if now := want.partitions[string(r.Partition)][string(change.Key)]; change.Omitted > 0 && now.Version == r.Version && len(now.Bytes) == change.Omitted {
@@ -96,18 +140,40 @@ func (d *database) take(c *consumer, page *changes.Page) {
 		d.replay(c, r)
 		d.counts[FeedRecords]++
 	}))
-	if c.place = page.Next[0]; c.place.Copying || c.place.Version < page.Newest {
-		return
+	if place = page.Next[0]; len(page.Next) > 1 || place.Stage != changes.Reading || place.Copying || place.Version < page.Newest {
+		return false
 	}
-	for _, name := range d.shard.partitions {
+	for _, name := range d.partitions {
+		if h := cluster.HashOfBytes(name); !place.Has(h) {
+			continue
+		} else if !d.owns(d.shard, want, h) {
+			d.failf("the feed of shard %d at %v keeps a consumer of %s, which has left", d.shard.id, d.peer, name)
+		}
 		if got, want := c.partitions[string(name)], want.partitions[string(name)]; !maps.EqualFunc(got, want, fedEqual) {
 			d.failf("the feed of %v leaves %.2000s in %s at %v, and the model has %.2000s", d.peer, fmt.Sprint(got), name, d.applied, fmt.Sprint(want))
 		}
+		if n, counting := c.applied[string(name)]; counting && n != want.applied[string(name)] {
+			d.failf("the feed of %v has had %d requests of %s by %v, of %d", d.peer, n, name, d.applied, want.applied[string(name)])
+		}
+		c.applied[string(name)] = want.applied[string(name)]
 	}
-	if c.counting && c.applied != want.applied {
-		d.failf("the feed of shard %d at %v has had %d requests by %v, of %d", d.shard.id, d.peer, c.applied, d.applied, want.applied)
+	return true
+}
+
+func (s *state) hasApplied(r *changes.Record) bool {
+	v := s.lastUse(requestIDOf(r.ID))
+	for v != nil && v.outcome.Version != r.Version && v.outcome.Status != wire.TooOld {
+		v = v.earlier
 	}
-	c.applied, c.counting = want.applied, true
+	return v != nil
+}
+
+// firstWith returns the first state that has come to a version, in the history that leads to a position.
+func (s *shard) firstWith(version wire.Version, at cluster.Position) *state {
+	for s.everCommitted[at].before.version >= version {
+		at = s.everCommitted[at].follows
+	}
+	return s.stateAt(at)
 }
 
 // fedEqual lets a large value lack its bytes. A copy that was further on has then found it replaced.

@@ -19,8 +19,8 @@ type state struct {
 	partitions map[string]plain.Partition
 	doors      map[string]door
 	verdicts   []*[verdictsInPage]*verdict
-	// applied counts the requests that have.
-	applied uint32
+	// applied counts each partition's requests that have.
+	applied map[string]int
 
 	// version is the last that a write has taken, from issuer. leapt says that a later head has moved the versions on.
 	version wire.Version
@@ -124,16 +124,16 @@ func (s *state) write(id requestID, call *wire.Request, now *store.Now, free fre
 	case call.Spans:
 		d := wire.NewDecoder(free.spanning)
 		if outcome.Decode(&d); outcome.Status == wire.Applied {
-			s.applied++
 			s.commit(changesIn(call, call.Partition), now.Issuer, free.version)
 			outcome.Version, outcome.Got = s.version, d.Rest()
 		} else if outcome.Status > wire.Conflict {
 			return wire.Outcome{}
 		}
 	default:
-		if outcome = s.commit(countedAt(call, now), now.Issuer, free.version); outcome.Status == wire.Applied {
-			s.applied++
-		}
+		outcome = s.commit(countedAt(call, now), now.Issuer, free.version)
+	}
+	if name := string(call.Partition); outcome.Status == wire.Applied {
+		s.applied = with(s.applied, name, s.applied[name]+1)
 	}
 	if outcome.Status != wire.Conflict {
 		keptUntil := now.Wall.Add(now.Lag).UnixMilli() + max(call.Keep, wire.LeastKeep)

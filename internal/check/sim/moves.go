@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/membership/plan"
@@ -74,16 +75,31 @@ func (w *world) keepMoving() {
 	case 1:
 		w.orderMove(pick(w.random, w.shards...), server.MoveOrder{OpenLost: true})
 	default:
-		w.orderMove(s, server.MoveOrder{Begin: &part})
+		if w.orderMove(s, server.MoveOrder{Begin: &part}); w.chance(w.cancelling) {
+			w.changeMind(s, &part)
+		}
 	}
+}
+
+// changeMind cancels a move at any of its steps, and may order it again while the messages of the first are on their way.
+func (w *world) changeMind(s *shard, part *cluster.Ownership) {
+	w.after(w.upTo(pick[time.Duration](w.random, 10, 40)*(w.hop+w.sync)), func() {
+		if w.post(s, moveCommand(s, server.MoveOrder{Cancel: true})); w.chance(0.5) {
+			w.post(s, moveCommand(s, server.MoveOrder{Begin: part}))
+		}
+	})
 }
 
 func (w *world) orderMove(s *shard, order server.MoveOrder) {
 	if len(s.heads) > 0 {
-		w.command(w.drawHead(s), func(p *process) {
-			status, err := p.set.OrderMove(context.Background(), s.id, order)
-			p.logf("%v takes the order %v (cancel: %v, open: %v) for shard %d: %+v (%v)", p.peer, order.Begin, order.Cancel, order.OpenLost, s.id, status, err)
-		})
+		w.command(w.drawHead(s), moveCommand(s, order))
+	}
+}
+
+func moveCommand(s *shard, order server.MoveOrder) func(*process) {
+	return func(p *process) {
+		status, err := p.set.OrderMove(context.Background(), s.id, order)
+		p.logf("%v takes the order %v (cancel: %v, open: %v) for shard %d: %+v (%v)", p.peer, order.Begin, order.Cancel, order.OpenLost, s.id, status, err)
 	}
 }
 
@@ -138,6 +154,22 @@ func (d *database) Configure(c *cluster.Config) {
 	d.Shard.Configure(c)
 }
 
+func (d *database) BeginMove(r cluster.HashRange, to cluster.ShardID) error {
+	err := d.Shard.BeginMove(r, to)
+	if err == nil {
+		d.ordered = cluster.Ownership{HashRange: r, Shard: to}
+	}
+	return err
+}
+
+func (d *database) CancelMove() {
+	sending := d.MoveStatus().Sending != nil
+	if d.Shard.CancelMove(); sending && d.MoveStatus().Sending == nil {
+		d.counts[CancelledMoves]++
+	}
+	d.ordered = cluster.Ownership{}
+}
+
 func (d *database) ExecuteMove(now store.Now) store.Proposal {
 	x := d.beginEntry(&now)
 	d.maybeEvict()
@@ -161,7 +193,16 @@ func (d *database) ExecuteMove(now store.Now) store.Proposal {
 func (d *database) followMove(s *state, m *move.Message) {
 	name := [2]uint64{m.Nonce, uint64(m.Number)}
 	switch m.Verb {
+	case move.Offer:
+		var offered changes.Settings
+		offered.Decode(new(wire.NewDecoder(m.Body)))
+		s.feed = s.feed || offered.On()
+	case move.Drop:
+		d.counts[DroppedCopies]++
 	case move.Release:
+		if d.ordered != (cluster.Ownership{HashRange: m.HashRange, Shard: m.To}) {
+			d.failf("%v releases %v of shard %d, although that move was cancelled or never ordered", d.peer, m.HashRange, d.shard.id)
+		}
 		if s.frozen || d.released[name] != nil {
 			d.failf("%v releases %v of shard %d in a freeze, or twice", d.peer, m.HashRange, d.shard.id)
 		}
@@ -204,6 +245,7 @@ func (w *world) replaceRange(s *state, r cluster.HashRange, owner cluster.ShardI
 	for _, p := range w.partitions {
 		if r.Has(cluster.HashOfBytes(p)) {
 			s.setPartition(p, from.partitions[string(p)])
+			s.applied = with(s.applied, string(p), from.applied[string(p)])
 			if s.doors = with(s.doors, string(p), from.doors[string(p)]); from.isClosed(p) {
 				w.counts[MovedLocks]++
 			}

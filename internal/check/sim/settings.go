@@ -68,6 +68,8 @@ type settings struct {
 	// moveGap, unless zero, is the mean time between two orders to move a range. added shards take part.
 	moveGap time.Duration
 	added   int
+	// cancelling is the chance that the operator cancels a move soon after ordering it.
+	cancelling float64
 	// nameGap, unless zero, is the mean time between two calls with a name that is used again.
 	nameGap time.Duration
 	// restoreGap, unless zero, is that between two commands that restore or reopen a partition.
@@ -148,4 +150,7 @@ func (s *settings) drawMixes(seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	s.nameGap = pick(r, 0, 0, 0, 0, 15*ms, 60*ms)
 	s.restoreGap = pick(r, 0, 0, 0, 0, 100*ms, 500*ms)
+	if s.moveGap > 0 {
+		s.consuming, s.cancelling = pick(r, false, true), pick(r, 0, 0, 0.3)
+	}
 }

@@ -70,6 +70,7 @@ func (w *world) runToEnd() Result {
 		w.injectFaults()
 		w.settle()
 		w.checkExpired()
+		w.checkConsumers()
 		if w.chance(0.4) || w.moveGap > 0 && w.chance(0.5) {
 			w.exceedContract()
 		} else if w.chance(0.7) {
