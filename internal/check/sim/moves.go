@@ -53,7 +53,7 @@ func (w *world) keepMoving() {
 		return
 	}
 	w.after(w.upTo(2*w.moveGap), w.keepMoving)
-	h := cluster.HashOfBytes(pick(w.random, w.partitions...))
+	h := cluster.HashOfBytes(w.preferClosed(pick(w.random, w.partitions...)))
 	s := w.ownerOf(h)
 	around := cluster.Owners{Founders: w.cluster.Shards, Moved: s.config.Ranges}.At(h).HashRange
 	for _, founder := range w.shards[:w.cluster.Shards] {

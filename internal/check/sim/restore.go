@@ -46,11 +46,7 @@ func (w *world) keepRestoring() {
 		return
 	}
 	w.after(w.upTo(2*w.restoreGap), w.keepRestoring)
-	partition := w.drawPartition(pick(w.random, w.shards[0], pick(w.random, w.shards...)))
-	closed := slices.DeleteFunc(slices.Clone(w.partitions), func(p []byte) bool { return !w.shardOf(p).newest().isClosed(p) })
-	if len(closed) > 0 && w.chance(0.8) {
-		partition = pick(w.random, closed...)
-	}
+	partition := w.preferClosed(w.drawPartition(pick(w.random, w.shards[0], pick(w.random, w.shards...))))
 	s := w.shardOf(partition)
 	r := &restore{
 		world: w, partition: partition, then: s.stateAt(s.position(s.committed() - min(s.committed(), pick[cluster.Seq](w.random, 3, 30, 100)))),
@@ -63,6 +59,21 @@ func (w *world) keepRestoring() {
 	default:
 		r.take()
 	}
+}
+
+// preferClosed mostly returns a closed partition in the place of another, so that commands and moves meet at locks.
+func (w *world) preferClosed(other []byte) []byte {
+	if closed := w.closedPartitions(); len(closed) > 0 && w.chance(0.7) {
+		return pick(w.random, closed...)
+	}
+	return other
+}
+
+func (w *world) closedPartitions() [][]byte {
+	if w.restoreGap == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(w.partitions), func(p []byte) bool { return !w.shardOf(p).newest().isClosed(p) })
 }
 
 // attempt asks the partition's shard to commit a step, or with nil only for its locks. again follows a failure or a silence.
@@ -207,12 +218,11 @@ func (r *restore) giveUp(may func(store.Lock) bool) {
 
 // reopen is the operator's part once the faults have stopped, which kills every command. It reports whether a partition is closed.
 func (w *world) reopen() (closed bool) {
-	for _, p := range w.partitions {
-		if s := w.shardOf(p); s.newest().isClosed(p) {
-			closed = true
-			w.thaw(s)
-			w.sendRecord(s, s.heads[len(s.heads)-1], &store.LockStep{Act: store.GiveUpLock, Lock: s.newest().doors[string(p)].lock, Effects: store.Effects{Partition: p}})
-		}
+	for _, p := range w.closedPartitions() {
+		s := w.shardOf(p)
+		closed = true
+		w.thaw(s)
+		w.sendRecord(s, s.heads[len(s.heads)-1], &store.LockStep{Act: store.GiveUpLock, Lock: s.newest().doors[string(p)].lock, Effects: store.Effects{Partition: p}})
 	}
 	return closed
 }

@@ -151,6 +151,7 @@ func (s *settings) drawMixes(seed uint64) {
 	s.nameGap = pick(r, 0, 0, 0, 0, 15*ms, 60*ms)
 	s.restoreGap = pick(r, 0, 0, 0, 0, 100*ms, 500*ms)
 	if s.moveGap > 0 {
+		s.restoreGap = pick(r, 0, 0, 100*ms, 100*ms, 500*ms)
 		s.consuming, s.cancelling = pick(r, false, true), pick(r, 0, 0, 0.3)
 	}
 }

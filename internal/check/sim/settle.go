@@ -105,7 +105,7 @@ func (w *world) unsettled() error {
 			}
 		}
 	}
-	if w.restoreGap > 0 && w.reopen() {
+	if w.reopen() {
 		return errors.New("a partition is closed")
 	}
 	if err := w.unsettledMove(); err != nil {
