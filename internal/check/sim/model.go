@@ -102,11 +102,11 @@ func (s *state) write(id requestID, call *wire.Request, now *store.Now, free fre
 	if len(call.Name) == 0 {
 		age = now.Wall.UnixMilli() - call.Expiring.Millis()
 	}
-	outcome := wire.Outcome{Status: wire.TooOld}
+	outcome, level := wire.Outcome{Status: wire.TooOld}, max(s.level, now.Level)
 	switch first := s.verdict(id); {
 	case free.expired:
 	case first != nil:
-		if outcome = first.replayFor(call); outcome.Replay && call.Kind != wire.KindPeek {
+		if outcome = first.replayFor(call); outcome.Replay && call.Kind != wire.KindPeek && level >= release.Level2 {
 			s.noteTold(id, callerOf(call))
 		}
 		return outcome
@@ -137,7 +137,7 @@ func (s *state) write(id requestID, call *wire.Request, now *store.Now, free fre
 	}
 	if outcome.Status != wire.Conflict {
 		keptUntil := now.Wall.Add(now.Lag).UnixMilli() + max(call.Keep, wire.LeastKeep)
-		s.setVerdict(id, &verdict{call: call, outcome: outcome, use: use{keptUntil: keptUntil, level: max(s.level, now.Level), earlier: s.lastUse(id)}})
+		s.setVerdict(id, &verdict{call: call, outcome: outcome, use: use{keptUntil: keptUntil, level: level, earlier: s.lastUse(id)}})
 	}
 	return outcome
 }
