@@ -157,7 +157,12 @@ func (s script) release(h *held) {
 func isKind(e envelope, kind chain.Kind) bool { return e.message != nil && e.message.Kind == kind }
 
 // counter returns how many requests have applied up to an entry.
-func (s script) counter(seq cluster.Seq) uint32 { return s.stateAt(s.position(seq)).applied }
+func (s script) counter(seq cluster.Seq) (sum uint32) {
+	for _, n := range s.stateAt(s.position(seq)).applied {
+		sum += uint32(n)
+	}
+	return sum
+}
 
 // submit gives the replica a write, or a read if id is zero.
 func (r *replica) submit(id requestID) *attempt { return r.submitAs(id, r.shard.request(id)) }
