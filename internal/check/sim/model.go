@@ -19,6 +19,8 @@ type state struct {
 	partitions map[string]plain.Partition
 	doors      map[string]door
 	verdicts   []*[verdictsInPage]*verdict
+	// settled has the last commit that each partition has applied as a guest.
+	settled map[string]*settled
 	// applied counts each partition's requests that have.
 	applied map[string]int
 

@@ -245,6 +245,7 @@ func (w *world) replaceRange(s *state, r cluster.HashRange, owner cluster.ShardI
 	for _, p := range w.partitions {
 		if r.Has(cluster.HashOfBytes(p)) {
 			s.setPartition(p, from.partitions[string(p)])
+			s.settled = with(s.settled, string(p), from.settled[string(p)])
 			s.applied = with(s.applied, string(p), from.applied[string(p)])
 			if s.doors = with(s.doors, string(p), from.doors[string(p)]); from.isClosed(p) {
 				w.counts[MovedLocks]++

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -161,4 +162,23 @@ func (w *world) mayBeSplit(a *attempt) bool {
 		}
 	}
 	return false
+}
+
+// settled is a list of commits, the newest first.
+type settled struct {
+	call    *wire.Request
+	earlier *settled
+}
+
+// checkPaidOnce sees that a guest has no second part of a call, even if the home has lost the first outcome.
+func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request, level release.Level) {
+	last := x.after.settled[string(guest)]
+	for s := last; s != nil; s = s.earlier {
+		if c := s.call; c.Expiring == call.Expiring && bytes.Equal(c.Name, call.Name) && bytes.Equal(c.Partition, call.Partition) && callerOf(c) == callerOf(call) {
+			d.failf("%v applies a second part in %s of the call %+v with the ID %x %x of %s", d.peer, guest, callerOf(c), c.Name, c.Expiring, c.Partition)
+		}
+	}
+	if level >= release.Level2 {
+		x.after.settled = with(x.after.settled, string(guest), &settled{call, last})
+	}
 }

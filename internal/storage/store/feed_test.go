@@ -338,6 +338,22 @@ func TestAFeedThatWasOffHasNoSilentGap(t *testing.T) {
 	r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 0 })
 }
 
+func TestARefusalWhileTheFeedIsOffIsAGapForAnArchive(t *testing.T) {
+	r := feedReplica(t)
+	r.write(add("gold", 1))
+	archive := consumerFrom(changes.Oldest)
+	archive.question.Raw = true
+	archive.catchUp(r)
+	r.commitRecords(&SetFeed{})
+	if o := r.write(wire.Op{Code: wire.OpExists, Key: []byte("sword")}); o.Status != wire.Refused {
+		t.Fatalf("the outcome is %+v", o)
+	}
+	r.commitRecords(&SetFeed{hourOfFeed})
+	if status := archive.catchUp(r); status != changes.TooOld {
+		t.Errorf("the archive lacks an outcome, and its page is %v", status)
+	}
+}
+
 func TestConsumersFollowARangeFromShardToShard(t *testing.T) {
 	e, o := newEnv(t, vfs.NewMem(), 8<<20), newOwner()
 	shards := []*replica{o.open(t, e, "0"), {t: t, env: e, clock: startClock, owner: o}}
