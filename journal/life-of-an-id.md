@@ -53,4 +53,4 @@ Only refusing every restore that undoes a commit keeps both promises. Release 0.
 
 ## The simulation
 
-The cluster's simulator takes a name for its request, so it cannot use one twice. `TestNoAttemptOutlivesItsID` runs one real store instead, with three names, late attempts, clients' clocks that are ahead, erasures, restarts, backups and exports. It has no change of head.
+[The cluster's simulator](simulator-mixes.md) uses names again through faults and moves. `TestNoAttemptOutlivesItsID` runs one real store, with three names, late attempts, clients' clocks that are ahead, erasures, restarts, backups and exports. It has no change of head.

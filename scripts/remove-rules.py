@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Removes each rule of commits over several partitions, of moves, of named IDs and of restores in turn, and prints the first seed of the simulator, or test, that fails.
+"""Removes each rule of commits over several partitions, of moves, of named IDs, of restores and of replays in turn, and prints the first seed of the simulator, or test, that fails.
 
     scripts/remove-rules.py [SEEDS] [RULE...]
 
@@ -90,6 +90,7 @@ RULES = {
     "consumer-leaves-with-range": (STORE + "feed/read.go", "leaves && p.Version == through", "false"),
     "consumer-waits-for-range": (STORE + "feed/places.go", "in != nil && in.Overlaps(p.HashRange)", "in != nil && false"),
     "consumer-finds-its-arrival": (STORE + "feed/places.go", " && h.After == p.Version", ""),
+    "guest-knows-lost-commit": (STORE + "loss.go", "if m.Gap.To == 0 {", "if true {"),
     "end-leaves-mark": (STORE + "namedid.go", "\t\tx.addMark(r, m)\n", ""),
     "erasure-leaves-mark": (STORE + "mark.go", "\tx.log(&row)\n", ""),
     "id-is-kept": (STORE + "namedid.go", "wire.Deadline(max(r.Keep, wire.LeastKeep))", "wire.Deadline(r.Keep)"),
@@ -109,6 +110,11 @@ RULES = {
     "restore-waits-for-holds": (STORE + "lockstep.go", "case pending.HeldByCalls(s.Partition):", "case false:"),
     "undone-id-is-fenced": (STORE + "lockstep.go", "i == 0 || !IsTombstone(&id.Value)", "i == 0"),
     "undone-id-is-not-applied": (STORE + "tombstone.go", "err != nil || !IsTombstone(&row)", "true"),
+    "replay-keeps-its-order": (STORE + "replay.go", " || m.origin.Replayed != p.At", ""),
+    "replay-waits-for-backup": (STORE + "replay.go", " || m.origin.rows() < p.Rows", ""),
+    "replay-takes-ids": (STORE + "replay.go", "return row, len(r.Verdict) > 0", "return row, len(r.Verdict) > 0 && r.Named"),
+    "replay-deletes-prefixes": (STORE + "replay.go", "s.rows.DeletePrefix(r.Partition, c.key.Name, local)", ""),
+    "promotion-names-its-point": (STORE + "replay.go", "at == p.At && ", ""),
 }
 
 # Time-outs hide these from the simulator, or it has no such case. Scripts in the store's tests have.

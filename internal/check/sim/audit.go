@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"maps"
 
 	"example.com/catena/internal/base/wire"
@@ -9,43 +11,79 @@ import (
 	"example.com/catena/internal/storage/txn/plain"
 )
 
-// audit reads a capture as a backup does, and discards it. It must have just the model's keys and IDs, and a whole economy.
+// audit holds a capture to the model, and discards it.
 func (d *database) audit(c *store.Capture) {
 	d.medium.Finish()
 	d.counts[Audits]++
 	s, want := d.shard, d.shard.stateAt(c.Position)
-	partitions, recorded := map[string]plain.Partition{}, make([]bool, len(s.requests))
-	for _, name := range d.ownedIn(s, want) {
-		partitions[string(name)] = plain.Partition{}
+	if err := s.compare(c, d.ownedIn(s, want), want, false); err != nil {
+		d.failf("in shard %d at %v of %v, %v", s.id, c.Position, d.peer, err)
 	}
-	d.mustSucceed(c.Scan(store.Selection{}, store.Cursor{}, store.Visitor{Interrupt: func() {}, Record: func(row *store.Row, _ store.Cursor) error {
-		if value := row.Value; row.Kind == store.KeyRow {
-			value.Bytes = bytes.Clone(value.Bytes)
-			partitions[string(row.Partition)][string(row.Name)] = value
-		} else if row.Kind != store.HoldRow && row.Kind != store.DecisionRow && !row.IsFence() {
-			recorded[requestIDOf(row.Name)-1] = true
-		}
-		return nil
-	}}))
-	if d.mustSucceed(c.Discard()); c.Position == d.Applied() {
+	if c.Position == d.Applied() {
 		d.checkErased(want)
 	}
-	for _, name := range d.ownedIn(s, want) {
-		got := partitions[string(name)]
-		if err := checkEconomy(got); err != nil && want.doors[string(name)].lock.Content == store.Intact {
-			d.failf("in %s at %v of %v, %v", name, c.Position, d.peer, err)
+}
+
+// eachRow reads a capture as a backup does, and discards it.
+func eachRow(c *store.Capture, visit func(*store.Row)) error {
+	err := c.Scan(store.Selection{}, store.Cursor{}, store.Visitor{Interrupt: func() {}, Record: func(row *store.Row, _ store.Cursor) error {
+		visit(row)
+		return nil
+	}})
+	return errors.Join(err, c.Discard())
+}
+
+// compare returns an error unless some partitions of a capture have just the keys, IDs and locks of a state, and a whole economy.
+// Only a standby may have others. It discards the capture.
+func (b *book) compare(c *store.Capture, names [][]byte, want *state, ofStandby bool) error {
+	partitions, closed, recorded := map[string]plain.Partition{}, map[string]bool{}, make([]bool, len(b.requests))
+	for _, name := range names {
+		partitions[string(name)] = plain.Partition{}
+	}
+	var wrong error
+	err := eachRow(c, func(row *store.Row) {
+		switch p, value := partitions[string(row.Partition)], row.Value; {
+		case p == nil && ofStandby:
+		case p == nil:
+			wrong = fmt.Errorf("%s has rows, and belongs elsewhere", row.Partition)
+		case row.Kind == store.KeyRow:
+			value.Bytes = bytes.Clone(value.Bytes)
+			p[string(row.Name)] = value
+		case row.IsLock():
+			closed[string(row.Partition)] = true
+		case row.Kind != store.HoldRow && row.Kind != store.DecisionRow && !row.IsFence():
+			id := requestIDOf(row.Name)
+			recorded[id-1] = true
+			if v := want.verdict(id); v != nil && row.Kind == store.NamedIDRow && (!bytes.Equal(v.row.Bytes, value.Bytes) || v.row.Deadline != value.Deadline) {
+				wrong = fmt.Errorf("request %d has another outcome or end than it was given", id)
+			}
 		}
-		if !maps.EqualFunc(got, want.partitions[string(name)], equalValues) {
-			d.failf("%v has other keys in %s than the model at %v", d.peer, name, c.Position)
+	})
+	if err := errors.Join(err, wrong); err != nil {
+		return err
+	}
+	equal := equalValues
+	if ofStandby {
+		equal = fedEqual
+	}
+	for _, name := range names {
+		got, door := partitions[string(name)], want.doors[string(name)]
+		if err := checkEconomy(got); err != nil && door.lock.Content == store.Intact {
+			return fmt.Errorf("in %s, %w", name, err)
+		}
+		if !maps.EqualFunc(got, want.partitions[string(name)], equal) || closed[string(name)] != door.closed {
+			return fmt.Errorf("%s has other keys or another lock than in the model", name)
 		}
 	}
-	for i, r := range s.requests {
+	for i, r := range b.requests {
 		v := want.verdict(requestID(i + 1))
-		expired := len(r.Name) == 0 && r.Expiring.Millis() < int64(c.Edge)
-		if !expired && recorded[i] != (v != nil) {
-			d.failf("%v has request %d of shard %d recorded (%v) at %v, and the model has %+v", d.peer, i+1, s.id, recorded[i], c.Position, v)
+		// The model's verdict of an ID behind its shard's edge has no record.
+		expired := len(r.Name) == 0 && (r.Expiring.Millis() < int64(c.Edge) || ofStandby && v != nil && v.outcome.Status == wire.TooOld)
+		if !expired && recorded[i] != (v != nil) && partitions[string(r.Partition)] != nil {
+			return fmt.Errorf("request %d is recorded (%v), and the model has %+v", i+1, recorded[i], v)
 		}
 	}
+	return nil
 }
 
 func equalValues(a, b wire.Value) bool {

@@ -57,6 +57,8 @@ const (
 	RepeatedSteps
 	UndoneCommits
 	MovedLocks
+	ReplayedSteps
+	Promotions
 	Flushes
 	Audits
 	DroppedEntries
@@ -96,6 +98,7 @@ var counterNames = [counters]string{
 	"consumers that followed a range", "moves cancelled", "copies of ranges given up",
 	"ranges moved", "ranges moved with holds or decisions", "surveys of ranges", "cuts amid a move", "rebuilds amid a move",
 	"partitions restored", "restores given up", "steps of restores that came again", "commits undone", "closed partitions moved",
+	"steps that a standby took", "standbys promoted",
 	"flushes", "audits of a database",
 	"uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",

@@ -48,34 +48,68 @@ func (w *world) consume(s *shard, head *node) {
 		start := changes.Place{HashRange: all, Shard: founder.id, Stage: changes.Starting, Copying: true}
 		founder.consumer = &consumer{[]changes.Place{start}, map[string]plain.Partition{}, map[string]int{}}
 	}
-	w.readPages(founder, func(*shard) *node { return pick(w.random, w.nodes...) })
+	w.readOn(founder, w.anyNode)
 }
 
-// readPages has a founder's consumer read one at each of its places. It reports whether that has caught up, or was told that it cannot.
-func (w *world) readPages(founder *shard, at func(*shard) *node) (done bool) {
+func (w *world) anyNode(*shard) *node { return pick(w.random, w.nodes...) }
+
+// readOn reports whether a founder's consumer has caught up, or was told that it cannot.
+func (w *world) readOn(founder *shard, at func(*shard) *node) (done bool) {
 	c := founder.consumer
 	if c == nil {
 		return true
 	}
-	places := c.places
-	c.places, done = nil, true
+	c.places, done = w.readPages(c.places, new(changes.Question), at, func(d *database, place changes.Place, page *changes.Page) { d.take(c, place, page) })
+	if c.places == nil {
+		founder.consumer = nil
+	}
+	return done
+}
+
+// readPages reads one at each place, and returns the next places, or nil if one cannot go on. done says that there is no more to get.
+func (w *world) readPages(places []changes.Place, q *changes.Question, at func(*shard) *node, take func(*database, changes.Place, *changes.Page)) (next []changes.Place, done bool) {
+	done = true
 	for _, place := range places {
 		page := changes.Page{Status: changes.Unserved}
 		r := at(w.shards[place.Shard]).latest.replica(place.Shard)
 		if r != nil && r.hasSoundDatabase() {
-			page = r.readPage(place)
+			page = r.readPage(q, place)
 		}
 		switch page.Status {
 		case changes.Served:
-			c.places, done = append(c.places, page.Next...), r.db.take(c, place, &page) && done
+			take(r.db, place, &page)
+			next, done = append(next, page.Next...), done && isLast(&page)
 		case changes.TooOld, changes.Rewound:
-			founder.consumer = nil
-			return true
+			return nil, true
 		default:
-			c.places, done = append(c.places, place), done && page.Status == changes.Off
+			next, done = append(next, place), done && page.Status == changes.Off
 		}
 	}
-	return done
+	return next, done
+}
+
+func isLast(page *changes.Page) bool {
+	next := page.Next[0]
+	return len(page.Next) == 1 && next.Stage == changes.Reading && !next.Copying && next.Version >= page.Newest
+}
+
+// caughtUpIn returns the partitions of which a page leaves its reader with all that the copy has.
+func (d *database) caughtUpIn(page *changes.Page) (names [][]byte) {
+	if !isLast(page) {
+		return nil
+	}
+	candidates := d.shard.partitions
+	if d.moveGap > 0 {
+		candidates = d.partitions
+	}
+	for _, name := range candidates {
+		if h := cluster.HashOfBytes(name); page.Next[0].Has(h) {
+			if names = append(names, name); !d.owns(d.shard, d.shard.stateAt(d.applied), h) {
+				d.failf("the feed of shard %d at %v keeps a reader of %s, which has left", d.shard.id, d.peer, name)
+			}
+		}
+	}
+	return names
 }
 
 // checkConsumers follows the recovery from all faults. No consumer may be stuck between two shards.
@@ -84,7 +118,7 @@ func (w *world) checkConsumers() {
 		return
 	}
 	for _, founder := range w.shards[:w.cluster.Shards] {
-		for deadline := w.now + patience; !w.readPages(founder, func(s *shard) *node { return s.heads[len(s.heads)-1] }); w.runFor(tick / 5) {
+		for deadline := w.now + patience; !w.readOn(founder, func(s *shard) *node { return s.heads[len(s.heads)-1] }); w.runFor(tick / 5) {
 			if w.now > deadline {
 				w.failf("a consumer does not catch up from %+v", founder.consumer.places)
 			}
@@ -92,9 +126,9 @@ func (w *world) checkConsumers() {
 	}
 }
 
-func (r *replica) readPage(place changes.Place) changes.Page {
+func (r *replica) readPage(q *changes.Question, place changes.Place) changes.Page {
 	w, s := r.world, r.shard
-	page, err := r.db.ReadFeed(&w.feedReader, new(changes.Question), place, feed.Budget{Bytes: pick(w.random, 1, 300, 1<<20, 1<<20), Grow: func(int) error { return nil }})
+	page, err := r.db.ReadFeed(&w.feedReader, q, place, feed.Budget{Bytes: pick(w.random, 1, 300, 1<<20, 1<<20), Grow: func(int) error { return nil }})
 	r.db.mustSucceed(err)
 	switch behind := page.Newest < place.Version || place.Stage == changes.Arriving; {
 	case r.db.Damaged():
@@ -112,8 +146,7 @@ func (r *replica) readPage(place changes.Place) changes.Page {
 	return page
 }
 
-// take reports whether the page leaves the consumer caught up at its place.
-func (d *database) take(c *consumer, place changes.Place, page *changes.Page) bool {
+func (d *database) take(c *consumer, place changes.Place, page *changes.Page) {
 	if place.Stage == changes.Arriving {
 		d.counts[ConsumersMoved]++
 	}
@@ -140,15 +173,7 @@ func (d *database) take(c *consumer, place changes.Place, page *changes.Page) bo
 		d.replay(c, r)
 		d.counts[FeedRecords]++
 	}))
-	if place = page.Next[0]; len(page.Next) > 1 || place.Stage != changes.Reading || place.Copying || place.Version < page.Newest {
-		return false
-	}
-	for _, name := range d.partitions {
-		if h := cluster.HashOfBytes(name); !place.Has(h) {
-			continue
-		} else if !d.owns(d.shard, want, h) {
-			d.failf("the feed of shard %d at %v keeps a consumer of %s, which has left", d.shard.id, d.peer, name)
-		}
+	for _, name := range d.caughtUpIn(page) {
 		if got, want := c.partitions[string(name)], want.partitions[string(name)]; !maps.EqualFunc(got, want, fedEqual) {
 			d.failf("the feed of %v leaves %.2000s in %s at %v, and the model has %.2000s", d.peer, fmt.Sprint(got), name, d.applied, fmt.Sprint(want))
 		}
@@ -157,7 +182,6 @@ func (d *database) take(c *consumer, place changes.Place, page *changes.Page) bo
 		}
 		c.applied[string(name)] = want.applied[string(name)]
 	}
-	return true
 }
 
 func (s *state) hasApplied(r *changes.Record) bool {
@@ -178,7 +202,7 @@ func (s *shard) firstWith(version wire.Version, at cluster.Position) *state {
 
 // fedEqual lets a large value lack its bytes. A copy that was further on has then found it replaced.
 func fedEqual(fed, want wire.Value) bool {
-	if fed.Bytes == nil && len(want.Bytes) >= packs.Least {
+	if len(fed.Bytes) == 0 && len(want.Bytes) >= packs.Least {
 		want.Bytes = nil
 	}
 	return equalValues(fed, want)

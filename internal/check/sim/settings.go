@@ -74,6 +74,8 @@ type settings struct {
 	nameGap time.Duration
 	// restoreGap, unless zero, is that between two commands that restore or reopen a partition.
 	restoreGap time.Duration
+	// archiveGap, unless zero, is that between two reads of the feed for a standby.
+	archiveGap time.Duration
 	// burst is how many writes a stranded head is sent.
 	burst int
 
@@ -153,5 +155,8 @@ func (s *settings) drawMixes(seed uint64) {
 	if s.moveGap > 0 {
 		s.restoreGap = pick(r, 0, 0, 100*ms, 100*ms, 500*ms)
 		s.consuming, s.cancelling = pick(r, false, true), pick(r, 0, 0, 0.3)
+	}
+	if s.consuming {
+		s.archiveGap = pick(r, 0, 20*ms)
 	}
 }

@@ -93,6 +93,9 @@ func (w *world) startMixes() {
 	if w.restoreGap > 0 {
 		w.after(0, w.keepRestoring)
 	}
+	if w.archiveGap > 0 {
+		w.after(0, func() { w.keepArchiving(nil) })
+	}
 }
 
 // world is the whole simulated cluster.
