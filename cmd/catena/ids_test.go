@@ -52,6 +52,13 @@ func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
 	for !strings.Contains(s.ok("scan", "brief"), "gold\t2") {
 		s.with(fmt.Sprintf(brief, fmt.Sprintf(`"began_at_ms":%d,`, time.Now().UnixMilli()))).run("txn")
 	}
+	s.with(`{"partition":"p","ops":[{"key":"k","add":1}]}`).ok("txn", "--id", "daily", "--keep-id", "1s")
+	for !strings.Contains(s.ok("scan", "p"), "again") {
+		// One that began just before the end is too old, but never for lack of a beginning.
+		if _, out, notes := s.with(`{"partition":"p","ops":[{"key":"again","add":1}]}`).run("txn", "--id", "daily", "--keep-id", "1s"); strings.Contains(out+notes, "needs began_at_ms") {
+			t.Fatalf("the command does not apply again: %s%s", out, notes)
+		}
+	}
 	s.with(`{"partition":"p","keep_id_ms":60000,"ops":[{"key":"k","add":1}]}`).ok("txn", "--id", "by flag")
 	s.with(`{"partition":"p","id":"late","keep_id_ms":5000,"began_at_ms":1700000000000,"ops":[{"key":"k","add":1}]}`).fails(tooOld, "too old", "txn")
 	s.with(`{"partition":"p","expiring_id":"0190a1b2-0000-7000-8000-000000000000","keep_id_ms":5,"ops":[{"key":"k","add":1}]}`).fails(invalid, "named", "txn")

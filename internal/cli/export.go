@@ -114,10 +114,10 @@ type importCommand struct {
 }
 
 func (c *importCommand) mayAdoptIDs(ctx context.Context, needs release.Level) error {
-	if err := c.mayEditIDs(ctx, needs); err != nil || c.Partition == nil {
+	if err := c.mayEditIDs(ctx, needs); err != nil {
 		return err
 	}
-	return c.requireNewNodes(ctx, "let forgotten IDs run again under another partition's name")
+	return c.requireNewNodes(ctx, "would let the source's forgotten IDs run again")
 }
 
 func (c *importCommand) Run(ctx context.Context, console *Console) error {

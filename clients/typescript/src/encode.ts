@@ -98,10 +98,19 @@ function encode(request: pb.Call["request"]): Uint8Array {
 
 export function requestId(id: unknown): pb.CommitRequest["requestId"] {
   if (typeof id === "object" && id !== null) {
-    if ("name" in id && id.name !== "") return { case: "id", value: checkText("request ID", id.name) };
+    if ("name" in id && id.name !== "") return { case: "id", value: checkName(id.name) };
     if ("uuid" in id) return { case: "expiringId", value: checkText("request ID", id.uuid) };
   }
   throw invalid("the request ID is empty, or comes from neither namedId nor newExpiringId");
+}
+
+const maxIdBytes = 128;
+
+/** A resolve is in doubt from its start, so a node's word that the ID is invalid would end it as unknown. */
+function checkName(name: unknown): string {
+  const text = checkText("request ID", name);
+  if (Buffer.byteLength(text) > maxIdBytes) throw invalid(`the request ID is over the limit of ${maxIdBytes} bytes`);
+  return text;
 }
 
 /** Chooses between the schema's field for text and its twin for bytes. */

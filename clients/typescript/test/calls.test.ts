@@ -87,6 +87,7 @@ test("conditions refuse as rules, and conflict as guards", async ({ name }) => {
 /* eslint-disable @typescript-eslint/no-unsafe-never -- these are the values that the types rule out */
 test("bad and unset values are invalid, and change nothing", async ({ name }) => {
   const unset = undefined as never;
+  await assert.rejects(client.resolve(name, namedId("é".repeat(65))), { outcome: "INVALID" });
   const mistakes: ((txn: Txn) => Txn)[] = [
     ...[unset, NaN, 1.5, -1, 2 ** 53, 2n ** 63n, "5" as never].map((price) => (txn: Txn) => txn.spend("gold", price)),
     ...[unset, "", "\uD800", "k".repeat(1025)].map((key) => (txn: Txn) => txn.deletePrefix(key)),

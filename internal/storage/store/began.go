@@ -64,7 +64,9 @@ func (x *execution) checkBegan(r *request) (err error) {
 	if r.mark, err = x.markOf(r); err != nil {
 		return err
 	}
-	if err := x.checkMark(r); err != nil || r.Began == 0 {
+	if err := x.checkMark(r); err != nil && r.Kind == wire.KindResolve && r.undated() {
+		return cmp.Or(x.fenceResolved(r), err)
+	} else if err != nil || r.Began == 0 {
 		return err
 	}
 	began, time, earliest := ids.Millis(r.Began), x.shardTime(), x.overlay.meta.earliest
@@ -93,12 +95,12 @@ func (x *execution) checkMark(r *request) error {
 	case began >= m.from:
 		return nil
 	case ended && began < m.gone:
-		o.Message = "the ID has had an outcome, and has ended since this call began"
+		o.Message = "the ID has had an outcome, and has ended or been resolved since this call began"
 	case r.undated():
 		o.Message += "; for an hour after that, a new call with it needs began_at_ms"
 	case began >= m.gone:
 		if ended {
-			o.Message = "the ID has ended, and a call that was ahead of the clocks has had its outcome"
+			o.Message = "the ID has ended, and a call from this time may have had its outcome, or been resolved"
 		}
 		return declined(wire.AppendBeginAt(o.Append(nil), int64(max(x.shardTime(), m.from))))
 	}

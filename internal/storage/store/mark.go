@@ -176,6 +176,22 @@ func (x *execution) fenceEnd(r *request, end wire.Deadline) {
 	x.addMark(r, mark{ids.Millis(end), from, from + max(ids.Millis(r.Keep), markLife)})
 }
 
+// fenceResolved is for a resolve that a mark turns away. It may be about the use that has gone, so it can
+// report no cancellation. Or it may be about a call that is on its way, so the mark now covers all that have begun.
+func (x *execution) fenceResolved(r *request) error {
+	if x.header.level < release.Level2 {
+		return nil
+	} else if err := x.checkWritable(r); err != nil {
+		return err
+	}
+	m := mark{x.shardTime() + 1, x.shardTime() + 1 + mostAhead, ids.Never}
+	if r.mark.until != ids.Never {
+		m.until = m.from + r.mark.until - r.mark.from
+	}
+	x.addMark(r, m)
+	return nil
+}
+
 func (x *execution) addMark(r *request, m mark) {
 	if m = m.join(r.mark); m != r.mark && x.header.level >= release.Level2 {
 		x.log(&namedID{r.Partition, markName(r.Name), m.value()})

@@ -42,7 +42,8 @@ func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) {
 		r.flush()
 		r.reopen()
 	}
-	r.wait(3 * time.Minute)
+	// The last resolve has renewed the mark.
+	r.wait(62 * time.Minute)
 	r.sweepAll()
 	gets(wire.TooOld, "an attempt that outlasts the mark", first)
 	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: markName(first.Name)})
@@ -217,4 +218,21 @@ func TestLevel1AdoptsTheMarksOfItsOwnExport(t *testing.T) {
 		}
 		check(t, err)
 	})
+}
+
+func TestAResolveThatIsTooOldStillStopsACallOnItsWay(t *testing.T) {
+	const keep = 24 * time.Hour
+	r := expiringReplica(t)
+	r.outcome(namedAt(r, keep))
+	r.wait(2*keep - time.Minute)
+	late, ahead := namedAt(r, keep), namedAt(r, keep)
+	ahead.Began += 30_000
+	r.answersWith(wire.TooOld, "the resolve", &wire.Request{Kind: wire.KindResolve, Partition: late.Partition, Name: late.Name})
+	for range 3 {
+		r.answersWith(wire.TooOld, "the call", late)
+		r.answersWith(wire.TooOld, "one from a clock that is ahead", ahead)
+		r.wait(5 * time.Hour)
+		r.sweepAll()
+	}
+	r.answersWith(wire.Applied, "a new call", namedAt(r, keep))
 }

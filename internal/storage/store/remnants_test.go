@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -55,4 +56,30 @@ func TestADeletedKeyLeavesTheIndexOfDeadlines(t *testing.T) {
 		broken = fmt.Errorf("the index has %q", items[0].row)
 	}
 	check(t, broken)
+}
+
+func TestAPlainResolveCancelsANameThatHasEnded(t *testing.T) {
+	r := expiringReplica(t)
+	first := namedAt(r, time.Second)
+	r.outcome(first)
+	r.wait(time.Minute)
+	var broken error
+	if o := r.outcome(&wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name}); o.Reason != wire.ReasonCancelled {
+		broken = fmt.Errorf("it got the status %d", o.Status)
+	}
+	knownbug.Shows(t, "a failing update of the TypeScript client of 0.6.0 is too old under a name that has ended", broken)
+}
+
+func TestARetryFromAheadNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
+	r := expiringReplica(t)
+	first := namedAt(r, 10*time.Second)
+	first.Began += 30_000
+	r.outcome(first)
+	r.wait(35 * time.Second)
+	r.answersWith(wire.Applied, "the later call", namedAt(r, 10*time.Second))
+	var broken error
+	if status, _ := wire.Peek(r.beside(first)); status != wire.TooOld {
+		broken = fmt.Errorf("the retry got the status %d", status)
+	}
+	knownbug.Shows(t, "a retry whose beginning is past its ID's end can get the next use's outcome", broken)
 }

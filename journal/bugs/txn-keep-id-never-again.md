@@ -1,0 +1,9 @@
+# `txn --keep-id` never applied again
+
+**Found by** a model tester, whose second run exited with 9 after the ID's end.
+
+**Cause.** The command sent no beginning, so the mark stayed for good.
+
+**Fix.** With that flag each run is a new call, as with `add`. It has no cost.
+
+**Test.** `TestNamedIDsEndAndMoveWithTheirRealm`.
