@@ -126,15 +126,12 @@ func (m *Manifest) carried() (all store.Carried) {
 }
 
 func (m *Manifest) sumCalls() string {
-	if all := m.carried(); all.Earliest == 0 && all.Lost == 0 {
+	if m.carried().Earliest == 0 {
 		return ""
 	}
 	text := []byte(m.Checksum)
 	for _, f := range m.Shards {
 		text = fmt.Appendf(text, " %d", f.Earliest)
-		if f.Lost != 0 {
-			text = fmt.Appendf(text, " lost %d", f.Lost)
-		}
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
@@ -143,7 +140,7 @@ func (m Manifest) sum() string {
 	m.Checksum, m.CallsChecksum, m.Expiry = "", "", Expiry{}
 	m.Shards = slices.Clone(m.Shards)
 	for i := range m.Shards {
-		m.Shards[i].Time, m.Shards[i].Earliest, m.Shards[i].Lost = 0, 0, 0
+		m.Shards[i].Time, m.Shards[i].Earliest = 0, 0
 	}
 	encoded, _ := json.Marshal(m) // a time that was read from JSON can be written as JSON
 	sum := sha256.Sum256(encoded)

@@ -106,9 +106,6 @@ func (r *restore) prepare(ctx context.Context) (*store.BeginRestore, error) {
 		fmt.Fprintln(r.Progress, "nodes of release 0.6.0 cannot take the backup's earliest call, so a call that began over an hour before it could use a forgotten ID again")
 		begin.Earliest = 0
 	}
-	if r.newest().Level < release.Level2 {
-		begin.Lost = 0
-	}
 	return begin, r.check(ctx, r.isLoaded)
 }
 

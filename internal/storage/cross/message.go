@@ -19,12 +19,9 @@ const (
 	Commit
 	Abort
 	Done
-	// prepareWithGap is how a Prepare that has a Gap is encoded.
-	prepareWithGap
+	// fencedPrepare is how a Prepare with Fenced is encoded.
+	fencedPrepare
 )
-
-// Gap is a span of milliseconds in which a home may have committed a call's named ID, and lost it. The zero value is none.
-type Gap struct{ From, To int64 }
 
 // Message goes from one partition to another, whichever heads have them. It may be lost, late or doubled.
 type Message struct {
@@ -48,8 +45,8 @@ type Message struct {
 	Age   Age
 	Share int
 	Label Label
-	// Gap is for a Prepare too, and needs level 2.
-	Gap Gap
+	// Fenced is for a Prepare too, and needs level 2. The home knows what became of the calls with this name that began before it.
+	Fenced int64
 	// ReplySize needs level 2. In a Prepare it is the longest reply that the vote may have, or zero for any.
 	// In a Vote it is the length of a reply that is left out for that. See replies.go.
 	ReplySize int
@@ -72,9 +69,9 @@ const (
 
 // VerbOf returns that of an encoded message, or zero if it has none that is known.
 func VerbOf(message []byte) Verb {
-	if len(message) == 0 || Verb(message[0]&verbBits) > prepareWithGap {
+	if len(message) == 0 || Verb(message[0]&verbBits) > fencedPrepare {
 		return 0
-	} else if Verb(message[0]&verbBits) == prepareWithGap {
+	} else if Verb(message[0]&verbBits) == fencedPrepare {
 		return Prepare
 	}
 	return Verb(message[0] & verbBits)
@@ -83,8 +80,8 @@ func VerbOf(message []byte) Verb {
 // Append encodes m.
 func (m *Message) Append(b []byte) []byte {
 	first := byte(m.Verb)
-	if m.Gap.To != 0 {
-		first = byte(prepareWithGap)
+	if m.Fenced != 0 {
+		first = byte(fencedPrepare)
 	}
 	if m.Urgent {
 		first |= urgentBit
@@ -109,8 +106,8 @@ func (m *Message) Append(b []byte) []byte {
 	} else if m.Verb == Vote {
 		b = wire.AppendBytes(b, m.Leaders)
 	}
-	if m.Gap.To != 0 {
-		b = appendVarint(appendVarint(b, m.Gap.From), m.Gap.To)
+	if m.Fenced != 0 {
+		b = appendVarint(b, m.Fenced)
 	}
 	return append(b, m.Body...)
 }
@@ -131,8 +128,8 @@ func (m *Message) Decode(b []byte) error {
 	} else if m.Verb == Vote {
 		m.Leaders = d.Bytes()
 	}
-	if Verb(first&verbBits) == prepareWithGap {
-		m.Gap = Gap{d.Varint(), d.Varint()}
+	if Verb(first&verbBits) == fencedPrepare {
+		m.Fenced = d.Varint()
 	}
 	m.Body = d.Rest()
 	if m.Verb == Chore || m.Verb == Prepare && len(m.Body) == 0 || m.Verb == Commit && !wellFormed(m.Body) {

@@ -77,6 +77,9 @@ func DecodeLabel(d *wire.Decoder) Label {
 	return l
 }
 
+// Life is when a call with a named ID began, and a time by which that ends, or zero for never. Any but the zero value needs level 2.
+type Life struct{ Began, End int64 }
+
 // Hold is a guest's part that waits for its home's word.
 type Hold struct {
 	Name      Name
@@ -86,8 +89,7 @@ type Hold struct {
 	Label     Label
 	// Follows says that it must apply after the holds with lower tickets that it clashes with.
 	Follows bool
-	// Keep is that of the call's named ID. It needs level 2.
-	Keep int64
+	Life    Life
 	// Room is the most that may be moved to it. The home decides on no more, so that much can be set aside on disk.
 	Room int
 	Uses Footprint
@@ -112,7 +114,7 @@ type item struct {
 // The bits of an encoded hold's flags.
 const (
 	followsBit = 1 << iota
-	keepBit
+	lifeBit
 )
 
 // Append encodes h.
@@ -121,9 +123,9 @@ func (h *Hold) Append(b []byte) []byte {
 	if b = append(b, 0); h.Follows {
 		b[len(b)-1] = followsBit
 	}
-	if h.Keep != 0 {
-		b[len(b)-1] |= keepBit
-		b = appendVarint(b, h.Keep)
+	if h.Life != (Life{}) {
+		b[len(b)-1] |= lifeBit
+		b = appendVarint(appendVarint(b, h.Life.Began), h.Life.End)
 	}
 	b = wire.AppendBytes(h.Uses.append(wire.AppendBytes(wire.AppendBytes(b, h.Partition), h.Label)), h.Effects)
 	return append(b, h.Notes...)
@@ -143,8 +145,8 @@ func (h *Hold) parse(encoded []byte) bool {
 	h.Name, h.Ticket, h.Age = decodeName(&d), wire.Version(d.Uvarint()), Age(d.Varint())
 	h.Room = int(min(d.Uvarint(), wire.MaxMessage))
 	flags := d.Byte()
-	if h.Follows, h.Keep = flags&followsBit != 0, 0; flags&keepBit != 0 {
-		h.Keep = d.Varint()
+	if h.Follows, h.Life = flags&followsBit != 0, (Life{}); flags&lifeBit != 0 {
+		h.Life = Life{d.Varint(), d.Varint()}
 	}
 	h.Partition = DecodePartition(&d)
 	h.Label, h.Uses, h.Effects, h.Notes = DecodeLabel(&d), h.Uses.decode(&d), d.Bytes(), d.Rest()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
@@ -195,6 +196,8 @@ func (m *meta) scanRows(content scanner, founders int, wanted Selection, from Cu
 		at     Cursor
 	)
 	owners := m.owners(founders)
+	// The export of release 0.6.0 does not ask for marks, and its file would let their calls run again.
+	wanted.Marks = wanted.Marks || wanted.Named && m.level >= release.Level2
 	pass := func(r *Row) bool {
 		at.Records++
 		sent := at.Records <= from.Records && bytes.Equal(at.Key, from.Key)

@@ -19,8 +19,6 @@ type Carried struct {
 	Earliest ids.Millis `json:"earliest_call_ms,omitzero"`
 	// Inherited is above every version that a restore has brought. A backup needs none, since its restore brings all.
 	Inherited wire.Version `json:"-"`
-	// Lost is a time before which a forced recovery may have lost commits.
-	Lost ids.Millis `json:"lost_before_ms,omitzero"`
 	// Resumed is when IDs could last end again after a pause. A backup needs none, since its restore is such a pause.
 	Resumed ids.Millis `json:"-"`
 }
@@ -29,18 +27,18 @@ type Carried struct {
 func (c Carried) Join(o Carried) Carried {
 	return Carried{
 		max(c.Version, o.Version), max(c.Edge, o.Edge), max(c.Time, o.Time), max(c.Earliest, o.Earliest),
-		max(c.Inherited, o.Inherited), max(c.Lost, o.Lost), max(c.Resumed, o.Resumed),
+		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed),
 	}
 }
 
 func (m *meta) carried() Carried {
-	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited, m.lost, m.resumed}
+	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited, m.resumed}
 }
 
 func (m *meta) carry(c Carried) {
 	c = c.Join(m.carried())
 	if m.version, m.horizon.Edge = c.Version, c.Edge; m.level > release.Level0 {
-		m.time, m.inherited, m.lost, m.resumed = c.Time, c.Inherited, c.Lost, c.Resumed
+		m.time, m.inherited, m.resumed = c.Time, c.Inherited, c.Resumed
 		m.raiseEarliest(c.Earliest)
 	}
 }
@@ -49,19 +47,19 @@ func (m *meta) carry(c Carried) {
 func (c Carried) putIn(m *move.Message, level release.Level) {
 	m.Version, m.Edge, m.Time, m.Earliest = c.Version, int64(c.Edge), int64(c.Time), int64(c.Earliest)
 	if level >= release.Level2 {
-		m.Inherited, m.Lost, m.Resumed = c.Inherited, int64(c.Lost), int64(c.Resumed)
+		m.Inherited, m.Resumed = c.Inherited, int64(c.Resumed)
 	}
 }
 
 func carriedIn(m *move.Message) Carried {
-	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Lost), ids.Millis(m.Resumed)}
+	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed)}
 }
 
 // BeginRestore returns the first step of a restore that brings c. The caller names the backup.
 func (c Carried) BeginRestore() *BeginRestore {
-	return &BeginRestore{"", c.Version, c.Edge, c.Time, c.Earliest, c.Lost}
+	return &BeginRestore{"", c.Version, c.Edge, c.Time, c.Earliest}
 }
 
 func (b *BeginRestore) carried() Carried {
-	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, b.Lost, 0}
+	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0}
 }

@@ -78,8 +78,6 @@ type execution struct {
 	// issuer is set if this head has yet to resume the versions. That is logged only with a request, a horizon
 	// or a record that takes a version. So it follows a restore, which sets the version anew.
 	issuer *newIssuer
-	// loss is logged with the issuer, if it is set.
-	loss *newLoss
 
 	payload []byte
 	buffer  *buffer.Buffer
@@ -194,7 +192,7 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 		}
 	}
 	if begin, ok := record.(*BeginRestore); ok {
-		record = begin.logTimes(&x)
+		record = begin.logEarliest(&x)
 	}
 	var version wire.Version
 	if traits.versioned {
@@ -227,7 +225,6 @@ func (x *execution) resumeVersions() {
 		return
 	}
 	x.issuer = &newIssuer{issuer, wire.Version(issuer.Resume(last.issuer, uint64(max(last.version, last.moves.Reach)), x.random()))}
-	x.loss = x.unloggedLoss()
 	// Level 0 has no form for an issuer alone.
 	x.horizon = &newHorizon{last.horizon}
 }
@@ -269,9 +266,6 @@ func (x *execution) start() {
 	}
 	if x.issuer != nil {
 		x.payload = x.header.appendRecord(x.payload, x.issuer, 0)
-		if x.loss != nil {
-			x.payload = x.header.appendRecord(x.payload, x.loss, 0)
-		}
 	}
 }
 

@@ -79,9 +79,7 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 		return err
 	}
 	held := cross.Hold{Name: m.Name, Ticket: x.nextVersion(), Age: m.Age, Partition: r.Partition, Label: m.Label, Follows: len(x.ahead) > 0, Uses: x.uses}
-	if x.header.level >= release.Level2 {
-		held.Keep = r.Keep
-	}
+	held.Life = x.lifeOf(r, m.Time)
 	if r.Kind == wire.KindRead {
 		err = x.readPart(r, m.Share)
 	} else {

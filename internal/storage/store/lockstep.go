@@ -193,7 +193,7 @@ func (s *LockStep) logPrelude(x *execution) *LockStep {
 	for i, id := range s.IDs {
 		// One fence is enough to have the shard look for tombstones: see mayBeUndone.
 		if i == 0 || !IsTombstone(&id.Value) {
-			x.fenceID(s.Partition, id.Key, 0, stamp{})
+			x.fenceID(s.Partition, id.Key, 0, true)
 		}
 	}
 	switch {

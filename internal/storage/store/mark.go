@@ -133,9 +133,9 @@ func level1MarkName(partition, name []byte) []byte {
 	return new(sha256.Sum256(append(wire.AppendBytes([]byte("forgotten ID"), partition), name...)))[:]
 }
 
-// markNames returns the rows that may turn the request away.
+// markNames returns the rows that may have a mark for the request's name.
 func (r *request) markNames(m *meta) [][]byte {
-	if m.earliest != 0 && r.beganFrom(m.time) < m.earliest {
+	if m.earliest != 0 && min(r.beganFrom(m.time), m.time-markLife) < m.earliest {
 		return [][]byte{markName(r.Name), level1MarkName(r.Partition, r.Name), markName(nil)}
 	}
 	return [][]byte{markName(r.Name)}
@@ -156,11 +156,11 @@ func (x *execution) markOf(r *request) (m mark, _ error) {
 //
 // listed is a time of the shard at which the ID had its outcome, or zero for the present. With one,
 // any number of entries leave the shard's time as it is, which each must otherwise raise by a millisecond.
-func (x *execution) fenceID(partition, name []byte, listed ids.Millis, erased stamp) {
+func (x *execution) fenceID(partition, name []byte, listed ids.Millis, forGood bool) {
 	passed := min(cmp.Or(listed, ids.Never), max(x.header.time, ids.Millis(wire.MinDeadline))) + 1
 	x.leaveBehind(max(passed, x.shardTime()) + mostAhead)
 	m := erasure(x.overlay.meta.earliest)
-	if erased.needsMarkForGood() && x.header.level >= release.Level2 {
+	if forGood && x.header.level >= release.Level2 {
 		m.until = ids.Never
 	}
 	row := namedID{partition, markName(name), m.valueAt(x.header.level)}

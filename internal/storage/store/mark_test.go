@@ -124,6 +124,10 @@ func TestLevel1LeavesTheMarksThatRelease060Reads(t *testing.T) {
 	if o := r.outcome(first); o.Status != wire.TooOld {
 		t.Errorf("after the upgrade a late attempt got %+v", o)
 	}
+	r.wait(2 * time.Minute)
+	r.answersWith(wire.Applied, "a new call", namedAt(r, 0))
+	first.Began--
+	r.answersWith(wire.TooOld, "a call from before the erasure", first)
 }
 
 func TestAnIDIsNotEditedBeforeTheReplicaHasTheLevel(t *testing.T) {
@@ -235,4 +239,15 @@ func TestAResolveThatIsTooOldStillStopsACallOnItsWay(t *testing.T) {
 		r.sweepAll()
 	}
 	r.answersWith(wire.Applied, "a new call", namedAt(r, keep))
+}
+
+func TestAnExportOfTheLastReleaseGetsTheMarksOfLevel2(t *testing.T) {
+	r := expiringReplica(t)
+	r.payAndForget(namedAt(r, 0), func() {})
+	c, found := r.Capture(), false
+	note := func(row *Row, _ Cursor) error { found = found || row.isMark(); return nil }
+	check(t, c.Scan(Selection{KeysOnly: true, Named: true}, Cursor{}, Visitor{Record: note, Interrupt: func() {}}))
+	if check(t, c.Discard()); !found {
+		t.Error("it has no mark")
+	}
 }

@@ -39,8 +39,8 @@ type meta struct {
 	// inherited is above every version that a restore has brought, from level 1 on.
 	inherited wire.Version
 	locks     lockHistory
-	// lost is the time of the last recovery that may have lost commits, and resumed that of the last thaw or restore. Both are zero below level 2.
-	lost, resumed ids.Millis
+	// resumed is the time of the last thaw or restore, from level 2 on.
+	resumed ids.Millis
 }
 
 // taggedMeta begins a meta from level 1 on. An untagged one begins with a uvarint, which these bytes are not.
@@ -116,10 +116,6 @@ var metaFields = [...]struct {
 		func(m *meta, d *wire.Decoder) { m.feed.DecodeArchived(d) },
 	},
 	18: {
-		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.lost)) },
-		func(m *meta, d *wire.Decoder) { m.lost = decodeMillis(d) },
-	},
-	19: {
 		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.resumed)) },
 		func(m *meta, d *wire.Decoder) { m.resumed = decodeMillis(d) },
 	},

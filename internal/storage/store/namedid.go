@@ -126,9 +126,15 @@ func (x *execution) editID(r *request) error {
 	case barred != nil:
 		return barred
 	case adopts:
-		x.log(&namedID{r.Partition, r.Name, *r.Verdict})
+		adopted := *r.Verdict
+		if now := wire.Deadline(x.shardTime()); adopted.Deadline.Before(now) && x.header.level >= release.Level2 {
+			// A frozen source may have replayed it until now.
+			adopted.Deadline = now
+		}
+		x.log(&namedID{r.Partition, r.Name, adopted})
 	default:
-		x.fenceID(r.Partition, r.Name, ids.Millis(r.Began), stampIn(row.Bytes))
+		// The guests' traces stay, and only the mark tells them that this use was not lost.
+		x.fenceID(r.Partition, r.Name, ids.Millis(r.Began), stampIn(row.Bytes).needsMarkForGood() || guestsIn(row.Bytes) != nil)
 		x.log(&namedID{partition: r.Partition, name: r.Name})
 	}
 	x.reply = outcome.Append(x.reply[:0])
@@ -157,7 +163,8 @@ func (x *execution) expireID(r *request) error {
 		if r.mark, err = x.markOf(r); err != nil {
 			return err
 		}
-		m := mark{ids.Millis(row.Deadline), max(ids.Millis(row.Deadline), x.overlay.meta.resumed), ids.Never}
+		end := max(ids.Millis(row.Deadline), x.overlay.meta.resumed)
+		m := mark{end, end, ids.Never}
 		if s := stampIn(row.Bytes); !s.needsMarkForGood() {
 			m.until = m.from + max(s.keep, markLife)
 		}

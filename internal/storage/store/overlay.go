@@ -35,6 +35,7 @@ type overlay struct {
 	feedSetAt cluster.Seq
 	// lastLoad is the last entry that loads rows. The layers lack those.
 	lastLoad cluster.Seq
+	oldHolds oldHolds
 }
 
 // executed is what Apply must find of an entry, and of the state after it.

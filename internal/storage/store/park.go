@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -68,7 +69,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	}
 	if b := call.batch(); r.Kind != wire.KindRead && !call.isInternal() || b != nil && b.ofID {
 		v.wantID(r)
-	} else if call.isErrand() && call.turn.Errand.Gap.To != 0 {
+	} else if r.Kind != wire.KindRead && call.isErrand() && call.turn.Errand.Verb == cross.Prepare {
 		v.wantID(&request{Request: traceOf(r.Partition, call.turn.Errand.Label)})
 	}
 	v.guesses = f.pagesToGuess()

@@ -94,39 +94,30 @@ type BeginRestore struct {
 	// Version is the one after which the shard goes on, and Edge that of the ID window.
 	Version wire.Version
 	Edge    ids.Millis
-	// These are the latest of the backup's shards. Only the step has Earliest and Lost: see logTimes.
-	Time, Earliest, Lost ids.Millis
+	// Time and Earliest are the latest of the backup's shards. Only the step has Earliest: see logEarliest.
+	Time, Earliest ids.Millis
 }
 
 func (*BeginRestore) kind() recordKind { return kindBeginRestore }
 
 func (b *BeginRestore) append(payload []byte) []byte {
 	payload = appendUvarints(wire.AppendBytes(payload, b.Backup), uint64(b.Version), uint64(b.Edge), uint64(b.Time))
-	if b.Lost != 0 {
-		return appendUvarints(payload, uint64(b.Earliest), uint64(b.Lost))
-	}
 	return appendUnlessZero(payload, uint64(b.Earliest))
 }
 
 func (b *BeginRestore) decode(body *wire.Decoder) {
-	*b = BeginRestore{decodeBackupName(body), wire.Version(body.Uvarint()), decodeMillis(body), decodeMillis(body), 0, 0}
+	*b = BeginRestore{decodeBackupName(body), wire.Version(body.Uvarint()), decodeMillis(body), decodeMillis(body), 0}
 	if body.More() {
 		b.Earliest = decodeMillis(body)
 	}
-	if body.More() {
-		b.Lost = decodeMillis(body)
-	}
 }
 
-// logTimes gives Earliest and Lost records of their own. It returns the rest of the step, which replicas of release 0.6.0 read too.
-func (b BeginRestore) logTimes(x *execution) Record {
+// logEarliest gives that time a record of its own, which replicas of release 0.6.0 read too. It returns the rest of the step.
+func (b BeginRestore) logEarliest(x *execution) Record {
 	if x.header.level > release.Level0 && (x.overlay.meta.origin.Stage == Empty || x.overlay.meta.origin.restores(b.Backup)) {
 		x.leaveBehind(b.Earliest)
-		if b.Lost > x.overlay.meta.lost && x.header.level >= release.Level2 {
-			x.logAs(&newLoss{b.Lost}, 0)
-		}
 	}
-	b.Earliest, b.Lost = 0, 0
+	b.Earliest = 0
 	return &b
 }
 

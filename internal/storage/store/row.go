@@ -54,7 +54,7 @@ func (r *Row) Needs() (level release.Level) {
 		level = LevelOfID(&r.Value)
 	} else if r.Kind == HoldRow {
 		var held cross.Hold
-		if held.Decode(new(wire.NewDecoder(r.Value.Bytes))); held.Keep != 0 {
+		if held.Decode(new(wire.NewDecoder(r.Value.Bytes))); held.Life != (cross.Life{}) {
 			level = release.Level2
 		}
 	}

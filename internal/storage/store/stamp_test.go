@@ -61,16 +61,25 @@ func TestACallThatIsReplayedInAFreezeNeverRuns(t *testing.T) {
 	r.commitRecords(&Switch{Kind: Freeze})
 	r.wait(2 * time.Minute)
 	c, repeat := r.Capture(), namedAt(r, time.Minute)
-	backup := []Record{c.BeginRestore(), &LoadRows{Rows: encodeCapture(t, c)}, new(FinishRestore)}
+	rows := encodeCapture(t, c)
+	backup := []Record{c.BeginRestore(), &LoadRows{Rows: rows}, new(FinishRestore)}
 	r.answersWith(wire.Applied|wire.ReplayBit, "a repeat past the deadline", repeat)
 	r.wait(time.Second)
 	restored := expiringReplica(t)
 	restored.clock = r.clock
 	restored.commitRecords(backup...)
 	r.commitRecords(&Switch{Kind: Thaw, After: 1})
-	for _, r := range []*replica{r, restored} {
+	imported := expiringReplica(t)
+	imported.clock = r.clock
+	check(t, eachRow(rows, func(row *Row) {
+		if row.Kind == NamedIDRow {
+			imported.outcome(&wire.Request{Kind: wire.KindAdoptID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
+		}
+	}))
+	for _, r := range []*replica{r, restored, imported} {
 		r.wait(time.Second)
 		r.answersWith(wire.TooOld, "its next attempt", repeat)
 		r.answersWith(wire.Applied, "a new call", namedAt(r, time.Minute))
+		r.answersWith(wire.TooOld, "an attempt after that", repeat)
 	}
 }

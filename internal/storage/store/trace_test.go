@@ -10,9 +10,13 @@ import (
 )
 
 // branches are the heads of a home and of its guest.
-type branches struct{ home, guest *office }
+type branches struct {
+	home, guest *office
+	// ahead is how far the clock of the caller is.
+	ahead time.Duration
+}
 
-func newBranches(t *testing.T) *branches { return &branches{newOffice(t), newOffice(t)} }
+func newBranches(t *testing.T) *branches { return &branches{home: newOffice(t), guest: newOffice(t)} }
 
 // exchange carries the home's letters, and then the guest's answers.
 func (b *branches) exchange() {
@@ -30,7 +34,7 @@ func (b *branches) send(keep time.Duration) wire.Status {
 	o := b.home
 	r := commitAt(startClock.Wall, 1, add("orders", 1), in("guest", credit("gold", 100)))
 	if r.Spans = true; keep != unnamed {
-		r.Name, r.Keep, r.Began = []byte("order"), keep.Milliseconds(), o.clock.Wall.UnixMilli()
+		r.Name, r.Keep, r.Began = []byte("order"), keep.Milliseconds(), o.clock.Wall.Add(b.ahead).UnixMilli()
 	}
 	o.tags++
 	o.work([]Call{{Tag: o.tags, Arrived: o.clock.Mono, Deadline: o.clock.Mono + time.Hour, Request: r.Append(nil)}}, nil)
@@ -56,12 +60,7 @@ func (b *branches) loseHome(t *testing.T) {
 	clock := b.home.clock
 	b.home = newOffice(t)
 	b.home.clock = clock
-	b.force()
-}
-
-func (b *branches) force() {
 	b.wait(time.Second)
-	b.home.clock.Issuer.Era++
 }
 
 func TestAGuestKnowsALostIDUntilItWouldHaveEnded(t *testing.T) {
@@ -79,12 +78,19 @@ func TestAGuestKnowsALostIDUntilItWouldHaveEnded(t *testing.T) {
 
 func TestAfterALossOnlyAnExpiringIDThatHasRunIsTooOld(t *testing.T) {
 	b := newBranches(t)
-	b.force()
 	b.pays(wire.Applied, "a call from before a recovery", unnamed)
 	b.guest.flush()
 	b.guest.reopen()
 	b.loseHome(t)
 	b.pays(wire.TooOld, "its retry", unnamed)
+}
+
+func TestACallFromAheadDoesNotPassItsTrace(t *testing.T) {
+	b := newBranches(t)
+	b.ahead = 50 * time.Second
+	b.pays(wire.Applied, "the first call", 30*time.Second)
+	b.loseHome(t)
+	b.pays(wire.TooOld, "its retry", 30*time.Second)
 }
 
 func TestARetryDoesNotOvertakeTheLastLetterOfALostHome(t *testing.T) {
@@ -103,20 +109,21 @@ func TestARetryDoesNotOvertakeTheLastLetterOfALostHome(t *testing.T) {
 func TestATraceDoesNotBarAnIDThatWasForgotten(t *testing.T) {
 	b := newBranches(t)
 	b.pays(wire.Applied, "the first call", 0)
-	b.force()
 	check(t, eachRow(encodeCapture(t, b.home.Capture()), func(row *Row) {
 		if row.Kind == NamedIDRow {
 			b.home.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
 		}
 	}))
-	b.wait(2 * time.Minute)
+	b.wait(2 * time.Hour)
+	b.home.sweepAll()
 	b.pays(wire.Applied, "a new call", 0)
+	b.loseHome(t)
+	b.pays(wire.TooOld, "its retry after a loss", 0)
 }
 
 func TestLevel1HasNoTraceAndNoStamp(t *testing.T) {
 	b := newBranches(t)
 	b.home.clock.Level, b.guest.clock.Level = release.Level1, release.Level1
-	b.force()
 	b.send(time.Hour)
 	for range 2 {
 		for _, o := range []*office{b.home, b.guest} {

@@ -1,0 +1,128 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/txn"
+)
+
+// A forced recovery can lose a commit's ID with its home's part, while the guests keep theirs. Such a commit must not run again.
+//
+// So each guest keeps a trace of the ID among its own. A home asks for a part only if it has no outcome for the ID, and tells
+// which calls the name's mark covers. If the trace is of any other call, the home has lost it. No shard need know of the recovery.
+
+var splitByLoss = declined((&wire.Outcome{
+	Status:  wire.TooOld,
+	Message: "this ID's outcome was lost in a recovery, while other partitions keep their parts; `catena half-applied` names such commits",
+}).Append(nil))
+
+// traceVerdict is one that no call leaves. In the trace of a named ID it is followed by when its call began, and a time by which the ID ends.
+var traceVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindUpdate}, &wire.Outcome{Status: wire.TooOld})
+
+func (r *Row) isTrace() bool {
+	return r.Kind == NamedIDRow && bytes.HasPrefix(r.Value.Bytes, traceVerdict)
+}
+
+// traceOf returns a request whose ID is that of the trace. An expiring one keeps its time, and so its window.
+func traceOf(guest []byte, label cross.Label) wire.Request {
+	trace := wire.Request{Kind: wire.KindUpdate, Partition: guest}
+	if id, named := label.ID(); named {
+		trace.Name = new(sha256.Sum256(append(wire.AppendBytes([]byte("a part of"), label.Home()), id...)))[:]
+	} else {
+		copy(trace.Expiring[:], id)
+		binary.BigEndian.PutUint64(trace.Expiring[8:], xxh3.HashSeed(id, xxh3.Hash(label.Home())))
+	}
+	return trace
+}
+
+// lifeOf is for a part that its home has sent at a time. The home records the ID within seconds of that.
+func (x *execution) lifeOf(r *request, sent int64) (life cross.Life) {
+	if len(r.Name) == 0 || x.header.level < release.Level2 {
+		return life
+	} else if r.undated() {
+		return cross.Life{Began: max(sent, 1)}
+	}
+	if life.Began = r.Began; r.Keep != 0 {
+		life.End = sent + max(r.Keep, wire.LeastKeep) + int64(mostAhead)
+	}
+	return life
+}
+
+// leaveTrace goes with a settlement. The trace outlasts every call that begins before the ID's end.
+func (x *execution) leaveTrace(held *cross.Hold) {
+	if !held.Changes() || x.header.level < release.Level2 {
+		return
+	}
+	switch trace, life := (request{Request: traceOf(held.Partition, held.Label)}), held.Life; {
+	case life.Began != 0:
+		value := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(traceVerdict), uint64(life.Began), uint64(life.End))}
+		if life.End != 0 {
+			value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(markLife))), wire.MaxDeadline)
+		}
+		x.log(&namedID{trace.Partition, trace.Name, value})
+	case len(trace.Name) == 0 && !x.isPastWindow(&trace):
+		x.record(&trace, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
+		x.reply = x.reply[:0]
+	}
+}
+
+// checkTrace turns a part away if this guest has applied one of a call that the home has lost.
+func (x *execution) checkTrace(r *request, m *cross.Message) error {
+	if r.Kind == wire.KindRead || x.header.level < release.Level2 {
+		return nil
+	}
+	trace := request{Request: traceOf(r.Partition, m.Label)}
+	if x.isPastWindow(&trace) {
+		return errTooOld
+	}
+	verdict, err := x.view.verdict(trace.id())
+	if err != nil {
+		return err
+	}
+	if times, found := bytes.CutPrefix(verdict, traceVerdict); found && (len(trace.Name) == 0 || r.mayRepeat(times, m.Fenced)) {
+		return splitByLoss
+	}
+	// A lost home's Commit may still be on its way to a hold, which has no trace until then.
+	earlier := func(h *cross.Hold) bool { return h.Age != m.Age && bytes.Equal(h.Label, m.Label) }
+	if x.overlay.oldHolds.mayHave(x.head, m.Label, x.now.Mono) && slices.ContainsFunc(x.head.Holds(), earlier) {
+		return errHeld
+	}
+	return nil
+}
+
+// mayRepeat reports whether the use of a name that has left these times in a trace is unknown to its home, and may be that of this call.
+func (r *request) mayRepeat(times []byte, fenced int64) bool {
+	d := wire.NewDecoder(times)
+	began, end := int64(d.Uvarint()), int64(d.Uvarint())
+	return began >= fenced && (end == 0 || r.undated() || r.Began < end)
+}
+
+// oldHolds spares most parts a look at every hold. It has the labels of all that are old enough to have outlasted a recovery.
+type oldHolds struct {
+	labels []uint64
+	due    time.Duration
+}
+
+// oldHoldAge is far less than a forced recovery takes.
+const oldHoldAge = 250 * time.Millisecond
+
+func (o *oldHolds) mayHave(head *cross.Head, label cross.Label, now time.Duration) bool {
+	if now >= o.due {
+		o.labels, o.due = o.labels[:0], now+oldHoldAge
+		for _, held := range head.Holds() {
+			o.labels = append(o.labels, xxh3.Hash(held.Label))
+		}
+		slices.Sort(o.labels)
+	}
+	_, found := slices.BinarySearch(o.labels, xxh3.Hash(label))
+	return found
+}
