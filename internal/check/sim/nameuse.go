@@ -109,6 +109,9 @@ func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire
 		} else if !d.mayTurnAway(last, r, now) {
 			wrong = "the call is in time"
 		}
+		if r.Kind == wire.KindResolve && callerOf(r) == (caller{}) && last != nil && live == nil {
+			d.noteResolved(x, a.id)
+		}
 	case last.isRepeat(callerOf(r)) && r.Kind != wire.KindPeek && (live == nil || !live.mayAnswerRepeat(r)):
 		wrong = "the call is from before its ID went"
 	case live != nil && !cannotRecord && live.row.Deadline.Before(wire.Deadline(surely(now))):
@@ -178,5 +181,12 @@ func (d *database) depart(x *execution, entry *store.Description, id requestID, 
 		gone.at = min(gone.at, int64(v.row.Deadline))
 	}
 	v.gone = &gone
+	x.after.setVerdict(id, &v)
+}
+
+// noteResolved follows a plain resolve of a name that has gone. It may stop any call that has begun, whatever its clock.
+func (d *database) noteResolved(x *execution, id requestID) {
+	v := *x.after.lastUse(id)
+	v.barredUntil = max(v.barredUntil, d.latestClock()+ids.MaxAhead.Milliseconds()+1)
 	x.after.setVerdict(id, &v)
 }

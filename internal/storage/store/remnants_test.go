@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
 )
 
 func TestARetryNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
@@ -82,4 +83,23 @@ func TestARetryFromAheadNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
 		broken = fmt.Errorf("the retry got the status %d", status)
 	}
 	knownbug.Shows(t, "a retry whose beginning is past its ID's end can get the next use's outcome", broken)
+}
+
+func TestMovedValuesAreNotRepeatedOverASlowLink(t *testing.T) {
+	o := newOffice(t)
+	o.begin("home", put("save", make([]byte, wire.MaxPart/2)))
+	o.begin("home", moveTo("save", "guest"))
+	copies := 0
+	o.lose = func(m *cross.Message) bool {
+		onItsWay := len(m.Body) >= wire.Large
+		if onItsWay {
+			copies++
+		}
+		return onItsWay
+	}
+	var broken error
+	if o.pass(2 * time.Second); copies > 3 {
+		broken = fmt.Errorf("the value was sent %d times in 2 s", copies)
+	}
+	knownbug.Shows(t, "values that move into a guest are sent again and again, and jam a slow link", broken)
 }
