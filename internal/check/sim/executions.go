@@ -81,7 +81,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 		return
 	}
 	known := x.after.verdict(a.id) != nil
-	if got.Status == wire.TooOld && d.mayNotTell(a, known, now) || len(a.request.Name) > 0 && d.checkName(x, a, now, &got) {
+	if got.Status == wire.TooOld && d.mayNotTell(a, got.Message, known, now) || len(a.request.Name) > 0 && d.checkName(x, a, now, &got) {
 		a.executed, a.reply, a.entry = got.Status != wire.Retryable, reply, now.At
 		return
 	}
@@ -111,12 +111,14 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 }
 
 // mayNotTell reports whether an ID that the window's edge has not passed may be too old, with no record of that.
-func (d *database) mayNotTell(a *attempt, known bool, now *store.Now) bool {
+func (d *database) mayNotTell(a *attempt, message string, known bool, now *store.Now) bool {
 	if known {
 		// By then the shard no longer knows whether a restore has undone the commit.
 		return len(a.request.Name) == 0 && a.request.Expiring.Millis() < d.latestClock()-(now.Window+time.Hour).Milliseconds()
 	}
-	return a.request.Spans && d.mayBeSplit(a)
+	// Only a guest says why. The home's own refusal is recorded.
+	expired := len(a.request.Name) == 0 && a.request.Expiring.Millis() < d.latestClock()-now.Window.Milliseconds()
+	return a.request.Spans && message != "" && (expired || d.mayBeSplit(a))
 }
 
 // endEntry checks what an entry says of itself, and adds it to the tree.

@@ -82,7 +82,7 @@ func (x *execution) checkTrace(r *request, m *cross.Message) error {
 	}
 	trace := request{Request: traceOf(r.Partition, m.Label)}
 	if x.isPastWindow(&trace) {
-		return errTooOld
+		return declined((&wire.Outcome{Status: wire.TooOld, Message: "the request ID has expired in one of the commit's other partitions"}).Append(nil))
 	}
 	verdict, err := x.view.verdict(trace.id())
 	if err != nil {
