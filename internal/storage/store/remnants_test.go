@@ -65,8 +65,8 @@ func TestAPlainResolveCancelsANameThatHasEnded(t *testing.T) {
 	r.outcome(first)
 	r.wait(time.Minute)
 	var broken error
-	if o := r.outcome(&wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name}); o.Reason != wire.ReasonCancelled {
-		broken = fmt.Errorf("it got the status %d", o.Status)
+	if status, reason := wire.Peek(r.beside(&wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name})); reason != wire.ReasonCancelled {
+		broken = fmt.Errorf("it got the status %d", status)
 	}
 	knownbug.Shows(t, "a failing update of the TypeScript client of 0.6.0 is too old under a name that has ended", broken)
 }

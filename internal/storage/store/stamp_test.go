@@ -73,7 +73,7 @@ func TestACallThatIsReplayedInAFreezeNeverRuns(t *testing.T) {
 	imported.clock = r.clock
 	check(t, eachRow(rows, func(row *Row) {
 		if row.Kind == NamedIDRow {
-			imported.outcome(&wire.Request{Kind: wire.KindAdoptID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
+			imported.beside(&wire.Request{Kind: wire.KindAdoptID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
 		}
 	}))
 	for _, r := range []*replica{r, restored, imported} {
