@@ -8,6 +8,6 @@
 
 **Fix.** A mark has both. A keep counts from the outcome, and a call that began after the end raises the mark before it is answered.
 
-**Test.** `TestNoAttemptOutlivesItsID`, now with clocks that are ahead, and `TestARepeatIsNotToldToBeginAgainAfterItsIDCameBack`.
+**Test.** `TestACallFromAFastClockDoesNotRunAfterItsReplay`, `TestNoAttemptOutlivesItsID` and `TestARepeatIsNotToldToBeginAgainAfterItsIDCameBack`.
 
 **Cost.** Such a replay writes a record, so it is retryable on a frozen or full shard.
