@@ -43,9 +43,13 @@ func (c *cluster) persist(args ...string) ([]byte, error) {
 	return c.persistWith(func() []string { return args })
 }
 
-func (c *cluster) persistWith(args func() []string) ([]byte, error) {
+// persistWith draws the arguments anew for each run. A refusal that has one of the texts is as good as a success.
+func (c *cluster) persistWith(args func() []string, answers ...string) ([]byte, error) {
 	for deadline := time.Now().Add(2 * patience); ; time.Sleep(300 * time.Millisecond) {
-		if output, err := c.tool(args()...); err == nil || time.Now().After(deadline) {
+		output, err := c.tool(args()...)
+		if slices.ContainsFunc(answers, func(text string) bool { return strings.Contains(string(output), text) }) {
+			return output, nil
+		} else if err == nil || time.Now().After(deadline) {
 			return output, err
 		}
 	}

@@ -167,7 +167,7 @@ func (r *restorer) copyAt(at int64, partition string) (name string, err error) {
 	_, err = r.persistWith(func() []string {
 		name = r.load.nameOfCopy()
 		return []string{"restore", r.archive, "--at", r.wall(at), "--partition", partition, "--as", name}
-	})
+	}, "has nothing of a partition") // that copy is empty, and is judged so
 	return name, err
 }
 
