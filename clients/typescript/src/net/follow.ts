@@ -1,4 +1,4 @@
-import type { IncomingHttpHeaders } from "node:http2";
+import type { ClientHttp2Stream, IncomingHttpHeaders } from "node:http2";
 import { unescape } from "node:querystring";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
@@ -41,8 +41,30 @@ function failureOf(headers: IncomingHttpHeaders): Error {
     : new Error(message);
 }
 
-/** Yields the responses of one stream, and throws what ends it. */
-async function* responsesOf(contact: Contact, request: pb.ChangesRequest, signal: AbortSignal) {
+/**
+ * Tells which responses a node has begun to make after this was created. A ping marks a place
+ * in the stream, and the node begins each response once it has sent the one before.
+ */
+class Barrier {
+  #place = Infinity;
+  #passed = false;
+
+  constructor(stream: ClientHttp2Stream, taken: () => number) {
+    stream.session?.ping((error) => {
+      if (!error) this.#place = taken() + stream.readableLength;
+    });
+  }
+
+  /** Is given the least place in the stream at which each response can end. */
+  isBefore(place: number): boolean {
+    const passed = this.#passed;
+    this.#passed ||= place >= this.#place;
+    return passed;
+  }
+}
+
+/** Yields the responses of one stream, and throws what ends it. Once the caller has caught up, an empty one from before its question has not. */
+async function* responsesOf(contact: Contact, request: pb.ChangesRequest, signal: AbortSignal, hasCaughtUp: () => boolean) {
   const stream = contact.session.request(
     {
       ":method": "POST",
@@ -66,30 +88,25 @@ async function* responsesOf(contact: Contact, request: pb.ChangesRequest, signal
   }, tickMs).unref();
   try {
     const frames = new FrameReader();
+    let [taken, handedOver] = [0, false];
+    let barrier: Barrier | undefined;
     for await (const chunk of stream as AsyncIterable<Buffer>) {
       if (Number(ending[":status"]) !== 200) break;
       silent = undefined;
-      for (const message of frames.read(chunk)) yield fromBinary(pb.ChangesResponseSchema, message);
+      taken += chunk.length;
+      for (const message of frames.read(chunk)) {
+        const response = fromBinary(pb.ChangesResponseSchema, message);
+        const isEmpty = response.transactions.length === 0;
+        if (isEmpty && handedOver && hasCaughtUp())
+          response.caughtUp &&= (barrier ??= new Barrier(stream, () => taken)).isBefore(taken - chunk.length);
+        yield response;
+        if (response.caughtUp || !isEmpty) [handedOver, barrier] = [true, undefined];
+      }
       silent = 0;
     }
     throw failureOf(ending);
   } finally {
     clearInterval(ticker);
-  }
-}
-
-/**
- * Is responsesOf, with an empty response that has caught up only from a stream that is newer than the caller's question.
- * Any other may have waited in a buffer while the caller was busy, or wrote.
- */
-async function* timelyResponsesOf(contact: Contact, request: pb.ChangesRequest, signal: AbortSignal, askedAt: () => number) {
-  for (;;) {
-    const openedAt = performance.now();
-    for await (const response of responsesOf(contact, request, signal)) {
-      request.from = { case: "cursor", value: response.cursor };
-      if (response.caughtUp && response.transactions.length === 0 && openedAt < askedAt()) break;
-      yield response;
-    }
   }
 }
 
@@ -106,8 +123,6 @@ export async function* follow(directory: Directory, request: pb.ChangesRequest, 
   const now = () => performance.now() - callersTime;
   let contact: Contact | undefined;
   let caughtUp = false;
-  // It is when the caller last came for a response, since it has caught up.
-  let askedAt = 0;
   // It is set from a failure until all shards are known to answer.
   let failingSince: number | undefined;
   try {
@@ -116,8 +131,9 @@ export async function* follow(directory: Directory, request: pb.ChangesRequest, 
         contact = await directory.connect(contact?.address);
         checkCluster();
         let openedAt: number | undefined;
-        for await (const response of timelyResponsesOf(contact, request, signal, () => askedAt)) {
+        for await (const response of responsesOf(contact, request, signal, () => caughtUp)) {
           checkCluster();
+          request.from = { case: "cursor", value: response.cursor };
           // The first response of a stream from a cursor says nothing of the shards.
           if (openedAt === undefined) openedAt = now();
           else heardAt = now();
@@ -130,7 +146,6 @@ export async function* follow(directory: Directory, request: pb.ChangesRequest, 
           yield response;
           keepAlive.ref();
           callersTime += performance.now() - yieldedAt;
-          if (caughtUp) askedAt = performance.now();
         }
       } catch (error) {
         checkCluster();
