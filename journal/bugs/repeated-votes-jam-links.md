@@ -8,6 +8,8 @@
 
 My first fix kept the guest silent for as long as all its replies might take. `TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers` showed that holds then outlasted an outage by seconds.
 
-**Tests.** `TestALongReplyIsSentOnceForEachAttempt` and `TestALargePartKeepsItsAgeWhileOlderOnesHaveTheRoom`. Both fail without the fix.
+A second tester found the same for values that move into a guest, in the Commit. That has no short form, so a head repeats its long ones no faster than 4 MB/s in all, and a lost one can wait for 5 s.
+
+**Tests.** `TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem`, `TestALongReplyIsSentOnceForEachAttempt` and `TestALargePartKeepsItsAgeWhileOlderOnesHaveTheRoom`. All fail without the fix.
 
 **Cost.** A guest runs its part again if a long reply is lost. One on an `exhausted` disk has no hold to remember it by, and still answers each Prepare in full.

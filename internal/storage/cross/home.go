@@ -151,7 +151,10 @@ func (h *Head) receiveVote(m *Message) {
 	a := h.attempts.get(m.Name)
 	switch g := h.Committed(m.Name, m.Ticket); {
 	case g != nil:
-		h.send(m.answer(Commit, g.Moved), nil)
+		// A long Commit may still be on its way, and is repeated in its own time.
+		if len(g.Moved) < wire.Large {
+			h.send(m.answer(Commit, g.Moved), nil)
+		}
 		return
 	case m.Ticket == 0:
 		if a != nil && a.pending() && len(m.Body) > 0 {

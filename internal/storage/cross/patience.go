@@ -1,6 +1,10 @@
 package cross
 
-import "time"
+import (
+	"time"
+
+	"example.com/catena/internal/base/wire"
+)
 
 const (
 	// leastPatience is several commits of a sound chain, and shorter than a failover.
@@ -11,6 +15,16 @@ const (
 )
 
 func timeToSend(bytes int) time.Duration { return time.Duration(bytes) * repeatPerByte }
+
+// arrival returns when a message that leaves now will have arrived. A long Commit, which only goes whole, stands behind the others.
+func (h *Head) arrival(m *Message) time.Duration {
+	bytes := len(m.Body)
+	if bytes < wire.Large || m.Verb != Commit {
+		return h.now + timeToSend(bytes)
+	}
+	h.sentBy = min(max(h.sentBy, h.now)+timeToSend(bytes), h.now+longestWait)
+	return h.sentBy
+}
 
 // noteAnswer takes how long another head has taken over one. The usual time steps towards the median. So it
 // follows a slow network or an overload, but not the calls that wait for a hot key or for a shard which is down.

@@ -139,6 +139,28 @@ func TestALargePartKeepsItsAgeWhileOlderOnesHaveTheRoom(t *testing.T) {
 	o.wantNothingPending()
 }
 
+func TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem(t *testing.T) {
+	o := newOffice(t)
+	const moves, size = 6, 900 << 10
+	sent := 0
+	o.lose = func(m *cross.Message) bool {
+		if m.Verb == cross.Commit {
+			sent += len(m.Body)
+		}
+		return m.Verb == cross.Commit
+	}
+	for i := range moves {
+		o.begin("home", put(fmt.Sprint(i), make([]byte, size)))
+		o.begin("home", moveTo(fmt.Sprint(i), "p"))
+	}
+	if o.pass(2 * time.Second); sent <= moves*size || sent > moves*size+8<<20 {
+		t.Errorf("%d bytes of Commits have taken %d in 2 s", moves*size, sent)
+	}
+	o.lose = nil
+	o.pass(2 * time.Second)
+	o.wantNothingPending()
+}
+
 func TestTheFirstCallsOfACrowdHaveTheUsualTime(t *testing.T) {
 	o := newOffice(t)
 	o.clock.WaitingRoom = 16 << 10
