@@ -314,7 +314,7 @@ func (h *Head) announce(c *Decision) {
 	for i := range c.Guests {
 		if g, own := &c.Guests[i], before; c.done&(1<<i) == 0 {
 			h.send(&Message{Verb: Commit, To: g.Partition, From: c.Label.Home(), Name: g.Name, Ticket: g.Ticket, Body: g.Moved}, &own)
-			c.repeater = repeater{max(c.due, own.due), true}
+			c.repeater = repeater{max(c.due, own.due), true, own.copies}
 		}
 	}
 }

@@ -178,7 +178,7 @@ func (h *Head) send(m *Message, r *repeater) {
 		h.chunk = make([]byte, 0, chunkSize)
 	}
 	if m.Time = h.time; r != nil {
-		m.Repeated, *r = r.sent, repeater{h.arrival(m) + h.patience(), true}
+		m.Repeated, *r = r.sent, repeater{h.arrival(m, r.copies) + h.patience(), true, min(r.copies+1, mostCopies)}
 	}
 	letter := Letter{To: cluster.HashOfBytes(m.To), Body: m.Append(h.chunk), Repeated: m.Repeated, Unhurried: m.Verb == Done}
 	if size := len(letter.Body); size <= cap(h.chunk) {

@@ -17,13 +17,14 @@ const (
 func timeToSend(bytes int) time.Duration { return time.Duration(bytes) * repeatPerByte }
 
 // arrival returns when a message that leaves now will have arrived. A long Commit, which only goes whole, stands behind the others.
-func (h *Head) arrival(m *Message) time.Duration {
+// Each earlier copy that has had no answer says that the link may be four times slower.
+func (h *Head) arrival(m *Message, copies uint8) time.Duration {
 	bytes := len(m.Body)
 	if bytes < wire.Large || m.Verb != Commit {
 		return h.now + timeToSend(bytes)
 	}
 	h.sentBy = min(max(h.sentBy, h.now)+timeToSend(bytes), h.now+longestWait)
-	return h.sentBy
+	return max(h.sentBy, h.now+min(timeToSend(bytes)<<(2*copies), longestWait))
 }
 
 // noteAnswer takes how long another head has taken over one. The usual time steps towards the median. So it
@@ -43,4 +44,8 @@ func (h *Head) patience() time.Duration { return min(max(4*h.usual, leastPatienc
 type repeater struct {
 	due  time.Duration
 	sent bool
+	// copies counts those that were sent, up to mostCopies.
+	copies uint8
 }
+
+const mostCopies = 8

@@ -97,9 +97,7 @@ func TestMovedValuesAreNotRepeatedOverASlowLink(t *testing.T) {
 		}
 		return onItsWay
 	}
-	var broken error
 	if o.pass(2 * time.Second); copies > 3 {
-		broken = fmt.Errorf("the value was sent %d times in 2 s", copies)
+		t.Errorf("the value was sent %d times in 2 s", copies)
 	}
-	knownbug.Shows(t, "values that move into a guest are sent again and again, and jam a slow link", broken)
 }
