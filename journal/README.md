@@ -126,6 +126,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 | Entry | Subject |
 |---|---|
+| [limits-of-space-and-memory](limits-of-space-and-memory.md) | What is left of the guards, full disks and small nodes |
 | [life-of-an-id](life-of-an-id.md) | The fence that an ID leaves, however it goes |
 | [partition-lock](partition-lock.md) | How a shard decides each step of a partition's restore |
 | [unnamed-racks-and-removed-nodes](unnamed-racks-and-removed-nodes.md) | Two defaults that stay |
