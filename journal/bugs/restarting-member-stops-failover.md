@@ -10,7 +10,7 @@
 
 Rejected on paper: only holding back its campaign. Its term would still rise with each start, and unseat each new leader.
 
-With a member missing, a start must spend its vote on a higher term even under a leader, since it may have voted there. Such a start waits for the same 4 s, unless the others need it for a majority. So a member that dies sooner unseats nobody.
+With a member missing, a start must spend its vote on a higher term even under a leader, since it may have voted there. Such a start waits for the same 4 s, unless the others need it for a majority, or [its last run followed a leader](rolling-restart-strands-service.md). So a member that dies sooner unseats nobody.
 
 **Still open:** a start with an empty folder does not wait under a leader, since founders and successors start so. A folder that is lost again and again still unseats the leader each time.
 

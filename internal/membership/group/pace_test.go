@@ -2,9 +2,12 @@ package group
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/catena/internal/base/knownbug"
 )
 
 // pause holds all of Raft's messages for d.
@@ -99,4 +102,35 @@ func TestAMemberThatDiesAfterEachStartLeavesTheOthersALeaderWhileAnotherIsDown(t
 	if broken != nil {
 		t.Error(broken)
 	}
+}
+
+func TestTwoMembersRestartInTurnWhileAnotherIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, 5)
+		_, followers := w.roles()
+		followers[0].stop()
+		for _, m := range followers[1:3] {
+			m.stop()
+			m.start()
+			time.Sleep(3 * time.Second)
+		}
+		time.Sleep(15 * time.Second)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if !slices.ContainsFunc(w.members, func(m *member) bool { return m.leading != 0 }) {
+			t.Error("four members run, and none leads")
+		}
+	})
+}
+
+func TestAMemberThatDiesAfterEachElectionLeavesTheOthersALeaderWhileAnotherIsDown(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, 5)
+		leader, followers := w.roles()
+		if followers[0].stop(); !restartAgainAndAgain(w, leader, 3000*time.Millisecond) {
+			broken = errors.New("no leader lasted")
+		}
+	})
+	knownbug.MayShow(t, "with a member missing, each start of another that outlasts an election unseats the leader", broken)
 }

@@ -128,8 +128,9 @@ func (q *inquiry) judge() (verdict, error) {
 func (q *inquiry) othersSuffice(roster Roster) bool {
 	settled := 0
 	for _, a := range q.known() {
-		// A founder or a successor starts empty, and is awaited.
-		if a.Leading && q.self.Charter == nil {
+		// A founder or a successor starts empty, and is awaited. Nor does a member wait whose last run got an entry of its
+		// term: it is not dying after each start, and the leader's word is of no use once the next member has stopped.
+		if a.Leading && (q.self.Charter == nil || q.self.Last.Term == q.self.Term) {
 			return false
 		}
 		if a.Settled && a.Waiting == "" && roster.id(a.Address) != 0 {
