@@ -70,6 +70,7 @@ func followsOne(req *api.ChangesRequest) bool {
 func (f feeds) watched(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f.serving.Watch(r)
+		defer transport.CountAsStream(r)()
 		next.ServeHTTP(w, r)
 	})
 }

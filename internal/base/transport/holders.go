@@ -88,3 +88,13 @@ func (a *accepted) countStream(change int) {
 	defer a.port.mu.Unlock()
 	a.streams += change
 }
+
+// CountAsStream is for a request that may last, and has no outcome that closing its connection would leave unknown.
+func CountAsStream(r *http.Request) (end func()) {
+	c, counted := servedOf(r.Context())
+	if !counted {
+		return func() {}
+	}
+	c.place.countStream(1)
+	return func() { c.place.countStream(-1) }
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -63,5 +64,23 @@ func TestTheClientsOfACrowdDoNotDisplaceEachOther(t *testing.T) {
 	}
 	if callFrom(t, hosts+1, address) {
 		t.Fatal("one more client has taken another's place")
+	}
+}
+
+func TestLongPollsLeaveAPlaceForAnotherClient(t *testing.T) {
+	const places = 4
+	within := limits{connections: upTo(2 * places), greeting: time.Hour, idle: time.Hour, standstill: time.Hour}
+	address := serveWith(t, new(Network), within, func(w http.ResponseWriter, r *http.Request) {
+		defer CountAsStream(r)()
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	})
+	for i := range places {
+		if !callFrom(t, 1, address) {
+			t.Fatalf("poll %d was refused", i)
+		}
+	}
+	if !callFrom(t, 2, address) {
+		t.Fatal("the only connection of another client was refused")
 	}
 }
