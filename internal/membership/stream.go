@@ -275,6 +275,9 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 		return func() []byte { return *notice }
 	case c.refusal != nil:
 		down := &feed.Down{Refusal: c.refusal.Error(), NotLeader: errors.Is(c.refusal, group.ErrNotLeader), Removed: errors.Is(c.refusal, plan.ErrRemoved)}
+		if fork, ok := errors.AsType[plan.Fork](c.refusal); ok {
+			down.Close = fork.Shards
+		}
 		c.refusal = nil
 		return func() []byte { return feed.Encode(down) }
 	case c.inSession() && c.probed:

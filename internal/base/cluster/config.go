@@ -62,6 +62,9 @@ type Config struct {
 	SetAside []Aside `json:"set_aside,omitempty"`
 }
 
+// EndlessDoubt is a Config.Doubt that no survey ends. A node gives it to its own replica, on the word of a halted service.
+const EndlessDoubt = ^Epoch(0)
+
 // Spell counts how often a head has begun or ceased to take part in moves. It gives or takes no range before the service has
 // recorded the beginning, and the service records the end with a commit point. So no change of owner can be lost unnoticed.
 type Spell uint64

@@ -42,6 +42,8 @@ type Report struct {
 	Switches uint64 `json:",omitzero"`
 	// Ranges is its range table, unless that is empty.
 	Ranges *RangeTable `json:",omitempty"`
+	// Forfeited has the ranges that a survey has taken from the shard, unless there are none.
+	Forfeited *RangeTable `json:",omitempty"`
 	// Spell is a leading head's, while it moves ranges or the service takes it to. Committed is past the end of one that is over.
 	Spell Spell `json:",omitzero"`
 	// Erased says that the node no longer has a copy. It is the last report.
@@ -51,17 +53,22 @@ type Report struct {
 // OnlyAdvances reports whether r has a later commit point than old, and no other news. Nothing waits for such a report.
 func (r Report) OnlyAdvances(old Report) bool {
 	later := r.Committed.Compare(old.Committed) > 0
-	ranges := slices.Equal(r.Table(), old.Table())
-	r.Committed, r.Ranges = old.Committed, old.Ranges
+	ranges := slices.Equal(r.Table(), old.Table()) && slices.Equal(r.Forfeits(), old.Forfeits())
+	r.Committed, r.Ranges, r.Forfeited = old.Committed, old.Ranges, old.Forfeited
 	return later && ranges && r == old
 }
 
 // Table returns Ranges as a value.
-func (r *Report) Table() RangeTable {
-	if r.Ranges == nil {
+func (r *Report) Table() RangeTable { return orEmpty(r.Ranges) }
+
+// Forfeits returns Forfeited as a value.
+func (r *Report) Forfeits() RangeTable { return orEmpty(r.Forfeited) }
+
+func orEmpty(t *RangeTable) RangeTable {
+	if t == nil {
 		return nil
 	}
-	return *r.Ranges
+	return *t
 }
 
 // Holdings is what a replica durably holds when it is sealed.

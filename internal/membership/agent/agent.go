@@ -96,6 +96,7 @@ type Agent struct {
 	calls   callsReport
 	// previews wait for OnMap.
 	previews []*cluster.Delta
+	closures closures
 }
 
 // Past maxPreviews, further ones are dropped. The map brings their content anyway.
@@ -151,8 +152,8 @@ func (a *Agent) deliverMaps(ctx context.Context) {
 		case <-a.newMap:
 		}
 		a.mu.Lock()
-		previews := a.previews
-		a.previews = nil
+		previews, closing := a.previews, a.closures.due
+		a.previews, a.closures.due = nil, nil
 		a.mu.Unlock()
 		var changed []*cluster.Config
 		m, d := a.mirror.since(delivered)
@@ -160,8 +161,8 @@ func (a *Agent) deliverMaps(ctx context.Context) {
 		if newer {
 			delivered, changed = m.Version, d.Shards
 		}
-		if view, changed := early.merge(m, changed, previews); view != nil && (newer || len(previews) > 0) {
-			a.act(view, changed)
+		if view, changed := early.merge(m, changed, previews); view != nil && (newer || len(previews)+len(closing) > 0) {
+			a.act(view, a.withClosures(view, changed, closing))
 		}
 	}
 }

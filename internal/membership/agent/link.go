@@ -169,6 +169,7 @@ func (l *link) refused(down *feed.Down) {
 	if !down.NotLeader && l == l.agent.leader {
 		l.agent.refusal = down.Refusal
 	}
+	l.agent.closeLocked(down.Close, l.binding.Generation)
 	l.session, l.quietUntil = 0, time.Now().Add(refusalPause)
 	l.wake.Raise()
 }

@@ -87,6 +87,8 @@ type Down struct {
 	NotLeader bool `json:"not_leader,omitempty"`
 	// Removed comes with a refusal that holds for as long as the node has its folder.
 	Removed bool `json:"removed,omitempty"`
+	// Close comes with the refusal of a halted service. The node serves no call of these shards until a rebuild.
+	Close []cluster.ShardID `json:"close,omitempty"`
 }
 
 // Echo has the member's time, in Unix microseconds, at which an Asked arrived. When that left, its clock showed no more.

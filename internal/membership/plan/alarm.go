@@ -186,6 +186,8 @@ func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change
 	}
 	shards := slices.DeleteFunc(p.alarmedShards(n), func(s *shard) bool { return only != nil && s.id != *only })
 	switch {
+	case len(shards) == 0 && only != nil && p.dismissForfeits(n, *only):
+		return p.change(), nil
 	case len(shards) == 0 && only != nil:
 		return nil, fmt.Errorf("node %q keeps no copy of shard %d under an alarm", name, *only)
 	case len(shards) == 0:

@@ -39,7 +39,7 @@ func (p *Planner) admit(r *cluster.Registration) error {
 		return fmt.Errorf("the membership service began with empty folders, and knows nothing of cluster %q until an operator runs `catena rebuild-membership`", theirs.Cluster)
 	case p.behind != "":
 		p.noteCaller(r)
-		return ErrBehind
+		return p.refuseBehind(r)
 	case theirs.Cluster != "" && theirs.Generation < ours.Generation:
 		// Its memos are final only once it refuses the orders of the earlier service.
 		return fmt.Errorf("the node has not stored generation %d yet", ours.Generation)

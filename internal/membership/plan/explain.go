@@ -135,6 +135,7 @@ func (p *Planner) Explain(id cluster.ShardID) Explanation {
 		p.explainChain(s, &e)
 	}
 	p.explainKept(s, &e)
+	s.explainForfeits(&e)
 	return e
 }
 

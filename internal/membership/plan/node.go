@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,8 @@ type node struct {
 	unsaved bool
 	// session counts the registrations with this leader.
 	session int
+	// missed is NodeRecord.Missed, as far as this leader has caused it.
+	missed cluster.MapVersion
 	// listedCopies is set by a session's first heartbeat, which comes with or after a report
 	// of every copy. Until then a missing report does not show that a copy is gone.
 	listedCopies bool
@@ -135,7 +138,9 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 		r.follow(n.record.removedRuns())
 		r.Roots = n.roots()
 	}
-	r.Clones = n.knownClones()
+	if r.Clones, r.Missed = n.knownClones(), cmp.Or(r.Missed, n.missed); n.session > 0 {
+		r.Missed = 0
+	}
 	r.Rack, r.Host = cluster.PlaceName(r.Rack), cluster.PlaceName(r.Host)
 	switch {
 	case r.Name == "" || r.Removed:
@@ -148,7 +153,7 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 	}
 	old := &n.record
 	return r, r.Node != old.Node || r.PID != old.PID || r.Dir != old.Dir || r.Release != old.Release || r.Destroyed != old.Destroyed || r.Removed != old.Removed ||
-		len(r.Roots) != len(old.Roots) || !slices.Equal(r.Clones, old.Clones)
+		len(r.Roots) != len(old.Roots) || !slices.Equal(r.Clones, old.Clones) || r.Missed != old.Missed
 }
 
 func mapNode(r *cluster.Registration) cluster.Node {

@@ -37,6 +37,10 @@ type Planner struct {
 	provenLevel release.Level
 	// callers are the nodes that wait for a rebuild, sorted by name.
 	callers []caller
+	// forked has the shards that they have shown to be on a history of their own.
+	forked map[cluster.ShardID]bool
+	// resumed is the version at which noteResumed last went through the nodes.
+	resumed cluster.MapVersion
 	// removals has the newest that any caller of each cluster has shown.
 	removals map[cluster.ID]cluster.Removals
 
@@ -82,6 +86,7 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 		behind:   state.behind,
 		options:  options.WithDefaults(),
 		nodes:    map[cluster.NodeName]*node{},
+		forked:   map[cluster.ShardID]bool{},
 		rolls:    map[string]*roll{},
 		awaited:  map[cluster.ShardID]*shard{}, removals: map[cluster.ID]cluster.Removals{},
 		random: rand.New(rand.NewPCG(uint64(state.version), 0)),

@@ -31,6 +31,8 @@ type NodeRecord struct {
 	Roots []cluster.RunID `json:"roots,omitempty"`
 	// Clones has a run of each folder that was seen to be a copy, oldest first.
 	Clones []cluster.RunID `json:"clones,omitempty"`
+	// Missed is the first ShardRecord.Resumed that the node has not registered since.
+	Missed cluster.MapVersion `json:"missed,omitzero"`
 }
 
 // removedRuns returns the last run of each removed node that had the name, oldest first.
@@ -85,6 +87,10 @@ type ShardRecord struct {
 	Rebuilt bool `json:"rebuilt,omitempty"`
 	// Unconfirmed is set from a restart of the whole service until the members have shown that the record is the newest, or the next chain.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Resumed is the version at which the shard last went on from folders alone, or on an operator's word. See forks.go.
+	Resumed cluster.MapVersion `json:"resumed,omitzero"`
+	// ForfeitsSeen is the newest word in Report.Forfeited when an operator last ended the warning.
+	ForfeitsSeen uint64 `json:"forfeits_seen,omitzero"`
 	// ForcedAt is the seal at which a recovery last came to rest on an operator's word. See forced.
 	ForcedAt cluster.Epoch `json:"forced_at,omitzero"`
 	Rifts    Rifts         `json:"rifts,omitempty"`

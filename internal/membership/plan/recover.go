@@ -78,6 +78,9 @@ func (p *Planner) recover(s *shard) {
 		return
 	}
 	p.edit(s, func(r *ShardRecord) { r.assign(assembly, t) })
+	if t.forced || !t.survivor {
+		p.noteResumed(s)
+	}
 }
 
 // askedAt returns when the last of these nodes can first have heard of the seal.

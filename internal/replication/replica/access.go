@@ -29,6 +29,9 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 	if table := r.store.Ranges(); !slices.Equal(table, report.Table()) {
 		report.Ranges = new(table)
 	}
+	if table := r.store.Forfeited(); !slices.Equal(table, report.Forfeits()) {
+		report.Forfeited = new(table)
+	}
 	if r.chain != nil && r.chain.Leading() && r.store.Applied().Epoch == report.Epoch {
 		if report.Spell = r.store.Spell(); report.Spell != 0 && !report.Spell.Moving() {
 			report.Committed = r.store.Applied()

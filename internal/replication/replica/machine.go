@@ -125,6 +125,7 @@ type Store interface {
 	ExecuteMove(now store.Now) store.Proposal
 	Moving(tick bool) bool
 	InDoubt() bool
+	Forfeited() cluster.RangeTable
 	Spell() cluster.Spell
 	MoveStatus() store.MoveStatus
 	BeginMove(r cluster.HashRange, to cluster.ShardID) error

@@ -28,7 +28,13 @@ type State struct {
 	// Void has the erased ranges. Since is the sequence number of the entry that ended the erasure. Every replica
 	// ends a flush there, and the range's expiring IDs in that flush and in earlier ones do not count.
 	Void cluster.RangeTable
+	// Forfeited has the ranges that the shard owned until a survey showed that they had moved, each with the shard's version then.
+	// It may have served them meanwhile. It is empty below release.Level2.
+	Forfeited cluster.RangeTable
 }
+
+// hasForfeited is added to the encoded length of Void.
+const hasForfeited = 1 << 32
 
 // Idle reports whether the state asks nothing of a head.
 func (s *State) Idle() bool { return s.In == nil && s.Out == nil && len(s.Litter) == 0 }
@@ -48,8 +54,12 @@ func (s *State) Append(b []byte) []byte {
 	}
 	b = appendOptional(appendOptional(binary.AppendUvarint(b, uint64(s.Surveyed)), s.In), s.Out)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.Base)), uint64(s.Reach))
-	b = binary.AppendUvarint(b, uint64(len(s.Void)))
-	for _, o := range s.Void {
+	if len(s.Forfeited) == 0 {
+		b = binary.AppendUvarint(b, uint64(len(s.Void)))
+	} else {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, hasForfeited|uint64(len(s.Void))), uint64(len(s.Forfeited)))
+	}
+	for _, o := range slices.Concat(s.Forfeited, s.Void) {
 		b = wire.AppendOwnership(b, o)
 	}
 	for _, r := range s.Litter {
@@ -62,15 +72,26 @@ func (s *State) Append(b []byte) []byte {
 func (s *State) Decode(d *wire.Decoder) {
 	*s = State{Surveyed: cluster.Epoch(d.Uvarint()), In: decodeOptional(d), Out: decodeOptional(d), Base: wire.Version(d.Uvarint())}
 	s.Reach = wire.Version(d.Uvarint())
-	for left := d.Uvarint(); left > 0 && d.Err() == nil; left-- {
-		s.Void = append(s.Void, wire.DecodeOwnership(d))
+	voids := d.Uvarint()
+	if voids&hasForfeited != 0 {
+		s.Forfeited = decodeTable(d, d.Uvarint())
 	}
-	if s.Base == 0 || s.Void.Check() != nil {
+	if s.Void = decodeTable(d, voids&^hasForfeited); s.Base == 0 {
 		d.Fail()
 	}
 	for d.More() {
 		s.Litter = append(s.Litter, decodeRange(d))
 	}
+}
+
+func decodeTable(d *wire.Decoder, length uint64) (table cluster.RangeTable) {
+	for ; length > 0 && d.Err() == nil; length-- {
+		table = append(table, wire.DecodeOwnership(d))
+	}
+	if table.Check() != nil {
+		d.Fail()
+	}
+	return table
 }
 
 func appendOptional(b []byte, m *Message) []byte {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
@@ -97,6 +98,9 @@ func (p *Move) apply(r *entryReader) {
 		m.claim(p.HashRange, p.Count > 0)
 	case move.Yield:
 		m.yield(cluster.Ownership{HashRange: p.HashRange, Shard: p.To, Since: uint64(p.Version)}, p.Count > 0)
+		if p.Count > 0 && r.level >= release.Level2 {
+			state.Forfeited = state.Forfeited.With(cluster.Ownership{HashRange: p.HashRange, Shard: p.To, Since: uint64(m.version)})
+		}
 	}
 }
 

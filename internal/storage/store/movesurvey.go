@@ -1,6 +1,7 @@
 package store
 
 import (
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/move"
 )
 
@@ -10,6 +11,9 @@ func (s *Shard) OpenLostRanges() {
 		s.mover.adopt, s.mover.survey, s.mover.stirred = true, nil, true
 	}
 }
+
+// Forfeited is move.State.Forfeited, as of the last entry applied.
+func (s *Shard) Forfeited() cluster.RangeTable { return s.applied.moves.Forfeited }
 
 // hearAsk is for a closed shard too, or two of them would wait for each other.
 func (x *execution) hearAsk(m *move.Message) {
@@ -36,7 +40,7 @@ func (x *execution) hearTable(m *move.Message) {
 func (x *execution) tendSurvey() {
 	v, state := &x.mover, &x.overlay.meta
 	doubted := x.inDoubt(state)
-	if !doubted && !v.adopt || v.adopt && !x.mayChangeRanges() || x.accessIn(state).LacksRestore() {
+	if !doubted && !v.adopt || v.adopt && !x.mayChangeRanges() || x.accessIn(state).LacksRestore() || x.doubt == cluster.EndlessDoubt {
 		return
 	}
 	if v.survey == nil {

@@ -1,0 +1,39 @@
+package plan
+
+import "example.com/catena/internal/base/cluster"
+
+// forfeits returns the ranges that a survey has taken from the shard, apart from those that an operator has dismissed.
+func (s *shard) forfeits() (unseen []cluster.Ownership) {
+	if !s.record.Config.Open {
+		return nil
+	}
+	head := s.claim(s.members[0], s.record.Config.Members[0].Peer)
+	for _, o := range head.Forfeits() {
+		if o.Since > s.record.ForfeitsSeen {
+			unseen = append(unseen, o)
+		}
+	}
+	return unseen
+}
+
+func (s *shard) explainForfeits(e *Explanation) {
+	forfeits := s.forfeits()
+	for _, o := range forfeits {
+		e.note("it went on from copies that still had the hashes %v, which had moved to shard %d", o.HashRange, o.Shard)
+	}
+	if len(forfeits) > 0 {
+		e.note("any writes to them that it has acknowledged since are lost (`catena discard %s --shard %d` ends this warning)", s.members[0].Node, s.id)
+	}
+}
+
+// dismissForfeits ends that warning, and reports whether n is a member of a shard that had it.
+func (p *Planner) dismissForfeits(n *node, id cluster.ShardID) bool {
+	if int(id) >= len(p.shards) || indexOf(p.shards[id].record.Config.Members, n.Node) < 0 {
+		return false
+	}
+	forfeits := p.shards[id].forfeits()
+	for _, o := range forfeits {
+		p.edit(p.shards[id], func(r *ShardRecord) { r.ForfeitsSeen = max(r.ForfeitsSeen, o.Since) })
+	}
+	return len(forfeits) > 0
+}
