@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -46,8 +45,12 @@ func (c *rebuildCommand) Run(ctx context.Context, console *Console) error {
 			return errors.New("the status is not to be had; run `catena status` to see which shards have recovered")
 		}
 		fmt.Fprintln(console.Out, s.Summary())
-		for _, shard := range slices.DeleteFunc(s.Shards, func(shard admin.Shard) bool { return shard.Available }) {
-			fmt.Fprintf(console.Out, "- shard %d waits: %s\n", shard.ID, shell.Printable(shard.Problem))
+		for _, shard := range s.Shards {
+			if !shard.Available {
+				fmt.Fprintf(console.Out, "- shard %d waits: %s\n", shard.ID, shell.Printable(shard.Problem))
+			} else if shard.Whole && shard.Problem != "" {
+				fmt.Fprintf(console.Out, "- shard %d has a warning: %s\n", shard.ID, shell.Printable(shard.Problem))
+			}
 		}
 		return nil
 	})

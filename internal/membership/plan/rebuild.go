@@ -84,6 +84,9 @@ func (p *Planner) NeedsRebuild() *RebuildNeed {
 	if p.behind == "" {
 		need.Reason = fmt.Sprintf("it began with empty folders, and nodes of cluster %s are asking for it", callers[0].Binding.Cluster)
 	}
+	if len(p.forked) > 0 {
+		need.Reason += fmt.Sprintf(". It may have recovered %d of the shards from older folders, and has those chains serve no call", len(p.forked))
+	}
 	for _, c := range callers {
 		need.Reported = append(need.Reported, c.Node)
 	}
