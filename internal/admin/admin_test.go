@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,8 @@ type backend struct {
 	err    error
 	takes  time.Duration
 	calls  atomic.Int32
+	// errs has answers that precede err. Several backends may share it.
+	errs chan error
 }
 
 func (b *backend) Status(context.Context) *Status { return &b.status }
@@ -31,7 +34,12 @@ func (b *backend) Status(context.Context) *Status { return &b.status }
 func (b *backend) Call(context.Context, string, Request) error {
 	b.calls.Add(1)
 	time.Sleep(b.takes)
-	return b.err
+	select {
+	case err := <-b.errs:
+		return err
+	default:
+		return b.err
+	}
 }
 
 // serve starts a process of the cluster with that ID.
@@ -62,6 +70,18 @@ func TestCallMovesOnAfterAFailureButNotAfterARefusal(t *testing.T) {
 	err := c.Drain(t.Context(), "n")
 	if !transport.Refused(err) || !strings.Contains(err.Error(), "no such node") || last.calls.Load() != 0 {
 		t.Errorf("got %v, after %d calls too many", err, last.calls.Load())
+	}
+}
+
+func TestACommandMovesOnAfterAFailureButNotAfterARefusalInAnyOrder(t *testing.T) {
+	errs := make(chan error, 2)
+	errs <- errors.New("no quorum")
+	errs <- Refuse(errors.New("no such node"))
+	a, b, c := &backend{errs: errs}, &backend{errs: errs}, &backend{errs: errs}
+	err := clientOf(t, a, b, c).Drain(t.Context(), "n")
+	calls := []int32{a.calls.Load(), b.calls.Load(), c.calls.Load()}
+	if slices.Sort(calls); !transport.Refused(err) || !strings.Contains(err.Error(), "no such node") || !slices.Equal(calls, []int32{0, 1, 1}) {
+		t.Errorf("got %v, and the processes have had %v calls", err, calls)
 	}
 }
 

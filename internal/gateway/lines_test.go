@@ -147,3 +147,33 @@ func TestAShardThatWasAddedHasLinesOfItsOwn(t *testing.T) {
 		t.Error("the partition that moved has kept its line, or another has lost it")
 	}
 }
+
+// A client cannot tell a false stall from a busy machine, least of all just after a real one. Here the clock stands still.
+func TestAStallIsClaimedOnlyWhileItLasts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		all, stream := &lines{memory: ledger.New(floor), newest: mapOf(2)}, newWaits()
+		c, to := newTestClaim(all.memory), all.targetOf(sound, false)
+		call := func() *place {
+			p := new(place)
+			if !all.join(t.Context(), p, to, c, 1, 1, 0) {
+				t.Fatal("a call that is in nobody's way was turned away")
+			}
+			stream.add(to, 1)
+			return p
+		}
+		for range fewCalls {
+			call()
+		}
+		for _, silence := range slices.Repeat([]time.Duration{stalledAfter, 0, stalledAfter - 1, stallTimeout, 0, stalledAfter - 1}, 500) {
+			p := call()
+			time.Sleep(silence)
+			stream.findHeld()
+			if want := silence >= stalledAfter; to.stalled() != want || stream.isFullFor(to, 1) != want {
+				t.Fatalf("after a silence of %v, a stall should be %v", silence, want)
+			}
+			p.leave(catena.Applied)
+			stream.remove(to, 1, true)
+		}
+	})
+}

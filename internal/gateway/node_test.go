@@ -31,6 +31,7 @@ type testNode struct {
 	t       *testing.T
 	address string
 	memory  *ledger.Ledger
+	mux     *http.ServeMux
 	// unanswered counts the calls that have reached the stalled shard, or wait in the other. refused counts the attempts for the crowded partition.
 	unanswered, refused atomic.Int64
 	// reached has the IDs of the calls in unanswered.
@@ -65,6 +66,7 @@ func newTestNodeOn(t *testing.T, network *transport.Network, floor int64) *testN
 		t.Fatal(err)
 	}
 	own, mux := func() cluster.ID { return "ours" }, http.NewServeMux()
+	n.mux = mux
 	Routes(mux, client, own, mapOf(2), n.memory)
 	seeds.Routes(mux, own)
 	mux.HandleFunc(cluster.MapPath, n.serveMap)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
 )
 
 func expiryScript() []step {
@@ -85,6 +87,27 @@ func TestALifetimeIsNoLongerThanAsked(t *testing.T) {
 			return
 		} else if time.Since(began) > time.Minute {
 			t.Fatalf("a lifetime of an hour is %v", left)
+		}
+	}
+}
+
+// That bound is loose by one round trip at most, and none has taken longer than the cluster has run.
+func TestNoLifetimeIsLongerThanALateMessageExplains(t *testing.T) {
+	t.Parallel()
+	binary, founded := testcluster.Binary(t), time.Now()
+	c := testcluster.New(t, testcluster.Options{Binary: binary, Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, MemberFlags: testcluster.PatientService})
+	young, err := catena.NewClient(c.Address(), &catena.Options{Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer young.Close()
+	for range 500 {
+		result, err := young.Commit(t.Context(), catena.NewTxn("p").PutFor("a", nil, time.Hour).Get("a"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if added, age := time.Until(result.Values[0].ExpiresAt)-time.Hour, time.Since(founded); added > age {
+			t.Fatalf("a cluster that is %v old adds %v to a lifetime", age, added)
 		}
 	}
 }

@@ -22,17 +22,29 @@ type limits struct {
 	partition string
 	// chainsChanged reports whether a chain has changed since the check began, as on a crowded machine.
 	chainsChanged func() bool
-	failures      []error
+	// excused says that an answer has passed only because of such a change, which may not have met its call.
+	excused  bool
+	failures []error
 }
 
+// checkLimits goes on until a whole round has needed no such excuse. A failure in any round counts.
 func (l *workload) checkLimits() error {
+	for round, began := 0, time.Now(); time.Since(began) < 3*patience; round++ {
+		if excused, err := l.checkLimitsIn(fmt.Sprint(l.prefix, "limits-", round)); err != nil || !excused {
+			return err
+		}
+	}
+	return errors.New("every check of the limits had unknown outcomes or replays")
+}
+
+func (l *workload) checkLimitsIn(partition string) (excused bool, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	before, err := l.epochs(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
-	m := &limits{ctx: ctx, client: l.clients[0].client, partition: l.prefix + "limits", chainsChanged: func() bool {
+	m := &limits{ctx: ctx, client: l.clients[0].client, partition: partition, chainsChanged: func() bool {
 		now, err := l.epochs(ctx)
 		return err == nil && !slices.Equal(now, before)
 	}}
@@ -41,7 +53,7 @@ func (l *workload) checkLimits() error {
 	m.json(l.jsonAt(l.addresses[0]))
 	m.mistakes(l.clients[0], l.jsonAt(l.addresses[1%len(l.addresses)]), l.grpcAt(l.addresses[0]), l.bundles[0], l.bundles[1])
 	m.commit("a delete of the partition", applied, m.txn().ClearPartition())
-	return errors.Join(m.failures...)
+	return m.excused, errors.Join(m.failures...)
 }
 
 func (m *limits) txn() *catena.Txn { return catena.NewTxn(m.partition) }
@@ -55,7 +67,12 @@ func (m *limits) expect(what, want string, got reply) {
 // mayHaveBeenResent reports whether a client has had a reason to send a call again: a new chain, or a silent connection.
 func (m *limits) mayHaveBeenResent(began time.Time) bool {
 	const silenceLimit = 2 * time.Second
-	return time.Since(began) >= silenceLimit || m.chainsChanged()
+	if time.Since(began) >= silenceLimit {
+		return true
+	}
+	changed := m.chainsChanged()
+	m.excused = m.excused || changed
+	return changed
 }
 
 // settle repeats a write under its ID while it ends unknown with such a reason, as an invalid one then must.

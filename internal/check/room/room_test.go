@@ -363,11 +363,23 @@ func TestAJoinerWhoseLogFilledItsDiskGetsAShardThatWasDeletedDown(t *testing.T) 
 	r.awaitStatus("node4")
 	r.must(r.Nodes()[2].Stop(patience))
 	r.awaitStatus("has no room for a copy")
-	for i := range 100 {
+	puts := 0
+	put := func() {
 		// A refusal for want of room is right.
-		_, _ = r.client.Commit(r.Context(), catena.NewTxn("p").Put(fmt.Sprint("save-", i%kept), make([]byte, mib)))
+		_, _ = r.client.Commit(r.Context(), catena.NewTxn("p").Put(fmt.Sprint("save-", puts%kept), make([]byte, mib)))
+		puts++
 	}
-	r.eventually("the joiner has left the chain", func() bool { return len(r.status().Shards[0].Members) == 2 })
+	for range 100 {
+		put()
+	}
+	// A joiner that was full only for a moment returns, and then rightly stays until more writes fill its disk.
+	r.eventually("the joiner has left the chain", func() bool {
+		left := len(r.status().Shards[0].Members) == 2
+		if !left && puts < 200 {
+			put()
+		}
+		return left
+	})
 	for i := kept; i < saves; i++ {
 		_, err := r.client.Commit(r.Context(), catena.NewTxn("p").Delete(fmt.Sprint("save-", i)))
 		r.must(err)
