@@ -161,6 +161,27 @@ func TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem(t *testing.T) {
 	o.wantNothingPending()
 }
 
+func TestLongCommitsThatAreLostOnceAreSoonRepeated(t *testing.T) {
+	o := newOffice(t)
+	const moves, size = 6, 900 << 10
+	lost := map[cross.Name]bool{}
+	o.lose = func(m *cross.Message) bool {
+		first := m.Verb == cross.Commit && !lost[m.Name]
+		if first {
+			lost[m.Name] = true
+		}
+		return first
+	}
+	for i := range moves {
+		o.begin("home", put(fmt.Sprint(i), make([]byte, size)))
+		o.begin("home", moveTo(fmt.Sprint(i), "p"))
+	}
+	if o.pass(2 * time.Second); len(lost) != moves {
+		t.Errorf("%d Commits were lost", len(lost))
+	}
+	o.wantNothingPending()
+}
+
 func TestTheFirstCallsOfACrowdHaveTheUsualTime(t *testing.T) {
 	o := newOffice(t)
 	o.clock.WaitingRoom = 16 << 10

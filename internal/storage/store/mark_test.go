@@ -13,7 +13,11 @@ import (
 	"example.com/catena/internal/base/wire"
 )
 
-func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) {
+func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) { outliveAMark(t, false) }
+
+func TestAMarkThatAResolveHasRenewedEndsToo(t *testing.T) { outliveAMark(t, true) }
+
+func outliveAMark(t *testing.T, resolvesLate bool) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 	began := r.clock.Wall.UnixMilli()
 	attempt := func(name string, began int64, undated bool) *wire.Request {
@@ -36,14 +40,17 @@ func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) {
 		gets(wire.TooOld, "a late attempt", first)
 		gets(wire.TooOld, "an attempt with no time", attempt("order", 0, false))
 		gets(wire.TooOld, "an attempt that a gateway has dated", attempt("order", r.clock.Wall.UnixMilli(), true))
-		gets(wire.TooOld, "a resolve", &wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name})
+		if resolvesLate || pause < time.Minute {
+			gets(wire.TooOld, "a resolve", &wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name})
+		}
 		gets(wire.Applied, "the retry of another call", attempt("dated "+pause.String(), began, false))
 		gets(wire.Applied, "another call with no time", attempt("undated "+pause.String(), 0, false))
 		r.flush()
 		r.reopen()
 	}
-	// The last resolve has renewed the mark.
-	r.wait(62 * time.Minute)
+	if r.wait(3 * time.Minute); resolvesLate {
+		r.wait(59 * time.Minute)
+	}
 	r.sweepAll()
 	gets(wire.TooOld, "an attempt that outlasts the mark", first)
 	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: markName(first.Name)})
