@@ -248,3 +248,47 @@ Faults were planted for the new tests that nobody had seen fail.
 | A `Txn` forgets its beginning or its answer. A call of an hour ago begins again | Their two tests passed, since the fake cluster has level 0, to which a call's beginning goes only with a keep |
 | A head answers polls unconfirmed | `TestAHeadThatIsCutOffDoesNotTellTheArchiverThatItHasAll` passed, since such a head cannot commit a later time either. It now also demands that the head refuses, and fails |
 | The gateway reserves nothing for a large answer of the feed | **`TestExtremeTransactionsAndStarts` passes** |
+
+## Promotion, IDs, space and the mixed runs
+
+A model reviewer, who had written none of these, judged the changes since 35078d48 and a few earlier ones.
+
+| Change | Verdict | By |
+|---|---|---|
+| Marks of known bugs are removed in `transport`, `group`, `plan`, `replica` and `store` | As strict. Each has the same steps and condition | Reading |
+| `TestADamagedCopyMakesWayOnAnExhaustedDisk` loses its mark | Stricter. The shard must also become whole | Reading |
+| `TestARetryAfterTheLossOfItsHomeCreditsTheGuestOnce` loses its mark | **It did not pass unchanged.** It wanted a retry that succeeds, and now wants `TOO_OLD`. One credit is still demanded, in nine cases instead of one | Reading |
+| `halves_test.go` and `TestARefusalOutlastsTheEndOfAnEarlierUseOfItsID` want `TOO_OLD` | Right. Both expected a bug | Reading |
+| `TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers` waits 62 minutes instead of 3 | **Was weaker:** a mark of two hours passed. It waits 3 again, without its last resolve, and a second case has that resolve | A run |
+| `TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem` waits 5 s instead of 2 | **Weaker,** with the product, which misses 2 s. Without the backoff, `TestMovedValuesAreNotRepeatedOverASlowLink` fails instead. A new test keeps 2 s for Commits that are lost once | Runs |
+| `promote` gets `--accept-loss` | As strict. Refusals must hold with the flag too, and a planned switch has none | Reading |
+| `TestAPartThatARestoreFinishesIsNoHalf` wants a failure | As strict about halves, since that message needs none to be found. It no longer sees exit code 0 | Reading |
+| An export has no mark ahead of an ID's end | Changed with the product, and as exact | Reading |
+| `staging_test.go`, `partition_lock_test.go` and `id_test.go` | As strict or stricter. No assertion changed | Reading |
+| `promisecheck` inspects copies, shared names and fed values | Stricter. A backup is still judged as one read too, and a copy that is refused as empty is compared with the record. Only the new mixed run repeats `reshard` | Reading |
+| The simulator's `hasSurvivor` uses its own record | Stricter. A wrong sighting no longer excuses itself. A run that its clone has outdone is still excused, unlike in 0.6.0 | Reading |
+| The simulator's `mayNotTell` and `noteResolved` | Wider, with the product. An unrecorded `TOO_OLD` needs a commit that spans, and an ID past its window or a lost history. The model takes any such answer with a message for a guest's. A plain resolve may bar only a name that has gone | Reading |
+| The simulator's audit and consumers | Stricter. They also compare locks and outcomes, and count by partition. Only a partition that a restore has not left intact may have a broken economy | Reading |
+| The rest | New arguments, helpers or more cases | Reading |
+
+The testers' scripts that were mended are as strict by reading, but for one. That of a standby from 0.6.0 had been given a new archiver. With the old one and `--accept-loss`, it holds too. The two about moved values still fail on 0.6.0.
+
+`TestAJoinerWhoseLogFilledItsDiskGetsAShardThatWasDeletedDown` once failed at a wait, and its message was lost. It waited for the joiner to leave, with no more writes. But a joiner that is full only for a moment returns, as in 23 of 40 runs, and then stays unless its disk fills again. With such a return forced, the test failed at that wait. It now writes until the joiner has left, and passed 10 forced runs of 10. It never failed by itself in these runs, so another cause is not ruled out.
+
+| Planted fault | Result |
+|---|---|
+| `promote` needs no word. It trusts a cluster that is retired, silent or has no addresses. It ignores another heir, or an end that it cannot reach | Each of the six fails its test |
+| A head answers polls unconfirmed | Both tests of a head that is cut off fail |
+| The gateway reserves nothing for a large answer of the feed | The new `TestALargeAnswerOfTheFeedHasItsMemoryBeforeItIsRead` fails |
+
+These tests had been loosened earlier. Nobody else has checked what this reviewer added.
+
+| Test | Now | By |
+|---|---|---|
+| The scripts across changes of head excuse stalls for 2 s | Unchanged, but `TestAStallIsClaimedOnlyWhileItLasts` checks the gateway's rule on a fake clock. It finds one false claim in 128 in 7 runs of 7. A false refusal that bypasses the rule in those 2 s would still pass | A planted fault |
+| The check of limits excuses all after a change of epoch | It is repeated until a whole round needs no such excuse. A call that takes 2 s may still be repeated | Reading, and a run with two rounds |
+| A deadline may be a minute late | `TestNoLifetimeIsLongerThanALateMessageExplains` allows a new cluster only its own age. It finds 50 s more in one commit of 97, in 3 runs of 3 | A planted fault |
+| Only a relay is seen to move on after a failure | A second test has an ordinary client, in any order of addresses. It fails if that stops too soon or goes on too long | Planted faults |
+| `promisecheck --large` | **Still weaker.** It checks no memory, so neither the forced recovery in CI nor the mixed run does | Reading |
+| The floods of a disk | **Still weaker.** The old demands are marked as known bugs | Reading |
+| The simulator's `beyondRebuild` | Such a run still need not settle. That takes a cluster in which no folder has the settings | Reading |
