@@ -224,7 +224,9 @@ func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 		return
 	}
 	w.logf("shard %d loses the entries from %v on", s.id, lost[0].Position)
-	w.counts[LostHistories]++
+	if w.counts[LostHistories]++; w.retriesLost {
+		w.retryLost(s, lost)
+	}
 	for _, m := range r.LastOpen {
 		if n := w.byName[m.Node]; !s.forced && n.kept(m.Run) && !s.damagedAt(n) {
 			w.failf("shard %d loses %v with no word from the operator, although %v has its disk", s.id, lost[0].Position, m.Peer)

@@ -76,6 +76,8 @@ type settings struct {
 	restoreGap time.Duration
 	// archiveGap, unless zero, is that between two reads of the feed for a standby.
 	archiveGap time.Duration
+	// retriesLost has clients repeat the commits over several partitions that a recovery loses.
+	retriesLost bool
 	// burst is how many writes a stranded head is sent.
 	burst int
 
@@ -159,4 +161,5 @@ func (s *settings) drawMixes(seed uint64) {
 	if s.consuming {
 		s.archiveGap = pick(r, 0, 20*ms)
 	}
+	s.retriesLost = pick(r, false, true, true)
 }

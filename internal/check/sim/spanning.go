@@ -170,8 +170,11 @@ type settled struct {
 	earlier *settled
 }
 
-// checkPaidOnce sees that a guest has no second part of a call, even if the home has lost the first outcome.
+// checkPaidOnce sees that a guest makes the changes of a call only once, even if the home has lost the first outcome.
 func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request, level release.Level) {
+	if len(changesIn(call, guest).Ops) == 0 {
+		return
+	}
 	last := x.after.settled[string(guest)]
 	for s := last; s != nil; s = s.earlier {
 		if c := s.call; c.Expiring == call.Expiring && bytes.Equal(c.Name, call.Name) && bytes.Equal(c.Partition, call.Partition) && callerOf(c) == callerOf(call) {
@@ -180,5 +183,24 @@ func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request,
 	}
 	if level >= release.Level2 {
 		x.after.settled = with(x.after.settled, string(guest), &settled{call, last})
+	}
+}
+
+// retryLost repeats the decisions among some lost entries, once their shard is open again.
+func (w *world) retryLost(s *shard, lost []committed) {
+	if !s.config.Open {
+		w.after(tick, func() { w.retryLost(s, lost) })
+		return
+	}
+	for _, c := range lost {
+		for _, step := range c.steps {
+			if r := step.request; step.attempts != nil && step.reply != nil {
+				id := r.Name
+				if len(id) == 0 {
+					id = r.Expiring[:]
+				}
+				w.after(w.upTo(4*tick), func() { w.send(s, s.heads[len(s.heads)-1], requestIDOf(id), r) })
+			}
+		}
 	}
 }
