@@ -159,11 +159,12 @@ func (r *retirement) orderMembers(ctx context.Context) error {
 		if r.round(ctx, orderPath, asked); len(r.retired) > 0 {
 			return nil
 		}
-		if err := r.objection(); err != nil {
-			return err
+		// A member that has not refused may be obeying.
+		if !slices.ContainsFunc(asked, func(address string) bool { return !transport.Refused(r.failures[address]) }) {
+			return cmp.Or(r.objection(), r.unfinished(r.record.Servers))
 		}
 		if time.Now().After(deadline) || !sleep.For(ctx, roundsEvery) {
-			return r.unfinished(r.record.Servers)
+			return errors.Join(r.objection(), r.unfinished(r.record.Servers))
 		}
 	}
 }

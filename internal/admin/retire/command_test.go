@@ -54,3 +54,35 @@ func TestNoRetirementBeginsAfterTheNodesPromisesHaveRunOut(t *testing.T) {
 		t.Errorf("the member is retired: %v, and the command says: %v", stopped.Load(), err)
 	}
 }
+
+func TestARetirementThatOneMemberHasBegunGoesOnPastAnothersRestart(t *testing.T) {
+	service := new(frozen)
+	member := func(restarted bool) string {
+		var stopped atomic.Bool
+		mux := http.NewServeMux()
+		live := &Live{FS: vfs.Default, Dir: t.TempDir(), Consent: func(*Record) ([]Server, error) { return nil, nil }, Stop: func() { stopped.Store(true) }}
+		admin.Routes(mux, service)
+		seeds.Routes(mux, func() cluster.ID { return "test" })
+		live.Routes(mux)
+		server := testport.Server(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if restarted && r.URL.Query().Get("moment") != "" {
+				r.URL.RawQuery = seeds.Moment("earlier.1").Query()
+			}
+			if stopped.Load() {
+				(&Record{Cluster: "test", Keeper: live.Self}).refusals(new(transport.Network)).ServeHTTP(w, r)
+			} else {
+				mux.ServeHTTP(w, r)
+			}
+		}))
+		live.Self.Address = server.Listener.Addr().String()
+		server.Start()
+		return live.Self.Address
+	}
+	service.address, service.down = member(false), member(true)
+	order := Order{Network: new(transport.Network), Cluster: "test", Addresses: []string{service.address}, Patience: time.Minute}
+	operator := admin.NewPinnedClient(order.Network, order.Addresses, order.Cluster)
+	defer operator.Close()
+	if retired, err := order.CarryOut(t.Context(), operator); retired != 2 || err != nil {
+		t.Errorf("%d members are retired: %v", retired, err)
+	}
+}
