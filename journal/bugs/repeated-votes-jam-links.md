@@ -8,7 +8,7 @@
 
 My first fix kept the guest silent for as long as all its replies might take. `TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers` showed that holds then outlasted an outage by seconds.
 
-A second tester found the same for values that move into a guest, in the Commit. That has no short form, so a head repeats its long ones no faster than 4 MB/s in all, and each ever more slowly. A lost one can wait for 5 s.
+A second tester found the same for values that move into a guest, in the Commit. That has no short form, so a head repeats its long ones no faster than 4 MB/s in all, and each ever more slowly. A lost one can wait for 1.5 s, or for 5 s behind many others. At first I counted all that had been sent, so on a fast link every loss cost those 5 s, as a third tester showed. Now only the unconfirmed ones count (`TestConfirmedCommitsDoNotDelayTheRepeatOfALostOne`).
 
 **Tests.** `TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem`, `TestALongReplyIsSentOnceForEachAttempt` and `TestALargePartKeepsItsAgeWhileOlderOnesHaveTheRoom`. All fail without the fix.
 

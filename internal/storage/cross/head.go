@@ -38,9 +38,7 @@ type Head struct {
 	time          int64
 	room          int
 	// usual is about how long other heads take to answer.
-	usual time.Duration
-	// sentBy is when all long Commits so far will have arrived over a slow link.
-	sentBy time.Duration
+	usual  time.Duration
 	ranges cluster.RangeTable
 	gate   gate
 	// The name of an attempt is reign and then serial. Both begin as random numbers.

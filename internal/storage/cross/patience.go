@@ -12,6 +12,8 @@ const (
 	mostPatience  = time.Second
 	// A large message waits longer, so that its repeats take at most about 4 MB/s.
 	repeatPerByte = 250 * time.Nanosecond
+	// mostBackoff bounds what earlier copies add to that, and so how long one move's keys stay held after an outage.
+	mostBackoff = 1500 * time.Millisecond
 )
 
 func timeToSend(bytes int) time.Duration { return time.Duration(bytes) * repeatPerByte }
@@ -23,8 +25,19 @@ func (h *Head) arrival(m *Message, copies uint8) time.Duration {
 	if bytes < wire.Large || m.Verb != Commit {
 		return h.now + timeToSend(bytes)
 	}
-	h.sentBy = min(max(h.sentBy, h.now)+timeToSend(bytes), h.now+longestWait)
-	return max(h.sentBy, h.now+min(timeToSend(bytes)<<(2*copies), longestWait))
+	return h.now + max(min(timeToSend(h.movedUnderWay()), longestWait), min(timeToSend(bytes<<(2*copies)), mostBackoff))
+}
+
+// movedUnderWay returns the bytes of the values that guests have yet to confirm.
+func (h *Head) movedUnderWay() (bytes int) {
+	for _, c := range h.decisions {
+		for i := range c.Guests {
+			if c.done&(1<<i) == 0 {
+				bytes += len(c.Guests[i].Moved)
+			}
+		}
+	}
+	return bytes
 }
 
 // noteAnswer takes how long another head has taken over one. The usual time steps towards the median. So it
@@ -48,4 +61,4 @@ type repeater struct {
 	copies uint8
 }
 
-const mostCopies = 8
+const mostCopies = 4
