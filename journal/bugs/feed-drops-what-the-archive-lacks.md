@@ -6,7 +6,7 @@
 
 **Fix.** Each wave tells the heads the time that the archive has stored, and they log it. The floors pass it only for age or a `low` disk, and it stops counting once it is older than `--keep`, so an abandoned archive frees itself. It is a time and not a version, because it then holds in every shard: a move's offer carries it to a shard of which the archiver has never heard. A larger default size would have left the case of the disk.
 
-**Test.** `TestWhatAnArchiveLacksGoesOnlyForItsAgeOrALowDisk`.
+**Test.** `TestWhatAnArchiveLacksGoesOnlyForItsAgeOrALowDisk`, and with a real archiver `TestTheFeedKeepsBeyondItsSizeWhatAnArchiverHasYetToTake`.
 
 **What cannot be fixed.** With no room, either the new writes or the old history must give. My first version kept the history, so a dead archiver or a store's outage could stop all trades. Now the history goes once a disk is `low`, the oldest quarter at a time, until it no longer is. The archiver reports the gap and heals it, and the live data loses nothing.
 
