@@ -28,8 +28,9 @@ import (
 // entry is all the state that a command needs, and of two commands only one can go on.
 
 const (
-	archiveFile   = "archive.json"
-	archiveFormat = 1
+	archiveFile = "archive.json"
+	// An archive has firstArchiveFormat until it takes records from level 2, some of which release 0.6.0 would replay without heeding them.
+	firstArchiveFormat, archiveFormat = 1, 2
 
 	basesFolder, entriesFolder, changesFolder = "full", "index", "changes"
 	// entriesInGroup bounds a folder, and is what pruning takes at a time.
@@ -48,6 +49,11 @@ type archiveInfo struct {
 	Format  int        `json:"format"`
 	Cluster cluster.ID `json:"cluster"`
 	ID      string     `json:"id"`
+}
+
+func (i archiveInfo) encode() []byte {
+	file, _ := json.Marshal(i) // it holds only names and a number
+	return append(file, '\n')
 }
 
 // entry is one step of an archive. Its times are those of the shards, in milliseconds.
@@ -75,6 +81,8 @@ type entry struct {
 	Heirs   []site   `json:"heirs,omitempty"`
 
 	hash uint64
+	// format is the least that the archive must have before the entry is added.
+	format int
 }
 
 // blur is a time in which a key had a large value that was replaced, and dropped from the feed, before it was archived.
@@ -150,7 +158,7 @@ func OpenArchive(ctx context.Context, o Options) (*Archive, error) {
 	}
 	a := &Archive{Options: o}
 	if err := json.Unmarshal(file, &a.archiveInfo); a.Format > archiveFormat {
-		return nil, fmt.Errorf("%v is an archive of format %d, and this version knows only format %d", o.Target, a.Format, archiveFormat)
+		return nil, fmt.Errorf("%v is an archive of format %d, and this version knows only formats %d to %d", o.Target, a.Format, firstArchiveFormat, archiveFormat)
 	} else if err != nil || !archiveIDs.Has(a.ID) {
 		return nil, fmt.Errorf("%s is damaged", target.Path(o.Target, archiveFile))
 	}
@@ -158,12 +166,18 @@ func OpenArchive(ctx context.Context, o Options) (*Archive, error) {
 }
 
 // checkSame fails if the target has been emptied or unmounted, or now has another archive, whose entries have the same names.
-func (a *Archive) checkSame(ctx context.Context) error {
+func (a *Archive) checkSame(ctx context.Context) error { return a.raiseFormat(ctx, 0) }
+
+// raiseFormat is checkSame, after which the archive has at least this format. Every reader looks at that anew once it has read entries.
+func (a *Archive) raiseFormat(ctx context.Context, least int) error {
 	now, err := OpenArchive(ctx, a.Options)
 	if err == nil && (now == nil || now.ID != a.ID) {
 		return final{fmt.Errorf("%v is no longer the archive that this command began with: it was removed, emptied or replaced", a.Target)}
+	} else if err != nil || now.Format >= least {
+		return err
 	}
-	return err
+	now.Format = least
+	return retry(ctx, a.Patience, func() error { return a.Target.Put(ctx, archiveFile, now.encode()) })
 }
 
 // in returns the options for a folder of the target.
@@ -211,7 +225,7 @@ var (
 )
 
 func (a *Archive) add(ctx context.Context, e *entry) error {
-	if err := a.checkSame(ctx); err != nil {
+	if err := a.raiseFormat(ctx, e.format); err != nil {
 		return err
 	}
 	encoded, _ := json.Marshal(e) // it holds only numbers and names

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -133,9 +132,8 @@ func (f *follower) newArchive(ctx context.Context, o Options) (*Archive, error) 
 	} else if slices.ContainsFunc(reaches, func(r changes.Reach) bool { return !r.On() }) {
 		return nil, errFeedOff
 	}
-	a := &Archive{o, archiveInfo{archiveFormat, f.Cluster.ID, rand.Text()[:26]}}
-	file, _ := json.Marshal(a.archiveInfo) // it holds only names and a number
-	return a, o.create(ctx, archiveFile, append(file, '\n'))
+	a := &Archive{o, archiveInfo{firstArchiveFormat, f.Cluster.ID, rand.Text()[:26]}}
+	return a, o.create(ctx, archiveFile, a.encode())
 }
 
 var errFeedOff = final{errors.New("an archive needs the change feed; turn it on with `catena feed --keep 4h`")}

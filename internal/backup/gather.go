@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 // gatherJob is the making of a file of the records that follow some places in the node's own shards.
 type gatherJob struct {
 	Places []changes.Place
+	// Format is the newest of an archive that the command knows. That of release 0.6.0 names none.
+	Format int `json:",omitzero"`
 	// Link is as in a writeJob. With Probe nothing is stored.
 	Link  target.Link
 	Probe bool
@@ -51,7 +54,8 @@ type gathered struct {
 
 // placeRead is like a page that has all the pages of a job. Unless it is Behind, it has all that was committed before the job.
 type placeRead struct {
-	// Level is as in an entry.
+	// Level and Format are as in an entry.
+	Format int           `json:",omitzero"`
 	Level  release.Level `json:",omitzero"`
 	Status changes.Status
 	Next   []changes.Place
@@ -105,6 +109,8 @@ func (s *server) gather(st *stream, j *gatherJob) (gathered, error) {
 	return g.gathered, err
 }
 
+var errOldArchiver = final{errors.New("this command is too old to archive the IDs of level 2; upgrade the command, and run it again")}
+
 // readPlace adds one section, if there are records. It stops where the range goes on in parts, or in another shard.
 func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
 	read, db := placeRead{Next: []changes.Place{p}, Behind: true}, g.Replicas.Store(p.Shard)
@@ -142,6 +148,13 @@ func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
 			return read, err
 		}
 		g.lease.Set(g.memory() + g.reader.Size())
+	}
+	// A shard may write at a level before its node has heard that it is in force.
+	if max(read.Level, g.Newest().Levels.InForce) >= release.Level2 {
+		read.Format = archiveFormat
+	}
+	if read.Level >= release.Level2 && g.job.Format < read.Format {
+		return read, errOldArchiver
 	}
 	// Turning a feed off raises its floors to the shard's version and time.
 	state := db.FeedState()

@@ -29,7 +29,7 @@ func (f *follower) wave(ctx context.Context, e *entry) error {
 	}
 	e.Window, e.Clock, e.Sections, e.Servers = f.Settings.IDWindow, time.Now().UnixMilli(), sections, f.site().Servers
 	for _, read := range reads {
-		e.Level = max(e.Level, read.Level)
+		e.Level, e.format = max(e.Level, read.Level), max(e.format, read.Format)
 	}
 	if err := e.take(reads); err != nil {
 		return err
@@ -127,7 +127,7 @@ func (f *follower) readAll(ctx context.Context, places []place, number uint64, p
 	}
 	err := parallel.Do(ctx, len(groups), atOnce, func(ctx context.Context, i int) error {
 		last := f.last.Load()
-		j := &gatherJob{Probe: probe, Stored: last.Through, Harmed: f.harmed.Load(), Pass: max(last.latest(), last.Through)}
+		j := &gatherJob{Format: archiveFormat, Probe: probe, Stored: last.Through, Harmed: f.harmed.Load(), Pass: max(last.latest(), last.Through)}
 		if f.base.Load() > 0 {
 			j.Restorable = last.Through
 		}
