@@ -130,7 +130,7 @@ var errNotOwnArchive = errors.New("a partition can be replaced only from this cl
 
 func newRewinder(o Options, a *Archive, goal Rewind) *rewinder {
 	r := &rewinder{Rewind: goal, notes: o.Progress, source: fmt.Sprint(o.Target), hash: cluster.HashOf(goal.Partition), archive: a}
-	r.ids.withMarks = goal.As == goal.Partition
+	r.ids.ofCopy = goal.As == goal.Partition
 	r.held.since, r.held.ended = map[cross.Name]int64{}, map[cross.Name]wire.Version{}
 	return r
 }

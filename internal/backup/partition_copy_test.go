@@ -1,12 +1,14 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -48,5 +50,55 @@ func TestACopyUnderItsOwnNameBringsTheMarks(t *testing.T) {
 	s.run("restore", old.backup(), "--partition", "realm", "--as", "realm")
 	if _, answer := postTo(s.Nodes()[0], "/v1/commit", payment); !strings.Contains(answer, "TOO_OLD") || s.gold("realm") != 100 {
 		t.Errorf("its retry gets %s, and the gold is %d", answer, s.gold("realm"))
+	}
+}
+
+func TestNoExpiringIDOfACopyRunsAgainWhereverThePartitionGoes(t *testing.T) {
+	t.Parallel()
+	pay := func(s *site, id catena.ID) error {
+		return s.commitOnceOpen(catena.NewTxn("realm").WithID(id).Add("gold", 100))
+	}
+	old, source, first := archived(t, 1)
+	copied := catena.NewExpiringID()
+	check(t, pay(old, copied))
+	first.stop()
+
+	s, dir, archiver := archived(t, 1)
+	retry := func(where string) {
+		before := s.gold("realm")
+		if err := pay(s, copied); !errors.Is(err, catena.ErrTooOld) {
+			t.Fatalf("%s, the retry gave %v", where, err)
+		} else if check(t, pay(s, catena.NewExpiringID())); s.gold("realm") != before+100 {
+			t.Fatalf("%s, a retry and a payment of 100 have made %d of %d", where, s.gold("realm"), before)
+		}
+	}
+	_, empty := s.tick()
+	s.run("restore", source, "--partition", "realm", "--as", "realm")
+	retry("after the copy")
+	s.run("isolate", "realm")
+	retry("after a move")
+	s.run("restore", dir, "--partition", "realm", "--at", stamp(empty))
+	retry("once the copy is undone")
+	archiver.stop()
+	for _, from := range []string{dir, s.backup()} {
+		s = start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+		s.run("restore", from)
+		retry("after a restore of " + from)
+	}
+}
+
+func TestTheCopyOfAGuestIsNotCreditedAgainByAHomeThatLacksTheID(t *testing.T) {
+	t.Parallel()
+	settings := launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}
+	old, s := start(t, settings), start(t, settings)
+	home, guest, id := testcluster.PartitionsByShard("home-", 2)[0], testcluster.PartitionsByShard("guest-", 2)[1], catena.NewExpiringID()
+	pay := func(s *site) error {
+		return s.commitOnceOpen(catena.NewTxn(home).WithID(id).Add("orders", 1).In(guest).Credit("gold", 100))
+	}
+	check(t, pay(old))
+	paid := old.gold(guest)
+	s.run("restore", old.backup(), "--partition", guest, "--as", guest)
+	if err := pay(s); !errors.Is(err, catena.ErrTooOld) || s.gold(guest) != paid {
+		t.Errorf("the retry gave %v, and the guest has %d gold for %d", err, s.gold(guest), paid)
 	}
 }

@@ -170,6 +170,9 @@ func (r *rewinder) settleHolds() (err error) {
 		for _, w := range writes {
 			err = errors.Join(err, r.state.write(w.Key, w.Value))
 		}
+		if r.ids.ofCopy {
+			err = errors.Join(err, r.takeRow(new(store.TraceRow(held)), nil))
+		}
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 // A restore changes only the IDs whose present rows belong to what it undoes, and writes each at most once. So wherever it
@@ -78,25 +79,32 @@ func (f *idFate) change() (row wire.Value, changes bool) {
 
 // rewoundIDs works out the changes of a partition's IDs.
 type rewoundIDs struct {
-	// withMarks is for a copy, whose cluster may lack those too.
-	withMarks bool
+	// ofCopy says that the cluster may lack the marks and the expiring IDs too.
+	ofCopy bool
 	// then has the changes of named IDs up to the time, and later those after it.
 	then  stepSpool
 	later spool
-	// expiring has the expiring IDs of the commits that are undone.
-	expiring spool
-	steps    stepSpool
+	// expiring has the expiring IDs of the commits that are undone, and copied those that a copy's source had at the time.
+	expiring, copied spool
+	steps            stepSpool
 }
 
 func (r *rewoundIDs) takeEarlier(name []byte, row wire.Value) error {
-	if store.IsMark(&row) && !r.withMarks {
+	if store.IsMark(&row) && !r.ofCopy {
 		return nil
 	}
 	return r.then.writeID(name, row)
 }
 
+func (r *rewoundIDs) takeExpiring(id []byte) error {
+	if !r.ofCopy {
+		return nil
+	}
+	return r.copied.add(id)
+}
+
 func (r *rewoundIDs) takeLater(name []byte, row wire.Value, at int64, byRestore bool) error {
-	if store.IsMark(&row) {
+	if store.IsMark(&row) || store.IsStandIn(&row) {
 		return nil
 	}
 	return r.later.add(row.Append(wire.AppendBool(binary.AppendVarint(wire.AppendBytes(nil, name), at), byRestore)))
@@ -188,6 +196,18 @@ func (r *rewoundIDs) planMissing(eachPresent func(visit func(*store.Row)) error)
 	return hasIDs, err
 }
 
+// planStandIns leaves out those that have ended, or are over a window ahead, both by the source's time and by the command's.
+// So neither clock can drop an ID alone.
+func (r *rewoundIDs) planStandIns(partition []byte, window time.Duration, then, now int64) error {
+	return r.copied.each(func(id []byte) error {
+		row := store.StandIn(partition, id, window)
+		if int64(row.Value.Deadline) < min(then, now) || int64(ids.TimeOf(id)) > max(then, now)+window.Milliseconds()+ids.MaxAhead.Milliseconds() {
+			return nil
+		}
+		return r.steps.writeID(row.Key, row.Value)
+	})
+}
+
 func (r *rewoundIDs) close() error {
-	return errors.Join(r.then.close(), r.later.close(), r.expiring.close(), r.steps.close())
+	return errors.Join(r.then.close(), r.later.close(), r.expiring.close(), r.copied.close(), r.steps.close())
 }

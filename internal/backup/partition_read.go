@@ -80,6 +80,8 @@ func (r *rewinder) takeRow(row *store.Row, _ []byte) error {
 		return r.state.write(row.Name, row.Value)
 	case row.Kind == store.NamedIDRow && r.wantsIDs():
 		return r.ids.takeEarlier(row.Name, row.Value)
+	case row.Kind == store.ExpiringIDRow:
+		return r.ids.takeExpiring(row.Name)
 	case row.IsLock():
 		r.lockedThen = true
 	case row.Kind == store.HoldRow:
@@ -177,6 +179,8 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 	verdict := wire.Value{Kind: wire.Bytes, Bytes: record.Verdict}
 	if err == nil && len(record.Verdict) > 0 && record.Named && wanted && r.wantsIDs() {
 		err = r.ids.takeEarlier(record.ID, verdict)
+	} else if err == nil && len(record.Verdict) > 0 && !record.Named && wanted {
+		err = r.ids.takeExpiring(record.ID)
 	}
 	if err != nil || r.As != "" {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -95,6 +96,9 @@ func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
 	// Marks that have gone rely on the source's earliest call. Writing any row among the IDs raises the shard's past that.
 	bare := store.BareEarliestCallRow(r.name, ids.Millis(r.taken.UnixMilli()))
 	if err := r.ids.takeEarlier(bare.Name, bare.Value); err != nil {
+		return err
+	}
+	if err := r.ids.planStandIns(r.name, r.Settings.IDWindow, max(r.taken.UnixMilli(), r.before), time.Now().UnixMilli()); err != nil {
 		return err
 	}
 	r.bringsIDs, err = r.ids.planMissing(func(visit func(*store.Row)) error {

@@ -278,5 +278,5 @@ func (r *restore) errLeftOut() error {
 	}
 	return takenError{fmt.Errorf("the shards are open, but the hashes %s had moved to one that was lost, and are not restored; "+
 		"`catena open-lost-ranges` opens them with no keys, and frees the keys elsewhere that their commits hold; "+
-		"`catena restore --partition P --as P` then copies a partition's, with its named IDs but not its expiring ones", admin.Some(r.leftOut))}
+		"`catena restore --partition P --as P` then copies a partition's, and keeps their IDs from running again", admin.Some(r.leftOut))}
 }

@@ -15,7 +15,6 @@ import (
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -123,5 +122,5 @@ func TestTheCopyThatARefillAdvisesBringsTheIDs(t *testing.T) {
 	if err := pay(s, expiring); s.gold(moved) != 200 {
 		broken = errors.Join(fmt.Errorf("two payments of 100 have left %d", s.gold(moved)), err)
 	}
-	knownbug.Shows(t, "a refill leaves out ranges that had moved, and their copy lacks expiring IDs", broken)
+	check(t, broken)
 }

@@ -173,6 +173,8 @@ func (s *LockStep) admit(x *execution) (done bool, _ error) {
 		return false, ErrOvertaken
 	case pending.HeldByCalls(s.Partition):
 		return false, errHeld
+	case slices.ContainsFunc(s.IDs, x.isStandInAhead):
+		return false, errStandInAhead
 	}
 	return false, s.checkWritable(x, lock)
 }

@@ -170,6 +170,7 @@ func (x *execution) expireID(r *request) error {
 		}
 		x.addMark(r, m)
 	}
+	x.passStandIn(&row)
 	x.log(&namedID{partition: r.Partition, name: r.Name})
 	return nil
 }

@@ -119,6 +119,7 @@ func (v *view) wantID(r *request) {
 			v.want(space, name, true)
 		}
 	}
+	v.wantStandIn(r)
 	if verdict, err := v.verdict(space, id); !errors.Is(err, errCold) {
 		if v.shard.overlay.meta.mayBeUndone(r, verdict) {
 			v.want(spaceNamed, tombstoneName(r.Partition, id), true)

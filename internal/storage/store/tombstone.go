@@ -19,8 +19,8 @@ const tombstoneSlack = ids.Millis(time.Hour / time.Millisecond)
 // tombstoneVerdict is one that no call leaves.
 var tombstoneVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindUpdate}, &wire.Outcome{Status: wire.TooOld, Reason: wire.ReasonCancelled})
 
-// IsTombstone reports whether the row of a named ID with this value is one.
-func IsTombstone(v *wire.Value) bool { return bytes.Equal(v.Bytes, tombstoneVerdict) }
+// IsTombstone reports whether the row of a named ID with this value is one, or a stand-in.
+func IsTombstone(v *wire.Value) bool { return bytes.HasPrefix(v.Bytes, tombstoneVerdict) }
 
 func (r *Row) isTombstone() bool { return r.Kind == NamedIDRow && IsTombstone(&r.Value) }
 

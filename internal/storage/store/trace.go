@@ -62,17 +62,33 @@ func (x *execution) leaveTrace(held *cross.Hold) {
 	if !held.Changes() || x.header.level < release.Level2 {
 		return
 	}
-	switch trace, life := (request{Request: traceOf(held.Partition, held.Label)}), held.Life; {
-	case life.Began != 0:
-		value := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(traceVerdict), uint64(life.Began), uint64(life.End))}
-		if life.End != 0 {
-			value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(markLife))), wire.MaxDeadline)
-		}
-		x.log(&namedID{trace.Partition, trace.Name, value})
+	switch trace := (request{Request: traceOf(held.Partition, held.Label)}); {
+	case held.Life.Began != 0:
+		x.log(&namedID{trace.Partition, trace.Name, namedTrace(held.Life)})
 	case len(trace.Name) == 0 && !x.isPastWindow(&trace):
 		x.record(&trace, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		x.reply = x.reply[:0]
 	}
+}
+
+func namedTrace(life cross.Life) wire.Value {
+	value := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(traceVerdict), uint64(life.Began), uint64(life.End))}
+	if life.End != 0 {
+		value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(markLife))), wire.MaxDeadline)
+	}
+	return value
+}
+
+// TraceRow returns the row that the settlement of a hold would leave, or the zero value.
+func TraceRow(held *cross.Hold) Row {
+	switch trace := traceOf(held.Partition, held.Label); {
+	case !held.Changes():
+	case held.Life.Began != 0:
+		return Row{NamedIDRow, trace.Partition, trace.Name, namedTrace(held.Life)}
+	case len(trace.Name) == 0:
+		return Row{ExpiringIDRow, trace.Partition, trace.Expiring[:], wire.Value{Kind: wire.Bytes, Bytes: traceVerdict}}
+	}
+	return Row{}
 }
 
 // checkTrace turns a part away if this guest has applied one of a call that the home has lost.
@@ -85,6 +101,9 @@ func (x *execution) checkTrace(r *request, m *cross.Message) error {
 		return declined((&wire.Outcome{Status: wire.TooOld, Message: "the request ID has expired in one of the commit's other partitions"}).Append(nil))
 	}
 	verdict, err := x.view.verdict(trace.id())
+	if err == nil && verdict == nil {
+		err = x.checkStandIn(&trace)
+	}
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,9 @@ func (x *execution) run(r *request) error {
 		}
 	}
 	verdict, err := x.view.verdict(space, id)
+	if err == nil && verdict == nil {
+		err = x.checkStandIn(r)
+	}
 	switch {
 	case err != nil:
 		return err
