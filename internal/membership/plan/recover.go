@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/detect"
 )
 
@@ -77,7 +78,11 @@ func (p *Planner) recover(s *shard) {
 		p.retry(s, p.options.Patience/4)
 		return
 	}
-	p.edit(s, func(r *ShardRecord) { r.assign(assembly, t) })
+	p.edit(s, func(r *ShardRecord) {
+		if r.assign(assembly, t); r.AcceptLoss && p.state.Level() >= release.Level2 {
+			r.Config.LostIn = r.Config.Era
+		}
+	})
 	if t.forced || !t.survivor {
 		p.noteResumed(s)
 	}

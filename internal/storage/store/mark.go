@@ -184,12 +184,22 @@ func (x *execution) fenceResolved(r *request) error {
 	} else if err := x.checkWritable(r); err != nil {
 		return err
 	}
-	m := mark{x.shardTime() + 1, x.shardTime() + 1 + mostAhead, ids.Never}
+	m := x.markOfAllBegun(r)
 	if r.mark.until != ids.Never {
 		m.until = m.from + r.mark.until - r.mark.from
 	}
 	x.addMark(r, m)
 	return nil
+}
+
+// markOfAllBegun turns away every call that has begun. One may have taken the time that the present mark offers, and must get no second offer.
+func (x *execution) markOfAllBegun(r *request) mark {
+	latest := x.shardTime() + mostAhead
+	begun := max(x.shardTime(), r.mark.from)
+	if !r.undated() {
+		begun = max(begun, ids.Millis(r.Began))
+	}
+	return mark{min(begun, latest) + 1, latest + 1, ids.Never}
 }
 
 func (x *execution) addMark(r *request, m mark) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -246,6 +247,22 @@ func TestAResolveThatIsTooOldStillStopsACallOnItsWay(t *testing.T) {
 		r.sweepAll()
 	}
 	r.answersWith(wire.Applied, "a new call", namedAt(r, keep))
+}
+
+func TestAResolveStopsACallThatHasTakenTheTimeOfAnEarlierOne(t *testing.T) {
+	r := expiringReplica(t)
+	r.outcome(namedAt(r, time.Minute))
+	r.wait(2 * time.Minute)
+	call := namedAt(r, time.Minute)
+	resolve := &wire.Request{Kind: wire.KindResolve, Partition: call.Partition, Name: call.Name}
+	r.answersWith(wire.TooOld, "the first resolve", resolve)
+	call.Began += int64(mostAhead) + 1
+	r.wait(time.Second)
+	r.answersWith(wire.TooOld, "the second", resolve)
+	// Only the answer to a repeat has this text, and no time to begin at.
+	if got := r.outcome(call); !strings.HasSuffix(got.Message, "since this call began") {
+		t.Errorf("the call got %+v", got)
+	}
 }
 
 func TestAnExportOfTheLastReleaseGetsTheMarksOfLevel2(t *testing.T) {
