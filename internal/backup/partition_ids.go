@@ -185,11 +185,12 @@ func (r *rewoundIDs) planMissing(eachPresent func(visit func(*store.Row)) error)
 			}
 		})
 	}
-	// The fence that each ID leaves would replace a mark that came before it.
+	// The fence that each ID leaves turns away all calls so far, for good. The mark of its earlier use must not replace that.
 	for _, marks := range []bool{false, true} {
 		for name, row := range missing {
 			if err == nil && row.Kind != wire.Missing && store.IsMark(&row) == marks {
 				hasIDs, err = hasIDs || !marks, r.steps.writeID([]byte(name), row)
+				delete(missing, string(store.MarkName([]byte(name))))
 			}
 		}
 	}

@@ -9,3 +9,6 @@ func JoinMarks(mark, other *wire.Value) wire.Value {
 	}
 	return *mark
 }
+
+// MarkName returns that of the row which has the mark of a named ID.
+func MarkName(id []byte) []byte { return markName(id) }
