@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -10,7 +11,8 @@ import (
 // Any change to the protocol can give the seed another run, so the bug may not show.
 func TestAClusterWithSlowJoinersComesToRestInTime(t *testing.T) {
 	t.Parallel()
-	err := Run(Options{Seed: 2810003}).Err
+	random := rand.New(rand.NewPCG(2810003, 0))
+	err := newWorld(drawSettings(random, Options{}), random, nil).runToEnd().Err
 	if err != nil && !strings.Contains(err.Error(), "after the faults") {
 		t.Fatal(err)
 	}
