@@ -1,0 +1,41 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/wire"
+)
+
+// update makes one run of the one update, which pays that partition. The status has the bit of a replay.
+func (b *branches) update(payee string) wire.Status {
+	o := b.home
+	r := commitAt(startClock.Wall, 1, add("prizes", 1), in(payee, credit("gold", 100)))
+	r.Kind, r.Spans, r.Name, r.Began = wire.KindUpdate, true, []byte("prize"), startClock.Wall.UnixMilli()
+	o.tags++
+	o.work([]Call{{Tag: o.tags, Arrived: o.clock.Mono, Deadline: o.clock.Mono + time.Hour, Request: r.Append(nil)}}, nil)
+	b.exchange()
+	b.exchange()
+	return wire.Status(o.replies[o.tags][0])
+}
+
+func TestAnUpdateWithOtherGuestsCommitsOnceAfterALoss(t *testing.T) {
+	b := newBranches(t)
+	gets := func(want wire.Status, what, payee string) {
+		t.Helper()
+		if status := b.update(payee); status != want {
+			t.Fatalf("%s got the status %d, want %d", what, status, want)
+		}
+	}
+	gets(wire.Applied, "the first run", "winner")
+	gets(wire.Applied|wire.ReplayBit, "a run with another guest before the loss", "runner-up")
+	b.recoverHome(t)
+	gets(wire.TooOld, "a run with the same guest", "winner")
+	var broken error
+	if b.update("runner-up") == wire.Applied {
+		broken = errors.New("both guests are paid")
+	}
+	knownbug.Shows(t, "after the loss of its home, an update commits again if its next run names other guests", broken)
+}
