@@ -260,7 +260,7 @@ A model reviewer, who had written none of these, judged the changes since 35078d
 | `TestARetryAfterTheLossOfItsHomeCreditsTheGuestOnce` loses its mark | **It did not pass unchanged.** It wanted a retry that succeeds, and now wants `TOO_OLD`. One credit is still demanded, in nine cases instead of one | Reading |
 | `halves_test.go` and `TestARefusalOutlastsTheEndOfAnEarlierUseOfItsID` want `TOO_OLD` | Right. Both expected a bug | Reading |
 | `TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers` waits 62 minutes instead of 3 | **Was weaker:** a mark of two hours passed. It waits 3 again, without its last resolve, and a second case has that resolve | A run |
-| `TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem` waits 5 s instead of 2 | **Weaker,** with the product, which misses 2 s. Without the backoff, `TestMovedValuesAreNotRepeatedOverASlowLink` fails instead. A new test keeps 2 s for Commits that are lost once | Runs |
+| `TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem` waited 5 s instead of 2 | **Was weaker:** the product missed 2 s. That is fixed, and the test has 2 s again. A new one covers Commits that are lost once | Runs |
 | `promote` gets `--accept-loss` | As strict. Refusals must hold with the flag too, and a planned switch has none | Reading |
 | `TestAPartThatARestoreFinishesIsNoHalf` wants a failure | As strict about halves, since that message needs none to be found. It no longer sees exit code 0 | Reading |
 | An export has no mark ahead of an ID's end | Changed with the product, and as exact | Reading |
@@ -269,6 +269,11 @@ A model reviewer, who had written none of these, judged the changes since 35078d
 | The simulator's `hasSurvivor` uses its own record | Stricter. A wrong sighting no longer excuses itself. A run that its clone has outdone is still excused, unlike in 0.6.0 | Reading |
 | The simulator's `mayNotTell` and `noteResolved` | Wider, with the product. An unrecorded `TOO_OLD` needs a commit that spans, and an ID past its window or a lost history. The model takes any such answer with a message for a guest's. A plain resolve may bar only a name that has gone | Reading |
 | The simulator's audit and consumers | Stricter. They also compare locks and outcomes, and count by partition. Only a partition that a restore has not left intact may have a broken economy | Reading |
+| `older_chains_test.go` allows the format that the older program has | As strict. A program without levels still allows only the earlier one | Reading |
+| `TestTheCopyThatARefillAdvisesBringsTheIDs` loses its mark | As strict, with the same steps | Reading |
+| After an accepted loss, two checks of guards take `TOO_OLD` for `CANCELLED` | Changed with the product. A read must show that the commit has not applied | Reading |
+| The simulator allows such a resolve, and a second part that changes nothing | Wider, with the product. One shard's loss excuses a resolve on any shard | Reading |
+| `promisecheck` forces its recoveries on a cluster of their own | **Weaker.** That cluster was no longer verified, and now is again. But the recorded calls and faults no longer run on a cluster that was recovered by force, except with `--from` | Reading, and a run |
 | The rest | New arguments, helpers or more cases | Reading |
 
 The testers' scripts that were mended are as strict by reading, but for one. That of a standby from 0.6.0 had been given a new archiver. With the old one and `--accept-loss`, it holds too. The two about moved values still fail on 0.6.0.

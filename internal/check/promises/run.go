@@ -111,7 +111,7 @@ func Run(ctx context.Context, o *Options) error {
 		if o.forcesApart() {
 			forced := filepath.Join(dir, "forced")
 			if err = os.Mkdir(forced, 0o755); err == nil {
-				err = own(forced, (*nemesis).forceRecoveries)
+				err = own(forced, func(n *nemesis) error { return steps(n.forceRecoveries, n.healed, n.verify) })
 			}
 		}
 		if err == nil {

@@ -157,7 +157,7 @@ func TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem(t *testing.T) {
 		t.Errorf("%d bytes of Commits have taken %d in 2 s", moves*size, sent)
 	}
 	o.lose = nil
-	o.pass(5 * time.Second)
+	o.pass(2 * time.Second)
 	o.wantNothingPending()
 }
 
