@@ -66,6 +66,9 @@ func (t *Turn) Crosses() bool { return t.crossing != nil }
 
 // Begin sends each guest its part of a call.
 func (h *Head) Begin(t *Turn, call *Whole, fenced int64, level release.Level) {
+	if level < release.Level2 {
+		fenced = 0
+	}
 	guests := call.Partitions[1:]
 	if t.spare == nil {
 		t.spare = new(crossing)

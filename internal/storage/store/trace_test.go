@@ -1,9 +1,11 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
@@ -31,6 +33,13 @@ const unnamed = -1
 
 // send makes a new call with the one ID, up to its reply.
 func (b *branches) send(keep time.Duration) wire.Status {
+	b.start(keep)
+	b.exchange()
+	status, _ := wire.Peek(b.home.replies[b.home.tags])
+	return status
+}
+
+func (b *branches) start(keep time.Duration) {
 	o := b.home
 	r := commitAt(startClock.Wall, 1, add("orders", 1), in("guest", credit("gold", 100)))
 	if r.Spans = true; keep != unnamed {
@@ -38,9 +47,6 @@ func (b *branches) send(keep time.Duration) wire.Status {
 	}
 	o.tags++
 	o.work([]Call{{Tag: o.tags, Arrived: o.clock.Mono, Deadline: o.clock.Mono + time.Hour, Request: r.Append(nil)}}, nil)
-	b.exchange()
-	status, _ := wire.Peek(o.replies[o.tags])
-	return status
 }
 
 func (b *branches) pays(want wire.Status, what string, keep time.Duration) {
@@ -119,6 +125,35 @@ func TestATraceDoesNotBarAnIDThatWasForgotten(t *testing.T) {
 	b.pays(wire.Applied, "a new call", 0)
 	b.loseHome(t)
 	b.pays(wire.TooOld, "its retry after a loss", 0)
+}
+
+func TestALevel1HomeTellsNoGuestOfAMark(t *testing.T) {
+	b := newBranches(t)
+	b.home.clock.Level, b.guest.clock.Level = release.Level1, release.Level1
+	b.pays(wire.Applied, "the first call", 0)
+	o := b.home
+	check(t, eachRow(encodeCapture(t, o.Capture()), func(row *Row) {
+		if row.Kind == NamedIDRow {
+			o.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
+		}
+	}))
+	b.wait(2 * time.Minute)
+	b.start(0)
+	if len(o.mail) != 1 || o.mail[0].Verb != cross.Prepare || o.mail[0].Fenced != 0 {
+		t.Errorf("the home sends %+v", o.mail)
+	}
+}
+
+func TestNoBackupBringsATraceToLevel1(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the call", 0)
+	var broken error
+	check(t, eachRow(encodeCapture(t, b.guest.Capture()), func(row *Row) {
+		if row.isTrace() && row.Needs() < release.Level2 {
+			broken = fmt.Errorf("a trace needs only level %d", row.Needs())
+		}
+	}))
+	knownbug.Shows(t, "a cluster at level 1 takes the traces in a backup for IDs", broken)
 }
 
 func TestLevel1HasNoTraceAndNoStamp(t *testing.T) {
