@@ -12,6 +12,15 @@ test("no feed is read while the addresses name two clusters", async (t) => {
   await assert.rejects(client.changes("now").next(), WrongClusterError);
 });
 
+test("a quiet consumer goes on after a GOAWAY", async (t) => {
+  const client = new Client((await fakeNode(t, [])).address);
+  t.after(() => client.close());
+  let empty = 0;
+  for await (const { caughtUp } of client.changes("now", { signal: AbortSignal.timeout(20_000) }))
+    if (caughtUp && ++empty === 3) break;
+  assert.equal(empty, 3);
+});
+
 test("a consumer hears of one silent shard among several", async (t) => {
   const cluster = await Cluster.start("--nodes", "4", "--replicas", "1", "--min-copies", "1");
   t.after(() => cluster.stop());

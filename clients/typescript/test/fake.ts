@@ -15,6 +15,13 @@ export function failure(outcome: keyof typeof pb.Outcome, reason: keyof typeof p
   return { case: "failure", value: { outcome: pb.Outcome[outcome], reason: pb.Reason[reason] } };
 }
 
+/** Serves a quiet feed as a proxy does that is being reloaded: it says GOAWAY, and keeps the stream. */
+function followWhileLeaving(stream: ServerHttp2Stream): void {
+  const empty = frame(toBinary(pb.ChangesResponseSchema, create(pb.ChangesResponseSchema, { cursor: "c", caughtUp: true })));
+  const ticker = setInterval(() => stream.write(empty), 20).unref();
+  stream.on("close", () => clearInterval(ticker)).session?.close();
+}
+
 /** Starts a node that gives these replies in order, and then the last again and again. */
 export async function fakeNode(
   t: TestContext,
@@ -42,6 +49,7 @@ export async function fakeNode(
   server.on("stream", (stream, headers) => {
     stream.on("error", () => undefined).respond({ ":status": 200 });
     if (headers[":method"] === "GET") stream.end(JSON.stringify({ cluster, nodes: peers.map((address) => ({ address })) }));
+    else if (headers[":path"]?.endsWith("/Follow")) followWhileLeaving(stream);
     else if (headers["catena-cluster"] === cluster) serve(stream);
     else stream.end();
   });

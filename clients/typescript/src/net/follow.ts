@@ -48,15 +48,19 @@ function failureOf(headers: IncomingHttpHeaders): Error {
 class Barrier {
   #place = Infinity;
   #passed = false;
+  #failure: Error | undefined;
 
   constructor(stream: ClientHttp2Stream, taken: () => number) {
     stream.session?.ping((error) => {
-      if (!error) this.#place = taken() + stream.readableLength;
+      if (error) this.#failure = error;
+      else this.#place = taken() + stream.readableLength;
     });
   }
 
   /** Is given the least place in the stream at which each response can end. */
   isBefore(place: number): boolean {
+    // A session that has had a GOAWAY sends no ping, so only another connection can catch up.
+    if (this.#failure) throw this.#failure;
     const passed = this.#passed;
     this.#passed ||= place >= this.#place;
     return passed;
