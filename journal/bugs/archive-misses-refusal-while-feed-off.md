@@ -6,7 +6,7 @@
 
 **Cause.** A reader learns of a gap when the floor has passed its version. With the feed off, such an outcome took no version.
 
-**Fix.** From level 2 it takes one in every shard that has ever kept a record for the feed. Level 1 still has the fault.
+**Fix.** It takes one in every shard that has ever kept a record for the feed.
 
 **Cost.** A version for each such refusal. No format changes.
 

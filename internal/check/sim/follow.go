@@ -57,7 +57,7 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 		if v := x.after.verdict(a.id); len(a.request.Name) > 0 && v != nil && v.row.Bytes == nil {
 			v.row, rows = rows[0], rows[1:]
 		}
-		if (x.after.feed || entry.Level >= release.Level2 || len(a.request.Name) > 0 && entry.Level > release.Level0) && recorded > x.after.version {
+		if entry.Level > release.Level0 && recorded > x.after.version {
 			// A refusal takes a version too, for its place in the feed or among the named IDs.
 			x.takeVersion(recorded, now)
 		}

@@ -146,12 +146,6 @@ func (x *execution) replay(r *request, verdict []byte) error {
 	return nil
 }
 
-// mayBeArchived is true also while a feed is off, since only a version shows an archive that it has missed a record.
-func (x *execution) mayBeArchived() bool {
-	f := &x.overlay.meta.feed
-	return f.On() || f.Used() && x.header.level >= release.Level2
-}
-
 // record makes an outcome final.
 func (x *execution) record(r *request, result *txn.Result) {
 	x.start()
@@ -160,7 +154,8 @@ func (x *execution) record(r *request, result *txn.Result) {
 	id := ids.Record{Partition: r.Partition, ID: name, Named: space == spaceNamed, Verdict: x.reply}
 	var version wire.Version
 	// A named ID's row may follow a deleted one, and rows are ordered by their versions.
-	if result.Outcome.Status == wire.Applied || x.mayBeArchived() || id.Named && x.header.level > release.Level0 {
+	// Only a version shows an archive that it has missed a record while the feed was off.
+	if result.Outcome.Status == wire.Applied || x.overlay.meta.feed.Used() || id.Named && x.header.level > release.Level0 {
 		version = x.nextVersion()
 	}
 	x.payload = x.header.appendCommit(x.payload, &id, result, version)
