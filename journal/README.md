@@ -149,6 +149,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | Entry | Subject |
 |---|---|
 | [where-features-meet](where-features-meet.md) | The hunt for bugs after 0.6.0: what was checked, and what is open |
+| [mixed-run](mixed-run.md) | The promise checker with all features at once, and which check catches each undone fix |
+| [simulator-mixes](simulator-mixes.md) | IDs, restores, moves and the feed in the simulator |
 | [simulated-store](simulated-store.md) | The real store in the simulator |
 | [long-simulation](long-simulation.md) | What 897,750 seeds with the real store found |
 | [independent-check](independent-check.md) | A checker written from the documents alone |

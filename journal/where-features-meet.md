@@ -2,7 +2,9 @@
 
 Model testers had left 90 scripts of open bugs, most of them where two features meet. Each fix has a file in [bugs/](bugs). This entry has what was checked, and what is left. (h) marks what only another model saw.
 
-## New testers
+## The first pass
+
+### New testers
 
 | Part | Code | New bugs (h) |
 |---|---|---|
@@ -16,7 +18,7 @@ Model testers had left 90 scripts of open bugs, most of them where two features 
 
 No tester of a fix came back empty, and over a third of their finds came from the fixes. Both groups of fixes to IDs were broken again. The last fixes to IDs, refills and the standby, and the reload of certificates, have had no tester.
 
-## The scripts
+### The scripts
 
 At 6aa4c44f, 188 of the 192 scripts of losses, wrong answers, the feed and earlier fixes held, on a crowded machine.
 
@@ -27,19 +29,56 @@ At 6aa4c44f, 188 of the 192 scripts of losses, wrong answers, the feed and earli
 | A kept ID after a partition's restore | It uses a name again without a time. A mended copy holds |
 | A restore skips a lost shard | It counts an export's lines, which now include IDs. It holds with `--no-ids` |
 
-The seven scripts of guards held at 40b3608a. The scripts of outages were run one by one, mostly by their fixers. That of saves on stalling disks has no verdict since its fix: 0.5.0 failed too on the crowded machine. `scripts/upgrade.sh` from 0.6.0 passed its part `plain` with no failed call, after the first fixes only.
+The seven scripts of guards held at 40b3608a. The scripts of outages were run one by one, mostly by their fixers. That of saves on stalling disks held twice on quiet cores. On crowded ones 0.5.0 failed too. `scripts/upgrade.sh` from 0.6.0 passed its part `plain` with no failed call.
 
-## Cost
+### Cost
 
-[Performance](../docs/performance.md#since-release-060) has the runs, which were at 74054ced. The rate at a p99 of 10 ms fell from about 120,000 to about 100,000 trades/s, by interpolation. Which fix costs what was not separated. With two consumers of the feed, one noisy pair of runs had a p99 of 3.9 against 8.8 ms (h).
+At 74054ced the rate at a p99 of 10 ms fell from about 120,000 to about 100,000 trades/s, by interpolation. Which fix costs what was not separated. With two consumers of the feed, one noisy pair of runs had a p99 of 3.9 against 8.8 ms (h).
+
+## The second pass
+
+It began at 35078d48, and its last change to the product is f01731c0.
+
+| Part | Code | New bugs (h) | Left open |
+|---|---|---|---|
+| The core, with a record | 35078d48 | 3 | Copies that stay during an upgrade |
+| The clients and the feed | 35078d48 | 8 | |
+| The operator's tools | 35078d48 | 12 | |
+| IDs and traces | First fixes | 10 | Commits from level 1; resolves, in part |
+| The archive, the feed and `retire` | First fixes | 7, of which 2 are those of the row above | A restore across releases |
+| The detector, disks and places | First fixes | 5 | Racks out of step; small writes beside saves |
+| IDs, copies and long Commits | Later fixes | 7, and 2 mild | Traces at level 1, and the mild ones |
+LAST
+Again no tester of a fix came back empty. The lead's own fixes to `retire`, the TypeScript feed and long Commits were each broken by a tester, the first two twice. The rules for IDs have grown by stamps, traces and stand-ins, and most new finds lie where those meet a copy, a freeze or a loss.
+
+### Checks, as they first came out
+
+| Check | Result |
+|---|---|
+| The scripts of losses, wrong answers, the feed and guards, at ddf17e62 | 71 of 72 hold |
+| The scripts of earlier fixes, at f106eaf4 | 126 of 127 hold |
+| The other two, which the first pass has explained | Their mended copies hold at f01731c0 |
+| CI at c0016b26 | Failed: the simulator did not know guests' traces, and the checker imported an internal package. Both were mended |
+| CI at eeb5156d | Passed, in 27 minutes at a load of about 150 |
+| `scripts/upgrade.sh` from 0.6.0, part `plain`, and the demo's audit, at f01731c0 | Pass |
+| The record against the promises (h) | RECORD |
+
+[Performance](../docs/performance.md#since-release-060) has the cost. Its rows with `--cross` are from 492347cb. By interpolation between medians, the rate at a p99 of 10 ms is about 108,000 trades/s, against 121,000 for 0.6.0. Three pairs of runs of 35078d48 and 6e1909dc showed no difference, so the cost is that of the first pass, or of the last fixes. The peer was not run.
+
+### Decisions
+
+- **`promote` needs `--accept-loss` without proof.** That breaks scripts for a disaster, and so is an upgrade step. A warning had let it lose writes with the exit code 0.
+- **An archive gives way to writes on a low disk.** The first fix kept its history even if that stopped the game, which breaks "writes come first". With no room, one of the two must give.
+- **A resolve after `accept-loss` is `TOO_OLD`,** for good if it names no beginning. That is a known issue, but a false `CANCELLED` makes a caller pay again.
+- **An export still ends with the certificate that it began under.** Its cut lives on that connection, and it says that it is incomplete.
 
 ## Open, beyond the known issues
 
-- Many [known issues](../docs/known-issues.md) have no marked test. No fix was tried for the order of times, a retry under a reused name, names in the expiry index, one client's places, or a flapping link.
-- If the only entry after a full backup is lost, `restore` fails where it could use the backup before.
-- A first `restore --partition` can claim that an earlier one has listed a commit.
-- Leads for cures. `promote` after `retire`: `visit` takes a retired cluster for fully archived. A rejected link: `dispatch/detour.go` takes the refusal for the node's own. Slow pages: `Changes` waits also for a shard that is known to be down.
-- The simulator runs no restore, replay or cancelled move, and the life of an ID runs on one store only. No run of `promisecheck` mixes all features. Only a few thousand seeds were run.
-- A model reviewer found the simulator's `hasSurvivor` weaker than before, and two planted faults that pass ([changed-tests](changed-tests.md)). Of the 15 loosened tests, only that of restores has its faults back.
-- Several of the last tests of IDs, refills and the archive were not seen to fail without their fixes.
-- The 17 older known issues, the documents' disagreements and the length of the architecture's page are untouched.
+- The two losses after a rollback have causes and untried cures: [the rebuild's choice](bugs/rebuild-picks-closed-chain.md) and [a peer's map](bugs/peers-map-keeps-fork-open.md). They were found too late for a tested fix.
+- No fix was built for the order of times in a restore, the retrying proxy, commits from level 1, racks out of step, the gateway's two stalls, the three floods, or the remaining full disks. The journal has only arguments for those. Several known issues have no marked test.
+- `TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy` seems to have failed once on three crowded cores (h): the new node stayed a replica short for three minutes. It passed 37 further runs, and the cause is unknown.
+- Two of twelve long mixed runs were not whole within 90 s, at loads of 150 to 350, so their records were not judged (h).
+- Tests that are weaker than they were ([changed-tests](changed-tests.md)): the checker's recorded load no longer follows its forced recoveries; the simulator excuses more `TOO_OLD`; and three of the 15 loosened tests. Seven of those have not been looked at. The marked test of a retry after its home's loss now wants `TOO_OLD`, and not success. Nobody has reviewed the reviewer's own changes.
+- Two faults planted together in `trace.go` pass the store's tests (h): no refusal past the guest's window, and any mark at the home excusing a trace.
+- Leads (h): copies may overwrite traces; a resolve's mark can end after an hour; cutting all nine links between two chains stops their trades; a damaged `archive.json` is not healed; the TypeScript client cancels a kept ID for good on servers of 0.6.0; a denied resolve is unknown in the clients and invalid in JSON.
+- Not run: the whole suite five times over, 300,000 seeds, and the parts `tls` and `kills` of the upgrade. Most of the 14 weakened promises are as they were.
