@@ -297,3 +297,5 @@ These tests had been loosened earlier. Nobody else has checked what this reviewe
 | `promisecheck --large` | **Still weaker.** It checks no memory, so neither the forced recovery in CI nor the mixed run does | Reading |
 | The floods of a disk | **Still weaker.** The old demands are marked as known bugs | Reading |
 | The simulator's `beyondRebuild` | Such a run still need not settle. That takes a cluster in which no folder has the settings | Reading |
+
+The changes to the checker and the simulator for resolves after an accepted loss were undone with [their fix](bugs/resolve-after-loss-says-cancelled.md).

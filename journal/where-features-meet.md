@@ -37,7 +37,7 @@ At 74054ced the rate at a p99 of 10 ms fell from about 120,000 to about 100,000 
 
 ## The second pass
 
-It began at 35078d48, and its last change to the product is f01731c0.
+It began at 35078d48, and the product's only change since f01731c0 undoes one fix.
 
 | Part | Code | New bugs (h) | Left open |
 |---|---|---|---|
@@ -48,7 +48,10 @@ It began at 35078d48, and its last change to the product is f01731c0.
 | The archive, the feed and `retire` | First fixes | 7, of which 2 are those of the row above | A restore across releases |
 | The detector, disks and places | First fixes | 5 | Racks out of step; small writes beside saves |
 | IDs, copies and long Commits | Later fixes | 7, and 2 mild | Traces at level 1, and the mild ones |
-LAST
+| Rollbacks of the service, detours and members | Later fixes | 2 | Both |
+| Resolves, copies and the archive's format | f01731c0 | 2 | Their fix was undone |
+| The record | f01731c0 | 1 | The same resolves |
+
 Again no tester of a fix came back empty. The lead's own fixes to `retire`, the TypeScript feed and long Commits were each broken by a tester, the first two twice. The rules for IDs have grown by stamps, traces and stand-ins, and most new finds lie where those meet a copy, a freeze or a loss.
 
 ### Checks, as they first came out
@@ -61,7 +64,7 @@ Again no tester of a fix came back empty. The lead's own fixes to `retire`, the 
 | CI at c0016b26 | Failed: the simulator did not know guests' traces, and the checker imported an internal package. Both were mended |
 | CI at eeb5156d | Passed, in 27 minutes at a load of about 150 |
 | `scripts/upgrade.sh` from 0.6.0, part `plain`, and the demo's audit, at f01731c0 | Pass |
-| The record against the promises (h) | RECORD |
+| The record against the promises (h) | No lost or doubled write and no stale read. The flags were known bugs of level 1, faults of its own load, and one early `TOO_OLD` that it could not explain |
 
 [Performance](../docs/performance.md#since-release-060) has the cost. Its rows with `--cross` are from 492347cb. By interpolation between medians, the rate at a p99 of 10 ms is about 108,000 trades/s, against 121,000 for 0.6.0. Three pairs of runs of 35078d48 and 6e1909dc showed no difference, so the cost is that of the first pass, or of the last fixes. The peer was not run.
 
@@ -69,7 +72,7 @@ Again no tester of a fix came back empty. The lead's own fixes to `retire`, the 
 
 - **`promote` needs `--accept-loss` without proof.** That breaks scripts for a disaster, and so is an upgrade step. A warning had let it lose writes with the exit code 0.
 - **An archive gives way to writes on a low disk.** The first fix kept its history even if that stopped the game, which breaks "writes come first". With no room, one of the two must give.
-- **A resolve after `accept-loss` is `TOO_OLD`,** for good if it names no beginning. That is a known issue, but a false `CANCELLED` makes a caller pay again.
+- **[The fix for resolves after a loss](bugs/resolve-after-loss-says-cancelled.md) was undone,** since it doubled a payment that 0.6.0 does not.
 - **An export still ends with the certificate that it began under.** Its cut lives on that connection, and it says that it is incomplete.
 
 ## Open, beyond the known issues
@@ -78,7 +81,7 @@ Again no tester of a fix came back empty. The lead's own fixes to `retire`, the 
 - No fix was built for the order of times in a restore, the retrying proxy, commits from level 1, racks out of step, the gateway's two stalls, the three floods, or the remaining full disks. The journal has only arguments for those. Several known issues have no marked test.
 - `TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy` seems to have failed once on three crowded cores (h): the new node stayed a replica short for three minutes. It passed 37 further runs, and the cause is unknown.
 - Two of twelve long mixed runs were not whole within 90 s, at loads of 150 to 350, so their records were not judged (h).
-- Tests that are weaker than they were ([changed-tests](changed-tests.md)): the checker's recorded load no longer follows its forced recoveries; the simulator excuses more `TOO_OLD`; and three of the 15 loosened tests. Seven of those have not been looked at. The marked test of a retry after its home's loss now wants `TOO_OLD`, and not success. Nobody has reviewed the reviewer's own changes.
+- Tests that are weaker than they were ([changed-tests](changed-tests.md)): the simulator excuses more `TOO_OLD`, and three of the 15 loosened tests. Seven of those have not been looked at. The marked test of a retry after its home's loss now wants `TOO_OLD`, and not success. Nobody has reviewed the reviewer's own changes.
 - Two faults planted together in `trace.go` pass the store's tests (h): no refusal past the guest's window, and any mark at the home excusing a trace.
 - Leads (h): copies may overwrite traces; a resolve's mark can end after an hour; cutting all nine links between two chains stops their trades; a damaged `archive.json` is not healed; the TypeScript client cancels a kept ID for good on servers of 0.6.0; a denied resolve is unknown in the clients and invalid in JSON.
 - Not run: the whole suite five times over, 300,000 seeds, and the parts `tls` and `kills` of the upgrade. Most of the 14 weakened promises are as they were.

@@ -50,7 +50,6 @@ func (d *database) beginEntry(now *store.Now) *execution {
 	if last := s.executed[cluster.Position{Epoch: now.At.Epoch, Seq: now.At.Seq - 1}]; last != nil {
 		before = last.after
 	}
-	d.noteLoss(before, now)
 	d.draft = *before
 	d.making = execution{before: before, after: &d.draft}
 	return &d.making
@@ -88,7 +87,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 	}
 	want := x.after.write(a.id, a.request, now, freedom{
 		version:  max(got.Version, x.after.version+1),
-		expired:  got.Status == wire.TooOld && len(a.request.Name) == 0 && (a.request.Expiring.Millis() < s.latestClock-now.Window.Milliseconds() || !known && d.resolvesLostID(a.request)),
+		expired:  got.Status == wire.TooOld && len(a.request.Name) == 0 && a.request.Expiring.Millis() < s.latestClock-now.Window.Milliseconds(),
 		noRoom:   got.Reason == wire.ReasonDiskFull && now.Shortage.State >= cluster.DiskFull,
 		spanning: reply,
 	})

@@ -104,9 +104,9 @@ func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire
 			wrong = "was to forget the ID"
 		}
 	case got.Status == wire.TooOld || got.Reason == wire.ReasonClockAhead:
-		if lost := d.excusesByLoss(a, live); last.isRepeat(callerOf(r)) {
+		if last.isRepeat(callerOf(r)) {
 			d.counts[LateAttempts]++
-		} else if !lost && !d.mayTurnAway(last, r, now) {
+		} else if !d.mayTurnAway(last, r, now) {
 			wrong = "the call is in time"
 		}
 		if r.Kind == wire.KindResolve && callerOf(r) == (caller{}) && last != nil && live == nil {

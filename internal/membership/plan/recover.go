@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/detect"
 )
 
@@ -78,11 +77,7 @@ func (p *Planner) recover(s *shard) {
 		p.retry(s, p.options.Patience/4)
 		return
 	}
-	p.edit(s, func(r *ShardRecord) {
-		if r.assign(assembly, t); r.AcceptLoss && p.state.Level() >= release.Level2 {
-			r.Config.LostIn = r.Config.Era
-		}
-	})
+	p.edit(s, func(r *ShardRecord) { r.assign(assembly, t) })
 	if t.forced || !t.survivor {
 		p.noteResumed(s)
 	}

@@ -68,8 +68,8 @@ type Message struct {
 	Edge, Earliest int64
 	// Inherited is above every version that a restore has brought to the source. It is zero below level 2.
 	Inherited wire.Version
-	// Resumed and Lost are as in store.Carried, and zero below level 2.
-	Resumed, Lost int64
+	// Resumed is as in store.Carried, and zero below level 2.
+	Resumed int64
 	// Body has changes, or the feed's settings in an Offer, a text in a Refusal, and a Standing in a Table.
 	Body []byte
 	// Pending is a cross.Table.
@@ -82,7 +82,7 @@ const marker = 0x20
 // These are bits of an encoded verb.
 const (
 	hasInherited = 0x80
-	hasTimes     = 0x40
+	hasResumed   = 0x40
 )
 
 // IsMessage tells an encoded message from one of package cross.
@@ -96,9 +96,9 @@ func (m *Message) Append(b []byte) []byte {
 	} else {
 		b = binary.AppendUvarint(append(b, marker, byte(m.Verb|hasInherited)), uint64(m.Inherited))
 	}
-	if m.Resumed != 0 || m.Lost != 0 {
-		b[verbAt] |= hasTimes
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Resumed)), uint64(m.Lost))
+	if m.Resumed != 0 {
+		b[verbAt] |= hasResumed
+		b = binary.AppendUvarint(b, uint64(m.Resumed))
 	}
 	for _, n := range [...]uint64{
 		uint64(m.From), uint64(m.To), uint64(m.First), uint64(m.Last), m.Nonce, uint64(m.Number),
@@ -116,18 +116,18 @@ func (m *Message) Decode(d *wire.Decoder) {
 	if verb&hasInherited != 0 {
 		verb, inherited = verb&^hasInherited, wire.Version(d.Uvarint())
 	}
-	var resumed, lost int64
-	if verb&hasTimes != 0 {
-		verb, resumed, lost = verb&^hasTimes, int64(d.Uvarint()), int64(d.Uvarint())
+	var resumed int64
+	if verb&hasResumed != 0 {
+		verb, resumed = verb&^hasResumed, int64(d.Uvarint())
 	}
 	from, to := d.Uvarint(), d.Uvarint()
 	*m = Message{
 		Verb: verb, From: cluster.ShardID(from), To: cluster.ShardID(to), HashRange: decodeRange(d), Nonce: d.Uvarint(), Number: wire.Version(d.Uvarint()),
 		Count: d.Uvarint(), Query: d.Uvarint(), Version: wire.Version(d.Uvarint()), Time: int64(d.Uvarint()), Doubt: cluster.Epoch(d.Uvarint()),
 		Edge: int64(d.Uvarint()), Base: wire.Version(d.Uvarint()), Earliest: int64(d.Uvarint()), Inherited: inherited, Body: d.Bytes(), Pending: d.Bytes(),
-		Resumed: resumed, Lost: lost,
+		Resumed: resumed,
 	}
-	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, resumed, lost, int64(m.Version), int64(m.Base)) < 0 {
+	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, resumed, int64(m.Version), int64(m.Base)) < 0 {
 		m.Verb = 0
 		d.Fail()
 	}

@@ -89,7 +89,7 @@ func (x *execution) checkMark(r *request) error {
 	o := wire.Outcome{Status: wire.TooOld, Message: "an operator has forgotten IDs, and this may be one of them"}
 	switch ended := m.from != 0 && !m.isErasure(); {
 	case ended && r.undated():
-		o.Message = "the ID has had an outcome, and has ended, or was resolved after a loss; a new call with it needs began_at_ms"
+		o.Message = "the ID has had an outcome, and has ended; a new call with it needs began_at_ms"
 	case m.until == ids.Never && r.undated():
 		o.Message = "an operator has forgotten this ID, or undone its commit; a new call with it needs began_at_ms"
 	case began >= m.from:

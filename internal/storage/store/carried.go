@@ -21,26 +21,24 @@ type Carried struct {
 	Inherited wire.Version `json:"-"`
 	// Resumed is when IDs could last end again after a pause. A backup needs none, since its restore is such a pause.
 	Resumed ids.Millis `json:"-"`
-	// Lost is a time before which a forced recovery may have lost commits. Only a move takes it along.
-	Lost ids.Millis `json:"-"`
 }
 
 // Join returns what a shard must have that takes rows from both.
 func (c Carried) Join(o Carried) Carried {
 	return Carried{
 		max(c.Version, o.Version), max(c.Edge, o.Edge), max(c.Time, o.Time), max(c.Earliest, o.Earliest),
-		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed), max(c.Lost, o.Lost),
+		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed),
 	}
 }
 
 func (m *meta) carried() Carried {
-	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited, m.resumed, m.lost}
+	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited, m.resumed}
 }
 
 func (m *meta) carry(c Carried) {
 	c = c.Join(m.carried())
 	if m.version, m.horizon.Edge = c.Version, c.Edge; m.level > release.Level0 {
-		m.time, m.inherited, m.resumed, m.lost = c.Time, c.Inherited, c.Resumed, c.Lost
+		m.time, m.inherited, m.resumed = c.Time, c.Inherited, c.Resumed
 		m.raiseEarliest(c.Earliest)
 	}
 }
@@ -49,12 +47,12 @@ func (m *meta) carry(c Carried) {
 func (c Carried) putIn(m *move.Message, level release.Level) {
 	m.Version, m.Edge, m.Time, m.Earliest = c.Version, int64(c.Edge), int64(c.Time), int64(c.Earliest)
 	if level >= release.Level2 {
-		m.Inherited, m.Resumed, m.Lost = c.Inherited, int64(c.Resumed), int64(c.Lost)
+		m.Inherited, m.Resumed = c.Inherited, int64(c.Resumed)
 	}
 }
 
 func carriedIn(m *move.Message) Carried {
-	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed), ids.Millis(m.Lost)}
+	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed)}
 }
 
 // BeginRestore returns the first step of a restore that brings c. The caller names the backup.
@@ -63,5 +61,5 @@ func (c Carried) BeginRestore() *BeginRestore {
 }
 
 func (b *BeginRestore) carried() Carried {
-	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0, 0}
+	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0}
 }

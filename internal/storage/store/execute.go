@@ -20,8 +20,6 @@ type Now struct {
 	At cluster.Position
 	// Issuer is the head's era and epoch.
 	Issuer cluster.Issuer
-	// LostIn is as in cluster.Config.
-	LostIn cluster.Era
 	// Level is that in force, as far as the node has heard. The shard's entries may show a higher one.
 	Level    release.Level
 	Shortage Shortage
@@ -268,9 +266,6 @@ func (x *execution) start() {
 	}
 	if x.issuer != nil {
 		x.payload = x.header.appendRecord(x.payload, x.issuer, 0)
-		if lost := x.lost(); lost > x.overlay.meta.lost {
-			x.payload = x.header.appendRecord(x.payload, &newLoss{lost}, 0)
-		}
 	}
 }
 

@@ -41,8 +41,6 @@ type meta struct {
 	locks     lockHistory
 	// resumed is the time of the last thaw or restore, from level 2 on.
 	resumed ids.Millis
-	// lost is a time before which a forced recovery may have lost commits, from level 2 on.
-	lost ids.Millis
 }
 
 // taggedMeta begins a meta from level 1 on. An untagged one begins with a uvarint, which these bytes are not.
@@ -120,10 +118,6 @@ var metaFields = [...]struct {
 	18: {
 		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.resumed)) },
 		func(m *meta, d *wire.Decoder) { m.resumed = decodeMillis(d) },
-	},
-	19: {
-		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.lost)) },
-		func(m *meta, d *wire.Decoder) { m.lost = decodeMillis(d) },
 	},
 }
 

@@ -24,9 +24,6 @@ func (x *execution) stampFor(r *request) []byte {
 		return nil
 	}
 	after := max(r.mark.gone, x.oldestCall())
-	if r.Kind == wire.KindResolve {
-		after = max(after, x.pastLoss())
-	}
 	b := appendUvarints(make([]byte, 0, 32), uint64(x.shardTime()), uint64(after), uint64(r.Keep))
 	return wire.AppendBool(wire.AppendBool(b, !r.undated()), r.mark.until == ids.Never)
 }

@@ -31,7 +31,7 @@ func TestAnUpdateWithOtherGuestsCommitsOnceAfterALoss(t *testing.T) {
 	}
 	gets(wire.Applied, "the first run", "winner")
 	gets(wire.Applied|wire.ReplayBit, "a run with another guest before the loss", "runner-up")
-	b.recoverHome(t)
+	b.loseHome(t)
 	gets(wire.TooOld, "a run with the same guest", "winner")
 	var broken error
 	if b.update("runner-up") == wire.Applied {

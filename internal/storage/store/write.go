@@ -71,7 +71,7 @@ func (x *execution) run(r *request) error {
 		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		return nil
 	case r.Kind == wire.KindResolve:
-		x.cancel(r)
+		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled}})
 		return nil
 	}
 	result, moved, err := x.commit(r)
