@@ -61,6 +61,8 @@ Again no tester of a fix came back empty. The lead's own fixes to `retire`, the 
 | The scripts of losses, wrong answers, the feed and guards, at ddf17e62 | 71 of 72 hold |
 | The scripts of earlier fixes, at f106eaf4 | 126 of 127 hold |
 | The other two, which the first pass has explained | Their mended copies hold at f01731c0 |
+| The scripts of outages, at f01731c0 | 17 of 18 hold. The Go client of 0.5.0 still starves |
+| 3,000 new seeds, at f01731c0 | [One fails](bugs/false-alarm-after-two-recoveries.md) |
 | CI at c0016b26 | Failed: the simulator did not know guests' traces, and the checker imported an internal package. Both were mended |
 | CI at eeb5156d | Passed, in 27 minutes at a load of about 150 |
 | `scripts/upgrade.sh` from 0.6.0, part `plain`, and the demo's audit, at f01731c0 | Pass |
