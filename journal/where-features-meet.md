@@ -49,8 +49,8 @@ It began at 35078d48, and the product's only change since f01731c0 undoes one fi
 | The detector, disks and places | First fixes | 5 | Racks out of step; small writes beside saves |
 | IDs, copies and long Commits | Later fixes | 7, and 2 mild | Traces at level 1, and the mild ones |
 | Rollbacks of the service, detours and members | Later fixes | 2 | Both |
-| Resolves, copies and the archive's format | f01731c0 | 2 | Their fix was undone |
-| The record | f01731c0 | 1 | The same resolves |
+| Resolves, copies and the archive's format | f01731c0 | 7 | Four. The fix that caused the others was undone |
+| The record | 680b0d00 | 1 | Ended names, with members of 0.6.0 |
 
 Again no tester of a fix came back empty. The lead's own fixes to `retire`, the TypeScript feed and long Commits were each broken by a tester, the first two twice. The rules for IDs have grown by stamps, traces and stand-ins, and most new finds lie where those meet a copy, a freeze or a loss.
 
@@ -66,7 +66,7 @@ Again no tester of a fix came back empty. The lead's own fixes to `retire`, the 
 | CI at c0016b26 | Failed: the simulator did not know guests' traces, and the checker imported an internal package. Both were mended |
 | CI at eeb5156d | Passed, in 27 minutes at a load of about 150 |
 | `scripts/upgrade.sh` from 0.6.0, part `plain`, and the demo's audit, at f01731c0 | Pass |
-| The record against the promises (h) | No lost or doubled write and no stale read. The flags were known bugs of level 1, faults of its own load, and one early `TOO_OLD` that it could not explain |
+| The record against the promises (h) | Ten runs at 680b0d00, with 819,605 calls and 378 faults: no lost write, no stale read, and no doubling at level 2. At level 1, 351 late retries applied again. After `accept-loss`, resolves cancelled 12 IDs that have a part. An earlier run had one early `TOO_OLD` that is not explained |
 
 [Performance](../docs/performance.md#since-release-060) has the cost. Its rows with `--cross` are from 492347cb. By interpolation between medians, the rate at a p99 of 10 ms is about 108,000 trades/s, against 121,000 for 0.6.0. Three pairs of runs of 35078d48 and 6e1909dc showed no difference, so the cost is that of the first pass, or of the last fixes. The peer was not run.
 
@@ -80,6 +80,7 @@ Again no tester of a fix came back empty. The lead's own fixes to `retire`, the 
 ## Open, beyond the known issues
 
 - The two losses after a rollback have causes and untried cures: [the rebuild's choice](bugs/rebuild-picks-closed-chain.md) and [a peer's map](bugs/peers-map-keeps-fork-open.md). They were found too late for a tested fix.
+- The standby's holds, by reading (h): `addPage` in `backup/gather.go` takes an entry's level only from named IDs, and not from holds with a `Life`. The copy into a longer window lacks the source's edge.
 - No fix was built for the order of times in a restore, the retrying proxy, commits from level 1, racks out of step, the gateway's two stalls, the three floods, or the remaining full disks. The journal has only arguments for those. Several known issues have no marked test.
 - `TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy` seems to have failed once on three crowded cores (h): the new node stayed a replica short for three minutes. It passed 37 further runs, and the cause is unknown.
 - Two of twelve long mixed runs were not whole within 90 s, at loads of 150 to 350, so their records were not judged (h).
