@@ -74,9 +74,13 @@ func TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy(t *testing.T) {
 	s.fails(failure, "add a node first", "drain", "node1")
 	s.fails(failure, "3 of 4 nodes", "wait", "--nodes", "4", "--for", "1s")
 
-	_, err := c.AddNode()
+	added, err := c.AddNode()
 	s.must(err)
+	s.awaitRejoined(c, added)
 	s.ok("wait", "--nodes", "4")
+	// Under this load a share is one of calls, which a few busy shards can fill. Only without it are the counts even.
+	load.awaitTrades()
+	load.stop()
 	_, err = c.Wait(s.ctx, func(status *admin.Status) error {
 		if !status.Whole || slices.ContainsFunc(status.Nodes, func(n admin.Node) bool { return n.Replicas != 6 }) {
 			return fmt.Errorf("the nodes are %+v", status.Nodes)
@@ -84,7 +88,7 @@ func TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy(t *testing.T) {
 		return nil
 	})
 	s.must(err)
-	load.awaitTrades()
+	load.start()
 
 	s.ok("drain", "node1")
 	s.ok("wait")

@@ -49,8 +49,13 @@ func startLoadWithin(s shell, timeout time.Duration) *load {
 	l.bench, err = bench.New(config)
 	s.must(err)
 	s.must(l.bench.Load(s.ctx))
+	l.start()
+	return l
+}
 
-	ctx, cancel := context.WithCancel(s.ctx)
+// start may follow stop.
+func (l *load) start() {
+	ctx, cancel := context.WithCancel(l.ctx)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -60,9 +65,8 @@ func startLoadWithin(s shell, timeout time.Duration) *load {
 		cancel()
 		<-stopped
 	}
-	s.Cleanup(l.stop)
+	l.Cleanup(l.stop)
 	l.awaitTrades()
-	return l
 }
 
 // awaitTrades returns once every realm has applied a trade that is due from now on.

@@ -234,3 +234,16 @@ func TestNoShardMovesForItsWeightWhileARackIsAway(t *testing.T) {
 	tr.changesIn(quickGrace * 3 / 4)
 	tr.want(tr.snapshots == 0, "%d copies", tr.snapshots)
 }
+
+func TestASpikeInALeadersFirstReadingsKeepsNoNodeFromItsShare(t *testing.T) {
+	const shards = 8
+	for spiked := range shards {
+		tr := newTraffic(t, 3, 3, shards)
+		tr.writes[spiked] = 3000
+		tr.changesIn(time.Second)
+		clear(tr.writes)
+		added := tr.add("rack3")
+		tr.settle()
+		tr.want(len(added.copies) == 6, "after a spike in shard %d, the new node has %d of 24 replicas", spiked, len(added.copies))
+	}
+}

@@ -17,7 +17,7 @@ const (
 	likeWithin = 6
 	// A write costs its head so many times what it costs another member, or what a read costs.
 	headWork = 3
-	// While no node has leastBytes, sizes count for nothing. While none has leastWork, the last rates
+	// While no node has leastBytes, sizes count for nothing. While none has leastWork, the last steady rates
 	// stand: only their proportions matter, and a quiet night must not undo what the day has needed.
 	leastBytes = 128 << 20
 	leastWork  = 5000
@@ -133,6 +133,7 @@ func (p *Planner) weigh() {
 		ages  [resources][]int
 		renew [resources]bool
 	)
+	ratesWereSteady := p.weighed[inWork]
 	for r := range resources {
 		ages[r] = p.likeNewest(r)
 		steady := len(p.totals) == weightReadings && 4*len(ages[r]) >= 3*weightReadings
@@ -148,9 +149,11 @@ func (p *Planner) weigh() {
 		}
 	}
 	for id, s := range p.shards {
-		w := s.weight
+		var w weight
 		if renew[inWork] && most[inWork] >= leastWork {
 			w = weights[id]
+		} else if ratesWereSteady {
+			w = s.weight
 		}
 		switch w.bytes = weights[id].bytes; {
 		case !renew[inBytes]:
@@ -160,7 +163,7 @@ func (p *Planner) weigh() {
 		}
 		if w != s.weight {
 			s.count(-1)
-			s.weight = w
+			s.weight, p.unbalanced = w, true
 			s.count(+1)
 		}
 	}
