@@ -12,6 +12,6 @@ Rejected on paper: only holding back its campaign. Its term would still rise wit
 
 With a member missing, a start must spend its vote on a higher term even under a leader, since it may have voted there. Such a start waits for the same 4 s, unless the others need it for a majority, or [its last run followed a leader](rolling-restart-strands-service.md). So a member that dies sooner unseats nobody.
 
-**Still open:** a start with an empty folder does not wait under a leader, since founders and successors start so. A folder that is lost again and again still unseats the leader each time.
+**Left open then,** and [fixed since](dying-member-unseats-leader.md): a start with an empty folder does not wait under a leader, since founders and successors start so. A folder that is lost again and again still unseats the leader each time.
 
 **Test.** `TestAMemberThatDiesAfterEachStartLeavesTheOthersALeader` failed first, and so did the one whose name goes on with `WhileAnotherIsDown`. The finder's script now has a write after 0.2 to 0.9 s, in three rhythms. `TestStartSpendsTheVoteOfAHigherTerm` waits for those 4 s before it makes its check, which is as it was.

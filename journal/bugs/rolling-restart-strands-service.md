@@ -11,4 +11,4 @@
 **Cost.** While a member is down, another that keeps dying just after an election can unseat the leader again. That ends when it stops dying, and needs no operator.
 
 **Test.** `TestTwoMembersRestartInTurnWhileAnotherIsDown`.
-The cost shows in the marked `TestAMemberThatDiesAfterEachElectionLeavesTheOthersALeaderWhileAnotherIsDown`.
+[A later fix](dying-member-unseats-leader.md) replaced this one, and has no such cost.

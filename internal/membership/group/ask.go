@@ -113,6 +113,9 @@ func (g *Group) answer(asked ...cluster.NodeName) *Answer {
 	defer g.mu.Unlock()
 	a.standing = g.disk.standing()
 	a.Waiting, a.Leading = cmp.Or(g.heldUpLocked(), g.waitingFor), g.leadsLocked()
+	if g.sparesLeaderLocked() {
+		a.Waiting = cmp.Or(a.Waiting, sparing)
+	}
 	if a.Pinned >= release.Level2 {
 		a.Clock = fault.Wall(time.Now()).UnixMicro()
 	}

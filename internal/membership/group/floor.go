@@ -59,6 +59,12 @@ func (g *Group) overratedLocked(m *raftpb.Message) bool {
 	return status.Term == m.Term && m.Commit > status.Commit && (last.Term != m.Term || m.Commit > last.Index)
 }
 
+// sparesLeaderLocked reports whether the member ignores a leader that overrates it, until this run has lasted long
+// enough to be worth an election. A leader that cannot do without it steps down, and the member then votes.
+func (g *Group) sparesLeaderLocked() bool {
+	return g.overrated && g.node.BasicStatus().Term == g.rejoined && time.Since(g.rejoinedAt) < longestElection
+}
+
 // heedsLocked is the filter on messages that come in.
 func (g *Group) heedsLocked(m *raftpb.Message) bool {
 	switch m.Type {

@@ -7,8 +7,8 @@
 //  1. Before it runs Raft, it asks all other members for their term and last
 //     position. An entry that the leader commits meanwhile serves as well.
 //  2. It stores a term one above the highest, with its vote spent. The highest
-//     position is its floor. If all answered, one of them leads in the highest
-//     term, and the folder has a cluster, it spends its vote in that term instead.
+//     position is its floor. If all answered, and one of them leads in the highest
+//     term, it spends its vote in that term instead.
 //     It then moves to the next only if the leader counts on entries that it lacks.
 //  3. Until its log reaches the floor it does not campaign, and votes only for
 //     candidates at or past the floor. If nobody wins, it asks again.
@@ -130,7 +130,10 @@ type Group struct {
 	tickedAt time.Time
 	floor    position
 	// rejoined is the term of the leader that the start left in place, or zero.
-	rejoined uint64
+	rejoined   uint64
+	rejoinedAt time.Time
+	// overrated is set once that leader has counted on entries that the disk has forgotten.
+	overrated bool
 	// roster is the one at the applied entry, and newest the latest heard of.
 	roster, newest Roster
 	addresses      map[uint64]string

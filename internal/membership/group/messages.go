@@ -45,6 +45,10 @@ type outbox struct {
 
 // sendLocked queues m, or drops it if the queue is full: Raft sends again.
 func (g *Group) sendLocked(ctx context.Context, m *raftpb.Message) {
+	if m.Type == raftpb.MsgPreVote && g.sparesLeaderLocked() {
+		// The leader would take the gaps between these for delays, and be slow to step down.
+		return
+	}
 	box := g.outboxes[m.To]
 	if box == nil && g.addresses[m.To] != "" {
 		box = &outbox{address: g.addresses[m.To], wake: wake.New(), quickest: sendTimeout}
@@ -153,9 +157,14 @@ func (g *Group) step(d delivery) {
 			if g.addresses[m.From] == "" {
 				g.addresses[m.From] = d.sender
 			}
-			if g.overratedLocked(m) {
-				// Any message of a later term moves Raft to it, which unseats the leader.
-				m = &raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.From, To: m.To, Term: m.Term + 1}
+			overrated := g.overratedLocked(m)
+			if g.overrated = g.overrated || overrated; m.Term == g.rejoined && g.sparesLeaderLocked() {
+				continue
+			}
+			if overrated {
+				// Any message of a later term moves Raft to it, which unseats the leader. Raft would refuse a reply
+				// from a leader that this log does not know yet.
+				m = &raftpb.Message{Type: raftpb.MsgForgetLeader, From: m.From, To: m.To, Term: m.Term + 1}
 			}
 			// Step refuses only messages from strangers, which are to be ignored.
 			_ = g.node.Step(*m)

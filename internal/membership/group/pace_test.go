@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"example.com/catena/internal/base/knownbug"
 )
 
 // pause holds all of Raft's messages for d.
@@ -132,5 +130,7 @@ func TestAMemberThatDiesAfterEachElectionLeavesTheOthersALeaderWhileAnotherIsDow
 			broken = errors.New("no leader lasted")
 		}
 	})
-	knownbug.MayShow(t, "with a member missing, each start of another that outlasts an election unseats the leader", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
 }

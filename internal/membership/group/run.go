@@ -81,7 +81,7 @@ func (g *Group) startRaft(ctx context.Context, v verdict) error {
 	g.mu.Lock()
 	g.node, g.id, g.floor, g.waitingFor, g.tickedAt = node, id, v.floor, "", time.Now()
 	if v.led {
-		g.rejoined = v.term
+		g.rejoined, g.rejoinedAt = v.term, time.Now()
 	}
 	g.learnLocked(v.roster)
 	err = g.restoreLocked(snapshot, &first)

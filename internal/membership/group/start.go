@@ -51,17 +51,23 @@ func (g *Group) inquire(ctx context.Context) *inquiry {
 	return q
 }
 
+// sparing is why a member that could take part does not yet. One that dies after each start would otherwise undo every election.
+const sparing = "waiting a moment, since this start would cost the other members an election"
+
 // hear asks until the answers allow a start.
 func (g *Group) hear(ctx context.Context) (verdict, error) {
+	// A verdict is about earlier runs, so it stays good when those who gave it are gone.
+	var granted *verdict
 	for began, said := time.Now(), ""; ; {
 		q := g.inquire(ctx)
 		v, err := q.judge()
-		if _, waiting := errors.AsType[*waitError](err); waiting && g.askForFreshEntry(ctx, q) {
+		if _, waiting := errors.AsType[*waitError](err); waiting && granted != nil {
+			v, err = *granted, nil
+		} else if waiting && g.askForFreshEntry(ctx, q) {
 			v, err = q.judge()
 		}
-		// A start that came again and again, each time with a new term, would keep the others from having a leader.
-		if v.disrupts && time.Since(began) < longestElection {
-			err = waitf("waiting a moment, since this start would cost the other members an election")
+		if err == nil && !v.led && q.othersSuffice(v.roster) && time.Since(began) < longestElection {
+			granted, err = &v, waitf(sparing)
 		}
 		if err == nil {
 			if twin := g.checkAlone(ctx, q); twin != nil {

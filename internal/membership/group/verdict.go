@@ -28,8 +28,6 @@ type verdict struct {
 	floor position
 	// led says that the member may follow the leader of term, instead of unseating it.
 	led bool
-	// disrupts says that the start would begin a new term, although a majority of settled members can do without this one.
-	disrupts bool
 }
 
 // inquiry is one round of questions to the other members.
@@ -112,8 +110,7 @@ func (q *inquiry) judge() (verdict, error) {
 		fresh = fresh || a.Fresh
 	}
 	absent, majority := q.absent()
-	v.led = len(absent) == 0 && q.self.Charter != nil && slices.ContainsFunc(known, func(a *Answer) bool { return a.Leading && a.Term == v.term })
-	v.disrupts = !v.led && q.othersSuffice(roster)
+	v.led = len(absent) == 0 && slices.ContainsFunc(known, func(a *Answer) bool { return a.Leading && a.Term == v.term })
 	const why = "waiting to hear from %s, since this member's own disk may be out of date"
 	switch {
 	case fresh || len(absent) == 0:
@@ -125,14 +122,10 @@ func (q *inquiry) judge() (verdict, error) {
 	return v, nil
 }
 
+// othersSuffice reports whether a majority of settled members can do without this one.
 func (q *inquiry) othersSuffice(roster Roster) bool {
 	settled := 0
 	for _, a := range q.known() {
-		// A founder or a successor starts empty, and is awaited. Nor does a member wait whose last run got an entry of its
-		// term: it is not dying after each start, and the leader's word is of no use once the next member has stopped.
-		if a.Leading && (q.self.Charter == nil || q.self.Last.Term == q.self.Term) {
-			return false
-		}
 		if a.Settled && a.Waiting == "" && roster.id(a.Address) != 0 {
 			settled++
 		}

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"example.com/catena/internal/base/knownbug"
 )
 
 func TestAMemberThatStartsEmptyAgainAndAgainLeavesTheOthersALeader(t *testing.T) {
@@ -43,6 +41,37 @@ func TestAMemberThatStartsEmptyAgainAndAgainLeavesTheOthersALeader(t *testing.T)
 	if !mostlyLed(true) {
 		broken = errors.New("there was mostly no leader")
 	}
-	// Raft's time-outs are random.
-	knownbug.MayShow(t, "a member that starts empty again and again keeps the service without a leader", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
+}
+
+func TestAForgetfulMemberCatchesUpFromALeaderThatItNeverKnew(t *testing.T) {
+	forgetful(t, 3, func(w *world, lostDisk func(*member) *vfs.MemFS) {
+		const comer = "m3:1"
+		m := w.members[0]
+		w.replace(w.members[1], comer)
+		for leader, _ := w.roles(); leader.address != comer; leader, _ = w.roles() {
+			leader.running().HandOver(comer)
+			time.Sleep(time.Second)
+		}
+		w.mustCommit()
+		w.awaitLevel()
+		m.restartWith(lostDisk(m))
+		w.awaitLevel()
+	})
+}
+
+func TestAMemberThatSparesItsLeaderStillMakesAMajority(t *testing.T) {
+	forgetful(t, 3, func(w *world, lostDisk func(*member) *vfs.MemFS) {
+		_, followers := w.roles()
+		w.mustCommit()
+		w.awaitLevel()
+		followers[0].restartWith(lostDisk(followers[0]))
+		w.await("it says why it waits", func() bool { return followers[0].group.answer().Waiting == sparing })
+		followers[1].stop()
+		if !w.commit(longestElection - time.Second) {
+			w.Fatal("two members of three run, and nothing commits")
+		}
+	})
 }
