@@ -16,4 +16,6 @@ Twelve nodes that were all starved on one core had no new epoch, in four runs be
 
 **Cost.** The first two flaps of nodes that share no named rack can still be waited out. A link that flaps between nodes without `--rack`, which the leader hears all the while, can still look like the hiccups of an overload. In my one run of that, no call waited for over 1 s.
 
+[A later rule](flaps-out-of-step.md) has replaced both of these.
+
 **Test.** `TestAFlappingLinkBetweenTwoRacksIsNoOverload`, `TestTwoRacksThatFlapTogetherAreNoOverload` and `TestNodesWithoutARackThatFlapTogetherAreNoOverload`.

@@ -13,9 +13,9 @@ import (
 // prompt for a while gets short time-outs. They come back up at the first delays.
 //
 // Upwards: an overload looks like many failures, and each repair adds to it. What tells them apart is that the
-// nodes speak again. Two signs count. One is that the median node is late: then the leader or most nodes are
-// starved. The other is that more than a few nodes (see shared.go) have had a silence, a stall or a cut that was long
-// enough to evict them, and then ended. Evictions alone can keep a minority of the nodes that busy for ever.
+// nodes speak again. Three signs count. If nearly all nodes are late, the leader is starved, and if most are late under
+// load, they are. Or more than a few have had a stall, or under load a silence or a cut, that was long enough
+// to evict them, and then ended (see shared.go). Evictions alone can keep a minority of the nodes that busy for ever.
 const (
 	// margin is how many times its peers' worst a node may take.
 	margin = 4
@@ -50,11 +50,9 @@ type limits struct {
 // history is a node's recent delays.
 type history struct {
 	// late is the lateness of its heartbeats. pauses are its brief silences, and hiccups its stalls and cuts that have ended.
-	late            peak
-	pauses, hiccups delays
+	late, pauses, hiccups peak
 	// holdUps counts the heartbeats that were late while the node ran.
 	holdUps peak
-	flapping
 	// usualLate and usualDisk are its lateness and its disk's waits, over usualMemory.
 	usualLate, usualDisk peak
 	// stalledTill is when its last stall stops counting towards a shared one.
@@ -107,10 +105,11 @@ func (d *Detector) setLimits() {
 	}
 	few := max(live/fewShare, d.cluster.Tolerated, 1)
 	d.leeway = max(
-		d.need(max(live/2, few), o.Silence, func(n *Node) peak { return n.late }),
-		d.pausesNeed(few, o.Silence),
+		d.need(max(live/2, few), o.Silence, func(n *Node) peak { return d.underLoad(n, n.late) }),
+		d.need(max(live*3/4, few), o.Silence, func(n *Node) peak { return n.late }),
+		d.sharedNeed(few, o.Silence, func(n *Node) peak { return d.underLoad(n, n.pauses) }),
 	) - o.Silence
-	d.hiccupLeeway = max(d.leeway, d.sharedNeed(few, o.Silence, func(n *Node) *delays { return &n.hiccups })-o.Silence)
+	d.hiccupLeeway = max(d.leeway, d.sharedNeed(few, o.Silence, func(n *Node) peak { return n.hiccups })-o.Silence)
 
 	d.silence, d.stall = o.leastSilence, o.leastStall
 	d.weighStrain(live)
@@ -134,6 +133,11 @@ func (d *Detector) need(but int, floor time.Duration, delay func(*Node) peak) ti
 			needs = append(needs, need)
 		}
 	}
+	return allBut(but, floor, needs)
+}
+
+// allBut sorts the needs, and returns the highest after so many, or else floor.
+func allBut(but int, floor time.Duration, needs []time.Duration) time.Duration {
 	if len(needs) <= but {
 		return floor
 	}
@@ -145,8 +149,8 @@ func (d *Detector) noteLateness(n *Node, late time.Duration) {
 	n.late.noteOverload(d.now, late)
 	d.noteHoldUp(n, late)
 	n.usualLate.noteUsual(d.now, late, d.options.Silence)
-	if n.failed || late >= d.options.Silence-d.options.Heartbeat {
-		d.noteSilence(n, late)
+	if late < brief && (n.failed || late >= d.options.Silence-d.options.Heartbeat) {
+		n.pauses.noteOverload(d.now, late)
 	}
 }
 
@@ -154,24 +158,24 @@ func (d *Detector) noteLateness(n *Node, late time.Duration) {
 func (d *Detector) noteHiccups(n *Node, h *cluster.Health) {
 	n.stalls.noteOverload(d.now, h.DiskWait)
 	if stall := n.health.DiskWait; stall >= d.options.Stall && h.DiskWait < stall {
-		n.hiccups.note(d.now, stall, "")
+		n.hiccups.noteOverload(d.now, stall)
 	}
 	for _, c := range n.cuts {
 		if !c.to.State.InContact() || c.to.steadyAt > c.since || n.steadyAt > c.since || slices.Contains(h.Cut, c.to.peer) {
 			continue
 		}
 		// One bad link or node must not count as many.
-		culprit, other := c.to, n
+		culprit := c.to
 		if n.quarrels > c.to.quarrels {
-			culprit, other = n, c.to
+			culprit = n
 		}
 		// A cut that an eviction ended lasted as long as the time-out, and must not raise that in turn.
 		length := d.now - c.since - c.early
 		if !slices.Contains(d.cluster.Neighbours(n.peer.Node), c.to) {
 			length = min(length, 2*d.options.Heartbeat)
 		}
-		if length >= 0 {
-			culprit.hiccups.note(d.now, d.options.Silence+length, other.rack)
+		if delay := d.options.Silence + length; length >= 0 && (!d.idleThrough(n, delay) || !d.idleThrough(c.to, delay)) {
+			culprit.hiccups.noteOverload(d.now, delay)
 		}
 	}
 }
