@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/quota"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
@@ -25,10 +28,11 @@ func oldClients(view *admin.Overview) []string {
 }
 
 // mayMove returns what speaks against a further move.
-func mayMove(view *admin.Overview) error {
+func (c *Command) mayMove(ctx context.Context, view *admin.Overview) error {
+	if err := c.checkUnrestricted(ctx, view); err != nil {
+		return err
+	}
 	switch hosts := oldClients(view); {
-	case view.Status.Restriction() != cluster.Unrestricted:
-		return final{errors.New("no range moves while the cluster is frozen, or waits for a restore")}
 	case view.Status.WithAccess(cluster.Surveying) > 0:
 		return errors.New("a shard that may have lost entries is comparing its ranges with the others'")
 	case len(hosts) > 0:
@@ -37,22 +41,54 @@ func mayMove(view *admin.Overview) error {
 	return nil
 }
 
+var errRestricted = errors.New("no range moves while the cluster is frozen, or waits for a restore")
+
+// checkUnrestricted asks the shards that the status calls restricted. The status lags behind
+// a thaw or a restore, and a head that has restarted first reports what its database had.
+func (c *Command) checkUnrestricted(ctx context.Context, view *admin.Overview) error {
+	if view.Status.Restriction() == cluster.Unrestricted {
+		return nil
+	}
+	shards := view.Status.Shards
+	silences := make([]error, len(shards))
+	err := parallel.Do(ctx, len(shards), quota.OpenFiles().Questions(), func(ctx context.Context, i int) error {
+		if reported := shards[i].Access; reported != cluster.Frozen && !reported.LacksRestore() {
+			return nil
+		}
+		status, err := c.tell(ctx, view, cluster.ShardID(i), replica.MoveOrder{})
+		if err != nil {
+			silences[i] = fmt.Errorf("a shard that was frozen, or waited for a restore, does not say whether it is open now: %w", err)
+		} else if status.Access == nil || *status.Access != cluster.Unrestricted {
+			return final{errRestricted}
+		}
+		return nil
+	})
+	return cmp.Or(err, cmp.Or(silences...))
+}
+
 // prepare has the service add the shards that the moves need.
 func (c *Command) prepare(ctx context.Context, moves []Move) error {
 	needed := int(slices.MaxFunc(moves, func(a, b Move) int { return cmp.Compare(a.To, b.To) }).To) + 1
 	if needed > cluster.MaxShards {
 		return fmt.Errorf("a cluster has at most %d shards, and this needs %d", cluster.MaxShards, needed)
 	}
+	var firstRefused time.Time
 	return c.persist(ctx, func() error {
 		view, err := c.overview(ctx)
-		if err = cmp.Or(err, mayMove(view)); err != nil {
+		if err != nil {
+			return err
+		}
+		if err := c.mayMove(ctx, view); err != nil {
 			return err
 		}
 		if err := checkMemory(view, needed); err != nil {
 			return final{err}
 		}
 		if err = c.Operator.Call(ctx, admin.AddShardsPath, admin.Request{Shards: needed}); transport.Refused(err) {
-			return final{err}
+			// The service goes by reports, which may be older than the heads' answers.
+			if firstRefused = cmp.Or(firstRefused, time.Now()); time.Since(firstRefused) > reportsWithin {
+				return final{err}
+			}
 		}
 		return err
 	})
@@ -72,7 +108,7 @@ func (c *Command) move(ctx context.Context, m Move) error {
 			return err
 		}
 		var o replica.MoveOrder
-		obstacle := mayMove(view)
+		obstacle := c.mayMove(ctx, view)
 		if shards := view.Status.Shards; last.Sending == nil && obstacle == nil && (int(m.To) >= len(shards) || len(shards[m.To].Members) == 0) {
 			return fmt.Errorf("shard %d has no chain yet", m.To)
 		}

@@ -125,6 +125,7 @@ func (c *Command) Run(ctx context.Context, goal Goal) (Layout, error) {
 			return nil, err
 		}
 		if len(moves) == 0 {
+			c.awaitStatus(ctx, layout)
 			return layout, nil
 		}
 		c.advance(func(p *Progress) { p.Planned = p.Moved + len(moves) })
@@ -183,5 +184,8 @@ func (c *Command) OpenLost(ctx context.Context) ([]cluster.HashRange, error) {
 		}
 		return checkOwners(layout)
 	})
+	if err == nil {
+		c.awaitStatus(ctx, layout)
+	}
 	return lost, err
 }

@@ -85,7 +85,7 @@ func (s *Splitter) choose(view *admin.Overview, now time.Time) (largest cluster.
 	if len(oldClients(view)) > 0 {
 		s.allRestUntil = now.Add(rest)
 	}
-	if now.Before(s.allRestUntil) || !status.Whole || status.Level < release.Level1 || mayMove(view) != nil {
+	if now.Before(s.allRestUntil) || !status.Whole || status.Level < release.Level1 || status.WithAccess(cluster.Unrestricted) < len(status.Shards) {
 		return 0, false
 	}
 	for _, a := range view.Activity {
