@@ -68,7 +68,7 @@ type entry struct {
 	Window  time.Duration `json:"id_window_ns"`
 	// Clock is that of the command, once it had read the records.
 	Clock int64 `json:"clock_ms,omitzero"`
-	// Level, unless zero, is the least of a cluster that can take this entry's records.
+	// Level is the cluster's, once the records had been read. No cluster of a lower one takes them. Release 0.6.0 names none.
 	Level release.Level `json:"level,omitzero"`
 	// Blurs are those that Through had not passed before this entry.
 	Blurs    []blur    `json:"blurs,omitempty"`
@@ -81,8 +81,14 @@ type entry struct {
 	Heirs   []site   `json:"heirs,omitempty"`
 
 	hash uint64
-	// format is the least that the archive must have before the entry is added.
-	format int
+}
+
+// formatAt returns the least that an archive must have before it takes an entry of a level.
+func formatAt(level release.Level) int {
+	if level < release.Level2 {
+		return firstArchiveFormat
+	}
+	return archiveFormat
 }
 
 // blur is a time in which a key had a large value that was replaced, and dropped from the feed, before it was archived.
@@ -225,7 +231,7 @@ var (
 )
 
 func (a *Archive) add(ctx context.Context, e *entry) error {
-	if err := a.raiseFormat(ctx, e.format); err != nil {
+	if err := a.raiseFormat(ctx, formatAt(e.Level)); err != nil {
 		return err
 	}
 	encoded, _ := json.Marshal(e) // it holds only numbers and names

@@ -39,15 +39,53 @@ func TestAnArchiveLeavesTheLastReleasesFormatAtLevel2(t *testing.T) {
 	}
 }
 
-func TestTheLastReleasesArchiverGetsNoIDsOfLevel2(t *testing.T) {
+func TestTheLastReleasesArchiverGetsNothingOfLevel2(t *testing.T) {
 	t.Parallel()
-	s, dir, archiver := archived(t, 1)
-	archiver.stop()
+	s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Level1)})
+	dir := filepath.Join(t.TempDir(), "archive")
+	s.run("feed", "--keep", "1h")
+	s.archiveTo(dir).stop()
 	gather := func() error {
 		return s.heads().GatherAsLastRelease(t.Context(), openArchive(t, dir), s.Nodes()[0].Address)
 	}
 	s.commit(catena.NewTxn("realm").WithID(catena.NamedID("payment")).Add("gold", 100))
 	check(t, gather())
-	s.run("forget-ids", "realm", "--all")
-	eventually(t, "the job is refused", func() bool { return strings.Contains(fmt.Sprint(gather()), "upgrade the command") })
+	s.run("upgrade")
+	if err := gather(); !strings.Contains(fmt.Sprint(err), "upgrade the command") {
+		t.Errorf("the job gave %v", err)
+	}
+}
+
+func TestLevel1TakesNothingThatHasLeftLevel2(t *testing.T) {
+	t.Parallel()
+	atLevel1 := func(empty bool) *site {
+		return startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 2, AwaitRestore: empty}, Prepare: atLevel(release.Level1)})
+	}
+	old, left, upgraded, fresh, dir := atLevel1(false), atLevel1(true), atLevel1(true), atLevel1(true), filepath.Join(t.TempDir(), "archive")
+	old.run("feed", "--keep", "1h")
+	archiver := old.archiveTo(dir)
+	follower := upgraded.follow(dir)
+	before, at := old.tick()
+	old.awaitMetric("archive", at)
+	old.run("upgrade")
+	after, _ := old.tick()
+	plain := old.backup()
+	archiver.stop()
+	old.KillAll()
+
+	fresh.refuses("needs level 2", "restore", plain)
+	fresh.refuses("needs level 2", "restore", dir)
+	if fresh.run("restore", dir, "--at", stamp(at)); fresh.ticks() != before {
+		t.Errorf("a restore to before the upgrade has %d ticks of %d", fresh.ticks(), before)
+	}
+	left.spawn("restore", "--follow", dir).awaitNote("needs level 2")
+	if left.run("promote", "--without-archive", "--accept-loss"); left.ticks() != before {
+		t.Errorf("the standby that stays at level 1 has %d ticks of %d", left.ticks(), before)
+	}
+	follower.awaitNote("needs level 2")
+	upgraded.run("upgrade")
+	follower.awaitNote("the standby goes on")
+	if upgraded.run("promote", "--without-archive", "--accept-loss"); upgraded.ticks() != after {
+		t.Errorf("the upgraded standby has %d ticks of %d", upgraded.ticks(), after)
+	}
 }

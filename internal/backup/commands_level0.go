@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -12,6 +13,14 @@ import (
 func checkCommand(r *http.Request, resharded bool) error {
 	if resharded && !wire.Follows(r.Header) {
 		return errors.New("the cluster's shards have changed, and this command is too old to find them; upgrade the command")
+	}
+	return nil
+}
+
+// checkNamesLevel refuses such a command any cut from level 2 on. Its backup would name no level, so every cluster would take it.
+func checkNamesLevel(r *http.Request, level release.Level) error {
+	if level >= release.Level2 && !wire.Follows(r.Header) {
+		return errors.New("this command is too old to copy a cluster of level 2; upgrade the command")
 	}
 	return nil
 }

@@ -153,7 +153,7 @@ func (f *follower) giveFeedBack(ctx context.Context) error {
 // next begins the entry that follows.
 func (e *entry) next() *entry {
 	return &entry{
-		Number: e.Number + 1, Follows: e.hash, Run: e.Run, Through: e.Through, Places: slices.Clone(e.Places),
+		Number: e.Number + 1, Follows: e.hash, Run: e.Run, Through: e.Through, Level: e.Level, Places: slices.Clone(e.Places),
 		Blurs: slices.DeleteFunc(slices.Clone(e.Blurs), func(b blur) bool { return b.Until <= e.Through }),
 		Leaps: slices.DeleteFunc(slices.Clone(e.Leaps), func(l feed.Leap) bool { return l.Until <= e.Through }),
 	}

@@ -14,7 +14,6 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/background"
-	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/feed"
 )
 
@@ -50,13 +49,14 @@ type gathered struct {
 	// Reads has one for each place.
 	Reads    []placeRead
 	Sections []section
+	// Level is as in an entry. A node of release 0.6.0 names none.
+	Level release.Level `json:",omitzero"`
 }
 
 // placeRead is like a page that has all the pages of a job. Unless it is Behind, it has all that was committed before the job.
 type placeRead struct {
-	// Level and Format are as in an entry.
-	Format int           `json:",omitzero"`
-	Level  release.Level `json:",omitzero"`
+	// level is that of its job.
+	level  release.Level
 	Status changes.Status
 	Next   []changes.Place
 	Time   int64
@@ -104,12 +104,16 @@ func (s *server) gather(st *stream, j *gatherJob) (gathered, error) {
 			}
 			g.Reads = append(g.Reads, read)
 		}
+		// No shard writes at a level before every member of a chain has pinned it, so this covers all that was read.
+		if g.Level = s.Levels().Pinned; max(j.Format, firstArchiveFormat) < formatAt(g.Level) {
+			return nil, errOldArchiver
+		}
 		return g.packer, nil
 	})
 	return g.gathered, err
 }
 
-var errOldArchiver = final{errors.New("this command is too old to archive the IDs of level 2; upgrade the command, and run it again")}
+var errOldArchiver = final{errors.New("this command is too old to archive a cluster of level 2; upgrade the command, and run it again")}
 
 // readPlace adds one section, if there are records. It stops where the range goes on in parts, or in another shard.
 func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
@@ -149,13 +153,6 @@ func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
 		}
 		g.lease.Set(g.memory() + g.reader.Size())
 	}
-	// A shard may write at a level before its node has heard that it is in force.
-	if max(read.Level, g.Newest().Levels.InForce) >= release.Level2 {
-		read.Format = archiveFormat
-	}
-	if read.Level >= release.Level2 && g.job.Format < read.Format {
-		return read, errOldArchiver
-	}
 	// Turning a feed off raises its floors to the shard's version and time.
 	state := db.FeedState()
 	read.Leap, read.NeverOn = state.Leap, !state.On() && (state.Floors.Records < p.Version || state.Floors.Time == 0)
@@ -181,11 +178,6 @@ func (g *gatherer) addPage(records []byte, part *section, read *placeRead) error
 			return err
 		} else if read.BlurFrom == 0 && slices.ContainsFunc(g.record.Changes, func(c changes.Change) bool { return c.Omitted > 0 }) {
 			read.BlurFrom = run.Time
-		}
-		for i := range g.record.Changes {
-			if c := &g.record.Changes[i]; c.Space == store.NamedIDSpace {
-				read.Level = max(read.Level, store.LevelOfID(&c.Value))
-			}
 		}
 	}
 	defer g.flush()

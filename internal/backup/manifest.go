@@ -52,7 +52,8 @@ type Manifest struct {
 	Taken time.Time `json:"taken"`
 	// Shards is indexed by the shards of the cluster that was copied.
 	Shards []ShardFile `json:"shards"`
-	// Level is the least of a cluster that can hold all the rows.
+	// Level is the least of a cluster that takes the backup: the highest of any shard at the cut. Only one
+	// of level 1 goes by its rows instead, and has zero if release 0.5.0 can hold them all.
 	Level release.Level `json:"level,omitzero"`
 	// Expiry is zero if the nodes were of release 0.5.0 or earlier.
 	Expiry Expiry `json:"id_expiry,omitzero"`

@@ -122,19 +122,26 @@ func (r *replay) window(ctx context.Context, chain *proof, p store.ReplayPoint, 
 		if err != nil {
 			return 0, nil, err
 		}
+		// A round stops short of a higher level, so that the next begins with the refusal.
+		if err := r.checkLevelOf(ctx, more[0]); err != nil {
+			return 0, nil, err
+		} else if i := slices.IndexFunc(more, func(e *entry) bool { return e.Level > max(r.newest().Level, more[0].Level) }); i >= 0 {
+			more = more[:i]
+		}
 		entries = append(entries, more...)
 		to = min(entries[len(entries)-1].Through, limit)
 	}
-	entries = entries[:slices.IndexFunc(entries, func(e *entry) bool { return e.Through >= to })+1]
-	for _, e := range entries {
-		if e.Level > r.newest().Level {
-			r.refresh(ctx)
-		}
-		if err := r.newest().Level.Allows("what this archive holds", e.Level); err != nil {
-			return 0, nil, final{err}
-		}
+	return to, entries[:slices.IndexFunc(entries, func(e *entry) bool { return e.Through >= to })+1], nil
+}
+
+func (r *replay) checkLevelOf(ctx context.Context, e *entry) error {
+	if e.Level > r.newest().Level {
+		r.refresh(ctx)
 	}
-	return to, entries, nil
+	if err := r.newest().Level.Allows("what this archive has from after its cluster's upgrade", e.Level); err != nil {
+		return final{err}
+	}
+	return nil
 }
 
 // round reports whether none was needed.

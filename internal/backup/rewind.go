@@ -231,6 +231,9 @@ func (c *Cluster) RestoreAt(ctx context.Context, a *Archive, at time.Time) (stri
 		to = aim{a.ID, b.number, before, at.IsZero()}
 	}
 	if err == nil {
+		err = r.checkLevelOf(ctx, end)
+	}
+	if err == nil {
 		err = r.takeUp(ctx, to)
 	}
 	if err != nil {

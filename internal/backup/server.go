@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/replica"
@@ -32,6 +33,8 @@ type Node struct {
 	Network  *transport.Network
 	// Newest returns the node's map, or nil.
 	Newest func() *cluster.Map
+	// Levels are those in the node's folder.
+	Levels func() release.Levels
 	Disk   func() *cluster.Disk
 	Logger *slog.Logger
 	// BeginThaw fails while the cluster is being retired.

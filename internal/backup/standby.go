@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store"
 )
@@ -46,7 +47,7 @@ func (c *Cluster) StandBy(ctx context.Context, a *Archive) error {
 		case errors.Is(err, errPromoted):
 			fmt.Fprintln(a.Progress, "the standby is being promoted, so this command ends")
 			return nil
-		case err != nil && ctx.Err() == nil && isLasting(err):
+		case err != nil && ctx.Err() == nil && isLasting(err) && !errors.Is(err, release.ErrLevel):
 			return err
 		case err != nil && ctx.Err() == nil:
 			trouble.say("the standby waits", err)

@@ -29,7 +29,7 @@ func (f *follower) wave(ctx context.Context, e *entry) error {
 	}
 	e.Window, e.Clock, e.Sections, e.Servers = f.Settings.IDWindow, time.Now().UnixMilli(), sections, f.site().Servers
 	for _, read := range reads {
-		e.Level, e.format = max(e.Level, read.Level), max(e.format, read.Format)
+		e.Level = max(e.Level, read.level)
 	}
 	if err := e.take(reads); err != nil {
 		return err
@@ -142,7 +142,8 @@ func (f *follower) readAll(ctx context.Context, places []place, number uint64, p
 			return nil
 		}
 		for n, at := range groups[i].places {
-			if reads[at] = got.Reads[n]; reads[at].Status == changes.Unserved {
+			reads[at] = got.Reads[n]
+			if reads[at].level = got.Level; reads[at].Status == changes.Unserved {
 				f.trouble.say("the archive waits", fmt.Errorf("shard %d does not serve its feed", places[at].Shard))
 			}
 		}

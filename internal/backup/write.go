@@ -48,7 +48,7 @@ type writeJob struct {
 // written describes a new piece.
 type written struct {
 	Content
-	// Read is the size of its rows, and Level the least that they need.
+	// Read is the size of its rows, and Level is as in a Manifest.
 	Read  int64
 	Level release.Level
 	// Next is where the next piece begins, unless this is the Last.
@@ -136,7 +136,7 @@ func appendRawFrame(b, content []byte) []byte {
 
 func (p *packer) fill(ctx context.Context, cut *store.KeptCut, j *writeJob, founders int) error {
 	p.Last = true
-	err := cut.Scan(ctx, founders, j.From, func(r *store.Row, at store.Cursor) bool {
+	level, err := cut.Scan(ctx, founders, j.From, func(r *store.Row, at store.Cursor) bool {
 		if !p.add(r) {
 			return true
 		}
@@ -145,6 +145,9 @@ func (p *packer) fill(ctx context.Context, cut *store.KeptCut, j *writeJob, foun
 		}
 		return p.Last
 	})
+	if level >= release.Level2 {
+		p.Level = level
+	}
 	p.endBlock(true)
 	p.Size, p.SHA256 = int64(len(p.content)), hex.EncodeToString(p.sum.Sum(nil))
 	return err

@@ -40,7 +40,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	go verifier.Run(ctx, n.VerifyEvery)
 	n.diskUse.backups = backup.Routes(ctx, mux, backup.Node{
 		Replicas: n.replicas, Cuts: n.stores.Cuts(), Network: &n.Network, Newest: n.newestMap, Disk: n.space.Disk, Logger: n.logger,
-		BeginThaw: promise.BeginThaw,
+		BeginThaw: promise.BeginThaw, Levels: n.folder.Levels,
 	})
 
 	network := inside{&n.Network, n.memory}

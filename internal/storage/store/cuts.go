@@ -13,6 +13,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/owned"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 )
@@ -233,18 +234,19 @@ func (k *KeptCut) Await(ctx context.Context) error {
 
 // Scan visits the keys in order and then the IDs, as background work, until visit returns false.
 // visit must not block. A copy that turns out to be damaged is dropped.
-func (k *KeptCut) Scan(ctx context.Context, founders int, from Cursor, visit func(*Row, Cursor) bool) error {
+// It returns the shard's level at the cut.
+func (k *KeptCut) Scan(ctx context.Context, founders int, from Cursor, visit func(*Row, Cursor) bool) (level release.Level, _ error) {
 	if err := k.Await(ctx); err != nil {
-		return err
+		return level, err
 	}
 	if !k.cuts.begin() {
-		return errDropped
+		return level, errDropped
 	}
 	defer k.cuts.work.Done()
 	k.files.RLock()
 	defer k.files.RUnlock()
 	if k.ctx.Err() != nil {
-		return context.Cause(k.ctx)
+		return level, context.Cause(k.ctx)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -254,12 +256,13 @@ func (k *KeptCut) Scan(ctx context.Context, founders int, from Cursor, visit fun
 		if m.shard != k.Shard || m.position != k.Position {
 			return corrupt("the position of a checkpoint")
 		}
+		level = m.level
 		return m.scanRows(content.paced(job.Spend), founders, Selection{}, from, visit)
 	})
 	if err != nil && ctx.Err() == nil {
 		k.fail(err)
 	}
-	return err
+	return level, err
 }
 
 // fail keeps a copy that may be readable at the next attempt.

@@ -20,7 +20,7 @@ func envWithCuts(t *testing.T, fs vfs.FS) *Env {
 }
 
 func encodeKept(t *testing.T, k *KeptCut) (records []byte, _ error) {
-	err := k.Scan(t.Context(), 1, Cursor{}, func(r *Row, _ Cursor) bool { records = r.Append(records); return true })
+	_, err := k.Scan(t.Context(), 1, Cursor{}, func(r *Row, _ Cursor) bool { records = r.Append(records); return true })
 	return records, err
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
@@ -72,16 +71,13 @@ type Replay struct {
 	Edge    ids.Millis
 	Records []byte
 
-	// decode sets the number of records, their highest version, the latest time in a mark, and the level that they need.
-	count    uint64
-	version  wire.Version
-	earliest ids.Millis
-	needs    release.Level
+	// decode sets the number of records, their highest version, and what their rows bring.
+	count   uint64
+	version wire.Version
+	brought
 }
 
 func (*Replay) kind() recordKind { return kindReplay }
-
-func (p *Replay) rowsNeed() release.Level { return p.needs }
 
 func (p *Replay) append(payload []byte) []byte {
 	payload = p.Next.append(p.At.append(wire.AppendBytes(payload, p.Backup)))
@@ -94,12 +90,7 @@ func (p *Replay) decode(body *wire.Decoder) {
 	p.At.Phase, p.Rows, p.Edge, p.Records = Phase(body.Byte()), body.Uvarint(), decodeMillis(body), body.Rest()
 	sound := true
 	err := changes.Each(p.Records, func(r *changes.Record) {
-		p.count, p.version, sound = p.count+1, max(p.version, r.Version), sound && isReplayable(r)
-		for i := range r.Changes {
-			if c := &r.Changes[i]; c.Space == NamedIDSpace {
-				p.earliest, p.needs = max(p.earliest, earliestIn(&c.Value)), max(p.needs, LevelOfID(&c.Value))
-			}
-		}
+		p.count, p.version, sound = p.count+1, max(p.version, r.Version), sound && p.takeRecord(r)
 	})
 	if err != nil || !sound || p.version > math.MaxInt64 {
 		body.Fail()
@@ -115,9 +106,12 @@ func idRow(r *changes.Record) (row Row, has bool) {
 	return row, len(r.Verdict) > 0
 }
 
-func isReplayable(r *changes.Record) bool {
+// takeRecord reports whether a shard can have all its rows.
+func (p *Replay) takeRecord(r *changes.Record) bool {
 	if id, has := idRow(r); has && !id.valid() || r.Version == 0 || !isName(r.Partition, wire.MaxPartition) {
 		return false
+	} else if has {
+		p.take(&id)
 	}
 	for i := range r.Changes {
 		c := &r.Changes[i]
@@ -127,13 +121,15 @@ func isReplayable(r *changes.Record) bool {
 			row.Value.Version = r.Version
 			sound = c.Prefix && len(c.Key) <= wire.MaxKey || row.valid()
 		case space == spaceNamed:
-			sound = !c.Prefix && (&namedID{r.Partition, c.Key, c.Value}).valid()
+			row.Kind, sound = NamedIDRow, !c.Prefix && (&namedID{r.Partition, c.Key, c.Value}).valid()
 		case isPending(space) && !c.Prefix && len(c.Key) == len(cross.Name{}):
 			row.Kind = map[rows.Space]RowKind{spaceHolds: HoldRow, spaceDecisions: DecisionRow}[space]
 			sound = c.Value.Kind == wire.Missing || row.valid()
 		}
 		if !sound {
 			return false
+		} else if c.Value.Kind != wire.Missing {
+			p.take(&row)
 		}
 	}
 	return true
@@ -155,7 +151,7 @@ func (p *Replay) apply(r *entryReader) {
 	}
 	m.origin.Replayed.ReplayPoint, m.version = p.Next, max(m.version, p.version)+wire.Version(p.count)
 	m.time, m.horizon.Edge = max(m.time, ids.Millis(p.Next.To)), max(m.horizon.Edge, p.Edge)
-	m.earliest = max(m.earliest, p.earliest)
+	p.raise(m)
 	if p.count > 0 {
 		r.loaded = p.Records
 	}

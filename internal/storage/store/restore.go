@@ -139,16 +139,13 @@ type LoadRows struct {
 	After  uint64
 	Rows   []byte
 
-	// check sets the number of rows, their highest version, the latest time in a mark, and the level that they need.
-	count    uint64
-	version  wire.Version
-	earliest ids.Millis
-	needs    release.Level
+	// check sets the number of rows, their highest version, and what they bring.
+	count   uint64
+	version wire.Version
+	brought
 }
 
 func (*LoadRows) kind() recordKind { return kindLoadRows }
-
-func (l *LoadRows) rowsNeed() release.Level { return l.needs }
 
 func (l *LoadRows) append(payload []byte) []byte {
 	return append(appendUvarints(wire.AppendBytes(payload, l.Backup), uint64(l.Source), l.After), l.Rows...)
@@ -162,10 +159,8 @@ func (l *LoadRows) decode(body *wire.Decoder) {
 // check fails the decoder that the record came from, unless a shard can have all its rows.
 func (l *LoadRows) check(from *wire.Decoder) {
 	if eachRow(l.Rows, func(row *Row) {
-		l.count, l.version, l.needs = l.count+1, max(l.version, row.Value.Version), max(l.needs, row.Needs())
-		if row.isMark() {
-			l.earliest = max(l.earliest, earliestIn(&row.Value))
-		}
+		l.count, l.version = l.count+1, max(l.version, row.Value.Version)
+		l.take(row)
 	}) != nil {
 		from.Fail()
 	}
@@ -200,7 +195,7 @@ func (l *LoadRows) apply(r *entryReader) {
 	maps.Copy(loaded, m.origin.Loaded)
 	loaded[l.Source] += l.count
 	m.origin.Loaded, m.version, r.loaded = loaded, max(m.version, l.version), l.Rows
-	m.earliest = max(m.earliest, l.earliest)
+	l.raise(m)
 }
 
 // FinishRestore is the record that opens the shard, if it has loaded at least so many Rows.

@@ -48,13 +48,16 @@ func (r *Row) HasGuests() bool {
 	return (r.Kind == NamedIDRow || r.Kind == ExpiringIDRow) && guestsIn(r.Value.Bytes) != nil
 }
 
-// Needs returns the least level of a cluster that can hold the row.
+// Needs returns the least level at which a shard logs the row of another cluster. That is the last guard
+// of its log: commands go by the level of the cluster that the row has left.
 func (r *Row) Needs() (level release.Level) {
-	if r.Kind == NamedIDRow {
+	if r.isTrace() {
+		level = release.Level2
+	} else if r.Kind == NamedIDRow {
 		level = LevelOfID(&r.Value)
 	} else if r.Kind == HoldRow {
 		var held cross.Hold
-		if held.Decode(new(wire.NewDecoder(r.Value.Bytes))); held.Life != (cross.Life{}) {
+		if held.Decode(new(wire.NewDecoder(r.Value.Bytes))); held.Life != (cross.Life{}) || held.IsLock() && len(held.Notes) > 0 {
 			level = release.Level2
 		}
 	}

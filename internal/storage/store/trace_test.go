@@ -1,11 +1,9 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
@@ -147,13 +145,11 @@ func TestALevel1HomeTellsNoGuestOfAMark(t *testing.T) {
 func TestNoBackupBringsATraceToLevel1(t *testing.T) {
 	b := newBranches(t)
 	b.pays(wire.Applied, "the call", 0)
-	var broken error
 	check(t, eachRow(encodeCapture(t, b.guest.Capture()), func(row *Row) {
 		if row.isTrace() && row.Needs() < release.Level2 {
-			broken = fmt.Errorf("a trace needs only level %d", row.Needs())
+			t.Errorf("a trace needs only level %d", row.Needs())
 		}
 	}))
-	knownbug.Shows(t, "a cluster at level 1 takes the traces in a backup for IDs", broken)
 }
 
 func TestLevel1HasNoTraceAndNoStamp(t *testing.T) {

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
+)
+
+// rowFields has the fields of all that comes from another cluster, by their levels. One above level 1 needs a row in rowsOfLevel2.
+var rowFields = map[reflect.Type][release.Highest + 1]string{
+	reflect.TypeFor[Row]():            {"Kind Partition Name Value"},
+	reflect.TypeFor[wire.Value]():     {"Kind Version Bytes Counter", "Deadline"},
+	reflect.TypeFor[cross.Hold]():     {1: "Name Ticket Age Partition Label Follows Room Uses Effects Notes", 2: "Life"},
+	reflect.TypeFor[cross.Use]():      {1: "Mode Ranged Key End Amount"},
+	reflect.TypeFor[cross.Decision](): {1: "Label Guests"},
+	reflect.TypeFor[cross.Guest]():    {1: "Name Ticket Partition Moved"},
+	reflect.TypeFor[changes.Record](): {1: "Version Time Cause Partition ID Named Verdict Joint Changes"},
+	reflect.TypeFor[changes.Change](): {1: "Space Key Prefix Value Omitted Note"},
+}
+
+func rowsOfLevel2() map[string]Row {
+	partition, id := []byte("p"), uuidAt(startClock.Wall, 1)
+	named := func(v wire.Value) Row { return Row{NamedIDRow, partition, markName(nil), v} }
+	hold := func(encoded []byte) Row {
+		return Row{HoldRow, partition, encoded[:len(cross.Name{})], wire.Value{Kind: wire.Bytes, Bytes: encoded}}
+	}
+	held := cross.Hold{
+		Ticket: 1, Partition: partition, Life: cross.Life{Began: 1},
+		Label: cross.LabelOf(&wire.Request{Name: []byte("order")}, [][]byte{[]byte("home"), partition}),
+	}
+	return map[string]Row{
+		"Life":       hold(held.Append(nil)),
+		"a lock":     hold(cross.EncodeLock(partition, firstLockTicket, 0, Lock{}.append(nil))),
+		"a trace":    named(namedTrace(held.Life)),
+		"a mark":     named(erasure(clockAt(startClock.Wall)).value()),
+		"an undoing": named(Tombstone(partition, id[:], time.Hour).Value),
+		"a stand-in": named(StandIn(partition, id[:], time.Hour).Value),
+	}
+}
+
+func TestEachFieldOfAForeignRowHasALevel(t *testing.T) {
+	for kind, levels := range rowFields {
+		for field := range kind.Fields() {
+			level := slices.IndexFunc(levels[:], func(names string) bool { return slices.Contains(strings.Fields(names), field.Name) })
+			if _, tried := rowsOfLevel2()[field.Name]; field.IsExported() && (level < 0 || level > int(release.Level1) && !tried) {
+				t.Errorf("%v.%s has no stated level, or no row shows that level 1 refuses it", kind, field.Name)
+			}
+		}
+	}
+}
+
+func TestAShardLogsNoForeignRowAboveItsLevel(t *testing.T) {
+	for level, want := range map[release.Level]error{release.Level1: release.ErrLevel, release.Level2: nil} {
+		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+		r.clock.Level = level
+		for name, row := range rowsOfLevel2() {
+			space := map[RowKind]byte{NamedIDRow: NamedIDSpace, HoldRow: HoldSpace}[row.Kind]
+			record := changes.Record{Cause: changes.Internal, Partition: row.Partition, Changes: []changes.Change{{Space: space, Key: row.Name, Value: row.Value}}}
+			for _, step := range []Record{&LoadRows{Rows: row.Append(nil)}, &Replay{Records: new(changes.Run).Append(nil, 1, 0, record.AppendBody(nil))}} {
+				step = must(DecodeStep(EncodeStep(step, r.clock.Wall)))
+				if want == nil {
+					r.commitRecords(step)
+				} else if _, err := r.ExecuteRecord(step, r.now()); !errors.Is(err, want) {
+					t.Fatalf("%s in a %T gives %v", name, step, err)
+				}
+			}
+		}
+	}
+}
