@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 // One partition is restored into a serving cluster in two parts. First all that it needs is read and checked, into
@@ -43,7 +44,10 @@ type rewinder struct {
 	source string
 	// taken is when the full backup was.
 	taken time.Time
-	hash  cluster.Hash
+	// The backup lacks the expiring IDs before edge. expiry is as of the time.
+	edge   ids.Millis
+	expiry Expiry
+	hash   cluster.Hash
 	// The steps of state make the wanted keys.
 	state stepSpool
 	ids   rewoundIDs
@@ -91,7 +95,7 @@ func (c *Cluster) RestorePartition(ctx context.Context, o Options, a *Archive, g
 		// An entry that is added from now on shows that the archive is alive.
 		err = r.scanUntil(ctx, r.patience, func(entries int) (bool, error) { return entries > 0, nil })
 	}
-	for _, step := range []func(context.Context) error{r.checkRead, r.checkVacantEarly, r.run} {
+	for _, step := range []func(context.Context) error{r.checkRead, r.checkEdge, r.checkVacantEarly, r.run} {
 		if err == nil {
 			err = step(ctx)
 		}

@@ -3,6 +3,8 @@ package backup_test
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/store"
 )
 
 func TestNoCopyIsGivenUpWithItsIDsLeftBehind(t *testing.T) {
@@ -100,5 +103,51 @@ func TestTheCopyOfAGuestIsNotCreditedAgainByAHomeThatLacksTheID(t *testing.T) {
 	s.run("restore", old.backup(), "--partition", guest, "--as", guest)
 	if err := pay(s); !errors.Is(err, catena.ErrTooOld) || s.gold(guest) != paid {
 		t.Errorf("the retry gave %v, and the guest has %d gold for %d", err, s.gold(guest), paid)
+	}
+}
+
+func TestACopyIntoALongerWindowRunsNoIDThatHadExpired(t *testing.T) {
+	t.Parallel()
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	expired := fmt.Sprintf("%012x", time.Now().Add(-old.heads().Settings.IDWindow-time.Minute).UnixMilli())
+	dir := filepath.Join(t.TempDir(), "archive")
+	old.run("feed", "--keep", "1h")
+	old.commit(catena.NewTxn("backed-up").Add("gold", 100))
+	old.commit(catena.NewTxn("archived").Add("gold", 100))
+	old.archiveTo(dir).stop()
+
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, IDWindow: 24 * time.Hour})
+	for realm, from := range map[string]string{"backed-up": old.backup(), "archived": dir} {
+		s.run("restore", from, "--partition", realm, "--as", realm)
+		retry := fmt.Sprintf(`{"partition": %q, "expiring_id": "%s-%s-7000-8000-000000000001", "ops": [{"key": "gold", "add": 100}]}`, realm, expired[:8], expired[8:])
+		if _, answer := postTo(s.Nodes()[0], "/v1/commit", retry); !strings.Contains(answer, "TOO_OLD") || s.gold(realm) != 100 {
+			t.Errorf("in %s the retry gets %s, and the gold is %d", realm, answer, s.gold(realm))
+		}
+		s.commit(catena.NewTxn(realm).Add("gold", 1))
+	}
+}
+
+func TestACopyLeavesTheLaterTraceOfAGuest(t *testing.T) {
+	t.Parallel()
+	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
+	old, s := start(t, alone), start(t, alone)
+	for _, s := range []*site{old, s} {
+		s.commit(catena.NewTxn("home").WithID(catena.NamedID("order")).Add("orders", 1).In("guest").Credit("gold", 100))
+		s.gold("guest")
+	}
+	s.commit(catena.NewTxn("guest").Delete("gold"))
+	named := func() (rows []string) {
+		heads := s.heads()
+		check(t, eachRecord(t.Context(), must(heads.Cut(t.Context(), heads.AllShards())), store.Selection{}, func(row *store.Row, _ []byte) error {
+			if row.Kind == store.NamedIDRow && string(row.Partition) == "guest" {
+				rows = append(rows, string(row.Name)+string(row.Value.Bytes))
+			}
+			return nil
+		}))
+		return rows
+	}
+	trace := named()[0]
+	if s.run("restore", old.backup(), "--partition", "guest", "--as", "guest"); !slices.Contains(named(), trace) {
+		t.Error("the copy has replaced the trace with an earlier one")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/txn"
 )
 
 // A restore changes only the IDs whose present rows belong to what it undoes, and writes each at most once. So wherever it
@@ -166,8 +167,8 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64, aft
 }
 
 // planMissing is for a copy under the partition's own name. It makes steps for the IDs of the time that are not
-// present, and joins its marks with those that are. It reports whether any ID is among them.
-func (r *rewoundIDs) planMissing(eachPresent func(visit func(*store.Row)) error) (hasIDs bool, _ error) {
+// present, and joins the other rows with those that are. It reports whether any ID is among them.
+func (r *rewoundIDs) planMissing(expired txn.Write, eachPresent func(visit func(*store.Row)) error) (hasIDs bool, _ error) {
 	missing := map[string]wire.Value{}
 	err := r.then.eachStep(func(step *store.LockStep, _ int) error {
 		for _, id := range step.IDs {
@@ -176,12 +177,14 @@ func (r *rewoundIDs) planMissing(eachPresent func(visit func(*store.Row)) error)
 		}
 		return nil
 	})
+	// The source may have such a row too, from a copy of its own.
+	if row := store.JoinIDs(&expired.Value, new(missing[string(expired.Key)])); row.Kind != wire.Missing {
+		missing[string(expired.Key)] = row
+	}
 	if err == nil {
 		err = eachPresent(func(present *store.Row) {
-			if row := missing[string(present.Name)]; store.IsMark(&row) {
-				missing[string(present.Name)] = store.JoinMarks(&row, &present.Value)
-			} else {
-				delete(missing, string(present.Name))
+			if row, copied := missing[string(present.Name)]; copied {
+				missing[string(present.Name)] = store.JoinIDs(&row, &present.Value)
 			}
 		})
 	}
@@ -189,7 +192,7 @@ func (r *rewoundIDs) planMissing(eachPresent func(visit func(*store.Row)) error)
 	for _, marks := range []bool{false, true} {
 		for name, row := range missing {
 			if err == nil && row.Kind != wire.Missing && store.IsMark(&row) == marks {
-				hasIDs, err = hasIDs || !marks, r.steps.writeID([]byte(name), row)
+				hasIDs, err = hasIDs || !marks && !store.IsStandIn(&row), r.steps.writeID([]byte(name), row)
 				delete(missing, string(store.MarkName([]byte(name))))
 			}
 		}

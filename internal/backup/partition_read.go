@@ -15,6 +15,7 @@ import (
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error) {
@@ -35,6 +36,7 @@ func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error
 		return "", err
 	}
 	if at = from.manifest.Taken.Format(time.RFC3339); r.archive != nil {
+		r.expiry = Expiry{Window: end.Window, Before: ids.Millis(r.before - 1 - end.Window.Milliseconds())}
 		at, err = lastInstant(r.before), r.scanTo(ctx, end.Number)
 	}
 	if err == nil {
@@ -57,13 +59,13 @@ func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error
 
 func (r *rewinder) readBackup(ctx context.Context, from *reading) error {
 	m := from.manifest
-	r.taken = m.Taken
+	r.taken, r.expiry = m.Taken, m.Expiry
 	for i, file := range m.Shards {
 		// An older backup does not say what each shard owned.
 		if m.Format >= piecedFormat && !slices.ContainsFunc(file.Ranges, func(owned cluster.HashRange) bool { return owned.Has(r.hash) }) {
 			continue
 		}
-		r.floor = file.Version
+		r.floor, r.edge = file.Version, max(r.edge, file.Edge)
 		for _, piece := range m.PiecesOf(cluster.ShardID(i)) {
 			if err := from.eachRow(ctx, piece, &r.read, r.takeRow); err != nil {
 				return err

@@ -13,8 +13,10 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/txn"
 )
 
 // replacement is the part of a restore that changes the cluster.
@@ -101,10 +103,27 @@ func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
 	if err := r.ids.planStandIns(r.name, r.Settings.IDWindow, max(r.taken.UnixMilli(), r.before), time.Now().UnixMilli()); err != nil {
 		return err
 	}
-	r.bringsIDs, err = r.ids.planMissing(func(visit func(*store.Row)) error {
-		return r.scan(ctx, store.Selection{OnlyNamed: true, Marks: true}, func(row *store.Row, _ []byte) error { visit(row); return nil })
+	var expired txn.Write
+	if edge := r.sourceEdge(); edge > ids.Millis(wire.MinDeadline) {
+		expired = store.StandInBefore(r.name, edge, r.Settings.IDWindow)
+	}
+	r.bringsIDs, err = r.ids.planMissing(expired, func(visit func(*store.Row)) error {
+		return r.scan(ctx, store.Selection{OnlyNamed: true, Marks: true, Traces: true}, func(row *store.Row, _ []byte) error { visit(row); return nil })
 	})
 	return err
+}
+
+// sourceEdge is past the expiring IDs that the source no longer ran, as the edge of a whole restore is.
+func (r *replacement) sourceEdge() ids.Millis {
+	return max(r.edge, r.expiry.edge(r.Settings.IDWindow, time.Now()))
+}
+
+// checkEdge refuses a copy that would take no call with an expiring ID for long.
+func (r *replacement) checkEdge(context.Context) error {
+	if edge := int64(r.sourceEdge()); r.ids.ofCopy && edge > time.Now().Add(ids.MaxAhead).UnixMilli() {
+		return fmt.Errorf("%s has forgotten all expiring IDs up to %s, so the copy would run none until then; check the clocks, or copy under another name", r.source, lastInstant(edge))
+	}
+	return nil
 }
 
 // checkContent keeps a copy from a partition that its own restore has left unfinished.

@@ -68,8 +68,8 @@ type Message struct {
 	Edge, Earliest int64
 	// Inherited is above every version that a restore has brought to the source. It is zero below level 2.
 	Inherited wire.Version
-	// Resumed is as in store.Carried, and zero below level 2.
-	Resumed int64
+	// Resumed and Copied are as in store.Carried, and zero below level 2.
+	Resumed, Copied int64
 	// Body has changes, or the feed's settings in an Offer, a text in a Refusal, and a Standing in a Table.
 	Body []byte
 	// Pending is a cross.Table.
@@ -83,6 +83,7 @@ const marker = 0x20
 const (
 	hasInherited = 0x80
 	hasResumed   = 0x40
+	hasCopied    = 0x20
 )
 
 // IsMessage tells an encoded message from one of package cross.
@@ -100,6 +101,10 @@ func (m *Message) Append(b []byte) []byte {
 		b[verbAt] |= hasResumed
 		b = binary.AppendUvarint(b, uint64(m.Resumed))
 	}
+	if m.Copied != 0 {
+		b[verbAt] |= hasCopied
+		b = binary.AppendUvarint(b, uint64(m.Copied))
+	}
 	for _, n := range [...]uint64{
 		uint64(m.From), uint64(m.To), uint64(m.First), uint64(m.Last), m.Nonce, uint64(m.Number),
 		m.Count, m.Query, uint64(m.Version), uint64(m.Time), uint64(m.Doubt), uint64(m.Edge), uint64(m.Base), uint64(m.Earliest),
@@ -116,18 +121,21 @@ func (m *Message) Decode(d *wire.Decoder) {
 	if verb&hasInherited != 0 {
 		verb, inherited = verb&^hasInherited, wire.Version(d.Uvarint())
 	}
-	var resumed int64
+	var resumed, copied int64
 	if verb&hasResumed != 0 {
 		verb, resumed = verb&^hasResumed, int64(d.Uvarint())
+	}
+	if verb&hasCopied != 0 {
+		verb, copied = verb&^hasCopied, int64(d.Uvarint())
 	}
 	from, to := d.Uvarint(), d.Uvarint()
 	*m = Message{
 		Verb: verb, From: cluster.ShardID(from), To: cluster.ShardID(to), HashRange: decodeRange(d), Nonce: d.Uvarint(), Number: wire.Version(d.Uvarint()),
 		Count: d.Uvarint(), Query: d.Uvarint(), Version: wire.Version(d.Uvarint()), Time: int64(d.Uvarint()), Doubt: cluster.Epoch(d.Uvarint()),
 		Edge: int64(d.Uvarint()), Base: wire.Version(d.Uvarint()), Earliest: int64(d.Uvarint()), Inherited: inherited, Body: d.Bytes(), Pending: d.Bytes(),
-		Resumed: resumed,
+		Resumed: resumed, Copied: copied,
 	}
-	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, resumed, int64(m.Version), int64(m.Base)) < 0 {
+	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, resumed, copied, int64(m.Version), int64(m.Base)) < 0 {
 		m.Verb = 0
 		d.Fail()
 	}

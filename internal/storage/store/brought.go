@@ -8,16 +8,18 @@ import (
 // brought is what another cluster's rows ask of the shard that takes them, from a backup or from an archive alike.
 type brought struct {
 	needs release.Level
-	// earliest is the latest time in a mark.
-	earliest ids.Millis
+	// These are the least that the meta's must be, so that calls look for the marks and the stand-ins.
+	earliest, copied ids.Millis
 }
 
 func (b *brought) take(row *Row) {
 	if b.needs = max(b.needs, row.Needs()); row.Kind == NamedIDRow {
-		b.earliest = max(b.earliest, earliestIn(&row.Value))
+		b.earliest, b.copied = max(b.earliest, earliestIn(&row.Value)), max(b.copied, copiedIn(&row.Value))
 	}
 }
 
 func (b *brought) rowsNeed() release.Level { return b.needs }
 
-func (b *brought) raise(m *meta) { m.earliest = max(m.earliest, b.earliest) }
+func (b *brought) raise(m *meta) {
+	m.earliest, m.copied = max(m.earliest, b.earliest), max(m.copied, b.copied)
+}

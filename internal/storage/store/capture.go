@@ -113,6 +113,8 @@ type Selection struct {
 	Prefix           []byte `json:",omitempty"`
 	// Marks adds to those IDs the marks of the ones that have gone.
 	Marks bool `json:",omitempty"`
+	// Traces adds the traces, the tombstones and the stand-ins.
+	Traces bool `json:",omitempty"`
 }
 
 // spaces returns the parts to scan, in order.
@@ -202,7 +204,7 @@ func (m *meta) scanRows(content scanner, founders int, wanted Selection, from Cu
 		at.Records++
 		sent := at.Records <= from.Records && bytes.Equal(at.Key, from.Key)
 		void := r.Kind == ExpiringIDRow && m.voidIDs().has(at.Key, r.Partition)
-		unwanted := wanted.KeysOnly && (!wanted.Marks && r.isMark() || r.isTombstone() || r.isTrace())
+		unwanted := wanted.KeysOnly && (!wanted.Marks && r.isMark() || !wanted.Traces && (r.isTombstone() || r.isTrace()))
 		return sent || void || unwanted || owners.Locate(cluster.HashOfBytes(r.Partition)) != m.shard || visit(r, at)
 	}
 	for _, space := range wanted.spaces() {

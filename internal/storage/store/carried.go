@@ -21,24 +21,26 @@ type Carried struct {
 	Inherited wire.Version `json:"-"`
 	// Resumed is when IDs could last end again after a pause. A backup needs none, since its restore is such a pause.
 	Resumed ids.Millis `json:"-"`
+	// Copied is past every stand-in's time. A backup needs none, since its restore finds it in the rows.
+	Copied ids.Millis `json:"-"`
 }
 
 // Join returns what a shard must have that takes rows from both.
 func (c Carried) Join(o Carried) Carried {
 	return Carried{
 		max(c.Version, o.Version), max(c.Edge, o.Edge), max(c.Time, o.Time), max(c.Earliest, o.Earliest),
-		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed),
+		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed), max(c.Copied, o.Copied),
 	}
 }
 
 func (m *meta) carried() Carried {
-	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited, m.resumed}
+	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited, m.resumed, m.copied}
 }
 
 func (m *meta) carry(c Carried) {
 	c = c.Join(m.carried())
 	if m.version, m.horizon.Edge = c.Version, c.Edge; m.level > release.Level0 {
-		m.time, m.inherited, m.resumed = c.Time, c.Inherited, c.Resumed
+		m.time, m.inherited, m.resumed, m.copied = c.Time, c.Inherited, c.Resumed, c.Copied
 		m.raiseEarliest(c.Earliest)
 	}
 }
@@ -47,12 +49,12 @@ func (m *meta) carry(c Carried) {
 func (c Carried) putIn(m *move.Message, level release.Level) {
 	m.Version, m.Edge, m.Time, m.Earliest = c.Version, int64(c.Edge), int64(c.Time), int64(c.Earliest)
 	if level >= release.Level2 {
-		m.Inherited, m.Resumed = c.Inherited, int64(c.Resumed)
+		m.Inherited, m.Resumed, m.Copied = c.Inherited, int64(c.Resumed), int64(c.Copied)
 	}
 }
 
 func carriedIn(m *move.Message) Carried {
-	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed)}
+	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed), ids.Millis(m.Copied)}
 }
 
 // BeginRestore returns the first step of a restore that brings c. The caller names the backup.
@@ -61,5 +63,5 @@ func (c Carried) BeginRestore() *BeginRestore {
 }
 
 func (b *BeginRestore) carried() Carried {
-	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0}
+	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0, 0}
 }

@@ -122,6 +122,7 @@ func (s *LockStep) apply(r *entryReader) {
 	s.Effects.apply(r)
 	for _, id := range s.IDs {
 		(&namedID{s.Partition, id.Key, id.Value}).apply(r)
+		r.meta.copied = max(r.meta.copied, copiedIn(&id.Value))
 	}
 }
 
@@ -173,8 +174,6 @@ func (s *LockStep) admit(x *execution) (done bool, _ error) {
 		return false, ErrOvertaken
 	case pending.HeldByCalls(s.Partition):
 		return false, errHeld
-	case slices.ContainsFunc(s.IDs, x.isStandInAhead):
-		return false, errStandInAhead
 	}
 	return false, s.checkWritable(x, lock)
 }

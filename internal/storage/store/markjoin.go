@@ -1,13 +1,29 @@
 package store
 
-import "example.com/catena/internal/base/wire"
+import (
+	"bytes"
 
-// JoinMarks returns the row that turns away the calls of both. The second may be missing.
-func JoinMarks(mark, other *wire.Value) wire.Value {
-	if m := markIn(mark).join(markIn(other)); m != markIn(mark) {
-		return m.valueAt(max(LevelOfID(mark), LevelOfID(other)))
+	"example.com/catena/internal/base/wire"
+)
+
+// JoinIDs returns what the copy of a partition writes for a row among the named IDs whose name has a row already.
+// That is missing if the present one stays. Two marks turn away the calls of both, and of two traces or stand-ins the later counts.
+func JoinIDs(copied, present *wire.Value) wire.Value {
+	switch m := markIn(copied).join(markIn(present)); {
+	case IsMark(copied) && m != markIn(copied):
+		return m.valueAt(max(LevelOfID(copied), LevelOfID(present)))
+	case IsMark(copied), copiedIn(copied) > copiedIn(present), beganInTrace(copied) > beganInTrace(present):
+		return *copied
 	}
-	return *mark
+	return wire.Value{}
+}
+
+// beganInTrace is zero for any other row.
+func beganInTrace(v *wire.Value) uint64 {
+	if times, is := bytes.CutPrefix(v.Bytes, traceVerdict); is {
+		return new(wire.NewDecoder(times)).Uvarint()
+	}
+	return 0
 }
 
 // MarkName returns that of the row which has the mark of a named ID.

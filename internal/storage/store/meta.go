@@ -41,6 +41,8 @@ type meta struct {
 	locks     lockHistory
 	// resumed is the time of the last thaw or restore, from level 2 on.
 	resumed ids.Millis
+	// copied is past the time of every expiring ID that has a stand-in, from level 2 on.
+	copied ids.Millis
 }
 
 // taggedMeta begins a meta from level 1 on. An untagged one begins with a uvarint, which these bytes are not.
@@ -118,6 +120,10 @@ var metaFields = [...]struct {
 	18: {
 		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.resumed)) },
 		func(m *meta, d *wire.Decoder) { m.resumed = decodeMillis(d) },
+	},
+	19: {
+		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.copied)) },
+		func(m *meta, d *wire.Decoder) { m.copied = decodeMillis(d) },
 	},
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/txn"
 )
 
 func (r *replica) answersWarmAndCold(request *wire.Request, status wire.Status) {
@@ -45,11 +44,39 @@ func TestAnIDDoesNotOutlastItsStandIn(t *testing.T) {
 	r.wantGold(5)
 }
 
-func TestAShardTakesNoStandInThatItWouldNotLookFor(t *testing.T) {
+func TestAStandInBarsAnIDFromFarAhead(t *testing.T) {
 	r, a, _ := withFiveGold(t)
-	ahead := commitAt(r.clock.Wall.Add(10*time.Minute), 100, add("gold", 100))
-	take, write := a.take(), a.write(5)
-	write.IDs = []txn.Write{StandIn(ahead.Partition, ahead.Expiring[:], r.clock.Window)}
-	r.answers(nil, take)
-	r.answers(errStandInAhead, write)
+	ahead := commitAt(r.clock.Wall.Add(5*time.Minute), 100, add("gold", 100))
+	row := StandIn(ahead.Partition, ahead.Expiring[:], r.clock.Window)
+	a.undo(row)
+	r.clock.Wall = r.clock.Wall.Add(5 * time.Minute)
+	r.reopen()
+	r.answersWarmAndCold(ahead, wire.TooOld)
+	r.wantGold(5)
+
+	var loaded brought
+	if loaded.take(&Row{NamedIDRow, ahead.Partition, row.Key, row.Value}); loaded.copied != r.applied.copied {
+		t.Errorf("after a restore, calls look for stand-ins up to %d, and not %d", loaded.copied, r.applied.copied)
+	}
+}
+
+func TestOneStandInBarsAllIDsBeforeAnEdge(t *testing.T) {
+	r, a, _ := withFiveGold(t)
+	edge := r.clock.Wall.Add(-time.Second)
+	expired := commitAt(edge.Add(-time.Millisecond), 100, add("gold", 100))
+	a.undo(StandInBefore(expired.Partition, clockAt(edge), r.clock.Window))
+	r.answersWarmAndCold(expired, wire.TooOld)
+	r.answersWarmAndCold(commitAt(edge, 101, add("gems", 1)), wire.Applied)
+	r.wantGold(5)
+}
+
+func TestAnUndoneIDDoesNotOutlastItsTombstoneInALongerWindow(t *testing.T) {
+	r, a, _ := withFiveGold(t)
+	undone := commitAt(r.clock.Wall, 100, add("gems", 1))
+	r.outcome(undone)
+	row := Tombstone(undone.Partition, undone.Expiring[:], r.clock.Window)
+	a.undo(row)
+	r.clock.Window, r.clock.Wall = 1000*time.Hour, time.UnixMilli(int64(row.Value.Deadline)).Add(time.Minute)
+	r.sweepAll()
+	r.answersWarmAndCold(undone, wire.TooOld)
 }

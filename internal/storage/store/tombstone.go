@@ -34,15 +34,28 @@ func IsApplied(verdict []byte) bool {
 
 // Tombstone returns the row for an expiring ID.
 func Tombstone(partition, id []byte, window time.Duration) txn.Write {
-	return txn.Write{Key: tombstoneName(partition, id), Value: wire.Value{Kind: wire.Bytes, Bytes: tombstoneVerdict, Deadline: wire.Deadline(tombstoneEnd(id, window))}}
+	return txn.Write{Key: tombstoneName(partition, id), Value: tombstoneAt(ids.TimeOf(id), window)}
+}
+
+func tombstoneAt(at ids.Millis, window time.Duration) wire.Value {
+	return wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(tombstoneVerdict), uint64(at)), Deadline: wire.Deadline(tombstoneEnd(at, window))}
+}
+
+// timeOfTombstone returns that of its ID, and the bytes after that. Any other row has neither.
+func timeOfTombstone(v *wire.Value) (ids.Millis, []byte) {
+	if !IsTombstone(v) {
+		return 0, nil
+	}
+	d := wire.NewDecoder(v.Bytes[len(tombstoneVerdict):])
+	return decodeMillis(&d), d.Rest()
 }
 
 func tombstoneName(partition, id []byte) []byte {
 	return new(sha256.Sum256(append(wire.AppendBytes([]byte("undone ID"), partition), id...)))[:]
 }
 
-func tombstoneEnd(id []byte, window time.Duration) ids.Millis {
-	return ids.TimeOf(id) + ids.Millis(window.Milliseconds()) + tombstoneSlack
+func tombstoneEnd(at ids.Millis, window time.Duration) ids.Millis {
+	return at + ids.Millis(window.Milliseconds()) + tombstoneSlack
 }
 
 // mayBeUndone spares most replays a read. A restore that leaves tombstones moves the earliest call past the time of every ID that has run.
@@ -54,7 +67,7 @@ func (m *meta) mayBeUndone(r *request, verdict []byte) bool {
 func (x *execution) checkUndone(r *request, verdict []byte) error {
 	if !x.overlay.meta.mayBeUndone(r, verdict) {
 		return nil
-	} else if tombstoneEnd(r.Expiring[:], x.now.Window) < x.shardTime() {
+	} else if tombstoneEnd(ids.TimeOf(r.Expiring[:]), x.now.Window) < x.shardTime() {
 		// The window's edge stands still while a shard is down, so an ID can outlast its tombstone.
 		return errTooOld
 	}
