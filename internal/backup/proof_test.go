@@ -85,7 +85,10 @@ func TestARestoreAtLevel1AppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T
 	t.Parallel()
 	// Three waves have more sections than one job takes.
 	const shards = 32
-	old, dir, archiver := archived(t, shards)
+	old := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: shards}, Prepare: atLevel(release.Level1)})
+	old.run("feed", "--keep", "1h")
+	dir := filepath.Join(t.TempDir(), "archive")
+	archiver := old.archiveTo(dir)
 	sound := len(entriesOf(dir))
 	var at time.Time
 	for _, key := range []string{"a", "b", "c"} {

@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/cross"
 )
@@ -168,7 +169,7 @@ func TestARefillFillsARangeThatHadMovedAwayAndBack(t *testing.T) {
 
 func TestAnIDWithGuestsNeedsLevel1(t *testing.T) {
 	t.Parallel()
-	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Level1)})
 	s.commit(catena.NewTxn("home").Add("gold", -1).In("guest").Add("gold", 1))
 	s.awaitSettled()
 	dir := s.backup()

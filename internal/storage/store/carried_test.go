@@ -27,7 +27,7 @@ var fates = map[string]fate{
 	"issuer":    {ownField, ownField, ownField, ownField},
 	"locks":     {ownField, ownField, ownField, ownField},
 	"moves":     {ownField, ownField, ownField, ownField},
-	"level":     {"one is in force for both", "the manifest has what the rows need", "as its backup", "each line says what it needs"},
+	"level":     {"one is in force for both", "the manifest has it", "as its backup", "each line says what it needs"},
 	"origin":    {"a frozen or restoring shard moves nothing", ownField, ownField, ownField},
 	"ranges":    {"the move changes both tables", "rows are routed anew", "rows are routed anew", "rows are routed anew"},
 	"feed":      {"the offer has the settings, and records stay", "it starts anew", "it starts anew", "it starts anew"},

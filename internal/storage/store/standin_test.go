@@ -50,6 +50,7 @@ func TestAStandInBarsAnIDFromFarAhead(t *testing.T) {
 	row := StandIn(ahead.Partition, ahead.Expiring[:], r.clock.Window)
 	a.undo(row)
 	r.clock.Wall = r.clock.Wall.Add(5 * time.Minute)
+	r.chill()
 	r.reopen()
 	r.answersWarmAndCold(ahead, wire.TooOld)
 	r.wantGold(5)
