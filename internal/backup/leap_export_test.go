@@ -17,7 +17,7 @@ func AwaitLeap(t *testing.T, c *Cluster, partition string) {
 		if err != nil {
 			return err
 		}
-		result, err := c.runJob(t.Context(), address, &job{Gather: &gatherJob{Places: []changes.Place{place}, Probe: true}}, new([]byte))
+		result, err := c.runJob(t.Context(), address, &job{Gather: &gatherJob{Format: archiveFormat, Places: []changes.Place{place}, Probe: true}}, new([]byte))
 		if err == nil && result.Gathered.Reads[0].Leap.Until == 0 {
 			return errors.New("the shard knows of no leap")
 		}

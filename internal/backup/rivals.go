@@ -162,7 +162,7 @@ func (c *Cluster) readOn(ctx context.Context, from changes.Place, visit func(con
 				return err
 			}
 			content = nil
-			result, err := c.runJob(ctx, address, &job{Gather: &gatherJob{Places: places[:1]}}, &content)
+			result, err := c.runJob(ctx, address, &job{Gather: &gatherJob{Format: archiveFormat, Places: places[:1]}}, &content)
 			if reads := result.Gathered.Reads; err != nil {
 				return err
 			} else if !slices.ContainsFunc(reads, func(r placeRead) bool { return r.Status == changes.Served }) {
