@@ -123,9 +123,9 @@ func (s *Status) Summary() string {
 	if !s.Current || s.Rebuild != nil {
 		start = "As last known, of"
 	}
-	full, writable := s.OutOfRoom(), 0
+	full, writable, closed := s.OutOfRoom(), 0, cmp.Or(s.Rebuild, &RebuildNeed{}).Closed
 	for _, shard := range s.Shards {
-		if shard.Available && shard.Access == cluster.Unrestricted {
+		if _, isClosed := slices.BinarySearch(closed, shard.ID); !isClosed && shard.Available && shard.Access == cluster.Unrestricted {
 			writable++
 		}
 	}

@@ -13,6 +13,8 @@ type RebuildNeed struct {
 	// Reported lists the nodes that ask for a rebuild, and Absent the others that their folders name.
 	Reported []cluster.NodeName `json:"reported"`
 	Absent   []cluster.NodeName `json:"absent,omitempty"`
+	// Closed lists, sorted, the shards that the service may have recovered from older folders. Those chains serve no call.
+	Closed []cluster.ShardID `json:"closed,omitempty"`
 }
 
 // Rebuild makes the membership service's state anew from the nodes' folders. Of

@@ -89,7 +89,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		return status
 	}
 	if need := planner.NeedsRebuild(); need != nil {
-		status.Rebuild = &admin.RebuildNeed{Reason: need.Reason, Reported: need.Reported, Absent: need.Absent}
+		status.Rebuild = &admin.RebuildNeed{Reason: need.Reason, Reported: need.Reported, Absent: need.Absent, Closed: need.Closed}
 		status.Cluster, status.Nodes, status.Shards = s.clusterIDLocked(), []admin.Node{}, []admin.Shard{}
 		return status
 	}

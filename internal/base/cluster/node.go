@@ -28,7 +28,9 @@ type Registration struct {
 	Since MapVersion
 	// Recalled is from that map. It is sent only to a service that turns the node away.
 	Recalled []Recollection `json:",omitempty"`
-	Memos    []Memo
+	// Firsthand needs level 2. It comes with Recalled, and whenever the map is from a peer.
+	Firsthand *Firsthand `json:",omitempty"`
+	Memos     []Memo
 	// AsideFiles are those that the folder has.
 	AsideFiles []AsideFile `json:",omitempty"`
 	// ShardCounts is set if the binding has no settings.

@@ -17,3 +17,28 @@ func (m *Map) Recall() []Recollection {
 	}
 	return all
 }
+
+// Firsthand is what a run keeps of the last map that a leader gave it. A map from a peer
+// may be of another history, and so does not show which one the run has followed.
+type Firsthand struct {
+	Version MapVersion
+	// Opened has each shard's Config.LastOpened.
+	Opened []Epoch
+}
+
+// Firsthand is for a map that came from a leader.
+func (m *Map) Firsthand() *Firsthand {
+	f := &Firsthand{m.Version, make([]Epoch, len(m.Shards))}
+	for id, c := range m.Shards {
+		f.Opened[id] = c.LastOpened()
+	}
+	return f
+}
+
+// Of returns a shard's epoch, or zero if f is nil or lacks the shard.
+func (f *Firsthand) Of(id ShardID) Epoch {
+	if f == nil || int(id) >= len(f.Opened) {
+		return 0
+	}
+	return f.Opened[id]
+}

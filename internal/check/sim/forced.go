@@ -168,11 +168,18 @@ func (w *world) forceRecoveries() {
 		accepted := w.service.state.Shard(s.id).AcceptLoss
 		// The word is about a node, and so counts for all its shards.
 		absent = slices.DeleteFunc(absent, func(name cluster.NodeName) bool { return w.servesUnsealed(w.byName[name]) })
-		switch {
+		switch rivals := p.Rivals(s.id); {
 		case len(absent) > 0 && w.chance(0.4):
 			return unlessRefused(p.RecoverWithout([]string{string(pick(w.random, absent...))})), nil
 		case len(absent) > 0 && w.chance(0.6):
 			return unlessRefused(p.DeclareDestroyed(pick(w.random, absent...))), nil
+		case len(rivals) > 0 && waited >= 2*w.planner.Patience:
+			// As the status advises, the nodes of one history are stopped before the loss is accepted.
+			w.after(0, func() {
+				for _, name := range rivals {
+					w.outage(w.byName[name], true, patience/8)
+				}
+			})
 		case accepted && !w.faulty && waited > patience/4:
 			// Every node may have writes that it must keep, so that none can assemble a copy.
 			s.epochAt = w.now

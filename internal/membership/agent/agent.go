@@ -69,6 +69,9 @@ type Agent struct {
 	workers sync.WaitGroup
 	fail    context.CancelCauseFunc
 
+	// firsthand is the last map that came from a leader, and not from a peer.
+	firsthand atomic.Pointer[cluster.Map]
+
 	// acting is held while Bind or OnMap runs, and to change binding.
 	acting  sync.Mutex
 	binding atomic.Pointer[cluster.Binding]
@@ -232,6 +235,9 @@ func (a *Agent) chooseLeaderLocked() {
 func (a *Agent) updated(u *feed.Update) error {
 	if err := a.mirror.apply(u.Since, &u.Delta); err != nil {
 		return err
+	}
+	if m := a.Map(); m.Version == u.Delta.Version {
+		a.firsthand.Store(m)
 	}
 	a.newMap.Raise()
 	a.paced(u.Heartbeat)

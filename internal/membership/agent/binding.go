@@ -168,6 +168,9 @@ func (a *Agent) registration() cluster.Registration {
 		if a.leader.foreign || a.refusal != "" {
 			r.Recalled = m.Recall()
 		}
+		if own := a.firsthand.Load(); own != nil && r.Levels.InForce >= release.Level2 && (own != m || r.Recalled != nil) {
+			r.Firsthand = own.Firsthand()
+		}
 	}
 	return r
 }

@@ -77,6 +77,9 @@ func (s *State) surpassedBy(r *cluster.Registration) string {
 			return fmt.Sprintf("node %s has another epoch %d of shard %d than the service", r.Node, epoch, m.Shard)
 		}
 	}
+	if what := s.disowns(r.Firsthand); what != "" {
+		return fmt.Sprintf("node %s has had a map with %s, and the service has not", r.Node, what)
+	}
 	return ""
 }
 
@@ -151,14 +154,17 @@ func (r *ShardRecord) stepAside(before *cluster.Config) {
 	r.Rifts, r.Passed = r.Rifts.after(ending{end: end}, r.Config.Epoch), nil
 }
 
-// halt returns the change that records the service as behind, unless that has been
+// halt returns the change that records the service as behind, and its forks, unless that has been
 // made. Only a true leader can commit it, so one that has merely been deposed, and
 // is behind for that reason, does no harm.
 func (p *Planner) halt() *Change {
-	if p.state.behind != "" {
+	c := &Change{Format: Format, Base: p.state.version, Forked: p.dueForks()}
+	if p.state.behind == "" {
+		c.Behind = p.behind
+	} else if c.Forked == nil {
 		return nil
 	}
-	return &Change{Format: Format, Base: p.state.version, Behind: p.behind}
+	return c
 }
 
 // Halted returns ErrBehind if the service orders nothing.

@@ -1,6 +1,10 @@
 package plan
 
-import "example.com/catena/internal/base/cluster"
+import (
+	"slices"
+
+	"example.com/catena/internal/base/cluster"
+)
 
 // forfeits returns the ranges that a survey has taken from the shard, apart from those that an operator has dismissed.
 func (s *shard) forfeits() (unseen []cluster.Ownership) {
@@ -22,7 +26,11 @@ func (s *shard) explainForfeits(e *Explanation) {
 		e.note("it went on from copies that still had the hashes %v, which had moved to shard %d", o.HashRange, o.Shard)
 	}
 	if len(forfeits) > 0 {
-		e.note("any writes to them that it has acknowledged since are lost (`catena discard %s --shard %d` ends this warning)", s.members[0].Node, s.id)
+		// For a node with an alarm, the command would act on that.
+		calm := max(slices.IndexFunc(s.members, func(n *node) bool {
+			return !s.record.alarmed(n.Node) && !slices.Contains(s.record.Aside, n.Node)
+		}), 0)
+		e.note("any writes to them that it has acknowledged since are lost (`catena discard %s --shard %d` ends this warning)", s.members[calm].Node, s.id)
 	}
 }
 

@@ -2,6 +2,8 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
@@ -38,22 +40,36 @@ func (p *Planner) noteResumed(s *shard) {
 	}
 }
 
+// missedBy returns the NodeRecord.Missed of a node. One that the service has never heard of has missed everything.
+func (s *State) missedBy(name cluster.NodeName) cluster.MapVersion {
+	if s.Level() < release.Level2 {
+		return 0
+	}
+	return cmp.Or(s.nodes.get(name), &NodeRecord{Missed: 1}).Missed
+}
+
+// resumedWithout takes a NodeRecord.Missed.
+func (r *ShardRecord) resumedWithout(missed cluster.MapVersion) bool {
+	return missed > 0 && r.Resumed >= missed
+}
+
 // refuseBehind returns the refusal of a halted service.
 func (p *Planner) refuseBehind(r *cluster.Registration) error {
 	if p.state.surpassedBy(r) != "" {
-		// A run that was admitted has followed this service, whatever map a peer has given it since.
-		if p.noteForks(r); p.registered(r.Peer) == nil {
+		// A run that this leader or an earlier one has admitted is of this history, whatever map a peer has given it since.
+		followed := p.registered(r.Peer) != nil || r.Firsthand != nil && p.state.disowns(r.Firsthand) == ""
+		if p.noteForks(r); !followed {
 			return ErrBehind
 		}
 	}
+	// Only what has committed counts, since this leader may merely have been deposed.
 	var fork Fork
 	for _, m := range r.Memos {
-		if p.forked[m.Shard] {
+		if _, forked := slices.BinarySearch(p.state.forked, m.Shard); forked {
 			fork.Shards = append(fork.Shards, m.Shard)
 		}
 	}
-	// Until the halt has committed, this leader may merely have been deposed.
-	if len(fork.Shards) == 0 || !p.state.Behind() {
+	if len(fork.Shards) == 0 {
 		return ErrBehind
 	}
 	return fork
@@ -65,21 +81,20 @@ func (p *Planner) noteForks(r *cluster.Registration) {
 		// Its next registration has its map.
 		return
 	}
-	// A node that the service has never heard of has missed everything.
-	missed := cmp.Or(p.state.nodes.get(r.Node), &NodeRecord{Missed: 1}).Missed
+	missed := p.state.missedBy(r.Node)
 	if missed == 0 {
 		return
 	}
 	suspect := func(id cluster.ShardID) {
-		if record := p.state.Shard(id); record != nil && record.Resumed >= missed && !p.state.recalledBy(r, record) {
+		if record := p.state.Shard(id); record != nil && record.resumedWithout(missed) && !p.state.sharedWith(r.Firsthand, record) {
 			p.forked[id] = true
 		}
 	}
-	if p.countShown([]caller{{Registration: r}}) > 0 {
-		for id := range cluster.ShardID(p.state.ShardCount()) {
+	rangesMove := p.countShown([]caller{{Registration: r}}) > 0
+	for id := range cluster.ShardID(p.state.ShardCount()) {
+		if rangesMove || p.state.neverOpened(id, r.Firsthand.Of(id)) {
 			suspect(id)
 		}
-		return
 	}
 	for _, m := range r.Memos {
 		if record := p.state.Shard(m.Shard); record != nil && (m.Highest > record.Config.Epoch || p.state.pasts[m.Shard].contradicted(m) != 0) {
@@ -88,12 +103,47 @@ func (p *Planner) noteForks(r *cluster.Registration) {
 	}
 }
 
-// recalledBy reports whether r's map has an epoch that this service has opened since the shard's last rift.
-func (s *State) recalledBy(r *cluster.Registration, record *ShardRecord) bool {
-	id := record.Config.Shard
-	if int(id) >= len(r.Recalled) {
-		return false
+// dueForks returns all forked shards, or nil if the state has them.
+func (p *Planner) dueForks() (all []cluster.ShardID) {
+	for _, id := range p.state.forked {
+		p.forked[id] = true
 	}
-	ours, _ := s.pasts[id].find(r.Recalled[id].Opened)
+	if len(p.forked) == len(p.state.forked) {
+		return nil
+	}
+	for id := range cluster.ShardID(p.state.ShardCount()) {
+		if p.forked[id] {
+			all = append(all, id)
+		}
+	}
+	return all
+}
+
+// sharedWith reports whether the map has an epoch that this service has opened since the shard's last rift.
+func (s *State) sharedWith(f *cluster.Firsthand, record *ShardRecord) bool {
+	id := record.Config.Shard
+	ours, _ := s.pasts[id].find(f.Of(id))
 	return ours != nil && ours.Opened && ours.Epoch >= record.Rifts.until()
+}
+
+func (s *State) neverOpened(id cluster.ShardID, e cluster.Epoch) bool {
+	return s.pasts[id].contradicted(cluster.Memo{Opened: e}) != 0
+}
+
+// disowns says what the map has that this service never gave out, if anything.
+func (s *State) disowns(f *cluster.Firsthand) string {
+	switch {
+	case f == nil:
+		return ""
+	case f.Version > s.version:
+		return fmt.Sprintf("version %d", f.Version)
+	case f.Version.Generation() == s.binding.Generation && len(f.Opened) > s.ShardCount():
+		return fmt.Sprintf("%d shards", len(f.Opened))
+	}
+	for id, epoch := range f.Opened {
+		if s.neverOpened(cluster.ShardID(id), epoch) {
+			return fmt.Sprintf("epoch %d of shard %d", epoch, id)
+		}
+	}
+	return ""
 }

@@ -3,13 +3,11 @@ package plan
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
 )
 
 // saveFolders copies the folders of the service and of all machines, in a world of one shard. The function
@@ -92,11 +90,9 @@ func TestARebuildDoesNotChooseTheChainThatTheHaltHasClosed(t *testing.T) {
 	w.run(20 * time.Second)
 
 	// To wait for an operator's choice is right too.
-	var broken error
 	if w.config(0).Open && !w.chain(0)[0].copies[0].table.Has(acknowledged) {
-		broken = fmt.Errorf("the shard serves without the acknowledged write %v, with alarms for %d nodes", acknowledged, len(w.state.Shard(0).Alarms))
+		t.Errorf("the shard serves without the acknowledged write %v, with alarms for %d nodes", acknowledged, len(w.state.Shard(0).Alarms))
 	}
-	knownbug.Shows(t, "a rebuild can choose the older of two histories", broken)
 }
 
 func TestAHaltClosesAResumedChainWhoseMapTheWitnessHasFromAPeer(t *testing.T) {
@@ -123,9 +119,7 @@ func TestAHaltClosesAResumedChainWhoseMapTheWitnessHasFromAPeer(t *testing.T) {
 	if !closed(false) {
 		t.Fatal("a witness with its own map does not close the chain")
 	}
-	var broken error
 	if !closed(true) {
-		broken = errors.New("the service has halted, and the source of a move serves on")
+		t.Error("the service has halted, and the source of a move serves on")
 	}
-	knownbug.Shows(t, "a map from a peer keeps a resumed chain open after the halt", broken)
 }

@@ -41,6 +41,7 @@ func TestAHaltClosesOnlyTheChainsThatWereResumedWithoutItsWitness(t *testing.T) 
 			witness.Binding, witness.Memos = w.state.Binding(), []cluster.Memo{c.knows}
 			if c.witnessHasMap {
 				witness.Since, witness.Recalled = w.state.Version()+9, []cluster.Recollection{{Opened: w.config(0).Epoch}}
+				witness.Firsthand = &cluster.Firsthand{Version: witness.Since, Opened: []cluster.Epoch{w.config(0).Epoch}}
 			}
 			memo, _ := cluster.Memo{}.After(w.config(0))
 			member.Binding, member.Memos = w.state.Binding(), []cluster.Memo{memo}

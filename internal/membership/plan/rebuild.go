@@ -72,6 +72,8 @@ type RebuildNeed struct {
 	Reason string
 	// Reported lists the nodes that ask for the rebuild, and Absent the others that their memos name.
 	Reported, Absent []cluster.NodeName
+	// Closed lists the shards whose resumed chains are told to serve no call.
+	Closed []cluster.ShardID
 }
 
 // NeedsRebuild returns nil if no node knows more than the service.
@@ -80,12 +82,12 @@ func (p *Planner) NeedsRebuild() *RebuildNeed {
 	if p.behind == "" && len(callers) == 0 {
 		return nil
 	}
-	need := &RebuildNeed{Reason: "it is older than the nodes' folders: " + p.behind}
+	need := &RebuildNeed{Reason: "it is older than the nodes' folders: " + p.behind, Closed: p.state.forked}
 	if p.behind == "" {
 		need.Reason = fmt.Sprintf("it began with empty folders, and nodes of cluster %s are asking for it", callers[0].Binding.Cluster)
 	}
-	if len(p.forked) > 0 {
-		need.Reason += fmt.Sprintf(". It may have recovered %d of the shards from older folders, and has those chains serve no call", len(p.forked))
+	if len(need.Closed) > 0 {
+		need.Reason += fmt.Sprintf(". It may have recovered %d of the shards from older folders, and has those chains serve no call", len(need.Closed))
 	}
 	for _, c := range callers {
 		need.Reported = append(need.Reported, c.Node)
@@ -140,6 +142,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	for _, name := range absent {
 		change.Nodes = append(change.Nodes, &NodeRecord{
 			Node: cluster.Node{Name: name, State: cluster.NodeDown}, MayBeRack: hadRule, Destroyed: slices.Contains(a.Destroyed, name),
+			Missed: p.state.missedBy(name),
 		})
 	}
 	change.Nodes = withRemovals(change.Nodes, p.removals[binding.Cluster].Runs)
@@ -153,6 +156,9 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		// The service has forgotten which shards were in doubt.
 		r.doubtRanges()
 		r.recall(callers)
+		if old := p.state.Shard(id); old != nil {
+			r.Resumed = old.Resumed
+		}
 		change.Shards = append(change.Shards, r)
 	}
 	return change, nil

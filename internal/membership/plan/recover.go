@@ -67,7 +67,7 @@ func (p *Planner) recover(s *shard) {
 		return
 	}
 	assembly, _ := t.assemble(s)
-	if assembly == nil && s.record.AcceptLoss && len(t.expected) == 0 && !p.until(s, s.epochAt+p.options.Patience) {
+	if assembly == nil && s.record.AcceptLoss && len(t.expected) == 0 && len(p.rivalsUp(s, t)) == 0 && !p.until(s, s.epochAt+p.options.Patience) {
 		if assembly = t.salvage(s); assembly == nil && p.blank(s) != nil {
 			p.seal(s)
 			return
@@ -141,10 +141,16 @@ func (r *ShardRecord) follow(e ending, t *tally) {
 		}
 		from := e
 		// A running member proves the end of the last open epoch, so a rift that lies beyond that is not widened.
-		if beyond := (cluster.Position{Epoch: r.Config.LastOpened() + 1}); t.survivor && !t.forced && before.around(beyond) == nil {
+		beyond := cluster.Position{Epoch: r.Config.LastOpened() + 1}
+		proven := t.survivor && !t.forced && before.around(beyond) == nil
+		if proven {
 			from.end = later(e.end, beyond)
 		}
 		r.Rifts, r.Passed = r.Rifts.after(from, r.Config.Epoch+1), nil
+		// An ending in an epoch that never opened has had its rifts taken from its table, which knows nothing of that proof.
+		if rift := r.Rifts.around(beyond); proven && rift != nil && !rift.Vague {
+			rift.End = beyond
+		}
 	}
 	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool {
 		return a.Write.Seq <= e.end.Seq && e.table.Has(a.Write) || before.around(a.Write) != nil && r.Rifts.around(a.Write) == nil

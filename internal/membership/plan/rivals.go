@@ -10,7 +10,7 @@ import (
 // A shard may go on from older folders, or after a rebuild that has not heard of another, or of a chain that is still running.
 // Either history may be the one that has served since, whatever their numbers, so only an operator can choose between them.
 
-// rivals returns the nodes with writes that the highest report's history lacks, in an epoch that it never had or of a chain that runs on.
+// rivals returns the nodes with writes that the highest report's history lacks, in or before an epoch that it never had, or of a chain that runs on.
 func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 	if len(t.pieces) == 0 {
 		return nil
@@ -21,7 +21,9 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 		if rift == nil {
 			continue
 		}
-		forked := write.Epoch != rift.End.Epoch
+		// An epoch that has opened has committed all the writes before it.
+		committed := func(e cluster.Epoch) bool { return e > write.Epoch && hasEpoch(c.Table, e) && skips(table, e) }
+		forked := write.Epoch != rift.End.Epoch || slices.ContainsFunc(s.opened(t), committed)
 		if first := table[0].Epoch; rift.Vague {
 			// A trimmed table may have had the write's epoch, unless that is of a rival rebuild.
 			forked = slices.ContainsFunc(t.pieces, func(o piece) bool { return o.from.Origins.Part(write.Epoch, first) })
@@ -34,6 +36,56 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 		}
 	}
 	return nodes
+}
+
+// soleHistory reports whether a copy of that epoch has reported, and nothing shows a history besides its own.
+func (p *Planner) soleHistory(s *shard, epoch cluster.Epoch) bool {
+	t := p.tally(s)
+	if len(t.pieces) == 0 {
+		return false
+	}
+	ours := highest(t.pieces)
+	elsewhere := func(e cluster.Epoch) bool { return skips(ours.Table, e) }
+	return ours.Last.Epoch >= epoch && len(p.rivals(s, t)) == 0 && !slices.ContainsFunc(s.opened(t), elsewhere)
+}
+
+// opened returns the epochs that a memo or a report shows to have opened.
+func (s *shard) opened(t *tally) (epochs []cluster.Epoch) {
+	for _, m := range s.memos {
+		epochs = append(epochs, m.Opened)
+	}
+	for _, c := range t.pieces {
+		epochs = append(epochs, later(c.Committed, c.Database).Epoch)
+	}
+	return epochs
+}
+
+func hasEpoch(table cluster.EpochTable, e cluster.Epoch) bool {
+	return slices.ContainsFunc(table, func(opening cluster.Position) bool { return opening.Epoch == e })
+}
+
+// skips reports whether a table reaches back beyond an epoch, and lacks it.
+func skips(table cluster.EpochTable, e cluster.Epoch) bool {
+	return len(table) > 0 && e > table[0].Epoch && !hasEpoch(table, e)
+}
+
+// rivalsUp is rivals among the nodes that are up. While there are any, an operator's word does not say which history to keep.
+func (p *Planner) rivalsUp(s *shard, t *tally) []*node {
+	if !s.record.Unsure {
+		return nil
+	}
+	up := *t
+	up.pieces = t.sources
+	return p.rivals(s, &up)
+}
+
+// Rivals returns the nodes of one history, if a shard waits for a choice between two.
+func (p *Planner) Rivals(id cluster.ShardID) []cluster.NodeName {
+	s := p.shards[id]
+	if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
+		return nil
+	}
+	return namesOf(p.rivalsUp(s, p.tally(s)))
 }
 
 // checkNumbers refuses a rebuild from copies that took part in two chains of one number, as an older copy of the service
@@ -60,7 +112,7 @@ func (p *Planner) checkNumbers(id cluster.ShardID, memos []memo) error {
 // explainRivals says which nodes have which history, and reports whether that is what s waits for.
 func (p *Planner) explainRivals(s *shard, t *tally, e *Explanation) bool {
 	rivals := p.rivals(s, t)
-	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss {
+	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss && len(p.rivalsUp(s, t)) == 0 {
 		return false
 	}
 	var others []*node

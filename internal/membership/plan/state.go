@@ -27,6 +27,8 @@ type Change struct {
 	Clock time.Duration `json:"clock_ns,omitempty"`
 	// Behind, if not empty, says how a node has shown that the state is out of date.
 	Behind string `json:"behind,omitempty"`
+	// Forked, if not nil, lists in order all shards that a halted service closes. It needs level 2.
+	Forked []cluster.ShardID `json:"forked,omitempty"`
 	// Rebuild, if not nil, begins a generation. Nodes and Shards are then all that there is.
 	Rebuild *cluster.Binding `json:"rebuild,omitempty"`
 	// Levels raise the state's, where they are higher.
@@ -42,6 +44,7 @@ type State struct {
 	clock   time.Duration
 	// behind, if not empty, says why only a rebuild may change the state.
 	behind string
+	forked []cluster.ShardID
 	nodes  history[cluster.NodeName, *NodeRecord]
 	shards history[cluster.ShardID, *ShardRecord]
 	pasts  map[cluster.ShardID]past
@@ -120,7 +123,12 @@ func (s *State) Apply(c *Change) error {
 		return errors.New("the change holds an empty record")
 	}
 	if c.Rebuild == nil && s.behind != "" {
-		return ErrBehind
+		if len(c.Forked) <= len(s.forked) {
+			return ErrBehind
+		}
+		// The version stays, since a node with a higher one knows better.
+		s.forked = c.Forked
+		return nil
 	}
 	for _, r := range c.Shards {
 		old := s.Shard(r.Config.Shard)
@@ -131,7 +139,7 @@ func (s *State) Apply(c *Change) error {
 	if s.clock = max(s.clock, c.Clock); c.onlyClock() {
 		return nil
 	}
-	s.version, s.behind = s.version+1, c.Behind
+	s.version, s.behind, s.forked = s.version+1, c.Behind, c.Forked
 	if c.Rebuild != nil {
 		*s = State{binding: *c.Rebuild, version: c.Rebuild.Generation.FirstVersion()}
 	}
@@ -226,6 +234,7 @@ type snapshot struct {
 	Levels  release.Levels            `json:"levels,omitzero"`
 	Clock   time.Duration             `json:"clock_ns,omitempty"`
 	Behind  string                    `json:"behind,omitempty"`
+	Forked  []cluster.ShardID         `json:"forked,omitempty"`
 	Nodes   []versioned[*NodeRecord]  `json:"nodes"`
 	Shards  []versioned[*ShardRecord] `json:"shards"`
 	Pasts   map[cluster.ShardID]past  `json:"pasts,omitempty"`
@@ -240,7 +249,7 @@ func (s *State) Snapshot() func() ([]byte, error) {
 	for id, p := range s.pasts {
 		pasts[id] = slices.Clone(p)
 	}
-	snap := snapshot{formatAt(s.levels.Pinned), s.binding, s.version, s.levels, s.clock, s.behind, s.nodes.after(0), s.shards.after(0), pasts}
+	snap := snapshot{formatAt(s.levels.Pinned), s.binding, s.version, s.levels, s.clock, s.behind, s.forked, s.nodes.after(0), s.shards.after(0), pasts}
 	return func() ([]byte, error) { return json.Marshal(snap) }
 }
 
@@ -252,7 +261,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 	if err := cmp.Or(CheckFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
 		return err
 	}
-	next := State{binding: snap.Binding, version: snap.Version, levels: snap.Levels, clock: snap.Clock, behind: snap.Behind, pasts: snap.Pasts}
+	next := State{binding: snap.Binding, version: snap.Version, levels: snap.Levels, clock: snap.Clock, behind: snap.Behind, forked: snap.Forked, pasts: snap.Pasts}
 	for _, n := range snap.Nodes {
 		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
 			return errors.New("the membership snapshot holds a damaged node record")

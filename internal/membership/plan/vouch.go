@@ -71,6 +71,9 @@ func (p *Planner) ranOn(s *shard, epoch cluster.Epoch, members []cluster.Member)
 // or a seal. So the proof needs the word of every member, and none may have restarted.
 // A lost disk may have been the only link to a chain among the absent nodes, and so may
 // one that is now an older copy, which nothing in its folder shows.
+//
+// That makes the chain the last of its own history only. It may have gone on from older folders,
+// so all nodes that are present, or were away at that time, must show that they know of no other.
 func (p *Planner) vouch(s *shard) {
 	if !s.record.Unsure {
 		return
@@ -79,12 +82,21 @@ func (p *Planner) vouch(s *shard) {
 		p.edit(s, func(r *ShardRecord) { r.noteChain(m) })
 	}
 	chain := s.record.Evidence
-	// Only the nodes that the operator named are passed over, and those have no run yet.
-	due := func(n *node) bool { return n.session == 0 && n.Run != 0 && !n.gone() }
+	due := func(n *node) bool {
+		switch {
+		case n.gone():
+			return false
+		case n.Run == 0:
+			// The operator has named it as stopped.
+			return s.record.resumedWithout(n.record.Missed)
+		}
+		return n.session == 0 || indexOf(chain.Members, n.Node) < 0 && s.claim(n, n.Peer).Holdings == nil
+	}
 	switch {
 	case chain.Epoch == 0 || s.record.Config.Follows != chain.Epoch || chain.Epoch.Generation() == p.state.binding.Generation:
 	case !p.ranOn(s, chain.Epoch, chain.Members):
 	case slices.ContainsFunc(p.nodesOf(s.record.LastOpen), due):
+	case !p.soleHistory(s, chain.Epoch):
 	default:
 		p.edit(s, func(r *ShardRecord) {
 			r.LastOpen, r.Unsure = chain.Members, false

@@ -127,6 +127,9 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 		if assembly != nil {
 			return nil, fmt.Errorf("shard %d has no loss to accept: it is being recovered on node %q, and the status says what it waits for", id, assembly.Assembler.Node)
 		}
+		if len(p.rivalsUp(s, t)) > 0 {
+			return nil, fmt.Errorf("shard %d has two histories, which the status lists: first stop the nodes that have the one to give up", id)
+		}
 		reach = t.best.tip
 	}
 	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })

@@ -1,0 +1,106 @@
+package plan
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+// forkedWorld has a shard that was drained to other machines, and then resumed on older copies of the first.
+func forkedWorld(t *testing.T) (w *world, old, moved []*machine, theirs *cluster.Map) {
+	w = newWorld(t, 3, 3, 1, Options{})
+	old, goBack := w.chain(0), w.saveFolders()
+	for _, m := range old {
+		w.add(m.Rack)
+	}
+	w.run(time.Second)
+	for _, m := range old {
+		w.commit(w.planner.Drain(m.Node))
+		w.await(time.Minute, "the node is drained", func() bool { return w.places(m) == 0 })
+	}
+	w.awaitWhole(time.Minute)
+	w.rememberChain()
+	moved, theirs = w.chain(0), (*cluster.Map)(nil).With(w.state.Delta(0))
+	goBack()
+	w.rememberChain()
+	return w, old, moved, theirs
+}
+
+func (w *world) haltBy(r cluster.Registration) {
+	w.t.Helper()
+	w.want(errors.Is(w.planner.Register(w.now, r), ErrBehind), "%s is let in", r.Node)
+	w.commit(w.planner.Plan(w.now), nil)
+}
+
+func TestARebuildWaitsForStoppedNodesThatAResumedChainNeverHeard(t *testing.T) {
+	w, old, moved, _ := forkedWorld(t)
+	acknowledged := moved[0].copies[0].at(moved[0].copies[0].last())
+	w.haltBy(moved[0].Registration)
+	w.kill(moved...)
+	w.elect()
+	w.rebuild(Attestation{Nodes: 6, Stopped: []cluster.NodeName{moved[0].Node, moved[1].Node, moved[2].Node}})
+	w.run(20 * time.Second)
+	w.want(!w.config(0).Open, "the older history serves while the other is stopped")
+
+	for _, m := range moved {
+		m.isolated = false
+	}
+	w.startAll(moved...)
+	w.run(20 * time.Second)
+	_, err := w.planner.AcceptLoss(0)
+	w.want(err != nil && strings.Contains(err.Error(), "two histories"), "a loss is accepted before a history is chosen: %v", err)
+
+	w.kill(old...)
+	w.run(20 * time.Second)
+	w.commit(w.planner.AcceptLoss(0))
+	var end cluster.Position
+	// The model's own checks know only the history that served last, so they are not given the choice.
+	w.committed[0], w.tables[0] = acknowledged.Seq, moved[0].copies[0].table
+	w.await(time.Minute, "a history is chosen", func() bool {
+		if a := w.config(0).Recovery.Assembly; a != nil {
+			end = a.End
+		}
+		return end.Seq > 0
+	})
+	w.want(end == acknowledged, "the shard goes on from %v, not from %v", end, acknowledged)
+}
+
+func TestWritesBeforeAnOpenedEpochThatTheNewestChainLacksAreARivalHistory(t *testing.T) {
+	first := cluster.Position{Epoch: 1, Seq: 1}
+	copyTo := func(opening cluster.Position) piece {
+		return piece{from: &node{}, Holdings: &cluster.Holdings{Table: cluster.EpochTable{first, opening}, Last: opening}}
+	}
+	reports := &tally{pieces: []piece{copyTo(cluster.Position{Epoch: 900, Seq: 5}), copyTo(cluster.Position{Epoch: 2, Seq: 9})}}
+	for opened, want := range map[cluster.Epoch]int{1: 0, 2: 1} {
+		s := &shard{memos: []memo{{"other", cluster.Memo{Opened: opened}}}}
+		if got := len(new(Planner).rivals(s, reports)); got != want {
+			t.Errorf("with epoch %d known to have opened, there are %d rivals", opened, got)
+		}
+	}
+}
+
+func TestAPeersMapDoesNotChangeWhichHistoryANodeCountsFor(t *testing.T) {
+	w, old, moved, theirs := forkedWorld(t)
+	ours := (*cluster.Map)(nil).With(w.state.Delta(0))
+	witness := moved[0].Registration
+	witness.Memos, witness.Since, witness.Firsthand = old[0].Memos, ours.Version, theirs.Firsthand()
+	witness.Firsthand.Version = ours.Version - 1
+	w.haltBy(witness)
+	witness.Recalled = ours.Recall()
+	w.haltBy(witness)
+
+	// The next leader starts from a snapshot, and never hears the witness.
+	snapshot, err := json.Marshal(w.state)
+	w.want(err == nil && json.Unmarshal(snapshot, w.state) == nil, "the state cannot be saved and read")
+	w.elect()
+	old[0].Since, old[0].Recalled, old[0].Firsthand = ours.Version+9, theirs.Recall(), ours.Firsthand()
+	moved[1].Since, moved[1].Recalled, moved[1].Firsthand = theirs.Version, theirs.Recall(), theirs.Firsthand()
+	w.want(w.closes(old[0]), "the resumed chain serves on")
+	w.want(!w.closes(moved[1]), "the later history is closed")
+	w.want(slices.Equal(w.planner.NeedsRebuild().Closed, []cluster.ShardID{0}), "the status does not list the shard")
+}
