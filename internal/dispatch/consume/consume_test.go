@@ -27,6 +27,18 @@ func TestAPartCatchesUpOnceTheEarlierHoldsHaveApplied(t *testing.T) {
 	}
 }
 
+func TestThePageThatFindsARangeProvesNothing(t *testing.T) {
+	for _, stage := range []changes.Stage{changes.Arriving, changes.Starting} {
+		p, page := &part{Place: changes.Place{HashRange: cluster.AllHashes, Stage: stage}}, &changes.Page{Next: []changes.Place{at(10)}, Newest: 10}
+		if p = p.after(page, time.Now())[0]; p.caughtUp() {
+			t.Errorf("a place of stage %d has caught up, though the range may have come after the node has looked for holds", stage)
+		}
+		if !p.after(page, time.Now())[0].caughtUp() {
+			t.Errorf("the next page does not do for stage %d", stage)
+		}
+	}
+}
+
 func TestAStartGoesBackToTheShardThatHasSentIt(t *testing.T) {
 	p := &part{Place: changes.Place{Shard: 1, Stage: changes.Starting}}
 	for _, next := range []changes.Place{{Stage: changes.Starting, Version: 7}, {Stage: changes.Starting, Version: 7}, {Shard: 2, Stage: changes.Arriving, Version: 7}} {

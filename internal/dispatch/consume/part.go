@@ -66,6 +66,9 @@ func (p *part) after(page *changes.Page, now time.Time) (parts []*part) {
 		case p.starts() && place.Stage == changes.Arriving:
 			// The former owner has nothing to give, and may have forgotten where the range went.
 			next.Shard = p.sender
+		case place.Shard == p.Shard && p.Stage != changes.Reading:
+			// The range, and its holds, may have come after the node has looked for those.
+			next.confirmed, next.behind = true, true
 		case place.Shard == p.Shard:
 			next.confirmed, next.proof, next.recent = true, p.proof.after(page, now), p.recent
 		}

@@ -136,7 +136,7 @@ func (a *answer) look() (worthSending bool, _ error) {
 			return worthSending, err
 		}
 		// Two answers that each waited for more with what they hold could wait for each other.
-		a.lease.Release()
+		a.release()
 		need = int(more)
 	}
 }

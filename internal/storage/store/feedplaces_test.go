@@ -1,6 +1,9 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +11,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/feed"
 )
 
 // readOnce returns where one page leads a place in the partition "p", for a consumer from the oldest.
@@ -85,5 +89,76 @@ func TestTheEndsOfDecisionsAreNoTransactions(t *testing.T) {
 	c := consumerFrom(changes.Oldest)
 	if c.catchUp(o.replica); len(c.records) != 6 {
 		t.Errorf("three commits of two parts leave %d transactions", len(c.records))
+	}
+}
+
+func TestAStartAtATimeIsRewoundIfItsRangesDepartureIsLost(t *testing.T) {
+	source := feedReplica(t)
+	source.idleFor(time.Second)
+	c := consumerFrom(source.clock.Wall.UnixMilli())
+	lost := source.write(add("gold", 1)).Version + 10
+	source.commitRecords(assignTo(1, lost+100))
+	c.places[0] = changes.Place{HashRange: cluster.HashOf("p").Alone(), Stage: changes.Starting, Version: lost}
+	if status, _ := c.step(source); status != changes.Rewound {
+		t.Errorf("the start is %v, at %+v", status, c.places)
+	}
+}
+
+func TestTheOldestStartAsksEachShardThatARangeHasPassed(t *testing.T) {
+	r := feedReplica(t)
+	first := r.write(add("gold", 1)).Version
+	r.commitRecords(assignTo(1, 0))
+	left := r.applied.version
+	if _, next := r.readOnce(changes.Starting, 0); next.Stage != changes.Starting || next.Shard != 1 || next.Version != 0 {
+		t.Errorf("while the range is away, the place becomes %+v", next)
+	}
+	back := assignTo(0, left+100)
+	back.From = 1
+	r.commitRecords(back)
+	if _, next := r.readOnce(changes.Starting, 0); next.Stage != changes.Starting || next.Shard != 1 || next.Version != back.After {
+		t.Errorf("the place becomes %+v, and the stay in between may be gone", next)
+	}
+	if _, next := r.readOnce(changes.Starting, left); next.Stage != changes.Reading || next.Version >= first {
+		t.Errorf("the first stay begins at %+v", next)
+	}
+}
+
+func TestASnapshotsCursorNamesNoOtherPartition(t *testing.T) {
+	r := feedReplica(t)
+	for i := range uint64(100) {
+		w := commitAt(r.clock.Wall, i+1, add("gold", 1))
+		w.Partition = fmt.Appendf(nil, "secret-%02d", i)
+		r.outcome(w)
+	}
+	r.writeTable(add("gold", 1))
+	c := consumerFrom(changes.Now)
+	c.question.Partition = []byte("p")
+	c.places[0] = changes.Place{HashRange: cluster.HashOf("p").Alone(), Stage: changes.Starting, Copying: true}
+	c.step(r)
+
+	c.question = changes.Question{Alone: true, Prefixes: []string{"other"}}
+	if _, err := r.ReadFeed(&c.reader, &c.question, c.places[0], feed.Budget{Bytes: c.pageSize}); !errors.Is(err, changes.ErrLeftOut) {
+		t.Errorf("a consumer that may not see the partition gets %v", err)
+	}
+	c.question.Prefixes = []string{"p"}
+	for c.places[0].Copying {
+		if c.step(r); strings.Contains(c.places[0].Row, "secret") {
+			t.Fatalf("the cursor has %q", c.places[0].Row)
+		}
+	}
+	if len(c.state) != 1 {
+		t.Errorf("the snapshot has %v", c.state)
+	}
+}
+
+func TestASnapshotTakesInNoValueThatItHasNoRoomFor(t *testing.T) {
+	const size = 1 << 20
+	r, c, noRoom := feedReplica(t), consumerFrom(changes.Now), errors.New("no room")
+	r.writeTable(wire.Op{Code: wire.OpPut, Key: []byte("save"), Value: make([]byte, size)})
+	c.places[0].Copying = true
+	c.step(r)
+	_, err := r.ReadFeed(&c.reader, &c.question, c.places[0], feed.Budget{Bytes: c.pageSize, Grow: func(int) error { return noRoom }})
+	if !errors.Is(err, noRoom) || c.reader.Size() >= size {
+		t.Errorf("the read ends with %v, and buffers of %d bytes", err, c.reader.Size())
 	}
 }

@@ -31,42 +31,54 @@ func (h Handover) follow(p changes.Place) changes.Place {
 
 // start places the beginning of p's range, for a consumer that wants what follows a version of this shard.
 // The rest of the range stays as it is, for a later question.
-func (r *Reader) start(p changes.Place, version wire.Version) []changes.Place {
-	v := &r.view
+func (r *Reader) start(p changes.Place, version wire.Version) ([]changes.Place, changes.Status) {
 	if r.question.Parts {
 		p.Stage, p.Version = changes.Reading, version
-		return []changes.Place{p}
-	}
-	h, found := v.departureAt(p.Version, p.First)
-	if p.Version > 0 && (version >= p.Version || !found && r.question.Since == changes.Oldest) {
-		// The range had left by then, or a forced recovery has lost the end of its stay. Only the consumer is sure where it went.
-		if !found {
-			at := r.owners.At(p.First)
-			h = Handover{HashRange: at.HashRange, Other: at.Shard}
-		}
-		h.Version = p.Version
-		return p.With(h.follow(p))
+		return []changes.Place{p}, changes.Served
 	}
 	at := r.owners.At(p.First)
 	begun := p
 	begun.HashRange, begun.Shard, begun.Version = at.Within(p.HashRange), at.Shard, 0
-	owned := at.Shard == r.Shard
-	for _, h := range slices.Backward(v.Handovers) {
+	if p.Version == 0 {
+		return p.With(r.goBack(begun, version, r.view.Version)), changes.Served
+	}
+	h, found := r.view.departureAt(p.Version, p.First)
+	switch {
+	case version < p.Version && found:
+		begun.HashRange, begun.Shard = h.Within(p.HashRange), r.Shard
+		return p.With(r.goBack(begun, version, p.Version-1)), changes.Served
+	case version < p.Version && r.question.Since != changes.Oldest:
+		return nil, changes.Rewound
+	case !found:
+		h = Handover{HashRange: at.HashRange, Other: at.Shard, Version: p.Version}
+	}
+	// The range had left by then, or a forced recovery has lost the end of its stay. Only the consumer is sure where it went.
+	return p.With(h.follow(p)), changes.Served
+}
+
+// goBack takes a place with the shard that had its range at the version now, and returns it with the one to ask about the version then.
+// For the oldest it passes no other shard's stay, since only that shard knows whether the stay is kept.
+func (r *Reader) goBack(p changes.Place, then, now wire.Version) changes.Place {
+	for _, h := range slices.Backward(r.view.Handovers) {
 		switch {
-		case h.Version <= version || !h.Overlaps(begun.HashRange):
+		case p.Shard != r.Shard && r.question.Since == changes.Oldest:
+			return p
+		case h.Version <= then || h.Version > now || !h.Overlaps(p.HashRange):
 		case !h.Has(p.First):
-			begun.Last = h.First - 1
-		case h.Came && h.Other == r.Shard:
+			p.Last = h.First - 1
+		case !h.Came:
+			p.Last, p.Shard = min(p.Last, h.Last), r.Shard
+		case h.Other == r.Shard:
 			// The range was lost, and began anew here.
-			begun.Last, owned, version = min(begun.Last, h.Last), true, h.Version
+			p.Last, p.Shard, then = min(p.Last, h.Last), r.Shard, h.Version
 		default:
-			begun.Last, begun.Shard, begun.Version, owned = min(begun.Last, h.Last), h.Other, h.After, !h.Came
+			p.Last, p.Shard, p.Version = min(p.Last, h.Last), h.Other, h.After
 		}
 	}
-	if owned {
-		begun.Shard, begun.Stage, begun.Version = r.Shard, changes.Reading, version
+	if p.Shard == r.Shard {
+		p.Stage, p.Version = changes.Reading, then
 	}
-	return p.With(begun)
+	return p
 }
 
 // arrive turns a place that has followed its range here into one that reads.

@@ -154,8 +154,13 @@ func (r *Reader) begin() (changes.Status, error) {
 			return 0, err
 		}
 	}
-	r.page.Next, r.page.Behind = r.start(r.place, version), version < v.Version
-	return changes.Served, nil
+	if only := r.question.Partition; r.place.Copying && len(only) > 0 {
+		// A consumer may go on from the cursor alone, and must then meet its partition even if it may not see it.
+		r.place.Row = string(changes.AppendRow(nil, only, nil))
+	}
+	next, status := r.start(r.place, version)
+	r.page.Next, r.page.Behind = next, status == changes.Served && version < v.Version
+	return status, nil
 }
 
 // lastBefore returns the last version whose time is before since. Times never fall, so it halves the versions between two records.
@@ -266,11 +271,10 @@ func (r *Reader) wants(partition []byte) bool {
 	return r.question.Admits(partition) && r.place.Has(cluster.HashOfBytes(partition))
 }
 
-// namesNone reports whether only the hash of its place says which partition a consumer follows.
-func (r *Reader) namesNone() bool { return r.question.Alone && len(r.question.Partition) == 0 }
-
+// leavesOut is about a consumer whose partition only the hash of its place names.
 func (r *Reader) leavesOut(partition []byte) bool {
-	return r.namesNone() && !r.question.Admits(partition) && r.place.Has(cluster.HashOfBytes(partition))
+	q := r.question
+	return q.Alone && len(q.Partition) == 0 && !q.Admits(partition) && r.place.Has(cluster.HashOfBytes(partition))
 }
 
 // take adds a record to the page, as far as it is wanted.

@@ -72,7 +72,7 @@ func (r *Reader) copyRows(at changes.Run, scan Scan) error {
 		if r.leavesOut(partition) {
 			return changes.ErrLeftOut
 		}
-		if !r.question.Admits(partition) && !r.namesNone() {
+		if !r.question.Admits(partition) {
 			from = append(from[:1], r.nextAdmitted(partition)...)
 			continue
 		}
@@ -106,7 +106,9 @@ func (r *Reader) copyKeys(at changes.Run, scan Scan, partition, start, end []byt
 				if collected = false; len(v.Bytes) >= wire.Large {
 					tooLarge = r.budget.Grow(len(r.out) + 2*len(r.body) + 3*len(v.Bytes))
 				}
-				r.body = (&changes.Change{Space: changes.Keys, Key: key[3+len(partition):], Value: v}).Append(r.body)
+				if tooLarge == nil {
+					r.body = (&changes.Change{Space: changes.Keys, Key: key[3+len(partition):], Value: v}).Append(r.body)
+				}
 			})
 			if err != nil {
 				return false, err
