@@ -95,4 +95,4 @@ I looked at the three marked tests of `plan/flood_test.go` again, and built noth
 
 - The weak disk must stay with syncs of 200 ms at 40 MiB a second, while `TestADiskThatFailsAsTheLoadRisesIsReplaced` wants one with 20 ms at that load gone within a second. No limit on waits gives both.
 - The faulty link must go after a rise by 1.6, and the weak one stay after one by 2.7, with the same readings. A larger `headroom` would pass both, and only move the fault.
-- A shorter memory of a disk's flood would end the third. But merges outlast a flood, so it would trade 6 s of delay for evictions in an overload.
+- A shorter memory of a disk's flood would end the third. But merges outlast a flood, so it would trade 6 s of delay for evictions in an overload. A [later fix](bugs/flood-excuses-disk-after-its-end.md) counts the merges instead.

@@ -132,14 +132,23 @@ func (d *Detector) Busy(n *Node) bool { return d.beyondEasy(n, disk, n.carrying[
 
 // queueIn returns the longest wait that the load on n's carrier explains.
 func (d *Detector) queueIn(n *Node, by carrier) time.Duration {
-	c, kind := &n.carrying[by], &carrierKinds[by]
-	return time.Duration(d.beyondEasy(n, by, max(c.high.left(d.now), c.given)) / kind.modest * float64(kind.depth))
+	return d.queueAt(n, by, n.carrying[by].high.left(d.now))
 }
 
-// queueAhead returns the same for a gauge. A full disk holds up all that its node does.
+func (d *Detector) queueAt(n *Node, by carrier, rate float64) time.Duration {
+	kind := &carrierKinds[by]
+	return time.Duration(d.beyondEasy(n, by, max(rate, n.carrying[by].given)) / kind.modest * float64(kind.depth))
+}
+
+// queueAhead is queueIn for a gauge's lasting waits. A full disk holds up all that its node does.
 func (d *Detector) queueAhead(n *Node, g cluster.Gauge) time.Duration {
-	if slices.Contains(carrierKinds[network].gauges, g) {
-		return max(d.queueIn(n, disk), d.queueIn(n, network))
+	queue := d.queueIn(n, disk)
+	// A flood's merges count as its load. Once they have ended too, what it has left may stall the disk, but keeps no queue up.
+	if p := n.health.Pace; p != nil && d.beyondEasy(n, disk, float64(p.WriteLoad+p.ReadLoad)) == 0 {
+		queue = d.queueAt(n, disk, n.carrying[disk].rate)
 	}
-	return d.queueIn(n, disk)
+	if slices.Contains(carrierKinds[network].gauges, g) {
+		return max(queue, d.queueIn(n, network))
+	}
+	return queue
 }

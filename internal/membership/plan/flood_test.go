@@ -121,7 +121,18 @@ func TestADiskThatStaysSlowAfterAFloodIsReplacedAtOnce(t *testing.T) {
 	if w.run(3 * time.Second); w.places(faulty) > 0 {
 		kept = fmt.Errorf("after 3 s it is still in %d chains", w.places(faulty))
 	}
-	knownbug.Shows(t, "a flood excuses a disk for seconds after its end", kept)
+	if kept != nil {
+		t.Error(kept)
+	}
+}
+
+func TestAWeakDiskKeepsItsPlacesThroughTheMergesAfterAFlood(t *testing.T) {
+	w := pacedWorld(t, 8, 4, 16, Options{})
+	merging := carrying(usualLoad, cluster.Sync, 0.2)
+	merging.WriteLoad, merging.ReadLoad = 40<<20, 25<<20
+	setPace(merging, w.floodWeakNode(cluster.Sync))
+	w.run(5 * time.Second)
+	w.want(w.epochs() == 0, "%d epochs", w.epochs())
 }
 
 func TestADiskThatFailsAsTheLoadRisesIsReplaced(t *testing.T) {
