@@ -21,7 +21,7 @@ Each figure is the longest wait in a run of 40 s, on a crowded machine, with the
 
 So the choice of the side is the cure. Calling the rack slow gained no time that I could measure, also not at 10 and 18%, where no call waited for 2 s.
 
-With the leader in the other rack at first, the last build waited for 0.8 to 4.6 s in four runs. The two before it waited for 17 and 8 s in one run of two each. In the first of those, a chain that had come to the far side was sealed. Nothing rules that out yet.
+With the leader in the other rack at first, the last build waited for 0.8 to 4.6 s in four runs. The two before it waited for 17 and 8 s in one run of two each. In the first of those, a chain that had come to the far side was sealed. That needed [another fix](chain-moves-to-the-far-rack.md).
 
 **Cost.** A chain may go on with one full copy where it could have had two. It then copies at once, as after the loss of that rack.
 

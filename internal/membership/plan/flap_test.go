@@ -154,3 +154,45 @@ func TestACutChainGoesOnWithTheSideThatTheLeaderHearsWell(t *testing.T) {
 		w.want(w.commitAt[0] == w.now && in(near) == 3 == lossy, "with late heartbeats (%v) the chain is %v", lossy, w.config(0).Members)
 	}
 }
+
+// splitWorld has one chain in two racks, of which the first has fewer of its members.
+func splitWorld(t *testing.T) (w *world, fewer, more []*machine) {
+	w = newWorld(t, 8, 2, 1, Options{})
+	fewer, more = w.rack("rack0"), w.rack("rack1")
+	if w.membersIn(more) < w.membersIn(fewer) {
+		fewer, more = more, fewer
+	}
+	return w, fewer, more
+}
+
+func (w *world) membersIn(rack []*machine) int {
+	return len(slices.DeleteFunc(w.chain(0), func(m *machine) bool { return !slices.Contains(rack, m) }))
+}
+
+func TestAChainDoesNotMoveToOneRackBeforeTheHeartbeatsHaveToldWhich(t *testing.T) {
+	w, near, far := splitWorld(t)
+	for i := range near {
+		near[i].cannotSee, far[i].cannotSee = far, near
+	}
+	w.run(500 * ms)
+	for range 6 {
+		w.flap(far, 150*ms, 150*ms)
+	}
+	w.want(w.commitAt[0] == w.now && w.membersIn(near) == 3, "the chain is %v", w.config(0).Members)
+}
+
+func TestAChainMovesToOneRackIfTheLinkToTheOtherFlaps(t *testing.T) {
+	w, some, others := splitWorld(t)
+	for range 3 {
+		for i := range some {
+			some[i].cannotSee, others[i].cannotSee = others, some
+		}
+		w.longest = 0
+		w.run(700 * ms)
+		for _, m := range w.machines {
+			m.cannotSee = nil
+		}
+		w.run(100 * ms)
+	}
+	w.want(w.longest < 700*ms, "it waited %v in the third flap", w.longest)
+}

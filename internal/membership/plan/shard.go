@@ -50,6 +50,8 @@ type shard struct {
 	// first. checkingSince is when the chain began to wait for checks, or zero.
 	scouts        []*node
 	checkingSince time.Duration
+	// splitAt is when cuts began to call for a chain within one rack, or zero.
+	splitAt time.Duration
 	// passedOver lists the nodes whose copies a recovery should rather do without. See passOver.
 	passedOver []*node
 	// missed lists the runs that were stuck in an epoch, until they move again.

@@ -88,6 +88,20 @@ func (d *draft) side() (k side) {
 	return k
 }
 
+// confinesTooSoon reports whether the draft leaves all racks but one at the first sign of a cut. If that is a loss between racks, a
+// chain on the side far from the leader can hardly be changed again. Only the heartbeats tell which side that is, and they need a moment.
+func (d *draft) confinesTooSoon() bool {
+	p, s := d.p, d.s
+	if distinct(p.nodesOf(d.members), rackOf) > 1 || distinct(s.fullNodes(), rackOf) == 1 {
+		return false
+	}
+	// A link that flaps must not start the wait anew each time.
+	if s.splitAt == 0 || p.now-s.splitAt > p.options.MaxBackoff {
+		s.splitAt = p.now
+	}
+	return p.until(s, s.splitAt+p.options.Patience)
+}
+
 // draftSide returns the chain to build on one side, or nil if that is not known to hold together or has no full member.
 func (p *Planner) draftSide(s *shard, t *triage, k side) (_ *draft, checking bool) {
 	only, among := triage{of: slices.Clone(t.of)}, draft{p: p, s: s}
@@ -131,6 +145,8 @@ func (p *Planner) choose(s *shard, t *triage) *draft {
 		d, pending := p.draftSide(s, t, k)
 		switch {
 		case d != nil && !d.short() && hope > p.worth(s, k) && p.awaitsChecks(s, true):
+			return nil
+		case d != nil && !d.short() && len(t.cuts) > 0 && d.confinesTooSoon():
 			return nil
 		case d != nil && !d.short():
 			return d
