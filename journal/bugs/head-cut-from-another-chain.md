@@ -12,4 +12,4 @@
 
 **Test.** `TestLettersReachAChainThatTheirHeadIsCutOffFrom` and `TestAFollowerCarriesItsHeadsLetterOutFromLevel2On`.
 
-Two chains with no link at all between them still cannot trade.
+Two chains with no link at all between them needed [a third node](chains-without-a-link.md).

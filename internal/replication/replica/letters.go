@@ -3,6 +3,8 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,7 +19,7 @@ import (
 // Heads write to each other on the streams that carry their chains' entries, so a letter shares its round's packets.
 // No chain changes for a cut between two heads that share none, and a map may be old. So a letter that is repeated,
 // or whose link is in doubt, goes to another member of that chain, which passes it on to its head. If the links to
-// all of that chain are in doubt, the letter leaves by way of a member of its own.
+// all of that chain are in doubt, the letter leaves by way of a member of its own, and of a node outside both.
 
 // A letter's first byte is one of these. No limit and no chain message starts with them.
 const (
@@ -37,7 +39,7 @@ var (
 const waitingShares = 4
 
 func isLetter(message []byte) bool {
-	return len(message) > 1 && (message[0] == letterKind || message[0] == passedOnKind || message[0] == outboundKind)
+	return len(message) > 1 && (message[0] == letterKind || message[0] == passedOnKind)
 }
 
 func (r *replica) post(letters []cross.Letter) {
@@ -62,20 +64,47 @@ func (r *replica) postTo(c *cluster.Config, l *cross.Letter) {
 		follower, _ := r.set.wayInto(own[1:], first)
 		addressed := append(binary.AppendUvarint(nil, uint64(c.Shard)), l.Body...)
 		r.sendLetter(follower, r.shard, envelope{outboundKind, addressed}, l.Unhurried)
+		if b := r.bystanderTo(c); b.found {
+			r.sendLetter(b.peer, r.shard, envelope{outboundKind, addressed}, l.Unhurried)
+		}
 		return
 	}
 	r.sendLetter(to, c.Shard, envelope{letterKind, l.Body}, l.Unhurried)
 }
 
-// carryOut sends a letter of this chain's head into the chain that it is for.
-func (r *replica) carryOut(addressed []byte) {
+// bystanderTurn is how long a head keeps to one bystander. Each costs a link, and nothing tells whether it reaches the other chain.
+const bystanderTurn = time.Second
+
+// bystander is a node that carries a head's letters round a cut.
+type bystander struct {
+	peer  cluster.Peer
+	found bool
+	till  time.Duration
+}
+
+func (r *replica) bystanderTo(c *cluster.Config) bystander {
+	b := &r.bystander
+	if r.now >= b.till && r.set.Bystander != nil {
+		b.peer, b.found = r.set.Bystander(slices.Concat(r.members(), c.Members))
+		b.till = r.now + bystanderTurn
+	}
+	return *b
+}
+
+// carryOut sends another node's letter into the chain that it is for.
+func (s *Set) carryOut(addressed []byte) {
 	shard, size := binary.Uvarint(addressed)
-	if size <= 0 || r.set.ConfigOf == nil {
+	if size <= 0 || s.ConfigOf == nil {
 		return
 	}
-	if c := r.set.ConfigOf(cluster.ShardID(shard)); c != nil && len(c.Members) > 0 {
-		to, _ := r.set.wayInto(c.Members, 0)
-		r.sendLetter(to, c.Shard, envelope{letterKind, addressed[size:]}, false)
+	c, letter := s.ConfigOf(cluster.ShardID(shard)), envelope{letterKind, addressed[size:]}
+	if c == nil || len(c.Members) == 0 {
+		return
+	}
+	if to, _ := s.wayInto(c.Members, 0); to == s.Self {
+		s.Deliver(to, c.Shard, letter.Append(nil), nil)
+	} else {
+		s.Peers.Send(to, c.Shard, letter.Append)
 	}
 }
 
@@ -114,8 +143,6 @@ func (r *replica) sendLetter(to cluster.Peer, shard cluster.ShardID, e envelope,
 func (r *replica) hear(letter []byte) {
 	w, body := &r.writes, letter[1:]
 	switch members := r.members(); {
-	case letter[0] == outboundKind:
-		r.carryOut(body)
 	case r.chain.IsHead() && w.heardBytes < transport.MaxFrame:
 		if move.IsMessage(body) {
 			w.moves.hear(body)

@@ -77,3 +77,27 @@ func TestAFollowerCarriesItsHeadsLetterOutFromLevel2On(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWithoutAReplicaCarriesLettersBetweenTwoChains(t *testing.T) {
+	r := newRig(t)
+	a, follower, third, far := r.start("a"), r.start("follower"), r.start("third"), r.start("far")
+	other := &cluster.Config{Shard: 300, Members: []cluster.Member{far.as(cluster.Full)}}
+	a.Doubts = func(p cluster.Peer) bool { return p == far.Self }
+	a.Bystander = func([]cluster.Member) (cluster.Peer, bool) { return third.Self, true }
+	third.ConfigOf = func(cluster.ShardID) *cluster.Config { return other }
+	r.open(1, a.as(cluster.Full), follower.as(cluster.Full))
+	letter, arrived := []byte("a letter"), make(chan struct{}, 1)
+	r.carry.Store(new(func(to cluster.NodeName, body []byte) []byte {
+		if to == "far" && bytes.Equal(body, envelope{letterKind, letter}.Append(nil)) {
+			arrived <- struct{}{}
+		}
+		return body
+	}))
+	a.inside(func(r *replica) {
+		r.level = release.Level2
+		r.postTo(other, &cross.Letter{Body: letter})
+	})
+	if len(arrived) == 0 {
+		t.Error("the letter went only to the follower, which cannot pass it on")
+	}
+}

@@ -43,6 +43,7 @@ type replica struct {
 	follower  follower
 	standIn   standIn
 	writes    writes
+	bystander bystander
 	reads     reads
 	immediate answers // sent at the end of the step
 	frames    []frame // scratch

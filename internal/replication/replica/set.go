@@ -48,6 +48,8 @@ type Options struct {
 	ClusterTime func(now time.Time) time.Time
 	// Doubts is mesh.Mesh.Doubts. It may be nil.
 	Doubts func(cluster.Peer) bool
+	// Bystander draws a node that is up and not among these. It may be nil.
+	Bystander func(except []cluster.Member) (_ cluster.Peer, found bool)
 	// LogCrowded is wal.Log.Crowded. If it is nil, the log takes any backlog.
 	LogCrowded func() bool
 	// Fatal stops the node, by ending the context that Start was given.
@@ -180,6 +182,8 @@ func (s *Set) getOrStart(id cluster.ShardID) *replica {
 func (s *Set) Deliver(from cluster.Peer, shard cluster.ShardID, message []byte, in *buffer.Buffer) {
 	if l, ok := decodeLimit(message); ok {
 		s.limits.note(from, l, s.now())
+	} else if len(message) > 1 && message[0] == outboundKind {
+		s.carryOut(message[1:])
 	} else if r := s.all()[shard]; r != nil {
 		r.inbox.deliver(from, message, in)
 	}
