@@ -123,10 +123,13 @@ func (r *replay) window(ctx context.Context, chain *proof, p store.ReplayPoint, 
 			return 0, nil, err
 		}
 		// A round stops short of a higher level, so that the next begins with the refusal.
-		if err := r.checkLevelOf(ctx, more[0]); err != nil {
-			return 0, nil, err
-		} else if i := slices.IndexFunc(more, func(e *entry) bool { return e.Level > max(r.newest().Level, more[0].Level) }); i >= 0 {
-			more = more[:i]
+		for i, e := range more {
+			if err := r.checkLevelOf(ctx, e); err != nil && (i == 0 || min(more[i-1].Through, limit) < least) {
+				return 0, nil, err
+			} else if err != nil {
+				more = more[:i]
+				break
+			}
 		}
 		entries = append(entries, more...)
 		to = min(entries[len(entries)-1].Through, limit)
