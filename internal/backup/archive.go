@@ -45,20 +45,11 @@ type Archive struct {
 	archiveInfo
 }
 
-type archiveInfo struct {
-	Format  int        `json:"format"`
-	Cluster cluster.ID `json:"cluster"`
-	ID      string     `json:"id"`
-}
-
-func (i archiveInfo) encode() []byte {
-	file, _ := json.Marshal(i) // it holds only names and a number
-	return append(file, '\n')
-}
-
 // entry is one step of an archive. Its times are those of the shards, in milliseconds.
 type entry struct {
 	Number uint64 `json:"number"`
+	// Archive is zero in an entry of release 0.6.0.
+	Archive archiveInfo `json:"archive,omitzero"`
 	// Follows is the hash of the entry before, or of the archive's ID.
 	Follows uint64 `json:"follows,string"`
 	// Run is the number of the first entry after the last gap. No backup from before that can be brought further.
@@ -154,38 +145,6 @@ type place struct {
 	behind, stuck bool
 }
 
-// OpenArchive returns nil if the target is none.
-func OpenArchive(ctx context.Context, o Options) (*Archive, error) {
-	file, err := o.fetch(ctx, archiveFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	a := &Archive{Options: o}
-	if err := json.Unmarshal(file, &a.archiveInfo); a.Format > archiveFormat {
-		return nil, fmt.Errorf("%v is an archive of format %d, and this version knows only formats %d to %d", o.Target, a.Format, firstArchiveFormat, archiveFormat)
-	} else if err != nil || !archiveIDs.Has(a.ID) {
-		return nil, fmt.Errorf("%s is damaged", target.Path(o.Target, archiveFile))
-	}
-	return a, nil
-}
-
-// checkSame fails if the target has been emptied or unmounted, or now has another archive, whose entries have the same names.
-func (a *Archive) checkSame(ctx context.Context) error { return a.raiseFormat(ctx, 0) }
-
-// raiseFormat is checkSame, after which the archive has at least this format. Every reader looks at that anew once it has read entries.
-func (a *Archive) raiseFormat(ctx context.Context, least int) error {
-	now, err := OpenArchive(ctx, a.Options)
-	if err == nil && (now == nil || now.ID != a.ID) {
-		return final{fmt.Errorf("%v is no longer the archive that this command began with: it was removed, emptied or replaced", a.Target)}
-	} else if err != nil || now.Format >= least {
-		return err
-	}
-	now.Format = least
-	return retry(ctx, a.Patience, func() error { return a.Target.Put(ctx, archiveFile, now.encode()) })
-}
-
 // in returns the options for a folder of the target.
 func (o Options) in(folder string) Options {
 	o.Target = o.Target.Sub(folder)
@@ -231,13 +190,14 @@ var (
 )
 
 func (a *Archive) add(ctx context.Context, e *entry) error {
-	if err := a.raiseFormat(ctx, formatAt(e.Level)); err != nil {
+	var err error
+	if e.Archive, err = a.storeInfo(ctx, formatAt(e.Level)); err != nil {
 		return err
 	}
 	encoded, _ := json.Marshal(e) // it holds only numbers and names
 	file := entryPacker.EncodeAll(encoded, nil)
 	e.hash = xxh3.Hash(file)
-	err := a.create(ctx, entryFile(e.Number), file)
+	err = a.create(ctx, entryFile(e.Number), file)
 	if errors.As(err, new(notEmptyError)) {
 		return errEntryTaken
 	}
@@ -273,7 +233,7 @@ func (a *Archive) lastEntry(ctx context.Context) (*entry, error) {
 		}
 	}
 	if lost > 0 {
-		return &entry{Number: lost, Run: lost, Servers: last.Servers, Heirs: last.Heirs}, nil
+		return &entry{Number: lost, Run: lost, Archive: last.Archive, Level: last.Level, Servers: last.Servers, Heirs: last.Heirs}, nil
 	}
 	return last, nil
 }
@@ -310,7 +270,7 @@ func (a *Archive) entries(ctx context.Context, p *proof, after, last uint64) ([]
 		return err
 	})
 	if err == nil {
-		err = a.checkSame(ctx)
+		_, err = a.checkSame(ctx)
 	}
 	for i := 0; err == nil && i < len(all); i++ {
 		err = p.takeEntry(a, all[i])

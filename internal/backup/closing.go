@@ -35,7 +35,7 @@ func (r *replay) allow(before int64, doubts ...error) error {
 // It returns the time that the standby must reach to have every write, or zero if the operator has accepted a loss.
 func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ error) {
 	a, isOwn := r.archive, func(heir site) bool { return heir.Cluster == r.ID }
-	if err := a.checkExclusive(ctx, archiveFile); err != nil {
+	if err := a.beginWriting(ctx); err != nil {
 		return 0, fmt.Errorf("a promotion must write to the archive, to close it: %w", err)
 	}
 	for {

@@ -106,7 +106,7 @@ func (f *follower) open(ctx context.Context, o Options) (err error) {
 	if f.archiveInfo.Cluster != f.Cluster.ID {
 		return fmt.Errorf("%v is the archive of cluster %s; this one needs a target of its own", o.Target, f.archiveInfo.Cluster)
 	}
-	if err := f.checkExclusive(ctx, archiveFile); err != nil {
+	if err := f.beginWriting(ctx); err != nil {
 		return err
 	}
 	last, err := f.lastEntry(ctx)

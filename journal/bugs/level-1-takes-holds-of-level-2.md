@@ -16,6 +16,8 @@
 - A restore refuses before it loads anything. A standby ends its round before the first such entry, stages none of it, and waits for its own upgrade. So it can be promoted at any moment.
 - The head that logs foreign rows remains the last guard, with one function for backups and archives.
 
-**Test.** `TestLevel1TakesNothingThatHasLeftLevel2`, `TestTheLastReleasesArchiverGetsNothingOfLevel2`, `TestAShardLogsNoForeignRowAboveItsLevel`, `TestEachFieldOfAForeignRowHasALevel` and `TestNoBackupBringsATraceToLevel1`.
+My first version read on after it had cut a round short, and so now and then called a sound index broken. Twenty runs of the new test showed that.
+
+**Test.** `TestARoundEndsBeforeAHigherLevel`, `TestLevel1TakesNothingThatHasLeftLevel2`, `TestTheLastReleasesArchiverGetsNothingOfLevel2`, `TestAShardLogsNoForeignRowAboveItsLevel`, `TestEachFieldOfAForeignRowHasALevel` and `TestNoBackupBringsATraceToLevel1`.
 
 **Cost.** No backup from after `catena upgrade` restores into 0.6.0. Before, one did until the first named ID had ended. An archiver of 0.6.0 ends at the upgrade.

@@ -16,4 +16,6 @@
 | A read waits for all entries that its head has run | Every read, at any replica, would ask the head and wait for the slowest write |
 | Offer only times at which no commit was under way | Under load there are none |
 
+No change to the archive or the restore alone can cure it. A read leaves no record, so a run in which it saw B without A has the same logs as one in which A was quick and it saw A without B. A cure must change what reads or writes wait for, as the second row does. So one exists, and it is untried. The same holds for a wrong clock, where each answer would have to wait out its head's doubt about the time.
+
 **Test.** `TestTheTimesOfCommitsAgreeWithTheOrderThatReadsHaveSeen`, marked as a known bug.

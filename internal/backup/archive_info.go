@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/cluster"
+)
+
+// archiveInfo is the content of archiveFile. Each entry repeats it, so that no time depends on that one file.
+type archiveInfo struct {
+	Format  int        `json:"format"`
+	Cluster cluster.ID `json:"cluster"`
+	ID      string     `json:"id"`
+}
+
+func (i archiveInfo) encode() []byte {
+	file, _ := json.Marshal(i) // it holds only names and a number
+	return append(file, '\n')
+}
+
+// readInfo returns the zero value for a file that is damaged.
+func (o Options) readInfo(ctx context.Context) (info archiveInfo, exists bool, _ error) {
+	file, err := o.fetch(ctx, archiveFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return info, false, nil
+	} else if err != nil {
+		return info, false, err
+	}
+	if err := json.Unmarshal(file, &info); info.Format > archiveFormat {
+		return info, true, fmt.Errorf("%v is an archive of format %d, and this version knows only formats %d to %d", o.Target, info.Format, firstArchiveFormat, archiveFormat)
+	} else if err != nil || !archiveIDs.Has(info.ID) {
+		return archiveInfo{}, true, nil
+	}
+	return info, true, nil
+}
+
+// OpenArchive returns nil if the target is none. The last entry has a checksum, so its word counts before the file's.
+func OpenArchive(ctx context.Context, o Options) (*Archive, error) {
+	info, exists, err := o.readInfo(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{o, info}
+	// Whoever needs the index meets its error again. A plain backup needs none.
+	if last, err := a.lastEntry(ctx); err == nil && last.Archive.ID != "" {
+		a.archiveInfo = last.Archive
+	}
+	switch {
+	case a.ID != "":
+		return a, nil
+	case exists:
+		return nil, fmt.Errorf("%s is damaged", target.Path(o.Target, archiveFile))
+	}
+	return nil, nil
+}
+
+// checkSame fails if the target has been emptied or unmounted, or now has another archive, whose entries have the same names.
+// It returns what the file has. Every reader calls it once it has read entries, and so learns of a new format.
+func (a *Archive) checkSame(ctx context.Context) (archiveInfo, error) {
+	stored, exists, err := a.readInfo(ctx)
+	if err != nil || stored.ID == a.ID {
+		return stored, err
+	}
+	if exists {
+		if now, err := OpenArchive(ctx, a.Options); err != nil || now != nil && now.ID == a.ID {
+			return stored, err
+		}
+	}
+	return stored, final{fmt.Errorf("%v is no longer the archive that this command began with: it was removed, emptied or replaced", a.Target)}
+}
+
+// storeInfo is checkSame, after which the file is sound and has at least this format.
+func (a *Archive) storeInfo(ctx context.Context, least int) (archiveInfo, error) {
+	stored, err := a.checkSame(ctx)
+	info := archiveInfo{max(stored.Format, a.Format, least), a.Cluster, a.ID}
+	if err != nil || stored == info {
+		return info, err
+	}
+	if stored.Format = info.Format; stored != info {
+		fmt.Fprintf(a.Progress, "%s is damaged, and is written anew\n", target.Path(a.Target, archiveFile))
+	}
+	return info, retry(ctx, a.Patience, func() error { return a.Target.Put(ctx, archiveFile, info.encode()) })
+}
+
+// beginWriting brings back a file that is lost, and fails unless only one command can create each entry.
+func (a *Archive) beginWriting(ctx context.Context) error {
+	_, exists, err := a.readInfo(ctx)
+	if err == nil && !exists {
+		fmt.Fprintf(a.Progress, "%s is lost, and is written anew\n", target.Path(a.Target, archiveFile))
+		err = a.create(ctx, archiveFile, a.encode())
+	}
+	if err != nil {
+		return err
+	}
+	return a.checkExclusive(ctx, archiveFile)
+}

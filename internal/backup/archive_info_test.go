@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/storage/store"
+)
+
+func TestAnArchiveOutlivesItsFirstFile(t *testing.T) {
+	flipped := archiveInfo{Format: firstArchiveFormat, ID: "C" + strings.Repeat("A", 25)}
+	for harm, file := range map[string][]byte{"lost": nil, "cut": []byte("{"), "flipped": flipped.encode()} {
+		a, first := scriptedArchive(t), &entry{Number: 1, Run: 1, Level: release.Level2}
+		succeed(t, a.add(t.Context(), first))
+		if succeed(t, a.delete(t.Context(), archiveFile)); file != nil {
+			succeed(t, a.create(t.Context(), archiveFile, file))
+		}
+		opened, err := OpenArchive(t.Context(), a.Options)
+		if opened == nil || opened.ID != a.ID {
+			t.Fatalf("with a %s file, it opens as %+v: %v", harm, opened, err)
+		}
+		succeed(t, opened.beginWriting(t.Context()))
+		succeed(t, opened.add(t.Context(), first.next()))
+		if info, _, err := a.readInfo(t.Context()); info.ID != a.ID || info.Format != archiveFormat {
+			t.Errorf("a %s file has become %+v: %v", harm, info, err)
+		}
+	}
+}
+
+func TestARoundEndsBeforeAHigherLevel(t *testing.T) {
+	a, e := scriptedArchive(t), &entry{Number: 1, Run: 1}
+	for i, through := range []int64{5, 20, 30} {
+		e.Through, e.Level = through, release.Level(i/2)
+		succeed(t, a.add(t.Context(), e))
+		e = e.next()
+	}
+	r := &replay{restore: &restore{Cluster: emptyCluster(t, format)}, archive: a, stride: entriesInRound}
+	if to, _, err := r.window(t.Context(), new(proof), store.ReplayPoint{From: 11, Entry: 2}, changes.Now, 3); to != 20 {
+		t.Errorf("the round ends at %d: %v", to, err)
+	}
+	// An entry can have records from after its own time, so the next round begins with it again.
+	if _, _, err := r.window(t.Context(), new(proof), store.ReplayPoint{From: 20, Entry: 2}, changes.Now, 3); !errors.Is(err, release.ErrLevel) {
+		t.Errorf("the next round gives %v", err)
+	}
+}
