@@ -42,6 +42,9 @@ type rewinder struct {
 	Rewind
 	notes  io.Writer
 	source string
+	// origin is the cluster that the partition comes from, and newest the last version of it that has been read.
+	origin cluster.ID
+	newest wire.Version
 	// taken is when the full backup was.
 	taken time.Time
 	// The backup lacks the expiring IDs before edge. expiry is as of the time.

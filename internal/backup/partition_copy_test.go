@@ -151,3 +151,19 @@ func TestACopyLeavesTheLaterTraceOfAGuest(t *testing.T) {
 		t.Error("the copy has replaced the trace with an earlier one")
 	}
 }
+
+func TestACopyInAnotherClusterRepeatsNoVersionOfItsSource(t *testing.T) {
+	t.Parallel()
+	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
+	old, s := start(t, alone), start(t, alone)
+	pay := func(s *site) catena.Version { return s.commit(catena.NewTxn("realm").Add("gold", 1)).Version }
+	for range 50 {
+		pay(old)
+	}
+	dir := old.backup()
+	last := pay(old)
+	s.run("restore", dir, "--partition", "realm", "--as", "realm")
+	if first := pay(s); first <= last {
+		t.Errorf("the version %d follows %d", first, last)
+	}
+}

@@ -59,13 +59,13 @@ func (r *rewinder) prepare(ctx context.Context, o Options) (at string, err error
 
 func (r *rewinder) readBackup(ctx context.Context, from *reading) error {
 	m := from.manifest
-	r.taken, r.expiry = m.Taken, m.Expiry
+	r.origin, r.taken, r.expiry = m.Cluster, m.Taken, m.Expiry
 	for i, file := range m.Shards {
 		// An older backup does not say what each shard owned.
 		if m.Format >= piecedFormat && !slices.ContainsFunc(file.Ranges, func(owned cluster.HashRange) bool { return owned.Has(r.hash) }) {
 			continue
 		}
-		r.floor, r.edge = file.Version, max(r.edge, file.Edge)
+		r.floor, r.newest, r.edge = file.Version, max(r.newest, file.Version), max(r.edge, file.Edge)
 		for _, piece := range m.PiecesOf(cluster.ShardID(i)) {
 			if err := from.eachRow(ctx, piece, &r.read, r.takeRow); err != nil {
 				return err
@@ -152,6 +152,7 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 	if string(record.Partition) != r.Partition || record.Version <= r.floor {
 		return nil
 	}
+	r.newest = max(r.newest, record.Version)
 	wanted := record.Time < r.before
 	if wanted {
 		r.proof.takeRecord(record)

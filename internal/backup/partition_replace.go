@@ -205,7 +205,11 @@ func (r *replacement) fill(ctx context.Context) error {
 			return context.Cause(sending)
 		}
 	}
-	err := send(&store.LockStep{Act: store.WriteLocked, Effects: store.DeleteAll(r.name)}, 0)
+	emptying := &store.LockStep{Act: store.WriteLocked, Effects: store.DeleteAll(r.name)}
+	if r.origin != r.ID {
+		emptying.Foreign = r.newest
+	}
+	err := send(emptying, 0)
 	first, second := &r.ids.steps, &r.state
 	if r.As != "" {
 		first, second = second, first

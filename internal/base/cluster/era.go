@@ -91,6 +91,18 @@ func Leap(last, random uint64) uint64 {
 	return last + share - random%(share/2+1)
 }
 
+// LeastLeap is no more than any Leap from last.
+func LeastLeap(last uint64) uint64 { return last + versionsLeft(last)/VersionShare/2 }
+
+// Hop is a Leap for one partition, of which there may be millions. It passes some 65,000 epochs of the other history.
+func Hop(last, random uint64) uint64 { return LeastHop(last) + random%versionScatter }
+
+// LeastHop is no more than any Hop from last.
+func LeastHop(last uint64) uint64 { return last + versionScatter }
+
+// LastInherited is the highest version that a history can go on from in another cluster.
+const LastInherited = math.MaxInt64 - VersionGap*VersionShare
+
 func versionsLeft(last uint64) uint64 { return math.MaxInt64 - min(last, math.MaxInt64) }
 
 // distance is at least one.

@@ -109,9 +109,6 @@ func TestTheOldestStartAsksEachShardThatARangeHasPassed(t *testing.T) {
 	first := r.write(add("gold", 1)).Version
 	r.commitRecords(assignTo(1, 0))
 	left := r.applied.version
-	if _, next := r.readOnce(changes.Starting, 0); next.Stage != changes.Starting || next.Shard != 1 || next.Version != 0 {
-		t.Errorf("while the range is away, the place becomes %+v", next)
-	}
 	back := assignTo(0, left+100)
 	back.From = 1
 	r.commitRecords(back)

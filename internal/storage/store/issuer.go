@@ -33,3 +33,9 @@ func appendIssuer(b []byte, i cluster.Issuer) []byte {
 func decodeIssuer(d *wire.Decoder) cluster.Issuer {
 	return cluster.Issuer{Era: cluster.Era(d.Uvarint()), Epoch: cluster.Epoch(d.Uvarint())}
 }
+
+// raiseVersions logs that the shard goes on after a version which keeps it clear of another cluster's.
+func (x *execution) raiseVersions(to uint64) {
+	x.resumeVersions()
+	x.logAs(&newIssuer{x.now.Issuer, wire.Version(to)}, 0)
+}

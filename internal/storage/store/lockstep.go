@@ -48,6 +48,8 @@ type LockStep struct {
 	Lock
 	// Seen is the version of the Locks on which a TakeLock rests.
 	Seen wire.Version
+	// Foreign is the last version that the partition had in another cluster.
+	Foreign wire.Version
 	// IDs are rows among the named IDs, with their verdicts as bytes, or missing. Each leaves the fence of a forgotten ID.
 	IDs []txn.Write
 	// Receipt is logged with an OpenRestored, as that of a Rewrite.
@@ -66,19 +68,20 @@ func (s *LockStep) grows() bool   { return len(s.IDs)+len(s.Writes) > 0 }
 func (s *LockStep) changes() bool { return s.grows() || len(s.Prefixes) > 0 }
 
 func (s *LockStep) append(payload []byte) []byte {
-	payload = appendUvarints(s.Lock.append(append(payload, byte(s.Act))), uint64(s.Seen))
+	payload = appendUvarints(s.Lock.append(append(payload, byte(s.Act))), uint64(s.Seen), uint64(s.Foreign))
 	return s.Effects.append(wire.AppendBytes(appendIDRows(payload, s.IDs), s.Receipt))
 }
 
 func (s *LockStep) decode(body *wire.Decoder) {
-	*s = LockStep{Act: LockAct(body.Byte()), Lock: decodeLock(body), Seen: wire.Version(body.Uvarint()), IDs: decodeIDRows(body), Receipt: body.Bytes()}
+	*s = LockStep{Act: LockAct(body.Byte()), Lock: decodeLock(body), Seen: wire.Version(body.Uvarint()), Foreign: wire.Version(body.Uvarint())}
+	s.IDs, s.Receipt = decodeIDRows(body), body.Bytes()
 	if s.Effects.decode(body); !s.valid() || !validIDRows(s.Partition, s.IDs) {
 		body.Fail()
 	}
 }
 
 func (s *LockStep) valid() bool {
-	return s.Act >= TakeLock && s.Act <= GiveUpLock && (!s.changes() || s.Act == WriteLocked && s.Content != Intact)
+	return s.Act >= TakeLock && s.Act <= GiveUpLock && s.Foreign <= cluster.LastInherited && (!s.changes() || s.Act == WriteLocked && s.Content != Intact)
 }
 
 func appendIDRows(payload []byte, ids []txn.Write) []byte {
@@ -191,6 +194,9 @@ func (s *LockStep) checkWritable(x *execution, before Lock) error {
 
 // logPrelude logs what goes with the step, before it in the same entry. It returns what is left of the step.
 func (s *LockStep) logPrelude(x *execution) *LockStep {
+	if s.Foreign > 0 && uint64(x.nextVersion()) < cluster.LeastHop(uint64(s.Foreign)) {
+		x.raiseVersions(cluster.Hop(uint64(s.Foreign), x.random()))
+	}
 	for i, id := range s.IDs {
 		// One fence is enough to have the shard look for tombstones: see mayBeUndone.
 		if i == 0 || !IsTombstone(&id.Value) {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
@@ -143,6 +144,14 @@ func (p *Replay) CheckHome(shard cluster.ShardID, shards int) (stranger error) {
 	return errors.Join(err, stranger)
 }
 
+// admit keeps the shard a leap above its source, which may have jumped since the backup, and may do so again after its last record here.
+func (p *Replay) admit(x *execution) (done bool, _ error) {
+	if m := &x.overlay.meta; p.count > 0 && m.origin.restores(p.Backup) && uint64(m.version) < cluster.LeastLeap(uint64(p.version)) {
+		x.raiseVersions(cluster.Leap(uint64(p.version), x.random()))
+	}
+	return false, nil
+}
+
 // apply takes a version for each record, which orders it in this shard's tables. The rows keep their own.
 func (p *Replay) apply(r *entryReader) {
 	m := r.meta
@@ -152,6 +161,9 @@ func (p *Replay) apply(r *entryReader) {
 	m.origin.Replayed.ReplayPoint, m.version = p.Next, max(m.version, p.version)+wire.Version(p.count)
 	m.time, m.horizon.Edge = max(m.time, ids.Millis(p.Next.To)), max(m.horizon.Edge, p.Edge)
 	p.raise(m)
+	if r.level >= release.Level2 {
+		m.inherited = max(m.inherited, p.version)
+	}
 	if p.count > 0 {
 		r.loaded = p.Records
 	}

@@ -93,3 +93,17 @@ func TestAStandbysPhaseOnlyRisesAndShutsOutEarlierOnes(t *testing.T) {
 	take(Restoring, Replayed{first, Ending}, &Replay{Backup: "b", At: Replayed{first, Promoting}, Next: second})
 	take(Restored, Replayed{second, Ending}, &Replay{Backup: "b", At: Replayed{first, Ending}, Next: second}, &FinishReplay{"b", second})
 }
+
+func TestAReplayStaysALeapAboveItsSource(t *testing.T) {
+	old, r := feedReplica(t), openReplica(t, newEnv(t, vfs.NewMem(), 32<<20), "new")
+	r.commitRecords(&BeginRestore{Backup: "b", Version: wire.Version(cluster.Leap(uint64(old.applied.version), 0))})
+	place := changes.Place{HashRange: cluster.AllHashes, Version: old.applied.version}
+	old.commitRecords(&newIssuer{version: 1 << 59})
+	archived := old.write(add("gold", 1)).Version
+	page := must(old.ReadFeed(new(feed.Reader), &changes.Question{Raw: true}, place, feed.Budget{Bytes: 1 << 20}))
+	step := must(DecodeStep(EncodeStep(&Replay{Backup: "b", Next: ReplayPoint{Count: 1}, Records: page.Records}, startClock.Wall)))
+	r.commitRecords(step, step, &FinishReplay{"b", ReplayPoint{Count: 1}})
+	if ahead := r.write(add("gold", 1)).Version - archived; ahead < 1<<56 || ahead > 1<<58 {
+		t.Errorf("the first write is %d above the last that was replayed", ahead)
+	}
+}

@@ -57,11 +57,11 @@ func (r *Reader) start(p changes.Place, version wire.Version) ([]changes.Place, 
 }
 
 // goBack takes a place with the shard that had its range at the version now, and returns it with the one to ask about the version then.
-// For the oldest it passes no other shard's stay, since only that shard knows whether the stay is kept.
+// For the oldest it stops at an arrival, since only the former owner knows whether its stay is kept.
 func (r *Reader) goBack(p changes.Place, then, now wire.Version) changes.Place {
 	for _, h := range slices.Backward(r.view.Handovers) {
 		switch {
-		case p.Shard != r.Shard && r.question.Since == changes.Oldest:
+		case p.Version > 0 && r.question.Since == changes.Oldest:
 			return p
 		case h.Version <= then || h.Version > now || !h.Overlaps(p.HashRange):
 		case !h.Has(p.First):
