@@ -55,7 +55,7 @@ func (l *load) auditWithoutErrors() {
 	l.awaitTrades()
 	failed := l.failed.Load()
 	if l.audit(); failed > 0 {
-		l.Errorf("%d calls were neither applied nor refused", failed)
+		l.Errorf("%d calls were neither applied nor refused, the first with: %v", failed, *l.firstFailure.Load())
 	}
 }
 
@@ -72,7 +72,7 @@ func TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy(t *testing.T) {
 	s := asAdmin(t, c)
 	load, stop := startLoadWithin(s, patience), watchCopies(c, s)
 	s.fails(failure, "add a node first", "drain", "node1")
-	s.fails(failure, "3 of 4 nodes", "wait", "--nodes", "4", "--for", "1s")
+	s.fails(failure, "3 of 4 nodes", "wait", "--nodes", "4", "--for", "4s")
 
 	added, err := c.AddNode()
 	s.must(err)

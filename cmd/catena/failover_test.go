@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -21,9 +22,10 @@ type load struct {
 	// latest has, for each realm, when the newest of its applied trades was due.
 	latest  [16]atomic.Int64
 	unknown atomic.Int64
-	// failed counts the calls that were neither applied nor refused.
-	failed atomic.Int64
-	stop   func()
+	// failed counts the calls that the client took, and that were neither applied nor refused.
+	failed       atomic.Int64
+	firstFailure atomic.Pointer[error]
+	stop         func()
 }
 
 // startLoad has a short timeout, which leaves trades unknown, so that the audit has to resolve them.
@@ -41,7 +43,9 @@ func startLoadWithin(s shell, timeout time.Duration) *load {
 		case catena.Unknown:
 			l.unknown.Add(1)
 		}
-		if c.Outcome != catena.Applied && c.Outcome != catena.Refused {
+		// An open loop has slots for minutes, so it is late only if this process has had no core.
+		if e, _ := errors.AsType[*catena.Error](c.Err); c.Outcome != catena.Applied && c.Outcome != catena.Refused && e != bench.ErrLate {
+			l.firstFailure.CompareAndSwap(nil, new(c.Err))
 			l.failed.Add(1)
 		}
 	}}

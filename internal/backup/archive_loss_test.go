@@ -23,7 +23,7 @@ func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
 
 	epoch := must(old.Status(t.Context())).Shards[0].Epoch
 	node.Kill()
-	check(t, errors.Join(os.RemoveAll(node.Dir), os.Rename(earlier, node.Dir), node.Start()))
+	check(t, errors.Join(os.RemoveAll(node.Dir), os.Rename(earlier, node.Dir), node.Start(), old.WaitUp(t.Context())))
 	eventually(t, "the shard is back", func() bool {
 		old.command("", io.Discard, "accept-loss", "0")
 		status, err := old.Status(t.Context())

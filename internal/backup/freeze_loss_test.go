@@ -28,7 +28,7 @@ func TestAFreezeOutlastsTheLossOfItsEntry(t *testing.T) {
 			return err == nil && status.Shards[0].LastFrozen
 		})
 		node.Kill()
-		check(t, errors.Join(os.RemoveAll(node.Dir), os.CopyFS(node.Dir, os.DirFS(folder)), node.Start()))
+		check(t, errors.Join(os.RemoveAll(node.Dir), os.CopyFS(node.Dir, os.DirFS(folder)), node.Start(), s.WaitUp(t.Context())))
 		eventually(t, "the loss is accepted", func() bool {
 			_, code := s.command("", io.Discard, "accept-loss", "0")
 			return code == 0

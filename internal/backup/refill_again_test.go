@@ -39,7 +39,7 @@ func (s *site) snapshot(shard cluster.ShardID) (goBack func()) {
 	return func() {
 		epoch := must(s.Status(t.Context())).Shards[shard].Epoch
 		node.Kill()
-		check(t, errors.Join(os.RemoveAll(node.Dir), os.Rename(earlier, node.Dir), node.Start()))
+		check(t, errors.Join(os.RemoveAll(node.Dir), os.Rename(earlier, node.Dir), node.Start(), s.WaitUp(t.Context())))
 		eventually(t, "the shard is back", func() bool {
 			s.command("", io.Discard, "accept-loss", fmt.Sprint(shard))
 			status, err := s.Status(t.Context())

@@ -128,7 +128,7 @@ func TestAConsumerOfALostHistoryIsToldSo(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := survivor.Start(); err != nil {
+	if err := errors.Join(survivor.Start(), s.WaitUp(s.ctx)); err != nil {
 		t.Fatal(err)
 	}
 	s.eventually("the loss is accepted", func() bool { code, _ := s.try("accept-loss", "0"); return code == 0 })

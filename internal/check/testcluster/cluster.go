@@ -233,6 +233,13 @@ func (c *Cluster) Wait(ctx context.Context, check func(*admin.Status) error) (*a
 	return status, nil
 }
 
+// WaitUp waits until the service knows the present run of every node that is awake.
+// An accept-loss that comes sooner goes on without the copies of a node that is still starting.
+func (c *Cluster) WaitUp(ctx context.Context) error {
+	_, err := c.Wait(ctx, func(s *admin.Status) error { return launch.Registered(s, awake(c.Nodes())) })
+	return err
+}
+
 // WaitReady waits until every shard is open and every node that is awake is up.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	_, err := c.Wait(ctx, func(s *admin.Status) error { return launch.Ready(s, awake(c.Nodes())) })

@@ -98,7 +98,7 @@ func (w *worker) openLoop(first, gap float64) {
 		}
 		for _, s := range w.drawn {
 			if now-s.intended > mostLate {
-				s.committed(catena.Result{}, errLate)
+				s.committed(catena.Result{}, ErrLate)
 			} else if err := s.send(); err != nil {
 				s.committed(catena.Result{}, err)
 			}
@@ -108,7 +108,8 @@ func (w *worker) openLoop(first, gap float64) {
 	}
 }
 
-var errLate = &catena.Error{Outcome: catena.Retryable, Reason: catena.ReasonOverloaded, Op: -1, Message: "it could not be sent within " + mostLate.String()}
+// ErrLate ends a call that the bench itself has shed, and that no client has seen.
+var ErrLate = &catena.Error{Outcome: catena.Retryable, Reason: catena.ReasonOverloaded, Op: -1, Message: "it could not be sent within " + mostLate.String()}
 
 // drain waits for the calls in flight, which the client's timeout bounds.
 func (w *worker) drain() {

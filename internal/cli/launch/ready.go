@@ -57,6 +57,11 @@ func Ready(s *admin.Status, nodes []*Process) error {
 	if !s.Ready {
 		return problem(s)
 	}
+	return Registered(s, nodes)
+}
+
+// Registered is the part of Ready that concerns the nodes.
+func Registered(s *admin.Status, nodes []*Process) error {
 	for _, p := range nodes {
 		known := func(n admin.Node) bool {
 			return string(n.Name) == p.Name && n.PID == p.PID() && n.State.Works()
