@@ -58,7 +58,7 @@ func (c *Command) checkUnrestricted(ctx context.Context, view *admin.Overview) e
 		status, err := c.tell(ctx, view, cluster.ShardID(i), replica.MoveOrder{})
 		if err != nil {
 			silences[i] = fmt.Errorf("a shard that was frozen, or waited for a restore, does not say whether it is open now: %w", err)
-		} else if status.Access == nil || *status.Access != cluster.Unrestricted {
+		} else if !status.TellsAccess || status.Access != cluster.Unrestricted {
 			return final{errRestricted}
 		}
 		return nil

@@ -50,10 +50,10 @@ func TestOnlyAHeadsOwnWordRefusesAMove(t *testing.T) {
 		prepare := func(says *store.MoveStatus) error {
 			return reportedAs(t, reported, says).prepare(t.Context(), []Move{{From: 1}})
 		}
-		if err := prepare(&store.MoveStatus{Access: new(cluster.Unrestricted)}); err != nil {
+		if err := prepare(&store.MoveStatus{TellsAccess: true}); err != nil {
 			t.Errorf("a shard that is no longer %s: %v", reported, err)
 		}
-		if err := prepare(&store.MoveStatus{Access: &reported}); !errors.Is(err, errRestricted) {
+		if err := prepare(&store.MoveStatus{TellsAccess: true, Access: reported}); !errors.Is(err, errRestricted) {
 			t.Errorf("a shard that is still %s: %v", reported, err)
 		}
 		if err := prepare(new(store.MoveStatus)); !errors.Is(err, errRestricted) {

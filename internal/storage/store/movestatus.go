@@ -21,15 +21,16 @@ type MoveStatus struct {
 	// Surveying says that it is comparing its ranges with the others'. Awaited are those that have not answered.
 	Surveying bool              `json:"surveying,omitzero"`
 	Awaited   []cluster.ShardID `json:"awaited,omitempty"`
-	// Access is nil from a head of release 0.6.0.
-	Access *cluster.Access `json:"access,omitempty"`
+	// TellsAccess is false from a head of release 0.6.0, which leaves Access out.
+	TellsAccess bool           `json:"tells_access,omitzero"`
+	Access      cluster.Access `json:"access,omitempty"`
 }
 
 // MoveStatus is for a head.
 func (s *Shard) MoveStatus() MoveStatus {
 	v, state := &s.mover, &s.applied.moves
 	status := MoveStatus{Ranges: s.applied.ranges, Obstacle: v.abandoned, Erasing: len(state.Litter) > 0, Surveying: v.adopt || s.inDoubt(&s.applied)}
-	status.Access = new(s.Access())
+	status.TellsAccess, status.Access = true, s.Access()
 	if in := state.In; in != nil {
 		status.Receiving = &cluster.Ownership{HashRange: in.HashRange, Shard: in.From}
 	}
