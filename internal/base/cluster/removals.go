@@ -32,10 +32,14 @@ type Removals struct {
 	Runs    RemovedRuns `json:"runs,omitempty"`
 }
 
+// BeforeAnyMap is the Removals.Version that a folder gets with its cluster's ID. It tells
+// the folder from one of a release that kept no removals, and every map overrules it.
+const BeforeAnyMap MapVersion = 1
+
 // After returns the removals once the node has had m, and whether they must be stored.
 // That there are none is stored too, since it overrules a folder that takes this node for a removed one.
 func (r Removals) After(m *Map) (Removals, bool) {
-	same := r.Version > 0 && r.Version.Generation() == m.Version.Generation() && maps.EqualFunc(r.Runs, m.RemovedRuns, slices.Equal)
+	same := r.Version > BeforeAnyMap && r.Version.Generation() == m.Version.Generation() && maps.EqualFunc(r.Runs, m.RemovedRuns, slices.Equal)
 	if same || m.Version < r.Version {
 		return r, false
 	}

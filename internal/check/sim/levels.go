@@ -9,7 +9,8 @@ import (
 
 // storeLevels does what an agent does before it acts on a map.
 func (p *process) storeLevels(l release.Levels) {
-	if d := &p.node.disk; l.Pinned <= p.knows && !d.levels.Covers(l) {
+	l.Pinned, l.InForce = min(l.Pinned, p.knows), min(l.InForce, p.knows)
+	if d := &p.node.disk; !d.levels.Covers(l) {
 		d.levels, p.nextHeartbeat = d.levels.Join(l), 0
 		p.logf("%v stores the levels %+v", p.peer, d.levels)
 	}

@@ -184,7 +184,7 @@ func (f *Folder) Bind(b cluster.Binding) error {
 	next := f.id
 	next.Binding, next.Origins = b, f.id.Origins.After(f.id.Binding, b)
 	if f.id.Cluster == "" {
-		next.Joined = b.Generation
+		next.Joined, next.Removals.Version = b.Generation, max(next.Removals.Version, cluster.BeforeAnyMap)
 	}
 	return f.storeLocked(next)
 }
