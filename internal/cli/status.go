@@ -35,7 +35,7 @@ func (c *statusCommand) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 		overview := &admin.Overview{Status: s}
-		if !s.Current || !c.JSON && c.asksNodes(s) {
+		if !s.Current || !c.JSON {
 			overview = askNodes(ctx, operator, s)
 		}
 		if c.JSON {
@@ -43,14 +43,6 @@ func (c *statusCommand) Run(ctx context.Context, console *Console) error {
 		}
 		return writeStatus(console.Out, overview, c.All)
 	})
-}
-
-// asksNodes spares the nodes of a large cluster the question, unless they have something to add.
-func (c *statusCommand) asksNodes(s *admin.Status) bool {
-	short := func(n admin.Node) bool { return n.Disk.State != cluster.DiskOK }
-	unavailable := func(shard admin.Shard) bool { return !shard.Available }
-	return c.All || len(s.Nodes) <= mostListed || slices.ContainsFunc(s.Shards, hasJoiner) ||
-		slices.ContainsFunc(s.Shards, unavailable) || slices.ContainsFunc(s.Nodes, short)
 }
 
 // askNodes adds what only the nodes know. Without that, the status is still worth printing.
@@ -66,10 +58,6 @@ func askNodes(ctx context.Context, operator *admin.Client, s *admin.Status) *adm
 		return &admin.Overview{Status: s, Activity: asked.Activity}
 	}
 	return asked
-}
-
-func hasJoiner(s admin.Shard) bool {
-	return slices.ContainsFunc(s.Members, func(m admin.Member) bool { return m.Role() == cluster.Joiner })
 }
 
 type statusWriter struct {

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+)
+
+func TestTheStatusOfALargeSoundClusterNamesClosedPartitionsAndOldHolds(t *testing.T) {
+	status := &admin.Status{Cluster: "c", Current: true, Shards: []admin.Shard{{Open: true, Available: true, Whole: true}}}
+	for i := range mostListed + 1 {
+		n := admin.Node{Name: cluster.NodeName(fmt.Sprint("n", i)), State: cluster.NodeUp}
+		n.Disk.State = cluster.DiskOK
+		status.Nodes = append(status.Nodes, n)
+	}
+	head := &admin.Activity{Replicas: []admin.ReplicaActivity{{Holds: admin.Holds{Locks: 1, Oldest: time.Minute}}}}
+	mux := http.NewServeMux()
+	mux.HandleFunc(admin.StatusPath, func(w http.ResponseWriter, _ *http.Request) { transport.WriteJSON(w, status) })
+	mux.HandleFunc(admin.OverviewPath, func(w http.ResponseWriter, _ *http.Request) {
+		transport.WriteJSON(w, &admin.Overview{Status: status, Activity: map[cluster.NodeName]*admin.Activity{"n0": head}})
+	})
+	server := httptest.NewServer(new(transport.Network).Server(mux).Handler)
+	defer server.Close()
+
+	var out strings.Builder
+	command := &statusCommand{clusterFlags: clusterFlags{Cluster: server.Listener.Addr().String(), ClusterID: "c", Timeout: time.Minute}}
+	if err := command.Run(t.Context(), &Console{Out: &out}); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"has closed a partition", "have held keys"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("%q is missing from:\n%s", want, &out)
+		}
+	}
+}
