@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/transport"
 )
 
@@ -22,6 +23,7 @@ func TestTheStatusOfALargeSoundClusterNamesClosedPartitionsAndOldHolds(t *testin
 	}
 	head := &admin.Activity{Replicas: []admin.ReplicaActivity{{Holds: admin.Holds{Locks: 1, Oldest: time.Minute}}}}
 	mux := http.NewServeMux()
+	seeds.Routes(mux, func() cluster.ID { return status.Cluster })
 	mux.HandleFunc(admin.StatusPath, func(w http.ResponseWriter, _ *http.Request) { transport.WriteJSON(w, status) })
 	mux.HandleFunc(admin.OverviewPath, func(w http.ResponseWriter, _ *http.Request) {
 		transport.WriteJSON(w, &admin.Overview{Status: status, Activity: map[cluster.NodeName]*admin.Activity{"n0": head}})

@@ -150,6 +150,8 @@ func (x *execution) expireID(r *request) error {
 	case err != nil:
 		return err
 	case row.Deadline.Before(x.view.due):
+	case x.mayHaveMissedEnd(r, row.Deadline):
+		return errNoClocks
 	case row.Bytes != nil && !r.undated() && ids.Millis(r.Began) > x.shardTime()+mostAhead:
 		// No erasure's fence reaches so far, so the attempt after a replay could run.
 		return declined(wire.AppendBeginAt(beganAhead.Append(nil), int64(x.shardTime())))
