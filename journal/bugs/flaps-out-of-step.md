@@ -12,6 +12,8 @@ Two rules remain beside it. If over three quarters of the nodes are late, the le
 
 **Wrong at first.** I left the median node's lateness as it was, as the sign of a starved leader. Two racks of three in turns then still waited for 19 s.
 
+I also counted a link's bytes only as far as its round trips showed a queue, but a full link can drop packets without one. With five nodes of twelve capped at 8 Mbit/s under large saves, that had 4 to 49 epochs in six runs, against 0 to 60 before any fix. Bytes beyond an easy load now count by themselves (`TestSilencesInAFloodAreAnOverload`). The next two runs had 12 and 13, so such a flood still changes some chains.
+
 **Result.** The finder's script saw no wait, and 0.6 s with two racks of three.
 
 **Cost.** A network that drops packets for other programs' traffic gets idle nodes replaced, where they were waited for. Flapping nodes that also wait for a core, for a sixteenth of a flap or more, have only the rule for racks.

@@ -14,7 +14,7 @@ import (
 
 // idleThrough reports whether n's own gauges rule its load out as the cause of such a delay. The network was then at fault.
 func (d *Detector) idleThrough(n *Node, delay time.Duration) bool {
-	felt := max(time.Duration(margin*n.coreWaits.left(d.now)), d.excuse(n))
+	felt := max(time.Duration(margin*n.coreWaits.left(d.now)), d.excuse(n), d.queueIn(n, network))
 	return n.health.Pace != nil && n.health.Pace.Of[cluster.Lag].Known && margin*felt < delay
 }
 

@@ -80,3 +80,12 @@ func TestIdleNodesThatAreNearlyAllLateShowAStarvedLeader(t *testing.T) {
 	}
 	w.want(w.planner.detector.Overloaded(), "the time-outs have not grown")
 }
+
+// A full link can drop packets without any long round trip.
+func TestSilencesInAFloodAreAnOverload(t *testing.T) {
+	w := pacedWorld(t, 12, 4, 24, Options{})
+	w.carry(usualLoad, 10*time.Second)
+	w.carry(floodLoad, 500*ms)
+	w.flap(w.machines[:4], time.Second, 200*ms)
+	w.want(w.planner.detector.Overloaded(), "the time-outs have not grown")
+}
