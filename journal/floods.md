@@ -96,3 +96,13 @@ I looked at the three marked tests of `plan/flood_test.go` again, and built noth
 - The weak disk must stay with syncs of 200 ms at 40 MiB a second, while `TestADiskThatFailsAsTheLoadRisesIsReplaced` wants one with 20 ms at that load gone within a second. No limit on waits gives both.
 - The faulty link must go after a rise by 1.6, and the weak one stay after one by 2.7, with the same readings. A larger `headroom` would pass both, and only move the fault.
 - A shorter memory of a disk's flood would end the third. But merges outlast a flood, so it would trade 6 s of delay for evictions in an overload. A [later fix](bugs/flood-excuses-disk-after-its-end.md) counts the merges instead.
+
+I then tried three rules for the other two in the model, and kept none:
+
+| Rule | Result |
+|---|---|
+| A link's queue drains at the rate that it has proven, not at a modest one | The faulty link still keeps its places |
+| A `headroom` of 1.75 | The marked test passes. But it is the same fault at a slightly larger rise, and smaller floods lose their excuse |
+| A disk learns its easy load as a link does, and a modest one writes 16 MiB a second | The weak disk stays. So do the faulty ones of two other tests |
+
+In both pairs the node that must stay has readings at least as bad as the one that must go. Only a trial without it could tell them apart, and the tests allow a flood no epoch.

@@ -48,3 +48,8 @@ With the second, waits grew and trades failed in the place of reads. With both, 
 ## What remains
 
 A node that stays weak gets its roles back each minute, and loses them about a second after it lags again. The other faults that these runs left led to [one ranking of nodes](bugs/weak-nodes-and-stopping-racks.md).
+
+Two cases have marked tests in `plan/starved_test.go`, and no ranking cures them:
+
+- **A node that lags while a rack is away.** Its chains have two full members, so it is a head or a tail until a third has the shard. Only a chain with one full copy would avoid that. I built nothing.
+- **Half of the nodes starved.** I put six of twelve on one core beside 24 busy loops for 25 s. At a niceness of 0 or 10 none was replaced, and calls waited for up to 1.9 s. At 19 they hardly ran: there were about 70 epochs, and waits of 27 s. I had blamed the epochs. But with all twelve starved so there was none, and calls waited for 25 s too. Some shards have every copy on such nodes.

@@ -13,6 +13,8 @@
 | 35% | 25.7, 3.6, 19.7, 32.9, 23.4 | 1.5 to 3.5 in eight runs |
 | 25% | Not run | 2.6 to 4.2 in four |
 
-**Cost.** With two racks and a leader that hears both, a clean cut between them stops chains for a second longer. A chain that does come to the far side is still slow to change.
+**Cost.** With two racks and a leader that hears both, a clean cut between them stops chains for a second longer.
+
+**Still open.** With the leader at first beside another member, one run of four waited for 17.7 s, and the others for under 3. I have no trace of that one. In the earlier traces, a chain on the far side worked until an epoch that it did not need stopped it. The marked `TestAChainGoesOnInARackThatTheLeaderHardlyHears` shows that.
 
 **Test.** `TestAChainDoesNotMoveToOneRackBeforeTheHeartbeatsHaveToldWhich`. `TestAChainMovesToOneRackIfTheLinkToTheOtherFlaps` holds the other side.
