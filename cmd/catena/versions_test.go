@@ -86,7 +86,11 @@ func TestNoGuardFromALostHistoryHolds(t *testing.T) {
 					for errors.Is(err, catena.ErrUnknown) {
 						doubt, _ := errors.AsType[*catena.Error](err)
 						_, err = client.Resolve(s.ctx, "realm", doubt.ID)
-						if settled, ok := errors.AsType[*catena.Error](err); !ok || settled.Reason != catena.ReasonCancelled {
+						if errors.Is(err, catena.ErrTooOld) {
+							// After an accepted loss the resolve only stops the attempt, and the key tells the rest.
+							_, err = client.Read(s.ctx, catena.NewQuery("realm").Guard(catena.VersionIs("gold", version)).Get("gold"))
+							s.must(err)
+						} else if settled, ok := errors.AsType[*catena.Error](err); !ok || settled.Reason != catena.ReasonCancelled {
 							t.Fatalf("a %s guard from the lost history resolves to %v", kind, err)
 						}
 						_, err = setGold(900, guard)

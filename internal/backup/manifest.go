@@ -57,9 +57,9 @@ type Manifest struct {
 	Level release.Level `json:"level,omitzero"`
 	// Expiry is zero if the nodes were of release 0.5.0 or earlier.
 	Expiry Expiry `json:"id_expiry,omitzero"`
-	// Checksum covers all the other fields but Expiry and the shards' times and earliest calls. It is also the backup's name in a restore.
+	// Checksum covers all the other fields but Expiry and the shards' times, earliest calls and losses. It is also the backup's name in a restore.
 	Checksum string `json:"checksum,omitempty"`
-	// CallsChecksum covers the shards' earliest calls, which release 0.6.0 does not read.
+	// CallsChecksum covers the shards' earliest calls and losses, which release 0.6.0 does not read.
 	CallsChecksum string `json:"earliest_calls_checksum,omitempty"`
 }
 
@@ -127,12 +127,14 @@ func (m *Manifest) carried() (all store.Carried) {
 }
 
 func (m *Manifest) sumCalls() string {
-	if m.carried().Earliest == 0 {
+	if all := m.carried(); all.Earliest == 0 && all.Lost == 0 {
 		return ""
 	}
 	text := []byte(m.Checksum)
 	for _, f := range m.Shards {
-		text = fmt.Appendf(text, " %d", f.Earliest)
+		if text = fmt.Appendf(text, " %d", f.Earliest); f.Lost != 0 {
+			text = fmt.Appendf(text, "/%d", f.Lost)
+		}
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
@@ -141,7 +143,7 @@ func (m Manifest) sum() string {
 	m.Checksum, m.CallsChecksum, m.Expiry = "", "", Expiry{}
 	m.Shards = slices.Clone(m.Shards)
 	for i := range m.Shards {
-		m.Shards[i].Time, m.Shards[i].Earliest = 0, 0
+		m.Shards[i].Time, m.Shards[i].Earliest, m.Shards[i].Lost = 0, 0, 0
 	}
 	encoded, _ := json.Marshal(m) // a time that was read from JSON can be written as JSON
 	sum := sha256.Sum256(encoded)

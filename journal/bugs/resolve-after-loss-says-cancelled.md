@@ -1,17 +1,15 @@
-# After the loss of a home, a resolve said CANCELLED although a guest was paid
+# After the loss of its home, a resolve cancelled a commit whose guest was paid
 
-**Found by** a model tester of request IDs.
+**Found by** two model testers.
 
-**How it showed.** After `accept-loss` a retry was `TOO_OLD`. A resolve then said `CANCELLED`, and so did each later retry. A caller who believes that pays again under a new ID.
+**How it showed.** After `accept-loss`, a resolve said `CANCELLED` and so did each retry, although a guest had its part. The caller would pay again under a new ID.
 
-**Cause.** A resolve names no guests, so no trace is asked, and the home took a missing outcome for none.
+**Cause.** The home took a missing ID for proof that nothing was applied. A resolve names no guests, so no trace was asked.
 
-**The fix that was undone** (f106eaf4). The service tells the head in which era a loss was accepted. The head logs the time, and moves carry it. A resolve of a call that may be older is `TOO_OLD`, and leaves a mark or an outcome that stops the call.
+**A fix that was undone** (f106eaf4) stopped the call with a mark. A mark tells guests that the home knows what became of earlier calls, so it lifted their traces, and a second delivery paid twice. A rebuild or a restore also forgot the loss.
 
-Not every new era will do: a restart of everything can begin one. Nor will every forced recovery: with disks that are up to date, `destroyed` and `recover --without` lose nothing, and resolves must go on cancelling.
+**Fix.** [The shard logs the time of the loss](../ids-after-a-loss.md) at once. A resolve that may be about an earlier call records an outcome, which every call gets as `TOO_OLD`. It leaves no mark.
 
-Another model tester showed that its mark lifted the guests' traces. After a resolve, a redelivery under the same ID paid twice, where 0.6.0 cancels it. It also kept plain resolves in such a shard `TOO_OLD` for good, and a rebuild or a restore forgot the loss. That was worse than the bug.
+**Cost.** A record, and a field in the meta, the configuration and the manifest. In such a shard, and wherever its rows go, a plain resolve of a named ID never reports a cancellation again. For a minute, neither does any other.
 
-**Open.** A next try should record `TOO_OLD` as the name's outcome, in place of a mark.
-
-**Test.** `TestAResolveReportsNoCancellationAfterALoss`, marked as a known bug.
+**Tests.** `TestAResolveReportsNoCancellationAfterALoss` and its neighbours.

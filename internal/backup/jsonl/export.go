@@ -55,19 +55,26 @@ func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptio
 	}
 	for i, part := range cut.Parts {
 		if o.IDs {
-			lines.earliest = part.Earliest
+			lines.earliest, lines.lost = part.Earliest, part.Lost
 		}
 		lines.enter([]byte(partition))
-		err := part.Scan(ctx, store.Selection{KeysOnly: true, Named: o.IDs, Marks: o.IDs, Partition: []byte(partition)}, func(block []byte) error {
+		err := part.Scan(ctx, store.Selection{KeysOnly: true, Named: o.IDs, Marks: o.IDs, Traces: o.IDs, Partition: []byte(partition)}, func(block []byte) error {
 			return flush(backup.Records(block, func(r *store.Row, _ []byte) error {
-				if r.Kind == store.NamedIDRow {
-					return lines.add(r)
+				if r.Kind != store.NamedIDRow {
+					return settlements[i].Pass(r, lines.add)
+				} else if store.IsTombstone(&r.Value) && !store.IsStandIn(&r.Value) {
+					// It only speaks of an expiring ID's verdict, which stays behind.
+					return nil
 				}
-				return settlements[i].Pass(r, lines.add)
+				return lines.add(r)
 			}))
 		})
 		if err == nil {
-			err = flush(settlements[i].Finish(lines.add))
+			err = settlements[i].Finish(lines.add)
+			for j := 0; o.IDs && j < len(settlements[i].Traces); j++ {
+				lines.addLine(&settlements[i].Traces[j])
+			}
+			err = flush(err)
 		}
 		if err != nil {
 			return 0, fmt.Errorf("the export is incomplete: %w", err)
@@ -118,9 +125,9 @@ type lineWriter struct {
 	lines   int64
 	idMarks int64
 	pending []byte
-	// earliest is the shard's earliest call, and partition that of the newest line.
-	earliest  ids.Millis
-	partition []byte
+	// earliest is the shard's earliest call, lost the time of its last loss, and partition that of the newest line.
+	earliest, lost ids.Millis
+	partition      []byte
 }
 
 func (w *lineWriter) add(r *store.Row) error {
@@ -129,11 +136,16 @@ func (w *lineWriter) add(r *store.Row) error {
 	return nil
 }
 
-// enter gives each partition the earliest call, since each may be imported into another shard.
+// enter gives each partition those times, since each may be imported into another shard.
 func (w *lineWriter) enter(partition []byte) {
-	if w.earliest != 0 && len(partition) > 0 && !bytes.Equal(partition, w.partition) {
-		w.partition = append(w.partition[:0], partition...)
+	if len(partition) == 0 || bytes.Equal(partition, w.partition) {
+		return
+	}
+	if w.partition = append(w.partition[:0], partition...); w.earliest != 0 {
 		w.addLine(store.BareEarliestCallRow(partition, w.earliest))
+	}
+	if w.lost != 0 {
+		w.addLine(store.LossRow(partition, w.lost))
 	}
 }
 
@@ -142,7 +154,7 @@ func (w *lineWriter) addLine(r *store.Row) {
 		w.endLine(firstMark, w.lines == 1)
 	}
 	w.pending = appendFields(w.pending, r)
-	if w.lines++; r.Kind == store.NamedIDRow && store.IsMark(&r.Value) {
+	if w.lines++; r.Kind == store.NamedIDRow && r.IsFence() {
 		w.idMarks++
 	}
 }

@@ -80,7 +80,7 @@ func (m *importer) check(ctx context.Context) error {
 	defer progress.Show(m.Progress, func() string { return fmt.Sprintf("checked %d keys", m.rows.Load()) })()
 	return readRows(m.in, m.Into, func(r row) error {
 		if r.isID() {
-			if m.ids++; store.IsMark(&r.asID().Value) {
+			if m.ids++; r.asID().IsFence() {
 				m.needs = max(m.needs, store.LevelOfID(&r.asID().Value))
 			}
 		} else {
@@ -207,9 +207,9 @@ func (m *importer) commit(ctx context.Context, partition string, rows []row) err
 		}
 	}
 	_, err := m.client.Commit(ctx, txn)
-	// A conflict after a failover leaves the earlier attempt in doubt, until its ID is cancelled.
+	// A conflict after a failover leaves the earlier attempt in doubt, until its ID is resolved. The keys then tell the rest.
 	if e, ok := errors.AsType[*catena.Error](err); ok && e.Outcome == catena.Unknown && e.Reason == catena.ReasonExists {
-		if _, err = m.client.Resolve(ctx, partition, txn.ID()); errors.Is(err, catena.ErrRefused) {
+		if _, err = m.client.Resolve(ctx, partition, txn.ID()); errors.Is(err, catena.ErrRefused) || errors.Is(err, catena.ErrTooOld) {
 			return catena.ErrConflict
 		}
 	}

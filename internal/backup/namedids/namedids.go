@@ -27,7 +27,7 @@ type Editor struct {
 	ctx        context.Context
 	calls      *errgroup.Group
 	began      atomic.Bool
-	// Done counts the IDs that are as wanted, and Others those that were left since they have another outcome. Marks are no IDs.
+	// Done counts the IDs that are as wanted, and Others those that were left since they have another outcome. Marks counts the fences, which are no IDs.
 	Done, Others, Marks atomic.Int64
 }
 
@@ -91,7 +91,7 @@ func (e *Editor) start(kind wire.Kind, id *store.Row, listedAt int64) error {
 	request := wire.Request{Kind: kind, Partition: id.Partition, Name: id.Name, Began: listedAt, Verdict: &id.Value}
 	k := &dispatch.Call{Kind: kind, Blocking: true, Request: request.Append(nil), Owner: finished}
 	done := &e.Done
-	if store.IsMark(&id.Value) {
+	if id.IsFence() {
 		done = &e.Marks
 	}
 	e.calls.Go(func() error {

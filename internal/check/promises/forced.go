@@ -277,6 +277,11 @@ func (t *trail) checkGuards(ctx context.Context) error {
 		if errors.Is(commit, catena.ErrUnknown) {
 			_, commit = t.client.Resolve(ctx, t.partition, txn.ID())
 			stopped = replyOf(catena.Result{}, commit).Reason == cancelled
+			// After an accepted loss it only stops the attempt, and the key tells the rest.
+			if errors.Is(commit, catena.ErrTooOld) {
+				_, commit = t.client.Read(ctx, catena.NewQuery(t.partition).Guard(catena.Exists(trailKey)).Get(trailKey))
+				stopped = commit == nil
+			}
 		}
 		if !errors.Is(read, catena.ErrConflict) || !stopped {
 			return fmt.Errorf("in %s, a guard that saw a lost write is no conflict: a read gave %v, and a commit %v",

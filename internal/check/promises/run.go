@@ -99,9 +99,23 @@ func Run(ctx context.Context, o *Options) error {
 	if len(o.Cluster) > 0 {
 		err = recordRunning(ctx, o, h)
 	} else {
-		c := newCluster(o, dir)
-		if err = recordOwn(ctx, o, h, c); o.Budget && o.Large == 0 {
-			overBudget = c.checkBudget()
+		random := rand.New(rand.NewPCG(o.Seed, 0))
+		own := func(dir string, use func(*nemesis) error) error {
+			c := newCluster(o, dir)
+			err := withOwn(ctx, o, h, c, random, use)
+			if o.Budget && o.Large == 0 {
+				overBudget = errors.Join(overBudget, c.checkBudget())
+			}
+			return err
+		}
+		if o.forcesApart() {
+			forced := filepath.Join(dir, "forced")
+			if err = os.Mkdir(forced, 0o755); err == nil {
+				err = own(forced, func(n *nemesis) error { return steps(n.forceRecoveries, n.healed, n.verify) })
+			}
+		}
+		if err == nil {
+			err = own(dir, recordOwn)
 		}
 	}
 	// Without the audit, writes of unknown fate would show as violations.
@@ -147,7 +161,12 @@ func recordRunning(ctx context.Context, o *Options, h *history) error {
 	return steps(func() error { return record(l, func() error { return steps(l.openSpans, wait) }) }, l.audit)
 }
 
-func recordOwn(ctx context.Context, o *Options, h *history, c *cluster) (err error) {
+// forcesApart reports whether the forced recoveries need a cluster of their own.
+// From level 2, a shard that has accepted a loss no longer cancels on a plain resolve, which the record demands.
+func (o *Options) forcesApart() bool { return o.Forced && o.Disk == 0 && o.From == "" }
+
+// withOwn starts a cluster for one use.
+func withOwn(ctx context.Context, o *Options, h *history, c *cluster, random *rand.Rand, use func(*nemesis) error) (err error) {
 	if o.Disk > 0 {
 		unmount, mountErr := c.mountDisks(o.Disk)
 		defer func() { err = errors.Join(err, unmount(err != nil)) }()
@@ -167,7 +186,16 @@ func recordOwn(ctx context.Context, o *Options, h *history, c *cluster) (err err
 		return err
 	}
 	defer l.close()
-	n := &nemesis{cluster: c, ctx: ctx, load: l, random: rand.New(rand.NewPCG(o.Seed, 0))}
+	n := &nemesis{cluster: c, ctx: ctx, load: l, random: random}
+	return steps(n.restart(1, c.everyone()...), n.healed, func() error { return use(n) })
+}
+
+func recordOwn(n *nemesis) error {
+	ctx, c, l, o := n.ctx, n.cluster, n.load, n.load.options
+	force := n.forceRecoveries
+	if o.forcesApart() {
+		force = func() error { return nil }
+	}
 	faults := func() error {
 		// The audit must find everything on the disks, so the calls end with a blackout.
 		return steps(n.upgrade, l.openSpans, func() error {
@@ -198,7 +226,7 @@ func recordOwn(ctx context.Context, o *Options, h *history, c *cluster) (err err
 		},
 			n.awaitSplit, n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.endSplits, n.blackout)
 	}
-	return steps(n.restart(1, c.everyone()...), n.healed, n.checkCommand, n.forceRecoveries,
+	return steps(n.checkCommand, force,
 		func() error { return record(l, faults) }, n.healed, l.audit, l.auditFeed, n.healed, c.verify, n.checkTrail)
 }
 

@@ -50,6 +50,7 @@ func (d *database) beginEntry(now *store.Now) *execution {
 	if last := s.executed[cluster.Position{Epoch: now.At.Epoch, Seq: now.At.Seq - 1}]; last != nil {
 		before = last.after
 	}
+	d.noteLoss(before, now.LostIn)
 	d.draft = *before
 	d.making = execution{before: before, after: &d.draft}
 	return &d.making
@@ -78,6 +79,11 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 		if got.Status != wire.Retryable {
 			a.executed, a.reply, a.entry, x.steps = true, reply, now.At, append(x.steps, step{request: a.request, reply: reply, read: a})
 		}
+		return
+	}
+	if got.Status == wire.TooOld && got.Message == store.MayBeLost {
+		d.checkMayBeLost(x, a, now)
+		a.executed, a.reply, a.entry = true, reply, now.At
 		return
 	}
 	known := x.after.verdict(a.id) != nil
@@ -141,6 +147,9 @@ func (d *database) endEntry(x *execution, p *store.Proposal) {
 	}
 	var logged, issued []wire.Version
 	for _, record := range entry.Records {
+		if record.Kind == "a loss" {
+			after.lostIn = d.chain.LostIn()
+		}
 		if after.leapt = after.leapt || record.Kind == "issuer"; record.Version != 0 {
 			logged, after.leapt = append(logged, record.Version), false
 		}

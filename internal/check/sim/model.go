@@ -28,6 +28,8 @@ type state struct {
 	version wire.Version
 	issuer  cluster.Issuer
 	leapt   bool
+	// lostIn is the era of the last loss that this history has recorded.
+	lostIn cluster.Era
 
 	level    release.Level
 	time     ids.Millis

@@ -14,6 +14,7 @@ const namesInUse = 4
 
 // names is what those clients have done.
 type names struct {
+	lostIDs
 	reused []reusedName
 	// latestBegan has the highest beginning that a call has been sent with, for each name's first request.
 	latestBegan map[*wire.Request]int64

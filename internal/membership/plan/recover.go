@@ -77,7 +77,10 @@ func (p *Planner) recover(s *shard) {
 		p.retry(s, p.options.Patience/4)
 		return
 	}
-	p.edit(s, func(r *ShardRecord) { r.assign(assembly, t) })
+	p.edit(s, func(r *ShardRecord) {
+		r.assign(assembly, t)
+		p.noteLoss(r, t)
+	})
 	if t.forced || !t.survivor {
 		p.noteResumed(s)
 	}

@@ -73,6 +73,9 @@ func (r *Replica) epoch() cluster.Epoch {
 // Issuer names a replica that is Leading, for the versions that it issues.
 func (r *Replica) Issuer() cluster.Issuer { return r.config.Issuer() }
 
+// LostIn is as in cluster.Config, for a replica that is Leading.
+func (r *Replica) LostIn() cluster.Era { return r.config.LostIn }
+
 // Configure gives the replica the newest configuration of its shard, which it
 // keeps. One from an epoch before any that the replica has seen is ignored.
 func (r *Replica) Configure(c *cluster.Config) {

@@ -133,7 +133,7 @@ func (r *replica) propose() bool {
 func (r *replica) beginEntry(shortage store.Shortage) store.Now {
 	r.writes.executing = true
 	now := store.Now{
-		At: r.chain.Next(), Issuer: r.chain.Issuer(), Level: r.level, Shortage: shortage,
+		At: r.chain.Next(), Issuer: r.chain.Issuer(), LostIn: r.chain.LostIn(), Level: r.level, Shortage: shortage,
 		Wall: fault.Wall(r.wall), Mono: r.now, Window: r.set.settings.Load().IDWindow,
 	}
 	if doubt := r.set.ClockDoubt; doubt != nil {

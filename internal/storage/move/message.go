@@ -68,8 +68,8 @@ type Message struct {
 	Edge, Earliest int64
 	// Inherited is above every version that a restore has brought to the source. It is zero below level 2.
 	Inherited wire.Version
-	// Resumed and Copied are as in store.Carried, and zero below level 2.
-	Resumed, Copied int64
+	// Resumed, Lost and Copied are as in store.Carried, and zero below level 2.
+	Resumed, Lost, Copied int64
 	// Body has changes, or the feed's settings in an Offer, a text in a Refusal, and a Standing in a Table.
 	Body []byte
 	// Pending is a cross.Table.
@@ -97,9 +97,9 @@ func (m *Message) Append(b []byte) []byte {
 	} else {
 		b = binary.AppendUvarint(append(b, marker, byte(m.Verb|hasInherited)), uint64(m.Inherited))
 	}
-	if m.Resumed != 0 {
+	if m.Resumed != 0 || m.Lost != 0 {
 		b[verbAt] |= hasResumed
-		b = binary.AppendUvarint(b, uint64(m.Resumed))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Resumed)), uint64(m.Lost))
 	}
 	if m.Copied != 0 {
 		b[verbAt] |= hasCopied
@@ -121,9 +121,9 @@ func (m *Message) Decode(d *wire.Decoder) {
 	if verb&hasInherited != 0 {
 		verb, inherited = verb&^hasInherited, wire.Version(d.Uvarint())
 	}
-	var resumed, copied int64
+	var resumed, lost, copied int64
 	if verb&hasResumed != 0 {
-		verb, resumed = verb&^hasResumed, int64(d.Uvarint())
+		verb, resumed, lost = verb&^hasResumed, int64(d.Uvarint()), int64(d.Uvarint())
 	}
 	if verb&hasCopied != 0 {
 		verb, copied = verb&^hasCopied, int64(d.Uvarint())
@@ -133,9 +133,9 @@ func (m *Message) Decode(d *wire.Decoder) {
 		Verb: verb, From: cluster.ShardID(from), To: cluster.ShardID(to), HashRange: decodeRange(d), Nonce: d.Uvarint(), Number: wire.Version(d.Uvarint()),
 		Count: d.Uvarint(), Query: d.Uvarint(), Version: wire.Version(d.Uvarint()), Time: int64(d.Uvarint()), Doubt: cluster.Epoch(d.Uvarint()),
 		Edge: int64(d.Uvarint()), Base: wire.Version(d.Uvarint()), Earliest: int64(d.Uvarint()), Inherited: inherited, Body: d.Bytes(), Pending: d.Bytes(),
-		Resumed: resumed, Copied: copied,
+		Resumed: resumed, Lost: lost, Copied: copied,
 	}
-	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, resumed, copied, int64(m.Version), int64(m.Base)) < 0 {
+	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, resumed, lost, copied, int64(m.Version), int64(m.Base)) < 0 {
 		m.Verb = 0
 		d.Fail()
 	}

@@ -65,6 +65,10 @@ func (x *execution) checkBegan(r *request) (err error) {
 		return err
 	}
 	if err := x.checkMark(r); err != nil && r.Kind == wire.KindResolve && r.undated() {
+		if x.overlay.meta.lost.before != 0 {
+			// A later use may be lost, whose traces a renewed mark would lift: see cancel.
+			return nil
+		}
 		return cmp.Or(x.fenceResolved(r), err)
 	} else if err != nil || r.Began == 0 {
 		return err

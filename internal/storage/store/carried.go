@@ -23,24 +23,26 @@ type Carried struct {
 	Resumed ids.Millis `json:"-"`
 	// Copied is past every stand-in's time. A backup needs none, since its restore finds it in the rows.
 	Copied ids.Millis `json:"-"`
+	// Lost is a time before which a forced recovery may have lost outcomes.
+	Lost ids.Millis `json:"lost_before_ms,omitzero"`
 }
 
 // Join returns what a shard must have that takes rows from both.
 func (c Carried) Join(o Carried) Carried {
 	return Carried{
 		max(c.Version, o.Version), max(c.Edge, o.Edge), max(c.Time, o.Time), max(c.Earliest, o.Earliest),
-		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed), max(c.Copied, o.Copied),
+		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed), max(c.Copied, o.Copied), max(c.Lost, o.Lost),
 	}
 }
 
 func (m *meta) carried() Carried {
-	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited, m.resumed, m.copied}
+	return Carried{m.version, m.horizon.Edge, m.time, m.earliest, m.inherited, m.resumed, m.copied, m.lost.before}
 }
 
 func (m *meta) carry(c Carried) {
 	c = c.Join(m.carried())
 	if m.version, m.horizon.Edge = c.Version, c.Edge; m.level > release.Level0 {
-		m.time, m.inherited, m.resumed, m.copied = c.Time, c.Inherited, c.Resumed, c.Copied
+		m.time, m.inherited, m.resumed, m.copied, m.lost.before = c.Time, c.Inherited, c.Resumed, c.Copied, c.Lost
 		m.raiseEarliest(c.Earliest)
 	}
 }
@@ -49,19 +51,19 @@ func (m *meta) carry(c Carried) {
 func (c Carried) putIn(m *move.Message, level release.Level) {
 	m.Version, m.Edge, m.Time, m.Earliest = c.Version, int64(c.Edge), int64(c.Time), int64(c.Earliest)
 	if level >= release.Level2 {
-		m.Inherited, m.Resumed, m.Copied = c.Inherited, int64(c.Resumed), int64(c.Copied)
+		m.Inherited, m.Resumed, m.Copied, m.Lost = c.Inherited, int64(c.Resumed), int64(c.Copied), int64(c.Lost)
 	}
 }
 
 func carriedIn(m *move.Message) Carried {
-	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed), ids.Millis(m.Copied)}
+	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed), ids.Millis(m.Copied), ids.Millis(m.Lost)}
 }
 
 // BeginRestore returns the first step of a restore that brings c. The caller names the backup.
 func (c Carried) BeginRestore() *BeginRestore {
-	return &BeginRestore{"", c.Version, c.Edge, c.Time, c.Earliest}
+	return &BeginRestore{"", c.Version, c.Edge, c.Time, c.Earliest, c.Lost}
 }
 
 func (b *BeginRestore) carried() Carried {
-	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0, 0}
+	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0, 0, b.Lost}
 }

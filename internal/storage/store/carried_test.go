@@ -37,13 +37,14 @@ var fates = map[string]fate{
 	"horizon":   {inCarried, inCarried, "as its backup, and with each step", "it has no expiring IDs"},
 	"earliest":  {inCarried, inCarried, "as its backup, and with each mark", "as BareEarliestCallRow"},
 	"inherited": {inCarried, inCarried, "as its backup", "it has no holds"},
-	"copied":    {inCarried, "with each stand-in", "with each stand-in", "it has no expiring IDs"},
+	"copied":    {inCarried, "with each stand-in", "with each stand-in", "with each stand-in"},
+	"lost":      {inCarried, inCarried, "as its backup", "as LossRow"},
 	"resumed":   {inCarried, "the restore sets it", "the restore sets it", "deadlines are absolute"},
 }
 
 func TestEachPathKeepsWhatItIsSaidTo(t *testing.T) {
 	later := clockAt(startClock.Wall) + markLife
-	source := meta{level: release.Highest, version: 900, time: later, horizon: ids.Horizon{Edge: 800}, earliest: later - 1, inherited: 700, resumed: 500, copied: 400}
+	source := meta{level: release.Highest, version: 900, time: later, horizon: ids.Horizon{Edge: 800}, earliest: later - 1, inherited: 700, resumed: 500, copied: 400, lost: loss{before: 300}}
 
 	acquire, moved := Move{Message: move.Message{Verb: move.Acquire, From: 1}}, meta{level: release.Highest}
 	source.carried().putIn(&acquire.Message, release.Highest)

@@ -34,7 +34,7 @@ type RecordDescription struct {
 
 // IsFence reports whether a row among the IDs is no call's outcome, but the store's own means to turn late attempts away.
 func (r *Row) IsFence() bool {
-	return r.isMark() || r.isTombstone() || bytes.HasPrefix(r.Value.Bytes, traceVerdict)
+	return r.isMark() || r.isTombstone() || isTimedFence(&r.Value) || bytes.HasPrefix(r.Value.Bytes, traceVerdict)
 }
 
 // Describe lists a payload.

@@ -20,6 +20,8 @@ type Now struct {
 	At cluster.Position
 	// Issuer is the head's era and epoch.
 	Issuer cluster.Issuer
+	// LostIn is as in cluster.Config.
+	LostIn cluster.Era
 	// Level is that in force, as far as the node has heard. The shard's entries may show a higher one.
 	Level    release.Level
 	Shortage Shortage
@@ -124,6 +126,7 @@ func (s *Shard) Execute(calls []Call, now Now, reply func(*Call, []byte)) (p Pro
 		x.resumeVersions()
 		if len(calls) > 0 || x.overlay.meta.origin.Stage != Empty {
 			x.advanceHorizon()
+			x.noteLoss()
 		}
 		archived = x.tendFeed()
 		x.readClocks()

@@ -30,7 +30,7 @@ func (r *Row) isMark() bool { return r.Kind == NamedIDRow && IsMark(&r.Value) }
 
 // LevelOfID returns the least level at which every head heeds a row among the named IDs.
 func LevelOfID(v *wire.Value) release.Level {
-	if IsTombstone(v) || IsMark(v) && len(v.Bytes) > len(markVerdict) {
+	if IsTombstone(v) || isTimedFence(v) || IsMark(v) && len(v.Bytes) > len(markVerdict) {
 		return release.Level2
 	} else if wellFormed(v.Bytes) && stampIn(v.Bytes) != (stamp{}) {
 		return release.Level1

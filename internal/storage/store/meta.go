@@ -43,6 +43,8 @@ type meta struct {
 	resumed ids.Millis
 	// copied is past the time of every expiring ID that has a stand-in, from level 2 on.
 	copied ids.Millis
+	// lost is zero until a forced recovery at level 2.
+	lost loss
 }
 
 // taggedMeta begins a meta from level 1 on. An untagged one begins with a uvarint, which these bytes are not.
@@ -125,6 +127,7 @@ var metaFields = [...]struct {
 		func(m *meta, b []byte) []byte { return appendUnlessZero(b, uint64(m.copied)) },
 		func(m *meta, d *wire.Decoder) { m.copied = decodeMillis(d) },
 	},
+	20: {(*meta).appendLost, func(m *meta, d *wire.Decoder) { m.lost.decode(d) }},
 }
 
 func (m *meta) append(b []byte) []byte {

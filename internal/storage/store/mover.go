@@ -61,7 +61,7 @@ func (s *Shard) Configure(c *cluster.Config) {
 	if c.Doubt != s.doubt {
 		s.mover.survey = nil
 	}
-	s.doubt, s.shardCount, s.mover.stirred = c.Doubt, c.Count, true
+	s.doubt, s.shardCount, s.hasLost, s.mover.stirred = c.Doubt, c.Count, c.LostIn != 0, true
 	if s.marked, s.recordedSpell = c.Spell.Moving(), 0; c.SpellIn == c.Epoch {
 		s.recordedSpell = c.Spell
 	}
@@ -77,7 +77,7 @@ func (s *Shard) InDoubt() bool { return s.inDoubt(&s.applied) }
 func (s *Shard) Moving(tick bool) bool {
 	v := &s.mover
 	if s.shardCount == 0 || !s.usable() {
-		return false
+		return s.usable() && v.stirred && s.hasLost
 	}
 	return v.stirred || tick && (v.sending != nil || v.adopt || !s.applied.moves.Idle() || s.inDoubt(&s.applied)) ||
 		v.sending.wantsPage(s.env.movePage()) && s.scanIsDue(v.sending.scan) || v.erasure != nil && v.erasedAt <= s.applied.position.Seq && s.scanIsDue(v.erasure)
@@ -86,12 +86,19 @@ func (s *Shard) Moving(tick bool) bool {
 // ExecuteMove is Execute for moves. now.Heard has their messages.
 func (s *Shard) ExecuteMove(now Now) (p Proposal) {
 	s.mover.stirred = false
-	if !s.usable() || s.shardCount == 0 {
+	if !s.usable() {
 		return p
 	}
 	x := execution{Shard: s, scratch: takeScratch(), now: now}
 	defer x.release()
 	if x.begin(); x.header.level == release.Level0 {
+		return p
+	}
+	if x.noteLoss() {
+		// An idle shard logs it too, before any range can leave. The entry has no issuer, since a refill may follow.
+		s.mover.stirred = true
+		return x.finish()
+	} else if s.shardCount == 0 {
 		return p
 	}
 	heard := x.decodeMoves()

@@ -42,6 +42,7 @@ func (n *namedID) apply(r *entryReader) {
 	verdict.Version = r.version
 	r.changes = append(r.changes, change{partition.Key(spaceNamed, n.name), verdict})
 	r.meta.origin.use()
+	r.meta.copied = max(r.meta.copied, copiedIn(&verdict))
 }
 
 // CheckVerdict returns an error unless a named ID can have it.
@@ -118,6 +119,10 @@ func (x *execution) editID(r *request) error {
 	switch barred := x.checkWritable(r); {
 	case adopts && IsMark(r.Verdict) && (row.Bytes == nil || IsMark(&row)):
 		if err := x.adoptMark(r, &row); err != nil {
+			return err
+		}
+	case adopts && isTimedFence(r.Verdict):
+		if err := x.adoptFence(r, &row); err != nil {
 			return err
 		}
 	case row.Bytes != nil && !same:

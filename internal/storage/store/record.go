@@ -56,6 +56,7 @@ const (
 	kindLockStep
 	kindRedecide
 	kindArchived
+	kindLoss
 )
 
 // hasNotes is a bit of a stored kind. The record is then followed by a string of txn.Result.Notes.
@@ -101,6 +102,7 @@ var recordKinds = map[recordKind]recordTraits{
 	kindLockStep:      {name: "a partition's lock", blank: blank[LockStep], level: release.Level2, versioned: true, step: true},
 	kindRedecide:      {name: "a decision from a backup", blank: blank[Redecide], level: release.Level2, versioned: true, step: true},
 	kindArchived:      {name: "the archive's time", blank: blank[archivedUpTo], level: release.Level2},
+	kindLoss:          {name: "a loss", blank: blank[loss], level: release.Level2},
 }
 
 func blank[T any, P interface {

@@ -94,21 +94,27 @@ type BeginRestore struct {
 	// Version is the one after which the shard goes on, and Edge that of the ID window.
 	Version wire.Version
 	Edge    ids.Millis
-	// Time and Earliest are the latest of the backup's shards. Only the step has Earliest: see logEarliest.
-	Time, Earliest ids.Millis
+	// Time, Earliest and Lost are the latest of the backup's shards. Only the step has the last two: see logEarliest.
+	Time, Earliest, Lost ids.Millis
 }
 
 func (*BeginRestore) kind() recordKind { return kindBeginRestore }
 
 func (b *BeginRestore) append(payload []byte) []byte {
 	payload = appendUvarints(wire.AppendBytes(payload, b.Backup), uint64(b.Version), uint64(b.Edge), uint64(b.Time))
+	if b.Lost != 0 {
+		return appendUvarints(payload, uint64(b.Earliest), uint64(b.Lost))
+	}
 	return appendUnlessZero(payload, uint64(b.Earliest))
 }
 
 func (b *BeginRestore) decode(body *wire.Decoder) {
-	*b = BeginRestore{decodeBackupName(body), wire.Version(body.Uvarint()), decodeMillis(body), decodeMillis(body), 0}
+	*b = BeginRestore{decodeBackupName(body), wire.Version(body.Uvarint()), decodeMillis(body), decodeMillis(body), 0, 0}
 	if body.More() {
 		b.Earliest = decodeMillis(body)
+	}
+	if body.More() {
+		b.Lost = decodeMillis(body)
 	}
 }
 
@@ -116,8 +122,9 @@ func (b *BeginRestore) decode(body *wire.Decoder) {
 func (b BeginRestore) logEarliest(x *execution) Record {
 	if x.header.level > release.Level0 && (x.overlay.meta.origin.Stage == Empty || x.overlay.meta.origin.restores(b.Backup)) {
 		x.leaveBehind(b.Earliest)
+		x.inheritLoss(b.Lost)
 	}
-	b.Earliest = 0
+	b.Earliest, b.Lost = 0, 0
 	return &b
 }
 

@@ -18,6 +18,8 @@ type Settlement struct {
 	prefixes [][]byte
 	edits    []edit
 	stored   []byte
+	// Traces are those that the commits leave of their named IDs.
+	Traces []Row
 }
 
 // edit is a row's new value, or an amount to add to it.
@@ -64,6 +66,9 @@ func IsHeld(pending, partition []byte) bool {
 // add relies on no deleted prefix having a key of another hold.
 func (s *Settlement) add(held *cross.Hold, moved []byte) {
 	stored := func(name []byte) []byte { return rows.AppendStored(nil, rows.Data, held.Partition, name) }
+	if trace := TraceRow(held); trace.isTrace() {
+		s.Traces = append(s.Traces, trace)
+	}
 	prefixes, writes := held.Settle(moved)
 	for _, prefix := range prefixes {
 		s.prefixes = append(s.prefixes, stored(prefix))

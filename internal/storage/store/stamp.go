@@ -16,6 +16,8 @@ type stamp struct {
 	keep  ids.Millis
 	// dated says that the call told when it began, and afterUndated that an earlier one with the name may not have.
 	dated, afterUndated bool
+	// sureFrom is for a cancellation after a loss. It is true only of the calls that began from then on, and so for ids.Never of none.
+	sureFrom ids.Millis
 }
 
 // stampFor returns the encoded stamp of a request that has passed checkBegan, or nil.
@@ -23,15 +25,26 @@ func (x *execution) stampFor(r *request) []byte {
 	if len(r.Name) == 0 || x.header.level < release.Level2 {
 		return nil
 	}
-	after := max(r.mark.gone, x.oldestCall())
+	after := max(r.mark.gone, x.oldestCall(), x.overlay.meta.runsFrom(r))
 	b := appendUvarints(make([]byte, 0, 32), uint64(x.shardTime()), uint64(after), uint64(r.Keep))
-	return wire.AppendBool(wire.AppendBool(b, !r.undated()), r.mark.until == ids.Never)
+	b = wire.AppendBool(wire.AppendBool(b, !r.undated()), r.mark.until == ids.Never)
+	if r.Kind != wire.KindResolve {
+		return b
+	}
+	sureFrom := x.overlay.meta.cancelsFrom()
+	if r.mayPrecede(sureFrom) {
+		sureFrom = ids.Never
+	}
+	return appendUnlessZero(b, uint64(sureFrom))
 }
 
 func stampIn(verdict []byte) stamp {
 	_, encoded := listIn(verdict)
 	d := wire.NewDecoder(encoded)
-	s := stamp{decodeMillis(&d), decodeMillis(&d), decodeMillis(&d), d.Bool(), d.Bool()}
+	s := stamp{decodeMillis(&d), decodeMillis(&d), decodeMillis(&d), d.Bool(), d.Bool(), 0}
+	if d.More() {
+		s.sureFrom = decodeMillis(&d)
+	}
 	if d.Err() != nil || s.keep > ids.Millis(wire.MaxDeadline) {
 		return stamp{}
 	}
@@ -45,6 +58,8 @@ func (s stamp) needsMarkForGood() bool { return !s.dated || s.afterUndated }
 func (x *execution) checkStamp(r *request, s stamp) error {
 	o := wire.Outcome{Status: wire.TooOld, Message: "the ID's outcome is that of a later call"}
 	switch began := ids.Millis(r.Began); {
+	case r.mayPrecede(s.sureFrom):
+		return errMayBeLost
 	case r.Kind == wire.KindPeek:
 	case r.undated():
 		if s.afterUndated && r.Kind != wire.KindResolve {

@@ -20,7 +20,7 @@ func EncodeStepIn(room []byte, step Record, now time.Time) []byte {
 		return nil
 	}
 	header := entryHeader{level: recordKinds[step.kind()].level, clock: clockAt(now)}
-	if begin, ok := step.(*BeginRestore); ok && begin.Earliest != 0 {
+	if begin, ok := step.(*BeginRestore); ok && max(begin.Earliest, begin.Lost) != 0 {
 		header.level = release.Level1
 	}
 	var version wire.Version

@@ -13,7 +13,7 @@ import (
 func (b *branches) update(payee string) wire.Status {
 	o := b.home
 	r := commitAt(startClock.Wall, 1, add("prizes", 1), in(payee, credit("gold", 100)))
-	r.Kind, r.Spans, r.Name, r.Began = wire.KindUpdate, true, []byte("prize"), startClock.Wall.UnixMilli()
+	r.Kind, r.Spans, r.Name, r.Began = wire.KindUpdate, true, []byte("prize"), startClock.Wall.Add(b.ahead).UnixMilli()
 	o.tags++
 	o.work([]Call{{Tag: o.tags, Arrived: o.clock.Mono, Deadline: o.clock.Mono + time.Hour, Request: r.Append(nil)}}, nil)
 	b.exchange()
@@ -31,11 +31,18 @@ func TestAnUpdateWithOtherGuestsCommitsOnceAfterALoss(t *testing.T) {
 	}
 	gets(wire.Applied, "the first run", "winner")
 	gets(wire.Applied|wire.ReplayBit, "a run with another guest before the loss", "runner-up")
-	b.loseHome(t)
+	b.recoverHome(t)
 	gets(wire.TooOld, "a run with the same guest", "winner")
+	gets(wire.TooOld, "a run with another guest", "runner-up")
+}
+
+func TestANewUpdateWithOtherGuestsCommitsOnceAfterALoss(t *testing.T) {
+	b := newBranches(t)
+	b.update("winner")
+	b.recoverHome(t)
 	var broken error
-	if b.update("runner-up") == wire.Applied {
+	if b.ahead = b.home.clock.Wall.Sub(startClock.Wall); b.update("runner-up") == wire.Applied {
 		broken = errors.New("both guests are paid")
 	}
-	knownbug.Shows(t, "after the loss of its home, an update commits again if its next run names other guests", broken)
+	knownbug.Shows(t, "after the loss of its home, a new call with a name commits again if none of its guests has a trace", broken)
 }

@@ -154,14 +154,14 @@ func fingerprintLength(verdict []byte) int {
 
 func wellFormed(verdict []byte) bool { return len(verdict) > outcomeAt(verdict)+1 }
 
-// isWhole reports whether a verdict that is wellFormed is a mark, or has an outcome that a client can read to its end.
+// isWhole reports whether a verdict that is wellFormed is a fence that an export has, or has an outcome that a client can read to its end.
 func isWhole(verdict *wire.Value) bool {
 	var o wire.Outcome
 	d := wire.NewDecoder(outcomeIn(verdict.Bytes))
 	for o.Decode(&d); o.Status == wire.Applied && d.More(); {
 		new(wire.Value).Decode(&d)
 	}
-	return IsMark(verdict) || d.Err() == nil && !d.More() && (o.Status == wire.Applied || o.Status == wire.Refused)
+	return IsMark(verdict) || isTimedFence(verdict) || d.Err() == nil && !d.More() && (o.Status == wire.Applied || o.Status == wire.Refused)
 }
 
 func outcomeIn(verdict []byte) []byte { return verdict[outcomeAt(verdict):] }

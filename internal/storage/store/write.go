@@ -61,6 +61,9 @@ func (x *execution) run(r *request) error {
 	if err != nil {
 		return err
 	}
+	if began := r.began(); began != 0 && began < x.overlay.meta.runsFrom(r) {
+		return errMayBeLost
+	}
 	if err := x.checkWritable(r); err != nil {
 		return err
 	}
@@ -71,7 +74,7 @@ func (x *execution) run(r *request) error {
 		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		return nil
 	case r.Kind == wire.KindResolve:
-		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled}})
+		x.cancel(r)
 		return nil
 	}
 	result, moved, err := x.commit(r)
@@ -127,6 +130,9 @@ func (x *execution) commit(r *request) (result *txn.Result, moved [][]byte, err 
 
 func (x *execution) replay(r *request, verdict []byte) error {
 	if wire.Status(outcomeIn(verdict)[0]) == wire.TooOld {
+		if r.mayPrecede(x.overlay.meta.cancelsFrom()) {
+			return errMayBeLost
+		}
 		return errTooOld
 	}
 	if err := x.checkStamp(r, stampIn(verdict)); err != nil {

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+// An import brings the effects of calls, so it also brings all that keeps those calls from running again.
+
+// lossVerdict is one that no call leaves. It is followed by a time.
+var lossVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindResolve}, &wire.Outcome{Status: wire.TooOld, Reason: wire.ReasonNoOutcome})
+
+// LossRow returns a row that takes the time of a loss to whichever shard adopts it. No shard stores it.
+func LossRow(partition []byte, before ids.Millis) *Row {
+	verdict := appendUvarints(bytes.Clone(lossVerdict), uint64(before))
+	return &Row{NamedIDRow, partition, new(sha256.Sum256([]byte("a loss")))[:], wire.Value{Kind: wire.Bytes, Bytes: verdict}}
+}
+
+// timeAfter returns the first of exactly so many times behind a verdict, or zero for any other value.
+func timeAfter(verdict []byte, count int, v *wire.Value) ids.Millis {
+	rest, is := bytes.CutPrefix(v.Bytes, verdict)
+	d := wire.NewDecoder(rest)
+	first := decodeMillis(&d)
+	for range count - 1 {
+		decodeMillis(&d)
+	}
+	if !is || d.Err() != nil || d.More() {
+		return 0
+	}
+	return first
+}
+
+// timesOfFence returns the time of a loss, of a trace's call or of a stand-in's ID. The others are zero.
+func timesOfFence(v *wire.Value) (lost, traced, copied ids.Millis) {
+	return timeAfter(lossVerdict, 1, v), timeAfter(traceVerdict, 2, v), copiedIn(v)
+}
+
+// isTimedFence reports whether a value is a loss, a named ID's trace or a stand-in.
+func isTimedFence(v *wire.Value) bool { return cmp.Or(timesOfFence(v)) != 0 }
+
+// adoptFence is for such a value. row is the one that has its name.
+func (x *execution) adoptFence(r *request, row *wire.Value) error {
+	if err := x.header.level.Allows("importing what IDs leave in other partitions, in copies and after a loss", release.Level2); err != nil {
+		return err
+	}
+	lost, traced, copied := timesOfFence(r.Verdict)
+	if lost > x.shardTime()+mostAhead {
+		return errors.New("it is from a time that is over a minute ahead of this cluster's clocks")
+	}
+	if err := x.checkWritable(r); err != nil {
+		return err
+	}
+	x.inheritLoss(lost)
+	if present := cmp.Or(timesOfFence(row)); (row.Bytes == nil || present != 0) && present < max(traced, copied) {
+		x.log(&namedID{r.Partition, r.Name, *r.Verdict})
+	}
+	return nil
+}

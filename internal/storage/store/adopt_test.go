@@ -1,0 +1,46 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/wire"
+)
+
+func (o *office) adopts(row *Row) {
+	o.t.Helper()
+	value := row.Value
+	o.answersWith(wire.Applied, "an import", &wire.Request{Kind: wire.KindAdoptID, Partition: row.Partition, Name: row.Name, Verdict: &value})
+}
+
+// exported returns another head that has imported the IDs of this one.
+func (o *office) exported(t *testing.T) *office {
+	target, c := newOffice(t), o.Capture()
+	target.clock = o.clock
+	adopt := func(row *Row, _ Cursor) error { target.adopts(row); return nil }
+	check(t, c.Scan(Selection{KeysOnly: true, OnlyNamed: true, Named: true, Marks: true, Traces: true}, Cursor{}, Visitor{Record: adopt, Interrupt: func() {}}))
+	check(t, c.Discard())
+	return target
+}
+
+func TestAnExportHasTheTracesOfNamedIDs(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the first call", 0)
+	b.guest = b.guest.exported(t)
+	b.loseHome(t)
+	b.pays(wire.TooOld, "its second delivery", 0)
+}
+
+func TestAnExportHasStandIns(t *testing.T) {
+	o, copied := newOffice(t), commitAt(startClock.Wall, 1, add("gold", 1))
+	row := StandIn(copied.Partition, copied.Expiring[:], time.Hour)
+	o.commitRecords(&namedID{copied.Partition, row.Key, row.Value})
+	o.exported(t).answersWith(wire.TooOld, "the retry of a copied ID", copied)
+}
+
+func TestAnImportTakesTheTimeOfALoss(t *testing.T) {
+	b := newBranches(t)
+	b.wait(time.Second)
+	b.home.adopts(LossRow([]byte("p"), clockAt(b.home.clock.Wall)))
+	b.pays(wire.TooOld, "a call from before the loss", unnamed)
+}
