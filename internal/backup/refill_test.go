@@ -123,7 +123,7 @@ func refillsWhole(t *testing.T, lost cluster.ShardID, restore ...string) {
 	s.loseShard(lost)
 	s.run(restore...)
 	s.awaitSettled()
-	checkExport(t, s.run("export"), true)
+	checkExport(t, s.run("export", "--no-ids"), true)
 }
 
 func TestARefillAfterAReshardOpensItsShardAndSaysWhatItLacks(t *testing.T) {
