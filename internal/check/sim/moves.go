@@ -155,8 +155,10 @@ func (d *database) Configure(c *cluster.Config) {
 }
 
 func (d *database) BeginMove(r cluster.HashRange, to cluster.ShardID) error {
+	// The repeat of an order that is being carried out orders nothing.
+	idle := d.MoveStatus().Sending == nil
 	err := d.Shard.BeginMove(r, to)
-	if err == nil {
+	if err == nil && idle {
 		d.ordered = cluster.Ownership{HashRange: r, Shard: to}
 	}
 	return err
