@@ -17,7 +17,9 @@ import (
 )
 
 func TestANodeIsDrainedAndRemovedUnderLoad(t *testing.T) {
-	c, s := smallCluster(t, 4)
+	// A drained node would rightly stand in for one that has had no core.
+	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 4, Shards: 4}, MemberFlags: testcluster.PatientService})
+	s := newShell(t, c.Address())
 	load := startLoad(s)
 	s.fails(failure, "node9", "drain", "node9")
 	s.fails(failure, "node4", "remove", "node4")

@@ -29,7 +29,7 @@ import (
 func (s *site) loseShard(shard cluster.ShardID) {
 	node, before := must(s.Chain(s.t.Context(), shard))[0], must(s.Status(s.t.Context())).Shards[shard].Epoch
 	node.Kill()
-	check(s.t, errors.Join(os.RemoveAll(node.Dir), node.Start()))
+	check(s.t, errors.Join(os.RemoveAll(node.Dir), node.Start(), s.WaitUp(s.t.Context())))
 	eventually(s.t, "the shard is back, empty", func() bool {
 		s.command("", io.Discard, "accept-loss", fmt.Sprint(shard))
 		status, err := s.Status(s.t.Context())

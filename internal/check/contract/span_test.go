@@ -68,8 +68,8 @@ func (l layout) at(realm int, key string) (partition, fullKey string) {
 	return l.name + "/0", fmt.Sprint(realm, key)
 }
 
-// play makes one random run, and describes all that it saw and its result.
-func (l layout) play(t *testing.T, seed uint64) string {
+// play makes one random run, and describes all that it saw and its result, but for the key of a failure.
+func (l layout) play(t *testing.T, seed uint64) (string, *catena.Error) {
 	var log strings.Builder
 	note := func(key string, v catena.Value) { fmt.Fprintf(&log, "%s=%d,%q,%d ", key, v.Kind, v.Bytes, v.Counter) }
 	home, _ := l.at(0, "")
@@ -114,17 +114,24 @@ func (l layout) play(t *testing.T, seed uint64) string {
 		return nil
 	})
 	if e, failed := errors.AsType[*catena.Error](err); failed {
-		return fmt.Sprint(e.Outcome, e.Reason, e.Op, e.Key)
+		return fmt.Sprint(e.Outcome, e.Reason, e.Op), e
 	}
-	return fmt.Sprint(&log, result.Counters)
+	return fmt.Sprint(&log, result.Counters), nil
 }
 
 func TestSeveralPartitionsActAsOne(t *testing.T) {
 	t.Parallel()
 	apart, together := layout{newPartition(), true}, layout{newPartition(), false}
 	for seed := range uint64(400) {
-		if got, want := apart.play(t, seed), together.play(t, seed); got != want || strings.HasPrefix(got, "invalid") {
+		got, a := apart.play(t, seed)
+		want, b := together.play(t, seed)
+		if got != want || strings.HasPrefix(got, "invalid") {
 			t.Fatalf("run %d got\n%s\nand in one partition\n%s", seed, got, want)
+		}
+		// A run that was sent again gets a replay, which names no key, since it might be another run's.
+		unnamed := func(e *catena.Error) bool { return e.Replay && e.Key == "" }
+		if a != nil && a.Key != b.Key && !unnamed(a) && !unnamed(b) {
+			t.Fatalf("run %d failed on %q, and in one partition on %q", seed, a.Key, b.Key)
 		}
 	}
 }
