@@ -87,6 +87,8 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 	if !ledOther[*older] || !ledOther[newer] {
 		t.Errorf("only these programs have led the other: %v", ledOther)
 	}
+	backup, later, backedUp := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "later"), rounds
+	s.ok("backup", backup)
 	s.prints(atHighestLevel, "upgrade")
 	round("format-3")
 	copyTo(odd)
@@ -95,12 +97,12 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 		t.Error("the upgrade has raised no database's format")
 	}
 
-	backup := filepath.Join(t.TempDir(), "backup")
-	s.ok("backup", backup)
+	s.ok("backup", later)
 	_, mixed := olderCluster(t, func(name string) bool { return name == "node1" || name == "node2" })
+	mixed.fails(1, "needs level", "restore", later)
 	mixed.ok("restore", backup)
 	mixed.ok("verify")
-	mixed.prints(fmt.Sprintln(rounds), "get", partitions[0], "gold")
+	mixed.prints(fmt.Sprintln(backedUp), "get", partitions[0], "gold")
 }
 
 func (s shell) glob(dir, pattern string) []string {

@@ -151,7 +151,11 @@ func TestTwoProgramsRestoreEachOthersBackups(t *testing.T) {
 	for _, fromOlder := range []bool{true, false} {
 		for _, byOlder := range []bool{true, false} {
 			t.Run(fmt.Sprintf("from older %v, by older %v", fromOlder, byOlder), func(t *testing.T) {
-				_, source := olderCluster(t, func(string) bool { return fromOlder })
+				c, source := olderCluster(t, allOlder)
+				if !fromOlder {
+					// It stays at the older level, since no cluster takes a backup of a higher one.
+					source.renew(c, c.All()...)
+				}
 				_, target := olderCluster(t, func(string) bool { return !fromOlder })
 				source.ok("add", "realm", "gold", "5", "--id", "first")
 				source.ok("put", "realm", "save", strings.Repeat("s", 50_000))
