@@ -16,6 +16,6 @@
 
 **Cost.** After a rebuild, a shard waits for each present node that has a stale copy, and for an operator if a copy under an alarm has a history that was given up. After a halt it also waits for stopped nodes that missed its last recovery from folders, or that the service never knew. No format has changed.
 
-**What remains.** If the members were emptied, and every node that knows of the other history is stopped, nothing that reports differs from a sound cluster. Below level 2 a halted service has no such record either.
+**What remains.** If the members were emptied [before any closing](emptied-members-reopen-closed-chain.md), and every node that knows of the other history is stopped, nothing that reports differs from a sound cluster. Below level 2 a halted service has no such record either.
 
 **Tests.** `TestARebuildDoesNotChooseTheChainThatTheHaltHasClosed`, `TestARebuildWaitsForStoppedNodesThatAResumedChainNeverHeard` and `TestWritesBeforeAnOpenedEpochThatTheNewestChainLacksAreARivalHistory`.

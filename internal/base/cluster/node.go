@@ -31,6 +31,8 @@ type Registration struct {
 	// Firsthand needs level 2. It comes with Recalled, and whenever the map is from a peer.
 	Firsthand *Firsthand `json:",omitempty"`
 	Memos     []Memo
+	// Closed lists the shards that a halted service of that generation has closed on this run, which it does only at level 2.
+	Closed []ShardID `json:",omitempty"`
 	// AsideFiles are those that the folder has.
 	AsideFiles []AsideFile `json:",omitempty"`
 	// ShardCounts is set if the binding has no settings.

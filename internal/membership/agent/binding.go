@@ -161,6 +161,7 @@ func (a *Agent) registration() cluster.Registration {
 		r.Racks, r.Count = memory.Racks(), memory.Count()
 		r.Removals, r.Origins, r.Joined = memory.Removals(), memory.Origins(), memory.Joined()
 	}
+	r.Closed = a.closures.since(r.Binding.Generation)
 	r.Knows, r.Levels = release.Highest, a.levels()
 	if m := a.Map(); m != nil {
 		r.Since = m.Version

@@ -53,6 +53,23 @@ func (r *ShardRecord) resumedWithout(missed cluster.MapVersion) bool {
 	return missed > 0 && r.Resumed >= missed
 }
 
+// recallClosures is for a rebuild by emptied members. They have forgotten when the closed chains were resumed, so every absent node may have missed that.
+func recallClosures(rebuild *Change, callers []caller) {
+	closed := false
+	for _, c := range callers {
+		for _, id := range c.Closed {
+			if int(id) < len(rebuild.Shards) {
+				rebuild.Shards[id].Resumed, closed = 1, true
+			}
+		}
+	}
+	for _, n := range rebuild.Nodes {
+		if closed && n.Run == 0 {
+			n.Missed = 1
+		}
+	}
+}
+
 // refuseBehind returns the refusal of a halted service.
 func (p *Planner) refuseBehind(r *cluster.Registration) error {
 	if p.state.surpassedBy(r) != "" {

@@ -161,6 +161,9 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		}
 		change.Shards = append(change.Shards, r)
 	}
+	if !p.state.Placed() {
+		recallClosures(change, callers)
+	}
 	return change, nil
 }
 

@@ -67,7 +67,7 @@ func (p *Planner) recover(s *shard) {
 		return
 	}
 	assembly, _ := t.assemble(s)
-	if assembly == nil && s.record.AcceptLoss && len(t.expected) == 0 && len(p.rivalsUp(s, t)) == 0 && !p.until(s, s.epochAt+p.options.Patience) {
+	if assembly == nil && s.record.AcceptLoss && len(t.expected) == 0 && !p.until(s, s.epochAt+p.options.Patience) {
 		if assembly = t.salvage(s); assembly == nil && p.blank(s) != nil {
 			p.seal(s)
 			return
@@ -256,6 +256,7 @@ func (p *Planner) tally(s *shard) *tally {
 			} else if i >= 0 {
 				t.silent = append(t.silent, n)
 			}
+		case s.gaveUp(holdings):
 		default:
 			c := s.pieceOf(n, holdings)
 			if i >= 0 && c.sound() && n.hasDisk(r.LastOpen[i].Run) && !r.Unsure {

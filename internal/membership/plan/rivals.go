@@ -41,7 +41,8 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 // soleHistory reports whether a copy of that epoch has reported, and nothing shows a history besides its own.
 func (p *Planner) soleHistory(s *shard, epoch cluster.Epoch) bool {
 	t := p.tally(s)
-	if len(t.pieces) == 0 {
+	// An accepted loss hides the copies of a history that was given up.
+	if len(t.pieces) == 0 || s.record.AcceptLoss {
 		return false
 	}
 	ours := highest(t.pieces)
@@ -71,7 +72,7 @@ func skips(table cluster.EpochTable, e cluster.Epoch) bool {
 
 // rivalsUp is rivals among the nodes that are up. While there are any, an operator's word does not say which history to keep.
 func (p *Planner) rivalsUp(s *shard, t *tally) []*node {
-	if !s.record.Unsure {
+	if !s.record.Unsure || s.record.AcceptLoss {
 		return nil
 	}
 	up := *t
@@ -112,7 +113,7 @@ func (p *Planner) checkNumbers(id cluster.ShardID, memos []memo) error {
 // explainRivals says which nodes have which history, and reports whether that is what s waits for.
 func (p *Planner) explainRivals(s *shard, t *tally, e *Explanation) bool {
 	rivals := p.rivals(s, t)
-	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss && len(p.rivalsUp(s, t)) == 0 {
+	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss {
 		return false
 	}
 	var others []*node

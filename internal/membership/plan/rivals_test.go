@@ -104,3 +104,41 @@ func TestAPeersMapDoesNotChangeWhichHistoryANodeCountsFor(t *testing.T) {
 	w.want(!w.closes(moved[1]), "the later history is closed")
 	w.want(slices.Equal(w.planner.NeedsRebuild().Closed, []cluster.ShardID{0}), "the status does not list the shard")
 }
+
+func TestEmptiedMembersReopenNoClosedChainWhileNodesAreStopped(t *testing.T) {
+	for _, closed := range [][]cluster.ShardID{{0}, nil} {
+		w, old, moved, _ := forkedWorld(t)
+		w.kill(moved...)
+		old[0].Closed = closed
+		w.loseService()
+		w.rebuild(Attestation{Nodes: 6, Stopped: []cluster.NodeName{moved[0].Node, moved[1].Node, moved[2].Node}})
+		w.run(20 * time.Second)
+		w.want(w.config(0).Open == (closed == nil), "with %v closed, the shard is open: %v", closed, w.config(0).Open)
+	}
+}
+
+func TestAnAcceptedLossNeverTurnsToTheHistoryThatWasGivenUp(t *testing.T) {
+	for _, chosenFail := range []bool{false, true} {
+		w, old, moved, _ := forkedWorld(t)
+		chosen := moved[0].copies[0].at(moved[0].copies[0].last())
+		w.haltBy(moved[0].Registration)
+		for _, m := range moved {
+			m.isolated = false
+		}
+		w.elect()
+		w.rebuild(Attestation{Nodes: 6})
+		w.run(time.Second)
+		w.kill(old...)
+		w.run(20 * time.Second)
+		w.commit(w.planner.AcceptLoss(0))
+		w.committed[0], w.tables[0] = chosen.Seq, moved[0].copies[0].table
+		if w.startAll(old...); chosenFail {
+			w.kill(moved...)
+			w.run(time.Minute)
+			w.want(!w.config(0).Open, "the shard serves while the chosen history is away")
+			continue
+		}
+		w.await(time.Minute, "the chosen history serves", func() bool { return w.config(0).Open && len(w.state.Shard(0).Alarms) == len(old) })
+		w.want(w.chain(0)[0].copies[0].table.Has(chosen), "the shard serves without %v", chosen)
+	}
+}

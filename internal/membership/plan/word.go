@@ -15,6 +15,30 @@ func (r *ShardRecord) hasWord() bool { return r.AcceptLoss || len(r.Without) > 0
 // outreaches reports whether a word stands that was given for more than e.
 func (r *ShardRecord) outreaches(e ending) bool { return r.hasWord() && e.tip.Compare(r.Reach) < 0 }
 
+// gaveUp reports whether a copy's history leaves out the entry that a loss was accepted for. After a rebuild
+// that word may be a choice between two histories, and higher epochs must not overturn it.
+// It is one if it names the nodes of the other, or the copy lacks an epoch that has opened. Otherwise the entry may merely have been in flight.
+func (s *shard) gaveUp(h *cluster.Holdings) bool {
+	r := s.record
+	if !r.Unsure || !r.AcceptLoss || riftsIn(h.Table).around(r.Reach) == nil {
+		return false
+	}
+	return len(r.Without) > 0 || skips(h.Table, r.Reach.Epoch) && slices.ContainsFunc(s.memos, func(m memo) bool { return m.Opened == r.Reach.Epoch })
+}
+
+// otherHistory returns the nodes whose copies leave out the best that is up, if the shard has two histories.
+func (p *Planner) otherHistory(s *shard, t *tally) (names []cluster.NodeName) {
+	if !s.record.Unsure || len(p.rivals(s, t)) == 0 {
+		return nil
+	}
+	for _, c := range t.pieces {
+		if riftsIn(c.Table).around(t.best.tip) != nil && !c.from.usable() {
+			names = append(names, c.from.Node)
+		}
+	}
+	return names
+}
+
 func (r *ShardRecord) forgetWord() { r.AcceptLoss, r.Without = false, nil }
 
 // giveWord comes before a word is recorded. One that is added to another is bound as that is.
@@ -119,6 +143,7 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 		return p.change(), nil
 	}
 	var reach cluster.Position
+	var givenUp []cluster.NodeName
 	if recovery := s.record.Config.Recovery; recovery != nil {
 		t, assembly := p.tally(s), recovery.Assembly
 		if assembly == nil {
@@ -130,9 +155,9 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 		if len(p.rivalsUp(s, t)) > 0 {
 			return nil, fmt.Errorf("shard %d has two histories, which the status lists: first stop the nodes that have the one to give up", id)
 		}
-		reach = t.best.tip
+		reach, givenUp = t.best.tip, p.otherHistory(s, t)
 	}
-	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
+	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, givenUp, reach })
 	p.seal(s)
 	return p.change(), nil
 }
