@@ -3,30 +3,12 @@ package membership
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/membership/group"
 )
-
-// ready says why the member is not part of a group that has a leader.
-func (s *service) ready(ctx context.Context) error {
-	members := s.group.Survey(ctx)
-	self := slices.IndexFunc(members, func(m group.Sighting) bool { return m.Address == s.options.Advertise })
-	switch {
-	case self < 0:
-		return errors.New("this process is not a member of the group")
-	case members[self].Waiting != "":
-		return errors.New(members[self].Waiting)
-	case !slices.ContainsFunc(members, func(m group.Sighting) bool { return m.Leading }):
-		return errors.New("this member reaches no leader")
-	}
-	return nil
-}
 
 // standing returns whether the member leads, and the version of its map.
 func (s *service) standing() (leading bool, version cluster.MapVersion) {

@@ -71,7 +71,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	mux.Handle("/", s.guard(operator))
 	operator.HandleFunc("GET "+feed.NewsPath, s.serveNews)
 	admin.Routes(operator, admin.Bounded(s))
-	monitor.Routes(mux, monitor.Process{Network: &o.Network, Ready: s.ready, Collect: s.collect})
+	monitor.Routes(mux, monitor.Process{Network: &o.Network, Ready: s.group.Ready, Collect: s.collect})
 	statuspage.Routes(operator, &o.Network, s.Status)
 	mux.HandleFunc("GET "+feed.Path, s.serveStream)
 	server := o.Server(mux)

@@ -10,3 +10,5 @@
 A start at a time still passes the stays in between. Asking each shard would make it too old wherever one of them began its feed after that time.
 
 **Tests.** `TestAStartAtATimeIsRewoundIfItsRangesDepartureIsLost` and `TestTheOldestStartAsksEachShardThatARangeHasPassed`. **Cost.** A round trip for each stay.
+
+Another model tester then found that the consumer rested for 20 ms after each stay, and gave up after some 500. A step further back now counts as progress (`TestAStartThatGoesFurtherBackIsNotOverdue`).

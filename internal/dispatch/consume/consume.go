@@ -389,8 +389,7 @@ func (c *Consumer[T]) take(ctx context.Context, p *poll[T]) (taken bool, _ error
 		page, own := &p.pages[i], p.parts[(i+p.shift)%len(p.parts)]
 		switch own.behind = page.Behind; {
 		case page.Status == changes.Served:
-			// A range whose owner is not known yet is sent to and fro.
-			served = served || page.Next[0].Stage != changes.Starting
+			served = served || !own.bounces(page.Next[0])
 			if taken = true; !p.sendAt.Before(c.called) {
 				own.recent = own.recent.after(page, time.Now())
 			}

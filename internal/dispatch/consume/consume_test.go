@@ -49,6 +49,16 @@ func TestAStartGoesBackToTheShardThatHasSentIt(t *testing.T) {
 	}
 }
 
+func TestAStartThatGoesFurtherBackIsNotOverdue(t *testing.T) {
+	p := &part{Place: changes.Place{Shard: 1, Stage: changes.Starting, Version: 7}, askedAt: time.Now()}
+	for version, further := range map[wire.Version]bool{0: false, 5: true, 7: false} {
+		next := p.after(&changes.Page{Next: []changes.Place{{Stage: changes.Starting, Version: version}}}, time.Now())[0]
+		if next.askedAt.IsZero() != further || next.sender != 1 {
+			t.Errorf("at version %d the part is %+v", version, *next)
+		}
+	}
+}
+
 func TestACursorAmidABatchPassesNoLaterRecord(t *testing.T) {
 	cursor := func(p changes.Place) Cursor { return Cursor{Places: []changes.Place{p}} }
 	moved, copying := at(9), at(1)

@@ -54,6 +54,11 @@ func (f proof) after(page *changes.Page, now time.Time) proof {
 
 func (p *part) starts() bool { return p.Stage == changes.Starting }
 
+// bounces reports whether a start is sent on and comes no nearer to its beginning, as happens while its range's owner is not known.
+func (p *part) bounces(to changes.Place) bool {
+	return to.Stage == changes.Starting && (to.Version == 0 || to.Version >= p.Version)
+}
+
 // after returns the parts that follow from a page.
 func (p *part) after(page *changes.Page, now time.Time) (parts []*part) {
 	for _, place := range page.Next {
@@ -61,8 +66,10 @@ func (p *part) after(page *changes.Page, now time.Time) (parts []*part) {
 		switch {
 		case next.starts() && place.Shard == p.Shard:
 			next.askedAt, next.sender = p.askedAt, p.sender
-		case next.starts():
+		case p.bounces(place):
 			next.askedAt, next.sender = p.askedAt, p.Shard
+		case next.starts():
+			next.sender = p.Shard
 		case p.starts() && place.Stage == changes.Arriving:
 			// The former owner has nothing to give, and may have forgotten where the range went.
 			next.Shard = p.sender

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,12 +36,8 @@ func TestAMemberThatStartsEmptyAgainAndAgainLeavesTheOthersALeader(t *testing.T)
 	if !mostlyLed(false) {
 		t.Fatal("a member that keeps its folder leaves the others no leader")
 	}
-	var broken error
 	if !mostlyLed(true) {
-		broken = errors.New("there was mostly no leader")
-	}
-	if broken != nil {
-		t.Error(broken)
+		t.Error("there was mostly no leader")
 	}
 }
 
@@ -72,6 +67,26 @@ func TestAMemberThatSparesItsLeaderStillMakesAMajority(t *testing.T) {
 		followers[1].stop()
 		if !w.commit(longestElection - time.Second) {
 			w.Fatal("two members of three run, and nothing commits")
+		}
+	})
+}
+
+func TestAForgetfulMemberIsNotReadyUntilItHasTheLog(t *testing.T) {
+	forgetful(t, 3, func(w *world, lostDisk func(*member) *vfs.MemFS) {
+		_, followers := w.roles()
+		w.mustCommit()
+		w.awaitLevel()
+		m := followers[0]
+		w.block(func(_, to, path string) bool { return path != askPath && to == m.address })
+		m.restartWith(lostDisk(m))
+		time.Sleep(time.Second)
+		if m.running().Ready(w.Context()) == nil {
+			w.Fatal("it is ready, and has got no entry")
+		}
+		w.heal()
+		w.awaitLevel()
+		if err := m.running().Ready(w.Context()); err != nil {
+			w.Fatal(err)
 		}
 	})
 }
