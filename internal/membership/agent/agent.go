@@ -77,6 +77,8 @@ type Agent struct {
 	binding atomic.Pointer[cluster.Binding]
 	// storingLevels is held while StoreLevels runs.
 	storingLevels sync.Mutex
+	// actsAt is the release.Level of the last whole map that OnMap has had.
+	actsAt atomic.Uint32
 	// removed is set once the service has said so, and stored once the folder has that.
 	removed, stored atomic.Bool
 
@@ -166,6 +168,9 @@ func (a *Agent) deliverMaps(ctx context.Context) {
 		}
 		if view, changed := early.merge(m, changed, previews); view != nil && (newer || len(previews)+len(closing) > 0) {
 			a.act(view, a.withClosures(view, changed, closing))
+		}
+		if newer && a.actsAt.Swap(uint32(m.Levels.InForce)) != uint32(m.Levels.InForce) {
+			a.Nudge()
 		}
 	}
 }
@@ -257,6 +262,8 @@ func (a *Agent) paced(heartbeat time.Duration) {
 func (a *Agent) health() cluster.Health {
 	h := a.options.Health()
 	h.Levels = a.levels()
+	// An upgrade ends on this word, so the folder alone is not enough.
+	h.Levels.InForce = min(h.Levels.InForce, release.Level(a.actsAt.Load()))
 	h.Unproven = a.options.TryDisk != nil && a.trial.judge(h.DiskWait)
 	return h
 }

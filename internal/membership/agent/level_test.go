@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
@@ -36,4 +37,27 @@ func TestANodeStoresTheLevelsOfItsOwnServiceAsFarAsItKnowsThem(t *testing.T) {
 			t.Fatalf("%+v gave %v, and left %+v", c.notice, err, store.levels)
 		}
 	}
+}
+
+func TestANodeTellsOfALevelInForceOnlyOnceItsReplicasHaveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, levels := cluster.Binding{Cluster: "ours", Settings: cluster.Settings{Shards: 1}}, release.At(release.Highest)
+		taken := make(chan struct{})
+		a := New(Options{
+			Binding: ours, Levels: &storedLevels{levels},
+			Health: func() cluster.Health { return cluster.Health{} }, OnMap: func(*View, []*cluster.Config) { <-taken },
+		})
+		go a.deliverMaps(t.Context())
+		d := cluster.Delta{Cluster: ours.Cluster, Version: 1, Settings: ours.Settings, Levels: levels, Shards: []*cluster.Config{{Epoch: 1}}}
+		if err := a.updated(&feed.Update{Delta: d}); err != nil {
+			t.Fatal(err)
+		}
+		if synctest.Wait(); a.health().Levels != (release.Levels{Pinned: release.Highest}) {
+			t.Errorf("before the replicas have the map, it tells of %+v", a.health().Levels)
+		}
+		close(taken)
+		if synctest.Wait(); a.health().Levels != levels {
+			t.Errorf("afterwards it tells of %+v", a.health().Levels)
+		}
+	})
 }
