@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -62,16 +63,18 @@ func OpenArchive(ctx context.Context, o Options) (*Archive, error) {
 // checkSame fails if the target has been emptied or unmounted, or now has another archive, whose entries have the same names.
 // It returns what the file has. Every reader calls it once it has read entries, and so learns of a new format.
 func (a *Archive) checkSame(ctx context.Context) (archiveInfo, error) {
-	stored, exists, err := a.readInfo(ctx)
+	stored, _, err := a.readInfo(ctx)
 	if err != nil || stored.ID == a.ID {
 		return stored, err
 	}
-	if exists {
-		if now, err := OpenArchive(ctx, a.Options); err != nil || now != nil && now.ID == a.ID {
-			return stored, err
-		}
+	if last, err := a.lastEntry(ctx); err != nil || last.Archive.ID == a.ID {
+		return stored, err
 	}
-	return stored, final{fmt.Errorf("%v is no longer the archive that this command began with: it was removed, emptied or replaced", a.Target)}
+	return stored, a.errReplaced()
+}
+
+func (a *Archive) errReplaced() error {
+	return final{fmt.Errorf("%v is no longer the archive that this command began with: it was removed, emptied or replaced", a.Target)}
 }
 
 // storeInfo is checkSame, after which the file is sound and has at least this format.
@@ -82,6 +85,10 @@ func (a *Archive) storeInfo(ctx context.Context, least int) (archiveInfo, error)
 		return info, err
 	}
 	if stored.Format = info.Format; stored != info {
+		// A file that goes while a command writes may be the first of a removal.
+		if _, exists, err := a.readInfo(ctx); err != nil || !exists {
+			return info, cmp.Or(err, a.errReplaced())
+		}
 		fmt.Fprintf(a.Progress, "%s is damaged, and is written anew\n", target.Path(a.Target, archiveFile))
 	}
 	return info, retry(ctx, a.Patience, func() error { return a.Target.Put(ctx, archiveFile, info.encode()) })

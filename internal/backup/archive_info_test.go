@@ -22,6 +22,7 @@ func TestAnArchiveOutlivesItsFirstFile(t *testing.T) {
 		if opened == nil || opened.ID != a.ID {
 			t.Fatalf("with a %s file, it opens as %+v: %v", harm, opened, err)
 		}
+		succeed(t, opened.eachEntry(t.Context(), 0, 1, func(*entry) error { return nil }))
 		succeed(t, opened.beginWriting(t.Context()))
 		succeed(t, opened.add(t.Context(), first.next()))
 		if info, _, err := a.readInfo(t.Context()); info.ID != a.ID || info.Format != archiveFormat {
