@@ -216,7 +216,7 @@ func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
 	}
 	s.commit(catena.NewTxn("clock").Add("ticks", 1))
 	s.run("verify")
-	if s.spawn("promote", dir).succeeds("is open already"); s.ticks() != ticks+1 {
+	if s.spawn("promote", dir, "--accept-loss").succeeds("is open already"); s.ticks() != ticks+1 {
 		t.Error("a second promotion has undone a write")
 	}
 }

@@ -18,12 +18,16 @@ var errStillWritten = errors.New("the archive is still being written; freeze or 
 
 var errEndsShort = errors.New("it cannot come to the archive's end, as after a promotion that was begun without the archive; a new standby can")
 
+var errWithoutArchive = errors.New("without the archive, the old cluster cannot be found")
+
+var errUnproved = errors.New("nothing proves that there are none")
+
 // allow is the one rule of all promotions: any doubt needs the operator's word. The standby would have the records before a time.
 func (r *replay) allow(before int64, doubts ...error) error {
 	if len(doubts) == 0 {
 		return nil
 	}
-	loss := fmt.Errorf("the standby lacks any writes that were confirmed after %s, and nothing proves that there are none:\n%w", lastInstant(before), errors.Join(doubts...))
+	loss := fmt.Errorf("the standby lacks any writes that were confirmed after %s, and %w:\n%w", lastInstant(before), errUnproved, errors.Join(doubts...))
 	if !r.acceptLoss {
 		return fmt.Errorf("%w\nTo open it without them, make sure that no other cluster with this data takes writes, and add --accept-loss", loss)
 	}
@@ -69,7 +73,7 @@ func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ erro
 
 func (r *replay) proveEnd(ctx context.Context, last *entry, base uint64) (proved int64, _ error) {
 	doubts, err := r.doubts(ctx, last, base)
-	before, ending := r.furthest(), r.highestPhase() == store.Ending
+	before, ending := r.furthest(), r.highestPhase() == store.Ending || r.count(store.Restored) > 0
 	if ending && before < last.Through {
 		doubts = append(doubts, errEndsShort)
 	}

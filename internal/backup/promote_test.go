@@ -26,7 +26,7 @@ func TestAllPromotionsOfAStandbyPrintOneTime(t *testing.T) {
 	timeOf := func(p *process) string { return regexp.MustCompile(`as of \S+`).FindString(p.succeeds("as of")) }
 	rivals := []*process{s.spawn("promote", dir), s.spawn("promote", dir), s.spawn("promote", dir)}
 	want := timeOf(s.spawn("promote", dir))
-	for _, p := range append(rivals, s.spawn("promote", "--without-archive")) {
+	for _, p := range append(rivals, s.spawn("promote", "--without-archive", "--accept-loss")) {
 		if got := timeOf(p); got != want {
 			t.Errorf("one command has the state %s, and another %s", got, want)
 		}
@@ -120,4 +120,56 @@ func TestAPromotionThatWasBegunWithoutTheArchiveProvesNothingWithIt(t *testing.T
 	old.run("freeze")
 	archiver.stop()
 	s.refuses("cannot come to the archive's end", "promote", dir)
+}
+
+func TestADrillIsNoProofForALaterPromotion(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	s := newSite(t)
+	s.follow(dir)
+	s.run("promote", "--without-archive", "--accept-loss")
+	old.tick()
+	old.run("freeze")
+	archiver.stop()
+	s.refuses("cannot come to the archive's end", "promote", dir)
+	s.refuses("add --accept-loss", "promote", "--without-archive")
+	s.run("promote", dir, "--accept-loss")
+	s.refuses("add --accept-loss", "promote", dir)
+}
+
+func TestAHalfOpenStandbyNeedsProofOrTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	s := newSite(t)
+	s.follow(dir).end(syscall.SIGKILL)
+	kept, _ := old.tick()
+	old.run("freeze")
+	archiver.stop()
+	backup.PromoteOneShard(t, s.heads(), dir)
+	old.run("thaw")
+	old.tick()
+	s.refuses("takes writes, as in its shard", "promote", dir)
+	if s.spawn("promote", dir, "--accept-loss").succeeds("takes writes, as in its shard"); s.ticks() != kept {
+		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)
+	}
+	old.run("freeze")
+	old.run("retire", old.client.ClusterID())
+	s.refuses("is retired", "promote", dir)
+}
+
+func TestAPromotionWithProofCanBeRepeatedAfterRetire(t *testing.T) {
+	t.Parallel()
+	old, dir, archiver := archived(t, 1)
+	s := newSite(t)
+	s.follow(dir).end(syscall.SIGKILL)
+	old.tick()
+	old.run("freeze")
+	archiver.stop()
+	backup.PromoteOneShard(t, s.heads(), dir)
+	s.run("promote", dir)
+	old.run("thaw")
+	s.refuses("takes writes, as in its shard", "promote", dir)
+	old.run("freeze")
+	old.run("retire", old.client.ClusterID())
+	s.run("promote", dir)
 }

@@ -118,6 +118,9 @@ func (c *Cluster) promoteBy(ctx context.Context, o Options, a *Archive, acceptLo
 			return "", fmt.Errorf("the cluster is not a standby of %v; `catena restore --follow` makes a new cluster one", a.Target)
 		case r.isOpen():
 			fmt.Fprintln(o.Progress, "the standby is open already, and keeps all that was written to it since")
+			if err := r.vouchForOpen(ctx, to); err != nil {
+				return "", err
+			}
 			return lastInstant(r.furthest()), nil
 		case failure != nil && !errors.Is(failure, errPromoted) && !r.hasOvertaken(last):
 			return "", failure
@@ -130,23 +133,46 @@ func (c *Cluster) promoteBy(ctx context.Context, o Options, a *Archive, acceptLo
 
 func (r *replay) isOpen() bool { return r.count(store.Restored) == len(r.origins) }
 
+// vouchForOpen holds an open standby to the rule of all promotions, since a drill may have opened it.
+func (r *replay) vouchForOpen(ctx context.Context, to aim) error {
+	if r.archive == nil {
+		return r.allow(r.furthest(), errWithoutArchive)
+	}
+	r.base = base{number: to.base}
+	proved, err := r.proveAgain(ctx, to)
+	if err == nil && proved > 0 {
+		r.leaveReceipt(ctx)
+	}
+	return err
+}
+
+// proveHalfOpen lets the operator's word overrule every refusal, which would only leave the other shards closed.
+func (r *replay) proveHalfOpen(ctx context.Context, to aim) (proved int64, err error) {
+	fmt.Fprintf(r.Progress, "%d of the standby's %d shards are open already\n", r.count(store.Restored), len(r.origins))
+	if proved, err = r.proveAgain(ctx, to); err == nil || errors.Is(err, errUnproved) || ctx.Err() != nil {
+		return proved, err
+	}
+	return 0, r.allow(r.furthest(), err)
+}
+
 func (r *replay) hasOvertaken(last *replay) bool {
 	return last.phase > store.Following &&
 		!slices.EqualFunc(r.origins, last.origins, func(a, b store.Origin) bool { return a.Stage == b.Stage && a.Replayed == b.Replayed })
 }
 
-func (r *replay) promoteAtEnd(ctx context.Context, to aim) (err error) {
+func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 	if err := r.takeUp(ctx, to); err != nil {
 		return err
 	} else if err := r.proveUnsealed(ctx); err != nil {
 		return err
 	}
-	// Once a shard is open, a refusal would only leave the others closed.
-	var proved int64
-	if r.count(store.Restored) == 0 {
-		if proved, err = r.closeArchive(ctx, to); err != nil {
-			return err
-		}
+	prove := r.closeArchive
+	if r.count(store.Restored) > 0 {
+		prove = r.proveHalfOpen
+	}
+	proved, err := prove(ctx, to)
+	if err != nil {
+		return err
 	}
 	// The command that follows may have gone on meanwhile.
 	if err := r.survey(ctx); err != nil {
@@ -166,8 +192,12 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) (err error) {
 		if err := r.allow(r.furthest(), errEndsShort); err != nil {
 			return err
 		}
+		proved = 0
 	}
-	return r.promote(ctx)
+	if err = r.promote(ctx); err == nil && proved > 0 {
+		r.leaveReceipt(ctx)
+	}
+	return err
 }
 
 func (r *replay) promoteAsItIs(ctx context.Context, to aim) error {
@@ -179,7 +209,7 @@ func (r *replay) promoteAsItIs(ctx context.Context, to aim) error {
 	}
 	if r.hasGoneBack() {
 		return errors.New("a shard has gone back since others were opened, and needs the archive to make its commits whole")
-	} else if err := r.allow(r.furthest(), errors.New("without the archive, the old cluster cannot be found")); err != nil {
+	} else if err := r.allow(r.furthest(), errWithoutArchive); err != nil {
 		return err
 	}
 	return r.promote(ctx)

@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"io"
+	"testing"
+
+	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/storage/store"
+)
+
+// PromoteOneShard is a promotion with proof that stops once its first shard is open.
+func PromoteOneShard(t *testing.T, c *Cluster, dir string) {
+	ctx := t.Context()
+	a, err := OpenArchive(ctx, Options{Target: target.Folder(dir), Parallel: 2, Progress: io.Discard})
+	succeed(t, err)
+	r, to, err := c.beginReplay(ctx, a.Options, a)
+	succeed(t, err)
+	succeed(t, r.takeUp(ctx, to))
+	_, err = r.closeArchive(ctx, to)
+	succeed(t, err)
+	succeed(t, r.loadBase(ctx))
+	succeed(t, r.enter(ctx, store.Promoting))
+	succeed(t, r.replayRest(ctx))
+	succeed(t, r.enter(ctx, store.Ending))
+	succeed(t, r.settle(ctx))
+	_, err = r.take(ctx, 0, &store.FinishReplay{Backup: r.name, At: r.origins[0].Replayed.ReplayPoint})
+	succeed(t, err)
+}
