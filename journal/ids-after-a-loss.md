@@ -11,8 +11,8 @@ The first fix for resolves broke the fourth. This one treats a loss as the first
 |---|---|
 | A commit within one partition still runs again | All its effects went with its ID |
 | Runs are barred up to the recovery, and cancellations for a minute more | A clock may be a minute ahead, but that minute would stop every trade of the shard. Traces stop a fast clock's retry with the same guests |
-| `recover --without` and `destroyed` count too, unless a running member proves the history | Nothing shows whether the other folders are older copies |
-| A rebuild alone does not | It would leave every shard in doubt for good |
+| Only `accept-loss` counts | At first `recover --without` and `destroyed` did too, since the other folders may be older copies. `TestPromisesHoldUnderFaults` then failed with 6,603 violations: after a blackout with one node away, which loses nothing, no resolve settled its ID. So if those two do go on from older copies, only traces stop a retry |
+| Nor does a rebuild | It would leave every shard in doubt for good |
 | An idle shard logs the loss in an entry without an issuer | A backup or a rebuild may come before its first write, and so may a refill |
 
 ## What stays open

@@ -60,7 +60,7 @@ func checkExport(t *testing.T, export string, whole bool) {
 			gold += n
 		case strings.HasPrefix(line.Key, "paid/"):
 			paid += n
-		case line.Value == line.Key:
+		case line.Key != "" && line.Value == line.Key:
 			packs++
 		}
 	}

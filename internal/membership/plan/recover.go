@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/detect"
 )
 
@@ -79,7 +80,9 @@ func (p *Planner) recover(s *shard) {
 	}
 	p.edit(s, func(r *ShardRecord) {
 		r.assign(assembly, t)
-		p.noteLoss(r, t)
+		if r.AcceptLoss && p.state.Level() >= release.Level2 {
+			r.Config.LostIn = r.Config.Era
+		}
 	})
 	if t.forced || !t.survivor {
 		p.noteResumed(s)
