@@ -149,7 +149,7 @@ func (d *database) followNamedID(x *execution, now *store.Now, entry *store.Desc
 		d.failf("%v changes request %d of shard %d, which has no outcome", d.peer, id, d.shard.id)
 	case row.Value.Kind != wire.Missing:
 		v.row.Deadline = row.Value.Deadline
-	case next != nil && next.id == id && next.request.Kind == wire.KindForgetID && v.isNamedBy(next.request.Verdict):
+	case next != nil && next.id == id && next.request.Kind == wire.KindForgetID && bytes.Equal(v.row.Bytes, next.request.Verdict.Bytes):
 		d.erase(x, entry, id)
 		d.counts[ForgottenIDs]++
 	case v.call.Keep == 0 || v.keptUntil > surely(now):
@@ -158,15 +158,6 @@ func (d *database) followNamedID(x *execution, now *store.Now, entry *store.Desc
 		d.depart(x, entry, id, 0)
 		d.counts[EndedIDs]++
 	}
-}
-
-// isNamedBy reports whether an operator who has listed a row may mean this use. A refusal below level 2 looks like any later one.
-func (v *verdict) isNamedBy(row *wire.Value) bool {
-	listed := v
-	for listed != nil && !bytes.Equal(listed.row.Bytes, row.Bytes) {
-		listed = listed.earlier
-	}
-	return listed == v || listed != nil && listed.level < release.Level2 && v.outcome.Status == wire.Refused && listed.outcome.Reason == v.outcome.Reason
 }
 
 // erase may bar a name for as long as a clock can be ahead, and may move the shard's time on by a millisecond.

@@ -129,7 +129,7 @@ func (l *lives) forget(name string) {
 		return
 	}
 	u := l.uses[name]
-	l.edit(wire.KindForgetID, &Row{Partition: l.calls[0].Partition, Name: []byte(name), Value: wire.Value{Kind: wire.Bytes, Bytes: u.verdict}})
+	l.edit(wire.KindForgetID, &Row{Partition: l.calls[0].Partition, Name: []byte(name), Value: *l.forgetting(l.calls[0].Partition, []byte(name)).Verdict})
 	u.verdict = nil
 	l.seen["forgotten"]++
 }

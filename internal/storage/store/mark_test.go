@@ -33,8 +33,8 @@ func outliveAMark(t *testing.T, resolvesLate bool) {
 		}
 	}
 	first := attempt("order", began, false)
-	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, first, new(r.outcome(first)))}
-	gets(wire.Applied, "forgetting", &wire.Request{Kind: wire.KindForgetID, Partition: first.Partition, Name: first.Name, Verdict: &verdict})
+	r.outcome(first)
+	gets(wire.Applied, "forgetting", r.forgetting(first.Partition, first.Name))
 	for _, pause := range []time.Duration{0, time.Second, 59 * time.Minute} {
 		r.wait(pause)
 		r.sweepAll()
@@ -65,9 +65,10 @@ func namedAt(r *replica, keep time.Duration) *wire.Request {
 }
 
 func (r *replica) payAndForget(request *wire.Request, between func()) {
-	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, request, new(r.outcome(request)))}
+	r.outcome(request)
+	forget := r.forgetting(request.Partition, request.Name)
 	between()
-	r.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: request.Partition, Name: request.Name, Verdict: &verdict})
+	r.outcome(forget)
 }
 
 func TestADelayedRepeatIsNotToldToBeginAgain(t *testing.T) {
@@ -260,7 +261,8 @@ func TestAResolveStopsACallThatHasTakenTheTimeOfAnEarlierOne(t *testing.T) {
 	r.wait(time.Second)
 	r.answersWith(wire.TooOld, "the second", resolve)
 	// Only the answer to a repeat has this text, and no time to begin at.
-	if got := r.outcome(call); !strings.HasSuffix(got.Message, "since this call began") {
+	var got wire.Outcome
+	if got.Decode(new(wire.NewDecoder(r.beside(call)))); !strings.HasSuffix(got.Message, "since this call began") {
 		t.Errorf("the call got %+v", got)
 	}
 }

@@ -115,7 +115,9 @@ func (x *execution) editID(r *request) error {
 	if err := x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), true, &row); err != nil {
 		return err
 	}
-	outcome, same := wire.Outcome{Status: wire.Applied}, isSameUse(row.Bytes, r.Verdict.Bytes)
+	// An erasure names the very row that was listed. Only the stamp tells a later refusal from an earlier one.
+	same := isSameUse(row.Bytes, r.Verdict.Bytes) && (adopts || stampIn(row.Bytes) == stampIn(r.Verdict.Bytes))
+	outcome := wire.Outcome{Status: wire.Applied}
 	switch barred := x.checkWritable(r); {
 	case adopts && IsMark(r.Verdict) && (row.Bytes == nil || IsMark(&row)):
 		if err := x.adoptMark(r, &row); err != nil {

@@ -100,8 +100,9 @@ func TestNoAttemptOfACallAppliesAfterItsIDIsForgotten(t *testing.T) {
 			if paid.Status != wire.Applied || paid.Replay {
 				t.Fatalf("with a skew of %v, use %d got %+v", skew, use, paid)
 			}
-			verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, attempt, &paid)}
-			r.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: attempt.Partition, Name: attempt.Name, Began: int64(r.Outline().Time), Verdict: &verdict})
+			forget := r.forgetting(attempt.Partition, attempt.Name)
+			forget.Began = int64(r.Outline().Time)
+			r.outcome(forget)
 			r.flush()
 			r.reopen()
 			r.clock.Wall = r.clock.Wall.Add(-time.Hour)
