@@ -168,12 +168,12 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64, aft
 
 // planMissing is for a copy under the partition's own name. It makes steps for the IDs of the time that are not
 // present, and joins the other rows with those that are. It reports whether any ID is among them.
-func (r *rewoundIDs) planMissing(expired txn.Write, eachPresent func(visit func(*store.Row)) error) (hasIDs bool, _ error) {
+func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPresent func(visit func(*store.Row)) error) (hasIDs bool, _ error) {
 	missing := map[string]wire.Value{}
 	err := r.then.eachStep(func(step *store.LockStep, _ int) error {
 		for _, id := range step.IDs {
 			id.Value.Bytes = bytes.Clone(id.Value.Bytes)
-			missing[string(id.Key)] = id.Value
+			missing[string(id.Key)] = store.ForWindow(id.Value, window)
 		}
 		return nil
 	})

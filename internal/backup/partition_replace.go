@@ -107,7 +107,7 @@ func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
 	if edge := r.sourceEdge(); edge > ids.Millis(wire.MinDeadline) {
 		expired = store.StandInBefore(r.name, edge, r.Settings.IDWindow)
 	}
-	r.bringsIDs, err = r.ids.planMissing(expired, func(visit func(*store.Row)) error {
+	r.bringsIDs, err = r.ids.planMissing(expired, r.Settings.IDWindow, func(visit func(*store.Row)) error {
 		return r.scan(ctx, store.Selection{OnlyNamed: true, Marks: true, Traces: true}, func(row *store.Row, _ []byte) error { visit(row); return nil })
 	})
 	return err

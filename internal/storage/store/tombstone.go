@@ -41,6 +41,15 @@ func tombstoneAt(at ids.Millis, window time.Duration) wire.Value {
 	return wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(tombstoneVerdict), uint64(at)), Deadline: wire.Deadline(tombstoneEnd(at, window))}
 }
 
+// ForWindow returns a row among the named IDs as a cluster with this window must keep it.
+// The end of a tombstone or stand-in takes the whole shard's edge past its ID, so it must not come inside that window.
+func ForWindow(row wire.Value, window time.Duration) wire.Value {
+	if at, _ := timeOfTombstone(&row); IsTombstone(&row) {
+		row.Deadline = max(row.Deadline, wire.Deadline(tombstoneEnd(at, window)))
+	}
+	return row
+}
+
 // timeOfTombstone returns that of its ID, and the bytes after that. Any other row has neither.
 func timeOfTombstone(v *wire.Value) (ids.Millis, []byte) {
 	if !IsTombstone(v) {
