@@ -299,3 +299,47 @@ These tests had been loosened earlier. Nobody else has checked what this reviewe
 | The simulator's `beyondRebuild` | Such a run still need not settle. That takes a cluster in which no folder has the settings | Reading |
 
 The changes to the checker and the simulator for resolves after an accepted loss were undone with [their fix](bugs/resolve-after-loss-says-cancelled.md).
+
+## Losses, levels and copies
+
+A model reviewer who wrote none of these changes read the tests and checkers that changed from 231b5bee to e530e39d.
+
+| Change | Verdict |
+|---|---|
+| `promisecheck` again forces its recoveries on a cluster of their own | **Weaker, and not restored.** No record follows a loss at level 2, since its model demands that a plain resolve cancels. With `--from`, the record still follows the losses. One run of each kind passed, the latter from 0.6.0 |
+| Two checks of guards and the simulator allow `TOO_OLD` after a loss | Wider, with the product. A read must show that nothing applied. In the simulator, one shard's loss excuses all shards |
+| `TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy` stops its load | **Weaker.** Even counts are demanded only without load, since placement follows calls |
+| The load of `cmd/catena` does not count calls that the bench sheds | Slightly weaker. A client that blocked the sender for a second would pass |
+| `TestSeveralPartitionsActAsOne` skips the key of a replay that has none | Wider only by that case |
+| Two tests have a patient service, and five places wait for a node before `accept-loss` | The same assertions, with fewer chance faults |
+| Restores into level 1 use a source of level 1, and a stand-in from far ahead is taken | Changed with the product. The new refusals are tested |
+| Marks of known bugs are removed, and the old archiver gets nothing of level 2 | Stricter |
+| The rest | As strict |
+
+Parts of four fixes were then undone, one at a time, under the tests nearest to each. The whole suite was not run on them. Each new test fails with its part undone, and starts no process.
+
+| Undone | Caught by |
+|---|---|
+| 1cd79605: a call from before a loss does not run | `TestACommitFromLevel1PaysItsGuestOnceAfterALoss` and two more |
+| Its resolve reports no cancellation | `TestAResolveReportsNoCancellationAfterALoss` and two more |
+| That resolve renews no mark | `TestAResolveLiftsNoTraceOfANamesSecondUse` |
+| A restart keeps the loss | `TestOnlyACallFromAfterALossIsToldOfItsCancellation` |
+| A restore keeps it | `TestEachPathKeepsWhatItIsSaidTo` |
+| The service names it, and keeps it in the next epoch | `TestAHeadIsToldOfAnAcceptedLossFromLevel2On` |
+| An import takes traces and stand-ins | `TestAnExportHasTheTracesOfNamedIDs`, `TestAnExportHasStandIns` |
+| The replica tells its store of the loss | **New:** `TestAHeadReportsNoCancellationIfItsConfigurationNamesALoss` |
+| An export writes the loss | **New:** `TestEachExportedPartitionHasTheTimeOfItsShardsLoss` |
+| A settled hold leaves its trace | **New:** `TestAnExportHasTheTraceOfAPartThatItSettles` |
+| 6b978926: backups and entries have their level | `TestLevel1TakesNothingThatHasLeftLevel2` |
+| A replay checks its rows' level | `TestAShardLogsNoForeignRowAboveItsLevel` |
+| The old archiver is refused | `TestTheLastReleasesArchiverGetsNothingOfLevel2` |
+| A command without levels gets no cut | **New:** `TestACommandWithoutLevelsGetsNoCutOfLevel2` |
+| 83682fb5: a copy writes the source's edge | `TestACopyIntoALongerWindowRunsNoIDThatHadExpired` |
+| The shard heeds it | `TestOneStandInBarsAllIDsBeforeAnEdge` |
+| The later trace stays | `TestACopyLeavesTheLaterTraceOfAGuest` |
+| An edge from far ahead is refused | **New:** `TestACopyTakesNoEdgeFromFarAhead` |
+| 64399d5f: the last entry stands in for `archive.json` | `TestAnArchiveOutlivesItsFirstFile` |
+
+The new tests of exports check the parts, and not that `Export` joins them.
+
+Since a1580c4e only `accept-loss` counts as a loss. `TestAHeadIsToldOfNoLossAfterARecoveryFromCurrentFolders` holds `recover --without` and `destroyed` to that where they lose nothing. With old folders they do lose writes, and by reading, a resolve can then still say `CANCELLED` beside a paid guest.

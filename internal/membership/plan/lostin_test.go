@@ -19,3 +19,28 @@ func TestAHeadIsToldOfAnAcceptedLossFromLevel2On(t *testing.T) {
 		w.want(c.Era > 0 && c.LostIn == c.Era == (l == release.Level2), "at level %d the era is %d, and that of the loss %d", l, c.Era, c.LostIn)
 	}
 }
+
+func TestAHeadIsToldOfNoLossAfterARecoveryFromCurrentFolders(t *testing.T) {
+	for _, way := range []string{"recover", "destroyed", "return"} {
+		l := release.Level2
+		w := worldKnowing(t, l, l, l, l, l)
+		chain := w.chain(0)
+		late := chain[2]
+		w.kill(chain...)
+		w.run(5 * time.Second)
+		w.start(chain[0])
+		w.start(chain[1])
+		w.wantWaiting(time.Minute, "may be only on", late)
+		switch way {
+		case "recover":
+			w.commit(w.planner.RecoverWithout([]string{string(late.Node)}))
+		case "destroyed":
+			w.commit(w.planner.DeclareDestroyed(late.Node))
+		default:
+			w.start(late)
+		}
+		w.await(time.Minute, "an open chain", func() bool { return w.config(0).Open })
+		c := w.config(0)
+		w.want(c.LostIn == 0, "after %s the era is %d, and that of the loss %d", way, c.Era, c.LostIn)
+	}
+}

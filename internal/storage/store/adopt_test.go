@@ -44,3 +44,21 @@ func TestAnImportTakesTheTimeOfALoss(t *testing.T) {
 	b.home.adopts(LossRow([]byte("p"), clockAt(b.home.clock.Wall)))
 	b.pays(wire.TooOld, "a call from before the loss", unnamed)
 }
+
+func TestAnExportHasTheTraceOfAPartThatItSettles(t *testing.T) {
+	b := newBranches(t)
+	if status := b.send(0); status != wire.Applied {
+		t.Fatalf("the first call got the status %d", status)
+	}
+	// The guest has yet to hear of the decision.
+	home, guest := b.home.Capture(), b.guest.Capture()
+	settlements := must(Settle([][]byte{home.Pending, guest.Pending}, nil))
+	check(t, home.Discard())
+	check(t, guest.Discard())
+	b.guest = b.guest.exported(t)
+	for i := range settlements[1].Traces {
+		b.guest.adopts(&settlements[1].Traces[i])
+	}
+	b.loseHome(t)
+	b.pays(wire.TooOld, "its second delivery", 0)
+}
