@@ -88,6 +88,8 @@ type rewoundIDs struct {
 	// expiring has the expiring IDs of the commits that are undone, and copied those that a copy's source had at the time.
 	expiring, copied spool
 	steps            stepSpool
+	// contradicted has the names for which the cluster keeps another outcome than a copy's source had.
+	contradicted map[string]bool
 }
 
 func (r *rewoundIDs) takeEarlier(name []byte, row wire.Value) error {
@@ -170,6 +172,7 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64, aft
 // present, and joins the other rows with those that are. It reports whether any ID is among them.
 func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPresent func(visit func(*store.Row)) error) (hasIDs bool, _ error) {
 	missing := map[string]wire.Value{}
+	r.contradicted = map[string]bool{}
 	err := r.then.eachStep(func(step *store.LockStep, _ int) error {
 		for _, id := range step.IDs {
 			id.Value.Bytes = bytes.Clone(id.Value.Bytes)
@@ -184,6 +187,9 @@ func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPr
 	if err == nil {
 		err = eachPresent(func(present *store.Row) {
 			if row, copied := missing[string(present.Name)]; copied {
+				if store.Contradicts(&row, &present.Value) {
+					r.contradicted[string(present.Name)] = true
+				}
 				missing[string(present.Name)] = store.JoinIDs(&row, &present.Value)
 			}
 		})

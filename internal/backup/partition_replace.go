@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -110,6 +112,10 @@ func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
 	r.bringsIDs, err = r.ids.planMissing(expired, r.Settings.IDWindow, func(visit func(*store.Row)) error {
 		return r.scan(ctx, store.Selection{OnlyNamed: true, Marks: true, Traces: true}, func(row *store.Row, _ []byte) error { visit(row); return nil })
 	})
+	// Clients may have acted on either outcome, so only the operator can settle these.
+	for _, name := range slices.Sorted(maps.Keys(r.ids.contradicted)) {
+		fmt.Fprintf(r.notes, "the ID %q has another outcome here, which stays, while the copied keys go by its outcome in the source\n", name)
+	}
 	return err
 }
 

@@ -18,6 +18,12 @@ func JoinIDs(copied, present *wire.Value) wire.Value {
 	return wire.Value{}
 }
 
+// Contradicts reports whether the present row of a named ID, which stays, has another outcome than the copied one.
+func Contradicts(copied, present *wire.Value) bool {
+	isOutcome := copied.Kind != wire.Missing && !IsMark(copied) && !IsTombstone(copied) && !isTimedFence(copied) && !bytes.HasPrefix(copied.Bytes, traceVerdict)
+	return isOutcome && !isSameUse(present.Bytes, copied.Bytes)
+}
+
 // beganInTrace is zero for any other row.
 func beganInTrace(v *wire.Value) uint64 {
 	if times, is := bytes.CutPrefix(v.Bytes, traceVerdict); is {
