@@ -161,13 +161,14 @@ func (r *replay) takeUp(ctx context.Context, to aim) error {
 	return r.survey(ctx)
 }
 
-// loadBase loads the aim's backup into the shards that may lack some of it.
+// loadBase loads a full backup into the shards that may lack some of it.
 func (r *replay) loadBase(ctx context.Context) error {
 	// A standby outlives its backup.
 	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }) {
 		return r.rejoin(ctx)
 	}
-	from, err := beginReading(ctx, r.archive.baseOptions(r.base.number))
+	first := r.base.number
+	from, err := r.openBase(ctx)
 	if err != nil {
 		return err
 	}
@@ -181,6 +182,11 @@ func (r *replay) loadBase(ctx context.Context) error {
 	begin, err := r.prepare(ctx)
 	if err != nil {
 		return err
+	}
+	if r.base.number != first {
+		if err := r.pinBase(ctx, begin); err != nil {
+			return unfinished(err)
+		}
 	}
 	return unfinished(r.fill(ctx, begin))
 }
