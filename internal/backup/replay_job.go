@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/changes"
@@ -16,6 +17,10 @@ import (
 )
 
 var errMoved = errors.New("a shard is no longer where its replay had left it")
+
+// sectionPatience is how long a job tries one section again, since its failure costs the whole round.
+// It is short because only the command can renew a link.
+const sectionPatience = 2 * time.Second
 
 // replayJob is the replay of some of a round's sections into one shard, by a node or by the command.
 type replayJob struct {
@@ -57,9 +62,11 @@ func (j *replayJob) size() (bytes int) {
 
 func (j *replayJob) run(ctx context.Context, open func(section int) opener, take stepper) (replayed, error) {
 	contents := make([][]byte, len(j.Sections))
-	err := parallel.Do(ctx, len(contents), sectionsAtOnce, func(ctx context.Context, i int) (err error) {
-		contents[i], err = readSection(ctx, j.Sections[i], j.Links[i].Name, open(i))
-		return err
+	err := parallel.Do(ctx, len(contents), sectionsAtOnce, func(ctx context.Context, i int) error {
+		return retry(ctx, sectionPatience, func() (err error) {
+			contents[i], err = readSection(ctx, j.Sections[i], j.Links[i].Name, open(i))
+			return err
+		})
 	})
 	b := &replayBatch{replayJob: j, step: j.Step, seen: j.Seen}
 	for i := 0; err == nil && i < len(contents); i++ {
