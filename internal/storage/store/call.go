@@ -125,7 +125,7 @@ func (s *Shard) prepare(w *scratch, calls []Call, reads bool) {
 	if !s.usable() {
 		shards = 0
 	}
-	for i := 0; i < len(calls) && i+len(w.hashes) < touchAhead; i++ {
+	for i := 0; i < len(calls) && i+len(w.ops) < touchAhead; i++ {
 		w.requests = append(w.requests, request{})
 		r := &w.requests[i]
 		if r.err = s.parse(w, r, &calls[i], reads, shards); r.err != nil {

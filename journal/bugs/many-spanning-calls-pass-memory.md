@@ -1,0 +1,13 @@
+# Many commits over several partitions passed a node's memory
+
+**Found by** a model tester.
+
+**How it showed.** 5,000 callers of commits over 16 partitions with names of 1 KiB took a node of 256 MiB to 349. Calls with 1,000 prefixes in a guest took it to 327.
+
+**Cause.** Heap profiles showed two. A head bounded the calls that it decodes at once by their homes' operations only, which took 68 MB. And each guest gets a label with all names, so a call of 16 KiB became 240 KiB in letters, entries and holds, while the gate counted it as one.
+
+**Fix.** The bound counts all operations, and a call takes a further seat at the gate for each 2 KiB of labels. **This is partial.** In one run the nodes reached 208, 214 and 262 MiB. Holds are still bounded for each shard and not by the ledger, and a slow call leaves the gate's window.
+
+**Test.** `TestTheGateCountsWhatGuestsMustKeepOfLabels` and `TestTheGuestsOperationsBoundHowManyCallsAreDecodedAtOnce`.
+
+**Cost.** Fewer calls with long labels ask their guests at once.
