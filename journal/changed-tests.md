@@ -343,3 +343,5 @@ Parts of four fixes were then undone, one at a time, under the tests nearest to 
 The new tests of exports check the parts, and not that `Export` joins them.
 
 Since a1580c4e only `accept-loss` counts as a loss. `TestAHeadIsToldOfNoLossAfterARecoveryFromCurrentFolders` holds `recover --without` and `destroyed` to that where they lose nothing. With old folders they do lose writes, and by reading, a resolve can then still say `CANCELLED` beside a paid guest.
+
+The later changes up to 0a12b2f0 are as strict, by reading. Four tests and helpers forget an ID by its real row, one resolve test keeps its assertion, and the simulator has lost an excuse for erasures. Two repeated promotions now pass `--accept-loss`, with the product, and new tests demand the refusals.
