@@ -53,7 +53,7 @@ func (r *ShardRecord) resumedWithout(missed cluster.MapVersion) bool {
 	return missed > 0 && r.Resumed >= missed
 }
 
-// recallClosures is for a rebuild by emptied members. They have forgotten when the closed chains were resumed, so every absent node may have missed that.
+// recallClosures is for a rebuild. The members may have forgotten when the closed chains were resumed, so every absent node may have missed that.
 func recallClosures(rebuild *Change, callers []caller) {
 	closed := false
 	for _, c := range callers {

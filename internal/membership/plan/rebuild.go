@@ -161,9 +161,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		}
 		change.Shards = append(change.Shards, r)
 	}
-	if !p.state.Placed() {
-		recallClosures(change, callers)
-	}
+	recallClosures(change, callers)
 	return change, nil
 }
 

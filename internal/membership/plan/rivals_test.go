@@ -142,3 +142,38 @@ func TestAnAcceptedLossNeverTurnsToTheHistoryThatWasGivenUp(t *testing.T) {
 		w.want(w.chain(0)[0].copies[0].table.Has(chosen), "the shard serves without %v", chosen)
 	}
 }
+
+func TestANewLeaderKeepsToTheChosenHistory(t *testing.T) {
+	w, old, moved, _ := forkedWorld(t)
+	chosen := moved[0].copies[0].at(moved[0].copies[0].last())
+	w.haltBy(moved[0].Registration)
+	for _, m := range moved {
+		m.isolated = false
+	}
+	w.elect()
+	w.rebuild(Attestation{Nodes: 6})
+	w.run(time.Second)
+	w.kill(old...)
+	for _, m := range moved {
+		m.Memos[0], _ = m.Memos[0].After(w.config(0))
+	}
+	w.elect()
+	w.run(20 * time.Second)
+	w.commit(w.planner.AcceptLoss(0))
+	w.committed[0], w.tables[0] = chosen.Seq, moved[0].copies[0].table
+	w.startAll(old...)
+	w.await(time.Minute, "the shard serves", func() bool { return w.config(0).Open })
+	w.want(w.chain(0)[0].copies[0].table.Has(chosen), "the shard serves without %v", chosen)
+}
+
+func TestMembersThatGoBackAgainReopenNoClosedChain(t *testing.T) {
+	w, old, moved, _ := forkedWorld(t)
+	w.haltBy(moved[0].Registration)
+	w.kill(moved...)
+	old[0].Closed = []cluster.ShardID{0}
+	w.state.Shard(0).Resumed = 0
+	w.elect()
+	w.rebuild(Attestation{Nodes: 6, Stopped: []cluster.NodeName{moved[0].Node, moved[1].Node, moved[2].Node}})
+	w.run(20 * time.Second)
+	w.want(!w.config(0).Open, "the older history serves while the other is stopped")
+}

@@ -23,7 +23,17 @@ func (s *shard) gaveUp(h *cluster.Holdings) bool {
 	if !r.Unsure || !r.AcceptLoss || riftsIn(h.Table).around(r.Reach) == nil {
 		return false
 	}
-	return len(r.Without) > 0 || skips(h.Table, r.Reach.Epoch) && slices.ContainsFunc(s.memos, func(m memo) bool { return m.Opened == r.Reach.Epoch })
+	return len(r.Without) > 0 || skips(h.Table, r.Reach.Epoch) && s.hasOpened(r.Reach.Epoch)
+}
+
+// hasOpened asks the reports too, since a memo forgets that once its node has had a later seal.
+func (s *shard) hasOpened(e cluster.Epoch) bool {
+	for _, r := range s.reports {
+		if h := r.Holdings; h != nil && later(h.Committed, h.Database).Epoch == e {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.memos, func(m memo) bool { return m.Opened == e })
 }
 
 // otherHistory returns the nodes whose copies leave out the best that is up, if the shard has two histories.
