@@ -68,7 +68,7 @@ Again no tester of a fix came back empty. The lead's own fixes to `retire`, the 
 | `scripts/upgrade.sh` from 0.6.0, part `plain`, and the demo's audit, at f01731c0 | Pass |
 | The record against the promises (h) | Ten runs at 680b0d00, with 819,605 calls and 378 faults: no lost write, no stale read, and no doubling at level 2. At level 1, 351 late retries applied again. After `accept-loss`, resolves cancelled 12 IDs that have a part. An earlier run had one early `TOO_OLD` that is not explained |
 
-[Performance](../docs/performance.md#since-release-060) has the cost. Its rows with `--cross` are from 492347cb. By interpolation between medians, the rate at a p99 of 10 ms is about 108,000 trades/s, against 121,000 for 0.6.0. Three pairs of runs of 35078d48 and 6e1909dc showed no difference, so the cost is that of the first pass, or of the last fixes. The peer was not run.
+At 80,000, 110,000 and 140,000 trades/s, the medians of the p99 were 7.0, 10.2 and 14.4 ms, against 7.0, 7.6 and 14.3. By interpolation between medians, the rate at a p99 of 10 ms is about 108,000 trades/s, against 121,000 for 0.6.0. Three pairs of runs of 35078d48 and 6e1909dc showed no difference, so the cost is that of the first pass, or of the last fixes. The peer was not run.
 
 ### Decisions
 
@@ -77,14 +77,43 @@ Again no tester of a fix came back empty. The lead's own fixes to `retire`, the 
 - **[The fix for resolves after a loss](bugs/resolve-after-loss-says-cancelled.md) was undone,** since it doubled a payment that 0.6.0 does not.
 - **An export still ends with the certificate that it began under.** Its cut lives on that connection, and it says that it is incomplete.
 
+## The third pass
+
+It began at d656e1be, which CI had refused for [a test that failed now and then](bugs/reshard-refuses-by-a-stale-report.md). The product's last change is 410155ce.
+
+| Part | Code | New bugs (h) | Left open |
+|---|---|---|---|
+| The core, with a record of 573,000 calls | d656e1be | 1 | |
+| The clients, the feed and the guards | d656e1be | 6 | Memory, in part |
+| The operator's tools | d656e1be | 7 | A refusal beside a copy, in part |
+| Rebuilds, members and the detector | First fixes | 3 | |
+| Levels, copies and the feed | First fixes | 4 | |
+| IDs after a loss | 1cd79605 | 6, of which 4 are new refusals | All |
+| The choice of a history, and `promote` | Later fixes | 3 | Resolves after `recover --without` |
+
+### Checks, as they first came out
+
+| Check | Result |
+|---|---|
+| Five runs of CI, beside other load | One passed. The others failed for [a balance that stalled](bugs/first-spike-stands-for-good.md), the stale report, a pointer in the simulator's trace, and twice for [the fix of IDs](ids-after-a-loss.md). Each cause was mended. A sixth was stopped for a newer commit |
+| The scripts of losses, wrong answers, the feed, guards and earlier fixes, at 7affbae8 | 197 of 199 hold. The others are the two that the first pass has explained |
+| `scripts/upgrade.sh` from 0.6.0, part `plain`, at 410155ce | Passes |
+| 300,000 new seeds, at d656e1be | 27 fail. Four are faults of the model. The others are of three kinds in the product: a late `forget-ids`, which is fixed, and two that are known issues |
+
+[Performance](../docs/performance.md#since-release-060) has the cost at a481f925, and with `--cross` at 492347cb. Only the third pair had a quiet host. By interpolation it gives about 108,000 trades/s at a p99 of 10 ms, against 130,000 for 0.6.0. The peer was not run.
+
+### Decisions
+
+- **The fix for IDs after a loss stays,** although it brought four wrong refusals. It ends a doubled update and a false cancellation, which are worse.
+- **No cluster takes a backup of a higher level.** So the way back to 0.6.0 needs a backup from before `catena upgrade`. Guessing the level from the content had lost a shard.
+- **The Go client of 0.5.0 still starves on a held key.** A read that waits only for earlier holds could see a later credit without an earlier one, so the node would have to take it to the head. That is code only for an old program, and was not built.
+
 ## Open, beyond the known issues
 
-- The two losses after a rollback have causes and untried cures: [the rebuild's choice](bugs/rebuild-picks-closed-chain.md) and [a peer's map](bugs/peers-map-keeps-fork-open.md). They were found too late for a tested fix.
-- The standby's holds, by reading (h): `addPage` in `backup/gather.go` takes an entry's level only from named IDs, and not from holds with a `Life`. The copy into a longer window lacks the source's edge.
-- No fix was built for the order of times in a restore, the retrying proxy, commits from level 1, racks out of step, the gateway's two stalls, the three floods, or the remaining full disks. The journal has only arguments for those. Several known issues have no marked test.
-- `TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy` seems to have failed once on three crowded cores (h): the new node stayed a replica short for three minutes. It passed 37 further runs, and the cause is unknown.
+- Marks for IDs that end at level 1, `txn --keep-id` and lasting marks of resolves were written, but are not in the product. Their first version hung the store's tests (h).
+- No fix was built for the retrying proxy, refills of moved ranges, the gateway's two stalls, starved or lagging nodes, or the remaining full disks. Small calls beside saves on stalling disks waited for 24 s again, and the cause is unknown.
 - Two of twelve long mixed runs were not whole within 90 s, at loads of 150 to 350, so their records were not judged (h).
-- Tests that are weaker than they were ([changed-tests](changed-tests.md)): the simulator excuses more `TOO_OLD`, and three of the 15 loosened tests. Seven of those have not been looked at. The marked test of a retry after its home's loss now wants `TOO_OLD`, and not success. Nobody has reviewed the reviewer's own changes.
-- Two faults planted together in `trace.go` pass the store's tests (h): no refusal past the guest's window, and any mark at the home excusing a trace.
-- Leads (h): copies may overwrite traces; a resolve's mark can end after an hour; cutting all nine links between two chains stops their trades; a damaged `archive.json` is not healed; the TypeScript client cancels a kept ID for good on servers of 0.6.0; a denied resolve is unknown in the clients and invalid in JSON.
-- Not run: the whole suite five times over, 300,000 seeds, and the parts `tls` and `kills` of the upgrade. Most of the 14 weakened promises are as they were.
+- Tests that are weaker than they were ([changed-tests](changed-tests.md)): the checker's record follows no loss at level 2; even counts are demanded only without load; calls that the bench sheds count as no failures; the simulator excuses more `TOO_OLD`; and three of the 15 loosened tests. Seven of those have not been looked at.
+- Three tests fail under endless pauses of 450 ms, and `TestTwoCommandsLeaveAStandbyThatNeedsNoArchive` once died with no output (h).
+- Leads (h): a resolve's mark can end after an hour; the TypeScript client cancels a kept ID for good on servers of 0.6.0; a denied resolve is unknown in the clients and invalid in JSON; scans over several partitions nearly stop at 2,000 callers; `retire` is audited only afterwards; beside a node of 0.6.0, 7 of 82 oldest starts were too old.
+- Not run: the scripts of outages as a set, and five passes of the suite in a row. Most of the 14 weakened promises are as they were.
