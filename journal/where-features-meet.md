@@ -79,7 +79,7 @@ At 80,000, 110,000 and 140,000 trades/s, the medians of the p99 were 7.0, 10.2 a
 
 ## The third pass
 
-It began at d656e1be, which CI had refused for [a test that failed now and then](bugs/reshard-refuses-by-a-stale-report.md). The product's last change is 410155ce.
+It began at d656e1be, which CI had refused for [a test that failed now and then](bugs/reshard-refuses-by-a-stale-report.md). The product's only change since 410155ce undoes half a fix.
 
 | Part | Code | New bugs (h) | Left open |
 |---|---|---|---|
@@ -90,6 +90,8 @@ It began at d656e1be, which CI had refused for [a test that failed now and then]
 | Levels, copies and the feed | First fixes | 4 | |
 | IDs after a loss | 1cd79605 | 6, of which 4 are new refusals | All |
 | The choice of a history, and `promote` | Later fixes | 3 | Resolves after `recover --without` |
+| The record | 410155ce | 1: a credit passes a held one that was acknowledged, as in 0.6.0 | That |
+| Refills, copies and a head's bounds | 410155ce | 1, from a fix that was undone | |
 
 ### Checks, as they first came out
 

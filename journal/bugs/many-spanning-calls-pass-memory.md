@@ -6,8 +6,8 @@
 
 **Cause.** Heap profiles showed two. A head bounded the calls that it decodes at once by their homes' operations only, which took 68 MB. And each guest gets a label with all names, so a call of 16 KiB became 240 KiB in letters, entries and holds, while the gate counted it as one.
 
-**Fix.** The bound counts all operations, and a call takes a further seat at the gate for each 2 KiB of labels. **This is partial.** In one run the nodes reached 208, 214 and 262 MiB. Holds are still bounded for each shard and not by the ledger, and a slow call leaves the gate's window.
+**Fix.** The bound counts all operations. **The second cause is open.**
 
-**Test.** `TestTheGateCountsWhatGuestsMustKeepOfLabels` and `TestTheGuestsOperationsBoundHowManyCallsAreDecodedAtOnce`.
+**Undone.** A call took a further seat at the gate for each 2 KiB of labels, and the highest node reached 262 MiB. Another model tester then showed that such calls to a guest that is down made trades between sound shards wait for 6 s or fail, which is worse.
 
-**Cost.** Fewer calls with long labels ask their guests at once.
+**Test.** `TestTheGuestsOperationsBoundHowManyCallsAreDecodedAtOnce`.

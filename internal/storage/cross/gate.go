@@ -14,8 +14,6 @@ const (
 	mostWindow  = 1024
 	// A call that ends widens the window by one, and one that gives way narrows it by gaveWayCosts.
 	gaveWayCosts = 8
-	// A call takes a further seat in the window for each seatBytes that its guests must keep beside their parts.
-	seatBytes = 2 << 10
 	// No call joins a gate whose first has waited for longestAtGate.
 	longestAtGate = 500 * time.Millisecond
 )
@@ -42,8 +40,7 @@ func (h *Head) Overrun() bool {
 }
 
 // Admit reports whether a call may begin. If not, it is woken when it may.
-func (h *Head) Admit(t *Turn, call *Whole) bool {
-	t.seats = 1 + call.labelBytes()/seatBytes
+func (h *Head) Admit(t *Turn) bool {
 	switch g := &h.gate; {
 	case t.passage != beforeGate:
 	case g.inside < g.window && g.waiting.Len() == 0:
@@ -55,17 +52,9 @@ func (h *Head) Admit(t *Turn, call *Whole) bool {
 	return t.passage != atGate
 }
 
-// labelBytes is about what the guests get in labels. Each has the names of all partitions.
-func (w *Whole) labelBytes() (bytes int) {
-	for _, name := range w.Partitions {
-		bytes += len(name)
-	}
-	return bytes * (len(w.Partitions) - 1)
-}
-
 func (h *Head) letIn(t *Turn) {
 	t.passage, t.admitted = inWindow, h.now
-	h.gate.inside += t.seats
+	h.gate.inside++
 	h.wake(t)
 }
 
@@ -73,7 +62,7 @@ func (h *Head) letIn(t *Turn) {
 func (h *Head) leaveWindow(t *Turn) {
 	g := &h.gate
 	if t.passage == inWindow {
-		g.inside -= t.seats
+		g.inside--
 	}
 	for t.passage = pastWindow; g.waiting.Len() > 0 && (g.inside < g.window || (*g.waiting.At(0)).passage != atGate); {
 		if next := g.waiting.PopFront(); next.passage == atGate {

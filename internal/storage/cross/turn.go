@@ -23,7 +23,6 @@ type Turn struct {
 	place, size         int
 	began, admitted     time.Duration
 	passage             passage
-	seats               int // of the gate's window
 	asleep, cameToCrowd bool
 
 	waiter

@@ -210,7 +210,15 @@ func (r *replica) executeAll(calls []Call, reply func(*Call, []byte)) {
 		if parked, _ := r.Parked(); parked == 0 {
 			return
 		}
-		calls = r.awaitWarmed()
+		// The shard's own parked calls may end without being handed back.
+		r.until(func() bool {
+			calls = r.Warmed()
+			parked, _ := r.Parked()
+			return len(calls) > 0 || parked == 0
+		})
+		if len(calls) == 0 {
+			return
+		}
 	}
 }
 

@@ -70,7 +70,7 @@ func (x *execution) awaitVotes(r *request) error {
 
 // askGuests first waits for its turn, and for the holds in the home's way, since it holds nothing until then.
 func (x *execution) askGuests(r *request, t *cross.Turn) error {
-	if t.Expired || !x.head.Admit(t, &x.whole) {
+	if t.Expired || !x.head.Admit(t) {
 		return x.wait(t)
 	}
 	if err := x.awaitHolds(r); err != nil {
