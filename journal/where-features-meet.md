@@ -79,25 +79,25 @@ At 80,000, 110,000 and 140,000 trades/s, the medians of the p99 were 7.0, 10.2 a
 
 ## The third pass
 
-It began at d656e1be, which CI had refused for [a test that failed now and then](bugs/reshard-refuses-by-a-stale-report.md). The product's only change since 410155ce undoes half a fix.
+It began at d656e1be, which CI had refused for [a test that failed now and then](bugs/reshard-refuses-by-a-stale-report.md). The product's only changes since 410155ce undo two fixes.
 
 | Part | Code | New bugs (h) | Left open |
 |---|---|---|---|
 | The core, with a record of 573,000 calls | d656e1be | 1 | |
 | The clients, the feed and the guards | d656e1be | 6 | Memory, in part |
-| The operator's tools | d656e1be | 7 | A refusal beside a copy, in part |
+| The operator's tools | d656e1be | 7 | An old standby's refill; a refusal beside a copy, in part |
 | Rebuilds, members and the detector | First fixes | 3 | |
 | Levels, copies and the feed | First fixes | 4 | |
 | IDs after a loss | 1cd79605 | 6, of which 4 are new refusals | All |
-| The choice of a history, and `promote` | Later fixes | 3 | Resolves after `recover --without` |
+| The choice of a history, and `promote` | Later fixes | 4 | Resolves after `recover --without`; a choice that only the leader's memory backs |
 | The record | 410155ce | 1: a credit passes a held one that was acknowledged, as in 0.6.0 | That |
-| Refills, copies and a head's bounds | 410155ce | 1, from a fix that was undone | |
+| Refills, copies and a head's bounds | 410155ce | 2, from fixes that were undone | |
 
 ### Checks, as they first came out
 
 | Check | Result |
 |---|---|
-| Five runs of CI, beside other load | One passed. The others failed for [a balance that stalled](bugs/first-spike-stands-for-good.md), the stale report, a pointer in the simulator's trace, and twice for [the fix of IDs](ids-after-a-loss.md). Each cause was mended. A sixth was stopped for a newer commit |
+| Five runs of CI, beside other load | One passed. The others failed for [a balance that stalled](bugs/first-spike-stands-for-good.md), the stale report, a pointer in the simulator's trace, and twice for [the fix of IDs](ids-after-a-loss.md). Each cause was mended. Two more were stopped for newer commits |
 | The scripts of losses, wrong answers, the feed, guards and earlier fixes, at 7affbae8 | 197 of 199 hold. The others are the two that the first pass has explained |
 | `scripts/upgrade.sh` from 0.6.0, part `plain`, at 410155ce | Passes |
 | 300,000 new seeds, at d656e1be | 27 fail. Four are faults of the model. The others are of three kinds in the product: a late `forget-ids`, which is fixed, and two that are known issues |

@@ -161,14 +161,13 @@ func (r *replay) takeUp(ctx context.Context, to aim) error {
 	return r.survey(ctx)
 }
 
-// loadBase loads a full backup into the shards that may lack some of it.
+// loadBase loads the aim's backup into the shards that may lack some of it.
 func (r *replay) loadBase(ctx context.Context) error {
 	// A standby outlives its backup.
 	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }) {
 		return r.rejoin(ctx)
 	}
-	first := r.base.number
-	from, err := r.openBase(ctx)
+	from, err := beginReading(ctx, r.archive.baseOptions(r.base.number))
 	if err != nil {
 		return err
 	}
@@ -182,11 +181,6 @@ func (r *replay) loadBase(ctx context.Context) error {
 	begin, err := r.prepare(ctx)
 	if err != nil {
 		return err
-	}
-	if r.base.number != first {
-		if err := r.pinBase(ctx, begin); err != nil {
-			return unfinished(err)
-		}
 	}
 	return unfinished(r.fill(ctx, begin))
 }

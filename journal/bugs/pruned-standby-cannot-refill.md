@@ -1,13 +1,9 @@
-# An old standby could not fill a lost shard
+# An old standby cannot refill a lost shard
 
-**Found by** a model tester.
+**Found by** a model tester. A promoted standby that was older than its archive's `--keep` lost a shard, and `promote` said that there was no backup.
 
-**How it showed.** Once `--keep` had deleted its first backup, `promote` said that there was no backup.
+**Cause.** A refill reads only the backup that the standby began with.
 
-**Cause.** `loadBase` read only the backup in the name of the restore.
+**An attempt, which was undone.** The refill took a later backup. Another model tester showed that a standby which still followed then loaded that backup into its sound shards too, over newer writes, and `promote` exited with 0. A later backup may go only into shards that have loaded no other.
 
-**Fix.** It takes the newest backup before the other shards' time. Counts of loaded rows hold for one backup only, so the shard first stores the choice in its replay point, and a rerun takes that backup or refuses.
-
-**Test.** `TestAStandbyThatHasOutlivedItsBackupFillsALostShard`.
-
-**Cost.** No new record or field. A point with no time may now have an entry.
+**Open,** with no test.
