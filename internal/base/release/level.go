@@ -14,11 +14,13 @@ const (
 	Level0 Level = iota
 	// Level1 is that of release 0.6.0.
 	Level1
-	// Level2 lets a shard refuse an operator's late step, and carries the fence of forgotten IDs on every path.
+	// Level2 is that of release 0.7.0.
 	Level2
+	// Level3 lets a cluster cede its shards to a standby, and a recovered shard learn what its guests applied.
+	Level3
 
 	// Highest is the highest level that this build knows.
-	Highest = Level2
+	Highest = Level3
 )
 
 // Levels is how far a cluster's upgrades have come. Neither ever falls, and InForce never passes Pinned.
