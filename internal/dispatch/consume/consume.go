@@ -105,6 +105,8 @@ type Failure struct {
 	Shard  cluster.ShardID
 	// Oldest is the time from which a shard that says TooOld has every record.
 	Oldest time.Time
+	// Starting says that the consumer has seen nothing of the place yet.
+	Starting bool
 }
 
 func (f *Failure) Error() string {
@@ -113,6 +115,9 @@ func (f *Failure) Error() string {
 		return fmt.Sprintf("shard %d keeps no change feed; turn it on with `catena feed --keep 4h`", f.Shard)
 	case changes.TooOld:
 		return fmt.Sprintf("the change feed of shard %d reaches back only to %s", f.Shard, f.Oldest.UTC().Format("2006-01-02T15:04:05.000Z"))
+	}
+	if f.Starting {
+		return fmt.Sprintf("a forced recovery has lost changes of shard %d that follow this start; start at a time after that recovery (--since), or from a snapshot (--snapshot)", f.Shard)
 	}
 	return fmt.Sprintf("the cursor has seen changes of shard %d that a forced recovery has lost; start again from a snapshot", f.Shard)
 }

@@ -56,7 +56,7 @@ func (p *poll[T]) failure() error {
 	}
 	for i, page := range p.pages {
 		if page.Status >= changes.Off {
-			return &Failure{page.Status, p.asked[i].Shard, time.UnixMilli(page.Time)}
+			return &Failure{page.Status, p.asked[i].Shard, time.UnixMilli(page.Time), p.asked[i].Stage == changes.Starting}
 		}
 	}
 	return nil

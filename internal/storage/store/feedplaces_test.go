@@ -92,15 +92,18 @@ func TestTheEndsOfDecisionsAreNoTransactions(t *testing.T) {
 	}
 }
 
-func TestAStartAtATimeIsRewoundIfItsRangesDepartureIsLost(t *testing.T) {
+func TestAStartIsRewoundIfItsRangesDepartureIsLost(t *testing.T) {
 	source := feedReplica(t)
 	source.idleFor(time.Second)
-	c := consumerFrom(source.clock.Wall.UnixMilli())
+	starts := []int64{source.clock.Wall.UnixMilli(), changes.Oldest}
 	lost := source.write(add("gold", 1)).Version + 10
 	source.commitRecords(assignTo(1, lost+100))
-	c.places[0] = changes.Place{HashRange: cluster.HashOf("p").Alone(), Stage: changes.Starting, Version: lost}
-	if status, _ := c.step(source); status != changes.Rewound {
-		t.Errorf("the start is %v, at %+v", status, c.places)
+	for _, since := range starts {
+		c := consumerFrom(since)
+		c.places[0] = changes.Place{HashRange: cluster.HashOf("p").Alone(), Stage: changes.Starting, Version: lost}
+		if status, _ := c.step(source); status != changes.Rewound {
+			t.Errorf("the start at %d is %v, at %+v", since, status, c.places)
+		}
 	}
 }
 
