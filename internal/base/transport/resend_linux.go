@@ -7,9 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// congestionControl is Linux's usual one. Some systems default to BBR, which every 10 s allows only four
-// packets in flight for 200 ms, however small they are. A stream sends one in each round.
-const congestionControl = "cubic"
+// congestionControls are those that slow down only for losses, best first. Some systems default to BBR, which every
+// 10 s allows only four packets in flight for 200 ms, however small they are. A stream sends one in each round.
+// On such a system CUBIC takes a privilege. Every process may have Reno, which CUBIC follows anyway on short paths.
+var congestionControls = []string{"cubic", "reno"}
 
 // setResend also bounds how long an acknowledgement waits. Kernels before 6.15 lack the option.
 func setResend(conn net.Conn, after time.Duration) {
@@ -18,7 +19,13 @@ func setResend(conn net.Conn, after time.Duration) {
 
 // shareFairly is for every connection, since one with BBR can starve the others on its path.
 func shareFairly(conn net.Conn) {
-	control(conn, func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl) })
+	control(conn, func(fd int) {
+		for _, name := range congestionControls {
+			if unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil {
+				return
+			}
+		}
+	})
 }
 
 func queueing(conn net.Conn) (delay time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -32,21 +33,40 @@ func streamEnds(t *testing.T) map[string]net.Conn {
 	return map[string]net.Conn{"dialed": dialed, "accepted": other}
 }
 
+func wantSharesFairly(t *testing.T, end string, conn net.Conn) {
+	t.Helper()
+	var chosen string
+	control(conn, func(fd int) { chosen, _ = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
+	if chosen != "cubic" && chosen != "reno" {
+		t.Errorf("the %s end has %q", end, chosen)
+	}
+}
+
 func TestBothEndsOfAStreamChooseTheirCongestionControl(t *testing.T) {
 	for end, conn := range streamEnds(t) {
-		var chosen string
-		var refused error
-		control(conn, func(fd int) {
-			chosen, _ = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-			refused = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
-		})
-		if refused != nil {
-			t.Skip("the system does not allow it: ", refused)
-		}
-		if chosen != congestionControl {
-			t.Errorf("the %s end has %q", end, chosen)
-		}
+		wantSharesFairly(t, end, conn)
 	}
+}
+
+func TestChoosingACongestionControlTakesNoPrivilege(t *testing.T) {
+	// Capabilities are a thread's, and this one ends with the test.
+	runtime.LockOSThread()
+	var none [2]unix.CapUserData
+	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
+		t.Fatal(err)
+	}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	conn, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	shareFairly(conn)
+	wantSharesFairly(t, "dialed", conn)
 }
 
 func TestBothEndsOfAStreamResendSooner(t *testing.T) {
