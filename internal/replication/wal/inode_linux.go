@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"fmt"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +20,8 @@ func inodeAt(fs vfs.FS, path string) (uint64, error) {
 		case nil:
 			return stat.Ino, nil
 		case unix.EINTR:
+		case unix.ENOSYS, unix.EPERM:
+			return 0, fmt.Errorf("a node needs Linux 4.11 or later, and no seccomp filter against statx: %w", err)
 		default:
 			return 0, &os.PathError{Op: "statx", Path: path, Err: err}
 		}
